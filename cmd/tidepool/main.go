@@ -1,0 +1,41 @@
+// Tidepool runs seeded simulations on untrusted machines, and seals one result
+// that anyone can reproduce.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/cli"
+)
+
+func main() { os.Exit(cli.Main(newRoot())) }
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:     "tidepool",
+		Short:   "Run seeded simulations on untrusted machines, and seal a result that anyone can reproduce",
+		Example: "  tidepool demo",
+	}
+	addGroup(root, "Analysts")
+
+	addGroup(root, "Flood studies")
+
+	addGroup(root, "Without a pool")
+
+	addGroup(root, "Volunteers")
+
+	addGroup(root, "Running a pool")
+
+	addGroup(root, "Managing a pool")
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/term"
+)
+
+const (
+	barCells = 30
+	// A terminal is redrawn in place. A log gets a line now and then.
+	terminalInterval = 100 * time.Millisecond
+	logInterval      = 5 * time.Second
+)
+
+// Progress shows how far long work has come. It is safe for concurrent use.
+type Progress struct {
+	out      io.Writer
+	label    string
+	terminal bool
+
+	mu        sync.Mutex
+	began     time.Time
+	beganWith uint64 // work that was done before, as after a resume
+	drawn     time.Time
+	note      string
+	lineOpen  bool
+}
+
+// NewProgress returns a bar that writes to out, normally standard error.
+func NewProgress(out io.Writer, label string) *Progress {
+	file, ok := out.(*os.File)
+	return &Progress{out: out, label: label, terminal: ok && term.IsTerminal(int(file.Fd()))}
+}
+
+// Set records that done of total units are finished. A note, such as why work
+// waits, is shown as soon as it changes.
+func (p *Progress) Set(done, total uint64, note string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	if p.began.IsZero() {
+		p.began, p.beganWith, p.drawn = now, done, now
+	}
+	interval := logInterval
+	if p.terminal {
+		interval = terminalInterval
+	}
+	if note == p.note && now.Sub(p.drawn) < interval {
+		return
+	}
+	p.drawn, p.note = now, note
+
+	line := p.describe(done, total, now)
+	if !p.terminal {
+		fmt.Fprintln(p.out, line)
+		return
+	}
+	filled := int(barCells * min(done, total) / max(total, 1))
+	fmt.Fprintf(p.out, "\r\x1b[K%s%s %s", strings.Repeat("█", filled), strings.Repeat("░", barCells-filled), line)
+	p.lineOpen = true
+}
+
+func (p *Progress) describe(done, total uint64, now time.Time) string {
+	line := fmt.Sprintf("%s: %s of %s", p.label, humanize.Comma(int64(done)), humanize.Comma(int64(total)))
+	switch {
+	case p.note != "":
+		return line + " (" + p.note + ")"
+	case done > p.beganWith && done < total:
+		left := now.Sub(p.began).Seconds() * float64(total-done) / float64(done-p.beganWith)
+		return fmt.Sprintf("%s, %v left", line, (time.Duration(left) + 1)*time.Second)
+	}
+	return line
+}
+
+// Close erases the bar.
+func (p *Progress) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.lineOpen {
+		fmt.Fprint(p.out, "\r\x1b[K")
+		p.lineOpen = false
+	}
+}
