@@ -1,0 +1,80 @@
+// Package replica keeps one state machine on several disks, with Raft.
+//
+// Everything goes through one log and is applied into one key-value store, so
+// an entry that has been applied anywhere is on a majority of disks, and a
+// member that has caught up holds all the bulk data too.
+//
+// A [Node] is the whole protocol, recovery included, without goroutines, clocks
+// or sockets. A [Host] runs a Node on a real disk and network. The caller
+// supplies a [Machine], and changes it only by proposing entries to the [Log].
+package replica
+
+import "errors"
+
+// MaxEntryBytes bounds one proposal, so that no entry holds up the log for long.
+const MaxEntryBytes = 4 << 20
+
+var (
+	// ErrNotFound means that the store has no such key.
+	ErrNotFound = errors.New("not found")
+	// ErrNotLeader means that the request had no effect, and never will.
+	ErrNotLeader = errors.New("this coordinator is not the leader")
+	// ErrUnknown means that leadership was lost while the request was under way.
+	ErrUnknown = errors.New("leadership was lost, so the request may or may not take effect")
+	// ErrTooLarge refuses an entry of more than MaxEntryBytes.
+	ErrTooLarge = errors.New("log entry is too large")
+)
+
+// A Reader reads the store.
+type Reader interface {
+	// Get returns a copy of the key's value, or ErrNotFound.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys with the prefix in ascending order, until visit
+	// fails. The slices are valid only during the visit.
+	Scan(prefix []byte, visit func(key, value []byte) error) error
+}
+
+// A Writer changes the store, in the order of the calls. It copies its arguments.
+type Writer interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeletePrefix(prefix []byte)
+}
+
+// A Machine is the replicated state. Its methods, and the done callbacks of the
+// [Log], are never called concurrently with one another.
+//
+// After a restart, or on a member that fell far behind, the machine is loaded
+// from a checkpoint and the entries after it are applied again. The store may
+// then already hold what those entries wrote, so Apply's writes must be
+// idempotent, and Load must read only what Checkpoint wrote.
+type Machine interface {
+	// Load replaces all memory from the store.
+	Load(r Reader) error
+	// Apply is deterministic, and never reads the store. Its writes are visible
+	// to readers before the proposal's done runs. It may keep entry, but not
+	// change it.
+	Apply(index uint64, entry []byte, w Writer) any
+	// Checkpoint writes the records changed since the last Checkpoint or Load.
+	// They are stored atomically with the index of the last applied entry.
+	Checkpoint(w Writer)
+	// Lead says that this member leads, and has applied every earlier entry.
+	Lead()
+	// Follow says that it no longer leads. Every proposal and read accepted
+	// since Lead is done by then.
+	Follow()
+}
+
+// A Log takes requests on the leader. Neither method blocks or calls done
+// before it returns, and both may be called from a [Machine] or a done callback.
+type Log interface {
+	// Propose appends entry, which the caller must not change afterwards. done,
+	// which may be nil, gets Apply's result, ErrNotLeader or ErrUnknown.
+	// Proposals apply in order and without gaps: if one is lost, so are all
+	// later ones until the next Lead. Nothing is refused for load, so the caller
+	// bounds the bytes that it has under way.
+	Propose(entry []byte, done func(result any, err error))
+	// Read is a linearizable barrier: done gets nil once the machine holds every
+	// entry that was committed before the call, or else ErrNotLeader.
+	Read(done func(err error))
+}
