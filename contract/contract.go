@@ -1,0 +1,64 @@
+// Package contract defines all that decides a job's answer, and nothing else.
+//
+// A valid contract has exactly one encoding, so its hash names the job's
+// result for ever. Labels, paths, time-outs and submitters stay outside it.
+// Call [Contract.Validate] on a contract that did not come from [Decode]: the
+// other packages assume a valid one. docs/spec.md defines the bytes.
+package contract
+
+// Contract is a job as a pure function: equal contracts have equal results.
+type Contract struct {
+	// Kernel is the hash of the module as admitted, after its rewrite.
+	Kernel      Hash     `json:"kernel"`
+	Args        []string `json:"args,omitempty"`
+	Seed        string   `json:"seed"`
+	Shards      uint64   `json:"shards"`
+	MemoryBytes uint64   `json:"memory_bytes"`
+	// Inputs and Outputs are each sorted by name.
+	Inputs  []Input  `json:"inputs,omitempty"`
+	Outputs []Output `json:"outputs"`
+}
+
+// Input is a file that every shard can read as /in/NAME.
+type Input struct {
+	Name string `json:"name"`
+	Hash Hash   `json:"hash"`
+	Size uint64 `json:"size"`
+}
+
+// Output is a file that every shard writes as /out/NAME, in rows of Length values.
+type Output struct {
+	Name   string  `json:"name"`
+	Type   Type    `json:"type"`
+	Length uint32  `json:"length"`
+	Reduce Reducer `json:"reduce"`
+	// Keep is the number of rows that [Top] keeps, and zero for other reducers.
+	Keep uint32 `json:"keep,omitempty"`
+}
+
+// RowBytes returns the size of one row as a kernel writes it.
+func (o Output) RowBytes() int { return int(o.Length) * ValueBytes }
+
+// Type is the type of an output's values.
+type Type string
+
+// The types. A kernel writes both as 8 little-endian bytes.
+const (
+	I64 Type = "i64"
+	F64 Type = "f64"
+)
+
+// Reducer says how two subtrees' values of an output combine.
+type Reducer string
+
+// The reducers.
+const (
+	Sum    Reducer = "sum"
+	Min    Reducer = "min"
+	Max    Reducer = "max"
+	Top    Reducer = "top"
+	Concat Reducer = "concat"
+)
+
+// OneRow reports whether every shard writes exactly one row.
+func (r Reducer) OneRow() bool { return r == Sum || r == Min || r == Max }

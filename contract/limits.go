@@ -1,0 +1,45 @@
+package contract
+
+// Sizes that the format fixes.
+const (
+	// ValueBytes is the size of an i64 or an f64.
+	ValueBytes = 8
+	// PageBytes is WebAssembly's unit of memory. A memory limit is whole pages.
+	PageBytes = 64 << 10
+)
+
+// Limits of a contract. They are part of the format, since some decide whether a job fails.
+const (
+	// MaxShards is 500 times the largest job we expect, and keeps i64 sums within 94 bits.
+	MaxShards = 1 << 30
+
+	// DefaultMemoryBytes lets a laptop run a shard on each core.
+	DefaultMemoryBytes = 256 << 20
+	// MaxMemoryBytes stays below 4 GiB, where engines disagree.
+	MaxMemoryBytes = 4<<30 - PageBytes
+
+	// MaxKernelBytes is many times a large Go program, and bounds compile time.
+	MaxKernelBytes = 64 << 20
+	// MaxInputBytes bounds all inputs together, which every agent must fetch.
+	MaxInputBytes = 4 << 30
+
+	// MaxOutputValues bounds length × keep over all outputs, so that one
+	// subtree's value fits in memory many times. Eight 1,000 × 1,000 maps fit.
+	MaxOutputValues = 1 << 23
+	// MaxConcatBytes bounds each concat output of a whole job, at 8 bytes a value.
+	MaxConcatBytes = 64 << 20
+
+	// MaxNameBytes leaves room for a suffix within the 255 that file systems allow.
+	MaxNameBytes = 200
+	// MaxSeedBytes is far more than a seed needs.
+	MaxSeedBytes = 1024
+	// MaxArgBytes bounds all arguments together, counting a terminator for each.
+	// Larger data belongs in an input.
+	MaxArgBytes = 64 << 10
+	// MaxInputs keeps a contract small enough for one log entry.
+	MaxInputs = 1024
+	// MaxOutputs bounds the files collected after every shard.
+	MaxOutputs = 64
+	// MaxEncodedBytes is more than any valid contract's encoding.
+	MaxEncodedBytes = 1 << 20
+)
