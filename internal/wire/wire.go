@@ -1,0 +1,68 @@
+// Package wire defines the frames that agents, gateways and coordinators
+// exchange. agent.proto and link.proto give their order and meaning.
+package wire
+
+//go:generate protoc --go_out=. --go_opt=paths=source_relative --go-vtproto_out=. --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+size agent.proto link.proto
+
+import "time"
+
+// Protocol is the version that this build speaks. A pool turns away agents
+// below OldestProtocol, and tells them to upgrade.
+const (
+	Protocol       = 1
+	OldestProtocol = 1
+)
+
+// Paths on a gateway.
+const (
+	AgentPath     = "/agent/connect"
+	AgentBlobPath = "/agent/blobs/" // and the hash; takes Range
+)
+
+// Paths on a coordinator, for gateways.
+const (
+	LinkPath     = "/link"
+	LinkBlobPath = "/link/blobs/" // and the hash; takes Range
+)
+
+const (
+	// InlineValueBytes is the largest value that travels with its answer. Below
+	// it, sending a value twice costs less than a round trip to ask for it.
+	InlineValueBytes = 16 << 10
+	// MaxFailureBytes bounds a failure's reason and log, which are untrusted text.
+	MaxFailureBytes = 8 << 10
+	// MaxFrameBytes bounds an agent's frame, except for a value that was asked for.
+	MaxFrameBytes = 256 << 10
+	// MaxLinkFrameBytes holds the largest value, and a batch beside it.
+	MaxLinkFrameBytes = 256 << 20
+	// MaxSlots bounds what one agent can claim to run at once.
+	MaxSlots = 256
+	// MaxHeld bounds an agent's leases: each slot's running and queued ones, and answers on their way.
+	MaxHeld = 8 * MaxSlots
+	// MaxLabelBytes bounds an agent's name, version and platform.
+	MaxLabelBytes = 100
+)
+
+const (
+	// LinkHeartbeat is the longest pause on a healthy link.
+	LinkHeartbeat = time.Second
+	// LinkSilence is how long either end waits for a frame before it closes a link.
+	LinkSilence = 10 * time.Second
+	// MissedHeartbeats in a row make an agent's connection silent, and close it.
+	MissedHeartbeats = 3
+)
+
+// ChallengeText is what an agent signs to prove its key. The prefix keeps the
+// signature from meaning anything elsewhere.
+func ChallengeText(challenge []byte) []byte {
+	return append([]byte("tidepool/1/hello/"), challenge...)
+}
+
+// BlockKey is a Block that can be compared, and be the key of a map.
+type BlockKey struct {
+	Job, Start uint64
+	Level      uint32
+}
+
+// Key returns the zero key for a missing block.
+func (b *Block) Key() BlockKey { return BlockKey{b.GetJob(), b.GetStart(), b.GetLevel()} }
