@@ -1,0 +1,86 @@
+package reduce
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+const (
+	// MaxKept bounds the subtrees kept with a sealed job: enough for an audit
+	// to sample 1% of it, and few enough to keep for ever.
+	MaxKept = 4096
+	// keptValues bounds the values in a job's kept subtrees, at 8 bytes each: 64 MiB.
+	keptValues = 1 << 23
+)
+
+// Block is a whole subtree of 2^Level shards. Start is a multiple of its size.
+type Block struct {
+	Start uint64
+	Level uint8
+}
+
+// Size returns the number of shards in the block.
+func (b Block) Size() uint64 { return 1 << b.Level }
+
+// End returns the first shard after the block.
+func (b Block) End() uint64 { return b.Start + b.Size() }
+
+func (b Block) String() string {
+	if b.Level == 0 {
+		return fmt.Sprintf("shard %d", b.Start)
+	}
+	return fmt.Sprintf("shards %d to %d", b.Start, b.End()-1)
+}
+
+// Validate returns an error unless b is aligned and inside c's job.
+func (b Block) Validate(c *contract.Contract) error {
+	if int(b.Level) >= bits.Len64(c.Shards) || b.Start%b.Size() != 0 || b.Start > c.Shards-b.Size() {
+		return fmt.Errorf("2^%d shards from shard %d are no subtree of a job of %d shards", b.Level, b.Start, c.Shards)
+	}
+	return nil
+}
+
+// Largest returns the largest block that starts at start, ends by end and has
+// at most maxLevel. It needs start < end.
+func Largest(start, end uint64, maxLevel uint8) Block {
+	level := min(bits.TrailingZeros64(start), bits.Len64(end-start)-1, int(maxLevel))
+	return Block{Start: start, Level: uint8(level)}
+}
+
+// Kept returns the subtrees that are kept with a sealed job, in order:
+// equal-sized ones, then the ragged right edge as its whole subtrees. There are
+// fewer than [MaxKept] when values are large. Each lies inside one kept subtree
+// of any longer job with the same outputs, so a job can be extended.
+func Kept(c *contract.Contract) []Block {
+	level := keptLevel(c)
+	blocks := make([]Block, 0, countBlocks(c.Shards, level))
+	for start := uint64(0); start < c.Shards; {
+		block := Largest(start, c.Shards, level)
+		blocks = append(blocks, block)
+		start = block.End()
+	}
+	return blocks
+}
+
+func keptLevel(c *contract.Contract) uint8 {
+	values := uint64(0)
+	for _, output := range c.Outputs {
+		values += uint64(output.Length) * uint64(max(output.Keep, 1))
+	}
+	limit := min(MaxKept, keptValues/values)
+	level := uint8(0)
+	// The edge is left out of the test, so that the level never falls as a job grows.
+	for c.Shards>>level > max(limit, maxEdge+1)-maxEdge {
+		level++
+	}
+	return level
+}
+
+// maxEdge is the most subtrees that a ragged edge can have: log2(contract.MaxShards).
+const maxEdge = 30
+
+func countBlocks(shards uint64, level uint8) int {
+	return int(shards>>level) + bits.OnesCount64(shards%(1<<level))
+}

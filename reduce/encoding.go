@@ -1,0 +1,186 @@
+package reduce
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+var errCutShort = errors.New("is cut short")
+
+// Encode returns the value's only encoding. For each output in contract order:
+//
+//	top and concat: the number of rows, as an i64
+//	every value, row by row: an f64 as 8 little-endian bytes, an i64 as a varint
+func (v *Value) Encode() []byte {
+	const typicalBytes = 6
+	size := 0
+	for _, t := range v.tables {
+		size += (len(t.words) + 1) * typicalBytes
+	}
+	return v.appendEncoding(make([]byte, 0, size))
+}
+
+func (v *Value) appendEncoding(out []byte) []byte {
+	for i, t := range v.tables {
+		if !v.outputs[i].Reduce.OneRow() {
+			out = binary.AppendVarint(out, int64(t.Rows()))
+		}
+		if t.typ == contract.F64 {
+			for _, word := range t.words {
+				out = binary.LittleEndian.AppendUint64(out, word)
+			}
+			continue
+		}
+		for j := range t.words {
+			out = t.integer(j).appendVarint(out)
+		}
+	}
+	return out
+}
+
+// Decode reads a block's value from anyone. It refuses all that no honest run of
+// the block could encode: so equal values always have equal hashes.
+func Decode(c *contract.Contract, b Block, encoded []byte) (*Value, error) {
+	if err := b.Validate(c); err != nil {
+		return nil, err
+	}
+	return decodeNew(c, b.Size(), encoded)
+}
+
+// DecodeRoot is [Decode] for the value of the whole job.
+func DecodeRoot(c *contract.Contract, encoded []byte) (*Value, error) {
+	return decodeNew(c, c.Shards, encoded)
+}
+
+func decodeNew(c *contract.Contract, shards uint64, encoded []byte) (*Value, error) {
+	v := new(Value)
+	if err := v.decode(c, shards, encoded); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+var scratchValues = sync.Pool{New: func() any { return new(Value) }}
+
+// Check returns the error that [Decode] would, without allocating.
+func Check(c *contract.Contract, b Block, encoded []byte) error {
+	if err := b.Validate(c); err != nil {
+		return err
+	}
+	v := scratchValues.Get().(*Value)
+	defer scratchValues.Put(v)
+	return v.decode(c, b.Size(), encoded)
+}
+
+// MaxEncodedBytes returns a size that no encoding of the block's value exceeds.
+func MaxEncodedBytes(c *contract.Contract, b Block) int {
+	size := 0
+	for _, o := range c.Outputs {
+		each := contract.ValueBytes
+		if o.Type == contract.I64 {
+			each = binary.MaxVarintLen64
+		}
+		if isWide(o) {
+			each = (64 + int(b.Level) + 6) / 7
+		}
+		size += binary.MaxVarintLen32 + maxRows(o)*int(o.Length)*each
+	}
+	return size
+}
+
+func maxRows(o contract.Output) int {
+	if o.Reduce == contract.Concat {
+		return contract.MaxConcatBytes / o.RowBytes()
+	}
+	return int(max(o.Keep, 1))
+}
+
+func (v *Value) decode(c *contract.Contract, shards uint64, rest []byte) (err error) {
+	v.shape(c.Outputs)
+	for i, output := range c.Outputs {
+		if rest, err = v.tables[i].decode(output, shards, rest); err != nil {
+			return fmt.Errorf("output %s %w", output.Name, err)
+		}
+	}
+	if len(rest) > 0 {
+		return fmt.Errorf("%d bytes follow the last output", len(rest))
+	}
+	return nil
+}
+
+func (t *Table) decode(o contract.Output, shards uint64, rest []byte) (_ []byte, err error) {
+	rows := 1
+	if !o.Reduce.OneRow() {
+		if rows, rest, err = readRowCount(o, rest); err != nil {
+			return nil, err
+		}
+	}
+	// A value takes at least a byte, so a few bytes cannot claim much memory.
+	if rows*int(o.Length) > len(rest) {
+		return nil, errCutShort
+	}
+	t.shape(o, rows)
+	if o.Type == contract.F64 {
+		rest, err = t.readFloats(rest)
+	} else {
+		rest, err = t.readIntegers(shards, rest)
+	}
+	if err == nil && o.Reduce == contract.Top && !t.descending() {
+		err = errors.New("has rows out of order")
+	}
+	return rest, err
+}
+
+func readRowCount(o contract.Output, encoded []byte) (rows int, rest []byte, err error) {
+	count, size, err := readVarint(encoded)
+	if err != nil {
+		return 0, nil, err
+	}
+	if count.high != 0 || count.low > uint64(maxRows(o)) {
+		return 0, nil, fmt.Errorf("claims %v rows, but can have 0 to %d", count.big(), maxRows(o))
+	}
+	return int(count.low), encoded[size:], nil
+}
+
+func (t *Table) readFloats(encoded []byte) (rest []byte, err error) {
+	size := len(t.words) * contract.ValueBytes
+	if size > len(encoded) {
+		return nil, errCutShort
+	}
+	return encoded[size:], t.setWords(encoded)
+}
+
+func (t *Table) readIntegers(shards uint64, rest []byte) ([]byte, error) {
+	lows, highs := t.words, t.highs
+	if len(highs) == 0 {
+		shards = 1 // only a sum grows with its shards
+	}
+	for i := 0; i < len(lows); i++ {
+		var count int
+		count, rest = readShortVarints(lows[i:], rest)
+		if len(highs) > 0 {
+			for j := i; j < i+count; j++ {
+				highs[j] = int64(lows[j]) >> 63
+			}
+		}
+		if i += count; i == len(lows) {
+			break
+		}
+		n, size, err := readVarint(rest)
+		if err != nil {
+			return nil, err
+		}
+		if !n.isSumOf(shards) {
+			return nil, fmt.Errorf("has %v, which is out of range", n.big())
+		}
+		lows[i], rest = n.low, rest[size:]
+		if len(highs) > 0 {
+			highs[i] = n.high
+		}
+	}
+	return rest, nil
+}

@@ -1,0 +1,119 @@
+package reduce
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// Folder combines adjacent blocks as the tree does. It holds one value for each
+// level, and reuses their memory. After an overflow every call returns that error.
+type Folder struct {
+	c     *contract.Contract
+	next  uint64
+	stack []subtree // whole subtrees whose right siblings have not ended yet
+	spare []*Value
+	err   error
+}
+
+type subtree struct {
+	Block
+	value *Value
+}
+
+// NewFolder returns a folder whose first block starts at shard start.
+func NewFolder(c *contract.Contract, start uint64) *Folder {
+	return &Folder{c: c, next: start}
+}
+
+// Reset empties the folder and keeps its memory.
+func (f *Folder) Reset(start uint64) {
+	for _, tree := range f.stack {
+		f.spare = append(f.spare, tree.value)
+	}
+	f.stack, f.next, f.err = f.stack[:0], start, nil
+}
+
+// Next returns the shard at which the next block must start.
+func (f *Folder) Next() uint64 { return f.next }
+
+// Add adds the next block's value. It neither keeps nor changes v.
+func (f *Folder) Add(b Block, v *Value) error {
+	return f.add(b, func(own *Value) error { own.set(v); return nil })
+}
+
+// AddEncoded is [Decode] and [Folder.Add] without allocating.
+func (f *Folder) AddEncoded(b Block, encoded []byte) error {
+	return f.add(b, func(own *Value) error { return own.decode(f.c, b.Size(), encoded) })
+}
+
+// AddShard is [Leaf] and [Folder.Add] for the next shard, without allocating.
+// An error other than [ErrOverflow] is that shard's failure.
+func (f *Folder) AddShard(outputs [][]byte) error {
+	return f.add(Block{Start: f.next}, func(own *Value) error { return own.setLeaf(f.c, outputs) })
+}
+
+func (f *Folder) add(b Block, fill func(*Value) error) error {
+	if f.err != nil {
+		return f.err
+	}
+	if err := b.Validate(f.c); err != nil {
+		return err
+	}
+	if b.Start != f.next {
+		return fmt.Errorf("%v came when shard %d was due", b, f.next)
+	}
+	if len(f.spare) == 0 {
+		f.spare = append(f.spare, new(Value))
+	}
+	own := f.spare[len(f.spare)-1]
+	if err := fill(own); err != nil {
+		return err
+	}
+	f.spare = f.spare[:len(f.spare)-1]
+	f.stack, f.next = append(f.stack, subtree{b, own}), b.End()
+	f.err = f.joinSiblings()
+	return f.err
+}
+
+func (f *Folder) joinSiblings() error {
+	for n := len(f.stack); n >= 2; n-- {
+		left, right := &f.stack[n-2], f.stack[n-1]
+		if left.Level != right.Level || left.Start%(2*left.Size()) != 0 {
+			break
+		}
+		if err := left.value.absorb(right.value); err != nil {
+			return err
+		}
+		left.Level++
+		f.stack, f.spare = f.stack[:n-1], append(f.spare, right.value)
+	}
+	return nil
+}
+
+// Value returns the tree's value over all that was added: a block, or the first
+// shards of one. More may be added afterwards.
+func (f *Folder) Value() (*Value, error) {
+	if f.err != nil {
+		return nil, f.err
+	}
+	if len(f.stack) == 0 {
+		return nil, errors.New("no shards were added")
+	}
+	var right *Value
+	for i := len(f.stack) - 1; i >= 0; i-- {
+		tree, left := f.stack[i], new(Value)
+		left.set(tree.value)
+		if right != nil {
+			if tree.Start%(2*tree.Size()) != 0 {
+				return nil, fmt.Errorf("shards %d to %d are no subtree", f.stack[0].Start, f.next-1)
+			}
+			if err := left.absorb(right); err != nil {
+				return nil, err
+			}
+		}
+		right = left
+	}
+	return right, nil
+}
