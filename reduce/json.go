@@ -1,10 +1,12 @@
 package reduce
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/big"
 	"strconv"
@@ -14,26 +16,35 @@ import (
 
 // MarshalJSON implements [json.Marshaler].
 func (t Table) MarshalJSON() ([]byte, error) {
+	var text bytes.Buffer
+	err := t.WriteJSON(&text)
+	return text.Bytes(), err
+}
+
+// WriteJSON streams the table as a list of rows, without spaces.
+func (t Table) WriteJSON(w io.Writer) error {
 	quote := ""
 	if t.typ == contract.I64 {
 		quote = `"`
 	}
-	out := []byte{'['}
+	out := bufio.NewWriter(w) // keeps its first error for Flush
+	_ = out.WriteByte('[')
 	for i := range t.words {
-		switch {
-		case i == 0:
-			out = append(out, '[')
-		case i%t.length == 0:
-			out = append(out, "],["...)
-		default:
-			out = append(out, ',')
+		cell := out.AvailableBuffer()
+		if i > 0 {
+			cell = append(cell, ',')
 		}
-		out = append(t.appendText(append(out, quote...), i), quote...)
+		if i%t.length == 0 {
+			cell = append(cell, '[')
+		}
+		cell = append(t.appendText(append(cell, quote...), i), quote...)
+		if (i+1)%t.length == 0 {
+			cell = append(cell, ']')
+		}
+		_, _ = out.Write(cell)
 	}
-	if len(t.words) > 0 {
-		out = append(out, ']')
-	}
-	return append(out, ']'), nil
+	_ = out.WriteByte(']')
+	return out.Flush()
 }
 
 // UnmarshalJSON implements [json.Unmarshaler].

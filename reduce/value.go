@@ -52,6 +52,16 @@ func (v *Value) Outputs() Outputs {
 	return outputs
 }
 
+// MemoryBytes returns about how much memory the value takes.
+func (v *Value) MemoryBytes() int {
+	const tableBytes = 80
+	size := 0
+	for _, t := range v.tables {
+		size += tableBytes + (cap(t.words)+cap(t.highs))*contract.ValueBytes
+	}
+	return size
+}
+
 // shape gives v one table for each output, keeping any memory that it has.
 func (v *Value) shape(outputs []contract.Output) {
 	v.outputs, v.tables = outputs, resize(v.tables, len(outputs))

@@ -1,0 +1,137 @@
+package bundle
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+const (
+	// maxDirectoryBytes is twice what an export with the most inputs needs.
+	maxDirectoryBytes = 1 << 20
+	// An archive that a tool has repacked may unpack to maxInflation times its
+	// size, plus freeBytes. That admits text grids, and stops bombs.
+	maxInflation = 20
+	freeBytes    = 16 << 20
+)
+
+var errHugeDirectory = errors.New("lists far more parts than an export has")
+
+// archive is a ZIP file whose names and sizes are harmless.
+type archive struct {
+	files  []*zip.File
+	byName map[string]*zip.File
+}
+
+func openArchive(r io.ReaderAt, size int64) (*archive, error) {
+	metered := &meteredReader{r, maxDirectoryBytes}
+	reader, err := zip.NewReader(metered, size)
+	switch {
+	case errors.Is(err, errHugeDirectory):
+		return nil, &PartError{wholeArchive, err}
+	case err != nil && !errors.Is(err, zip.ErrInsecurePath):
+		return nil, refuse(wholeArchive, "is truncated, or is not an export (%w)", err)
+	}
+	metered.left = math.MaxInt64
+
+	a := &archive{byName: map[string]*zip.File{}}
+	room := freeBytes + maxInflation*uint64(size)
+	for _, file := range reader.File {
+		if file.Name == inputsFolder && file.UncompressedSize64 == 0 {
+			continue // tools add an entry for a folder
+		}
+		if err := a.admit(file, room); err != nil {
+			return nil, &PartError{printable(file.Name), err}
+		}
+		room -= file.UncompressedSize64
+	}
+	return a, nil
+}
+
+func (a *archive) admit(file *zip.File, room uint64) error {
+	switch {
+	case !fs.ValidPath(strings.TrimSuffix(file.Name, "/")) || strings.ContainsAny(file.Name, `\:`):
+		return errors.New("is a path that leaves the archive")
+	case !file.Mode().IsRegular():
+		return errors.New("is a link or a folder, not a plain file")
+	case a.byName[file.Name] != nil:
+		return errors.New("appears twice")
+	case file.UncompressedSize64 > room:
+		return fmt.Errorf("is a compression bomb: it would unpack to %d bytes", file.UncompressedSize64)
+	}
+	a.files, a.byName[file.Name] = append(a.files, file), file
+	return nil
+}
+
+// printable quotes a name from the archive, unless it is plain.
+func printable(name string) string {
+	if quoted := fmt.Sprintf("%+.220q", name); name == "" || quoted != `"`+name+`"` {
+		return quoted
+	}
+	return name
+}
+
+// use calls read with a part that has at most limit bytes. The ZIP reader never
+// yields more than the size that a part declares.
+func (a *archive) use(name string, limit uint64, read func(body io.Reader, size uint64) error) error {
+	file := a.byName[name]
+	if file == nil {
+		return refuse(name, "is missing")
+	}
+	if file.UncompressedSize64 > limit {
+		return refuse(name, "was altered: it has %d bytes, but can have at most %d", file.UncompressedSize64, limit)
+	}
+	body, err := file.Open()
+	if err == nil {
+		defer body.Close()
+		err = read(body, file.UncompressedSize64)
+	}
+	if err != nil {
+		return refuse(name, "was altered: %w", err)
+	}
+	return nil
+}
+
+// check streams a part, and compares its hash.
+func (a *archive) check(name string, limit uint64, want contract.Hash) error {
+	return a.use(name, limit, func(body io.Reader, _ uint64) error { return copyChecked(io.Discard, body, want) })
+}
+
+// load returns a part that has the given hash.
+func (a *archive) load(name string, limit uint64, want contract.Hash) ([]byte, error) {
+	var data bytes.Buffer
+	err := a.use(name, limit, func(body io.Reader, size uint64) error {
+		data.Grow(int(size))
+		return copyChecked(&data, body, want)
+	})
+	return data.Bytes(), err
+}
+
+// loadSmall returns a part for which no hash is known.
+func (a *archive) loadSmall(name string, limit uint64) (data []byte, err error) {
+	err = a.use(name, limit, func(body io.Reader, _ uint64) (err error) {
+		data, err = io.ReadAll(body)
+		return err
+	})
+	return data, err
+}
+
+// meteredReader keeps the ZIP reader from loading a directory of any size.
+type meteredReader struct {
+	io.ReaderAt
+	left int64
+}
+
+func (m *meteredReader) ReadAt(p []byte, offset int64) (int, error) {
+	if m.left -= int64(len(p)); m.left < 0 {
+		return 0, errHugeDirectory
+	}
+	return m.ReaderAt.ReadAt(p, offset)
+}

@@ -1,0 +1,199 @@
+package bundle
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math"
+	"os"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// Export is an export whose parts all agree with its seal. It is not safe for concurrent use.
+type Export struct {
+	Seal     Seal
+	Contract *contract.Contract
+	Subtrees []Subtree
+	// Root is the fold of the subtrees. Its result hash is the seal's.
+	Root *reduce.Value
+
+	archive *archive
+	file    *os.File // nil unless opened by path
+}
+
+// Part is one file in an export.
+type Part struct {
+	Name string `json:"name"`
+	Size uint64 `json:"size"`
+}
+
+// Open is [Read] for the file at path. The caller closes the export.
+func Open(path string, pinned PublicKey) (*Export, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	export, err := readFile(file, pinned)
+	if err != nil {
+		file.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	export.file = file
+	return export, nil
+}
+
+func readFile(file *os.File, pinned PublicKey) (*Export, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return Read(file, info.Size(), pinned)
+}
+
+// Read checks every part of an export, or returns a [*PartError]. It holds a
+// few subtree values in memory, and no kernel or input.
+//
+// Unless pinned is nil, the export must be signed by that key. With nil, it may
+// be signed by anyone, or say that it is unsigned.
+func Read(r io.ReaderAt, size int64, pinned PublicKey) (*Export, error) {
+	archive, err := openArchive(r, size)
+	if err != nil {
+		return nil, err
+	}
+	e := &Export{archive: archive}
+	if err := e.readSeal(pinned); err != nil {
+		return nil, err
+	}
+	for _, step := range []func() error{e.readContract, e.checkFiles, e.hashSubtrees, e.foldSubtrees, e.checkOutputs} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	return e, nil
+}
+
+// Close closes the file that [Open] opened.
+func (e *Export) Close() error {
+	if e.file == nil {
+		return nil
+	}
+	return e.file.Close()
+}
+
+func (e *Export) readSeal(pinned PublicKey) error {
+	text, err := e.archive.loadSmall(sealPart, maxSealBytes)
+	if err != nil {
+		return err
+	}
+	var signature []byte
+	if file := e.archive.byName[signaturePart]; file != nil {
+		if signature, err = e.archive.loadSmall(signaturePart, ed25519.SignatureSize); err != nil {
+			return err
+		}
+		if len(signature) == 0 {
+			return refuse(signaturePart, "is empty")
+		}
+	}
+	if e.Seal, err = verifySeal(text, signature); err != nil {
+		return err
+	}
+	switch key := e.Seal.PoolKey; {
+	case pinned == nil || bytes.Equal(key, pinned):
+		return nil
+	case key == nil:
+		return refuse(sealPart, "is unsigned, but the key %v was asked for", pinned)
+	default:
+		return refuse(sealPart, "is signed by the key %v, not by %v", key, pinned)
+	}
+}
+
+func (e *Export) readContract() error {
+	encoded, err := e.archive.load(contractPart, contract.MaxEncodedBytes, e.Seal.Contract)
+	if err != nil {
+		return err
+	}
+	if e.Contract, err = contract.Decode(encoded); err != nil {
+		return refuse(contractPart, "is invalid: %w", err)
+	}
+	return nil
+}
+
+// hashedPart is a part whose hash the format, the seal or the contract gives.
+type hashedPart struct {
+	name  string
+	limit uint64
+	hash  contract.Hash
+}
+
+func (e *Export) checkFiles() error {
+	parts := []hashedPart{
+		{readmePart, uint64(len(readme)), contract.HashOf(readme)},
+		{kernelPart, contract.MaxKernelBytes, e.Contract.Kernel},
+		{submittedPart, contract.MaxKernelBytes, e.Seal.Submitted},
+	}
+	for _, input := range e.Contract.Inputs {
+		name := inputsFolder + input.Name
+		if file := e.archive.byName[name]; file != nil && file.UncompressedSize64 != input.Size {
+			return refuse(name, "was altered: it has %d bytes, not %d", file.UncompressedSize64, input.Size)
+		}
+		parts = append(parts, hashedPart{name, input.Size, input.Hash})
+	}
+	known := map[string]bool{sealPart: true, signaturePart: true, contractPart: true, subtreesPart: true, outputsPart: true}
+	for _, part := range parts {
+		if err := e.archive.check(part.name, part.limit, part.hash); err != nil {
+			return err
+		}
+		known[part.name] = true
+	}
+	for _, file := range e.archive.files {
+		if !known[file.Name] {
+			return refuse(printable(file.Name), "was added: it is no part of this export")
+		}
+	}
+	return nil
+}
+
+func (e *Export) checkOutputs() error {
+	hasher := sha256.New()
+	if err := writeOutputs(hasher, e.Contract, e.Root); err != nil {
+		return err
+	}
+	return e.archive.check(outputsPart, math.MaxUint64, contract.Hash(hasher.Sum(nil)))
+}
+
+// Parts lists the export's files.
+func (e *Export) Parts() []Part {
+	parts := make([]Part, len(e.archive.files))
+	for i, file := range e.archive.files {
+		parts[i] = Part{file.Name, file.UncompressedSize64}
+	}
+	return parts
+}
+
+// Kernel returns the kernel as admitted. Like the other loaders, it checks the
+// very bytes that it returns, in case the file has changed since it was opened.
+func (e *Export) Kernel() ([]byte, error) {
+	return e.archive.load(kernelPart, contract.MaxKernelBytes, e.Contract.Kernel)
+}
+
+// SubmittedKernel returns the kernel as it was before admission.
+func (e *Export) SubmittedKernel() ([]byte, error) {
+	return e.archive.load(submittedPart, contract.MaxKernelBytes, e.Seal.Submitted)
+}
+
+// Inputs returns every input by name.
+func (e *Export) Inputs() (map[string][]byte, error) {
+	inputs := make(map[string][]byte, len(e.Contract.Inputs))
+	for _, input := range e.Contract.Inputs {
+		data, err := e.archive.load(inputsFolder+input.Name, input.Size, input.Hash)
+		if err != nil {
+			return nil, err
+		}
+		inputs[input.Name] = data
+	}
+	return inputs, nil
+}

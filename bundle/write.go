@@ -1,0 +1,137 @@
+package bundle
+
+import (
+	"archive/zip"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// Source is where [Write] finds a sealed job.
+type Source struct {
+	// Signed is what [Sign] returned.
+	Signed   []byte
+	Contract *contract.Contract
+	// Blob opens a kernel, as submitted or as admitted, or an input.
+	Blob func(contract.Hash) (io.ReadCloser, error)
+	// Subtree returns the encoded value of reduce.Kept(Contract)[index]. It is called once for each, in order.
+	Subtree func(index int, block reduce.Block) ([]byte, error)
+}
+
+// Write streams an export to w, and checks each part against the seal as it
+// goes. After an error, what was written is no archive. A job always gives the
+// same bytes. Parts are not compressed, so no honest export looks like a bomb.
+func Write(w io.Writer, source Source) error {
+	text, signature := splitSigned(source.Signed)
+	seal, err := verifySeal(text, signature)
+	if err != nil {
+		return err
+	}
+	c := source.Contract
+	out := &writer{archive: zip.NewWriter(w), source: source, seal: seal}
+	out.bytes(readmePart, readme)
+	out.bytes(sealPart, text)
+	if seal.PoolKey != nil {
+		out.bytes(signaturePart, signature)
+	}
+	out.part(contractPart, func(w io.Writer) error { return copyChecked(w, bytes.NewReader(c.Encode()), seal.Contract) })
+	out.blob(kernelPart, c.Kernel)
+	out.blob(submittedPart, seal.Submitted)
+	for _, input := range c.Inputs {
+		out.blob(inputsFolder+input.Name, input.Hash)
+	}
+	out.part(subtreesPart, out.subtrees)
+	out.part(outputsPart, func(w io.Writer) error { return writeOutputs(w, c, out.root) })
+	if out.err != nil {
+		return out.err
+	}
+	return out.archive.Close()
+}
+
+// A writer does nothing after its first error.
+type writer struct {
+	archive *zip.Writer
+	source  Source
+	seal    Seal
+	root    *reduce.Value // known once the subtrees are written
+	err     error
+}
+
+func (w *writer) part(name string, fill func(io.Writer) error) {
+	if w.err != nil {
+		return
+	}
+	body, err := w.archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: w.seal.SealedAt})
+	if err == nil {
+		err = fill(body)
+	}
+	if err != nil {
+		w.err = fmt.Errorf("exporting %s: %w", name, err)
+	}
+}
+
+func (w *writer) bytes(name string, data []byte) {
+	w.part(name, func(body io.Writer) error {
+		_, err := body.Write(data)
+		return err
+	})
+}
+
+func (w *writer) blob(name string, hash contract.Hash) {
+	w.part(name, func(body io.Writer) error {
+		blob, err := w.source.Blob(hash)
+		if err != nil {
+			return err
+		}
+		defer blob.Close()
+		return copyChecked(body, blob, hash)
+	})
+}
+
+// subtrees writes each kept value after its size, which is 8 big-endian bytes.
+func (w *writer) subtrees(body io.Writer) (err error) {
+	c := w.source.Contract
+	folder := reduce.NewFolder(c, 0)
+	var hashes []contract.Hash
+	for i, block := range reduce.Kept(c) {
+		encoded, err := w.source.Subtree(i, block)
+		if err == nil {
+			err = folder.AddEncoded(block, encoded)
+		}
+		if err != nil {
+			return fmt.Errorf("%v: %w", block, err)
+		}
+		hashes = append(hashes, contract.HashOf(encoded))
+		if err := binary.Write(body, binary.BigEndian, uint64(len(encoded))); err != nil {
+			return err
+		}
+		if _, err := body.Write(encoded); err != nil {
+			return err
+		}
+	}
+	if w.root, err = folder.Value(); err != nil {
+		return err
+	}
+	if SubtreesHash(hashes) != w.seal.Subtrees || reduce.ResultHash(c, w.root) != w.seal.Result {
+		return errors.New("the stored values are not those that were sealed")
+	}
+	return nil
+}
+
+// copyChecked copies r to w, and then fails unless what it copied has the given hash.
+func copyChecked(w io.Writer, r io.Reader, want contract.Hash) error {
+	hasher := sha256.New()
+	if _, err := io.Copy(io.MultiWriter(w, hasher), r); err != nil {
+		return err
+	}
+	if got := contract.Hash(hasher.Sum(nil)); got != want {
+		return fmt.Errorf("its hash is %.12s…, not %.12s…", got, want)
+	}
+	return nil
+}
