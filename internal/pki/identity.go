@@ -1,0 +1,90 @@
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// An Identity is a node's key and its current certificate. The TLS
+// configurations that it returns follow each renewal.
+type Identity struct {
+	authority *x509.Certificate
+	key       *ecdsa.PrivateKey
+	current   atomic.Pointer[tls.Certificate]
+}
+
+// Pin returns the pin of the node's pool.
+func (id *Identity) Pin() Pin { return pinOf(id.authority) }
+
+// Certificate returns the current certificate.
+func (id *Identity) Certificate() *x509.Certificate { return id.current.Load().Leaf }
+
+// Peer returns what others see of the node.
+func (id *Identity) Peer() Peer { return peerOf(id.Certificate()) }
+
+// Adopt makes leaf the current certificate, if it is the authority's and is for the node's key.
+func (id *Identity) Adopt(leaf *x509.Certificate) error {
+	if _, err := id.Pin().verify([]*x509.Certificate{leaf, id.authority}); err != nil {
+		return err
+	}
+	if !id.key.PublicKey.Equal(leaf.PublicKey) {
+		return fmt.Errorf("%w: that of %s is for another key", ErrUntrusted, leaf.Subject.CommonName)
+	}
+	id.current.Store(&tls.Certificate{Certificate: [][]byte{leaf.Raw, id.authority.Raw}, PrivateKey: id.key, Leaf: leaf})
+	return nil
+}
+
+// PublicTLS returns the configuration with which a gateway serves agents and analysts.
+func (id *Identity) PublicTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.current.Load(), nil },
+		// A resumed session would show the certificate of its first handshake, which may have expired.
+		SessionTicketsDisabled: true,
+	}
+}
+
+// MutualTLS returns the configuration with which a coordinator serves other
+// nodes. It admits every certificate of the pool, even an expired one, so that
+// its holder can renew it. Each path must then be guarded by [Only].
+func (id *Identity) MutualTLS() *tls.Config {
+	config, pin := id.PublicTLS(), id.Pin()
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := pin.verify(state.PeerCertificates)
+		return err
+	}
+	return config
+}
+
+// DialTLS returns the configuration with which a node dials a coordinator.
+func (id *Identity) DialTLS() *tls.Config {
+	config := dialTLS(id.Pin(), Coordinator)
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.current.Load(), nil }
+	return config
+}
+
+// PeerOf returns the node that sent a request under [Identity.MutualTLS]. For
+// any other request it returns the zero Peer, which has no role.
+func PeerOf(r *http.Request) Peer {
+	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
+		return Peer{}
+	}
+	return peerOf(r.TLS.PeerCertificates[0])
+}
+
+// Only passes on the requests of nodes that have a live certificate for the role.
+func Only(role Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := PeerOf(r).Check(role, time.Now()); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
