@@ -33,7 +33,7 @@ func Main(root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", root.Name(), err)
+	fmt.Fprintf(root.ErrOrStderr(), "%s: %s\n", root.Name(), Lines(err.Error()))
 	// A misspelt flag stops parsing early, so look at the arguments too.
 	wantsJSON := WantsJSON(root) || slices.Contains(os.Args[1:], "--"+jsonFlag)
 	if wantsJSON && !errors.As(err, new(printedError)) {

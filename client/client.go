@@ -1,0 +1,90 @@
+// Package client drives a Tidepool pool from Go. Its types are also the JSON
+// of the HTTP API, which docs/api.md describes.
+//
+//	config, err := client.LoadConfig("")
+//	pool, err := client.New(config)
+//	file, err := jobfile.Load("job.toml")
+//	job, err := pool.Submit(ctx, file, client.SubmitOptions{})
+//	job, err = pool.Wait(ctx, job.ID, nil)
+//
+// Every call tries all gateways and rides out a fail-over, but gives up with
+// [ErrUnavailable] within five seconds. Only [Client.Wait] waits for ever.
+package client
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+// Prefix starts the path of every endpoint.
+const Prefix = "/api/v1"
+
+// ReceiptHeader carries the client's last receipt to the pool.
+const ReceiptHeader = "Tidepool-Receipt"
+
+// Client talks to one pool as one account. It is safe for concurrent use.
+type Client struct {
+	config Config
+	http   *http.Client
+	// gateway is the index of the gateway to try first.
+	gateway atomic.Int64
+
+	mu      sync.Mutex
+	receipt string
+}
+
+// New returns a client. It does not connect yet.
+func New(config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	c := &Client{config: config, http: &http.Client{
+		Transport: &http.Transport{
+			Proxy:           http.ProxyFromEnvironment,
+			TLSClientConfig: pki.ClientTLS(pki.Pin(config.CAPin)),
+			IdleConnTimeout: idleTimeout,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+	if saved, err := os.ReadFile(config.ReceiptPath); err == nil && isWord(string(saved)) {
+		c.receipt = string(saved)
+	}
+	return c, nil
+}
+
+// Config returns the config that the client was made with.
+func (c *Client) Config() Config { return c.config }
+
+// Close closes idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+func (c *Client) lastReceipt() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.receipt
+}
+
+// keepReceipt remembers what the pool last promised. Showing it with each
+// request lets a pool find out that it has been rolled back.
+func (c *Client) keepReceipt(receipt string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if receipt == "" || receipt == c.receipt {
+		return
+	}
+	c.receipt = receipt
+	if c.config.ReceiptPath != "" {
+		// A config in a read-only folder must still work.
+		_ = replaceFile(c.config.ReceiptPath, []byte(receipt))
+	}
+}
+
+// isWord reports whether text can stand in an HTTP header as it is.
+func isWord(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r > '~' })
+}

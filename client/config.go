@@ -1,0 +1,99 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+// ConfigVariable is the environment variable that names the config file.
+const ConfigVariable = "TIDEPOOL_CONFIG"
+
+// Config says where a pool is, how to recognise it, and who is asking.
+type Config struct {
+	// Gateways are host:port addresses. Any one that answers will do.
+	Gateways []string `toml:"gateways" json:"gateways"`
+	// CAPin identifies the pool's certificate authority.
+	CAPin string `toml:"ca_pin" json:"ca_pin"`
+	Token string `toml:"token" json:"token"`
+	// ReceiptPath is a file that keeps the last receipt between runs, if not
+	// empty. [LoadConfig] puts it beside the config file.
+	ReceiptPath string `toml:"-" json:"-"`
+}
+
+// LoadConfig reads a config file, or the one that [ConfigVariable] names if path is empty.
+func LoadConfig(path string) (Config, error) {
+	if path == "" {
+		path = os.Getenv(ConfigVariable)
+	}
+	if path == "" {
+		return Config{}, errors.New("no pool is chosen: set " + ConfigVariable + " to the config file from your operator, or from `tidepool up`")
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("reading the pool's config: %w", err)
+	}
+	config, err := parseConfig(text)
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	config.ReceiptPath = path + ".receipt"
+	return config, nil
+}
+
+func parseConfig(text []byte) (config Config, err error) {
+	if err := toml.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &config); err != nil {
+		return Config{}, err
+	}
+	return config, config.validate()
+}
+
+func (c Config) validate() error {
+	switch {
+	case len(c.Gateways) == 0:
+		return errors.New("gateways is missing")
+	case c.CAPin == "":
+		return errors.New("ca_pin is missing")
+	case c.Token == "":
+		return errors.New("token is missing")
+	case !isWord(c.Token):
+		return errors.New("token has a space or another character that no token has")
+	}
+	for _, gateway := range c.Gateways {
+		if _, _, err := net.SplitHostPort(gateway); err != nil || strings.Contains(gateway, "/") {
+			return fmt.Errorf("gateway %q is not of the form host:port", gateway)
+		}
+	}
+	return pki.Pin(c.CAPin).Validate()
+}
+
+// Save writes the config to a file that only its owner can read.
+func (c Config) Save(path string) error {
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, text)
+}
+
+// replaceFile never leaves half a file at path, even with several writers.
+func replaceFile(path string, data []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// State is where a job stands.
+type State string
+
+// The states. Only a sealed job has a result hash.
+const (
+	Running   State = "running"
+	Paused    State = "paused"
+	Sealed    State = "sealed"
+	Screened  State = "screened"
+	Failed    State = "failed"
+	Cancelled State = "cancelled"
+)
+
+// Ended reports whether the pool has stopped working on a job in this state for good,
+// or until it is asked to seal it.
+func (s State) Ended() bool { return s != Running && s != Paused }
+
+// Job is a job at one moment, as the API returns it and as commands print it.
+// Its name, labels, failure and log are other people's text.
+type Job struct {
+	// ID is the pool's name for the job, or "local" if no pool ran it.
+	ID     string `json:"job"`
+	Name   string `json:"name,omitempty"`
+	State  State  `json:"state"`
+	Shards uint64 `json:"shards"`
+	// Accepted counts shards that have reached a quorum, and Screened those
+	// that have met the job's assurance. Neither ever falls.
+	Accepted uint64 `json:"accepted"`
+	Screened uint64 `json:"screened"`
+	// Runs counts every shard run that was reported: votes, checks and late answers.
+	Runs         uint64        `json:"runs"`
+	ContractHash contract.Hash `json:"contract_hash"`
+	ResultHash   contract.Hash `json:"result_hash,omitzero"`
+
+	// Waiting says why a running job makes no progress, if it makes none.
+	Waiting     string  `json:"waiting,omitempty"`
+	SecondsLeft float64 `json:"seconds_left,omitempty"`
+
+	// FailedShard is nil if the job failed for what no one shard did, such as an overflow.
+	FailedShard *uint64  `json:"failed_shard,omitempty"`
+	Failure     string   `json:"failure,omitempty"`
+	Log         string   `json:"log,omitempty"`
+	Dispute     *Dispute `json:"dispute,omitempty"`
+
+	Analyst    string   `json:"analyst,omitempty"`
+	Assurance  string   `json:"assurance,omitempty"`
+	Group      string   `json:"group,omitempty"`
+	Labels     []string `json:"labels,omitempty"`
+	SharedWith []string `json:"shared_with,omitempty"`
+	Priority   int32    `json:"priority,omitempty"`
+	Extends    string   `json:"extends,omitempty"`
+	HasReport  bool     `json:"has_report,omitempty"`
+
+	Submitted time.Time `json:"submitted,omitzero"`
+	Ended     time.Time `json:"ended,omitzero"`
+	// Receipt is the pool's signed word that the job had come this far.
+	Receipt string `json:"receipt,omitempty"`
+
+	// ProvisionalShards is set with the outputs of an unfinished job. They
+	// cover this many of its first shards, and may yet change.
+	ProvisionalShards uint64         `json:"provisional_shards,omitempty"`
+	Outputs           reduce.Outputs `json:"outputs,omitempty"`
+}
+
+// A Dispute says that a block of a sealed job gave another answer when it was run again.
+type Dispute struct {
+	FirstShard uint64    `json:"first_shard"`
+	Shards     uint64    `json:"shards"`
+	Found      time.Time `json:"found"`
+}
+
+func (d Dispute) String() string {
+	return fmt.Sprintf("shards %d to %d gave another answer when run again, so the result may be wrong: replay the job or submit it again",
+		d.FirstShard, d.FirstShard+d.Shards-1)
+}
+
+// LocalID is the id of a job that no pool ran.
+const LocalID = "local"
+
+// Computed returns the job of one machine that ran each of c's shards once.
+func Computed(name string, c *contract.Contract, root *reduce.Value) Job {
+	return Job{
+		ID: LocalID, Name: name, State: Sealed,
+		Shards: c.Shards, Accepted: c.Shards, Screened: c.Shards, Runs: c.Shards,
+		ContractHash: c.Hash(), ResultHash: reduce.ResultHash(c, root), Outputs: root.Outputs(),
+	}
+}
+
+// Progress returns the shards that are done, by the job's own assurance.
+func (j Job) Progress() uint64 {
+	if j.Assurance == "screening" {
+		return j.Screened
+	}
+	return j.Accepted
+}
+
+// Err says why a failed or cancelled job has no result. It is nil for any other.
+func (j Job) Err() error {
+	switch {
+	case j.State == Cancelled:
+		return fmt.Errorf("job %s was cancelled", j.ID)
+	case j.State != Failed:
+		return nil
+	case j.FailedShard == nil:
+		return fmt.Errorf("the job failed: %s", j.Failure)
+	}
+	return fmt.Errorf("the job failed at shard %d: %s", *j.FailedShard, j.Failure)
+}
+
+// JobPage is some of the jobs that an account may see, newest first.
+type JobPage struct {
+	Jobs []Job `json:"jobs"`
+	// Next, if not empty, is the [JobFilter.After] of the next page.
+	Next string `json:"next,omitempty"`
+}
+
+// JobFilter chooses jobs to list. Empty fields choose all.
+type JobFilter struct {
+	State State
+	Label string
+	After string
+	Limit int
+}
+
+// A Change alters the settings that are not nil. None of them affects a result.
+type Change struct {
+	Name   *string `json:"name,omitempty"`
+	Paused *bool   `json:"paused,omitempty"`
+	// Priority orders one analyst's jobs, highest first.
+	Priority     *int32   `json:"priority,omitempty"`
+	AddLabels    []string `json:"add_labels,omitempty"`
+	RemoveLabels []string `json:"remove_labels,omitempty"`
+	// Share and Unshare name analysts who may read the job. Only its own may change it.
+	Share   []string `json:"share,omitempty"`
+	Unshare []string `json:"unshare,omitempty"`
+}
+
+// An Estimate is a forecast for a job that has not been submitted.
+type Estimate struct {
+	Shards       uint64  `json:"shards"`
+	ShardSeconds float64 `json:"shard_seconds"`
+	RunsPerShard float64 `json:"runs_per_shard"`
+	CoreHours    float64 `json:"core_hours"`
+	// Slots is the analyst's fair share of the shards that the fleet can run at once.
+	Slots float64 `json:"slots"`
+	// Seconds is the time from submission to the end, or zero if the job would wait.
+	Seconds float64 `json:"seconds,omitempty"`
+	Waiting string  `json:"waiting,omitempty"`
+}
+
+// An EstimateRequest describes the job to forecast.
+type EstimateRequest struct {
+	Shards uint64 `json:"shards"`
+	// ShardSeconds is one shard's running time on an ordinary machine.
+	ShardSeconds float64 `json:"shard_seconds"`
+	Assurance    string  `json:"assurance,omitempty"`
+	Group        string  `json:"group,omitempty"`
+}

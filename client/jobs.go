@@ -1,0 +1,123 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// pollSeconds is how long the pool holds each of Wait's requests. A job's end
+// cuts it short, so it only paces the progress reports. It is well under quickSilence.
+const pollSeconds = 0.5
+
+func jobPath(id string) string { return "/jobs" + segment(id) }
+
+// job does a request whose answer is a job, and keeps its receipt.
+func (c *Client) job(ctx context.Context, r request) (Job, error) {
+	job, err := call[Job](ctx, c, r)
+	c.keepReceipt(job.Receipt)
+	return job, err
+}
+
+// Status returns the job as it is now, without outputs. It is never stale.
+func (c *Client) Status(ctx context.Context, id string) (Job, error) {
+	return c.job(ctx, request{method: http.MethodGet, path: jobPath(id)})
+}
+
+// Outputs returns the job with its outputs, which are provisional while it runs.
+func (c *Client) Outputs(ctx context.Context, id string) (Job, error) {
+	if _, err := c.Status(ctx, id); err != nil {
+		return Job{}, err
+	}
+	return c.outputs(ctx, id)
+}
+
+func (c *Client) outputs(ctx context.Context, id string) (Job, error) {
+	return c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + "/outputs", bulk: true})
+}
+
+// Wait returns the job once it has ended, with its outputs if it has any. A
+// failed job is no error here: see [Job.Err]. Wait rides out pauses, fail-overs
+// and outages of any length. Meanwhile it calls onProgress, if that is not nil,
+// with the job as last seen, whose Waiting field describes any outage.
+func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job, error) {
+	seen := Job{ID: id}
+	for {
+		job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + query("wait", pollSeconds)})
+		if err == nil && (job.State == Sealed || job.State == Screened) {
+			job, err = c.outputs(ctx, id)
+		}
+		refused, _ := errors.AsType[*Error](err)
+		switch {
+		case err == nil && job.State.Ended():
+			return job, nil
+		case err == nil:
+			seen = job
+		case ctx.Err() != nil:
+			return seen, ctx.Err()
+		case errors.Is(err, ErrUnavailable):
+			seen.Waiting = ErrUnavailable.Error() + "; still trying"
+		case refused != nil && refused.Status == http.StatusLocked:
+			seen.Waiting = refused.Message
+			pause(ctx)
+		default:
+			return seen, err
+		}
+		if onProgress != nil {
+			onProgress(seen)
+		}
+	}
+}
+
+// Jobs lists the jobs that this analyst submitted, and those shared with them.
+func (c *Client) Jobs(ctx context.Context, f JobFilter) (JobPage, error) {
+	path := "/jobs" + query("state", f.State, "label", f.Label, "after", f.After, "limit", f.Limit)
+	return call[JobPage](ctx, c, request{method: http.MethodGet, path: path})
+}
+
+// Contract returns all that decides the job's result.
+func (c *Client) Contract(ctx context.Context, id string) (*contract.Contract, error) {
+	return call[*contract.Contract](ctx, c, request{method: http.MethodGet, path: jobPath(id) + "/contract"})
+}
+
+// Change alters a job's settings.
+func (c *Client) Change(ctx context.Context, id string, change Change) (Job, error) {
+	return c.job(ctx, request{method: http.MethodPatch, path: jobPath(id), body: change})
+}
+
+// Cancel stops a job for good.
+func (c *Client) Cancel(ctx context.Context, id string) (Job, error) {
+	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/cancel"})
+}
+
+// Seal raises a screening job to standard assurance, and buys only the missing votes.
+func (c *Client) Seal(ctx context.Context, id string) (Job, error) {
+	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/seal"})
+}
+
+// Delete removes a job that has ended, with its result.
+func (c *Client) Delete(ctx context.Context, id string) error {
+	return c.do(ctx, request{method: http.MethodDelete, path: jobPath(id)})
+}
+
+// Export writes the one file from which anyone can replay a sealed job. After
+// an error, what was written is incomplete.
+func (c *Client) Export(ctx context.Context, id string, w io.Writer) error {
+	return c.download(ctx, jobPath(id)+"/export", w)
+}
+
+// AttachReport stores a self-contained HTML page, which the pool's web page shows with the job.
+func (c *Client) AttachReport(ctx context.Context, id string, html []byte) (Job, error) {
+	page := &upload{size: uint64(len(html)), open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(html)), nil }}
+	return c.job(ctx, request{method: http.MethodPut, path: jobPath(id) + "/report", upload: page, bulk: true})
+}
+
+// Estimate forecasts a job's time and cost on the fleet as it is now.
+func (c *Client) Estimate(ctx context.Context, job EstimateRequest) (Estimate, error) {
+	path := "/estimate" + query("shards", job.Shards, "shard_seconds", job.ShardSeconds, "assurance", job.Assurance, "group", job.Group)
+	return call[Estimate](ctx, c, request{method: http.MethodGet, path: path})
+}

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// Standing is how far the pool trusts a worker.
+type Standing string
+
+// The standings.
+const (
+	Novice  Standing = "novice"
+	Trusted Standing = "trusted"
+	Caught  Standing = "caught"
+	Banned  Standing = "banned"
+)
+
+// Worker is one enrolled identity. Its name, version and platform are its own claims.
+type Worker struct {
+	ID       uint32    `json:"id"`
+	Name     string    `json:"name"`
+	Owner    string    `json:"owner"`
+	Group    string    `json:"group,omitempty"`
+	Joined   time.Time `json:"joined,omitzero"`
+	Standing Standing  `json:"standing"`
+	// Why explains the standing in words.
+	Why             string    `json:"why"`
+	ConfirmedShards uint64    `json:"confirmed_shards"`
+	DroppedLeases   uint64    `json:"dropped_leases"`
+	Verdicts        []Verdict `json:"verdicts,omitempty"`
+	// Speed is measured on confirmed work, against an ordinary worker's 1.
+	Speed     float64 `json:"speed"`
+	Connected bool    `json:"connected"`
+	Slots     int     `json:"slots,omitempty"`
+	Version   string  `json:"version,omitempty"`
+	Platform  string  `json:"platform,omitempty"`
+}
+
+// A Verdict is a block on which a worker was outvoted.
+type Verdict struct {
+	Job        string    `json:"job"`
+	FirstShard uint64    `json:"first_shard"`
+	Shards     uint64    `json:"shards"`
+	Time       time.Time `json:"time"`
+}
+
+// WorkerPage is some of the workers, in the order in which they joined.
+type WorkerPage struct {
+	Workers []Worker `json:"workers"`
+	// Next, if not empty, is the [WorkerFilter.After] of the next page.
+	Next string `json:"next,omitempty"`
+}
+
+// WorkerFilter chooses workers to list. Empty fields choose all.
+type WorkerFilter struct {
+	Standing Standing
+	Owner    string
+	After    string
+	Limit    int
+}
+
+// Fleet is the workers in figures.
+type Fleet struct {
+	Enrolled  int `json:"enrolled"`
+	Connected int `json:"connected"`
+	// Standings counts enrolled workers. All that follows counts connected ones.
+	Standings map[Standing]int `json:"standings"`
+	Owners    int              `json:"owners"`
+	Slots     int              `json:"slots"`
+	Busy      int              `json:"busy"`
+	Versions  map[string]int   `json:"versions"`
+	Platforms map[string]int   `json:"platforms"`
+}
+
+// Fleet returns the fleet's figures. Any account may ask.
+func (c *Client) Fleet(ctx context.Context) (Fleet, error) {
+	return call[Fleet](ctx, c, request{method: http.MethodGet, path: "/fleet"})
+}
+
+// Workers lists workers. It is for operators, as are the other calls on workers.
+func (c *Client) Workers(ctx context.Context, f WorkerFilter) (WorkerPage, error) {
+	path := "/workers" + query("standing", f.Standing, "owner", f.Owner, "after", f.After, "limit", f.Limit)
+	return call[WorkerPage](ctx, c, request{method: http.MethodGet, path: path})
+}
+
+// Worker returns one worker's record.
+func (c *Client) Worker(ctx context.Context, id uint32) (Worker, error) {
+	return call[Worker](ctx, c, request{method: http.MethodGet, path: fmt.Sprintf("/workers/%d", id)})
+}
+
+// Ban shuts a worker out and voids its votes in unsealed jobs, or lets it back in.
+func (c *Client) Ban(ctx context.Context, id uint32, banned bool) (Worker, error) {
+	method := http.MethodDelete
+	if banned {
+		method = http.MethodPut
+	}
+	return call[Worker](ctx, c, request{method: method, path: fmt.Sprintf("/workers/%d/ban", id)})
+}

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A job as text fits one screen. All of it is in --json.
+const (
+	shownRows     = 3
+	shownColumns  = 6
+	shownLogLines = 15
+)
+
+// printJob prints a job as a command's result. A failed or cancelled one also makes the command fail.
+func printJob(cmd *cobra.Command, job client.Job) error {
+	if err := cli.Print(cmd, job, func(w io.Writer) { writeJob(w, job) }); err != nil {
+		return err
+	}
+	if job.Dispute != nil && cli.WantsJSON(cmd) {
+		warnOfDispute(cmd, job)
+	}
+	if err := job.Err(); err != nil {
+		return cli.AfterResult(err)
+	}
+	return nil
+}
+
+func warnOfDispute(cmd *cobra.Command, job client.Job) {
+	cmd.PrintErrf("warning: job %s is DISPUTED: %v\n", job.ID, job.Dispute)
+}
+
+// writeField writes one line of a record, unless it has no value.
+func writeField(w io.Writer, name, value string) {
+	if value != "" {
+		fmt.Fprintf(w, "%-14s %s\n", name, cli.Line(value))
+	}
+}
+
+func writeJob(w io.Writer, job client.Job) {
+	if job.ID != client.LocalID {
+		writeField(w, "job", job.ID)
+	}
+	writeField(w, "name", job.Name)
+	writeField(w, "state", describeState(job))
+	if job.Dispute != nil {
+		writeField(w, "DISPUTED", job.Dispute.String())
+	}
+	writeField(w, "shards", fmt.Sprintf("%s of %s, in %s runs", count(job.Progress()), count(job.Shards), count(job.Runs)))
+	writeField(w, "waiting", job.Waiting)
+	writeField(w, "labels", strings.Join(job.Labels, ", "))
+	writeField(w, "shared with", strings.Join(job.SharedWith, ", "))
+	writeField(w, "group", job.Group)
+	writeField(w, "extends", job.Extends)
+	if job.Priority != 0 {
+		writeField(w, "priority", fmt.Sprint(job.Priority))
+	}
+	writeField(w, "contract hash", job.ContractHash.String())
+	if job.State == client.Sealed {
+		writeField(w, "result hash", job.ResultHash.String())
+	}
+	if job.ProvisionalShards > 0 {
+		writeField(w, "provisional", fmt.Sprintf("these outputs cover only the first %s shards, and may change", count(job.ProvisionalShards)))
+	}
+	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {
+		writeTable(w, name, job.Outputs[name])
+	}
+	if log := strings.TrimRight(job.Log, "\n"); log != "" {
+		lines := strings.Split(cli.Lines(log), "\n")
+		fmt.Fprintf(w, "\nThe end of the shard's log:\n  | %s\n", strings.Join(lines[max(0, len(lines)-shownLogLines):], "\n  | "))
+	}
+}
+
+func describeState(job client.Job) string {
+	switch {
+	case job.State == client.Screened:
+		return "screened, NOT sealed: `tidepool seal " + job.ID + "` buys the missing votes"
+	case job.FailedShard != nil:
+		return fmt.Sprintf("failed at shard %d", *job.FailedShard)
+	case job.State == client.Running && job.SecondsLeft > 0:
+		return fmt.Sprintf("running, about %v left", roughly(job.SecondsLeft))
+	}
+	return string(job.State)
+}
+
+func writeTable(w io.Writer, name string, table reduce.Table) {
+	fmt.Fprintf(w, "\n%s (%d × %d)\n", cli.Line(name), table.Rows(), table.Length())
+	for row := range min(table.Rows(), shownRows) {
+		for column := range min(table.Length(), shownColumns) {
+			fmt.Fprint(w, "  ", table.Text(row, column))
+		}
+		if table.Length() > shownColumns {
+			fmt.Fprint(w, "  …")
+		}
+		fmt.Fprintln(w)
+	}
+	if table.Rows() > shownRows {
+		fmt.Fprintln(w, "  …")
+	}
+}
+
+func count[T int | uint64](n T) string { return humanize.Comma(int64(n)) }
+
+// roughly rounds a forecast up to whole seconds.
+func roughly(seconds float64) time.Duration {
+	const century = 100 * 365 * 24 * 3600 // a Duration holds less than three
+	return time.Duration(min(seconds, century)+1) * time.Second
+}
