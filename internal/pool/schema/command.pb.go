@@ -33,7 +33,7 @@ type Command struct {
 	//
 	//	*Command_Votes
 	//	*Command_Part
-	//	*Command_Fold
+	//	*Command_Folds
 	//	*Command_Finish
 	//	*Command_Fail
 	//	*Command_Chunk
@@ -128,10 +128,10 @@ func (x *Command) GetPart() *Part {
 	return nil
 }
 
-func (x *Command) GetFold() *Fold {
+func (x *Command) GetFolds() *Folds {
 	if x != nil {
-		if x, ok := x.Op.(*Command_Fold); ok {
-			return x.Fold
+		if x, ok := x.Op.(*Command_Folds); ok {
+			return x.Folds
 		}
 	}
 	return nil
@@ -329,8 +329,8 @@ type Command_Part struct {
 	Part *Part `protobuf:"bytes,4,opt,name=part,proto3,oneof"`
 }
 
-type Command_Fold struct {
-	Fold *Fold `protobuf:"bytes,5,opt,name=fold,proto3,oneof"`
+type Command_Folds struct {
+	Folds *Folds `protobuf:"bytes,5,opt,name=folds,proto3,oneof"`
 }
 
 type Command_Finish struct {
@@ -424,7 +424,7 @@ func (*Command_Votes) isCommand_Op() {}
 
 func (*Command_Part) isCommand_Op() {}
 
-func (*Command_Fold) isCommand_Op() {}
+func (*Command_Folds) isCommand_Op() {}
 
 func (*Command_Finish) isCommand_Op() {}
 
@@ -771,21 +771,71 @@ func (x *Part) GetData() []byte {
 	return nil
 }
 
-// Stores the value of one kept subtree.
-type Fold struct {
+// Stores the values of kept subtrees. One whose page has changed since is left out.
+type Folds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Page          uint32                 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
-	Value         *Tail                  `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	Pages         []*Fold                `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Folds) Reset() {
+	*x = Folds{}
+	mi := &file_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Folds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Folds) ProtoMessage() {}
+
+func (x *Folds) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Folds.ProtoReflect.Descriptor instead.
+func (*Folds) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Folds) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Folds) GetPages() []*Fold {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+type Fold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          uint32                 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Value         *Tail                  `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +847,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,14 +860,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Fold) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -832,13 +875,6 @@ func (x *Fold) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
-}
-
-func (x *Fold) GetHash() []byte {
-	if x != nil {
-		return x.Hash
-	}
-	return nil
 }
 
 func (x *Fold) GetValue() *Tail {
@@ -862,7 +898,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +910,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +923,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -929,7 +965,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +977,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +990,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -982,7 +1018,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1030,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1043,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -1041,7 +1077,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1089,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1102,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -1095,7 +1131,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1143,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1156,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -1155,7 +1191,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1203,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1216,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -1214,7 +1250,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1262,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1275,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -1267,7 +1303,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1315,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1328,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -1318,7 +1354,7 @@ type Gateways struct {
 
 func (x *Gateways) Reset() {
 	*x = Gateways{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1366,7 @@ func (x *Gateways) String() string {
 func (*Gateways) ProtoMessage() {}
 
 func (x *Gateways) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1379,7 @@ func (x *Gateways) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateways.ProtoReflect.Descriptor instead.
 func (*Gateways) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Gateways) GetNames() []string {
@@ -1357,13 +1393,13 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x8e\b\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x91\b\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
 	"\x05votes\x18\x03 \x01(\v2\x16.tidepool.schema.VotesH\x00R\x05votes\x12+\n" +
-	"\x04part\x18\x04 \x01(\v2\x15.tidepool.schema.PartH\x00R\x04part\x12+\n" +
-	"\x04fold\x18\x05 \x01(\v2\x15.tidepool.schema.FoldH\x00R\x04fold\x121\n" +
+	"\x04part\x18\x04 \x01(\v2\x15.tidepool.schema.PartH\x00R\x04part\x12.\n" +
+	"\x05folds\x18\x05 \x01(\v2\x16.tidepool.schema.FoldsH\x00R\x05folds\x121\n" +
 	"\x06finish\x18\x06 \x01(\v2\x17.tidepool.schema.FinishH\x00R\x06finish\x12+\n" +
 	"\x04fail\x18\a \x01(\v2\x15.tidepool.schema.FailH\x00R\x04fail\x12.\n" +
 	"\x05chunk\x18\n" +
@@ -1411,13 +1447,14 @@ const file_command_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x87\x01\n" +
-	"\x04Fold\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\rR\x04page\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04hash\x18\x04 \x01(\fR\x04hash\x12+\n" +
-	"\x05value\x18\x05 \x01(\v2\x15.tidepool.schema.TailR\x05value\"\x90\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"F\n" +
+	"\x05Folds\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12+\n" +
+	"\x05pages\x18\x02 \x03(\v2\x15.tidepool.schema.FoldR\x05pages\"a\n" +
+	"\x04Fold\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\rR\x04page\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
+	"\x05value\x18\x03 \x01(\v2\x15.tidepool.schema.TailR\x05value\"\x90\x01\n" +
 	"\x06Finish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
@@ -1463,63 +1500,65 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),    // 0: tidepool.schema.Command
 	(*Votes)(nil),      // 1: tidepool.schema.Votes
 	(*Vote)(nil),       // 2: tidepool.schema.Vote
 	(*Tail)(nil),       // 3: tidepool.schema.Tail
 	(*Part)(nil),       // 4: tidepool.schema.Part
-	(*Fold)(nil),       // 5: tidepool.schema.Fold
-	(*Finish)(nil),     // 6: tidepool.schema.Finish
-	(*Fail)(nil),       // 7: tidepool.schema.Fail
-	(*Chunk)(nil),      // 8: tidepool.schema.Chunk
-	(*Submit)(nil),     // 9: tidepool.schema.Submit
-	(*Configure)(nil),  // 10: tidepool.schema.Configure
-	(*Enrol)(nil),      // 11: tidepool.schema.Enrol
-	(*Ban)(nil),        // 12: tidepool.schema.Ban
-	(*Found)(nil),      // 13: tidepool.schema.Found
-	(*Gateways)(nil),   // 14: tidepool.schema.Gateways
-	(*Blob)(nil),       // 15: tidepool.schema.Blob
-	(*Account)(nil),    // 16: tidepool.schema.Account
-	(*Invitation)(nil), // 17: tidepool.schema.Invitation
-	(*Failure)(nil),    // 18: tidepool.schema.Failure
-	(*Result)(nil),     // 19: tidepool.schema.Result
-	(*Order)(nil),      // 20: tidepool.schema.Order
-	(*Settings)(nil),   // 21: tidepool.schema.Settings
+	(*Folds)(nil),      // 5: tidepool.schema.Folds
+	(*Fold)(nil),       // 6: tidepool.schema.Fold
+	(*Finish)(nil),     // 7: tidepool.schema.Finish
+	(*Fail)(nil),       // 8: tidepool.schema.Fail
+	(*Chunk)(nil),      // 9: tidepool.schema.Chunk
+	(*Submit)(nil),     // 10: tidepool.schema.Submit
+	(*Configure)(nil),  // 11: tidepool.schema.Configure
+	(*Enrol)(nil),      // 12: tidepool.schema.Enrol
+	(*Ban)(nil),        // 13: tidepool.schema.Ban
+	(*Found)(nil),      // 14: tidepool.schema.Found
+	(*Gateways)(nil),   // 15: tidepool.schema.Gateways
+	(*Blob)(nil),       // 16: tidepool.schema.Blob
+	(*Account)(nil),    // 17: tidepool.schema.Account
+	(*Invitation)(nil), // 18: tidepool.schema.Invitation
+	(*Failure)(nil),    // 19: tidepool.schema.Failure
+	(*Result)(nil),     // 20: tidepool.schema.Result
+	(*Order)(nil),      // 21: tidepool.schema.Order
+	(*Settings)(nil),   // 22: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
 	4,  // 1: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	5,  // 2: tidepool.schema.Command.fold:type_name -> tidepool.schema.Fold
-	6,  // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	7,  // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	8,  // 5: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	15, // 6: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	9,  // 7: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	10, // 8: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	11, // 9: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	16, // 10: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	17, // 11: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	12, // 12: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	13, // 13: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	14, // 14: tidepool.schema.Command.gateways:type_name -> tidepool.schema.Gateways
+	5,  // 2: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	7,  // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	8,  // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	9,  // 5: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	16, // 6: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	10, // 7: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	11, // 8: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	12, // 9: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	17, // 10: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	18, // 11: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	13, // 12: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	14, // 13: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	15, // 14: tidepool.schema.Command.gateways:type_name -> tidepool.schema.Gateways
 	2,  // 15: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	18, // 16: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	19, // 16: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
 	3,  // 17: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	3,  // 18: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	19, // 19: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	3,  // 20: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	18, // 21: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	20, // 22: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	21, // 23: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	21, // 24: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	16, // 25: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 18: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	3,  // 19: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	20, // 20: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	3,  // 21: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	19, // 22: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	21, // 23: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	22, // 24: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	22, // 25: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	17, // 26: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1531,7 +1570,7 @@ func file_command_proto_init() {
 	file_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Votes)(nil),
 		(*Command_Part)(nil),
-		(*Command_Fold)(nil),
+		(*Command_Folds)(nil),
 		(*Command_Finish)(nil),
 		(*Command_Fail)(nil),
 		(*Command_Chunk)(nil),
@@ -1559,7 +1598,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

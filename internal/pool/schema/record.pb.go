@@ -189,8 +189,10 @@ type Pool struct {
 	// Why the pool has stopped, if it has.
 	Halted string `protobuf:"bytes,4,opt,name=halted,proto3" json:"halted,omitempty"`
 	// The gateways that a new leader waits for.
-	Gateways      []string `protobuf:"bytes,5,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	HeartbeatMs   uint32   `protobuf:"varint,6,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	Gateways    []string `protobuf:"bytes,5,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	HeartbeatMs uint32   `protobuf:"varint,6,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	// The log index of the last command.
+	Applied       uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *Pool) GetGateways() []string {
 func (x *Pool) GetHeartbeatMs() uint32 {
 	if x != nil {
 		return x.HeartbeatMs
+	}
+	return 0
+}
+
+func (x *Pool) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
 	}
 	return 0
 }
@@ -1410,8 +1419,8 @@ func (x *Failure) GetText() []byte {
 // One kept subtree of a job, with the blocks that it was cut into.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The hash of its folded value, while that is current.
-	Folded []byte `protobuf:"bytes,1,opt,name=folded,proto3" json:"folded,omitempty"`
+	// Its value is in the store, and current.
+	Folded bool `protobuf:"varint,1,opt,name=folded,proto3" json:"folded,omitempty"`
 	// Counts changes to the answers beneath it, so that a stale fold is refused.
 	Version       uint64       `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Blocks        []*PageBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
@@ -1449,11 +1458,11 @@ func (*Page) Descriptor() ([]byte, []int) {
 	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Page) GetFolded() []byte {
+func (x *Page) GetFolded() bool {
 	if x != nil {
 		return x.Folded
 	}
-	return nil
+	return false
 }
 
 func (x *Page) GetVersion() uint64 {
@@ -1787,14 +1796,15 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xa3\x01\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xbd\x01\n" +
 	"\x04Pool\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06halted\x18\x04 \x01(\tR\x06halted\x12\x1a\n" +
 	"\bgateways\x18\x05 \x03(\tR\bgateways\x12!\n" +
-	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\"\x97\x01\n" +
+	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
+	"\aapplied\x18\a \x01(\x04R\aapplied\"\x97\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
@@ -1906,7 +1916,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04text\x18\x02 \x01(\fR\x04textB\b\n" +
 	"\x06_shard\"l\n" +
 	"\x04Page\x12\x16\n" +
-	"\x06folded\x18\x01 \x01(\fR\x06folded\x12\x18\n" +
+	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\"\xa7\x02\n" +
 	"\tPageBlock\x12\x14\n" +

@@ -30,6 +30,7 @@ func (m *Pool) CloneVT() *Pool {
 	r.Epoch = m.Epoch
 	r.Halted = m.Halted
 	r.HeartbeatMs = m.HeartbeatMs
+	r.Applied = m.Applied
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -401,12 +402,8 @@ func (m *Page) CloneVT() *Page {
 		return (*Page)(nil)
 	}
 	r := new(Page)
+	r.Folded = m.Folded
 	r.Version = m.Version
-	if rhs := m.Folded; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Folded = tmpBytes
-	}
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*PageBlock, len(rhs))
 		for k, v := range rhs {
@@ -555,6 +552,11 @@ func (m *Pool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Applied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.HeartbeatMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeartbeatMs))
@@ -1600,12 +1602,15 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Folded) > 0 {
-		i -= len(m.Folded)
-		copy(dAtA[i:], m.Folded)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Folded)))
+	if m.Folded {
 		i--
-		dAtA[i] = 0xa
+		if m.Folded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1931,6 +1936,9 @@ func (m *Pool) SizeVT() (n int) {
 	}
 	if m.HeartbeatMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeartbeatMs))
+	}
+	if m.Applied != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2356,9 +2364,8 @@ func (m *Page) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Folded)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.Folded {
+		n += 2
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -2666,6 +2673,25 @@ func (m *Pool) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeartbeatMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			m.Applied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Applied |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5358,10 +5384,10 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 2 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Folded", wireType)
 			}
-			var byteLen int
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5371,26 +5397,12 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Folded = append(m.Folded[:0], dAtA[iNdEx:postIndex]...)
-			if m.Folded == nil {
-				m.Folded = []byte{}
-			}
-			iNdEx = postIndex
+			m.Folded = bool(v != 0)
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

@@ -1,0 +1,82 @@
+package pool
+
+import (
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func (l *Ledger) configure(j *Job, change *schema.Configure) error {
+	settings, wanted := j.Settings.CloneVT(), change.Settings
+	for _, field := range change.Fields {
+		switch field {
+		case "name":
+			settings.Name = wanted.GetName()
+		case "labels":
+			settings.Labels = wanted.GetLabels()
+		case "shared_with":
+			settings.SharedWith = wanted.GetSharedWith()
+		case "priority":
+			settings.Priority = wanted.GetPriority()
+		case "paused":
+			if !j.Running() {
+				return refuse("job %s has ended", JobName(j.ID()))
+			}
+			settings.Paused = wanted.GetPaused()
+		case "report":
+			settings.Report = wanted.GetReport()
+			if !isHash(settings.Report) || l.blobs[contract.Hash(settings.Report)] == nil {
+				return refuse("the report has not been uploaded")
+			}
+		default:
+			return refuse("a job has no setting %q", field)
+		}
+	}
+	j.Settings = settings
+	l.announce(j)
+	return nil
+}
+
+func (l *Ledger) cancel(j *Job) error {
+	switch j.State {
+	case schema.State_STATE_RUNNING:
+		l.end(j, schema.State_STATE_CANCELLED)
+	case schema.State_STATE_CANCELLED:
+	default:
+		return refuse("job %s has already ended", JobName(j.ID()))
+	}
+	return nil
+}
+
+func (l *Ledger) delete(j *Job) error {
+	if j.Running() {
+		return refuse("job %s is running: cancel it first", JobName(j.ID()))
+	}
+	for _, other := range l.remembered {
+		if other.Order.Extends == j.ID() && other.keepsValues() {
+			return refuse("job %s extends job %s, and is not sealed yet", JobName(other.ID()), JobName(j.ID()))
+		}
+	}
+	l.end(j, schema.State_STATE_DELETED)
+	j.Contract = nil
+	j.Job = &schema.Job{
+		Order:    &schema.Order{Id: j.ID(), Analyst: j.Order.Analyst, Key: j.Order.Key},
+		Settings: &schema.Settings{},
+		Serial:   j.Serial, State: j.State, Ended: j.Ended, VotesDropped: true,
+	}
+	return nil
+}
+
+// raiseAssurance reopens the blocks of a screening job that have no quorum.
+func (l *Ledger) raiseAssurance(j *Job) error {
+	if !j.mayHaveResult() {
+		return refuse("job %s ended without a result", JobName(j.ID()))
+	}
+	if !j.screening() {
+		return nil
+	}
+	j.Order.Assurance = schema.Assurance_ASSURANCE_STANDARD
+	j.State, j.Ended, j.Result = schema.State_STATE_RUNNING, 0, nil
+	l.reviewWhere(j, func(*block) bool { return true })
+	l.announce(j)
+	return nil
+}

@@ -1,0 +1,158 @@
+package pool
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// ErrStale refuses a fold or a finish that was worked out before an answer changed.
+var ErrStale error = Refusal("the job's answers have changed")
+
+func (l *Ledger) storeTail(key []byte, tail *schema.Tail) {
+	l.store.Set(PartKey(key, tail.GetNumber()), tail.GetData())
+}
+
+func (l *Ledger) storePart(j *Job, part *schema.Part) error {
+	if !j.keepsValues() {
+		return ErrStale
+	}
+	l.store.Set(PartKey(part.Key, part.Number), part.Data)
+	return nil
+}
+
+func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) error {
+	for _, fold := range folds.Pages {
+		if !j.Running() || int(fold.Page) >= len(j.pages) {
+			return ErrStale
+		}
+		if p := j.pages[fold.Page]; p.foldable() && p.version == fold.Version {
+			l.thaw(p)
+			p.setFolded(true)
+			l.storeTail(j.KeptKey(p.number), fold.Value)
+		}
+	}
+	return nil
+}
+
+func (p *page) foldable() bool { return !p.folded && p.valued == p.span.Size() }
+
+// complete reports whether every block has its votes, and every page its value.
+func (j *Job) complete() bool {
+	return j.Running() && j.settled == j.Contract.Shards && j.folded == len(j.pages)
+}
+
+// version changes whenever any of the job's answers does.
+func (j *Job) version() uint64 {
+	var sum uint64
+	for _, p := range j.pages {
+		sum += p.version
+	}
+	return sum
+}
+
+func (l *Ledger) finish(j *Job, finish *schema.Finish) error {
+	if !j.complete() || j.version() != finish.Version || j.screening() != (len(finish.Result.GetSeal()) == 0) {
+		return ErrStale
+	}
+	l.storeTail(j.RootKey(), finish.Root)
+	j.Result = finish.Result.CloneVT()
+	if j.screening() {
+		l.end(j, schema.State_STATE_SCREENED)
+	} else {
+		l.end(j, schema.State_STATE_SEALED)
+	}
+	return nil
+}
+
+func (l *Ledger) fail(j *Job, failure *schema.Failure) error {
+	if !j.Running() {
+		return ErrStale
+	}
+	j.Failure = failure.CloneVT()
+	l.end(j, schema.State_STATE_FAILED)
+	return nil
+}
+
+// end moves a job to a final state, and lets go of what that state does not need.
+func (l *Ledger) end(j *Job, state schema.State) {
+	j.State, j.Ended, j.Settings.Paused = state, l.time, false
+	l.announce(j)
+	if !j.keepsValues() {
+		l.store.DeletePrefix(numberKey(valueKind, j.Serial))
+	}
+	if !j.mayHaveResult() {
+		l.store.DeletePrefix(numberKey(keptKind, j.Serial))
+		l.store.DeletePrefix(j.RootKey())
+		l.dropVotes(j)
+	}
+
+	room := l.rules.RecheckBlocks
+	for _, old := range slices.Backward(slices.Clone(l.remembered)) {
+		if old.sealed() {
+			if room -= old.blocks + len(old.pages); room < 0 {
+				l.dropVotes(old)
+			}
+		}
+	}
+}
+
+func (l *Ledger) dropVotes(j *Job) {
+	if j.VotesDropped {
+		return
+	}
+	j.VotesDropped, j.pages, j.votedIn, j.lowestFailure = true, nil, nil, nil
+	l.remembered = slices.DeleteFunc(l.remembered, func(other *Job) bool { return other == j })
+	l.unsaved.forgotten = append(l.unsaved.forgotten, j)
+	l.saveJob(j)
+}
+
+func settledOnFailure(b *block) bool { return b.Settled && !hasValue(b) }
+
+// noteFailure keeps lowestFailure right after a review of b.
+func (j *Job) noteFailure(b *block) {
+	switch {
+	case settledOnFailure(b) && (j.lowestFailure == nil || b.Start < j.lowestFailure.Start):
+		j.lowestFailure = b
+	case !settledOnFailure(b) && j.lowestFailure != nil && b.Start == j.lowestFailure.Start:
+		j.findLowestFailure()
+	}
+}
+
+func (j *Job) findLowestFailure() {
+	j.lowestFailure = nil
+	for _, p := range j.pages {
+		if p.folded {
+			continue
+		}
+		if at := slices.IndexFunc(p.blocks(), settledOnFailure); at >= 0 {
+			j.lowestFailure = p.blocks()[at]
+			return
+		}
+	}
+}
+
+// failIfDecided fails a job once all the shards below a failing one are settled.
+// It then names the lowest failing shard, whatever order the answers came in.
+func (l *Ledger) failIfDecided(j *Job) {
+	if j.lowestFailure == nil || !j.Running() {
+		return
+	}
+	last := j.pageOf(j.lowestFailure.Start)
+	if slices.ContainsFunc(j.pages[:last.number], func(p *page) bool { return p.settled < p.span.Size() }) {
+		return
+	}
+	next := last.span.Start
+	for _, b := range last.blocks() {
+		if b.Start != next || !b.Settled {
+			return
+		}
+		if !hasValue(b) {
+			j.Failure = &schema.Failure{Shard: winnerOf(b).Failure.Shard, Text: bytes.Clone(winnerOf(b).Failure.Text)}
+			l.end(j, schema.State_STATE_FAILED)
+			return
+		}
+		next = spanOf(b).End()
+	}
+}

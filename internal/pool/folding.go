@@ -1,0 +1,90 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A Piece is a subtree whose value is in the store.
+type Piece struct {
+	Span reduce.Block
+	Key  []byte
+}
+
+// A FoldPlan lists the values that make up one kept subtree. The ledger never
+// reads values, so the leader folds them and proposes the result.
+type FoldPlan struct {
+	Page    int
+	Version uint64
+	Span    reduce.Block
+	Pieces  []Piece
+}
+
+// FoldPlans returns up to limit pages of a running job that are ready to be folded.
+func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
+	var plans []FoldPlan
+	var inherited []Piece
+	if parent := l.Job(j.Order.Extends); parent != nil && j.Running() {
+		inherited = parent.KeptPieces()
+	}
+	for _, p := range j.pages {
+		if !j.Running() || len(plans) == limit {
+			break
+		}
+		if !p.foldable() {
+			continue
+		}
+		plan := FoldPlan{Page: p.number, Version: p.version, Span: p.span}
+		for _, b := range p.blocks() {
+			if b.Inherited {
+				at, _ := slices.BinarySearchFunc(inherited, b.Start, func(piece Piece, start uint64) int {
+					return cmp.Compare(piece.Span.Start, start)
+				})
+				plan.Pieces = append(plan.Pieces, inherited[at])
+			} else {
+				plan.Pieces = append(plan.Pieces, Piece{spanOf(b), j.ValueKey(b.Start, contract.Hash(winnerOf(b).Hash))})
+			}
+		}
+		plans = append(plans, plan)
+	}
+	return plans
+}
+
+// KeptPieces returns the job's first kept subtrees, as far as they are all
+// folded. For a job that has a result, that is all of them.
+func (j *Job) KeptPieces() []Piece {
+	if !j.mayHaveResult() {
+		return nil
+	}
+	var pieces []Piece
+	for number, span := range reduce.Kept(j.Contract) {
+		if j.Running() && !j.pages[number].folded {
+			break
+		}
+		pieces = append(pieces, Piece{span, j.KeptKey(number)})
+	}
+	return pieces
+}
+
+// Complete reports whether a running job has all its votes and folds, and the
+// version that a Finish must carry.
+func (j *Job) Complete() (version uint64, complete bool) {
+	if !j.complete() {
+		return 0, false
+	}
+	return j.version(), true
+}
+
+// Unsettled returns how many of the job's shards still lack votes, rechecks included.
+func (j *Job) Unsettled() uint64 {
+	if j.VotesDropped {
+		return 0
+	}
+	return j.Contract.Shards - j.settled
+}
+
+// QuorumRaised reports whether so many trusted workers were caught in the job that it now takes a full quorum.
+func (l *Ledger) QuorumRaised(j *Job) bool { return len(j.LostGambles) >= l.rules.GambleLimit }

@@ -1,0 +1,160 @@
+package pool
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A Job is one submission, and how far it has come.
+type Job struct {
+	*schema.Job
+	// Contract is nil once the job is deleted. It never changes, so callers may keep it.
+	Contract *contract.Contract
+
+	// The rest is empty once VotesDropped.
+	pages   []*page
+	votedIn map[WorkerID][]uint16 // pages, so that a catch need not search them all
+	blocks  int
+	settled uint64 // shards in blocks that are settled now
+	folded  int    // pages
+	// lowestFailure is the first block that is settled on a failure.
+	lowestFailure *block
+
+	unsaved bool
+}
+
+type submissionKey struct{ analyst, key string }
+
+// JobName returns a job's id as users see it.
+func JobName(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+// ParseJobName is the inverse of [JobName].
+func ParseJobName(name string) (uint64, error) {
+	id, err := strconv.ParseUint(name, 16, 64)
+	if err != nil {
+		return 0, ErrNoSuchJob
+	}
+	return id, nil
+}
+
+// ID returns the job's id.
+func (j *Job) ID() uint64 { return j.Order.Id }
+
+// Running reports whether the job has yet to end. It may be paused.
+func (j *Job) Running() bool { return j.State == schema.State_STATE_RUNNING }
+
+func (j *Job) sealed() bool { return j.State == schema.State_STATE_SEALED }
+
+// keepsValues reports whether the job's blocks may still be folded.
+func (j *Job) keepsValues() bool { return j.Running() || j.State == schema.State_STATE_SCREENED }
+
+func (j *Job) mayHaveResult() bool { return j.keepsValues() || j.sealed() }
+
+// Job returns the job with an id, or nil. A deleted job keeps only its id, analyst and key.
+func (l *Ledger) Job(id uint64) *Job { return l.jobsByID[id] }
+
+// JobByKey returns the job that an analyst submitted with a key, or nil.
+func (l *Ledger) JobByKey(analyst, key string) *Job { return l.jobsByKey[submissionKey{analyst, key}] }
+
+// Jobs returns all jobs, deleted ones too, in order of submission.
+func (l *Ledger) Jobs() []*Job { return l.jobs }
+
+func newJob(r *schema.Job) (*Job, error) {
+	j := &Job{Job: r}
+	if r.State == schema.State_STATE_DELETED {
+		return j, nil
+	}
+	var err error
+	if j.Contract, err = contract.Decode(r.Order.GetContract()); err != nil {
+		return nil, err
+	}
+	if !r.VotesDropped {
+		j.votedIn = map[WorkerID][]uint16{}
+		for number, span := range reduce.Kept(j.Contract) {
+			j.pages = append(j.pages, &page{job: j, number: number, span: span, record: &schema.Page{}})
+		}
+	}
+	return j, nil
+}
+
+func (l *Ledger) indexJob(j *Job) {
+	l.jobs = append(l.jobs, j)
+	l.jobsByID[j.ID()] = j
+	if j.Order.Key != "" {
+		l.jobsByKey[submissionKey{j.Order.Analyst, j.Order.Key}] = j
+	}
+	if !j.VotesDropped {
+		l.remembered = append(l.remembered, j)
+	}
+}
+
+func compareSerial(j *Job, serial uint64) int { return cmp.Compare(j.Serial, serial) }
+
+func (l *Ledger) submit(submit *schema.Submit) error {
+	order := submit.Order
+	if earlier := l.JobByKey(order.GetAnalyst(), order.GetKey()); earlier != nil {
+		if earlier.Contract != nil && !slices.Equal(earlier.Order.Contract, order.Contract) {
+			return refuse("the key %q was used for job %s, which has another contract", order.Key, JobName(earlier.ID()))
+		}
+		l.outcome.Job = earlier.ID()
+		return nil
+	}
+	if order.GetId() == 0 || l.Job(order.Id) != nil || !isHash(order.SubmittedKernel) {
+		return refuse("a job needs a new id, and the hash of its kernel as submitted")
+	}
+	settings := cmp.Or(submit.Settings, &schema.Settings{})
+	j, err := newJob(&schema.Job{Order: order, Settings: settings, Serial: l.index, Submitted: l.time})
+	if err != nil {
+		return Refusal(err.Error())
+	}
+	for _, hash := range j.blobsInUse() {
+		if l.blobs[hash] == nil {
+			return refuse("the file with hash %s has not been uploaded", hash)
+		}
+	}
+	if order.Extends != 0 {
+		if err := l.withJob(order.Extends, func(parent *Job) error { return l.inherit(j, parent) }); err != nil {
+			return err
+		}
+	}
+	l.indexJob(j)
+	l.announce(j)
+	l.outcome.Job = j.ID()
+	return nil
+}
+
+// inherit settles the first shards of j with the kept subtrees of a sealed job.
+func (l *Ledger) inherit(j, parent *Job) error {
+	longer := *parent.Contract
+	longer.Shards = j.Contract.Shards
+	switch name := JobName(parent.ID()); {
+	case !parent.sealed() || parent.Dispute != nil:
+		return refuse("job %s must be sealed, and not disputed, to be extended", name)
+	case j.Contract.Shards <= parent.Contract.Shards:
+		return refuse("job %s already has %d shards", name, parent.Contract.Shards)
+	case longer.Hash() != j.Contract.Hash():
+		return refuse("an extension may differ from job %s only in its shards", name)
+	case j.strict() && !parent.strict():
+		return refuse("job %s was not run at strict assurance, so its extension cannot be", name)
+	}
+	for _, span := range reduce.Kept(parent.Contract) {
+		p := j.pageOf(span.Start)
+		b := p.cut(span)
+		b.Inherited, b.Settled, b.Accepted, b.Screened = true, true, true, true
+		p.count(b, +1)
+		l.savePage(p)
+	}
+	j.Accepted, j.Screened = parent.Contract.Shards, parent.Contract.Shards
+	j.ShardSeconds, j.TimedShards = parent.ShardSeconds, parent.TimedShards
+	return nil
+}
+
+func (j *Job) strict() bool { return j.Order.Assurance == schema.Assurance_ASSURANCE_STRICT }
+
+func (j *Job) screening() bool { return j.Order.Assurance == schema.Assurance_ASSURANCE_SCREENING }

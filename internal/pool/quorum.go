@@ -1,0 +1,92 @@
+package pool
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A tally is how near one of a block's answers is to winning.
+type tally struct {
+	// first is the earliest standing vote for the answer. It is nil if no vote stands.
+	first *vote
+	// missing is how many more matching votes would make a quorum.
+	missing int
+	// needsTrusted says that so few will do only if they come from trusted workers.
+	needsTrusted bool
+	// settled says that the answer meets the job's assurance.
+	settled bool
+}
+
+func (t tally) hasQuorum() bool { return t.first != nil && t.missing == 0 }
+
+// stands reports whether a vote counts. Catching or banning a worker voids all that it had cast.
+func (l *Ledger) stands(v *vote) bool { return v.Index > l.voter(v).voidThrough() }
+
+func (l *Ledger) voter(v *vote) *Worker { return l.workers[v.Worker-1] }
+
+// confirms reports whether v backs first. It must have been drawn after first
+// was committed: a liar has to gamble before it can know who will check it.
+func confirms(v, first *vote) bool {
+	return v != first && v.Answer == first.Answer && v.Drawn >= first.Index
+}
+
+// tally returns the count of the answer that is nearest to a quorum.
+func (l *Ledger) tally(j *Job, b *block) tally {
+	best := tally{missing: 1}
+	for answer := range b.Answers {
+		at := slices.IndexFunc(b.Votes, func(v *vote) bool { return int(v.Answer) == answer && l.stands(v) })
+		if at < 0 {
+			continue
+		}
+		if t := l.tallyAnswer(j, b, b.Votes[at]); best.first == nil || t.missing < best.missing {
+			best = t
+		}
+	}
+	return best
+}
+
+func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
+	// Each owner counts once on each side.
+	var backerSpace, dissenterSpace [8]uint32
+	backers, dissenters := append(backerSpace[:0], l.voter(first).Owner), dissenterSpace[:0]
+	trustedBacker := false
+	for _, v := range b.Votes {
+		switch owner := l.voter(v).Owner; {
+		case !l.stands(v):
+		case v.Answer != first.Answer && !slices.Contains(dissenters, owner):
+			dissenters = append(dissenters, owner)
+		case confirms(v, first) && !slices.Contains(backers, owner):
+			backers = append(backers, owner)
+			trustedBacker = trustedBacker || v.Trusted
+		}
+	}
+
+	t := tally{first: first}
+	quorum := fullQuorum
+	reliable := first.Trusted && !j.strict() && !l.underAttack(j, first)
+	if reliable && (trustedBacker || len(backers) == 1) {
+		quorum, t.needsTrusted = trustedQuorum, !trustedBacker
+	}
+	t.missing = max(0, quorum+len(dissenters)-len(backers))
+
+	runsAlone := j.screening() && first.Trusted && len(dissenters) == 0 &&
+		b.Answers[first.Answer].Failure == nil && !l.spotChecked(j, b)
+	t.settled = t.missing == 0 || runsAlone
+	return t
+}
+
+// underAttack reports whether the job's plotters, if it has any, had used up
+// their tries before this first vote. It goes by when gambles were made, not by
+// when they were found out, so gambling all at once gains nothing.
+func (l *Ledger) underAttack(j *Job, first *vote) bool {
+	return len(j.LostGambles) >= l.rules.GambleLimit && first.Index >= j.LostGambles[l.rules.GambleLimit-1]
+}
+
+// spotChecked picks blocks by the pool's secret, so no worker can tell which.
+func (l *Ledger) spotChecked(j *Job, b *block) bool {
+	var text [16]byte
+	binary.BigEndian.PutUint64(text[:8], j.ID())
+	binary.BigEndian.PutUint64(text[8:], b.Start)
+	l.secret.Encrypt(text[:], text[:])
+	return binary.BigEndian.Uint64(text[:])%l.rules.SpotCheckEvery == 0
+}

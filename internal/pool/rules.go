@@ -1,0 +1,40 @@
+package pool
+
+// Rules are the numbers of the trust rules. All coordinators must use the same:
+// only a simulator that compares policies departs from [DefaultRules].
+type Rules struct {
+	// TrustStreak confirmed blocks in a row make a worker trusted. Each standing
+	// verdict against its owner adds as many again, up to maxOwnerPenalty times.
+	TrustStreak int64
+	// After GambleLimit trusted first voters have been caught in a job, its later
+	// first votes need a full quorum. Plotters get that many tries at a job.
+	GambleLimit int
+	// A screening job sends one in SpotCheckEvery of trusted workers' blocks to a quorum.
+	SpotCheckEvery uint64
+	// ProbationShards is how many known answers in a row a caught worker must get
+	// right to vote again. It doubles with each further verdict.
+	ProbationShards uint64
+	// RecheckBlocks bounds the blocks of sealed jobs whose votes are remembered,
+	// at about 100 bytes each. The oldest jobs' votes go first.
+	RecheckBlocks int
+}
+
+// DefaultRules are the rules of every real pool.
+func DefaultRules() Rules {
+	return Rules{
+		TrustStreak:     10,
+		GambleLimit:     8,
+		SpotCheckEvery:  16,
+		ProbationShards: 500,
+		RecheckBlocks:   3_000_000,
+	}
+}
+
+const (
+	// trustedQuorum matching votes suffice from trusted workers, and fullQuorum from any.
+	trustedQuorum = 2
+	fullQuorum    = 3
+
+	maxOwnerPenalty       = 10
+	maxProbationDoublings = 10
+)

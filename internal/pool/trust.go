@@ -1,0 +1,164 @@
+package pool
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// Standing is how far a worker's votes are believed.
+type Standing string
+
+// The standings.
+const (
+	Novice  Standing = "novice"
+	Trusted Standing = "trusted"
+	Caught  Standing = "caught"
+	Banned  Standing = "banned"
+)
+
+// A catch is a verdict that has just been given.
+type catch struct {
+	worker *Worker
+	blockRef
+}
+
+// Standing returns the worker's standing now.
+func (l *Ledger) Standing(w *Worker) Standing {
+	switch {
+	case w.Banned:
+		return Banned
+	case w.Probation > 0:
+		return Caught
+	case w.CurrentStreak() >= l.StreakNeeded(w):
+		return Trusted
+	}
+	return Novice
+}
+
+// StreakNeeded returns how many confirmed blocks in a row make the worker trusted.
+func (l *Ledger) StreakNeeded(w *Worker) int64 {
+	return l.rules.TrustStreak * int64(1+min(w.owner.Catches, maxOwnerPenalty))
+}
+
+// CurrentStreak returns its confirmed blocks in a row since any worker of its owner was last caught.
+func (w *Worker) CurrentStreak() int64 {
+	if w.LastConfirmed <= w.owner.LastCatch {
+		return 0
+	}
+	return w.Streak
+}
+
+func (w *Worker) mayVote() bool { return !w.Banned && w.Probation == 0 }
+
+// voidThrough returns the last log index at which the worker's votes are void.
+func (w *Worker) voidThrough() uint64 {
+	if len(w.Verdicts) == 0 {
+		return w.BannedAt
+	}
+	return max(w.BannedAt, w.Verdicts[len(w.Verdicts)-1].Index)
+}
+
+// judge rewards and convicts the voters of a block that has a quorum.
+func (l *Ledger) judge(j *Job, b *block) {
+	span := spanOf(b)
+	// Voters are judged together: a verdict must not turn the next vote into the first.
+	first := b.Votes[slices.IndexFunc(b.Votes, l.stands)]
+	for _, v := range b.Votes {
+		switch w, right := l.voter(v), v.Answer == b.Winner-1; {
+		case right && !l.stands(v):
+			l.acquit(w, j, span)
+		case right && !v.Credited:
+			v.Credited = true
+			l.credit(w, span)
+		case !right && l.stands(v):
+			if v == first && v.Trusted && !j.sealed() {
+				l.noteLostGamble(j, v)
+			}
+			l.convict(w, j, span)
+		}
+	}
+}
+
+func (l *Ledger) credit(w *Worker, span reduce.Block) {
+	w.Streak, w.LastConfirmed = w.CurrentStreak()+1, l.index
+	w.ConfirmedShards += span.Size()
+	l.saveWorker(w)
+}
+
+// noteDrop makes a worker a novice until another of its blocks is confirmed.
+// That is nothing to a laptop that gives its leases back, but novices are seldom
+// drawn to confirm, so nobody can leaf through leases for a friend's block.
+func (l *Ledger) noteDrop(w *Worker) {
+	w.Streak = max(0, min(w.Streak, l.StreakNeeded(w))-1)
+	w.DroppedLeases++
+	l.saveWorker(w)
+}
+
+func (l *Ledger) convict(w *Worker, j *Job, span reduce.Block) {
+	w.Verdicts = append(w.Verdicts, &schema.Verdict{
+		Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: l.index, Time: l.time,
+	})
+	w.Streak, w.Probation = 0, l.fullProbation(w)
+	w.owner.Catches++
+	w.owner.LastCatch = l.index
+	l.saveWorker(w)
+	l.saveOwner(w.Owner)
+	l.reviewVotesOf(w)
+	l.outcome.caught = append(l.outcome.caught, catch{w, blockRef{j, span}})
+}
+
+// acquit lifts the verdict, if any, that a worker got on a block where it has proved right.
+func (l *Ledger) acquit(w *Worker, j *Job, span reduce.Block) {
+	at := slices.IndexFunc(w.Verdicts, func(v *schema.Verdict) bool { return v.Job == j.ID() && v.Start == span.Start })
+	if at < 0 {
+		return
+	}
+	if at == len(w.Verdicts)-1 {
+		w.Probation = 0
+	}
+	w.Verdicts = slices.Delete(w.Verdicts, at, at+1)
+	w.owner.Catches--
+	l.saveWorker(w)
+	l.saveOwner(w.Owner)
+	l.reviewVotesOf(w)
+}
+
+func (l *Ledger) fullProbation(w *Worker) uint64 {
+	return l.rules.ProbationShards << min(len(w.Verdicts)-1, maxProbationDoublings)
+}
+
+// serveProbation counts a caught worker's answer on a block whose answer is known.
+func (l *Ledger) serveProbation(w *Worker, span reduce.Block, right bool) {
+	if right {
+		w.Probation -= min(w.Probation, span.Size())
+	} else {
+		w.Probation = l.fullProbation(w)
+	}
+	l.saveWorker(w)
+}
+
+// reviewVotesOf has every remembered block that the worker voted on counted again.
+func (l *Ledger) reviewVotesOf(w *Worker) {
+	for _, j := range l.remembered {
+		for _, number := range slices.Compact(slices.Sorted(slices.Values(j.votedIn[w.ID]))) {
+			l.reviewInPage(j.pages[number], func(b *block) bool { return voteBy(b, w) != nil })
+		}
+	}
+}
+
+func (l *Ledger) noteLostGamble(j *Job, v *vote) {
+	at, _ := slices.BinarySearch(j.LostGambles, v.Index)
+	if at >= l.rules.GambleLimit {
+		return
+	}
+	j.LostGambles = slices.Insert(j.LostGambles, at, v.Index)
+	j.LostGambles = j.LostGambles[:min(len(j.LostGambles), l.rules.GambleLimit)]
+	l.saveJob(j)
+	if len(j.LostGambles) == l.rules.GambleLimit && !j.strict() {
+		l.reviewWhere(j, func(b *block) bool {
+			return len(b.Votes) > 0 && l.underAttack(j, b.Votes[len(b.Votes)-1])
+		})
+	}
+}
