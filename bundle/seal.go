@@ -12,6 +12,7 @@ import (
 	"unicode"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const (
@@ -154,4 +155,24 @@ func verifySeal(text, signature []byte) (Seal, error) {
 		return Seal{}, refuse(signaturePart, "is not the pool's signature of %s: one of them was altered", sealPart)
 	}
 	return seal, nil
+}
+
+// SealOf returns the hashes of a seal, given each kept subtree's encoded value. The caller adds the labels.
+func SealOf(c *contract.Contract, submitted contract.Hash, values [][]byte) (Seal, error) {
+	kept := reduce.Kept(c)
+	if len(values) != len(kept) {
+		return Seal{}, fmt.Errorf("the job keeps %d subtrees, not %d", len(kept), len(values))
+	}
+	folder, hashes := reduce.NewFolder(c, 0), make([]contract.Hash, len(kept))
+	for i, block := range kept {
+		if err := folder.AddEncoded(block, values[i]); err != nil {
+			return Seal{}, err
+		}
+		hashes[i] = contract.HashOf(values[i])
+	}
+	root, err := folder.Value()
+	if err != nil {
+		return Seal{}, err
+	}
+	return Seal{Contract: c.Hash(), Submitted: submitted, Subtrees: SubtreesHash(hashes), Result: reduce.ResultHash(c, root)}, nil
 }

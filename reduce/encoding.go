@@ -16,7 +16,7 @@ var errCutShort = errors.New("is cut short")
 //	top and concat: the number of rows, as an i64
 //	every value, row by row: an f64 as 8 little-endian bytes, an i64 as a varint
 func (v *Value) Encode() []byte {
-	const typicalBytes = 6
+	const typicalBytes = 5
 	size := 0
 	for _, t := range v.tables {
 		size += (len(t.words) + 1) * typicalBytes
@@ -29,14 +29,23 @@ func (v *Value) appendEncoding(out []byte) []byte {
 		if !v.outputs[i].Reduce.OneRow() {
 			out = binary.AppendVarint(out, int64(t.Rows()))
 		}
-		if t.typ == contract.F64 {
-			for _, word := range t.words {
-				out = binary.LittleEndian.AppendUint64(out, word)
-			}
-			continue
+		out = t.appendValues(out)
+	}
+	return out
+}
+
+func (t *Table) appendValues(out []byte) []byte {
+	if t.typ == contract.F64 {
+		for _, word := range t.words {
+			out = binary.LittleEndian.AppendUint64(out, word)
 		}
-		for j := range t.words {
-			out = t.integer(j).appendVarint(out)
+		return out
+	}
+	for i := 0; i < len(t.words); i++ {
+		var count int
+		out, count = appendShortVarints(out, t.words[i:], t.highs[min(i, len(t.highs)):])
+		if i += count; i < len(t.words) {
+			out = t.integer(i).appendVarint(out)
 		}
 	}
 	return out

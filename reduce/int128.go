@@ -46,6 +46,26 @@ func (n int128) appendVarint(out []byte) []byte {
 	return binary.AppendUvarint(out, low)
 }
 
+// appendShortVarints is the fast path of [int128.appendVarint]: it writes values
+// while they take at most 8 bytes. highs is empty if all are 64-bit.
+func appendShortVarints(out []byte, lows []uint64, highs []int64) (_ []byte, count int) {
+	for i, low := range lows {
+		sign := int64(low) >> 63
+		word := low<<1 ^ uint64(sign)
+		if word>>56 != 0 || i < len(highs) && highs[i] != sign {
+			return out, i
+		}
+		// Open a gap after every 7 bits, in halves.
+		word = word&0x000000000fffffff | word&0x00fffffff0000000<<4
+		word = word&0x00003fff00003fff | word&0x0fffc0000fffc000<<2
+		word = word&0x007f007f007f007f | word&0x3f803f803f803f80<<1
+		last := (bits.Len64(word|1) - 1) >> 3
+		word |= 0x8080808080808080 & (1<<(8*last&63) - 1)
+		out = binary.LittleEndian.AppendUint64(out, word)[:len(out)+last+1]
+	}
+	return out, len(lows)
+}
+
 // readVarint reads one number in its shortest form.
 func readVarint(encoded []byte) (n int128, size int, err error) {
 	var high, low uint64
