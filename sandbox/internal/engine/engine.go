@@ -1,0 +1,82 @@
+// Package engine runs admitted modules on wasmtime or wazero.
+//
+// Every run is a new instance, so globals, tables and segments are fresh by
+// construction. Only the address range of its memory is used again.
+package engine
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/linear"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+)
+
+// A Kernel is a compiled module. It may run on many machines at once.
+type Kernel interface {
+	// NewMachine returns a place to run it, with a memory limit of so many pages.
+	NewMachine(system *wasi.System, pages uint32) (Machine, error)
+	// Close frees the machine code. Its machines must be closed.
+	Close()
+}
+
+// A Machine holds one run at a time.
+type Machine interface {
+	// Reset wipes the memory, gives it the module's first size, and forgets Stop.
+	Reset(pages uint32) error
+	// Run calls _start in a new instance. An error that is not a [Trap] is the
+	// host's fault, unless the run was stopped or the system ended it.
+	Run() (rewrite.Status, error)
+	// Stop makes Run return soon. A run that is just starting may miss it, so
+	// call it until Run returns.
+	Stop()
+	Close()
+}
+
+// A Trap is a fault of the kernel. The kinds are coarse enough that all engines agree.
+type Trap string
+
+func (t Trap) Error() string { return string(t) }
+
+const (
+	trapUnreachable Trap = "trapped: reached unreachable code"
+	trapMemory      Trap = wasi.OutOfBounds
+	trapTable       Trap = "trapped: bad indirect call or table access"
+	trapInteger     Trap = "trapped: integer division by zero, overflow or bad conversion"
+)
+
+var errUnwound = errors.New("a host call unwound the kernel")
+
+// machine is the part of a [Machine] that both engines share.
+type machine struct {
+	system  *wasi.System
+	memory  *linear.Memory
+	pages   uint32
+	stopped atomic.Bool
+}
+
+func (m *machine) Reset(pages uint32) error {
+	m.stopped.Store(false)
+	return m.memory.Reset(int(pages) * wasm.PageBytes)
+}
+
+func (m *machine) call(index int, args *wasi.Args) (errno wasi.Errno, goOn bool) {
+	if m.stopped.Load() {
+		return 0, false
+	}
+	return m.system.Call(index, m.memory.Bytes(), args)
+}
+
+// Signature returns the WebAssembly type of a WASI call.
+func Signature(call wasi.Call) wasm.Signature {
+	var s wasm.Signature
+	for _, letter := range call.Params {
+		s.Params = append(s.Params, map[rune]wasm.Type{'i': wasm.I32, 'l': wasm.I64}[letter])
+	}
+	if call.Returns() {
+		s.Results = []wasm.Type{wasm.I32}
+	}
+	return s
+}

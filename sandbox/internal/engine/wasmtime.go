@@ -1,0 +1,164 @@
+//go:build cgo
+
+package engine
+
+// #include "wasmtime_glue.h"
+import "C"
+
+import (
+	"errors"
+	"runtime/cgo"
+	"sync"
+	"unsafe"
+
+	// It links the library. Its Go API is not used: that takes a global lock in
+	// each host call, and cannot lend wasmtime a memory.
+	_ "github.com/bytecodealliance/wasmtime-go/v44"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/linear"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
+)
+
+// HasWasmtime reports whether this build includes wasmtime.
+const HasWasmtime = true
+
+// The engine and its WASI live as long as the process.
+var (
+	wasmtimeEngine = sync.OnceValue(func() *C.wasm_engine_t { return C.tidepool_engine_new() })
+	wasmtimeLinker = sync.OnceValues(newLinker)
+)
+
+func newLinker() (*C.wasmtime_linker_t, error) {
+	linker := C.wasmtime_linker_new(wasmtimeEngine())
+	for index, call := range wasi.Calls {
+		err := C.tidepool_define(linker, cString(wasi.ModuleName), cString(call.Name), cString(call.Params),
+			C.bool(call.Returns()), C.uintptr_t(index))
+		if err != nil {
+			return nil, takeError(err)
+		}
+	}
+	return linker, nil
+}
+
+// cString is valid for the length of one call.
+func cString(s string) *C.char { return (*C.char)(unsafe.Pointer(unsafe.StringData(s + "\x00"))) }
+
+func takeError(err *C.wasmtime_error_t) error {
+	defer C.wasmtime_error_delete(err)
+	var message C.wasm_byte_vec_t
+	C.wasmtime_error_message(err, &message)
+	defer C.wasm_byte_vec_delete(&message)
+	return errors.New(C.GoStringN(message.data, C.int(message.size)))
+}
+
+type wasmtimeKernel struct{ linked *C.wasmtime_instance_pre_t }
+
+// Wasmtime compiles an admitted module.
+func Wasmtime(admitted []byte) (Kernel, error) {
+	linker, err := wasmtimeLinker()
+	if err != nil {
+		return nil, err
+	}
+	var module *C.wasmtime_module_t
+	if err := C.wasmtime_module_new(wasmtimeEngine(), (*C.uint8_t)(&admitted[0]), C.size_t(len(admitted)), &module); err != nil {
+		return nil, takeError(err)
+	}
+	defer C.wasmtime_module_delete(module)
+	var linked *C.wasmtime_instance_pre_t
+	if err := C.wasmtime_linker_instantiate_pre(linker, module, &linked); err != nil {
+		return nil, takeError(err)
+	}
+	return wasmtimeKernel{linked}, nil
+}
+
+func (k wasmtimeKernel) Close() { C.wasmtime_instance_pre_delete(k.linked) }
+
+type wasmtimeMachine struct {
+	machine
+	kernel wasmtimeKernel
+	handle cgo.Handle
+}
+
+func (k wasmtimeKernel) NewMachine(system *wasi.System, pages uint32) (Machine, error) {
+	memory, err := linear.Reserve(C.ADDRESS_BYTES + C.GUARD_BYTES)
+	if err != nil {
+		return nil, err
+	}
+	m := &wasmtimeMachine{machine: machine{system: system, memory: memory, pages: pages}, kernel: k}
+	m.handle = cgo.NewHandle(&m.machine)
+	return m, nil
+}
+
+func (m *wasmtimeMachine) Run() (rewrite.Status, error) {
+	memory := m.memory.Bytes()
+	lent := C.machine{
+		handle: C.uintptr_t(m.handle),
+		memory: (*C.uint8_t)(unsafe.SliceData(memory)),
+		size:   C.size_t(len(memory)),
+	}
+	outcome := C.tidepool_run(wasmtimeEngine(), m.kernel.linked, lent, C.int32_t(m.pages))
+	status := rewrite.Status(outcome.status)
+	switch {
+	case outcome.trap != nil:
+		return status, takeTrap(outcome.trap)
+	case outcome.error != nil:
+		return status, takeError(outcome.error)
+	}
+	return status, nil
+}
+
+var wasmtimeTraps = map[C.uint8_t]Trap{
+	C.WASMTIME_TRAP_CODE_UNREACHABLE_CODE_REACHED:  trapUnreachable,
+	C.WASMTIME_TRAP_CODE_MEMORY_OUT_OF_BOUNDS:      trapMemory,
+	C.WASMTIME_TRAP_CODE_TABLE_OUT_OF_BOUNDS:       trapTable,
+	C.WASMTIME_TRAP_CODE_INDIRECT_CALL_TO_NULL:     trapTable,
+	C.WASMTIME_TRAP_CODE_BAD_SIGNATURE:             trapTable,
+	C.WASMTIME_TRAP_CODE_INTEGER_DIVISION_BY_ZERO:  trapInteger,
+	C.WASMTIME_TRAP_CODE_INTEGER_OVERFLOW:          trapInteger,
+	C.WASMTIME_TRAP_CODE_BAD_CONVERSION_TO_INTEGER: trapInteger,
+}
+
+func takeTrap(trap *C.wasm_trap_t) error {
+	defer C.wasm_trap_delete(trap)
+	var code C.uint8_t
+	if !C.wasmtime_trap_code(trap, &code) {
+		return errUnwound
+	}
+	if known, ok := wasmtimeTraps[code]; ok {
+		return known
+	}
+	// No other trap is open to an admitted module.
+	return errors.New("the thread's stack is too small for this kernel")
+}
+
+func (m *wasmtimeMachine) Stop() {
+	m.stopped.Store(true)
+	C.wasmtime_engine_increment_epoch(wasmtimeEngine())
+}
+
+func (m *wasmtimeMachine) Close() {
+	m.handle.Delete()
+	m.memory.Release()
+}
+
+func machineOf(handle C.uintptr_t) *machine { return cgo.Handle(handle).Value().(*machine) }
+
+// tidepoolCall returns a call's errno, or -1 to unwind the kernel.
+//
+//export tidepoolCall
+func tidepoolCall(handle, index C.uintptr_t, args *C.uint64_t) C.int32_t {
+	errno, goOn := machineOf(handle).call(int(index), (*wasi.Args)(unsafe.Pointer(args)))
+	if !goOn {
+		return -1
+	}
+	return C.int32_t(errno)
+}
+
+//export tidepoolGrow
+func tidepoolGrow(handle C.uintptr_t, size C.size_t) C.bool {
+	return machineOf(handle).memory.Grow(int(size)) == nil
+}
+
+//export tidepoolStopped
+func tidepoolStopped(handle C.uintptr_t) C.bool { return C.bool(machineOf(handle).stopped.Load()) }

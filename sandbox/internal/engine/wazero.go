@@ -1,0 +1,155 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/linear"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+)
+
+type wazeroKernel struct {
+	runtime  wazero.Runtime
+	compiled wazero.CompiledModule
+}
+
+// Wazero compiles an admitted module, which it changes, in pure Go.
+func Wazero(m *wasm.Module) (Kernel, error) {
+	if err := rewrite.ForWazero(m, runtime.GOARCH == "arm64"); err != nil {
+		return nil, err
+	}
+	ctx := experimental.WithCompilationWorkers(context.Background(), runtime.GOMAXPROCS(0))
+	k := &wazeroKernel{runtime: wazero.NewRuntime(ctx)}
+	err := k.defineWASI(ctx)
+	if err == nil {
+		k.compiled, err = k.runtime.CompileModule(ctx, m.Encode())
+	}
+	if err != nil {
+		k.Close()
+		return nil, err
+	}
+	return k, nil
+}
+
+func (k *wazeroKernel) defineWASI(ctx context.Context) error {
+	host := k.runtime.NewHostModuleBuilder(wasi.ModuleName)
+	for index, call := range wasi.Calls {
+		signature := Signature(call)
+		run := func(ctx context.Context, stack []uint64) {
+			m := ctx.Value(wazeroMachineKey{}).(*wazeroMachine)
+			copy(m.args[:], stack)
+			errno, goOn := m.call(index, &m.args)
+			if !goOn {
+				panic(errUnwound) // wazero returns it from the outer call
+			}
+			stack[0] = uint64(errno)
+		}
+		host.NewFunctionBuilder().
+			WithGoFunction(api.GoFunc(run), valueTypes(signature.Params), valueTypes(signature.Results)).
+			Export(call.Name)
+	}
+	_, err := host.Instantiate(ctx)
+	return err
+}
+
+func valueTypes(types []wasm.Type) []api.ValueType {
+	converted := make([]api.ValueType, len(types))
+	for i, t := range types {
+		converted[i] = api.ValueType(t)
+	}
+	return converted
+}
+
+func (k *wazeroKernel) Close() { _ = k.runtime.Close(context.Background()) }
+
+type wazeroMachine struct {
+	machine
+	kernel *wazeroKernel
+	// ctx is how wazero finds this machine in a host call, and its memory.
+	ctx  context.Context
+	args wasi.Args
+	stop atomic.Pointer[api.MutableGlobal] // of the instance that is running
+}
+
+type wazeroMachineKey struct{}
+
+func (k *wazeroKernel) NewMachine(system *wasi.System, pages uint32) (Machine, error) {
+	// There are no guard pages, since wazero checks bounds in code.
+	memory, err := linear.Reserve(uint64(pages) * wasm.PageBytes)
+	if err != nil {
+		return nil, err
+	}
+	m := &wazeroMachine{machine: machine{system: system, memory: memory, pages: pages}, kernel: k}
+	m.ctx = experimental.WithMemoryAllocator(context.WithValue(context.Background(), wazeroMachineKey{}, m), lentMemory{memory})
+	return m, nil
+}
+
+// lentMemory lets wazero use a memory that outlives the instance.
+type lentMemory struct{ *linear.Memory }
+
+func (l lentMemory) Allocate(_, _ uint64) experimental.LinearMemory { return l }
+
+func (l lentMemory) Reallocate(size uint64) []byte {
+	if l.Grow(int(size)) != nil {
+		return nil
+	}
+	return slices.Clip(l.Bytes())
+}
+
+func (lentMemory) Free() {}
+
+// An instance has no name, so that many can exist, and Run calls _start itself.
+var wazeroInstance = wazero.NewModuleConfig().WithName("").WithStartFunctions()
+
+func (m *wazeroMachine) Run() (rewrite.Status, error) {
+	instance, err := m.kernel.runtime.InstantiateModule(m.ctx, m.kernel.compiled, wazeroInstance)
+	if err != nil {
+		return rewrite.Fine, err
+	}
+	defer instance.Close(m.ctx)
+
+	instance.ExportedGlobal(rewrite.PagesExport).(api.MutableGlobal).Set(uint64(m.pages))
+	m.stop.Store(new(instance.ExportedGlobal(rewrite.StopExport).(api.MutableGlobal)))
+	defer m.stop.Store(nil)
+
+	err = instance.ExportedFunction(rewrite.StartExport).CallWithStack(m.ctx, nil)
+	return rewrite.Status(instance.ExportedGlobal(rewrite.StatusExport).Get()), wazeroError(err)
+}
+
+func (m *wazeroMachine) Stop() {
+	m.stopped.Store(true)
+	if stop := m.stop.Load(); stop != nil {
+		(*stop).Set(1)
+	}
+}
+
+func (m *wazeroMachine) Close() { m.memory.Release() }
+
+// wazero keeps the type of its traps to itself, so they are known by their text.
+var wazeroTraps = map[string]Trap{
+	"unreachable":                   trapUnreachable,
+	"out of bounds memory access":   trapMemory,
+	"invalid table access":          trapTable,
+	"indirect call type mismatch":   trapTable,
+	"integer divide by zero":        trapInteger,
+	"integer overflow":              trapInteger,
+	"invalid conversion to integer": trapInteger,
+}
+
+func wazeroError(err error) error {
+	if cause := errors.Unwrap(err); cause != nil {
+		if trap, ok := wazeroTraps[cause.Error()]; ok {
+			return trap
+		}
+	}
+	return err
+}

@@ -1,0 +1,203 @@
+// Package rewrite turns a kernel into a module that behaves the same on every
+// engine and processor: its NaNs are canonical wherever their bits can be seen,
+// and it enforces its own limits on call depth and memory.
+//
+// The contract holds the rewritten module, so a later release may rewrite
+// differently. Only the exports named here are frozen.
+package rewrite
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+)
+
+// The exports of an admitted module.
+const (
+	StartExport  = "_start"
+	MemoryExport = "memory"
+	// PagesExport is a global that the host sets to the memory limit before it calls _start.
+	PagesExport = "tidepool_pages"
+	// StatusExport is a global that holds a [Status].
+	StatusExport = "tidepool_status"
+)
+
+// Status is what the guards in an admitted module tell the host.
+type Status int32
+
+// The statuses. The module traps after it sets TooDeep or HostShort.
+const (
+	Fine          Status = iota
+	TooDeep              // calls passed StackUnits
+	HostShort            // memory.grow failed within the limit
+	MemoryRefused        // memory.grow returned -1 at the limit, and the kernel went on
+)
+
+// NaNMode says where an admitted module makes its NaNs canonical.
+type NaNMode int
+
+// The modes. Only tests and benchmarks choose any but the first.
+const (
+	WhereVisible NaNMode = iota
+	Everywhere
+	Nowhere
+)
+
+// Admit validates m and rewrites it in place.
+func Admit(m *wasm.Module, mode NaNMode) error {
+	entry, err := entryPoint(m)
+	if err != nil {
+		return err
+	}
+	// Guards are added to a copy, so that a body cannot be valid by naming one.
+	original := *m
+	original.Functions = slices.Clone(m.Functions)
+	if m.Memory == nil {
+		m.Memory = &wasm.Limits{}
+	}
+	g := addGuards(m)
+	takesReferences := false
+	for i := range original.Functions {
+		body, err := original.Check(&original.Functions[i])
+		if err == nil {
+			err = g.rewrite(m, &m.Functions[i], body, mode)
+		}
+		if err != nil {
+			return fmt.Errorf("%w (function %d)", err, len(m.Imports)+i)
+		}
+		takesReferences = takesReferences || uses(body, wasm.RefFunc)
+	}
+	if takesReferences {
+		declareExportedFunctions(m)
+	}
+	m.Exports = []wasm.Export{
+		{Name: StartExport, Kind: wasm.ExportFunction, Index: g.addEntry(m, entry)},
+		{Name: MemoryExport, Kind: wasm.ExportMemory},
+		{Name: PagesExport, Kind: wasm.ExportGlobal, Index: g.pages},
+		{Name: StatusExport, Kind: wasm.ExportGlobal, Index: g.status},
+	}
+	joinData(m)
+	return nil
+}
+
+// CheckAdmitted reports whether m has the outline that [Admit] gives, which is
+// all that an engine relies on to run it safely.
+func CheckAdmitted(m *wasm.Module) error {
+	isVariable := func(name string) bool {
+		return slices.ContainsFunc(m.Exports, func(e wasm.Export) bool {
+			return e.Name == name && e.Kind == wasm.ExportGlobal && m.Globals[e.Index].Type == wasm.I32 && m.Globals[e.Index].Mutable
+		})
+	}
+	if m.Memory == nil || m.Start != nil || !isVariable(PagesExport) || !isVariable(StatusExport) {
+		return errors.New("has not been through admission")
+	}
+	_, err := entryPoint(m)
+	return err
+}
+
+func entryPoint(m *wasm.Module) (uint32, error) {
+	for _, e := range m.Exports {
+		if e.Name == StartExport && e.Kind == wasm.ExportFunction && m.SignatureOf(e.Index).Equal(wasm.Signature{}) {
+			return e.Index, nil
+		}
+	}
+	return 0, errors.New("is not a WASI command: it exports no function _start without parameters and results")
+}
+
+func uses(body wasm.Body, ops ...wasm.Op) bool {
+	return slices.ContainsFunc(body.Instructions, func(in wasm.Instruction) bool { return slices.Contains(ops, in.Op) })
+}
+
+func (g guards) rewrite(m *wasm.Module, f *wasm.Function, body wasm.Body, mode NaNMode) error {
+	cleanings := findCleanings(m, f, body, mode)
+	e := newEditor(m, f)
+	cost, calls := frameUnits(m, f, body), uses(body, wasm.Call, wasm.CallIndirect)
+	if calls || cost > freeLeafUnits {
+		e.code = g.enter(e.code, e.local(wasm.I32), cost)
+	}
+	for i, in := range body.Instructions {
+		switch in.Op {
+		case wasm.Call, wasm.CallIndirect:
+			e.code = g.beforeCall(e.code, e.local(wasm.I32)).Bytes(in.Raw...)
+		case wasm.MemoryGrow:
+			e.code = e.code.Op(wasm.Call, g.grow)
+		default:
+			e.code = e.code.Bytes(in.Raw...)
+		}
+		if cleanings[i] != 0 {
+			e.clean(cleanings[i])
+		}
+	}
+	return e.finish()
+}
+
+// declareExportedFunctions keeps them valid targets of ref.func once their exports are gone.
+func declareExportedFunctions(m *wasm.Module) {
+	declared := wasm.Element{Mode: wasm.Declarative, Type: wasm.FuncRef}
+	for _, e := range m.Exports {
+		if e.Kind == wasm.ExportFunction {
+			declared.Functions = append(declared.Functions, e.Index)
+		}
+	}
+	m.Elements = append(m.Elements, declared)
+}
+
+// maxDataGap is about as many zeros as can be copied in the time that an engine
+// needs to start on another segment.
+const maxDataGap = 256
+
+// joinData joins neighbouring data segments. Go's linker makes tens of
+// thousands, which would be placed one by one for every shard.
+func joinData(m *wasm.Module) {
+	if m.CountsData {
+		return
+	}
+	var joined []wasm.Data
+	var end uint32 // of all segments so far, so that a gap is known to hold zeros
+	for _, segment := range m.Data {
+		if segment.Mode != wasm.Active {
+			continue // without a count, no instruction can name it
+		}
+		if n := len(joined) - 1; n >= 0 && joined[n].Offset+uint32(len(joined[n].Bytes)) == end &&
+			segment.Offset >= end && segment.Offset-end <= maxDataGap {
+			joined[n].Bytes = append(append(joined[n].Bytes, make([]byte, segment.Offset-end)...), segment.Bytes...)
+		} else {
+			joined = append(joined, segment)
+		}
+		end = max(end, segment.Offset+uint32(len(segment.Bytes)))
+	}
+	m.Data = joined
+}
+
+// An editor builds the new body of a function.
+type editor struct {
+	f      *wasm.Function
+	params int
+	code   wasm.Code
+	added  map[wasm.Type]uint32
+}
+
+func newEditor(m *wasm.Module, f *wasm.Function) *editor {
+	return &editor{f: f, params: len(m.Types[f.Type].Params), added: map[wasm.Type]uint32{}}
+}
+
+// local returns the editor's own local of type t, which it adds on first use.
+func (e *editor) local(t wasm.Type) uint32 {
+	index, ok := e.added[t]
+	if !ok {
+		index = uint32(e.params + len(e.f.Locals))
+		e.added[t] = index
+		e.f.Locals = append(slices.Clip(e.f.Locals), t)
+	}
+	return index
+}
+
+func (e *editor) finish() error {
+	if len(e.code) > wasm.MaxBodyBytes {
+		return fmt.Errorf("has a function of %d bytes once it is guarded, and the limit is %d", len(e.code), wasm.MaxBodyBytes)
+	}
+	e.f.Code = e.code
+	return nil
+}

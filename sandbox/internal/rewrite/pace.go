@@ -1,0 +1,94 @@
+package rewrite
+
+import "github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+
+// StopExport is a global that [ForWazero] adds. Once the host sets it, the module soon traps.
+const StopExport = "tidepool_stop"
+
+const (
+	// paceSteps is how many calls and turns of loops may pass between visits to
+	// Go: about a millisecond's worth.
+	paceSteps = 1 << 16
+	// bulkStepShift counts 64 bytes or entries of a bulk instruction as one step.
+	bulkStepShift = 6
+)
+
+// ForWazero adapts an admitted module to wazero, without changing what it computes.
+//
+// Go cannot preempt wazero's machine code, so a long kernel would stall the
+// collector, and with it the whole process. wazero's own cure leaves the machine
+// code on every turn of every loop. Ours counts down, and leaves only at zero.
+//
+// With isolateRemainders, each integer remainder moves into a function of its
+// own, because wazero 1.12 miscompiles some of them in place on arm64.
+func ForWazero(m *wasm.Module, isolateRemainders bool) error {
+	functions := len(m.Functions)
+	p := addPacer(m)
+	remainders := map[wasm.Op]uint32{}
+	if isolateRemainders {
+		remainders = addRemainders(m)
+	}
+	for i := range functions {
+		body, err := m.Check(&m.Functions[i])
+		if err != nil {
+			return err
+		}
+		e := newEditor(m, &m.Functions[i])
+		if uses(body, wasm.Call, wasm.CallIndirect) {
+			e.code = p.step(e.code)
+		}
+		for _, in := range body.Instructions {
+			if helper, ok := remainders[in.Op]; ok {
+				e.code = e.code.Op(wasm.Call, helper)
+			} else {
+				p.emit(e, in)
+			}
+		}
+		e.f.Code = e.code // wazero has no limit on its size
+	}
+	return nil
+}
+
+type pacer struct {
+	left  uint32 // global: steps before the next visit
+	visit uint32 // function
+}
+
+func addPacer(m *wasm.Module) pacer {
+	p, stop := pacer{left: m.AddVariable(paceSteps)}, m.AddVariable(0)
+	m.Exports = append(m.Exports, wasm.Export{Name: StopExport, Kind: wasm.ExportGlobal, Index: stop})
+	// wazero runs memory.grow in Go, even by zero pages. An import would do as
+	// well, but would renumber every function.
+	c := wasm.Code{}.I32(0).Op(wasm.MemoryGrow, 0).Op(wasm.Drop)
+	c = c.Op(wasm.GlobalGet, stop).If().Op(wasm.Unreachable).Op(wasm.End)
+	p.visit = m.AddFunction(wasm.Signature{}, nil, c.I32(paceSteps).Op(wasm.GlobalSet, p.left).Op(wasm.End))
+	return p
+}
+
+func (p pacer) emit(e *editor, in wasm.Instruction) {
+	switch in.Op {
+	case wasm.Loop:
+		e.code = p.step(e.code.Bytes(in.Raw...))
+	case wasm.MemoryCopy, wasm.MemoryFill, wasm.MemoryInit, wasm.TableCopy, wasm.TableFill, wasm.TableInit:
+		// The next step notices if this one has used up the count.
+		length := e.local(wasm.I32)
+		c := e.code.Op(wasm.LocalTee, length).Bytes(in.Raw...)
+		c = c.Op(wasm.GlobalGet, p.left).Op(wasm.LocalGet, length).I32(bulkStepShift).Op(wasm.I32ShrU)
+		e.code = c.Op(wasm.I32Sub).Op(wasm.GlobalSet, p.left)
+	default:
+		e.code = e.code.Bytes(in.Raw...)
+	}
+}
+
+func (p pacer) step(c wasm.Code) wasm.Code {
+	c = c.Op(wasm.GlobalGet, p.left).I32(1).Op(wasm.I32Sub).Op(wasm.GlobalSet, p.left)
+	return c.Op(wasm.GlobalGet, p.left).I32(0).Op(wasm.I32LtS).If().Op(wasm.Call, p.visit).Op(wasm.End)
+}
+
+func addRemainders(m *wasm.Module) map[wasm.Op]uint32 {
+	helpers := map[wasm.Op]uint32{}
+	for _, op := range []wasm.Op{wasm.I32RemS, wasm.I32RemU, wasm.I64RemS, wasm.I64RemU} {
+		helpers[op] = m.AddFunction(op.Info().Signature, nil, wasm.Code{}.Op(wasm.LocalGet, 0).Op(wasm.LocalGet, 1).Op(op).Op(wasm.End))
+	}
+	return helpers
+}

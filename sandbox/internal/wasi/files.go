@@ -1,0 +1,215 @@
+package wasi
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+)
+
+// A kind is a file type, as WASI numbers them.
+type kind uint8
+
+const (
+	characterDevice kind = 2
+	directory       kind = 3
+	regularFile     kind = 4
+)
+
+// The inodes of the two folders. The inputs follow, and then each new file.
+const inInode, outInode = 1, 2
+
+// maxPathBytes is what real file systems allow for a name.
+const maxPathBytes = 255
+
+// A node is a file or one of the two folders, which hold only files.
+type node struct {
+	name     string
+	kind     kind
+	inode    uint64
+	writable bool    // /out and its files; other nodes outlive the shard, and never change
+	data     []byte  // of a file
+	entries  []*node // of a folder, sorted by name
+	holders  int     // of a writable file: its name and its descriptors
+}
+
+// console is standard input, output and error.
+var console = &node{kind: characterDevice}
+
+func (n *node) find(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(n.entries, name, func(entry *node, name string) int {
+		return strings.Compare(entry.name, name)
+	})
+}
+
+func (n *node) hold() {
+	if n.writable {
+		n.holders++
+	}
+}
+
+// release frees a file's bytes once it has neither a name nor a descriptor.
+func (s *System) release(n *node) {
+	if n.writable {
+		if n.holders--; n.holders == 0 {
+			s.resize(n, 0)
+		}
+	}
+}
+
+func (s *System) resize(file *node, size uint64) {
+	old := uint64(len(file.data))
+	if size > MaxOutBytes-(s.outBytes-old) {
+		fail("passed the limit of %d MiB in /out", MaxOutBytes>>20)
+	}
+	s.outBytes += size - old
+	if size >= old {
+		file.data = append(file.data, make([]byte, size-old)...)
+	} else if file.data = file.data[:size]; size < uint64(cap(file.data))/2 {
+		file.data = append([]byte(nil), file.data...) // so that the limit bounds real memory too
+	}
+}
+
+func (s *System) link(file *node, name string) {
+	if len(s.out.entries) == MaxOutFiles {
+		fail("passed the limit of %d files in /out", MaxOutFiles)
+	}
+	file.name = name
+	index, _ := s.out.find(name)
+	s.out.entries = slices.Insert(s.out.entries, index, file)
+	file.hold()
+}
+
+func (s *System) unlink(file *node) {
+	index, _ := s.out.find(file.name)
+	s.out.entries = slices.Delete(s.out.entries, index, index+1)
+	s.release(file)
+}
+
+// resolve looks a path up in a folder. For a name that is well formed but
+// absent, it returns the name and no node.
+func (s *System) resolve(folder *node, pointer, size uint32) (found *node, name string, errno Errno) {
+	path := s.at(pointer, size)
+	if len(path) > maxPathBytes {
+		return nil, "", errTooLong
+	}
+	for bytes.HasPrefix(path, []byte("./")) {
+		path = path[2:]
+	}
+	switch name = string(path); {
+	case name == "" || name == ".":
+		return folder, name, success
+	case name == ".." || strings.ContainsAny(name, "/\x00"):
+		return nil, "", errNoEntry
+	}
+	if index, ok := folder.find(name); ok {
+		found = folder.entries[index]
+	}
+	return found, name, success
+}
+
+// existing is resolve for a path that must be there.
+func (s *System) existing(folder *node, pointer, size uint32) (*node, Errno) {
+	found, _, errno := s.resolve(folder, pointer, size)
+	if errno == success && found == nil {
+		errno = errNoEntry
+	}
+	return found, errno
+}
+
+func (s *System) pathOpen(folder *descriptor, a *Args) Errno {
+	const create, mustBeFolder, exclusive, truncate = 1, 2, 4, 8
+	flags, rights := a.u32(4), a[5]
+	n, name, errno := s.resolve(folder.node, a.u32(2), a.u32(3))
+	changes := rights&rightWrite != 0 || flags&truncate != 0
+	switch {
+	case errno != success:
+		return errno
+	case n == nil && (flags&create == 0 || flags&mustBeFolder != 0):
+		return errNoEntry
+	case n != nil && flags&create != 0 && flags&exclusive != 0:
+		return errExists
+	case n == folder.node && changes && flags&mustBeFolder == 0:
+		return errIsDir
+	case n == folder.node:
+		return s.put32(a.u32(8), s.open(descriptor{node: n}))
+	case flags&mustBeFolder != 0:
+		return errNotDir
+	case !folder.node.writable && (n == nil || changes):
+		return errReadOnly
+	case n == nil:
+		s.inodes++
+		n = &node{kind: regularFile, inode: s.inodes, writable: true}
+		s.link(n, name)
+	case flags&truncate != 0:
+		s.resize(n, 0)
+	}
+	d := descriptor{node: n, readable: rights&rightRead != 0, writable: rights&rightWrite != 0, appends: a[7]&flagAppend != 0}
+	return s.put32(a.u32(8), s.open(d))
+}
+
+func (s *System) pathFilestatGet(folder *descriptor, a *Args) Errno {
+	n, errno := s.existing(folder.node, a.u32(2), a.u32(3))
+	if errno != success {
+		return errno
+	}
+	return s.putFilestat(a.u32(4), n)
+}
+
+// removable is existing for a file that is about to lose its name.
+func (s *System) removable(folder *node, pointer, size uint32) (*node, Errno) {
+	n, errno := s.existing(folder, pointer, size)
+	switch {
+	case errno != success:
+		return nil, errno
+	case n == folder:
+		return nil, errIsDir
+	case !n.writable:
+		return nil, errReadOnly
+	}
+	return n, success
+}
+
+func (s *System) pathUnlinkFile(folder *descriptor, a *Args) Errno {
+	file, errno := s.removable(folder.node, a.u32(1), a.u32(2))
+	if errno == success {
+		s.unlink(file)
+	}
+	return errno
+}
+
+func (s *System) pathRename(folder *descriptor, a *Args) Errno {
+	file, errno := s.removable(folder.node, a.u32(1), a.u32(2))
+	if errno != success {
+		return errno
+	}
+	if to := s.descriptor(a.u32(3)); to == nil || to.node != s.out {
+		return errReadOnly
+	}
+	replaced, name, errno := s.resolve(s.out, a.u32(4), a.u32(5))
+	switch {
+	case errno != success || replaced == file:
+		return errno
+	case replaced == s.out:
+		return errIsDir
+	case replaced != nil:
+		s.unlink(replaced)
+	}
+	file.hold()
+	s.unlink(file)
+	s.link(file, name)
+	s.release(file)
+	return success
+}
+
+// fdReaddir lists files from the cookie'th on, and may cut the last one short.
+func (s *System) fdReaddir(folder *descriptor, a *Args) Errno {
+	buffer, entries := s.at(a.u32(1), a.u32(2)), folder.node.entries
+	var listing []byte
+	for i := a[3]; i < uint64(len(entries)) && len(listing) < len(buffer); i++ {
+		entry := entries[i]
+		listing = le.AppendUint64(le.AppendUint64(listing, i+1), entry.inode)
+		listing = le.AppendUint32(le.AppendUint32(listing, uint32(len(entry.name))), uint32(entry.kind))
+		listing = append(listing, entry.name...)
+	}
+	return s.put32(a.u32(4), uint32(copy(buffer, listing)))
+}

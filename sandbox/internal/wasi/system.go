@@ -1,0 +1,201 @@
+// Package wasi is the whole world that a kernel sees: WASI preview 1, as a pure
+// function of the contract, the shard and the kernel's earlier calls.
+//
+// It knows no engine. An engine passes each call to [System.Call], and stops the
+// kernel when told to. docs/spec-sandbox.md defines every call, and since results
+// depend on them, no behaviour here may change.
+package wasi
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// Limits of one shard. Passing any but the last fails the shard.
+const (
+	// MaxOutBytes bounds all files in /out together: the largest outputs of a
+	// contract, and three times as much scratch.
+	MaxOutBytes = 256 << 20
+	// MaxOutFiles bounds the names in /out.
+	MaxOutFiles = 1024
+	// MaxDescriptors counts the five that are open from the start.
+	MaxDescriptors = 1024
+	// MaxVectors bounds the buffers of one read or write and the subscriptions
+	// of one poll, so that no call takes long. POSIX's IOV_MAX is the same.
+	MaxVectors = 1024
+	// LogBytes is how much of the end of the log is kept.
+	LogBytes = 16 << 10
+)
+
+// OutOfBounds is the failure of a kernel that names memory it does not have.
+const OutOfBounds = "trapped: out-of-bounds memory access"
+
+// System serves one shard at a time. [System.Start] forgets the last.
+type System struct {
+	contract *contract.Contract
+	args     [][]byte
+	in       *node
+	jobSeed  []byte // as its variable
+
+	shardState
+}
+
+// shardState is all that a kernel can change, so that one assignment resets it.
+type shardState struct {
+	memory      []byte // during a call
+	environ     [][]byte
+	seed        [32]byte
+	now         uint64 // nanoseconds
+	randomBytes uint64 // drawn so far
+	descriptors []descriptor
+	out         *node
+	outBytes    uint64
+	inodes      uint64
+	log         []byte
+	ended       bool
+	failure     string
+}
+
+// New returns a system for c's shards. It never writes to inputs.
+func New(c *contract.Contract, inputs map[string][]byte) *System {
+	s := &System{contract: c, args: [][]byte{[]byte("kernel")}, in: &node{name: "/in", kind: directory, inode: inInode}}
+	for _, arg := range c.Args {
+		s.args = append(s.args, []byte(arg))
+	}
+	for i, input := range c.Inputs {
+		file := &node{name: input.Name, kind: regularFile, inode: outInode + 1 + uint64(i), data: inputs[input.Name]}
+		s.in.entries = append(s.in.entries, file)
+	}
+	seed := c.JobSeed()
+	s.jobSeed = hex.AppendEncode([]byte("TIDEPOOL_JOB_SEED="), seed[:])
+	return s
+}
+
+// Start prepares for a shard.
+func (s *System) Start(shard uint64) {
+	seed, out := s.contract.ShardSeed(shard), &node{name: "/out", kind: directory, inode: outInode, writable: true}
+	s.shardState = shardState{
+		environ: [][]byte{
+			strconv.AppendUint([]byte("TIDEPOOL_SHARD="), shard, 10),
+			s.jobSeed,
+			hex.AppendEncode([]byte("TIDEPOOL_SEED="), seed[:]),
+		},
+		seed:   seed,
+		out:    out,
+		inodes: outInode + uint64(len(s.in.entries)),
+		descriptors: append(s.descriptors[:0],
+			descriptor{node: console, readable: true},
+			descriptor{node: console, writable: true},
+			descriptor{node: console, writable: true},
+			descriptor{node: s.in, preopened: true},
+			descriptor{node: out, preopened: true}),
+	}
+}
+
+// Finish lets go of the shard's files, so that an idle system holds none.
+func (s *System) Finish() {
+	clear(s.descriptors)
+	s.shardState = shardState{descriptors: s.descriptors[:0]}
+}
+
+// An ending unwinds a call that ends the shard. It is empty for a success.
+type ending string
+
+func fail(format string, args ...any) { panic(ending(fmt.Sprintf(format, args...))) }
+
+// Call runs Calls[index] on the kernel's memory. If it returns false, the
+// kernel has ended and the engine must unwind it.
+func (s *System) Call(index int, memory []byte, args *Args) (errno Errno, goOn bool) {
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case ending:
+			s.ended, s.failure = true, string(r)
+		default:
+			panic(r)
+		}
+	}()
+	s.memory = memory
+	return Calls[index].run(s, args), true
+}
+
+// Ended reports whether a call ended the kernel, and if that was a failure, why.
+func (s *System) Ended() (failure string, ended bool) { return s.failure, s.ended }
+
+// Output hands over the file /out/name.
+func (s *System) Output(name string) (data []byte, ok bool) {
+	i, ok := s.out.find(name)
+	if !ok {
+		return nil, false
+	}
+	return s.out.entries[i].data, true
+}
+
+// Log returns the end of what the kernel wrote to standard output and error.
+func (s *System) Log() []byte { return bytes.Clone(tail(s.log)) }
+
+func tail(log []byte) []byte { return log[max(0, len(log)-LogBytes):] }
+
+func (s *System) appendLog(text []byte) {
+	if len(s.log) > 2*LogBytes {
+		s.log = append(s.log[:0], tail(s.log)...)
+	}
+	s.log = append(s.log, tail(text)...)
+}
+
+// at returns part of the kernel's memory.
+func (s *System) at(pointer, size uint32) []byte {
+	end := uint64(pointer) + uint64(size)
+	if end > uint64(len(s.memory)) {
+		fail(OutOfBounds)
+	}
+	return s.memory[pointer:end:end]
+}
+
+var le = binary.LittleEndian
+
+func (s *System) put32(pointer, value uint32) Errno {
+	le.PutUint32(s.at(pointer, 4), value)
+	return success
+}
+
+// put64 stores consecutive values. Every record of WASI can be written this way.
+func (s *System) put64(pointer uint32, values ...uint64) Errno {
+	record := s.at(pointer, uint32(8*len(values)))
+	for i, value := range values {
+		le.PutUint64(record[8*i:], value)
+	}
+	return success
+}
+
+func (s *System) putSizes(list [][]byte, a *Args) Errno {
+	size := len(list)
+	for _, text := range list {
+		size += len(text)
+	}
+	s.put32(a.u32(0), uint32(len(list)))
+	return s.put32(a.u32(1), uint32(size))
+}
+
+func (s *System) putStrings(list [][]byte, a *Args) Errno {
+	pointers, next := a.u32(0), a.u32(1)
+	for i, text := range list {
+		s.put32(pointers+4*uint32(i), next)
+		place := s.at(next, uint32(len(text))+1)
+		place[copy(place, text)] = 0
+		next += uint32(len(place))
+	}
+	return success
+}
+
+func (s *System) procExit(a *Args) Errno {
+	if code := a.u32(0); code != 0 {
+		fail("exited with code %d", code)
+	}
+	panic(ending(""))
+}

@@ -1,0 +1,158 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
+)
+
+// minSlots lets a few shards pass an endless one, even on a single core.
+const minSlots = 4
+
+var errClosed = errors.New("the program is closed")
+
+// Program is a compiled kernel with its contract and inputs. It is safe for
+// concurrent use: it runs a shard on each core, and further calls wait their turn.
+type Program struct {
+	contract   *contract.Contract
+	inputs     map[string][]byte
+	kernel     engine.Kernel
+	firstPages uint32
+	slots      *slots
+	close      func()
+}
+
+// Load compiles the admitted kernel of c. inputs holds the bytes of each of c's
+// inputs; the caller has checked their hashes, and keeps them unchanged until Close.
+func Load(e Engine, c *contract.Contract, admitted []byte, inputs map[string][]byte) (*Program, error) {
+	if hash := contract.HashOf(admitted); hash != c.Kernel {
+		return nil, fmt.Errorf("the kernel's hash is %v, but the contract names %v", hash, c.Kernel)
+	}
+	for _, input := range c.Inputs {
+		if size := uint64(len(inputs[input.Name])); size != input.Size {
+			return nil, fmt.Errorf("input %s has %d bytes, but the contract says %d", input.Name, size, input.Size)
+		}
+	}
+	m, err := decode(admitted)
+	if err == nil {
+		err = rewrite.CheckAdmitted(m)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the kernel %w", err)
+	}
+	p := &Program{contract: c, inputs: inputs, firstPages: m.Memory.Min}
+	if p.kernel, err = e.compile(admitted, m); err != nil {
+		return nil, fmt.Errorf("compiling the kernel: %w", err)
+	}
+	p.slots = newSlots(max(minSlots, runtime.GOMAXPROCS(0)))
+	p.close = sync.OnceFunc(func() {
+		p.slots.close()
+		p.kernel.Close()
+	})
+	return p, nil
+}
+
+// Close stops the runs that are under way, waits for them, and frees the program.
+// Those runs, and any later ones, return [ErrHost].
+func (p *Program) Close() { p.close() }
+
+// RunOptions holds what may stop a run, but never changes its answer.
+type RunOptions struct {
+	// Timeout bounds the kernel's running time, if it is not zero. Time in which
+	// the machine sleeps or the process is stopped or throttled does not count.
+	Timeout time.Duration
+}
+
+// Result is what a shard wrote. The caller owns it.
+type Result struct {
+	// Outputs are in the contract's order. Their sizes and values are not checked.
+	Outputs [][]byte
+	// Log is the end of the kernel's standard output and error.
+	Log []byte
+}
+
+// Run computes one shard from a fresh state. Its error is a [*Failure],
+// [ErrTimeout], [ErrHost] or that of ctx. With a time-out, the result has the log so far.
+func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {
+	if p.firstPages > p.pages() {
+		return Result{}, &Failure{Reason: fmt.Sprintf("needs %s of memory to start, and the limit is %s",
+			formatPages(p.firstPages), formatPages(p.pages()))}
+	}
+	s, err := p.slots.acquire(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	defer p.slots.release(s)
+	if err := p.prepare(s); err != nil {
+		return Result{}, hostError(err)
+	}
+	s.system.Start(shard)
+	defer s.system.Finish()
+
+	s.watch(ctx, opts.Timeout)
+	status, err := s.machine.Run()
+	if stopped := s.unwatch(); stopped != nil && err != nil {
+		return Result{Log: s.system.Log()}, stopped
+	}
+	return p.conclude(s.system, status, err)
+}
+
+func (p *Program) pages() uint32 { return uint32(p.contract.MemoryBytes / contract.PageBytes) }
+
+func (p *Program) prepare(s *slot) (err error) {
+	if s.machine == nil {
+		s.system = wasi.New(p.contract, p.inputs)
+		if s.machine, err = p.kernel.NewMachine(s.system, p.pages()); err != nil {
+			return err
+		}
+	}
+	if err = s.machine.Reset(p.firstPages); err != nil {
+		s.empty()
+	}
+	return err
+}
+
+// conclude decides whether the end of a run is the shard's answer or the host's fault.
+func (p *Program) conclude(system *wasi.System, status rewrite.Status, runErr error) (Result, error) {
+	result := Result{Outputs: make([][]byte, len(p.contract.Outputs)), Log: system.Log()}
+	reason, ended := system.Ended()
+	switch trap, trapped := errors.AsType[engine.Trap](runErr); {
+	case status == rewrite.HostShort:
+		return Result{}, hostError(errors.New("it has no more memory to give"))
+	case status == rewrite.TooDeep:
+		reason = "passed the limit on the depth of calls"
+	case trapped:
+		reason = string(trap)
+	case runErr != nil && !ended:
+		return Result{}, hostError(runErr)
+	}
+	for i, output := range p.contract.Outputs {
+		var ok bool
+		if result.Outputs[i], ok = system.Output(output.Name); !ok && reason == "" {
+			reason = "did not write /out/" + output.Name
+		}
+	}
+	if reason == "" {
+		return result, nil
+	}
+	if status == rewrite.MemoryRefused {
+		reason += ", after it reached the memory limit of " + formatPages(p.pages())
+	}
+	return Result{}, &Failure{Reason: reason, Log: result.Log}
+}
+
+func formatPages(pages uint32) string {
+	kib := uint64(pages) * contract.PageBytes >> 10
+	if kib%1024 == 0 {
+		return fmt.Sprintf("%d MiB", kib>>10)
+	}
+	return fmt.Sprintf("%d KiB", kib)
+}
