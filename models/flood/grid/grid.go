@@ -1,0 +1,167 @@
+// Package grid reads and writes rasters in the ESRI ASCII format.
+package grid
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+)
+
+// MaxCells is what a shard can solve within the largest memory limit.
+const MaxCells = 25_000_000
+
+// Frame says where a grid's square cells lie, in map units.
+type Frame struct {
+	Columns, Rows int
+	West, South   float64
+	CellSize      float64
+}
+
+// Grid is a value for each cell, north row first. A missing value is NaN.
+type Grid struct {
+	Frame
+	Values []float64
+}
+
+// Locate returns the column and row that hold a point, if any do.
+func (f Frame) Locate(x, y float64) (column, row int, ok bool) {
+	across, down := math.Floor((x-f.West)/f.CellSize), math.Floor((f.North()-y)/f.CellSize)
+	if !(across >= 0 && across < float64(f.Columns) && down >= 0 && down < float64(f.Rows)) {
+		return 0, 0, false
+	}
+	return int(across), int(down), true
+}
+
+// offset is origin + cells × size. Its conversion keeps the compiler from
+// fusing the two steps, as it would on only some processors.
+func (f Frame) offset(origin, cells float64) float64 { return origin + float64(cells*f.CellSize) }
+
+// North returns the top edge.
+func (f Frame) North() float64 { return f.offset(f.South, float64(f.Rows)) }
+
+// East returns the right edge.
+func (f Frame) East() float64 { return f.offset(f.West, float64(f.Columns)) }
+
+// Centre returns the middle of a cell.
+func (f Frame) Centre(column, row int) (x, y float64) {
+	return f.offset(f.West, float64(column)+0.5), f.offset(f.North(), -float64(row)-0.5)
+}
+
+// Extent describes the frame for a message.
+func (f Frame) Extent() string {
+	return fmt.Sprintf("x %.10g to %.10g and y %.10g to %.10g", f.West, f.East(), f.South, f.North())
+}
+
+// Parse reads a grid. Errors start with name.
+func Parse(name string, text []byte) (*Grid, error) {
+	header := map[string]float64{}
+	var g *Grid
+	number := 0
+	for line := range bytes.Lines(text) {
+		number++
+		fields := strings.Fields(string(line))
+		var err error
+		switch {
+		case len(fields) == 0:
+		case g == nil && headerKeys[strings.ToLower(fields[0])]:
+			header[strings.ToLower(fields[0])], err = parseValue(strings.Join(fields[1:], " "))
+		default:
+			if g == nil {
+				g, err = fromHeader(header)
+			}
+			if err == nil {
+				err = g.add(fields, header)
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s line %d: %w", name, number, err)
+		}
+	}
+	if g == nil {
+		return nil, fmt.Errorf("%s: no cells; expected an ESRI ASCII grid", name)
+	}
+	if len(g.Values) != g.Columns*g.Rows {
+		return nil, fmt.Errorf("%s: %d values, but its header promises %d × %d", name, len(g.Values), g.Columns, g.Rows)
+	}
+	return g, nil
+}
+
+var headerKeys = map[string]bool{
+	"ncols": true, "nrows": true, "cellsize": true, "dx": true, "dy": true, "nodata_value": true,
+	"xllcorner": true, "yllcorner": true, "xllcenter": true, "yllcenter": true,
+}
+
+// parseValue also takes the decimal comma that GIS programs write in many locales.
+func parseValue(text string) (float64, error) {
+	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	if err != nil || math.IsInf(value, 0) {
+		return 0, fmt.Errorf("%.40q is not a number", text)
+	}
+	return value, nil
+}
+
+func fromHeader(header map[string]float64) (*Grid, error) {
+	if _, ok := header["dx"]; ok {
+		return nil, fmt.Errorf("cells of %v by %v are not square; resample with gdalwarp -tr", header["dx"], header["dy"])
+	}
+	for _, axis := range []string{"x", "y"} {
+		if centre, ok := header[axis+"llcenter"]; ok {
+			header[axis+"llcorner"] = centre - float64(header["cellsize"]/2)
+		}
+	}
+	for _, key := range []string{"ncols", "nrows", "xllcorner", "yllcorner", "cellsize"} {
+		if value, ok := header[key]; !ok || math.IsNaN(value) {
+			return nil, fmt.Errorf("expected an ESRI ASCII grid, whose header has %s", key)
+		}
+	}
+	columns, rows, size := header["ncols"], header["nrows"], header["cellsize"]
+	if columns < 1 || rows < 1 || size <= 0 || columns != math.Trunc(columns) || rows != math.Trunc(rows) {
+		return nil, fmt.Errorf("no grid has %v × %v cells of size %v", columns, rows, size)
+	}
+	if columns*rows > MaxCells {
+		return nil, fmt.Errorf("%v × %v cells are more than the limit of %d; clip the grid", columns, rows, MaxCells)
+	}
+	return &Grid{Frame: Frame{int(columns), int(rows), header["xllcorner"], header["yllcorner"], size}}, nil
+}
+
+func (g *Grid) add(fields []string, header map[string]float64) error {
+	missing, declared := header["nodata_value"]
+	if !declared {
+		missing = -9999 // the format's default
+	}
+	for _, field := range fields {
+		value, err := parseValue(field)
+		if err != nil {
+			return err
+		}
+		// GDAL prints a 32-bit marker with different digits in the header and the cells.
+		if float32(value) == float32(missing) {
+			value = math.NaN()
+		}
+		g.Values = append(g.Values, value)
+	}
+	return nil
+}
+
+// Write writes the grid with six significant digits.
+func (g *Grid) Write(w io.Writer) error {
+	out := bufio.NewWriter(w)
+	exact := func(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }
+	fmt.Fprintf(out, "ncols %d\nnrows %d\nxllcorner %s\nyllcorner %s\ncellsize %s\nNODATA_value -9999\n",
+		g.Columns, g.Rows, exact(g.West), exact(g.South), exact(g.CellSize))
+	for i, value := range g.Values {
+		if math.IsNaN(value) {
+			value = -9999
+		}
+		end := byte(' ')
+		if (i+1)%g.Columns == 0 {
+			end = '\n'
+		}
+		_, _ = out.Write(append(strconv.AppendFloat(out.AvailableBuffer(), value, 'g', 6, 64), end)) // Flush reports it
+	}
+	return out.Flush()
+}

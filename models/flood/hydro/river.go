@@ -1,0 +1,55 @@
+package hydro
+
+import "math"
+
+// River is a reach with its ways in and out. Cells are indexes of Terrain.Bed.
+type River struct {
+	Terrain  Terrain
+	Settings Settings
+	Inlets   []int // share the flow equally
+	Outlets  []Outlet
+	// The flow rises from nothing for RampSeconds, then holds until Seconds.
+	RampSeconds, Seconds float64
+}
+
+// Outlet is a cell that drains at normal depth, as if the river ran on down Slope.
+type Outlet struct {
+	Cell  int
+	Slope float64
+}
+
+// Flood is the water at the end of a run.
+type Flood struct {
+	*Solver
+	Steps           int
+	Entered, Exited float64 // cubic metres
+}
+
+// Flood runs a peak flow, in cubic metres a second, over the dry terrain.
+func (r *River) Flood(peak float64) Flood {
+	f := Flood{Solver: NewSolver(r.Terrain, r.Settings)}
+	area := r.Terrain.CellSize * r.Terrain.CellSize
+	inletArea := area * float64(len(r.Inlets))
+	draining := make([]float64, len(r.Outlets))
+	for now := 0.0; now < r.Seconds; f.Steps++ {
+		dt := min(f.StableStep(), r.Seconds-now)
+		for i, outlet := range r.Outlets {
+			h := max(f.Depth(outlet.Cell), 0)
+			draining[i] = h * math.Cbrt(h*h) * math.Sqrt(outlet.Slope) / r.Settings.Manning * dt / r.Terrain.CellSize
+		}
+		f.Step(dt)
+		for i, outlet := range r.Outlets {
+			depth := f.Depth(outlet.Cell)
+			drained := min(draining[i], depth)
+			f.SetDepth(outlet.Cell, depth-drained)
+			f.Exited += drained * area
+		}
+		now += dt
+		entering := peak * min(now/r.RampSeconds, 1) * dt
+		for _, inlet := range r.Inlets {
+			f.SetDepth(inlet, f.Depth(inlet)+entering/inletArea)
+		}
+		f.Entered += entering
+	}
+	return f
+}

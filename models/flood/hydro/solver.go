@@ -1,0 +1,163 @@
+// Package hydro moves water over a terrain grid with the local-inertial scheme
+// of Bates and others (2010), smoothed as by de Almeida and others (2012).
+//
+// Depths live in cells and flows on the faces between them. Everything is in
+// metres and seconds.
+package hydro
+
+import "math"
+
+const (
+	gravity = 9.80665
+
+	// Wall is the bed level of a cell that water never enters.
+	Wall = 1e6
+
+	// shallowestWave bounds the time step while the grid is nearly dry.
+	shallowestWave = 0.3048
+)
+
+// Terrain is a grid of bed levels, north row first.
+type Terrain struct {
+	Columns, Rows int
+	CellSize      float64
+	Bed           []float64
+}
+
+// Settings are the scheme's constants.
+type Settings struct {
+	Manning  float64 // roughness of the bed
+	Theta    float64 // weight of a face's own flow against its neighbours'
+	Alpha    float64 // time step, as a share of the longest stable one
+	DryDepth float64 // a face with no more water than this carries nothing
+}
+
+// cell keeps all that a step reads side by side. Flows are per unit width, and
+// positive toward the east and the south.
+type cell struct {
+	bed, depth  float64
+	east, south float64
+	southBefore float64 // south as it was before this step, for the next row
+	// wakeAbove is the depth at which the neighbours must join the sweep. It is
+	// infinite once they have.
+	wakeAbove float64
+}
+
+// Solver is the state of one flood. It starts dry, with closed edges.
+type Solver struct {
+	settings Settings
+	cellSize float64
+	columns  int
+	stride   int    // a row of cells, with a wall at each end
+	cells    []cell // with a row of walls above and below
+	active   activeCells
+	power    *powerTable
+	deepest  float64
+
+	// Rare work that the sweep leaves for later, to keep its loop small.
+	overdrawn []overdraft
+	woken     []int
+}
+
+// overdraft is a cell that can afford only a share of its outflows.
+type overdraft struct {
+	at    int
+	share float64
+}
+
+// NewSolver returns a dry terrain.
+func NewSolver(terrain Terrain, settings Settings) *Solver {
+	s := &Solver{
+		settings: settings,
+		cellSize: terrain.CellSize,
+		columns:  terrain.Columns,
+		stride:   terrain.Columns + 2,
+		cells:    make([]cell, (terrain.Columns+2)*(terrain.Rows+2)),
+		active:   make(activeCells, terrain.Rows+2),
+		power:    newPowerTable(),
+	}
+	for i := range s.cells {
+		s.cells[i] = cell{bed: Wall, wakeAbove: settings.DryDepth}
+	}
+	for i, bed := range terrain.Bed {
+		s.cells[s.locate(i)].bed = bed
+	}
+	return s
+}
+
+// locate turns an index of Terrain.Bed into one of s.cells.
+func (s *Solver) locate(index int) int {
+	return (index/s.columns+1)*s.stride + index%s.columns + 1
+}
+
+// Depth returns the water in the cell with this index of Terrain.Bed.
+func (s *Solver) Depth(index int) float64 { return s.cells[s.locate(index)].depth }
+
+// SetDepth adds or removes water between steps.
+func (s *Solver) SetDepth(index int, depth float64) { s.setDepth(s.locate(index), depth) }
+
+func (s *Solver) setDepth(at int, depth float64) {
+	s.cells[at].depth = depth
+	s.deepest = max(s.deepest, depth)
+	if depth > s.cells[at].wakeAbove {
+		s.wake(at)
+	}
+}
+
+// wake adds a newly wet cell and its neighbours to the sweep. A face carries
+// water only if one side is wet, so the cells left out would not have changed.
+func (s *Solver) wake(at int) {
+	s.cells[at].wakeAbove = math.Inf(1)
+	for _, near := range [...]int{at - s.stride, at - 1, at, at + 1, at + s.stride} {
+		if s.cells[near].bed < Wall {
+			s.active.add(near/s.stride, near)
+		}
+	}
+}
+
+// StableStep returns the longest step that the deepest water allows.
+func (s *Solver) StableStep() float64 {
+	return s.settings.Alpha * s.cellSize / math.Sqrt(gravity*max(s.deepest, shallowestWave))
+}
+
+// Step advances the water by dt seconds.
+func (s *Solver) Step(dt float64) {
+	s.deepest = 0
+	s.overdrawn, s.woken = s.overdrawn[:0], s.woken[:0]
+	s.sweep(dt)
+	for _, o := range s.overdrawn {
+		s.refund(o, dt/s.cellSize)
+	}
+	for _, at := range s.woken {
+		s.wake(at)
+	}
+}
+
+// refund scales down an overdrawn cell's outflows, and takes back from its
+// neighbours what the sweep gave them too much. A face is an outflow of only
+// one cell, so the order of refunds does not matter.
+func (s *Solver) refund(o overdraft, perCell float64) {
+	here := &s.cells[o.at]
+	faces := [...]struct {
+		flow    *float64
+		outward float64
+		to      int
+	}{
+		{&here.east, 1, o.at + 1},
+		{&here.south, 1, o.at + s.stride},
+		{&s.cells[o.at-1].east, -1, o.at - 1},
+		{&s.cells[o.at-s.stride].south, -1, o.at - s.stride},
+	}
+	for i := range faces {
+		face := &faces[i]
+		if outflow := *face.flow * face.outward; outflow > 0 {
+			excess := outflow * (1 - o.share) * perCell
+			*face.flow *= o.share
+			s.cells[face.to].depth -= excess
+			here.depth += excess
+		}
+	}
+	if here.depth > here.wakeAbove {
+		s.woken = append(s.woken, o.at)
+	}
+}

@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+// An input is this header, then little-endian 8-byte words in the order that the
+// methods below visit them. A list is its length, then its items.
+const header = "flood/1\n"
+
+var errFormat = errors.New("not an input in the format flood/1")
+
+// Input is what can be handed to the kernel.
+type Input interface {
+	*Site | *Ladder | *Peaks | *damage.Portfolio
+}
+
+// Encode returns an input's bytes.
+func Encode[T Input](input T) []byte {
+	c := codec{data: []byte(header)}
+	c.input(input)
+	return c.data
+}
+
+// Decode fills in an input from its bytes.
+func Decode[T Input](data []byte, input T) error {
+	if len(data) < len(header) || string(data[:len(header)]) != header {
+		return errFormat
+	}
+	c := codec{data: data, reading: true, at: len(header)}
+	c.input(input)
+	if c.at != len(data) {
+		return errFormat
+	}
+	return nil
+}
+
+// codec reads or writes, so that each layout is spelt once.
+type codec struct {
+	data    []byte
+	reading bool
+	at      int // past the end once a read has run short
+}
+
+func (c *codec) word(w uint64) uint64 {
+	if !c.reading {
+		c.data = binary.LittleEndian.AppendUint64(c.data, w)
+		return w
+	}
+	if c.at += 8; c.at > len(c.data) {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(c.data[c.at-8:])
+}
+
+func (c *codec) int(v *int) { *v = int(c.word(uint64(*v))) }
+
+func (c *codec) float(v *float64) { *v = math.Float64frombits(c.word(math.Float64bits(*v))) }
+
+func (c *codec) floats(values ...*float64) {
+	for _, v := range values {
+		c.float(v)
+	}
+}
+
+func list[T any](c *codec, items *[]T, visit func(*T)) {
+	count := c.word(uint64(len(*items)))
+	if c.reading {
+		if count > uint64(max(len(c.data)-c.at, 0)/8) {
+			c.at, count = len(c.data)+1, 0
+		}
+		*items = make([]T, count)
+	}
+	for i := range *items {
+		visit(&(*items)[i])
+	}
+}
+
+func (c *codec) input(input any) {
+	switch v := input.(type) {
+	case *Site:
+		c.river(&v.River)
+		list(c, &v.Plots, func(p *Plot) { c.int(&p.Cell); c.float(&p.Ground) })
+	case *Ladder:
+		c.gauge(&v.Gauge)
+		c.int(&v.Rungs)
+		c.floats(&v.Lowest, &v.Highest)
+	case *Peaks:
+		c.gauge(&v.Gauge)
+		c.triangle(&v.Factor)
+		c.float(&v.DryBelow)
+	case *damage.Portfolio:
+		list(c, &v.Occupancies, c.occupancy)
+		list(c, &v.Buildings, c.building)
+	}
+}
+
+func (c *codec) river(r *hydro.River) {
+	c.int(&r.Terrain.Columns)
+	c.int(&r.Terrain.Rows)
+	c.float(&r.Terrain.CellSize)
+	list(c, &r.Terrain.Bed, c.float)
+	c.floats(&r.Settings.Manning, &r.Settings.Theta, &r.Settings.Alpha, &r.Settings.DryDepth, &r.RampSeconds, &r.Seconds)
+	list(c, &r.Inlets, c.int)
+	list(c, &r.Outlets, func(o *hydro.Outlet) { c.int(&o.Cell); c.float(&o.Slope) })
+}
+
+func (c *codec) gauge(g *Gauge) {
+	c.int((*int)(&g.Frequency.Family))
+	c.floats(&g.Frequency.Location, &g.Frequency.Scale, &g.Frequency.Shape, &g.Unit)
+	list(c, &g.Record, c.float)
+}
+
+func (c *codec) triangle(t *chance.Triangle) { c.floats(&t.Min, &t.Mode, &t.Max) }
+
+func (c *codec) occupancy(o *damage.Occupancy) {
+	c.curve(&o.Structure)
+	c.curve(&o.Contents)
+	c.float(&o.FloorSD)
+	c.triangle(&o.Value)
+}
+
+func (c *codec) curve(curve *damage.Curve) {
+	list(c, &curve.Points, func(p *damage.Point) {
+		c.floats(&p.Depth, &p.Share.Min, &p.Share.Mode, &p.Share.Max, &p.SD)
+		curve.Normal = curve.Normal || p.SD > 0
+	})
+}
+
+func (c *codec) building(b *damage.Building) {
+	b.ID = c.word(b.ID)
+	c.int(&b.Occupancy)
+	c.floats(&b.Floor, &b.Onset, &b.Structure, &b.Contents)
+}

@@ -1,0 +1,89 @@
+// Package sim is what the flood kernel computes for one shard, and the format of
+// its inputs. Lengths are in metres and flows in cubic metres a second.
+//
+// A flows job solves one flood size in each shard. A years job simulates a run
+// of years in each: in fast mode it reads their water from a flows job's table,
+// and in full mode it solves each year. A scenario is the same job with other
+// inputs and the same seed.
+//
+// The host only parses, and converts units. Whatever needs a logarithm happens
+// here, in WebAssembly, so a study has the same contracts on every platform.
+package sim
+
+import (
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+// The kernel's first argument. Fast and Full take the years in a shard as a second.
+const (
+	Flows = "flows"
+	Fast  = "fast"
+	Full  = "full"
+)
+
+// The kernel's inputs.
+const (
+	SiteInput      = "site"      // Site, for Flows and Full
+	LadderInput    = "ladder"    // Ladder, for Flows
+	PeaksInput     = "peaks"     // Peaks, for Fast and Full
+	BuildingsInput = "buildings" // damage.Portfolio, for Fast and Full
+	DepthsInput    = "depths"    // for Fast: a flows job's DepthsOutput, byte for byte
+)
+
+// The kernel's outputs.
+const (
+	DepthsOutput = "depths" // Flows: the flow, then the water above each building's ground
+	WetOutput    = "wet"    // Flows: a bit for each cell, lowest bit first
+
+	BuildingLossOutput  = "building_loss"  // cents
+	BuildingYearsOutput = "building_years" // years in which each building lost something
+	YearLossOutput      = "year_loss"      // cents, for each of the first TabledYears
+	SquaresOutput       = "loss_squares"   // sum of each year's cents squared
+	WorstYearsOutput    = "worst_years"    // cents, year and flow
+	BandYearsOutput     = "band_years"     // Fast: years below the first flow, between each two, and above the last
+	WetYearsOutput      = "wet_years"      // Full: years in which each cell was wet
+)
+
+const (
+	// TabledYears is how many years' losses are kept one by one: as many as a
+	// concat output is sure to hold.
+	TabledYears = 8_000_000
+
+	// wetDepth is the film of water, 0.01 ft, up to which a cell counts as dry.
+	wetDepth = 0.003048
+)
+
+// Site is a river, and where its buildings stand.
+type Site struct {
+	River hydro.River
+	Plots []Plot // in the portfolio's order
+}
+
+// Plot is the ground under a building.
+type Plot struct {
+	Cell   int
+	Ground float64
+}
+
+// Gauge is what is known of the annual peak flow, in the unit of its source.
+type Gauge struct {
+	Frequency chance.Frequency // only the family counts, if there is a Record
+	Record    []float64        // annual peaks, sorted upward
+	Unit      float64          // cubic metres a second in that unit
+}
+
+// Fitted returns the distribution in the unit of its source.
+func (g *Gauge) Fitted() chance.Frequency {
+	if len(g.Record) == 0 {
+		return g.Frequency
+	}
+	return chance.Fit(g.Frequency.Family, g.Record)
+}
+
+// Peaks decides each year's flow.
+type Peaks struct {
+	Gauge    Gauge
+	Factor   chance.Triangle // a scenario's change to every flow
+	DryBelow float64         // full mode takes smaller flows to be harmless
+}

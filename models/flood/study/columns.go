@@ -1,0 +1,89 @@
+package study
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/table"
+)
+
+// columns reads several columns of a table and keeps the first error.
+type columns struct {
+	*table.Table
+	err error
+}
+
+func (c *columns) fail(err error) { c.err = cmp.Or(c.err, err) }
+
+func (c *columns) texts(column string) []string {
+	cells, err := c.Texts(column)
+	c.fail(err)
+	return cells
+}
+
+// numbers reads a column with no gaps.
+func (c *columns) numbers(column string, least, most float64) []float64 {
+	values, err := c.Numbers(column)
+	c.fail(err)
+	c.checkRange(column, values, least, most)
+	return values
+}
+
+// optional reads a column that may have gaps or be absent, as NaN.
+func (c *columns) optional(column string, least, most float64) []float64 {
+	if !c.Has(column) {
+		return slices.Repeat([]float64{math.NaN()}, c.Len())
+	}
+	values, err := c.SparseNumbers(column)
+	c.fail(err)
+	c.checkRange(column, values, least, most)
+	return values
+}
+
+func (c *columns) checkRange(column string, values []float64, least, most float64) {
+	for row, value := range values {
+		if value < least || value > most {
+			c.fail(c.Errorf(row, "%w", checkBounds(bound{column, value, least, most})))
+			return
+		}
+	}
+}
+
+// metres reads a column of lengths whose name declares its unit.
+func (c *columns) metres(stem string, least, most float64) []float64 {
+	column, unit, ok := lengthColumn(c.Table, stem)
+	if !ok {
+		c.fail(fmt.Errorf("%s: no column %s_ft or %s_m; the name must say the unit", c.Name(), stem, stem))
+		return nil
+	}
+	return converted(c.numbers(column, least, most), unit, metre)
+}
+
+// points reads map coordinates in the terrain's unit.
+func (c *columns) points(terrain Unit) (xs, ys []float64) {
+	read := func(axis string) []float64 {
+		column, unit, ok := lengthColumn(c.Table, axis)
+		if !ok {
+			column, unit = axis, terrain
+		}
+		return converted(c.numbers(column, -maxCoordinate, maxCoordinate), unit, terrain)
+	}
+	return read("x"), read("y")
+}
+
+func converted(values []float64, from, to Unit) []float64 {
+	for i, value := range values {
+		values[i] = from.convert(value, to)
+	}
+	return values
+}
+
+// orElse replaces an empty cell's NaN.
+func orElse(value, otherwise float64) float64 {
+	if math.IsNaN(value) {
+		return otherwise
+	}
+	return value
+}

@@ -1,0 +1,146 @@
+package study
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// version is the newest study file that this program reads.
+const version = 1
+
+// File is a study file as its author wrote it. docs/flood.md describes the keys.
+type File struct {
+	Version       int     `toml:"version"`
+	Name          string  `toml:"name"`
+	Seed          any     `toml:"seed"`
+	Years         int64   `toml:"years"`
+	YearsPerShard int64   `toml:"years_per_shard"`
+	Mode          string  `toml:"mode"`
+	Uncertainty   bool    `toml:"uncertainty"`
+	Currency      string  `toml:"currency"`
+	Pool          PoolUse `toml:"pool"`
+
+	Terrain struct {
+		File          string `toml:"file"`
+		Unit          string `toml:"unit"`
+		ElevationUnit string `toml:"elevation_unit"`
+		CRS           string `toml:"crs"`
+	} `toml:"terrain"`
+
+	Buildings struct {
+		File       string `toml:"file"`
+		HeightUnit string `toml:"height_unit"`
+		Curves     string `toml:"curves"`
+		Occupancy  string `toml:"occupancy"`
+	} `toml:"buildings"`
+
+	Flows struct {
+		Unit         string   `toml:"unit"`
+		Distribution string   `toml:"distribution"`
+		Peaks        string   `toml:"peaks"`
+		LogMean      *float64 `toml:"log_mean"`
+		LogSD        *float64 `toml:"log_sd"`
+		LogSkew      *float64 `toml:"log_skew"`
+		Location     *float64 `toml:"location"`
+		Scale        *float64 `toml:"scale"`
+		Shape        *float64 `toml:"shape"`
+		Sizes        int      `toml:"sizes"`
+		Lowest       float64  `toml:"lowest"`
+		Highest      float64  `toml:"highest"`
+		DryBelow     float64  `toml:"dry_below"`
+	} `toml:"flows"`
+
+	Hydraulics struct {
+		ManningN      float64  `toml:"manning_n"`
+		Theta         float64  `toml:"theta"`
+		Alpha         float64  `toml:"alpha"`
+		DryDepth      *float64 `toml:"dry_depth"`
+		RampHours     float64  `toml:"ramp_hours"`
+		DurationHours float64  `toml:"duration_hours"`
+	} `toml:"hydraulics"`
+
+	Inflow    stretch        `toml:"inflow"`
+	Outflows  []outflow      `toml:"outflow"`
+	Scenarios []scenarioFile `toml:"scenario"`
+}
+
+// PoolUse is handed on to each job file, which checks it.
+type PoolUse struct {
+	Assurance string `toml:"assurance,omitempty"`
+	Timeout   string `toml:"timeout,omitempty"`
+	Group     string `toml:"group,omitempty"`
+}
+
+// stretch is part of one edge of the terrain.
+type stretch struct {
+	Edge string   `toml:"edge"`
+	From *float64 `toml:"from"`
+	To   *float64 `toml:"to"`
+}
+
+type outflow struct {
+	stretch
+	Slope float64 `toml:"slope"`
+}
+
+type scenarioFile struct {
+	Name        string         `toml:"name"`
+	Terrain     string         `toml:"terrain"`
+	Levees      []levee        `toml:"levee"`
+	RaiseFloors float64        `toml:"raise_floors"`
+	RaiseWhere  map[string]any `toml:"raise_where"`
+	FlowFactor  any            `toml:"flow_factor"`
+}
+
+type levee struct {
+	Line  [][]float64    `toml:"line"`
+	Cells string         `toml:"cells"`
+	Where map[string]any `toml:"where"`
+	Crest *float64       `toml:"crest"`
+	Raise *float64       `toml:"raise"`
+}
+
+// parseFile reads a study file over the defaults.
+func parseFile(text []byte) (*File, error) {
+	f := &File{Version: version, Mode: "fast", Uncertainty: true, Currency: "USD"}
+	f.Flows.Distribution, f.Flows.Sizes = "log-pearson-3", 32
+	h := &f.Hydraulics
+	h.ManningN, h.Theta, h.Alpha, h.RampHours, h.DurationHours = 0.035, 0.9, 0.7, 1, 12
+
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(f)
+	if f.Version != version {
+		return nil, fmt.Errorf("version %d needs another release of Tidepool: this one reads version %d", f.Version, version)
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if broken, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := broken.Position()
+		reason := strings.TrimPrefix(broken.Error(), "toml: ")
+		if strings.HasPrefix(reason, "cannot decode") || strings.HasPrefix(reason, "cannot store") {
+			reason = "this key takes another kind of value; compare it with the study that `tidepool flood init` writes"
+		}
+		return nil, fmt.Errorf("line %d: %s", line, reason)
+	}
+	return f, err
+}
+
+// bound is a setting and its allowed range.
+type bound struct {
+	key             string
+	value, min, max float64
+}
+
+func checkBounds(bounds ...bound) error {
+	for _, b := range bounds {
+		if !(b.value >= b.min && b.value <= b.max) {
+			return fmt.Errorf("%s is %.12g, but must lie between %.12g and %.12g", b.key, b.value, b.min, b.max)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package study
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+)
+
+const (
+	// minPeaks is the shortest record that Bulletin 17C would fit.
+	minPeaks = 10
+	// maxSkew is where Wilson and Hilferty's approximation stops being close.
+	maxSkew = 2
+	// maxFlow, in cubic metres a second, is several times the Amazon in flood.
+	maxFlow = 2e6
+	// maxSizes is far past the point where more flood sizes change the answer.
+	maxSizes = 4096
+)
+
+func (l *loader) flows() error {
+	f := l.file.Flows
+	var err error
+	if l.Flow, err = flowUnit(f.Unit); err != nil {
+		return err
+	}
+	gauge, err := l.gauge()
+	if err != nil {
+		return err
+	}
+	l.Ladder = sim.Ladder{Gauge: gauge, Rungs: f.Sizes, Lowest: l.Flow.toSI(f.Lowest), Highest: l.Flow.toSI(f.Highest)}
+	l.baseline.Peaks = sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 1, Max: 1}, DryBelow: l.Flow.toSI(f.DryBelow)}
+
+	most := maxFlow / l.Flow.SI
+	fitted := gauge.Fitted()
+	if err := checkBounds(
+		bound{"flows.sizes", float64(f.Sizes), 2, maxSizes},
+		bound{"flows.lowest", f.Lowest, 0, most},
+		bound{"flows.highest", f.Highest, 0, most},
+		bound{"flows.dry_below", f.DryBelow, 0, most},
+		bound{"the skew or shape of the flows", fitted.Shape, -maxSkew, maxSkew},
+		bound{"the 1,000-year flow", fitted.Flow(1000) * gauge.Unit / l.Flow.SI, 0.001, most},
+	); err != nil {
+		return err
+	}
+	if l.Mode == sim.Fast {
+		return l.checkLadder()
+	}
+	return nil
+}
+
+// checkLadder refuses flood sizes that would leave the tabled losses to extrapolation.
+func (l *loader) checkLadder() error {
+	gauge := &l.Ladder.Gauge
+	lowest, highest := l.Ladder.Flow(0), l.Ladder.Flow(l.Ladder.Rungs-1)
+	if !(lowest > 0 && lowest < highest) {
+		return errors.New("flows.lowest must be above zero and below flows.highest; set both")
+	}
+	if rare := gauge.Unit * gauge.Fitted().Flow(1000); highest < rare {
+		return fmt.Errorf("flows.highest is below the 1,000-year flow of %.0f %s; raise it, or leave it out", rare/l.Flow.SI, l.Flow.Name)
+	}
+	return nil
+}
+
+func (l *loader) gauge() (sim.Gauge, error) {
+	f := l.file.Flows
+	gauge := sim.Gauge{Unit: l.Flow.SI}
+	keys, given := "log_mean, log_sd and log_skew", []*float64{f.LogMean, f.LogSD, f.LogSkew}
+	others := []*float64{f.Location, f.Scale, f.Shape}
+	switch strings.ToLower(f.Distribution) {
+	case "log-pearson-3", "lp3":
+	case "gev":
+		gauge.Frequency.Family = chance.GEV
+		keys, given, others = "location, scale and shape", others, given
+	default:
+		return gauge, fmt.Errorf(`flows.distribution is %q, but must be "log-pearson-3" or "gev"`, f.Distribution)
+	}
+	none := make([]*float64, len(given))
+	switch {
+	case f.Peaks != "" && slices.Equal(given, none) && slices.Equal(others, none):
+		var err error
+		gauge.Unit = cfs.SI // the USGS publishes no other
+		gauge.Record, err = l.readPeaks()
+		return gauge, err
+	case f.Peaks == "" && !slices.Contains(given, nil) && slices.Equal(others, none):
+		gauge.Frequency.Location, gauge.Frequency.Scale, gauge.Frequency.Shape = *given[0], *given[1], *given[2]
+		return gauge, checkBounds(bound{"the spread of the flows (log_sd or scale)", *given[1], 1e-9, 1e9})
+	}
+	return gauge, fmt.Errorf("flows: %s takes either peaks or all of %s, and nothing else", f.Distribution, keys)
+}
+
+// columnWidth is a cell of the line that follows the names in a USGS file.
+var columnWidth = regexp.MustCompile(`^\d+[sn]$`)
+
+// readPeaks reads a USGS file of annual peaks. It leaves out years without a
+// flow, and historic peaks, which were noted only for being large.
+func (l *loader) readPeaks() ([]float64, error) {
+	const flow, code, site, historic = "peak_va", "peak_cd", "site_no", "7"
+	t, err := l.folder.table("flows.peaks", l.file.Flows.Peaks, flow)
+	if err != nil {
+		return nil, err
+	}
+	c := &columns{Table: t}
+	flows, codes := c.texts(flow), make([]string, t.Len())
+	if t.Has(code) {
+		codes = c.texts(code)
+	}
+	if c.err != nil {
+		return nil, c.err
+	}
+	t.Keep(func(row int) bool {
+		return flows[row] != "" && !columnWidth.MatchString(flows[row]) && !strings.Contains(codes[row], historic)
+	})
+	if sites, err := t.Texts(site); err == nil {
+		if row := slices.IndexFunc(sites, func(s string) bool { return s != sites[0] }); row >= 0 {
+			return nil, t.Errorf(row, "site %q follows site %q; a study has one gauge", sites[row], sites[0])
+		}
+	}
+	peaks := c.numbers(flow, 0, math.Floor(maxFlow/cfs.SI))
+	if row := slices.Index(peaks, 0); row >= 0 {
+		c.fail(t.Errorf(row, "a year with no flow needs a conditional fit; make it elsewhere and give its parameters"))
+	}
+	slices.Sort(peaks)
+	if len(peaks) < minPeaks || peaks[0] == peaks[len(peaks)-1] {
+		c.fail(fmt.Errorf("%s: %d usable peaks; a fit needs at least %d, not all equal", t.Name(), len(peaks), minPeaks))
+	}
+	return peaks, c.err
+}

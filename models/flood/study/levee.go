@@ -1,0 +1,117 @@
+package study
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
+	if len(f.Levees) == 0 {
+		return nil
+	}
+	bed := slices.Clone(s.Site.River.Terrain.Bed)
+	s.Site.River.Terrain.Bed = bed
+	for i, levee := range f.Levees {
+		change, err := l.buildLevee(levee, bed)
+		if err != nil {
+			return fmt.Errorf("levee %d: %w", i+1, err)
+		}
+		s.Changes = append(s.Changes, change)
+	}
+	return nil
+}
+
+func (l *loader) buildLevee(f levee, bed []float64) (change string, err error) {
+	var raised func(bed float64) float64
+	switch {
+	case (f.Crest == nil) == (f.Raise == nil):
+		return "", errors.New("give either crest or raise")
+	case f.Crest != nil:
+		raised = func(float64) float64 { return l.elevation.toSI(*f.Crest) }
+		change, err = fmt.Sprintf("to %v", *f.Crest), checkBounds(bound{"crest", *f.Crest, minElevation, maxElevation})
+	default:
+		raised = func(bed float64) float64 { return bed + l.elevation.toSI(*f.Raise) }
+		change, err = fmt.Sprintf("by %v", *f.Raise), checkBounds(bound{"raise", *f.Raise, 0.001, maxHeight})
+	}
+	if err != nil {
+		return "", err
+	}
+	cells, err := l.leveeCells(f)
+	if err != nil {
+		return "", err
+	}
+	slices.Sort(cells)
+	count := 0
+	for _, cell := range slices.Compact(cells) {
+		if bed[cell] < hydro.Wall && raised(bed[cell]) > bed[cell] {
+			bed[cell] = raised(bed[cell])
+			count++
+		}
+	}
+	if count == 0 {
+		return "", fmt.Errorf("no cell would rise %s %s; crest is an elevation, and raise a height", change, l.elevation.Name)
+	}
+	return fmt.Sprintf("%d levee cells raised %s %s", count, change, l.elevation.Name), nil
+}
+
+func (l *loader) leveeCells(f levee) ([]int, error) {
+	switch {
+	case len(f.Line) >= 2 && f.Cells == "" && f.Where == nil:
+		return l.cellsAlong(f.Line)
+	case f.Cells != "" && f.Line == nil:
+		return l.cellsListed(f)
+	}
+	return nil, errors.New("give either a line of two or more points, or a file of cells")
+}
+
+// cellsAlong returns a chain of cells that touch at sides or corners. Water
+// crosses only sides, so the chain is tight.
+func (l *loader) cellsAlong(line [][]float64) ([]int, error) {
+	var cells []int
+	var lastColumn, lastRow int
+	for i, point := range line {
+		if len(point) != 2 {
+			return nil, fmt.Errorf("point %d is not [x, y]", i+1)
+		}
+		column, row, ok := l.Frame.Locate(point[0], point[1])
+		if !ok {
+			return nil, fmt.Errorf("point %d is off the terrain, which covers %s", i+1, l.Frame.Extent())
+		}
+		steps := max(column-lastColumn, lastColumn-column, row-lastRow, lastRow-row, 1)
+		for step := 0; i > 0 && step <= steps; step++ {
+			between := func(from, to int) int { return (from*(steps-step) + to*step + steps/2) / steps }
+			cells = append(cells, between(lastRow, row)*l.Frame.Columns+between(lastColumn, column))
+		}
+		lastColumn, lastRow = column, row
+	}
+	return cells, nil
+}
+
+// cellsListed returns the cells under a table's points, which are not joined.
+func (l *loader) cellsListed(f levee) ([]int, error) {
+	t, err := l.folder.table("cells", f.Cells, "x_ft", "x_m", "x")
+	if err != nil {
+		return nil, err
+	}
+	c := &columns{Table: t}
+	xs, ys := c.points(l.Length)
+	chosen, err := t.Matches(asText(f.Where))
+	if c.fail(err); c.err != nil {
+		return nil, c.err
+	}
+	var cells []int
+	for i := range xs {
+		if !chosen[i] {
+			continue
+		}
+		column, row, ok := l.Frame.Locate(xs[i], ys[i])
+		if !ok {
+			return nil, t.Errorf(i, "the point is off the terrain, which covers %s", l.Frame.Extent())
+		}
+		cells = append(cells, row*l.Frame.Columns+column)
+	}
+	return cells, nil
+}

@@ -1,0 +1,137 @@
+package study
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+// maxScenarios is as many curves as one chart can tell apart.
+const maxScenarios = 8
+
+// scenarioName is safe as a folder's name on every system.
+var scenarioName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,39}$`)
+
+func (l *loader) scenarios() error {
+	if len(l.file.Scenarios) > maxScenarios {
+		return fmt.Errorf("%d scenarios are more than the limit of %d", len(l.file.Scenarios), maxScenarios)
+	}
+	l.Scenarios = []Scenario{l.baseline}
+	for _, f := range l.file.Scenarios {
+		s, err := l.scenario(f)
+		if err != nil {
+			return fmt.Errorf("scenario %q: %w", f.Name, err)
+		}
+		l.Scenarios = append(l.Scenarios, s)
+	}
+	return nil
+}
+
+func (l *loader) scenario(f scenarioFile) (Scenario, error) {
+	s := l.baseline
+	s.Name = f.Name
+	if !scenarioName.MatchString(f.Name) {
+		return s, errors.New("its name becomes a folder, so use up to 40 letters, digits, - and _")
+	}
+	if slices.ContainsFunc(l.Scenarios, func(other Scenario) bool { return strings.EqualFold(other.Name, f.Name) }) {
+		return s, errors.New("the name is taken")
+	}
+	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceTerrain, l.buildLevees, l.raiseFloors, scaleFlows} {
+		if err := change(f, &s); err != nil {
+			return s, err
+		}
+	}
+	if len(s.Changes) == 0 {
+		return s, errors.New("it changes nothing; give it a levee, terrain, raise_floors or flow_factor")
+	}
+	return s, nil
+}
+
+func (l *loader) replaceTerrain(f scenarioFile, s *Scenario) error {
+	if f.Terrain == "" {
+		return nil
+	}
+	frame, terrain, err := l.readTerrain("terrain", f.Terrain)
+	if err != nil {
+		return err
+	}
+	if frame != l.Frame {
+		return fmt.Errorf("%s must have the same cells as %s", f.Terrain, l.file.Terrain.File)
+	}
+	for row, plot := range s.Site.Plots {
+		if terrain.Bed[plot.Cell] >= hydro.Wall {
+			return l.inventory.Errorf(row, "building %q stands where %s has no data", l.Buildings[row].ID, f.Terrain)
+		}
+	}
+	s.Site.River.Terrain = terrain
+	s.Changes = append(s.Changes, "terrain from "+f.Terrain)
+	return l.openEdges(&s.Site.River)
+}
+
+func (l *loader) raiseFloors(f scenarioFile, s *Scenario) error {
+	if f.RaiseFloors == 0 && f.RaiseWhere == nil {
+		return nil
+	}
+	if err := checkBounds(bound{"raise_floors", f.RaiseFloors, 0.001, maxHeight}); err != nil {
+		return err
+	}
+	chosen, err := l.inventory.Matches(asText(f.RaiseWhere))
+	if err != nil {
+		return err
+	}
+	buildings, count := slices.Clone(s.Portfolio.Buildings), int64(0)
+	for row := range buildings {
+		if chosen[row] {
+			buildings[row].Floor += l.elevation.toSI(f.RaiseFloors)
+			count++
+		}
+	}
+	s.Portfolio.Buildings = buildings
+	s.Changes = append(s.Changes, fmt.Sprintf("%s floors raised by %v %s", humanize.Comma(count), f.RaiseFloors, l.elevation.Name))
+	return nil
+}
+
+// asText lets a filter say basement = 1 as well as basement = "1".
+func asText(where map[string]any) map[string]string {
+	texts := map[string]string{}
+	for column, value := range where {
+		texts[column] = fmt.Sprint(value)
+	}
+	return texts
+}
+
+func scaleFlows(f scenarioFile, s *Scenario) error {
+	if f.FlowFactor == nil {
+		return nil
+	}
+	written, uncertain := f.FlowFactor.([]any)
+	if !uncertain {
+		written = []any{f.FlowFactor, f.FlowFactor, f.FlowFactor}
+	}
+	var factors []float64
+	for _, factor := range written {
+		switch factor := factor.(type) {
+		case int64:
+			factors = append(factors, float64(factor))
+		case float64:
+			factors = append(factors, factor)
+		}
+	}
+	if len(written) != 3 || len(factors) != 3 || !slices.IsSorted(factors) || !(factors[0] > 0 && factors[2] <= 10) {
+		return errors.New("flow_factor must be a number above 0 and up to 10, or three: [least, likeliest, most]")
+	}
+	s.Peaks.Factor = chance.Triangle{Min: factors[0], Mode: factors[1], Max: factors[2]}
+	change := fmt.Sprintf("flows × %v", factors[1])
+	if uncertain {
+		change += fmt.Sprintf(" (%v to %v)", factors[0], factors[2])
+	}
+	s.Changes = append(s.Changes, change)
+	return nil
+}

@@ -1,0 +1,155 @@
+// Package study reads a flood study's files, checks them, and converts them to
+// the kernel's inputs. An error names the file, and the row or key.
+//
+// What it hands the kernel is made by single IEEE operations only, so the same
+// files give the same bytes on every platform.
+package study
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+)
+
+// Baseline is the name of the study without any scenario's changes.
+const Baseline = "baseline"
+
+const (
+	// maxYears keeps a year's number exact as an f64.
+	maxYears = 1e15
+	// maxYearsPerShard keeps a shard's candidates for the worst years in memory.
+	maxYearsPerShard = 100_000
+	// usualYearsPerShard makes a fast shard's work many times its start-up.
+	usualYearsPerShard = 1000
+	// maxShardCents keeps a shard's sums within an i64, with room for uncertain values.
+	maxShardCents = 1 << 59
+)
+
+// Study is a checked study.
+type Study struct {
+	Name, Seed, Currency string
+	Mode                 string // sim.Fast or sim.Full
+	Years, YearsPerShard uint64
+	Pool                 PoolUse
+
+	Frame               grid.Frame
+	CRS                 string
+	Projection          []byte // the terrain's .prj file, if it has one
+	Length, Flow        Unit
+	Buildings           []Building
+	Ladder              sim.Ladder
+	Scenarios           []Scenario // the baseline first
+	UncertaintyIncluded bool
+}
+
+// Scenario is the kernel's inputs for one version of the study.
+type Scenario struct {
+	Name      string
+	Changes   []string // from the baseline, in words
+	Site      sim.Site
+	Peaks     sim.Peaks
+	Portfolio damage.Portfolio
+}
+
+// loader holds what the steps of loading share.
+type loader struct {
+	*Study
+	file      *File
+	folder    folder
+	elevation Unit
+	inventory *columns
+	baseline  Scenario
+}
+
+// Load reads the study file at path. If adjust is not nil, it may change the
+// settings before they are checked.
+func Load(path string, adjust func(*File)) (*Study, error) {
+	text, err := folder("").text("study", path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := parseFile(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if adjust != nil {
+		adjust(file)
+	}
+	file.Name = cmp.Or(file.Name, withExtension(filepath.Base(path), ""))
+	l := &loader{Study: new(Study), file: file, folder: folder(filepath.Dir(path)), baseline: Scenario{Name: Baseline}}
+	for _, step := range []func() error{l.settings, l.river, l.flows, l.buildings, l.fitsLimits, l.scenarios} {
+		if err := step(); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return l.Study, nil
+}
+
+func (l *loader) settings() error {
+	f := l.file
+	l.Name, l.Currency, l.Pool, l.CRS = f.Name, f.Currency, f.Pool, f.Terrain.CRS
+	l.Mode, l.UncertaintyIncluded = strings.ToLower(f.Mode), f.Uncertainty
+	if l.Mode != sim.Fast && l.Mode != sim.Full {
+		return fmt.Errorf(`mode is %q, but must be "fast" or "full"`, f.Mode)
+	}
+	switch seed := f.Seed.(type) {
+	case string:
+		l.Seed = seed
+	case int64:
+		l.Seed = strconv.FormatInt(seed, 10)
+	default:
+		return errors.New("seed must be given, as an integer or a text")
+	}
+	if err := checkBounds(
+		bound{"years", float64(f.Years), 2, maxYears},
+		bound{"years_per_shard", float64(f.YearsPerShard), 0, maxYearsPerShard},
+	); err != nil {
+		return err
+	}
+	l.Years, l.YearsPerShard = uint64(f.Years), uint64(f.YearsPerShard)
+	if l.YearsPerShard == 0 {
+		l.YearsPerShard = 1
+		for size := uint64(usualYearsPerShard); l.Mode == sim.Fast && size > l.YearsPerShard; size-- {
+			if l.Years%size == 0 {
+				l.YearsPerShard = size
+			}
+		}
+	}
+	if l.Years%l.YearsPerShard != 0 {
+		return fmt.Errorf("years (%d) must be a multiple of years_per_shard (%d)", l.Years, l.YearsPerShard)
+	}
+	return nil
+}
+
+// fitsLimits refuses, in the study's own terms, what a job could not hold.
+func (l *loader) fitsLimits() error {
+	if shards := l.Years / l.YearsPerShard; shards > contract.MaxShards {
+		return fmt.Errorf("%d shards are more than a job's limit of %d; raise years_per_shard", shards, contract.MaxShards)
+	}
+	var cents float64
+	for _, b := range l.baseline.Portfolio.Buildings {
+		cents += b.Structure + b.Contents
+	}
+	if cents*float64(l.YearsPerShard) > maxShardCents {
+		return errors.New("the buildings are worth too much to sum exactly over a shard; lower years_per_shard, or give values in thousands")
+	}
+	cells := l.Frame.Columns * l.Frame.Rows
+	if l.Mode == sim.Full {
+		if most := contract.MaxOutputValues / 2; cells+2*len(l.Buildings) > most {
+			return fmt.Errorf("full mode takes at most %d cells and buildings; use fast mode", most)
+		}
+		return nil
+	}
+	if most := contract.MaxConcatBytes / 8 / max(1+len(l.Buildings), sim.WetWords(cells)); l.Ladder.Rungs > most {
+		return fmt.Errorf("flows.sizes is %d, but a study of this size can solve at most %d", l.Ladder.Rungs, most)
+	}
+	return nil
+}

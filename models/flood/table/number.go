@@ -1,0 +1,115 @@
+package table
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A number written with a decimal point, and with a decimal comma.
+var (
+	pointNumber = regexp.MustCompile(`^[-+]?([1-9]\d{0,2}(,\d{3})+(\.\d*)?|\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
+	commaNumber = regexp.MustCompile(`^[-+]?([1-9]\d{0,2}(\.\d{3})+(,\d*)?|\d+,?\d*|,\d+)([eE][-+]?\d+)?$`)
+
+	decoration = strings.NewReplacer("$", "", "€", "", "£", "", " ", "", "\u00a0", "", "\u202f", "", "'", "", "’", "", "−", "-")
+	fromPoint  = strings.NewReplacer(",", "")
+	fromComma  = strings.NewReplacer(".", "", ",", ".")
+)
+
+// Numbers returns a column in which every cell must be a number.
+func (t *Table) Numbers(column string) ([]float64, error) {
+	numbers, err := t.SparseNumbers(column)
+	if row := slices.IndexFunc(numbers, math.IsNaN); row >= 0 {
+		return nil, t.Errorf(row, "%s is empty", column)
+	}
+	return numbers, err
+}
+
+// SparseNumbers is like Numbers, but gives NaN for an empty cell.
+func (t *Table) SparseNumbers(column string) ([]float64, error) {
+	cells, err := t.Texts(column)
+	if err != nil {
+		return nil, err
+	}
+	style, known := t.decimalStyle(cells)
+	numbers := make([]float64, len(cells))
+	for row, cell := range cells {
+		if cell == "" {
+			numbers[row] = math.NaN()
+			continue
+		}
+		text := undecorated(cell)
+		if !known && strings.ContainsAny(text, ".,") && pointNumber.MatchString(text) {
+			return nil, t.Errorf(row, "%s %q may have decimals or thousands; save numbers without thousands marks, and with a decimal point", column, cell)
+		}
+		var ok bool
+		if numbers[row], ok = style.parse(text); !ok {
+			return nil, t.Errorf(row, "%s %q is not a number like %s", column, cell, style.example)
+		}
+	}
+	return numbers, nil
+}
+
+func undecorated(cell string) string {
+	text := decoration.Replace(cell)
+	if inner, ok := strings.CutPrefix(text, "("); ok && strings.HasSuffix(inner, ")") {
+		return "-" + strings.TrimSuffix(inner, ")") // an accountant's minus
+	}
+	return text
+}
+
+// style is one way to write numbers.
+type style struct {
+	pattern *regexp.Regexp
+	toGo    *strings.Replacer
+	example string
+}
+
+var (
+	pointStyle = style{pointNumber, fromPoint, "1234.5"}
+	commaStyle = style{commaNumber, fromComma, "1234,5"}
+)
+
+func (s style) parse(text string) (float64, bool) {
+	if !s.pattern.MatchString(text) {
+		return 0, false
+	}
+	number, err := strconv.ParseFloat(s.toGo.Replace(text), 64)
+	return number + 0, err == nil // adding zero turns -0 into 0
+}
+
+// decimalStyle finds out what 1,234 and 1.234 mean: from the column's other
+// cells, or else from the rest of the table.
+func (t *Table) decimalStyle(cells []string) (s style, known bool) {
+	if s, known = evidentStyle(cells); known {
+		return s, true
+	}
+	if !slices.ContainsFunc(cells, func(cell string) bool { return strings.ContainsAny(cell, ".,") }) {
+		return pointStyle, true
+	}
+	for _, row := range t.rows {
+		if s, known = evidentStyle(row); known {
+			return s, true
+		}
+	}
+	return pointStyle, t.separator == ','
+}
+
+// evidentStyle returns the style of the first cell that fits only one.
+func evidentStyle(cells []string) (s style, known bool) {
+	for _, cell := range cells {
+		if !strings.ContainsAny(cell, ".,") {
+			continue
+		}
+		text := undecorated(cell)
+		switch point, comma := pointNumber.MatchString(text), commaNumber.MatchString(text); {
+		case point && !comma:
+			return pointStyle, true
+		case comma && !point:
+			return commaStyle, true
+		}
+	}
+	return pointStyle, false
+}

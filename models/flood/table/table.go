@@ -1,0 +1,183 @@
+// Package table reads tables as people save them, and writes ones that
+// spreadsheets open safely.
+package table
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+const (
+	separators = ",;\t|"
+	// headerSearchLines is far more than the title or the USGS's notes above a header.
+	headerSearchLines = 1000
+)
+
+// Table is a header and the rows below it. Column names are compared without
+// regard to case, spaces or punctuation.
+type Table struct {
+	name      string
+	separator rune
+	header    []string
+	rows      [][]string
+	lines     []int
+}
+
+// Parse reads text that is separated by commas, semicolons, tabs or bars. The
+// header is the first line with any of the columns. Lines above it, empty rows and
+// comments are skipped. Errors start with name.
+func Parse(name string, text []byte, anyOf ...string) (*Table, error) {
+	t := &Table{name: name}
+	if !bytes.Contains(text, []byte("\n")) || bytes.Count(text, []byte("\r")) > 2*bytes.Count(text, []byte("\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+	}
+	skipped := 0
+	for line := range bytes.Lines(text) {
+		if t.tryHeader(line, anyOf) {
+			return t, t.readRows(text, skipped)
+		}
+		if skipped++; skipped == headerSearchLines {
+			break
+		}
+		text = text[len(line):]
+	}
+	return nil, fmt.Errorf("%s: no header with a column %s", name, strings.Join(anyOf, " or "))
+}
+
+func (t *Table) reader(text []byte) *csv.Reader {
+	r := csv.NewReader(bytes.NewReader(text))
+	r.Comma, r.FieldsPerRecord = t.separator, -1
+	r.TrimLeadingSpace = t.separator != '\t'
+	return r
+}
+
+func (t *Table) tryHeader(line []byte, anyOf []string) bool {
+	for _, t.separator = range separators {
+		if !bytes.ContainsRune(line, t.separator) && bytes.ContainsAny(line, separators) {
+			continue
+		}
+		if t.header, _ = t.reader(line).Read(); slices.ContainsFunc(anyOf, t.Has) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Table) readRows(text []byte, skipped int) error {
+	r := t.reader(text)
+	for {
+		row, err := r.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
+			return fmt.Errorf("%s row %d: %w", t.name, skipped+broken.StartLine, broken.Err)
+		}
+		line, _ := r.FieldPos(0)
+		for i := range row {
+			row[i] = strings.TrimSpace(row[i])
+		}
+		switch {
+		case line == 1:
+			t.header = row
+		case isEmpty(row), slices.Equal(row, t.header), strings.HasPrefix(row[0], "#") && isEmpty(row[1:]):
+		case len(row) > len(t.header) && !isEmpty(row[len(t.header):]):
+			return fmt.Errorf("%s row %d: %d cells under a header of %d; put a cell that holds %q in quotes",
+				t.name, skipped+line, len(row), len(t.header), t.separator)
+		default:
+			t.rows, t.lines = append(t.rows, row), append(t.lines, skipped+line)
+		}
+	}
+}
+
+func isEmpty(row []string) bool {
+	return !slices.ContainsFunc(row, func(cell string) bool { return cell != "" })
+}
+
+func plain(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, name)
+}
+
+// Len returns the number of rows.
+func (t *Table) Len() int { return len(t.rows) }
+
+// Line returns a row's number as an editor or a spreadsheet shows it.
+func (t *Table) Line(row int) int { return t.lines[row] }
+
+// Errorf returns an error that names the file and the row.
+func (t *Table) Errorf(row int, format string, args ...any) error {
+	return fmt.Errorf("%s row %d: %w", t.name, t.lines[row], fmt.Errorf(format, args...))
+}
+
+// Name returns what errors call the table.
+func (t *Table) Name() string { return t.name }
+
+// Has reports whether there is such a column.
+func (t *Table) Has(column string) bool {
+	return slices.ContainsFunc(t.header, func(name string) bool { return plain(name) == plain(column) })
+}
+
+// Texts returns a column's cells.
+func (t *Table) Texts(column string) ([]string, error) {
+	at := -1
+	for i, name := range t.header {
+		if plain(name) != plain(column) {
+			continue
+		}
+		if at >= 0 {
+			return nil, fmt.Errorf("%s: two columns are called %s", t.name, column)
+		}
+		at = i
+	}
+	if at < 0 {
+		return nil, fmt.Errorf("%s: no column %s", t.name, column)
+	}
+	cells := make([]string, len(t.rows))
+	for i, row := range t.rows {
+		if at < len(row) {
+			cells[i] = row[at]
+		}
+	}
+	return cells, nil
+}
+
+// Keep drops the rows for which keep is false.
+func (t *Table) Keep(keep func(row int) bool) {
+	var rows [][]string
+	var lines []int
+	for i := range t.rows {
+		if keep(i) {
+			rows, lines = append(rows, t.rows[i]), append(lines, t.lines[i])
+		}
+	}
+	t.rows, t.lines = rows, lines
+}
+
+// Matches reports which rows have all the given values, in any case.
+func (t *Table) Matches(where map[string]string) ([]bool, error) {
+	matches := slices.Repeat([]bool{true}, len(t.rows))
+	for column, want := range where {
+		cells, err := t.Texts(column)
+		if err != nil {
+			return nil, err
+		}
+		for i, cell := range cells {
+			matches[i] = matches[i] && strings.EqualFold(cell, want)
+		}
+	}
+	if !slices.Contains(matches, true) {
+		return nil, fmt.Errorf("%s: no row has %v", t.name, strings.TrimPrefix(fmt.Sprint(where), "map"))
+	}
+	return matches, nil
+}
