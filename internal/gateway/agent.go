@@ -1,0 +1,197 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const (
+	challengeBytes = 32
+	// helloTimeout is how long a stranger may hold a connection.
+	helloTimeout = 15 * time.Second
+	// fullRetryAfter sends an agent to try the other gateways first.
+	fullRetryAfter = "5"
+)
+
+func (g *Gateway) serveAgent(w http.ResponseWriter, r *http.Request) {
+	if !g.connections.TryAcquire(1) {
+		g.metrics.turnedAway.Inc()
+		w.Header().Set("Retry-After", fullRetryAfter)
+		http.Error(w, "this gateway has all the agents that it can take", http.StatusServiceUnavailable)
+		return
+	}
+	conn, err := websocket.Accept(w, r, nil)
+	if err != nil {
+		g.connections.Release(1)
+		return
+	}
+	conn.SetReadLimit(-1) // readFrame has limits of its own
+	// Returning frees the request, and the stack that the TLS handshake grew.
+	go g.runSession(newSession(g.ctx, conn))
+}
+
+func (g *Gateway) runSession(s *session) {
+	defer g.connections.Release(1)
+	err := g.greet(s)
+	if err == nil {
+		for err == nil {
+			err = g.readEvent(s)
+		}
+		g.detach(s)
+	}
+
+	why := endClosed
+	if v := violation(""); errors.As(err, &v) {
+		g.metrics.violations.Inc()
+		s.refuse(wire.Refusal_REASON_BROKE_PROTOCOL, v.Error())
+	}
+	if s.outbox.hasRefused() {
+		<-s.ctx.Done()
+	}
+	errors.As(err, &why)
+	s.close(why)
+	errors.As(context.Cause(s.ctx), &why)
+	g.metrics.endings.WithLabelValues(string(why)).Inc()
+}
+
+// greet has the agent prove its key, and attaches it. Whether that key is welcome is for the leader to say.
+func (g *Gateway) greet(s *session) error {
+	timeout := time.AfterFunc(helloTimeout, func() { s.close(endSilent) })
+	defer timeout.Stop()
+	challenge := make([]byte, challengeBytes)
+	rand.Read(challenge)
+	s.send(&wire.ToAgent{Challenge: challenge})
+
+	var hello *wire.Hello
+	reserved, err := s.readFrame(
+		func() frameLimit {
+			return frameLimit{free: smallFrameBytes, extra: wire.MaxFrameBytes - smallFrameBytes, shared: g.helloBytes}
+		},
+		func(data []byte) (err error) {
+			hello, err = decodeHello(data, challenge)
+			return err
+		})
+	if err != nil {
+		return err
+	}
+	g.helloBytes.Release(reserved)
+	if hello.Protocol < wire.OldestProtocol {
+		s.refuse(wire.Refusal_REASON_TOO_OLD, fmt.Sprintf(
+			"this agent speaks protocol %d, and the pool needs %d or later: install a newer Tidepool", hello.Protocol, wire.OldestProtocol))
+		return endRefused
+	}
+	s.startPulse()
+	g.attach(s, hello)
+	return nil
+}
+
+// readEvent handles one frame from an attached agent.
+func (g *Gateway) readEvent(s *session) error {
+	var event *wire.Event
+	var size int
+	reserved, err := s.readFrame(
+		func() frameLimit {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			return frameLimit{free: wire.MaxFrameBytes, extra: s.largeBytes, shared: g.valueBytes}
+		},
+		func(data []byte) (err error) {
+			size = len(data)
+			event, err = decodeEvent(data)
+			return err
+		})
+	if err != nil {
+		return err
+	}
+	cost := 1 + len(event.Answers) + len(event.Released) + size/bytesPerToken
+	g.checkValues(s, event)
+	if debt := g.pass(s, event, reserved, cost); debt > 0 {
+		g.metrics.throttled.Inc()
+		s.pulse.noteDeaf()
+		sleep(s.ctx, debt)
+		s.pulse.noteHeard()
+	}
+	return s.ctx.Err()
+}
+
+// checkValues leaves in event only values that match their hash and contract.
+// An answer whose value does not becomes a released lease: it may come from a
+// flipped bit, and the agent would send it for ever if it were refused.
+func (g *Gateway) checkValues(s *session, event *wire.Event) {
+	sound := event.Answers[:0]
+	for _, answer := range event.Answers {
+		if g.checkValue(s, answer) {
+			sound = append(sound, answer)
+			continue
+		}
+		g.metrics.badValues.Inc()
+		event.Released = append(event.Released, answer.Lease.Block)
+		s.send(&wire.ToAgent{Acks: []*wire.Ack{{Block: answer.Lease.Block, Outcome: wire.Ack_OUTCOME_DONE}}})
+	}
+	event.Answers = sound
+}
+
+// checkValue strips a value that it cannot check or did not ask for. The leader asks again if it wants it.
+func (g *Gateway) checkValue(s *session, answer *wire.Answer) (sound bool) {
+	if answer.Kind != wire.Answer_KIND_VALUE || answer.Value == nil {
+		return true
+	}
+	key := answer.Lease.Block.Key()
+	g.mu.Lock()
+	j, asked := g.jobs[key.Job], s.asked[key]
+	g.mu.Unlock()
+	if j == nil || len(answer.Value) > wire.InlineValueBytes && !asked {
+		answer.Value = nil
+		return true
+	}
+	block := blockOf(key)
+	return block.End() <= j.contract.Shards &&
+		contract.HashOf(answer.Value) == contract.Hash(answer.Hash) &&
+		reduce.Check(j.contract, block, answer.Value) == nil
+}
+
+// pass hands an event to the leader, waiting while the leader is behind. It
+// returns how long the agent must pause for having sent too much.
+func (g *Gateway) pass(s *session, event *wire.Event, reserved int64, cost int) (debt time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for !isEmpty(event) && g.leader != nil && g.leader.queuedBytes > maxQueuedBytes {
+		s.pulse.noteDeaf()
+		g.leader.drained.Wait()
+		s.pulse.noteHeard()
+	}
+	if event.Capacity != nil {
+		s.hello = copyHello(s.hello)
+		s.hello.Capacity = event.Capacity
+	}
+	for _, block := range event.Released {
+		delete(s.held, block.Key())
+		delete(s.asked, block.Key())
+	}
+	// The next Welcome makes the agent send them again.
+	if g.leader == nil || s.welcomedBy != g.leader {
+		event.Answers = nil
+	}
+	if isEmpty(event) {
+		g.releaseValueBytes(reserved)
+	} else {
+		g.metrics.answers.Add(float64(len(event.Answers)))
+		event.Session = s.id
+		g.report(event, reserved)
+	}
+	return s.allowance.spend(cost, uptime())
+}
+
+func isEmpty(event *wire.Event) bool {
+	return event.Capacity == nil && len(event.Answers) == 0 && len(event.Released) == 0
+}

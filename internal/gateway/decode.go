@@ -1,0 +1,184 @@
+package gateway
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"strings"
+	"unicode"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// The functions here turn an agent's bytes into messages that a coordinator
+// may take as well formed. They copy field by field, so nothing unknown rides along.
+
+const (
+	// maxFields is an answer and a release for all that an agent can hold. Two
+	// bytes decode to a whole struct, so fields are counted before they are decoded.
+	maxFields = 2*wire.MaxHeld + 16
+	// Tickets and secrets are opaque here. Real ones are far shorter.
+	maxTicketBytes = 256
+	maxSecretBytes = 64
+	// maxLevel is the whole of the largest job.
+	maxLevel = 30
+)
+
+const helloField = 1 // of FromAgent
+
+// countFields counts a message's fields, and those of any Hello in it.
+func countFields(data []byte, top bool) (count int, err error) {
+	for len(data) > 0 && count <= maxFields {
+		number, kind, n := protowire.ConsumeField(data)
+		if n < 0 {
+			return 0, protowire.ParseError(n)
+		}
+		if top && number == helloField && kind == protowire.BytesType {
+			_, _, tagBytes := protowire.ConsumeTag(data)
+			hello, _ := protowire.ConsumeBytes(data[tagBytes:])
+			inside, err := countFields(hello, false)
+			if err != nil {
+				return 0, err
+			}
+			count += inside
+		}
+		count, data = count+1, data[n:]
+	}
+	return count, nil
+}
+
+func unmarshal(data []byte) (*wire.FromAgent, error) {
+	frame := new(wire.FromAgent)
+	count, err := countFields(data, true)
+	if count > maxFields {
+		return nil, violation(fmt.Sprintf("a frame has over %d fields", maxFields))
+	}
+	if err != nil || frame.UnmarshalVT(data) != nil {
+		return nil, violation("a frame is unreadable")
+	}
+	return frame, nil
+}
+
+// decodeHello reads an agent's first frame, and checks its proof of its key.
+// It leaves an agent that is too old to the caller, whatever its proof.
+func decodeHello(data, challenge []byte) (*wire.Hello, error) {
+	frame, err := unmarshal(data)
+	if err != nil {
+		return nil, err
+	}
+	raw := frame.Hello
+	switch {
+	case raw == nil:
+		return nil, violation("the first frame is not a Hello")
+	case raw.Protocol < wire.OldestProtocol:
+		return &wire.Hello{Protocol: raw.Protocol}, nil
+	case len(raw.PublicKey) != ed25519.PublicKeySize || !ed25519.Verify(raw.PublicKey, wire.ChallengeText(challenge), raw.Signature):
+		return nil, violation("the signature does not prove the key")
+	case len(raw.Invitation) > maxSecretBytes:
+		return nil, violation("the invitation is too long")
+	case len(raw.Held) > wire.MaxHeld:
+		return nil, violation(fmt.Sprintf("an agent holds at most %d leases", wire.MaxHeld))
+	}
+	hello := copyHello(raw)
+	hello.Name, hello.Version, hello.Platform = cleanLabel(raw.Name), cleanLabel(raw.Version), cleanLabel(raw.Platform)
+	hello.Capacity = cleanCapacity(raw.Capacity)
+	for _, held := range raw.Held {
+		lease, err := cleanLease(held)
+		if err != nil {
+			return nil, err
+		}
+		hello.Held = append(hello.Held, lease)
+	}
+	return hello, nil
+}
+
+// copyHello leaves out the signature and the leases.
+func copyHello(h *wire.Hello) *wire.Hello {
+	return &wire.Hello{
+		Protocol: h.Protocol, PublicKey: h.PublicKey, Invitation: h.Invitation, Instance: h.Instance,
+		Name: h.Name, Version: h.Version, Platform: h.Platform, Capacity: h.Capacity,
+	}
+}
+
+// decodeEvent reads any later frame. Its values are still to be checked against their jobs.
+func decodeEvent(data []byte) (*wire.Event, error) {
+	frame, err := unmarshal(data)
+	if err != nil {
+		return nil, err
+	}
+	if frame.Hello != nil {
+		return nil, violation("a second Hello")
+	}
+	event := &wire.Event{Answers: frame.Answers, Released: frame.Released}
+	if frame.Capacity != nil {
+		event.Capacity = cleanCapacity(frame.Capacity)
+	}
+	for i, answer := range event.Answers {
+		if event.Answers[i], err = cleanAnswer(answer); err != nil {
+			return nil, err
+		}
+	}
+	for i, block := range event.Released {
+		if event.Released[i], err = cleanBlock(block); err != nil {
+			return nil, err
+		}
+	}
+	return event, nil
+}
+
+// cleanLabel returns short text that is safe in a terminal and a log.
+func cleanLabel(label string) string {
+	printable := strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return -1
+	}, label)
+	return strings.Clone(strings.ToValidUTF8(printable[:min(len(printable), wire.MaxLabelBytes)], ""))
+}
+
+func cleanCapacity(c *wire.Capacity) *wire.Capacity {
+	return &wire.Capacity{Slots: min(c.GetSlots(), wire.MaxSlots), MemoryBytes: c.GetMemoryBytes(), DiskBytes: c.GetDiskBytes()}
+}
+
+func cleanBlock(b *wire.Block) (*wire.Block, error) {
+	if b == nil || b.Level > maxLevel || b.Start >= contract.MaxShards || b.Start%(1<<b.Level) != 0 {
+		return nil, violation("a block is missing or impossible")
+	}
+	return &wire.Block{Job: b.Job, Start: b.Start, Level: b.Level}, nil
+}
+
+func cleanLease(l *wire.Lease) (*wire.Lease, error) {
+	if len(l.GetTicket()) > maxTicketBytes {
+		return nil, violation("a ticket is too long")
+	}
+	block, err := cleanBlock(l.GetBlock())
+	return &wire.Lease{Block: block, Ticket: l.GetTicket(), Urgent: l.GetUrgent()}, err
+}
+
+func cleanAnswer(a *wire.Answer) (*wire.Answer, error) {
+	lease, err := cleanLease(a.Lease)
+	if err != nil {
+		return nil, err
+	}
+	answer := &wire.Answer{Lease: lease, Kind: a.Kind}
+	switch a.Kind {
+	case wire.Answer_KIND_VALUE:
+		if len(a.Hash) != len(contract.Hash{}) {
+			return nil, violation("an answer has no hash")
+		}
+		answer.Hash, answer.Value = a.Hash, a.Value
+	case wire.Answer_KIND_SHARD_FAILED, wire.Answer_KIND_OVERFLOW:
+		if len(a.Value) > wire.MaxFailureBytes {
+			return nil, violation(fmt.Sprintf("a failure is longer than %d bytes", wire.MaxFailureBytes))
+		}
+		answer.Shard, answer.Value = a.Shard, a.Value
+	case wire.Answer_KIND_TIMED_OUT, wire.Answer_KIND_CRASHED:
+		answer.Shard = a.Shard
+	default:
+		return nil, violation("an answer is of an unknown kind")
+	}
+	return answer, nil
+}

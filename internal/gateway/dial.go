@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// Gateways are few, so they can afford to find a restarted coordinator quickly.
+	firstRedial, lastRedial = 20 * time.Millisecond, 500 * time.Millisecond
+	// corkBytes is how much of a batch goes to the kernel in one call.
+	corkBytes = 256 << 10
+)
+
+// errSecondAddress means that the gateway reaches this coordinator under another address already.
+var errSecondAddress = errors.New("already linked under another address")
+
+// dialAll keeps dialling the configured coordinators and the learnt ones, and
+// no others. The caller holds g.mu.
+func (g *Gateway) dialAll(learnt []string) {
+	wanted := slices.Concat(g.config.Coordinators, learnt)
+	for address, stop := range g.dialers {
+		if !slices.Contains(wanted, address) {
+			stop()
+			delete(g.dialers, address)
+		}
+	}
+	for _, address := range wanted {
+		if g.dialers[address] == nil {
+			ctx, stop := context.WithCancel(g.ctx)
+			g.dialers[address] = stop
+			go g.keepLink(ctx, address)
+		}
+	}
+}
+
+// Learnt addresses are kept on disk, so that a gateway still finds its pool
+// after every coordinator in its configuration has been replaced.
+func (g *Gateway) coordinatorsFile() string { return filepath.Join(g.config.Dir, "coordinators.v1") }
+
+func (g *Gateway) rememberedCoordinators() []string {
+	text, _ := os.ReadFile(g.coordinatorsFile()) // only a hint
+	return strings.Fields(string(text))
+}
+
+func (g *Gateway) rememberCoordinators(addresses []string) {
+	if slices.Equal(addresses, g.rememberedCoordinators()) {
+		return
+	}
+	if err := os.WriteFile(g.coordinatorsFile(), []byte(strings.Join(addresses, "\n")+"\n"), 0o600); err != nil {
+		g.log.Warn("cannot remember the coordinators' addresses", "error", err)
+	}
+}
+
+// keepLink dials one address again and again until ctx ends.
+func (g *Gateway) keepLink(ctx context.Context, address string) {
+	pause, complained := firstRedial, false
+	for {
+		began := uptime()
+		err := g.runLink(ctx, address)
+		if ctx.Err() != nil {
+			return
+		}
+		if uptime()-began > dialTimeout+wire.LinkHeartbeat {
+			pause, complained = firstRedial, false
+		}
+		if !complained && !errors.Is(err, errSecondAddress) {
+			g.log.Warn("no link to coordinator", "address", address, "error", err)
+			complained = true
+		}
+		sleep(ctx, pause/2+rand.N(pause/2))
+		pause = min(2*pause, lastRedial)
+	}
+}
+
+func (g *Gateway) runLink(ctx context.Context, address string) error {
+	l := &link{address: address}
+	l.ctx, l.close = context.WithCancelCause(ctx)
+	defer l.close(nil)
+	dialCtx, cancel := context.WithTimeout(l.ctx, dialTimeout)
+	defer cancel()
+
+	socket, err := new(net.Dialer).DialContext(dialCtx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(l.ctx, func() { socket.Close() })
+	l.socket = &corkedConn{Conn: socket, buffer: bufio.NewWriterSize(socket, corkBytes)}
+	secure := tls.Client(l.socket, g.config.Identity.DialTLS())
+	if err := secure.HandshakeContext(dialCtx); err != nil {
+		return err
+	}
+	name := secure.ConnectionState().PeerCertificates[0].Subject.CommonName
+	if !g.addLink(name, l) {
+		return errSecondAddress
+	}
+	defer g.removeLink(name)
+
+	transport := &http.Transport{DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secure, nil }}
+	//nolint:bodyclose // Dial owns the body
+	l.conn, _, err = websocket.Dial(dialCtx, "wss://"+address+wire.LinkPath, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
+	if err != nil {
+		return err
+	}
+	defer l.conn.CloseNow() //nolint:errcheck // the link has failed already
+	l.conn.SetReadLimit(wire.MaxLinkFrameBytes)
+	go l.keepAlive()
+	l.close(g.readLink(l))
+	return context.Cause(l.ctx)
+}
+
+// A corkedConn can gather writes. A WebSocket client masks and sends 4 KiB at
+// a time, which would cost a system call for each answer in a batch.
+type corkedConn struct {
+	net.Conn
+	mu     sync.Mutex
+	buffer *bufio.Writer
+	corked bool
+}
+
+func (c *corkedConn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n, err := c.buffer.Write(p)
+	if err == nil && !c.corked {
+		err = c.buffer.Flush()
+	}
+	return n, err
+}
+
+// gather holds back what write writes until it returns.
+func (c *corkedConn) gather(write func() error) error {
+	c.mu.Lock()
+	c.corked = true
+	c.mu.Unlock()
+	err := write()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked = false
+	return errors.Join(err, c.buffer.Flush())
+}

@@ -1,0 +1,172 @@
+// Package gateway stands between a pool's coordinators and everyone else.
+//
+// All work that grows with the number of agents happens here: TLS, proof of
+// keys, heartbeats, checks of values, and serving kernels and inputs. The
+// leader sees one link for each gateway, which carries batches of events that
+// are known to be well formed. Analysts' requests are passed on to it.
+//
+// A gateway decides nothing and stores nothing that it cannot fetch again. It
+// remembers each agent's leases only to report them to a new leader.
+//
+// One mutex guards sessions, jobs and the choice of leader, so events reach a
+// leader in the order in which they took effect. Nothing slow runs under it.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+const (
+	// DefaultCacheBytes holds the inputs of four of the largest jobs.
+	DefaultCacheBytes = 16 << 30
+	// DefaultMaxAgents is about 2 GiB of connections.
+	DefaultMaxAgents = 50_000
+)
+
+// Config describes a gateway.
+type Config struct {
+	Identity *pki.Identity
+	// Coordinators are host:port addresses. One that answers is enough: it tells of the others.
+	Coordinators []string
+	// Dir holds the cache. It may be emptied at any time.
+	Dir string
+	// CacheBytes and MaxAgents are zero for their defaults.
+	CacheBytes int64
+	MaxAgents  int
+	Logger     *slog.Logger
+}
+
+// A Gateway serves agents and analysts while [Gateway.Run] runs.
+type Gateway struct {
+	config  Config
+	log     *slog.Logger
+	metrics *metrics
+	cache   *cache
+	// upstream carries API requests and blobs. Links have connections of their own.
+	upstream *http.Transport
+
+	connections *semaphore.Weighted // agents, whether or not they have proved a key
+	requests    *semaphore.Weighted // API requests under way
+	helloBytes  *semaphore.Weighted
+	valueBytes  *semaphore.Weighted
+
+	// ctx ends when Run does.
+	ctx  context.Context
+	stop context.CancelFunc
+
+	mu          sync.Mutex
+	dialers     map[string]context.CancelFunc // by address
+	links       map[string]*link              // by coordinator's name
+	leader      *leader                       // nil while there is none
+	elected     chan struct{}                 // closed and replaced when leader changes
+	sessions    map[uint64]*session
+	byToken     map[string]*session
+	lastSession uint64
+	jobs        map[uint64]*job
+}
+
+// New prepares a gateway and its cache.
+func New(config Config) (*Gateway, error) {
+	g := &Gateway{
+		config:      config,
+		log:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		upstream:    newUpstream(config.Identity),
+		connections: semaphore.NewWeighted(int64(cmp.Or(config.MaxAgents, DefaultMaxAgents))),
+		requests:    semaphore.NewWeighted(maxRequests),
+		helloBytes:  semaphore.NewWeighted(helloMemoryBytes),
+		valueBytes:  semaphore.NewWeighted(valueMemoryBytes),
+		dialers:     map[string]context.CancelFunc{},
+		links:       map[string]*link{},
+		elected:     make(chan struct{}),
+		sessions:    map[uint64]*session{},
+		byToken:     map[string]*session{},
+		jobs:        map[uint64]*job{},
+	}
+	var err error
+	g.cache, err = openCache(filepath.Join(config.Dir, "blobs"), cmp.Or(config.CacheBytes, DefaultCacheBytes), g.fetchBlob)
+	if err != nil {
+		return nil, err
+	}
+	g.ctx, g.stop = context.WithCancel(context.Background())
+	g.metrics = newMetrics(g)
+	return g, nil
+}
+
+// Handler returns all that the gateway serves. It needs HTTP/1.1, for WebSockets.
+func (g *Gateway) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+wire.AgentPath, g.serveAgent)
+	mux.HandleFunc("GET "+wire.AgentBlobPath+"{hash}", g.serveBlob)
+	mux.Handle("/agent/", http.NotFoundHandler())
+	mux.HandleFunc("/", g.serveAPI)
+	return mux
+}
+
+// Run keeps the links to the coordinators until ctx ends, and then closes
+// every session, so that agents move to another gateway at once.
+func (g *Gateway) Run(ctx context.Context) {
+	g.mu.Lock()
+	g.dialAll(g.rememberedCoordinators())
+	g.mu.Unlock()
+
+	sweep := time.NewTicker(unannouncedAfter)
+	defer sweep.Stop()
+	for {
+		select {
+		case <-sweep.C:
+			g.endUnannouncedJobs()
+		case <-ctx.Done():
+			g.shutDown()
+			return
+		}
+	}
+}
+
+func (g *Gateway) shutDown() {
+	g.stop()
+	g.upstream.CloseIdleConnections()
+	g.cache.wait()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, s := range g.sessions {
+		s.close(endShutdown)
+	}
+}
+
+// Leader returns the address of the leading coordinator, if one is answering.
+func (g *Gateway) Leader() (address string, ok bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.leader == nil || g.leader.link.quiet() {
+		return "", false
+	}
+	return g.leader.link.address, true
+}
+
+var processStart = time.Now()
+
+// uptime is a monotonic clock whose readings fit in an atomic integer.
+func uptime() time.Duration { return time.Since(processStart) }
+
+// sleep reports whether it slept for all of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

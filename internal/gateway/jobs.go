@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// unannouncedAfter is how long a new leader has to mention a job. One that it
+// does not mention may have ended while the gateway was not listening.
+const unannouncedAfter = time.Minute
+
+// A job is what the gateway needs to check a job's values and serve its blobs.
+type job struct {
+	contract *contract.Contract // never changes
+
+	// Guarded by Gateway.mu.
+	message   *wire.Job
+	announcer *leader
+	told      map[*session]struct{}
+}
+
+func (j *job) blobs() []contract.Hash {
+	hashes := []contract.Hash{j.contract.Kernel}
+	for _, input := range j.contract.Inputs {
+		hashes = append(hashes, input.Hash)
+	}
+	return hashes
+}
+
+func (j *job) names(blob contract.Hash) bool { return slices.Contains(j.blobs(), blob) }
+
+func (g *Gateway) decodeJobs(messages []*wire.Job) (jobs []*job) {
+	for _, message := range messages {
+		c, err := contract.Decode(message.Contract)
+		if err != nil {
+			g.log.Error("cannot read a job's contract: upgrade this gateway", "job", message.Id, "error", err)
+			continue
+		}
+		jobs = append(jobs, &job{contract: c, message: message, told: map[*session]struct{}{}})
+	}
+	return jobs
+}
+
+// announceJob records a job of the current leader. The caller holds g.mu.
+func (g *Gateway) announceJob(fresh *job) {
+	j := g.jobs[fresh.message.Id]
+	if j == nil {
+		j = fresh
+		g.jobs[j.message.Id] = j
+		// The first agents will ask within a round trip.
+		go g.prefetch(j)
+	}
+	j.announcer = g.leader
+	if j.message.TimeoutMs != fresh.message.TimeoutMs {
+		j.message = fresh.message
+		for s := range j.told {
+			s.send(&wire.ToAgent{Jobs: []*wire.Job{j.message}})
+		}
+	}
+}
+
+// tell adds a job to frame, unless the session has had it. The caller holds g.mu.
+func (g *Gateway) tell(s *session, id uint64, frame *wire.ToAgent) {
+	j := g.jobs[id]
+	if j == nil || s.jobs[id] != nil {
+		return
+	}
+	s.jobs[id], j.told[s] = j, struct{}{}
+	frame.Jobs = append(frame.Jobs, j.message)
+}
+
+// endJob forgets a job, and tells the agents that had it. The caller holds g.mu.
+func (g *Gateway) endJob(id uint64) {
+	j := g.jobs[id]
+	if j == nil {
+		return
+	}
+	delete(g.jobs, id)
+	ended := &wire.ToAgent{EndedJobs: []uint64{id}}
+	for s := range j.told {
+		delete(s.jobs, id)
+		maps.DeleteFunc(s.held, func(block wire.BlockKey, _ heldLease) bool { return block.Job == id })
+		maps.DeleteFunc(s.asked, func(block wire.BlockKey, _ bool) bool { return block.Job == id })
+		s.send(ended)
+	}
+}
+
+func (g *Gateway) endUnannouncedJobs() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.leader == nil || uptime()-g.leader.since < unannouncedAfter {
+		return
+	}
+	for id, j := range g.jobs {
+		if j.announcer != g.leader {
+			g.endJob(id)
+		}
+	}
+}

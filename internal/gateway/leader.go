@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+const (
+	// maxQueuedBytes is how far the gateway runs ahead of a slow leader. Past it,
+	// it stops reading from agents that have something to say.
+	maxQueuedBytes = 32 << 20
+	// batchBytes ends a batch, so that the leader works on one while the next travels.
+	batchBytes = 1 << 20
+)
+
+// A leader is one coordinator's leadership in one term, as this gateway follows
+// it. What is queued for it dies with it: the next one gets a fresh report.
+type leader struct {
+	link  *link
+	term  uint64
+	since time.Duration // uptime
+	// ctx ends when the gateway stops following.
+	ctx context.Context
+	end context.CancelFunc
+
+	// Guarded by Gateway.mu.
+	queue       []queued
+	queuedBytes int
+	filled      *sync.Cond
+	drained     *sync.Cond
+}
+
+type queued struct {
+	// event is nil for the mark that ends the report.
+	event *wire.Event
+	bytes int
+	// reserved bytes of Gateway.valueBytes are released once the event has left.
+	reserved int64
+}
+
+// chooseLeader follows the coordinator that leads in the highest term. The caller holds g.mu.
+func (g *Gateway) chooseLeader() {
+	var best *link
+	for _, l := range g.links {
+		if l.leading && l.ctx.Err() == nil && (best == nil || l.term > best.term) {
+			best = l
+		}
+	}
+	old := g.leader
+	if old == nil && best == nil || old != nil && old.link == best && old.term == best.term {
+		return
+	}
+	if old != nil {
+		g.abandon(old)
+	}
+	if best != nil {
+		g.follow(best)
+	}
+	close(g.elected)
+	g.elected = make(chan struct{})
+}
+
+func (g *Gateway) abandon(old *leader) {
+	g.log.Info("lost the leader", "address", old.link.address, "term", old.term)
+	g.leader = nil
+	old.end()
+	old.filled.Broadcast()
+	old.drained.Broadcast()
+	// One that still thinks it leads would keep sessions that no longer get events.
+	if old.link.leading && old.link.term == old.term {
+		old.link.close(errDeposed)
+	}
+}
+
+func (g *Gateway) follow(l *link) {
+	g.log.Info("following a leader", "address", l.address, "term", l.term, "agents", len(g.sessions))
+	g.metrics.leaderChanges.Inc()
+	ld := &leader{link: l, term: l.term, since: uptime(), filled: sync.NewCond(&g.mu), drained: sync.NewCond(&g.mu)}
+	ld.ctx, ld.end = context.WithCancel(l.ctx)
+	g.leader = ld
+	// Oldest first, so that of two connections with one key the leader takes the later for the newer.
+	for _, id := range slices.Sorted(maps.Keys(g.sessions)) {
+		g.report(g.sessions[id].attachEvent(), 0)
+	}
+	ld.queue = append(ld.queue, queued{})
+	go g.feed(ld)
+}
+
+// report queues an event for the leader, if there is one. The caller holds g.mu.
+func (g *Gateway) report(event *wire.Event, reserved int64) {
+	ld := g.leader
+	if ld == nil {
+		g.releaseValueBytes(reserved)
+		return
+	}
+	size := event.SizeVT()
+	ld.queue = append(ld.queue, queued{event, size, reserved})
+	ld.queuedBytes += size
+	ld.filled.Signal()
+}
+
+func (g *Gateway) releaseValueBytes(reserved int64) {
+	if reserved > 0 {
+		g.valueBytes.Release(reserved)
+	}
+}
+
+// feed sends whatever has queued up while the last write ran. So an event waits
+// for no timer, and batches grow with the load.
+func (g *Gateway) feed(ld *leader) {
+	var events []queued
+	var buffer []byte
+	for following := true; following; {
+		clear(events)
+		g.mu.Lock()
+		for len(ld.queue) == 0 && g.leader == ld {
+			ld.filled.Wait()
+		}
+		following = g.leader == ld
+		events, ld.queue, ld.queuedBytes = ld.queue, events[:0], 0
+		ld.drained.Broadcast()
+		g.mu.Unlock()
+
+		for rest := events; len(rest) > 0; {
+			frame, taken, reserved := nextBatch(ld.term, rest)
+			if ld.ctx.Err() == nil {
+				buffer = marshal(buffer, frame)
+				ld.link.write(buffer)
+				g.metrics.batches.Inc()
+			}
+			g.releaseValueBytes(reserved)
+			rest = rest[taken:]
+		}
+		if cap(buffer) > 4*batchBytes {
+			buffer = nil
+		}
+	}
+}
+
+func nextBatch(term uint64, events []queued) (frame *wire.FromGateway, taken int, reserved int64) {
+	frame = &wire.FromGateway{Term: term}
+	for size := 0; taken < len(events) && size < batchBytes; taken++ {
+		next := events[taken]
+		if next.event == nil {
+			frame.Reported = true
+			continue
+		}
+		frame.Events = append(frame.Events, next.event)
+		size, reserved = size+next.bytes, reserved+next.reserved
+	}
+	return frame, taken, reserved
+}
+
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// marshal encodes m over the contents of buffer.
+func marshal(buffer []byte, m message) []byte {
+	size := m.SizeVT()
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	if _, err := m.MarshalToSizedBufferVT(buffer); err != nil {
+		panic(err) // our messages have no required fields
+	}
+	return buffer
+}
+
+// awaitLeader returns a leader that is answering, or nil once ctx ends.
+func (g *Gateway) awaitLeader(ctx context.Context) *leader {
+	for {
+		g.mu.Lock()
+		ld, elected := g.leader, g.elected
+		g.mu.Unlock()
+		if ld != nil && ld.ctx.Err() == nil && !ld.link.quiet() {
+			return ld
+		}
+		select {
+		case <-elected:
+		case <-time.After(quietPoll): // a quiet leader may speak again
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

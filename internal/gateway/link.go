@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// quietAfter is when API requests give up on a leader that has frozen or been
+// cut off. Analysts must have their refusal within 5 s, long before the link closes.
+const quietAfter = 3 * wire.LinkHeartbeat
+
+var (
+	errLinkSilent = errors.New("the coordinator fell silent")
+	errDeposed    = errors.New("another coordinator leads in a later term")
+)
+
+// A link is one connection to one coordinator, whether or not it leads.
+type link struct {
+	address string
+	socket  *corkedConn
+	conn    *websocket.Conn
+	ctx     context.Context
+	close   context.CancelCauseFunc
+	heard   atomic.Int64 // uptime
+	writing sync.Mutex
+
+	// What the coordinator last said of itself. Guarded by Gateway.mu.
+	leading bool
+	term    uint64
+}
+
+func (l *link) silence() time.Duration { return uptime() - time.Duration(l.heard.Load()) }
+
+func (l *link) quiet() bool { return l.silence() > quietAfter }
+
+func (l *link) write(frame []byte) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	// Closing the link closes the socket, which ends a write that is stuck.
+	err := l.socket.gather(func() error { return l.conn.Write(context.Background(), websocket.MessageBinary, frame) })
+	if err != nil {
+		l.close(err)
+	}
+}
+
+func (l *link) keepAlive() {
+	for sleep(l.ctx, wire.LinkHeartbeat/2) {
+		l.write(nil)
+	}
+}
+
+func (g *Gateway) addLink(name string, l *link) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.links[name] != nil {
+		return false
+	}
+	g.links[name] = l
+	return true
+}
+
+func (g *Gateway) removeLink(name string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.links, name)
+	g.chooseLeader()
+}
+
+// readLink handles a coordinator's frames until the link fails.
+func (g *Gateway) readLink(l *link) error {
+	watchdog := time.AfterFunc(wire.LinkSilence, func() { l.close(errLinkSilent) })
+	defer watchdog.Stop()
+	var buffer bytes.Buffer
+	for {
+		_, body, err := l.conn.Reader(context.Background())
+		if err != nil {
+			return err
+		}
+		buffer.Reset()
+		if _, err := buffer.ReadFrom(body); err != nil {
+			return err
+		}
+		watchdog.Reset(wire.LinkSilence)
+		l.heard.Store(int64(uptime()))
+
+		frame := new(wire.ToGateway)
+		if err := frame.UnmarshalVT(buffer.Bytes()); err != nil {
+			return fmt.Errorf("unreadable frame: %w", err)
+		}
+		if frame.Leadership != nil {
+			g.hearLeadership(l, frame.Leadership)
+		}
+		g.hearLeader(l, frame)
+	}
+}
+
+func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
+	g.mu.Lock()
+	l.leading, l.term = news.Leading, news.Term
+	g.chooseLeader()
+	// A follower's list may be old, so it counts only while there is no better one.
+	believed := len(news.Coordinators) > 0 && (g.leader == nil || g.leader.link == l)
+	if believed {
+		g.dialAll(news.Coordinators)
+	}
+	g.mu.Unlock()
+	if believed && news.Leading {
+		g.rememberCoordinators(news.Coordinators)
+	}
+}
+
+// hearLeader acts on a frame, unless it is from a coordinator that the gateway does not follow.
+func (g *Gateway) hearLeader(l *link, frame *wire.ToGateway) {
+	announced := g.decodeJobs(frame.Jobs)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.leader == nil || g.leader.link != l {
+		return
+	}
+	for _, j := range announced {
+		g.announceJob(j)
+	}
+	for _, delivery := range frame.Deliveries {
+		if s := g.sessions[delivery.Session]; s != nil && delivery.Frame != nil {
+			g.deliver(s, delivery.Frame)
+		}
+	}
+	for _, id := range frame.EndedJobs {
+		g.endJob(id)
+	}
+}

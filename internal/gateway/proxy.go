@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+const (
+	// PublicHeader marks each request that a gateway passes on for someone else.
+	// A coordinator must give it to the API whatever its path: it arrives under
+	// the gateway's certificate, and must not get the gateway's rights.
+	PublicHeader = "Tidepool-Public"
+	// ForwardedHeader is "no" on a refusal if the request surely reached no coordinator.
+	ForwardedHeader = "Tidepool-Forwarded"
+)
+
+const (
+	// leaderPatience outlasts an election, and refuses before a client gives up on the gateway.
+	leaderPatience = 1500 * time.Millisecond
+	// quietPoll is how often a waiting request looks at its leader's silence.
+	quietPoll = 200 * time.Millisecond
+	// maxRequests bounds the sockets that API requests take from a coordinator. Most are long polls.
+	maxRequests = 2048
+)
+
+func newUpstream(identity *pki.Identity) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     identity.DialTLS(),
+		TLSHandshakeTimeout: dialTimeout,
+		MaxIdleConnsPerHost: 128,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+		WriteBufferSize:     32 << 10,
+	}
+}
+
+// serveAPI passes a request on to the leader, which checks its token. It never
+// tries twice: only the client knows whether that is safe.
+func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
+	if !g.requests.TryAcquire(1) {
+		g.refuseRequest(w, false, "the gateway has too many requests under way")
+		return
+	}
+	defer g.requests.Release(1)
+	patience, cancel := context.WithTimeout(r.Context(), leaderPatience)
+	defer cancel()
+	ld := g.awaitLeader(patience)
+	if ld == nil {
+		g.refuseRequest(w, false, "the pool has no leader: a majority of its coordinators is down or cut off")
+		return
+	}
+
+	ctx, abort := context.WithCancel(r.Context())
+	defer abort()
+	go abortWithout(ctx, ld, abort)
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	proxy := httputil.ReverseProxy{
+		Transport: g.upstream,
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.SetURL(&url.URL{Scheme: "https", Host: ld.link.address})
+			p.SetXForwarded()
+			p.Out.Host = p.In.Host
+			p.Out.Header.Del("Upgrade")
+			p.Out.Header.Set(PublicHeader, "yes")
+		},
+		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
+			g.refuseRequest(w, connected.Load(), "the pool lost its leader")
+		},
+	}
+	proxy.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// abortWithout ends a request, such as a long poll, when its leader is deposed or falls quiet.
+func abortWithout(ctx context.Context, ld *leader, abort context.CancelFunc) {
+	defer abort()
+	for !ld.link.quiet() {
+		select {
+		case <-time.After(quietPoll):
+		case <-ld.ctx.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Gateway) refuseRequest(w http.ResponseWriter, maybeForwarded bool, reason string) {
+	g.metrics.refusedRequests.Inc()
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Retry-After", "1")
+	if maybeForwarded {
+		reason += " while the request was under way, so it may or may not take effect"
+		w.WriteHeader(http.StatusBadGateway)
+	} else {
+		w.Header().Set(ForwardedHeader, "no")
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(w).Encode(map[string]string{"error": reason})
+}

@@ -1,0 +1,183 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// An ending is why a session closed. It labels a metric.
+type ending string
+
+const (
+	endClosed   ending = "closed"
+	endSilent   ending = "silent"
+	endStuck    ending = "stuck"
+	endRefused  ending = "refused"
+	endShutdown ending = "shutdown"
+)
+
+// A session is one agent's connection. At rest it has one goroutine, which reads.
+type session struct {
+	conn   *websocket.Conn
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	pulse  pulse
+	outbox outbox
+
+	// Guarded by Gateway.mu.
+	id         uint64
+	hello      *wire.Hello // without held; replaced, never changed
+	token      string      // for blobs; empty until the first Welcome
+	welcomedBy *leader
+	held       map[wire.BlockKey]heldLease
+	leases     uint64 // how many it has had
+	asked      map[wire.BlockKey]bool
+	// largeBytes is the most that was ever asked for at once. It does not shrink,
+	// since a value may be on its way when it stops being wanted.
+	largeBytes int
+	jobs       map[uint64]*job // those that it has been sent
+	allowance  allowance
+	downloads  int
+}
+
+type heldLease struct {
+	lease *wire.Lease
+	order uint64
+}
+
+func (e ending) Error() string { return string(e) }
+
+func newSession(parent context.Context, conn *websocket.Conn) *session {
+	s := &session{
+		conn:      conn,
+		held:      map[wire.BlockKey]heldLease{},
+		asked:     map[wire.BlockKey]bool{},
+		jobs:      map[uint64]*job{},
+		allowance: newAllowance(uptime()),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(parent)
+	// Closing TLS writes to the peer, and so may block.
+	context.AfterFunc(s.ctx, func() { _ = conn.CloseNow() })
+	return s
+}
+
+// close never blocks. The reading goroutine does the rest.
+func (s *session) close(why ending) { s.cancel(why) }
+
+func (s *session) hold(lease *wire.Lease) {
+	key := lease.Block.Key()
+	held, ok := s.held[key]
+	if !ok {
+		s.leases++
+		held.order = s.leases
+	}
+	held.lease = lease
+	s.held[key] = held
+}
+
+// attachEvent describes the agent as of now.
+func (s *session) attachEvent() *wire.Event {
+	hello := copyHello(s.hello)
+	for _, held := range slices.SortedFunc(maps.Values(s.held), func(a, b heldLease) int { return cmp.Compare(a.order, b.order) }) {
+		hello.Held = append(hello.Held, held.lease)
+	}
+	return &wire.Event{Session: s.id, Attach: hello}
+}
+
+// attach registers an agent that has proved its key.
+func (g *Gateway) attach(s *session, hello *wire.Hello) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lastSession++
+	s.id, s.hello = g.lastSession, copyHello(hello)
+	for _, lease := range hello.Held {
+		s.hold(lease)
+	}
+	g.sessions[s.id] = s
+	g.report(s.attachEvent(), 0)
+}
+
+func (g *Gateway) detach(s *session) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.sessions, s.id)
+	delete(g.byToken, s.token)
+	for _, j := range s.jobs {
+		delete(j.told, s)
+	}
+	g.report(&wire.Event{Session: s.id, Detach: true}, 0)
+}
+
+// deliver notes what a frame from the leader changes, completes it, and sends
+// it on. The caller holds g.mu.
+func (g *Gateway) deliver(s *session, frame *wire.ToAgent) {
+	if frame.Welcome != nil {
+		g.welcome(s, frame.Welcome)
+	}
+	for _, ack := range frame.Acks {
+		g.noteAck(s, ack)
+	}
+	for _, block := range frame.Cancelled {
+		delete(s.held, block.Key())
+	}
+	for _, lease := range frame.Leases {
+		s.hold(lease)
+		s.allowance.grant(tokensPerLease)
+		g.tell(s, lease.Block.GetJob(), frame)
+	}
+	if frame.Welcome != nil {
+		for block := range s.held {
+			g.tell(s, block.Job, frame)
+		}
+	}
+	if frame.Refusal != nil {
+		delete(g.byToken, s.token)
+		s.welcomedBy = nil
+	}
+	s.send(frame)
+}
+
+func (g *Gateway) welcome(s *session, welcome *wire.Welcome) {
+	if s.token == "" {
+		s.token = rand.Text()
+		g.byToken[s.token] = s
+		s.hello = copyHello(s.hello)
+		s.hello.Invitation = nil
+	}
+	welcome.BlobToken = s.token
+	s.welcomedBy = g.leader
+	s.allowance.grant(tokensPerLease * len(s.held))
+	s.pulse.setInterval(time.Duration(welcome.HeartbeatMs) * time.Millisecond)
+}
+
+func (g *Gateway) noteAck(s *session, ack *wire.Ack) {
+	key := ack.Block.Key()
+	switch ack.Outcome {
+	case wire.Ack_OUTCOME_DONE:
+		delete(s.held, key)
+		delete(s.asked, key)
+	case wire.Ack_OUTCOME_RETRY:
+		s.allowance.grant(tokensPerLease)
+	case wire.Ack_OUTCOME_SEND_VALUE:
+		j := g.jobs[key.Job]
+		if j == nil {
+			return
+		}
+		size := min(reduce.MaxEncodedBytes(j.contract, blockOf(key)), maxValueBytes)
+		s.asked[key], s.largeBytes = true, max(s.largeBytes, size)
+		s.allowance.grant(tokensPerLease + size/bytesPerToken)
+	}
+}
+
+func blockOf(key wire.BlockKey) reduce.Block {
+	return reduce.Block{Start: key.Start, Level: uint8(key.Level)}
+}
