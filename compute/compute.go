@@ -1,0 +1,86 @@
+// Package compute runs shards in the sandbox and folds them. Local runs, replays
+// and agents all use it, so they cannot disagree on what a shard's answer is.
+package compute
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// Failure is a shard's answer when it has no outputs. Every machine gives the same one.
+type Failure struct {
+	Shard  uint64
+	Reason string
+	// Log is the end of what the kernel printed.
+	Log []byte
+}
+
+func (f *Failure) Error() string { return fmt.Sprintf("shard %d failed: %s", f.Shard, f.Reason) }
+
+// Timeout says that a shard ran out of time on this machine, which is no answer.
+// It matches [sandbox.ErrTimeout].
+type Timeout struct {
+	Shard uint64
+	Limit time.Duration
+}
+
+func (t *Timeout) Error() string {
+	return fmt.Sprintf("shard %d ran past the timeout of %v", t.Shard, t.Limit)
+}
+
+func (t *Timeout) Unwrap() error { return sandbox.ErrTimeout }
+
+// Shard runs one shard and returns its leaf. A timeout of zero is no limit.
+// The error is a [*Failure], a [*Timeout], [sandbox.ErrHost] or the context's.
+func Shard(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, timeout time.Duration) (*reduce.Value, error) {
+	leaf, _, err := ShardWithLog(ctx, p, c, shard, timeout)
+	return leaf, err
+}
+
+// ShardWithLog is [Shard], and also returns the log of a shard that succeeds.
+func ShardWithLog(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, timeout time.Duration) (*reduce.Value, []byte, error) {
+	if err := (reduce.Block{Start: shard}).Validate(c); err != nil {
+		return nil, nil, fmt.Errorf("there is no shard %d: the job has shards 0 to %d", shard, c.Shards-1)
+	}
+	result, err := run(ctx, p, shard, timeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	leaf, err := reduce.Leaf(c, shard, result.Outputs)
+	if err != nil {
+		return nil, nil, &Failure{shard, err.Error(), result.Log}
+	}
+	return leaf, result.Log, nil
+}
+
+// Next runs the folder's next shard and adds it, which allocates less than [Shard].
+// It has the same errors, and [reduce.ErrOverflow].
+func Next(ctx context.Context, p *sandbox.Program, folder *reduce.Folder, timeout time.Duration) error {
+	shard := folder.Next()
+	result, err := run(ctx, p, shard, timeout)
+	if err != nil {
+		return err
+	}
+	err = folder.AddShard(result.Outputs)
+	if err != nil && !errors.Is(err, reduce.ErrOverflow) {
+		return &Failure{shard, err.Error(), result.Log}
+	}
+	return err
+}
+
+func run(ctx context.Context, p *sandbox.Program, shard uint64, timeout time.Duration) (sandbox.Result, error) {
+	result, err := p.Run(ctx, shard, sandbox.RunOptions{Timeout: timeout})
+	if failure, ok := errors.AsType[*sandbox.Failure](err); ok {
+		return result, &Failure{shard, failure.Reason, failure.Log}
+	}
+	if errors.Is(err, sandbox.ErrTimeout) {
+		return result, &Timeout{shard, timeout}
+	}
+	return result, err
+}

@@ -1,0 +1,65 @@
+package compute
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// Runner runs a job's shards on many cores.
+type Runner struct {
+	Program  *sandbox.Program
+	Contract *contract.Contract
+	// Timeout limits each shard's running time. Zero is no limit.
+	Timeout time.Duration
+	// Cores is the number of shards that run at once. Zero is all of this machine's cores.
+	Cores int
+	// Progress, if set, is told how many shards of the current call have run. Calls do not overlap.
+	Progress func(shards uint64)
+}
+
+// Load compiles an admitted kernel. The caller closes the runner.
+func Load(engine sandbox.Engine, c *contract.Contract, admitted []byte, inputs map[string][]byte) (*Runner, error) {
+	program, err := sandbox.Load(engine, c, admitted, inputs)
+	if err != nil {
+		return nil, err
+	}
+	return &Runner{Program: program, Contract: c}, nil
+}
+
+// Close frees the compiled kernel.
+func (r *Runner) Close() { r.Program.Close() }
+
+// Job runs every shard and returns the root. Its errors are those of [Runner.Blocks].
+func (r *Runner) Job(ctx context.Context) (*reduce.Value, error) {
+	const anyLevel = 63
+	var blocks []reduce.Block
+	for start := uint64(0); start < r.Contract.Shards; start = blocks[len(blocks)-1].End() {
+		blocks = append(blocks, reduce.Largest(start, r.Contract.Shards, anyLevel))
+	}
+	folder := reduce.NewFolder(r.Contract, 0)
+	if err := r.Blocks(ctx, blocks, func(i int, value *reduce.Value) error { return folder.Add(blocks[i], value) }); err != nil {
+		return nil, err
+	}
+	return folder.Value()
+}
+
+// Blocks runs the blocks, and calls done with each one's value, in order, on the
+// caller's goroutine. Memory does not grow with the number or size of blocks.
+//
+// It stops at the first error in that order, whichever happened first in time.
+// So for blocks in shard order, a [*Failure] names the lowest failing shard.
+func (r *Runner) Blocks(ctx context.Context, blocks []reduce.Block, done func(index int, value *reduce.Value) error) error {
+	s := schedule{
+		c:        r.Contract,
+		cores:    cmp.Or(r.Cores, runtime.GOMAXPROCS(0)),
+		progress: r.Progress,
+		addShard: func(ctx context.Context, folder *reduce.Folder) error { return Next(ctx, r.Program, folder, r.Timeout) },
+	}
+	return s.run(ctx, blocks, done)
+}

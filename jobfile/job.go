@@ -1,0 +1,122 @@
+// Package jobfile turns an analyst's description of a job into a checked
+// contract, with the kernel and inputs that it names. [Load] reads a TOML file,
+// and [New] takes the same from Go. docs/job-file.md lists the keys.
+package jobfile
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+const (
+	// DefaultAssurance gives a sealed result at the least cost.
+	DefaultAssurance = "standard"
+	// DefaultTimeout is 60 times a typical shard, so it stops only one that never ends.
+	DefaultTimeout = time.Hour
+	// MaxLabelRunes keeps a name or a group to a line of a table.
+	MaxLabelRunes = 200
+)
+
+// Spec describes a job. Zero values take their defaults.
+type Spec struct {
+	Name      string
+	Assurance string
+	Timeout   time.Duration
+	Group     string
+
+	// Kernel is the WebAssembly module, as its compiler wrote it.
+	Kernel      []byte
+	Args        []string
+	Seed        string
+	Shards      uint64
+	MemoryBytes uint64
+	// Each input is either in memory or in a file.
+	Inputs     map[string][]byte
+	InputPaths map[string]string
+	// Outputs may come in any order.
+	Outputs []contract.Output
+}
+
+// Job is all that is needed to run or submit a job.
+type Job struct {
+	// These four are no part of the contract.
+	Name      string
+	Assurance string
+	Timeout   time.Duration
+	Group     string // keeps the job to a named group of machines
+
+	Contract            *contract.Contract
+	Submitted, Admitted []byte
+	// InputPaths has only the inputs that are files. [Job.OpenInput] reads any.
+	InputPaths map[string]string
+	inputData  map[string][]byte
+}
+
+// New checks a spec, hashes its inputs and admits its kernel.
+func New(spec Spec) (*Job, error) {
+	job := &Job{
+		Name:       spec.Name,
+		Assurance:  cmp.Or(spec.Assurance, DefaultAssurance),
+		Timeout:    cmp.Or(spec.Timeout, DefaultTimeout),
+		Group:      spec.Group,
+		Submitted:  spec.Kernel,
+		InputPaths: spec.InputPaths,
+		inputData:  spec.Inputs,
+		Contract:   spec.outline(),
+	}
+	// The outline is checked first, since hashing and admission can take seconds.
+	for _, step := range []func() error{job.checkLabels, job.Contract.Validate, job.hashInputs, job.admit, job.Contract.Validate} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	return job, nil
+}
+
+// outline returns the contract without its hashes and sizes.
+func (s Spec) outline() *contract.Contract {
+	memory := cmp.Or(s.MemoryBytes, contract.DefaultMemoryBytes)
+	if memory > contract.PageBytes {
+		memory -= memory % contract.PageBytes
+	}
+	c := &contract.Contract{Args: s.Args, Seed: s.Seed, Shards: s.Shards, MemoryBytes: memory}
+	c.Outputs = slices.SortedFunc(slices.Values(s.Outputs), func(a, b contract.Output) int { return cmp.Compare(a.Name, b.Name) })
+	names := slices.AppendSeq(slices.Collect(maps.Keys(s.Inputs)), maps.Keys(s.InputPaths))
+	slices.Sort(names)
+	for _, name := range names {
+		c.Inputs = append(c.Inputs, contract.Input{Name: name})
+	}
+	return c
+}
+
+func (j *Job) checkLabels() error {
+	if !slices.Contains([]string{"screening", "standard", "strict"}, j.Assurance) {
+		return fmt.Errorf(`assurance is %.40q, but must be "screening", "standard" or "strict"`, j.Assurance)
+	}
+	if j.Timeout < 0 {
+		return fmt.Errorf("timeout is %v, but must be positive", j.Timeout)
+	}
+	return cmp.Or(checkLabel("name", j.Name), checkLabel("group", j.Group))
+}
+
+func checkLabel(key, text string) error {
+	if !utf8.ValidString(text) || utf8.RuneCountInString(text) > MaxLabelRunes || strings.ContainsFunc(text, unicode.IsControl) {
+		return fmt.Errorf("%s must be one line of at most %d characters, without control characters", key, MaxLabelRunes)
+	}
+	return nil
+}
+
+func (j *Job) admit() (err error) {
+	j.Admitted, err = sandbox.Admit(j.Submitted)
+	j.Contract.Kernel = contract.HashOf(j.Admitted)
+	return err
+}

@@ -1,0 +1,152 @@
+package jobfile
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// maxFileBytes holds the most inputs and arguments that a contract can have.
+const maxFileBytes = 512 << 10
+
+// Load reads a job file, and checks it as [New] does.
+func Load(path string) (*Job, error) {
+	text, err := readFile(path, maxFileBytes)
+	if err != nil {
+		return nil, fmt.Errorf("job file: %w", err)
+	}
+	job, err := load(text, path)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return job, nil
+}
+
+func load(text []byte, path string) (*Job, error) {
+	spec, kernelPath, err := parse(text, filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	spec.Name = cmp.Or(spec.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	if spec.Kernel, err = readFile(kernelPath, contract.MaxKernelBytes); err != nil {
+		return nil, fmt.Errorf("kernel: %w", err)
+	}
+	return New(spec)
+}
+
+// parse reads no other file. Relative paths start from dir.
+func parse(text []byte, dir string) (spec Spec, kernelPath string, err error) {
+	values, err := decodeTOML(text)
+	if err != nil {
+		return Spec{}, "", err
+	}
+	top := table{values: values, err: &err}
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "inputs", "limits", "outputs")
+	top.require("kernel", "seed", "shards", "outputs")
+	limits := top.table("limits")
+	limits.allow("memory")
+	spec = Spec{
+		Name:        top.text("name"),
+		Assurance:   top.text("assurance"),
+		Timeout:     readTimeout(top),
+		Group:       top.text("group"),
+		Args:        top.texts("args"),
+		Seed:        readSeed(top),
+		Shards:      top.count("shards", contract.MaxShards),
+		MemoryBytes: readMemory(limits),
+		InputPaths:  readInputs(top.table("inputs"), dir),
+		Outputs:     readOutputs(top.table("outputs")),
+	}
+	kernelPath = resolve(dir, top.text("kernel"))
+	return spec, kernelPath, err
+}
+
+func decodeTOML(text []byte) (values map[string]any, err error) {
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
+		return nil, err
+	}
+	// Line endings must not reach the contract through a text of several lines.
+	err = toml.Unmarshal(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), &values)
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := syntax.Position()
+		return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)
+	}
+	return values, err
+}
+
+func resolve(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dir, path)
+}
+
+func readSeed(t table) string {
+	switch seed := t.values["seed"].(type) {
+	case int64:
+		return strconv.FormatInt(seed, 10)
+	case string:
+		return seed
+	}
+	t.refuse("seed", "an integer or a text")
+	return ""
+}
+
+func readTimeout(t table) time.Duration {
+	text, _ := t.values["timeout"].(string)
+	timeout, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
+	if err != nil || timeout <= 0 {
+		t.refuse("timeout", `a time such as "90s", "20m" or "1h"`)
+	}
+	return timeout
+}
+
+func readMemory(t table) uint64 {
+	text := fmt.Sprint(t.values["memory"])
+	size, err := humanize.ParseBytes(text)
+	// The library drops commas, and would read "1,5 MiB" as 15.
+	if err != nil || strings.Contains(text, ",") || size < contract.PageBytes || size >= contract.MaxMemoryBytes+contract.PageBytes {
+		t.refuse("memory", `a size such as "256MiB", at least 64KiB and below 4GiB`)
+		return 0
+	}
+	return size
+}
+
+func readInputs(t table, dir string) map[string]string {
+	paths := map[string]string{}
+	for _, name := range t.keys() {
+		if _, dotted := t.values[name].(map[string]any); dotted {
+			t.refuse(name, `a path (put a name with a dot in quotes: "terrain.asc" = …)`)
+		}
+		paths[name] = resolve(dir, t.text(name))
+	}
+	return paths
+}
+
+func readOutputs(t table) (outputs []contract.Output) {
+	for _, name := range t.keys() {
+		o := t.table(name)
+		o.allow("type", "length", "reduce", "keep")
+		o.require("type", "length", "reduce")
+		outputs = append(outputs, contract.Output{
+			Name:   name,
+			Type:   contract.Type(o.text("type")),
+			Length: uint32(o.count("length", contract.MaxOutputValues)),
+			Reduce: contract.Reducer(o.text("reduce")),
+			Keep:   uint32(o.count("keep", contract.MaxOutputValues)),
+		})
+	}
+	return outputs
+}

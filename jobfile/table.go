@@ -1,0 +1,110 @@
+package jobfile
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A table reads a TOML table, and keeps the file's first error in the analyst's
+// terms. Decoding into a struct would speak of Go types, and take "Seed" for "seed".
+// An absent key reads as zero.
+type table struct {
+	prefix string
+	values map[string]any
+	err    *error
+}
+
+func (t table) fail(format string, args ...any) {
+	if *t.err == nil {
+		*t.err = fmt.Errorf(format, args...)
+	}
+}
+
+// refuse says what the key should have been, unless it is absent.
+func (t table) refuse(key, want string) {
+	var got string
+	switch value := t.values[key].(type) {
+	case nil:
+		return
+	case string:
+		got = fmt.Sprintf("%.60q", value)
+	case map[string]any:
+		got = "a table"
+	case []any:
+		got = "a list"
+	case float64:
+		got = fmt.Sprintf("the decimal number %v", value)
+	default:
+		got = fmt.Sprint(value)
+	}
+	t.fail("%s is %s, but must be %s", t.name(key), got, want)
+}
+
+// name returns a key's full name, with its control characters escaped.
+func (t table) name(key string) string {
+	quoted := fmt.Sprintf("%.220q", key)
+	return t.prefix + quoted[1:len(quoted)-1]
+}
+
+func (t table) keys() []string { return slices.Sorted(maps.Keys(t.values)) }
+
+func (t table) allow(keys ...string) {
+	for _, key := range t.keys() {
+		if !slices.Contains(keys, key) {
+			t.fail("unknown key %s (the keys here are %s)", t.name(key), strings.Join(keys, ", "))
+		}
+	}
+}
+
+func (t table) require(keys ...string) {
+	for _, key := range keys {
+		if t.values[key] == nil {
+			t.fail("%s is missing", t.name(key))
+		}
+	}
+}
+
+func (t table) table(key string) table {
+	values, ok := t.values[key].(map[string]any)
+	if !ok {
+		t.refuse(key, "a table, under the line ["+t.name(key)+"]")
+	}
+	return table{t.name(key) + ".", values, t.err}
+}
+
+func (t table) text(key string) string {
+	text, ok := t.values[key].(string)
+	if !ok {
+		t.refuse(key, "a text in quotes")
+	}
+	return text
+}
+
+func (t table) texts(key string) (texts []string) {
+	list, ok := t.values[key].([]any)
+	if !ok {
+		t.refuse(key, `a list of texts, such as ["--years", "100"]`)
+	}
+	for i, item := range list {
+		text, ok := item.(string)
+		if !ok {
+			t.fail("%s: item %d must be a text in quotes", t.name(key), i+1)
+		}
+		texts = append(texts, text)
+	}
+	return texts
+}
+
+func (t table) count(key string, limit int64) uint64 {
+	count, _ := t.values[key].(int64)
+	if decimal, ok := t.values[key].(float64); ok && decimal == float64(int64(decimal)) {
+		count = int64(decimal) // such as 2e6
+	}
+	if count < 1 || count > limit {
+		t.refuse(key, fmt.Sprintf("a whole number from 1 to %d", limit))
+		return 0
+	}
+	return uint64(count)
+}

@@ -1,0 +1,116 @@
+// Package replay checks an export by running its shards again: all of them, a
+// share of them, or a sample.
+//
+// Opening an export has already shown that its kept subtrees fold to its result.
+// What is left is to recompute subtrees and compare hashes. Subtrees do not
+// depend on each other, so a list of those that matched, a [Record], is all that
+// is needed to resume a replay or to merge its parts.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/compute"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// Runner recomputes blocks, as [compute.Runner] does.
+type Runner interface {
+	Blocks(ctx context.Context, blocks []reduce.Block, done func(index int, value *reduce.Value) error) error
+}
+
+// Mismatch names a subtree whose value in the export is not what its shards compute.
+type Mismatch struct {
+	Subtree  bundle.Subtree
+	Computed contract.Hash
+}
+
+func (m *Mismatch) Error() string {
+	return fmt.Sprintf("MISMATCH: the first subtree that differs is %v: the export has %.12s…, but its shards compute %.12s…",
+		m.Subtree.Block, m.Subtree.Hash, m.Computed)
+}
+
+// Load compiles the export's kernel as admitted, which is the one that the contract names.
+func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error) {
+	kernel, err := export.Kernel()
+	if err != nil {
+		return nil, err
+	}
+	inputs, err := export.Inputs()
+	if err != nil {
+		return nil, err
+	}
+	return compute.Load(engine, export.Contract, kernel, inputs)
+}
+
+// File replays the export at path on all cores, and returns its result hash if every subtree matches.
+func File(ctx context.Context, path string, engine sandbox.Engine, progress func(shards uint64)) (contract.Hash, error) {
+	export, err := bundle.Open(path, nil)
+	if err != nil {
+		return contract.Hash{}, err
+	}
+	defer export.Close()
+	runner, err := Load(export, engine)
+	if err != nil {
+		return contract.Hash{}, err
+	}
+	defer runner.Close()
+	runner.Progress = progress
+	if err := Check(ctx, runner, export.Subtrees, nil); err != nil {
+		return contract.Hash{}, err
+	}
+	return export.Seal.Result, nil
+}
+
+// Check recomputes the subtrees in order, and stops at the first [*Mismatch].
+// It notes each one in record, unless that is nil.
+func Check(ctx context.Context, runner Runner, subtrees []bundle.Subtree, record *Record) error {
+	blocks := make([]reduce.Block, len(subtrees))
+	for i, subtree := range subtrees {
+		blocks[i] = subtree.Block
+	}
+	next := 0
+	err := runner.Blocks(ctx, blocks, func(i int, value *reduce.Value) error {
+		next = i + 1
+		computed := contract.HashOf(value.Encode())
+		if record != nil {
+			if err := record.add(blocks[i], computed); err != nil {
+				return err
+			}
+		}
+		if computed != subtrees[i].Hash {
+			return &Mismatch{subtrees[i], computed}
+		}
+		return nil
+	})
+	if errors.As(err, new(*compute.Failure)) || errors.Is(err, reduce.ErrOverflow) {
+		return fmt.Errorf("MISMATCH: the first subtree that differs is %v: the export has a value, but %w", blocks[next], err)
+	}
+	return err
+}
+
+// Compare checks an export against another of the same contract, such as a second pool's.
+func Compare(export, other *bundle.Export) error {
+	if differences := contract.Diff(export.Contract, other.Contract); len(differences) > 0 {
+		return fmt.Errorf("the two contracts differ in %s", differences[0].Field)
+	}
+	for i, subtree := range export.Subtrees {
+		if other.Subtrees[i] != subtree {
+			return &Mismatch{subtree, other.Subtrees[i].Hash}
+		}
+	}
+	return nil
+}
+
+// Shards returns the number of shards in the subtrees.
+func Shards(subtrees []bundle.Subtree) (shards uint64) {
+	for _, subtree := range subtrees {
+		shards += subtree.Size()
+	}
+	return shards
+}
