@@ -24,7 +24,7 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Without a pool")
 
-	addGroup(root, "Volunteers")
+	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand())
 
 	addGroup(root, "Running a pool")
 

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+func newAgentCommand() *cobra.Command {
+	var word string
+	var slots uint16
+	cmd := &cobra.Command{
+		Use:   "agent",
+		Short: "Run this machine's agent in the foreground, or control it",
+		Long: "Run this machine's agent in the foreground, or control it.\n\n" +
+			"After tidepool join it keeps to the terms given there. With only --invitation it\n" +
+			"takes the machine to be dedicated, and uses every core at all times.",
+		Example: "  tidepool agent status\n  tidepool agent --dir /var/lib/tidepool-agent --invitation INVITATION",
+		Args:    cobra.NoArgs,
+	}
+	home := homeFlag(cmd)
+	cmd.Flags().StringVar(&word, "invitation", "", "join with this invitation first")
+	cmd.Flags().Uint16Var(&slots, "slots", 0, "shards to run at once, whatever the settings say")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options := volunteer.Options{Slots: int(slots), Logger: agentLogger(cmd)}
+		if word != "" {
+			invite, err := pki.ParseInvite(word)
+			if err != nil {
+				return err
+			}
+			options.Invite = &invite
+		}
+		if err := home.Serve(cmd.Context(), options); err != nil {
+			return err
+		}
+		return cli.Print(cmd, map[string]volunteer.State{"state": volunteer.Stopped}, func(io.Writer) {})
+	}
+	cmd.AddCommand(
+		newAgentStatusCommand(home),
+		newAgentPauseCommand(home, "pause", "Stop working now, until resumed", true),
+		newAgentPauseCommand(home, "resume", "Work again after a pause", false),
+		newAgentSetCommand(home),
+		newAgentServiceCommand("install", "Run the agent as a service, now and after each restart", func() error { return home.Install() }),
+		newAgentServiceCommand("uninstall", "Stop and remove the service, but stay in the pool", func() error { return home.Uninstall() }),
+	)
+	return cmd
+}
+
+func homeFlag(cmd *cobra.Command) *volunteer.Home {
+	return (*volunteer.Home)(cmd.PersistentFlags().String("dir", string(volunteer.DefaultHome()), "the agent's folder"))
+}
+
+func agentLogger(cmd *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+}
+
+func newAgentStatusCommand(home *volunteer.Home) *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Show what the agent is doing, and what it has contributed",
+		Example: "  tidepool agent status",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			status, err := home.Status()
+			if err != nil {
+				return err
+			}
+			return cli.Print(cmd, status, func(w io.Writer) { writeAgentStatus(w, status) })
+		},
+	}
+}
+
+func writeAgentStatus(w io.Writer, s volunteer.Status) {
+	if s.State == volunteer.Working {
+		fmt.Fprintf(w, "State        working on %d of %d cores\n", s.Running, s.Slots)
+	} else {
+		fmt.Fprintf(w, "State        %s: %s\n", s.State, s.Why)
+	}
+	if s.Owner != "" {
+		fmt.Fprintf(w, "Worker       %d, of %s\n", s.Worker, s.Owner)
+		fmt.Fprintf(w, "Standing     %s, with %s shards confirmed by others, when it last connected\n", s.Standing, humanize.Comma(int64(s.ConfirmedShards)))
+		fmt.Fprintf(w, "Caps         %s of memory, %s of disk\n", humanize.IBytes(s.MemoryBytes), humanize.IBytes(s.DiskBytes))
+	}
+	fmt.Fprintf(w, "Contributed  %s shards, in %v of a core's time\n", humanize.Comma(int64(s.Shards)), time.Duration(s.CoreSeconds)*time.Second)
+	if s.Undelivered > 0 {
+		fmt.Fprintf(w, "Undelivered  %d answers, kept until the pool has them\n", s.Undelivered)
+	}
+}
+
+func newAgentServiceCommand(name, short string, change func() error) *cobra.Command {
+	return &cobra.Command{
+		Use:     name,
+		Short:   short,
+		Example: "  tidepool agent " + name,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := change(); err != nil {
+				return err
+			}
+			return cli.Print(cmd, map[string]string{"service": name + "ed"}, func(w io.Writer) { fmt.Fprintf(w, "The service is %sed.\n", name) })
+		},
+	}
+}

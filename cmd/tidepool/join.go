@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+func newJoinCommand() *cobra.Command {
+	var foreground bool
+	cmd := &cobra.Command{
+		Use:   "join INVITATION",
+		Short: "Lend this machine's spare time to a pool",
+		Long: "Lend this machine's spare time to a pool.\n\n" +
+			"The agent is installed as a service at low priority. Where it cannot be, it runs\n" +
+			"here until you stop it. tidepool agent set changes the terms later.",
+		Example: "  tidepool join INVITATION --cores 2 --hours 22:00-07:00",
+		Args:    cobra.MinimumNArgs(1), // mail breaks a long word
+	}
+	home := homeFlag(cmd)
+	cmd.Flags().AddFlagSet(settingsFlags(new(volunteer.Considerate())))
+	cmd.Flags().BoolVar(&foreground, "foreground", false, "run here, and install no service")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		invite, err := pki.ParseInvite(strings.Join(args, ""))
+		if err != nil {
+			return err
+		}
+		joined, err := home.Join(cmd.Context(), invite, func(s *volunteer.Settings) error { return applySettingsFlags(cmd, s) })
+		if err != nil {
+			return err
+		}
+		if !foreground {
+			if err := home.Install(); err != nil {
+				cmd.PrintErrf("The agent will run here until you stop it, because we %v.\n", err)
+				foreground = true
+			}
+		}
+		err = cli.Print(cmd, joined, func(w io.Writer) {
+			fmt.Fprintf(w, "Joined as worker %d, of %s.\nIt works %v.\nSee it with: tidepool agent status\n", joined.Worker, joined.Owner, joined.Settings)
+		})
+		if err != nil || !foreground {
+			return err
+		}
+		if err := home.Run(cmd.Context(), volunteer.Options{Logger: agentLogger(cmd)}); err != nil {
+			return cli.AfterResult(err)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func newLeaveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "leave",
+		Short:   "Stop the agent, and delete its service, key and files",
+		Example: "  tidepool leave",
+		Args:    cobra.NoArgs,
+	}
+	home := homeFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := home.Uninstall(); err != nil {
+			return err
+		}
+		last, err := home.Leave(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return cli.Print(cmd, last, func(w io.Writer) {
+			fmt.Fprintf(w, "This machine has left the pool, after %s shards. Thank you.\n", humanize.Comma(int64(last.Shards)))
+		})
+	}
+	return cmd
+}

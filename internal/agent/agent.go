@@ -1,0 +1,170 @@
+// Package agent is the program that a volunteer runs. It dials a gateway, runs
+// the leases that the pool pushes, and keeps each answer until the pool has it.
+//
+// Work and connection are independent: slots go on computing while the agent
+// is cut off, and each new connection starts by saying what the agent holds.
+// Nothing here reads the date, so a wrong clock changes nothing.
+//
+// An [Agent] reaches the world through a [Dialer], a [Runner] and a [Spool].
+// Package volunteer supplies them for a real machine.
+package agent
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// Config is all that an agent needs.
+type Config struct {
+	// Key is the worker's identity.
+	Key ed25519.PrivateKey
+	// Invitation is the secret that enrols a key which the pool does not know yet.
+	Invitation []byte
+	// Name and Version are labels for the pool's operator.
+	Name, Version string
+	Capacity      Capacity
+
+	Gateways []string
+	Dialer   Dialer
+	Runner   Runner
+	// Spool keeps leases and answers through a restart. Nil keeps nothing.
+	Spool *Spool
+
+	// OnLink, if set, is told of each welcome and each failed or lost connection.
+	OnLink func(Link)
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Capacity is what a machine offers.
+type Capacity struct {
+	// Slots is the number of shards that run at once.
+	Slots int
+	// MemoryBytes bounds the memory limits of all running shards together.
+	MemoryBytes uint64
+	// DiskBytes bounds a job's kernel and inputs.
+	DiskBytes uint64
+}
+
+func (c Capacity) frame() *wire.Capacity {
+	return &wire.Capacity{Slots: uint32(min(c.Slots, wire.MaxSlots)), MemoryBytes: c.MemoryBytes, DiskBytes: c.DiskBytes}
+}
+
+// Link is the state of an agent's connection: exactly one of Welcome and Err is set.
+type Link struct {
+	Gateway string
+	Welcome *wire.Welcome
+	Err     error
+}
+
+// Work is what an agent holds now, and what it has done since it started.
+type Work struct {
+	Running, Queued, Undelivered int
+	Shards                       uint64
+	// Busy is the time that those shards took.
+	Busy time.Duration
+}
+
+// Agent is one worker. Its methods are safe for concurrent use.
+type Agent struct {
+	config   Config
+	instance uint64
+	slots    sync.WaitGroup
+
+	mu       sync.Mutex
+	capacity Capacity
+	enrolled bool
+	stopped  bool
+
+	session  *session      // nil until a connection has said Hello
+	welcomed chan struct{} // closed while the session has had a Welcome
+
+	leases        map[wire.BlockKey]*lease // every lease held, answered or not
+	unfinished    []*lease                 // in the order that they came
+	running       int
+	runningMemory uint64
+	shardsRun     uint64
+	busy          time.Duration
+}
+
+// New returns an agent that does nothing until it is run.
+func New(config Config) *Agent {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.OnLink == nil {
+		config.OnLink = func(Link) {}
+	}
+	return &Agent{
+		config:   config,
+		instance: rand.Uint64(),
+		capacity: config.Capacity,
+		welcomed: make(chan struct{}),
+		leases:   make(map[wire.BlockKey]*lease),
+	}
+}
+
+// Run works until ctx ends. It never gives up on the pool: even a refusal is
+// only a reason to wait, since an operator may lift it. Call it once.
+func (a *Agent) Run(ctx context.Context) {
+	a.resume()
+	defer a.stop()
+	a.stayConnected(ctx)
+}
+
+// SetCapacity changes what the agent offers. Shards that are running finish.
+// With no slots, the leases that are left go back to the pool.
+func (a *Agent) SetCapacity(capacity Capacity) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if capacity == a.capacity {
+		return
+	}
+	a.capacity = capacity
+	a.session.sendCapacity(capacity.frame())
+	a.fillSlots()
+}
+
+// Interrupt stops the running shards at once, and gives back every lease that has no answer.
+func (a *Agent) Interrupt() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.releaseUnfinished(func(*lease) bool { return true })
+}
+
+// Work returns the agent's figures.
+func (a *Agent) Work() Work {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return Work{
+		Running:     a.running,
+		Queued:      max(len(a.unfinished)-a.running, 0),
+		Undelivered: len(a.leases) - len(a.unfinished),
+		Shards:      a.shardsRun,
+		Busy:        a.busy,
+	}
+}
+
+// stop drops the unfinished leases, so that the next start sees no sign of a crash.
+func (a *Agent) stop() {
+	a.mu.Lock()
+	a.stopped = true
+	a.releaseUnfinished(func(*lease) bool { return true })
+	a.mu.Unlock()
+	a.slots.Wait()
+}
+
+// Version returns the version of this build.
+func Version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		return build.Main.Version
+	}
+	return ""
+}

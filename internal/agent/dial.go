@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/coder/websocket"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// maxFrameToAgentBytes holds the contracts of many jobs of the largest size.
+const maxFrameToAgentBytes = 64 * contract.MaxEncodedBytes
+
+// ErrNoBlob means that the pool does not have a blob, as after its job has ended.
+var ErrNoBlob = errors.New("the pool does not have it")
+
+// Dialer reaches gateways, which are named as host:port. [Network] is the real one.
+type Dialer interface {
+	Dial(ctx context.Context, gateway string) (Conn, error)
+	// Fetch is [BlobSource.FetchBlob] from one gateway.
+	Fetch(ctx context.Context, gateway, token string, hash contract.Hash, offset int64) (io.ReadCloser, int64, error)
+}
+
+// Conn is a connection to a gateway. Close makes the other methods return.
+type Conn interface {
+	Send(*wire.FromAgent) error
+	Receive() (*wire.ToAgent, error)
+	Close()
+}
+
+// Network dials gateways over HTTPS. Many agents may share one.
+type Network struct{ client *http.Client }
+
+// NewTransport returns a transport that uses the proxy in HTTPS_PROXY, if there
+// is one. The proxy gets the gateway's name, so the agent needs no DNS.
+func NewTransport(tlsConfig *tls.Config) *http.Transport {
+	return &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig, DisableKeepAlives: true}
+}
+
+// NewNetwork returns a dialer that uses transport.
+func NewNetwork(transport http.RoundTripper) *Network {
+	return &Network{&http.Client{Transport: transport}}
+}
+
+// Dial implements [Dialer].
+func (n *Network) Dial(ctx context.Context, gateway string) (Conn, error) {
+	options := &websocket.DialOptions{HTTPClient: n.client}
+	socket, _, err := websocket.Dial(ctx, "wss://"+gateway+wire.AgentPath, options) //nolint:bodyclose // the socket owns it
+	if err != nil {
+		return nil, fmt.Errorf("cannot reach gateway %s: %w", gateway, withoutRequest(err))
+	}
+	socket.SetReadLimit(maxFrameToAgentBytes)
+	return socketConn{socket}, nil
+}
+
+// withoutRequest drops the layers that only repeat which request failed.
+func withoutRequest(err error) error {
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return failed.Err
+	}
+	return err
+}
+
+// Fetch implements [Dialer].
+func (n *Network) Fetch(ctx context.Context, gateway, token string, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+gateway+wire.AgentBlobPath+hash.String(), nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set("Accept-Encoding", "identity") // sizes and offsets count the blob's own bytes
+	wanted := http.StatusOK
+	if offset > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+		wanted = http.StatusPartialContent
+	}
+	response, err := n.client.Do(request)
+	if err != nil {
+		return nil, 0, withoutRequest(err)
+	}
+	if response.StatusCode == wanted && response.ContentLength >= 0 {
+		return response.Body, offset + response.ContentLength, nil
+	}
+	response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return nil, 0, ErrNoBlob
+	}
+	return nil, 0, fmt.Errorf("gateway %s answered %s", gateway, response.Status)
+}
+
+type socketConn struct{ socket *websocket.Conn }
+
+func (c socketConn) Send(frame *wire.FromAgent) error {
+	encoded, err := frame.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return c.socket.Write(context.Background(), websocket.MessageBinary, encoded)
+}
+
+func (c socketConn) Receive() (*wire.ToAgent, error) {
+	_, encoded, err := c.socket.Read(context.Background())
+	if err != nil {
+		return nil, fmt.Errorf("the connection was lost: %w", err)
+	}
+	frame := new(wire.ToAgent)
+	return frame, frame.UnmarshalVT(encoded)
+}
+
+func (c socketConn) Close() { _ = c.socket.CloseNow() }
+
+// FetchBlob implements [BlobSource] with the agent's gateway, waiting until it has one.
+func (a *Agent) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	for {
+		a.mu.Lock()
+		s, welcomed := a.session, a.welcomed
+		if s != nil && !s.welcomedAt.IsZero() {
+			token := s.blobToken
+			a.mu.Unlock()
+			return a.config.Dialer.Fetch(ctx, s.gateway, token, hash, offset)
+		}
+		a.mu.Unlock()
+		select {
+		case <-welcomed:
+		case <-ctx.Done():
+			return nil, 0, ctx.Err()
+		}
+	}
+}

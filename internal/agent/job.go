@@ -1,0 +1,60 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// Runner runs shards. [Kernels] is the real one.
+type Runner interface {
+	// Run has the sandbox's errors: a *sandbox.Failure is the shard's answer,
+	// sandbox.ErrTimeout is an abstention, and any other gives the lease back.
+	Run(ctx context.Context, shard Shard) (sandbox.Result, error)
+}
+
+// Shard is one shard of a leased block.
+type Shard struct {
+	Job   *Job
+	Block reduce.Block
+	Index uint64
+	// Blobs supplies the job's kernel and inputs.
+	Blobs BlobSource
+}
+
+// BlobSource downloads kernels and inputs.
+type BlobSource interface {
+	// FetchBlob returns a blob's bytes from offset on, and the size of all of it.
+	FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (body io.ReadCloser, size int64, err error)
+}
+
+// Job is what an agent knows of a job. Nothing changes it.
+type Job struct {
+	ID           uint64
+	Contract     *contract.Contract
+	ContractHash contract.Hash
+	// Timeout bounds a shard's running time. Zero is no limit.
+	Timeout time.Duration
+
+	frame *wire.Job
+}
+
+func decodeJob(frame *wire.Job) (*Job, error) {
+	decoded, err := contract.Decode(frame.GetContract())
+	if err != nil {
+		return nil, fmt.Errorf("job %x needs a newer tidepool, or is damaged: %w", frame.GetId(), err)
+	}
+	return &Job{
+		ID:           frame.Id,
+		Contract:     decoded,
+		ContractHash: contract.HashOf(frame.Contract),
+		Timeout:      time.Duration(frame.TimeoutMs) * time.Millisecond,
+		frame:        frame,
+	}, nil
+}

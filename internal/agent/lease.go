@@ -1,0 +1,171 @@
+package agent
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A lease is queued, then running, then answered. It ends with a final Ack, or
+// earlier if it is cancelled or released. The agent's lock guards it, and the
+// functions in this file need that lock held.
+type lease struct {
+	grant *wire.Lease
+	key   wire.BlockKey
+	job   *Job // nil for an answer from before a restart
+
+	ctx    context.Context // ends with the lease, and stops its shard
+	cancel context.CancelFunc
+	// suspect marks a lease that was running when the agent last died.
+	suspect bool
+	running bool
+	booked  uint64         // the memory that its running shard may use
+	began   time.Time      // when that shard began
+	folder  *reduce.Folder // from its first shard to its last; only its slot touches it
+
+	answer *wire.Answer // without the lease, which may yet be replaced
+	// renewed is set until the pool has been sent the answer under its latest ticket.
+	renewed bool
+}
+
+func (l *lease) block() reduce.Block {
+	return reduce.Block{Start: l.key.Start, Level: uint8(min(l.key.Level, math.MaxUint8))}
+}
+
+// answerFrame returns the answer under the latest ticket. A large value goes only on request.
+func (l *lease) answerFrame(withValue bool) *wire.Answer {
+	frame := &wire.Answer{Lease: l.grant, Kind: l.answer.Kind, Hash: l.answer.Hash, Shard: l.answer.Shard}
+	if withValue || len(l.answer.Value) <= wire.InlineValueBytes {
+		frame.Value = l.answer.Value
+	}
+	return frame
+}
+
+// take accepts a lease from the pool, or gives it straight back. job is nil if it is unknown.
+func (a *Agent) take(grant *wire.Lease, job *Job) *lease {
+	key := grant.GetBlock().Key()
+	if held := a.leases[key]; held != nil {
+		held.grant = grant
+		if held.answer != nil {
+			held.renewed = true
+			a.session.sendAnswer(held)
+		}
+		return held
+	}
+	l := &lease{grant: grant, key: key, job: job}
+	if job == nil || a.stopped || len(a.leases) >= wire.MaxHeld || l.block().Validate(job.Contract) != nil {
+		a.session.sendRelease(grant.GetBlock())
+		return nil
+	}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	a.leases[key] = l
+	a.unfinished = append(a.unfinished, l)
+	return l
+}
+
+func (a *Agent) holds(l *lease) bool { return a.leases[l.key] == l }
+
+// finish gives a lease its answer, and sends it.
+func (a *Agent) finish(l *lease, answer *wire.Answer) {
+	a.dequeue(l)
+	l.answer, l.folder = answer, nil
+	a.warnOfSpool(a.config.Spool.saveAnswer(l.answerFrame(true)))
+	a.session.sendAnswer(l)
+}
+
+// forget ends a lease, stopping its shard if one is running.
+func (a *Agent) forget(l *lease) {
+	if l.answer == nil {
+		a.dequeue(l)
+	}
+	delete(a.leases, l.key)
+	a.warnOfSpool(a.config.Spool.remove(l.key))
+}
+
+func (a *Agent) dequeue(l *lease) {
+	l.cancel()
+	a.unfinished = slices.DeleteFunc(a.unfinished, func(other *lease) bool { return other == l })
+}
+
+// release gives a lease back. If there is no connection, the next Hello says so by leaving it out.
+func (a *Agent) release(l *lease) {
+	a.forget(l)
+	a.session.sendRelease(l.grant.Block)
+}
+
+func (a *Agent) releaseUnfinished(which func(*lease) bool) {
+	for _, l := range slices.Backward(a.unfinished) {
+		if which(l) {
+			a.release(l)
+		}
+	}
+}
+
+// cancelUnfinished drops leases that the pool no longer needs.
+func (a *Agent) cancelUnfinished(which func(*lease) bool) {
+	for _, l := range slices.Backward(a.unfinished) {
+		if which(l) {
+			a.forget(l)
+		}
+	}
+}
+
+func (a *Agent) acknowledge(ack *wire.Ack) {
+	l := a.leases[ack.GetBlock().Key()]
+	if l == nil && ack.Outcome == wire.Ack_OUTCOME_SEND_VALUE {
+		a.session.sendRelease(ack.Block) // so that the pool asks another voter
+	}
+	if l == nil || l.answer == nil {
+		return
+	}
+	switch ack.Outcome {
+	case wire.Ack_OUTCOME_DONE:
+		if !l.renewed { // or this Ack is for an older ticket
+			a.forget(l)
+		}
+	case wire.Ack_OUTCOME_SEND_VALUE:
+		a.session.sendValue(l)
+	default:
+		a.sendAgainAfter(l, time.Duration(ack.RetryAfterMs)*time.Millisecond)
+	}
+}
+
+func (a *Agent) sendAgainAfter(l *lease, wait time.Duration) {
+	asked := a.session
+	time.AfterFunc(spread(max(wait, firstRetry)), func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.session == asked { // a newer one has sent it already
+			asked.sendAnswer(l)
+		}
+	})
+}
+
+// resume takes up what the last run left in the spool.
+func (a *Agent) resume() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	started, answers, err := a.config.Spool.load()
+	a.warnOfSpool(err)
+	for _, answer := range answers {
+		key := answer.Lease.GetBlock().Key()
+		a.leases[key] = &lease{grant: answer.Lease, key: key, answer: answer}
+	}
+	for _, record := range started {
+		if l := a.take(record.grant, record.job); l != nil {
+			l.suspect = true
+		}
+	}
+	a.fillSlots()
+}
+
+// warnOfSpool only warns, since a full disk costs no more than the work that a restart then forgets.
+func (a *Agent) warnOfSpool(err error) {
+	if err != nil {
+		a.config.Logger.Warn("work may not survive a restart", "error", err)
+	}
+}

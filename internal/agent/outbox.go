@@ -1,0 +1,97 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// batchBytes leaves a frame room for one more inline answer, and for every lease to be released.
+const batchBytes = wire.MaxFrameBytes / 2
+
+// outbox is what a session has yet to say. It dies with its connection: the
+// next Hello and Welcome say again whatever still matters. So the send methods
+// do nothing on a nil session.
+type outbox struct {
+	wake      chan struct{}
+	heartbeat time.Duration
+	capacity  *wire.Capacity
+	released  []*wire.Block
+	answers   []*lease
+	values    []*lease // answers whose value was asked for
+}
+
+func newOutbox() outbox { return outbox{wake: make(chan struct{}, 1)} }
+
+func (s *session) sendCapacity(capacity *wire.Capacity) {
+	s.post(func() { s.capacity = capacity })
+}
+
+func (s *session) sendRelease(block *wire.Block) {
+	s.post(func() { s.released = append(s.released, block) })
+}
+
+func (s *session) sendAnswer(l *lease) { s.post(func() { s.answers = append(s.answers, l) }) }
+
+func (s *session) sendValue(l *lease) { s.post(func() { s.values = append(s.values, l) }) }
+
+func (s *session) post(change func()) {
+	if s == nil {
+		return
+	}
+	change()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// sendUntilClosed is the connection's only writer after the Hello.
+func (a *Agent) sendUntilClosed(ctx context.Context, s *session) {
+	quiet := time.NewTimer(0)
+	defer quiet.Stop()
+	for {
+		frame, heartbeat := a.nextFrame(s)
+		if frame == nil {
+			quiet.Reset(heartbeat)
+			select {
+			case <-s.wake:
+				continue
+			case <-quiet.C:
+				frame = new(wire.FromAgent)
+			case <-ctx.Done():
+				return
+			}
+		}
+		if s.conn.Send(frame) != nil {
+			return // the reader reports it, after any refusal that explains it
+		}
+	}
+}
+
+// nextFrame empties the outbox into a frame, or returns nil if there is nothing to say.
+func (a *Agent) nextFrame(s *session) (_ *wire.FromAgent, heartbeat time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var answers []*wire.Answer
+	for size := 0; len(s.answers) > 0 && size < batchBytes; s.answers = s.answers[1:] {
+		if l := s.answers[0]; a.holds(l) {
+			answer := l.answerFrame(false)
+			answers, size, l.renewed = append(answers, answer), size+answer.SizeVT(), false
+		}
+	}
+	if len(answers) > 0 || len(s.released) > 0 || s.capacity != nil {
+		frame := &wire.FromAgent{Capacity: s.capacity, Answers: answers, Released: s.released}
+		s.capacity, s.released = nil, nil
+		return frame, s.heartbeat
+	}
+	for len(s.values) > 0 {
+		l := s.values[0]
+		if s.values = s.values[1:]; a.holds(l) {
+			return &wire.FromAgent{Answers: []*wire.Answer{l.answerFrame(true)}}, s.heartbeat
+		}
+	}
+	s.answers, s.values = nil, nil // lets go of the leases that the old arrays point to
+	return nil, s.heartbeat
+}

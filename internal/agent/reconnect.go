@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+const (
+	// firstRetry spreads a dead gateway's agents over a moment that costs a job little.
+	firstRetry = 300 * time.Millisecond
+	// longestRetry brings a whole fleet back soon after a long outage.
+	longestRetry = 16 * time.Second
+	// refusedRetry is the wait after a refusal that only a person can lift.
+	refusedRetry = 5 * time.Minute
+	// provenAfter is how long a connection must work before the wait starts over.
+	// A gateway that welcomes agents and then drops them is still failing.
+	provenAfter = 2 * time.Second
+)
+
+// Refusal is the pool's reason for turning an agent away.
+type Refusal struct {
+	Reason     wire.Refusal_Reason
+	Message    string
+	RetryAfter time.Duration
+}
+
+func (r *Refusal) Error() string { return "the pool refused this agent: " + r.Message }
+
+// Lasting reports whether the refusal stands until a person acts.
+func (r *Refusal) Lasting() bool {
+	switch r.Reason {
+	case wire.Refusal_REASON_TOO_OLD, wire.Refusal_REASON_NOT_INVITED, wire.Refusal_REASON_BANNED:
+		return true
+	default:
+		return false
+	}
+}
+
+// stayConnected tries the gateways in turn, from a random one, until ctx ends.
+func (a *Agent) stayConnected(ctx context.Context) {
+	gateways := a.config.Gateways
+	order := rand.Perm(len(gateways)) // or a dead gateway's agents would all move to its neighbour
+	var waits backoff
+	for attempt := 0; ; attempt++ {
+		gateway := gateways[order[attempt%len(order)]]
+		worked, err := a.converse(ctx, gateway)
+		if ctx.Err() != nil {
+			return
+		}
+		a.config.OnLink(Link{Gateway: gateway, Err: err})
+		if sleep(ctx, waits.after(worked, err)) != nil {
+			return
+		}
+	}
+}
+
+// backoff gives the waits between attempts to connect.
+type backoff struct{ last time.Duration }
+
+// after returns the wait that follows a connection which worked for a time and ended with err.
+func (b *backoff) after(worked time.Duration, err error) time.Duration {
+	if worked >= provenAfter {
+		b.last = 0
+	}
+	wait := rand.N(firstRetry)
+	if b.last > 0 {
+		wait = spread(b.last)
+	}
+	b.last = min(max(2*b.last, firstRetry), longestRetry/2)
+
+	refusal, refused := errors.AsType[*Refusal](err)
+	switch {
+	case refused && refusal.RetryAfter > 0:
+		return max(wait, spread(refusal.RetryAfter))
+	case refused && refusal.Lasting():
+		return spread(refusedRetry)
+	}
+	return wait
+}
+
+// spread returns a random time from least to twice that, so that agents do not come back together.
+func spread(least time.Duration) time.Duration { return least + rand.N(least) }
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,160 @@
+package agent
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+const (
+	// patience bounds each step before the Welcome: the dial, and the wait for a frame.
+	patience = 15 * time.Second
+	// shortestHeartbeat guards against a Welcome that names no interval.
+	shortestHeartbeat = 10 * time.Millisecond
+)
+
+var errSilent = errors.New("the gateway went silent")
+
+// session is one connection. Its reader owns the first group of fields, and the
+// agent's lock guards the rest.
+type session struct {
+	conn       Conn
+	gateway    string
+	jobs       map[uint64]*Job
+	silence    time.Duration
+	welcomedAt time.Time
+
+	blobToken string
+	outbox
+}
+
+// converse holds one connection until it ends, and returns how long it worked.
+func (a *Agent) converse(ctx context.Context, gateway string) (worked time.Duration, err error) {
+	dialCtx, cancel := context.WithTimeout(ctx, patience)
+	conn, err := a.config.Dialer.Dial(dialCtx, gateway)
+	cancel()
+	if err != nil {
+		return 0, err
+	}
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	context.AfterFunc(ctx, conn.Close)
+
+	s := &session{conn: conn, gateway: gateway, jobs: make(map[uint64]*Job), silence: patience, outbox: newOutbox()}
+	defer a.endSession()
+	watchdog := time.AfterFunc(s.silence, func() { hangUp(errSilent) })
+	defer watchdog.Stop()
+	for ctx.Err() == nil {
+		if err := a.receive(ctx, s); err != nil {
+			hangUp(err)
+		}
+		watchdog.Reset(s.silence)
+	}
+	if !s.welcomedAt.IsZero() {
+		worked = time.Since(s.welcomedAt)
+	}
+	return worked, context.Cause(ctx)
+}
+
+// receive handles one frame.
+func (a *Agent) receive(ctx context.Context, s *session) error {
+	frame, err := s.conn.Receive()
+	if err != nil {
+		return err
+	}
+	if len(frame.Challenge) > 0 && s.welcomedAt.IsZero() {
+		return s.conn.Send(&wire.FromAgent{Hello: a.hello(s, frame.Challenge)})
+	}
+	if frame.Welcome != nil {
+		a.welcome(ctx, s, frame.Welcome)
+	}
+	if r := frame.Refusal; r != nil {
+		return &Refusal{r.Reason, r.Message, time.Duration(r.RetryAfterMs) * time.Millisecond}
+	}
+	for _, encoded := range frame.Jobs {
+		// The leases of a job that cannot be read go back, and other jobs go on.
+		if s.jobs[encoded.Id], err = decodeJob(encoded); err != nil {
+			a.config.Logger.Warn("passing over a job", "error", err)
+		}
+	}
+	a.obey(s, frame)
+	return nil
+}
+
+func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
+	hello := &wire.Hello{
+		Protocol:  wire.Protocol,
+		PublicKey: a.config.Key.Public().(ed25519.PublicKey),
+		Signature: ed25519.Sign(a.config.Key, wire.ChallengeText(challenge)),
+		Instance:  a.instance,
+		Name:      a.config.Name,
+		Version:   a.config.Version,
+		Platform:  runtime.GOOS + "/" + runtime.GOARCH,
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.session = s // from here on, changes to what the Hello says wait in its outbox
+	if !a.enrolled {
+		hello.Invitation = a.config.Invitation
+	}
+	hello.Capacity = a.capacity.frame()
+	for _, l := range a.leases {
+		hello.Held = append(hello.Held, l.grant)
+	}
+	return hello
+}
+
+// welcome starts the session, or greets a new leader. Either knows none of our answers.
+func (a *Agent) welcome(ctx context.Context, s *session, welcome *wire.Welcome) {
+	heartbeat := max(time.Duration(welcome.HeartbeatMs)*time.Millisecond, shortestHeartbeat)
+	s.silence = wire.MissedHeartbeats * heartbeat
+
+	a.mu.Lock()
+	a.enrolled, a.session, s.blobToken, s.heartbeat = true, s, welcome.BlobToken, heartbeat
+	if s.welcomedAt.IsZero() {
+		s.welcomedAt = time.Now()
+		close(a.welcomed)
+		go a.sendUntilClosed(ctx, s)
+	}
+	s.answers = nil
+	for _, l := range a.leases {
+		if l.answer != nil {
+			s.sendAnswer(l)
+		}
+	}
+	a.mu.Unlock()
+	a.config.OnLink(Link{Gateway: s.gateway, Welcome: welcome})
+}
+
+func (a *Agent) obey(s *session, frame *wire.ToAgent) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, ack := range frame.Acks {
+		a.acknowledge(ack)
+	}
+	for _, block := range frame.Cancelled {
+		a.cancelUnfinished(func(l *lease) bool { return l.key == block.Key() })
+	}
+	for _, grant := range frame.Leases {
+		a.take(grant, s.jobs[grant.GetBlock().GetJob()])
+	}
+	for _, id := range frame.EndedJobs {
+		delete(s.jobs, id)
+	}
+	a.cancelUnfinished(func(l *lease) bool { return slices.Contains(frame.EndedJobs, l.key.Job) })
+	a.fillSlots()
+}
+
+func (a *Agent) endSession() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.session != nil && !a.session.welcomedAt.IsZero() {
+		a.welcomed = make(chan struct{})
+	}
+	a.session = nil
+}

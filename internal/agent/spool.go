@@ -1,0 +1,120 @@
+package agent
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// A spool file is a tag, the SHA-256 of the rest, and one message. The tag
+// gives the format's version and the message's kind.
+const (
+	startedTag = "tidepool/1/started\n" // a wire.ToAgent with one job and one lease
+	answerTag  = "tidepool/1/answer\n"  // a wire.Answer
+)
+
+// Spool keeps a file for each lease that an agent has started, until the pool
+// has its answer. Writes are not synced: a power cut can only lose work that
+// the pool will lease again, and the checksum keeps a torn answer from being sent.
+// A nil Spool keeps nothing.
+type Spool struct{ dir string }
+
+// OpenSpool returns the spool in dir, which it makes if need be.
+func OpenSpool(dir string) (*Spool, error) { return &Spool{dir}, os.MkdirAll(dir, 0o700) }
+
+type startedLease struct {
+	job   *Job
+	grant *wire.Lease
+}
+
+func (s *Spool) saveStarted(job *Job, grant *wire.Lease) error {
+	if s == nil {
+		return nil
+	}
+	return s.save(grant, startedTag, &wire.ToAgent{Jobs: []*wire.Job{job.frame}, Leases: []*wire.Lease{grant}})
+}
+
+func (s *Spool) saveAnswer(answer *wire.Answer) error {
+	if s == nil {
+		return nil
+	}
+	return s.save(answer.Lease, answerTag, answer)
+}
+
+func (s *Spool) save(grant *wire.Lease, tag string, message interface{ MarshalVT() ([]byte, error) }) error {
+	body, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	sum := contract.HashOf(body)
+	// A fresh file, because ext4 flushes one that is truncated and written again.
+	if err := s.remove(grant.Block.Key()); err != nil {
+		return err
+	}
+	return os.WriteFile(s.path(grant.Block.Key()), slices.Concat([]byte(tag), sum[:], body), 0o600)
+}
+
+func (s *Spool) remove(key wire.BlockKey) error {
+	if s == nil {
+		return nil
+	}
+	if err := os.Remove(s.path(key)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *Spool) path(key wire.BlockKey) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%016x-%d-%d", key.Job, key.Start, key.Level))
+}
+
+// load returns what the spool holds, and deletes the files that it cannot read.
+func (s *Spool) load() (started []startedLease, answers []*wire.Answer, err error) {
+	if s == nil {
+		return nil, nil, nil
+	}
+	entries, err := os.ReadDir(s.dir)
+	for _, entry := range entries {
+		path := filepath.Join(s.dir, entry.Name())
+		file, _ := os.ReadFile(path) // an unreadable file is a damaged one
+		if answer := readAnswer(file); answer != nil {
+			answers = append(answers, answer)
+		} else if lease, ok := readStarted(file); ok {
+			started = append(started, lease)
+		} else {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return started, answers, err
+}
+
+func readAnswer(file []byte) *wire.Answer {
+	answer := new(wire.Answer)
+	if !unwrap(file, answerTag, answer) || answer.Lease.GetBlock() == nil {
+		return nil
+	}
+	return answer
+}
+
+func readStarted(file []byte) (_ startedLease, ok bool) {
+	frame := new(wire.ToAgent)
+	if !unwrap(file, startedTag, frame) || len(frame.Jobs) != 1 || len(frame.Leases) != 1 {
+		return startedLease{}, false
+	}
+	job, err := decodeJob(frame.Jobs[0])
+	return startedLease{job, frame.Leases[0]}, err == nil
+}
+
+func unwrap(file []byte, tag string, into interface{ UnmarshalVT([]byte) error }) bool {
+	var sum contract.Hash
+	rest, tagged := bytes.CutPrefix(file, []byte(tag))
+	body := rest[copy(sum[:], rest):]
+	return tagged && contract.HashOf(body) == sum && into.UnmarshalVT(body) == nil
+}

@@ -1,0 +1,173 @@
+package volunteer
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// ErrNotJoined means that a home belongs to no pool.
+var ErrNotJoined = errors.New("this machine has not joined a pool")
+
+type membership struct {
+	Version  int      `json:"version"`
+	KeySeed  []byte   `json:"key"`
+	Gateways []string `json:"gateways"`
+	CAPin    pki.Pin  `json:"ca_pin"`
+	// Invitation is kept only until the pool knows the key.
+	Invitation []byte `json:"invitation,omitempty"`
+}
+
+func (h Home) errNotJoined() error {
+	return fmt.Errorf("%w (%s has no key): run tidepool join with an invitation", ErrNotJoined, h)
+}
+
+func (h Home) membership() (m membership, err error) {
+	err = h.loadJSON(membershipFile, &m)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return m, h.errNotJoined()
+	case errors.Is(err, fs.ErrPermission):
+		return m, err
+	case m.Version > formatVersion:
+		return m, fmt.Errorf("%s is from a newer tidepool: upgrade this one", h.path(membershipFile))
+	case err != nil || len(m.KeySeed) != ed25519.SeedSize || len(m.Gateways) == 0 || m.CAPin.Validate() != nil:
+		return m, fmt.Errorf("%s is damaged: run tidepool leave, and join again", h.path(membershipFile))
+	}
+	return m, nil
+}
+
+// accept records an invitation. A worker that is invited to its own pool again
+// keeps its key, and so its record, and learns the new addresses.
+func (h Home) accept(invite pki.Invite) (m membership, fresh bool, err error) {
+	m, err = h.membership()
+	switch fresh = errors.Is(err, ErrNotJoined); {
+	case fresh, err == nil && m.CAPin != invite.CAPin && m.Invitation != nil && h.lastStatus().Owner == "": // or it never got in
+		m = membership{Version: formatVersion, KeySeed: make([]byte, ed25519.SeedSize), CAPin: invite.CAPin}
+		_, _ = rand.Read(m.KeySeed) // never fails
+	case err != nil:
+		return m, false, err
+	case m.CAPin != invite.CAPin:
+		return m, false, fmt.Errorf("%s belongs to another pool: run tidepool leave first, or choose another --dir", h)
+	}
+	m.Gateways, m.Invitation = invite.Gateways, invite.Secret
+	return m, fresh, h.saveJSON(membershipFile, m)
+}
+
+// config returns an agent's identity and its way to the pool.
+func (m membership) config(proxy Proxy) agent.Config {
+	transport := agent.NewTransport(pki.ClientTLS(m.CAPin))
+	if proxy.url != nil {
+		transport.Proxy = http.ProxyURL(proxy.url)
+	}
+	host, _ := os.Hostname() // only a label
+	return agent.Config{
+		Key:        ed25519.NewKeyFromSeed(m.KeySeed),
+		Invitation: m.Invitation,
+		Name:       strings.ToValidUTF8(host[:min(len(host), wire.MaxLabelBytes)], ""),
+		Version:    agent.Version(),
+		Gateways:   m.Gateways,
+		Dialer:     agent.NewNetwork(transport),
+	}
+}
+
+// Joined is a machine's place in a pool.
+type Joined struct {
+	Worker   uint32   `json:"worker"`
+	Owner    string   `json:"owner"`
+	Settings Settings `json:"settings"`
+}
+
+// Join enrols the machine, and takes no work yet. Its terms are [Considerate],
+// or those it had before, as edited by change.
+func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings) error) (Joined, error) {
+	settings, err := h.termsOfJoining(invite, change)
+	if err != nil {
+		return Joined{}, err
+	}
+	if err := agent.SelfTest(sandbox.DefaultEngine); err != nil {
+		return Joined{}, err
+	}
+	release, err := h.lock(ctx)
+	if err != nil {
+		return Joined{}, err
+	}
+	defer release()
+	m, fresh, err := h.accept(invite)
+	if err == nil {
+		err = h.saveSettings(settings)
+	}
+	if err != nil {
+		return Joined{}, err
+	}
+	welcome, err := introduce(ctx, m.config(settings.Proxy))
+	if refusal, ok := errors.AsType[*agent.Refusal](err); ok && refusal.Lasting() && fresh {
+		// After any other error the pool may know the key, and the invitation may be used up.
+		_ = os.Remove(h.path(membershipFile))
+	}
+	if err != nil {
+		return Joined{}, err
+	}
+	m.Invitation = nil
+	return Joined{welcome.Worker, welcome.Owner, settings}, h.saveJSON(membershipFile, m)
+}
+
+func (h Home) termsOfJoining(invite pki.Invite, change func(*Settings) error) (Settings, error) {
+	settings, err := h.settings()
+	if err != nil {
+		return Settings{}, err
+	}
+	if settings.Version == 0 {
+		settings = Considerate()
+	}
+	if settings.Proxy.url == nil {
+		settings.Proxy, err = proxyFromEnvironment(invite.Gateways[0])
+	}
+	if err = cmp.Or(err, change(&settings)); err != nil {
+		return Settings{}, err
+	}
+	return settings, settings.validate()
+}
+
+// introduce connects with no slots until the pool answers, or each gateway has failed twice.
+func introduce(ctx context.Context, config agent.Config) (welcome *wire.Welcome, err error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	attempts := 2 * len(config.Gateways)
+	config.OnLink = func(link agent.Link) {
+		welcome, err = link.Welcome, link.Err
+		refusal, refused := errors.AsType[*agent.Refusal](err)
+		if attempts--; err == nil || attempts == 0 || refused && refusal.Reason != wire.Refusal_REASON_BUSY {
+			stop()
+		}
+	}
+	agent.New(config).Run(ctx)
+	if welcome == nil && err == nil {
+		err = ctx.Err()
+	}
+	return welcome, explain(err)
+}
+
+// explain adds what a volunteer can do about a refusal.
+func explain(err error) error {
+	refusal, ok := errors.AsType[*agent.Refusal](err)
+	switch {
+	case ok && refusal.Reason == wire.Refusal_REASON_TOO_OLD:
+		return fmt.Errorf("%w (install a newer tidepool than %s; this machine keeps its record)", err, agent.Version())
+	case ok && refusal.Reason == wire.Refusal_REASON_CLONE:
+		return fmt.Errorf("%w (if this machine is a copy of another, run tidepool leave and then tidepool join on it)", err)
+	}
+	return err
+}

@@ -1,0 +1,234 @@
+package volunteer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+const (
+	// reviewEvery makes a pause feel immediate, at the cost of reading one small file.
+	reviewEvery = time.Second
+	// senseEvery is long enough that a moment's load does not count as a busy machine.
+	senseEvery = 5 * time.Second
+	// idleKernels stay compiled, for a pool that takes turns among jobs.
+	idleKernels = 4
+)
+
+// Options adjust one run of the agent.
+type Options struct {
+	// Invite, if set, joins the pool first.
+	Invite *pki.Invite
+	// Slots, if set, overrides the setting for cores.
+	Slots  int
+	Logger *slog.Logger
+}
+
+// Run works until ctx ends or the machine leaves the pool. It fails if the
+// machine cannot compute, or if the pool turns down its invitation.
+func (h Home) Run(ctx context.Context, options Options) error {
+	if _, err := h.membership(); err != nil && options.Invite == nil {
+		return err
+	}
+	release, err := h.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	d := &daemon{home: h, options: options, stop: stop, links: make(chan agent.Link), before: h.lastStatus()}
+	if err := d.open(); err != nil {
+		return err
+	}
+	defer d.kernels.Close()
+	d.run(ctx)
+	if refusal, ok := errors.AsType[*agent.Refusal](context.Cause(ctx)); ok {
+		return explain(refusal)
+	}
+	return nil
+}
+
+// daemon holds an agent to its volunteer's terms, and reports on it.
+type daemon struct {
+	home    Home
+	options Options
+	stop    context.CancelCauseFunc
+	links   chan agent.Link
+
+	membership membership
+	agent      *agent.Agent
+	kernels    *agent.Kernels
+	sensors    sensors
+	governor   governor
+	sensedAt   time.Time
+
+	link     agent.Link
+	welcome  *wire.Welcome
+	decision decision
+	before   Status // at the end of the last run
+	saved    Status
+	savedAt  time.Time
+}
+
+func (d *daemon) open() (err error) {
+	if invite := d.options.Invite; invite != nil {
+		d.membership, _, err = d.home.accept(*invite)
+	} else {
+		d.membership, err = d.home.membership()
+	}
+	if err != nil {
+		return err
+	}
+	settings, err := d.home.settings()
+	if err != nil {
+		return err
+	}
+	if settings.LowPriority {
+		if err := lowerPriority(); err != nil {
+			d.options.Logger.Warn("cannot lower the agent's priority", "error", err)
+		}
+	}
+	d.decision = d.decide()
+
+	config := d.membership.config(settings.Proxy)
+	if config.Spool, err = agent.OpenSpool(d.home.path(spoolDir)); err != nil {
+		return err
+	}
+	d.kernels, err = agent.OpenKernels(agent.KernelsConfig{
+		Engine:     sandbox.DefaultEngine,
+		CacheDir:   d.home.path(cacheDir),
+		CacheBytes: d.decision.capacity.DiskBytes,
+		MaxIdle:    idleKernels,
+	})
+	config.Runner, config.Capacity, config.Logger = d.kernels, d.decision.capacity, d.options.Logger
+	config.OnLink = func(link agent.Link) { d.links <- link }
+	d.agent = agent.New(config)
+	return err
+}
+
+func (d *daemon) run(ctx context.Context) {
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		d.agent.Run(ctx)
+	}()
+	reviews := time.NewTicker(reviewEvery)
+	defer reviews.Stop()
+	for {
+		d.report()
+		select {
+		case link := <-d.links:
+			d.noteLink(link)
+		case <-reviews.C:
+			d.review()
+		case <-stopped:
+			d.savedAt = time.Time{}
+			d.report()
+			return
+		}
+	}
+}
+
+func (d *daemon) noteLink(link agent.Link) {
+	known := d.link.Err != nil && link.Err != nil && d.link.Err.Error() == link.Err.Error()
+	d.link = link
+	joining := d.membership.Invitation != nil
+	if refusal, ok := errors.AsType[*agent.Refusal](link.Err); ok && refusal.Lasting() && d.options.Invite != nil && joining {
+		d.stop(refusal) // somebody has just typed the invitation, and should hear at once
+		return
+	}
+	if link.Err != nil {
+		if !known {
+			d.options.Logger.Warn("not connected; trying again", "error", explain(link.Err))
+		}
+		return
+	}
+	d.welcome = link.Welcome
+	d.options.Logger.Info("connected", "gateway", link.Gateway, "worker", d.welcome.Worker, "owner", d.welcome.Owner, "standing", d.welcome.Standing)
+	if joining {
+		d.membership.Invitation = nil
+		if err := d.home.saveJSON(membershipFile, d.membership); err != nil {
+			d.options.Logger.Warn("the used invitation stays on disk", "error", err)
+		}
+	}
+}
+
+func (d *daemon) review() {
+	if _, err := os.Stat(d.home.path(membershipFile)); errors.Is(err, fs.ErrNotExist) {
+		d.options.Logger.Info("stopping, because this machine has left the pool")
+		d.stop(nil)
+	}
+	next := d.decide()
+	if next == d.decision {
+		return
+	}
+	d.options.Logger.Info("the offer has changed", "slots", next.capacity.Slots, "resting", next.resting)
+	d.decision = next
+	d.agent.SetCapacity(next.capacity)
+	if next.atOnce {
+		d.agent.Interrupt()
+	}
+	d.kernels.SetCacheBytes(next.capacity.DiskBytes)
+}
+
+func (d *daemon) decide() decision {
+	settings, err := d.home.settings()
+	if err != nil {
+		rest := decision{capacity: d.decision.capacity, resting: err.Error()}
+		rest.capacity.Slots = 0
+		return rest
+	}
+	if time.Since(d.sensedAt) >= senseEvery {
+		d.sensedAt = time.Now()
+		d.governor.observe(d.sensors.read(settings))
+	}
+	settings.Cores = cmp.Or(d.options.Slots, settings.Cores)
+	return d.governor.decide(settings, time.Now())
+}
+
+// report saves the status if it has changed: at once for a new state, and now and then for new counts.
+func (d *daemon) report() {
+	status := d.status()
+	sameState := status.State == d.saved.State && status.Why == d.saved.Why && status.Slots == d.saved.Slots
+	if status == d.saved || sameState && time.Since(d.savedAt) < senseEvery {
+		return
+	}
+	d.saved, d.savedAt = status, time.Now()
+	if err := d.home.saveJSON(statusFile, status); err != nil {
+		d.options.Logger.Warn("cannot save the status", "error", err)
+	}
+}
+
+func (d *daemon) status() Status {
+	s, work, offer := d.before, d.agent.Work(), d.decision.capacity
+	s.Shards += work.Shards
+	s.CoreSeconds += work.Busy.Seconds()
+	s.Running, s.Undelivered = work.Running, work.Undelivered
+	s.Slots, s.MemoryBytes, s.DiskBytes, s.Gateway = offer.Slots, offer.MemoryBytes, offer.DiskBytes, d.link.Gateway
+	if w := d.welcome; w != nil {
+		s.Worker, s.Owner, s.Standing, s.ConfirmedShards = w.Worker, w.Owner, w.Standing, w.ConfirmedShards
+	}
+	switch {
+	case d.link.Err != nil:
+		s.State, s.Why = Offline, explain(d.link.Err).Error()
+	case d.decision.resting != "":
+		s.State, s.Why = Resting, d.decision.resting
+	case d.link.Welcome == nil:
+		s.State, s.Why = Offline, "connecting"
+	case work.Running == 0:
+		s.State, s.Why = Waiting, "the pool has no work for this machine now"
+	default:
+		s.State, s.Why = Working, ""
+	}
+	return s
+}

@@ -1,0 +1,189 @@
+package volunteer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"runtime"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Settings are a volunteer's terms. The zero value suits a machine that has nothing else to do.
+type Settings struct {
+	Version     int   `toml:"version" json:"-"`
+	Paused      bool  `toml:"paused" json:"paused"`
+	Cores       int   `toml:"cores" json:"cores" comment:"Shards that run at once. 0 is one for each core."`
+	Memory      Size  `toml:"memory" json:"memory" comment:"For all running shards together. 0 is half of the machine's."`
+	Disk        Size  `toml:"disk" json:"disk" comment:"For kernels and inputs. 0 is 5 GiB."`
+	Hours       Hours `toml:"hours" json:"hours" comment:"Local times to work, such as \"22:00-07:00\". Empty is always."`
+	MainsOnly   bool  `toml:"mains_only" json:"mains_only" comment:"Stop while on battery."`
+	BusyPercent int   `toml:"busy_percent" json:"busy_percent" comment:"Step back while other programs use more of the processor. 0 is never."`
+	LowPriority bool  `toml:"low_priority" json:"low_priority" comment:"Takes effect when the agent starts."`
+	Proxy       Proxy `toml:"proxy" json:"-" comment:"Empty is HTTPS_PROXY. Takes effect when the agent starts."`
+}
+
+// Considerate returns the terms for a machine that somebody uses.
+func Considerate() Settings {
+	const ordinaryUse = 25 // percent: typing and reading stay below it, a call or a build does not
+	return Settings{Cores: max(runtime.NumCPU()/2, 1), MainsOnly: true, BusyPercent: ordinaryUse, LowPriority: true}
+}
+
+// String says when and how much a machine works, to follow "It works".
+func (s Settings) String() string {
+	terms := []string{"on every core"}
+	if s.Cores > 0 {
+		terms[0] = "on " + english.Plural(s.Cores, "core", "")
+	}
+	for _, term := range []struct {
+		applies bool
+		text    string
+	}{
+		{s.Memory.bytes > 0, "in " + humanize.IBytes(s.Memory.bytes) + " of memory"},
+		{s.Disk.bytes > 0, "with " + humanize.IBytes(s.Disk.bytes) + " of disk"},
+		{len(s.Hours.spans) > 0, "during " + s.Hours.String()},
+		{s.LowPriority, "at low priority"},
+		{s.MainsOnly, "never on battery"},
+		{s.BusyPercent > 0, fmt.Sprintf("only while other programs use under %d%% of the processor", s.BusyPercent)},
+		{s.Paused, "but is paused now"},
+	} {
+		if term.applies {
+			terms = append(terms, term.text)
+		}
+	}
+	return strings.Join(terms, ", ")
+}
+
+func (s Settings) validate() error {
+	switch {
+	case s.Version > formatVersion:
+		return errors.New("it is from a newer tidepool: upgrade this one")
+	case s.Cores < 0:
+		return fmt.Errorf("cores is %d, but must be 0 (all) or more", s.Cores)
+	case s.BusyPercent < 0 || s.BusyPercent > 100:
+		return fmt.Errorf("the busy percentage is %d, but must be from 0 (never step back) to 100", s.BusyPercent)
+	}
+	return nil
+}
+
+// settings returns the terms that were saved, or the zero value if none were.
+func (h Home) settings() (Settings, error) {
+	content, err := os.ReadFile(h.path(settingsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Settings{}, nil
+	} else if err != nil {
+		return Settings{}, err
+	}
+	settings, err := parseSettings(content)
+	if err != nil {
+		return Settings{}, fmt.Errorf("%s: %w", h.path(settingsFile), err)
+	}
+	return settings, nil
+}
+
+func parseSettings(content []byte) (s Settings, err error) {
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	err = toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&s)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return s, fmt.Errorf("there is no setting %q", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if err != nil {
+		return s, err
+	}
+	return s, s.validate()
+}
+
+// ChangeSettings edits the terms. A running agent follows them within a second.
+func (h Home) ChangeSettings(change func(*Settings) error) (Settings, error) {
+	if _, err := h.membership(); err != nil {
+		return Settings{}, err
+	}
+	settings, err := h.settings()
+	if err == nil {
+		err = change(&settings)
+	}
+	if err != nil {
+		return Settings{}, err
+	}
+	return settings, h.saveSettings(settings)
+}
+
+func (h Home) saveSettings(settings Settings) error {
+	settings.Version = formatVersion
+	if err := settings.validate(); err != nil {
+		return err
+	}
+	content, err := toml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return h.replace(settingsFile, content)
+}
+
+// Size is a cap in bytes, written with a unit. Zero is the default cap.
+type Size struct{ bytes uint64 }
+
+// smallestSize catches a number whose unit was left out.
+const smallestSize = 1 << 20
+
+// MarshalText implements [encoding.TextMarshaler].
+func (s Size) MarshalText() ([]byte, error) {
+	const digits = 6 // enough that saving a cap does not move it
+	if s.bytes == 0 {
+		return []byte("0"), nil
+	}
+	number, unit, _ := strings.Cut(humanize.IBytesN(s.bytes, digits), " ")
+	if strings.Contains(number, ".") {
+		number = strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
+	}
+	return []byte(number + " " + unit), nil
+}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (s *Size) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	if err != nil || 0 < size && size < smallestSize || bytes.ContainsRune(text, ',') {
+		return fmt.Errorf("%.40q is not a size such as 500MiB or 1.5GiB", text)
+	}
+	s.bytes = size
+	return nil
+}
+
+// Proxy is the address of a web proxy, or none.
+type Proxy struct{ url *url.URL }
+
+// proxyFromEnvironment returns the proxy through which this shell would reach a gateway.
+// It is saved on joining, because a service has no shell.
+func proxyFromEnvironment(gateway string) (Proxy, error) {
+	address, err := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: gateway}})
+	return Proxy{address}, err
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (p Proxy) MarshalText() ([]byte, error) {
+	if p.url == nil {
+		return nil, nil
+	}
+	return p.url.MarshalBinary()
+}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (p *Proxy) UnmarshalText(text []byte) error {
+	if len(text) == 0 {
+		p.url = nil
+		return nil
+	}
+	address, err := url.Parse(string(text))
+	if err != nil || address.Host == "" {
+		return errors.New("the proxy is not an address such as http://proxy.example:3128") // the text may hold a password
+	}
+	p.url = address
+	return nil
+}
