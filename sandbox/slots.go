@@ -28,34 +28,52 @@ func (s *slot) empty() {
 
 // slots bounds a program's memory and threads, however many goroutines call it.
 type slots struct {
-	all []slot
-	// turns holds a token for each slot in use.
-	turns  chan struct{}
-	closed chan struct{}
+	all    []slot
+	closed atomic.Bool
+	// free counts the free slots, less the callers that wait on turns. A channel
+	// alone would do, but its lock halves the rate of short shards on 32 cores.
+	free  atomic.Int64
+	turns chan struct{}
 	// recent offers the slot that this core used last, whose memory is still in its cache.
 	recent sync.Pool
 }
 
 func newSlots(n int) *slots {
-	s := &slots{all: make([]slot, n), turns: make(chan struct{}, n), closed: make(chan struct{})}
+	s := &slots{all: make([]slot, n), turns: make(chan struct{}, n)}
+	s.free.Store(int64(n))
 	watchdog.add(s)
 	return s
 }
 
-func (s *slots) acquire(ctx context.Context) (*slot, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
+func (s *slots) takeTurn(ctx context.Context) error {
+	if err := ctx.Err(); err != nil || s.free.Add(-1) >= 0 {
+		return err
 	}
 	select {
-	case s.turns <- struct{}{}: // without the locks that a full select takes
-	default:
-		select {
-		case s.turns <- struct{}{}:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-s.closed:
-			return nil, hostError(errClosed)
-		}
+	case <-s.turns:
+		return nil
+	case <-ctx.Done():
+		go func() { // the turn is still owed, so pass it on
+			<-s.turns
+			s.endTurn()
+		}()
+		return ctx.Err()
+	}
+}
+
+func (s *slots) endTurn() {
+	if s.free.Add(1) <= 0 {
+		s.turns <- struct{}{}
+	}
+}
+
+func (s *slots) acquire(ctx context.Context) (*slot, error) {
+	if err := s.takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	if s.closed.Load() {
+		s.endTurn()
+		return nil, hostError(errClosed)
 	}
 	if last, ok := s.recent.Get().(*slot); ok && last.busy.CompareAndSwap(false, true) {
 		return last, nil
@@ -70,26 +88,18 @@ func (s *slots) acquire(ctx context.Context) (*slot, error) {
 func (s *slots) release(used *slot) {
 	used.busy.Store(false)
 	s.recent.Put(used)
-	<-s.turns
+	s.endTurn()
 }
 
-func (s *slots) isClosed() bool {
-	select {
-	case <-s.closed:
-		return true
-	default:
-		return false
-	}
-}
-
-// close takes every turn for good. The watchdog stops the runs that hold one.
+// close waits until it has every turn. The watchdog stops the runs that hold one.
 func (s *slots) close() {
-	close(s.closed)
+	s.closed.Store(true)
 	for range s.all {
-		s.turns <- struct{}{}
+		_ = s.takeTurn(context.Background())
 	}
 	watchdog.remove(s)
 	for i := range s.all {
 		s.all[i].empty()
+		s.endTurn()
 	}
 }

@@ -100,7 +100,7 @@ func (w *watcher) visit(charge time.Duration) (running int) {
 	defer w.mu.Unlock()
 	for program := range w.programs {
 		for i := range program.all {
-			if s := &program.all[i]; s.busy.Load() && s.visit(charge, program.isClosed()) {
+			if s := &program.all[i]; s.busy.Load() && s.visit(charge, program.closed.Load()) {
 				running++
 			}
 		}

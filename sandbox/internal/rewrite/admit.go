@@ -7,6 +7,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,7 +59,7 @@ func Admit(m *wasm.Module, mode NaNMode) error {
 		m.Memory = &wasm.Limits{}
 	}
 	g := addGuards(m)
-	takesReferences := false
+	var takesReferences, namesData bool
 	for i := range original.Functions {
 		body, err := original.Check(&original.Functions[i])
 		if err == nil {
@@ -68,6 +69,7 @@ func Admit(m *wasm.Module, mode NaNMode) error {
 			return fmt.Errorf("%w (function %d)", err, len(m.Imports)+i)
 		}
 		takesReferences = takesReferences || uses(body, wasm.RefFunc)
+		namesData = namesData || uses(body, wasm.MemoryInit, wasm.DataDrop)
 	}
 	if takesReferences {
 		declareExportedFunctions(m)
@@ -78,7 +80,9 @@ func Admit(m *wasm.Module, mode NaNMode) error {
 		{Name: PagesExport, Kind: wasm.ExportGlobal, Index: g.pages},
 		{Name: StatusExport, Kind: wasm.ExportGlobal, Index: g.status},
 	}
-	joinData(m)
+	if m.CountsData = namesData; !namesData {
+		joinData(m)
+	}
 	return nil
 }
 
@@ -151,22 +155,22 @@ const maxDataGap = 256
 // joinData joins neighbouring data segments. Go's linker makes tens of
 // thousands, which would be placed one by one for every shard.
 func joinData(m *wasm.Module) {
-	if m.CountsData {
-		return
-	}
+	// No instruction names a segment, so the passive ones have no use.
+	m.Data = slices.DeleteFunc(m.Data, func(d wasm.Data) bool { return d.Mode != wasm.Active })
+	sorted := slices.SortedStableFunc(slices.Values(m.Data), func(a, b wasm.Data) int { return cmp.Compare(a.Offset, b.Offset) })
 	var joined []wasm.Data
-	var end uint32 // of all segments so far, so that a gap is known to hold zeros
-	for _, segment := range m.Data {
-		if segment.Mode != wasm.Active {
-			continue // without a count, no instruction can name it
-		}
-		if n := len(joined) - 1; n >= 0 && joined[n].Offset+uint32(len(joined[n].Bytes)) == end &&
-			segment.Offset >= end && segment.Offset-end <= maxDataGap {
-			joined[n].Bytes = append(append(joined[n].Bytes, make([]byte, segment.Offset-end)...), segment.Bytes...)
-		} else {
+	var end uint32
+	for i, segment := range sorted {
+		switch {
+		case segment.Offset < end:
+			return // they overlap, so their order matters
+		case i > 0 && segment.Offset-end <= maxDataGap:
+			last := &joined[len(joined)-1]
+			last.Bytes = append(append(last.Bytes, make([]byte, segment.Offset-end)...), segment.Bytes...)
+		default:
 			joined = append(joined, segment)
 		}
-		end = max(end, segment.Offset+uint32(len(segment.Bytes)))
+		end = segment.Offset + uint32(len(segment.Bytes))
 	}
 	m.Data = joined
 }
