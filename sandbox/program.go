@@ -91,6 +91,14 @@ func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Resul
 		return Result{}, err
 	}
 	defer p.slots.release(s)
+	result, err := p.runIn(ctx, s, shard, opts)
+	if errors.Is(err, ErrHost) {
+		s.empty() // its memory may be in any state
+	}
+	return result, err
+}
+
+func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOptions) (Result, error) {
 	if err := p.prepare(s); err != nil {
 		return Result{}, hostError(err)
 	}
@@ -114,10 +122,7 @@ func (p *Program) prepare(s *slot) (err error) {
 			return err
 		}
 	}
-	if err = s.machine.Reset(p.firstPages); err != nil {
-		s.empty()
-	}
-	return err
+	return s.machine.Reset(p.firstPages)
 }
 
 // conclude decides whether the end of a run is the shard's answer or the host's fault.

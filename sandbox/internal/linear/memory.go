@@ -1,21 +1,27 @@
 // Package linear provides the linear memory of one running kernel, for either engine.
 //
-// Mapping and unmapping memory for each shard would serialise all threads on the
-// operating system's lock. So a [Memory] keeps its address range for life, and
-// is wiped between shards.
+// Mapping memory for each shard, or even changing its protection, makes all
+// threads queue for one lock in the operating system. So a [Memory] keeps its
+// addresses for life, and is wiped between shards with as few calls as can be.
 package linear
 
 import "fmt"
 
-// keepBytes is how much of a memory is wiped in place and so stays resident.
-// The rest goes back to the operating system, which bounds an idle memory.
-const keepBytes = 8 << 20
+const (
+	// keepBytes is how much of a memory may be wiped in place, and so stay
+	// resident. The rest goes back to the operating system.
+	keepBytes = 8 << 20
+	// maxFencedBytes bounds the page tables that fences keep alive. A kernel
+	// that uses more runs too long for the lock to matter.
+	maxFencedBytes = 64 << 20
+)
 
-// Memory is a range of addresses. Its first Size bytes can be read and
-// written, and touching any other faults: wasmtime checks bounds that way.
+// Memory is a range of addresses. Its first bytes can be read and written, and
+// touching any other faults: wasmtime checks bounds that way.
 type Memory struct {
 	reserved []byte
-	size     int
+	size     int // accessible
+	allowed  int // by the protection; from size to here, fences make the faults
 }
 
 // Reserve sets aside addresses, but no memory yet.
@@ -32,38 +38,47 @@ func (m *Memory) Bytes() []byte { return m.reserved[:m.size] }
 
 // Grow makes the first size bytes accessible. New bytes are zero.
 func (m *Memory) Grow(size int) error {
-	if size <= m.size {
-		return nil
-	}
 	if size > len(m.reserved) {
 		return fmt.Errorf("%d bytes of memory do not fit the %d reserved", size, len(m.reserved))
 	}
-	if err := allow(m.reserved[m.size:size]); err != nil {
-		return fmt.Errorf("growing a memory to %d MiB: %w", size>>20, err)
+	if size > m.allowed {
+		if err := allow(m.reserved[m.allowed:size]); err != nil {
+			return fmt.Errorf("growing a memory to %d MiB: %w", size>>20, err)
+		}
 	}
-	m.size = size
+	if fenced := min(size, m.allowed); fenced > m.size {
+		if err := unfence(m.reserved[m.size:fenced]); err != nil {
+			return fmt.Errorf("growing a memory to %d MiB: %w", size>>20, err)
+		}
+	}
+	m.size, m.allowed = max(m.size, size), max(m.allowed, size)
 	return nil
 }
 
 // Reset makes the memory all zeros, and exactly size bytes long. For a kernel
-// that stays small and never grows, it makes no system call. After an error the
-// memory can only be released.
+// that is small and never grows, it makes no system call. After an error here
+// or in Grow, the memory can only be released.
 func (m *Memory) Reset(size int) error {
-	kept := min(m.size, keepBytes)
+	kept := min(m.size, size, keepBytes)
 	clear(m.reserved[:kept])
-	if m.size > kept {
-		if err := discard(m.reserved[kept:m.size]); err != nil {
-			return fmt.Errorf("giving memory back: %w", err)
-		}
-		m.size = kept
-	}
-	if m.size > size {
-		if err := forbid(m.reserved[size:m.size]); err != nil {
-			return fmt.Errorf("shrinking a memory: %w", err)
-		}
-		m.size = size
+	if err := m.shrink(kept); err != nil {
+		return fmt.Errorf("giving memory back: %w", err)
 	}
 	return m.Grow(size)
+}
+
+// shrink frees the pages from size on, so that they are zero when they come back.
+func (m *Memory) shrink(size int) error {
+	if size == m.size {
+		return nil
+	}
+	end := m.size
+	m.size = size
+	if canFence() && end <= maxFencedBytes {
+		return fence(m.reserved[size:end])
+	}
+	end, m.allowed = m.allowed, size
+	return discard(m.reserved[size:end])
 }
 
 // Release gives the addresses back.

@@ -14,10 +14,7 @@ func reserve(size int) ([]byte, error) { return unix.Mmap(-1, 0, size, unix.PROT
 
 func allow(b []byte) error { return unix.Mprotect(b, unix.PROT_READ|unix.PROT_WRITE) }
 
-// forbid makes b inaccessible. If b was zero, it will be zero when it is allowed again.
-func forbid(b []byte) error { return unix.Mprotect(b, unix.PROT_NONE) }
-
-// discard forbids b, and frees its pages. It maps new ones over them, because
+// discard makes b inaccessible, and frees its pages. It maps new ones over them, because
 // madvise zeroes them only on Linux.
 func discard(b []byte) error {
 	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&b[0]), uintptr(len(b)), unix.PROT_NONE, anonymous|unix.MAP_FIXED)

@@ -21,8 +21,6 @@ func allow(b []byte) error {
 	return err
 }
 
-func forbid(b []byte) error { return discard(b) }
-
 func discard(b []byte) error {
 	return windows.VirtualFree(address(b), uintptr(len(b)), windows.MEM_DECOMMIT)
 }
