@@ -217,6 +217,7 @@ func (l *Ledger) raiseEpoch(secret []byte) error {
 		return err
 	}
 	l.pool.Secret, l.pool.Halted = secret, ""
-	l.pool.Epoch++
+	// With the date in it, restoring one backup twice gives two epochs.
+	l.pool.Epoch = max(l.pool.Epoch+1, uint64(max(l.time, 0)))
 	return nil
 }

@@ -1,0 +1,140 @@
+package pool
+
+import (
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// An Answer is what an agent says came of a lease.
+type Answer struct {
+	Lease Lease
+	// Hash is that of the block's value, unless Failure is set.
+	Hash    contract.Hash
+	Failure *schema.Failure
+	// Abstains says that the agent could not finish the shard in Failure. That is no vote.
+	Abstains bool
+}
+
+const (
+	// An agent that gives a lease back rests for releaseRest seconds, doubled each time in a row.
+	releaseRest, maxReleaseDoublings = 0.25, 10
+	// One that is wrong again on probation rests for probationRest seconds.
+	probationRest = 600
+)
+
+// Answer takes an attached worker's answer, and returns the vote to put in the
+// log, or nil if there is none. The caller adds the value if [Ledger.NeedsValue]
+// says so. It may get the value first, and give the same answer again.
+func (d *Dispatcher) Answer(now time.Duration, id WorkerID, answer Answer) *schema.Vote {
+	d.now = now.Seconds()
+	a, job, span := d.agent(id), answer.Lease.Job, answer.Lease.Span
+	drawn, valid := d.ledger.openTicket(answer.Lease.Ticket, id, job, span)
+	if !valid || !answer.fits(span) {
+		return nil
+	}
+	v := &schema.Vote{Worker: uint32(id), Job: job, Start: span.Start, Level: uint32(span.Level), Failure: answer.Failure}
+	if v.Failure == nil {
+		v.Hash = answer.Hash[:]
+	}
+	if v.Probe = drawn == probeDraw; !v.Probe {
+		v.Drawn = uint64(drawn)
+	}
+
+	l := find(a.held, job, span)
+	switch {
+	case answer.Abstains:
+		if l != nil {
+			d.abstain(l, answer.Failure)
+		}
+		return nil
+	case l != nil:
+		d.take(l)
+		d.hear(l, v)
+		d.fill(a)
+	default:
+		l = find(a.uncounted, job, span)
+	}
+	if l != nil {
+		v.Awaited, v.Seconds = true, l.seconds
+	} else {
+		d.lateAnswers++
+	}
+	return v
+}
+
+func (a Answer) fits(span reduce.Block) bool {
+	if a.Failure == nil || a.Failure.Shard == nil {
+		return !a.Abstains
+	}
+	return span.Start <= *a.Failure.Shard && *a.Failure.Shard < span.End()
+}
+
+// take moves an answered lease out of its slot, and notes how long it took.
+func (d *Dispatcher) take(l *lease) {
+	a, t := l.agent, l.task
+	if l.running() {
+		seconds := d.now - l.startedAt
+		if l.timed {
+			l.seconds = float32(seconds)
+		}
+		if w := t.work; w.job.TimedShards < minTimings && !t.side {
+			w.guesses++
+			w.guessSeconds += max(seconds-l.extra/2, seconds/4) * a.speed / float64(t.span.Size())
+		}
+	}
+	l.charge(max(t.seconds(), 1e-9))
+	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
+	l.state, l.startedAt, l.late = uncounted, d.now, false
+	a.speed, a.releases = a.Speed(), 0
+	d.startNext(a, true)
+}
+
+// hear looks at the answer to a side task.
+func (d *Dispatcher) hear(l *lease, v *schema.Vote) {
+	switch t := l.task; {
+	case t.hunt != nil:
+		d.hearProbe(t.hunt, l, v)
+	case t.side && !l.agent.mayVote():
+		if b, _ := t.work.job.lookup(t.span); placeOf(b, v) != int(b.GetWinner())-1 {
+			l.agent.restUntil = d.now + probationRest
+		}
+	}
+}
+
+// closeLease ends the lease behind a vote that the ledger has applied, and reports whether there was one.
+func (d *Dispatcher) closeLease(a *agent, v *schema.Vote) bool {
+	l := find(a.uncounted, v.Job, voteSpan(v))
+	if l != nil {
+		d.end(l)
+	}
+	return l != nil
+}
+
+// Release says that an attached worker gives a lease back without an answer.
+func (d *Dispatcher) Release(now time.Duration, id WorkerID, job uint64, span reduce.Block) {
+	d.now = now.Seconds()
+	a := d.agent(id)
+	l := find(a.held, job, span)
+	if l == nil {
+		l = find(a.uncounted, job, span)
+	}
+	if l == nil {
+		return
+	}
+	a.restUntil = d.now + releaseRest*float64(int(1)<<min(a.releases, maxReleaseDoublings))
+	a.releases++
+	l.task.troubled().released = append(l.task.troubled().released, id)
+	d.drop(l)
+	d.reassign(a.owed)
+}
+
+// drop ends a lease that its agent did not see through, which costs it standing.
+func (d *Dispatcher) drop(l *lease) {
+	d.droppedBy = append(d.droppedBy, uint32(l.agent.ID))
+	d.end(l)
+	d.supply(l.task)
+	d.fill(l.agent)
+}

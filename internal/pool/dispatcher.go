@@ -1,0 +1,153 @@
+package pool
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A Lease asks an agent to run one block.
+type Lease struct {
+	Job    uint64
+	Span   reduce.Block
+	Ticket []byte
+	// Urgent leases go ahead of the agent's others.
+	Urgent bool
+}
+
+// An Outbox carries out what a [Dispatcher] decides. It must not call back.
+type Outbox interface {
+	// Lease and Cancel are only for workers that are attached.
+	Lease(WorkerID, Lease)
+	Cancel(worker WorkerID, job uint64, span reduce.Block)
+	// Retire says that a job has no more leases, at least for now.
+	Retire(job uint64)
+	// Propose asks for a command to be put in the log.
+	Propose(*schema.Command)
+}
+
+// A Dispatcher decides who runs what. Agents never ask for work: it pushes
+// leases to them, so nobody can time a request to be given a certain block.
+//
+// Its methods take the time on any monotonic clock. The caller attaches the
+// agents that its gateways report, calls [Dispatcher.Start], and from then on
+// calls [Dispatcher.Tick] every few tens of milliseconds.
+type Dispatcher struct {
+	ledger *Ledger
+	tuning Tuning
+	out    Outbox
+	random *rand.Rand
+
+	// Times are in seconds.
+	now, lastTick float64
+	started       bool
+
+	agents  []*agent           // by worker id
+	rosters map[string]*roster // of attached agents, by group; "" has them all
+	away    []*agent           // detached, but their leases have not expired
+	hungry  []*agent           // had room when there was nothing for them
+	census  census
+
+	work     []*work // in order of submission
+	workByID map[uint64]*work
+	analysts []*analyst // those with work, least served first
+	accounts map[string]*analyst
+
+	droppedBy  []uint32
+	huntBudget float64 // seconds of work
+	sweepNext  int
+	sweepDebt  float64
+
+	expiredShards, lateAnswers uint64
+}
+
+// NewDispatcher returns the dispatcher of a new leader. The seed keys its
+// draws, so it must be secret, and never be used again.
+func NewDispatcher(ledger *Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher {
+	d := &Dispatcher{
+		ledger: ledger, tuning: tuning, out: out, random: rand.New(rand.NewChaCha8(seed)),
+		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{},
+	}
+	for _, j := range ledger.remembered {
+		d.follow(j)
+	}
+	return d
+}
+
+// Start lets the dispatcher give out work. Until then it only learns which
+// leases agents still hold from earlier leaders, so that it repeats none.
+func (d *Dispatcher) Start(now time.Duration) {
+	d.now, d.lastTick, d.started = now.Seconds(), now.Seconds(), true
+	d.takeCensus()
+	for _, w := range d.work {
+		w.uncut.skipHoles(d.now + d.tuning.ReconnectGrace.Seconds())
+		d.supplyAll(w)
+	}
+	d.feedHungry()
+}
+
+// Observe tells the dispatcher about a command that the ledger has just applied.
+func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome Outcome) {
+	d.now = now.Seconds()
+	for _, j := range outcome.Changed {
+		d.follow(j)
+	}
+	var freed []*agent
+	if outcome.Err == nil {
+		for i, v := range command.GetVotes().GetVotes() {
+			if a := d.agent(WorkerID(v.Worker)); a != nil && !slices.Contains(outcome.NeedValue, i) && d.closeLease(a, v) {
+				freed = append(freed, a)
+			}
+		}
+	}
+	if command.GetBan().GetBanned() && outcome.Err == nil {
+		d.dismiss(d.agent(outcome.Worker))
+	}
+	for _, c := range outcome.caught {
+		d.dismiss(d.agent(c.worker.ID))
+	}
+	for _, ref := range outcome.reviewed {
+		d.reconsider(ref)
+	}
+	for _, c := range outcome.caught {
+		d.startHunt(c)
+	}
+	for _, a := range freed {
+		d.fill(a)
+	}
+	if len(outcome.Changed) > 0 && d.started {
+		d.refreshCensus()
+		d.feedHungry()
+	}
+}
+
+// Tick lets time pass.
+func (d *Dispatcher) Tick(now time.Duration) {
+	d.now = now.Seconds()
+	if !d.started {
+		return
+	}
+	elapsed := d.now - d.lastTick
+	d.lastTick = d.now
+	d.fundHunts(elapsed)
+	d.expireAway()
+	d.weighAnalysts()
+	for _, w := range slices.Clone(d.work) {
+		d.retryWaiting(w)
+		d.advanceHunts(w)
+		d.giveUpIfHopeless(w)
+		if w.job.sealed() && len(w.tasks) == 0 {
+			d.retire(w)
+		}
+	}
+	if len(d.work) > 0 {
+		d.sweep(elapsed)
+	}
+	if len(d.droppedBy) > 0 {
+		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy}}})
+		d.droppedBy = nil
+	}
+}

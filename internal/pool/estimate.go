@@ -1,0 +1,104 @@
+package pool
+
+import (
+	"math"
+
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const (
+	// A lease of unknown cost is overdue after blindPatience seconds.
+	blindPatience = 30
+	// An overdue lease is expected to need overdueFactor times as long again as it is overdue.
+	overdueFactor = 8
+	// A lease that has outrun its estimate, but is not overdue, is expected to need this share of it again.
+	lastStretch = 0.25
+	// valuePatience is how many seconds an answer may take to be counted, with its value.
+	valuePatience = 10
+)
+
+func (a *agent) capacity() float64 { return a.speed * float64(a.Capacity.Slots) }
+
+// expects returns how long the task should take the agent.
+func (a *agent) expects(t *task) float64 { return t.seconds() / a.speed }
+
+func (a *agent) hasLease(job uint64, span reduce.Block) bool {
+	return find(a.held, job, span) != nil || find(a.owed, job, span) != nil || find(a.uncounted, job, span) != nil
+}
+
+// overdueBy returns how long ago a running lease should have ended at the latest.
+func (d *Dispatcher) overdueBy(l *lease) float64 {
+	t := l.task
+	patience := l.agent.expects(t) * d.tuning.KnownSlack
+	switch {
+	case patience == 0:
+		patience = blindPatience
+	case t.measured == 0:
+		patience = l.agent.expects(t) * d.tuning.UnknownSlack
+	}
+	// Each lease that is late already doubles it, since the shard may simply be a long one.
+	for _, other := range t.leases {
+		if other.late && other != l {
+			patience *= 2
+		}
+	}
+	return d.now - l.startedAt - l.extra - patience - d.tuning.Latency.Seconds()
+}
+
+// remaining returns how much longer a held lease should keep its slot.
+func (d *Dispatcher) remaining(l *lease) float64 {
+	expected := l.agent.expects(l.task)
+	if !l.running() {
+		return expected
+	}
+	if overdue := d.overdueBy(l); overdue > 0 {
+		return expected + overdueFactor*overdue
+	}
+	return max(l.startedAt+l.extra+expected-d.now, lastStretch*expected)
+}
+
+// stalled reports whether the agent has stopped answering.
+func (d *Dispatcher) stalled(a *agent) bool {
+	overdue := 0
+	for _, l := range a.held {
+		if l.running() && l.task.seconds() > 0 && d.overdueBy(l) > 0 {
+			overdue++
+		}
+	}
+	return overdue >= a.Capacity.Slots
+}
+
+// wait returns how long a new lease would wait for one of the agent's slots.
+// It is infinite if the agent has stalled.
+func (d *Dispatcher) wait(a *agent, urgent bool) float64 {
+	if len(a.held)+len(a.owed) < a.Capacity.Slots {
+		return 0
+	}
+	if d.stalled(a) {
+		return math.Inf(1)
+	}
+	seconds := 0.0
+	for _, l := range a.held {
+		switch {
+		case !urgent || l.urgent:
+			seconds += d.remaining(l)
+		case l.running():
+			seconds += min(d.remaining(l), l.task.work.shardSeconds()/a.speed)
+		}
+	}
+	for _, l := range a.owed {
+		if !urgent || l.urgent {
+			seconds += a.expects(l.task)
+		}
+	}
+	return seconds / float64(a.Capacity.Slots)
+}
+
+// allowed returns in how many seconds a run of the task must end so as not to hold its job up.
+func (d *Dispatcher) allowed(t *task) float64 {
+	horizon := d.horizon(t.work)
+	if t.firstIndex == 0 && !t.side {
+		horizon /= 2 // its confirmation comes after it
+	}
+	return max(horizon, t.seconds()/d.census.fastSpeed) + d.tuning.Latency.Seconds()
+}

@@ -1,0 +1,167 @@
+package pool
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// blockValueBytes bounds the value of a block of several shards, for outputs that grow with their shards.
+const blockValueBytes = PartBytes
+
+// fill sends an agent leases until it has enough.
+func (d *Dispatcher) fill(a *agent) {
+	for d.started && d.available(a) && len(a.uncounted) < uncountedPerSlot*a.Capacity.Slots {
+		hasRoom := len(a.held) < heldPerSlot*a.Capacity.Slots
+		if !hasRoom && !a.hasUrgentRoom() {
+			return
+		}
+		l := d.nextLease(a, hasRoom)
+		if l == nil {
+			break
+		}
+		d.send(l)
+	}
+	d.markHungry(a)
+}
+
+func (a *agent) hasUrgentRoom() bool {
+	if len(a.owed) == 0 || !a.owed[0].urgent || len(a.held) >= (heldPerSlot+1)*a.Capacity.Slots {
+		return false
+	}
+	urgent := 0
+	for _, l := range a.held {
+		if l.urgent {
+			urgent++
+		}
+	}
+	return urgent < a.Capacity.Slots
+}
+
+// nextLease takes what the agent should run next off its list, or makes it. What
+// the agent was drawn for comes first, so that few blocks are ever half done.
+func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
+	if len(a.owed) == 0 {
+		if !a.mayVote() {
+			return d.probationLease(a)
+		}
+		return d.freshLease(a)
+	}
+	l := a.owed[0]
+	if w := l.task.work; hasRoom && l.task.firstIndex != 0 && !l.urgent && a.mayVote() && d.hasHeadStart(w) &&
+		d.wait(a, false) < d.horizon(w)*headStartLoad {
+		if fresh := d.freshLease(a); fresh != nil {
+			return fresh
+		}
+	}
+	a.owed = slices.Delete(a.owed, 0, 1)
+	return l
+}
+
+// headStartLoad is the share of the horizon that an agent may owe and still take fresh work first.
+const headStartLoad = 0.8
+
+// freshLease cuts a block for the agent, from the job that is next in the fair share.
+func (d *Dispatcher) freshLease(a *agent) *lease {
+	d.sortAnalysts()
+	for _, analyst := range d.analysts {
+		for _, w := range analyst.work {
+			if !w.hasFreshWork() || !a.mayRun(w) {
+				continue
+			}
+			if level, fits := d.levelFor(a, w); fits {
+				w.lastCut = d.now
+				return d.newLease(a, d.addTask(w, w.uncut.cut(d.now, level)), notDrawn)
+			}
+		}
+	}
+	return nil
+}
+
+// levelFor returns the size of block that the agent should get from a job, if any.
+func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
+	cost, horizon := w.shardSeconds(), d.horizon(w)
+	busy := len(a.held) >= a.Capacity.Slots
+	if math.IsInf(horizon, 1) {
+		// Nothing is known, so a shard must not wait behind another while other agents idle.
+		return 0, !busy || len(d.work) > 1 && d.urgentWork(w) && a.speed >= d.census.medianSpeed ||
+			w.uncut.shards > uint64(d.census.slots)
+	}
+
+	// The longer that nobody has fitted, the slower an agent will do.
+	allowed := max(horizon*d.tuning.FirstVoteShare, cost/d.census.fastSpeed) + d.now - w.lastCut
+	if cost/a.speed > allowed+d.tuning.Latency.Seconds()/2 {
+		return 0, false
+	}
+	if busy && !d.urgentWork(w) && (d.stalled(a) || d.remaining(a.held[0]) > 2*allowed) {
+		return 0, false
+	}
+	// Trust is earned by the block, and a novice's block needs an extra run.
+	if d.ledger.Standing(a.Worker) != Trusted || d.census.trustedShare < d.tuning.TrustedShare {
+		return 0, true
+	}
+
+	// Its confirmer may be slower than the median.
+	shards := horizon * d.tuning.FirstVoteShare * min(a.speed, d.census.medianSpeed/2) / cost
+	shards = min(shards, max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost))
+	// The first times to come in are those of the cheapest shards.
+	shards = min(shards, 1+float64(w.job.TimedShards)/float64(max(d.census.slots, 1)))
+	if w.valuesGrow() && w.job.ValueBytes > 0 {
+		shards = min(shards, blockValueBytes*float64(w.job.ValueShards)/float64(w.job.ValueBytes))
+	}
+	if limit := w.job.Order.MaxBlock; limit != 0 {
+		shards = min(shards, float64(limit))
+	}
+	return uint8(bits.Len64(uint64(max(shards, 1))) - 1), true
+}
+
+func (w *work) valuesGrow() bool {
+	for _, output := range w.job.Contract.Outputs {
+		if output.Reduce == contract.Concat {
+			return true
+		}
+	}
+	return false
+}
+
+// probationLease gives a caught worker a block whose answer is known.
+func (d *Dispatcher) probationLease(a *agent) *lease {
+	if len(a.held)+len(a.uncounted) > 0 {
+		return nil
+	}
+	for _, w := range d.work {
+		if b, _ := w.job.lookup(w.known); b.GetAccepted() && w.uncut.shards > 0 && a.mayRun(w) &&
+			voteBy(b, a.Worker) == nil && a.lastProbation != (blockRef{w.job, w.known}) {
+			a.lastProbation = blockRef{w.job, w.known}
+			return d.newLease(a, w.list(&task{span: w.known, side: true}), notDrawn)
+		}
+	}
+	return nil
+}
+
+func (d *Dispatcher) markHungry(a *agent) {
+	if !a.isHungry && a.attached && len(a.held) < heldPerSlot*a.Capacity.Slots {
+		a.isHungry, d.hungry = true, append(d.hungry, a)
+	}
+}
+
+// feedHungry offers new work to all agents that have room: to the fastest
+// first, and to each idle slot before any queue.
+func (d *Dispatcher) feedHungry() {
+	if !slices.ContainsFunc(d.work, (*work).hasFreshWork) {
+		return
+	}
+	hungry := d.hungry
+	d.hungry = nil
+	for _, fast := range []bool{true, false} {
+		first := d.random.IntN(max(len(hungry), 1))
+		for i := range hungry {
+			if a := hungry[(first+i)%len(hungry)]; (a.speed >= d.census.fastSpeed) == fast {
+				a.isHungry = false
+				d.fill(a)
+			}
+		}
+	}
+}

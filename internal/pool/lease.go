@@ -1,0 +1,177 @@
+package pool
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+type leaseState uint8
+
+// A lease is in the list of its agent that has the same name.
+const (
+	owed leaseState = iota
+	held
+	uncounted
+	ended
+)
+
+// notStarted is the start time of a lease that waits for a slot.
+var notStarted = math.Inf(1)
+
+// A lease is one agent's part in one task.
+type lease struct {
+	task   *task
+	agent  *agent
+	drawn  draw
+	state  leaseState
+	urgent bool
+
+	// startedAt is when a slot came free for it, and then when it was answered.
+	startedAt float64
+	// timed is false if anything but its own work may have filled its time, and
+	// extra is about how long that was.
+	timed bool
+	extra float64
+	// seconds is how long it took, if it was timed.
+	seconds float32
+	// late is set once another lease has been drawn to take its place.
+	late    bool
+	charged float64 // to its analyst's share
+}
+
+func (l *lease) running() bool { return l.state == held && l.startedAt != notStarted }
+
+func (l *lease) isFor(job uint64, span reduce.Block) bool {
+	return l.task.span == span && l.task.work.id == job
+}
+
+func find(leases []*lease, job uint64, span reduce.Block) *lease {
+	if at := slices.IndexFunc(leases, func(l *lease) bool { return l.isFor(job, span) }); at >= 0 {
+		return leases[at]
+	}
+	return nil
+}
+
+func without(leases []*lease, l *lease) []*lease {
+	at := slices.Index(leases, l)
+	return slices.Delete(leases, at, at+1)
+}
+
+// newLease returns a lease that the caller must put in one of its agent's lists.
+func (d *Dispatcher) newLease(a *agent, t *task, drawn draw) *lease {
+	l := &lease{task: t, agent: a, drawn: drawn, startedAt: notStarted}
+	t.leases = append(t.leases, l)
+	l.charge(t.seconds())
+	return l
+}
+
+// owe queues a lease for an agent: urgent ones first, and then the longest, so
+// that what is left to move at the end of a job is small.
+func (d *Dispatcher) owe(a *agent, t *task, drawn draw) {
+	l := d.newLease(a, t, drawn)
+	l.urgent = d.urgent(t)
+	seconds := t.seconds()
+	at := slices.IndexFunc(a.owed, func(other *lease) bool {
+		if l.urgent != other.urgent {
+			return l.urgent
+		}
+		return other.task.work == t.work && other.task.seconds() < seconds
+	})
+	if at < 0 {
+		at = len(a.owed)
+	}
+	a.owed = slices.Insert(a.owed, at, l)
+	d.fill(a)
+}
+
+// send hands a lease to its agent.
+func (d *Dispatcher) send(l *lease) {
+	a := l.agent
+	l.state, l.urgent = held, d.urgent(l.task)
+	if l.urgent && len(a.held) >= a.Capacity.Slots {
+		d.cutIn(l)
+	}
+	a.held = append(a.held, l)
+	d.startNext(a, true)
+	d.transmit(l)
+}
+
+func (d *Dispatcher) transmit(l *lease) {
+	job, span := l.task.work.id, l.task.span
+	ticket := d.ledger.issueTicket(d.random, l.agent.ID, job, span, l.drawn)
+	d.out.Lease(l.agent.ID, Lease{Job: job, Span: span, Ticket: ticket, Urgent: l.urgent})
+}
+
+// cutIn follows what an agent with no free slot does with an urgent lease: it
+// starts it after the shard in hand, and goes back to the other block afterwards.
+func (d *Dispatcher) cutIn(urgent *lease) {
+	a := urgent.agent
+	urgent.startedAt, urgent.extra = d.now, 2*d.wait(a, true)
+	a.load(urgent.task.work.id)
+	for _, l := range a.held {
+		if l.running() && !l.urgent {
+			l.timed = false
+			l.extra += a.expects(urgent.task)
+		}
+	}
+}
+
+// startNext follows the agent as it fills its free slots.
+func (d *Dispatcher) startNext(a *agent, timed bool) {
+	free := a.Capacity.Slots
+	for _, l := range a.held {
+		if l.running() {
+			free--
+		}
+	}
+	for _, l := range a.held {
+		if free > 0 && !l.running() {
+			l.startedAt, l.timed = d.now, a.load(l.task.work.id) && timed
+			free--
+		}
+	}
+}
+
+// end takes a lease off all lists, without a word to its agent.
+func (d *Dispatcher) end(l *lease) {
+	switch a := l.agent; l.state {
+	case owed:
+		a.owed = without(a.owed, l)
+		l.charge(0)
+	case held:
+		a.held = without(a.held, l)
+		d.startNext(a, false)
+		d.markHungry(a)
+	case uncounted:
+		a.uncounted = without(a.uncounted, l)
+	case ended:
+		return
+	}
+	l.state = ended
+	t := l.task
+	t.leases = without(t.leases, l)
+	if t.side && len(t.leases) == 0 {
+		t.work.removeTask(t)
+	}
+}
+
+// withdraw ends a lease, and tells its agent if it is working on it.
+func (d *Dispatcher) withdraw(l *lease) {
+	if l.state == held && l.agent.attached {
+		d.out.Cancel(l.agent.ID, l.task.work.id, l.task.span)
+	}
+	d.end(l)
+}
+
+// reassign withdraws leases, and finds others to do their work.
+func (d *Dispatcher) reassign(leases []*lease) {
+	leases = slices.Clone(leases)
+	for _, l := range leases {
+		d.withdraw(l)
+	}
+	for _, l := range leases {
+		d.supply(l.task)
+	}
+}

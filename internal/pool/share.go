@@ -1,0 +1,106 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+)
+
+// An analyst is a party to the fair share. Fresh work goes to whoever has been
+// served least for their share.
+type analyst struct {
+	name string
+	work []*work // in the order of compareWork
+	// served is the work leased for it, divided by its share.
+	served float64
+	share  float64
+	// fraction is the part of the fleet that it can count on.
+	fraction float64
+}
+
+const (
+	// An analyst who has had no work may be served burstShare of a shard on every
+	// slot ahead of the others, so that a small job starts all at once.
+	burstShare = 1.0 / 16
+	// blindSeconds is charged for a shard of unknown cost, until its answer shows the cost.
+	blindSeconds = 1
+)
+
+// charge sets what a lease costs its analyst. The pool's own checks are free.
+func (l *lease) charge(seconds float64) {
+	if l.task.side {
+		return
+	}
+	if seconds == 0 && l.charged == 0 {
+		seconds = blindSeconds
+	}
+	analyst := l.task.work.analyst
+	analyst.served += (seconds - l.charged) / analyst.share
+	l.charged = seconds
+}
+
+func (d *Dispatcher) enlist(w *work) {
+	name := w.job.Order.Analyst
+	a := d.accounts[name]
+	if a == nil {
+		a = &analyst{name: name, share: shareOf(d.ledger.Account(name))}
+		d.accounts[name] = a
+	}
+	// Time without fresh work earns no more than one burst.
+	if !a.hasFreshWork() {
+		d.sortAnalysts()
+		if at := slices.IndexFunc(d.analysts, (*analyst).hasFreshWork); at >= 0 {
+			least := d.analysts[at]
+			burst := burstShare * d.census.capacity[""] * cmp.Or(least.work[0].shardSeconds(), blindSeconds)
+			a.served = max(a.served, least.served-burst/a.share)
+		} else {
+			for _, other := range d.accounts {
+				other.served = 0
+			}
+		}
+	}
+	if len(a.work) == 0 {
+		d.analysts = append(d.analysts, a)
+	}
+	w.analyst, a.work = a, append(a.work, w)
+	a.sortWork()
+	d.weighAnalysts()
+}
+
+func (d *Dispatcher) discharge(w *work) {
+	a := w.analyst
+	a.work = slices.DeleteFunc(a.work, func(other *work) bool { return other == w })
+	if len(a.work) == 0 {
+		d.analysts = slices.DeleteFunc(d.analysts, func(other *analyst) bool { return other == a })
+	}
+}
+
+func (a *analyst) sortWork() { slices.SortFunc(a.work, compareWork) }
+
+func (a *analyst) hasFreshWork() bool { return slices.ContainsFunc(a.work, (*work).hasFreshWork) }
+
+// sortAnalysts is an insertion sort, since at most a few have moved since the last.
+func (d *Dispatcher) sortAnalysts() {
+	for i := 1; i < len(d.analysts); i++ {
+		for k := i; k > 0 && d.analysts[k].served < d.analysts[k-1].served; k-- {
+			d.analysts[k], d.analysts[k-1] = d.analysts[k-1], d.analysts[k]
+		}
+	}
+}
+
+// weighAnalysts works out each one's fraction, against those that compete for fresh work.
+func (d *Dispatcher) weighAnalysts() {
+	total := 0.0
+	for _, a := range d.analysts {
+		a.share = shareOf(d.ledger.Account(a.name))
+		if a.hasFreshWork() {
+			total += a.share
+		}
+	}
+	for _, a := range d.analysts {
+		if a.hasFreshWork() {
+			a.fraction = a.share / total
+		} else {
+			a.fraction = a.share / (total + a.share)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package pool
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// Every agent is looked at sweepsPerShard times in a shard's time, within these bounds in seconds.
+	sweepsPerShard                 = 4
+	minSweepPeriod, maxSweepPeriod = 0.02, 2
+	// maxVisitsPerSecond keeps sweeps to a small part of one core, however large the fleet.
+	maxVisitsPerSecond = 200_000
+	// A lease is moved or copied only to an agent that would need under worthMoving of its remaining time.
+	worthMoving = 0.8
+)
+
+func (d *Dispatcher) sweepPeriod() float64 {
+	period := float64(maxSweepPeriod)
+	for _, w := range d.work {
+		if cost := w.shardSeconds(); cost > 0 {
+			period = min(period, cost/sweepsPerShard)
+		} else {
+			period = min(period, retryInterval)
+		}
+	}
+	return max(period, minSweepPeriod, float64(len(d.roster("").agents))/maxVisitsPerSecond)
+}
+
+// sweep visits the agents in turn. That takes the place of a timer for each lease.
+func (d *Dispatcher) sweep(elapsed float64) {
+	d.refreshCensus()
+	all := d.roster("")
+	d.sweepDebt = min(d.sweepDebt+elapsed/d.sweepPeriod()*float64(len(all.agents)), float64(len(all.agents)))
+	for ; d.sweepDebt >= 1; d.sweepDebt-- {
+		d.sweepNext = (d.sweepNext + 1) % len(all.agents)
+		d.visit(all.agents[d.sweepNext])
+	}
+}
+
+// visit finds the agent's leases that would hold their jobs up, and gives it more if it has room.
+func (d *Dispatcher) visit(a *agent) {
+	for _, l := range slices.Backward(a.uncounted) {
+		if !l.late && d.now-l.startedAt > valuePatience {
+			l.late = true
+			d.supply(l.task)
+		}
+	}
+
+	var space [8]*lease
+	queue := append(append(space[:0], a.held...), a.owed...)
+	ahead := 0.0 // seconds until a slot is free
+	for _, l := range queue {
+		if l.state != held && l.state != owed {
+			continue
+		}
+		seconds := d.remaining(l)
+		finish := seconds
+		switch {
+		case l.running():
+		case l.urgent && l.state == owed:
+			finish = d.wait(a, true)
+		default:
+			finish += ahead
+		}
+		if !d.rescue(l, finish) {
+			ahead += seconds / float64(max(a.Capacity.Slots, 1))
+		}
+	}
+	d.fill(a)
+}
+
+// rescue draws another agent for a lease that would finish too late. A running
+// lease goes on, and the first answer wins. It reports whether the lease is gone.
+func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
+	t := l.task
+	if t.side || l.late {
+		return false
+	}
+	if t.seconds() == 0 {
+		// With no cost to go by, only an agent that has nothing to do is worth using.
+		if t.work.uncut.shards > 0 || !d.blindlyOverdue(l.agent) {
+			return false
+		}
+		finish = math.Inf(1)
+	} else if finish <= d.allowed(t) {
+		return false
+	}
+
+	other, otherFinish := d.draw(t)
+	if other == nil || otherFinish+d.tuning.Latency.Seconds()/2 > worthMoving*finish ||
+		t.seconds() == 0 && len(other.held) >= other.Capacity.Slots {
+		return false
+	}
+	if moved = !l.running(); moved {
+		d.withdraw(l)
+	} else {
+		l.late = true
+	}
+	d.owe(other, t, d.drawOf(t))
+	return moved
+}
+
+func (d *Dispatcher) blindlyOverdue(a *agent) bool {
+	return slices.ContainsFunc(a.held, func(l *lease) bool { return l.running() && d.overdueBy(l) > 0 })
+}

@@ -1,0 +1,197 @@
+package pool
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A task is a block that needs runs.
+type task struct {
+	work   *work
+	span   reduce.Block
+	place  int // in work.tasks, or -1 once it is dropped
+	leases []*lease
+
+	// From the ledger's last tally. firstIndex is zero while no vote stands.
+	firstIndex   uint64
+	missing      int
+	needsTrusted bool
+	runsOwed     int64
+	// barred are the owners who have had their say, and voided the workers whose votes no longer stand.
+	barred []uint32
+	voided []WorkerID
+
+	// measured is its work according to its first voter, or zero.
+	measured float64
+	trouble  *trouble
+	waiting  bool
+
+	// A side task is one lease, for a hunt or a probation, on shards that need no more votes.
+	side bool
+	hunt *hunt
+}
+
+// maxCostSurprise bounds how far one unconfirmed time can move a task's expected cost.
+const maxCostSurprise = 16
+
+// seconds returns the task's expected work, or zero if nothing is known.
+func (t *task) seconds() float64 {
+	if t.measured > 0 {
+		return t.measured
+	}
+	return float64(t.span.Size()) * t.work.shardSeconds()
+}
+
+// counts reports whether an answer to a lease with this draw would bring the task nearer to its end.
+func (t *task) counts(drawn draw) bool { return uint64(drawn) >= t.firstIndex }
+
+// lacking returns how many more leases the task should have.
+func (t *task) lacking() int {
+	lacking := max(t.missing, t.trouble.wantedAtOnce())
+	for _, l := range t.leases {
+		if !l.late && t.counts(l.drawn) {
+			lacking--
+		}
+	}
+	return lacking
+}
+
+func (w *work) taskAt(span reduce.Block) *task {
+	if t := w.byStart[span.Start]; t != nil && t.span == span {
+		return t
+	}
+	return nil
+}
+
+func (w *work) list(t *task) *task {
+	t.work, t.place = w, len(w.tasks)
+	w.tasks = append(w.tasks, t)
+	return t
+}
+
+func (d *Dispatcher) addTask(w *work, span reduce.Block) *task {
+	t := w.list(&task{span: span, missing: 1})
+	w.byStart[span.Start] = t
+	t.setRunsOwed(d.runsPerShard(w))
+	return t
+}
+
+func (t *task) setRunsOwed(runs int64) {
+	runs *= int64(t.span.Size())
+	t.work.runsOwed += runs - t.runsOwed
+	t.runsOwed = runs
+}
+
+func (w *work) removeTask(t *task) {
+	if t.place < 0 {
+		return
+	}
+	last := w.tasks[len(w.tasks)-1]
+	w.tasks[t.place], last.place = last, t.place
+	w.tasks[len(w.tasks)-1] = nil
+	w.tasks, t.place = w.tasks[:len(w.tasks)-1], -1
+	t.setRunsOwed(0)
+	if !t.side {
+		delete(w.byStart, t.span.Start)
+	}
+	if w.hopeless == t {
+		w.hopeless = nil
+	}
+}
+
+func (d *Dispatcher) dropTask(t *task) {
+	t.work.removeTask(t)
+	for len(t.leases) > 0 {
+		d.withdraw(t.leases[0])
+	}
+}
+
+// reconsider brings the dispatcher up to date with a block that the ledger has counted again.
+func (d *Dispatcher) reconsider(ref blockRef) {
+	w := d.workByID[ref.job.ID()]
+	if w == nil {
+		d.follow(ref.job)
+		return
+	}
+	if ref.job.VotesDropped {
+		d.retire(w)
+		return
+	}
+	b, _ := ref.job.lookup(ref.span)
+	t := w.taskAt(ref.span)
+	if t == nil && b != nil {
+		d.yield(w, ref.span)
+	}
+	switch {
+	case b == nil && t != nil:
+		d.supply(t)
+	case b == nil:
+	case b.Settled:
+		if t != nil {
+			d.dropTask(t)
+		}
+		if b.Accepted && hasValue(b) {
+			w.known = ref.span
+		}
+	default:
+		if t == nil {
+			t = d.addTask(w, ref.span)
+		}
+		d.recount(t, b)
+		d.withdrawSurplus(t)
+		d.supply(t)
+	}
+}
+
+// yield makes way for a block that this leader did not cut: an answer to an
+// earlier leader's lease reached the log first, and the log decides.
+func (d *Dispatcher) yield(w *work, span reduce.Block) {
+	page := w.job.pageOf(span.Start)
+	giveWay := func(start uint64) {
+		if t := w.byStart[start]; t != nil && t.span.End() > span.Start {
+			d.dropTask(t)
+			w.uncut.putBack(t.span)
+		}
+	}
+	for level := span.Level + 1; level <= page.span.Level; level++ {
+		giveWay(span.Start >> level << level)
+	}
+	for start := span.Start; start < span.End(); start++ {
+		giveWay(start)
+	}
+	w.uncut.remove(page.number, span)
+}
+
+// recount copies what the ledger says of an unsettled block into its task.
+func (d *Dispatcher) recount(t *task, b *block) {
+	tally := d.ledger.tally(t.work.job, b)
+	t.firstIndex, t.missing, t.needsTrusted = tally.first.GetIndex(), tally.missing, tally.needsTrusted
+	t.barred, t.voided = t.barred[:0], t.voided[:0]
+	if tally.first == nil {
+		t.setRunsOwed(d.runsPerShard(t.work))
+	} else {
+		t.setRunsOwed(int64(tally.missing))
+	}
+	for _, v := range b.Votes {
+		voter := d.ledger.voter(v)
+		switch {
+		case !d.ledger.stands(v):
+			t.voided = append(t.voided, voter.ID)
+		case v == tally.first || v.Answer != tally.first.Answer || confirms(v, tally.first):
+			t.barred = append(t.barred, voter.Owner)
+		}
+		if mean := t.seconds(); t.measured == 0 && v.Seconds > 0 && mean > 0 {
+			t.measured = max(mean/maxCostSurprise, min(float64(v.Seconds)*voter.Speed(), mean*maxCostSurprise))
+		}
+	}
+}
+
+// withdrawSurplus ends the task's leases whose answers could not count, and unsent ones that it does not need.
+func (d *Dispatcher) withdrawSurplus(t *task) {
+	for _, l := range slices.Backward(t.leases) {
+		if l.state != uncounted && !t.counts(l.drawn) || l.state == owed && t.lacking() < 0 {
+			d.withdraw(l)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package pool
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A shard is given up on once giveUpOwners have run out of time on it or died
+// of it, a fast machine among them. A smaller pool needs all its owners, and at
+// least a full quorum: neither a liar nor a slow laptop may end a job.
+const giveUpOwners = 5
+
+// trouble is what has gone wrong with a task, other than votes. A nil one is empty.
+type trouble struct {
+	released []WorkerID
+	// The owners who abstained, and the last one's reason.
+	abstained []uint32
+	failure   *schema.Failure
+	fastOne   bool
+}
+
+func (t *task) troubled() *trouble {
+	if t.trouble == nil {
+		t.trouble = &trouble{}
+	}
+	return t.trouble
+}
+
+func (t *trouble) abstainers() int {
+	if t == nil {
+		return 0
+	}
+	return len(t.abstained)
+}
+
+func (t *trouble) bars(a *agent) bool {
+	return t != nil && (slices.Contains(t.released, a.ID) || slices.Contains(t.abstained, a.Owner))
+}
+
+// forgetReleases lets those who gave the task back have it again, for when nobody else can.
+func (t *trouble) forgetReleases() {
+	if t != nil {
+		t.released = nil
+	}
+}
+
+// wantedAtOnce returns how many should try the task together, so that five time-outs do not come one after another.
+func (t *trouble) wantedAtOnce() int {
+	if t.abstainers() == 0 {
+		return 0
+	}
+	return max(1, min(len(t.abstained)+1, giveUpOwners-len(t.abstained)))
+}
+
+func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
+	t, a := l.task, l.agent
+	if trouble := t.troubled(); !t.side && !slices.Contains(trouble.abstained, a.Owner) {
+		trouble.abstained, trouble.failure = append(trouble.abstained, a.Owner), failure
+		trouble.fastOne = trouble.fastOne || a.speed >= d.census.medianSpeed
+		if w := t.work; d.isHopeless(t) && w.job.Running() && (w.hopeless == nil || t.span.Start < w.hopeless.span.Start) {
+			w.hopeless = t
+		}
+	}
+	d.drop(l)
+}
+
+func (d *Dispatcher) isHopeless(t *task) bool {
+	trouble := t.trouble
+	if len(trouble.abstained) >= giveUpOwners && trouble.fastOne {
+		return true
+	}
+	untried := func(a *agent) bool {
+		return a != nil && (a.attached || a.isAway) && a.mayVote() && a.mayRun(t.work) &&
+			!slices.Contains(trouble.abstained, a.Owner) && !slices.Contains(t.barred, a.Owner)
+	}
+	return len(trouble.abstained) >= fullQuorum && !slices.ContainsFunc(d.agents, untried)
+}
+
+// giveUpIfHopeless fails a job once every shard before a hopeless one is settled.
+func (d *Dispatcher) giveUpIfHopeless(w *work) {
+	t := w.hopeless
+	if t == nil || w.givenUp || w.uncut.shards > 0 && w.hasFreshWork() ||
+		slices.ContainsFunc(w.tasks, func(other *task) bool { return !other.side && other.span.Start < t.span.Start }) {
+		return
+	}
+	w.givenUp = true
+	text := fmt.Sprintf("%s, on the machines of %d owners\n", t.trouble.failure.Text, len(t.trouble.abstained))
+	failure := &schema.Failure{Shard: t.trouble.failure.Shard, Text: []byte(text)}
+	d.out.Propose(&schema.Command{Op: &schema.Command_Fail{Fail: &schema.Fail{Job: w.id, Failure: failure}}})
+}

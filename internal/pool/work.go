@@ -1,0 +1,175 @@
+package pool
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// work is the dispatcher's view of a job that needs runs: one that is running,
+// or a sealed one with blocks to check again.
+type work struct {
+	id        uint64
+	job       *Job
+	analyst   *analyst
+	diskBytes uint64
+
+	uncut   uncut
+	lastCut float64
+	tasks   []*task
+	byStart map[uint64]*task // leaves out side tasks
+	// runsOwed is the shard runs that its tasks still need.
+	runsOwed int64
+
+	// waiting holds tasks for which nobody could be drawn. No draw is tried before retryAt.
+	waiting []*task
+	retryAt float64
+
+	// The answers so far, and the sum of their times for a shard, until the ledger has a mean.
+	guesses      int
+	guessSeconds float64
+
+	known    reduce.Block // the last block accepted, for workers on probation
+	hunts    []*hunt
+	hopeless *task // the first that too many have given up on
+	givenUp  bool
+}
+
+const (
+	// minTimings is how many shards' times make a mean worth acting on.
+	minTimings = 8
+	// maxWaitingTasks stops first votes from running far ahead of confirmations that nobody can give.
+	maxWaitingTasks = 1024
+	// recheckHorizon is the time that rechecks of a sealed job may take, in seconds. Nobody waits for them.
+	recheckHorizon = 600
+)
+
+// follow starts or stops work on a job, as its state asks.
+func (d *Dispatcher) follow(j *Job) {
+	w := d.workByID[j.ID()]
+	wanted := j.Running() && !j.Settings.Paused || j.sealed() && j.Unsettled() > 0
+	switch {
+	case wanted && w == nil:
+		d.supplyAll(d.addWork(j))
+	case wanted:
+		w.analyst.sortWork()
+	case w != nil:
+		d.retire(w)
+	}
+}
+
+func (d *Dispatcher) addWork(j *Job) *work {
+	w := &work{id: j.ID(), job: j, byStart: map[uint64]*task{}, uncut: findUncut(j), lastCut: d.now}
+	w.diskBytes = d.ledger.Blob(j.Contract.Kernel).GetSize()
+	for _, input := range j.Contract.Inputs {
+		w.diskBytes += input.Size
+	}
+	d.work = append(d.work, w)
+	d.workByID[w.id] = w
+	d.enlist(w)
+	for _, p := range j.pages {
+		if p.settled == p.span.Size() {
+			continue
+		}
+		for _, b := range p.blocks() {
+			if !b.Settled {
+				d.recount(d.addTask(w, spanOf(b)), b)
+			}
+		}
+	}
+	return w
+}
+
+func (d *Dispatcher) retire(w *work) {
+	for len(w.tasks) > 0 {
+		d.dropTask(w.tasks[len(w.tasks)-1])
+	}
+	d.work = slices.DeleteFunc(d.work, func(other *work) bool { return other == w })
+	delete(d.workByID, w.id)
+	d.discharge(w)
+	d.out.Retire(w.id)
+}
+
+// shardSeconds returns the mean work in one of the job's shards, or zero if that is not known yet.
+func (w *work) shardSeconds() float64 {
+	switch {
+	case w.job.TimedShards >= minTimings:
+		return w.job.ShardSeconds
+	case w.guesses >= minTimings || uint64(w.guesses) >= w.job.Contract.Shards:
+		return w.guessSeconds / float64(w.guesses)
+	}
+	return 0
+}
+
+// runsPerShard returns how many runs an uncut shard will take, if all goes well.
+func (d *Dispatcher) runsPerShard(w *work) int64 {
+	switch {
+	case w.job.strict() || d.ledger.QuorumRaised(w.job) && !w.job.screening() || d.census.trustedShare < 0.5:
+		return fullQuorum
+	case w.job.screening():
+		return 1
+	}
+	return trustedQuorum
+}
+
+// capacity returns the work a second that the job can count on.
+func (d *Dispatcher) capacity(w *work) float64 {
+	return d.census.capacity[w.job.Order.Group] * w.analyst.fraction
+}
+
+// horizon returns how long the job would still take with its work spread
+// perfectly. It is infinite while its cost is unknown.
+func (d *Dispatcher) horizon(w *work) float64 {
+	cost, capacity := w.shardSeconds(), d.capacity(w)
+	switch {
+	case w.job.sealed():
+		return recheckHorizon
+	case cost == 0 || capacity == 0:
+		return math.Inf(1)
+	}
+	return float64(int64(w.uncut.shards)*d.runsPerShard(w)+w.runsOwed) * cost / capacity
+}
+
+// urgent reports whether a task should go ahead of other jobs' leases, because
+// its job could otherwise end sooner than their blocks do.
+func (d *Dispatcher) urgent(t *task) bool { return !t.side && d.urgentWork(t.work) }
+
+func (d *Dispatcher) urgentWork(w *work) bool {
+	if len(d.work) == 1 || w.job.sealed() || d.capacity(w) == 0 {
+		return false
+	}
+	runs := int64(w.uncut.shards)*d.runsPerShard(w) + w.runsOwed
+	return float64(runs)/d.capacity(w) < d.tuning.UrgentHorizon
+}
+
+// hasHeadStart reports whether the job's last uncut shards go ahead of confirmations.
+func (d *Dispatcher) hasHeadStart(w *work) bool {
+	// Until most workers are trusted, confirmations are what earns that trust.
+	return w.hasFreshWork() && d.census.trustedShare >= d.tuning.TrustedShare &&
+		float64(w.uncut.shards) < d.tuning.HeadStart*d.capacity(w)
+}
+
+// hasFreshWork reports whether there are uncut shards that should be run now.
+// Those after a failing shard never need to be.
+func (w *work) hasFreshWork() bool {
+	if w.uncut.shards == 0 || len(w.waiting) > maxWaitingTasks {
+		return false
+	}
+	if w.job.lowestFailure == nil && w.hopeless == nil {
+		return true
+	}
+	w.uncut.rewind()
+	return (w.job.lowestFailure == nil || w.uncut.next() < w.job.lowestFailure.Start) &&
+		(w.hopeless == nil || w.uncut.next() < w.hopeless.span.Start)
+}
+
+// compareWork orders one analyst's jobs: by priority, and then so that a small job never waits for a large one.
+func compareWork(a, b *work) int {
+	return cmp.Or(
+		cmp.Compare(b.job.Settings.Priority, a.job.Settings.Priority),
+		cmp.Compare(a.job.Contract.Shards, b.job.Contract.Shards),
+		cmp.Compare(a.job.Serial, b.job.Serial),
+	)
+}
