@@ -26,7 +26,7 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand())
 
-	addGroup(root, "Running a pool")
+	addGroup(root, "Running a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand())
 
 	addGroup(root, "Managing a pool")
 	return root

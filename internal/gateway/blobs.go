@@ -69,7 +69,7 @@ func (g *Gateway) beginDownload(token string, hash contract.Hash) (_ *session, r
 			return s, 0
 		}
 	}
-	return nil, http.StatusForbidden
+	return nil, http.StatusNotFound
 }
 
 func (g *Gateway) endDownload(s *session) {

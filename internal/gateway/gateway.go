@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -152,6 +153,11 @@ func (g *Gateway) Leader() (address string, ok bool) {
 		return "", false
 	}
 	return g.leader.link.address, true
+}
+
+// Coordinators returns the addresses of all coordinators that the gateway knows of.
+func (g *Gateway) Coordinators() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.config.Coordinators, g.rememberedCoordinators()))))
 }
 
 var processStart = time.Now()

@@ -27,6 +27,11 @@ func (id *Identity) Certificate() *x509.Certificate { return id.current.Load().L
 // Peer returns what others see of the node.
 func (id *Identity) Peer() Peer { return peerOf(id.Certificate()) }
 
+// NeedsRenewal reports whether the certificate is older than [RenewAfter].
+func (id *Identity) NeedsRenewal(now time.Time) bool {
+	return id.Certificate().NotAfter.Sub(now) < Lifetime-RenewAfter
+}
+
 // Adopt makes leaf the current certificate, if it is the authority's and is for the node's key.
 func (id *Identity) Adopt(leaf *x509.Certificate) error {
 	if _, err := id.Pin().verify([]*x509.Certificate{leaf, id.authority}); err != nil {
@@ -82,6 +87,7 @@ func PeerOf(r *http.Request) Peer {
 func Only(role Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := PeerOf(r).Check(role, time.Now()); err != nil {
+			w.Header().Set("Connection", "close") // a new one may show a renewed certificate
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}

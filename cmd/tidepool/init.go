@@ -1,0 +1,98 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/node"
+)
+
+func newInitCommand() *cobra.Command {
+	return planCommand(&cobra.Command{
+		Use:   "init DIR",
+		Short: "Make a new pool's keys, and a folder of settings for each host",
+		Long: "Make a new pool's keys in DIR, and in it a folder to copy to each host.\n" +
+			"A gateway with a coordinator's name runs inside that coordinator.",
+		Example: "  tidepool init pool --gateway g1=pool.example.org:7400 \\\n" +
+			"    --coordinator c1=10.0.0.1:7401,c2=10.0.0.2:7401,c3=10.0.0.3:7401",
+	}, func(dir string, coordinators, gateways []node.Host) (*node.Plan, string, error) {
+		plan, err := node.NewPlan(dir, coordinators, gateways)
+		next := fmt.Sprintf("Manage the pool with TIDEPOOL_CONFIG=%s.\nKeep %s safe and secret: it has the pool's keys, and a restore needs it.",
+			filepath.Join(dir, node.OperatorFile), dir)
+		return plan, next, err
+	})
+}
+
+func newAddHostCommand() *cobra.Command {
+	return planCommand(&cobra.Command{
+		Use:     "add-host DIR",
+		Short:   "Make the folder of settings for one more coordinator or gateway",
+		Example: "  tidepool add-host pool --gateway g2=pool2.example.org:7400",
+	}, func(dir string, coordinators, gateways []node.Host) (*node.Plan, string, error) {
+		if len(coordinators)+len(gateways) == 0 {
+			return nil, "", errors.New("name a host with --coordinator or --gateway")
+		}
+		plan, err := node.LoadPlan(dir)
+		if errors.Is(err, os.ErrNotExist) {
+			return nil, "", fmt.Errorf("%s is not a folder from `tidepool init`: %w", dir, err)
+		}
+		if err != nil {
+			return nil, "", err
+		}
+		next := "A gateway works as soon as it starts."
+		if len(coordinators) > 0 {
+			next = "Once a coordinator runs, admit it with `tidepool pool add-coordinator`."
+		}
+		return plan, next, plan.Add(coordinators, gateways)
+	})
+}
+
+// planCommand completes a command that takes hosts and makes their folders.
+func planCommand(cmd *cobra.Command, change func(dir string, coordinators, gateways []node.Host) (plan *node.Plan, next string, err error)) *cobra.Command {
+	coordinatorFlags := cmd.Flags().StringSlice("coordinator", nil, "`NAME=HOST:PORT`, as other nodes reach it")
+	gatewayFlags := cmd.Flags().StringSlice("gateway", nil, "`NAME=HOST:PORT`, as agents and analysts reach it")
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		coordinators, err := parseHosts(*coordinatorFlags)
+		if err != nil {
+			return err
+		}
+		gateways, err := parseHosts(*gatewayFlags)
+		if err != nil {
+			return err
+		}
+		plan, next, err := change(args[0], coordinators, gateways)
+		if err != nil {
+			return err
+		}
+		hosts, folders := slices.Concat(coordinators, gateways), map[string]string{}
+		for _, host := range hosts {
+			folders[host.Name] = plan.Folder(host.Name)
+		}
+		return cli.Print(cmd, map[string]any{"folders": folders}, func(w io.Writer) {
+			for _, host := range hosts {
+				fmt.Fprintf(w, "%s: copy %s to %s on the host for %s\n", host.Name, folders[host.Name], defaultNodeConfig, host.Address)
+			}
+			fmt.Fprintln(w, next)
+		})
+	}
+	return cmd
+}
+
+func parseHosts(texts []string) (hosts []node.Host, err error) {
+	for _, text := range texts {
+		host, err := node.ParseHost(text)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, host)
+	}
+	return hosts, nil
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/node"
+)
+
+const defaultNodeConfig = "/etc/tidepool"
+
+func newCoordinatorCommand() *cobra.Command {
+	return serverCommand("coordinator", "Run a coordinator, and its gateway if it has one",
+		func(config *node.Config) bool { return config.Coordinator != nil })
+}
+
+func newGatewayCommand() *cobra.Command {
+	return serverCommand("gateway", "Run a gateway",
+		func(config *node.Config) bool { return config.Gateway != nil && config.Coordinator == nil })
+}
+
+func serverCommand(role, short string, fits func(*node.Config) bool) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     role,
+		Short:   short,
+		Long:    short + ", until interrupted.\nIt logs to standard error, one JSON object a line.",
+		Example: "  tidepool " + role + " --config " + defaultNodeConfig,
+		Args:    cobra.NoArgs,
+	}
+	loadConfig := nodeFlags(cmd)
+	var level slog.Level
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		if !fits(config) {
+			return fmt.Errorf("%s is not set up as a %s", config.Name, role)
+		}
+		logger := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		if err := node.Run(cmd.Context(), config, logger); err != nil {
+			return err
+		}
+		return cli.Print(cmd, map[string]string{"state": "stopped"}, func(io.Writer) {})
+	}
+	return cmd
+}
+
+// nodeFlags adds the flags that choose a node, and returns a function that reads its settings.
+func nodeFlags(cmd *cobra.Command) func() (*node.Config, error) {
+	dir := cmd.Flags().String("config", defaultNodeConfig, "the node's `folder` from tidepool init")
+	data := cmd.Flags().String("data", "", "the data `folder`, if not that in the node's settings")
+	return func() (*node.Config, error) {
+		config, err := node.LoadConfig(*dir)
+		if err == nil && *data != "" {
+			config.Data = *data
+		}
+		return config, err
+	}
+}

@@ -1,0 +1,126 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/node"
+)
+
+const (
+	analystName = "analyst"
+	// invitationsFile has each agent's invitation on a line.
+	invitationsFile = "invitations.v1"
+	// An agent uses its invitation again each time that its data is emptied.
+	invitationUses = 1000
+	invitationLife = 10 * 365 * 24 * time.Hour
+)
+
+// connect returns the operator's client. The file in the pool's folder wins, as its token may have been replaced.
+func (p *Pool) connect(plan *node.Plan) (*client.Client, error) {
+	config, err := client.LoadConfig(p.path(OperatorFile))
+	if errors.Is(err, os.ErrNotExist) {
+		config, err = client.LoadConfig(p.path(ConfigDir, OperatorFile))
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.Operator = plan.ClientConfig(config.Token)
+	if err := p.Operator.Save(p.path(OperatorFile)); err != nil {
+		return nil, err
+	}
+	return client.New(p.Operator)
+}
+
+// admitAnalyst writes the analyst's configuration, with the token that it had if that still works.
+func (p *Pool) admitAnalyst(ctx context.Context, plan *node.Plan, operator *client.Client) error {
+	token, err := analystToken(ctx, plan, operator, p.path(AnalystFile))
+	if err != nil {
+		return fmt.Errorf("making the analyst's account: %w", err)
+	}
+	p.Analyst = plan.ClientConfig(token)
+	return p.Analyst.Save(p.path(AnalystFile))
+}
+
+func analystToken(ctx context.Context, plan *node.Plan, operator *client.Client, oldFile string) (string, error) {
+	list, err := operator.Accounts(ctx)
+	if err != nil {
+		return "", err
+	}
+	if !slices.ContainsFunc(list.Accounts, func(a client.Account) bool { return a.Name == analystName }) {
+		account, err := operator.AddAccount(ctx, client.NewAccount{Name: analystName})
+		return account.Token, err
+	}
+	if old, err := client.LoadConfig(oldFile); err == nil {
+		analyst, err := client.New(plan.ClientConfig(old.Token))
+		if err != nil {
+			return "", err
+		}
+		defer analyst.Close()
+		if _, err := analyst.Me(ctx); err == nil || errors.Is(err, client.ErrUnavailable) {
+			return old.Token, nil
+		}
+	}
+	account, err := operator.NewToken(ctx, analystName)
+	return account.Token, err
+}
+
+func agentName(i int) string { return fmt.Sprint("a", i+1) }
+
+// invitations returns one for each agent that is to run.
+func (p *Pool) invitations(ctx context.Context, operator *client.Client) ([]string, error) {
+	path := p.path(ConfigDir, invitationsFile)
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	words := strings.Fields(string(text))
+	if p.options.Agents == AsBefore {
+		return words, nil
+	}
+	for len(words) < p.options.Agents {
+		invitation, err := operator.Invite(ctx, client.NewInvitation{
+			Owner: agentName(len(words)), MaxUses: invitationUses, ValidSeconds: int64(invitationLife.Seconds()),
+		})
+		if err != nil {
+			return nil, fmt.Errorf("inviting an agent: %w", err)
+		}
+		words = append(words, invitation.Word)
+	}
+	return words[:p.options.Agents], atomicfile.Write(path, []byte(strings.Join(words, "\n")+"\n"), 0o600)
+}
+
+func (p *Pool) startAgents(ctx context.Context, operator *client.Client) error {
+	words, err := p.invitations(ctx, operator)
+	if err != nil || len(words) == 0 {
+		return err
+	}
+	servers := len(p.processes)
+	for i, word := range words {
+		name := agentName(i)
+		if err := p.spawn(Node{Role: Agent, Name: name}, Agent, "--dir", p.path(name), "--slots", "1", "--invitation", word); err != nil {
+			return err
+		}
+	}
+	began := time.Now()
+	return poll(ctx, func() (waiting, fatal error) {
+		for _, process := range p.processes[servers:] {
+			if err := process.exitError(); err != nil {
+				return nil, err
+			}
+		}
+		fleet, err := operator.Fleet(ctx)
+		// One that was banned never connects, and must not keep the pool from resuming.
+		if err == nil && fleet.Connected < len(words) && (fleet.Enrolled < len(words) || time.Since(began) < stragglerPatience) {
+			err = fmt.Errorf("%d of %d agents have connected: see %s", fleet.Connected, len(words), p.path(LogDir))
+		}
+		return err, nil
+	})
+}

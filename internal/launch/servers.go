@@ -1,0 +1,161 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/node"
+)
+
+const (
+	// startTimeout allows for a large log on a slow disk.
+	startTimeout = 3 * time.Minute
+	// stragglerPatience is how long a working pool waits for its last coordinators.
+	stragglerPatience = 10 * time.Second
+	pollEvery         = 20 * time.Millisecond
+	probeTimeout      = 2 * time.Second
+
+	// Ports lie below those that systems give to outgoing connections. So none is
+	// taken while its node is down, however many agents dial.
+	firstPort, lastPort = 10240, 32767
+	portAttempts        = 1000
+)
+
+// plan returns the pool's plan, and makes one for a new pool.
+func (p *Pool) plan() (*node.Plan, error) {
+	dir := p.path(ConfigDir)
+	if _, err := os.Stat(dir); errors.Is(err, os.ErrNotExist) {
+		ports := map[string]bool{}
+		coordinators, err := newHosts("c", cmp.Or(p.options.Coordinators, defaultCoordinators), ports)
+		if err != nil {
+			return nil, err
+		}
+		gateways, err := newHosts("g", cmp.Or(p.options.Gateways, defaultGateways), ports)
+		if err != nil {
+			return nil, err
+		}
+		return node.NewPlan(dir, coordinators, gateways)
+	}
+
+	plan, err := node.LoadPlan(dir)
+	if err != nil {
+		return nil, err
+	}
+	coordinators, gateways := len(plan.Coordinators), len(plan.Gateways)
+	if cmp.Or(p.options.Coordinators, coordinators) != coordinators || cmp.Or(p.options.Gateways, gateways) != gateways {
+		return nil, fmt.Errorf("the pool in %s has --coordinators %d --gateways %d: resume it with those, or choose a new folder", p.Dir, coordinators, gateways)
+	}
+	return plan, nil
+}
+
+func newHosts(prefix string, count int, taken map[string]bool) ([]node.Host, error) {
+	hosts := make([]node.Host, count)
+	for i := range hosts {
+		name := fmt.Sprint(prefix, i+1)
+		address, noAddress := freeAddress(taken)
+		monitor, noMonitor := freeAddress(taken)
+		if err := cmp.Or(noAddress, noMonitor); err != nil {
+			return nil, err
+		}
+		// From config/NAME, so that the pool's folder can be moved.
+		hosts[i] = node.Host{Name: name, Address: address, Monitor: monitor, Data: filepath.Join("..", "..", name)}
+	}
+	return hosts, nil
+}
+
+func freeAddress(taken map[string]bool) (address string, err error) {
+	for range portAttempts {
+		address = fmt.Sprint("127.0.0.1:", firstPort+rand.N(lastPort-firstPort))
+		var listener net.Listener
+		if listener, err = net.Listen("tcp", address); err == nil && listener.Close() == nil && !taken[address] {
+			taken[address] = true
+			return address, nil
+		}
+	}
+	return "", fmt.Errorf("found no free loopback port: %w", err)
+}
+
+func (p *Pool) startServers(ctx context.Context, plan *node.Plan) error {
+	for _, role := range []string{Coordinator, Gateway} {
+		hosts := map[string][]node.Host{Coordinator: plan.Coordinators, Gateway: plan.Gateways}[role]
+		for _, host := range hosts {
+			server := Node{Role: role, Name: host.Name, Address: host.Address, Monitor: host.Monitor}
+			if err := p.spawn(server, role, "--config", plan.Folder(host.Name)); err != nil {
+				return err
+			}
+		}
+	}
+	return p.awaitServers(ctx, len(plan.Coordinators)/2)
+}
+
+// awaitServers waits for every gateway and coordinator. A pool is still worth
+// having if up to spare coordinators fail to start, as with a damaged disk.
+func (p *Pool) awaitServers(ctx context.Context, spare int) error {
+	var workingSince time.Time
+	return poll(ctx, func() (waiting, fatal error) {
+		behind, dead := 0, 0
+		for _, process := range p.processes {
+			if err := process.exitError(); err != nil {
+				if dead++; process.Role == Gateway || dead > spare {
+					return nil, err
+				}
+			} else if err := ready(ctx, process.Node); err != nil {
+				if waiting, behind = err, behind+1; process.Role == Gateway {
+					behind += spare
+				}
+			}
+		}
+		if behind+dead > spare {
+			workingSince = time.Time{}
+			return waiting, nil
+		}
+		if workingSince = cmp.Or(workingSince, time.Now()); time.Since(workingSince) > stragglerPatience {
+			return nil, nil
+		}
+		return waiting, nil
+	})
+}
+
+// poll calls check until it has nothing to wait for.
+func poll(ctx context.Context, check func() (waiting, fatal error)) error {
+	for {
+		waiting, fatal := check()
+		if waiting == nil || fatal != nil {
+			return fatal
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), waiting)
+		}
+	}
+}
+
+var probes = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func ready(ctx context.Context, n Node) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Monitor+node.ReadyPath, nil)
+	if err != nil {
+		return err
+	}
+	response, err := probes.Do(request)
+	if err != nil {
+		return fmt.Errorf("%s does not answer: see %s", n.Name, n.Log)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(response.Body)
+		return fmt.Errorf("%s: %s", n.Name, strings.TrimSpace(string(why)))
+	}
+	return nil
+}

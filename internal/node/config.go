@@ -1,0 +1,149 @@
+// Package node sets up and runs the servers of a pool.
+//
+// A [Plan] makes a folder for each host, with its [Config] and credentials.
+// [Run] serves what such a folder describes. All that a node needs to take its
+// place again is in that folder, so its data folder may be lost at any time.
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+)
+
+const (
+	// ConfigFile is the name of a node's settings, beside its credentials.
+	ConfigFile = "node.toml"
+	// fileFormat is the version of a Config and of a Plan on disk.
+	fileFormat = 1
+)
+
+// Names appear in certificates, paths, metrics and logs.
+var validName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+
+// Config is one host's settings. It has a coordinator, a gateway or both.
+type Config struct {
+	Format  int    `toml:"format"`
+	Name    string `toml:"name"`
+	Data    string `toml:"data" comment:"The data folder. A relative path starts from this file."`
+	Monitor string `toml:"monitor" comment:"Serves /metrics, /healthz and /readyz in plain HTTP, to anyone. Empty turns it off."`
+
+	Coordinators map[string]string  `toml:"coordinators" comment:"Where to look for the pool. It tells of later changes by itself."`
+	Coordinator  *CoordinatorConfig `toml:"coordinator,omitempty"`
+	Gateway      *GatewayConfig     `toml:"gateway,omitempty"`
+
+	// dir holds the file and the credentials.
+	dir string
+}
+
+// CoordinatorConfig is the part of a [Config] that only coordinators have.
+type CoordinatorConfig struct {
+	Listen            string        `toml:"listen"`
+	Founder           bool          `toml:"founder" comment:"Founders start a new pool if all their disks are empty. Others only ever join one."`
+	OperatorTokenHash contract.Hash `toml:"operator_token_hash" comment:"The first operator's token in a new pool."`
+}
+
+// GatewayConfig is the part of a [Config] that only gateways have.
+type GatewayConfig struct {
+	Listen    string `toml:"listen"`
+	MaxAgents int    `toml:"max_agents" comment:"Zero is 50,000, or fewer if the process may not open that many files."`
+	CacheMiB  int64  `toml:"cache_mib" comment:"Disk for kernels and inputs. Zero is 16 GiB."`
+}
+
+// LoadConfig reads the settings in a node's folder.
+func LoadConfig(dir string) (*Config, error) {
+	path := filepath.Join(dir, ConfigFile)
+	config := &Config{dir: dir}
+	err := readTOML(path, config)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: give --config a node's folder from `tidepool init`", dir, ConfigFile)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if !filepath.IsAbs(config.Data) {
+		config.Data = filepath.Join(dir, config.Data)
+	}
+	return config, nil
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Format != fileFormat:
+		return fmt.Errorf("format is %d, and this program reads %d", c.Format, fileFormat)
+	case c.Data == "":
+		return errors.New("data is missing")
+	case len(c.Coordinators) == 0:
+		return errors.New("[coordinators] is missing")
+	case c.Coordinator != nil && c.Coordinators[c.Name] == "":
+		return fmt.Errorf("[coordinators] lacks this one, %s", c.Name)
+	// Listening on "" would open a random port on every interface.
+	case c.Coordinator != nil && c.Coordinator.Listen == "", c.Gateway != nil && c.Gateway.Listen == "":
+		return errors.New("listen is missing")
+	case c.Gateway != nil && (c.Gateway.MaxAgents < 0 || c.Gateway.CacheMiB < 0):
+		return errors.New("max_agents and cache_mib cannot be negative")
+	}
+	for name, address := range c.Coordinators {
+		if err := (Host{Name: name, Address: address}).validate(); err != nil {
+			return err
+		}
+	}
+	return checkName(c.Name)
+}
+
+func checkName(name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("the name %.80q is not 1 to 63 lower-case letters, digits and dashes", name)
+	}
+	return nil
+}
+
+func splitAddress(address string) (host string, port uint16, err error) {
+	host, portText, err := net.SplitHostPort(address)
+	number, badPort := strconv.ParseUint(portText, 10, 16)
+	if err != nil || badPort != nil || host == "" || number == 0 {
+		return "", 0, fmt.Errorf("the address %.80q is not of the form host:port", address)
+	}
+	return host, uint16(number), nil
+}
+
+func readTOML(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF")))).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		key := unknown.Errors[0].Key()
+		return fmt.Errorf("%s: unknown key %q", path, key[len(key)-1])
+	}
+	if broken, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := broken.Position()
+		return fmt.Errorf("%s:%d: %w", path, line, err)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func writeTOML(path string, value any) error {
+	text, err := toml.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(path, text, 0o644)
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+// agentsShareOfFiles leaves the rest for links, downloads and analysts.
+const agentsShareOfFiles = 0.9
+
+func (s *server) startGateway() error {
+	identity, err := pki.LoadIdentity(s.config.dir)
+	if err != nil {
+		return err
+	}
+	dir := filepath.Join(s.config.Data, "gateway")
+	g, err := gateway.New(gateway.Config{
+		Identity:     identity,
+		Coordinators: slices.Collect(maps.Values(s.config.Coordinators)),
+		Dir:          dir,
+		CacheBytes:   s.config.Gateway.CacheMiB << 20,
+		MaxAgents:    cmp.Or(s.config.Gateway.MaxAgents, int(min(gateway.DefaultMaxAgents, agentsShareOfFiles*float64(maxOpenFiles())))),
+		Logger:       s.log,
+	})
+	if err != nil {
+		return err
+	}
+	s.registry.MustRegister(g.Collector())
+	s.checks = append(s.checks, func() error {
+		if _, ok := g.Leader(); !ok {
+			return errors.New("the gateway has no link to a leading coordinator")
+		}
+		return nil
+	})
+
+	renewer := gatewayRenewer{identity: identity, coordinators: g.Coordinators, path: filepath.Join(dir, renewedFile)}
+	renewer.resume()
+	s.keepRenewed(identity, renewer.renew)
+
+	mux := s.healthMux()
+	mux.Handle("/", g.Handler())
+	if err := s.serve("gateway", s.config.Gateway.Listen, identity.PublicTLS(), mux); err != nil {
+		return err
+	}
+	s.parts.Go(func() error { g.Run(s.ctx); return nil })
+	return nil
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+const (
+	// renewPath, on a coordinator, answers a gateway with a new certificate in DER.
+	renewPath = "/renew"
+	// renewedFile saves a restart from starting with the certificate of `tidepool init`.
+	renewedFile = "renewed.pem"
+	// renewPoll is short, since it is also how soon a node recovers from a wrong clock or a long sleep.
+	renewPoll    = 2 * time.Second
+	renewTimeout = 5 * time.Second
+	// complainEvery keeps a lasting failure from filling the log.
+	complainEvery = time.Hour
+	// maxCertificateBytes is many times a certificate with a few names.
+	maxCertificateBytes = 16 << 10
+)
+
+// keepRenewed calls renew whenever the identity's certificate is due.
+func (s *server) keepRenewed(identity *pki.Identity, renew func(context.Context) error) {
+	role := identity.Peer().Role
+	s.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name:        "tidepool_certificate_expiry_timestamp_seconds",
+		Help:        "When the node's certificate ends, unless it is renewed.",
+		ConstLabels: prometheus.Labels{"role": string(role)},
+	}, func() float64 { return float64(identity.Peer().Expires.Unix()) }))
+	s.checks = append(s.checks, func() error { return identity.Peer().Check(role, time.Now()) })
+
+	s.parts.Go(func() error {
+		var complained time.Time
+		for {
+			if identity.NeedsRenewal(time.Now()) {
+				err := renew(s.ctx)
+				expires := identity.Peer().Expires
+				switch {
+				case err == nil:
+					s.log.Info("renewed the certificate", "role", role, "expires", expires)
+				case time.Until(expires) < pki.WarnBefore && time.Since(complained) > complainEvery:
+					s.log.Error("cannot renew the certificate", "role", role, "expires", expires, "error", err)
+					complained = time.Now()
+				}
+			}
+			select {
+			case <-time.After(renewPoll):
+			case <-s.ctx.Done():
+				return nil
+			}
+		}
+	})
+}
+
+// renewalHandler gives a gateway a new certificate, even for an expired one: a
+// gateway that was switched off for long comes back by itself. A stolen key is
+// stopped by revoking it, which the caller checks.
+func renewalHandler(authority *pki.Authority) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if pki.PeerOf(r).Role != pki.Gateway {
+			http.Error(w, "only gateways renew their certificates here", http.StatusForbidden)
+			return
+		}
+		leaf, err := authority.Renew(r.TLS.PeerCertificates[0], time.Now())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Type", "application/pkix-cert")
+		_, _ = w.Write(leaf.Raw)
+	})
+}
+
+type gatewayRenewer struct {
+	identity     *pki.Identity
+	coordinators func() []string
+	path         string
+}
+
+// resume takes up the last renewed certificate. Without it the gateway just renews again.
+func (r gatewayRenewer) resume() {
+	if leaf, err := pki.ReadCertificate(r.path); err == nil {
+		_ = r.adopt(leaf)
+	}
+}
+
+func (r gatewayRenewer) adopt(leaf *x509.Certificate) error {
+	if !leaf.NotAfter.After(r.identity.Peer().Expires.Add(pki.RenewAfter / 2)) {
+		return errors.New("the new certificate lasts no longer than the old: compare this clock with the coordinators'")
+	}
+	return r.identity.Adopt(leaf)
+}
+
+func (r gatewayRenewer) renew(ctx context.Context) error {
+	var failures []error
+	for _, address := range r.coordinators() {
+		leaf, err := r.ask(ctx, address)
+		if err == nil {
+			err = r.adopt(leaf)
+		}
+		if err == nil {
+			return pki.WriteCertificate(r.path, leaf)
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", address, err))
+	}
+	return errors.Join(failures...)
+}
+
+func (r gatewayRenewer) ask(ctx context.Context, address string) (*x509.Certificate, error) {
+	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+renewPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Transport{TLSClientConfig: r.identity.DialTLS(), DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxCertificateBytes))
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %.200q", response.Status, body)
+	}
+	return x509.ParseCertificate(body)
+}

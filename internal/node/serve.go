@@ -1,0 +1,139 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+)
+
+// Paths on a node's monitor address. A gateway serves the first two to everyone, for load balancers.
+const (
+	HealthPath  = "/healthz" // the process runs
+	ReadyPath   = "/readyz"  // it can do its job now
+	MetricsPath = "/metrics"
+)
+
+const (
+	// headerTimeout also bounds the TLS handshake. It allows for a whole fleet arriving at once.
+	headerTimeout = 20 * time.Second
+	// idleTimeout outlasts that of our clients, so that it is they who close.
+	idleTimeout = 2 * time.Minute
+	// maxHeaderBytes holds a token, a receipt and what proxies add.
+	maxHeaderBytes = 32 << 10
+)
+
+// A server is a running node: its parts stop together.
+type server struct {
+	config   *Config
+	log      *slog.Logger
+	ctx      context.Context
+	parts    *errgroup.Group
+	registry *prometheus.Registry
+	// Each check returns why the node is not ready, or nil. They are all added before any listener serves.
+	checks  []func() error
+	started chan struct{}
+}
+
+// Run serves the coordinator and the gateway that config has, until ctx ends or one of them fails.
+func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	s := &server{config: config, log: logger.With("node", config.Name), registry: prometheus.NewRegistry(), started: make(chan struct{})}
+	s.parts, s.ctx = errgroup.WithContext(ctx)
+	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	err := s.start()
+	if err != nil {
+		stop()
+	}
+	close(s.started)
+	return errors.Join(err, s.parts.Wait())
+}
+
+func (s *server) start() error {
+	if s.config.Coordinator != nil {
+		if err := s.startCoordinator(); err != nil {
+			return err
+		}
+	}
+	if s.config.Gateway != nil {
+		if err := s.startGateway(); err != nil {
+			return err
+		}
+	}
+	if s.config.Monitor == "" {
+		return nil
+	}
+	mux := s.healthMux()
+	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
+	return s.serve("monitor", s.config.Monitor, nil, mux)
+}
+
+func (s *server) healthMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+HealthPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET "+ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
+		for _, check := range s.checks {
+			if err := check(); err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	return mux
+}
+
+// serve listens now, and serves HTTP/1.1 from when the node has started until it stops.
+func (s *server) serve(what, address string, tlsConfig *tls.Config, handler http.Handler) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("the %s cannot listen: %w", what, err)
+	}
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	s.log.Info("listening", "as", what, "address", listener.Addr().String())
+	web := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		BaseContext:       func(net.Listener) context.Context { return s.ctx },
+		ErrorLog: slog.NewLogLogger(errorFilter{s.log.Handler()}, slog.LevelError),
+	}
+	// Every client retries, so there is nothing to gain by waiting for one.
+	context.AfterFunc(s.ctx, func() { web.Close() })
+	s.parts.Go(func() error {
+		<-s.started
+		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("the %s's listener failed: %w", what, err)
+		}
+		return nil
+	})
+	return nil
+}
+
+// errorFilter lowers failed handshakes to the debug level: strangers could fill a disk with them.
+type errorFilter struct{ slog.Handler }
+
+func (f errorFilter) Handle(ctx context.Context, record slog.Record) error {
+	if strings.HasPrefix(record.Message, "http: TLS handshake error") {
+		record.Level = slog.LevelDebug
+	}
+	if !f.Enabled(ctx, record.Level) {
+		return nil
+	}
+	return f.Handler.Handle(ctx, record)
+}
