@@ -114,7 +114,9 @@ func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 	for _, l := range a.held {
 		l.timed = false
 		if !slices.ContainsFunc(reported, func(r Lease) bool { return l.isFor(r.Job, r.Span) }) {
-			l.startedAt = min(l.startedAt, d.now)
+			if l.running() {
+				l.startedAt = d.now
+			}
 			d.transmit(l)
 		}
 	}
