@@ -28,11 +28,13 @@ func (f *Failure) Error() string { return fmt.Sprintf("shard %d failed: %s", f.S
 type Timeout struct {
 	Shard uint64
 	Limit time.Duration
+	Log   []byte
 }
 
-func (t *Timeout) Error() string {
-	return fmt.Sprintf("shard %d ran past the timeout of %v", t.Shard, t.Limit)
-}
+// Reason reads like a [Failure]'s.
+func (t *Timeout) Reason() string { return fmt.Sprintf("ran past the timeout of %v", t.Limit) }
+
+func (t *Timeout) Error() string { return fmt.Sprintf("shard %d %s", t.Shard, t.Reason()) }
 
 func (t *Timeout) Unwrap() error { return sandbox.ErrTimeout }
 
@@ -43,18 +45,18 @@ func Shard(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard 
 	return leaf, err
 }
 
-// ShardWithLog is [Shard], and also returns the log of a shard that succeeds.
+// ShardWithLog is [Shard], and also returns the log, however the shard ended.
 func ShardWithLog(ctx context.Context, p *sandbox.Program, c *contract.Contract, shard uint64, timeout time.Duration) (*reduce.Value, []byte, error) {
 	if err := (reduce.Block{Start: shard}).Validate(c); err != nil {
 		return nil, nil, fmt.Errorf("there is no shard %d: the job has shards 0 to %d", shard, c.Shards-1)
 	}
 	result, err := run(ctx, p, shard, timeout)
 	if err != nil {
-		return nil, nil, err
+		return nil, result.Log, err
 	}
 	leaf, err := reduce.Leaf(c, shard, result.Outputs)
 	if err != nil {
-		return nil, nil, &Failure{shard, err.Error(), result.Log}
+		return nil, result.Log, &Failure{shard, err.Error(), result.Log}
 	}
 	return leaf, result.Log, nil
 }
@@ -77,10 +79,10 @@ func Next(ctx context.Context, p *sandbox.Program, folder *reduce.Folder, timeou
 func run(ctx context.Context, p *sandbox.Program, shard uint64, timeout time.Duration) (sandbox.Result, error) {
 	result, err := p.Run(ctx, shard, sandbox.RunOptions{Timeout: timeout})
 	if failure, ok := errors.AsType[*sandbox.Failure](err); ok {
-		return result, &Failure{shard, failure.Reason, failure.Log}
+		return sandbox.Result{Log: failure.Log}, &Failure{shard, failure.Reason, failure.Log}
 	}
 	if errors.Is(err, sandbox.ErrTimeout) {
-		return result, &Timeout{shard, timeout}
+		return result, &Timeout{shard, timeout, result.Log}
 	}
 	return result, err
 }

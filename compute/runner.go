@@ -49,6 +49,19 @@ func (r *Runner) Job(ctx context.Context) (*reduce.Value, error) {
 	return folder.Value()
 }
 
+// Kept is [Runner.Job], and also returns what an export needs: the encoded value of each subtree of [reduce.Kept].
+func (r *Runner) Kept(ctx context.Context) (values [][]byte, root *reduce.Value, err error) {
+	kept, folder := reduce.Kept(r.Contract), reduce.NewFolder(r.Contract, 0)
+	err = r.Blocks(ctx, kept, func(i int, value *reduce.Value) error {
+		values = append(values, value.Encode())
+		return folder.Add(kept[i], value)
+	})
+	if err == nil {
+		root, err = folder.Value()
+	}
+	return values, root, err
+}
+
 // Blocks runs the blocks, and calls done with each one's value, in order, on the
 // caller's goroutine. Memory does not grow with the number or size of blocks.
 //

@@ -11,8 +11,10 @@ const (
 	// MaxKept bounds the subtrees kept with a sealed job: enough for an audit
 	// to sample 1% of it, and few enough to keep for ever.
 	MaxKept = 4096
-	// keptValues bounds the values in a job's kept subtrees, at 8 bytes each: 64 MiB.
-	keptValues = 1 << 23
+	// maxEdge is the most subtrees that a ragged edge can have: log2(contract.MaxShards).
+	maxEdge = 30
+	// keptValues bounds the values in a job's equal-sized kept subtrees, at 8 bytes each: 64 MiB.
+	keptValues = contract.MaxOutputValues
 )
 
 // Block is a whole subtree of 2^Level shards. Start is a multiple of its size.
@@ -55,7 +57,7 @@ func Largest(start, end uint64, maxLevel uint8) Block {
 // of any longer job with the same outputs, so a job can be extended.
 func Kept(c *contract.Contract) []Block {
 	level := keptLevel(c)
-	blocks := make([]Block, 0, countBlocks(c.Shards, level))
+	blocks := make([]Block, 0, c.Shards>>level+uint64(level))
 	for start := uint64(0); start < c.Shards; {
 		block := Largest(start, c.Shards, level)
 		blocks = append(blocks, block)
@@ -69,18 +71,11 @@ func keptLevel(c *contract.Contract) uint8 {
 	for _, output := range c.Outputs {
 		values += uint64(output.Length) * uint64(max(output.Keep, 1))
 	}
-	limit := min(MaxKept, keptValues/values)
+	limit := min(MaxKept-maxEdge, keptValues/values)
 	level := uint8(0)
 	// The edge is left out of the test, so that the level never falls as a job grows.
-	for c.Shards>>level > max(limit, maxEdge+1)-maxEdge {
+	for c.Shards>>level > limit {
 		level++
 	}
 	return level
-}
-
-// maxEdge is the most subtrees that a ragged edge can have: log2(contract.MaxShards).
-const maxEdge = 30
-
-func countBlocks(shards uint64, level uint8) int {
-	return int(shards>>level) + bits.OnesCount64(shards%(1<<level))
 }

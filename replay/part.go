@@ -47,7 +47,7 @@ func Merge(export *bundle.Export, paths []string) error {
 		for _, record := range records {
 			hash, found := record[subtree.Block]
 			if found && hash != subtree.Hash {
-				return &Mismatch{subtree, hash}
+				return &Mismatch{Subtree: subtree, Computed: hash}
 			}
 			matched = matched || found
 		}

@@ -28,11 +28,16 @@ type Runner interface {
 type Mismatch struct {
 	Subtree  bundle.Subtree
 	Computed contract.Hash
+	// Failure is set instead of Computed if the subtree has no value at all.
+	Failure error
 }
 
 func (m *Mismatch) Error() string {
-	return fmt.Sprintf("MISMATCH: the first subtree that differs is %v: the export has %.12s…, but its shards compute %.12s…",
-		m.Subtree.Block, m.Subtree.Hash, m.Computed)
+	found := fmt.Sprintf("%.12s…, but its shards compute %.12s…", m.Subtree.Hash, m.Computed)
+	if m.Failure != nil {
+		found = fmt.Sprint("a value, but ", m.Failure)
+	}
+	return fmt.Sprintf("MISMATCH: the first subtree that differs is %v: the export has %s", m.Subtree.Block, found)
 }
 
 // Load compiles the export's kernel as admitted, which is the one that the contract names.
@@ -84,12 +89,12 @@ func Check(ctx context.Context, runner Runner, subtrees []bundle.Subtree, record
 			}
 		}
 		if computed != subtrees[i].Hash {
-			return &Mismatch{subtrees[i], computed}
+			return &Mismatch{Subtree: subtrees[i], Computed: computed}
 		}
 		return nil
 	})
 	if errors.As(err, new(*compute.Failure)) || errors.Is(err, reduce.ErrOverflow) {
-		return fmt.Errorf("MISMATCH: the first subtree that differs is %v: the export has a value, but %w", blocks[next], err)
+		return &Mismatch{Subtree: subtrees[next], Failure: err}
 	}
 	return err
 }
@@ -101,7 +106,7 @@ func Compare(export, other *bundle.Export) error {
 	}
 	for i, subtree := range export.Subtrees {
 		if other.Subtrees[i] != subtree {
-			return &Mismatch{subtree, other.Subtrees[i].Hash}
+			return &Mismatch{Subtree: subtree, Computed: other.Subtrees[i].Hash}
 		}
 	}
 	return nil

@@ -1,0 +1,84 @@
+package replay_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/replay"
+)
+
+var audits = flag.Int("audits", 0, "audit a job of 2,000,000 shards this many times for each forgery, instead of a small job")
+
+func audit(t *testing.T, export *bundle.Export, seed string, share float64) (plan replay.Audit, caught bool) {
+	t.Helper()
+	plan, err := replay.PlanAudit(export, seed, share)
+	if err == nil {
+		err = replay.Check(t.Context(), fakeRunner{export: export}, plan.Subtrees, nil)
+	}
+	if caught = errors.As(err, new(*replay.Mismatch)); err != nil && !caught {
+		t.Fatal(err)
+	}
+	return plan, caught
+}
+
+func TestAuditsCatchForgeriesAsOftenAsTheyClaim(t *testing.T) {
+	shards, share, trials, counts := uint64(100), 0.1, 2000, []int{0, 1, 5, 20}
+	if *audits > 0 {
+		shards, share, trials, counts = 2_000_000, 0.01, *audits, []int{1, 10, 100, 300}
+	}
+	for _, count := range counts {
+		t.Run(fmt.Sprint(count, " forged"), func(t *testing.T) {
+			t.Parallel()
+			// The forgeries are too small to stand out, and avoid subtrees that stand out anyway.
+			honest := newJob(shards, nil).Open(t).Subtrees
+			quiet := slices.DeleteFunc(rand.New(rand.NewPCG(7, 7)).Perm(len(honest)-1), func(i int) bool { return trueSums(honest[i].Block)[2] != 0 })
+			export := newJob(shards, nudge, quiet[:count]...).Open(t)
+			catches, claim := 0.0, 0.0
+			for seed := range trials {
+				plan, caught := audit(t, export, fmt.Sprint(seed), share)
+				if claim = plan.Chance(count); caught {
+					catches++
+				}
+			}
+			t.Logf("claimed %.2f%%, caught %.2f%%", 100*claim, 100*catches/float64(trials))
+			if expected := claim * float64(trials); math.Abs(catches-expected) > 4*math.Sqrt(expected*(1-claim)) {
+				t.Errorf("%v catches, where %v were claimed", catches, expected)
+			}
+		})
+	}
+}
+
+func TestAForgeryThatStandsOutIsAlwaysCaught(t *testing.T) {
+	for name, export := range map[string]*bundle.Export{
+		"5% off a large column":  newJob(2_000_000, func(sums []int64) { sums[0] -= sums[0] / 20 }, 1234).Open(t),
+		"5% on a small column":   newJob(2_000_000, func(sums []int64) { sums[1] += sums[1] / 20 }, 3905).Open(t),
+		"any change to the edge": newJob(2_000_000, nudge, 3906).Open(t),
+	} {
+		for seed := range 5 {
+			plan, caught := audit(t, export, fmt.Sprint(seed), 0.01)
+			if runs := replay.Shards(plan.Subtrees); !caught || plan.Drawn != 40 || runs > 26_000 {
+				t.Errorf("%s: caught %v, with %d drawn and %d runs", name, caught, plan.Drawn, runs)
+			}
+		}
+	}
+}
+
+func TestAuditsOfEverySize(t *testing.T) {
+	export := newJob(1, nudge, 0).Open(t)
+	if plan, caught := audit(t, export, "", 0.01); !caught || plan.Chance(1) != 1 || plan.ForgedFor(0.95) != 1 {
+		t.Errorf("one shard: %+v", plan)
+	}
+	if plan := (replay.Audit{Total: 4, Drawn: 2}); math.Abs(plan.Chance(2)-5.0/6) > 1e-12 || plan.ForgedFor(0.95) != 3 {
+		t.Errorf("two of four: %v and %d", plan.Chance(2), plan.ForgedFor(0.95))
+	}
+	for _, share := range []float64{0, -1, 1.5, math.NaN()} {
+		_, err := replay.PlanAudit(export, "", share)
+		wantError(t, err, "a sample must be")
+	}
+}
