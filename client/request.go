@@ -91,7 +91,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 		if got.alive && time.Since(began) < busyPatience {
 			deadline = time.Now().Add(patience)
 		}
-		c.gateway.CompareAndSwap(gateway, (gateway+1)%int64(len(c.config.Gateways)))
+		c.passOver(gateway)
 		if attempts%len(c.config.Gateways) == 0 {
 			pause(ctx)
 		}
@@ -105,6 +105,11 @@ func (c *Client) do(ctx context.Context, r request) error {
 		}
 		return last
 	}
+}
+
+// passOver moves on from a gateway that failed, unless another call has done so.
+func (c *Client) passOver(gateway int64) {
+	c.gateway.CompareAndSwap(gateway, (gateway+1)%int64(len(c.config.Gateways)))
 }
 
 func pause(ctx context.Context) {

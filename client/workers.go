@@ -91,11 +91,12 @@ func (c *Client) Worker(ctx context.Context, id uint32) (Worker, error) {
 	return call[Worker](ctx, c, request{method: http.MethodGet, path: fmt.Sprintf("/workers/%d", id)})
 }
 
-// Ban shuts a worker out and voids its votes in unsealed jobs, or lets it back in.
-func (c *Client) Ban(ctx context.Context, id uint32, banned bool) (Worker, error) {
-	method := http.MethodDelete
-	if banned {
-		method = http.MethodPut
-	}
-	return call[Worker](ctx, c, request{method: method, path: fmt.Sprintf("/workers/%d/ban", id)})
+// Ban shuts a worker out, and voids its votes in unsealed jobs.
+func (c *Client) Ban(ctx context.Context, id uint32) (Worker, error) {
+	return call[Worker](ctx, c, request{method: http.MethodPut, path: fmt.Sprintf("/workers/%d/ban", id)})
+}
+
+// Unban lets a banned worker back in.
+func (c *Client) Unban(ctx context.Context, id uint32) (Worker, error) {
+	return call[Worker](ctx, c, request{method: http.MethodDelete, path: fmt.Sprintf("/workers/%d/ban", id)})
 }

@@ -18,7 +18,8 @@ func newRoot() *cobra.Command {
 		Short:   "Run seeded simulations on untrusted machines, and seal a result that anyone can reproduce",
 		Example: "  tidepool demo",
 	}
-	addGroup(root, "Analysts")
+	addGroup(root, "Analysts", newEstimateCommand(), newSubmitCommand(), newStatusCommand(), newWaitCommand(), newOutputsCommand(),
+		newSealCommand(), newExportCommand(), newJobCommand(), newWebCommand(), newCACommand())
 
 	addGroup(root, "Flood studies")
 
@@ -28,7 +29,8 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Running a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand())
 
-	addGroup(root, "Managing a pool")
+	addGroup(root, "Managing a pool", newDoctorCommand(), newAccountCommand(), newInviteCommand(), newWorkerCommand(), newFleetCommand(),
+		newPoolCommand(), newBackupCommand(), newAuditLogCommand())
 	return root
 }
 

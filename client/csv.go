@@ -1,0 +1,54 @@
+package client
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// NoOutputs says why a job has no outputs.
+func (j Job) NoOutputs() error {
+	if err := j.Err(); err != nil {
+		return err
+	}
+	return fmt.Errorf("job %s has no outputs yet: its first shard has not finished", j.ID)
+}
+
+// KeepOutput drops all outputs but one.
+func (j *Job) KeepOutput(name string) error {
+	table, ok := j.Outputs[name]
+	switch {
+	case j.Outputs == nil:
+		return j.NoOutputs()
+	case !ok:
+		return fmt.Errorf("job %s has no output %.80q, only %s", j.ID, name, strings.Join(slices.Sorted(maps.Keys(j.Outputs)), ", "))
+	}
+	j.Outputs = reduce.Outputs{name: table}
+	return nil
+}
+
+// WriteCSV writes the job's outputs with one value a line, under the header
+// output,row,column,value. Rows and columns count from 0. Outputs of any shape
+// then fit one table, and no line is too wide for a spreadsheet. No cell can
+// be a formula, since an output's name starts with a letter, a digit or _.
+func (j Job) WriteCSV(w io.Writer) error {
+	out := csv.NewWriter(w)
+	// The writer keeps its first error, for Error below.
+	_ = out.Write([]string{"output", "row", "column", "value"})
+	for _, name := range slices.Sorted(maps.Keys(j.Outputs)) {
+		table := j.Outputs[name]
+		for row := range table.Rows() {
+			for column := range table.Length() {
+				_ = out.Write([]string{name, strconv.Itoa(row), strconv.Itoa(column), table.Text(row, column)})
+			}
+		}
+	}
+	out.Flush()
+	return out.Error()
+}

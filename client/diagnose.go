@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+)
+
+// Diagnose checks each gateway from here, and then asks the pool to check
+// itself. A pool that cannot answer is a finding, not an error. It is for operators.
+func (c *Client) Diagnose(ctx context.Context) (Diagnosis, error) {
+	findings := make([]Finding, len(c.config.Gateways))
+	var checks sync.WaitGroup
+	for i, gateway := range c.config.Gateways {
+		checks.Go(func() { findings[i] = c.checkGateway(ctx, gateway) })
+	}
+	inner, err := call[Diagnosis](ctx, c, request{method: http.MethodGet, path: "/diagnosis"})
+	checks.Wait()
+	if errors.Is(err, ErrUnavailable) {
+		inner.Findings = []Finding{{Problem, "coordinators", "no leader answers: see that a majority is running, and read their logs"}}
+	} else if err != nil {
+		return Diagnosis{}, err
+	}
+	return Diagnosis{append(findings, inner.Findings...)}, nil
+}
+
+func (c *Client) checkGateway(ctx context.Context, gateway string) Finding {
+	subject := "gateway " + gateway
+	got := c.attempt(ctx, gateway, request{method: http.MethodGet, path: "/me"}, quickSilence)
+	if got.err != nil {
+		return Finding{Problem, subject, got.err.Error()}
+	}
+	return Finding{Fine, subject, "answers, and reaches the leader"}
+}

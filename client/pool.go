@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+)
+
+// Pool is the state of the pool's own machines.
+type Pool struct {
+	// Epoch rises with each restore. Receipts from earlier epochs bind the pool no more.
+	Epoch uint64 `json:"epoch"`
+	// Halted says why the pool has stopped, if it has.
+	Halted           string  `json:"halted,omitempty"`
+	HeartbeatSeconds float64 `json:"heartbeat_seconds"`
+	// Key is the public key that signs exports and receipts, in hex.
+	Key          string        `json:"key"`
+	Coordinators []Coordinator `json:"coordinators"`
+	Gateways     []string      `json:"gateways"`
+	// Jobs counts all analysts' jobs.
+	Jobs map[State]int `json:"jobs"`
+}
+
+// Coordinator is one member of the replicated group, as the leader sees it.
+type Coordinator struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Role is "leader", "follower", or "learner" while it catches up.
+	Role      string `json:"role"`
+	Reachable bool   `json:"reachable"`
+}
+
+// NewCoordinator describes a coordinator to add.
+type NewCoordinator struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Replaces names a coordinator that leaves once the new one has caught up.
+	Replaces string `json:"replaces,omitempty"`
+}
+
+// PoolChange sets how often agents send a heartbeat.
+type PoolChange struct {
+	HeartbeatSeconds float64 `json:"heartbeat_seconds"`
+}
+
+// Severity says how soon a finding needs an operator.
+type Severity string
+
+// The severities.
+const (
+	Fine    Severity = "ok"
+	Warning Severity = "warning"
+	Problem Severity = "problem"
+)
+
+// A Finding is the outcome of one check, with a remedy if it needs one.
+type Finding struct {
+	Severity Severity `json:"severity"`
+	Subject  string   `json:"subject"`
+	Message  string   `json:"message"`
+}
+
+// Diagnosis is the findings of all checks.
+type Diagnosis struct {
+	Findings []Finding `json:"findings"`
+}
+
+// AuditEntry records who did what.
+type AuditEntry struct {
+	Time   time.Time `json:"time"`
+	Actor  string    `json:"actor"`
+	Action string    `json:"action"`
+}
+
+// AuditPage is a stretch of the audit log, oldest first.
+type AuditPage struct {
+	Entries []AuditEntry `json:"entries"`
+	// Next, if not empty, is where the next page starts.
+	Next string `json:"next,omitempty"`
+}
+
+// Pool returns the pool's state. It is for operators, as are all calls that return a [Pool].
+func (c *Client) Pool(ctx context.Context) (Pool, error) {
+	return call[Pool](ctx, c, request{method: http.MethodGet, path: "/pool"})
+}
+
+// SetHeartbeat sets how often agents send a heartbeat, and so how soon a silent one's work is reissued.
+func (c *Client) SetHeartbeat(ctx context.Context, every time.Duration) (Pool, error) {
+	return call[Pool](ctx, c, request{method: http.MethodPatch, path: "/pool", body: PoolChange{every.Seconds()}})
+}
+
+// NewEpoch accepts that the pool was rolled back. It ends a halt, and voids all receipts and leases.
+func (c *Client) NewEpoch(ctx context.Context) (Pool, error) {
+	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/pool/epoch"})
+}
+
+// AddCoordinator admits a coordinator, which votes once it has caught up.
+func (c *Client) AddCoordinator(ctx context.Context, coordinator NewCoordinator) (Pool, error) {
+	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators", body: coordinator, once: true})
+}
+
+// RemoveCoordinator takes a coordinator out of the group.
+func (c *Client) RemoveCoordinator(ctx context.Context, name string) (Pool, error) {
+	return call[Pool](ctx, c, request{method: http.MethodDelete, path: "/coordinators" + segment(name), once: true})
+}
+
+// Drain returns once a coordinator does not lead, so that stopping it costs no fail-over.
+func (c *Client) Drain(ctx context.Context, name string) (Pool, error) {
+	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators" + segment(name) + "/drain"})
+}
+
+// Backup writes a consistent copy of all that the pool stores. After an error, what was written is incomplete.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	return c.download(ctx, "/backup", w)
+}
+
+// AuditLog returns the page that starts at after, or the first if that is empty.
+func (c *Client) AuditLog(ctx context.Context, after string) (AuditPage, error) {
+	return call[AuditPage](ctx, c, request{method: http.MethodGet, path: "/audit" + query("after", after)})
+}

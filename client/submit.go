@@ -1,0 +1,163 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net/http"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// Submission is a job file as JSON, with hashes of uploaded files in place of
+// paths. The pool admits the kernel and makes the contract itself.
+type Submission struct {
+	Name string `json:"name,omitempty"`
+	// Kernel is the hash of the module as it was built.
+	Kernel         contract.Hash            `json:"kernel"`
+	Args           []string                 `json:"args,omitempty"`
+	Seed           *Seed                    `json:"seed"`
+	Shards         uint64                   `json:"shards"`
+	MemoryBytes    uint64                   `json:"memory_bytes,omitempty"`
+	Inputs         map[string]contract.Hash `json:"inputs,omitempty"`
+	Outputs        map[string]Output        `json:"outputs"`
+	Assurance      string                   `json:"assurance,omitempty"`
+	TimeoutSeconds float64                  `json:"timeout_seconds,omitempty"`
+	Group          string                   `json:"group,omitempty"`
+	SubmitOptions
+}
+
+// Output declares one of a submission's outputs, as [contract.Output] does.
+type Output struct {
+	Type   contract.Type    `json:"type"`
+	Length uint32           `json:"length"`
+	Reduce contract.Reducer `json:"reduce"`
+	Keep   uint32           `json:"keep,omitempty"`
+}
+
+// Seed is a job's seed. In JSON it is a text, or an integer that stands for its decimal text.
+type Seed string
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (s *Seed) UnmarshalJSON(text []byte) error {
+	if len(text) <= contract.MaxSeedBytes {
+		if n, ok := new(big.Int).SetString(string(text), 10); ok {
+			*s = Seed(n.String())
+			return nil
+		}
+	}
+	if json.Unmarshal(text, (*string)(s)) != nil {
+		return errors.New("seed must be an integer or a text")
+	}
+	return nil
+}
+
+// SubmitOptions are the choices that a job file does not hold. All are optional.
+type SubmitOptions struct {
+	// Key makes a retry safe: an analyst's submissions with one key make one
+	// job. The client chooses one at random if it is empty.
+	Key      string   `json:"key,omitempty"`
+	Labels   []string `json:"labels,omitempty"`
+	Priority int32    `json:"priority,omitempty"`
+	// MaxBlock is the most shards that a worker gets in one block. Zero leaves it to the pool.
+	MaxBlock uint64 `json:"max_block,omitempty"`
+	// OnUpload, if not nil, hears how many bytes of the missing files have been sent.
+	OnUpload func(sent, total uint64) `json:"-"`
+}
+
+// An Extension asks for a longer job that reuses a sealed one's work.
+type Extension struct {
+	// Shards is the new total.
+	Shards uint64 `json:"shards"`
+	Key    string `json:"key,omitempty"`
+}
+
+// Blob is an uploaded file.
+type Blob struct {
+	Hash contract.Hash `json:"hash"`
+	Size uint64        `json:"size"`
+}
+
+// Submit makes a new job, and returns once it is on a majority of disks. It
+// uploads only the files that this analyst has not uploaded before. After an
+// [*UnknownOutcomeError], submit again with that error's key.
+func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
+	options.Key = cmp.Or(options.Key, rand.Text())
+	submission := newSubmission(file, options)
+	job, err := c.create(ctx, "/jobs", submission, options.Key)
+	refused, ok := errors.AsType[*Error](err)
+	if !ok || len(refused.Missing) == 0 {
+		return job, err
+	}
+	if err := c.uploadMissing(ctx, file, refused.Missing, options.OnUpload); err != nil {
+		return Job{}, err
+	}
+	return c.create(ctx, "/jobs", submission, options.Key)
+}
+
+// Extend makes a new job like a sealed one, but with more shards. Its result
+// is that of the longer job submitted whole, and only the new shards are run.
+func (c *Client) Extend(ctx context.Context, id string, extension Extension) (Job, error) {
+	extension.Key = cmp.Or(extension.Key, rand.Text())
+	return c.create(ctx, jobPath(id)+"/extend", extension, extension.Key)
+}
+
+func (c *Client) create(ctx context.Context, path string, body any, key string) (Job, error) {
+	job, err := c.job(ctx, request{method: http.MethodPost, path: path, body: body})
+	if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
+		unknown.Key = key
+	}
+	return job, err
+}
+
+func newSubmission(file *jobfile.Job, options SubmitOptions) Submission {
+	terms := file.Contract
+	s := Submission{
+		Name: file.Name, Kernel: contract.HashOf(file.Submitted), Args: terms.Args, Seed: new(Seed(terms.Seed)),
+		Shards: terms.Shards, MemoryBytes: terms.MemoryBytes,
+		Inputs: map[string]contract.Hash{}, Outputs: map[string]Output{},
+		Assurance: file.Assurance, TimeoutSeconds: file.Timeout.Seconds(), Group: file.Group,
+		SubmitOptions: options,
+	}
+	for _, input := range terms.Inputs {
+		s.Inputs[input.Name] = input.Hash
+	}
+	for _, o := range terms.Outputs {
+		s.Outputs[o.Name] = Output{Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep}
+	}
+	return s
+}
+
+func (c *Client) uploadMissing(ctx context.Context, file *jobfile.Job, missing []contract.Hash, onUpload func(sent, total uint64)) error {
+	sizes := map[contract.Hash]uint64{contract.HashOf(file.Submitted): uint64(len(file.Submitted))}
+	names := map[contract.Hash]string{}
+	for _, input := range file.Contract.Inputs {
+		sizes[input.Hash], names[input.Hash] = input.Size, "input "+input.Name
+	}
+	var sent, total uint64
+	for _, hash := range missing {
+		total += sizes[hash]
+	}
+	for _, hash := range missing {
+		source := &upload{size: sizes[hash], open: func() (io.ReadCloser, error) { return file.OpenBlob(hash) }}
+		if onUpload != nil {
+			before := sent
+			source.onSent = func(n uint64) { onUpload(before+n, total) }
+		}
+		err := c.do(ctx, request{method: http.MethodPut, path: "/blobs/" + hash.String(), upload: source, bulk: true})
+		if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
+			err = unknown.Err // a file that no job names is harmless
+		}
+		if err != nil {
+			return fmt.Errorf("uploading %s: %w", cmp.Or(names[hash], "the kernel"), err)
+		}
+		sent += source.size
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+)
+
+func newAccountCommand() *cobra.Command {
+	return parentCommand("account", "Add analysts and operators, and manage their tokens and shares",
+		newAccountAddCommand(),
+		poolCommand("list", "List all accounts", "tidepool account list",
+			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+				return show(cmd, func(w io.Writer, list client.AccountList) { writeAccounts(w, list.Accounts...) })(pool.Accounts(cmd.Context()))
+			}),
+		tokenCommand("token NAME", "Give an account a new token, and end its old one", "tidepool account token hydrology -o hydrology.toml",
+			func(cmd *cobra.Command, pool *client.Client, name string) (client.Account, error) {
+				return pool.NewToken(cmd.Context(), name)
+			}),
+		poolCommand("revoke NAME", "End an account's token; its jobs stay", "tidepool account revoke hydrology",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				return show(cmd, writeAccount)(pool.RevokeToken(cmd.Context(), args[0]))
+			}),
+		poolCommand("share NAME WEIGHT", "Set an analyst's share of a busy fleet; the default is 1", "tidepool account share hydrology 3",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				share, err := strconv.ParseFloat(args[1], 64)
+				if err != nil {
+					return fmt.Errorf("the weight is %.40q, but must be a number such as 2.5", args[1])
+				}
+				return show(cmd, writeAccount)(pool.SetShare(cmd.Context(), args[0], share))
+			}),
+	)
+}
+
+func newAccountAddCommand() *cobra.Command {
+	var account client.NewAccount
+	cmd := tokenCommand("add NAME", "Add an account, and give out its token", "tidepool account add hydrology -o hydrology.toml",
+		func(cmd *cobra.Command, pool *client.Client, name string) (client.Account, error) {
+			account.Name = name
+			return pool.AddAccount(cmd.Context(), account)
+		})
+	cmd.Flags().StringVar((*string)(&account.Role), "role", string(client.Analyst), "analyst or operator")
+	cmd.Flags().Float64Var(&account.Share, "share", 1, "an analyst's weight in the fair share")
+	return cmd
+}
+
+// tokenCommand makes a command that gets a token, and prints it or saves it in a config file.
+func tokenCommand(use, short, example string, issue func(cmd *cobra.Command, pool *client.Client, name string) (client.Account, error)) *cobra.Command {
+	var path string
+	cmd := poolCommand(use, short, example, func(cmd *cobra.Command, pool *client.Client, args []string) error {
+		account, err := issue(cmd, pool, args[0])
+		if err == nil && path != "" {
+			config := pool.Config()
+			config.Token = account.Token
+			// The token exists nowhere else, so it is printed unless it was saved.
+			if err := config.Save(path); err != nil {
+				cmd.PrintErrf("warning: cannot write %s: %v\n", path, err)
+			} else {
+				account.Token = ""
+				cmd.PrintErrf("wrote %s: its holder sets %s to it\n", path, client.ConfigVariable)
+			}
+		}
+		return show(cmd, writeAccount)(account, err)
+	})
+	cmd.Flags().StringVarP(&path, "output", "o", "", "write a config file with the token, instead of printing it")
+	return cmd
+}
+
+func writeAccount(w io.Writer, account client.Account) {
+	writeAccounts(w, account)
+	if account.Token != "" {
+		fmt.Fprintf(w, "\nIts token, which cannot be shown again:\n%s\n", account.Token)
+	}
+}
+
+func writeAccounts(w io.Writer, accounts ...client.Account) {
+	writeRows(w, "NAME ROLE SHARE TOKEN CREATED", accounts, func(a client.Account) []any {
+		share, token := "-", "valid"
+		if a.Role == client.Analyst {
+			share = fmt.Sprint(a.Share)
+		}
+		if a.Revoked {
+			token = "revoked"
+		}
+		return []any{a.Name, a.Role, share, token, when(a.Created)}
+	})
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+)
+
+// savedJob is a job, and the file that some of it was written to.
+type savedJob struct {
+	client.Job
+	File  string `json:"file"`
+	Bytes int64  `json:"bytes"`
+}
+
+func newExportCommand() *cobra.Command {
+	var path string
+	cmd := poolCommand("export JOB", "Write the one file from which a regulator can replay a sealed job",
+		"tidepool export 5f0c2a9be1d4773a -o study.tidepool",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			job, err := pool.Status(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			return saveJob(cmd, job, path, func(w io.Writer) error { return pool.Export(cmd.Context(), job.ID, w) })
+		})
+	cmd.Flags().StringVarP(&path, "output", "o", "", "the file to write")
+	cobra.CheckErr(cmd.MarkFlagRequired("output"))
+	return cmd
+}
+
+func saveJob(cmd *cobra.Command, job client.Job, path string, write func(io.Writer) error) error {
+	size, err := saveFile(path, 0o644, write)
+	if err != nil {
+		return err
+	}
+	if job.Dispute != nil {
+		warnOfDispute(cmd, job)
+	}
+	job.Outputs = nil
+	return cli.Print(cmd, savedJob{job, path, size}, func(w io.Writer) {
+		fmt.Fprintf(w, "wrote %s (%s)\n", path, humanize.IBytes(uint64(size)))
+		if job.State == client.Sealed {
+			writeField(w, "result hash", job.ResultHash.String())
+		}
+	})
+}

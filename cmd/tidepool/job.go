@@ -1,0 +1,132 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+)
+
+func newJobCommand() *cobra.Command {
+	return parentCommand("job", "List, label, pause, share, extend and delete jobs",
+		newJobListCommand(),
+		changeCommand("rename JOB NAME", "Give a job another name", "muncie-levee",
+			func(words []string) client.Change { return client.Change{Name: &words[0]} }),
+		changeCommand("label JOB LABEL...", "Add labels", "levee draft",
+			func(words []string) client.Change { return client.Change{AddLabels: words} }),
+		changeCommand("unlabel JOB LABEL...", "Remove labels", "draft",
+			func(words []string) client.Change { return client.Change{RemoveLabels: words} }),
+		changeCommand("pause JOB", "Hand out no more of a job's work for now", "",
+			func([]string) client.Change { return client.Change{Paused: new(true)} }),
+		changeCommand("resume JOB", "Go on with a paused job", "",
+			func([]string) client.Change { return client.Change{Paused: new(false)} }),
+		changeCommand("share JOB ANALYST...", "Let other analysts read a job", "reviewer",
+			func(words []string) client.Change { return client.Change{Share: words} }),
+		changeCommand("unshare JOB ANALYST...", "Stop sharing a job", "reviewer",
+			func(words []string) client.Change { return client.Change{Unshare: words} }),
+		newPrioritiseCommand(), newExtendCommand(), newLogCommand(), newCancelCommand(), newDeleteCommand(),
+	)
+}
+
+// changeCommand makes a command that turns the words after the job's id into a change of settings.
+func changeCommand(use, short, exampleWords string, change func(words []string) client.Change) *cobra.Command {
+	example := fmt.Sprintf("tidepool job %s 5f0c2a9be1d4773a %s", strings.Fields(use)[0], exampleWords)
+	return poolCommand(use, short, strings.TrimSpace(example), func(cmd *cobra.Command, pool *client.Client, args []string) error {
+		return showJob(cmd)(pool.Change(cmd.Context(), args[0], change(args[1:])))
+	})
+}
+
+func newJobListCommand() *cobra.Command {
+	var filter client.JobFilter
+	cmd := poolCommand("list", "List your jobs and those shared with you, newest first", "tidepool job list --state running --label levee",
+		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+			return show(cmd, writeJobPage)(pool.Jobs(cmd.Context(), filter))
+		})
+	flags := cmd.Flags()
+	flags.StringVar((*string)(&filter.State), "state", "", "only running, paused, sealed, screened, failed or cancelled jobs")
+	flags.StringVar(&filter.Label, "label", "", "only jobs with this label")
+	flags.IntVar(&filter.Limit, "limit", 50, "the most jobs on a page")
+	flags.StringVar(&filter.After, "after", "", "go on where an earlier page ended")
+	return cmd
+}
+
+func writeJobPage(w io.Writer, page client.JobPage) {
+	writeRows(w, "JOB STATE DONE SHARDS SUBMITTED ANALYST NAME LABELS", page.Jobs, func(job client.Job) []any {
+		state := string(job.State)
+		if job.Dispute != nil {
+			state += ", DISPUTED"
+		}
+		done := fmt.Sprintf("%d%%", 100*job.Progress()/job.Shards)
+		return []any{job.ID, state, done, count(job.Shards), when(job.Submitted), job.Analyst, job.Name, strings.Join(job.Labels, ", ")}
+	})
+	writeMore(w, page.Next)
+}
+
+func writeMore(w io.Writer, next string) {
+	if next != "" {
+		fmt.Fprintf(w, "For more, add --after %s\n", next)
+	}
+}
+
+func newPrioritiseCommand() *cobra.Command {
+	cmd := poolCommand("prioritise JOB PRIORITY", "Order your own jobs: the highest runs first, and the default is 0",
+		"tidepool job prioritise 5f0c2a9be1d4773a 10\ntidepool job prioritise 5f0c2a9be1d4773a -- -1",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			priority, err := strconv.ParseInt(args[1], 10, 32)
+			if err != nil {
+				return fmt.Errorf("the priority is %.40q, but must be a whole number of at most nine digits", args[1])
+			}
+			return showJob(cmd)(pool.Change(cmd.Context(), args[0], client.Change{Priority: new(int32(priority))}))
+		})
+	cmd.Aliases = []string{"prioritize"}
+	return cmd
+}
+
+func newExtendCommand() *cobra.Command {
+	var extension client.Extension
+	cmd := poolCommand("extend JOB", "Make a longer job from a sealed one, running only the new shards",
+		"tidepool job extend 5f0c2a9be1d4773a --shards 2_000_000",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			return showJob(cmd)(pool.Extend(cmd.Context(), args[0], extension))
+		})
+	cmd.Flags().Uint64Var(&extension.Shards, "shards", 0, "the new total")
+	cmd.Flags().StringVar(&extension.Key, "key", "", "submissions with one key make one job (default: random)")
+	cobra.CheckErr(cmd.MarkFlagRequired("shards"))
+	return cmd
+}
+
+func newLogCommand() *cobra.Command {
+	return poolCommand("log JOB", "Print the end of a failed job's failing shard's log", "tidepool job log 5f0c2a9be1d4773a",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			job, err := pool.Status(cmd.Context(), args[0])
+			if err == nil && job.State != client.Failed {
+				err = fmt.Errorf("job %s is %s, and the pool keeps only a failing shard's log: `tidepool shard` runs any shard here", job.ID, job.State)
+			}
+			return show(cmd, func(w io.Writer, job client.Job) {
+				cmd.PrintErrln(cli.Line(job.Err().Error()))
+				fmt.Fprint(w, cli.Lines(job.Log))
+			})(job, err)
+		})
+}
+
+func newCancelCommand() *cobra.Command {
+	return poolCommand("cancel JOB", "Stop a job for good", "tidepool job cancel 5f0c2a9be1d4773a",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			return showJob(cmd)(pool.Cancel(cmd.Context(), args[0]))
+		})
+}
+
+func newDeleteCommand() *cobra.Command {
+	return poolCommand("delete JOB", "Remove a job that has ended, with its result", "tidepool job delete 5f0c2a9be1d4773a",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			if err := pool.Delete(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			return cli.Print(cmd, map[string]string{"job": args[0], "state": "deleted"}, func(w io.Writer) { fmt.Fprintln(w, "deleted job", args[0]) })
+		})
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+)
+
+func newPoolCommand() *cobra.Command {
+	return parentCommand("pool", "Add, remove and drain coordinators, and change the pool's settings",
+		poolCommand("status", "Show the coordinators, gateways and settings", "tidepool pool status",
+			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+				return show(cmd, writePool)(pool.Pool(cmd.Context()))
+			}),
+		poolCommand("add-coordinator NAME ADDRESS", "Admit a coordinator, which votes once it has caught up",
+			"tidepool pool add-coordinator c4 c4.example.org:7400",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				return show(cmd, writePool)(pool.AddCoordinator(cmd.Context(), client.NewCoordinator{Name: args[0], Address: args[1]}))
+			}),
+		poolCommand("replace-coordinator OLD NEW ADDRESS", "Admit a coordinator, and drop an old one once it has caught up",
+			"tidepool pool replace-coordinator c2 c4 c4.example.org:7400",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				return show(cmd, writePool)(pool.AddCoordinator(cmd.Context(), client.NewCoordinator{Replaces: args[0], Name: args[1], Address: args[2]}))
+			}),
+		poolCommand("remove-coordinator NAME", "Take a coordinator out of the pool", "tidepool pool remove-coordinator c2",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				return show(cmd, writePool)(pool.RemoveCoordinator(cmd.Context(), args[0]))
+			}),
+		poolCommand("drain NAME", "Move leadership off a coordinator, before stopping it", "tidepool pool drain c1",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				return show(cmd, writePool)(pool.Drain(cmd.Context(), args[0]))
+			}),
+		poolCommand("heartbeat INTERVAL", "Set how often agents show that they are alive", "tidepool pool heartbeat 10s",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				every, err := time.ParseDuration(args[0])
+				if err != nil {
+					return fmt.Errorf("the interval is %.40q, but must be a time such as 10s", args[0])
+				}
+				return show(cmd, writePool)(pool.SetHeartbeat(cmd.Context(), every))
+			}),
+		poolCommand("new-epoch", "Accept a rollback: end the halt, and void all receipts", "tidepool pool new-epoch",
+			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+				return show(cmd, writePool)(pool.NewEpoch(cmd.Context()))
+			}),
+	)
+}
+
+func writePool(w io.Writer, pool client.Pool) {
+	writeField(w, "HALTED", pool.Halted)
+	writeField(w, "key", pool.Key)
+	writeField(w, "epoch", fmt.Sprint(pool.Epoch))
+	writeField(w, "heartbeat", fmt.Sprintf("%gs", pool.HeartbeatSeconds))
+	writeField(w, "gateways", strings.Join(pool.Gateways, ", "))
+	writeField(w, "jobs", tally(pool.Jobs))
+	fmt.Fprintln(w)
+	writeRows(w, "COORDINATOR ADDRESS ROLE REACHABLE", pool.Coordinators, func(c client.Coordinator) []any {
+		return []any{c.Name, c.Address, c.Role, c.Reachable}
+	})
+}
+
+func newBackupCommand() *cobra.Command {
+	return poolCommand("backup FILE", "Save a consistent copy of all that the pool stores, while it runs", "tidepool backup pool.backup",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			size, err := saveFile(args[0], 0o600, func(w io.Writer) error { return pool.Backup(cmd.Context(), w) })
+			if err != nil {
+				return err
+			}
+			return cli.Print(cmd, map[string]any{"file": args[0], "bytes": size}, func(w io.Writer) {
+				fmt.Fprintf(w, "wrote %s (%s). It holds every analyst's data: keep it safe.\n", args[0], humanize.IBytes(uint64(size)))
+			})
+		})
+}
+
+func newDoctorCommand() *cobra.Command {
+	return poolCommand("doctor", "Check the pool, and say what to do about each fault", "tidepool doctor",
+		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+			diagnosis, err := pool.Diagnose(cmd.Context())
+			if err := show(cmd, writeDiagnosis)(diagnosis, err); err != nil {
+				return err
+			}
+			for _, finding := range diagnosis.Findings {
+				if finding.Severity == client.Problem {
+					return cli.AfterResult(fmt.Errorf("the pool has a problem: %s", finding.Subject))
+				}
+			}
+			return nil
+		})
+}
+
+func writeDiagnosis(w io.Writer, diagnosis client.Diagnosis) {
+	writeRows(w, "STATE CHECK FINDING", diagnosis.Findings, func(f client.Finding) []any { return []any{f.Severity, f.Subject, f.Message} })
+}
+
+func newAuditLogCommand() *cobra.Command {
+	var actor string
+	cmd := poolCommand("audit-log", "Print who did what, oldest first", "tidepool audit-log --actor operator | tail",
+		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+			log := client.AuditPage{Entries: []client.AuditEntry{}}
+			for more := true; more; more = log.Next != "" {
+				page, err := pool.AuditLog(cmd.Context(), log.Next)
+				if err != nil {
+					return err
+				}
+				log.Next = page.Next
+				for _, entry := range page.Entries {
+					if actor == "" || entry.Actor == actor {
+						log.Entries = append(log.Entries, entry)
+					}
+				}
+			}
+			return cli.Print(cmd, log, func(w io.Writer) {
+				writeRows(w, "TIME ACTOR ACTION", log.Entries, func(e client.AuditEntry) []any {
+					return []any{e.Time.Format(time.RFC3339), e.Actor, e.Action}
+				})
+			})
+		})
+	cmd.Flags().StringVar(&actor, "actor", "", "only what this account did")
+	return cmd
+}

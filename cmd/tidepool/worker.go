@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+)
+
+func newWorkerCommand() *cobra.Command {
+	return parentCommand("worker", "List, explain and ban workers",
+		newWorkerListCommand(),
+		workerCommand("explain", "Say why a worker is trusted or caught", (*client.Client).Worker),
+		workerCommand("ban", "Shut a worker out, and void its votes in unsealed jobs", (*client.Client).Ban),
+		workerCommand("unban", "Let a banned worker back in", (*client.Client).Unban),
+	)
+}
+
+type workerCall func(*client.Client, context.Context, uint32) (client.Worker, error)
+
+func workerCommand(name, short string, call workerCall) *cobra.Command {
+	return poolCommand(name+" ID", short, "tidepool worker "+name+" 1207", func(cmd *cobra.Command, pool *client.Client, args []string) error {
+		id, err := strconv.ParseUint(args[0], 10, 32)
+		if err != nil {
+			return fmt.Errorf("%.40q is not a worker's id: `tidepool worker list` shows them", args[0])
+		}
+		return show(cmd, writeWorker)(call(pool, cmd.Context(), uint32(id)))
+	})
+}
+
+func writeWorker(w io.Writer, worker client.Worker) {
+	writeField(w, "worker", fmt.Sprintf("%d %s", worker.ID, worker.Name))
+	writeField(w, "owner", worker.Owner)
+	writeField(w, "group", worker.Group)
+	writeField(w, "standing", fmt.Sprintf("%s: %s", worker.Standing, worker.Why))
+	writeField(w, "joined", when(worker.Joined))
+	writeField(w, "agent", describeAgent(worker))
+	writeField(w, "work", fmt.Sprintf("%s shards confirmed at speed %.2f, %s leases dropped", count(worker.ConfirmedShards), worker.Speed, count(worker.DroppedLeases)))
+	for _, v := range worker.Verdicts {
+		writeField(w, "outvoted", fmt.Sprintf("%s, on shards %d to %d of job %s", when(v.Time), v.FirstShard, v.FirstShard+v.Shards-1, v.Job))
+	}
+}
+
+func describeAgent(worker client.Worker) string {
+	if !worker.Connected {
+		return "not connected"
+	}
+	return fmt.Sprintf("%s on %s, slots: %d", worker.Version, worker.Platform, worker.Slots)
+}
+
+func newWorkerListCommand() *cobra.Command {
+	var filter client.WorkerFilter
+	cmd := poolCommand("list", "List workers in the order in which they joined", "tidepool worker list --standing caught",
+		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+			return show(cmd, func(w io.Writer, page client.WorkerPage) {
+				writeRows(w, "ID STANDING SHARDS OWNER GROUP NAME AGENT", page.Workers, func(k client.Worker) []any {
+					return []any{k.ID, k.Standing, count(k.ConfirmedShards), k.Owner, k.Group, k.Name, describeAgent(k)}
+				})
+				writeMore(w, page.Next)
+			})(pool.Workers(cmd.Context(), filter))
+		})
+	flags := cmd.Flags()
+	flags.StringVar((*string)(&filter.Standing), "standing", "", "only novice, trusted, caught or banned workers")
+	flags.StringVar(&filter.Owner, "owner", "", "only this owner's workers")
+	flags.IntVar(&filter.Limit, "limit", 50, "the most workers on a page")
+	flags.StringVar(&filter.After, "after", "", "go on where an earlier page ended")
+	return cmd
+}
+
+func newFleetCommand() *cobra.Command {
+	return poolCommand("fleet", "Show the fleet's size, standing, platforms and agent versions", "tidepool fleet",
+		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+			return show(cmd, func(w io.Writer, fleet client.Fleet) {
+				writeField(w, "workers", fmt.Sprintf("%s of %s connected, from %s owners", count(fleet.Connected), count(fleet.Enrolled), count(fleet.Owners)))
+				writeField(w, "slots", fmt.Sprintf("%s of %s busy", count(fleet.Busy), count(fleet.Slots)))
+				writeField(w, "standing", tally(fleet.Standings))
+				writeField(w, "versions", tally(fleet.Versions))
+				writeField(w, "platforms", tally(fleet.Platforms))
+			})(pool.Fleet(cmd.Context()))
+		})
+}
+
+func tally[K ~string](counts map[K]int) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s: %s", key, count(counts[key])))
+	}
+	return strings.Join(parts, ", ")
+}

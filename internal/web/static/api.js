@@ -1,0 +1,49 @@
+// The pool's HTTP API, as the page uses it. docs/api.md describes the fields.
+
+/**
+ * @typedef {{name: string, role: "analyst" | "operator"}} Account
+ * @typedef {{
+ *   job: string, name?: string, state: string, analyst: string, assurance: string, group?: string,
+ *   labels?: string[], shared_with?: string[], extends?: string, has_report?: boolean,
+ *   shards: number, accepted: number, screened: number, runs: number,
+ *   contract_hash: string, result_hash?: string, waiting?: string, seconds_left?: number,
+ *   failed_shard?: number, failure?: string, log?: string, dispute?: {first_shard: number, shards: number},
+ *   submitted: string, ended?: string
+ * }} Job
+ * @typedef {{name: string, rows: number, length: number, cells: string[][], low: number[], high: number[]}} Preview
+ * @typedef {{
+ *   enrolled: number, connected: number, owners: number, slots: number, busy: number,
+ *   standings: Record<string, number>, versions: Record<string, number>, platforms: Record<string, number>
+ * }} Fleet
+ * @typedef {{name: string, address: string, role: string, reachable: boolean}} Coordinator
+ * @typedef {{severity: string, subject: string, message: string}} Finding
+ * @typedef {{id: number, name: string, owner: string, why: string}} Worker
+ */
+
+export const prefix = "api/v1";
+
+// Longer than a fail-over, so that only a real outage is shown as one.
+const timeoutMs = 10_000;
+
+export class Refusal extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} [options]
+ * @returns {Promise<any>} the answer's JSON
+ */
+export async function call(path, options) {
+  const response = await fetch(prefix + path, { signal: AbortSignal.timeout(timeoutMs), ...options });
+  const body = await response.json();
+  if (!response.ok) throw new Refusal(response.status, body.error);
+  return body;
+}

@@ -1,0 +1,110 @@
+// One job, with its results.
+
+import { call, prefix } from "./api.js";
+import { card, count, element, foreign, link, percent, table, tile, when } from "./dom.js";
+import { outlook, progressBar, runsPerShard, shardsDone, stateBadges } from "./jobs.js";
+
+/** @typedef {import("./api.js").Job} Job */
+/** @typedef {import("./api.js").Preview} Preview */
+/** @typedef {{provisional_shards?: number, outputs: Preview[]}} Previews */
+
+// Provisional outputs cost the pool a fold, so they are fetched less often than progress.
+const provisionalMs = 15_000;
+
+/** @type {{key: string, previews: Previews} | undefined} */
+let cached;
+
+/** @type {(job: Job) => Promise<Previews>} */
+async function previewsOf(job) {
+  if (job.state === "failed" || job.state === "cancelled") return { outputs: [] };
+  const key = `${job.job} ${job.state} ${job.ended ?? Math.floor(performance.now() / provisionalMs)}`;
+  if (cached?.key !== key) cached = { key, previews: await call(`/jobs/${job.job}/preview`) };
+  return cached.previews;
+}
+
+/**
+ * Draws the range of an output's values, with a column for each stretch of them.
+ * @type {(output: Preview) => HTMLElement}
+ */
+function chart(output) {
+  // Halves, since the range of two finite values can overflow.
+  const top = Math.max(0, ...output.high) / 2;
+  const span = top - Math.min(0, ...output.low) / 2 || 1;
+  return element("div.chart", ...output.high.map((high, i) => {
+    const column = element("span");
+    column.style.top = `${100 * ((top - Math.max(high, 0) / 2) / span)}%`;
+    column.style.height = `${100 * ((Math.max(high, 0) / 2 - Math.min(output.low[i], 0) / 2) / span)}%`;
+    return column;
+  }));
+}
+
+/** @type {(output: Preview) => HTMLElement} */
+function outputCard(output) {
+  const headings = ["Row", ...(output.cells[0] ?? []).map((_, i) => `${i} `)];
+  const along = output.rows === 1 ? "The values in order." : "The first value of each row.";
+  return element("section.card",
+    element("h2", element("code", output.name), ` ${count(output.rows)} × ${count(output.length)}`),
+    output.high.length > 1 && element("figure", chart(output), element("figcaption", along)),
+    table(headings, output.cells.map((cells, row) => [String(row), ...cells])));
+}
+
+/** @type {(job: Job, previews: Previews) => import("./dom.js").Child[]} */
+function notices(job, previews) {
+  const dispute = job.dispute;
+  return [
+    dispute && element("p.notice.problem",
+      `Disputed: shards ${count(dispute.first_shard)} to ${count(dispute.first_shard + dispute.shards - 1)} gave another answer ` +
+      "when run again, so this result may be wrong. Replay the job, or submit it again."),
+    job.state === "failed" && element("p.notice.problem", "The job failed: ", foreign(job.failure)),
+    job.state === "screened" && element("p.notice.warning",
+      "This result is screened, not sealed. ", element("code", `tidepool seal ${job.job}`), " buys the missing votes."),
+    previews.provisional_shards && element("p.notice.warning",
+      `The outputs below are provisional. They cover the first ${count(previews.provisional_shards)} shards.`),
+  ];
+}
+
+/** @type {(job: Job) => HTMLElement} */
+function facts(job) {
+  /** @type {[string, import("./dom.js").Child][]} */
+  const all = [
+    ["Job", element("code", job.job)],
+    ["Contract hash", element("code", job.contract_hash)],
+    ["Result hash", job.result_hash && element("code", job.result_hash)],
+    ["Extends", job.extends && link(`#job=${job.extends}`, element("code", job.extends))],
+    ["Submitted", `${when(job.submitted)} by ${job.analyst}`],
+    ["Ended", job.ended && when(job.ended)],
+    ["Labels", foreign(job.labels?.join(", "))],
+    ["Shared with", job.shared_with?.join(", ")],
+    ["Group", foreign(job.group)],
+  ];
+  return element("dl", ...all.flatMap(([name, value]) => (value ? [element("dt", name), element("dd", value)] : [])));
+}
+
+/**
+ * @param {string} id
+ * @returns {Promise<HTMLElement[]>}
+ */
+export async function jobView(id) {
+  /** @type {Job} */
+  const job = await call(`/jobs/${encodeURIComponent(id)}`);
+  const previews = await previewsOf(job);
+  const path = `${prefix}/jobs/${job.job}`;
+  const downloads = element("nav",
+    job.has_report && link(`${path}/report`, "Open the report", "a.button.primary"),
+    job.result_hash && link(`${path}/export`, "Export for replay", "a.button"),
+    previews.outputs.length > 0 && link(`${path}/outputs?format=csv`, "CSV", "a.button"),
+    previews.outputs.length > 0 && link(`${path}/outputs?format=json`, "JSON", "a.button"));
+  return [
+    element("div.title", link("#", "← All jobs"), element("h1", foreign(job.name || job.job), stateBadges(job)), downloads),
+    element("div.stack", ...notices(job, previews)),
+    element("div.tiles",
+      tile("Progress", percent(shardsDone(job), job.shards), progressBar(job), element("small", outlook(job))),
+      tile("Shards done", count(shardsDone(job)), element("small", `of ${count(job.shards)}`)),
+      tile("Runs a shard", runsPerShard(job), element("small", `${count(job.runs)} runs`)),
+      tile("Assurance", job.assurance)),
+    card("Record", facts(job)),
+    element("div.stack",
+      job.log && card(`The end of shard ${job.failed_shard}'s log`, element("pre", job.log)),
+      ...previews.outputs.map(outputCard)),
+  ];
+}
