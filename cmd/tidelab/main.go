@@ -18,5 +18,7 @@ func newRoot() *cobra.Command {
 		Short:   "Test and measure Tidepool",
 		Example: "  tidelab bench quick",
 	}
+	root.AddCommand(newFleetCommand())
+	root.AddCommand(newBenchCommand())
 	return root
 }

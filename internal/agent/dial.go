@@ -18,8 +18,8 @@ import (
 // maxFrameToAgentBytes holds the contracts of many jobs of the largest size.
 const maxFrameToAgentBytes = 64 * contract.MaxEncodedBytes
 
-// ErrNoBlob means that the pool does not have a blob, as after its job has ended.
-var ErrNoBlob = errors.New("the pool does not have it")
+// ErrNoBlob means that the pool will not supply a blob, as after its job has ended.
+var ErrNoBlob = errors.New("the pool does not offer it")
 
 // Dialer reaches gateways, which are named as host:port. [Network] is the real one.
 type Dialer interface {
@@ -89,7 +89,7 @@ func (n *Network) Fetch(ctx context.Context, gateway, token string, hash contrac
 		return response.Body, offset + response.ContentLength, nil
 	}
 	response.Body.Close()
-	if response.StatusCode == http.StatusNotFound {
+	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden {
 		return nil, 0, ErrNoBlob
 	}
 	return nil, 0, fmt.Errorf("gateway %s answered %s", gateway, response.Status)

@@ -1,0 +1,81 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"sync"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// Dial implements [agent.Dialer].
+func (in *standIn) Dial(ctx context.Context, gateway string) (agent.Conn, error) {
+	if err := in.clock.thaw(ctx); err != nil {
+		return nil, err
+	}
+	socket, err := in.fleet.network.Dial(ctx, gateway)
+	if err != nil {
+		return nil, err
+	}
+	in.fleet.connections.Add(1)
+	if tamper := in.fleet.config.Tamper; tamper != nil {
+		socket = tamper(in.seat.number, socket)
+	}
+	return &conn{in: in, socket: socket}, nil
+}
+
+// Fetch implements [agent.Dialer]. It does not freeze, since it fetches for the whole process.
+func (in *standIn) Fetch(ctx context.Context, gateway, token string, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	return in.fleet.network.Fetch(ctx, gateway, token, hash, offset)
+}
+
+// conn does nothing while its stand-in is frozen, and nothing ever again once it has vanished.
+type conn struct {
+	in      *standIn
+	socket  agent.Conn
+	reading sync.Mutex
+}
+
+func (c *conn) Send(frame *wire.FromAgent) error {
+	if err := c.in.clock.thaw(c.in.ctx); err != nil {
+		return err
+	}
+	if c.in.liar != nil {
+		c.in.liar.noteSent(frame)
+	}
+	return c.socket.Send(frame)
+}
+
+func (c *conn) Receive() (*wire.ToAgent, error) {
+	frame, err := c.read()
+	if err := cmp.Or(c.in.clock.thaw(c.in.ctx), err); err != nil {
+		return nil, err
+	}
+	if c.in.liar != nil {
+		if dropped := c.in.liar.noteReceived(frame); len(dropped) > 0 {
+			err = c.socket.Send(&wire.FromAgent{Released: dropped})
+		}
+	}
+	return frame, err
+}
+
+func (c *conn) read() (*wire.ToAgent, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	return c.socket.Receive()
+}
+
+// Close leaves the socket of a vanished stand-in open until the gateway gives up on it.
+func (c *conn) Close() {
+	defer c.socket.Close()
+	if c.in.clock.thaw(c.in.ctx) == nil {
+		return
+	}
+	defer context.AfterFunc(c.in.fleet.ctx, c.socket.Close)()
+	for err := error(nil); err == nil; {
+		_, err = c.read()
+	}
+}

@@ -1,0 +1,182 @@
+// Package fleet runs thousands of stand-in volunteers in one process.
+//
+// Each is the real agent, with its own key and connection, and runs the real
+// kernel. The fleet only wraps its runner and its connection, to make it as slow,
+// as unreliable and as dishonest as a [Profile] says. All share one blob cache
+// and one compiled kernel.
+package fleet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// MaxAgentsInProcess leaves room, within 20,000 open files, for the sockets of agents that have left.
+const MaxAgentsInProcess = 18_000
+
+const (
+	// joiningAtOnce keeps a starting fleet within a gateway's listen queue.
+	joiningAtOnce = 256
+	// The cache holds a few of the largest jobs, and kernels stay compiled for many analysts.
+	cacheBytes  = 16 << 30
+	idleKernels = 128
+)
+
+// Config says which fleet joins which pool.
+type Config struct {
+	Profile Profile
+	Part    Part
+	// Invite must give each machine its own owner, and have uses to spare for newcomers.
+	Invite pki.Invite
+	// Salt and the profile's seed decide the identities that the fleet starts with.
+	Salt []byte
+	// Tamper, if set, wraps each connection of the agent in a seat.
+	Tamper func(seat int, conn agent.Conn) agent.Conn
+	// OnTrouble, if set, hears why agents cannot connect while the fleet starts.
+	OnTrouble func(error)
+}
+
+// Fleet is a running fleet, or one part of it.
+type Fleet struct {
+	config   Config
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	agents   sync.WaitGroup
+	cacheDir string
+	kernels  *agent.Kernels
+	network  *agent.Network
+	plot     *plot
+
+	size    int
+	joining chan struct{}
+	waiting atomic.Int64 // seats that have not been welcomed yet
+	ready   chan struct{}
+	readyAt time.Time // set before ready is closed
+
+	bytes, shards, connections, left, stalls atomic.Uint64
+
+	mu    sync.Mutex
+	liars map[uint32]*Liar
+}
+
+// Invite makes an invitation for a fleet, with an operator's config.
+func Invite(ctx context.Context, operator client.Config) (pki.Invite, error) {
+	const uses, valid = math.MaxInt32, 30 * 24 * time.Hour
+	pool, err := client.New(operator)
+	if err != nil {
+		return pki.Invite{}, err
+	}
+	defer pool.Close()
+	invitation, err := pool.Invite(ctx, client.NewInvitation{Owner: "stand-in", OwnerEach: true, MaxUses: uses, ValidSeconds: int64(valid.Seconds())})
+	if err != nil {
+		return pki.Invite{}, fmt.Errorf("inviting the fleet: %w", err)
+	}
+	return pki.ParseInvite(invitation.Word)
+}
+
+// Start returns once every agent has been welcomed. The fleet runs until ctx ends or it is stopped.
+func Start(ctx context.Context, config Config) (*Fleet, error) {
+	if err := config.Profile.Validate(); err != nil {
+		return nil, err
+	}
+	f := &Fleet{config: config, joining: make(chan struct{}, joiningAtOnce), ready: make(chan struct{}), liars: map[uint32]*Liar{}}
+	seats := slices.DeleteFunc(config.Profile.seats(), func(s seat) bool { return !config.Part.has(s) })
+	if len(seats) > MaxAgentsInProcess {
+		return nil, fmt.Errorf("one process can hold %d agents, not %d: run the fleet as several, each with --part", MaxAgentsInProcess, len(seats))
+	}
+	if err := f.open(); err != nil {
+		return nil, err
+	}
+	f.ctx, f.stop = context.WithCancelCause(ctx)
+	f.size, f.plot = len(seats), newPlot(config.Profile)
+	f.waiting.Store(int64(len(seats)) + 1)
+	for _, s := range seats {
+		select {
+		case f.joining <- struct{}{}:
+			f.agents.Go(func() { f.fill(s) })
+		case <-f.ctx.Done():
+		}
+	}
+	f.noteWelcomed()
+	select {
+	case <-f.ready:
+		return f, nil
+	case <-f.ctx.Done():
+		f.Stop()
+		return nil, context.Cause(f.ctx)
+	}
+}
+
+func (f *Fleet) open() (err error) {
+	if f.cacheDir, err = os.MkdirTemp("", "tidelab-fleet-"); err != nil {
+		return err
+	}
+	f.kernels, err = agent.OpenKernels(agent.KernelsConfig{Engine: sandbox.DefaultEngine, CacheDir: f.cacheDir, CacheBytes: cacheBytes, MaxIdle: idleKernels})
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(f.cacheDir))
+	}
+	tlsConfig := pki.ClientTLS(f.config.Invite.CAPin)
+	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519} // the cheapest, for thousands of handshakes on one machine
+	transport := agent.NewTransport(tlsConfig)
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return meteredConn{conn, &f.bytes}, nil
+	}
+	f.network = agent.NewNetwork(transport)
+	return nil
+}
+
+// Stop closes every connection, and waits for the agents to end.
+func (f *Fleet) Stop() {
+	f.stop(nil)
+	f.agents.Wait()
+	f.kernels.Close()
+	_ = os.RemoveAll(f.cacheDir)
+}
+
+func (f *Fleet) noteWelcomed() {
+	if f.waiting.Add(-1) == 0 {
+		f.readyAt = time.Now()
+		close(f.ready)
+	}
+}
+
+// hasBeenReadyFor is true from the start for a time of zero.
+func (f *Fleet) hasBeenReadyFor(duration time.Duration) bool {
+	select {
+	case <-f.ready:
+		return time.Since(f.readyAt) >= duration
+	default:
+		return duration == 0
+	}
+}
+
+// fill keeps an agent in a seat, until the fleet stops or the seat's exodus comes.
+func (f *Fleet) fill(s seat) {
+	fate := f.config.Profile.random(forFate, uint64(s.number))
+	seed := contract.HashOf(fmt.Appendf(nil, "tidelab/key/%x/%d/%d", f.config.Salt, f.config.Profile.Seed, s.number))
+	key := ed25519.NewKeyFromSeed(seed[:])
+	for generation := 0; f.newStandIn(s, generation, key).live(fate); generation++ {
+		f.left.Add(1)
+		_, key, _ = ed25519.GenerateKey(nil) // at random, or a second run's newcomers would have records
+	}
+}

@@ -1,0 +1,121 @@
+package fleet
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// A twist picks one of the wrong answers to a shard. Liars with the same twist agree.
+type twist uint32
+
+const (
+	alwaysTwist twist = iota + 1
+	bugTwist
+	plotTwist
+	firstFlakyTwist
+)
+
+// liar is the dishonest part of a stand-in.
+type liar struct {
+	in      *standIn
+	flakes  *rand.Rand // only the slot touches it
+	plotter *plotter   // nil for the other kinds
+
+	mu      sync.Mutex
+	spoiled map[wire.BlockKey]bool // blocks whose answer will be wrong, and has not been sent
+}
+
+func newLiar(in *standIn, generation int) *liar {
+	l := &liar{in: in, spoiled: map[wire.BlockKey]bool{}}
+	l.flakes = in.fleet.config.Profile.random(forFlakes, uint64(generation)<<32|uint64(in.seat.number))
+	if in.seat.kind() == Plotter {
+		l.plotter = in.fleet.plot.recruit()
+	}
+	return l
+}
+
+func (l *liar) awake() bool { return l.in.fleet.hasBeenReadyFor(l.in.seat.liars.After.Duration) }
+
+// rework may falsify a shard's outputs. It reports whether to answer without the seat's delay.
+func (l *liar) rework(shard agent.Shard, outputs [][]byte) (hurry bool) {
+	if !l.awake() {
+		return false
+	}
+	group, key := l.in.seat.liars, wire.BlockKey{Job: shard.Job.ID, Start: shard.Block.Start, Level: uint32(shard.Block.Level)}
+	first := shard.Index == shard.Block.Start
+	var chosen twist
+	switch {
+	case group.Kind == Always:
+		chosen = alwaysTwist
+	case group.Kind == Flaky && l.flakes.Float64() < group.Rate:
+		chosen = firstFlakyTwist + twist(l.flakes.Int32())
+	case group.Kind == SameBug && l.in.fleet.config.Profile.random(forBug, shard.Index).Float64() < group.Rate:
+		chosen = bugTwist
+	case group.Kind == Plotter:
+		var lie bool
+		if lie, hurry = l.plotter.play(key, first); lie {
+			chosen = plotTwist
+		}
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if first {
+		delete(l.spoiled, key) // from an earlier lease that was cancelled
+	}
+	if chosen != 0 {
+		l.spoiled[key] = true
+		outputs[0] = falsify(shard.Job.Contract.Outputs[0], outputs[0], chosen)
+	}
+	return hurry
+}
+
+func (l *liar) noteSent(frame *wire.FromAgent) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, answer := range frame.Answers {
+		if key := answer.Lease.Block.Key(); l.spoiled[key] {
+			delete(l.spoiled, key)
+			l.in.fleet.noteLie(l.in.worker.Load(), l.in.seat.kind())
+		}
+	}
+}
+
+// noteReceived lets a plotter see a frame first, and returns the leases that it took out to give back.
+func (l *liar) noteReceived(frame *wire.ToAgent) (dropped []*wire.Block) {
+	if l.plotter == nil {
+		return nil
+	}
+	return l.plotter.watch(frame)
+}
+
+// falsify returns a well-formed file for the output, whose change survives the reduction.
+func falsify(output contract.Output, file []byte, t twist) []byte {
+	if !output.Reduce.OneRow() {
+		file = append(make([]byte, output.RowBytes()), file...)
+	}
+	if len(file) < contract.ValueBytes {
+		return file // the shard fails anyway
+	}
+	const extreme = 1 << 52 // a twist still shows in an f64 of this size
+	word := binary.LittleEndian.Uint64(file)
+	integer, float := int64(word)+int64(t), math.Float64frombits(word)/2+float64(t)
+	switch output.Reduce {
+	case contract.Min:
+		integer, float = math.MinInt64+int64(t), -(extreme+float64(t))*extreme
+	case contract.Max, contract.Top:
+		integer, float = math.MaxInt64-int64(t), (extreme+float64(t))*extreme
+	default:
+	}
+	if word = uint64(integer); output.Type == contract.F64 {
+		word = math.Float64bits(float)
+	}
+	binary.LittleEndian.PutUint64(file, word)
+	return file
+}

@@ -1,0 +1,69 @@
+package fleet
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"sync/atomic"
+)
+
+// Report is what a fleet has done so far.
+type Report struct {
+	Agents int `json:"agents"`
+	// Bytes were sent and received, counting TLS but not TCP.
+	Bytes uint64 `json:"bytes"`
+	// Shards were run to their end, whether or not an answer came of them.
+	Shards      uint64 `json:"shards"`
+	Connections uint64 `json:"connections"`
+	Left        uint64 `json:"left"`
+	Stalls      uint64 `json:"stalls"`
+	// Liars are those that have sent a wrong answer, by worker.
+	Liars []Liar `json:"liars,omitempty"`
+}
+
+// Liar is a worker that has sent wrong answers.
+type Liar struct {
+	Worker uint32 `json:"worker"`
+	Kind   Kind   `json:"kind"`
+	Lies   int    `json:"lies"`
+}
+
+// Report returns the fleet's figures.
+func (f *Fleet) Report() Report {
+	report := Report{
+		Agents: f.size, Bytes: f.bytes.Load(), Shards: f.shards.Load(),
+		Connections: f.connections.Load(), Left: f.left.Load(), Stalls: f.stalls.Load(),
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, worker := range slices.Sorted(maps.Keys(f.liars)) {
+		report.Liars = append(report.Liars, *f.liars[worker])
+	}
+	return report
+}
+
+func (f *Fleet) noteLie(worker uint32, kind Kind) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.liars[worker] == nil {
+		f.liars[worker] = &Liar{Worker: worker, Kind: kind}
+	}
+	f.liars[worker].Lies++
+}
+
+type meteredConn struct {
+	net.Conn
+	bytes *atomic.Uint64
+}
+
+func (c meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.bytes.Add(uint64(n))
+	return n, err
+}
+
+func (c meteredConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.bytes.Add(uint64(n))
+	return n, err
+}

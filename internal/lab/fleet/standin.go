@@ -1,0 +1,154 @@
+package fleet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// backToBack is the longest gap between two shards that is no idleness: the
+// agent's own work of folding one and picking the next.
+const backToBack = 2 * time.Millisecond
+
+// never is a time that a timer can hold.
+const never = 100 * 365 * 24 * time.Hour
+
+// standIn is one volunteer. It is its agent's runner and dialer.
+type standIn struct {
+	fleet  *Fleet
+	seat   seat
+	ctx    context.Context // ends when it vanishes
+	vanish context.CancelFunc
+	agent  *agent.Agent
+	clock  clock
+	liar   *liar // nil if it is honest
+	worker atomic.Uint32
+
+	joining bool // it holds a turn to join; only OnLink touches this
+
+	// When the last shard should have ended, and when it did. Only the one slot touches these.
+	lastDue, lastEnd time.Time
+}
+
+func (f *Fleet) newStandIn(s seat, generation int, key ed25519.PrivateKey) *standIn {
+	in := &standIn{fleet: f, seat: s, joining: generation == 0}
+	in.ctx, in.vanish = context.WithCancel(f.ctx)
+	if s.liars != nil {
+		in.liar = newLiar(in, generation)
+	}
+	in.agent = agent.New(agent.Config{
+		Key:        key,
+		Invitation: f.config.Invite.Secret,
+		Name:       fmt.Sprintf("seat-%d.%d", s.number, generation),
+		Version:    agent.Version(),
+		Capacity:   agent.Capacity{Slots: 1, MemoryBytes: contract.MaxMemoryBytes, DiskBytes: cacheBytes},
+		Gateways:   f.config.Invite.Gateways,
+		Dialer:     in,
+		Runner:     in,
+		OnLink:     in.noteLink,
+	})
+	return in
+}
+
+// live runs the agent and deals it its stalls. It reports whether the agent left, to be replaced.
+func (in *standIn) live(fate *rand.Rand) (replaced bool) {
+	f, profile := in.fleet, &in.fleet.config.Profile
+	defer in.vanish()
+	f.agents.Go(func() { in.agent.Run(in.ctx) })
+	select {
+	case <-f.ready:
+	case <-f.ctx.Done():
+		return false
+	}
+	untilExodus := never
+	if in.seat.exodus != nil {
+		untilExodus = in.seat.exodus.After.Duration - time.Since(f.readyAt)
+	}
+	untilLeaving := gap(fate, profile.LeavePerHour)
+	end := time.After(min(untilExodus, untilLeaving))
+	for {
+		select {
+		case <-time.After(gap(fate, profile.StallPerHour)):
+			f.stalls.Add(1)
+			in.clock.freeze(profile.StallFor.Duration)
+		case <-end:
+			return untilLeaving < untilExodus
+		case <-in.ctx.Done():
+			return false
+		}
+	}
+}
+
+// gap draws the time to the next event of a Poisson process.
+func gap(fate *rand.Rand, perHour float64) time.Duration {
+	if perHour == 0 {
+		return never
+	}
+	return time.Duration(min(fate.ExpFloat64()/perHour*float64(time.Hour), float64(never)))
+}
+
+func (in *standIn) noteLink(link agent.Link) {
+	f := in.fleet
+	if link.Err == nil {
+		in.worker.Store(link.Welcome.Worker)
+		if in.joining {
+			in.joining = false
+			<-f.joining
+			f.noteWelcomed()
+		}
+		return
+	}
+	if !in.joining {
+		return
+	}
+	// A worker that was banned in an earlier run has connected as far as it can.
+	switch refusal, refused := errors.AsType[*agent.Refusal](link.Err); {
+	case refused && refusal.Reason == wire.Refusal_REASON_BANNED:
+		in.noteLink(agent.Link{Welcome: new(wire.Welcome)})
+	case refused && refusal.Lasting():
+		f.stop(refusal)
+	case f.config.OnTrouble != nil:
+		f.config.OnTrouble(link.Err)
+	}
+}
+
+// Run implements [agent.Runner]. The kernel runs at once, and then the stand-in
+// sleeps for the rest of the time that its seat would take.
+func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, error) {
+	if err := in.clock.thaw(ctx); err != nil {
+		return sandbox.Result{}, err
+	}
+	called := in.clock.now()
+	result, err := in.fleet.kernels.Run(ctx, shard)
+	hurry := false
+	if err == nil && in.liar != nil {
+		hurry = in.liar.rework(shard, result.Outputs)
+	}
+
+	profile := &in.fleet.config.Profile
+	takes := in.clock.now().Sub(called)
+	if !hurry && profile.ShardTime.Duration > 0 {
+		takes = max(takes, time.Duration(float64(profile.ShardTime.Duration)*profile.cost(shard.Index)/in.seat.speed))
+	}
+	// Timers fire late. So that this does not add up, a shard starts when the last was due.
+	start := called
+	if called.Sub(in.lastEnd) < backToBack {
+		start = in.lastDue
+	}
+	if err := in.clock.sleepUntil(ctx, start.Add(takes)); err != nil {
+		in.lastEnd = time.Time{}
+		return sandbox.Result{}, err
+	}
+	in.lastDue, in.lastEnd = start.Add(takes), in.clock.now()
+	in.fleet.shards.Add(1)
+	return result, err
+}
