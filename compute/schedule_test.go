@@ -113,7 +113,9 @@ func TestASlowShardDoesNotLetValuesPileUp(t *testing.T) {
 func TestCancellingStopsEveryCore(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	s := schedule{c: floatSum(contract.MaxShards, 1), cores: runtime.GOMAXPROCS(0), progress: func(uint64) { cancel() }}
-	s.addShard = func(ctx context.Context, folder *reduce.Folder) error { return errors.Join(ctx.Err(), addFloat(folder)) }
+	s.addShard = func(ctx context.Context, folder *reduce.Folder) error {
+		return errors.Join(ctx.Err(), addFloat(folder))
+	}
 	if err := s.run(ctx, []reduce.Block{{Level: 30}}, ignore); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}

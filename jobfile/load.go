@@ -79,11 +79,15 @@ func decodeTOML(text []byte) (values map[string]any, err error) {
 	}
 	// Line endings must not reach the contract through a text of several lines.
 	err = toml.Unmarshal(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), &values)
+	if err == nil {
+		return values, nil
+	}
+	message := escape(strings.TrimPrefix(err.Error(), "toml: ")) // it may quote a key
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := syntax.Position()
-		return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)
+		return nil, fmt.Errorf("line %d, column %d: %s", line, column, message)
 	}
-	return values, err
+	return nil, errors.New(message)
 }
 
 func resolve(dir, path string) string {

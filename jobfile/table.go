@@ -42,10 +42,12 @@ func (t table) refuse(key, want string) {
 	t.fail("%s is %s, but must be %s", t.name(key), got, want)
 }
 
-// name returns a key's full name, with its control characters escaped.
-func (t table) name(key string) string {
-	quoted := fmt.Sprintf("%.220q", key)
-	return t.prefix + quoted[1:len(quoted)-1]
+func (t table) name(key string) string { return t.prefix + escape(key) }
+
+// escape shortens text from the file, and spells out its control characters.
+func escape(text string) string {
+	quoted := fmt.Sprintf("%.220q", text)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
 }
 
 func (t table) keys() []string { return slices.Sorted(maps.Keys(t.values)) }

@@ -3,6 +3,7 @@ package reduce
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
@@ -102,8 +103,8 @@ func (f *Folder) Value() (*Value, error) {
 		return nil, errors.New("no shards were added")
 	}
 	var right *Value
-	for i := len(f.stack) - 1; i >= 0; i-- {
-		tree, left := f.stack[i], new(Value)
+	for _, tree := range slices.Backward(f.stack) {
+		left := new(Value)
 		left.set(tree.value)
 		if right != nil {
 			if tree.Start%(2*tree.Size()) != 0 {

@@ -42,6 +42,10 @@ func (m *Mismatch) Error() string {
 
 // Load compiles the export's kernel as admitted, which is the one that the contract names.
 func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error) {
+	// A faulty machine must not accuse an honest pool.
+	if err := sandbox.SelfTest(engine); err != nil {
+		return nil, err
+	}
 	kernel, err := export.Kernel()
 	if err != nil {
 		return nil, err

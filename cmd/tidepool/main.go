@@ -23,7 +23,7 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Flood studies")
 
-	addGroup(root, "Without a pool")
+	addGroup(root, "Without a pool", newRunCommand(), newReplayCommand(), newAuditCommand(), newInspectCommand(), newShardCommand())
 
 	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand())
 

@@ -56,8 +56,10 @@ func (j Job) Source(t testing.TB, key ed25519.PrivateKey) bundle.Source {
 	return bundle.Source{
 		Signed:   bundle.Sign(key, j.Seal(t)),
 		Contract: j.Contract,
-		Blob:     func(hash contract.Hash) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(blobs[hash])), nil },
-		Subtree:  func(i int, _ reduce.Block) ([]byte, error) { return j.Values[i], nil },
+		Blob: func(hash contract.Hash) (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewReader(blobs[hash])), nil
+		},
+		Subtree: func(i int, _ reduce.Block) ([]byte, error) { return j.Values[i], nil },
 	}
 }
 
