@@ -9,7 +9,11 @@
 // supplies a [Machine], and changes it only by proposing entries to the [Log].
 package replica
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
+)
 
 // MaxEntryBytes bounds one proposal, so that no entry holds up the log for long.
 const MaxEntryBytes = 4 << 20
@@ -21,8 +25,13 @@ var (
 	ErrNotLeader = errors.New("this coordinator is not the leader")
 	// ErrUnknown means that leadership was lost while the request was under way.
 	ErrUnknown = errors.New("leadership was lost, so the request may or may not take effect")
-	// ErrTooLarge refuses an entry of more than MaxEntryBytes.
+	// ErrTooLarge refuses an entry of more than MaxEntryBytes. That is the
+	// caller's bug, and later proposals go on.
 	ErrTooLarge = errors.New("log entry is too large")
+	// ErrDamaged means that stored data is not what was written.
+	ErrDamaged = wal.ErrDamaged
+	// ErrNoStore means that this member has no store that it may serve.
+	ErrNoStore = errors.New("this coordinator has not caught up")
 )
 
 // A Reader reads the store.

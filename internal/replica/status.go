@@ -1,5 +1,12 @@
 package replica
 
+import (
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+)
+
 // A Role is what a member does now.
 type Role string
 
@@ -32,4 +39,95 @@ type Status struct {
 	Applied       uint64   `json:"applied"`
 	// Why says in words what the member waits for, if anything.
 	Why string `json:"why,omitempty"`
+}
+
+// Status says how this member sees the group.
+func (n *Node) Status() Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s := Status{
+		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
+		Term: n.state.Term, Committed: n.state.Commit, Applied: n.applied.Applied.Index,
+	}
+	leader := n.leaderPeer()
+	if leader != nil {
+		s.Leader, s.LeaderAddress = leader.name, leader.address
+	}
+	switch {
+	case n.stopped != nil:
+		s.Why = n.stopped.Error()
+	case n.leads():
+		s.Role, s.Leader, s.LeaderAddress = Leader, n.cfg.Name, n.cfg.Address
+		if n.applied.Roster.Restored {
+			s.Why = "it was restored from a backup, and waits for most coordinators to catch up" + n.aboutPeers()
+		}
+	case n.raft == nil:
+		s.Why = n.whyOutside(leader)
+	case leader == nil:
+		s.Why = "it waits for a majority of the coordinators to elect a leader" + n.aboutPeers()
+	case n.applied.Roster.seatOf(n.state.ID).Voter != n.state.ID || n.applied.Roster.joint():
+		s.Role, s.Why = Follower, "the membership is changing"
+		if seat := n.applied.Roster.seatOf(n.state.ID); seat.Outgoing != n.state.ID {
+			s.Role, s.Why = Learner, "it is catching up, and does not vote until then"
+		}
+	default:
+		s.Role = Follower
+	}
+	return s
+}
+
+// leaderPeer returns the leader that this member follows, or has heard of from outside.
+func (n *Node) leaderPeer() *peer {
+	if n.raft != nil {
+		if n.election.leader == raft.None {
+			return nil
+		}
+		return n.peerWithID(n.election.leader)
+	}
+	for _, p := range n.peers {
+		if n.present(p) && p.hello.Leads && n.mayJoin(p.group) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (n *Node) whyOutside(leader *peer) string {
+	why := "its disk is empty"
+	if n.condemned != nil {
+		why = n.condemned.Error()
+	}
+	switch {
+	case leader != nil && leader.hello.Roster.find(n.cfg.Name) < 0:
+		return why + "; it is no member of the pool until an operator adds it"
+	case leader != nil:
+		return why + "; it waits for " + leader.name + " to admit it"
+	case n.condemned == nil && !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.group != 0 }):
+		return why + "; it founds a pool only once every coordinator is here and empty" + n.aboutPeers()
+	}
+	return why + "; it waits for a majority of the other coordinators to elect a leader" + n.aboutPeers()
+}
+
+var standingWords = map[Standing]string{Blank: "is empty", Copied: "has copied files", Unfit: "has an old, damaged or replaced disk"}
+
+// aboutPeers lists the peers that are of no help, in parentheses.
+func (n *Node) aboutPeers() string {
+	var notes []string
+	for _, p := range n.peers {
+		switch {
+		case len(n.newest.Seats) > 0 && n.newest.find(p.name) < 0:
+		case !n.heardLately(p):
+			notes = append(notes, p.name+" is silent")
+		case !n.present(p):
+			notes = append(notes, p.name+" does not hear it")
+		case p.hello.Standing != Fit:
+			notes = append(notes, p.name+" "+standingWords[p.hello.Standing])
+		case p.group != n.state.Group && n.state.Group != 0:
+			notes = append(notes, p.name+" belongs to another pool")
+		}
+	}
+	if len(notes) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(notes, ", ") + ")"
 }

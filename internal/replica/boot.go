@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
+)
+
+func (c Config) openLog() (*wal.Log, wal.Found, error) {
+	return wal.Open(c.FS, c.FS.PathJoin(c.Dir, "log"), wal.Limits{SegmentBytes: c.Sizes.Segment, CacheBytes: c.Sizes.Cache})
+}
+
+// boot finds out what the folder holds. Nothing else runs yet.
+func (n *Node) boot() error {
+	for _, name := range slices.Sorted(maps.Keys(n.cfg.Peers)) {
+		n.meet(name, n.cfg.Peers[name])
+	}
+	// Until it is known to be sound, no file may be taken for unused.
+	n.condemned = errors.New("starting")
+	damage, err := n.bootLog()
+	if err != nil {
+		return err
+	}
+	if damage == nil && n.state.Store != 0 {
+		if damage = n.bootStore(); damage != nil && !errors.Is(damage, ErrDamaged) {
+			return damage
+		}
+	}
+	if damage != nil && n.alone() {
+		return damage
+	}
+	n.do(func() {
+		n.condemned = nil
+		switch {
+		case damage != nil:
+			n.condemn(damage)
+		case n.state.Doubt == doubtOld:
+			n.condemn(errOld)
+		case n.state.Doubt == doubtCopied:
+			n.condemn(errCopied)
+		case n.state.Group != 0:
+			n.startRaft()
+			n.addChore(n.removeUnused)
+		}
+		n.greetAll()
+	})
+	return nil
+}
+
+// bootLog reads the log, and records this boot in it before any peer hears of it.
+func (n *Node) bootLog() (damage, err error) {
+	var found wal.Found
+	if n.log, found, err = n.cfg.openLog(); err != nil || found.Damage != nil {
+		return found.Damage, err
+	}
+	if found.State != nil {
+		if n.state, n.marks, damage = decodeState(found.State); damage != nil {
+			return damage, nil
+		}
+	} else if stores, err := n.cfg.storeNumbers(); err != nil {
+		return nil, err
+	} else if len(stores) > 0 {
+		return fmt.Errorf("%s is %w: it has a store, but no log", n.cfg.Dir, ErrDamaged), nil
+	}
+
+	if n.state.Group == 0 && (n.state.ID == 0 || found.Copied) {
+		n.state.ID = n.newID() // the original of a blank copy may have voted since
+	} else if found.Copied {
+		n.state.Doubt = max(n.state.Doubt, doubtCopied)
+	}
+	n.state.Boots++
+	n.writesAtBoot = n.state.Writes
+	n.durable = n.state
+	return nil, n.log.Rotate(encodeState(n.state, n.marks))
+}
+
+func (n *Node) bootStore() error {
+	store, err := n.openShared(n.state.Store, false)
+	if err != nil {
+		return err
+	}
+	at, err := n.readCheckpoint(store)
+	if err != nil {
+		store.release()
+		return fmt.Errorf("%s: %w", n.cfg.storeDir(n.state.Store), err)
+	}
+	n.adopt(store, at)
+	return nil
+}
+
+func (n *Node) readCheckpoint(store Reader) (checkpoint, error) {
+	data, err := store.Get(checkpointKey)
+	if errors.Is(err, ErrNotFound) {
+		return checkpoint{}, fmt.Errorf("it is %w: it has no checkpoint", ErrDamaged)
+	} else if err != nil {
+		return checkpoint{}, err
+	}
+	at, err := decodeCheckpoint(data)
+	if err == nil && !n.log.Holds(at.Applied) {
+		err = fmt.Errorf("it or the log is %w: the log lacks its entry %d", ErrDamaged, at.Applied.Index)
+	}
+	return at, err
+}
+
+// adopt hands a store, or none, to the machine.
+func (n *Node) adopt(store *sharedStore, at checkpoint) {
+	n.applied, n.dispatched = at, at.Applied.Index
+	n.learnRoster(at.Roster)
+	n.addTask(func() { n.runner.load(store, at) })
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Config describes one coordinator. The same Config starts it whether its folder
+// is intact, empty or an earlier copy.
+type Config struct {
+	Name string
+	// Address is where peers reach this coordinator. The default is Peers[Name].
+	Address string
+	// Peers maps names to addresses. If it includes Name, and all of them are
+	// empty, they found a group. Otherwise it only says whom to ask first.
+	Peers map[string]string
+	Dir   string
+	// FS holds Dir. The default is the real file system.
+	FS vfs.FS
+	// TLS is for dialling peers. Without it, they are dialled in the clear.
+	TLS    *tls.Config
+	Logger *slog.Logger
+	// Sizes are for tests, which want to see much happen with little data.
+	Sizes Sizes
+}
+
+// Sizes bound the log on disk and in memory.
+type Sizes struct {
+	Segment int // of one log file
+	Cache   int // of the newest entries, kept in memory for followers and the machine
+	Keep    int // of applied log, kept so that a short absence needs no snapshot
+	Hold    int // of applied log, kept for a member that is catching up
+	Flush   int // applied between flushes of the store, and so replayed after a crash
+}
+
+var defaultSizes = Sizes{Segment: 32 << 20, Cache: 64 << 20, Keep: 128 << 20, Hold: 8 << 30, Flush: 64 << 20}
+
+// TickInterval is how often [Node.Tick] is due. Every time limit counts ticks,
+// so a jump of the clock changes nothing, and a paused process blames no one.
+const TickInterval = 20 * time.Millisecond
+
+const (
+	second = int64(time.Second / TickInterval)
+
+	heartbeatTicks = 3
+	helloTicks     = 5
+	// A leader may miss eight heartbeats, which a loaded machine rarely makes it do.
+	silenceTicks = second / 2
+	// Candidates stand in turn, far enough apart for a round trip and a sync.
+	turnTicks = 6
+	// A leader that hears no majority for this long, or at most twice it, steps down.
+	quorumTicks = 3 * second / 5
+	// A starting member waits this long for every peer before a majority will do.
+	graceTicks = second / 2
+	// A peer that has been silent this long counts as absent.
+	absentTicks = 2 * second
+	// A leader that hands over waits this long for its proposals to finish.
+	drainTicks = second / 4
+
+	checkpointTicks = second
+	flushTicks      = 10 * second
+)
+
+const (
+	// One message holds up the stream for at most a millisecond at 10 Gbit/s.
+	messageBytes = 1 << 20
+	// Enough in flight to one follower for 600 MB/s at a round trip of 50 ms.
+	inflightBytes    = 32 << 20
+	inflightMessages = 4096
+	// The machine is handed this much at a time.
+	applyBytes = 16 << 20
+	// A follower whose disk has stalled takes no more entries past this many writes.
+	maxQueuedWrites = 4 * inflightMessages
+)
+
+func (c Config) withDefaults() (Config, error) {
+	if c.Address == "" {
+		c.Address = c.Peers[c.Name]
+	}
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Sizes == (Sizes{}) {
+		c.Sizes = defaultSizes
+	}
+	if c.Dir == "" {
+		return c, errors.New("a coordinator needs a data folder")
+	}
+	return c, checkSeat(c.Name, c.Address)
+}
+
+func checkSeat(name, address string) error {
+	const maxNameBytes = 255 // its length is one byte on the wire
+	if name == "" || len(name) > maxNameBytes {
+		return fmt.Errorf("a coordinator's name has 1 to %d bytes, and %q does not", maxNameBytes, name)
+	}
+	if address == "" {
+		return fmt.Errorf("coordinator %s has no address", name)
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// A rosterRequest is an operator's wish. Its step returns the next roster on the
+// way there, or nil once the wish holds.
+type rosterRequest struct {
+	step func(Roster) (*Roster, error)
+	done func(error)
+}
+
+// AddMember makes a seat for a coordinator, or changes its address. done runs
+// once the seat is committed. The coordinator then joins by itself.
+func (n *Node) AddMember(name, address string, done func(error)) {
+	n.request(done, func(r Roster) (*Roster, error) {
+		if err := checkSeat(name, address); err != nil {
+			return nil, err
+		}
+		switch i := r.find(name); {
+		case i < 0:
+			return new(r.withSeat(Seat{Name: name, Address: address})), nil
+		case r.Seats[i].Address != address:
+			return new(r.edited(i, func(s *Seat) { s.Address = address })), nil
+		}
+		return nil, nil
+	})
+}
+
+// RemoveMember takes a coordinator's seat away, unless the rest could not go on.
+func (n *Node) RemoveMember(name string, done func(error)) {
+	started := false
+	n.request(done, func(r Roster) (*Roster, error) {
+		i := r.find(name)
+		if i < 0 && started {
+			return nil, nil
+		} else if i < 0 {
+			return nil, fmt.Errorf("no coordinator is named %q", name)
+		}
+		started = true
+		next := r.enteringJoint().edited(i, func(s *Seat) { s.Voter, s.Learner, s.Leaving = 0, 0, true })
+		if !next.majority(n.votesNow) {
+			return nil, fmt.Errorf("without %s, no majority of the coordinators would be up", name)
+		}
+		return &next, nil
+	})
+}
+
+func (n *Node) votesNow(s Seat) bool {
+	p := n.peerNamed(s.Name)
+	return s.Voter == n.state.ID || n.fellow(p, Fit) && p.stamp.ID == s.Voter
+}
+
+func (n *Node) request(done func(error), step func(Roster) (*Roster, error)) {
+	n.do(func() {
+		if !n.office.open() {
+			n.addTask(func() { done(ErrNotLeader) })
+			return
+		}
+		n.office.requests = append(n.office.requests, rosterRequest{step, done})
+		n.govern()
+	})
+}
+
+func (n *Node) changedRoster() {
+	n.learnRoster(n.applied.Roster)
+	n.office.changing = false
+	n.askAgainForReads()
+	n.greetAll()
+	n.addWrite(write{sync: true}) // with the commit index, which an election may need
+}
+
+// govern does a leader's housekeeping: one change of roster at a time.
+func (n *Node) govern() {
+	if !n.leads() {
+		return
+	}
+	n.startServing()
+	if n.office.changing || n.applied.Applied.Term != n.state.Term {
+		return
+	}
+	if next := n.nextRoster(); next != nil {
+		// It fails during a handover, and is then tried again.
+		n.office.changing = n.raft.ProposeConfChange(n.applied.Roster.changeTo(*next)) == nil
+	}
+}
+
+func (n *Node) nextRoster() *Roster {
+	r := n.applied.Roster
+	if r.joint() {
+		return new(r.leavingJoint())
+	}
+	for o := &n.office; len(o.requests) > 0; {
+		request := o.requests[0]
+		next, err := request.step(r)
+		if next != nil {
+			return next
+		}
+		o.requests = slices.Delete(o.requests, 0, 1)
+		n.addTask(func() { request.done(err) })
+	}
+	for i, s := range r.Seats {
+		if next := n.refill(r, i, n.peerNamed(s.Name)); next != nil {
+			return next
+		}
+	}
+	return nil
+}
+
+// refill brings the disk that a coordinator has now into its seat: first as a
+// learner, and then in one joint change, in place of the old voter.
+func (n *Node) refill(r Roster, i int, p *peer) *Roster {
+	seat := r.Seats[i]
+	has := n.state.ID
+	if seat.Name != n.cfg.Name {
+		if !n.present(p) {
+			return nil
+		}
+		has = p.hello.Joining
+		if n.fellow(p, Fit) {
+			has = p.stamp.ID
+		}
+	}
+	switch {
+	case has == 0:
+	case seat.Learner != 0 && seat.Learner != has:
+		return new(r.edited(i, func(s *Seat) { s.Learner = 0 }))
+	case !seat.holds(has) && has == p.hello.Joining:
+		n.cfg.Logger.Info("admitting a learner", "coordinator", seat.Name, "disk", p.hello.Standing)
+		return new(r.edited(i, func(s *Seat) { s.Learner = has }))
+	case seat.Learner == has && n.caughtUp(has):
+		n.cfg.Logger.Info("a learner has caught up, and will vote", "coordinator", seat.Name)
+		return new(r.enteringJoint().edited(i, func(s *Seat) { s.Voter, s.Learner = has, 0 }))
+	}
+	return nil
+}
+
+func (n *Node) caughtUp(learner uint64) (caughtUp bool) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		caughtUp = caughtUp || id == learner && n.keepsUp(id, progress)
+	})
+	return caughtUp
+}

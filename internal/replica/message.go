@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A Message goes from one member to another. It holds a Hello or a Raft message,
+// and may be lost, late or repeated.
+type Message struct {
+	From  string
+	Group uint64
+	Stamp Stamp
+	Hello *Hello
+	Raft  *pb.Message
+}
+
+// A Standing is what a member thinks of its own disk.
+type Standing string
+
+// The standings. Only a fit member takes part in Raft.
+const (
+	Blank  Standing = "blank"  // has never belonged to a group
+	Fit    Standing = "fit"    // nothing is known against it
+	Copied Standing = "copied" // its files are copies, perhaps of an earlier time
+	Unfit  Standing = "unfit"  // old, damaged or replaced
+)
+
+// A Hello is what members tell each other ten times a second, beside Raft.
+type Hello struct {
+	Address  string   `json:"address"`
+	Standing Standing `json:"standing"`
+	// Joining is the id under which a member that is not fit asks to be admitted.
+	Joining uint64 `json:"joining,omitempty"`
+	Leads   bool   `json:"leads,omitempty"`
+	// Roster is the newest that the sender knows to be committed.
+	Roster Roster `json:"roster"`
+	// Echo is the receiver's nonce, which proves that the hello is newer than its boot.
+	Echo uint64 `json:"echo"`
+	// Seen is the sender's mark of the receiver.
+	Seen Mark `json:"seen"`
+}
+
+// Bulk reports whether the message belongs to the stream of entries, behind
+// which nothing urgent should wait.
+func (m Message) Bulk() bool { return m.Raft.GetType() == pb.MsgApp }
+
+// On the wire a message is a kind (u8), six u64 (as in words), the sender's name
+// (u8 length, bytes), and then a Hello in JSON or a Raft message in protobuf.
+const (
+	wireHello = iota + 1
+	wireRaft
+)
+
+func (m *Message) words() []*uint64 {
+	return append(m.Stamp.words(), &m.Stamp.WritesAtBoot, &m.Group)
+}
+
+func (m Message) appendTo(data []byte) ([]byte, error) {
+	kind := byte(wireRaft)
+	if m.Hello != nil {
+		kind = wireHello
+	}
+	data = appendWords(append(data, kind), m.words())
+	data = append(append(data, byte(len(m.From))), m.From...)
+	if m.Hello != nil {
+		return append(data, mustJSON(m.Hello)...), nil
+	}
+	return proto.MarshalOptions{}.MarshalAppend(data, m.Raft)
+}
+
+var errShortMessage = errors.New("a peer's message is cut short")
+
+// decodeMessage keeps no part of data.
+func decodeMessage(data []byte) (m Message, err error) {
+	if len(data) == 0 {
+		return m, errShortMessage
+	}
+	rest, ok := readWords(data[1:], m.words())
+	if !ok || len(rest) == 0 || len(rest) <= int(rest[0]) {
+		return m, errShortMessage
+	}
+	nameEnd := 1 + int(rest[0])
+	m.From, rest = string(rest[1:nameEnd]), rest[nameEnd:]
+	switch data[0] {
+	case wireHello:
+		m.Hello = new(Hello)
+		return m, json.Unmarshal(rest, m.Hello)
+	case wireRaft:
+		m.Raft = new(pb.Message)
+		return m, proto.Unmarshal(rest, m.Raft)
+	}
+	return m, fmt.Errorf("a peer's message is of unknown kind %d", data[0])
+}

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A patientFS turns a full disk into a slow one: what needs room waits for it.
+// Nothing is acknowledged meanwhile, a leader hands over, and the coordinator
+// goes on by itself once there is room. A failed sync is never tried again,
+// since the kernel may have dropped the data.
+type patientFS struct {
+	vfs.FS
+	stop    <-chan struct{}
+	waiting atomic.Pointer[error]
+	warn    func(error)
+}
+
+func (fs *patientFS) retry(attempt func() error) error {
+	const pause = 100 * time.Millisecond
+	for waited := false; ; waited = true {
+		err := attempt()
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) && !errors.Is(err, syscall.EMFILE) {
+			if waited {
+				fs.waiting.Store(nil)
+			}
+			return err
+		}
+		if fs.waiting.Swap(new(err)) == nil {
+			fs.warn(err)
+		}
+		select {
+		case <-fs.stop:
+			return err
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (fs *patientFS) open(open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	if err := fs.retry(func() (err error) { file, err = open(); return err }); err != nil {
+		return nil, err
+	}
+	return patientFile{file, fs}, nil
+}
+
+func (fs *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func (fs *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+}
+
+func (fs *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (fs *patientFS) OpenDir(name string) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+}
+
+func (fs *patientFS) List(dir string) (names []string, err error) {
+	err = fs.retry(func() (err error) { names, err = fs.FS.List(dir); return err })
+	return names, err
+}
+
+func (fs *patientFS) Rename(from, to string) error {
+	return fs.retry(func() error { return fs.FS.Rename(from, to) })
+}
+
+func (fs *patientFS) MkdirAll(dir string, mode os.FileMode) error {
+	return fs.retry(func() error { return fs.FS.MkdirAll(dir, mode) })
+}
+
+func (fs *patientFS) Unwrap() vfs.FS { return fs.FS }
+
+type patientFile struct {
+	vfs.File
+	fs *patientFS
+}
+
+func (f patientFile) Write(data []byte) (written int, err error) {
+	err = f.fs.retry(func() error {
+		n, err := f.File.Write(data[written:])
+		written += n
+		return err
+	})
+	return written, err
+}
+
+func (f patientFile) WriteAt(data []byte, offset int64) (written int, err error) {
+	err = f.fs.retry(func() (err error) { written, err = f.File.WriteAt(data, offset); return err })
+	return written, err
+}

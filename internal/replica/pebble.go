@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// A pebbleStore has no write-ahead log of its own: the Raft log is that. So a
+// crash takes it back to its last flushed table, which is a whole number of batches.
+type pebbleStore struct {
+	pebbleReader
+	db *pebble.DB
+	// stuck is closed once background work has failed, so a flush may never end.
+	stuck chan struct{}
+	err   error
+}
+
+func pebbleOptions(cfg Config) *pebble.Options {
+	const (
+		cacheBytes = 32 << 20 // most values are read once, at sealing
+		// Values past this go to blob files, which compactions do not rewrite.
+		blobBytes = 1 << 10
+	)
+	options := &pebble.Options{
+		FS:                 cfg.FS,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		CacheSize:          cacheBytes,
+		// The node flushes first, so a table fills only while a flush is slow.
+		MemTableSize:                uint64(max(cfg.Sizes.Flush, 1<<20)),
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100, // a stall costs more than slower reads
+		MaxOpenFiles:                1000,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/4)) },
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
+		return pebble.UniformDBCompressionSettings(sstable.NoCompression)
+	})
+	options.Experimental.EnableColumnarBlocks = func() bool { return true }
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: blobBytes, MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
+		}
+	}
+	return options
+}
+
+// openPebble opens a store. failed hears once if its background work fails.
+func openPebble(cfg Config, dir string, create bool, failed func(error)) (Store, error) {
+	s := &pebbleStore{stuck: make(chan struct{})}
+	var once sync.Once
+	fail := func(err error) {
+		once.Do(func() {
+			s.err = pebbleError(dir, err)
+			close(s.stuck)
+			failed(s.err)
+		})
+	}
+	options := pebbleOptions(cfg)
+	options.ErrorIfNotExists, options.ErrorIfExists = !create, create
+	options.Logger = pebbleLogger{fail}
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: fail,
+		DataCorruption:  func(pebble.DataCorruptionInfo) {}, // the reader or BackgroundError reports it
+	}
+	opened := make(chan error, 1)
+	go func() {
+		db, err := pebble.Open(dir, options)
+		s.db, s.pebbleReader = db, pebbleReader{db, dir}
+		opened <- err
+	}()
+	select {
+	case <-s.stuck:
+		return nil, s.err
+	case err := <-opened:
+		if err == nil {
+			return s, nil
+		}
+		if errno, ok := errors.AsType[syscall.Errno](err); create || ok && errno != syscall.ENOENT && errno != syscall.EIO {
+			return nil, fmt.Errorf("opening %s: %w", dir, err)
+		}
+		return nil, damagedFile(dir, err)
+	}
+}
+
+// pebbleError names the file, and marks wrong or unreadable data as damage.
+func pebbleError(dir string, err error) error {
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return damagedFile(info.Path, info.Details)
+	} else if pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) {
+		return damagedFile(dir, err)
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	return nil
+}
+
+func damagedFile(path string, err error) error {
+	firstLine, _, _ := strings.Cut(err.Error(), "\n")
+	return fmt.Errorf("%s is %w: %s", path, ErrDamaged, firstLine)
+}
+
+type pebbleLogger struct{ fail func(error) }
+
+func (pebbleLogger) Infof(string, ...any)  {}
+func (pebbleLogger) Errorf(string, ...any) {}
+
+// Fatalf may not return. The host stops without waiting for this goroutine.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.fail(fmt.Errorf(format, args...))
+	select {}
+}
+
+func (s *pebbleStore) NewBatch() Batch { return pebbleBatch{s.db.NewBatch()} }
+
+func (s *pebbleStore) Flush() error {
+	done, err := s.db.AsyncFlush()
+	if err != nil {
+		return pebbleError(s.dir, err)
+	}
+	select {
+	case <-done:
+		return nil
+	case <-s.stuck:
+		return s.err
+	}
+}
+
+func (s *pebbleStore) View() View { return pebbleReader{s.db.NewSnapshot(), s.dir} }
+
+// A pebbleBatch drops its changes' errors: only an indexed batch has any.
+type pebbleBatch struct{ batch *pebble.Batch }
+
+func (b pebbleBatch) Set(key, value []byte) { _ = b.batch.Set(key, value, nil) }
+func (b pebbleBatch) Delete(key []byte)     { _ = b.batch.Delete(key, nil) }
+
+func (b pebbleBatch) DeletePrefix(prefix []byte) {
+	_ = b.batch.DeleteRange(prefix, afterPrefix(prefix), nil)
+}
+
+func (b pebbleBatch) Commit() error {
+	return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close())
+}
+
+// afterPrefix returns the lowest key above all with the prefix. Ours never start with 0xff.
+func afterPrefix(prefix []byte) []byte {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+type pebbleReader struct {
+	reader pebble.Reader
+	dir    string
+}
+
+func (r pebbleReader) Close() error { return r.reader.Close() }
+
+func (r pebbleReader) Get(key []byte) ([]byte, error) {
+	value, closer, err := r.reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, ErrNotFound
+	} else if err != nil {
+		return nil, pebbleError(r.dir, err)
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+func (r pebbleReader) Scan(prefix []byte, visit func(key, value []byte) error) error {
+	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: afterPrefix(prefix)})
+	if err != nil {
+		return pebbleError(r.dir, err)
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil {
+			err = pebbleError(r.dir, err)
+		} else {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	if closing := iterator.Close(); err == nil {
+		err = pebbleError(r.dir, closing)
+	}
+	return err
+}

@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
+)
+
+func (n *Node) startRaft() {
+	// The store may have been flushed before the log's state was synced.
+	n.state.Commit = max(n.state.Commit, n.applied.Applied.Index)
+	if n.state.Term < n.applied.KnownIn {
+		n.state.Term, n.state.Vote = n.applied.KnownIn, raft.None
+	}
+	n.lastIndex, _ = n.log.LastIndex()
+	n.election = election{ledTerm: n.state.Term}
+	var err error
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        n.state.ID,
+		Storage:                   storage{n.log, n},
+		Applied:                   n.applied.Applied.Index,
+		ElectionTick:              int(quorumTicks),
+		HeartbeatTick:             heartbeatTicks,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             messageBytes,
+		MaxCommittedSizePerReady:  applyBytes,
+		MaxInflightMsgs:           inflightMessages,
+		MaxInflightBytes:          inflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger,
+	})
+	if err != nil {
+		n.fail(err)
+	}
+}
+
+func (n *Node) leaveRaft() {
+	n.leaveOffice()
+	n.raft, n.vetted, n.election = nil, false, election{}
+}
+
+// stepRaft passes a peer's message to Raft, if both disks can be trusted.
+func (n *Node) stepRaft(envelope Message) {
+	m := envelope.Raft
+	if !n.accepts(envelope) || m.GetType() == pb.MsgApp && len(n.writes) >= maxQueuedWrites {
+		return
+	}
+	if m.GetTerm() >= n.state.Term {
+		switch m.GetType() {
+		case pb.MsgApp:
+			if n.contradicts(m) {
+				n.fail(fmt.Errorf("leader %s has lost entries that %s has applied: a majority of disks went back in time", envelope.From, n.cfg.Dir))
+				return
+			}
+			n.election.heardAt = n.now
+		case pb.MsgHeartbeat, pb.MsgSnap:
+			if m.GetCommit() > n.lastIndex {
+				n.foundOld(envelope.From)
+				return
+			}
+			n.election.heardAt = n.now
+		}
+	}
+	_ = n.raft.Step(m) // it refuses only a message from a stranger
+}
+
+func (n *Node) accepts(m Message) bool {
+	return n.vetted && m.Group == n.state.Group && m.Raft.GetTo() == n.state.ID && n.noteMark(m.Stamp)
+}
+
+// contradicts finds a leader whose log differs where this member has applied it.
+// Raft would not notice, since it never looks below its commit index.
+func (n *Node) contradicts(m *pb.Message) bool {
+	applied := n.applied.Applied
+	differs := func(index, term uint64) bool {
+		return index <= applied.Index && term > applied.Term || index == applied.Index && term != applied.Term
+	}
+	for _, e := range m.GetEntries() {
+		if differs(e.GetIndex(), e.GetTerm()) {
+			return true
+		}
+	}
+	return differs(m.GetIndex(), m.GetLogTerm())
+}
+
+// advance acts on everything that Raft has ready.
+func (n *Node) advance() {
+	for n.raft != nil && n.raft.HasReady() {
+		ready := n.raft.Ready()
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				n.queueAppend(m)
+			case pb.MsgStorageApply:
+				n.queueApply(m)
+			case pb.MsgSnap:
+				n.queueSnapshot(m)
+			default:
+				n.send(m)
+			}
+		}
+		n.confirmReads(ready.ReadStates)
+		if ready.SoftState != nil {
+			n.changeLeader(ready.Lead)
+		}
+	}
+}
+
+func (n *Node) send(m *pb.Message) {
+	if p := n.peerWithID(m.GetTo()); p != nil {
+		envelope := n.envelope()
+		envelope.Raft = m
+		n.env.Send(p.address, envelope)
+	}
+}
+
+// respond delivers what Raft held back until a lane had done its work.
+func (n *Node) respond(responses []*pb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == n.state.ID {
+			_ = n.raft.Step(m) // it refuses only its own answers, after its removal
+		} else {
+			n.send(m)
+		}
+	}
+}
+
+// storage is Raft's view of the disk. Raft calls it under the node's lock.
+type storage struct {
+	*wal.Log
+	n *Node
+}
+
+// A readFailure is thrown through Raft, whose storage has no way to fail.
+type readFailure struct{ err error }
+
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
+	entries, err := s.Log.Entries(lo, hi, maxBytes)
+	if errors.Is(err, ErrDamaged) {
+		panic(readFailure{err})
+	}
+	return entries, err
+}
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	return s.n.state.hardState(), s.n.applied.Roster.confState(), nil
+}
+
+// Snapshot only promises one. The machine lane makes it, perhaps at a later index.
+func (s storage) Snapshot() (*pb.Snapshot, error) { return s.n.applied.snapshot(), nil }
+
+func (c checkpoint) snapshot() *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+		Index: new(c.Applied.Index), Term: new(c.Applied.Term), ConfState: c.Roster.confState(),
+	}}
+}
+
+// The node logs what operators need, by name. Of Raft's log only the panics are left.
+var raftLogger = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+type quietLogger struct{ raft.Logger }
+
+func (quietLogger) Infof(string, ...any)    {}
+func (quietLogger) Warningf(string, ...any) {}

@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
+)
+
+// Raft is safe only while every member remembers what it promised. So a disk
+// that may have forgotten never speaks under its id again. Its coordinator asks
+// the leader to admit a new id, and only then starts afresh, as a learner.
+
+var (
+	errCopied   = errors.New("its files are copies, which may be from an earlier time")
+	errOld      = errors.New("its disk is older than a peer remembers")
+	errReplaced = errors.New("the group has removed or replaced it")
+	errStranded = errors.New("the group was founded without it")
+)
+
+// A founded group starts as if from a snapshot, so every later member gets one.
+const foundingTerm = 1
+
+var founding = wal.Position{Index: 1, Term: foundingTerm}
+
+func (n *Node) standing() Standing {
+	switch {
+	case errors.Is(n.condemned, errCopied):
+		return Copied
+	case n.condemned != nil:
+		return Unfit
+	case n.state.Group == 0:
+		return Blank
+	}
+	return Fit
+}
+
+// condemn gives up the disk. Its files stay until a leader admits a successor.
+func (n *Node) condemn(why error) {
+	if n.standing() == Unfit || n.stopped != nil {
+		return
+	}
+	n.cfg.Logger.Warn("this coordinator will not vote until it has caught up from its peers", "because", why)
+	if n.condemned == nil {
+		n.joining = n.newID()
+	}
+	n.condemned = why
+	n.leaveRaft()
+	n.greetAll()
+}
+
+// foundOld records the verdict, as the witness may be gone after the next boot.
+func (n *Node) foundOld(witness string) {
+	n.state.Doubt = doubtOld
+	n.addWrite(write{sync: true})
+	n.condemn(fmt.Errorf("%w (%s)", errOld, witness))
+}
+
+func (n *Node) wantedID() uint64 {
+	switch n.standing() {
+	case Fit:
+		return 0
+	case Blank:
+		return n.state.ID
+	}
+	return n.joining
+}
+
+// mayJoin keeps another pool's leader from emptying a disk that holds anything.
+func (n *Node) mayJoin(group uint64) bool { return group == n.state.Group || n.state.neverLed() }
+
+// recover takes the next step toward being a trusted member, if the peers allow one.
+func (n *Node) recover() {
+	if n.moving || n.stopped != nil {
+		return
+	}
+	for _, p := range n.peers {
+		if n.state.Doubt != doubtOld && n.stamp().behind(p.hello.Seen) {
+			n.foundOld(p.name)
+		}
+	}
+	standing := n.standing()
+	if standing == Fit {
+		n.checkStillMember()
+		n.vet()
+		return
+	}
+	for _, p := range n.peers {
+		if n.present(p) && p.group != 0 && n.mayJoin(p.group) && p.hello.Roster.holds(n.wantedID()) {
+			n.enter(p.group, p.hello.Roster)
+			return
+		}
+	}
+	if standing == Blank && n.mayFound() {
+		n.found()
+	} else if standing == Copied && n.movedTogether() {
+		n.cfg.Logger.Warn("most coordinators' files are copies, and none is known to be old: taking the pool as moved")
+		n.moving = true
+		n.state.Doubt = noDoubt
+		n.addWrite(write{sync: true, then: n.resume})
+	}
+}
+
+func (n *Node) checkStillMember() {
+	if n.newest.At.Index > n.state.AdmittedAt && !n.newest.holds(n.state.ID) {
+		n.condemn(errReplaced)
+	}
+	// A disk lost during the founding can leave a minority in a group of its own.
+	if n.state.neverLed() && slices.ContainsFunc(n.peers, func(p *peer) bool {
+		return n.present(p) && p.hello.Leads && p.group != n.state.Group
+	}) {
+		n.condemn(errStranded)
+	}
+}
+
+// vet lets a member speak once every peer has had the chance to find it old. So
+// that a bare majority can restart, absent peers get only a moment.
+func (n *Node) vet() {
+	if n.vetted || n.raft == nil {
+		return
+	}
+	vouches := func(s Seat) bool { return s.Name == n.cfg.Name || n.fellow(n.peerNamed(s.Name), Fit) }
+	if n.newest.majority(vouches) && (n.now >= graceTicks || len(n.absentVoters()) == 0) {
+		n.vetted = true
+		n.standInTurn(0)
+	}
+}
+
+func (n *Node) absentVoters() (names []string) {
+	for _, s := range n.newest.Seats {
+		if s.Voter != 0 && s.Name != n.cfg.Name && !n.present(n.peerNamed(s.Name)) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+// movedTogether tells a pool whose folders were moved from one that was partly
+// restored: every voter is here, none is known to be old, and too many are
+// copies for the rest ever to elect a leader.
+func (n *Node) movedTogether() bool {
+	for _, s := range n.newest.Seats {
+		p := n.peerNamed(s.Name)
+		if s.Voter != 0 && s.Name != n.cfg.Name && !n.fellow(p, Fit) && !n.fellow(p, Copied) {
+			return false
+		}
+	}
+	return n.newest.holds(n.state.ID) && !n.newest.majority(func(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) })
+}
+
+// mayFound requires every founder to be blank, so that no disk holds a write.
+func (n *Node) mayFound() bool {
+	if _, founder := n.cfg.Peers[n.cfg.Name]; !founder {
+		return false
+	}
+	for _, p := range n.peers {
+		_, founder := n.cfg.Peers[p.name]
+		if p.group != 0 || founder && !n.fellow(p, Blank) {
+			return false
+		}
+	}
+	// A lone founder's group may have grown since, and would then be calling.
+	return len(n.cfg.Peers) > 1 || n.now >= graceTicks
+}
+
+// found starts the group of all founders. Their ids are durable, so each of them
+// arrives at the same group, whoever crashes on the way.
+func (n *Node) found() {
+	roster := Roster{At: founding}
+	group := uint64(0)
+	for name, address := range n.cfg.Peers {
+		id := n.state.ID
+		if p := n.peerNamed(name); p != nil {
+			id = p.stamp.ID
+		}
+		roster = roster.withSeat(Seat{Name: name, Address: address, Voter: id})
+		group ^= id
+	}
+	n.enter(group, roster)
+}
+
+// enter starts afresh in a group whose roster holds the wanted id.
+func (n *Node) enter(group uint64, roster Roster) {
+	n.cfg.Logger.Info("joining the group", "id", n.wantedID(), "founding", roster.At == founding)
+	n.moving = true
+	next := state{Group: group, ID: n.wantedID(), AdmittedAt: roster.At.Index, Boots: n.state.Boots}
+	reset := func(store *sharedStore, at checkpoint) {
+		n.state, n.newest = next, Roster{}
+		n.learnRoster(roster)
+		n.addWrite(write{reset: &at, store: store, then: func() {
+			n.writesAtBoot = 0
+			n.resume()
+		}})
+	}
+	if roster.At != founding {
+		reset(nil, checkpoint{})
+		return
+	}
+	next.Store, next.Term, next.Commit = n.newID(), founding.Term, founding.Index
+	n.addChore(func() error {
+		at := checkpoint{Applied: founding, Roster: roster}
+		store, err := n.buildStore(next.Store, at, func(Store) error { return nil })
+		if err == nil {
+			n.withStore(store, func() bool { reset(store, at); return true })
+		}
+		return err
+	})
+}
+
+// resume runs Raft on a disk that is now known to be sound.
+func (n *Node) resume() {
+	n.moving, n.condemned = false, nil
+	n.startRaft()
+	n.addChore(n.removeUnused)
+	n.greetAll()
+	n.recover()
+}

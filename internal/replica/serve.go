@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// ServeHTTP takes one stream from a peer.
+func (h *Host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	path := r.URL.Path
+	if path != controlPath && path != entriesPath && path != snapshotPath {
+		http.NotFound(w, r)
+		return
+	}
+	if r.Header.Get("Upgrade") != protocol {
+		http.Error(w, "this coordinator speaks "+protocol, http.StatusUpgradeRequired)
+		return
+	}
+	if !h.enter() {
+		http.Error(w, errStopped.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer h.busy.Done()
+	raw, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	conn := h.own(raw, buffered.Reader)
+	defer conn.Close()
+	const response = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
+	if _, err := fmt.Fprintf(conn, response, protocol); err != nil {
+		return
+	}
+	go conn.pulse()
+	if path == snapshotPath {
+		h.receiveSnapshot(conn)
+	} else if from := h.receiveMessages(conn); path == controlPath {
+		h.node.Lost(from)
+	}
+}
+
+// pulse ends when the connection does. A dead peer makes a write fail in the end.
+func (c *peerConn) pulse() {
+	defer c.Close()
+	for {
+		time.Sleep(pulseInterval)
+		if _, err := c.Write([]byte{pulseAlive}); err != nil {
+			return
+		}
+	}
+}
+
+// receiveMessages returns the sender's name, once the stream has ended.
+func (h *Host) receiveMessages(conn *peerConn) (from string) {
+	var buffer bytes.Buffer
+	for {
+		m, err := readMessage(conn.reader, &buffer)
+		if err != nil {
+			return from
+		}
+		from = m.From
+		h.node.Step(m)
+	}
+}
+
+func (h *Host) receiveSnapshot(conn *peerConn) {
+	if err := h.node.ReceiveSnapshot(impatientReader{conn}); err != nil {
+		h.cfg.Logger.Info("took no snapshot", "error", err)
+		return
+	}
+	_, _ = conn.Write([]byte{pulseStored}) // if this is lost, Raft's answer says the same
+}
+
+// An impatientReader gives up on a paused sender, so that another can take its place.
+type impatientReader struct{ conn *peerConn }
+
+func (r impatientReader) Read(data []byte) (int, error) {
+	const patience = 5 * linkTimeout
+	if err := r.conn.SetReadDeadline(time.Now().Add(patience)); err != nil {
+		return 0, err
+	}
+	return r.conn.reader.Read(data)
+}

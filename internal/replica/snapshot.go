@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
+)
+
+// A Snapshot is the whole store at one entry, on its way to a peer or a backup.
+type Snapshot struct {
+	prefix []byte // for a peer: the message that announces it, after its length
+	at     checkpoint
+	view   View
+	finish func(error)
+}
+
+// Stream writes the snapshot, which may take long.
+func (s *Snapshot) Stream(w io.Writer) error {
+	if _, err := w.Write(s.prefix); err != nil {
+		return err
+	}
+	return writeStream(w, s.at, machineReader{s.view})
+}
+
+// Finish says how the transfer ended, and frees the snapshot.
+func (s *Snapshot) Finish(err error) { s.finish(err) }
+
+// takeSnapshot runs on the machine lane, so the store holds nothing past its checkpoint.
+func (r *runner) takeSnapshot(finished func(error)) *Snapshot {
+	if r.checkpoint(); !r.sound || !r.store.acquire() {
+		return nil
+	}
+	n, store, view := r.n, r.store, r.store.View()
+	return &Snapshot{at: r.at, view: view, finish: func(err error) {
+		n.noteDamage(store, errors.Join(err, view.Close()))
+		store.release()
+		finished(err)
+	}}
+}
+
+// Backup passes done a snapshot with every entry that was committed before the call.
+func (n *Node) Backup(done func(*Snapshot, error)) {
+	n.Read(func(err error) {
+		var s *Snapshot
+		if err == nil {
+			if s = n.runner.takeSnapshot(func(error) {}); s == nil {
+				err = ErrNoStore
+			}
+		}
+		done(s, err)
+	})
+}
+
+func (n *Node) queueSnapshot(m *pb.Message) {
+	owner, term := n.raft, m.GetTerm()
+	current := func() bool { return n.raft == owner && n.state.Term == term }
+	finished := func(err error) {
+		status := raft.SnapshotFinish
+		if err != nil {
+			n.cfg.Logger.Warn("sending a snapshot failed", "error", err)
+			status = raft.SnapshotFailure
+		}
+		n.do(func() {
+			if current() {
+				n.raft.ReportSnapshot(m.GetTo(), status)
+			}
+		})
+	}
+	n.addTask(func() {
+		s := n.runner.takeSnapshot(finished)
+		if s == nil {
+			return
+		}
+		err := ErrNotLeader
+		n.do(func() {
+			if p := n.peerWithID(m.GetTo()); p != nil && current() {
+				envelope := n.envelope()
+				envelope.Raft, m.Snapshot = m, s.at.snapshot()
+				if s.prefix, err = appendSized(nil, envelope); err == nil {
+					n.env.SendSnapshot(p.address, s)
+				}
+			}
+		})
+		if err != nil {
+			s.Finish(err)
+		}
+	})
+}
+
+func appendSized(data []byte, m Message) ([]byte, error) {
+	start := len(data)
+	data, err := m.appendTo(append(data, 0, 0, 0, 0))
+	if err != nil {
+		return nil, err
+	}
+	binary.LittleEndian.PutUint32(data[start:], uint32(len(data)-start-4))
+	return data, nil
+}
+
+func readMessage(r io.Reader, buffer *bytes.Buffer) (Message, error) {
+	const maxMessageBytes = 4 * (messageBytes + MaxEntryBytes)
+	data, err := readSized(r, buffer, maxMessageBytes)
+	if err != nil {
+		return Message{}, err
+	}
+	return decodeMessage(data)
+}
+
+// A receivedSnapshot is a peer's store, built beside this member's own.
+type receivedSnapshot struct {
+	receiving bool
+	// store is on offer during one step of Raft, which takes it or leaves it.
+	store *sharedStore
+	at    checkpoint
+	// restored is the index of the last one that Raft took.
+	restored uint64
+}
+
+// ReceiveSnapshot stores what a peer's [Snapshot.Stream] wrote, and offers it to Raft.
+func (n *Node) ReceiveSnapshot(r io.Reader) error {
+	m, err := readMessage(r, new(bytes.Buffer))
+	if err != nil {
+		return err
+	}
+	var number uint64
+	n.do(func() {
+		if m.Raft.GetType() == pb.MsgSnap && !n.snapshot.receiving && n.accepts(m) {
+			n.snapshot.receiving, number = true, n.newID()
+		}
+	})
+	if number == 0 {
+		return errors.New("this coordinator takes no snapshot now")
+	}
+	defer n.do(func() { n.snapshot.receiving = false })
+
+	n.cfg.Logger.Info("receiving a snapshot", "from", m.From)
+	chunks, at, err := openStream(r)
+	if err != nil {
+		return fmt.Errorf("snapshot from %s: %w", m.From, err)
+	}
+	store, err := n.buildStore(number, at, chunks.copyTo)
+	if err != nil {
+		return fmt.Errorf("snapshot from %s: %w", m.From, err)
+	}
+	n.withStore(store, func() bool {
+		n.snapshot.store, n.snapshot.at = store, at
+		n.stepRaft(m)
+		n.advance()
+		taken := n.snapshot.store == nil
+		n.snapshot.store = nil
+		return taken
+	})
+	return nil
+}
+
+// withStore runs a step that may take over the caller's use of a store.
+func (n *Node) withStore(store *sharedStore, step func() (taken bool)) {
+	taken := false
+	n.do(func() { taken = n.stopped == nil && step() })
+	if !taken {
+		store.release()
+	}
+}
+
+// buildStore makes a durable store. It counts for nothing until the log names it.
+func (n *Node) buildStore(number uint64, at checkpoint, fill func(Store) error) (*sharedStore, error) {
+	store, err := n.openShared(number, true)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.cfg.fillStore(store, at, fill); err != nil {
+		store.release()
+		return nil, err
+	}
+	return store, nil
+}
+
+func (c Config) fillStore(store Store, at checkpoint, fill func(Store) error) error {
+	if err := fill(store); err != nil {
+		return err
+	}
+	if err := at.writeTo(store.NewBatch()); err != nil {
+		return err
+	}
+	if err := store.Flush(); err != nil {
+		return err
+	}
+	return wal.SyncDir(c.FS, c.Dir)
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A state is what a member stores with every batch of its log.
+type state struct {
+	Group uint64 // 0 while the disk is blank
+	ID    uint64
+	// AdmittedAt is the index of the first roster known to hold ID.
+	AdmittedAt uint64
+	Doubt      doubt
+	// Boots counts starts, and Writes the batches that promised something: a
+	// term, a vote or entries. Peers remember both, as a [Mark].
+	Boots, Writes uint64
+	Store         uint64 // names the store's folder, or is 0 for none
+
+	Term, Vote, Commit uint64
+}
+
+// A doubt is a reason not to trust a disk that reads well.
+type doubt uint64
+
+const (
+	noDoubt doubt = iota
+	doubtCopied
+	doubtOld
+)
+
+func (s state) hardState() *pb.HardState {
+	return &pb.HardState{Term: new(s.Term), Vote: new(s.Vote), Commit: new(s.Commit)}
+}
+
+// neverLed reports that the member has not voted or followed, so it has promised nothing.
+func (s state) neverLed() bool { return s.Term <= foundingTerm }
+
+// A Mark is how far a member's disk was last seen to have come.
+type Mark struct {
+	ID     uint64 `json:"id"`
+	Boot   uint64 `json:"boot"`
+	Nonce  uint64 `json:"nonce"` // drawn at that boot
+	Writes uint64 `json:"writes"`
+}
+
+// A Stamp is the sender's own Mark, on every message.
+type Stamp struct {
+	Mark
+	WritesAtBoot uint64
+}
+
+// behind reports that the stamp's boot did not start from all that was seen earlier.
+func (s Stamp) behind(seen Mark) bool {
+	return s.ID != 0 && s.ID == seen.ID && s.Nonce != seen.Nonce && (s.Boot <= seen.Boot || s.WritesAtBoot < seen.Writes)
+}
+
+func (s *state) words() []*uint64 {
+	return []*uint64{&s.Group, &s.ID, &s.AdmittedAt, (*uint64)(&s.Doubt), &s.Boots, &s.Writes, &s.Store, &s.Term, &s.Vote, &s.Commit}
+}
+
+func (m *Mark) words() []*uint64 { return []*uint64{&m.ID, &m.Boot, &m.Nonce, &m.Writes} }
+
+// encodeState lays out the state's words, then each mark's, as little-endian u64.
+func encodeState(s state, marks []Mark) []byte {
+	data := appendWords(make([]byte, 0, 256), s.words())
+	for _, m := range marks {
+		data = appendWords(data, m.words())
+	}
+	return data
+}
+
+func decodeState(data []byte) (s state, marks []Mark, err error) {
+	data, ok := readWords(data, s.words())
+	for ok && len(data) > 0 {
+		var m Mark
+		data, ok = readWords(data, m.words())
+		marks = append(marks, m)
+	}
+	if !ok {
+		return state{}, nil, fmt.Errorf("the log's state is %w", ErrDamaged)
+	}
+	return s, marks, nil
+}
+
+func appendWords(data []byte, words []*uint64) []byte {
+	for _, word := range words {
+		data = binary.LittleEndian.AppendUint64(data, *word)
+	}
+	return data
+}
+
+func readWords(data []byte, words []*uint64) (rest []byte, ok bool) {
+	if len(data) < 8*len(words) {
+		return nil, false
+	}
+	for i, word := range words {
+		*word = binary.LittleEndian.Uint64(data[8*i:])
+	}
+	return data[8*len(words):], true
+}

@@ -1,0 +1,187 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentSuffix = ".log"
+	temporaryName = "next.tmp"
+)
+
+// Found is what [Open] found.
+type Found struct {
+	// State is the last one stored, or nil if the log is new or damaged.
+	State []byte
+	// Copied says that the files are not the ones that were written, so they
+	// may be from an earlier time.
+	Copied bool
+	// Damage names the file that cannot be trusted. The log then reads as
+	// empty, and its files stay as they are until Reset.
+	Damage error
+}
+
+// Open reads and checks the whole log in dir, which it makes if need be.
+func Open(fs vfs.FS, dir string, limits Limits) (*Log, Found, error) {
+	l := &Log{fs: fs, dir: dir, limits: limits}
+	if err := l.checkFormat(); err != nil {
+		return nil, Found{}, err
+	}
+	numbers, err := l.list()
+	if err != nil || len(numbers) == 0 {
+		return l, Found{}, err
+	}
+	l.header.Number = numbers[len(numbers)-1]
+	found, err := l.replay(numbers)
+	if errors.Is(err, ErrDamaged) {
+		l.base, l.slots, l.segments = Position{}, nil, nil
+		return l, Found{Damage: err}, nil
+	}
+	return l, found, err
+}
+
+func (l *Log) list() ([]uint64, error) {
+	names, err := l.fs.List(l.dir)
+	var numbers []uint64
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isSegment && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (l *Log) replay(numbers []uint64) (Found, error) {
+	path := l.path(l.header.Number)
+	newest, err := l.headerOf(l.header.Number)
+	if err != nil {
+		return Found{}, err
+	}
+	l.base = newest.Base
+	var found Found
+	for number := newest.FirstSegment; number <= newest.Number; number++ {
+		if !slices.Contains(numbers, number) {
+			return Found{}, damaged(l.path(number), "it is missing")
+		}
+		if found.State, err = l.replaySegment(number); err != nil {
+			return Found{}, err
+		}
+	}
+	identity, err := l.identity(path)
+	if err != nil {
+		return Found{}, err
+	}
+	found.Copied = identity != newest.Identity
+
+	// A killed process leaves its last batch readable, but perhaps not durable.
+	file, err := l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return Found{}, err
+	}
+	return found, errors.Join(file.SyncData(), file.Close(), SyncDir(l.fs, l.dir))
+}
+
+func (l *Log) headerOf(number uint64) (header, error) {
+	data, err := l.readFile(l.path(number), headerBytes)
+	if err != nil {
+		return header{}, err
+	}
+	h, ok := readHeader(data)
+	if !ok || h.Number != number || h.FirstSegment > number {
+		return header{}, damaged(l.path(number), "its header is wrong")
+	}
+	return h, nil
+}
+
+func (l *Log) readFile(path string, limit int64) ([]byte, error) {
+	file, err := l.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, min(info.Size(), limit))
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+// replaySegment indexes a segment's whole batches, and returns the last state.
+func (l *Log) replaySegment(number uint64) ([]byte, error) {
+	const maxSegmentBytes = 1 << 32 // offsets have 32 bits
+	path := l.path(number)
+	h, err := l.headerOf(number)
+	if err != nil {
+		return nil, err
+	}
+	if n := len(l.segments); n > 0 && uint64(l.segments[n-1].bytes) != h.PreviousBytes {
+		return nil, damaged(l.path(number-1), "it ends at byte %d, not %d", l.segments[n-1].bytes, h.PreviousBytes)
+	}
+	data, err := l.readFile(path, maxSegmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	s := &segment{number: number, salt: h.salt()}
+	l.segments = append(l.segments, s)
+
+	var state []byte
+	var batch []placed
+	offset := headerBytes
+	for {
+		body, _, ok := readFrame(data[offset:], offset, s.salt)
+		if !ok {
+			break
+		}
+		size := frameHead + len(body)
+		if entry, ok := readEntry(body); ok {
+			batch = append(batch, placed{entry.GetIndex(), slot{entry.GetTerm(), s, uint32(offset), uint32(size), nil}})
+		} else if body[0] == kindState {
+			l.replayBatch(batch)
+			state, batch, s.bytes = body[1:], batch[:0], offset+size
+		} else if body[0] == kindContinued && number == l.header.Number {
+			return nil, damaged(l.path(number+1), "it is missing")
+		}
+		offset += size
+	}
+	if state == nil || wasSynced(data, offset, s.salt) {
+		return nil, damaged(path, "wrong checksum at byte %d", offset)
+	}
+	return slices.Clone(state), nil
+}
+
+type placed struct {
+	index uint64
+	slot  slot
+}
+
+// replayBatch skips entries after a gap. They followed compacted entries, and a
+// later batch replaces them.
+func (l *Log) replayBatch(batch []placed) {
+	for _, e := range batch {
+		if e.index <= l.base.Index {
+			l.slots = l.slots[:0] // it replaced whatever came after it
+		} else if e.index <= l.last()+1 {
+			l.put(e.index, e.slot)
+		}
+	}
+}
+
+// wasSynced looks past a bad frame for one that was written after it was synced.
+func wasSynced(data []byte, bad int, salt uint32) bool {
+	for offset := bad + 1; offset < len(data); offset++ {
+		if _, synced, ok := readFrame(data[offset:], offset, salt); ok && synced > bad {
+			return true
+		}
+	}
+	return false
+}
