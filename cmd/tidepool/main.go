@@ -21,7 +21,7 @@ func newRoot() *cobra.Command {
 	addGroup(root, "Analysts", newEstimateCommand(), newSubmitCommand(), newStatusCommand(), newWaitCommand(), newOutputsCommand(),
 		newSealCommand(), newExportCommand(), newJobCommand(), newWebCommand(), newCACommand())
 
-	addGroup(root, "Flood studies")
+	addGroup(root, "Flood studies", newDemoCommand(), newFloodCommand())
 
 	addGroup(root, "Without a pool", newRunCommand(), newReplayCommand(), newAuditCommand(), newInspectCommand(), newShardCommand())
 

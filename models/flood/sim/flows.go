@@ -9,7 +9,7 @@ import (
 // The ladder's default ends. Most years lie above the first, and the second has
 // room for scenarios with larger flows.
 const (
-	lowestPeriod  = 1.25
+	lowestPeriod  = 1.05
 	highestPeriod = 100_000
 	headroom      = 1.25
 )

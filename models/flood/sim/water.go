@@ -75,10 +75,15 @@ func (w *Interpolated) ramps(band, buildings int) []ramp {
 		low, high := w.value(upper-1, 1+i), w.value(upper, 1+i)
 		switch {
 		case low == 0 && high == 0:
-		case band == upper:
-			ramps = append(ramps, ramp{i, low, (high - low) / width})
-		default:
+		case band > upper:
 			ramps = append(ramps, ramp{i, high, max(high-low, 0) / width})
+		case low == 0 && upper+1 < len(w.flows):
+			// The water arrives somewhere in this band. Its rise over the next one
+			// says where; taking the band's start would overstate the loss.
+			rise := max((w.value(upper+1, 1+i)-high)/(w.flows[upper+1]-w.flows[upper]), high/width)
+			ramps = append(ramps, ramp{i, high - rise*width, rise})
+		default:
+			ramps = append(ramps, ramp{i, low, (high - low) / width})
 		}
 	}
 	return ramps

@@ -10,8 +10,8 @@ const WorstYearsLength = 3
 
 // Water says how deep a flow stands at each building.
 type Water interface {
-	// Fill sets the depth above each building's ground. It reports false, and may
-	// set nothing, if all are dry.
+	// Fill sets the depth above each building's ground, which is zero or less if
+	// it is dry. It may instead report false if all are.
 	Fill(flow float64, depths []float64) bool
 }
 

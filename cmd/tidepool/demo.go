@@ -1,0 +1,167 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/muncie"
+	"github.com/tidepool-compute/tidepool/models/flood/report"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/replay"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+const (
+	// A new pool runs each shard three times, and the replay once more. At this
+	// size that is quick on two cores.
+	demoYears, demoSizes = 100_000, 16
+	// A new pool needs three owners. More than twelve would add only start-up time.
+	fewestDemoAgents, mostDemoAgents = 3, 12
+)
+
+// demoResult has the hashes of the years job, whose contract names the flows job's result.
+type demoResult struct {
+	*flood.Results
+	Note       string        `json:"note"`
+	Processes  int           `json:"processes"`
+	ResultHash contract.Hash `json:"result_hash"`
+	ReplayHash contract.Hash `json:"replay_hash"`
+	Report     string        `json:"report,omitempty"`
+}
+
+func newDemoCommand() *cobra.Command {
+	var keep string
+	cmd := &cobra.Command{
+		Use: "demo", Short: "Start a pool on this machine, run a flood study on it, and replay the result",
+		Example: "  tidepool demo\n  tidepool demo -o muncie", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			scratch, err := os.MkdirTemp("", "tidepool-demo-")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(scratch)
+			d := &demo{cmd: cmd, began: time.Now(), poolDir: filepath.Join(scratch, "pool"), dir: cmp.Or(keep, scratch)}
+			if err := d.run(); err != nil {
+				return err
+			}
+			if keep != "" {
+				d.result.Report = filepath.Join(d.resultsDir(), report.PageFile)
+			}
+			return cli.Print(cmd, d.result, d.result.write)
+		},
+	}
+	cmd.Flags().StringVarP(&keep, "output", "o", "", "keep the study, its report and its exports in this folder")
+	return cmd
+}
+
+type demo struct {
+	cmd          *cobra.Command
+	began        time.Time
+	poolDir, dir string
+	result       demoResult
+}
+
+func (d *demo) resultsDir() string { return filepath.Join(d.dir, "demo-results") }
+
+func (d *demo) exportPath(job flood.JobRecord) string {
+	return filepath.Join(d.resultsDir(), job.Label+".tidepool")
+}
+
+func (d *demo) say(format string, args ...any) {
+	d.cmd.PrintErrf("%5.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (d *demo) run() error {
+	if err := muncie.Write(d.dir); err != nil {
+		return err
+	}
+	s, err := study.Load(filepath.Join(d.dir, muncie.StudyFile), func(f *study.File) {
+		d.result.Note = fmt.Sprintf("The demo solves %d flood sizes and simulates %s years; the full study has %d and %s. "+
+			"Its data is a teaching example, not Muncie's real risk.", demoSizes, count(demoYears), f.Flows.Sizes, count(int(f.Years)))
+		f.Years, f.Flows.Sizes = demoYears, demoSizes
+	})
+	if err != nil {
+		return err
+	}
+	if err := d.runOnPool(s); err != nil {
+		return err
+	}
+	for _, job := range d.result.Jobs() {
+		d.say("replaying %s from its export, with the pool stopped", job.Label)
+		bar := cli.NewProgress(d.cmd.ErrOrStderr(), job.Label)
+		hash, err := replay.File(d.cmd.Context(), d.exportPath(job), sandbox.DefaultEngine, func(done uint64) { bar.Set(done, job.Shards, "") })
+		bar.Close()
+		if err != nil {
+			return fmt.Errorf("replaying %s: %w", job.Label, err)
+		}
+		if hash != job.ResultHash {
+			return fmt.Errorf("the pool sealed %s as %v, but it replays as %v", job.Label, job.ResultHash, hash)
+		}
+		d.result.ResultHash, d.result.ReplayHash = job.ResultHash, hash
+	}
+	d.say("both jobs replay to the hashes that the pool sealed")
+	return nil
+}
+
+// runOnPool starts a pool, runs the study, exports its jobs and stops the pool.
+func (d *demo) runOnPool(s *study.Study) (err error) {
+	// Nothing restarts a node here, so without this the demo could wait for ever.
+	ctx, abandon := context.WithCancelCause(d.cmd.Context())
+	defer abandon(nil)
+	defer func() { err = cmp.Or(context.Cause(ctx), err) }()
+
+	agents := min(max(runtime.GOMAXPROCS(0), fewestDemoAgents), mostDemoAgents)
+	d.say("starting 3 coordinators, a gateway and %d agents, each its own process", agents)
+	nodes, err := launch.Start(ctx, launch.Options{
+		Dir: d.poolDir, Coordinators: 3, Gateways: 1, Agents: agents,
+		OnExit: func(node launch.Node, err error) {
+			abandon(fmt.Errorf("%s %s ended early: %w", node.Role, node.Name, err))
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer nodes.Stop()
+	d.result.Processes = len(nodes.Nodes)
+	pool, err := client.New(nodes.Analyst)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+
+	d.say("running the study: one job solves the floods, and the next simulates the years")
+	bars := &jobBars{out: d.cmd.ErrOrStderr()}
+	defer bars.close()
+	if d.result.Results, err = flood.Run(ctx, s, d.resultsDir(), flood.Pool{Client: pool, Progress: bars.set}); err != nil {
+		return err
+	}
+	for _, job := range d.result.Jobs() {
+		d.say("exporting %s: %s shards, sealed after %s runs", job.Label, count(job.Shards), count(job.Runs))
+		if _, err := saveFile(d.exportPath(job), 0o644, func(w io.Writer) error { return pool.Export(ctx, job.ID, w) }); err != nil {
+			return err
+		}
+	}
+	return report.Write(d.resultsDir(), d.result.Results)
+}
+
+func (r demoResult) write(w io.Writer) {
+	fmt.Fprintln(w)
+	writeLosses(w, r.Results)
+	writeField(w, "result hash", r.ResultHash.String())
+	writeField(w, "replay hash", r.ReplayHash.String())
+	writeField(w, "report", r.Report)
+	fmt.Fprintf(w, "\n%s\nNext: tidepool flood init muncie\n", r.Note)
+}

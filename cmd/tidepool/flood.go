@@ -1,0 +1,172 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/muncie"
+	"github.com/tidepool-compute/tidepool/models/flood/report"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+func newFloodCommand() *cobra.Command {
+	return parentCommand("flood", "From terrain, buildings and a gauge record to a flood report",
+		newFloodInitCommand(), newFloodCheckCommand(), newFloodRunCommand(), newFloodJobsCommand())
+}
+
+func newFloodInitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "init DIR", Short: "Write a starting study: the White River at Muncie, with its data",
+		Example: "  tidepool flood init muncie\n  tidepool flood run muncie/study.toml --local",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := muncie.Write(args[0]); err != nil {
+				return err
+			}
+			path := filepath.Join(args[0], muncie.StudyFile)
+			return cli.Print(cmd, map[string]string{"study": path}, func(w io.Writer) {
+				fmt.Fprintf(w, "wrote the study and its data; next: tidepool flood run %s --local\n", cli.Line(study.ShellQuote(path)))
+			})
+		},
+	}
+}
+
+func newFloodCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "check STUDY.toml", Short: "Read a study's files, and say what they hold or what is wrong",
+		Example: "  tidepool flood check muncie/study.toml",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := study.Load(args[0], nil)
+			if err != nil {
+				return err
+			}
+			facts := report.Describe(s)
+			return cli.Print(cmd, map[string]any{"name": s.Name, "facts": facts}, func(w io.Writer) {
+				writeField(w, "Study", s.Name)
+				for _, fact := range facts {
+					writeField(w, fact.Topic, fact.Text)
+				}
+			})
+		},
+	}
+}
+
+// A studyRun is a loaded study, and where to compute it and keep its results.
+type studyRun struct {
+	study  *study.Study
+	dir    string
+	runner flood.Runner
+	pool   *client.Client // nil for a local run
+}
+
+// studyCommand makes a command that computes some of a study.
+func studyCommand(name, short, example string, action func(*cobra.Command, studyRun) error) *cobra.Command {
+	var local bool
+	var dir string
+	var years int64
+	cmd := &cobra.Command{Use: name + " STUDY.toml", Short: short, Example: example, Args: cobra.ExactArgs(1)}
+	cmd.Flags().BoolVar(&local, "local", false, "compute on this machine's cores, with no pool")
+	cmd.Flags().StringVarP(&dir, "output", "o", "", "the results folder (default: STUDY-results)")
+	cmd.Flags().Int64Var(&years, "years", 0, "simulate this many years (default: as the study says)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		run := studyRun{dir: cmp.Or(dir, strings.TrimSuffix(args[0], filepath.Ext(args[0]))+"-results")}
+		if run.study, err = study.Load(args[0], func(f *study.File) { f.Years = cmp.Or(years, f.Years) }); err != nil {
+			return err
+		}
+		bars := &jobBars{out: cmd.ErrOrStderr()}
+		defer bars.close()
+		if run.runner = (flood.Local{Progress: bars.set}); !local {
+			if run.pool, err = connect(); err != nil {
+				return fmt.Errorf("%w; or add --local to compute on this machine", err)
+			}
+			defer run.pool.Close()
+			run.runner = flood.Pool{Client: run.pool, Progress: bars.set}
+		}
+		return action(cmd, run)
+	}
+	return cmd
+}
+
+func newFloodRunCommand() *cobra.Command {
+	return studyCommand("run", "Run a study and its scenarios, and write the tables, maps and report",
+		"  tidepool flood run muncie/study.toml\n  tidepool flood run muncie/study.toml --local --years 10000",
+		func(cmd *cobra.Command, run studyRun) error {
+			results, err := run.compute(cmd)
+			if err != nil {
+				return err
+			}
+			page := filepath.Join(run.dir, report.PageFile)
+			return cli.Print(cmd, struct {
+				*flood.Results
+				Report string `json:"report"`
+			}{results, page}, func(w io.Writer) {
+				writeLosses(w, results)
+				for _, job := range results.Jobs() {
+					writeJobHash(w, job)
+				}
+				writeField(w, "NOT SEALED", report.Caveat(results))
+				writeField(w, "report", page)
+			})
+		})
+}
+
+// compute runs the study, writes its results, and shows the pool its report.
+func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
+	results, err := flood.Run(cmd.Context(), run.study, run.dir, run.runner)
+	if err != nil {
+		return nil, err
+	}
+	if err := report.Write(run.dir, results); err != nil || run.pool == nil {
+		return results, err
+	}
+	page, err := os.ReadFile(filepath.Join(run.dir, report.PageFile))
+	for _, scenario := range results.Scenarios {
+		if err == nil {
+			_, err = run.pool.AttachReport(cmd.Context(), scenario.YearsJob().ID, page)
+		}
+	}
+	if err != nil { // the results are whole without it
+		cmd.PrintErrf("warning: the pool's web page will not show the report: %s\n", cli.Line(err.Error()))
+	}
+	return results, nil
+}
+
+func newFloodJobsCommand() *cobra.Command {
+	return studyCommand("jobs", "Write a study's years as plain job folders, solving only its floods",
+		"  tidepool flood jobs muncie/study.toml --local\n  tidepool submit muncie/study-results/jobs/baseline-years/job.toml",
+		func(cmd *cobra.Command, run studyRun) error {
+			plan, err := flood.Prepare(cmd.Context(), run.study, run.dir, run.runner)
+			if err != nil {
+				return err
+			}
+			paths := func(jobs []*flood.Job) []string {
+				list := []string{}
+				for _, job := range jobs {
+					if !slices.Contains(list, job.Path) {
+						list = append(list, job.Path)
+					}
+				}
+				return list
+			}
+			solved, years := paths(plan.Flows), paths(plan.Years)
+			return cli.Print(cmd, map[string][]string{"flows_jobs": solved, "years_jobs": years}, func(w io.Writer) {
+				for _, path := range solved {
+					writeField(w, "solved", path)
+				}
+				for _, path := range years {
+					writeField(w, "ready to run", path)
+				}
+			})
+		})
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/report"
+)
+
+// writeLosses writes a study's losses, with a column for each scenario.
+func writeLosses(w io.Writer, results *flood.Results) {
+	fmt.Fprintf(w, "%s: %s years\n\n", cli.Line(results.Name), count(results.Years))
+	money := report.Money(results.Currency)
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', tabwriter.AlignRight)
+	row := func(label string, cell func(flood.Scenario) string) {
+		fmt.Fprint(table, label)
+		for _, scenario := range results.Scenarios {
+			fmt.Fprint(table, "\t", cli.Line(cell(scenario)))
+		}
+		fmt.Fprintln(table, "\t")
+	}
+	row("", func(s flood.Scenario) string { return s.Name })
+	row("average annual loss", func(s flood.Scenario) string { return money.Exact(s.AverageAnnualLoss) })
+	row("its standard error", func(s flood.Scenario) string { return money.Exact(s.StandardError) })
+	for i, loss := range results.Scenarios[0].Losses {
+		row(count(loss.ReturnPeriod)+"-year loss", func(s flood.Scenario) string { return money.Exact(s.Losses[i].Loss) })
+	}
+	table.Flush()
+	for _, s := range results.Scenarios[1:] {
+		d := s.Difference
+		fmt.Fprint(w, "\n", cli.Line(fmt.Sprintf("%s changes the average annual loss by %s (95%% confidence: %s to %s)",
+			s.Name, money.Exact(d.Mean), money.Exact(d.Low), money.Exact(d.High))))
+	}
+	if len(results.Scenarios) > 1 {
+		fmt.Fprintln(w)
+	}
+	fmt.Fprintln(w)
+}
+
+func writeJobHash(w io.Writer, job flood.JobRecord) {
+	fmt.Fprint(w, job.Label)
+	if job.ID != client.LocalID {
+		fmt.Fprintf(w, " (job %s, %s)", cli.Line(job.ID), cli.Line(string(job.State)))
+	}
+	fmt.Fprintln(w)
+	if job.State == client.Sealed {
+		writeField(w, "  result hash", job.ResultHash.String())
+	}
+}
+
+// jobBars shows a progress bar for whichever job is being computed.
+type jobBars struct {
+	out io.Writer
+	job *flood.Job
+	bar *cli.Progress
+}
+
+func (b *jobBars) set(job *flood.Job, done uint64, waiting string) {
+	if job != b.job {
+		b.close()
+		b.job, b.bar = job, cli.NewProgress(b.out, job.Label)
+	}
+	b.bar.Set(done, job.File.Contract.Shards, cli.Line(waiting))
+	if done == job.File.Contract.Shards {
+		b.close()
+	}
+}
+
+func (b *jobBars) close() {
+	if b.bar != nil {
+		b.bar.Close()
+	}
+}

@@ -1,0 +1,134 @@
+package flood
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/ord"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+const scenarios = `
+[[scenario]]
+name = "levee"
+[[scenario.levee]]
+line = [[50, 550], [1550, 550]]
+raise = 1
+[[scenario]]
+name = "wetter"
+flow_factor = 1.02
+`
+
+func run(t *testing.T, s *study.Study, dir string, progress Progress) *Results {
+	t.Helper()
+	results, err := Run(t.Context(), s, dir, Local{progress})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return results
+}
+
+func TestScenariosAreComparedYearByYear(t *testing.T) {
+	results := run(t, load(t, brook.New().Append("study.toml", scenarios), nil), t.TempDir(), nil)
+	baseline, levee, wetter := results.Scenarios[0], results.Scenarios[1], results.Scenarios[2]
+
+	want := ord.MomentsOf(baseline.yearLoss)
+	if math.Abs(baseline.AverageAnnualLoss/want.Mean-1) > 1e-12 || math.Abs(baseline.StandardError/(want.SD/math.Sqrt(2000))-1) > 1e-12 {
+		t.Errorf("the sums give %v ± %v, but the years %+v", baseline.AverageAnnualLoss, baseline.StandardError, want)
+	}
+	if worst := baseline.WorstYears[0]; worst.Loss != baseline.Ranking[0] || worst.Loss != baseline.yearLoss[worst.Year] {
+		t.Errorf("the worst year is %+v, but the ranking starts with %v", worst, baseline.Ranking[0])
+	}
+	if levee.Difference.High >= 0 {
+		t.Errorf("the levee changed the loss by %+v", levee.Difference)
+	}
+	unpaired := math.Hypot(baseline.StandardError, wetter.StandardError)
+	if d := wetter.Difference; d.Low <= 0 || d.StandardError > unpaired/10 {
+		t.Errorf("2%% more flow changed the loss by %+v; unpaired, the error is %v", d, unpaired)
+	}
+
+	var labels []string
+	for _, job := range results.Jobs() {
+		labels = append(labels, job.Label)
+	}
+	if !slices.Equal(labels, []string{"baseline-flows", "baseline-years", "levee-flows", "levee-years", "wetter-years"}) || results.Sealed {
+		t.Errorf("jobs %v; sealed: %v", labels, results.Sealed)
+	}
+}
+
+func TestYearsReadTheFlowsJobsOutput(t *testing.T) {
+	plan, err := Prepare(t.Context(), load(t, brook.New(), nil), t.TempDir(), Local{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	table := plan.Flows[0].Result.Outputs[sim.DepthsOutput]
+	if table.Rows() != 32 || plan.Years[0].Record().Depths != contract.HashOf(tableBytes(table)) {
+		t.Errorf("a table of %d rows is not the input %v", table.Rows(), plan.Years[0].Record().Depths)
+	}
+}
+
+func TestNeitherShardsNorCoresChangeTheLosses(t *testing.T) {
+	dir := t.TempDir()
+	sharded := func(yearsPerShard int64) Scenario {
+		return run(t, load(t, brook.New(), func(f *study.File) { f.Years, f.YearsPerShard = 300, yearsPerShard }), dir, nil).Scenarios[0]
+	}
+	whole, single := sharded(300), sharded(1)
+	if !slices.Equal(whole.yearLoss, single.yearLoss) || !slices.Equal(whole.BuildingLoss, single.BuildingLoss) ||
+		!slices.Equal(whole.WetChance, single.WetChance) || !slices.Equal(whole.WorstYears, single.WorstYears) {
+		t.Error("one shard and 300 give different losses")
+	}
+	if err := os.Remove(filepath.Join(dir, jobsFolder, "baseline-years", localNote)); err != nil {
+		t.Fatal(err)
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	if !reflect.DeepEqual(sharded(1), single) {
+		t.Error("one core gives other results")
+	}
+}
+
+func TestFullModeAgreesWithFastMode(t *testing.T) {
+	inMode := func(mode string) *Results {
+		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, 200 }), t.TempDir(), nil)
+	}
+	fast, full := inMode("fast").Scenarios[0], inMode("full").Scenarios[0]
+	if len(full.Jobs) != 1 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
+		t.Errorf("fast mode loses %v; full mode %v, in %d jobs", fast.AverageAnnualLoss, full.AverageAnnualLoss, len(full.Jobs))
+	}
+	for cell, chance := range full.WetChance {
+		if math.Abs(fast.WetChance[cell]-chance) > 0.05 {
+			t.Errorf("cell %d is wet in %v of years, but %v in fast mode", cell, chance, fast.WetChance[cell])
+		}
+	}
+}
+
+func TestOnlyChangedOrDamagedJobsRunAgain(t *testing.T) {
+	dir := t.TempDir()
+	computed := func(site brook.Site) (labels []string) {
+		run(t, load(t, site, nil), dir, func(job *Job, _ uint64, _ string) { labels = append(labels, job.Label) })
+		return slices.Compact(labels)
+	}
+	computed(brook.New())
+	if got := computed(brook.New().Replace("study.toml", "seed = 7", "seed = 8")); !slices.Equal(got, []string{"baseline-years"}) {
+		t.Errorf("a new seed ran %v", got)
+	}
+	note := filepath.Join(dir, jobsFolder, "baseline-flows", localNote)
+	data, err := os.ReadFile(note)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data[100] ^= 1
+	if err := os.WriteFile(note, data, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if got := computed(brook.New().Replace("study.toml", "seed = 7", "seed = 8")); !slices.Equal(got, []string{"baseline-flows"}) {
+		t.Errorf("a flipped bit ran %v", got)
+	}
+}

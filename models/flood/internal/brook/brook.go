@@ -1,0 +1,110 @@
+// Package brook makes a study so small that tests can flood it in milliseconds.
+package brook
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+const columns, rows, cellSize = 16, 9, 100
+
+// Site is the text of each of a study's files, by name.
+type Site map[string]string
+
+// New returns a valley in metres that falls to the east, with a building on each
+// of twelve cells of its north bank.
+func New() Site { return inUnits("m", 1, "m3/s", 1) }
+
+// InFeet returns the same study in feet and cubic feet a second.
+func InFeet() Site { return inUnits("ft", 0.3048, "cfs", 0.028316846592) }
+
+func inUnits(length string, metres float64, flow string, cumecs float64) Site {
+	bed := func(column, row int) float64 {
+		across := math.Abs(float64(row - rows/2))
+		return (102 - 0.1*float64(column) + min(across, 1) + 0.3*across) / metres
+	}
+	size := cellSize / metres
+	terrain := fmt.Appendf(nil, "ncols %d\nnrows %d\nxllcorner 0\nyllcorner 0\ncellsize %v\n", columns, rows, size)
+	for row := range rows {
+		for column := range columns {
+			terrain = fmt.Appendf(terrain, "%v ", bed(column, row))
+		}
+		terrain = append(terrain, '\n')
+	}
+	buildings := fmt.Appendf(nil, "id,x_%[1]s,y_%[1]s,ground_%[1]s,occtype,found_ht,val_struct,val_cont\n", length)
+	for i := range 12 {
+		column, row := 3+i, 2+i%2
+		buildings = fmt.Appendf(buildings, "%d,%v,%v,%v,%s,%v,%d.25,50000\n", 100+i,
+			(float64(column)+0.5)*size, (rows-float64(row)-0.5)*size, bed(column, row), []string{"HOME", "HOME", "SHOP"}[i%3], 0.25/metres, 100000+1000*i)
+	}
+	curves := fmt.Appendf(nil, "occtype,part,depth_%s,damage_pct,dist,sd_pct,min_pct,max_pct\n", length)
+	for _, part := range []string{"structure", "contents"} {
+		for i, percent := range []int{0, 10, 40, 60} {
+			depth := (float64(i) - 1) / metres
+			curves = fmt.Appendf(curves, "HOME,%s,%v,%d,normal,%d,,\n", part, depth, percent, i)
+			curves = fmt.Appendf(curves, "SHOP,%s,%v,%d,triangular,,%d,%d\n", part, depth, percent, percent/2, percent*3/2)
+		}
+	}
+	return Site{
+		"terrain.asc": string(terrain), "buildings.csv": string(buildings), "curves.csv": string(curves),
+		"occupancy.csv": fmt.Sprintf("occtype,first_floor_sd_%s,value_minus_pct,value_plus_pct\nHOME,%[2]v,30,30\nSHOP,%[2]v,20,40\n", length, 0.15/metres),
+		"study.toml":    fmt.Sprintf(studyFile, length, flow, 2.2-math.Log10(cumecs), 4*size, 5*size),
+	}
+}
+
+const studyFile = `seed = 7
+years = 2000
+[terrain]
+file = "terrain.asc"
+unit = %[1]q
+[buildings]
+file = "buildings.csv"
+height_unit = %[1]q
+curves = "curves.csv"
+occupancy = "occupancy.csv"
+[flows]
+unit = %[2]q
+log_mean = %[3]v
+log_sd = 0.25
+log_skew = -0.3
+[hydraulics]
+duration_hours = 3
+[inflow]
+edge = "west"
+from = %[4]v
+to = %[5]v
+[[outflow]]
+edge = "east"
+slope = 0.001
+`
+
+// Replace changes the first occurrence of old in a file, which must have one.
+func (s Site) Replace(file, old, with string) Site {
+	if !strings.Contains(s[file], old) {
+		panic(fmt.Sprintf("%s has no %q", file, old))
+	}
+	s[file] = strings.Replace(s[file], old, with, 1)
+	return s
+}
+
+// Append adds to the end of a file, or makes it.
+func (s Site) Append(file, text string) Site {
+	s[file] += text
+	return s
+}
+
+// Write saves the files in a new folder, and returns the study file's path.
+func (s Site) Write(t testing.TB) string {
+	t.Helper()
+	dir := t.TempDir()
+	for name, text := range s {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return filepath.Join(dir, "study.toml")
+}

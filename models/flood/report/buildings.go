@@ -1,0 +1,83 @@
+package report
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/models/flood/table"
+)
+
+// buildingLoss is one building's results.
+type buildingLoss struct {
+	ID        string  `json:"id"`
+	Occupancy string  `json:"occtype"`
+	Value     float64 `json:"value"`
+	Loss      float64 `json:"average_annual_loss"`
+	Chance    float64 `json:"annual_chance_of_loss"`
+	Change    float64 `json:"change_from_baseline"`
+}
+
+func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLoss {
+	toCents := func(amount float64) float64 { return math.Round(100*amount)/100 + 0 } // never -0
+	b, loss := results.Study.Buildings[i], scenario.BuildingLoss[i]
+	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value), toCents(loss), scenario.BuildingChance[i], toCents(loss - results.Scenarios[0].BuildingLoss[i])}
+}
+
+func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scenario) error {
+	unit := results.Study.Length.Name
+	rows := [][]string{{"id", "occtype", "x_" + unit, "y_" + unit, "value", "average_annual_loss", "annual_chance_of_loss", "change_from_baseline"}}
+	for i, b := range results.Study.Buildings {
+		loss := lossOf(results, scenario, i)
+		row := []string{table.SafeText(loss.ID), table.SafeText(loss.Occupancy)}
+		for _, number := range []float64{b.X, b.Y, loss.Value, loss.Loss, loss.Chance, loss.Change} {
+			row = append(row, strconv.FormatFloat(number, 'f', -1, 64))
+		}
+		rows = append(rows, row)
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}
+
+// writeBuildingsGeoJSON uses longitude and latitude if every building has them.
+// Otherwise it uses the terrain's coordinates, and names their system in the way
+// of GeoJSON's 2008 edition, which GIS programs still read.
+func writeBuildingsGeoJSON(w io.Writer, results *flood.Results, scenario *flood.Scenario) error {
+	type point struct {
+		Type        string     `json:"type"`
+		Coordinates [2]float64 `json:"coordinates"`
+	}
+	type feature struct {
+		Type       string       `json:"type"`
+		Geometry   point        `json:"geometry"`
+		Properties buildingLoss `json:"properties"`
+	}
+	s := results.Study
+	projected := slices.ContainsFunc(s.Buildings, func(b study.Building) bool { return math.IsNaN(b.Longitude + b.Latitude) })
+	features := make([]feature, len(s.Buildings))
+	for i, b := range s.Buildings {
+		at := [2]float64{b.Longitude, b.Latitude}
+		if projected {
+			at = [2]float64{b.X, b.Y}
+		}
+		features[i] = feature{"Feature", point{"Point", at}, lossOf(results, scenario, i)}
+	}
+	collection := struct {
+		Type     string    `json:"type"`
+		CRS      any       `json:"crs,omitempty"`
+		Features []feature `json:"features"`
+	}{Type: "FeatureCollection", Features: features}
+	if projected {
+		collection.CRS = json.RawMessage("null") // which says that no system may be assumed
+		if s.CRS != "" {
+			name := "urn:ogc:def:crs:" + strings.Replace(s.CRS, ":", "::", 1)
+			collection.CRS = map[string]any{"type": "name", "properties": map[string]string{"name": name}}
+		}
+	}
+	return json.NewEncoder(w).Encode(collection)
+}

@@ -1,0 +1,70 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// Fact is one thing that a study's results rest on.
+type Fact struct {
+	Topic string `json:"topic"`
+	Text  string `json:"text"`
+}
+
+// Describe puts a study into words.
+func Describe(s *study.Study) []Fact {
+	var value float64
+	for _, b := range s.Buildings {
+		value += b.Value
+	}
+	uncertainty := "None: central curves, floors and values."
+	if s.UncertaintyIncluded {
+		uncertainty = "Drawn afresh for each building and year, as the curves and occupancy types state it."
+	}
+	facts := []Fact{
+		{"Years", fmt.Sprintf("%s, in shards of %s, from the seed %s.", count(s.Years), count(s.YearsPerShard), s.Seed)},
+		{"Peak flow", describePeaks(s)},
+		{"Terrain", strings.TrimSpace(fmt.Sprintf("%d × %d cells of %v %s. %s", s.Frame.Columns, s.Frame.Rows, s.Frame.CellSize, s.Length.Name, s.CRS))},
+		{"Water", describeWater(s)},
+		{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
+		{"Uncertainty", uncertainty},
+	}
+	for _, scenario := range s.Scenarios[1:] {
+		facts = append(facts, Fact{"Scenario", scenario.Name + ": " + strings.Join(scenario.Changes, "; ") + "."})
+	}
+	return facts
+}
+
+func flowText(s *study.Study, si float64) string { return whole(si/s.Flow.SI) + " " + s.Flow.Name }
+
+func describePeaks(s *study.Study) string {
+	gauge := &s.Ladder.Gauge
+	fit := gauge.Fitted()
+	text := fmt.Sprintf("Log-Pearson III (log mean %.4f, deviation %.4f, skew %.4f)", fit.Location, fit.Scale, fit.Shape)
+	if fit.Family == chance.GEV {
+		text = fmt.Sprintf("GEV (location %.6g, scale %.6g, shape %.4f)", fit.Location, fit.Scale, fit.Shape)
+	}
+	if len(gauge.Record) > 0 {
+		text += fmt.Sprintf(", fitted to %d annual peaks in cfs", len(gauge.Record))
+	}
+	return fmt.Sprintf("%s. The 100-year flow is %s.", text, flowText(s, gauge.Unit*fit.Flow(100)))
+}
+
+func describeWater(s *study.Study) string {
+	baseline := &s.Scenarios[0]
+	river := &baseline.Site.River
+	text := fmt.Sprintf("Local-inertial solver with Manning's n of %v, read after %v hours. Inflow cells: %d; outflow cells: %d. ",
+		river.Settings.Manning, river.Seconds/3600, len(river.Inlets), len(river.Outlets))
+	switch {
+	case s.Mode == sim.Fast:
+		return text + fmt.Sprintf("%d floods from %s to %s are solved, and each year's depths interpolated between them.",
+			s.Ladder.Rungs, flowText(s, s.Ladder.Flow(0)), flowText(s, s.Ladder.Flow(s.Ladder.Rungs-1)))
+	case baseline.Peaks.DryBelow > 0:
+		return text + fmt.Sprintf("Each year of %s or more is solved; the others count as dry, also on maps.", flowText(s, baseline.Peaks.DryBelow))
+	}
+	return text + "Every year is solved."
+}

@@ -1,0 +1,81 @@
+package report
+
+import (
+	_ "embed" // for the page
+	"fmt"
+	"html/template"
+	"io"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/models/flood"
+)
+
+// listedBuildings is as many as the worst years beside them.
+const listedBuildings = 10
+
+var (
+	//go:embed page.html
+	pageSource string
+	//go:embed page.css
+	pageStyle string
+)
+
+// page is what the template reads.
+type page struct {
+	*flood.Results
+	Money     Money
+	Style     template.CSS
+	Baseline  *flood.Scenario
+	Chart     chart
+	Maps      maps
+	Costliest []buildingLoss
+	Method    []Fact
+	Caveat    string
+}
+
+func writePage(w io.Writer, results *flood.Results) error {
+	p := page{
+		Results: results, Money: Money(results.Currency), Style: template.CSS(pageStyle), Baseline: &results.Scenarios[0],
+		Chart: newChart(results), Maps: newMaps(results), Method: Describe(results.Study), Caveat: Caveat(results),
+	}
+	for _, i := range byLoss(p.Baseline.BuildingLoss, listedBuildings) {
+		if p.Baseline.BuildingLoss[i] > 0 {
+			p.Costliest = append(p.Costliest, lossOf(results, p.Baseline, i))
+		}
+	}
+	parsed, err := template.New("page").Funcs(template.FuncMap{
+		"count": count, "whole": whole, "percent": percent, "join": strings.Join, "verdict": p.verdict,
+	}).Parse(pageSource)
+	if err != nil {
+		return err
+	}
+	return parsed.Execute(w, p)
+}
+
+// Caveat says why results are not sealed, or nothing if they are.
+func Caveat(results *flood.Results) string {
+	caveat := ""
+	for _, job := range results.Jobs() {
+		switch {
+		case job.Dispute != nil:
+			return fmt.Sprintf("Job %s is disputed: %v. Do not rely on these results until a replay confirms them.", job.ID, job.Dispute)
+		case job.ID == client.LocalID:
+			caveat = "One machine computed these results, and no other has checked them. A pool would seal the same hashes."
+		case job.State != client.Sealed:
+			caveat = "These results were only screened, so a faulty machine could have changed them. Seal each job, then run the study again."
+		}
+	}
+	return caveat
+}
+
+// verdict puts a scenario's difference into words.
+func (p page) verdict(d *flood.Difference) string {
+	switch {
+	case d.High < 0:
+		return "Saves " + p.Money.Short(-d.Mean) + " a year"
+	case d.Low > 0:
+		return "Costs " + p.Money.Short(d.Mean) + " more a year"
+	}
+	return "No clear difference"
+}

@@ -1,0 +1,222 @@
+package flood
+
+import (
+	"math"
+	"math/big"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/ord"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// z95 is the half-width of a 95% confidence interval, in standard errors.
+const z95 = 1.959964
+
+// headlinePeriods are the return periods that a summary shows.
+var headlinePeriods = []int{10, 25, 50, 100, 200, 500, 1000}
+
+// Results is what a study found. Money is in the study's currency.
+type Results struct {
+	Study    *study.Study `json:"-"`
+	Name     string       `json:"name"`
+	Mode     string       `json:"mode"`
+	Currency string       `json:"currency"`
+	Years    uint64       `json:"years"`
+	// RankedYears is how many of the first years the exceedance figures rest on.
+	RankedYears int `json:"ranked_years"`
+	// Sealed is true only if a pool sealed every job, and none is disputed.
+	Sealed    bool       `json:"sealed"`
+	Scenarios []Scenario `json:"scenarios"`
+}
+
+// Scenario is the results of the baseline, or of one scenario.
+type Scenario struct {
+	Name              string       `json:"name"`
+	Changes           []string     `json:"changes,omitempty"`
+	AverageAnnualLoss float64      `json:"average_annual_loss"`
+	StandardError     float64      `json:"standard_error"`
+	StandardDeviation float64      `json:"standard_deviation"`
+	Losses            []PeriodLoss `json:"losses"`
+	Difference        *Difference  `json:"difference,omitempty"`
+	WorstYears        []Year       `json:"worst_years"`
+	// YearsExtrapolated counts the years above the largest flood that fast mode solved.
+	YearsExtrapolated uint64      `json:"years_extrapolated"`
+	Jobs              []JobRecord `json:"jobs"`
+
+	Ranking        ord.Ranking `json:"-"`
+	BuildingLoss   []float64   `json:"-"` // average annual
+	BuildingChance []float64   `json:"-"` // of any loss in a year
+	WetChance      []float64   `json:"-"` // for each cell, in a year
+
+	yearLoss []float64
+}
+
+// YearsJob returns the job that simulated the scenario's years.
+func (s Scenario) YearsJob() JobRecord { return s.Jobs[len(s.Jobs)-1] }
+
+// PeriodLoss is the loss that is passed once in ReturnPeriod years.
+type PeriodLoss struct {
+	ReturnPeriod int     `json:"return_period"`
+	Loss         float64 `json:"loss"`
+}
+
+// Difference is a scenario's average annual loss minus the baseline's, with its
+// 95% confidence interval. A saving is negative.
+type Difference struct {
+	Mean          float64 `json:"mean"`
+	StandardError float64 `json:"standard_error"`
+	Low           float64 `json:"low"`
+	High          float64 `json:"high"`
+}
+
+// Year is one simulated year. Its flow is in the study's unit.
+type Year struct {
+	Year uint64  `json:"year"`
+	Flow float64 `json:"flow"`
+	Loss float64 `json:"loss"`
+}
+
+// JobRecord is what a reader needs to find a job and check it.
+type JobRecord struct {
+	client.Job
+	Label   string        `json:"label"`
+	JobFile string        `json:"job_file"`
+	Kernel  contract.Hash `json:"kernel_hash"`
+	// Depths is the hash of a years job's input, which is the output of the job labelled DepthsFrom.
+	Depths     contract.Hash `json:"depths_hash,omitzero"`
+	DepthsFrom string        `json:"depths_from,omitempty"`
+}
+
+// SealedByPool reports whether untrusted machines agreed on this result.
+func (r JobRecord) SealedByPool() bool {
+	return r.State == client.Sealed && r.ID != client.LocalID && r.Dispute == nil
+}
+
+// Record returns the job without its outputs.
+func (j *Job) Record() JobRecord {
+	record := JobRecord{Job: j.Result, Label: j.Label, JobFile: j.Path, Kernel: j.File.Contract.Kernel}
+	record.Outputs, record.Receipt = nil, ""
+	for _, input := range j.File.Contract.Inputs {
+		if input.Name == sim.DepthsInput {
+			record.Depths = input.Hash
+		}
+	}
+	return record
+}
+
+// Jobs returns each of the study's jobs once, a flows job before the years that use it.
+func (r *Results) Jobs() (jobs []JobRecord) {
+	for _, s := range r.Scenarios {
+		for _, job := range s.Jobs {
+			if !slices.ContainsFunc(jobs, func(other JobRecord) bool { return other.Label == job.Label }) {
+				jobs = append(jobs, job)
+			}
+		}
+	}
+	return jobs
+}
+
+func summarise(s *study.Study, plan *Plan) *Results {
+	r := &Results{Study: s, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(min(s.Years, sim.TabledYears))}
+	years := float64(s.Years)
+	for i, job := range plan.Years {
+		outputs := job.Result.Outputs
+		scenario := readYears(s, outputs)
+		scenario.Name, scenario.Changes = s.Scenarios[i].Name, s.Scenarios[i].Changes
+		record := job.Record()
+		if s.Mode == sim.Fast {
+			bands := outputs[sim.BandYearsOutput].Floats(0)
+			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
+			scenario.WetChance = wetChance(plan.Flows[i].Result.Outputs[sim.WetOutput], bands, years, s.Frame.Columns*s.Frame.Rows)
+			scenario.Jobs, record.DepthsFrom = []JobRecord{plan.Flows[i].Record()}, plan.Flows[i].Label
+		} else {
+			scenario.WetChance = divided(outputs[sim.WetYearsOutput].Floats(0), years)
+		}
+		scenario.Jobs = append(scenario.Jobs, record)
+		if i > 0 {
+			scenario.Difference = difference(&r.Scenarios[0], &scenario, years)
+		}
+		r.Scenarios = append(r.Scenarios, scenario)
+	}
+	r.Sealed = !slices.ContainsFunc(r.Jobs(), func(job JobRecord) bool { return !job.SealedByPool() })
+	return r
+}
+
+func readYears(s *study.Study, outputs reduce.Outputs) Scenario {
+	const cents = 100
+	years, byBuilding := float64(s.Years), outputs[sim.BuildingLossOutput]
+	exact := new(big.Int)
+	for building := range byBuilding.Length() {
+		exact.Add(exact, byBuilding.Int(0, building))
+	}
+	total, _ := exact.Float64()
+	moments := ord.MomentsFromSums(years, total/cents, outputs[sim.SquaresOutput].Float(0, 0)/(cents*cents))
+	scenario := Scenario{
+		AverageAnnualLoss: moments.Mean, StandardDeviation: moments.SD, StandardError: moments.SD / math.Sqrt(years),
+		BuildingLoss:   divided(byBuilding.Floats(0), cents*years),
+		BuildingChance: divided(outputs[sim.BuildingYearsOutput].Floats(0), years),
+	}
+
+	byYear, worst := outputs[sim.YearLossOutput], outputs[sim.WorstYearsOutput]
+	scenario.yearLoss = make([]float64, byYear.Rows())
+	for year := range scenario.yearLoss {
+		scenario.yearLoss[year] = byYear.Float(year, 0) / cents
+	}
+	scenario.Ranking = ord.Rank(scenario.yearLoss)
+	for _, period := range headlinePeriods {
+		if period <= len(scenario.Ranking) {
+			scenario.Losses = append(scenario.Losses, PeriodLoss{period, scenario.Ranking.Loss(float64(period))})
+		}
+	}
+	for i := range worst.Rows() {
+		row := worst.Floats(i)
+		scenario.WorstYears = append(scenario.WorstYears, Year{Year: uint64(row[1]), Flow: row[2] / s.Flow.SI, Loss: row[0] / cents})
+	}
+	return scenario
+}
+
+func divided(values []float64, by float64) []float64 {
+	for i := range values {
+		values[i] /= by
+	}
+	return values
+}
+
+// difference pairs each year with the same year of the baseline. What the two
+// share cancels, so the interval is narrower than their own errors would make it.
+func difference(baseline, scenario *Scenario, years float64) *Difference {
+	changes := make([]float64, len(scenario.yearLoss))
+	for year, loss := range scenario.yearLoss {
+		changes[year] = loss - baseline.yearLoss[year]
+	}
+	mean := scenario.AverageAnnualLoss - baseline.AverageAnnualLoss
+	standardError := ord.MomentsOf(changes).SD / math.Sqrt(years)
+	return &Difference{mean, standardError, mean - z95*standardError, mean + z95*standardError}
+}
+
+// wetChance gives each cell the share of years in which it is wet. A year
+// between two solved floods counts half toward each, and one beyond the
+// smallest or the largest counts as that flood.
+func wetChance(wet reduce.Table, bands []float64, years float64, cells int) []float64 {
+	wetYears := make([]float64, cells)
+	for rung := range wet.Rows() {
+		count := (bands[rung] + bands[rung+1]) / 2
+		if rung == 0 {
+			count += bands[0] / 2
+		}
+		if rung == wet.Rows()-1 {
+			count += bands[rung+1] / 2
+		}
+		for word := range wet.Length() {
+			bits := wet.Int(rung, word).Int64()
+			for cell := 64 * word; cell < min(64*(word+1), cells); cell++ {
+				wetYears[cell] += count * float64(bits>>(cell%64)&1)
+			}
+		}
+	}
+	return divided(wetYears, years)
+}

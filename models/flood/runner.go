@@ -1,0 +1,142 @@
+package flood
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/compute"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// A Runner computes jobs and sets their results, or fails. Both runners leave a
+// note in a job's folder, so that an unchanged job is not computed twice.
+type Runner interface {
+	Run(ctx context.Context, jobs []*Job) error
+}
+
+// Progress is told how many of a job's shards are done, and why it waits if it does.
+type Progress func(job *Job, done uint64, waiting string)
+
+func (p Progress) tell(job *Job, done uint64, waiting string) {
+	if p != nil {
+		p(job, done, waiting)
+	}
+}
+
+func (j *Job) note(name string) string { return filepath.Join(filepath.Dir(j.Path), name) }
+
+// Local runs jobs on this machine's cores.
+type Local struct{ Progress Progress }
+
+// localNote is a job's result hash, then its encoded root value.
+const localNote = "result.cache"
+
+// Run implements Runner.
+func (l Local) Run(ctx context.Context, jobs []*Job) error {
+	for _, job := range jobs {
+		root := job.rememberedRoot()
+		if root == nil {
+			var err error
+			if root, err = l.compute(ctx, job); err != nil {
+				return fmt.Errorf("%s: %w", job.Label, err)
+			}
+		}
+		job.Result = client.Computed(job.File.Name, job.File.Contract, root)
+	}
+	return nil
+}
+
+// rememberedRoot returns nil unless the note is whole and of this contract, both
+// of which its hash shows.
+func (j *Job) rememberedRoot() *reduce.Value {
+	data, _ := os.ReadFile(j.note(localNote))
+	size := min(len(contract.Hash{}), len(data))
+	root, err := reduce.DecodeRoot(j.File.Contract, data[size:])
+	if err != nil {
+		return nil
+	}
+	if hash := reduce.ResultHash(j.File.Contract, root); !bytes.Equal(hash[:], data[:size]) {
+		return nil
+	}
+	return root
+}
+
+func (l Local) compute(ctx context.Context, job *Job) (*reduce.Value, error) {
+	inputs, err := job.File.Inputs()
+	if err != nil {
+		return nil, err
+	}
+	runner, err := compute.Load(sandbox.DefaultEngine, job.File.Contract, job.File.Admitted, inputs)
+	if err != nil {
+		return nil, err
+	}
+	defer runner.Close()
+	runner.Timeout = job.File.Timeout
+	runner.Progress = func(done uint64) { l.Progress.tell(job, done, "") }
+	l.Progress.tell(job, 0, "")
+	root, err := runner.Job(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hash := reduce.ResultHash(job.File.Contract, root)
+	return root, os.WriteFile(job.note(localNote), append(hash[:], root.Encode()...), 0o644)
+}
+
+// Pool runs jobs on a pool.
+type Pool struct {
+	Client   *client.Client
+	Progress Progress
+}
+
+// poolNote is the random part of a job's submission key. With it, a study that
+// was interrupted finds its jobs again.
+const poolNote = "submission.key"
+
+// Run implements Runner. It submits all jobs before it waits for the first.
+func (p Pool) Run(ctx context.Context, jobs []*Job) error {
+	for _, step := range []func(context.Context, *Job) error{p.submit, p.wait} {
+		for _, job := range jobs {
+			if err := step(ctx, job); err != nil {
+				return fmt.Errorf("%s: %w", job.Label, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (p Pool) submit(ctx context.Context, job *Job) error {
+	random, err := os.ReadFile(job.note(poolNote))
+	if err != nil || len(random) == 0 {
+		random = []byte(rand.Text())
+		if err := os.WriteFile(job.note(poolNote), random, 0o644); err != nil {
+			return err
+		}
+	}
+	f := job.File
+	key := contract.HashOf(fmt.Appendf(random, " %v %q %q", f.Contract.Hash(), f.Assurance, f.Group))
+	job.Result, err = p.Client.Submit(ctx, f, client.SubmitOptions{Key: key.String()[:32], Labels: []string{"flood"}})
+	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
+		return fmt.Errorf("%w; run the study again, which repeats no job", unknown.Err)
+	}
+	return err
+}
+
+func (p Pool) wait(ctx context.Context, job *Job) error {
+	result, err := p.Client.Wait(ctx, job.Result.ID, func(now client.Job) { p.Progress.tell(job, now.Progress(), now.Waiting) })
+	if err != nil {
+		return fmt.Errorf("%w; job %s stays on the pool, and running the study again picks it up", err, job.Result.ID)
+	}
+	if err := result.Err(); err != nil {
+		return errors.Join(err, os.Remove(job.note(poolNote))) // the next run starts afresh
+	}
+	job.Result = result
+	return nil
+}

@@ -1,0 +1,165 @@
+package sim_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+func load(t testing.TB, site brook.Site) *study.Study {
+	t.Helper()
+	s, err := study.Load(site.Write(t), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func interpolated(t *testing.T, table []float64, buildings int) *sim.Interpolated {
+	t.Helper()
+	data, _ := binary.Append(nil, binary.LittleEndian, table)
+	water, err := sim.NewInterpolated(data, buildings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return water
+}
+
+// fast runs a scenario's years natively.
+func fast(t *testing.T, s *study.Study, index int, first, count uint64) *sim.Tally {
+	t.Helper()
+	scenario := &s.Scenarios[index]
+	var table []float64
+	for rung := range s.Ladder.Rungs {
+		depths, _ := scenario.Site.Solve(s.Ladder.Flow(rung))
+		table = append(table, depths...)
+	}
+	return sim.Simulate(chance.Source{}, first, count, &scenario.Peaks, &scenario.Portfolio, interpolated(t, table, len(s.Buildings)))
+}
+
+func total(losses []int64) (sum float64) {
+	for _, loss := range losses {
+		sum += float64(loss)
+	}
+	return sum
+}
+
+func TestDepthsBetweenAndBeyondTheRungs(t *testing.T) {
+	water := interpolated(t, []float64{10, 1, 0, 3, 20, 3, 2, 2.5}, 3)
+	for flow, want := range map[float64][]float64{5: {0, 0, 1.5}, 10: {1, 0, 3}, 15: {2, 1, 2.75}, 30: {5, 4, 2.5}} {
+		got := make([]float64, 3)
+		if water.Fill(flow, got); !slices.EqualFunc(got, want, func(a, b float64) bool { return math.Abs(a-b) < 1e-12 }) {
+			t.Errorf("flow %v: depths %v, want %v", flow, got, want)
+		}
+	}
+	if !slices.Equal(water.BandYears, []int64{1, 2, 1}) {
+		t.Errorf("years by band: %v", water.BandYears)
+	}
+}
+
+func TestWaterArrivesWithinItsBand(t *testing.T) {
+	water, depth := interpolated(t, []float64{10, 0, 20, 0.5, 30, 2.5}, 1), []float64{0}
+	for flow, want := range map[float64]float64{17: 0, 18: 0.1, 25: 1.5} {
+		if water.Fill(flow, depth); math.Abs(max(depth[0], 0)-want) > 1e-12 {
+			t.Errorf("flow %v: depth %v, want %v", flow, depth[0], want)
+		}
+	}
+}
+
+func TestFastAndFullModesAgree(t *testing.T) {
+	const years = 300
+	s := load(t, brook.New())
+	baseline := &s.Scenarios[0]
+	full := total(sim.Simulate(chance.Source{}, 0, years, &baseline.Peaks, &baseline.Portfolio, sim.NewSolved(&baseline.Site, 0)).YearLoss)
+	if got := total(fast(t, s, 0, 0, years).YearLoss); full == 0 || math.Abs(got/full-1) > 0.01 {
+		t.Errorf("fast mode loses %.0f cents, and full mode %.0f", got, full)
+	}
+}
+
+func TestBuildingLosesTheSameAloneAsInAPortfolio(t *testing.T) {
+	const fourth = 3
+	site := brook.New()
+	among := fast(t, load(t, site), 0, 0, 500).BuildingLoss[fourth]
+	lines := bytes.Split([]byte(site["buildings.csv"]), []byte("\n"))
+	site["buildings.csv"] = string(lines[0]) + "\n" + string(lines[1+fourth])
+	if alone := fast(t, load(t, site), 0, 0, 500).BuildingLoss[0]; alone != among || alone == 0 {
+		t.Errorf("%d cents alone, and %d among others", alone, among)
+	}
+}
+
+func TestMeasuresThatLowerFloodsRaiseNoYearsLoss(t *testing.T) {
+	s := load(t, brook.New().Append("study.toml", `
+[[scenario]]
+name = "uncertain-basin"
+flow_factor = [0.7, 0.9, 1]
+[[scenario]]
+name = "stilts"
+raise_floors = 0.4`))
+	baseline := fast(t, s, 0, 0, 5000).YearLoss
+	for i := 1; i < len(s.Scenarios); i++ {
+		losses := fast(t, s, i, 0, 5000).YearLoss
+		for year, loss := range losses {
+			if loss > baseline[year] {
+				t.Fatalf("%s: year %d rose from %d to %d cents", s.Scenarios[i].Name, year, baseline[year], loss)
+			}
+		}
+		if total(losses) > 0.9*total(baseline) {
+			t.Errorf("%s saved too little", s.Scenarios[i].Name)
+		}
+	}
+}
+
+func TestFeetAndMetresLoseTheSame(t *testing.T) {
+	metres, feet := total(fast(t, load(t, brook.New()), 0, 0, 1000).YearLoss), total(fast(t, load(t, brook.InFeet()), 0, 0, 1000).YearLoss)
+	if metres == 0 || math.Abs(feet/metres-1) > 1e-5 {
+		t.Errorf("%.0f cents in metres, and %.0f in feet", metres, feet)
+	}
+}
+
+func TestYearsPastTheTableAreStillSummed(t *testing.T) {
+	tally := fast(t, load(t, brook.New()), 0, sim.TabledYears-30, 100)
+	if len(tally.YearLoss) != 30 || total(tally.BuildingLoss) <= total(tally.YearLoss) {
+		t.Errorf("%d years tabled with %.0f of %.0f cents", len(tally.YearLoss), total(tally.YearLoss), total(tally.BuildingLoss))
+	}
+}
+
+func roundTrip[T sim.Input](t *testing.T, input, got T) {
+	t.Helper()
+	data := sim.Encode(input)
+	if err := sim.Decode(data, got); err != nil || !reflect.DeepEqual(got, input) {
+		t.Errorf("%T came back as %+v, %v", input, got, err)
+	}
+	for _, broken := range [][]byte{nil, data[:len(data)-1], append(slices.Clone(data), 0), append([]byte("flood/2"), data[7:]...)} {
+		if sim.Decode(broken, got) == nil {
+			t.Errorf("%T accepted %d broken bytes", input, len(broken))
+		}
+	}
+}
+
+func TestInputsSurviveEncoding(t *testing.T) {
+	baseline := &load(t, brook.New()).Scenarios[0]
+	gauge := sim.Gauge{Frequency: chance.Frequency{Family: chance.GEV, Location: 1, Scale: 2, Shape: 3}, Record: []float64{4, 5}, Unit: 6}
+	roundTrip(t, &baseline.Site, new(sim.Site))
+	roundTrip(t, &baseline.Portfolio, new(damage.Portfolio))
+	roundTrip(t, &sim.Ladder{Gauge: gauge, Rungs: 7, Lowest: 8, Highest: 9}, new(sim.Ladder))
+	roundTrip(t, &sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 2, Max: 3}, DryBelow: 4}, new(sim.Peaks))
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(sim.Encode(&load(f, brook.New()).Scenarios[0].Portfolio))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var portfolio damage.Portfolio
+		if sim.Decode(data, &portfolio) == nil && !bytes.Equal(sim.Encode(&portfolio), data) {
+			t.Error("two encodings of one portfolio")
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package table
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func values(text string) ([]float64, error) {
+	t, err := Parse("t.csv", []byte(text), "val_struct")
+	if err != nil {
+		return nil, err
+	}
+	return t.Numbers("val_struct")
+}
+
+func TestTablesAsPeopleSaveThem(t *testing.T) {
+	for name, text := range map[string]string{
+		"clean":              "id,val_struct\n1,1234.5\n2,-7\n",
+		"Windows":            "id,val_struct\r\n1,1234.5\r\n2,-7",
+		"old Mac":            "id,val_struct\r1,1234.5\r2,-7\r",
+		"tabs":               "id\tnote\tval_struct\n1\t\t1234.5\n2\ta, b\t-7\n",
+		"decimal commas":     "id;val_struct\n1;1234,5\n2;-7\n",
+		"German thousands":   "id;val_struct\n1;1.234,50 €\n2;-7\n",
+		"French thousands":   "id;val_struct\n1;1\u00a0234,5\n2;−7\n",
+		"accountant":         "id,val_struct\n1,\"$1,234.50\"\n2,($7.00)\n",
+		"title and gaps":     "Inventory, 2020\n\n# note\nid,val_struct,,\n1,1234.5,,\n,,,\n\n2,-7\n",
+		"other names' case":  " ID , Val Struct \n 1 , 1234.5 \n 2 , -7\n",
+		"two files joined":   "id,val_struct\n1,1.2345e3\nid,val_struct\n2,-7\n",
+		"one column":         "val_struct\n1234.5\n-7\n",
+		"line break in cell": "id,val_struct\n\"a\nb\",1234.5\n2,-7\n",
+	} {
+		if got, err := values(text); err != nil || !slices.Equal(got, []float64{1234.5, -7}) {
+			t.Errorf("%s: %v, %v", name, got, err)
+		}
+	}
+}
+
+func TestOtherCellsSettleAnAmbiguousNumber(t *testing.T) {
+	for text, want := range map[string]float64{
+		"a;val_struct\n1;1.234\n2;0.5\n":   1.234,
+		"a;val_struct\n1;1.234\n2;0,5\n":   1234,
+		"a;val_struct\n0,25;1,234\n":       1.234,
+		"a,val_struct\n1,\"1,234\"\n2,5\n": 1234,
+	} {
+		if got, err := values(text); err != nil || got[0] != want {
+			t.Errorf("%q: %v, %v; want %v", text, got, err, want)
+		}
+	}
+}
+
+func TestErrorsNameTheRow(t *testing.T) {
+	for text, want := range map[string]string{
+		"title\nid,val_struct\n1,5\n\n2,n/a\n": `t.csv row 5: val_struct "n/a" is not a number`,
+		"id,val_struct\n1,NaN\n":               "row 2: val_struct \"NaN\" is not",
+		"id,val_struct\n1,1e999\n":             "row 2: val_struct \"1e999\" is not",
+		"id,val_struct\n1\n":                   "row 2: val_struct is empty",
+		"id,val_struct\n1,1,234\n":             "row 2: 3 cells under a header of 2",
+		"id;val_struct\n1;1,234\n":             `row 2: val_struct "1,234" may have decimals or thousands`,
+		"id;val_struct\n1;1,5\n2;1.5\n":        `row 3: val_struct "1.5" is not a number like 1234,5`,
+		"id,val_struct\n1,5\n\"2,6\n3,7\n":     "row 3: extraneous or missing \"",
+		"val_struct,VAL_STRUCT\n1,2\n":         "two columns are called val_struct",
+		"id,value\n1,2\n":                      "no header with a column val_struct",
+	} {
+		if _, err := values(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v; want %s", text, err, want)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("title\nid;val_struct\n1;1.234,5\n\"a\";(7)\n")
+	f.Add("val_struct\tb\r\n1e3\t\r\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		numbers, err := values(text)
+		if err == nil && slices.ContainsFunc(numbers, func(v float64) bool { return math.IsNaN(v - v) }) {
+			t.Errorf("not finite: %v", numbers)
+		}
+	})
+}
