@@ -79,8 +79,8 @@ func (c *Client) keepReceipt(receipt string) {
 	}
 	c.receipt = receipt
 	if c.config.ReceiptPath != "" {
-		// A config in a read-only folder must still work.
-		_ = replaceFile(c.config.ReceiptPath, []byte(receipt))
+		// A torn receipt is ignored, so it is not worth an fsync. A config in a read-only folder must still work.
+		_ = os.WriteFile(c.config.ReceiptPath, []byte(receipt), 0o600)
 	}
 }
 

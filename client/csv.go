@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -32,6 +34,28 @@ func (j *Job) KeepOutput(name string) error {
 	j.Outputs = reduce.Outputs{name: table}
 	return nil
 }
+
+// WriteCSV writes a line for each job. Names and labels stay text in a spreadsheet.
+func (p JobPage) WriteCSV(w io.Writer) error {
+	rows := [][]string{{"job", "name", "labels", "analyst", "state", "disputed", "shards", "done", "runs", "submitted", "contract_hash", "result_hash"}}
+	for _, j := range p.Jobs {
+		result := ""
+		if j.State == Sealed {
+			result = j.ResultHash.String()
+		}
+		rows = append(rows, []string{
+			j.ID, inert(j.Name), inert(strings.Join(j.Labels, ", ")), j.Analyst, string(j.State), strconv.FormatBool(j.Dispute != nil),
+			fmt.Sprint(j.Shards), fmt.Sprint(j.Progress()), fmt.Sprint(j.Runs), j.Submitted.Format(time.RFC3339), j.ContractHash.String(), result,
+		})
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}
+
+// formulaStart finds where a spreadsheet could begin a formula: at the start of
+// a cell, and after a semicolon, at which some locales split the line instead.
+var formulaStart = regexp.MustCompile(`(^|;)([\s"]*[-=+@＝＋－＠])`)
+
+func inert(text string) string { return formulaStart.ReplaceAllString(text, "$1'$2") }
 
 // WriteCSV writes the job's outputs with one value a line, under the header
 // output,row,column,value. Rows and columns count from 0. Outputs of any shape

@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -35,8 +38,6 @@ type Coordinator struct {
 type NewCoordinator struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
-	// Replaces names a coordinator that leaves once the new one has caught up.
-	Replaces string `json:"replaces,omitempty"`
 }
 
 // PoolChange sets how often agents send a heartbeat.
@@ -97,12 +98,38 @@ func (c *Client) NewEpoch(ctx context.Context) (Pool, error) {
 
 // AddCoordinator admits a coordinator, which votes once it has caught up.
 func (c *Client) AddCoordinator(ctx context.Context, coordinator NewCoordinator) (Pool, error) {
-	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators", body: coordinator, once: true})
+	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators", body: coordinator})
 }
 
 // RemoveCoordinator takes a coordinator out of the group.
 func (c *Client) RemoveCoordinator(ctx context.Context, name string) (Pool, error) {
 	return call[Pool](ctx, c, request{method: http.MethodDelete, path: "/coordinators" + segment(name), once: true})
+}
+
+// ReplaceCoordinator adds a coordinator, waits for as long as it takes to catch
+// up, and then removes the old one. If it is interrupted, call it again.
+func (c *Client) ReplaceCoordinator(ctx context.Context, old string, coordinator NewCoordinator) (Pool, error) {
+	pool, err := c.Pool(ctx)
+	if err != nil {
+		return Pool{}, err
+	}
+	if old == coordinator.Name {
+		return Pool{}, errors.New("to replace a coordinator under its own name, just start it on the new machine with an empty data folder")
+	}
+	if !slices.ContainsFunc(pool.Coordinators, func(member Coordinator) bool { return member.Name == old }) {
+		return Pool{}, fmt.Errorf("no coordinator is named %q", old)
+	}
+	votes := func(member Coordinator) bool { return member.Name == coordinator.Name && member.Role != "learner" }
+	if pool, err = c.AddCoordinator(ctx, coordinator); err != nil {
+		return Pool{}, err
+	}
+	for !slices.ContainsFunc(pool.Coordinators, votes) {
+		pause(ctx)
+		if pool, err = c.Pool(ctx); err != nil && !errors.Is(err, ErrUnavailable) {
+			return Pool{}, err
+		}
+	}
+	return c.RemoveCoordinator(ctx, old)
 }
 
 // Drain returns once a coordinator does not lead, so that stopping it costs no fail-over.

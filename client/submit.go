@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"net/http"
+	"strconv"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
@@ -20,17 +20,23 @@ import (
 type Submission struct {
 	Name string `json:"name,omitempty"`
 	// Kernel is the hash of the module as it was built.
-	Kernel         contract.Hash            `json:"kernel"`
-	Args           []string                 `json:"args,omitempty"`
-	Seed           *Seed                    `json:"seed"`
-	Shards         uint64                   `json:"shards"`
-	MemoryBytes    uint64                   `json:"memory_bytes,omitempty"`
-	Inputs         map[string]contract.Hash `json:"inputs,omitempty"`
-	Outputs        map[string]Output        `json:"outputs"`
-	Assurance      string                   `json:"assurance,omitempty"`
-	TimeoutSeconds float64                  `json:"timeout_seconds,omitempty"`
-	Group          string                   `json:"group,omitempty"`
+	Kernel    contract.Hash            `json:"kernel"`
+	Args      []string                 `json:"args,omitempty"`
+	Seed      *Scalar                  `json:"seed"`
+	Shards    uint64                   `json:"shards"`
+	Assurance string                   `json:"assurance,omitempty"`
+	Timeout   string                   `json:"timeout,omitempty"`
+	Group     string                   `json:"group,omitempty"`
+	Inputs    map[string]contract.Hash `json:"inputs,omitempty"`
+	Limits    Limits                   `json:"limits,omitzero"`
+	Outputs   map[string]Output        `json:"outputs"`
 	SubmitOptions
+}
+
+// Limits are a submission's limits on each shard.
+type Limits struct {
+	// Memory is a size such as "256MiB", or a number of bytes.
+	Memory Scalar `json:"memory,omitempty"`
 }
 
 // Output declares one of a submission's outputs, as [contract.Output] does.
@@ -41,21 +47,16 @@ type Output struct {
 	Keep   uint32           `json:"keep,omitempty"`
 }
 
-// Seed is a job's seed. In JSON it is a text, or an integer that stands for its decimal text.
-type Seed string
+// Scalar is a text. In JSON it may also be an integer, which stands for its decimal text.
+type Scalar string
 
 // UnmarshalJSON implements [json.Unmarshaler].
-func (s *Seed) UnmarshalJSON(text []byte) error {
-	if len(text) <= contract.MaxSeedBytes {
-		if n, ok := new(big.Int).SetString(string(text), 10); ok {
-			*s = Seed(n.String())
-			return nil
-		}
+func (s *Scalar) UnmarshalJSON(text []byte) error {
+	if n, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		*s = Scalar(strconv.FormatInt(n, 10))
+		return nil
 	}
-	if json.Unmarshal(text, (*string)(s)) != nil {
-		return errors.New("seed must be an integer or a text")
-	}
-	return nil
+	return json.Unmarshal(text, (*string)(s))
 }
 
 // SubmitOptions are the choices that a job file does not hold. All are optional.
@@ -119,10 +120,10 @@ func (c *Client) create(ctx context.Context, path string, body any, key string) 
 func newSubmission(file *jobfile.Job, options SubmitOptions) Submission {
 	terms := file.Contract
 	s := Submission{
-		Name: file.Name, Kernel: contract.HashOf(file.Submitted), Args: terms.Args, Seed: new(Seed(terms.Seed)),
-		Shards: terms.Shards, MemoryBytes: terms.MemoryBytes,
+		Name: file.Name, Kernel: contract.HashOf(file.Submitted), Args: terms.Args, Seed: new(Scalar(terms.Seed)),
+		Shards: terms.Shards, Limits: Limits{Memory: Scalar(fmt.Sprint(terms.MemoryBytes))},
 		Inputs: map[string]contract.Hash{}, Outputs: map[string]Output{},
-		Assurance: file.Assurance, TimeoutSeconds: file.Timeout.Seconds(), Group: file.Group,
+		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group,
 		SubmitOptions: options,
 	}
 	for _, input := range terms.Inputs {

@@ -71,7 +71,7 @@ func New(spec Spec) (*Job, error) {
 		Submitted:  spec.Kernel,
 		InputPaths: spec.InputPaths,
 		inputData:  spec.Inputs,
-		Contract:   spec.outline(),
+		Contract:   spec.Outline(),
 	}
 	// The outline is checked first, since hashing and admission can take seconds.
 	for _, step := range []func() error{job.checkLabels, job.Contract.Validate, job.hashInputs, job.admit, job.Contract.Validate} {
@@ -82,8 +82,8 @@ func New(spec Spec) (*Job, error) {
 	return job, nil
 }
 
-// outline returns the contract without its hashes and sizes.
-func (s Spec) outline() *contract.Contract {
+// Outline returns the contract without its hashes and sizes.
+func (s Spec) Outline() *contract.Contract {
 	memory := cmp.Or(s.MemoryBytes, contract.DefaultMemoryBytes)
 	if memory > contract.PageBytes {
 		memory -= memory % contract.PageBytes
@@ -105,10 +105,11 @@ func (j *Job) checkLabels() error {
 	if j.Timeout < 0 {
 		return fmt.Errorf("timeout is %v, but must be positive", j.Timeout)
 	}
-	return cmp.Or(checkLabel("name", j.Name), checkLabel("group", j.Group))
+	return cmp.Or(CheckLabel("name", j.Name), CheckLabel("group", j.Group))
 }
 
-func checkLabel(key, text string) error {
+// CheckLabel refuses a name, or other text that people choose, that is not one short line.
+func CheckLabel(key, text string) error {
 	if !utf8.ValidString(text) || utf8.RuneCountInString(text) > MaxLabelRunes || strings.ContainsFunc(text, unicode.IsControl) {
 		return fmt.Errorf("%s must be one line of at most %d characters, without control characters", key, MaxLabelRunes)
 	}

@@ -108,22 +108,41 @@ func readSeed(t table) string {
 	return ""
 }
 
+// What [ParseTimeout] and [ParseMemory] want, for messages.
+const (
+	TimeoutForm = `a time such as "90s", "20m" or "1h"`
+	MemoryForm  = `a size such as "256MiB", at least 64KiB and below 4GiB`
+)
+
+// ParseTimeout reads a job's timeout.
+func ParseTimeout(text string) (timeout time.Duration, ok bool) {
+	timeout, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
+	return timeout, err == nil && timeout > 0
+}
+
+// ParseMemory reads a job's memory limit.
+func ParseMemory(text string) (size uint64, ok bool) {
+	size, err := humanize.ParseBytes(text)
+	// The library drops commas, and would read "1,5 MiB" as 15.
+	if err != nil || strings.Contains(text, ",") || size < contract.PageBytes || size >= contract.MaxMemoryBytes+contract.PageBytes {
+		return 0, false
+	}
+	return size, true
+}
+
 func readTimeout(t table) time.Duration {
 	text, _ := t.values["timeout"].(string)
-	timeout, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
-	if err != nil || timeout <= 0 {
-		t.refuse("timeout", `a time such as "90s", "20m" or "1h"`)
+	timeout, ok := ParseTimeout(text)
+	if !ok {
+		t.refuse("timeout", TimeoutForm)
 	}
 	return timeout
 }
 
 func readMemory(t table) uint64 {
-	text := fmt.Sprint(t.values["memory"])
-	size, err := humanize.ParseBytes(text)
-	// The library drops commas, and would read "1,5 MiB" as 15.
-	if err != nil || strings.Contains(text, ",") || size < contract.PageBytes || size >= contract.MaxMemoryBytes+contract.PageBytes {
-		t.refuse("memory", `a size such as "256MiB", at least 64KiB and below 4GiB`)
-		return 0
+	size, ok := ParseMemory(fmt.Sprint(t.values["memory"]))
+	if !ok {
+		t.refuse("memory", MemoryForm)
 	}
 	return size
 }

@@ -43,13 +43,20 @@ func changeCommand(use, short, exampleWords string, change func(words []string) 
 
 func newJobListCommand() *cobra.Command {
 	var filter client.JobFilter
+	var asCSV bool
 	cmd := poolCommand("list", "List your jobs and those shared with you, newest first", "tidepool job list --state running --label levee",
 		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-			return show(cmd, writeJobPage)(pool.Jobs(cmd.Context(), filter))
+			page, err := pool.Jobs(cmd.Context(), filter)
+			if err != nil || !asCSV || cli.WantsJSON(cmd) {
+				return show(cmd, writeJobPage)(page, err)
+			}
+			writeMore(cmd.ErrOrStderr(), page.Next)
+			return page.WriteCSV(cmd.OutOrStdout())
 		})
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&filter.State), "state", "", "only running, paused, sealed, screened, failed or cancelled jobs")
 	flags.StringVar(&filter.Label, "label", "", "only jobs with this label")
+	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 	flags.IntVar(&filter.Limit, "limit", 50, "the most jobs on a page")
 	flags.StringVar(&filter.After, "after", "", "go on where an earlier page ended")
 	return cmd

@@ -27,7 +27,8 @@ func newPoolCommand() *cobra.Command {
 		poolCommand("replace-coordinator OLD NEW ADDRESS", "Admit a coordinator, and drop an old one once it has caught up",
 			"tidepool pool replace-coordinator c2 c4 c4.example.org:7400",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
-				return show(cmd, writePool)(pool.AddCoordinator(cmd.Context(), client.NewCoordinator{Replaces: args[0], Name: args[1], Address: args[2]}))
+				cmd.PrintErrf("%s leaves once %s has started and caught up\n", args[0], args[1])
+				return show(cmd, writePool)(pool.ReplaceCoordinator(cmd.Context(), args[0], client.NewCoordinator{Name: args[1], Address: args[2]}))
 			}),
 		poolCommand("remove-coordinator NAME", "Take a coordinator out of the pool", "tidepool pool remove-coordinator c2",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {

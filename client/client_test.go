@@ -1,0 +1,204 @@
+package client_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// gateways serves each handler as a gateway of one pool. A nil handler is a gateway that is down.
+func gateways(t *testing.T, handlers ...http.HandlerFunc) client.Config {
+	authority := must(pki.NewAuthority())
+	config := client.Config{CAPin: string(authority.Pin()), Token: "token"}
+	for _, handler := range handlers {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		config.Gateways = append(config.Gateways, listener.Addr().String())
+		// A gateway that is down keeps its port, so that nobody else's server can take it.
+		secure := &tls.Config{}
+		if handler != nil {
+			secure = must(authority.NewIdentity(pki.Gateway, "g")).PublicTLS()
+		}
+		server := &http.Server{Handler: handler, ErrorLog: log.New(io.Discard, "", 0)}
+		go func() { _ = server.Serve(tls.NewListener(listener, secure)) }()
+		t.Cleanup(func() { server.Close() })
+	}
+	return config
+}
+
+func answer(status int, body any) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(body)
+	}
+}
+
+// inTurn gives each request to the next handler, and all that remain to the last.
+func inTurn(handlers ...http.HandlerFunc) http.HandlerFunc {
+	var next atomic.Int64
+	return func(w http.ResponseWriter, r *http.Request) { handlers[min(int(next.Add(1)), len(handlers))-1](w, r) }
+}
+
+var (
+	noLeader   = answer(http.StatusServiceUnavailable, client.Error{Message: "no leader"})
+	lostLeader = answer(http.StatusBadGateway, client.Error{Message: "lost the leader"})
+	running    = answer(http.StatusOK, client.Job{ID: "1", State: client.Running, Receipt: "first"})
+)
+
+func frozen(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+
+func hangUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+func jobFile(t *testing.T) *jobfile.Job {
+	return must(jobfile.Load(must(kernels.Job{Shards: 4, Input: []byte("terrain")}.Write(t.TempDir()))))
+}
+
+func TestACallTriesEveryGateway(t *testing.T) {
+	t.Parallel()
+	pool := must(client.New(gateways(t, nil, noLeader, frozen, hangUp, running)))
+	if job, err := pool.Status(t.Context(), "1"); err != nil || job.State != client.Running {
+		t.Fatalf("got %+v, %v", job, err)
+	}
+}
+
+func TestARefusedSubmissionIsKnownToHaveNoEffect(t *testing.T) {
+	t.Parallel()
+	_, err := must(client.New(gateways(t, nil, noLeader))).Submit(t.Context(), jobFile(t), client.SubmitOptions{})
+	if !errors.Is(err, client.ErrUnavailable) || errors.As(err, new(*client.UnknownOutcomeError)) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestASubmissionKeepsOneKeyAndTellsItWhenItsOutcomeIsUnknown(t *testing.T) {
+	t.Parallel()
+	var keys sync.Map
+	respond := inTurn(lostLeader, noLeader)
+	config := gateways(t, func(w http.ResponseWriter, r *http.Request) {
+		var submission client.Submission
+		_ = json.NewDecoder(r.Body).Decode(&submission)
+		keys.Store(submission.Key, true)
+		respond(w, r)
+	})
+	_, err := must(client.New(config)).Submit(t.Context(), jobFile(t), client.SubmitOptions{})
+	unknown, ok := errors.AsType[*client.UnknownOutcomeError](err)
+	if !ok || unknown.Key == "" || !strings.Contains(err.Error(), "--key "+unknown.Key) {
+		t.Fatalf("got %v", err)
+	}
+	for key := range keys.Range {
+		if key != unknown.Key {
+			t.Errorf("an attempt had the key %q, not %q", key, unknown.Key)
+		}
+	}
+}
+
+func TestOnlyMissingFilesAreUploaded(t *testing.T) {
+	t.Parallel()
+	input := contract.HashOf([]byte("terrain"))
+	upload := func(_ http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); !strings.HasSuffix(r.URL.Path, input.String()) || string(body) != "terrain" {
+			t.Errorf("%s got %.20q", r.URL.Path, body)
+		}
+	}
+	missing := answer(http.StatusConflict, client.Error{Message: "missing", Missing: []contract.Hash{input}})
+	config := gateways(t, inTurn(missing, hangUp, upload, running))
+	if _, err := must(client.New(config)).Submit(t.Context(), jobFile(t), client.SubmitOptions{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAChangeThatIsNotSafeToRepeatIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	config := gateways(t, inTurn(noLeader, lostLeader, answer(http.StatusOK, client.Invitation{})))
+	_, err := must(client.New(config)).Invite(t.Context(), client.NewInvitation{Owner: "library"})
+	if !errors.As(err, new(*client.UnknownOutcomeError)) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestWaitRidesOutWhatOtherCallsGiveUpOn(t *testing.T) {
+	t.Parallel()
+	var outlasted atomic.Bool
+	halted := answer(http.StatusLocked, client.Error{Message: "halted"})
+	afterwards := inTurn(halted, running, hangUp, answer(http.StatusOK, client.Job{State: client.Sealed}))
+	config := gateways(t, func(w http.ResponseWriter, r *http.Request) {
+		if outlasted.Load() {
+			afterwards(w, r)
+		} else {
+			noLeader(w, r)
+		}
+	})
+	var notes []string
+	job, err := must(client.New(config)).Wait(t.Context(), "1", func(job client.Job) {
+		outlasted.Store(true)
+		notes = append(notes, job.Waiting)
+	})
+	if want := []string{"the pool is unavailable; still trying", "halted", ""}; err != nil || job.State != client.Sealed || !slices.Equal(notes, want) {
+		t.Fatalf("got %v, %v, and the notes %q", job.State, err, notes)
+	}
+}
+
+func TestWaitGivesUpOnAnotherPoolAndOnARefusal(t *testing.T) {
+	t.Parallel()
+	config := gateways(t, answer(http.StatusNotFound, client.Error{Message: "there is no job"}))
+	if _, err := must(client.New(config)).Wait(t.Context(), "1", nil); err == nil || err.Error() != "there is no job" {
+		t.Errorf("got %v", err)
+	}
+	config.CAPin = gateways(t).CAPin
+	if _, err := must(client.New(config)).Wait(t.Context(), "1", nil); !errors.Is(err, pki.ErrUntrusted) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheLastReceiptOutlivesTheProcess(t *testing.T) {
+	t.Parallel()
+	shown := make(chan string, 2)
+	path := filepath.Join(t.TempDir(), "analyst.toml")
+	config := gateways(t, func(w http.ResponseWriter, r *http.Request) {
+		shown <- r.Header.Get(client.ReceiptHeader)
+		running(w, r)
+	})
+	if err := config.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"", "first"} {
+		must(must(client.New(must(client.LoadConfig(path)))).Status(t.Context(), "1"))
+		if got := <-shown; got != want {
+			t.Errorf("showed %q, want %q", got, want)
+		}
+	}
+}
+
+func TestADownloadThatIsCutShortFails(t *testing.T) {
+	t.Parallel()
+	cut := func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write(make([]byte, 100_000))
+		hangUp(w, r)
+	}
+	var file bytes.Buffer
+	if err := must(client.New(gateways(t, inTurn(running, cut)))).Export(t.Context(), "1", &file); err == nil || file.Len() > 100_000 {
+		t.Fatalf("got %d bytes and %v", file.Len(), err)
+	}
+}
