@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,8 +103,8 @@ func checkSeat(name, address string) error {
 	if name == "" || len(name) > maxNameBytes {
 		return fmt.Errorf("a coordinator's name has 1 to %d bytes, and %q does not", maxNameBytes, name)
 	}
-	if address == "" {
-		return fmt.Errorf("coordinator %s has no address", name)
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return fmt.Errorf("coordinator %s needs an address of the form host:port, not %q", name, address)
 	}
 	return nil
 }

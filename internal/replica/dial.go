@@ -134,7 +134,7 @@ type peerConn struct {
 
 func (h *Host) own(conn net.Conn, reader *bufio.Reader) *peerConn {
 	owned := &peerConn{Conn: conn, reader: reader}
-	owned.release = context.AfterFunc(h.ctx, func() { owned.abort() })
+	owned.release = context.AfterFunc(h.ctx, func() { _ = owned.abort() })
 	return owned
 }
 

@@ -120,7 +120,7 @@ func TestOperatorsChangeMembers(t *testing.T) {
 
 func (g *group) refuses(words string, request func(*Host) error) {
 	g.t.Helper()
-	if err := g.onLeader(request); err == nil || !strings.Contains(err.Error(), words) {
+	if err := g.onLeader(request); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), words) {
 		g.t.Errorf("got %v, want %q", err, words)
 	}
 }

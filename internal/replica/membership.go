@@ -101,6 +101,9 @@ func (n *Node) nextRoster() *Roster {
 		if next != nil {
 			return next
 		}
+		if err != nil {
+			err = fmt.Errorf("%w: %w", ErrRefused, err)
+		}
 		o.requests = slices.Delete(o.requests, 0, 1)
 		n.addTask(func() { request.done(err) })
 	}

@@ -38,7 +38,7 @@ func await(ctx context.Context, start func(done func(error))) error {
 // stopped without a pause.
 func (h *Host) TransferLeadership(ctx context.Context) error {
 	if !h.node.HandOver() && h.Status().Role == Leader {
-		return errors.New("no other coordinator is ready to lead")
+		return fmt.Errorf("%w: no other coordinator is ready to lead", ErrRefused)
 	}
 	for h.Status().Role == Leader {
 		select {

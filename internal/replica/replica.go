@@ -28,6 +28,8 @@ var (
 	// ErrTooLarge refuses an entry of more than MaxEntryBytes. That is the
 	// caller's bug, and later proposals go on.
 	ErrTooLarge = errors.New("log entry is too large")
+	// ErrRefused marks an operator's request that makes no sense, or is not safe now.
+	ErrRefused = errors.New("refused")
 	// ErrDamaged means that stored data is not what was written.
 	ErrDamaged = wal.ErrDamaged
 	// ErrNoStore means that this member has no store that it may serve.

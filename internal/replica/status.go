@@ -25,6 +25,8 @@ type Member struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	Voter   bool   `json:"voter"`
+	// Reachable says that the reporting member has just heard from this disk.
+	Reachable bool `json:"reachable"`
 }
 
 // Status is one member's own view, which may be stale.
@@ -48,6 +50,10 @@ func (n *Node) Status() Status {
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
 		Term: n.state.Term, Committed: n.state.Commit, Applied: n.applied.Applied.Index,
+	}
+	for i, m := range s.Members {
+		p := n.peerNamed(m.Name)
+		s.Members[i].Reachable = m.ID == n.state.ID && n.raft != nil || n.fellow(p, Fit) && p.stamp.ID == m.ID
 	}
 	leader := n.leaderPeer()
 	if leader != nil {
