@@ -1,6 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/bench"
+)
 
 func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -8,5 +12,7 @@ func newBenchCommand() *cobra.Command {
 		Short:   "Measure the pool and its parts",
 		Example: "  tidelab bench quick",
 	}
+	cmd.AddCommand(newScenarioCommand(bench.Quick(), "Measure the stretch of 100,000 shards on 2,000 agents, cold and warm"))
+	cmd.AddCommand(newScenarioCommand(bench.Full(), "Measure the stretch of 2,000,000 shards on 40,000 agents, cold and warm"))
 	return cmd
 }

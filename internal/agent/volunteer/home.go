@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 )
 
 const (
@@ -101,26 +103,12 @@ func (h Home) Leave(ctx context.Context) (Status, error) {
 	return last, err
 }
 
-// replace writes a private file whole or not at all.
-func (h Home) replace(name string, content []byte) error {
-	temporary, err := os.CreateTemp(string(h), name+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(temporary.Name())
-	_, err = temporary.Write(content)
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
-		return err
-	}
-	return os.Rename(temporary.Name(), h.path(name))
-}
-
 func (h Home) saveJSON(name string, value any) error {
 	content, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return h.replace(name, content)
+	return atomicfile.Write(h.path(name), content, 0o600)
 }
 
 func (h Home) loadJSON(name string, into any) error {

@@ -14,6 +14,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 )
 
 // Settings are a volunteer's terms. The zero value suits a machine that has nothing else to do.
@@ -124,7 +126,7 @@ func (h Home) saveSettings(settings Settings) error {
 	if err != nil {
 		return err
 	}
-	return h.replace(settingsFile, content)
+	return atomicfile.Write(h.path(settingsFile), content, 0o600)
 }
 
 // Size is a cap in bytes, written with a unit. Zero is the default cap.

@@ -21,6 +21,15 @@ type Report struct {
 	Liars []Liar `json:"liars,omitempty"`
 }
 
+// Plus adds the report of another part of the fleet.
+func (r Report) Plus(other Report) Report {
+	return Report{
+		Agents: r.Agents + other.Agents, Bytes: r.Bytes + other.Bytes, Shards: r.Shards + other.Shards,
+		Connections: r.Connections + other.Connections, Left: r.Left + other.Left, Stalls: r.Stalls + other.Stalls,
+		Liars: slices.Concat(r.Liars, other.Liars),
+	}
+}
+
 // Liar is a worker that has sent wrong answers.
 type Liar struct {
 	Worker uint32 `json:"worker"`

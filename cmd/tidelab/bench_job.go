@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/lab/bench"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// newScenarioCommand measures a scenario, whose sizes are the flags' defaults.
+func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
+	var setup bench.Setup
+	var profileFile string
+	cmd := &cobra.Command{
+		Use:   scenario.Name,
+		Short: short,
+		Example: fmt.Sprintf(`  tidelab bench %[1]s
+  tidelab bench %[1]s --analyst analyst.toml --operator operator.toml`, scenario.Name),
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if profileFile != "" {
+				if err := scenario.Fleet.Save(profileFile); err != nil {
+					return err
+				}
+				return cli.Print(cmd, map[string]string{"profile": profileFile}, func(w io.Writer) { fmt.Fprintln(w, "Wrote", profileFile) })
+			}
+			setup.Progress = cmd.ErrOrStderr()
+			result, err := scenario.Run(cmd.Context(), setup)
+			if err != nil {
+				return err
+			}
+			return cli.Print(cmd, result, result.WriteText)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&scenario.Job.Assurance, "assurance", jobfile.DefaultAssurance, "screening, standard or strict")
+	flags.Uint64Var(&scenario.Job.Shards, "shards", scenario.Job.Shards, "shards in each job")
+	flags.IntVar(&scenario.Job.Sums, "sums", scenario.Job.Sums, "sums that each shard writes")
+	flags.IntVar(&scenario.Fleet.Agents, "agents", scenario.Fleet.Agents, "agents in the fleet")
+	flags.Int64Var(&scenario.Fleet.Seed, "seed", scenario.Fleet.Seed, "seed of the fleet and the jobs")
+	flags.IntVar(&setup.Coordinators, "coordinators", 3, "coordinators to start")
+	flags.IntVar(&setup.Gateways, "gateways", 0, "gateways to start (default: one for 10,000 agents, and at least 2)")
+	flags.StringVar(&setup.Dir, "dir", "", "keep the pool's data and logs in this new `folder`")
+	flags.StringVar(&setup.Tidepool, "tidepool", "", "the `program` to measure (default: the one beside tidelab)")
+	flags.StringVar(&setup.AnalystFile, "analyst", "", "use the pool of this client config `file`, and start none")
+	flags.StringVar(&setup.OperatorFile, "operator", "", "that pool's operator's config `file`, to invite the fleet")
+	flags.BoolVar(&setup.FleetElsewhere, "fleet-elsewhere", false, "start no fleet: wait for one with the same profile")
+	flags.StringVar(&profileFile, "write-profile", "", "only write that profile to this `file`")
+	return cmd
+}

@@ -1,0 +1,127 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// jobPoll is the resolution of every time in a [Run].
+const jobPoll = 20 * time.Millisecond
+
+// Run is the measurement of one job.
+type Run struct {
+	Name       string        `json:"name"`
+	Job        string        `json:"job"`
+	State      client.State  `json:"state"`
+	ResultHash contract.Hash `json:"result_hash,omitzero"`
+	// Check says how the result compared with a replay.
+	Check string `json:"check"`
+
+	// WallSeconds run from the call to submit until the job is seen to have ended.
+	WallSeconds float64 `json:"wall_seconds"`
+	// TailSeconds are the last of them, from when 99% of the shards were done.
+	TailSeconds float64 `json:"tail_seconds"`
+	// IdealSeconds are what the fleet would need to run each shard once, perfectly balanced.
+	IdealSeconds float64 `json:"ideal_seconds"`
+	// Tenths are the seconds until a tenth of the shards were done, two tenths, and so on.
+	Tenths []float64 `json:"tenths"`
+
+	// RunsPerShard counts the runs that the pool was told of. ComputedPerShard
+	// also counts those lost with a cancelled lease or a vanished agent.
+	RunsPerShard     float64 `json:"runs_per_shard"`
+	ComputedPerShard float64 `json:"computed_per_shard,omitempty"`
+	// BytesPerShard went between agents and gateways, in both directions.
+	BytesPerShard float64 `json:"bytes_per_shard,omitempty"`
+	// Connections were opened by newcomers, and by agents that had lost theirs.
+	Connections uint64  `json:"connections"`
+	Usage       []Usage `json:"usage,omitempty"`
+
+	// Stretch is the wall time over the ideal, or zero for a fleet that runs flat out.
+	Stretch float64 `json:"stretch"`
+
+	job kernels.Job
+}
+
+// Measure submits a job, and follows it to its end.
+func (r *Rig) Measure(ctx context.Context, job kernels.Job, step Step) (Run, error) {
+	path, err := job.Write(r.path(step.Name))
+	if err != nil {
+		return Run{}, err
+	}
+	file, err := jobfile.Load(path)
+	if err != nil {
+		return Run{}, err
+	}
+	run := Run{Name: step.Name, IdealSeconds: r.Profile.IdealTime(job.Shards).Seconds(), job: job}
+
+	processesBefore, fleetBefore, began := r.sampleProcesses(), r.FleetReport(), time.Now()
+	submitted, err := r.Analyst.Submit(ctx, file, client.SubmitOptions{})
+	if err != nil {
+		return Run{}, err
+	}
+	ended, err := r.follow(ctx, submitted, step, began, &run)
+	if err != nil {
+		return Run{}, err
+	}
+	run.Usage = usageBetween(processesBefore, r.sampleProcesses())
+	time.Sleep(reportEvery)
+	fleetAfter, shards := r.FleetReport(), float64(job.Shards)
+
+	run.Job, run.State, run.ResultHash = ended.ID, ended.State, ended.ResultHash
+	run.RunsPerShard = float64(ended.Runs) / shards
+	run.ComputedPerShard = float64(fleetAfter.Shards-fleetBefore.Shards) / shards
+	run.BytesPerShard = float64(fleetAfter.Bytes-fleetBefore.Bytes) / shards
+	run.Connections = fleetAfter.Connections - fleetBefore.Connections
+	if run.IdealSeconds > 0 {
+		run.Stretch = run.WallSeconds / run.IdealSeconds
+	}
+	return run, nil
+}
+
+// follow polls a job until it ends, and notes its times in run. It rides out a pool that is unavailable.
+func (r *Rig) follow(ctx context.Context, job client.Job, step Step, began time.Time, run *Run) (client.Job, error) {
+	bar := cli.NewProgress(r.setup.Progress, step.Name)
+	defer bar.Close()
+	for nearlyDone := 0.0; ; {
+		done := job.Progress()
+		bar.Set(done, job.Shards, job.Waiting)
+		run.WallSeconds = time.Since(began).Seconds()
+		for uint64(len(run.Tenths)) < 10*done/job.Shards {
+			run.Tenths = append(run.Tenths, run.WallSeconds)
+		}
+		if nearlyDone == 0 && 100*done >= 99*job.Shards {
+			nearlyDone = run.WallSeconds
+		}
+		if job.State.Ended() {
+			run.TailSeconds = run.WallSeconds - nearlyDone
+			return job, job.Err()
+		}
+		if step.During != nil {
+			if err := step.During(r, job); err != nil {
+				return job, err
+			}
+		}
+
+		time.Sleep(jobPoll)
+		next, err := r.Analyst.Status(ctx, job.ID)
+		if errors.Is(err, client.ErrUnavailable) {
+			next, err = job, nil
+		}
+		if err := cmp.Or(ctx.Err(), err, r.fleetErr()); err != nil {
+			return job, err
+		}
+		if next.Progress() < done {
+			return job, fmt.Errorf("progress fell from %d shards to %d", done, next.Progress())
+		}
+		job = next
+	}
+}

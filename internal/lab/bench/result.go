@@ -1,0 +1,63 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Result is a scenario's measurements.
+type Result struct {
+	Scenario string `json:"scenario"`
+	Shards   uint64 `json:"shards"`
+	Agents   int    `json:"agents"`
+	Seed     int64  `json:"seed"`
+	Runs     []Run  `json:"runs"`
+}
+
+// WriteText writes a column for each run, and stretch last.
+func (r Result) WriteText(w io.Writer) {
+	fmt.Fprintf(w, "%s: %s shards on %s agents, seed %d\n\n", r.Scenario, humanize.Comma(int64(r.Shards)), humanize.Comma(int64(r.Agents)), r.Seed)
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+	defer table.Flush()
+	row := func(label string, cell func(Run) string) {
+		cells := []string{label}
+		for _, run := range r.Runs {
+			cells = append(cells, cell(run))
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	figure := func(label, format string, value func(Run) float64) {
+		row(label, func(run Run) string {
+			if value(run) == 0 {
+				return "-"
+			}
+			return fmt.Sprintf(format, value(run))
+		})
+	}
+
+	row("", func(run Run) string { return run.Name })
+	row("result", func(run Run) string { return fmt.Sprintf("%s, %s", run.State, run.Check) })
+	figure("wall time", "%.2f s", func(run Run) float64 { return run.WallSeconds })
+	figure("ideal time", "%.2f s", func(run Run) float64 { return run.IdealSeconds })
+	row("99% to the end", func(run Run) string { return fmt.Sprintf("%.2f s", run.TailSeconds) })
+	figure("runs a shard", "%.3f", func(run Run) float64 { return run.RunsPerShard })
+	figure("with lost runs", "%.3f", func(run Run) float64 { return run.ComputedPerShard })
+	figure("bytes a shard", "%.0f", func(run Run) float64 { return run.BytesPerShard })
+	for _, role := range r.Runs[0].Usage {
+		row(fmt.Sprintf("%s × %d", role.Role, role.Processes), func(run Run) string { return run.usageText(role.Role) })
+	}
+	figure("stretch", "%.3f", func(run Run) float64 { return run.Stretch })
+}
+
+func (r Run) usageText(role string) string {
+	for _, u := range r.Usage {
+		if u.Role == role {
+			return fmt.Sprintf("%.1f s CPU (busiest %.1f), peak %s", u.CPUSeconds, u.BusiestCPUSeconds, humanize.IBytes(u.PeakBytes))
+		}
+	}
+	return "-"
+}

@@ -1,0 +1,201 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+)
+
+const (
+	// agentsPerProcess leaves a gateway, which may open 20,000 files, room for a dead neighbour's agents.
+	agentsPerProcess = 10_000
+	fleetPoll        = 200 * time.Millisecond
+)
+
+// Setup says where a rig's parts run. The zero value runs all of them on this machine.
+type Setup struct {
+	// Dir keeps the pool's data and logs. Empty is a temporary folder, which is deleted.
+	Dir string
+	// Tidepool and Tidelab are the programs. Empty is [FindTidepool], and the running program.
+	Tidepool, Tidelab string
+	// Gateways is zero for as many as the fleet needs.
+	Coordinators, Gateways int
+
+	// AnalystFile and OperatorFile, if set, are the client configs of a pool that runs elsewhere.
+	AnalystFile, OperatorFile string
+	// FleetElsewhere starts no fleet, and waits for one with the same profile to connect.
+	FleetElsewhere bool
+
+	// Progress may be nil.
+	Progress io.Writer
+}
+
+// Rig is a pool with a fleet.
+type Rig struct {
+	// Pool is nil if it runs elsewhere.
+	Pool *launch.Pool
+	// Operator is nil if both the pool and the fleet do.
+	Analyst, Operator *client.Client
+	Profile           fleet.Profile
+
+	setup     Setup
+	temporary bool
+	fleets    []*fleetProcess
+}
+
+// Start returns once every agent has connected.
+func Start(ctx context.Context, setup Setup, profile fleet.Profile) (*Rig, error) {
+	if err := profile.Validate(); err != nil {
+		return nil, err
+	}
+	r := &Rig{Profile: profile, setup: setup}
+	if r.setup.Progress == nil {
+		r.setup.Progress = io.Discard
+	}
+	for _, step := range []func(context.Context) error{r.makeDir, r.startPool, r.startFleet} {
+		if err := step(ctx); err != nil {
+			r.Stop()
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *Rig) path(name string) string { return filepath.Join(r.setup.Dir, name) }
+
+func (r *Rig) processesNeeded() int { return (r.Profile.Agents-1)/agentsPerProcess + 1 }
+
+func (r *Rig) makeDir(context.Context) (err error) {
+	if r.temporary = r.setup.Dir == ""; r.temporary {
+		r.setup.Dir, err = os.MkdirTemp("", "tidelab-bench-")
+		return err
+	}
+	if _, err := os.Stat(r.path("pool")); err == nil {
+		return fmt.Errorf("%s holds an earlier run's pool, which would not start cold", r.setup.Dir)
+	}
+	return os.MkdirAll(r.setup.Dir, 0o755)
+}
+
+func (r *Rig) startPool(ctx context.Context) (err error) {
+	analystFile, operatorFile := r.setup.AnalystFile, r.setup.OperatorFile
+	if analystFile == "" {
+		program := r.setup.Tidepool
+		if program == "" {
+			if program, err = FindTidepool(ctx, r.setup.Dir); err != nil {
+				return err
+			}
+		}
+		gateways := cmp.Or(r.setup.Gateways, max(r.processesNeeded(), 2)) // one may be killed
+		r.Pool, err = launch.Start(ctx, launch.Options{Dir: r.path("pool"), Coordinators: r.setup.Coordinators, Gateways: gateways, Program: program})
+		if err != nil {
+			return err
+		}
+		analystFile, operatorFile = filepath.Join(r.Pool.Dir, launch.AnalystFile), filepath.Join(r.Pool.Dir, launch.OperatorFile)
+	}
+	if r.Analyst, err = connect(analystFile); err == nil && operatorFile != "" {
+		r.Operator, err = connect(operatorFile)
+	}
+	return err
+}
+
+func connect(configFile string) (*client.Client, error) {
+	config, err := client.LoadConfig(configFile)
+	if err != nil {
+		return nil, err
+	}
+	config.ReceiptPath = "" // a file written at each poll would be measured too
+	return client.New(config)
+}
+
+func (r *Rig) startFleet(ctx context.Context) error {
+	if !r.setup.FleetElsewhere {
+		if err := r.spawnFleet(ctx); err != nil {
+			return err
+		}
+	}
+	bar := cli.NewProgress(r.setup.Progress, "agents connected")
+	defer bar.Close()
+	for {
+		figures, err := r.Analyst.Fleet(ctx)
+		if err != nil && !errors.Is(err, client.ErrUnavailable) {
+			return err
+		}
+		bar.Set(uint64(figures.Connected), uint64(r.Profile.Agents), "")
+		ready := !r.setup.FleetElsewhere || figures.Connected >= r.Profile.Agents
+		for _, process := range r.fleets {
+			ready = ready && process.isReady()
+		}
+		if err := r.fleetErr(); err != nil || ready {
+			return err
+		}
+		time.Sleep(fleetPoll)
+	}
+}
+
+func (r *Rig) spawnFleet(ctx context.Context) (err error) {
+	if r.Operator == nil {
+		return errors.New("inviting a fleet to a pool elsewhere needs an operator's config")
+	}
+	if r.setup.Tidelab == "" {
+		if r.setup.Tidelab, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	invite, err := fleet.Invite(ctx, r.Operator.Config())
+	if err = cmp.Or(err, r.Profile.Save(r.path("fleet.toml"))); err != nil {
+		return err
+	}
+	for i := range r.processesNeeded() {
+		part := fmt.Sprintf("%d/%d", i+1, r.processesNeeded())
+		process, err := startFleetProcess(r.setup.Tidelab, r.setup.Progress, "--profile", r.path("fleet.toml"), "--invitation", invite.String(), "--part", part)
+		if err != nil {
+			return err
+		}
+		r.fleets = append(r.fleets, process)
+	}
+	return nil
+}
+
+func (r *Rig) fleetErr() (err error) {
+	for _, process := range r.fleets {
+		err = cmp.Or(err, process.err())
+	}
+	return err
+}
+
+// FleetReport adds up the latest reports of the fleet's processes on this machine.
+func (r *Rig) FleetReport() (total fleet.Report) {
+	for _, process := range r.fleets {
+		total = total.Plus(process.report())
+	}
+	return total
+}
+
+// StopFleet ends the fleet's processes.
+func (r *Rig) StopFleet() {
+	for _, process := range r.fleets {
+		process.stop()
+	}
+	r.fleets = nil
+}
+
+// Stop ends all that the rig started.
+func (r *Rig) Stop() {
+	r.StopFleet()
+	if r.Pool != nil {
+		r.Pool.Stop()
+	}
+	if r.temporary {
+		_ = os.RemoveAll(r.setup.Dir)
+	}
+}

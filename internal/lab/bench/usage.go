@@ -1,0 +1,75 @@
+package bench
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/shirou/gopsutil/v4/process"
+)
+
+const fleetRole = "fleet"
+
+// Usage is what the processes of one role used during a run.
+type Usage struct {
+	Role      string `json:"role"`
+	Processes int    `json:"processes"`
+	// CPUSeconds is of all of them, and BusiestCPUSeconds of one, such as the leader.
+	CPUSeconds        float64 `json:"cpu_seconds"`
+	BusiestCPUSeconds float64 `json:"busiest_cpu_seconds"`
+	// PeakBytes is the most that any one of them has had resident since it started.
+	PeakBytes uint64 `json:"peak_bytes"`
+}
+
+// sample is one process's totals.
+type sample struct {
+	role       string
+	pid        int
+	cpuSeconds float64
+	peakBytes  uint64
+}
+
+// sampleProcesses leaves out those that have died.
+func (r *Rig) sampleProcesses() (samples []sample) {
+	add := func(role string, pid int) {
+		if times, err := (&process.Process{Pid: int32(pid)}).Times(); err == nil {
+			samples = append(samples, sample{role, pid, times.User + times.System, peakBytes(pid)})
+		}
+	}
+	if r.Pool != nil {
+		for _, node := range r.Pool.Nodes {
+			add(node.Role, node.PID)
+		}
+	}
+	for _, p := range r.fleets {
+		add(fleetRole, p.command.Process.Pid)
+	}
+	return samples
+}
+
+// peakBytes is zero on systems other than Linux.
+func peakBytes(pid int) uint64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, figure, _ := strings.Cut(string(status), "VmHWM:")
+	var kib uint64
+	_, _ = fmt.Sscan(figure, &kib)
+	return kib << 10
+}
+
+func usageBetween(before, after []sample) (roles []Usage) {
+	for _, s := range after {
+		if i := slices.IndexFunc(before, func(b sample) bool { return b.pid == s.pid }); i >= 0 {
+			s.cpuSeconds -= before[i].cpuSeconds
+		}
+		i := slices.IndexFunc(roles, func(u Usage) bool { return u.Role == s.role })
+		if i < 0 {
+			i, roles = len(roles), append(roles, Usage{Role: s.role})
+		}
+		u := &roles[i]
+		u.Processes++
+		u.CPUSeconds += s.cpuSeconds
+		u.BusiestCPUSeconds, u.PeakBytes = max(u.BusiestCPUSeconds, s.cpuSeconds), max(u.PeakBytes, s.peakBytes)
+	}
+	return roles
+}
