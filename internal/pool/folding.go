@@ -12,6 +12,9 @@ import (
 type Piece struct {
 	Span reduce.Block
 	Key  []byte
+	// A block has the hash that was voted for, and a running job's kept subtree has its page's version.
+	Hash    contract.Hash
+	Version uint64
 }
 
 // A FoldPlan lists the values that make up one kept subtree. The ledger never
@@ -45,7 +48,8 @@ func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
 				})
 				plan.Pieces = append(plan.Pieces, inherited[at])
 			} else {
-				plan.Pieces = append(plan.Pieces, Piece{spanOf(b), j.ValueKey(b.Start, contract.Hash(winnerOf(b).Hash))})
+				hash := contract.Hash(winnerOf(b).Hash)
+				plan.Pieces = append(plan.Pieces, Piece{Span: spanOf(b), Key: j.ValueKey(b.Start, hash), Hash: hash})
 			}
 		}
 		plans = append(plans, plan)
@@ -61,10 +65,14 @@ func (j *Job) KeptPieces() []Piece {
 	}
 	var pieces []Piece
 	for number, span := range reduce.Kept(j.Contract) {
-		if j.Running() && !j.pages[number].folded {
-			break
+		piece := Piece{Span: span, Key: j.KeptKey(number)}
+		if j.Running() {
+			if !j.pages[number].folded {
+				break
+			}
+			piece.Version = j.pages[number].version
 		}
-		pieces = append(pieces, Piece{span, j.KeptKey(number)})
+		pieces = append(pieces, piece)
 	}
 	return pieces
 }

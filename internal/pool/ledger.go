@@ -129,8 +129,6 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		return l.raiseEpoch(op.NewEpoch)
 	case *schema.Command_Halt:
 		l.pool.Halted = op.Halt
-	case *schema.Command_Gateways:
-		l.pool.Gateways = op.Gateways.Names
 	case *schema.Command_HeartbeatMs:
 		l.pool.HeartbeatMs = op.HeartbeatMs
 	case *schema.Command_PutAccount:

@@ -2,7 +2,7 @@
 // exchange. agent.proto and link.proto give their order and meaning.
 package wire
 
-//go:generate protoc --go_out=. --go_opt=paths=source_relative --go-vtproto_out=. --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+size agent.proto link.proto
+//go:generate protoc --go_out=. --go_opt=paths=source_relative --go-vtproto_out=. --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size agent.proto link.proto
 
 import "time"
 

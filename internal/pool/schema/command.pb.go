@@ -50,7 +50,6 @@ type Command struct {
 	//	*Command_Found
 	//	*Command_NewEpoch
 	//	*Command_Halt
-	//	*Command_Gateways
 	//	*Command_HeartbeatMs
 	//	*Command_Sweep
 	//	*Command_Note
@@ -281,15 +280,6 @@ func (x *Command) GetHalt() string {
 	return ""
 }
 
-func (x *Command) GetGateways() *Gateways {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Gateways); ok {
-			return x.Gateways
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetHeartbeatMs() uint32 {
 	if x != nil {
 		if x, ok := x.Op.(*Command_HeartbeatMs); ok {
@@ -402,10 +392,6 @@ type Command_Halt struct {
 	Halt string `protobuf:"bytes,32,opt,name=halt,proto3,oneof"`
 }
 
-type Command_Gateways struct {
-	Gateways *Gateways `protobuf:"bytes,33,opt,name=gateways,proto3,oneof"`
-}
-
 type Command_HeartbeatMs struct {
 	HeartbeatMs uint32 `protobuf:"varint,34,opt,name=heartbeat_ms,json=heartbeatMs,proto3,oneof"`
 }
@@ -457,8 +443,6 @@ func (*Command_Found) isCommand_Op() {}
 func (*Command_NewEpoch) isCommand_Op() {}
 
 func (*Command_Halt) isCommand_Op() {}
-
-func (*Command_Gateways) isCommand_Op() {}
 
 func (*Command_HeartbeatMs) isCommand_Op() {}
 
@@ -1345,55 +1329,11 @@ func (x *Found) GetOperator() *Account {
 	return nil
 }
 
-type Gateways struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Gateways) Reset() {
-	*x = Gateways{}
-	mi := &file_command_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Gateways) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Gateways) ProtoMessage() {}
-
-func (x *Gateways) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Gateways.ProtoReflect.Descriptor instead.
-func (*Gateways) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Gateways) GetNames() []string {
-	if x != nil {
-		return x.Names
-	}
-	return nil
-}
-
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x91\b\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xd8\a\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -1417,8 +1357,7 @@ const file_command_proto_rawDesc = "" +
 	"\x03ban\x18\x17 \x01(\v2\x14.tidepool.schema.BanH\x00R\x03ban\x12.\n" +
 	"\x05found\x18\x1e \x01(\v2\x16.tidepool.schema.FoundH\x00R\x05found\x12\x1d\n" +
 	"\tnew_epoch\x18\x1f \x01(\fH\x00R\bnewEpoch\x12\x14\n" +
-	"\x04halt\x18  \x01(\tH\x00R\x04halt\x127\n" +
-	"\bgateways\x18! \x01(\v2\x19.tidepool.schema.GatewaysH\x00R\bgateways\x12#\n" +
+	"\x04halt\x18  \x01(\tH\x00R\x04halt\x12#\n" +
 	"\fheartbeat_ms\x18\" \x01(\rH\x00R\vheartbeatMs\x12\x16\n" +
 	"\x05sweep\x18# \x01(\bH\x00R\x05sweep\x12\x14\n" +
 	"\x04note\x18$ \x01(\tH\x00R\x04noteB\x04\n" +
@@ -1484,9 +1423,7 @@ const file_command_proto_rawDesc = "" +
 	"\x06banned\x18\x02 \x01(\bR\x06banned\"U\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
-	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\" \n" +
-	"\bGateways\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05namesB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperatorB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -1500,7 +1437,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),    // 0: tidepool.schema.Command
 	(*Votes)(nil),      // 1: tidepool.schema.Votes
@@ -1517,14 +1454,13 @@ var file_command_proto_goTypes = []any{
 	(*Enrol)(nil),      // 12: tidepool.schema.Enrol
 	(*Ban)(nil),        // 13: tidepool.schema.Ban
 	(*Found)(nil),      // 14: tidepool.schema.Found
-	(*Gateways)(nil),   // 15: tidepool.schema.Gateways
-	(*Blob)(nil),       // 16: tidepool.schema.Blob
-	(*Account)(nil),    // 17: tidepool.schema.Account
-	(*Invitation)(nil), // 18: tidepool.schema.Invitation
-	(*Failure)(nil),    // 19: tidepool.schema.Failure
-	(*Result)(nil),     // 20: tidepool.schema.Result
-	(*Order)(nil),      // 21: tidepool.schema.Order
-	(*Settings)(nil),   // 22: tidepool.schema.Settings
+	(*Blob)(nil),       // 15: tidepool.schema.Blob
+	(*Account)(nil),    // 16: tidepool.schema.Account
+	(*Invitation)(nil), // 17: tidepool.schema.Invitation
+	(*Failure)(nil),    // 18: tidepool.schema.Failure
+	(*Result)(nil),     // 19: tidepool.schema.Result
+	(*Order)(nil),      // 20: tidepool.schema.Order
+	(*Settings)(nil),   // 21: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
@@ -1533,32 +1469,31 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
 	8,  // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
 	9,  // 5: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	16, // 6: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	15, // 6: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
 	10, // 7: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
 	11, // 8: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
 	12, // 9: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	17, // 10: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	18, // 11: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	16, // 10: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	17, // 11: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
 	13, // 12: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
 	14, // 13: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	15, // 14: tidepool.schema.Command.gateways:type_name -> tidepool.schema.Gateways
-	2,  // 15: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	19, // 16: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	3,  // 17: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	6,  // 18: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	3,  // 19: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	20, // 20: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	3,  // 21: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	19, // 22: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	21, // 23: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	22, // 24: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	22, // 25: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	17, // 26: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	2,  // 14: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	18, // 15: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	3,  // 16: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	6,  // 17: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	3,  // 18: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	19, // 19: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	3,  // 20: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	18, // 21: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	20, // 22: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	21, // 23: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	21, // 24: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	16, // 25: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1587,7 +1522,6 @@ func file_command_proto_init() {
 		(*Command_Found)(nil),
 		(*Command_NewEpoch)(nil),
 		(*Command_Halt)(nil),
-		(*Command_Gateways)(nil),
 		(*Command_HeartbeatMs)(nil),
 		(*Command_Sweep)(nil),
 		(*Command_Note)(nil),
@@ -1598,7 +1532,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

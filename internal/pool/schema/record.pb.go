@@ -187,10 +187,8 @@ type Pool struct {
 	// Encrypts tickets and picks spot checks.
 	Secret []byte `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	// Why the pool has stopped, if it has.
-	Halted string `protobuf:"bytes,4,opt,name=halted,proto3" json:"halted,omitempty"`
-	// The gateways that a new leader waits for.
-	Gateways    []string `protobuf:"bytes,5,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	HeartbeatMs uint32   `protobuf:"varint,6,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	Halted      string `protobuf:"bytes,4,opt,name=halted,proto3" json:"halted,omitempty"`
+	HeartbeatMs uint32 `protobuf:"varint,6,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// The log index of the last command.
 	Applied       uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -253,13 +251,6 @@ func (x *Pool) GetHalted() string {
 		return x.Halted
 	}
 	return ""
-}
-
-func (x *Pool) GetGateways() []string {
-	if x != nil {
-		return x.Gateways
-	}
-	return nil
 }
 
 func (x *Pool) GetHeartbeatMs() uint32 {
@@ -1796,13 +1787,12 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xbd\x01\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xa1\x01\n" +
 	"\x04Pool\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
-	"\x06halted\x18\x04 \x01(\tR\x06halted\x12\x1a\n" +
-	"\bgateways\x18\x05 \x03(\tR\bgateways\x12!\n" +
+	"\x06halted\x18\x04 \x01(\tR\x06halted\x12!\n" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\"\x97\x01\n" +
 	"\aAccount\x12\x12\n" +

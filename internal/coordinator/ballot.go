@@ -1,0 +1,165 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+const (
+	// Votes gather while maxBallots entries are on their way to disk, so batches
+	// grow with the load. One that reaches ballotBytes or ballotVotes goes anyway.
+	maxBallots  = 3
+	ballotBytes = 512 << 10
+	ballotVotes = 2048
+	// maxUncommittedBytes is how far the leader runs ahead of its log before it stops reading from gateways.
+	maxUncommittedBytes = 32 << 20
+	// voteBytes is about the size of a vote without its value.
+	voteBytes = 80
+)
+
+// A ballot gathers votes for one log entry.
+type ballot struct {
+	votes  []*schema.Vote
+	bytes  int
+	opened time.Duration
+
+	underWay         int // entries
+	uncommittedBytes int
+}
+
+// Congested reports whether the caller should hold back gateways' frames until proposals have finished.
+func (c *Core) Congested() bool {
+	return c.reign != nil && c.reign.ballot.uncommittedBytes > maxUncommittedBytes
+}
+
+func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
+	block := answer.GetLease().GetBlock()
+	if r.ledger.Pool().Halted != "" {
+		s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
+		return
+	}
+	var vote *schema.Vote
+	if said, wellFormed := poolAnswer(answer); wellFormed {
+		vote = r.dispatcher.Answer(now, s.worker.ID, said)
+	}
+	switch {
+	case vote == nil:
+		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
+		return
+	case !r.ledger.NeedsValue(vote):
+	case answer.Value == nil:
+		r.askForValue(s, block)
+		return
+	default:
+		j := r.ledger.Job(vote.Job)
+		vote.Value = r.proposeParts(j.ID(), j.ValueKey(vote.Start, contract.Hash(vote.Hash)), answer.Value)
+	}
+
+	b := &r.ballot
+	if len(b.votes) == 0 {
+		b.opened = now
+	}
+	b.votes = append(b.votes, vote)
+	b.bytes += voteBytes + len(vote.Value.GetData()) + len(vote.Failure.GetText())
+	if b.bytes >= ballotBytes || len(b.votes) >= ballotVotes {
+		r.proposeBallot()
+	}
+}
+
+func poolAnswer(answer *wire.Answer) (said pool.Answer, wellFormed bool) {
+	said.Lease = poolLease(answer.Lease)
+	text := answer.Value[:min(len(answer.Value), wire.MaxFailureBytes)]
+	switch answer.Kind {
+	case wire.Answer_KIND_VALUE:
+		return said, copy(said.Hash[:], answer.Hash) == len(said.Hash)
+	case wire.Answer_KIND_SHARD_FAILED:
+		said.Failure = &schema.Failure{Shard: new(answer.Shard), Text: text}
+	case wire.Answer_KIND_OVERFLOW:
+		said.Failure = &schema.Failure{Text: text}
+	case wire.Answer_KIND_TIMED_OUT:
+		said.Failure, said.Abstains = &schema.Failure{Shard: new(answer.Shard), Text: []byte("the shard ran out of time")}, true
+	case wire.Answer_KIND_CRASHED:
+		said.Failure, said.Abstains = &schema.Failure{Shard: new(answer.Shard), Text: []byte("the agent died while running the shard")}, true
+	default:
+		return said, false
+	}
+	return said, true
+}
+
+// proposeParts puts all but the last part of a value in the log, and returns
+// that one. The log has no gaps, so whatever carries it commits only after the others.
+func (r *reign) proposeParts(job uint64, key, value []byte) *schema.Tail {
+	var number uint32
+	for ; len(value) >= pool.PartBytes; number++ {
+		part := &schema.Part{Job: job, Key: key, Number: number, Data: value[:pool.PartBytes]}
+		r.ballot.uncommittedBytes += pool.PartBytes
+		r.Propose(&schema.Command{Op: &schema.Command_Part{Part: part}}, func(pool.Outcome) {
+			r.ballot.uncommittedBytes -= pool.PartBytes
+		})
+		value = value[pool.PartBytes:]
+	}
+	return &schema.Tail{Number: number, Data: value}
+}
+
+func (r *reign) proposeVotes() {
+	if len(r.ballot.votes) > 0 && r.ballot.underWay < maxBallots {
+		r.proposeBallot()
+	}
+}
+
+func (r *reign) proposeBallot() {
+	b := &r.ballot
+	votes, bytes, opened := b.votes, b.bytes, b.opened
+	b.votes, b.bytes = nil, 0
+	b.underWay++
+	b.uncommittedBytes += bytes
+	r.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}}, func(outcome pool.Outcome) {
+		b.underWay--
+		b.uncommittedBytes -= bytes
+		if r.over() {
+			return // agents send their answers again to the next leader
+		}
+		r.acknowledgeAll(votes, outcome)
+		if outcome.Err == nil && r.config.OnVotes != nil {
+			r.config.OnVotes(len(votes), r.config.Uptime()-opened)
+		}
+		r.proposeVotes()
+	})
+	for _, vote := range votes {
+		vote.Value = nil // the log has a copy, so let go of the gateway's frame
+	}
+}
+
+func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome pool.Outcome) {
+	for i, vote := range votes {
+		s := r.sessionOf(pool.WorkerID(vote.Worker))
+		switch block := (&wire.Block{Job: vote.Job, Start: vote.Start, Level: vote.Level}); {
+		case s == nil:
+		case outcome.Err != nil:
+			s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
+		case slices.Contains(outcome.NeedValue, i):
+			r.askForValue(s, block)
+		default:
+			s.acknowledge(block, wire.Ack_OUTCOME_DONE)
+		}
+	}
+}
+
+func (r *reign) askForValue(s *session, block *wire.Block) {
+	s.link.announce(r.ledger.Job(block.Job))
+	s.acknowledge(block, wire.Ack_OUTCOME_SEND_VALUE)
+}
+
+func (s *session) acknowledge(block *wire.Block, outcome wire.Ack_Outcome) {
+	ack := &wire.Ack{Block: block, Outcome: outcome}
+	if outcome == wire.Ack_OUTCOME_RETRY {
+		ack.RetryAfterMs = uint32(retryAfter.Milliseconds())
+	}
+	frame := s.frame()
+	frame.Acks = append(frame.Acks, ack)
+}

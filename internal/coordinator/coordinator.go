@@ -1,0 +1,202 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// Config says where a coordinator keeps its data, and who it is.
+type Config struct {
+	Replica replica.Config
+	// OperatorTokenHash is that of [FirstOperator], if this coordinator founds the pool.
+	OperatorTokenHash contract.Hash
+	SigningKey        ed25519.PrivateKey
+	Logger            *slog.Logger
+}
+
+// A Coordinator runs a [Core] on a real disk, clock and network. It is safe for concurrent use.
+type Coordinator struct {
+	host    *replica.Host
+	logger  *slog.Logger
+	metrics *metrics
+
+	// mu guards the core. No disk or socket is ever waited for under it.
+	mu       sync.Mutex
+	core     *Core
+	relieved *sync.Cond // the core may no longer be congested
+	watchers map[uint64]chan struct{}
+
+	// writing is held from applying an entry until its writes are in the store.
+	writing sync.RWMutex
+}
+
+// Open reads a coordinator's disk. It takes part in the pool once it is [Coordinator.Run].
+func Open(config Config) (*Coordinator, error) {
+	c := &Coordinator{logger: config.Logger, watchers: map[uint64]chan struct{}{}}
+	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
+	began := time.Now()
+	c.core = NewCore(CoreConfig{
+		Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(),
+		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
+		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
+		OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
+	})
+	var err error
+	if c.host, err = replica.Open(config.Replica, machine{c}); err != nil {
+		return nil, err
+	}
+	c.core.SetLog(lockedLog{c.host, c})
+	return c, nil
+}
+
+// Replica returns the coordinator's member of the replicated log.
+func (c *Coordinator) Replica() *replica.Host { return c.host }
+
+// Run works until ctx ends, or the disk cannot be trusted.
+func (c *Coordinator) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.host.Run(ctx) })
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			c.locked(c.follow)
+			return group.Wait()
+		case <-ticker.C:
+		}
+		var chores []*Chore
+		c.locked(func() {
+			c.core.Tick()
+			chores = c.core.Chores()
+		})
+		for _, chore := range chores {
+			group.Go(func() error {
+				chore.Run(c.store())
+				c.locked(func() { c.core.FinishChore(chore) })
+				return nil
+			})
+		}
+	}
+}
+
+func (c *Coordinator) locked(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+// store returns the store, once it holds all that the ledger has referred to so far.
+func (c *Coordinator) store() replica.Reader {
+	c.writing.RLock()
+	defer c.writing.RUnlock()
+	return c.host.Store()
+}
+
+// stepAside lets a coordinator with a sound disk lead.
+func (c *Coordinator) stepAside(cause error) {
+	const patience = 10 * time.Second
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		if err := c.host.TransferLeadership(ctx); err != nil {
+			c.logger.Error("cannot hand over the leadership", "cause", cause, "error", err)
+		}
+	}()
+}
+
+func (c *Coordinator) follow() {
+	c.core.Follow()
+	c.relieved.Broadcast()
+	for job := range c.watchers {
+		c.wakeWatchers(job)
+	}
+}
+
+// Do puts a command in the log, and waits for it to be applied. The error is the
+// rules' refusal, [replica.ErrNotLeader], or else leaves the outcome unknown.
+func (c *Coordinator) Do(ctx context.Context, command *schema.Command) (pool.Outcome, error) {
+	return awaitOutcome(ctx, c.propose(command))
+}
+
+func (c *Coordinator) propose(command *schema.Command) <-chan pool.Outcome {
+	done := make(chan pool.Outcome, 1)
+	c.host.Propose(encodeCommand(command, time.Now()), func(result any, err error) { done <- outcomeOf(result, err) })
+	return done
+}
+
+func awaitOutcome(ctx context.Context, done <-chan pool.Outcome) (pool.Outcome, error) {
+	select {
+	case outcome := <-done:
+		return outcome, outcome.Err
+	case <-ctx.Done():
+		return pool.Outcome{}, replica.ErrUnknown
+	}
+}
+
+// Read calls visit with a state that holds all that was committed before the
+// call. The whole coordinator waits for visit, so it must copy and leave.
+func (c *Coordinator) Read(ctx context.Context, visit func(*pool.Ledger, *pool.Dispatcher) error) error {
+	done := make(chan error, 1)
+	c.host.Read(func(err error) { done <- err })
+	select {
+	case err := <-done:
+		if err != nil {
+			return err
+		}
+	case <-ctx.Done():
+		return replica.ErrNotLeader
+	}
+	return c.Peek(visit)
+}
+
+// Peek is [Coordinator.Read] without asking the other coordinators, so a leader
+// that has been deposed unawares may show an old state.
+func (c *Coordinator) Peek(visit func(*pool.Ledger, *pool.Dispatcher) error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ledger, dispatcher, err := c.core.Leader()
+	if err != nil {
+		return err
+	}
+	return visit(ledger, dispatcher)
+}
+
+// Changed returns a channel that is closed when the job's state or settings next
+// change, or this coordinator stops leading. Get it before reading the job.
+func (c *Coordinator) Changed(job uint64) <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.core.ledger.Job(job) == nil {
+		return nil // no reader finds this job, and ids are not to be had for the asking
+	}
+	if c.watchers[job] == nil {
+		c.watchers[job] = make(chan struct{})
+	}
+	return c.watchers[job]
+}
+
+func (c *Coordinator) wakeWatchers(job uint64) {
+	if changed := c.watchers[job]; changed != nil {
+		close(changed)
+		delete(c.watchers, job)
+	}
+}
+
+// RestoreEntry returns the first entry of a pool that is restored from a backup. It raises the epoch.
+func RestoreEntry() []byte {
+	secret := make([]byte, pool.SecretBytes)
+	rand.Read(secret)
+	return encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, time.Now())
+}

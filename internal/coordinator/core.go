@@ -1,0 +1,226 @@
+// Package coordinator puts disks, sockets and time around the rules of package pool.
+//
+// A [Core] is a coordinator's whole logic, without goroutines, clocks or
+// sockets, so that a simulator can step it. It is the state machine of a
+// replicated log, and while it leads it turns gateways' frames into proposals,
+// and committed votes into acknowledgements. A [Coordinator] runs a Core for real.
+package coordinator
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// FirstOperator is the account that a pool is founded with.
+const FirstOperator = "operator"
+
+// A Log is the replicated log that a [Core] is the machine of.
+type Log interface {
+	replica.Log
+	Status() replica.Status
+}
+
+// CoreConfig is all that a [Core] takes from the world.
+type CoreConfig struct {
+	Rules  pool.Rules
+	Tuning pool.Tuning
+	// OperatorTokenHash is used only to found the pool.
+	OperatorTokenHash contract.Hash
+	// SigningKey signs seals.
+	SigningKey ed25519.PrivateKey
+
+	// Uptime is monotonic, and decides everything. Date is only recorded.
+	Uptime func() time.Duration
+	Date   func() time.Time
+	// Random must be unpredictable, and never fail.
+	Random io.Reader
+	Logger *slog.Logger
+
+	// OnChange, if set, is called when a job's state or settings change.
+	OnChange func(job uint64)
+	// OnVotes, if set, is called when votes are durable, with how long the first of them waited.
+	OnVotes func(count int, waited time.Duration)
+	// OnDamage, if set, is called when the store lacks a value that was voted for.
+	OnDamage func(error)
+}
+
+// A Core is not safe for concurrent use. The caller gives it its log with
+// [Core.SetLog], and then calls [Core.Tick] every [TickInterval].
+type Core struct {
+	config CoreConfig
+	log    Log
+	ledger *pool.Ledger
+	links  []*Link
+	// leading is set from Lead to Follow. The reign starts once the pool is founded.
+	leading bool
+	reign   *reign
+	members []string
+	ticks   int
+}
+
+const (
+	// TickInterval is how often a Core wants to be ticked.
+	TickInterval = 10 * time.Millisecond
+	// memberTicks is how often gateways may hear of a change in the coordinators.
+	memberTicks = 100
+)
+
+// NewCore returns a core with an empty ledger.
+func NewCore(config CoreConfig) *Core {
+	return &Core{config: config, ledger: pool.NewLedger(config.Rules)}
+}
+
+// SetLog closes the circle between the core and the log that drives it.
+func (c *Core) SetLog(log Log) { c.log = log }
+
+// Leader returns the leader's state, or [replica.ErrNotLeader]. What it holds
+// is known to be current only after a [replica.Log.Read].
+func (c *Core) Leader() (*pool.Ledger, *pool.Dispatcher, error) {
+	if c.reign == nil {
+		return nil, nil, replica.ErrNotLeader
+	}
+	return c.ledger, c.reign.dispatcher, nil
+}
+
+// Ledger returns this coordinator's copy of the ledger, which may be behind.
+func (c *Core) Ledger() *pool.Ledger { return c.ledger }
+
+// Load implements [replica.Machine].
+func (c *Core) Load(store replica.Reader) error {
+	ledger, err := pool.Load(c.config.Rules, store)
+	if err == nil {
+		c.Follow()
+		c.ledger = ledger
+	}
+	return err
+}
+
+// Apply implements [replica.Machine]. Its result is a [pool.Outcome].
+func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
+	return c.apply(index, decodeCommand(index, entry), store)
+}
+
+func decodeCommand(index uint64, entry []byte) *schema.Command {
+	command := new(schema.Command)
+	if err := command.UnmarshalVTUnsafe(entry); err != nil {
+		panic(fmt.Errorf("log entry %d passed its checksum, but is no command: %w", index, err))
+	}
+	return command
+}
+
+func (c *Core) apply(index uint64, command *schema.Command, store pool.Writer) pool.Outcome {
+	epoch := c.ledger.Pool().Epoch
+	outcome := c.ledger.Apply(index, command, store)
+	switch {
+	case c.leading && c.ledger.Pool().Epoch != epoch:
+		c.beginReign() // the old secret's tickets are void
+	case c.reign != nil:
+		c.reign.observe(command, outcome)
+	}
+	if c.config.OnChange != nil {
+		for _, j := range outcome.Changed {
+			c.config.OnChange(j.ID())
+		}
+	}
+	return outcome
+}
+
+// Checkpoint implements [replica.Machine].
+func (c *Core) Checkpoint(store replica.Writer) { c.ledger.Checkpoint(store) }
+
+// Lead implements [replica.Machine].
+func (c *Core) Lead() {
+	c.leading = true
+	if c.ledger.Founded() {
+		c.beginReign()
+		return
+	}
+	operator := &schema.Account{Name: FirstOperator, Role: schema.Role_ROLE_OPERATOR, TokenHash: c.config.OperatorTokenHash[:]}
+	secret := c.randomBytes()
+	c.Propose(&schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Secret: secret[:], Operator: operator}}}, nil)
+}
+
+// Follow implements [replica.Machine].
+func (c *Core) Follow() {
+	c.leading = false
+	if c.reign != nil {
+		c.reign = nil
+		c.announceLeadership()
+	}
+}
+
+func (c *Core) beginReign() {
+	// A gateway reports its agents once in a term, so a second reign in one needs new links.
+	for c.reign != nil && len(c.links) > 0 {
+		c.CloseLink(c.links[0])
+	}
+	c.reign = newReign(c)
+	c.members = memberAddresses(c.log.Status())
+	c.announceLeadership()
+}
+
+// Tick lets time pass.
+func (c *Core) Tick() {
+	if c.ticks++; c.ticks%memberTicks == 0 {
+		if members := memberAddresses(c.log.Status()); !slices.Equal(members, c.members) {
+			c.members = members
+			for _, l := range c.links {
+				l.frame().Leadership = c.leadership()
+			}
+		}
+	}
+	if c.reign != nil {
+		c.reign.tick()
+	}
+}
+
+func memberAddresses(status replica.Status) []string {
+	var addresses []string
+	for _, member := range status.Members {
+		addresses = append(addresses, member.Address)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// Propose dates a command and puts it in the log. done, which may be nil, gets
+// its outcome, whose Err may also be one of package replica's.
+func (c *Core) Propose(command *schema.Command, done func(pool.Outcome)) {
+	c.log.Propose(encodeCommand(command, c.config.Date()), func(result any, err error) {
+		if done != nil {
+			done(outcomeOf(result, err))
+		}
+	})
+}
+
+func outcomeOf(result any, err error) pool.Outcome {
+	if err != nil {
+		return pool.Outcome{Err: err}
+	}
+	return result.(pool.Outcome)
+}
+
+func encodeCommand(command *schema.Command, date time.Time) []byte {
+	command.Time = date.Unix()
+	entry, err := command.MarshalVT()
+	if err != nil {
+		panic(err) // marshalling into a buffer of its own size cannot fail
+	}
+	return entry
+}
+
+func (c *Core) randomBytes() (random [32]byte) {
+	if _, err := io.ReadFull(c.config.Random, random[:]); err != nil {
+		panic(err)
+	}
+	return random
+}

@@ -1,0 +1,127 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// LinkHandler serves gateways, at [wire.LinkPath] and [wire.LinkBlobPath]. The caller lets nobody else in.
+func (c *Coordinator) LinkHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+wire.LinkPath, c.serveLink)
+	mux.HandleFunc("GET "+wire.LinkBlobPath+"{hash}", c.serveBlob)
+	return mux
+}
+
+func (c *Coordinator) serveLink(w http.ResponseWriter, r *http.Request) {
+	conn, err := websocket.Accept(w, r, nil)
+	if err != nil {
+		return // Accept has answered
+	}
+	defer conn.CloseNow()
+	conn.SetReadLimit(wire.MaxLinkFrameBytes)
+
+	wake := make(chan struct{}, 1)
+	var link *Link
+	c.locked(func() {
+		link = c.core.OpenLink(func() {
+			select {
+			case wake <- struct{}{}:
+			default:
+			}
+		})
+	})
+	ctx, end := context.WithCancelCause(r.Context())
+	go func() { end(c.writeLink(ctx, conn, link, wake)) }()
+	go func() { end(c.readLink(conn, link)) }()
+	<-ctx.Done()
+	c.locked(func() { c.core.CloseLink(link) })
+	c.relieved.Broadcast()
+	c.logger.Info("a gateway's link ended", "address", r.RemoteAddr, "cause", context.Cause(ctx))
+}
+
+func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
+	silence := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
+	defer silence.Stop()
+	var buffer bytes.Buffer
+	for {
+		_, body, err := conn.Reader(context.Background())
+		if err != nil {
+			return err
+		}
+		buffer.Reset()
+		if _, err := buffer.ReadFrom(body); err != nil {
+			return err
+		}
+		silence.Stop()
+		// One copy of the frame, which its values then point into.
+		frame := new(wire.FromGateway)
+		if err := frame.UnmarshalVTUnsafe(bytes.Clone(buffer.Bytes())); err != nil {
+			return err
+		}
+		c.locked(func() {
+			for c.core.Congested() && !link.Closed() {
+				c.relieved.Wait()
+			}
+			c.core.Receive(link, frame)
+		})
+		silence.Reset(wire.LinkSilence)
+	}
+}
+
+var errLinkClosed = errors.New("the coordinator closed it")
+
+func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link *Link, wake <-chan struct{}) error {
+	heartbeat := time.NewTicker(wire.LinkHeartbeat / 2)
+	defer heartbeat.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-wake:
+		case <-heartbeat.C:
+		}
+		var frame *wire.ToGateway
+		var closed bool
+		c.locked(func() { frame, closed = link.Take(), link.Closed() })
+		if closed {
+			return errLinkClosed
+		}
+		data, err := frame.MarshalVT()
+		if err != nil {
+			return err
+		}
+		// A gateway that stops reading would make its frames pile up.
+		stuck := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
+		err = conn.Write(context.Background(), websocket.MessageBinary, data)
+		if stuck.Stop(); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Coordinator) serveBlob(w http.ResponseWriter, r *http.Request) {
+	hash, err := contract.ParseHash(r.PathValue("hash"))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	switch blob, err := c.OpenBlob(r.Context(), hash); {
+	case errors.Is(err, replica.ErrNotFound):
+		http.NotFound(w, r)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	default:
+		w.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeContent(w, r, "", time.Time{}, blob)
+	}
+}

@@ -1,0 +1,128 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// A Link is one gateway's connection. What the core has to say gathers in one
+// frame until the caller takes it, so frames grow with the load and wait for no timer.
+type Link struct {
+	wake    func()
+	pending *wire.ToGateway
+	spoken  []*session // those with a delivery in pending
+	closed  bool
+
+	// Of the current reign.
+	reported  bool
+	sessions  map[uint64]*session
+	announced map[uint64]bool
+}
+
+// OpenLink adds a gateway. wake is called whenever there comes to be something
+// to [Link.Take], or the link is closed. It must not call back.
+func (c *Core) OpenLink(wake func()) *Link {
+	l := &Link{wake: wake}
+	c.links = append(c.links, l)
+	c.greet(l)
+	return l
+}
+
+// CloseLink ends a link and all its sessions.
+func (c *Core) CloseLink(l *Link) {
+	if l.closed {
+		return
+	}
+	l.closed = true
+	c.links = slices.DeleteFunc(c.links, func(other *Link) bool { return other == l })
+	if c.reign != nil {
+		for _, id := range slices.Sorted(maps.Keys(l.sessions)) {
+			c.reign.detach(l.sessions[id])
+		}
+	}
+	l.wake()
+}
+
+// Closed reports whether the link has ended, and its connection should too.
+func (l *Link) Closed() bool { return l.closed }
+
+// Take returns what is to be sent to the gateway, or nil.
+func (l *Link) Take() *wire.ToGateway {
+	frame := l.pending
+	for _, s := range l.spoken {
+		s.pending = nil
+	}
+	clear(l.spoken)
+	l.pending, l.spoken = nil, l.spoken[:0]
+	return frame
+}
+
+func (l *Link) frame() *wire.ToGateway {
+	if l.pending == nil {
+		l.pending = new(wire.ToGateway)
+		l.wake()
+	}
+	return l.pending
+}
+
+func (c *Core) leadership() *wire.Leadership {
+	if c.reign == nil {
+		return &wire.Leadership{Coordinators: c.members}
+	}
+	return &wire.Leadership{Leading: true, Term: c.reign.term, Coordinators: c.members}
+}
+
+func (c *Core) announceLeadership() {
+	for _, l := range c.links {
+		c.greet(l)
+	}
+}
+
+// greet starts a link afresh. What an earlier reign had yet to send is dropped.
+func (c *Core) greet(l *Link) {
+	l.Take()
+	l.reported, l.sessions, l.announced = false, map[uint64]*session{}, map[uint64]bool{}
+	l.frame().Leadership = c.leadership()
+	if c.reign != nil {
+		for _, s := range c.reign.sealers {
+			l.announce(s.job)
+		}
+	}
+}
+
+func (l *Link) announce(j *pool.Job) {
+	if l.announced[j.ID()] {
+		return
+	}
+	l.announced[j.ID()] = true
+	frame := l.frame()
+	frame.Jobs = append(frame.Jobs, &wire.Job{Id: j.ID(), Contract: j.Order.Contract, TimeoutMs: j.Order.TimeoutMs})
+	// A gateway handles a frame's endings last.
+	frame.EndedJobs = slices.DeleteFunc(frame.EndedJobs, func(id uint64) bool { return id == j.ID() })
+}
+
+func (l *Link) retire(job uint64) {
+	if l.announced[job] {
+		delete(l.announced, job)
+		frame := l.frame()
+		frame.EndedJobs = append(frame.EndedJobs, job)
+	}
+}
+
+// Receive handles a gateway's frame, and keeps parts of it.
+func (c *Core) Receive(l *Link, frame *wire.FromGateway) {
+	r := c.reign
+	if r == nil || l.closed || frame.Term != r.term {
+		return
+	}
+	for _, event := range frame.Events {
+		r.handle(l, event)
+	}
+	if frame.Reported {
+		r.noteReport(l)
+	}
+	r.proposeVotes()
+}

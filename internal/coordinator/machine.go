@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// A machine is the core as the log sees it. It takes the lock around each call,
+// and decodes and writes outside it, so that a slow disk holds up no lease.
+type machine struct{ c *Coordinator }
+
+func (m machine) Load(store replica.Reader) error {
+	ledger, err := pool.Load(m.c.core.config.Rules, store)
+	if err == nil {
+		m.c.locked(func() {
+			m.c.follow()
+			m.c.core.ledger = ledger
+		})
+	}
+	return err
+}
+
+func (m machine) Apply(index uint64, entry []byte, store replica.Writer) any {
+	command := decodeCommand(index, entry)
+	var writes laterWrites
+	var outcome pool.Outcome
+	m.c.writing.Lock()
+	defer m.c.writing.Unlock()
+	m.c.locked(func() { outcome = m.c.core.apply(index, command, &writes) })
+	writes.writeTo(store)
+	return outcome
+}
+
+func (m machine) Checkpoint(store replica.Writer) {
+	var writes laterWrites
+	m.c.locked(func() { m.c.core.Checkpoint(&writes) })
+	writes.writeTo(store)
+}
+
+func (m machine) Lead() { m.c.locked(m.c.core.Lead) }
+
+func (m machine) Follow() { m.c.locked(m.c.follow) }
+
+// laterWrites copies nothing: the ledger never changes bytes that it has written.
+type laterWrites []laterWrite
+
+type laterWrite struct {
+	key, value    []byte
+	set, asPrefix bool
+}
+
+func (w *laterWrites) Set(key, value []byte) {
+	*w = append(*w, laterWrite{key: key, value: value, set: true})
+}
+
+func (w *laterWrites) Delete(key []byte) { *w = append(*w, laterWrite{key: key}) }
+
+func (w *laterWrites) DeletePrefix(prefix []byte) {
+	*w = append(*w, laterWrite{key: prefix, asPrefix: true})
+}
+
+func (w *laterWrites) writeTo(store replica.Writer) {
+	for _, write := range *w {
+		switch {
+		case write.set:
+			store.Set(write.key, write.value)
+		case write.asPrefix:
+			store.DeletePrefix(write.key)
+		default:
+			store.Delete(write.key)
+		}
+	}
+}
+
+// A lockedLog is the log as the core sees it: its callbacks run under the lock.
+type lockedLog struct {
+	*replica.Host
+	c *Coordinator
+}
+
+func (l lockedLog) Propose(entry []byte, done func(any, error)) {
+	l.Host.Propose(entry, func(result any, err error) {
+		l.c.locked(func() { done(result, err) })
+		l.c.relieved.Broadcast()
+	})
+}

@@ -1,0 +1,109 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidepool-compute/tidepool/internal/pool"
+)
+
+type metrics struct {
+	c        *Coordinator
+	votes    prometheus.Counter
+	voteWait prometheus.Histogram
+}
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("tidepool_"+name, help, labels, nil)
+}
+
+var (
+	leadingDesc = describe("coordinator_leading", "1 on the coordinator that leads.")
+	haltedDesc  = describe("halted", "1 if the pool has stopped because it was rolled back.")
+	// Only the leader reports these.
+	agentsDesc    = describe("agents", "Connected agents.", "standing")
+	slotsDesc     = describe("slots", "Shards that the connected agents can run at once.")
+	busyDesc      = describe("busy_slots", "Slots that hold a lease.")
+	runningDesc   = describe("running_jobs", "Jobs that have not ended.")
+	waitingDesc   = describe("waiting_jobs", "Running jobs that lack agents to run them.")
+	unsettledDesc = describe("unsettled_shards", "Shards of running jobs that still need votes.")
+	disputedDesc  = describe("disputed_jobs", "Sealed jobs on which a recheck disagreed.")
+	expiredDesc   = describe("expired_lease_shards_total", "Shards whose leases expired, since this leader began.")
+	lateDesc      = describe("late_answers_total", "Answers that came after their lease had ended, since this leader began.")
+)
+
+func newMetrics(c *Coordinator) *metrics {
+	return &metrics{
+		c:     c,
+		votes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tidepool_votes_total", Help: "Votes made durable while leading."}),
+		voteWait: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidepool_vote_commit_seconds", Help: "From a batch's first vote arriving to its acknowledgement.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+		}),
+	}
+}
+
+// Collector returns the coordinator's metrics.
+func (c *Coordinator) Collector() prometheus.Collector { return c.metrics }
+
+func (m *metrics) observeVotes(count int, waited time.Duration) {
+	m.votes.Add(float64(count))
+	m.voteWait.Observe(waited.Seconds())
+}
+
+// Describe sends nothing, since which metrics there are depends on who leads.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m *metrics) Collect(out chan<- prometheus.Metric) {
+	collected := []prometheus.Metric{m.votes, m.voteWait}
+	m.c.locked(func() {
+		ledger, dispatcher, err := m.c.core.Leader()
+		collected = append(collected, flag(leadingDesc, err == nil), flag(haltedDesc, m.c.core.ledger.Pool().Halted != ""))
+		if err == nil {
+			collected = append(collected, leaderMetrics(ledger, dispatcher)...)
+		}
+	})
+	for _, metric := range collected {
+		out <- metric
+	}
+}
+
+func leaderMetrics(ledger *pool.Ledger, dispatcher *pool.Dispatcher) []prometheus.Metric {
+	var running, waiting, disputed, unsettled int
+	for _, j := range ledger.Jobs() {
+		if j.Dispute != nil {
+			disputed++
+		}
+		if j.Running() {
+			running++
+			unsettled += int(j.Unsettled())
+			if !j.Settings.Paused && dispatcher.Waiting(j.ID()) != "" {
+				waiting++
+			}
+		}
+	}
+	fleet := dispatcher.Fleet("")
+	expired, late := dispatcher.Losses()
+	collected := []prometheus.Metric{
+		gauge(slotsDesc, fleet.Slots), gauge(busyDesc, fleet.BusySlots),
+		gauge(runningDesc, running), gauge(waitingDesc, waiting), gauge(unsettledDesc, unsettled), gauge(disputedDesc, disputed),
+		prometheus.MustNewConstMetric(expiredDesc, prometheus.CounterValue, float64(expired)),
+		prometheus.MustNewConstMetric(lateDesc, prometheus.CounterValue, float64(late)),
+	}
+	for _, standing := range []pool.Standing{pool.Novice, pool.Trusted, pool.Caught} {
+		collected = append(collected, gauge(agentsDesc, fleet.Standings[standing], string(standing)))
+	}
+	return collected
+}
+
+func gauge(desc *prometheus.Desc, value int, labels ...string) prometheus.Metric {
+	return prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
+}
+
+func flag(desc *prometheus.Desc, set bool) prometheus.Metric {
+	if set {
+		return gauge(desc, 1)
+	}
+	return gauge(desc, 0)
+}

@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const (
+	// reportPatience is how long a new leader waits for gateways to report the leases that their agents hold.
+	reportPatience = 500 * time.Millisecond
+	// sweepInterval is how often unused blobs age.
+	sweepInterval = 10 * time.Minute
+	// DefaultHeartbeat holds until an operator sets another.
+	DefaultHeartbeat = 10 * time.Second
+)
+
+// A reign is what a leader knows beyond the ledger. It ends with its leadership,
+// and callbacks that come later find that they belong to another.
+type reign struct {
+	*Core
+	term       uint64
+	dispatcher *pool.Dispatcher
+	began      time.Duration
+	started    bool
+	lastSweep  time.Duration
+
+	sessions []*session // attached, by worker id
+	ballot   ballot
+	sealers  []*sealer // one for each running job
+}
+
+func newReign(c *Core) *reign {
+	now := c.config.Uptime()
+	r := &reign{Core: c, term: c.log.Status().Term, began: now, lastSweep: now}
+	r.dispatcher = pool.NewDispatcher(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
+	for _, j := range c.ledger.Jobs() {
+		r.trackSealing(j)
+	}
+	return r
+}
+
+func (r *reign) over() bool { return r.reign != r }
+
+func (r *reign) tick() {
+	now := r.config.Uptime()
+	if !r.started && now-r.began >= reportPatience {
+		r.start()
+	}
+	r.dispatcher.Tick(now)
+	if now-r.lastSweep >= sweepInterval {
+		r.lastSweep = now
+		r.Propose(&schema.Command{Op: &schema.Command_Sweep{Sweep: true}}, nil)
+	}
+}
+
+func (r *reign) noteReport(l *Link) {
+	l.reported = true
+	if !r.started && !slices.ContainsFunc(r.links, func(l *Link) bool { return !l.reported }) {
+		r.start()
+	}
+}
+
+func (r *reign) start() {
+	r.started = true
+	r.dispatcher.Start(r.config.Uptime())
+}
+
+func (r *reign) observe(command *schema.Command, outcome pool.Outcome) {
+	r.dispatcher.Observe(r.config.Uptime(), command, outcome)
+	for _, j := range outcome.Changed {
+		r.trackSealing(j)
+		for _, l := range r.links {
+			if j.Running() && !j.Settings.Paused {
+				l.announce(j) // so that gateways fetch its blobs before agents ask
+			} else if !j.Running() && j.Unsettled() == 0 {
+				l.retire(j.ID())
+			}
+		}
+	}
+	if outcome.Err != nil {
+		return
+	}
+	switch op := command.Op.(type) {
+	case *schema.Command_Ban:
+		if s := r.sessionOf(outcome.Worker); s != nil && op.Ban.Banned {
+			r.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
+		}
+	case *schema.Command_HeartbeatMs:
+		for _, s := range r.sessions {
+			if s != nil {
+				r.welcome(s)
+			}
+		}
+	}
+}
+
+func (r *reign) heartbeat() time.Duration {
+	return cmp.Or(time.Duration(r.ledger.Pool().HeartbeatMs)*time.Millisecond, DefaultHeartbeat)
+}
+
+// An outbox turns the dispatcher's decisions into frames and proposals.
+type outbox struct{ *reign }
+
+func (o outbox) Lease(worker pool.WorkerID, lease pool.Lease) {
+	s := o.sessionOf(worker)
+	s.link.announce(o.ledger.Job(lease.Job))
+	frame := s.frame()
+	frame.Leases = append(frame.Leases, &wire.Lease{Block: wireBlock(lease.Job, lease.Span), Ticket: lease.Ticket, Urgent: lease.Urgent})
+}
+
+func (o outbox) Cancel(worker pool.WorkerID, job uint64, span reduce.Block) {
+	s := o.sessionOf(worker)
+	// An agent handles a frame's cancellations before its leases.
+	if s.pending != nil && len(s.pending.Leases) > 0 {
+		s.pending = nil
+	}
+	frame := s.frame()
+	frame.Cancelled = append(frame.Cancelled, wireBlock(job, span))
+}
+
+func (o outbox) Retire(job uint64) {
+	for _, l := range o.links {
+		l.retire(job)
+	}
+}
+
+func (o outbox) Propose(command *schema.Command) { o.reign.Propose(command, nil) }
+
+func wireBlock(job uint64, span reduce.Block) *wire.Block {
+	return &wire.Block{Job: job, Start: span.Start, Level: uint32(span.Level)}
+}
+
+// poolLease returns a lease whose level, if it was too large for a byte, is one that no ticket is good for.
+func poolLease(lease *wire.Lease) pool.Lease {
+	block := lease.GetBlock()
+	return pool.Lease{Job: block.GetJob(), Span: poolSpan(block), Ticket: lease.GetTicket(), Urgent: lease.GetUrgent()}
+}
+
+func poolSpan(block *wire.Block) reduce.Block {
+	return reduce.Block{Start: block.GetStart(), Level: uint8(min(block.GetLevel(), 255))}
+}

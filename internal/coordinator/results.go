@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// ErrNoResult refuses to read what a job does not have.
+var ErrNoResult error = pool.Refusal("the job has no result")
+
+func (c *Coordinator) readJob(ctx context.Context, id uint64, visit func(*pool.Job) error) error {
+	return c.Read(ctx, func(ledger *pool.Ledger, _ *pool.Dispatcher) error {
+		j := ledger.Job(id)
+		if j == nil || j.Contract == nil {
+			return pool.ErrNoSuchJob
+		}
+		return visit(j)
+	})
+}
+
+// Root returns the outputs of a sealed or screened job.
+func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error) {
+	var terms *contract.Contract
+	var key []byte
+	var hash contract.Hash
+	err := c.readJob(ctx, id, func(j *pool.Job) error {
+		if j.Result == nil {
+			return ErrNoResult
+		}
+		terms, key, hash = j.Contract, j.RootKey(), contract.Hash(j.Result.Root)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := ReadValue(c.store(), key)
+	if err != nil {
+		return nil, err
+	}
+	if contract.HashOf(encoded) != hash {
+		return nil, fmt.Errorf("the stored outputs of job %s do not match their hash", pool.JobName(id))
+	}
+	return reduce.DecodeRoot(terms, encoded)
+}
+
+// Provisional returns the outputs of a job's first shards, as far as they are
+// all done, and how many those are. With none, the value is nil.
+func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce.Value, shards uint64, err error) {
+	var terms *contract.Contract
+	var pieces []pool.Piece
+	err = c.readJob(ctx, id, func(j *pool.Job) error {
+		terms, pieces = j.Contract, j.KeptPieces()
+		return nil
+	})
+	if err != nil || len(pieces) == 0 {
+		return nil, 0, err
+	}
+	value, err = foldPieces(terms, c.store(), pieces)
+	return value, pieces[len(pieces)-1].Span.End(), err
+}
+
+// Export returns what [bundle.Write] needs to write a sealed job's export.
+func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Source, err error) {
+	var pieces []pool.Piece
+	err = c.readJob(ctx, id, func(j *pool.Job) error {
+		if j.State != schema.State_STATE_SEALED {
+			return ErrNoResult
+		}
+		source.Signed, source.Contract, pieces = j.Result.Seal, j.Contract, j.KeptPieces()
+		return nil
+	})
+	source.Blob = func(hash contract.Hash) (io.ReadCloser, error) {
+		blob, err := c.OpenBlob(ctx, hash)
+		return io.NopCloser(blob), err
+	}
+	source.Subtree = func(index int, _ reduce.Block) ([]byte, error) { return ReadValue(c.store(), pieces[index].Key) }
+	return source, err
+}
+
+// AuditLog returns the last limit entries of the audit log, oldest first.
+func (c *Coordinator) AuditLog(ctx context.Context, limit int) ([]*schema.AuditEntry, error) {
+	if limit < 1 {
+		return nil, errors.New("the limit must be at least 1")
+	}
+	if err := c.Read(ctx, func(*pool.Ledger, *pool.Dispatcher) error { return nil }); err != nil {
+		return nil, err
+	}
+	var entries []*schema.AuditEntry
+	err := c.store().Scan(pool.AuditPrefix(), func(_, value []byte) error {
+		entry := new(schema.AuditEntry)
+		entries = append(entries[max(0, len(entries)+1-limit):], entry)
+		return entry.UnmarshalVT(value)
+	})
+	return slices.Clip(entries), err
+}

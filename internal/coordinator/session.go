@@ -1,0 +1,176 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+const (
+	bannedMessage = "the pool's operator has banned this machine"
+	cloneMessage  = "another running agent has this machine's identity. If its disk was cloned, " +
+		"run `tidepool leave` on the copy and join again with an invitation"
+	// retryAfter is how long an agent waits when the pool can take neither it nor its answer now.
+	retryAfter = 2 * time.Second
+)
+
+// A session is one agent's connection to a gateway.
+type session struct {
+	link     *Link
+	id       uint64
+	instance uint64
+	// hello is kept until the session has a worker.
+	hello   *wire.Hello
+	worker  *pool.Worker
+	pending *wire.ToAgent
+}
+
+func (s *session) open() bool { return s.link.sessions[s.id] == s }
+
+// frame returns what will next be sent to the agent.
+func (s *session) frame() *wire.ToAgent {
+	if s.pending == nil {
+		s.pending = new(wire.ToAgent)
+		batch := s.link.frame()
+		batch.Deliveries = append(batch.Deliveries, &wire.Delivery{Session: s.id, Frame: s.pending})
+		s.link.spoken = append(s.link.spoken, s)
+	}
+	return s.pending
+}
+
+func (r *reign) sessionOf(worker pool.WorkerID) *session {
+	if int(worker) >= len(r.sessions) {
+		return nil
+	}
+	return r.sessions[worker]
+}
+
+func (r *reign) handle(l *Link, event *wire.Event) {
+	if event.Attach != nil && l.sessions[event.Session] == nil {
+		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach}
+		l.sessions[s.id] = s
+		r.admit(s)
+	}
+	s := l.sessions[event.Session]
+	switch {
+	case s == nil:
+		return
+	case s.worker != nil:
+		r.hear(s, event)
+	case event.Capacity != nil:
+		s.hello.Capacity = event.Capacity
+	}
+	if event.Detach {
+		r.detach(s)
+	}
+}
+
+func (r *reign) hear(s *session, event *wire.Event) {
+	now := r.config.Uptime()
+	for _, answer := range event.Answers {
+		r.takeAnswer(now, s, answer)
+	}
+	if event.Capacity != nil {
+		r.dispatcher.SetCapacity(now, s.worker.ID, poolCapacity(event.Capacity))
+	}
+	for _, block := range event.Released {
+		r.dispatcher.Release(now, s.worker.ID, block.GetJob(), poolSpan(block))
+	}
+}
+
+func poolCapacity(capacity *wire.Capacity) pool.Capacity {
+	return pool.Capacity{
+		Slots: int(min(capacity.GetSlots(), wire.MaxSlots)), MemoryBytes: capacity.GetMemoryBytes(), DiskBytes: capacity.GetDiskBytes(),
+	}
+}
+
+func (r *reign) admit(s *session) {
+	if s.hello.Protocol < wire.OldestProtocol {
+		r.refuse(s, wire.Refusal_REASON_TOO_OLD,
+			fmt.Sprintf("this agent speaks protocol %d, and the pool needs %d: upgrade it", s.hello.Protocol, wire.OldestProtocol))
+		return
+	}
+	if w := r.ledger.WorkerByKey(s.hello.PublicKey); w != nil {
+		r.attach(s, w)
+		return
+	}
+
+	// Strangers are turned away here, so that they cannot fill the log.
+	invitation := contract.HashOf(s.hello.Invitation)
+	if err := r.ledger.CheckInvitation(invitation, r.config.Date().Unix()); err != nil {
+		r.refuse(s, wire.Refusal_REASON_NOT_INVITED, err.Error())
+		return
+	}
+	enrol := &schema.Enrol{PublicKey: s.hello.PublicKey, InvitationHash: invitation[:], Name: s.hello.Name}
+	r.Propose(&schema.Command{Op: &schema.Command_Enrol{Enrol: enrol}}, func(outcome pool.Outcome) {
+		switch {
+		case r.over() || !s.open():
+		case outcome.Err == nil:
+			r.attach(s, r.ledger.Worker(outcome.Worker))
+		case errors.As(outcome.Err, new(pool.Refusal)):
+			r.refuse(s, wire.Refusal_REASON_NOT_INVITED, outcome.Err.Error())
+		default:
+			r.refuse(s, wire.Refusal_REASON_BUSY, outcome.Err.Error())
+		}
+	})
+}
+
+func (r *reign) attach(s *session, w *pool.Worker) {
+	switch old := r.sessionOf(w.ID); {
+	case w.Banned:
+		r.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
+		return
+	case old != nil && old.instance != s.instance:
+		// The first keeps its place, so two copies never knock each other off.
+		r.refuse(s, wire.Refusal_REASON_CLONE, cloneMessage)
+		return
+	case old != nil:
+		old.worker = nil // its leases pass to the new connection
+		r.refuse(old, wire.Refusal_REASON_BUSY, "this agent has connected again")
+	}
+
+	if missing := int(w.ID) + 1 - len(r.sessions); missing > 0 {
+		r.sessions = append(r.sessions, make([]*session, missing)...)
+	}
+	hello := s.hello
+	r.sessions[w.ID], s.worker, s.hello = s, w, nil
+	r.welcome(s)
+
+	held := make([]pool.Lease, len(hello.Held))
+	for i, lease := range hello.Held {
+		held[i] = poolLease(lease)
+	}
+	// Copies, since these outlive the frame that they came in.
+	presence := pool.Presence{
+		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: strings.Clone(hello.Version),
+	}
+	r.dispatcher.Attach(r.config.Uptime(), w, presence, held)
+}
+
+func (r *reign) welcome(s *session) {
+	w := s.worker
+	s.frame().Welcome = &wire.Welcome{
+		Worker: uint32(w.ID), Owner: w.OwnerName(), Standing: string(r.ledger.Standing(w)),
+		ConfirmedShards: w.ConfirmedShards, HeartbeatMs: uint32(r.heartbeat().Milliseconds()),
+	}
+}
+
+func (r *reign) refuse(s *session, reason wire.Refusal_Reason, message string) {
+	s.pending = nil // a refusal ends the connection, so nothing may follow it in its frame
+	s.frame().Refusal = &wire.Refusal{Reason: reason, Message: message, RetryAfterMs: uint32(retryAfter.Milliseconds())}
+	r.detach(s)
+}
+
+func (r *reign) detach(s *session) {
+	delete(s.link.sessions, s.id)
+	if s.worker != nil {
+		r.dispatcher.Detach(r.config.Uptime(), s.worker.ID)
+		r.sessions[s.worker.ID], s.worker = nil, nil
+	}
+}
