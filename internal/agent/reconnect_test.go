@@ -1,0 +1,120 @@
+package agent
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+func TestHelloProvesTheKeyAndShowsTheInvitationOnlyUntilWelcomed(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		first := w.welcome()
+		if h := first.hello; !ed25519.Verify(h.PublicKey, wire.ChallengeText([]byte("challenge")), h.Signature) || string(h.Invitation) != "secret" {
+			w.Fatalf("the first Hello is %v", h)
+		}
+		first.close()
+		if h := w.challenge().hello; h.Invitation != nil || h.Instance != first.hello.Instance {
+			w.Fatalf("the second Hello is %v", h)
+		}
+	})
+}
+
+func TestLostGatewayCostsAMomentAndNoWork(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		first, l := w.welcome(), leaseOf(0, 3)
+		first.lease(l)
+		w.pass(provenAfter)
+		first.close()
+		lost := time.Now()
+		second := w.welcome()
+		if away := time.Since(lost); away > firstRetry || second.gateway == first.gateway || len(second.hello.Held) != 1 {
+			w.Fatalf("moved from %s to %s after %v, holding %v", first.gateway, second.gateway, away, second.hello.Held)
+		}
+		w.pass(8*shardTime - provenAfter - time.Since(lost))
+		second.wantAnswers(l)
+	})
+}
+
+func TestWorkGoesOnThroughAnOutage(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		p, first, second := w.welcome(), leaseOf(0, 1), leaseOf(2, 0)
+		p.lease(first, second)
+		w.locked(func() { w.down = true })
+		p.close()
+		w.pass(24 * time.Hour)
+		w.wantRan(0, 1, 2)
+
+		w.locked(func() { w.down = false })
+		back := time.Now()
+		p = w.challenge()
+		if len(p.hello.Held) != 2 || time.Since(back) > longestRetry {
+			w.Fatalf("came back after %v, holding %v", time.Since(back), p.hello.Held)
+		}
+		p.welcome()
+		p.wantAnswers(first, second)
+	})
+}
+
+func TestHeartbeatsAndSilence(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		p := w.welcome()
+		w.pass(wire.MissedHeartbeats*heartbeat - time.Second)
+		if len(p.up) != wire.MissedHeartbeats-1 || len(w.dials) != 0 {
+			w.Fatalf("sent %d heartbeats, and dialled %d times", len(p.up), len(w.dials))
+		}
+		w.pass(time.Second + firstRetry)
+		if len(w.dials) != 1 {
+			w.Fatal("stayed with a silent gateway")
+		}
+	})
+}
+
+// A gateway that answers and then fails must not bring a fleet back at full rate.
+func TestWaitsGrowEvenIfEachConnectionStartsWell(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		const attempts = 20
+		for range attempts {
+			w.welcome().close()
+		}
+		w.stop()
+		distinct := map[time.Duration]bool{}
+		for i := 1; i < attempts; i++ {
+			wait, least := w.dialled[i].at.Sub(w.dialled[i-1].at), min(firstRetry<<i>>2, longestRetry/2)
+			distinct[wait] = true
+			if i > 1 && wait < least || wait > longestRetry || w.dialled[i].gateway == w.dialled[i-1].gateway {
+				w.Errorf("attempt %d went from %s to %s after %v", i, w.dialled[i-1].gateway, w.dialled[i].gateway, wait)
+			}
+		}
+		if len(distinct) < attempts/2 {
+			w.Errorf("the waits have no spread: %v", distinct)
+		}
+	})
+}
+
+func TestRefusalIsReportedAndWaitedOut(t *testing.T) {
+	for refusal, least := range map[*wire.Refusal]time.Duration{
+		{Reason: wire.Refusal_REASON_TOO_OLD}:                     refusedRetry,
+		{Reason: wire.Refusal_REASON_CLONE, RetryAfterMs: 60_000}: time.Minute,
+	} {
+		inBubble(t, func(w *world) {
+			links := make(chan Link, 10)
+			w.start(func(c *Config) { c.OnLink = func(link Link) { links <- link } })
+			w.challenge().tell(&wire.ToAgent{Refusal: refusal})
+			refused := time.Now()
+			if got, ok := errors.AsType[*Refusal]((<-links).Err); !ok || got.Reason != refusal.Reason {
+				w.Fatalf("reported %v", got)
+			}
+			if w.challenge(); time.Since(refused) < least || time.Since(refused) > 2*least {
+				w.Fatalf("came back %v after %v", time.Since(refused), refusal)
+			}
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package volunteer
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+func settingsOf(t *testing.T, text string) Settings {
+	t.Helper()
+	settings, err := parseSettings([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return settings
+}
+
+func TestHoursAsPeopleTypeThem(t *testing.T) {
+	for text, want := range map[string]string{
+		"22:00-07:00": "22:00-07:00", "22-7": "22:00-07:00", "10 PM to 7 AM": "22:00-07:00", "22.00 – 7.00": "22:00-07:00",
+		"12-13; 18:30-24:00": "12:00-13:00,18:30-00:00", "always": "", "": "",
+	} {
+		var hours Hours
+		if err := hours.UnmarshalText([]byte(text)); err != nil || hours.String() != want {
+			t.Errorf("%q gave %q and %v, want %q", text, hours, err, want)
+		}
+	}
+}
+
+func TestBadSettingsAreRefusedByName(t *testing.T) {
+	for text, want := range map[string]string{
+		`hours = "9-5pm"`: "9-5pm", `hours = "25-3"`: "25-3", `hours = "night"`: "night",
+		`memory = "4"`: "500MiB", `memory = 4`: "500MiB", `disk = "1,5GiB"`: "1.5GiB",
+		`cores = -1`: "cores", `busy_percent = 101`: "101", `core = 1`: `"core"`, `version = 2`: "newer",
+		`proxy = "user:hunter2"`: "proxy",
+	} {
+		if _, err := parseSettings([]byte(text)); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%s gave %v, want a mention of %s", text, err, want)
+		}
+	}
+}
+
+func FuzzSettingsSurviveSaving(f *testing.F) {
+	f.Add("\ufeffcores = 2\r\nmemory = '1.5 GiB'\r\ndisk = '500MB'\r\nhours = '9pm-7am'\r\nproxy = 'http://p:3128'")
+	f.Fuzz(func(t *testing.T, text string) {
+		settings, err := parseSettings([]byte(text))
+		if err != nil {
+			return
+		}
+		saved, err := toml.Marshal(settings)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if again := settingsOf(t, string(saved)); again.String() != settings.String() || !reflect.DeepEqual(again.Hours, settings.Hours) {
+			t.Fatalf("%v became %v", settings, again)
+		}
+	})
+}
+
+func TestGovernor(t *testing.T) {
+	const considerate = "cores = 2\nmains_only = true\nbusy_percent = 25\n"
+	blind := errors.New("permission denied")
+	for _, test := range []struct {
+		settings string
+		machine  reading
+		slots    int
+		resting  string
+		atOnce   bool
+	}{
+		{settings: "", machine: reading{cores: 8, onBattery: true, othersPercent: 100, loadErr: blind}, slots: 8},
+		{settings: considerate, machine: reading{cores: 8, othersPercent: 20}, slots: 2},
+		{settings: considerate + "hours = '22-7'", slots: 2},
+		{settings: considerate + "hours = '7-22'", resting: "outside the hours", atOnce: true},
+		{settings: considerate + "paused = true", resting: "paused", atOnce: true},
+		{settings: considerate, machine: reading{onBattery: true}, resting: "on battery", atOnce: true},
+		{settings: considerate, machine: reading{othersPercent: 30}, resting: "other programs"},
+		// Silence from a sensor is not idleness.
+		{settings: considerate, machine: reading{loadErr: blind}, resting: "cannot tell whether this machine is busy"},
+		{settings: considerate, machine: reading{batteryErr: blind}, resting: "cannot tell whether this machine is on battery"},
+	} {
+		var g governor
+		g.observe(test.machine)
+		d := g.decide(settingsOf(t, test.settings), time.Date(2030, 1, 1, 3, 0, 0, 0, time.UTC))
+		if d.capacity.Slots != test.slots || !strings.HasPrefix(d.resting, test.resting) || d.atOnce != test.atOnce {
+			t.Errorf("%q on %+v gave %+v", test.settings, test.machine, d)
+		}
+	}
+}
+
+func TestBusySpellEndsOnlyAfterACalm(t *testing.T) {
+	var g governor
+	for i, load := range []float64{90, 0, 0, 90, 0, 0, 0} {
+		g.observe(reading{cores: 1, othersPercent: load})
+		if working := g.decide(Settings{BusyPercent: 25}, time.Time{}).capacity.Slots > 0; working != (i == 6) {
+			t.Errorf("after reading %d, working is %v", i, working)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package fleet
+
+import (
+	"math"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const everyKey = `
+agents = 100
+seed   = 1
+shard_time  = "200ms"
+speed_sigma = 0.5
+cost_sigma  = 0.5
+leave_per_hour = 0.02
+stall_per_hour = 30
+stall_for      = "2m"
+
+[[exodus]]
+after = "30s"
+share = 0.3
+
+[[exodus]]
+after = "10s"
+share = 0.1
+
+[[liars]]
+kind  = "same-bug"
+share = 0.002
+rate  = 0.01
+after = "60s"
+
+[[liars]]
+kind  = "plotter"
+share = 0.07
+`
+
+func profileOf(t *testing.T, text string) Profile {
+	t.Helper()
+	profile, err := parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return profile
+}
+
+func TestProfileSurvivesSavingAndWindowsEditors(t *testing.T) {
+	profile, path := profileOf(t, everyKey), filepath.Join(t.TempDir(), "fleet.toml")
+	if err := profile.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	saved, err := Load(path)
+	edited := profileOf(t, "\ufeff"+strings.ReplaceAll(everyKey, "\n", "\r\n"))
+	if err != nil || !reflect.DeepEqual(saved, profile) || !reflect.DeepEqual(edited, profile) {
+		t.Errorf("%+v became %+v and %+v: %v", profile, saved, edited, err)
+	}
+}
+
+func TestBadProfileIsRefusedByName(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                               "agents",
+		"agents = 1\nagent = 2":          `"agent"`,
+		"agents = 1\nshard_time = 200":   "200ms",
+		"agents = 1\nstall_for = '-1s'":  "-1s",
+		"agents = 1\ncost_sigma = nan":   "cost_sigma",
+		"agents = 1\n[[liars]]\nkind=''": "liars.kind",
+		"agents = 1\n[[liars]]\nkind = 'always'\nshare = 0.1\n[[liars]]\nkind = 'flaky'\nshare = 0.1": "2 of 1",
+	} {
+		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "\n") {
+			t.Errorf("%q gave %v, want a line with %s", text, err, want)
+		}
+	}
+}
+
+func FuzzProfile(f *testing.F) {
+	f.Add(everyKey)
+	f.Fuzz(func(t *testing.T, text string) {
+		if profile, err := parse([]byte(text)); err == nil && profile.Agents < 1000 && len(profile.seats()) != profile.Agents {
+			t.Fatal("the seats are not the agents")
+		}
+	})
+}
+
+func TestSeatsFollowTheShares(t *testing.T) {
+	kinds, leaving := map[Kind]int{}, map[time.Duration]int{}
+	for _, s := range profileOf(t, everyKey).seats() {
+		kinds[s.kind()]++
+		if s.exodus != nil {
+			leaving[s.exodus.After.Duration]++
+		}
+		parts := slices.DeleteFunc([]Part{{1, 3}, {2, 3}, {3, 3}}, func(p Part) bool { return !p.has(s) })
+		if len(parts) != 1 || !(Part{}).has(s) {
+			t.Errorf("seat %d is in the parts %v", s.number, parts)
+		}
+	}
+	if want := (map[Kind]int{"": 92, SameBug: 1, Plotter: 7}); !reflect.DeepEqual(kinds, want) {
+		t.Errorf("the kinds are %v, want %v", kinds, want)
+	}
+	if want := (map[time.Duration]int{10 * time.Second: 10, 30 * time.Second: 30}); !reflect.DeepEqual(leaving, want) {
+		t.Errorf("the exoduses are %v, want %v", leaving, want)
+	}
+}
+
+func TestSpeedsHaveMedianOneAndCostsMeanOne(t *testing.T) {
+	const n = 100_000
+	p := Profile{Agents: n, Seed: 1, ShardTime: Duration{time.Second}, SpeedSigma: 0.5, CostSigma: 0.5}
+	var faster, cost, spread float64
+	for i := range n {
+		if p.speed(i) > 1 {
+			faster++
+		}
+		cost, spread = cost+p.cost(uint64(i)), spread+math.Pow(math.Log(p.speed(i)), 2)
+	}
+	for name, ratio := range map[string]float64{
+		"median speed": faster / (n / 2), "mean cost": cost / n, "sigma": math.Sqrt(spread/n) / 0.5,
+		"ideal time": p.IdealTime(n).Seconds() / math.Exp(-0.125),
+	} {
+		if math.Abs(ratio-1) > 0.01 {
+			t.Errorf("the %s is %.3f times what it should be", name, ratio)
+		}
+	}
+}
