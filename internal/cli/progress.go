@@ -74,7 +74,7 @@ func (p *Progress) describe(done, total uint64, now time.Time) string {
 		return line + " (" + p.note + ")"
 	case done > p.beganWith && done < total:
 		left := now.Sub(p.began).Seconds() * float64(total-done) / float64(done-p.beganWith)
-		return fmt.Sprintf("%s, %v left", line, (time.Duration(left) + 1)*time.Second)
+		return fmt.Sprintf("%s, %v left", line, (time.Duration(left)+1)*time.Second)
 	}
 	return line
 }

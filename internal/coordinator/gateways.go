@@ -27,7 +27,7 @@ func (c *Coordinator) serveLink(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return // Accept has answered
 	}
-	defer conn.CloseNow()
+	defer func() { _ = conn.CloseNow() }()
 	conn.SetReadLimit(wire.MaxLinkFrameBytes)
 
 	wake := make(chan struct{}, 1)

@@ -1,0 +1,201 @@
+package coordinator
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const (
+	done      = wire.Ack_OUTCOME_DONE
+	sendValue = wire.Ack_OUTCOME_SEND_VALUE
+	retry     = wire.Ack_OUTCOME_RETRY
+)
+
+func TestSealsValuesOfEverySize(t *testing.T) {
+	// Less than a part, exactly one, and several.
+	for _, columns := range []uint32{1, pool.PartBytes / 8, 600_000} {
+		r := newRig(t, 5, columns)
+		r.join(1, 2, 3)
+		r.work(1.5, 1, 2, 3)
+
+		encoded, err := ReadValue(r.store, r.job().RootKey())
+		if err != nil {
+			t.Fatal(err)
+		}
+		root, err := reduce.DecodeRoot(r.contract, encoded)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := root.Outputs()["sums"].Float(0, int(columns)-1); got != 7.5 {
+			t.Errorf("%d columns: the last sum is %v, want 7.5", columns, got)
+		}
+		seal, err := bundle.Verify(r.job().Result.Seal)
+		if err != nil || seal.Result != reduce.ResultHash(r.contract, root) {
+			t.Errorf("%d columns: the seal has result %v, error %v", columns, seal.Result, err)
+		}
+		for key := range r.store {
+			if key[0] == 'v' {
+				t.Fatalf("%d columns: a block's value outlived sealing", columns)
+			}
+		}
+	}
+}
+
+// A report that comes before its bytes is asked for again, and counts only with them.
+func TestVoteWaitsForItsValue(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.join(1)
+	answer := r.answer(r.inbox(1).Leases[0], 1)
+
+	r.reply(1, &wire.Answer{Lease: answer.Lease, Hash: answer.Hash})
+	r.commit()
+	r.wantAcks(sendValue)
+	r.wantRuns(0)
+
+	r.reply(1, answer)
+	r.commit()
+	r.wantAcks(done)
+	r.wantRuns(1)
+}
+
+func TestAcknowledgesOnlyWhatIsCommitted(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.join(1)
+	answer := r.answer(r.inbox(1).Leases[0], 1)
+	r.reply(1, answer)
+	r.wantAcks()
+
+	r.depose()
+	r.wantAcks()
+	r.reply(1, answer)
+	if len(r.proposals) > 0 {
+		t.Fatal("a deposed leader proposed a vote")
+	}
+
+	// The next leader never issued the lease, but counts its answer, once, and does not issue it again.
+	r.term++
+	r.core.Lead()
+	r.core.Receive(r.link, &wire.FromGateway{Term: r.term, Reported: true, Events: []*wire.Event{
+		{Session: 2, Attach: hello(2, 1)}, {Session: 1, Attach: hello(1, 1, answer.Lease)},
+	}})
+	r.commit()
+	if leases := r.inbox(2).Leases; len(leases) > 0 {
+		t.Fatalf("the shard was leased again: %v", leases)
+	}
+	for range 2 {
+		r.reply(1, answer)
+		r.commit()
+	}
+	r.wantAcks(done, done)
+	r.wantRuns(1)
+}
+
+func TestHaltedPoolTellsAgentsToKeepTheirAnswers(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.join(1)
+	answer := r.answer(r.inbox(1).Leases[0], 1)
+	// The halt overtakes the first try in the log, and meets the second at the door.
+	r.core.Propose(&schema.Command{Op: &schema.Command_Halt{Halt: "rolled back"}}, nil)
+	for range 2 {
+		r.reply(1, answer)
+		r.commit()
+	}
+	r.wantAcks(retry, retry)
+	r.wantRuns(0)
+}
+
+func TestTicketIsGoodForOneWorkerAndBlock(t *testing.T) {
+	r := newRig(t, 1000, 1)
+	r.join(1, 2)
+	lease := r.inbox(1).Leases[0]
+	r.inbox(2)
+
+	r.reply(2, r.answer(lease, 1))
+	for _, block := range []*wire.Block{
+		{Job: testJob, Start: 999}, {Job: testJob, Start: lease.Block.Start, Level: 256}, {Job: testJob + 1, Start: lease.Block.Start},
+	} {
+		r.reply(1, r.answer(&wire.Lease{Block: block, Ticket: lease.Ticket}, 1))
+	}
+	r.reply(1, &wire.Answer{})
+	r.reply(1, &wire.Answer{Lease: lease, Hash: []byte("short"), Value: []byte{}})
+	r.reply(1, &wire.Answer{Lease: lease, Kind: wire.Answer_KIND_SHARD_FAILED, Shard: 999})
+	if len(r.proposals) > 0 {
+		t.Fatalf("%d entries were proposed", len(r.proposals))
+	}
+}
+
+func TestCloneIsTurnedAwayAndReconnectionIsNot(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.join(1)
+	lease := r.inbox(1).Leases[0]
+
+	r.send(&wire.Event{Session: 2, Attach: hello(1, 2)})
+	if refusal := r.inbox(2).Refusal; refusal.GetReason() != wire.Refusal_REASON_CLONE || !strings.Contains(refusal.Message, "join again") {
+		t.Fatalf("the clone got %v", refusal)
+	}
+	if r.inbox(1).Refusal != nil {
+		t.Fatal("the clone knocked the original off")
+	}
+
+	// The lease never reached it, so it comes again.
+	r.send(&wire.Event{Session: 3, Attach: hello(1, 1)})
+	if got := r.inbox(3); got.Welcome == nil || len(got.Leases) != 1 || got.Leases[0].Block.Key() != lease.Block.Key() {
+		t.Fatalf("the new connection got %v", got)
+	}
+	if r.inbox(1).Refusal == nil {
+		t.Fatal("the old connection stayed open")
+	}
+}
+
+func TestRefusalsAtTheDoor(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.join(1)
+	r.do(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: 1, Banned: true}}})
+	stranger, old := hello(3, 1), hello(4, 1)
+	stranger.Invitation, old.Protocol = []byte("guess"), wire.OldestProtocol-1
+	for session, hello := range map[uint64]*wire.Hello{2: hello(1, 1), 3: stranger, 4: old} {
+		r.send(&wire.Event{Session: session, Attach: hello})
+	}
+	for session, want := range map[uint64]wire.Refusal_Reason{
+		1: wire.Refusal_REASON_BANNED, 2: wire.Refusal_REASON_BANNED, 3: wire.Refusal_REASON_NOT_INVITED, 4: wire.Refusal_REASON_TOO_OLD,
+	} {
+		if got := r.inbox(session).Refusal; got.GetReason() != want {
+			t.Errorf("session %d got %v, want %v", session, got, want)
+		}
+	}
+	if len(r.proposals) > 0 {
+		t.Error("one who was refused reached the log")
+	}
+}
+
+func TestOverflowFailsTheJobAndNamesNoShard(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.join(1, 2, 3)
+	r.work(math.MaxFloat64, 1, 2, 3)
+	if j := r.job(); j.State != schema.State_STATE_FAILED || j.Failure.Shard != nil || j.Result != nil {
+		t.Fatalf("the job is %v", j.Job)
+	}
+}
+
+func TestDamagedValueIsNeverSealed(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.join(1)
+	answer := r.answer(r.inbox(1).Leases[0], 1)
+	r.reply(1, answer)
+	r.commit()
+	r.store.Set(pool.PartKey(r.job().ValueKey(0, contract.Hash(answer.Hash)), 0), r.answer(answer.Lease, 2).Value)
+
+	r.join(2, 3)
+	r.work(1, 2, 3)
+	if j := r.job(); !j.Running() || j.Accepted != 1 || r.damage == nil {
+		t.Fatalf("the job is %v with %d accepted, and the damage is %v", j.State, j.Accepted, r.damage)
+	}
+}

@@ -1,0 +1,239 @@
+package coordinator
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const testJob = 7
+
+var testInvitation = []byte("come in")
+
+// A rig is a leading core with one gateway, over a log that commits only when told to.
+type rig struct {
+	*testing.T
+	core     *Core
+	link     *Link
+	store    memoryStore
+	contract *contract.Contract
+
+	now       time.Duration
+	term      uint64
+	index     uint64
+	proposals []heldProposal
+	// heard is what each session has been sent, and not yet looked at.
+	heard  map[uint64][]*wire.ToAgent
+	damage error
+}
+
+type heldProposal struct {
+	entry []byte
+	done  func(any, error)
+}
+
+func (r *rig) Propose(entry []byte, done func(any, error)) {
+	if len(entry) > replica.MaxEntryBytes {
+		r.Fatalf("an entry has %d bytes", len(entry))
+	}
+	r.proposals = append(r.proposals, heldProposal{entry, done})
+}
+
+func (r *rig) Read(func(error)) { panic("the core never reads") }
+
+func (r *rig) Status() replica.Status { return replica.Status{Term: r.term} }
+
+// newRig returns a pool with a job whose shards each write a row of columns f64 sums.
+func newRig(t *testing.T, shards uint64, columns uint32) *rig {
+	r := &rig{T: t, store: memoryStore{}, term: 1, heard: map[uint64][]*wire.ToAgent{}}
+	r.core = NewCore(CoreConfig{
+		Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(), SigningKey: ed25519.NewKeyFromSeed(make([]byte, 32)),
+		Uptime: func() time.Duration { return r.now }, Date: func() time.Time { return time.Unix(1e9, 0) },
+		Random: rand.NewChaCha8([32]byte{}), Logger: slog.New(slog.DiscardHandler), OnDamage: func(err error) { r.damage = err },
+	})
+	r.core.SetLog(r)
+	r.link = r.core.OpenLink(func() {})
+	r.core.Lead()
+	r.commit()
+	r.core.Receive(r.link, &wire.FromGateway{Term: r.term, Reported: true})
+
+	kernel, invitation := contract.HashOf(nil), contract.HashOf(testInvitation)
+	r.contract = &contract.Contract{
+		Kernel: kernel, Seed: "1", Shards: shards, MemoryBytes: 1 << 20,
+		Outputs: []contract.Output{{Name: "sums", Type: contract.F64, Length: columns, Reduce: contract.Sum}},
+	}
+	r.do(&schema.Command{Op: &schema.Command_PutInvitation{
+		PutInvitation: &schema.Invitation{Hash: invitation[:], Owner: "volunteer", OwnerEach: true, MaxUses: 100},
+	}})
+	r.do(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: kernel[:]}}})
+	r.do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{
+		Order: &schema.Order{Id: testJob, Analyst: "ana", Contract: r.contract.Encode(), SubmittedKernel: kernel[:]},
+	}}})
+	return r
+}
+
+func (r *rig) job() *pool.Job { return r.core.Ledger().Job(testJob) }
+
+func (r *rig) do(command *schema.Command) {
+	r.Helper()
+	r.core.Propose(command, func(outcome pool.Outcome) {
+		if outcome.Err != nil {
+			r.Fatalf("%v: %v", command, outcome.Err)
+		}
+	})
+	r.commit()
+}
+
+func (r *rig) commit() {
+	for len(r.proposals) > 0 {
+		next := r.proposals[0]
+		r.proposals = r.proposals[1:]
+		r.index++
+		next.done(r.core.Apply(r.index, next.entry, r.store), nil)
+	}
+}
+
+// depose loses all that is not committed, as a leader does that is cut off.
+func (r *rig) depose() {
+	lost := r.proposals
+	r.proposals = nil
+	for _, proposal := range lost {
+		proposal.done(nil, replica.ErrUnknown)
+	}
+	r.core.Follow()
+}
+
+func (r *rig) tick() {
+	r.now += TickInterval
+	r.core.Tick()
+	for _, chore := range r.core.Chores() {
+		chore.Run(r.store)
+		r.core.FinishChore(chore)
+	}
+	r.commit()
+}
+
+func (r *rig) send(event *wire.Event) {
+	r.core.Receive(r.link, &wire.FromGateway{Term: r.term, Events: []*wire.Event{event}})
+}
+
+// hello returns the greeting of one run of the agent with a key.
+func hello(key byte, instance uint64, held ...*wire.Lease) *wire.Hello {
+	return &wire.Hello{
+		Protocol: wire.Protocol, PublicKey: bytes.Repeat([]byte{key}, 32), Invitation: testInvitation, Instance: instance,
+		Capacity: &wire.Capacity{Slots: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}, Held: held,
+	}
+}
+
+func (r *rig) join(sessions ...uint64) {
+	for _, session := range sessions {
+		r.send(&wire.Event{Session: session, Attach: hello(byte(session), 1)})
+		r.commit()
+	}
+}
+
+// inbox returns, as one frame, all that a session has been sent since the last call.
+func (r *rig) inbox(session uint64) *wire.ToAgent {
+	for _, delivery := range r.link.Take().GetDeliveries() {
+		r.heard[delivery.Session] = append(r.heard[delivery.Session], delivery.Frame)
+	}
+	all := new(wire.ToAgent)
+	for _, frame := range r.heard[session] {
+		data, _ := frame.MarshalVT()
+		if err := all.UnmarshalVT(data); err != nil {
+			r.Fatal(err)
+		}
+	}
+	delete(r.heard, session)
+	return all
+}
+
+// answer returns the answer to a lease on one shard that wrote the same number in every column.
+func (r *rig) answer(lease *wire.Lease, number float64) *wire.Answer {
+	row, _ := binary.Append(nil, binary.LittleEndian, slices.Repeat([]float64{number}, int(r.contract.Outputs[0].Length)))
+	value, err := reduce.Leaf(r.contract, lease.Block.Start, [][]byte{row})
+	if err != nil {
+		r.Fatal(err)
+	}
+	encoded := value.Encode()
+	hash := contract.HashOf(encoded)
+	return &wire.Answer{Lease: lease, Hash: hash[:], Value: encoded}
+}
+
+func (r *rig) reply(session uint64, answer *wire.Answer) {
+	r.send(&wire.Event{Session: session, Answers: []*wire.Answer{answer}})
+}
+
+// work has the sessions answer every lease with a number, until the job ends or ten seconds pass.
+func (r *rig) work(number float64, sessions ...uint64) {
+	for end := r.now + 10*time.Second; r.job().Running() && r.now < end; r.tick() {
+		for _, session := range sessions {
+			for _, lease := range r.inbox(session).Leases {
+				r.reply(session, r.answer(lease, number))
+			}
+		}
+	}
+}
+
+// wantAcks checks those of the first session.
+func (r *rig) wantAcks(want ...wire.Ack_Outcome) {
+	r.Helper()
+	var got []wire.Ack_Outcome
+	for _, ack := range r.inbox(1).Acks {
+		got = append(got, ack.Outcome)
+	}
+	if !slices.Equal(got, want) {
+		r.Fatalf("got acknowledgements %v, want %v", got, want)
+	}
+}
+
+func (r *rig) wantRuns(want uint64) {
+	r.Helper()
+	if got := r.job().Runs; got != want {
+		r.Fatalf("the job has %d runs, want %d", got, want)
+	}
+}
+
+type memoryStore map[string][]byte
+
+func (s memoryStore) Get(key []byte) ([]byte, error) {
+	value, found := s[string(key)]
+	if !found {
+		return nil, replica.ErrNotFound
+	}
+	return bytes.Clone(value), nil
+}
+
+func (s memoryStore) Scan(prefix []byte, visit func(key, value []byte) error) error {
+	for _, key := range slices.Sorted(maps.Keys(s)) {
+		if !strings.HasPrefix(key, string(prefix)) {
+			continue
+		}
+		if err := visit([]byte(key), s[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s memoryStore) Set(key, value []byte) { s[string(key)] = bytes.Clone(value) }
+
+func (s memoryStore) Delete(key []byte) { delete(s, string(key)) }
+
+func (s memoryStore) DeletePrefix(prefix []byte) {
+	maps.DeleteFunc(s, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
+}
