@@ -1,0 +1,94 @@
+package fleetsim
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// Order is what an analyst asks for.
+type Order struct {
+	Analyst   string
+	Shards    uint64
+	Assurance schema.Assurance
+	// Cost scales the fleet's shard time. Zero means 1.
+	Cost float64
+	// MaxBlock bounds the shards in a block. Zero leaves it to the pool.
+	MaxBlock uint64
+}
+
+// A Job is an order, and what has come of it.
+type Job struct {
+	Order
+	ID uint64
+	// Ideal is the time that the fleet needs to run each shard once, perfectly balanced.
+	Ideal time.Duration
+	// Nearly is when 99% of the shards were done.
+	Submitted, Nearly, Ended time.Duration
+	// Runs counts the shard runs that were reported, and Computed also those of cancelled leases.
+	Runs, Computed uint64
+	// Wrong says that a wrong value is in the result.
+	Wrong bool
+	// OnEnd, if set, is called when the job has its result.
+	OnEnd func()
+
+	costs []float32
+	// What plotters know: the blocks that have had an answer, by their starts, and how far leases have come.
+	answered []bool
+	frontier uint64
+
+	wrongPages map[int]bool
+}
+
+// Submit starts a job.
+func (s *Sim) Submit(order Order) *Job {
+	order.Analyst, order.Cost = cmp.Or(order.Analyst, "analyst"), cmp.Or(order.Cost, 1)
+	j := &Job{
+		Order: order, ID: uint64(len(s.jobs) + 1), Submitted: s.now,
+		costs: make([]float32, order.Shards), answered: make([]bool, order.Shards), wrongPages: map[int]bool{},
+	}
+	total, sigma := 0.0, s.config.Fleet.CostSigma
+	for i := range j.costs {
+		cost := order.Cost * math.Exp(sigma*s.random.NormFloat64()-sigma*sigma/2)
+		j.costs[i], total = float32(cost), total+cost
+	}
+	j.Ideal = scale(s.config.Fleet.ShardTime.Duration, total/s.Capacity())
+	s.jobs = append(s.jobs, j)
+	s.server.submit(j)
+	return j
+}
+
+// Finish lets time pass until a job has its result. It reports false if the pool seems stuck.
+func (s *Sim) Finish(j *Job) bool {
+	const patience = 100
+	return s.RunUntil(patience*(j.Ideal+patience*s.config.Fleet.ShardTime.Duration+time.Second), j.Done)
+}
+
+func (s *Sim) job(id uint64) *Job { return s.jobs[id-1] }
+
+// Done reports whether the job has its result.
+func (j *Job) Done() bool { return j.Ended != 0 }
+
+// Took returns the time from submission to result.
+func (j *Job) Took() time.Duration { return j.Ended - j.Submitted }
+
+// Stretch returns how many times its ideal time the job took.
+func (j *Job) Stretch() float64 { return float64(j.Took()) / float64(j.Ideal) }
+
+// RunsPerShard returns the job's cost.
+func (j *Job) RunsPerShard() float64 { return float64(j.Runs) / float64(j.Shards) }
+
+func (j *Job) progress(now time.Duration, done uint64) {
+	if j.Nearly == 0 && 100*done >= 99*j.Shards {
+		j.Nearly = now
+	}
+}
+
+func (j *Job) end(now time.Duration) {
+	j.progress(now, j.Shards)
+	if j.Ended = now; j.OnEnd != nil {
+		j.OnEnd()
+	}
+}

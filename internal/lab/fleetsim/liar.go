@@ -1,0 +1,43 @@
+package fleetsim
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+)
+
+// A twist stands for a block's value: zero for the right one, and the same for liars who agree.
+type twist uint64
+
+func (t twist) hash() (hash contract.Hash) {
+	binary.BigEndian.PutUint64(hash[:], uint64(t))
+	return hash
+}
+
+// lie may twist the shard that a liar is about to run, and returns how long it takes over it.
+func (m *machine) lie(r *run, takes time.Duration) time.Duration {
+	s, liars := m.sim, m.liars
+	if s.now < liars.After.Duration {
+		return takes
+	}
+	// Each shard has its own twist, so that part of a block shows the same lie as the whole.
+	shared := twist(rand.NewPCG(r.Job<<32|r.next, uint64(s.config.Fleet.Seed)).Uint64())
+	switch liars.Kind {
+	case fleet.Always:
+		r.twist += shared
+	case fleet.Flaky:
+		if s.random.Float64() < liars.Rate {
+			r.twist += twist(s.random.Uint64())
+		}
+	case fleet.SameBug:
+		if float64(shared) < liars.Rate*(1<<64) {
+			r.twist += shared + 1
+		}
+	case fleet.Plotter:
+		return s.plot.play(r, takes)
+	}
+	return takes
+}

@@ -1,0 +1,84 @@
+package fleetsim
+
+import (
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool"
+)
+
+type messageKind uint8
+
+const (
+	// To a machine.
+	leaseMessage messageKind = iota
+	cancelMessage
+	ackMessage
+	resendMessage
+	// From a machine.
+	answerMessage
+	releaseMessage
+)
+
+type message struct {
+	at      time.Duration
+	machine *machine
+	// session is that of the connection. A message does not outlive it.
+	session uint32
+	kind    messageKind
+	twist   twist
+	lease   pool.Lease
+}
+
+func (m *machine) send(kind messageKind, lease pool.Lease, t twist) {
+	if s := m.sim; m.attached {
+		s.messages.push(message{s.now + s.config.Delays.RoundTrip/2, m, m.session, kind, t, lease})
+	}
+}
+
+func (s *Sim) deliver(msg message) {
+	switch m := msg.machine; {
+	case !m.attached || msg.session != m.session:
+	case msg.kind == answerMessage:
+		s.load.Answers++
+		s.job(msg.lease.Job).answered[msg.lease.Span.Start] = true
+		s.server.answer(m, pool.Answer{Lease: msg.lease, Hash: msg.twist.hash()})
+	case msg.kind == releaseMessage:
+		s.server.release(m, msg.lease)
+	case m.frozen():
+		m.inbox = append(m.inbox, msg)
+	default:
+		m.receive(msg)
+	}
+}
+
+// connect opens a connection, on which the machine reports its leases and repeats its answers.
+func (m *machine) connect() {
+	if m.attached || m.sim.leader != nil && m.sim.leader.dispatcher == nil {
+		return
+	}
+	m.attached, m.session = true, m.session+1
+	var held []pool.Lease
+	for _, r := range m.runs {
+		held = append(held, r.Lease)
+	}
+	m.sim.server.attach(m, held)
+	if !m.frozen() {
+		m.repeatAnswers()
+	}
+}
+
+func (m *machine) repeatAnswers() {
+	for _, r := range m.runs {
+		if r.finished() {
+			r.renewed = false
+			m.send(answerMessage, r.Lease, r.twist)
+		}
+	}
+}
+
+func (m *machine) disconnect() {
+	if m.attached {
+		m.attached, m.inbox = false, nil
+		m.sim.server.detach(m)
+	}
+}

@@ -1,0 +1,177 @@
+// Package fleetsim runs the pool's own rules against a simulated fleet.
+//
+// A [Sim] drives a real [pool.Ledger] and [pool.Dispatcher]. What it makes up is
+// the world around them: the clock, the network, the log, and machines that
+// compute nothing but take as long, and fail and lie as often, as their fleet
+// file says. One seed gives one run, exactly.
+package fleetsim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+)
+
+// Config is a fleet, and the pool that it joins.
+type Config struct {
+	Fleet fleet.Profile
+	// Slots gives each seat's slots. If it is nil, each has one.
+	Slots func(seat int) int
+	// Warm starts every machine trusted and measured, but for those that have never been right.
+	Warm    bool
+	Tactics Tactics
+
+	// Rival, if set, runs the fleet in place of Tidepool's rules.
+	Rival  Rival
+	Rules  pool.Rules
+	Tuning pool.Tuning
+	Delays Delays
+	// Durable keeps checkpoints, so that a new leader loads its ledger from them.
+	Durable bool
+}
+
+// Delays are the times that the world around the rules takes.
+type Delays struct {
+	RoundTrip time.Duration
+	// Commit is a log entry's way to a majority of disks. Votes that come meanwhile share the next entry.
+	Commit time.Duration
+	// Seal is the time to fold a job's root and sign it.
+	Seal time.Duration
+	// Load is an agent's time to fetch and compile a job's kernel.
+	Load time.Duration
+	// Jitter is the mean of a random delay that a busy machine adds to each shard.
+	Jitter time.Duration
+	// Silence is how long a gateway waits before it closes a silent connection.
+	Silence  time.Duration
+	Election time.Duration
+	Tick     time.Duration
+}
+
+// NewConfig returns a cold pool with the product's rules, on a network like a busy loopback.
+func NewConfig(profile fleet.Profile) Config {
+	return Config{
+		Fleet: profile, Tactics: Tactics{Speed: 1, Slots: 1}, Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(),
+		Delays: Delays{
+			RoundTrip: 4 * time.Millisecond, Commit: 8 * time.Millisecond, Seal: 50 * time.Millisecond,
+			Load: 20 * time.Millisecond, Jitter: time.Millisecond, Silence: 30 * time.Second, Election: time.Second,
+			Tick: max(20*time.Millisecond, profile.ShardTime.Duration/50),
+		},
+	}
+}
+
+// A server is the other end of the machines' connections: Tidepool's leader, or a rival.
+type server interface {
+	enrol(m *machine)
+	attach(m *machine, held []pool.Lease)
+	detach(m *machine)
+	setCapacity(m *machine)
+	answer(m *machine, answer pool.Answer)
+	release(m *machine, lease pool.Lease)
+	submit(j *Job)
+	tick()
+}
+
+// A Sim is one pool and its fleet.
+type Sim struct {
+	config Config
+	random *rand.Rand
+	server server
+	leader *leader // nil with a rival
+
+	now    time.Duration
+	timers timers
+	// Messages all take half a round trip, so they arrive in the order that they were sent.
+	messages queue[message]
+
+	seats    []seat
+	machines []*machine // by worker id, from 1
+	jobs     []*Job     // by id, from 1
+	plot     plot
+	load     Load
+}
+
+// Load counts what the coordinators have had to handle.
+type Load struct {
+	Answers, Leases, Cancels uint64
+}
+
+// New returns a pool whose fleet has just connected.
+func New(config Config) *Sim {
+	s := &Sim{config: config, random: rand.New(rand.NewPCG(uint64(config.Fleet.Seed), 0))}
+	s.plot = plot{sim: s, Tactics: config.Tactics, gambles: map[blockID]*gamble{}}
+	if config.Rival != "" {
+		s.server = newRival(s)
+	} else {
+		s.leader = newLeader(s)
+		s.server = s.leader
+	}
+	s.seatFleet()
+	if s.leader != nil {
+		s.leader.dispatcher.Start(s.now)
+	}
+	s.every(config.Delays.Tick, s.server.tick)
+	return s
+}
+
+// Now returns the time since the fleet connected.
+func (s *Sim) Now() time.Duration { return s.now }
+
+// Load returns the counts so far.
+func (s *Sim) Load() Load { return s.load }
+
+// Ledger returns the leader's ledger.
+func (s *Sim) Ledger() *pool.Ledger { return s.leader.ledger }
+
+// Dispatcher returns the leader's dispatcher, or nil during an election.
+func (s *Sim) Dispatcher() *pool.Dispatcher { return s.leader.dispatcher }
+
+// After calls act once a time has passed.
+func (s *Sim) After(delay time.Duration, act func()) {
+	s.timers.push(timer{at: s.now + delay, act: act})
+}
+
+func (s *Sim) every(period time.Duration, act func()) {
+	var again func()
+	again = func() {
+		act()
+		s.After(period, again)
+	}
+	s.After(period, again)
+}
+
+// RunUntil lets time pass until done says so, and reports whether it did within a limit.
+func (s *Sim) RunUntil(limit time.Duration, done func() bool) bool {
+	for end := s.now + limit; !done(); s.step() {
+		if s.now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+// Run lets a time pass.
+func (s *Sim) Run(duration time.Duration) { s.RunUntil(duration, func() bool { return false }) }
+
+// step jumps to the next event. There always is one, since ticks go on for ever.
+func (s *Sim) step() {
+	if next := s.messages.peek(); next != nil && next.at <= s.timers[0].at {
+		s.now = next.at
+		s.deliver(s.messages.pop())
+		return
+	}
+	t := s.timers.pop()
+	if s.now = t.at; t.act != nil {
+		t.act()
+	} else {
+		t.run.machine.endShard(t.run)
+	}
+}
+
+// exponential returns the wait for an event that comes at a mean interval.
+func (s *Sim) exponential(mean time.Duration) time.Duration {
+	return scale(mean, s.random.ExpFloat64())
+}
+
+func scale(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
