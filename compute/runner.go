@@ -3,6 +3,7 @@ package compute
 import (
 	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"time"
 
@@ -11,13 +12,18 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
+// ballastBytesPerCore is heap that is never touched. Go collects whenever the heap
+// has doubled, which for short shards would stop every core a hundred times a
+// second. Unlike a larger GOGC, this does not multiply a large job's memory.
+const ballastBytesPerCore = 2 << 20
+
 // Runner runs a job's shards on many cores.
 type Runner struct {
 	Program  *sandbox.Program
 	Contract *contract.Contract
 	// Timeout limits each shard's running time. Zero is no limit.
 	Timeout time.Duration
-	// Cores is the number of shards that run at once. Zero is all of this machine's cores.
+	// Cores is the most shards that run at once. Zero is one on each of this machine's cores.
 	Cores int
 	// Progress, if set, is told how many shards of the current call have run. Calls do not overlap.
 	Progress func(shards uint64)
@@ -70,9 +76,11 @@ func (r *Runner) Kept(ctx context.Context) (values [][]byte, root *reduce.Value,
 func (r *Runner) Blocks(ctx context.Context, blocks []reduce.Block, done func(index int, value *reduce.Value) error) error {
 	s := schedule{
 		c:        r.Contract,
-		cores:    cmp.Or(r.Cores, runtime.GOMAXPROCS(0)),
+		cores:    min(cmp.Or(r.Cores, math.MaxInt), runtime.GOMAXPROCS(0)),
 		progress: r.Progress,
 		addShard: func(ctx context.Context, folder *reduce.Folder) error { return Next(ctx, r.Program, folder, r.Timeout) },
 	}
+	ballast := make([]byte, s.cores*ballastBytesPerCore)
+	defer runtime.KeepAlive(ballast)
 	return s.run(ctx, blocks, done)
 }
