@@ -20,7 +20,6 @@ type Pool struct {
 	// Key is the public key that signs exports and receipts, in hex.
 	Key          string        `json:"key"`
 	Coordinators []Coordinator `json:"coordinators"`
-	Gateways     []string      `json:"gateways"`
 	// Jobs counts all analysts' jobs.
 	Jobs map[State]int `json:"jobs"`
 }
@@ -74,11 +73,9 @@ type AuditEntry struct {
 	Action string    `json:"action"`
 }
 
-// AuditPage is a stretch of the audit log, oldest first.
-type AuditPage struct {
+// AuditLog is the latest entries, oldest first.
+type AuditLog struct {
 	Entries []AuditEntry `json:"entries"`
-	// Next, if not empty, is where the next page starts.
-	Next string `json:"next,omitempty"`
 }
 
 // Pool returns the pool's state. It is for operators, as are all calls that return a [Pool].
@@ -142,7 +139,10 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	return c.download(ctx, "/backup", w)
 }
 
-// AuditLog returns the page that starts at after, or the first if that is empty.
-func (c *Client) AuditLog(ctx context.Context, after string) (AuditPage, error) {
-	return call[AuditPage](ctx, c, request{method: http.MethodGet, path: "/audit" + query("after", after)})
+// AuditLog returns the last limit entries.
+func (c *Client) AuditLog(ctx context.Context, limit int) (AuditLog, error) {
+	if _, err := c.Me(ctx); err != nil {
+		return AuditLog{}, err
+	}
+	return call[AuditLog](ctx, c, request{method: http.MethodGet, path: "/audit" + query("limit", limit), bulk: true})
 }

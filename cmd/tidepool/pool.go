@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -15,7 +14,7 @@ import (
 
 func newPoolCommand() *cobra.Command {
 	return parentCommand("pool", "Add, remove and drain coordinators, and change the pool's settings",
-		poolCommand("status", "Show the coordinators, gateways and settings", "tidepool pool status",
+		poolCommand("status", "Show the coordinators, the settings and the pool's key", "tidepool pool status",
 			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
 				return show(cmd, writePool)(pool.Pool(cmd.Context()))
 			}),
@@ -58,7 +57,6 @@ func writePool(w io.Writer, pool client.Pool) {
 	writeField(w, "key", pool.Key)
 	writeField(w, "epoch", fmt.Sprint(pool.Epoch))
 	writeField(w, "heartbeat", fmt.Sprintf("%gs", pool.HeartbeatSeconds))
-	writeField(w, "gateways", strings.Join(pool.Gateways, ", "))
 	writeField(w, "jobs", tally(pool.Jobs))
 	fmt.Fprintln(w)
 	writeRows(w, "COORDINATOR ADDRESS ROLE REACHABLE", pool.Coordinators, func(c client.Coordinator) []any {
@@ -100,28 +98,15 @@ func writeDiagnosis(w io.Writer, diagnosis client.Diagnosis) {
 }
 
 func newAuditLogCommand() *cobra.Command {
-	var actor string
-	cmd := poolCommand("audit-log", "Print who did what, oldest first", "tidepool audit-log --actor operator | tail",
+	var limit int
+	cmd := poolCommand("audit-log", "Print who did what, oldest first", "tidepool audit-log --last 10000 | grep banned",
 		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-			log := client.AuditPage{Entries: []client.AuditEntry{}}
-			for more := true; more; more = log.Next != "" {
-				page, err := pool.AuditLog(cmd.Context(), log.Next)
-				if err != nil {
-					return err
-				}
-				log.Next = page.Next
-				for _, entry := range page.Entries {
-					if actor == "" || entry.Actor == actor {
-						log.Entries = append(log.Entries, entry)
-					}
-				}
-			}
-			return cli.Print(cmd, log, func(w io.Writer) {
+			return show(cmd, func(w io.Writer, log client.AuditLog) {
 				writeRows(w, "TIME ACTOR ACTION", log.Entries, func(e client.AuditEntry) []any {
 					return []any{e.Time.Format(time.RFC3339), e.Actor, e.Action}
 				})
-			})
+			})(pool.AuditLog(cmd.Context(), limit))
 		})
-	cmd.Flags().StringVar(&actor, "actor", "", "only what this account did")
+	cmd.Flags().IntVar(&limit, "last", 100, "how many of the latest entries")
 	return cmd
 }

@@ -1,0 +1,128 @@
+package api
+
+import (
+	"cmp"
+	"crypto/rand"
+	"net/http"
+	"regexp"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// Shares stay within a range in which the fair share's arithmetic is exact enough.
+const minShare, maxShare = 0.001, 1000
+
+// accountName is safe in a path, a cookie and a shell, and has no look-alikes from other scripts.
+var accountName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
+
+func viewAccount(account *schema.Account) client.Account {
+	view := client.Account{Name: account.Name, Role: client.Operator, Revoked: len(account.TokenHash) == 0, Created: timeOf(account.Created)}
+	if account.Role == schema.Role_ROLE_ANALYST {
+		view.Role, view.Share = client.Analyst, cmp.Or(account.Share, 1)
+	}
+	return view
+}
+
+func (s *server) listAccounts(*call) (any, error) {
+	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (list client.AccountList, _ error) {
+		for _, account := range l.Accounts() {
+			list.Accounts = append(list.Accounts, viewAccount(account))
+		}
+		return list, nil
+	})
+}
+
+func checkShare(share float64) error {
+	if share < minShare || share > maxShare {
+		return invalid("share is %g, but must be from %g to %d", share, minShare, maxShare)
+	}
+	return nil
+}
+
+func (s *server) addAccount(c *call) (any, error) {
+	var wanted client.NewAccount
+	if err := c.decode(&wanted); err != nil {
+		return nil, err
+	}
+	account := &schema.Account{Name: wanted.Name, Share: cmp.Or(wanted.Share, 1), Created: time.Now().Unix()}
+	if !accountName.MatchString(wanted.Name) {
+		return nil, invalid("the name %.80q must be at most 64 ASCII letters, digits and _ . @ -, and start with a letter or digit", wanted.Name)
+	}
+	if wanted.Role == client.Operator {
+		account.Role = schema.Role_ROLE_OPERATOR
+	} else if wanted.Role != "" && wanted.Role != client.Analyst {
+		return nil, invalid(`role is %.40q, but must be "analyst" or "operator"`, wanted.Role)
+	}
+	if err := checkShare(account.Share); err != nil {
+		return nil, err
+	}
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	if existing, err := s.readAccount(wanted.Name); err != nil {
+		return nil, err
+	} else if existing != nil {
+		return nil, refuse(http.StatusConflict, "the account %q exists: `tidepool account token` gives it a new token", wanted.Name)
+	}
+	return s.putAccount(c, account, newToken(account))
+}
+
+// newToken gives the account a token of 130 random bits, too many to need a slow hash.
+func newToken(account *schema.Account) string {
+	token := rand.Text()
+	hash := contract.HashOf([]byte(token))
+	account.TokenHash = hash[:]
+	return token
+}
+
+func (s *server) readAccount(name string) (*schema.Account, error) {
+	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (*schema.Account, error) {
+		return l.Account(name).CloneVT(), nil
+	})
+}
+
+func (s *server) putAccount(c *call, account *schema.Account, token string) (any, error) {
+	view := viewAccount(account)
+	view.Token = token
+	_, err := s.do(c, &schema.Command{Op: &schema.Command_PutAccount{PutAccount: account}})
+	return view, err
+}
+
+// editAccount changes the account in the request's path. edit returns any token that it made.
+func (s *server) editAccount(c *call, edit func(*schema.Account) (token string)) (any, error) {
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	account, err := s.readAccount(c.PathValue("name"))
+	if err != nil {
+		return nil, err
+	} else if account == nil {
+		return nil, refuse(http.StatusNotFound, "there is no account %.80q", c.PathValue("name"))
+	}
+	return s.putAccount(c, account, edit(account))
+}
+
+func (s *server) setShare(c *call) (any, error) {
+	var change client.AccountChange
+	if err := c.decode(&change); err != nil {
+		return nil, err
+	}
+	if err := checkShare(change.Share); err != nil {
+		return nil, err
+	}
+	return s.editAccount(c, func(account *schema.Account) string {
+		account.Share = change.Share
+		return ""
+	})
+}
+
+func (s *server) renewToken(c *call) (any, error) { return s.editAccount(c, newToken) }
+
+func (s *server) revokeToken(c *call) (any, error) {
+	return s.editAccount(c, func(account *schema.Account) string {
+		account.TokenHash = nil
+		return ""
+	})
+}

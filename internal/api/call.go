@@ -1,0 +1,98 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+const (
+	// maxJSONBytes holds the largest contract, even with every character escaped.
+	maxJSONBytes = 1 << 20
+	// A page of a list is built under the ledger's lock, so it stays small.
+	defaultPageSize = 100
+	maxPageSize     = 1000
+)
+
+// A call is one request, and who made it.
+type call struct {
+	*http.Request
+	response http.ResponseWriter
+	rights   rights
+	// account is a copy, set once the request has passed the gate.
+	account *schema.Account
+	// changed is set once a command has been committed for it.
+	changed bool
+}
+
+// read calls visit under the ledger's lock: copy and leave. The gate's
+// linearizable read came after the request arrived, so this needs no other.
+func read[T any](s *server, visit func(*pool.Ledger, *pool.Dispatcher) (T, error)) (result T, err error) {
+	err = s.node.Peek(func(l *pool.Ledger, d *pool.Dispatcher) (err error) {
+		result, err = visit(l, d)
+		return err
+	})
+	return result, err
+}
+
+// do commits a command in the caller's name. It waits for the outcome even if
+// the caller has gone, so that the next edit starts from it.
+func (s *server) do(c *call, command *schema.Command) (pool.Outcome, error) {
+	command.Actor = c.account.Name
+	outcome, err := s.node.Do(context.WithoutCancel(c.Context()), command)
+	c.changed = c.changed || err == nil
+	return outcome, err
+}
+
+// decode reads the body as JSON, and refuses an unknown field by name.
+func (c *call) decode(into any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(c.response, c.Body, maxJSONBytes))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(into)
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return invalid("%.100s cannot be the JSON %.100s", cmp.Or(mismatch.Field, "the body"), mismatch.Value)
+	} else if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return refuse(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", maxJSONBytes)
+	} else if err != nil {
+		return invalid("the body is not the JSON that is expected: %.200s", strings.TrimPrefix(err.Error(), "json: "))
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return invalid("the body goes on after its JSON object")
+	}
+	return nil
+}
+
+func (c *call) parameter(name string) string { return c.URL.Query().Get(name) }
+
+// number reads a query parameter that is zero if absent, and never negative.
+func (c *call) number(name string, most float64) (float64, error) {
+	text := cmp.Or(c.parameter(name), "0")
+	n, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsNaN(n) || n < 0 || n > most {
+		return 0, invalid("%s is %.40q, but must be a number from 0 to %.0f", name, text, most)
+	}
+	return n, nil
+}
+
+// paging reads where a page of a list starts, and its size.
+func (c *call) paging() (after string, size int, err error) {
+	limit, err := c.number("limit", maxPageSize)
+	return c.parameter("after"), cmp.Or(int(limit), defaultPageSize), err
+}
+
+func timeOf(unix int64) time.Time {
+	if unix == 0 {
+		return time.Time{}
+	}
+	return time.Unix(unix, 0).UTC()
+}

@@ -1,0 +1,99 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+const learner = string(replica.Learner)
+
+// viewCoordinators has one entry for each name, though a coordinator is two members while it changes disks.
+func viewCoordinators(status replica.Status) (coordinators []client.Coordinator) {
+	for _, member := range status.Members {
+		view := client.Coordinator{Name: member.Name, Address: member.Address, Role: learner, Reachable: member.Reachable}
+		if member.Name == status.Leader {
+			view.Role = string(replica.Leader)
+		} else if member.Voter {
+			view.Role = string(replica.Follower)
+		}
+		if at := slices.IndexFunc(coordinators, func(c client.Coordinator) bool { return c.Name == member.Name }); at < 0 {
+			coordinators = append(coordinators, view)
+		} else if view.Reachable {
+			coordinators[at] = view
+		}
+	}
+	return coordinators
+}
+
+// note adds a line to the audit log for what is no command of the ledger. It
+// comes before the deed, which may end this node's leadership.
+func (s *server) note(c *call, format string, args ...any) error {
+	_, err := s.node.Do(c.Context(), &schema.Command{Actor: c.account.Name, Op: &schema.Command_Note{Note: fmt.Sprintf(format, args...)}})
+	return err
+}
+
+// changeMembers records a request, carries it out, and answers with the coordinators as they then are.
+func (s *server) changeMembers(c *call, request string, change func(*replica.Host) error) (any, error) {
+	pool, err := s.readPool()
+	if err == nil {
+		err = s.note(c, "asked to %s", request)
+	}
+	if err == nil {
+		err = change(s.node.Replica())
+	}
+	pool.Coordinators = viewCoordinators(s.node.Replica().Status())
+	return pool, err
+}
+
+func (s *server) addCoordinator(c *call) (any, error) {
+	var added client.NewCoordinator
+	if err := c.decode(&added); err != nil {
+		return nil, err
+	}
+	return s.changeMembers(c, fmt.Sprintf("add coordinator %.80q at %.300q", added.Name, added.Address), func(host *replica.Host) error {
+		return host.AddMember(c.Context(), added.Name, added.Address)
+	})
+}
+
+func (s *server) namedCoordinator(c *call) (client.Coordinator, error) {
+	for _, coordinator := range viewCoordinators(s.node.Replica().Status()) {
+		if coordinator.Name == c.PathValue("name") {
+			return coordinator, nil
+		}
+	}
+	return client.Coordinator{}, refuse(http.StatusNotFound, "no coordinator is named %.80q", c.PathValue("name"))
+}
+
+func (s *server) removeCoordinator(c *call) (any, error) {
+	removed, err := s.namedCoordinator(c)
+	if err != nil {
+		return nil, err
+	}
+	return s.changeMembers(c, "remove coordinator "+removed.Name, func(host *replica.Host) error {
+		return host.RemoveMember(c.Context(), removed.Name)
+	})
+}
+
+func (s *server) drainCoordinator(c *call) (any, error) {
+	drained, err := s.namedCoordinator(c)
+	if err != nil {
+		return nil, err
+	}
+	return s.changeMembers(c, "drain coordinator "+drained.Name, func(host *replica.Host) error {
+		if drained.Name != host.Status().Name {
+			return nil // only the leader gets here, and the others hold nothing that a stop would lose
+		}
+		return host.TransferLeadership(c.Context())
+	})
+}
+
+func (s *server) getBackup(c *call) (any, error) {
+	write := func(w io.Writer) error { return s.node.Replica().Backup(c.Context(), w) }
+	return download{"application/octet-stream", "tidepool.backup", write}, s.note(c, "took a backup")
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// manyCaught is ten times the share of liars that a fleet is expected to have.
+const manyCaught = 0.02
+
+func (s *server) getDiagnosis(*call) (any, error) {
+	coordinators := viewCoordinators(s.node.Replica().Status())
+	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) {
+		fleet := viewFleet(l, d)
+		return client.Diagnosis{Findings: []client.Finding{
+			checkHalt(l), checkCoordinators(coordinators), checkFleet(fleet), checkTrust(fleet), checkJobs(l, d), checkResults(l),
+		}}, nil
+	})
+}
+
+func finding(severity client.Severity, subject, format string, args ...any) client.Finding {
+	return client.Finding{Severity: severity, Subject: subject, Message: fmt.Sprintf(format, args...)}
+}
+
+func checkHalt(l *pool.Ledger) client.Finding {
+	if halted := l.Pool().Halted; halted != "" {
+		return finding(client.Problem, "ledger", "the pool has halted: %s", halted)
+	}
+	return finding(client.Fine, "ledger", "no client has shown a receipt for anything that the pool lacks")
+}
+
+func checkCoordinators(coordinators []client.Coordinator) client.Finding {
+	var down, learning []string
+	for _, c := range coordinators {
+		if !c.Reachable {
+			down = append(down, c.Name)
+		} else if c.Role == learner {
+			learning = append(learning, c.Name)
+		}
+	}
+	spare := (len(coordinators) - 1) / 2
+	switch {
+	case len(down) > 0:
+		return finding(client.Problem, "coordinators", "the leader does not hear from %s: start or replace it", strings.Join(down, ", "))
+	case len(learning) > 0:
+		return finding(client.Warning, "coordinators", "%s is catching up: stop no other until it has", strings.Join(learning, ", "))
+	case spare == 0:
+		return finding(client.Warning, "coordinators", "with %d, the pool stops if one does: run 3 or 5", len(coordinators))
+	}
+	return finding(client.Fine, "coordinators", "all %d are up, and any %d may fail", len(coordinators), spare)
+}
+
+func checkFleet(fleet client.Fleet) client.Finding {
+	if fleet.Owners < fullRuns {
+		return finding(client.Warning, "fleet", "a quorum may need %d owners, and %d have agents at work: invite more", fullRuns, fleet.Owners)
+	}
+	return finding(client.Fine, "fleet", "%d of %d workers are connected, from %d owners", fleet.Connected, fleet.Enrolled, fleet.Owners)
+}
+
+func checkTrust(fleet client.Fleet) client.Finding {
+	caught := fleet.Standings[client.Caught]
+	if float64(caught) > manyCaught*float64(fleet.Enrolled) {
+		return finding(client.Warning, "trust", "%d of %d workers are caught: look for a shared owner or platform in `tidepool worker list --standing caught`", caught, fleet.Enrolled)
+	}
+	return finding(client.Fine, "trust", "%d trusted, %d caught, %d banned", fleet.Standings[client.Trusted], caught, fleet.Standings[client.Banned])
+}
+
+func checkJobs(l *pool.Ledger, d *pool.Dispatcher) client.Finding {
+	running := 0
+	for _, j := range l.Jobs() {
+		if stateOf(j) != client.Running {
+			continue
+		}
+		if why := d.Waiting(j.ID()); why != "" {
+			return finding(client.Warning, "jobs", "a job of %s waits: %s", j.Order.Analyst, why)
+		}
+		running++
+	}
+	return finding(client.Fine, "jobs", "%d running, and none waits", running)
+}
+
+func checkResults(l *pool.Ledger) client.Finding {
+	sealed := 0
+	for _, j := range l.Jobs() {
+		if j.Dispute != nil {
+			return finding(client.Problem, "results", "job %s of %s is disputed: it should be submitted again, and then deleted", pool.JobName(j.ID()), j.Order.Analyst)
+		}
+		if j.State == schema.State_STATE_SEALED {
+			sealed++
+		}
+	}
+	return finding(client.Fine, "results", "%d sealed, and none is disputed", sealed)
+}

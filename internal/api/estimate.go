@@ -1,0 +1,85 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// The runs that a shard takes by the trust rules.
+const (
+	// fullRuns are needed at strict assurance, and from novices at any.
+	fullRuns     = 3
+	trustedRuns  = 2
+	screenedRuns = 1.1 // one, and spot checks
+)
+
+// maxShardSeconds, a year, is longer than any volunteer's machine stays up.
+const maxShardSeconds = 365 * 24 * 3600
+
+func (s *server) getEstimate(c *call) (any, error) {
+	shards, err := c.number("shards", contract.MaxShards)
+	if err != nil {
+		return nil, err
+	}
+	seconds, err := c.number("shard_seconds", maxShardSeconds)
+	if err != nil {
+		return nil, err
+	} else if shards < 1 || seconds == 0 {
+		return nil, invalid("an estimate needs shards and shard_seconds")
+	}
+	assurance, err := parseAssurance(c.parameter("assurance"))
+	if err != nil {
+		return nil, err
+	}
+	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) {
+		job := client.Estimate{Shards: uint64(shards), ShardSeconds: seconds}
+		return forecast(job, assurance, d.Fleet(c.parameter("group")), fairShare(l, c.account)), nil
+	})
+}
+
+// fairShare returns the part of the fleet that an analyst would get beside those who have work now.
+func fairShare(l *pool.Ledger, analyst *schema.Account) float64 {
+	own := cmp.Or(analyst.Share, 1)
+	total, counted := own, map[string]bool{analyst.Name: true}
+	for _, j := range l.Jobs() {
+		if name := j.Order.Analyst; stateOf(j) == client.Running && !counted[name] {
+			total += cmp.Or(l.Account(name).GetShare(), 1)
+			counted[name] = true
+		}
+	}
+	return own / total
+}
+
+// forecast completes an estimate that has its shards and their time.
+func forecast(job client.Estimate, assurance schema.Assurance, fleet pool.Fleet, share float64) client.Estimate {
+	shards, runs := float64(job.Shards), float64(trustedRuns)
+	switch assurance {
+	case schema.Assurance_ASSURANCE_STRICT:
+		runs = fullRuns
+	case schema.Assurance_ASSURANCE_SCREENING:
+		runs = screenedRuns
+	}
+	// Novices start on single shards, each run in full, until they are trusted.
+	novices := fleet.Standings[pool.Novice]
+	training := min(shards, float64(novices)*float64(pool.DefaultRules().TrustStreak)/fullRuns)
+	job.RunsPerShard = (training*fullRuns + (shards-training)*runs) / shards
+
+	work := shards * job.ShardSeconds * job.RunsPerShard
+	job.CoreHours, job.Slots = work/3600, share*fleet.Capacity
+	owners := fullRuns
+	if novices == 0 && fleet.Agents > 0 && runs < fullRuns {
+		owners = trustedRuns
+	}
+	if fleet.Owners < owners {
+		job.Waiting = fmt.Sprintf("it needs agents of %d different owners, and has %d", owners, fleet.Owners)
+		return job
+	}
+	// A shard's votes come one after another, so the last shard's are not shared out.
+	job.Seconds = work/job.Slots + job.ShardSeconds*job.RunsPerShard
+	return job
+}

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+const (
+	// maxReportBytes is ten times a report with detailed maps.
+	maxReportBytes = 64 << 20
+	// maxHeldBytes keeps one analyst from filling every coordinator's disk. It holds 16 of the largest jobs.
+	maxHeldBytes = 16 * contract.MaxInputBytes
+)
+
+// reportPolicy gives an analyst's HTML an origin of its own, no scripts, and no way to load or send anything.
+const reportPolicy = "sandbox; default-src 'none'; style-src 'unsafe-inline'; img-src data:; font-src data:; " +
+	"form-action 'none'; base-uri 'none'; frame-ancestors 'none'"
+
+func (s *server) putBlob(c *call) (any, error) {
+	want, err := contract.ParseHash(c.PathValue("hash"))
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	blob, err := s.upload(c, contract.MaxInputBytes)
+	if err == nil && blob.Hash != want {
+		return nil, invalid("the file's hash is %v, not %v: did it change while it was sent?", blob.Hash, want)
+	}
+	return blob, err
+}
+
+// upload stores the request's body as one of the caller's files.
+func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
+	tooLarge := refuse(http.StatusRequestEntityTooLarge, "the file is over the limit of %s", humanize.IBytes(uint64(limit)))
+	if c.ContentLength > limit {
+		return blob, tooLarge
+	}
+	if !s.limits.beginUpload(c.account.Name) {
+		return blob, refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads)
+	}
+	defer s.limits.endUpload(c.account.Name)
+	held, err := read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (uint64, error) { return l.HeldBytes(c.account.Name), nil })
+	if err != nil {
+		return blob, err
+	} else if held >= maxHeldBytes {
+		return blob, refuse(http.StatusConflict, "your files take %s, which is over the limit: delete old jobs, and wait for their files to be cleared", humanize.IBytes(held))
+	}
+	blob.Hash, blob.Size, err = s.node.PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(c.response, c.Body, limit))
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		err = tooLarge
+	}
+	return blob, err
+}
+
+func (s *server) putReport(c *call) (any, error) {
+	job, err := s.ownJob(c)
+	if err != nil {
+		return nil, err
+	}
+	blob, err := s.upload(c, maxReportBytes)
+	if err != nil {
+		return nil, err
+	}
+	configure := &schema.Configure{Job: job.id, Settings: &schema.Settings{Report: blob.Hash[:]}, Fields: []string{"report"}}
+	return s.command(c, job, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
+}
+
+func (s *server) getReport(c *call) (any, error) {
+	job, err := s.namedJob(c)
+	if err != nil {
+		return nil, err
+	} else if !job.view.HasReport {
+		return nil, refuse(http.StatusNotFound, "job %s has no report", job.view.ID)
+	}
+	report, err := s.node.OpenBlob(c.Context(), contract.Hash(job.record.Settings.Report))
+	c.response.Header().Set("Content-Security-Policy", reportPolicy)
+	return download{contentType: "text/html; charset=utf-8", write: func(w io.Writer) error {
+		_, err := io.Copy(w, report)
+		return err
+	}}, err
+}

@@ -1,0 +1,209 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// maxWaitSeconds ends a long poll before a proxy would.
+const maxWaitSeconds = 50
+
+var states = map[schema.State]client.State{
+	schema.State_STATE_RUNNING:   client.Running,
+	schema.State_STATE_SEALED:    client.Sealed,
+	schema.State_STATE_SCREENED:  client.Screened,
+	schema.State_STATE_FAILED:    client.Failed,
+	schema.State_STATE_CANCELLED: client.Cancelled,
+}
+
+var assurances = map[schema.Assurance]string{
+	schema.Assurance_ASSURANCE_STANDARD:  "standard",
+	schema.Assurance_ASSURANCE_STRICT:    "strict",
+	schema.Assurance_ASSURANCE_SCREENING: "screening",
+}
+
+func mayRead(analyst string, j *pool.Job) bool {
+	return j != nil && j.State != schema.State_STATE_DELETED &&
+		(j.Order.Analyst == analyst || slices.Contains(j.Settings.SharedWith, analyst))
+}
+
+// A snapshot is a copy of a job that outlives the ledger's lock.
+type snapshot struct {
+	id       uint64
+	view     client.Job
+	receipt  receipt
+	record   *schema.Job
+	contract *contract.Contract
+}
+
+// readJob returns a job that the caller may read. Another's job gets the same answer as one that never existed.
+func (s *server) readJob(c *call, name string) (snapshot, error) {
+	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (snapshot, error) {
+		id, err := pool.ParseJobName(name)
+		j := l.Job(id)
+		if err != nil || !mayRead(c.account.Name, j) {
+			return snapshot{}, refuse(http.StatusNotFound, "there is no job %.40q: `tidepool job list` shows yours", name)
+		}
+		return snapshot{id, viewJob(j, d), receiptFor(l, j), j.CloneVT(), j.Contract}, nil
+	})
+}
+
+// namedJob returns the job in the request's path, for reading.
+func (s *server) namedJob(c *call) (snapshot, error) { return s.readJob(c, c.PathValue("job")) }
+
+// ownJob returns the job in the request's path, for changing.
+func (s *server) ownJob(c *call) (snapshot, error) {
+	job, err := s.namedJob(c)
+	if err == nil && job.view.Analyst != c.account.Name {
+		err = refuse(http.StatusForbidden, "job %s is shared with you for reading: only %s can change it", job.view.ID, job.view.Analyst)
+	}
+	return job, err
+}
+
+// withReceipt returns the job as an answer. Signing happens here, outside the ledger's lock.
+func (s *server) withReceipt(job snapshot) client.Job {
+	job.view.Receipt = job.receipt.sign(s.SigningKey)
+	return job.view
+}
+
+// answerJob returns a job as it is after a command that concerned it.
+func (s *server) answerJob(c *call, id uint64) (any, error) {
+	job, err := s.readJob(c, pool.JobName(id))
+	if err != nil {
+		return nil, err
+	}
+	return s.withReceipt(job), nil
+}
+
+func stateOf(j *pool.Job) client.State {
+	if j.Settings.Paused {
+		return client.Paused
+	}
+	return states[j.State]
+}
+
+func viewJob(j *pool.Job, d *pool.Dispatcher) client.Job {
+	job := client.Job{
+		ID: pool.JobName(j.ID()), Name: j.Settings.Name, State: stateOf(j),
+		Shards: j.Contract.Shards, Accepted: j.Accepted, Screened: j.Screened, Runs: j.Runs,
+		ContractHash: contract.HashOf(j.Order.Contract),
+		Analyst:      j.Order.Analyst, Assurance: assurances[j.Order.Assurance], Group: j.Order.Group,
+		Labels: slices.Clone(j.Settings.Labels), SharedWith: slices.Clone(j.Settings.SharedWith),
+		Priority: j.Settings.Priority, HasReport: len(j.Settings.Report) > 0,
+		Submitted: timeOf(j.Submitted), Ended: timeOf(j.Ended),
+	}
+	switch job.State {
+	case client.Running:
+		job.Waiting = d.Waiting(j.ID())
+		if left, known := d.TimeLeft(j.ID()); known && job.Waiting == "" {
+			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
+		}
+	case client.Paused:
+		job.Waiting = d.Waiting(j.ID())
+	case client.Sealed:
+		job.ResultHash = contract.Hash(j.Result.Hash)
+	case client.Failed:
+		job.Failure, job.Log, _ = strings.Cut(string(j.Failure.Text), "\n")
+		if j.Failure.Shard != nil {
+			job.FailedShard = new(*j.Failure.Shard)
+		}
+	}
+	if j.Order.Extends != 0 {
+		job.Extends = pool.JobName(j.Order.Extends)
+	}
+	if j.Dispute != nil {
+		job.Dispute = &client.Dispute{FirstShard: j.Dispute.Start, Shards: 1 << j.Dispute.Level, Found: timeOf(j.Dispute.Time)}
+	}
+	return job
+}
+
+// getJob holds its answer for up to "wait" seconds, until the job ends.
+func (s *server) getJob(c *call) (any, error) {
+	seconds, err := c.number("wait", maxWaitSeconds)
+	if err != nil {
+		return nil, err
+	}
+	id, _ := pool.ParseJobName(c.PathValue("job"))
+	timeout := time.After(time.Duration(seconds * float64(time.Second)))
+	for waiting := seconds > 0; ; {
+		// Asked for before the read, so that a change between the two is not missed.
+		var changed <-chan struct{}
+		if waiting {
+			changed = s.node.Changed(id)
+		}
+		job, err := s.namedJob(c)
+		if err != nil {
+			return nil, err
+		}
+		if !waiting || job.view.State.Ended() {
+			return s.withReceipt(job), nil
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			waiting = false
+		case <-c.Context().Done():
+			return nil, c.Context().Err()
+		}
+		// Meanwhile this node may have been deposed, or the token revoked.
+		if err := s.admit(c); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *server) getContract(c *call) (any, error) {
+	job, err := s.namedJob(c)
+	return job.contract, err
+}
+
+func (s *server) listJobs(c *call) (any, error) {
+	after, size, err := c.paging()
+	if err != nil {
+		return nil, err
+	}
+	state, label := client.State(c.parameter("state")), c.parameter("label")
+	if !slices.Contains([]client.State{"", client.Running, client.Paused, client.Sealed, client.Screened, client.Failed, client.Cancelled}, state) {
+		return nil, invalid("state is %.40q, but must be running, paused, sealed, screened, failed or cancelled", state)
+	}
+	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) {
+		older, err := jobsBefore(l, c.account.Name, after)
+		list := client.JobPage{Jobs: []client.Job{}}
+		for _, j := range slices.Backward(older) {
+			if !mayRead(c.account.Name, j) || state != "" && stateOf(j) != state || label != "" && !slices.Contains(j.Settings.Labels, label) {
+				continue
+			}
+			if len(list.Jobs) == size {
+				list.Next = list.Jobs[size-1].ID
+				break
+			}
+			job := viewJob(j, d)
+			job.Log = ""
+			list.Jobs = append(list.Jobs, job)
+		}
+		return list, err
+	})
+}
+
+// jobsBefore returns the jobs submitted before the one with a name, or all if the name is empty.
+// A page ends at a job's name, since a serial number would tell how busy other analysts are.
+func jobsBefore(l *pool.Ledger, analyst, name string) ([]*pool.Job, error) {
+	if name == "" {
+		return l.Jobs(), nil
+	}
+	id, _ := pool.ParseJobName(name)
+	last := l.Job(id)
+	if last == nil || last.Order.Analyst != analyst && !mayRead(analyst, last) {
+		return nil, invalid("after is %.40q, which is none of your jobs: start from the first page", name)
+	}
+	at, _ := slices.BinarySearchFunc(l.Jobs(), last.Serial, func(j *pool.Job, serial uint64) int { return cmp.Compare(j.Serial, serial) })
+	return l.Jobs()[:at], nil
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// jobWithOutputs returns the job in the request's path with what outputs it has.
+func (s *server) jobWithOutputs(c *call) (client.Job, error) {
+	for {
+		before, err := s.namedJob(c)
+		if err != nil {
+			return client.Job{}, err
+		}
+		value, provisional, valueErr := s.valueOf(c, before)
+		// The value was read after the job. If the job has since ended or been reopened, they may not belong together.
+		job, err := s.namedJob(c)
+		switch {
+		case err != nil:
+			return client.Job{}, err
+		case job.record.State != before.record.State:
+			continue
+		case valueErr != nil:
+			return client.Job{}, valueErr
+		case value != nil:
+			job.view.Outputs, job.view.ProvisionalShards = value.Outputs(), provisional
+		}
+		return s.withReceipt(job), nil
+	}
+}
+
+func (s *server) valueOf(c *call, job snapshot) (value *reduce.Value, provisional uint64, err error) {
+	switch job.view.State {
+	case client.Sealed, client.Screened:
+		value, err = s.node.Root(c.Context(), job.id)
+	case client.Running, client.Paused:
+		value, provisional, err = s.node.Provisional(c.Context(), job.id)
+	}
+	return value, provisional, err
+}
+
+// getOutputs answers with the job and its outputs, or with a file of them if a format is named.
+func (s *server) getOutputs(c *call) (any, error) {
+	job, err := s.jobWithOutputs(c)
+	format := c.parameter("format")
+	switch {
+	case err != nil || format == "":
+		return job, err
+	case job.Outputs == nil:
+		return nil, refuse(http.StatusConflict, "%v", job.NoOutputs())
+	case format == "csv":
+		return download{"text/csv; charset=utf-8", filename(job, ".csv"), job.WriteCSV}, nil
+	case format == "json":
+		return download{"application/json", filename(job, ".json"), func(w io.Writer) error { return json.NewEncoder(w).Encode(job) }}, nil
+	}
+	return nil, invalid(`format is %.40q, but must be "csv" or "json"`, format)
+}
+
+// filename says how far a saved file can be trusted, since it will be read away from the pool.
+func filename(job client.Job, extension string) string {
+	trust := string(job.State)
+	if job.Dispute != nil {
+		trust = "disputed"
+	} else if !job.State.Ended() {
+		trust = "provisional"
+	}
+	return job.ID + "-" + trust + extension
+}
+
+func (s *server) getExport(c *call) (any, error) {
+	job, err := s.namedJob(c)
+	switch {
+	case err != nil:
+		return nil, err
+	case job.view.State == client.Screened:
+		return nil, refuse(http.StatusConflict, "job %s is screened, and only a sealed job can be exported: `tidepool seal %[1]s` buys the missing votes", job.view.ID)
+	case job.view.State != client.Sealed:
+		return nil, refuse(http.StatusConflict, "job %s is %s, and only a sealed job can be exported", job.view.ID, job.view.State)
+	}
+	source, err := s.node.Export(c.Context(), job.id)
+	return download{"application/zip", filename(job.view, ".zip"), func(w io.Writer) error { return bundle.Write(w, source) }}, err
+}

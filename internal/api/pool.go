@@ -1,0 +1,83 @@
+package api
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+	"math"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// maxAuditEntries is years of a busy pool's log, and about 100 MB.
+const maxAuditEntries = 1_000_000
+
+// A shorter heartbeat would flood gateways, and a longer one let NATs drop idle agents.
+const (
+	minHeartbeat = 20 * time.Millisecond
+	maxHeartbeat = 5 * time.Minute
+)
+
+func (s *server) getPool(*call) (any, error) { return s.readPool() }
+
+func (s *server) readPool() (client.Pool, error) {
+	view := client.Pool{
+		Key:          hex.EncodeToString(s.SigningKey.Public().(ed25519.PublicKey)),
+		Coordinators: viewCoordinators(s.node.Replica().Status()),
+		Jobs:         map[client.State]int{},
+	}
+	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (client.Pool, error) {
+		record := l.Pool()
+		view.Epoch, view.Halted = record.Epoch, record.Halted
+		view.HeartbeatSeconds = cmp.Or(float64(record.HeartbeatMs)/1000, coordinator.DefaultHeartbeat.Seconds())
+		for _, j := range l.Jobs() {
+			if j.State != schema.State_STATE_DELETED {
+				view.Jobs[stateOf(j)]++
+			}
+		}
+		return view, nil
+	})
+}
+
+// commandPool commits a command, and answers with the pool.
+func (s *server) commandPool(c *call, command *schema.Command) (any, error) {
+	if _, err := s.do(c, command); err != nil {
+		return nil, err
+	}
+	return s.getPool(c)
+}
+
+func (s *server) setHeartbeat(c *call) (any, error) {
+	var change client.PoolChange
+	if err := c.decode(&change); err != nil {
+		return nil, err
+	}
+	if change.HeartbeatSeconds < minHeartbeat.Seconds() || change.HeartbeatSeconds > maxHeartbeat.Seconds() {
+		return nil, invalid("the heartbeat is %g seconds, but must be from %v to %v", change.HeartbeatSeconds, minHeartbeat, maxHeartbeat)
+	}
+	return s.commandPool(c, &schema.Command{Op: &schema.Command_HeartbeatMs{HeartbeatMs: uint32(math.Round(1000 * change.HeartbeatSeconds))}})
+}
+
+func (s *server) raiseEpoch(c *call) (any, error) {
+	secret := make([]byte, pool.SecretBytes)
+	rand.Read(secret)
+	return s.commandPool(c, &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: secret}})
+}
+
+func (s *server) getAuditLog(c *call) (any, error) {
+	limit, err := c.number("limit", maxAuditEntries)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.node.AuditLog(c.Context(), cmp.Or(int(limit), defaultPageSize))
+	log := client.AuditLog{Entries: make([]client.AuditEntry, len(entries))}
+	for i, entry := range entries {
+		log.Entries[i] = client.AuditEntry{Time: timeOf(entry.Time), Actor: entry.Actor, Action: entry.Action}
+	}
+	return log, err
+}

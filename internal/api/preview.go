@@ -1,0 +1,62 @@
+package api
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A preview is as much of a job's outputs as a screen can show, however large they are.
+const (
+	previewRows    = 5
+	previewColumns = 8
+	previewPoints  = 160
+)
+
+type preview struct {
+	ProvisionalShards uint64          `json:"provisional_shards,omitempty"`
+	Outputs           []outputPreview `json:"outputs"`
+}
+
+type outputPreview struct {
+	Name   string     `json:"name"`
+	Rows   int        `json:"rows"`
+	Length int        `json:"length"`
+	Cells  [][]string `json:"cells"`
+	// Low and High bound equal stretches of the only row, or else of the first column.
+	Low  []float64 `json:"low"`
+	High []float64 `json:"high"`
+}
+
+func (s *server) getPreview(c *call) (any, error) {
+	job, err := s.jobWithOutputs(c)
+	result := preview{ProvisionalShards: job.ProvisionalShards, Outputs: []outputPreview{}}
+	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {
+		result.Outputs = append(result.Outputs, previewOf(name, job.Outputs[name]))
+	}
+	return result, err
+}
+
+func previewOf(name string, table reduce.Table) outputPreview {
+	p := outputPreview{Name: name, Rows: table.Rows(), Length: table.Length(), Cells: make([][]string, min(table.Rows(), previewRows))}
+	for row := range p.Cells {
+		for column := range min(table.Length(), previewColumns) {
+			p.Cells[row] = append(p.Cells[row], table.Text(row, column))
+		}
+	}
+	values, at := table.Rows(), func(i int) float64 { return table.Float(i, 0) }
+	if table.Rows() == 1 {
+		values, at = table.Length(), func(i int) float64 { return table.Float(0, i) }
+	}
+	points := min(values, previewPoints)
+	p.Low, p.High = make([]float64, points), make([]float64, points)
+	for point := range points {
+		first, end := point*values/points, (point+1)*values/points
+		p.Low[point], p.High[point] = at(first), at(first)
+		for i := first; i < end; i++ {
+			p.Low[point], p.High[point] = min(p.Low[point], at(i)), max(p.High[point], at(i))
+		}
+	}
+	return p
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+func refuse(status int, format string, args ...any) *client.Error {
+	return &client.Error{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+func invalid(format string, args ...any) error { return refuse(http.StatusBadRequest, format, args...) }
+
+// refusalFor gives every error its status. Clients rely on 503 meaning that nothing changed.
+func (s *server) refusalFor(err error) *client.Error {
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return refusal
+	}
+	status := http.StatusInternalServerError
+	switch {
+	case errors.Is(err, replica.ErrNotLeader):
+		status = http.StatusServiceUnavailable
+	case errors.Is(err, replica.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		status = http.StatusBadGateway
+	case errors.Is(err, pool.ErrHalted):
+		status = http.StatusLocked
+	case errors.Is(err, pool.ErrNoSuchJob):
+		status = http.StatusNotFound
+	case errors.As(err, new(pool.Refusal)), errors.Is(err, replica.ErrRefused):
+		status = http.StatusConflict
+	default:
+		s.Logger.Error("a request failed", "error", err)
+	}
+	return refuse(status, "%v", err)
+}
+
+func (s *server) writeError(w http.ResponseWriter, err error) {
+	refusal := s.refusalFor(err)
+	switch refusal.Status {
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		w.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeJSON(w, refusal.Status, refusal)
+}
+
+// A download is an answer that is streamed.
+type download struct {
+	contentType string
+	// filename, if not empty, makes a browser save the file and not show it.
+	filename string
+	write    func(io.Writer) error
+}
+
+// downloadBuffer is how much of a download can fail and still get a proper refusal.
+const downloadBuffer = 64 << 10
+
+func (s *server) writeDownload(w http.ResponseWriter, file download) {
+	w.Header().Set("Content-Type", file.contentType)
+	if file.filename != "" {
+		w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": file.filename}))
+	}
+	sent := &startedWriter{Writer: w}
+	buffered := bufio.NewWriterSize(sent, downloadBuffer)
+	err := file.write(buffered)
+	if err == nil {
+		err = buffered.Flush()
+	}
+	if err != nil && sent.started {
+		// Only a broken connection tells the client that the file is not whole.
+		s.Logger.Warn("a download was cut short", "file", file.filename, "error", err)
+		panic(http.ErrAbortHandler)
+	} else if err != nil {
+		w.Header().Del("Content-Disposition")
+		s.writeError(w, err)
+	}
+}
+
+type startedWriter struct {
+	io.Writer
+	started bool
+}
+
+func (w *startedWriter) Write(p []byte) (int, error) {
+	w.started = true
+	return w.Writer.Write(p)
+}

@@ -1,0 +1,66 @@
+package api
+
+import "net/http"
+
+// Rights say who may use a route.
+type rights uint8
+
+const (
+	analysts rights = 1 << iota
+	operators
+	// page lets the web page's session cookie stand in for a token. No such route changes the pool.
+	page
+)
+
+// A route's serve returns what to send as JSON, or a [download].
+type route struct {
+	method, path string
+	rights       rights
+	serve        func(*server, *call) (any, error)
+}
+
+var routes = []route{
+	{http.MethodGet, "/me", analysts | operators | page, (*server).getMe},
+	{http.MethodPost, "/session", analysts | operators, (*server).signIn},
+	{http.MethodDelete, "/session", analysts | operators | page, (*server).signOut},
+	{http.MethodGet, "/fleet", analysts | operators | page, (*server).getFleet},
+
+	{http.MethodPut, "/blobs/{hash}", analysts, (*server).putBlob},
+	{http.MethodGet, "/estimate", analysts, (*server).getEstimate},
+	{http.MethodPost, "/jobs", analysts, (*server).submitJob},
+	{http.MethodGet, "/jobs", analysts | page, (*server).listJobs},
+	{http.MethodGet, "/jobs/{job}", analysts | page, (*server).getJob},
+	{http.MethodPatch, "/jobs/{job}", analysts, (*server).changeJob},
+	{http.MethodDelete, "/jobs/{job}", analysts, (*server).deleteJob},
+	{http.MethodPost, "/jobs/{job}/cancel", analysts, (*server).cancelJob},
+	{http.MethodPost, "/jobs/{job}/seal", analysts, (*server).sealJob},
+	{http.MethodPost, "/jobs/{job}/extend", analysts, (*server).extendJob},
+	{http.MethodGet, "/jobs/{job}/contract", analysts, (*server).getContract},
+	{http.MethodGet, "/jobs/{job}/outputs", analysts | page, (*server).getOutputs},
+	{http.MethodGet, "/jobs/{job}/preview", analysts | page, (*server).getPreview},
+	{http.MethodGet, "/jobs/{job}/export", analysts | page, (*server).getExport},
+	{http.MethodPut, "/jobs/{job}/report", analysts, (*server).putReport},
+	{http.MethodGet, "/jobs/{job}/report", analysts | page, (*server).getReport},
+
+	{http.MethodGet, "/accounts", operators, (*server).listAccounts},
+	{http.MethodPost, "/accounts", operators, (*server).addAccount},
+	{http.MethodPatch, "/accounts/{name}", operators, (*server).setShare},
+	{http.MethodPost, "/accounts/{name}/token", operators, (*server).renewToken},
+	{http.MethodDelete, "/accounts/{name}/token", operators, (*server).revokeToken},
+	{http.MethodGet, "/invitations", operators, (*server).listInvitations},
+	{http.MethodPost, "/invitations", operators, (*server).addInvitation},
+	{http.MethodDelete, "/invitations/{id}", operators, (*server).revokeInvitation},
+	{http.MethodGet, "/workers", operators | page, (*server).listWorkers},
+	{http.MethodGet, "/workers/{id}", operators, (*server).getWorker},
+	{http.MethodPut, "/workers/{id}/ban", operators, (*server).setBan},
+	{http.MethodDelete, "/workers/{id}/ban", operators, (*server).setBan},
+	{http.MethodGet, "/pool", operators | page, (*server).getPool},
+	{http.MethodPatch, "/pool", operators, (*server).setHeartbeat},
+	{http.MethodPost, "/pool/epoch", operators, (*server).raiseEpoch},
+	{http.MethodPost, "/coordinators", operators, (*server).addCoordinator},
+	{http.MethodDelete, "/coordinators/{name}", operators, (*server).removeCoordinator},
+	{http.MethodPost, "/coordinators/{name}/drain", operators, (*server).drainCoordinator},
+	{http.MethodGet, "/backup", operators, (*server).getBackup},
+	{http.MethodGet, "/diagnosis", operators | page, (*server).getDiagnosis},
+	{http.MethodGet, "/audit", operators, (*server).getAuditLog},
+}

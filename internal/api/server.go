@@ -1,0 +1,88 @@
+// Package api serves a pool's HTTP/JSON API and its web page from the leading
+// coordinator. docs/api.md describes it, and package client holds its types.
+//
+// Every request passes the same gate: a rate limit, a linearizable read, a
+// check of its receipt, its credentials and its role. So a node that does not
+// lead a majority answers nothing, and no handler can forget a check.
+package api
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/web"
+)
+
+// Options configure the API.
+type Options struct {
+	// SigningKey is the pool's own, and the same on every coordinator. It signs receipts.
+	SigningKey ed25519.PrivateKey
+	Logger     *slog.Logger
+}
+
+type server struct {
+	Options
+	node       *coordinator.Coordinator
+	limits     *limits
+	admissions *admissions
+	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
+	editing sync.Mutex
+}
+
+// New returns the handler of /api/ and of the web page.
+func New(node *coordinator.Coordinator, options Options) http.Handler {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &server{Options: options, node: node, limits: newLimits(), admissions: newAdmissions(node)}
+	mux := http.NewServeMux()
+	for _, route := range routes {
+		mux.Handle(route.method+" "+client.Prefix+route.path, s.handler(route))
+	}
+	mux.HandleFunc("/api/", func(w http.ResponseWriter, r *http.Request) {
+		s.writeError(w, refuse(http.StatusNotFound, "the API has no endpoint %.20s %.200q", r.Method, r.URL.Path))
+	})
+	mux.Handle("/", web.Handler())
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'")
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cache-Control", "no-store")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func (s *server) handler(route route) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := &call{Request: r, response: w, rights: route.rights}
+		var answer any
+		err := s.admit(c)
+		if err == nil {
+			answer, err = route.serve(s, c)
+		}
+		if c.changed && errors.Is(err, replica.ErrNotLeader) {
+			err = replica.ErrUnknown // the change was made, and only its answer is lost
+		}
+		if err != nil {
+			s.writeError(w, err)
+		} else if file, ok := answer.(download); ok {
+			s.writeDownload(w, file)
+		} else {
+			writeJSON(w, http.StatusOK, answer)
+		}
+	})
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // it fails only if the client has gone
+}

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+const (
+	sessionCookie = "tidepool_session"
+	// sessionLife is a working day.
+	sessionLife = 12 * time.Hour
+)
+
+// session returns the cookie "expiry:MAC:name". The MAC covers the token's
+// hash, so a session ends with its token, and the pool stores no sessions.
+func session(l *pool.Ledger, account *schema.Account, expires int64) string {
+	mac := hmac.New(sha256.New, l.Pool().Secret)
+	fmt.Fprintf(mac, "tidepool/1/session/%d/%x/%s", expires, account.TokenHash, account.Name)
+	return fmt.Sprintf("%d:%x:%s", expires, mac.Sum(nil), account.Name)
+}
+
+// sessionAccount returns whose cookie it is, or nil.
+func sessionAccount(l *pool.Ledger, cookie string, now time.Time) *schema.Account {
+	fields := strings.SplitN(cookie, ":", 3)
+	expires, err := strconv.ParseInt(fields[0], 10, 64)
+	account := l.Account(fields[len(fields)-1])
+	if err != nil || now.Unix() >= expires || len(account.GetTokenHash()) == 0 || !hmac.Equal([]byte(cookie), []byte(session(l, account, expires))) {
+		return nil
+	}
+	return account
+}
+
+func (c *call) setSession(value string, maxAge int) {
+	http.SetCookie(c.response, &http.Cookie{
+		Name: sessionCookie, Value: value, MaxAge: maxAge, HttpOnly: true, Secure: true, SameSite: http.SameSiteStrictMode,
+	})
+}
+
+func (s *server) signIn(c *call) (any, error) {
+	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (any, error) {
+		c.setSession(session(l, c.account, time.Now().Add(sessionLife).Unix()), int(sessionLife.Seconds()))
+		return viewAccount(c.account), nil
+	})
+}
+
+func (s *server) signOut(c *call) (any, error) {
+	c.setSession("", -1)
+	return struct{}{}, nil
+}
+
+func (s *server) getMe(c *call) (any, error) { return viewAccount(c.account), nil }

@@ -1,0 +1,182 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// maxOpenJobs bounds one analyst's jobs whose blocks every coordinator keeps in memory.
+const maxOpenJobs = 1000
+
+// submitJob checks everything before its one command, so a refusal leaves no half-made job.
+func (s *server) submitJob(c *call) (any, error) {
+	var submission client.Submission
+	if err := c.decode(&submission); err != nil {
+		return nil, err
+	}
+	terms, err := outline(submission)
+	if err != nil {
+		return nil, err
+	}
+	order, err := orderFor(submission)
+	if err != nil {
+		return nil, err
+	}
+	settings := &schema.Settings{Name: submission.Name, Labels: editSet(nil, submission.Labels, nil), Priority: submission.Priority}
+	if err := checkSettings(settings); err != nil {
+		return nil, err
+	}
+	if err := s.sizeFiles(c, submission.Kernel, terms); err != nil {
+		return nil, err
+	}
+	if terms.Kernel, err = s.admissions.admitted(c.Context(), c.account.Name, submission.Kernel); err != nil {
+		return nil, err
+	}
+	return s.submit(c, terms, order, settings)
+}
+
+// outline returns the submission's contract, without its kernel and its inputs' sizes.
+func outline(submission client.Submission) (*contract.Contract, error) {
+	switch {
+	case submission.Kernel == contract.Hash{}:
+		return nil, invalid("kernel is missing")
+	case submission.Seed == nil:
+		return nil, invalid("seed is missing")
+	}
+	memory, ok := jobfile.ParseMemory(string(submission.Limits.Memory))
+	if !ok && submission.Limits.Memory != "" {
+		return nil, invalid("limits.memory must be %s", jobfile.MemoryForm)
+	}
+	spec := jobfile.Spec{Args: submission.Args, Seed: string(*submission.Seed), Shards: submission.Shards, MemoryBytes: memory}
+	for name, o := range submission.Outputs {
+		spec.Outputs = append(spec.Outputs, contract.Output{Name: name, Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep})
+	}
+	terms := spec.Outline()
+	for _, name := range slices.Sorted(maps.Keys(submission.Inputs)) {
+		terms.Inputs = append(terms.Inputs, contract.Input{Name: name, Hash: submission.Inputs[name]})
+	}
+	if err := terms.Validate(); err != nil {
+		return nil, invalid("%v", err)
+	}
+	return terms, nil
+}
+
+func orderFor(submission client.Submission) (*schema.Order, error) {
+	assurance, err := parseAssurance(submission.Assurance)
+	if err != nil {
+		return nil, err
+	}
+	timeout, ok := jobfile.ParseTimeout(cmp.Or(submission.Timeout, jobfile.DefaultTimeout.String()))
+	if !ok {
+		return nil, invalid("timeout must be %s", jobfile.TimeoutForm)
+	}
+	return &schema.Order{
+		Key: submission.Key, SubmittedKernel: submission.Kernel[:], Assurance: assurance,
+		TimeoutMs: uint64(max(timeout.Milliseconds(), 1)),
+		Group:     submission.Group, MaxBlock: submission.MaxBlock,
+	}, checkText("group", submission.Group)
+}
+
+func parseAssurance(name string) (schema.Assurance, error) {
+	for assurance, known := range assurances {
+		if cmp.Or(name, jobfile.DefaultAssurance) == known {
+			return assurance, nil
+		}
+	}
+	return 0, invalid(`assurance is %.40q, but must be "screening", "standard" or "strict"`, name)
+}
+
+// heldBlob returns a file only if the analyst has uploaded it. Otherwise a hash
+// would fetch another's data, or show that they have it.
+func heldBlob(l *pool.Ledger, analyst string, hash contract.Hash) *schema.Blob {
+	if blob := l.Blob(hash); slices.Contains(blob.GetHolders(), analyst) {
+		return blob
+	}
+	return nil
+}
+
+// sizeFiles fills in the inputs' sizes, or refuses with the list of files to upload.
+func (s *server) sizeFiles(c *call, kernel contract.Hash, terms *contract.Contract) error {
+	return s.node.Peek(func(l *pool.Ledger, _ *pool.Dispatcher) error {
+		var missing []contract.Hash
+		sizeOf := func(hash contract.Hash) uint64 {
+			blob := heldBlob(l, c.account.Name, hash)
+			if blob == nil && !slices.Contains(missing, hash) {
+				missing = append(missing, hash)
+			}
+			return blob.GetSize()
+		}
+		if sizeOf(kernel) > contract.MaxKernelBytes {
+			return invalid("kernel: it passes the limit of %d MiB", contract.MaxKernelBytes>>20)
+		}
+		for i, input := range terms.Inputs {
+			terms.Inputs[i].Size = sizeOf(input.Hash)
+		}
+		if len(missing) == 0 {
+			return nil
+		}
+		refusal := refuse(http.StatusConflict, "upload the job's files first: %d are missing, such as %v", len(missing), missing[0])
+		refusal.Missing = missing
+		return refusal
+	})
+}
+
+func (s *server) extendJob(c *call) (any, error) {
+	var extension client.Extension
+	if err := c.decode(&extension); err != nil {
+		return nil, err
+	}
+	parent, err := s.ownJob(c)
+	if err != nil {
+		return nil, err
+	}
+	terms, order := *parent.contract, parent.record.Order
+	terms.Shards, order.Key, order.Extends = extension.Shards, extension.Key, parent.id
+	return s.submit(c, &terms, order, &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority})
+}
+
+func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, settings *schema.Settings) (any, error) {
+	if err := terms.Validate(); err != nil {
+		return nil, invalid("%v", err)
+	}
+	if err := checkText("key", order.Key); err != nil {
+		return nil, err
+	}
+	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
+	if err := s.node.Peek(func(l *pool.Ledger, _ *pool.Dispatcher) error { return checkRoom(l, order) }); err != nil {
+		return nil, err
+	}
+	outcome, err := s.do(c, &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order, Settings: settings}}})
+	if err != nil {
+		return nil, err
+	}
+	return s.answerJob(c, outcome.Job)
+}
+
+func checkRoom(l *pool.Ledger, order *schema.Order) error {
+	if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
+		if earlier.State == schema.State_STATE_DELETED {
+			return refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, pool.JobName(earlier.ID()))
+		}
+		return nil
+	}
+	open := 0
+	for _, j := range l.Jobs() {
+		if (j.Running() || j.State == schema.State_STATE_SCREENED) && j.Order.Analyst == order.Analyst {
+			open++
+		}
+	}
+	if open >= maxOpenJobs {
+		return refuse(http.StatusConflict, "you have %d running or screened jobs, which is the limit: wait for, seal or delete some", open)
+	}
+	return nil
+}

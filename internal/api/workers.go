@@ -1,0 +1,128 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// maxKinds bounds the versions and platforms that are told apart, since agents can claim any.
+const maxKinds = 50
+
+func (s *server) getFleet(*call) (any, error) {
+	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) { return viewFleet(l, d), nil })
+}
+
+func viewFleet(l *pool.Ledger, d *pool.Dispatcher) client.Fleet {
+	attached := d.Fleet("")
+	fleet := client.Fleet{
+		Enrolled: len(l.Workers()), Connected: attached.Agents, Owners: attached.Owners, Slots: attached.Slots, Busy: attached.BusySlots,
+		Standings: map[client.Standing]int{}, Versions: commonest(attached.Versions), Platforms: commonest(attached.Platforms),
+	}
+	for _, w := range l.Workers() {
+		fleet.Standings[client.Standing(l.Standing(w))]++
+	}
+	return fleet
+}
+
+func commonest(counts map[string]int) map[string]int {
+	kinds := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+	kept := map[string]int{}
+	for rank, kind := range kinds {
+		if rank < maxKinds {
+			kept[kind] += counts[kind]
+		} else {
+			kept["other"] += counts[kind]
+		}
+	}
+	return kept
+}
+
+func viewWorker(l *pool.Ledger, d *pool.Dispatcher, w *pool.Worker) client.Worker {
+	presence, _, connected := d.Presence(w.ID)
+	worker := client.Worker{
+		ID: uint32(w.ID), Name: w.Name, Owner: w.OwnerName(), Group: w.Group, Joined: timeOf(w.Joined),
+		Standing: client.Standing(l.Standing(w)), Why: explainStanding(l, w),
+		ConfirmedShards: w.ConfirmedShards, DroppedLeases: w.DroppedLeases, Speed: w.Speed(),
+		Connected: connected, Slots: presence.Capacity.Slots, Version: presence.Version, Platform: presence.Platform,
+	}
+	for _, v := range w.Verdicts {
+		worker.Verdicts = append(worker.Verdicts, client.Verdict{Job: pool.JobName(v.Job), FirstShard: v.Start, Shards: 1 << v.Level, Time: timeOf(v.Time)})
+	}
+	return worker
+}
+
+func explainStanding(l *pool.Ledger, w *pool.Worker) string {
+	switch l.Standing(w) {
+	case pool.Banned:
+		return "an operator banned it"
+	case pool.Caught:
+		return fmt.Sprintf("a quorum outvoted it, and it must get %d more known answers right before it votes again", w.Probation)
+	}
+	why := fmt.Sprintf("%d blocks in a row were confirmed, and trust needs %d", max(w.CurrentStreak(), 0), l.StreakNeeded(w))
+	if w.OwnerCatches() > 0 {
+		why += fmt.Sprintf(", raised by the verdicts against its owner's workers (%d)", w.OwnerCatches())
+	}
+	return why
+}
+
+func (s *server) listWorkers(c *call) (any, error) {
+	after, size, err := c.paging()
+	if err != nil {
+		return nil, err
+	}
+	last, err := strconv.ParseUint(cmp.Or(after, "0"), 10, 31)
+	if err != nil {
+		return nil, invalid("after is %.40q, but must be a worker's id", after)
+	}
+	standing, owner := pool.Standing(c.parameter("standing")), c.parameter("owner")
+	if !slices.Contains([]pool.Standing{"", pool.Novice, pool.Trusted, pool.Caught, pool.Banned}, standing) {
+		return nil, invalid("standing is %.40q, but must be novice, trusted, caught or banned", standing)
+	}
+	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) {
+		list := client.WorkerPage{Workers: []client.Worker{}}
+		for _, w := range l.Workers()[min(int(last), len(l.Workers())):] {
+			if standing != "" && l.Standing(w) != standing || owner != "" && w.OwnerName() != owner {
+				continue
+			}
+			if len(list.Workers) == size {
+				list.Next = fmt.Sprint(list.Workers[size-1].ID)
+				break
+			}
+			list.Workers = append(list.Workers, viewWorker(l, d, w))
+		}
+		return list, nil
+	})
+}
+
+func (s *server) namedWorker(c *call) (client.Worker, error) {
+	id, err := strconv.ParseUint(c.PathValue("id"), 10, 32)
+	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (client.Worker, error) {
+		w := l.Worker(pool.WorkerID(id))
+		if err != nil || w == nil {
+			return client.Worker{}, refuse(http.StatusNotFound, "there is no worker %.40q", c.PathValue("id"))
+		}
+		return viewWorker(l, d, w), nil
+	})
+}
+
+func (s *server) getWorker(c *call) (any, error) { return s.namedWorker(c) }
+
+func (s *server) setBan(c *call) (any, error) {
+	worker, err := s.namedWorker(c)
+	if err != nil {
+		return nil, err
+	}
+	ban := &schema.Ban{Worker: worker.ID, Banned: c.Method == http.MethodPut}
+	if _, err := s.do(c, &schema.Command{Op: &schema.Command_Ban{Ban: ban}}); err != nil {
+		return nil, err
+	}
+	return s.namedWorker(c)
+}
