@@ -1,0 +1,124 @@
+package gateway_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+func TestANewLeaderHearsOfEveryLiveLease(t *testing.T) {
+	r := newRig(t)
+	c1, c2 := r.newCoordinator("c1"), r.newCoordinator("c2")
+	r.start(gateway.Config{}, c1, c2)
+	first, second := receive(t, c1.links), receive(t, c2.links)
+	first.lead(1)
+	a, j := r.join(first), newJob(7, 8)
+	first.grant(a, j, 9, 1, 2, 3, 4)
+	first.deliver(a, &wire.ToAgent{
+		Acks:      []*wire.Ack{{Block: j.lease(1).Block}, {Block: j.lease(4).Block, Outcome: wire.Ack_OUTCOME_RETRY}},
+		Cancelled: []*wire.Block{j.lease(2).Block},
+	})
+	a.next()
+	a.send(&wire.FromAgent{Released: []*wire.Block{j.lease(3).Block}, Capacity: &wire.Capacity{Slots: 5}})
+	first.event()
+
+	// The first still thinks that it leads.
+	report := second.lead(2)
+	want := a.hello()
+	want.Signature, want.Invitation, want.Capacity.Slots, want.Held = nil, nil, 5, []*wire.Lease{j.lease(9), j.lease(4)}
+	wantProto(t, &wire.FromGateway{Events: report}, &wire.FromGateway{Events: []*wire.Event{{Session: a.session, Attach: want}}})
+
+	// The agent will send this answer again after the Welcome, so it is not counted twice.
+	a.send(&wire.FromAgent{Answers: []*wire.Answer{j.answer(9)}, Capacity: &wire.Capacity{Slots: 6}})
+	wantProto(t, second.event(), &wire.Event{Session: a.session, Capacity: &wire.Capacity{Slots: 6}})
+
+	deposed := receive(t, c1.links)
+	deposed.send(&wire.ToGateway{
+		Leadership: &wire.Leadership{Leading: true, Term: 1},
+		Deliveries: []*wire.Delivery{{Session: a.session, Frame: &wire.ToAgent{Leases: []*wire.Lease{j.lease(5)}}}},
+	})
+	token := a.token
+	if second.welcome(a, time.Hour); a.token != token {
+		t.Errorf("the blob token changed from %q to %q", token, a.token)
+	}
+	a.answer(j.answer(9))
+	wantProto(t, second.event().Answers[0], j.answer(9))
+}
+
+func TestAgentsStayWhileThereIsNoLeader(t *testing.T) {
+	r, c, l := withLeader(t)
+	before := r.join(l)
+	_ = l.conn.CloseNow()
+	l = receive(t, c.links)
+	during := r.dial()
+	during.send(&wire.FromAgent{Hello: during.hello()})
+	eventually(t, "both are attached", func() bool { return r.metric("agents") == 2 })
+
+	report := l.lead(2)
+	if len(report) != 2 || report[0].Session != before.session || string(report[1].Attach.Invitation) != "secret" {
+		t.Errorf("the report is %v", report)
+	}
+}
+
+func TestCoordinatorsAreLearntAndRemembered(t *testing.T) {
+	r, dir := newRig(t), t.TempDir()
+	c1, c2 := r.newCoordinator("c1"), r.newCoordinator("c2")
+	r.start(gateway.Config{Dir: dir}, c1)
+	alias := strings.Replace(c1.address, "127.0.0.1", "localhost", 1)
+	receive(t, c1.links).lead(1, alias, c2.address)
+	receive(t, c2.links)
+	eventually(t, "all are remembered", func() bool { return len(r.gateway.Coordinators()) == 3 })
+	if len(c1.links) > 0 {
+		t.Error("the gateway linked to one coordinator under two addresses")
+	}
+
+	r.start(gateway.Config{Dir: dir})
+	receive(t, c2.links)
+}
+
+func TestRequestsReachTheLeaderMarkedAsPublic(t *testing.T) {
+	r, c, _ := withLeader(t)
+	c.HandleFunc("/api/", func(w http.ResponseWriter, request *http.Request) {
+		_, _ = w.Write([]byte(request.URL.RequestURI() + " " + request.Header.Get("Authorization") + " " + request.Header.Get(gateway.PublicHeader)))
+	})
+	// A client that names the mark as hop-by-hop must not get it removed.
+	got := r.get("/api/jobs/a%2Fb?wait=1", "Authorization", "Bearer t", "Connection", gateway.PublicHeader)
+	if got.body != "/api/jobs/a%2Fb?wait=1 Bearer t yes" {
+		t.Errorf("the leader saw %q", got.body)
+	}
+}
+
+func TestWithoutALeaderARequestIsSurelyNotForwarded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.start(gateway.Config{}, r.newCoordinator("c1"))
+	got := r.get("/api/jobs")
+	if got.status != http.StatusServiceUnavailable || got.header.Get(gateway.ForwardedHeader) != "no" || !strings.Contains(got.body, "no leader") {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestALongPollEndsWithItsLeader(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*link){
+		"steps down": func(l *link) { l.send(&wire.ToGateway{Leadership: &wire.Leadership{Term: 2}}) },
+		"dies":       func(l *link) { _ = l.conn.CloseNow() },
+		"freezes":    func(l *link) { l.frozen.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, c, l := withLeader(t)
+			c.HandleFunc("/api/", func(_ http.ResponseWriter, request *http.Request) {
+				lose(l)
+				<-request.Context().Done()
+			})
+			if got := r.get("/api/jobs/1"); got.status != http.StatusBadGateway || got.header.Get(gateway.ForwardedHeader) != "" {
+				t.Errorf("got %v", got)
+			}
+		})
+	}
+}
