@@ -27,7 +27,7 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand())
 
-	addGroup(root, "Running a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand())
+	addGroup(root, "Running a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand(), newRestoreCommand())
 
 	addGroup(root, "Managing a pool", newDoctorCommand(), newAccountCommand(), newInviteCommand(), newWorkerCommand(), newFleetCommand(),
 		newPoolCommand(), newBackupCommand(), newAuditLogCommand())

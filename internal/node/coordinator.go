@@ -1,5 +1,95 @@
 package node
 
-import "errors"
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"time"
 
-func (s *server) startCoordinator() error { return errors.New("this build has no coordinator") }
+	"github.com/tidepool-compute/tidepool/internal/api"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+func (s *server) startCoordinator() error {
+	authority, err := pki.LoadAuthority(s.config.dir)
+	if err != nil {
+		return err
+	}
+	// A coordinator holds the authority's key, so it needs no certificate on disk.
+	identity, err := authority.NewIdentity(pki.Coordinator, s.config.Name)
+	if err != nil {
+		return err
+	}
+	member := s.config.replica(s.log)
+	member.TLS = identity.DialTLS()
+	if !s.config.Coordinator.Founder {
+		delete(member.Peers, member.Name)
+	}
+	c, err := coordinator.Open(coordinator.Config{
+		Replica: member, OperatorTokenHash: s.config.Coordinator.OperatorTokenHash, SigningKey: authority.SigningKey, Logger: s.log,
+	})
+	if err != nil {
+		return err
+	}
+	s.registry.MustRegister(c.Collector())
+	s.checks = append(s.checks, func() error { return votes(c.Replica().Status()) })
+	s.keepRenewed(identity, func(context.Context) error {
+		leaf, err := authority.Renew(identity.Certificate(), time.Now())
+		if err != nil {
+			return err
+		}
+		return identity.Adopt(leaf)
+	})
+
+	public := api.New(c, api.Options{SigningKey: authority.SigningKey, Logger: s.log})
+	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), coordinatorRoutes(c, authority, public))
+	s.parts.Go(func() error { return c.Run(s.ctx) }) // even after an error, as it closes the disk
+	return err
+}
+
+func (c *Config) replica(logger *slog.Logger) replica.Config {
+	return replica.Config{Name: c.Name, Address: c.Coordinators[c.Name], Peers: maps.Clone(c.Coordinators), Dir: c.Data, Logger: logger}
+}
+
+func votes(status replica.Status) error {
+	if status.Role == replica.Leader || status.Role == replica.Follower {
+		return nil
+	}
+	return fmt.Errorf("the coordinator does not vote yet: %s", cmp.Or(status.Why, string(status.Role)))
+}
+
+// coordinatorRoutes gives each path to the one role that needs it.
+func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, public http.Handler) http.Handler {
+	link := pki.Only(pki.Gateway, c.LinkHandler())
+	nodes := http.NewServeMux()
+	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
+	nodes.Handle(wire.LinkPath, link)
+	nodes.Handle(wire.LinkBlobPath, link)
+	nodes.Handle("POST "+renewPath, renewalHandler(authority))
+	public = pki.Only(pki.Gateway, public)
+
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(gateway.PublicHeader) != "" {
+			public.ServeHTTP(w, r)
+		} else {
+			nodes.ServeHTTP(w, r)
+		}
+	})
+}
+
+// Restore fills a stopped coordinator's empty data folder from a backup. The
+// pool's other coordinators, as its settings list them, must start empty.
+func Restore(config *Config, backup io.Reader) error {
+	if config.Coordinator == nil {
+		return fmt.Errorf("%s is not set up as a coordinator", config.Name)
+	}
+	return replica.Restore(config.replica(nil), backup, coordinator.RestoreEntry())
+}
