@@ -16,8 +16,7 @@ const (
 // powerTable holds h^(7/3) as straight pieces.
 type powerTable [octaves << fractionBits]struct{ intercept, slope float64 }
 
-func newPowerTable() *powerTable {
-	t := new(powerTable)
+func (t *powerTable) fill() {
 	exact := func(h float64) float64 { return h * h * math.Cbrt(h) }
 	first := math.Float64bits(MinDryDepth) >> indexShift
 	for piece := first; piece < first+uint64(len(t)); piece++ {
@@ -26,7 +25,6 @@ func newPowerTable() *powerTable {
 		entry.slope = (exact(to) - exact(from)) / (to - from)
 		entry.intercept = exact(from) - entry.slope*from
 	}
-	return t
 }
 
 func (t *powerTable) sevenThirds(h float64) float64 {

@@ -39,7 +39,7 @@ type cell struct {
 	east, south float64
 	southBefore float64 // south as it was before this step, for the next row
 	// wakeAbove is the depth at which the neighbours must join the sweep. It is
-	// infinite once they have.
+	// out of reach once they have.
 	wakeAbove float64
 }
 
@@ -51,18 +51,23 @@ type Solver struct {
 	stride   int    // a row of cells, with a wall at each end
 	cells    []cell // with a row of walls above and below
 	active   activeCells
-	power    *powerTable
 	deepest  float64
 
-	// Rare work that the sweep leaves for later, to keep its loop small.
-	overdrawn []overdraft
-	woken     []int
+	// The scheme's coefficients for the step under way.
+	beside, perCell, push, drag float64
+
+	// The sweep leaves rare work for later, in the first noted notes. It has room
+	// for every active cell, so that it need not grow.
+	notes []note
+	noted int
+
+	power powerTable
 }
 
-// overdraft is a cell that can afford only a share of its outflows.
-type overdraft struct {
-	at    int
-	share float64
+// note is a cell that is newly wet, or that lost more water than it had.
+type note struct {
+	at          int
+	depthBefore float64
 }
 
 // NewSolver returns a dry terrain.
@@ -74,10 +79,11 @@ func NewSolver(terrain Terrain, settings Settings) *Solver {
 		stride:   terrain.Columns + 2,
 		cells:    make([]cell, (terrain.Columns+2)*(terrain.Rows+2)),
 		active:   make(activeCells, terrain.Rows+2),
-		power:    newPowerTable(),
+		beside:   (1 - settings.Theta) / 2,
 	}
+	s.power.fill()
 	for i := range s.cells {
-		s.cells[i] = cell{bed: Wall, wakeAbove: settings.DryDepth}
+		s.cells[i] = cell{bed: Wall, wakeAbove: settings.DryDepth / 2} // half, to be safe from rounding
 	}
 	for i, bed := range terrain.Bed {
 		s.cells[s.locate(i)].bed = bed
@@ -107,10 +113,10 @@ func (s *Solver) setDepth(at int, depth float64) {
 // wake adds a newly wet cell and its neighbours to the sweep. A face carries
 // water only if one side is wet, so the cells left out would not have changed.
 func (s *Solver) wake(at int) {
-	s.cells[at].wakeAbove = math.Inf(1)
+	s.cells[at].wakeAbove = Wall
 	for _, near := range [...]int{at - s.stride, at - 1, at, at + 1, at + s.stride} {
-		if s.cells[near].bed < Wall {
-			s.active.add(near/s.stride, near)
+		if s.cells[near].bed < Wall && s.active.add(near/s.stride, near) {
+			s.notes = append(s.notes, note{})
 		}
 	}
 }
@@ -122,42 +128,45 @@ func (s *Solver) StableStep() float64 {
 
 // Step advances the water by dt seconds.
 func (s *Solver) Step(dt float64) {
-	s.deepest = 0
-	s.overdrawn, s.woken = s.overdrawn[:0], s.woken[:0]
-	s.sweep(dt)
-	for _, o := range s.overdrawn {
-		s.refund(o, dt/s.cellSize)
+	s.perCell = dt / s.cellSize
+	s.push = gravity * s.perCell
+	s.drag = gravity * dt * s.settings.Manning * s.settings.Manning
+	s.deepest, s.noted = 0, 0
+	for _, spans := range s.active {
+		for _, span := range spans {
+			s.sweep(span)
+		}
 	}
-	for _, at := range s.woken {
-		s.wake(at)
+	for _, n := range s.notes[:s.noted] {
+		s.limit(n)
+	}
+	for _, n := range s.notes[:s.noted] {
+		if here := &s.cells[n.at]; here.depth > here.wakeAbove {
+			s.wake(n.at)
+		}
 	}
 }
 
-// refund scales down an overdrawn cell's outflows, and takes back from its
-// neighbours what the sweep gave them too much. A face is an outflow of only
-// one cell, so the order of refunds does not matter.
-func (s *Solver) refund(o overdraft, perCell float64) {
-	here := &s.cells[o.at]
-	faces := [...]struct {
-		flow    *float64
-		outward float64
-		to      int
-	}{
-		{&here.east, 1, o.at + 1},
-		{&here.south, 1, o.at + s.stride},
-		{&s.cells[o.at-1].east, -1, o.at - 1},
-		{&s.cells[o.at-s.stride].south, -1, o.at - s.stride},
+// limit scales down the outflows of a cell that could not afford them, and takes
+// back from its neighbours what the sweep gave them too much. A face is an
+// outflow of only one cell, so the order of cells does not matter.
+func (s *Solver) limit(n note) {
+	here, west, north := &s.cells[n.at], &s.cells[n.at-1], &s.cells[n.at-s.stride]
+	leaving := (positive(here.east) + positive(here.south) + positive(-west.east) + positive(-north.south)) * s.perCell
+	if leaving <= math.Abs(n.depthBefore) {
+		return
 	}
-	for i := range faces {
-		face := &faces[i]
-		if outflow := *face.flow * face.outward; outflow > 0 {
-			excess := outflow * (1 - o.share) * perCell
-			*face.flow *= o.share
-			s.cells[face.to].depth -= excess
-			here.depth += excess
-		}
-	}
-	if here.depth > here.wakeAbove {
-		s.woken = append(s.woken, o.at)
-	}
+	unpaid := 1 - positive(n.depthBefore)/leaving
+	s.refund(here, &s.cells[n.at+1], &here.east, 1, unpaid)
+	s.refund(here, &s.cells[n.at+s.stride], &here.south, 1, unpaid)
+	s.refund(here, west, &west.east, -1, unpaid)
+	s.refund(here, north, &north.south, -1, unpaid)
+}
+
+// refund takes back a share of a face's flow, if it runs from one cell to the other.
+func (s *Solver) refund(from, to *cell, flow *float64, outward, share float64) {
+	excess := positive(*flow*outward) * share
+	*flow -= excess * outward
+	from.depth += excess * s.perCell
+	to.depth -= excess * s.perCell
 }

@@ -112,7 +112,11 @@ func TestSolverAgreesWithThePlainScheme(t *testing.T) {
 			dt := fast.StableStep()
 			fast.Step(dt)
 			plain.Step(dt)
-			overdrafts += len(fast.overdrawn)
+			for _, n := range fast.notes[:fast.noted] {
+				if n.depthBefore > usual.DryDepth { // so it is not newly wet
+					overdrafts++
+				}
+			}
 			for i, want := range plain.depth {
 				if got := fast.cells[fast.locate(i)]; math.Abs(got.depth-want) > 1e-5 || got.depth < -1e-12 ||
 					math.Abs(got.east-plain.flow[0][i])+math.Abs(got.south-plain.flow[1][i]) > 1e-4 {
@@ -171,7 +175,8 @@ func TestSpansHoldEachCellOnce(t *testing.T) {
 }
 
 func TestPowerTableIsClose(t *testing.T) {
-	table := newPowerTable()
+	var table powerTable
+	table.fill()
 	for h := MinDryDepth; h < 4000; h *= 1.0003 {
 		if off := table.sevenThirds(h)/math.Pow(h, 7.0/3) - 1; math.Abs(off) > 3e-5 {
 			t.Fatalf("%g^(7/3) is off by %g", h, off)

@@ -2,79 +2,69 @@ package hydro
 
 import "math"
 
-// sweep is one step for every active cell, in one pass and in place. Going in
+// sweep is one step for a span of cells, in one pass and in place. Going in
 // reading order, a cell's west and north faces are already new. Once it has
 // computed its east and south faces, nobody needs its old depth.
 //
-// Nearly all of a flood's time is spent here. Calls are dear in WebAssembly
-// built by Go, so each helper below is small enough to be inlined.
-func (s *Solver) sweep(dt float64) {
-	var (
-		dry, power = s.settings.DryDepth, s.power
-		own        = s.settings.Theta
-		beside     = (1 - own) / 2
-		perCell    = dt / s.cellSize
-		push       = gravity * perCell
-		drag       = gravity * dt * s.settings.Manning * s.settings.Manning
-		deepest    = 0.0
-	)
-	for _, spans := range s.active {
-		for _, span := range spans {
-			row := s.cells[span.from:span.to]
-			above := s.cells[span.from-s.stride:][:len(row)]
-			below := s.cells[span.from+s.stride:][:len(row)]
-			ahead := s.cells[span.from+1:][:len(row)]
-			west, westBefore := 0.0, 0.0
-			for i := range row {
-				here, next, up, down := &row[i], &ahead[i], &above[i], &below[i]
-				bed, depth := here.bed, here.depth
-				level := bed + depth
+// Nearly all of a flood's time is spent here. In WebAssembly, Go sends every
+// call and every jump through a dispatch table. So the helpers below are small
+// enough to be inlined, and choose between floats by arithmetic, not by if.
+func (s *Solver) sweep(span span) {
+	row := s.cells[span.from:span.to]
+	above := s.cells[span.from-s.stride:][:len(row)]
+	below := s.cells[span.from+s.stride:][:len(row)]
+	ahead := s.cells[span.from+1:][:len(row)]
+	notes, noted, deepest := s.notes, s.noted, int64(math.Float64bits(s.deepest))
+	west, westBefore := 0.0, 0.0
+	for i := range row {
+		here, next, up, down := &row[i], &ahead[i], &above[i], &below[i]
+		depth, eastBefore, southBefore := here.depth, here.east, here.south
 
-				east, eastBefore, eastLevel := 0.0, here.east, next.bed+next.depth
-				if h := larger(level, eastLevel) - larger(bed, next.bed); h > dry {
-					q := own*eastBefore + beside*(orElse(westBefore, eastBefore)+orElse(next.east, eastBefore))
-					p := power.sevenThirds(h)
-					east = (q - push*h*(eastLevel-level)) * p / (p + drag*math.Abs(eastBefore))
-				}
-				south, southBefore, southLevel := 0.0, here.south, down.bed+down.depth
-				if h := larger(level, southLevel) - larger(bed, down.bed); h > dry {
-					q := own*southBefore + beside*(orElse(up.southBefore, southBefore)+orElse(down.south, southBefore))
-					p := power.sevenThirds(h)
-					south = (q - push*h*(southLevel-level)) * p / (p + drag*math.Abs(southBefore))
-				}
+		rise, excess := s.face(here, next)
+		h := s.settings.DryDepth + positive(excess)
+		p := s.power.sevenThirds(h)
+		east := (s.smoothed(westBefore, eastBefore, next.east) - s.push*h*rise) * step(excess) * p / (p + s.drag*math.Abs(eastBefore))
 
-				north := up.south
-				net := east - west + south - north
-				gross := math.Abs(east) + math.Abs(west) + math.Abs(south) + math.Abs(north)
-				if leaving := (gross + net) / 2 * perCell; leaving > depth && leaving > 0 {
-					s.overdrawn = append(s.overdrawn, overdraft{span.from + i, larger(depth, 0) / leaving})
-				}
-				depth -= net * perCell
-				here.depth, here.east, here.south, here.southBefore = depth, east, south, southBefore
-				west, westBefore = east, eastBefore
-				deepest = larger(deepest, depth)
-				if depth > here.wakeAbove {
-					s.woken = append(s.woken, span.from+i)
-				}
-			}
+		rise, excess = s.face(here, down)
+		h = s.settings.DryDepth + positive(excess)
+		p = s.power.sevenThirds(h)
+		south := (s.smoothed(up.southBefore, southBefore, down.south) - s.push*h*rise) * step(excess) * p / (p + s.drag*math.Abs(southBefore))
+
+		net := east - west + south - up.south
+		gross := math.Abs(east) + math.Abs(west) + math.Abs(south) + math.Abs(up.south)
+		after := depth - net*s.perCell
+		here.depth, here.east, here.south, here.southBefore = after, east, south, southBefore
+		west, westBefore = east, eastBefore
+
+		// Positive floats are in the order of their bits, and integers need no jump.
+		deepest = max(deepest, int64(math.Float64bits(after)))
+		notes[noted] = note{span.from + i, depth}
+		if positive((gross+net)/2*s.perCell-math.Abs(depth))+positive(after-here.wakeAbove) > 0 {
+			noted++
 		}
 	}
-	s.deepest = deepest
+	s.noted, s.deepest = noted, math.Float64frombits(uint64(deepest))
 }
 
-// larger is max without its care for NaN, which costs a call.
-func larger(a, b float64) float64 {
-	if a > b {
-		return a
-	}
-	return b
+// face returns how far the water level rises from a to b, and by how much the
+// water over the higher bed is more than dry. It uses max(x, y) = (x+y+|x−y|)/2.
+func (s *Solver) face(a, b *cell) (rise, excess float64) {
+	bedRise := b.bed - a.bed
+	rise = bedRise + (b.depth - a.depth)
+	return rise, (a.depth+b.depth+math.Abs(rise)-math.Abs(bedRise))/2 - s.settings.DryDepth
 }
 
-// orElse stands a face's own flow in for a neighbour that carries none.
-// Smoothing toward a dry bank's zero would add false friction.
-func orElse(neighbour, own float64) float64 {
-	if neighbour == 0 {
-		return own
-	}
-	return neighbour
+// smoothed blends a face's flow with those before and after it. One that carries
+// nothing is left out, since a dry bank's zero would add false friction.
+func (s *Solver) smoothed(before, own, after float64) float64 {
+	return own + s.beside*(before+after-own*(1+flowing(before)+flowing(after)))
 }
+
+// flowing is ½ for a flow, and −½ for none.
+func flowing(q float64) float64 { return math.Copysign(0.5, math.Abs(q)-0x1p-1000) }
+
+// step is 1 for a positive x, and 0 for a negative one.
+func step(x float64) float64 { return 0.5 + math.Copysign(0.5, x) }
+
+// positive is max(x, 0).
+func positive(x float64) float64 { return (x + math.Abs(x)) / 2 }
