@@ -10,8 +10,7 @@ type activeCells [][]span
 // and never touch.
 type span struct{ from, to int }
 
-// add reports whether the cell is new.
-func (a activeCells) add(row, at int) bool {
+func (a activeCells) add(row, at int) {
 	spans := a[row]
 	i := 0
 	for i < len(spans) && spans[i].to < at {
@@ -23,12 +22,11 @@ func (a activeCells) add(row, at int) bool {
 	case at+1 == spans[i].from:
 		spans[i].from = at
 	case at < spans[i].to:
-		return false
+		// It is there already.
 	case i+1 < len(spans) && spans[i+1].from == at+1:
 		spans[i].to = spans[i+1].to
 		a[row] = slices.Delete(spans, i+1, i+2)
 	default:
 		spans[i].to++
 	}
-	return true
 }

@@ -5,7 +5,10 @@
 // metres and seconds.
 package hydro
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 const (
 	gravity = 9.80665
@@ -37,7 +40,10 @@ type Settings struct {
 type cell struct {
 	bed, depth  float64
 	east, south float64
-	southBefore float64 // south as it was before this step, for the next row
+	// A face that carried water is open: 1, or else 0. Only an open face pulls its
+	// neighbours toward its own flow, since a bank's zero would add false friction.
+	eastOpen, southOpen float64
+	southPull           float64 // on the face below, kept for the next row
 	// wakeAbove is the depth at which the neighbours must join the sweep. It is
 	// out of reach once they have.
 	wakeAbove float64
@@ -56,15 +62,13 @@ type Solver struct {
 	// The scheme's coefficients for the step under way.
 	beside, perCell, push, drag float64
 
-	// The sweep leaves rare work for later, in the first noted notes. It has room
-	// for every active cell, so that it need not grow.
-	notes []note
-	noted int
+	westPull float64 // from one sweep to the next in a long span
+	notes    []note  // the rare work that sweeps leave for later
 
-	power powerTable
+	friction frictionTable
 }
 
-// note is a cell that is newly wet, or that lost more water than it had.
+// note is a cell that is newly wet, or that may have lost more water than it had.
 type note struct {
 	at          int
 	depthBefore float64
@@ -81,7 +85,7 @@ func NewSolver(terrain Terrain, settings Settings) *Solver {
 		active:   make(activeCells, terrain.Rows+2),
 		beside:   (1 - settings.Theta) / 2,
 	}
-	s.power.fill()
+	s.friction.fill(settings.DryDepth)
 	for i := range s.cells {
 		s.cells[i] = cell{bed: Wall, wakeAbove: settings.DryDepth / 2} // half, to be safe from rounding
 	}
@@ -115,8 +119,8 @@ func (s *Solver) setDepth(at int, depth float64) {
 func (s *Solver) wake(at int) {
 	s.cells[at].wakeAbove = Wall
 	for _, near := range [...]int{at - s.stride, at - 1, at, at + 1, at + s.stride} {
-		if s.cells[near].bed < Wall && s.active.add(near/s.stride, near) {
-			s.notes = append(s.notes, note{})
+		if s.cells[near].bed < Wall {
+			s.active.add(near/s.stride, near)
 		}
 	}
 }
@@ -131,20 +135,32 @@ func (s *Solver) Step(dt float64) {
 	s.perCell = dt / s.cellSize
 	s.push = gravity * s.perCell
 	s.drag = gravity * dt * s.settings.Manning * s.settings.Manning
-	s.deepest, s.noted = 0, 0
+	s.deepest, s.notes = 0, s.notes[:0]
 	for _, spans := range s.active {
-		for _, span := range spans {
-			s.sweep(span)
+		for _, whole := range spans {
+			s.westPull = 0
+			for from := whole.from; from < whole.to; from += sweepWidth {
+				part := span{from, min(from+sweepWidth, whole.to)}
+				for flagged := s.sweep(part); flagged != 0; flagged &= flagged - 1 {
+					s.note(part.to - 1 - bits.TrailingZeros64(flagged))
+				}
+			}
 		}
 	}
-	for _, n := range s.notes[:s.noted] {
+	for _, n := range s.notes {
 		s.limit(n)
 	}
-	for _, n := range s.notes[:s.noted] {
+	for _, n := range s.notes {
 		if here := &s.cells[n.at]; here.depth > here.wakeAbove {
 			s.wake(n.at)
 		}
 	}
+}
+
+func (s *Solver) note(at int) {
+	here := &s.cells[at]
+	lost := (here.east - s.cells[at-1].east + here.south - s.cells[at-s.stride].south) * s.perCell
+	s.notes = append(s.notes, note{at, here.depth + lost})
 }
 
 // limit scales down the outflows of a cell that could not afford them, and takes
@@ -157,16 +173,21 @@ func (s *Solver) limit(n note) {
 		return
 	}
 	unpaid := 1 - positive(n.depthBefore)/leaving
-	s.refund(here, &s.cells[n.at+1], &here.east, 1, unpaid)
-	s.refund(here, &s.cells[n.at+s.stride], &here.south, 1, unpaid)
-	s.refund(here, west, &west.east, -1, unpaid)
-	s.refund(here, north, &north.south, -1, unpaid)
+	s.refund(here, &s.cells[n.at+1], &here.east, &here.eastOpen, 1, unpaid)
+	s.refund(here, &s.cells[n.at+s.stride], &here.south, &here.southOpen, 1, unpaid)
+	s.refund(here, west, &west.east, &west.eastOpen, -1, unpaid)
+	s.refund(here, north, &north.south, &north.southOpen, -1, unpaid)
 }
 
 // refund takes back a share of a face's flow, if it runs from one cell to the other.
-func (s *Solver) refund(from, to *cell, flow *float64, outward, share float64) {
+func (s *Solver) refund(from, to *cell, flow, open *float64, outward, share float64) {
 	excess := positive(*flow*outward) * share
-	*flow -= excess * outward
+	if *flow -= excess * outward; *flow == 0 {
+		*open = 0
+	}
 	from.depth += excess * s.perCell
 	to.depth -= excess * s.perCell
 }
+
+// positive is max(x, 0), which would be a call.
+func positive(x float64) float64 { return (x + math.Abs(x)) / 2 }

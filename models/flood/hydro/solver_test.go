@@ -95,7 +95,7 @@ func TestWettingFront(t *testing.T) {
 // because the scheme treats a flow of zero and one of 1e-17 differently.
 func TestSolverAgreesWithThePlainScheme(t *testing.T) {
 	for seed := range uint64(10) {
-		terrain := valley(seed, 24, 18)
+		terrain := valley(seed, 80, 6)
 		fast, plain := NewSolver(terrain, usual), newPlainSolver(terrain, usual)
 		random := rand.New(rand.NewPCG(seed, 1))
 		for range 8 {
@@ -112,7 +112,7 @@ func TestSolverAgreesWithThePlainScheme(t *testing.T) {
 			dt := fast.StableStep()
 			fast.Step(dt)
 			plain.Step(dt)
-			for _, n := range fast.notes[:fast.noted] {
+			for _, n := range fast.notes {
 				if n.depthBefore > usual.DryDepth { // so it is not newly wet
 					overdrafts++
 				}
@@ -131,7 +131,7 @@ func TestSolverAgreesWithThePlainScheme(t *testing.T) {
 }
 
 func TestSkippingDryCellsChangesNoBit(t *testing.T) {
-	terrain := valley(7, 40, 30)
+	terrain := valley(7, 90, 30)
 	tracked, whole := NewSolver(terrain, usual), NewSolver(terrain, usual)
 	for i := range terrain.Bed {
 		whole.wake(whole.locate(i))
@@ -140,7 +140,7 @@ func TestSkippingDryCellsChangesNoBit(t *testing.T) {
 		dt := whole.StableStep()
 		for _, s := range []*Solver{tracked, whole} {
 			s.Step(dt)
-			s.SetDepth(15*40, s.Depth(15*40)+0.1*dt)
+			s.SetDepth(15*90, s.Depth(15*90)+0.1*dt)
 		}
 	}
 	for i := range terrain.Bed {
@@ -174,12 +174,18 @@ func TestSpansHoldEachCellOnce(t *testing.T) {
 	}
 }
 
-func TestPowerTableIsClose(t *testing.T) {
-	var table powerTable
-	table.fill()
-	for h := MinDryDepth; h < 4000; h *= 1.0003 {
-		if off := table.sevenThirds(h)/math.Pow(h, 7.0/3) - 1; math.Abs(off) > 3e-5 {
+func TestFrictionTableIsCloseAndZeroWhenDry(t *testing.T) {
+	const dry = 1e-5
+	var table frictionTable
+	table.fill(dry)
+	for h := 1.0001 * dry; h < 10_000; h *= 1.0003 {
+		if off := table.at(h).sevenThirds(h)/math.Pow(h, 7.0/3) - 1; math.Abs(off) > 1e-4 {
 			t.Fatalf("%g^(7/3) is off by %g", h, off)
+		}
+	}
+	for _, h := range []float64{-1e-9, 0, 1e-300, 0.9999 * dry} {
+		if *table.at(h) != (piece{}) {
+			t.Errorf("a face %g deep is open", h)
 		}
 	}
 }

@@ -2,69 +2,75 @@ package hydro
 
 import "math"
 
-// sweep is one step for a span of cells, in one pass and in place. Going in
+// sweepWidth is how many cells a sweep can flag.
+const sweepWidth = 64
+
+// sweep is one step for a few cells of a row, in one pass and in place. Going in
 // reading order, a cell's west and north faces are already new. Once it has
 // computed its east and south faces, nobody needs its old depth.
 //
 // Nearly all of a flood's time is spent here. In WebAssembly, Go sends every
 // call and every jump through a dispatch table. So the helpers below are small
 // enough to be inlined, and choose between floats by arithmetic, not by if.
-func (s *Solver) sweep(span span) {
+//
+// It returns a bit for each cell that needs a closer look, the last cell lowest.
+func (s *Solver) sweep(span span) (flagged uint64) {
 	row := s.cells[span.from:span.to]
 	above := s.cells[span.from-s.stride:][:len(row)]
 	below := s.cells[span.from+s.stride:][:len(row)]
 	ahead := s.cells[span.from+1:][:len(row)]
-	notes, noted, deepest := s.notes, s.noted, int64(math.Float64bits(s.deepest))
-	west, westBefore := 0.0, 0.0
+	deepest := int64(math.Float64bits(s.deepest))
+	west, westPull := s.cells[span.from-1].east, s.westPull
 	for i := range row {
 		here, next, up, down := &row[i], &ahead[i], &above[i], &below[i]
-		depth, eastBefore, southBefore := here.depth, here.east, here.south
+		depth := here.depth
 
-		rise, excess := s.face(here, next)
-		h := s.settings.DryDepth + positive(excess)
-		p := s.power.sevenThirds(h)
-		east := (s.smoothed(westBefore, eastBefore, next.east) - s.push*h*rise) * step(excess) * p / (p + s.drag*math.Abs(eastBefore))
+		before := here.east
+		rise, h := face(here, next)
+		piece := s.friction.at(h)
+		east := s.momentum(before, westPull+next.eastOpen*(next.east-before), h*rise, piece.sevenThirds(h))
+		westPull = here.eastOpen * (before - next.east)
+		here.east, here.eastOpen = east, piece.open
 
-		rise, excess = s.face(here, down)
-		h = s.settings.DryDepth + positive(excess)
-		p = s.power.sevenThirds(h)
-		south := (s.smoothed(up.southBefore, southBefore, down.south) - s.push*h*rise) * step(excess) * p / (p + s.drag*math.Abs(southBefore))
+		before = here.south
+		rise, h = face(here, down)
+		piece = s.friction.at(h)
+		south := s.momentum(before, up.southPull+down.southOpen*(down.south-before), h*rise, piece.sevenThirds(h))
+		here.southPull = here.southOpen * (before - down.south)
+		here.south, here.southOpen = south, piece.open
 
-		net := east - west + south - up.south
-		gross := math.Abs(east) + math.Abs(west) + math.Abs(south) + math.Abs(up.south)
-		after := depth - net*s.perCell
-		here.depth, here.east, here.south, here.southBefore = after, east, south, southBefore
-		west, westBefore = east, eastBefore
-
+		north := up.south
+		after := depth - (east-west+south-north)*s.perCell
+		here.depth = after
 		// Positive floats are in the order of their bits, and integers need no jump.
 		deepest = max(deepest, int64(math.Float64bits(after)))
-		notes[noted] = note{span.from + i, depth}
-		if positive((gross+net)/2*s.perCell-math.Abs(depth))+positive(after-here.wakeAbove) > 0 {
-			noted++
+
+		// The sum of four flows is at most twice their root sum of squares.
+		flag := uint64(0)
+		if 4*s.perCell*s.perCell*(east*east+west*west+south*south+north*north) > depth*depth {
+			flag = 1
 		}
+		if after > here.wakeAbove {
+			flag = 1
+		}
+		flagged = flagged<<1 | flag
+		west = east
 	}
-	s.noted, s.deepest = noted, math.Float64frombits(uint64(deepest))
+	s.deepest, s.westPull = math.Float64frombits(uint64(deepest)), westPull
+	return flagged
 }
 
-// face returns how far the water level rises from a to b, and by how much the
-// water over the higher bed is more than dry. It uses max(x, y) = (x+y+|x−y|)/2.
-func (s *Solver) face(a, b *cell) (rise, excess float64) {
+// face returns how far the water level rises from a to b, and its depth over the
+// higher bed. It uses max(x, y) = (x + y + |x − y|) / 2.
+func face(a, b *cell) (rise, depth float64) {
 	bedRise := b.bed - a.bed
 	rise = bedRise + (b.depth - a.depth)
-	return rise, (a.depth+b.depth+math.Abs(rise)-math.Abs(bedRise))/2 - s.settings.DryDepth
+	return rise, (a.depth + b.depth + math.Abs(rise) - math.Abs(bedRise)) / 2
 }
 
-// smoothed blends a face's flow with those before and after it. One that carries
-// nothing is left out, since a dry bank's zero would add false friction.
-func (s *Solver) smoothed(before, own, after float64) float64 {
-	return own + s.beside*(before+after-own*(1+flowing(before)+flowing(after)))
+// momentum returns a face's new flow, given its old one, the pull toward its
+// neighbours', its depth times its rise, and its depth to the power 7/3.
+func (s *Solver) momentum(before, pull, head, power float64) float64 {
+	const tiny = 0x1p-900 // makes a dry, still face 0 ÷ tiny
+	return (before + s.beside*pull - s.push*head) * power / (power + (s.drag*math.Abs(before) + tiny))
 }
-
-// flowing is ½ for a flow, and −½ for none.
-func flowing(q float64) float64 { return math.Copysign(0.5, math.Abs(q)-0x1p-1000) }
-
-// step is 1 for a positive x, and 0 for a negative one.
-func step(x float64) float64 { return 0.5 + math.Copysign(0.5, x) }
-
-// positive is max(x, 0).
-func positive(x float64) float64 { return (x + math.Abs(x)) / 2 }
