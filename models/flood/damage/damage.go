@@ -1,7 +1,11 @@
 // Package damage prices the water in a building. Lengths are in metres.
 package damage
 
-import "github.com/tidepool-compute/tidepool/models/flood/chance"
+import (
+	"math"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+)
 
 // Portfolio is a study's buildings and the kinds that they belong to.
 type Portfolio struct {
@@ -63,18 +67,12 @@ func (c *Curve) Share(depth, u float64) float64 {
 	if c.Normal {
 		z = chance.Normal(u)
 	}
+	// The loop chooses by arithmetic, because each if would be a slow jump in WebAssembly.
 	share, shareDepth := 0.0, 0.0
 	for i := range c.Points {
 		point := &c.Points[i]
-		next := point.Share.Mode + z*point.SD
-		if point.Share.Min != point.Share.Max {
-			next = point.Share.Quantile(u) + z*point.SD
-		}
-		if next < share {
-			next = share
-		} else if next > 1 {
-			next = 1
-		}
+		next := share + positive(point.Share.Quantile(u)+z*point.SD-share)
+		next -= positive(next - 1)
 		if point.Depth > depth {
 			return share + (next-share)*(depth-shareDepth)/(point.Depth-shareDepth)
 		}
@@ -82,3 +80,6 @@ func (c *Curve) Share(depth, u float64) float64 {
 	}
 	return share
 }
+
+// positive is max(x, 0).
+func positive(x float64) float64 { return (x + math.Abs(x)) / 2 }

@@ -41,7 +41,9 @@ func (s *Site) Solve(flow float64) (depths []float64, wet []int64) {
 	flood := s.River.Flood(flow)
 	depths = make([]float64, 1+len(s.Plots))
 	depths[0] = flow
-	s.measure(flood, depths[1:])
+	for _, w := range s.measure(flood) {
+		depths[1+w.Building] = w.Depth
+	}
 
 	cells := len(s.River.Terrain.Bed)
 	wet = make([]int64, WetWords(cells))
@@ -53,12 +55,13 @@ func (s *Site) Solve(flow float64) (depths []float64, wet []int64) {
 	return depths, wet
 }
 
-// measure fills in the water above each building's ground, or zero if it is dry.
-func (s *Site) measure(flood hydro.Flood, water []float64) {
+// measure lists the buildings with water above their ground.
+func (s *Site) measure(flood hydro.Flood) (standing []Standing) {
 	for i, plot := range s.Plots {
-		water[i] = 0
-		if depth := flood.Depth(plot.Cell); depth > wetDepth {
-			water[i] = max(s.River.Terrain.Bed[plot.Cell]+depth-plot.Ground, 0)
+		depth := flood.Depth(plot.Cell)
+		if above := s.River.Terrain.Bed[plot.Cell] + depth - plot.Ground; depth > wetDepth && above > 0 {
+			standing = append(standing, Standing{i, above})
 		}
 	}
+	return standing
 }

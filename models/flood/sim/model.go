@@ -50,7 +50,7 @@ const (
 	// concat output is sure to hold.
 	TabledYears = 8_000_000
 
-	// wetDepth is the film of water, 0.01 ft, up to which a cell counts as dry.
+	// wetDepth is the film of water, 0.01 ft, up to which a cell or a building counts as dry.
 	wetDepth = 0.003048
 )
 

@@ -46,6 +46,14 @@ func fast(t *testing.T, s *study.Study, index int, first, count uint64) *sim.Tal
 	return sim.Simulate(chance.Source{}, first, count, &scenario.Peaks, &scenario.Portfolio, interpolated(t, table, len(s.Buildings)))
 }
 
+func depths(water sim.Water, flow float64, buildings int) []float64 {
+	depths := make([]float64, buildings)
+	for _, w := range water.At(flow) {
+		depths[w.Building] = max(w.Depth, 0)
+	}
+	return depths
+}
+
 func total(losses []int64) (sum float64) {
 	for _, loss := range losses {
 		sum += float64(loss)
@@ -55,9 +63,8 @@ func total(losses []int64) (sum float64) {
 
 func TestDepthsBetweenAndBeyondTheRungs(t *testing.T) {
 	water := interpolated(t, []float64{10, 1, 0, 3, 20, 3, 2, 2.5}, 3)
-	for flow, want := range map[float64][]float64{5: {0, 0, 1.5}, 10: {1, 0, 3}, 15: {2, 1, 2.75}, 30: {5, 4, 2.5}} {
-		got := make([]float64, 3)
-		if water.Fill(flow, got); !slices.EqualFunc(got, want, func(a, b float64) bool { return math.Abs(a-b) < 1e-12 }) {
+	for flow, want := range map[float64][]float64{5: {0.5, 0, 1.5}, 10: {1, 0, 3}, 15: {2, 1, 2.75}, 30: {5, 4, 2.5}} {
+		if got := depths(water, flow, 3); !slices.EqualFunc(got, want, func(a, b float64) bool { return math.Abs(a-b) < 1e-12 }) {
 			t.Errorf("flow %v: depths %v, want %v", flow, got, want)
 		}
 	}
@@ -67,9 +74,9 @@ func TestDepthsBetweenAndBeyondTheRungs(t *testing.T) {
 }
 
 func TestWaterArrivesWithinItsBand(t *testing.T) {
-	water, depth := interpolated(t, []float64{10, 0, 20, 0.5, 30, 2.5}, 1), []float64{0}
+	water := interpolated(t, []float64{10, 0, 20, 0.5, 30, 2.5}, 1)
 	for flow, want := range map[float64]float64{17: 0, 18: 0.1, 25: 1.5} {
-		if water.Fill(flow, depth); math.Abs(max(depth[0], 0)-want) > 1e-12 {
+		if depth := depths(water, flow, 1); math.Abs(depth[0]-want) > 1e-12 {
 			t.Errorf("flow %v: depth %v, want %v", flow, depth[0], want)
 		}
 	}

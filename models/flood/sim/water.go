@@ -15,6 +15,7 @@ type Interpolated struct {
 	rowBytes int
 	flows    []float64
 	bands    [][]ramp // nil until a year falls in the band
+	standing []Standing
 }
 
 // ramp is a building's depth within one band of flows.
@@ -31,6 +32,7 @@ func NewInterpolated(table []byte, buildings int) (*Interpolated, error) {
 		return nil, errors.New("the table of depths is not for these buildings")
 	}
 	w := &Interpolated{BandYears: make([]int64, rungs+1), table: table, rowBytes: rowBytes, bands: make([][]ramp, rungs+1)}
+	w.standing = make([]Standing, buildings)
 	for rung := range rungs {
 		w.flows = append(w.flows, w.value(rung, 0))
 	}
@@ -45,42 +47,39 @@ func (w *Interpolated) value(rung, column int) float64 {
 	return math.Float64frombits(binary.LittleEndian.Uint64(w.table[rung*w.rowBytes+8*column:]))
 }
 
-// Fill implements Water.
-func (w *Interpolated) Fill(flow float64, depths []float64) bool {
+// At implements Water.
+func (w *Interpolated) At(flow float64) []Standing {
 	band := 0
 	for band < len(w.flows) && flow >= w.flows[band] {
 		band++
 	}
 	w.BandYears[band]++
 	if w.bands[band] == nil {
-		w.bands[band] = w.ramps(band, len(depths))
+		w.bands[band] = w.ramps(band)
 	}
-	if len(w.bands[band]) == 0 {
-		return false
+	ramps, excess := w.bands[band], flow-w.value(band-1, 0)
+	standing := w.standing[:len(ramps)]
+	for i := range ramps {
+		standing[i] = Standing{ramps[i].building, ramps[i].base + ramps[i].rise*excess}
 	}
-	clear(depths)
-	excess := flow - w.value(band-1, 0)
-	for _, r := range w.bands[band] {
-		depths[r.building] = r.base + r.rise*excess
-	}
-	return true
+	return standing
 }
 
 // ramps lists the buildings that are wet anywhere in a band.
-func (w *Interpolated) ramps(band, buildings int) []ramp {
+func (w *Interpolated) ramps(band int) []ramp {
 	upper := min(band, len(w.flows)-1)
 	width := w.value(upper, 0) - w.value(upper-1, 0)
 	ramps := []ramp{}
-	for i := range buildings {
+	for i := range w.standing {
 		low, high := w.value(upper-1, 1+i), w.value(upper, 1+i)
 		switch {
 		case low == 0 && high == 0:
 		case band > upper:
 			ramps = append(ramps, ramp{i, high, max(high-low, 0) / width})
-		case low == 0 && upper+1 < len(w.flows):
+		case low == 0 && upper > 0 && upper+1 < len(w.flows):
 			// The water arrives somewhere in this band. Its rise over the next one
 			// says where; taking the band's start would overstate the loss.
-			rise := max((w.value(upper+1, 1+i)-high)/(w.flows[upper+1]-w.flows[upper]), high/width)
+			rise := max(w.value(upper+1, 1+i)-high, high) / width
 			ramps = append(ramps, ramp{i, high - rise*width, rise})
 		default:
 			ramps = append(ramps, ramp{i, low, (high - low) / width})
@@ -102,17 +101,16 @@ func NewSolved(site *Site, dryBelow float64) *Solved {
 	return &Solved{WetYears: make([]int64, len(site.River.Terrain.Bed)), site: site, dryBelow: dryBelow}
 }
 
-// Fill implements Water.
-func (w *Solved) Fill(flow float64, depths []float64) bool {
+// At implements Water.
+func (w *Solved) At(flow float64) []Standing {
 	if flow < w.dryBelow {
-		return false
+		return nil
 	}
 	flood := w.site.River.Flood(flow)
-	w.site.measure(flood, depths)
 	for cell := range w.WetYears {
 		if flood.Depth(cell) > wetDepth {
 			w.WetYears[cell]++
 		}
 	}
-	return true
+	return w.site.measure(flood)
 }

@@ -10,9 +10,14 @@ const WorstYearsLength = 3
 
 // Water says how deep a flow stands at each building.
 type Water interface {
-	// Fill sets the depth above each building's ground, which is zero or less if
-	// it is dry. It may instead report false if all are.
-	Fill(flow float64, depths []float64) bool
+	// At lists the buildings that the flow may reach. The list is good until the next call.
+	At(flow float64) []Standing
+}
+
+// Standing is the water above one building's ground. It may be less than none.
+type Standing struct {
+	Building int
+	Depth    float64
 }
 
 // Tally is a shard's outputs, but for those that its Water counts.
@@ -29,14 +34,10 @@ func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio
 	buildings := len(portfolio.Buildings)
 	t := &Tally{BuildingLoss: make([]int64, buildings), BuildingYears: make([]int64, buildings)}
 	frequency := peaks.Gauge.Fitted()
-	depths := make([]float64, buildings)
 	for year := first; year < first+count; year++ {
 		flow := peaks.Gauge.Unit * frequency.Quantile(source.Yearly(year, chance.PeakFlow)) *
 			peaks.Factor.Quantile(source.Yearly(year, chance.FlowFactor))
-		var loss int64
-		if water.Fill(flow, depths) {
-			loss = t.price(source, year, portfolio, depths)
-		}
+		loss := t.price(source, year, portfolio, water.At(flow))
 		if year < TabledYears {
 			t.YearLoss = append(t.YearLoss, loss)
 		}
@@ -48,14 +49,12 @@ func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio
 	return t
 }
 
-func (t *Tally) price(source chance.Source, year uint64, portfolio *damage.Portfolio, depths []float64) (total int64) {
-	for i, depth := range depths {
-		if depth <= 0 {
-			continue
-		}
-		if loss := portfolio.Loss(source, year, &portfolio.Buildings[i], depth); loss > 0 {
-			t.BuildingLoss[i] += loss
-			t.BuildingYears[i]++
+func (t *Tally) price(source chance.Source, year uint64, portfolio *damage.Portfolio, water []Standing) (total int64) {
+	for _, w := range water {
+		if w.Depth > wetDepth {
+			loss := portfolio.Loss(source, year, &portfolio.Buildings[w.Building], w.Depth)
+			t.BuildingLoss[w.Building] += loss
+			t.BuildingYears[w.Building] += min(loss, 1)
 			total += loss
 		}
 	}
