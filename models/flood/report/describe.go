@@ -57,8 +57,8 @@ func describePeaks(s *study.Study) string {
 func describeWater(s *study.Study) string {
 	baseline := &s.Scenarios[0]
 	river := &baseline.Site.River
-	text := fmt.Sprintf("Local-inertial solver with Manning's n of %v, read after %v hours. Inflow cells: %d; outflow cells: %d. ",
-		river.Settings.Manning, river.Seconds/3600, len(river.Inlets), len(river.Outlets))
+	text := fmt.Sprintf("Local-inertial solver, Manning's n of %v, %d inflow and %d outflow cells, read after %v hours. ",
+		river.Settings.Manning, len(river.Inlets), len(river.Outlets), river.Seconds/3600)
 	switch {
 	case s.Mode == sim.Fast:
 		return text + fmt.Sprintf("%d floods from %s to %s are solved, and each year's depths interpolated between them.",

@@ -87,7 +87,7 @@ func newMaps(results *flood.Results) maps {
 		drawn := scenarioMap{Name: s.Name, Water: paintWater(results, i)}
 		for _, index := range byLoss(s.BuildingLoss, mappedBuildings) {
 			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]
-			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(1.6 + 13*math.Sqrt(loss/largest))}
+			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(2.2 + 15*math.Sqrt(loss/largest))}
 			if loss > 0 {
 				d.Title = fmt.Sprintf("%s (%s): %s a year", b.ID, b.Occupancy, Money(results.Currency).Exact(loss))
 			}

@@ -75,7 +75,7 @@ func (p page) verdict(d *flood.Difference) string {
 	case d.High < 0:
 		return "Saves " + p.Money.Short(-d.Mean) + " a year"
 	case d.Low > 0:
-		return "Costs " + p.Money.Short(d.Mean) + " more a year"
+		return "Adds " + p.Money.Short(d.Mean) + " a year"
 	}
 	return "No clear difference"
 }

@@ -1,0 +1,69 @@
+// Bigriver writes a made-up study of 100,000 buildings on 1,000 × 1,000 cells,
+// to measure the flood model at that size.
+//
+//	go run ./models/flood/internal/bigriver DIR && tidepool flood run DIR/study.toml --local
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/muncie"
+)
+
+const side, cellSize, buildings = 1000, 30, 100_000
+
+const study = `name = "A made-up river"
+seed = 1
+years = 100_000
+terrain = { file = "terrain.asc", unit = "m" }
+buildings = { file = "buildings.csv", height_unit = "m", curves = "curves.csv", occupancy = "occupancy.csv" }
+flows = { unit = "m3/s", log_mean = 2.6, log_sd = 0.24, log_skew = -0.3 }
+inflow = { edge = "west", from = 14_900, to = 15_100 }
+outflow = [{ edge = "east", slope = 0.0006 }]
+`
+
+// channel is the river's y at each x.
+func channel(x float64) float64 { return 15_000 + 1500*math.Sin(x/1900) }
+
+// ground is a channel in a flood plain between hills.
+func ground(x, y float64) float64 {
+	away := math.Abs(y - channel(x))
+	bumps := math.Sin(x/170) * math.Sin(y/230) * min(away/1000, 3)
+	return 100 - 0.0006*x + 4*min(away/90, 1) + 0.002*away + math.Pow(away/2500, 2) + bumps
+}
+
+func main() {
+	if len(os.Args) != 2 {
+		log.Fatal("usage: bigriver DIR")
+	}
+	dir := os.Args[1]
+	if err := muncie.Write(dir); err != nil { // for its curves
+		log.Fatal(err)
+	}
+	g := grid.Grid{Frame: grid.Frame{Columns: side, Rows: side, CellSize: cellSize}}
+	for cell := range side * side {
+		g.Values = append(g.Values, ground(g.Centre(cell%side, cell/side)))
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	inventory := []byte("id,x,y,occtype,found_ht,val_struct,val_cont\n")
+	for id := range buildings {
+		x, away := 1+29_998*random.Float64(), 150+min(2500*random.ExpFloat64(), 13_000)
+		y, value := channel(x)+away*float64(2*(id%2)-1), 50_000+random.IntN(400_000)
+		kind := []string{"RES1-1SNB", "RES1-2SWB", "RES3A", "COM1", "IND2"}[id%5]
+		inventory = fmt.Appendf(inventory, "%d,%.1f,%.1f,%s,0.5,%d,%d\n", id, x, y, kind, value, value/2)
+	}
+	var terrain bytes.Buffer
+	save := func(name string, data []byte) error { return os.WriteFile(filepath.Join(dir, name), data, 0o644) }
+	if err := errors.Join(g.Write(&terrain), save("terrain.asc", terrain.Bytes()), save("buildings.csv", inventory),
+		save("study.toml", []byte(study)), os.Remove(filepath.Join(dir, "terrain.prj"))); err != nil {
+		log.Fatal(err)
+	}
+}

@@ -1,0 +1,144 @@
+package report_test
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/report"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+func run(t *testing.T, site brook.Site) *flood.Results {
+	t.Helper()
+	s, err := study.Load(site.Write(t), func(f *study.File) { f.Flows.Sizes = 6 })
+	if err != nil {
+		t.Fatal(err)
+	}
+	results, err := flood.Run(t.Context(), s, t.TempDir(), flood.Local{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return results
+}
+
+// write returns a reader of the written files.
+func write(t *testing.T, results *flood.Results) func(name string) string {
+	t.Helper()
+	dir := t.TempDir()
+	if err := report.Write(dir, results); err != nil {
+		t.Fatal(err)
+	}
+	return func(name string) string {
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+}
+
+func TestFiles(t *testing.T) {
+	results := run(t, brook.New().
+		Replace("study.toml", "seed", "name = '<script>alert(1)</script>'\ncurrency = '<b>'\nseed").
+		Replace("study.toml", "[terrain]", "[terrain]\ncrs = 'EPSG:32616'").
+		Replace("buildings.csv", "\n101,", "\n=cmd|'<img>'!A1,").
+		Replace("terrain.asc", "\n104.2 ", "\n-9999 ").
+		Append("study.toml", "[[scenario]]\nname = 'stilts'\nraise_floors = 1"))
+	file := write(t, results)
+
+	t.Run("page", func(t *testing.T) {
+		page := file(report.PageFile)
+		if bad := regexp.MustCompile(`<script|<img|<b>|NaN|Inf\b.{0,3}[",]|ZgotmplZ|https?:`).FindString(regexp.MustCompile(`base64,[^"]*`).ReplaceAllString(page, "")); bad != "" {
+			t.Errorf("the page holds %q", bad)
+		}
+		for _, job := range results.Jobs() {
+			if !strings.Contains(page, job.ResultHash.String()) || !strings.Contains(page, job.ContractHash.String()) {
+				t.Errorf("the page lacks a hash of %s", job.Label)
+			}
+		}
+		if !strings.Contains(page, "Not sealed") || !strings.Contains(page, "Saves") || write(t, results)(report.PageFile) != page {
+			t.Error("the page is not marked, gives no saving, or differs when written again")
+		}
+	})
+	t.Run("CSV", func(t *testing.T) {
+		rows, err := csv.NewReader(strings.NewReader(file("scenarios/stilts/buildings.csv"))).ReadAll()
+		if err != nil || len(rows) != 13 || rows[1][0] != "100" || rows[2][0] != "'=cmd|'<img>'!A1" {
+			t.Fatalf("%q, %v", rows, err)
+		}
+		var loss, change float64
+		for _, row := range rows[1:] {
+			a, _ := strconv.ParseFloat(row[5], 64)
+			b, _ := strconv.ParseFloat(row[7], 64)
+			loss, change = loss+a, change+b
+		}
+		if stilts := results.Scenarios[1]; math.Abs(loss-stilts.AverageAnnualLoss) > 0.06 || math.Abs(change-stilts.Difference.Mean) > 0.06 {
+			t.Errorf("buildings sum to %v and %v, but the study has %v and %v", loss, change, stilts.AverageAnnualLoss, stilts.Difference.Mean)
+		}
+	})
+	t.Run("GeoJSON", func(t *testing.T) {
+		text := file("scenarios/baseline/buildings.geojson")
+		if !json.Valid([]byte(text)) || !strings.Contains(text, "urn:ogc:def:crs:EPSG::32616") || !strings.Contains(text, `"coordinates":[350,650]`) {
+			t.Error(text)
+		}
+	})
+	t.Run("grid", func(t *testing.T) {
+		g, err := grid.Parse("grid", []byte(file("scenarios/baseline/flood_probability.asc")))
+		if err != nil || g.Frame != results.Study.Frame {
+			t.Fatal(g, err)
+		}
+		column := func(row int) float64 { return g.Values[row*16+8] }
+		if !math.IsNaN(g.Values[0]) || column(4) != 1 || column(3) >= 1 || column(2) >= column(3) || column(2) <= column(0) {
+			t.Errorf("the chance should fall from 1 in the channel: %v", g.Values)
+		}
+	})
+	t.Run("seals", func(t *testing.T) {
+		set := func(state client.State, dispute *client.Dispute) string {
+			for _, scenario := range results.Scenarios {
+				for i := range scenario.Jobs {
+					scenario.Jobs[i].ID, scenario.Jobs[i].State = "1", client.Sealed
+				}
+			}
+			flows := &results.Scenarios[0].Jobs[0]
+			flows.State, flows.Dispute = state, dispute
+			return report.Caveat(results)
+		}
+		if set(client.Sealed, nil) != "" || !strings.Contains(set(client.Screened, nil), "screened") ||
+			!strings.Contains(set(client.Sealed, new(client.Dispute)), "disputed") {
+			t.Error("one job that is not sealed must mark the whole study")
+		}
+	})
+}
+
+func TestTwoYearsWithoutLoss(t *testing.T) {
+	results := run(t, brook.New().Replace("study.toml", "2000", "2").Replace("study.toml", "log_mean = 2.2", "log_mean = 0"))
+	file := write(t, results)
+	if palt := file("scenarios/baseline/palt.csv"); palt != "SummaryId,SampleType,MeanLoss,SDLoss\n1,2,0.000000,0.000000\n" {
+		t.Error(palt)
+	}
+	if regexp.MustCompile(`NaN[",]|Inf[",]`).MatchString(file(report.PageFile)) {
+		t.Error("the page holds a number that is not finite")
+	}
+}
+
+func TestMoney(t *testing.T) {
+	usd := report.Money("USD")
+	for got, want := range map[string]string{
+		usd.Exact(1234567.5): "$1,234,568", usd.Exact(-0.2): "$0", report.Money("CHF").Exact(-1000): "−CHF 1,000",
+		usd.Short(999_600): "$1M", usd.Short(3_464_338): "$3.46M", usd.Short(120e9): "$120B", usd.Short(0.5): "$0.5",
+	} {
+		if got != want {
+			t.Errorf("%s, want %s", got, want)
+		}
+	}
+}
