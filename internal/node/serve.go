@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"strings"
 	"time"
 
@@ -22,6 +23,7 @@ const (
 	HealthPath  = "/healthz" // the process runs
 	ReadyPath   = "/readyz"  // it can do its job now
 	MetricsPath = "/metrics"
+	ProfilePath = "/debug/pprof/" // for go tool pprof
 )
 
 const (
@@ -77,6 +79,8 @@ func (s *server) start() error {
 	}
 	mux := s.healthMux()
 	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET "+ProfilePath, pprof.Index)
+	mux.HandleFunc("GET "+ProfilePath+"profile", pprof.Profile)
 	return s.serve("monitor", s.config.Monitor, nil, mux)
 }
 
