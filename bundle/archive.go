@@ -26,8 +26,10 @@ var errHugeDirectory = errors.New("lists far more parts than an export has")
 
 // archive is a ZIP file whose names and sizes are harmless.
 type archive struct {
-	files  []*zip.File
-	byName map[string]*zip.File
+	files   []*zip.File
+	byName  map[string]*zip.File
+	comment string
+	raw     *io.SectionReader
 }
 
 func openArchive(r io.ReaderAt, size int64) (*archive, error) {
@@ -41,7 +43,7 @@ func openArchive(r io.ReaderAt, size int64) (*archive, error) {
 	}
 	metered.left = math.MaxInt64
 
-	a := &archive{byName: map[string]*zip.File{}}
+	a := &archive{byName: map[string]*zip.File{}, comment: reader.Comment, raw: io.NewSectionReader(r, 0, size)}
 	room := freeBytes + maxInflation*uint64(size)
 	for _, file := range reader.File {
 		if file.Name == inputsFolder && file.UncompressedSize64 == 0 {

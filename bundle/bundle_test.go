@@ -91,16 +91,15 @@ func TestEveryAlterationNamesItsPart(t *testing.T) {
 	}
 }
 
-// Some bytes of a ZIP file, such as its dates, say nothing about the job.
-func TestNoChangeToTheFileChangesWhatIsRead(t *testing.T) {
+func TestAnyChangeToTheFileIsRefused(t *testing.T) {
 	archive := sampleJob().Export(t, exporttest.Key)
-	want := exporttest.Unpack(t, archive)
+	wantRefusal(t, append(bytes.Clone(archive), 0), "bytes follow its end")
 	for offset := range archive {
 		wantRefusal(t, archive[:offset], "the archive is truncated")
-		altered := bytes.Clone(archive)
-		altered[offset] ^= 1
-		if _, err := exporttest.Read(altered, nil); err == nil && !reflect.DeepEqual(exporttest.Unpack(t, altered), want) {
-			t.Errorf("a change at byte %d went unnoticed", offset)
+		for _, bit := range []byte{1, 0x40} {
+			altered := bytes.Clone(archive)
+			altered[offset] ^= bit
+			wantRefusal(t, altered)
 		}
 	}
 }

@@ -68,7 +68,8 @@ func Read(r io.ReaderAt, size int64, pinned PublicKey) (*Export, error) {
 	if err := e.readSeal(pinned); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{e.readContract, e.checkFiles, e.hashSubtrees, e.foldSubtrees, e.checkOutputs} {
+	steps := []func() error{e.readContract, e.checkFiles, e.hashSubtrees, e.foldSubtrees, e.checkOutputs, archive.checkContainer}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err
 		}

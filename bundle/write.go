@@ -34,7 +34,7 @@ func Write(w io.Writer, source Source) error {
 		return err
 	}
 	c := source.Contract
-	out := &writer{archive: zip.NewWriter(w), source: source, seal: seal}
+	out := &writer{archive: newChecksummedZIP(w), source: source, seal: seal}
 	out.bytes(readmePart, readme)
 	out.bytes(sealPart, text)
 	if seal.PoolKey != nil {
@@ -56,7 +56,7 @@ func Write(w io.Writer, source Source) error {
 
 // A writer does nothing after its first error.
 type writer struct {
-	archive *zip.Writer
+	archive *checksummedZIP
 	source  Source
 	seal    Seal
 	root    *reduce.Value // known once the subtrees are written

@@ -106,7 +106,9 @@ func brokenExports(t *testing.T) (all []brokenExport) {
 	}
 
 	all = append(all,
-		brokenExport{"truncated", "the archive", archive[:len(archive)-30]},
+		brokenExport{"truncated", "the archive", archive[:len(archive)-100]},
+		brokenExport{"appended", "the archive", slices.Concat(archive, []byte("more"))},
+		brokenExport{"altered-date", "the archive", slices.Concat(archive[:12], []byte{archive[12] ^ 1}, archive[13:])},
 		brokenExport{"bomb", "subtrees.bin", good.With("subtrees.bin", make([]byte, 20<<20)).Pack(t, zip.Deflate)})
 	for _, entry := range good {
 		if name := entry.Name; name != "seal.txt" && len(entry.Data) > 0 {

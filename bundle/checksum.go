@@ -1,0 +1,72 @@
+package bundle
+
+import (
+	"archive/zip"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"io"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// The seal covers the parts, but not the ZIP headers around them. So the archive's
+// comment, which ends the file, is the hash of every byte before it. It shows
+// damage, not forgery. A tool that repacks the parts drops it, which is allowed.
+const (
+	checksumBytes = 2 * sha256.Size
+	// endRecordBytes is the size of ZIP's last record, without its comment.
+	endRecordBytes = 22
+)
+
+// checksummedZIP writes a ZIP archive that ends with its own hash.
+type checksummedZIP struct {
+	*zip.Writer
+	out    io.Writer
+	hasher hash.Hash
+	// sink is where the ZIP writer's bytes go now.
+	sink struct{ io.Writer }
+}
+
+func newChecksummedZIP(out io.Writer) *checksummedZIP {
+	z := &checksummedZIP{out: out, hasher: sha256.New()}
+	z.sink.Writer = io.MultiWriter(out, z.hasher)
+	z.Writer = zip.NewWriter(&z.sink)
+	return z
+}
+
+// Close holds the directory back, since the hash covers it and is written with it.
+func (z *checksummedZIP) Close() error {
+	var tail bytes.Buffer
+	z.sink.Writer = &tail
+	if err := errors.Join(z.SetComment(strings.Repeat("?", checksumBytes)), z.Writer.Close()); err != nil {
+		return err
+	}
+	tail.Truncate(tail.Len() - checksumBytes)
+	z.hasher.Write(tail.Bytes())
+	tail.WriteString(contract.Hash(z.hasher.Sum(nil)).String())
+	_, err := tail.WriteTo(z.out)
+	return err
+}
+
+// checkContainer comes last, so that an altered part is refused by its own name.
+func (a *archive) checkContainer() error {
+	size := a.raw.Size()
+	end := make([]byte, 4)
+	if _, err := a.raw.ReadAt(end, size-endRecordBytes-int64(len(a.comment))); err != nil || string(end) != "PK\x05\x06" {
+		return refuse(wholeArchive, "was altered: bytes follow its end")
+	}
+	if a.comment == "" {
+		return nil
+	}
+	want, err := contract.ParseHash(a.comment)
+	if err == nil {
+		err = copyChecked(io.Discard, io.NewSectionReader(a.raw, 0, size-checksumBytes), want)
+	}
+	if err != nil {
+		return refuse(wholeArchive, "was altered: its parts are sound, but its own checksum is not")
+	}
+	return nil
+}
