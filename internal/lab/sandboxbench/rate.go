@@ -1,0 +1,63 @@
+package sandboxbench
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// ShortWorkloads returns shards that are all overhead, and one of about 5 ms.
+func ShortWorkloads() ([]Workload, error) {
+	var all []Workload
+	for _, job := range []kernels.Job{{Shards: contract.MaxShards, Sums: 1}, {Shards: contract.MaxShards, Sums: kernels.MainRun, Top: true}} {
+		all = append(all, Workload{Name: fmt.Sprintf("sums %d", job.Sums), Admitted: kernels.Admitted(), Contract: job.Contract()})
+	}
+	loop, err := workload("loop", "1000")
+	return append(all, loop), err
+}
+
+// Rate is how fast one program runs shards for so many callers.
+type Rate struct {
+	Callers         int     `json:"callers"`
+	ShardsPerSecond float64 `json:"shards_per_second"`
+}
+
+// Rates runs shards of w on the default engine, for a while with each number of callers.
+func Rates(ctx context.Context, w Workload, callers []int, while time.Duration) ([]Rate, error) {
+	p, err := sandbox.Load(sandbox.DefaultEngine, w.Contract, w.Admitted, w.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	defer p.Close()
+	var rates []Rate
+	for _, n := range callers {
+		var group errgroup.Group
+		var total atomic.Uint64
+		start := time.Now()
+		for caller := range uint64(n) {
+			group.Go(func() error {
+				var done uint64
+				for ; done == 0 || time.Since(start) < while; done++ {
+					shard := (done*uint64(n) + caller) % w.Contract.Shards
+					if _, err := p.Run(ctx, shard, sandbox.RunOptions{Timeout: time.Hour}); err != nil {
+						return err
+					}
+				}
+				total.Add(done)
+				return nil
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		rates = append(rates, Rate{Callers: n, ShardsPerSecond: float64(total.Load()) / time.Since(start).Seconds()})
+	}
+	return rates, nil
+}
