@@ -49,7 +49,7 @@ func Load(e Engine, c *contract.Contract, admitted []byte, inputs map[string][]b
 		return nil, fmt.Errorf("the kernel %w", err)
 	}
 	p := &Program{contract: c, inputs: inputs, firstPages: m.Memory.Min}
-	if p.kernel, err = e.compile(admitted, m); err != nil {
+	if p.kernel, err = e.compile(m); err != nil {
 		return nil, fmt.Errorf("compiling the kernel: %w", err)
 	}
 	p.slots = newSlots(max(minSlots, runtime.GOMAXPROCS(0)))

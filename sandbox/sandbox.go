@@ -35,10 +35,10 @@ func Engines() []Engine {
 	return []Engine{Wazero}
 }
 
-func (e Engine) compile(admitted []byte, m *wasm.Module) (engine.Kernel, error) {
+func (e Engine) compile(m *wasm.Module) (engine.Kernel, error) {
 	switch e {
 	case Wasmtime:
-		return engine.Wasmtime(admitted)
+		return engine.Wasmtime(m)
 	case Wazero:
 		return engine.Wazero(m)
 	}

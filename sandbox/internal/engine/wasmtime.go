@@ -9,6 +9,7 @@ import (
 	"errors"
 	"runtime/cgo"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	// It links the library. Its Go API is not used: that takes a global lock in
@@ -18,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox/internal/linear"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
 // HasWasmtime reports whether this build includes wasmtime.
@@ -54,14 +56,18 @@ func takeError(err *C.wasmtime_error_t) error {
 
 type wasmtimeKernel struct{ linked *C.wasmtime_instance_pre_t }
 
-// Wasmtime compiles an admitted module.
-func Wasmtime(admitted []byte) (Kernel, error) {
+// Wasmtime compiles an admitted module, which it changes.
+func Wasmtime(m *wasm.Module) (Kernel, error) {
+	if err := rewrite.ForWasmtime(m); err != nil {
+		return nil, err
+	}
+	binary := m.Encode()
 	linker, err := wasmtimeLinker()
 	if err != nil {
 		return nil, err
 	}
 	var module *C.wasmtime_module_t
-	if err := C.wasmtime_module_new(wasmtimeEngine(), (*C.uint8_t)(&admitted[0]), C.size_t(len(admitted)), &module); err != nil {
+	if err := C.wasmtime_module_new(wasmtimeEngine(), (*C.uint8_t)(&binary[0]), C.size_t(len(binary)), &module); err != nil {
 		return nil, takeError(err)
 	}
 	defer C.wasmtime_module_delete(module)
@@ -78,19 +84,27 @@ type wasmtimeMachine struct {
 	machine
 	kernel wasmtimeKernel
 	handle cgo.Handle
+	stop   *uint32 // the word that the kernel polls
 }
 
 func (k wasmtimeKernel) NewMachine(system *wasi.System, pages uint32) (Machine, error) {
-	memory, err := linear.Reserve(C.ADDRESS_BYTES + C.GUARD_BYTES)
+	memory, err := linear.Reserve(C.ADDRESS_BYTES + C.GUARD_BYTES + C.STOP_BYTES)
 	if err != nil {
 		return nil, err
 	}
+	stop, err := memory.Tail(C.STOP_BYTES)
+	if err != nil {
+		memory.Release()
+		return nil, err
+	}
 	m := &wasmtimeMachine{machine: machine{system: system, memory: memory, pages: pages}, kernel: k}
+	m.stop = (*uint32)(unsafe.Pointer(&stop[0]))
 	m.handle = cgo.NewHandle(&m.machine)
 	return m, nil
 }
 
 func (m *wasmtimeMachine) Run() (rewrite.Status, error) {
+	atomic.StoreUint32(m.stop, 0)
 	memory := m.memory.Bytes()
 	lent := C.machine{
 		handle: C.uintptr_t(m.handle),
@@ -134,7 +148,7 @@ func takeTrap(trap *C.wasm_trap_t) error {
 
 func (m *wasmtimeMachine) Stop() {
 	m.stopped.Store(true)
-	C.wasmtime_engine_increment_epoch(wasmtimeEngine())
+	atomic.StoreUint32(m.stop, 1)
 }
 
 func (m *wasmtimeMachine) Close() {
@@ -159,6 +173,3 @@ func tidepoolCall(handle, index C.uintptr_t, args *C.uint64_t) C.int32_t {
 func tidepoolGrow(handle C.uintptr_t, size C.size_t) C.bool {
 	return machineOf(handle).memory.Grow(int(size)) == nil
 }
-
-//export tidepoolStopped
-func tidepoolStopped(handle C.uintptr_t) C.bool { return C.bool(machineOf(handle).stopped.Load()) }

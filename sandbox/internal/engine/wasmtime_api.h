@@ -66,7 +66,6 @@ _Static_assert(WASM_I64 == 1 && WASMTIME_I32 == 0 && WASMTIME_TRAP_CODE_UNREACHA
 
 wasm_config_t *wasm_config_new(void);
 void wasmtime_config_async_stack_size_set(wasm_config_t *, uint64_t);
-void wasmtime_config_epoch_interruption_set(wasm_config_t *, bool);
 void wasmtime_config_host_memory_creator_set(wasm_config_t *, wasmtime_memory_creator_t *);
 void wasmtime_config_max_wasm_stack_set(wasm_config_t *, size_t);
 void wasmtime_config_memory_guard_size_set(wasm_config_t *, uint64_t);
@@ -74,7 +73,6 @@ void wasmtime_config_memory_init_cow_set(wasm_config_t *, bool);
 void wasmtime_config_memory_may_move_set(wasm_config_t *, bool);
 void wasmtime_config_memory_reservation_set(wasm_config_t *, uint64_t);
 wasm_engine_t *wasm_engine_new_with_config(wasm_config_t *);
-void wasmtime_engine_increment_epoch(wasm_engine_t *);
 
 wasm_valtype_t *wasm_valtype_new(uint8_t kind);
 void wasm_valtype_vec_new(wasm_valtype_vec_t *, size_t, wasm_valtype_t *const[]);
@@ -93,11 +91,7 @@ void wasmtime_instance_pre_delete(wasmtime_instance_pre_t *);
 
 wasmtime_store_t *wasmtime_store_new(wasm_engine_t *, void *data, void (*)(void *));
 wasmtime_context_t *wasmtime_store_context(wasmtime_store_t *);
-void wasmtime_store_epoch_deadline_callback(
-    wasmtime_store_t *, wasmtime_error_t *(*)(wasmtime_context_t *, void *env, uint64_t *delta, uint8_t *kind),
-    void *env, void (*)(void *));
 void wasmtime_store_delete(wasmtime_store_t *);
-void wasmtime_context_set_epoch_deadline(wasmtime_context_t *, uint64_t);
 wasmtime_error_t *wasmtime_instance_pre_instantiate(const wasmtime_instance_pre_t *, wasmtime_context_t *,
                                                     wasmtime_instance_t *, wasm_trap_t **);
 bool wasmtime_instance_export_get(wasmtime_context_t *, const wasmtime_instance_t *, const char *name, size_t,

@@ -50,11 +50,18 @@ static wasmtime_error_t *grow_memory(void *env, size_t size) {
   return NULL;
 }
 
+static uint8_t *get_stop_memory(void *env, size_t *size, size_t *capacity) {
+  *size = *capacity = STOP_BYTES;
+  return running->memory + ADDRESS_BYTES + GUARD_BYTES;
+}
+
 static wasmtime_error_t *new_memory(void *env, const wasm_memorytype_t *type, size_t minimum, size_t maximum,
                                     size_t reserved, size_t guard, wasmtime_linear_memory_t *memory) {
-  if (minimum != running->size || reserved > ADDRESS_BYTES || guard > GUARD_BYTES)
+  if (minimum != (running->lent ? STOP_BYTES : running->size) || reserved > ADDRESS_BYTES || guard > GUARD_BYTES)
     return wasmtime_error_new("wasmtime wants another memory than was prepared");
-  *memory = (wasmtime_linear_memory_t){.get_memory = get_memory, .grow_memory = grow_memory};
+  *memory = (wasmtime_linear_memory_t){.get_memory = running->lent ? get_stop_memory : get_memory,
+                                       .grow_memory = grow_memory};
+  running->lent = true;
   return NULL;
 }
 
@@ -63,7 +70,6 @@ wasm_engine_t *tidepool_engine_new(void) {
   size_t stack = stack_bytes();
   wasmtime_config_max_wasm_stack_set(config, stack > 2 * HOST_STACK ? stack - HOST_STACK : stack / 2);
   wasmtime_config_async_stack_size_set(config, WANTED_STACK); // unused, but may not be smaller
-  wasmtime_config_epoch_interruption_set(config, true);
   wasmtime_config_memory_reservation_set(config, ADDRESS_BYTES);
   wasmtime_config_memory_guard_size_set(config, GUARD_BYTES);
   wasmtime_config_memory_may_move_set(config, false);
@@ -96,12 +102,6 @@ wasmtime_error_t *tidepool_define(wasmtime_linker_t *linker, const char *module,
   return error;
 }
 
-// The epoch is the engine's, so a new one reaches every run. Only the stopped ones end.
-static wasmtime_error_t *on_epoch(wasmtime_context_t *context, void *env, uint64_t *delta, uint8_t *kind) {
-  *delta = 1;
-  return tidepoolStopped(running->handle) ? wasmtime_error_new("stopped") : NULL;
-}
-
 // Load has checked that the export is there, and of the right type.
 static wasmtime_extern_t find(wasmtime_context_t *context, const wasmtime_instance_t *instance, const char *name) {
   wasmtime_extern_t item;
@@ -126,8 +126,6 @@ outcome tidepool_run(wasm_engine_t *engine, wasmtime_instance_pre_t *kernel, mac
   running = &m;
   wasmtime_store_t *store = wasmtime_store_new(engine, NULL, NULL);
   wasmtime_context_t *context = wasmtime_store_context(store);
-  wasmtime_store_epoch_deadline_callback(store, on_epoch, NULL, NULL);
-  wasmtime_context_set_epoch_deadline(context, 1);
 
   outcome result = {0};
   wasmtime_instance_t instance;

@@ -1,15 +1,20 @@
 // What wasmtime.go calls. A whole run is one call from Go to C.
 #include "wasmtime_api.h"
 
-// Every 32-bit address, and a guard for the offsets that loads add to it.
+// A machine's addresses: every 32-bit one, a guard for the offsets that loads add,
+// and the page of its stop memory. That comes last because wasmtime takes the
+// 4 GiB after any memory to be that memory's, and aborts if two overlap at a fault.
 #define ADDRESS_BYTES (1ULL << 32)
 #define GUARD_BYTES (32ULL << 20)
+#define STOP_BYTES (64 << 10)
+
 #define MAX_PARAMS 9
 
 typedef struct {
-  uintptr_t handle; // of the Go Machine
-  uint8_t *memory;  // the start of ADDRESS_BYTES + GUARD_BYTES that are reserved
+  uintptr_t handle; // of the Go machine
+  uint8_t *memory;
   size_t size;
+  bool lent; // the kernel's memory has been handed over, so the stop memory is next
 } machine;
 
 typedef struct {

@@ -2,12 +2,16 @@
 
 package engine
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+)
 
 // HasWasmtime reports whether this build includes wasmtime.
 const HasWasmtime = false
 
 // Wasmtime needs cgo.
-func Wasmtime([]byte) (Kernel, error) {
+func Wasmtime(*wasm.Module) (Kernel, error) {
 	return nil, errors.New("this program was built without cgo, so its only engine is wazero")
 }

@@ -134,7 +134,12 @@ func (g guards) rewrite(m *wasm.Module, f *wasm.Function, body wasm.Body, mode N
 			e.clean(cleanings[i])
 		}
 	}
-	return e.finish()
+	f.Code = e.code
+	// A group of locals takes at most four bytes.
+	if size := len(f.Code) + pollBytes(body) + 4*(1+len(f.Locals)); size > wasm.MaxBodyBytes {
+		return fmt.Errorf("has %d bytes in one function once it is guarded, and the limit is %d", size, wasm.MaxBodyBytes)
+	}
+	return nil
 }
 
 // declareExportedFunctions keeps them valid targets of ref.func once their exports are gone.
@@ -196,12 +201,4 @@ func (e *editor) local(t wasm.Type) uint32 {
 		e.f.Locals = append(slices.Clip(e.f.Locals), t)
 	}
 	return index
-}
-
-func (e *editor) finish() error {
-	if len(e.code) > wasm.MaxBodyBytes {
-		return fmt.Errorf("has a function of %d bytes once it is guarded, and the limit is %d", len(e.code), wasm.MaxBodyBytes)
-	}
-	e.f.Code = e.code
-	return nil
 }

@@ -68,9 +68,14 @@ func (m *Module) Encode() []byte {
 	c = appendSection(c, importSection, m.Imports, Code.importedFunction)
 	c = appendSection(c, functionSection, m.Functions, func(c Code, f Function) Code { return c.u32(f.Type) })
 	c = appendSection(c, tableSection, m.Tables, func(c Code, t Table) Code { return c.valueType(t.Type).limits(t.Limits) })
+	var memories []Limits
 	if m.Memory != nil {
-		c = appendSection(c, memorySection, []Limits{*m.Memory}, Code.limits)
+		memories = append(memories, *m.Memory)
 	}
+	if m.HasStopMemory {
+		memories = append(memories, Limits{Min: 1, Max: 1})
+	}
+	c = appendSection(c, memorySection, memories, Code.limits)
 	c = appendSection(c, globalSection, m.Globals, Code.global)
 	c = appendSection(c, exportSection, m.Exports, Code.export)
 	if m.Start != nil {

@@ -79,6 +79,8 @@ type Module struct {
 	Data      []Data
 	// CountsData is set if code may name data segments by their index.
 	CountsData bool
+	// HasStopMemory makes Encode add a second memory, of one page. Decode refuses such a module.
+	HasStopMemory bool
 
 	referable map[uint32]bool // the functions that ref.func may name
 }
