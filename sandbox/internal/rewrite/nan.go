@@ -156,22 +156,32 @@ func makesNaN(info *wasm.Info) bool {
 var (
 	nan32 = []byte{0, 0, 0xc0, 0x7f}
 	nan64 = []byte{0, 0, 0, 0, 0, 0, 0xf8, 0x7f}
-
-	cleaners = map[wasm.Shape]struct {
-		of               wasm.Type
-		nan              wasm.Code
-		isNumber, choose wasm.Op
-	}{
-		wasm.ShapeF32:   {wasm.F32, wasm.Code{}.Op(wasm.F32Const).Bytes(nan32...), wasm.F32Ge, wasm.Select},
-		wasm.ShapeF64:   {wasm.F64, wasm.Code{}.Op(wasm.F64Const).Bytes(nan64...), wasm.F64Ge, wasm.Select},
-		wasm.ShapeF32x4: {wasm.V128, wasm.Code{}.Op(wasm.V128Const).Bytes(bytes.Repeat(nan32, 4)...), wasm.F32x4Eq, wasm.V128Bitselect},
-		wasm.ShapeF64x2: {wasm.V128, wasm.Code{}.Op(wasm.V128Const).Bytes(bytes.Repeat(nan64, 2)...), wasm.F64x2Eq, wasm.V128Bitselect},
-	}
 )
 
-// clean replaces x on top of the stack by: x if it compares with itself, else NaN.
+// clean makes the value on top of the stack canonical, if it is NaN.
 func (e *editor) clean(shape wasm.Shape) {
-	c := cleaners[shape]
-	x := e.local(c.of)
-	e.code = e.code.Op(wasm.LocalTee, x).Bytes(c.nan...).Op(wasm.LocalGet, x).Op(wasm.LocalGet, x).Op(c.isNumber).Op(c.choose)
+	switch shape {
+	case wasm.ShapeF32:
+		e.cleanScalar(e.local(wasm.F32), wasm.F32Ge, wasm.F32Const, nan32)
+	case wasm.ShapeF64:
+		e.cleanScalar(e.local(wasm.F64), wasm.F64Ge, wasm.F64Const, nan64)
+	case wasm.ShapeF32x4:
+		e.cleanVector(wasm.F32x4Eq, bytes.Repeat(nan32, 4))
+	case wasm.ShapeF64x2:
+		e.cleanVector(wasm.F64x2Eq, bytes.Repeat(nan64, 2))
+	}
+}
+
+// cleanScalar branches, which the processor predicts, so that the value's users
+// need not wait for the test. x >= x is one jump on amd64, where x == x is two.
+func (e *editor) cleanScalar(x uint32, atLeast, constant wasm.Op, nan []byte) {
+	c := e.code.Op(wasm.LocalSet, x).Block()
+	c = c.Op(wasm.LocalGet, x).Op(wasm.LocalGet, x).Op(atLeast).Op(wasm.BrIf, 0)
+	e.code = c.Op(constant).Bytes(nan...).Op(wasm.LocalSet, x).Op(wasm.End).Op(wasm.LocalGet, x)
+}
+
+func (e *editor) cleanVector(equal wasm.Op, nans []byte) {
+	x := e.local(wasm.V128)
+	c := e.code.Op(wasm.LocalTee, x).Op(wasm.V128Const).Bytes(nans...)
+	e.code = c.Op(wasm.LocalGet, x).Op(wasm.LocalGet, x).Op(equal).Op(wasm.V128Bitselect)
 }

@@ -24,6 +24,9 @@ func (c Code) Op(op Op, immediates ...uint32) Code {
 	return c
 }
 
+// Block opens a block that has no parameters or results.
+func (c Code) Block() Code { return c.Op(Block, emptyBlock) }
+
 // If opens an if that has no parameters or results.
 func (c Code) If() Code { return c.Op(If, emptyBlock) }
 

@@ -1,0 +1,276 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+func answer(t *testing.T, p *Program, shard uint64) int64 {
+	t.Helper()
+	return int64(binary.LittleEndian.Uint64(output(t, p, shard)))
+}
+
+func TestSelfTest(t *testing.T) {
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		if err := SelfTest(e); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestFailuresAreTheSameOnEveryEngine(t *testing.T) {
+	const memory, integer = "trapped: out-of-bounds memory access", "trapped: integer division by zero, overflow or bad conversion"
+	const table, deep = "trapped: bad indirect call or table access", "passed the limit on the depth of calls"
+	for body, want := range map[string]string{
+		`unreachable`: "trapped: reached unreachable code",
+		`(call $answer (i64.const 1)) (call $exit (i32.const -1))`:               "exited with code 4294967295",
+		`(call $exit (i32.const 0))`:                                             "did not write /out/a",
+		`(drop (i32.load (i32.const 65533)))`:                                    memory,
+		`(drop (i64.load offset=33554424 (i32.const -1)))`:                       memory, // the far end of the guard
+		`(i32.store offset=33554433 (i32.const -1) (i32.const 1))`:               memory, // wasmtime's stop word
+		`(i32.store offset=4294967295 (i32.const -1) (i32.const 1))`:             memory,
+		`(memory.fill (i32.const 1) (i32.const 0) (i32.const 65536))`:            memory,
+		`(call $output (i32.const 65535) (i32.const 2))`:                         memory,
+		`(drop (i32.div_u (i32.const 1) (local.get $shard)))`:                    integer,
+		`(drop (i64.rem_s (i64.const 1) (i64.extend_i32_u (local.get $shard))))`: integer,
+		`(drop (i32.div_s (i32.const 0x80000000) (i32.const -1)))`:               integer,
+		`(drop (i32.trunc_f32_s (f32.const nan)))`:                               integer,
+		`(call_indirect (i32.const 0))`:                                          table,
+		`(call_indirect (i32.const 1))`:                                          table,
+		`(call_indirect (i32.const 2))`:                                          table,
+		`(call $main (i32.const 0))`:                                             deep,
+		`(call_indirect (param i32) (i32.const 0) (i32.const 1))`:                deep,
+		`(drop (memory.grow (i32.const 5000))) unreachable`:                      "trapped: reached unreachable code, after it reached the memory limit of 256 MiB",
+	} {
+		module := wat(t, command(`(memory 1) (table 2 funcref) (elem (i32.const 1) $main) (func $main (param $shard i32) `+body+`)`))
+		for _, e := range Engines() {
+			if got := failure(t, job{module: module}.load(t, e), 0).Reason; got != want {
+				t.Errorf("%s on %s: got %q, want %q", body, e, got, want)
+			}
+		}
+	}
+}
+
+// Each shard looks for what its predecessors left, dirties all it can, and ends in its own way.
+func TestNothingCarriesOver(t *testing.T) {
+	for _, pages := range []int{0, 3, 200, 1500} { // past each threshold of linear.Memory
+		module := wat(t, command(fmt.Sprintf(`(memory 2) (table 1 funcref) (global $g (mut i64) (i64.const 0))
+		(data $d "x") (elem declare func $main)
+		(func $main (param $shard i32) (local $at i32) (local $seen i64)
+			(if (i32.eq (local.get $shard) (i32.const 9)) (then (drop (i32.load (i32.const 0x20000)))))
+			(local.set $seen (i64.extend_i32_u (i32.xor (memory.grow (i32.const %d)) (i32.const 2))))
+			(local.set $at (i32.const 4096))
+			(loop $pages
+				(local.set $seen (i64.or (local.get $seen) (i64.load (local.get $at))))
+				(i64.store (local.get $at) (i64.const -1))
+				(br_if $pages (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 4096))) (i32.shl (memory.size) (i32.const 16)))))
+			(local.set $seen (i64.or (local.get $seen) (global.get $g)))
+			(local.set $seen (i64.or (local.get $seen) (i64.extend_i32_u (i32.sub (table.grow 0 (ref.func $main) (i32.const 1)) (i32.const 1)))))
+			(global.set $g (i64.const -1))
+			(memory.init $d (i32.const 500) (i32.const 0) (i32.const 1))
+			(data.drop $d)
+			(call $answer (local.get $seen))
+			(if (i32.eq (local.get $shard) (i32.const 1)) (then unreachable))
+			(if (i32.eq (local.get $shard) (i32.const 2)) (then (call $exit (i32.const 0)))))`, pages)))
+		onEachEngine(t, func(t *testing.T, e Engine) {
+			p := job{module: module}.load(t, e)
+			for _, shard := range []uint64{0, 0, 1, 2, 9, 0} {
+				if shard == 1 || shard == 9 { // 9 reads where the others grew
+					failure(t, p, shard)
+				} else if got := output(t, p, shard); !bytes.Equal(got, make([]byte, 8)) {
+					t.Errorf("growing by %d pages, shard %d saw %x", pages, shard, got)
+				}
+			}
+		})
+	}
+}
+
+func TestMemoryStopsAtTheLimit(t *testing.T) {
+	// It grows a page at a time, near the limit, and uses the last byte.
+	const fill = `(func $main (param i32)
+		(loop (br_if 0 (i32.ne (memory.grow (i32.const 1000)) (i32.const -1))))
+		(loop (br_if 0 (i32.ne (memory.grow (i32.const 1)) (i32.const -1))))
+		(drop (memory.grow (i32.const -1)))
+		(i32.store8 (i32.sub (i32.shl (memory.size) (i32.const 16)) (i32.const 1)) (i32.const 1))
+		(call $answer (i64.extend_i32_u (memory.size))))`
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		for _, c := range []struct {
+			declared     string
+			limit, pages uint64
+		}{
+			{"1", 1 << 16, 1}, {"1", 256 << 20, 4096}, {"1 7", 256 << 20, 7}, {"1 65536", contract.MaxMemoryBytes, 65535},
+		} {
+			p := job{module: wat(t, command("(memory "+c.declared+")"+fill)), memory: c.limit}.load(t, e)
+			if got := answer(t, p, 0); got != int64(c.pages) {
+				t.Errorf("(memory %s) under a limit of %d grew to %d pages, want %d", c.declared, c.limit, got, c.pages)
+			}
+		}
+		p := job{module: wat(t, command("(memory 17)"+fill)), memory: 1 << 20}.load(t, e)
+		if got, want := failure(t, p, 0).Reason, "needs 1088 KiB of memory to start, and the limit is 1 MiB"; got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	})
+}
+
+func TestTablesStopAtTheLimit(t *testing.T) {
+	module := wat(t, command(`(memory 1) (table 0 funcref) (func $main (param i32)
+		(loop (br_if 0 (i32.ne (table.grow 0 (ref.null func) (i32.const 65536)) (i32.const -1))))
+		(call $answer (i64.extend_i32_u (table.size 0))))`))
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		if got := answer(t, job{module: module}.load(t, e), 0); got != 1<<20 {
+			t.Errorf("the table grew to %d entries", got)
+		}
+	})
+}
+
+// recursion logs a byte at each level, and keeps so many vectors alive across the call.
+func recursion(vectors int) string {
+	var load, store strings.Builder
+	for i := range vectors {
+		fmt.Fprintf(&load, "(local.set %d (v128.load (i32.const %d)))", i+1, 1024+16*i)
+		fmt.Fprintf(&store, "(v128.store (i32.const %d) (local.get %d))", 1040+16*i, i+1)
+	}
+	return command(`(memory 1) (func $main (param i32) (local` + strings.Repeat(" v128", vectors) + `)` + load.String() + `
+		(i32.store (i32.const 512) (i32.add (i32.load (i32.const 512)) (i32.const 1)))
+		(i64.store (i32.const 520) (i64.const 0x400000200))
+		(drop (call $write (i32.const 2) (i32.const 520) (i32.const 1) (i32.const 8)))
+		(call $main (i32.const 0))` + store.String() + `)`)
+}
+
+func TestDepthStopsAtTheSameFrameOnEveryEngine(t *testing.T) {
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		for _, vectors := range []int{0, 20, 1000} {
+			got := failure(t, job{module: wat(t, recursion(vectors))}.load(t, e), 0)
+			// _start costs 6 units, and a frame 4, its parameter, its locals and 4 operands.
+			depth, want := binary.LittleEndian.Uint32(got.Log[len(got.Log)-4:]), uint32((400_000-6)/(9+vectors))
+			if got.Reason != "passed the limit on the depth of calls" || depth != want {
+				t.Errorf("with %d vectors it %s at depth %d, want the limit at %d", vectors, got.Reason, depth, want)
+			}
+		}
+	})
+}
+
+// endless runs for ever in a different way in each shard from 1 to 4, and at once in shard 0.
+var endless = command(`(memory 100)
+	(func $fork (param i32) (if (local.get 0) (then
+		(call $fork (i32.sub (local.get 0) (i32.const 1))) (call $fork (i32.sub (local.get 0) (i32.const 1))))))
+	(func $main (param $shard i32)
+		(block (block (block (block (block (br_table 4 0 1 2 3 (local.get $shard)))
+			(loop (br 0)))
+			(call $fork (i32.const 100)))
+			(loop (drop (call $yield)) (br 0)))
+			(loop (memory.fill (i32.const 0) (i32.const 1) (i32.const 6000000)) (br 0)))
+		(call $answer (i64.const 7)))`)
+
+func TestTimeoutStopsEveryKindOfEndlessKernel(t *testing.T) {
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		p := job{module: wat(t, endless)}.load(t, e)
+		for shard := uint64(1); shard <= 4; shard++ {
+			start := time.Now()
+			_, err := p.Run(t.Context(), shard, RunOptions{Timeout: 30 * time.Millisecond})
+			if elapsed := time.Since(start); !errors.Is(err, ErrTimeout) || elapsed < 30*time.Millisecond {
+				t.Errorf("shard %d: got %v after %v", shard, err, elapsed)
+			}
+			if got := answer(t, p, 0); got != 7 {
+				t.Errorf("the next shard gave %d", got)
+			}
+		}
+	})
+}
+
+// hog fills every slot of p with an endless shard, and returns a function that waits for their errors.
+func hog(ctx context.Context, p *Program, shards int) (wait func() []error) {
+	var group sync.WaitGroup
+	errs := make([]error, shards)
+	for i := range errs {
+		group.Go(func() { _, errs[i] = p.Run(ctx, 1, RunOptions{}) })
+	}
+	for p.slots.free.Load() > int64(len(p.slots.all)-shards) {
+		time.Sleep(time.Millisecond)
+	}
+	return func() []error { group.Wait(); return errs }
+}
+
+func TestCancellingStopsRunningAndWaitingShards(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		p := job{module: wat(t, endless)}.load(t, e)
+		ctx, cancel := context.WithCancel(t.Context())
+		wait := hog(ctx, p, 3*minSlots)
+		runtime.GC() // would hang if a kernel kept Go from stopping the world
+		cancel()
+		for _, err := range wait() {
+			if !errors.Is(err, context.Canceled) {
+				t.Errorf("got %v", err)
+			}
+		}
+		answer(t, p, 0)
+	})
+}
+
+func TestCloseStopsRunsAndRefusesLaterOnes(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		p := job{module: wat(t, endless)}.load(t, e)
+		wait := hog(t.Context(), p, 2*minSlots)
+		p.Close()
+		_, later := p.Run(t.Context(), 0, RunOptions{})
+		for _, err := range append(wait(), later) {
+			if !errors.Is(err, ErrHost) {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
+func TestThousandsOfCallersShareAProgram(t *testing.T) {
+	module := wat(t, script(`(if (i32.eq (local.get $shard) (i32.const 9)) (then (loop (br 0))))
+		(call $answer (i64.extend_i32_u (local.get $shard)))`))
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		p := job{module: module}.load(t, e)
+		var group sync.WaitGroup
+		for i := range uint64(3000) {
+			shard, timeout := i%9, time.Duration(0)
+			if i%500 == 0 { // its time-out must stop no other
+				shard, timeout = 9, time.Millisecond
+			}
+			group.Go(func() {
+				result, err := p.Run(t.Context(), shard, RunOptions{Timeout: timeout})
+				if shard == 9 != errors.Is(err, ErrTimeout) || shard != 9 && (err != nil || result.Outputs[0][0] != byte(shard)) {
+					t.Errorf("shard %d gave %v, %v", shard, result.Outputs, err)
+				}
+			})
+		}
+		group.Wait()
+	})
+}
+
+func TestOnlyProcessorTimeIsCharged(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		elapsed, used time.Duration
+		running       int
+		want          time.Duration
+	}{
+		"a core each":           {10 * ms, 40 * ms, 4, 10 * ms},
+		"four on one core":      {12 * ms, 12 * ms, 4, 3 * ms},
+		"throttled to a tenth":  {100 * ms, 10 * ms, 1, 10 * ms},
+		"asleep for a night":    {8 * time.Hour, 2 * ms, 1, 2 * ms},
+		"paused, and billed":    {time.Hour, time.Hour, 1, maxCharge},
+		"other threads at work": {10 * ms, 300 * ms, 1, 10 * ms},
+	} {
+		if got := share(c.elapsed, c.used, c.running); got != c.want {
+			t.Errorf("%s: charged %v, want %v", name, got, c.want)
+		}
+	}
+}
