@@ -1,0 +1,53 @@
+package sandbox
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"strings"
+	"testing"
+)
+
+var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
+
+// checkTranscript runs a kernel, and compares what it saw with the file.
+func checkTranscript(t *testing.T, module []byte, path string) {
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		got := output(t, job{module: module, input: []byte("high water")}.load(t, e), 7)
+		if *update {
+			_ = os.WriteFile(path, got, 0o644)
+		}
+		if want := readFile(t, path); !bytes.Equal(got, want) {
+			t.Errorf("got\n%s\nwant\n%s", got, want)
+		}
+	})
+}
+
+func TestBitsOfAGoKernel(t *testing.T) {
+	checkTranscript(t, compileGo(t, "./testdata/gokernel"), "testdata/gokernel.txt")
+}
+
+func TestBitsOfACKernel(t *testing.T) {
+	checkTranscript(t, compileC(t, "testdata/ckernel.c"), "testdata/ckernel.txt")
+}
+
+func TestAGoKernelsFailuresAreExplained(t *testing.T) {
+	module := compileGo(t, "./testdata/gokernel")
+	for how, want := range map[string]struct{ reason, log string }{
+		"fail":    {"exited with code 1", "open /in/absent: No such file or directory\n"},
+		"recurse": {"passed the limit on the depth of calls", ""},
+		"hoard":   {"exited with code 2, after it reached the memory limit of 32 MiB", "out of memory"},
+	} {
+		got := failure(t, job{module: module, args: []string{how}, memory: 32 << 20}.load(t, DefaultEngine), 0)
+		if got.Reason != want.reason || !strings.Contains(string(got.Log), want.log) {
+			t.Errorf("%s: got %q with the log %q", how, got.Reason, got.Log)
+		}
+	}
+}
+
+func TestACKernelsLogSurvivesATrap(t *testing.T) {
+	got := failure(t, job{module: compileC(t, "testdata/ckernel.c"), args: []string{"abort"}}.load(t, DefaultEngine), 0)
+	if string(got.Log) != "a line in the log\n" {
+		t.Errorf("got the log %q", got.Log)
+	}
+}
