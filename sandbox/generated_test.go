@@ -15,17 +15,17 @@ var modules = flag.Uint64("modules", 40, "how many modules to generate")
 
 var valueTypes = []wasm.Type{wasm.I32, wasm.I64, wasm.F32, wasm.F64, wasm.V128}
 
-const (
-	functionsPerModule = 25
-	localsPerType      = 3
-	fuel               = 15 // the local that bounds a function's loops; it follows the others
-)
+const functionsPerModule = 25
+
+// The first two locals: the parameter, which only a dispatch loop reads, and a count that bounds the loops.
+const pc, fuel = 0, 1
 
 // A generator writes random functions in which loaded NaNs, constant NaNs and
 // computed NaNs meet in locals, branches, loops, calls and vector lanes.
 type generator struct {
 	*rand.Rand
 	*builder
+	perType  int // locals; with many, the engine runs out of registers
 	code     wasm.Code
 	labels   []label
 	makers   map[wasm.Type][]wasm.Op
@@ -40,7 +40,7 @@ type label struct {
 
 func generate(t testing.TB, seed uint64) []byte {
 	g := generator{
-		Rand: rand.New(rand.NewPCG(seed, 0)), builder: newBuilder(t),
+		Rand: rand.New(rand.NewPCG(seed, 0)), builder: newBuilder(t), perType: []int{2, 3, 24}[seed%3],
 		makers: map[wasm.Type][]wasm.Op{}, identity: map[wasm.Type]uint32{}, global: map[wasm.Type]uint32{},
 	}
 	for _, op := range computations() {
@@ -50,22 +50,76 @@ func generate(t testing.TB, seed uint64) []byte {
 		}
 		g.makers[info.Results[0]] = append(g.makers[info.Results[0]], slices.Repeat([]wasm.Op{op}, weight)...)
 	}
-	var locals []wasm.Type
+	locals := []wasm.Type{wasm.I32}
 	for _, t := range valueTypes {
-		locals = append(locals, slices.Repeat([]wasm.Type{t}, localsPerType)...)
+		locals = append(locals, slices.Repeat([]wasm.Type{t}, g.perType)...)
 		same := wasm.Signature{Params: []wasm.Type{t}, Results: []wasm.Type{t}}
 		g.identity[t] = g.AddFunction(same, nil, wasm.Code{}.Op(wasm.LocalGet, 0).Op(wasm.End))
 		g.global[t] = uint32(len(g.Globals))
 		g.Globals = append(g.Globals, wasm.Global{Type: t, Mutable: true, Init: wasm.Instruction{Raw: g.constant(t)}})
 	}
 	for range functionsPerModule {
-		g.code, g.labels = wasm.Code{}.I32(12).Op(wasm.LocalSet, fuel), nil
-		for range 12 {
-			g.statement(4)
+		entries := g.body(locals)
+		function := g.AddFunction(wasm.Signature{Params: []wasm.Type{wasm.I32}}, locals, g.code.Op(wasm.End))
+		for entry := range entries {
+			g.calls = g.calls.I32(int32(entry-1)).Op(wasm.Call, function)
 		}
-		g.add(append(slices.Clip(locals), wasm.I32), g.code)
 	}
 	return g.finish()
+}
+
+// body returns how many values of the parameter are worth trying.
+func (g *generator) body(locals []wasm.Type) (entries int) {
+	g.code, g.labels, entries = wasm.Code{}.I32(12).Op(wasm.LocalSet, fuel), nil, 1
+	crowded := g.perType > 3 && g.IntN(2) == 0
+	for i := 1; crowded && i < len(locals); i++ {
+		g.code = g.code.I32(int32(g.operand())).Op(loads[locals[i]], 0, operandsAt).Op(wasm.LocalSet, uint32(fuel+i))
+	}
+	if g.IntN(3) == 0 {
+		entries = g.dispatchLoop()
+	}
+	for range 12 / entries {
+		g.statement(4)
+	}
+	for i := 1; i < len(locals); i++ {
+		if crowded || entries > 1 && g.IntN(2) == 0 {
+			g.code = advance(g.code.Op(wasm.GlobalGet, cursor).Op(wasm.LocalGet, uint32(fuel+i)).Op(stores[locals[i]], 0, 0))
+		}
+	}
+	return entries
+}
+
+// dispatchLoop writes control flow as Go's compiler does, with jumps that make any graph.
+func (g *generator) dispatchLoop() (entries int) {
+	steps := 1 + g.Uint32N(14)
+	var table []uint32
+	g.code = g.code.Block().Loop()
+	for step := range steps {
+		g.code, table = g.code.Block(), append(table, slices.Repeat([]uint32{step}, 1+g.IntN(2))...)
+	}
+	g.code = g.code.Op(wasm.LocalGet, pc).Op(wasm.BrTable, append([]uint32{uint32(len(table) - 1)}, table...)...).Op(wasm.End)
+	for step := range steps {
+		toLoop := steps - 1 - step
+		for range 1 + g.IntN(2) {
+			g.statement(1)
+			switch to := g.IntN(len(table) + 1); {
+			case g.IntN(12) == 0:
+				g.condition()
+				g.op(wasm.BrIf, toLoop+1)
+			case to < len(table) && table[to] <= step:
+				g.hasFuel()
+				g.code = g.code.If().I32(int32(to)).Op(wasm.LocalSet, pc).Op(wasm.Br, toLoop+1).Op(wasm.End)
+			case toLoop > 0 && g.IntN(6) == 0:
+				g.code = g.code.I32(int32(to)).Op(wasm.LocalSet, pc).Op(wasm.Br, toLoop)
+			case toLoop > 0 && g.IntN(2) == 0:
+				g.condition()
+				g.code = g.code.If().I32(int32(to)).Op(wasm.LocalSet, pc).Op(wasm.Br, toLoop+1).Op(wasm.End)
+			}
+		}
+		g.op(wasm.End)
+	}
+	g.op(wasm.End)
+	return len(table) + 2
 }
 
 func (g *generator) op(op wasm.Op, immediates ...uint32) { g.code = g.code.Op(op, immediates...) }
@@ -73,7 +127,7 @@ func (g *generator) op(op wasm.Op, immediates ...uint32) { g.code = g.code.Op(op
 func (g *generator) anyType() wasm.Type { return valueTypes[max(g.IntN(5), g.IntN(5))] }
 
 func (g *generator) local(t wasm.Type) uint32 {
-	return uint32(slices.Index(valueTypes, t)*localsPerType + g.IntN(localsPerType))
+	return uint32(fuel + 1 + slices.Index(valueTypes, t)*g.perType + g.IntN(g.perType))
 }
 
 func (g *generator) operand() int { return 8 * g.IntN(len(operands)/8-1) }
@@ -234,6 +288,26 @@ func (g *generator) branch(depth int) {
 	if g.op(wasm.BrIf, first); target.carries != 0 {
 		g.op(wasm.LocalSet, g.local(target.carries))
 	}
+}
+
+// Each of these once gave a wrong answer on wazero.
+func TestBitsOfWhatWazeroMiscompiles(t *testing.T) {
+	module := wat(t, command(`(memory 1) (data (i32.const 1024) "\07")
+		(func $same (param f64) (result f64) (local.get 0))
+		(func $main (param $zero i32) (local v128 v128 f64)
+			(i32.const 2048)
+			(if (result v128) (local.get $zero)
+				(then (local.get 1))
+				(else (select (local.get 2) (v128.load (i32.const 1024)) (local.get $zero))))
+			v128.store
+			(local.set 3 (call $same (local.get 3)))
+			(v128.store (i32.const 3000) (local.get 1))
+			(call $output (i32.const 2048) (i32.const 8)))`))
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		if got := answer(t, job{module: module}.load(t, e), 0); got != 7 {
+			t.Errorf("got %#x", got)
+		}
+	})
 }
 
 // Cleaning every result is plainly right, so it is the oracle that needs no wasmtime.

@@ -14,5 +14,6 @@ func newBenchCommand() *cobra.Command {
 	}
 	cmd.AddCommand(newScenarioCommand(bench.Quick(), "Measure the stretch of 100,000 shards on 2,000 agents, cold and warm"))
 	cmd.AddCommand(newScenarioCommand(bench.Full(), "Measure the stretch of 2,000,000 shards on 40,000 agents, cold and warm"))
+	cmd.AddCommand(newBenchSandboxCommand())
 	return cmd
 }

@@ -13,11 +13,11 @@ import (
 )
 
 // plainWasmtime runs the kernel as submitted, with wasmtime's defaults and its own WASI.
-func plainWasmtime(nanMode bool) func(Workload, string) (runner, func(), error) {
-	return func(w Workload, dir string) (runner, func(), error) {
+func plainWasmtime(nanMode bool) func(workload, string) (runner, func(), error) {
+	return func(w workload, dir string) (runner, func(), error) {
 		config := wasmtime.NewConfig()
 		config.SetCraneliftNanCanonicalization(nanMode)
-		p := plain{Workload: w, engine: wasmtime.NewEngineWithConfig(config), dir: dir}
+		p := plain{workload: w, engine: wasmtime.NewEngineWithConfig(config), dir: dir}
 		p.linker = wasmtime.NewLinker(p.engine)
 		var err error
 		p.module, err = wasmtime.NewModule(p.engine, w.Submitted)
@@ -30,7 +30,7 @@ func plainWasmtime(nanMode bool) func(Workload, string) (runner, func(), error) 
 }
 
 type plain struct {
-	Workload
+	workload
 	engine *wasmtime.Engine
 	linker *wasmtime.Linker
 	module *wasmtime.Module

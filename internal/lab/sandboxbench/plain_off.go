@@ -2,6 +2,6 @@
 
 package sandboxbench
 
-func plainWasmtime(bool) func(Workload, string) (runner, func(), error) {
-	return func(Workload, string) (runner, func(), error) { return nil, nil, errUnavailable }
+func plainWasmtime(bool) func(workload, string) (runner, func(), error) {
+	return func(workload, string) (runner, func(), error) { return nil, nil, errUnavailable }
 }

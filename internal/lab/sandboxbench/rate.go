@@ -2,26 +2,13 @@ package sandboxbench
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
-
-// ShortWorkloads returns shards that are all overhead, and one of about 5 ms.
-func ShortWorkloads() ([]Workload, error) {
-	var all []Workload
-	for _, job := range []kernels.Job{{Shards: contract.MaxShards, Sums: 1}, {Shards: contract.MaxShards, Sums: kernels.MainRun, Top: true}} {
-		all = append(all, Workload{Name: fmt.Sprintf("sums %d", job.Sums), Admitted: kernels.Admitted(), Contract: job.Contract()})
-	}
-	loop, err := workload("loop", "1000")
-	return append(all, loop), err
-}
 
 // Rate is how fast one program runs shards for so many callers.
 type Rate struct {
@@ -29,8 +16,8 @@ type Rate struct {
 	ShardsPerSecond float64 `json:"shards_per_second"`
 }
 
-// Rates runs shards of w on the default engine, for a while with each number of callers.
-func Rates(ctx context.Context, w Workload, callers []int, while time.Duration) ([]Rate, error) {
+// measureRates runs shards of w on the default engine, for a while with each number of callers.
+func measureRates(ctx context.Context, w workload, callers []int, while time.Duration) ([]Rate, error) {
 	p, err := sandbox.Load(sandbox.DefaultEngine, w.Contract, w.Admitted, w.Inputs)
 	if err != nil {
 		return nil, err

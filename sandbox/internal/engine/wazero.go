@@ -24,7 +24,7 @@ type wazeroKernel struct {
 
 // Wazero compiles an admitted module, which it changes, in pure Go.
 func Wazero(m *wasm.Module) (Kernel, error) {
-	if err := rewrite.ForWazero(m, runtime.GOARCH == "arm64"); err != nil {
+	if err := rewrite.ForWazero(m, runtime.GOARCH); err != nil {
 		return nil, err
 	}
 	ctx := experimental.WithCompilationWorkers(context.Background(), runtime.GOMAXPROCS(0))

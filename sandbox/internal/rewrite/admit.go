@@ -61,7 +61,7 @@ func Admit(m *wasm.Module, mode NaNMode) error {
 	g := addGuards(m)
 	var takesReferences, namesData bool
 	for i := range original.Functions {
-		body, err := original.Check(&original.Functions[i])
+		body, err := checkAndStraighten(&original, &original.Functions[i])
 		if err == nil {
 			err = g.rewrite(m, &m.Functions[i], body, mode)
 		}
@@ -108,6 +108,17 @@ func entryPoint(m *wasm.Module) (uint32, error) {
 		}
 	}
 	return 0, errors.New("is not a WASI command: it exports no function _start without parameters and results")
+}
+
+func checkAndStraighten(m *wasm.Module, f *wasm.Function) (wasm.Body, error) {
+	body, err := m.Check(f)
+	if err != nil {
+		return body, err
+	}
+	if code := straighten(m, f, body); code != nil {
+		return m.Check(&wasm.Function{Type: f.Type, Locals: f.Locals, Code: code})
+	}
+	return body, nil
 }
 
 func uses(body wasm.Body, ops ...wasm.Op) bool {
@@ -178,27 +189,4 @@ func joinData(m *wasm.Module) {
 		end = segment.Offset + uint32(len(segment.Bytes))
 	}
 	m.Data = joined
-}
-
-// An editor builds the new body of a function.
-type editor struct {
-	f      *wasm.Function
-	params int
-	code   wasm.Code
-	added  map[wasm.Type]uint32
-}
-
-func newEditor(m *wasm.Module, f *wasm.Function) *editor {
-	return &editor{f: f, params: len(m.Types[f.Type].Params), added: map[wasm.Type]uint32{}}
-}
-
-// local returns the editor's own local of type t, which it adds on first use.
-func (e *editor) local(t wasm.Type) uint32 {
-	index, ok := e.added[t]
-	if !ok {
-		index = uint32(e.params + len(e.f.Locals))
-		e.added[t] = index
-		e.f.Locals = append(slices.Clip(e.f.Locals), t)
-	}
-	return index
 }

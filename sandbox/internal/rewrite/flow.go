@@ -48,7 +48,7 @@ func trace(m *wasm.Module, f *wasm.Function, body wasm.Body) (g *graph, ok bool)
 	signature := m.Types[f.Type]
 	for i, local := range m.LocalsOf(f) {
 		t.slots = append(t.slots, -1)
-		if local == wasm.F32 || local == wasm.F64 || local == wasm.V128 {
+		if local.HoldsFloats() {
 			t.slots[i] = len(t.locals)
 			t.locals = append(t.locals, neverNaN)
 			if i < len(signature.Params) {

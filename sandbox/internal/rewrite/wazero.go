@@ -19,13 +19,14 @@ const (
 // collector, and with it the whole process. wazero's own cure leaves the machine
 // code on every turn of every loop. Ours counts down, and leaves only at zero.
 //
-// With isolateRemainders, each integer remainder moves into a function of its
-// own, because wazero 1.12 miscompiles some of them in place on arm64.
-func ForWazero(m *wasm.Module, isolateRemainders bool) error {
+// It also steps around two faults in the compiler of wazero 1.12. On arm64 an
+// integer remainder may be wrong, unless it has a function to itself. On amd64 a
+// select of floats or vectors may read a stale register, so it becomes an if.
+func ForWazero(m *wasm.Module, goarch string) error {
 	functions := len(m.Functions)
 	p := addPacer(m)
 	remainders := map[wasm.Op]uint32{}
-	if isolateRemainders {
+	if goarch == "arm64" {
 		remainders = addRemainders(m)
 	}
 	for i := range functions {
@@ -38,9 +39,12 @@ func ForWazero(m *wasm.Module, isolateRemainders bool) error {
 			e.code = p.step(e.code)
 		}
 		for _, in := range body.Instructions {
-			if helper, ok := remainders[in.Op]; ok {
+			switch helper, isRemainder := remainders[in.Op]; {
+			case isRemainder:
 				e.code = e.code.Op(wasm.Call, helper)
-			} else {
+			case goarch == "amd64" && (in.Op == wasm.Select || in.Op == wasm.SelectTyped) && wasm.Type(in.A).HoldsFloats():
+				e.selectByBranch(wasm.Type(in.A))
+			default:
 				p.emit(e, in)
 			}
 		}
@@ -83,6 +87,13 @@ func (p pacer) emit(e *editor, in wasm.Instruction) {
 func (p pacer) step(c wasm.Code) wasm.Code {
 	c = c.Op(wasm.GlobalGet, p.left).I32(1).Op(wasm.I32Sub).Op(wasm.GlobalSet, p.left)
 	return c.Op(wasm.GlobalGet, p.left).I32(0).Op(wasm.I32LtS).If().Op(wasm.Call, p.visit).Op(wasm.End)
+}
+
+func (e *editor) selectByBranch(t wasm.Type) {
+	condition, first, second := e.local(wasm.I32), e.local(t), e.nthLocal(t, 1)
+	c := e.code.Op(wasm.LocalSet, condition).Op(wasm.LocalSet, second).Op(wasm.LocalSet, first)
+	c = c.Op(wasm.LocalGet, condition).Op(wasm.If, uint32(t))
+	e.code = c.Op(wasm.LocalGet, first).Op(wasm.Else).Op(wasm.LocalGet, second).Op(wasm.End)
 }
 
 func addRemainders(m *wasm.Module) map[wasm.Op]uint32 {

@@ -27,6 +27,9 @@ func (c Code) Op(op Op, immediates ...uint32) Code {
 // Block opens a block that has no parameters or results.
 func (c Code) Block() Code { return c.Op(Block, emptyBlock) }
 
+// Loop opens a loop that has no parameters or results.
+func (c Code) Loop() Code { return c.Op(Loop, emptyBlock) }
+
 // If opens an if that has no parameters or results.
 func (c Code) If() Code { return c.Op(If, emptyBlock) }
 

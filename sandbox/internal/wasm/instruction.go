@@ -29,11 +29,20 @@ func (in Instruction) Targets() []uint32 {
 	if in.Op != BrTable {
 		return []uint32{in.A}
 	}
-	r := reader{in.Raw[1:]}
-	targets := append(list(&r, maxBranchTargets, "", r.u32), r.u32())
+	targets := in.Table()
 	slices.Sort(targets)
 	return slices.Compact(targets)
 }
+
+// Table returns the labels of a br_table in order, and last its default.
+func (in Instruction) Table() []uint32 {
+	r := reader{in.Raw[1:]}
+	labels := list(&r, maxBranchTargets, "", r.u32)
+	return append(labels, r.u32())
+}
+
+// IsPlainBlock reports whether a block, loop or if has no parameters or results.
+func (in Instruction) IsPlainBlock() bool { return in.A == emptyBlock }
 
 // BlockSignature returns the type of a block, loop or if.
 func (m *Module) BlockSignature(in Instruction) Signature {

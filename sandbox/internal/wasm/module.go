@@ -55,6 +55,9 @@ var typeNames = map[Type]string{
 
 func (t Type) String() string { return typeNames[t] }
 
+// HoldsFloats reports whether a value of this type can be or contain a NaN.
+func (t Type) HoldsFloats() bool { return t == F32 || t == F64 || t == V128 }
+
 func (t Type) isReference() bool { return t == FuncRef || t == ExternRef }
 
 // Signature is the type of a function or a block.

@@ -6,6 +6,7 @@ import "slices"
 type Body struct {
 	// Instructions leaves out what follows a branch, return or unreachable in
 	// its block. Such code never runs, and its typing is where engines differ.
+	// Every select has its type in A.
 	Instructions []Instruction
 	// MaxOperands is the greatest height of the operand stack.
 	MaxOperands int
@@ -17,13 +18,17 @@ func (m *Module) Check(f *Function) (body Body, err error) {
 	v := validator{m: m, locals: m.LocalsOf(f)}
 	v.frames = []frame{{op: Block, Signature: Signature{Results: m.Types[f.Type].Results}}}
 	r := reader{f.Code}
+	body.Instructions = make([]Instruction, 0, len(f.Code)/2) // about how many there are
 	for len(v.frames) > 0 {
 		in := r.instruction()
 		closes := in.Op == Else || in.Op == End
-		if top := v.top(); !top.inDeadCode && (!top.unreachable || closes) {
+		live := !v.top().inDeadCode && (!v.top().unreachable || closes)
+		if v.step(in); in.Op == Select {
+			in.A = uint32(v.stack[len(v.stack)-1])
+		}
+		if live {
 			body.Instructions = append(body.Instructions, in)
 		}
-		v.step(in)
 		body.MaxOperands = max(body.MaxOperands, len(v.stack))
 		checkLimit(uint64(body.MaxOperands), maxOperands, "operands on one function's stack")
 	}

@@ -1,11 +1,8 @@
-// Package sandboxbench times the sandbox against plain wasmtime and native code,
-// and measures what a shard costs before its kernel does any work.
 package sandboxbench
 
 import (
 	"bytes"
 	"context"
-	_ "embed"
 	"errors"
 	"fmt"
 	"os"
@@ -15,50 +12,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
-
-//go:generate clang-19 --target=wasm32-wasi -O2 -Wl,--strip-all -o workloads.wasm src/workloads.c
-
-var (
-	//go:embed workloads.wasm
-	workloadsKernel []byte
-	//go:embed src/workloads.c
-	workloadsSource []byte
-)
-
-// Workload is a kernel, of which shard 0 is timed.
-type Workload struct {
-	Name                string
-	Submitted, Admitted []byte
-	Contract            *contract.Contract
-	Inputs              map[string][]byte
-
-	source []byte // in C, if it can also run natively
-}
-
-// Workloads returns the built-in workloads. Each takes about 0.2 s.
-func Workloads() ([]Workload, error) {
-	var all []Workload
-	for _, args := range [][]string{{"solver", "600"}, {"loop", "40000"}, {"calls", "25"}} {
-		w, err := workload(args...)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, w)
-	}
-	return all, nil
-}
-
-func workload(args ...string) (Workload, error) {
-	admitted, err := sandbox.Admit(workloadsKernel)
-	c := &contract.Contract{
-		Kernel: contract.HashOf(admitted), Args: args, Seed: "1", Shards: 1, MemoryBytes: contract.DefaultMemoryBytes,
-		Outputs: []contract.Output{{Name: "result", Type: contract.F64, Length: 1, Reduce: contract.Sum}},
-	}
-	return Workload{Name: args[0], Submitted: workloadsKernel, Admitted: admitted, Contract: c, source: workloadsSource}, err
-}
 
 // Timing is one way's times for a workload, in milliseconds.
 type Timing struct {
@@ -74,23 +29,25 @@ type runner func(context.Context) ([][]byte, error)
 // A way prepares a workload in an empty folder.
 type way struct {
 	name    string
-	prepare func(w Workload, dir string) (run runner, done func(), err error)
+	prepare func(w workload, dir string) (run runner, done func(), err error)
 }
 
 // errUnavailable leaves a way out of the comparison.
 var errUnavailable = errors.New("this way is not available")
 
+const plainWay = "plain wasmtime"
+
 func ways() []way {
-	all := []way{{"native", native}, {"plain wasmtime", plainWasmtime(false)}, {"wasmtime's NaN mode", plainWasmtime(true)}}
+	all := []way{{"native", native}, {plainWay, plainWasmtime(false)}, {"wasmtime's NaN mode", plainWasmtime(true)}}
 	for _, engine := range sandbox.Engines() {
 		all = append(all, way{"sandbox on " + string(engine), sandboxed(engine)})
 	}
 	return all
 }
 
-// Compare times w in each available way in turn, rounds times over, and checks
+// compare times w in each available way in turn, rounds times over, and checks
 // that all give the same outputs. Compiling is not timed.
-func Compare(ctx context.Context, w Workload, rounds int) ([]Timing, error) {
+func compare(ctx context.Context, w workload, rounds int) ([]Timing, error) {
 	dir, err := os.MkdirTemp("", "tidelab-sandbox-")
 	if err != nil {
 		return nil, err
@@ -133,8 +90,8 @@ func Compare(ctx context.Context, w Workload, rounds int) ([]Timing, error) {
 	return timings, nil
 }
 
-func sandboxed(engine sandbox.Engine) func(Workload, string) (runner, func(), error) {
-	return func(w Workload, _ string) (runner, func(), error) {
+func sandboxed(engine sandbox.Engine) func(workload, string) (runner, func(), error) {
+	return func(w workload, _ string) (runner, func(), error) {
 		p, err := sandbox.Load(engine, w.Contract, w.Admitted, w.Inputs)
 		if err != nil {
 			return nil, nil, err
@@ -147,7 +104,7 @@ func sandboxed(engine sandbox.Engine) func(Workload, string) (runner, func(), er
 }
 
 // native builds the workload with the machine's C compiler, and starts a process for each run.
-func native(w Workload, dir string) (runner, func(), error) {
+func native(w workload, dir string) (runner, func(), error) {
 	if _, err := exec.LookPath("cc"); err != nil || w.source == nil {
 		return nil, nil, errUnavailable
 	}
