@@ -12,7 +12,6 @@ package kernel
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -83,10 +82,18 @@ func write(name string, data []byte) {
 	}
 }
 
-func seedFrom(variable string) [32]byte {
-	seed, err := hex.DecodeString(os.Getenv(variable))
-	if err != nil || len(seed) != 32 {
+// seedFrom does without encoding/hex, which would link fmt into every kernel.
+func seedFrom(variable string) (seed [32]byte) {
+	text := os.Getenv(variable)
+	if len(text) != 2*len(seed) {
 		Fail(variable + " is not set: start this kernel with `tidepool run`")
 	}
-	return [32]byte(seed)
+	for i := range seed {
+		b, err := strconv.ParseUint(text[2*i:2*i+2], 16, 8)
+		if err != nil {
+			Fail(variable + " is not hexadecimal")
+		}
+		seed[i] = byte(b)
+	}
+	return seed
 }
