@@ -20,6 +20,8 @@ type Pool struct {
 	// Key is the public key that signs exports and receipts, in hex.
 	Key          string        `json:"key"`
 	Coordinators []Coordinator `json:"coordinators"`
+	// RevokedGateways can no longer reach the coordinators.
+	RevokedGateways []string `json:"revoked_gateways,omitempty"`
 	// Jobs counts all analysts' jobs.
 	Jobs map[State]int `json:"jobs"`
 }

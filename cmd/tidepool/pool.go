@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -37,6 +38,10 @@ func newPoolCommand() *cobra.Command {
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				return show(cmd, writePool)(pool.Drain(cmd.Context(), args[0]))
 			}),
+		poolCommand("revoke-gateway NAME", "Shut a gateway out for good, as when its key is stolen", "tidepool pool revoke-gateway g2",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				return show(cmd, writePool)(pool.RevokeGateway(cmd.Context(), args[0]))
+			}),
 		poolCommand("heartbeat INTERVAL", "Set how often agents show that they are alive", "tidepool pool heartbeat 10s",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				every, err := time.ParseDuration(args[0])
@@ -57,6 +62,7 @@ func writePool(w io.Writer, pool client.Pool) {
 	writeField(w, "key", pool.Key)
 	writeField(w, "epoch", fmt.Sprint(pool.Epoch))
 	writeField(w, "heartbeat", fmt.Sprintf("%gs", pool.HeartbeatSeconds))
+	writeField(w, "revoked", strings.Join(pool.RevokedGateways, ", "))
 	writeField(w, "jobs", tally(pool.Jobs))
 	fmt.Fprintln(w)
 	writeRows(w, "COORDINATOR ADDRESS ROLE REACHABLE", pool.Coordinators, func(c client.Coordinator) []any {

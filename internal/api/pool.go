@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -34,6 +35,7 @@ func (s *server) readPool() (client.Pool, error) {
 	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (client.Pool, error) {
 		record := l.Pool()
 		view.Epoch, view.Halted = record.Epoch, record.Halted
+		view.RevokedGateways = slices.Clone(record.RevokedGateways)
 		view.HeartbeatSeconds = cmp.Or(float64(record.HeartbeatMs)/1000, coordinator.DefaultHeartbeat.Seconds())
 		for _, j := range l.Jobs() {
 			if j.State != schema.State_STATE_DELETED {

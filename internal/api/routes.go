@@ -60,6 +60,7 @@ var routes = []route{
 	{http.MethodPost, "/coordinators", operators, (*server).addCoordinator},
 	{http.MethodDelete, "/coordinators/{name}", operators, (*server).removeCoordinator},
 	{http.MethodPost, "/coordinators/{name}/drain", operators, (*server).drainCoordinator},
+	{http.MethodDelete, "/gateways/{name}", operators, (*server).revokeGateway},
 	{http.MethodGet, "/backup", operators, (*server).getBackup},
 	{http.MethodGet, "/diagnosis", operators | page, (*server).getDiagnosis},
 	{http.MethodGet, "/audit", operators, (*server).getAuditLog},

@@ -12,13 +12,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strconv"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 const (
@@ -27,9 +27,6 @@ const (
 	// fileFormat is the version of a Config and of a Plan on disk.
 	fileFormat = 1
 )
-
-// Names appear in certificates, paths, metrics and logs.
-var validName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
 
 // Config is one host's settings. It has a coordinator, a gateway or both.
 type Config struct {
@@ -101,14 +98,7 @@ func (c *Config) validate() error {
 			return err
 		}
 	}
-	return checkName(c.Name)
-}
-
-func checkName(name string) error {
-	if !validName.MatchString(name) {
-		return fmt.Errorf("the name %.80q is not 1 to 63 lower-case letters, digits and dashes", name)
-	}
-	return nil
+	return pki.CheckName(c.Name)
 }
 
 func splitAddress(address string) (host string, port uint16, err error) {

@@ -18,6 +18,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
+// revocationPoll is how long a revoked gateway may keep its link.
+const revocationPoll = time.Second
+
 func (s *server) startCoordinator() error {
 	authority, err := pki.LoadAuthority(s.config.dir)
 	if err != nil {
@@ -68,13 +71,13 @@ func votes(status replica.Status) error {
 
 // coordinatorRoutes gives each path to the one role that needs it.
 func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, public http.Handler) http.Handler {
-	link := pki.Only(pki.Gateway, c.LinkHandler())
+	link := pki.Only(pki.Gateway, untilRevoked(c, c.LinkHandler()))
 	nodes := http.NewServeMux()
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
 	nodes.Handle(wire.LinkPath, link)
 	nodes.Handle(wire.LinkBlobPath, link)
-	nodes.Handle("POST "+renewPath, renewalHandler(authority))
-	public = pki.Only(pki.Gateway, public)
+	nodes.Handle("POST "+renewPath, renewalHandler(c, authority))
+	public = pki.Only(pki.Gateway, untilRevoked(c, public))
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(gateway.PublicHeader) != "" {
@@ -82,6 +85,29 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 		} else {
 			nodes.ServeHTTP(w, r)
 		}
+	})
+}
+
+// untilRevoked refuses a revoked gateway, and ends what it has under way, such as its link.
+func untilRevoked(c *coordinator.Coordinator, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name := pki.PeerOf(r).Name
+		if c.GatewayRevoked(name) {
+			// To an analyst this is one more gateway that cannot help, and so a reason to try the next.
+			http.Error(w, "gateway "+name+" is revoked", http.StatusServiceUnavailable)
+			return
+		}
+		ctx, end := context.WithCancel(r.Context())
+		defer end()
+		go func() {
+			defer end()
+			for sleep(ctx, revocationPoll) {
+				if c.GatewayRevoked(name) {
+					return
+				}
+			}
+		}()
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 

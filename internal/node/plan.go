@@ -51,7 +51,7 @@ func ParseHost(text string) (Host, error) {
 
 func (h Host) validate() error {
 	_, _, err := splitAddress(h.Address)
-	return cmp.Or(checkName(h.Name), err)
+	return cmp.Or(pki.CheckName(h.Name), err)
 }
 
 // listen stays on loopback unless the address asks for more. It then takes

@@ -11,7 +11,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/pool"
 )
 
 const (
@@ -52,9 +54,7 @@ func (s *server) keepRenewed(identity *pki.Identity, renew func(context.Context)
 					complained = time.Now()
 				}
 			}
-			select {
-			case <-time.After(renewPoll):
-			case <-s.ctx.Done():
+			if !sleep(s.ctx, renewPoll) {
 				return nil
 			}
 		}
@@ -63,11 +63,16 @@ func (s *server) keepRenewed(identity *pki.Identity, renew func(context.Context)
 
 // renewalHandler gives a gateway a new certificate, even for an expired one: a
 // gateway that was switched off for long comes back by itself. A stolen key is
-// stopped by revoking it, which the caller checks.
-func renewalHandler(authority *pki.Authority) http.Handler {
+// stopped by revoking it, so only a leader that is sure of its ledger renews.
+func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if pki.PeerOf(r).Role != pki.Gateway {
-			http.Error(w, "only gateways renew their certificates here", http.StatusForbidden)
+		notLeading := c.Read(r.Context(), func(*pool.Ledger, *pool.Dispatcher) error { return nil })
+		if peer := pki.PeerOf(r); peer.Role != pki.Gateway || c.GatewayRevoked(peer.Name) {
+			http.Error(w, peer.Name+" is revoked, or is not a gateway", http.StatusForbidden)
+			return
+		}
+		if notLeading != nil {
+			http.Error(w, notLeading.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		leaf, err := authority.Renew(r.TLS.PeerCertificates[0], time.Now())

@@ -6,9 +6,21 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
+	"regexp"
 	"sync/atomic"
 	"time"
 )
+
+// Names appear in certificates, paths, metrics and logs.
+var validName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+
+// CheckName reports whether a node may have the name.
+func CheckName(name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("the name %.80q is not 1 to 63 lower-case letters, digits and dashes", name)
+	}
+	return nil
+}
 
 // An Identity is a node's key and its current certificate. The TLS
 // configurations that it returns follow each renewal.

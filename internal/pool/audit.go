@@ -42,6 +42,8 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return fmt.Sprintf("raised the epoch to %d", l.pool.Epoch)
 	case *schema.Command_Halt:
 		return "halted the pool: " + op.Halt
+	case *schema.Command_RevokeGateway:
+		return "revoked gateway " + op.RevokeGateway
 	case *schema.Command_HeartbeatMs:
 		return fmt.Sprintf("set the heartbeat to %d ms", op.HeartbeatMs)
 	case *schema.Command_Note:

@@ -129,6 +129,10 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		return l.raiseEpoch(op.NewEpoch)
 	case *schema.Command_Halt:
 		l.pool.Halted = op.Halt
+	case *schema.Command_RevokeGateway:
+		if !slices.Contains(l.pool.RevokedGateways, op.RevokeGateway) {
+			l.pool.RevokedGateways = append(l.pool.RevokedGateways, op.RevokeGateway)
+		}
 	case *schema.Command_HeartbeatMs:
 		l.pool.HeartbeatMs = op.HeartbeatMs
 	case *schema.Command_PutAccount:

@@ -53,6 +53,7 @@ type Command struct {
 	//	*Command_HeartbeatMs
 	//	*Command_Sweep
 	//	*Command_Note
+	//	*Command_RevokeGateway
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -307,6 +308,15 @@ func (x *Command) GetNote() string {
 	return ""
 }
 
+func (x *Command) GetRevokeGateway() string {
+	if x != nil {
+		if x, ok := x.Op.(*Command_RevokeGateway); ok {
+			return x.RevokeGateway
+		}
+	}
+	return ""
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -406,6 +416,11 @@ type Command_Note struct {
 	Note string `protobuf:"bytes,36,opt,name=note,proto3,oneof"`
 }
 
+type Command_RevokeGateway struct {
+	// Carries the gateway's name.
+	RevokeGateway string `protobuf:"bytes,40,opt,name=revoke_gateway,json=revokeGateway,proto3,oneof"`
+}
+
 func (*Command_Votes) isCommand_Op() {}
 
 func (*Command_Part) isCommand_Op() {}
@@ -449,6 +464,8 @@ func (*Command_HeartbeatMs) isCommand_Op() {}
 func (*Command_Sweep) isCommand_Op() {}
 
 func (*Command_Note) isCommand_Op() {}
+
+func (*Command_RevokeGateway) isCommand_Op() {}
 
 type Votes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1333,7 +1350,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xd8\a\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x81\b\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -1360,7 +1377,8 @@ const file_command_proto_rawDesc = "" +
 	"\x04halt\x18  \x01(\tH\x00R\x04halt\x12#\n" +
 	"\fheartbeat_ms\x18\" \x01(\rH\x00R\vheartbeatMs\x12\x16\n" +
 	"\x05sweep\x18# \x01(\bH\x00R\x05sweep\x12\x14\n" +
-	"\x04note\x18$ \x01(\tH\x00R\x04noteB\x04\n" +
+	"\x04note\x18$ \x01(\tH\x00R\x04note\x12'\n" +
+	"\x0erevoke_gateway\x18( \x01(\tH\x00R\rrevokeGatewayB\x04\n" +
 	"\x02op\"S\n" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
@@ -1525,6 +1543,7 @@ func file_command_proto_init() {
 		(*Command_HeartbeatMs)(nil),
 		(*Command_Sweep)(nil),
 		(*Command_Note)(nil),
+		(*Command_RevokeGateway)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -245,6 +245,15 @@ func (m *Command_Note) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_RevokeGateway) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_RevokeGateway)(nil)
+	}
+	r := new(Command_RevokeGateway)
+	r.RevokeGateway = m.RevokeGateway
+	return r
+}
+
 func (m *Votes) CloneVT() *Votes {
 	if m == nil {
 		return (*Votes)(nil)
@@ -1016,6 +1025,22 @@ func (m *Command_Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x2
 	i--
 	dAtA[i] = 0xa2
+	return len(dAtA) - i, nil
+}
+func (m *Command_RevokeGateway) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RevokeGateway) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.RevokeGateway)
+	copy(dAtA[i:], m.RevokeGateway)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokeGateway)))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xc2
 	return len(dAtA) - i, nil
 }
 func (m *Votes) MarshalVT() (dAtA []byte, err error) {
@@ -2089,6 +2114,16 @@ func (m *Command_Note) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.Note)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *Command_RevokeGateway) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.RevokeGateway)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -3223,6 +3258,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Op = &Command_Note{Note: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokeGateway", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Op = &Command_RevokeGateway{RevokeGateway: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5985,6 +6052,42 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Op = &Command_Note{Note: stringValue}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokeGateway", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Op = &Command_RevokeGateway{RevokeGateway: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -190,9 +190,11 @@ type Pool struct {
 	Halted      string `protobuf:"bytes,4,opt,name=halted,proto3" json:"halted,omitempty"`
 	HeartbeatMs uint32 `protobuf:"varint,6,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// The log index of the last command.
-	Applied       uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Applied uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Gateways whose keys no longer count, by name.
+	RevokedGateways []string `protobuf:"bytes,12,rep,name=revoked_gateways,json=revokedGateways,proto3" json:"revoked_gateways,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Pool) Reset() {
@@ -265,6 +267,13 @@ func (x *Pool) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
+}
+
+func (x *Pool) GetRevokedGateways() []string {
+	if x != nil {
+		return x.RevokedGateways
+	}
+	return nil
 }
 
 type Account struct {
@@ -1787,14 +1796,15 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xa1\x01\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xcc\x01\n" +
 	"\x04Pool\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06halted\x18\x04 \x01(\tR\x06halted\x12!\n" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
-	"\aapplied\x18\a \x01(\x04R\aapplied\"\x97\x01\n" +
+	"\aapplied\x18\a \x01(\x04R\aapplied\x12)\n" +
+	"\x10revoked_gateways\x18\f \x03(\tR\x0frevokedGateways\"\x97\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
