@@ -3,7 +3,9 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +15,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
+
+// fleetGCPercent trades memory for time: each collection scans every agent's stacks.
+const fleetGCPercent = 300
 
 type fleetCommand struct {
 	dir, invitation, profile string
@@ -48,12 +53,15 @@ func (f *fleetCommand) run(cmd *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(fleetGCPercent)
+	}
 	complaints := rate.Sometimes{Interval: 5 * time.Second}
 	config.OnTrouble = func(err error) { complaints.Do(func() { cmd.PrintErrln("still connecting:", err) }) }
 	began := time.Now()
 	running, err := fleet.Start(cmd.Context(), config)
 	if cmd.Context().Err() != nil && err != nil {
-		return nil //nolint:nilerr // being stopped is how a fleet ends
+		return nil // being stopped is how a fleet ends
 	} else if err != nil {
 		return err
 	}

@@ -23,9 +23,9 @@ type lease struct {
 	// suspect marks a lease that was running when the agent last died.
 	suspect bool
 	running bool
-	booked  uint64         // the memory that its running shard may use
-	began   time.Time      // when that shard began
-	folder  *reduce.Folder // from its first shard to its last; only its slot touches it
+	booked  uint64    // the memory that its running shard may use
+	began   time.Time // when that shard began
+	folder  *folder   // from its first shard to its last; only its slot touches it
 
 	answer *wire.Answer // without the lease, which may yet be replaced
 	// renewed is set until the pool has been sent the answer under its latest ticket.
@@ -72,6 +72,7 @@ func (a *Agent) holds(l *lease) bool { return a.leases[l.key] == l }
 // finish gives a lease its answer, and sends it.
 func (a *Agent) finish(l *lease, answer *wire.Answer) {
 	a.dequeue(l)
+	spareFolders.Put(l.folder)
 	l.answer, l.folder = answer, nil
 	a.warnOfSpool(a.config.Spool.saveAnswer(l.answerFrame(true)))
 	a.session.sendAnswer(l)

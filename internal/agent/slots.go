@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
-	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -68,7 +67,7 @@ func (a *Agent) memoryFor(l *lease) uint64 {
 func (a *Agent) prepare(l *lease) {
 	fresh := l.folder == nil
 	if fresh {
-		l.folder = reduce.NewFolder(l.job.Contract, l.key.Start)
+		l.folder = newFolder(l.job, l.key.Start)
 	}
 	switch {
 	case l.suspect:
@@ -109,7 +108,7 @@ func (a *Agent) runShard(l *lease) (*wire.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fold(l.folder, l.block(), result), nil
+	return fold(l.folder.Folder, l.block(), result), nil
 }
 
 // nextAfter frees the slot of a shard that has ended, and claims the next in one step.

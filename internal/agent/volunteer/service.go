@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kardianos/service"
 
@@ -16,7 +17,8 @@ import (
 )
 
 // systemdUnit replaces the library's, which waits two minutes to restart and
-// never starts a user's service. A unit that root installs gives up root's powers.
+// never starts a user's service. A unit that root installs keeps only the power
+// to read, without which it could not start a program in a user's folder.
 const systemdUnit = `[Unit]
 Description={{Description}}
 
@@ -32,12 +34,15 @@ NoNewPrivileges=yes
 WantedBy=default.target
 `
 
-const systemdConfinement = `CapabilityBoundingSet=
+const systemdConfinement = `CapabilityBoundingSet=CAP_DAC_READ_SEARCH
 ProtectSystem=strict
 ProtectHome=read-only
 PrivateDevices=yes
 ReadWritePaths=%q
 `
+
+// startPatience is how long a service manager may take to start the agent.
+const startPatience = 15 * time.Second
 
 // serviceConfig describes the user's own service, or the system's for root and on Windows.
 func (h Home) serviceConfig() (*service.Config, error) {
@@ -89,14 +94,32 @@ func (h Home) Install() error {
 		err = uninstall(s)
 	}
 	if err == nil {
-		if err = errors.Join(s.Install(), s.Start()); err != nil {
-			_ = s.Uninstall()
-		}
+		err = h.install(s)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot install the service: %s", strings.Join(strings.Fields(err.Error()), " "))
 	}
 	return nil
+}
+
+// install leaves nothing behind unless the agent is seen to start.
+func (h Home) install(s service.Service) error {
+	if h.running() {
+		return fmt.Errorf("an agent is already running in %s", h)
+	}
+	err := s.Install()
+	if err == nil {
+		err = s.Start()
+	}
+	for began := time.Now(); err == nil && !h.running(); time.Sleep(lockRetry) {
+		if time.Since(began) > startPatience {
+			err = errors.New("it did not start: the system's log says why")
+		}
+	}
+	if err != nil {
+		_ = uninstall(s)
+	}
+	return err
 }
 
 // Uninstall stops and removes the home's service, if there is one.
@@ -108,12 +131,12 @@ func (h Home) Uninstall() error {
 }
 
 func uninstall(s service.Service) error {
-	if status, _ := s.Status(); status == service.StatusUnknown {
-		_ = s.Uninstall() // a unit that has failed looks like none
-		return nil
-	}
+	status, _ := s.Status()
 	_ = s.Stop() // it may have stopped already
-	return s.Uninstall()
+	if err := s.Uninstall(); status != service.StatusUnknown {
+		return err
+	}
+	return nil // there was none, or one that had failed, which looks the same
 }
 
 // Serve is [Home.Run], which also answers Windows's service manager if that started the process.

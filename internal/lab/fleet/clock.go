@@ -44,6 +44,27 @@ func (c *clock) sleepUntil(ctx context.Context, due time.Time) error {
 
 func (c *clock) thaw(ctx context.Context) error { return c.sleepUntil(ctx, time.Time{}) }
 
+// backToBack is the longest gap between two shards that is no idleness: the
+// agent's own work of folding one and picking the next.
+const backToBack = 2 * time.Millisecond
+
+// pace keeps late timers from adding up: a shard that follows another starts when that was due.
+type pace struct{ lastDue, lastEnd time.Time }
+
+// wait returns when a shard that was called for, and takes a time, is due.
+func (p *pace) wait(ctx context.Context, c *clock, called time.Time, takes time.Duration) error {
+	start := called
+	if called.Sub(p.lastEnd) < backToBack {
+		start = p.lastDue
+	}
+	if err := c.sleepUntil(ctx, start.Add(takes)); err != nil {
+		*p = pace{}
+		return err
+	}
+	p.lastDue, p.lastEnd = start.Add(takes), c.now()
+	return nil
+}
+
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a

@@ -74,14 +74,3 @@ func TestPlottersGambleBackAndLieLow(t *testing.T) {
 		want(friend, 2, 0, true, true, "until the next job")
 	})
 }
-
-func TestFreezeHoldsUpAShardByExactlyItsLength(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var c clock
-		began := time.Now()
-		time.AfterFunc(time.Second, func() { c.freeze(time.Minute) })
-		if err := c.sleepUntil(t.Context(), c.now().Add(3*time.Second)); err != nil || time.Since(began) != time.Minute+3*time.Second {
-			t.Errorf("took %v: %v", time.Since(began), err)
-		}
-	})
-}

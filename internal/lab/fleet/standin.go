@@ -15,10 +15,6 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-// backToBack is the longest gap between two shards that is no idleness: the
-// agent's own work of folding one and picking the next.
-const backToBack = 2 * time.Millisecond
-
 // never is a time that a timer can hold.
 const never = 100 * 365 * 24 * time.Hour
 
@@ -30,13 +26,11 @@ type standIn struct {
 	vanish context.CancelFunc
 	agent  *agent.Agent
 	clock  clock
+	pace   pace  // only the one slot touches it
 	liar   *liar // nil if it is honest
 	worker atomic.Uint32
 
 	joining bool // it holds a turn to join; only OnLink touches this
-
-	// When the last shard should have ended, and when it did. Only the one slot touches these.
-	lastDue, lastEnd time.Time
 }
 
 func (f *Fleet) newStandIn(s seat, generation int, key ed25519.PrivateKey) *standIn {
@@ -139,16 +133,9 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	if !hurry && profile.ShardTime.Duration > 0 {
 		takes = max(takes, time.Duration(float64(profile.ShardTime.Duration)*profile.cost(shard.Index)/in.seat.speed))
 	}
-	// Timers fire late. So that this does not add up, a shard starts when the last was due.
-	start := called
-	if called.Sub(in.lastEnd) < backToBack {
-		start = in.lastDue
-	}
-	if err := in.clock.sleepUntil(ctx, start.Add(takes)); err != nil {
-		in.lastEnd = time.Time{}
+	if err := in.pace.wait(ctx, &in.clock, called, takes); err != nil {
 		return sandbox.Result{}, err
 	}
-	in.lastDue, in.lastEnd = start.Add(takes), in.clock.now()
 	in.fleet.shards.Add(1)
 	return result, err
 }

@@ -1,0 +1,41 @@
+package bench
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+)
+
+func TestMain(m *testing.M) { pooltest.Main(m) }
+
+func TestTheTwoRunsAreTheSameDay(t *testing.T) {
+	quick, full := Quick().Fleet, Full().Fleet
+	if quick.LeavePerHour != 6 || quick.StallPerHour != 30 || quick.StallFor.Duration != 400*time.Millisecond {
+		t.Errorf("quick is %+v", quick)
+	}
+	if full.LeavePerHour != 0.6 || full.StallPerHour != 3 || full.StallFor.Duration != 4*time.Second {
+		t.Errorf("full is %+v", full)
+	}
+}
+
+func TestSmallScenarioIsMeasuredAndChecked(t *testing.T) {
+	scenario := day("small", 500, 30, 20*time.Millisecond)
+	scenario.Fleet.Liars = scenario.Fleet.Liars[:1]
+	result, err := scenario.Run(t.Context(), Setup{Tidepool: pooltest.Program(t, "tidepool"), Tidelab: pooltest.Program(t, "tidelab")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, run := range result.Runs {
+		// No sealed job can beat two runs of each shard, so less is a fault in the measurement.
+		if run.Check != "equals replay" || run.Stretch < 2 || run.RunsPerShard < 2 || run.BytesPerShard == 0 || len(run.Usage) != 3 {
+			t.Errorf("%+v", run)
+		}
+	}
+	var text strings.Builder
+	result.WriteText(&text)
+	if lines := strings.Split(strings.TrimSpace(text.String()), "\n"); !strings.HasPrefix(lines[len(lines)-1], "stretch") {
+		t.Errorf("stretch is not last:\n%s", &text)
+	}
+}
