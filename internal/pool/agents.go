@@ -47,11 +47,13 @@ type agent struct {
 type roster struct {
 	agents []*agent
 	place  int // which of an agent's places is in this roster
+	census census
 }
 
 func (r *roster) add(a *agent) {
 	a.places[r.place] = len(r.agents)
 	r.agents = append(r.agents, a)
+	r.census.stale++
 }
 
 func (r *roster) remove(a *agent) {
@@ -59,6 +61,7 @@ func (r *roster) remove(a *agent) {
 	last.places[r.place] = a.places[r.place]
 	r.agents[a.places[r.place]] = last
 	r.agents = r.agents[:len(r.agents)-1]
+	r.census.stale++
 }
 
 func (d *Dispatcher) roster(group string) *roster {
@@ -66,15 +69,16 @@ func (d *Dispatcher) roster(group string) *roster {
 	if r == nil {
 		r = &roster{place: min(len(group), 1)}
 		d.rosters[group] = r
+		d.takeCensus(r)
 	}
 	return r
 }
 
 func (d *Dispatcher) rostersOf(a *agent) []*roster {
 	if a.Group == "" {
-		return []*roster{d.roster("")}
+		return []*roster{d.everyone}
 	}
-	return []*roster{d.roster(""), d.roster(a.Group)}
+	return []*roster{d.everyone, d.roster(a.Group)}
 }
 
 func (d *Dispatcher) agent(id WorkerID) *agent {
@@ -99,7 +103,6 @@ func (d *Dispatcher) Attach(now time.Duration, w *Worker, presence Presence, hel
 	a.Presence = presence
 	if !a.attached {
 		a.attached = true
-		d.census.stale++
 		for _, r := range d.rostersOf(a) {
 			r.add(a)
 		}
@@ -142,7 +145,7 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 		return false
 	}
 	l := d.newLease(a, t, drawn)
-	l.state = held
+	l.state, l.look = held, d.look(t)
 	a.held = append(a.held, l)
 	d.startNext(a, false)
 	d.withdrawSurplus(t)
@@ -158,7 +161,6 @@ func (d *Dispatcher) Detach(now time.Duration, id WorkerID) {
 		return
 	}
 	a.attached, a.detachedAt = false, d.now
-	d.census.stale++
 	for _, r := range d.rostersOf(a) {
 		r.remove(a)
 	}
@@ -202,7 +204,9 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id WorkerID, capacity Capaci
 	d.now = now.Seconds()
 	a := d.agent(id)
 	a.Capacity = capacity
-	d.census.stale++
+	for _, r := range d.rostersOf(a) {
+		r.census.stale++
+	}
 	if capacity.Slots == 0 {
 		d.reassign(slices.Concat(a.owed, a.held))
 	}

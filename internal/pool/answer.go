@@ -51,6 +51,7 @@ func (d *Dispatcher) Answer(now time.Duration, id WorkerID, answer Answer) *sche
 		}
 		return nil
 	case l != nil:
+		v.Awaited = true
 		d.take(l)
 		d.hear(l, v)
 		d.fill(a)
@@ -58,11 +59,29 @@ func (d *Dispatcher) Answer(now time.Duration, id WorkerID, answer Answer) *sche
 		l = find(a.uncounted, job, span)
 	}
 	if l != nil {
-		v.Awaited, v.Seconds = true, l.seconds
+		v.Seconds = l.seconds
 	} else {
 		d.lateAnswers++
 	}
+	v.Looks = uint32(d.looksFor(v, l))
 	return v
+}
+
+// looksFor returns a vote's count of looks. l is its lease, unless that has ended.
+func (d *Dispatcher) looksFor(v *schema.Vote, l *lease) int {
+	if l == nil {
+		if w := d.workByID[v.Job]; w != nil && w.taskAt(voteSpan(v)) != nil {
+			return w.taskAt(voteSpan(v)).looks
+		}
+		return 0
+	}
+	if t := l.task; l.look != t.looks {
+		b, _ := t.work.job.lookup(t.span)
+		if first := d.ledger.tally(t.work.job, b).first; first == nil || placeOf(b, v) != int(first.Answer) {
+			return t.looks
+		}
+	}
+	return l.look
 }
 
 func (a Answer) fits(span reduce.Block) bool {

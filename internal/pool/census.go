@@ -6,70 +6,93 @@ import (
 )
 
 const (
-	// censusSample is how many agents' speeds give the fleet's quantiles.
-	censusSample = 256
-	// A census is taken again after censusLife seconds, or once censusDrift of the fleet has come or gone.
+	// A census looks at about censusSample agents, which puts its totals within a few per cent.
+	censusSample = 512
+	// A census is taken again after censusLife seconds, or once censusDrift of the agents have come or gone.
 	censusLife  = 1
 	censusDrift = 0.05
+	// Agents larger than outlierQuantile of the others count as no larger, so a few cannot skew the draws.
+	outlierQuantile = 0.95
 )
 
-// A census sums up the agents that are answering.
+// A census sums up those of a roster's agents that are answering.
 type census struct {
-	capacity       map[string]float64 // work a second, by group; "" is all
-	slots          int
-	platforms      map[string]int // about how many agents report each
-	trustedShare   float64
-	medianSpeed    float64
-	fastSpeed      float64
-	medianCapacity float64
+	capacity     float64 // work a second
+	slots        int
+	platforms    map[string]int // about how many agents report each
+	trustedShare float64
+	medianSpeed  float64
+	fastSpeed    float64
+	// The capacity from which an agent has its full chance in a draw, at a quorum of two and at a full one.
+	trustedCap, fullCap float64
 
 	takenAt float64
 	stale   int // agents that have changed since
 }
 
+func (c *census) fullChance(atTrustedQuorum bool) float64 {
+	if atTrustedQuorum {
+		return c.trustedCap
+	}
+	return c.fullCap
+}
+
 func (d *Dispatcher) refreshCensus() {
-	if d.now-d.census.takenAt >= min(censusLife, 2*d.sweepPeriod()) || float64(d.census.stale) > censusDrift*float64(len(d.roster("").agents)) {
-		d.takeCensus()
+	life := min(censusLife, 2*d.sweepPeriod())
+	for _, w := range d.work {
+		if r := w.roster; d.now-r.census.takenAt >= life || float64(r.census.stale) > censusDrift*float64(len(r.agents)) {
+			d.takeCensus(r)
+		}
 	}
 }
 
-func (d *Dispatcher) takeCensus() {
-	c := census{capacity: map[string]float64{}, takenAt: d.now, platforms: map[string]int{}}
-	agents := d.roster("").agents
-	stride := 1 + len(agents)/censusSample
+func (d *Dispatcher) takeCensus(r *roster) {
+	c := census{takenAt: d.now, platforms: map[string]int{}}
+	stride := 1 + len(r.agents)/censusSample
 	var speeds, capacities []float64
-	var counted, trusted int
-	var total float64
-	for _, a := range agents {
+	trusted := 0
+	for i := 0; i < len(r.agents); i += stride {
+		a := r.agents[i]
 		if a.Capacity.Slots == 0 || !a.mayVote() || d.stalled(a) {
 			continue
 		}
-		total += a.capacity()
-		c.slots += a.Capacity.Slots
-		if a.Group != "" {
-			c.capacity[a.Group] += a.capacity()
-		}
+		c.capacity += a.capacity() * float64(stride)
+		c.slots += a.Capacity.Slots * stride
+		c.platforms[a.Platform] += stride
 		if d.ledger.Standing(a.Worker) == Trusted {
 			trusted++
 		}
-		if counted%stride == 0 {
-			speeds, capacities = append(speeds, a.speed), append(capacities, a.capacity())
-			c.platforms[a.Platform] += stride
-		}
-		counted++
+		speeds, capacities = append(speeds, a.speed), append(capacities, a.capacity())
 	}
-	c.capacity[""] = total
-	c.trustedShare = float64(trusted) / float64(max(counted, 1))
-	c.medianSpeed, c.medianCapacity = quantile(speeds, 0.5), quantile(capacities, 0.5)
-	c.fastSpeed = quantile(speeds, d.tuning.FastQuantile)
-	d.census = c
+	slices.Sort(speeds)
+	slices.Sort(capacities)
+	c.trustedShare = float64(trusted) / float64(max(len(speeds), 1))
+	c.medianSpeed, c.fastSpeed = quantile(speeds, 0.5), quantile(speeds, d.tuning.FastQuantile)
+	c.trustedCap = drawCap(capacities, (1-1.0/trustedQuorum)/d.tuning.DrawLoad)
+	c.fullCap = drawCap(capacities, (1-1.0/fullQuorum)/d.tuning.DrawLoad)
+	r.census = c
 }
 
-// quantile sorts values, and returns 1 if there are none.
-func quantile(values []float64, q float64) float64 {
-	if len(values) == 0 {
+// drawCap returns the lowest cap under which the sorted capacities keep a share
+// of their sum. The lower it is, the less a fast machine gains in a draw.
+func drawCap(capacities []float64, share float64) float64 {
+	largest, wanted := quantile(capacities, outlierQuantile), 0.0
+	for _, capacity := range capacities {
+		wanted += share * min(capacity, largest)
+	}
+	for i, capacity := range capacities {
+		if even := wanted / float64(len(capacities)-i); even <= capacity {
+			return min(even, largest)
+		}
+		wanted -= capacity
+	}
+	return largest
+}
+
+// quantile returns 1 if there are no values.
+func quantile(sorted []float64, q float64) float64 {
+	if len(sorted) == 0 {
 		return 1
 	}
-	slices.Sort(values)
-	return values[int(math.Floor(q*float64(len(values)-1)))]
+	return sorted[int(math.Round(q*float64(len(sorted)-1)))]
 }

@@ -45,11 +45,12 @@ type Dispatcher struct {
 	now, lastTick float64
 	started       bool
 
-	agents  []*agent           // by worker id
-	rosters map[string]*roster // of attached agents, by group; "" has them all
-	away    []*agent           // detached, but their leases have not expired
-	hungry  []*agent           // had room when there was nothing for them
-	census  census
+	agents   []*agent           // by worker id
+	rosters  map[string]*roster // of attached agents, by group; "" has them all
+	away     []*agent           // detached, but their leases have not expired
+	hungry   []*agent           // had room when there was nothing for them
+	toFeed   int                // how many of them have yet to be offered new work
+	everyone *roster
 
 	work     []*work // in order of submission
 	workByID map[uint64]*work
@@ -71,6 +72,7 @@ func NewDispatcher(ledger *Ledger, tuning Tuning, seed [32]byte, out Outbox) *Di
 		ledger: ledger, tuning: tuning, out: out, random: rand.New(rand.NewChaCha8(seed)),
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{},
 	}
+	d.everyone = d.roster("")
 	for _, j := range ledger.remembered {
 		d.follow(j)
 	}
@@ -81,11 +83,14 @@ func NewDispatcher(ledger *Ledger, tuning Tuning, seed [32]byte, out Outbox) *Di
 // leases agents still hold from earlier leaders, so that it repeats none.
 func (d *Dispatcher) Start(now time.Duration) {
 	d.now, d.lastTick, d.started = now.Seconds(), now.Seconds(), true
-	d.takeCensus()
+	for _, r := range d.rosters {
+		d.takeCensus(r)
+	}
 	for _, w := range d.work {
 		w.uncut.skipHoles(d.now + d.tuning.ReconnectGrace.Seconds())
 		d.supplyAll(w)
 	}
+	d.toFeed = len(d.hungry)
 	d.feedHungry()
 }
 
@@ -120,6 +125,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	}
 	if len(outcome.Changed) > 0 && d.started {
 		d.refreshCensus()
+		d.toFeed = len(d.hungry)
 		d.feedHungry()
 	}
 }
@@ -144,6 +150,8 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		}
 	}
 	if len(d.work) > 0 {
+		d.refreshCensus()
+		d.feedHungry()
 		d.sweep(elapsed)
 	}
 	if len(d.droppedBy) > 0 {

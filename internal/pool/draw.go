@@ -35,15 +35,15 @@ func (d *Dispatcher) drawFor(t *task) (done bool) {
 		if d.now < t.work.retryAt {
 			return false
 		}
-		a, _ := d.draw(t)
-		if a == nil {
-			a = d.anyEligible(t)
+		picked := d.draw(t)
+		if picked.agent == nil {
+			if picked.agent = d.anyEligible(t); picked.agent == nil {
+				t.work.retryAt = d.now + retryInterval
+				return false
+			}
+			picked.look = d.look(t)
 		}
-		if a == nil {
-			t.work.retryAt = d.now + retryInterval
-			return false
-		}
-		d.owe(a, t, d.drawOf(t))
+		d.owe(picked, t)
 	}
 	return true
 }
@@ -71,40 +71,54 @@ func (d *Dispatcher) drawOf(t *task) draw {
 	return draw(d.ledger.pool.Applied)
 }
 
-// draw picks an agent for a task at random, from busy and idle ones alike, and
-// says in how many seconds it should finish. For most of a job the first pick
-// stands. Only near the end is one passed over for finishing too late, and then
-// a bounded number of times, which bounds what being idle or fast can gain.
-func (d *Dispatcher) draw(t *task) (best *agent, finish float64) {
-	candidates := d.roster(t.work.job.Order.Group).agents
+// A pick is an agent that a draw has found, at which of its task's looks, and in how many seconds it should finish.
+type pick struct {
+	agent  *agent
+	look   int
+	finish float64
+}
+
+// draw picks an agent for a task at random, from busy and idle ones alike. For
+// most of a job the first that it looks at is picked. Near the end it passes
+// over those that would finish too late, which favours the idle and the fast. So
+// the ledger is told of every look, and counts each as a chance for plotters.
+func (d *Dispatcher) draw(t *task) (best pick) {
+	candidates := t.work.roster.agents
 	if len(candidates) == 0 {
-		return nil, 0
+		return best
 	}
-	allowed, urgent := d.allowed(t), d.urgent(t)
-	fullChance := d.tuning.DrawCap * d.census.medianCapacity
+	allowed, urgent, fullChance := d.allowed(t), d.urgent(t), t.work.roster.census.fullChance(t.chances > 0)
 	tries := 0
 	for range samplesPerTry * d.tuning.DrawTries {
 		a := candidates[d.random.IntN(len(candidates))]
-		if d.random.Float64()*fullChance > a.capacity() || !d.eligible(a, t) || !d.preferred(a, t) {
+		if d.random.Float64()*fullChance > a.capacity() || !d.eligible(a, t) {
 			continue
 		}
-		wait := d.wait(a, urgent)
-		if math.IsInf(wait, 1) {
+		look, wait := d.look(t), d.wait(a, urgent)
+		if !d.preferred(a, t) || math.IsInf(wait, 1) {
 			continue
 		}
-		if end := wait + a.expects(t); best == nil || end < finish {
-			best, finish = a, end
+		if finish := wait + a.expects(t); best.agent == nil || finish < best.finish {
+			best = pick{a, look, finish}
 		}
-		if tries++; finish <= allowed || tries == d.tuning.DrawTries {
+		if tries++; best.finish <= allowed || tries == d.tuning.DrawTries {
 			break
 		}
 	}
-	return best, finish
+	return best
+}
+
+// look counts an agent that could be picked to confirm the task. No draw can look at more than there are.
+func (d *Dispatcher) look(t *task) int {
+	if t.firstIndex != 0 && t.looks < max(len(t.work.roster.agents)-1, 1) {
+		t.looks++
+	}
+	return t.looks
 }
 
 // anyEligible searches all agents, for when few may run a task. It starts at a random one.
 func (d *Dispatcher) anyEligible(t *task) (fallback *agent) {
-	candidates := d.roster(t.work.job.Order.Group).agents
+	candidates := t.work.roster.agents
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -133,8 +147,12 @@ func (d *Dispatcher) eligible(a *agent, t *task) bool {
 
 // preferred reports whether drawing the agent would waste no run.
 func (d *Dispatcher) preferred(a *agent, t *task) bool {
-	if t.trouble.wantedAtOnce() > 0 && a.speed < d.census.medianSpeed {
+	if t.trouble.wantedAtOnce() > 0 && a.speed < t.work.roster.census.medianSpeed {
 		return false
 	}
-	return !t.needsTrusted || d.census.trustedShare < d.tuning.TrustedShare || d.ledger.Standing(a.Worker) == Trusted
+	return t.chances == 0 || !d.mostlyTrusted(t.work) || d.ledger.Standing(a.Worker) == Trusted
+}
+
+func (d *Dispatcher) mostlyTrusted(w *work) bool {
+	return w.roster.census.trustedShare >= d.tuning.TrustedShare
 }

@@ -96,9 +96,12 @@ func (d *Dispatcher) wait(a *agent, urgent bool) float64 {
 
 // allowed returns in how many seconds a run of the task must end so as not to hold its job up.
 func (d *Dispatcher) allowed(t *task) float64 {
-	horizon := d.horizon(t.work)
-	if t.firstIndex == 0 && !t.side {
+	horizon := d.horizon(t.work) + d.tuning.TailSlack*t.work.shardSeconds()
+	if t.firstIndex == 0 && !t.side && !t.work.job.screening() {
 		horizon /= 2 // its confirmation comes after it
 	}
-	return max(horizon, t.seconds()/d.census.fastSpeed) + d.tuning.Latency.Seconds()
+	return max(horizon, t.atBest()) + d.tuning.Latency.Seconds()
 }
+
+// atBest returns how long the task would take a fast agent.
+func (t *task) atBest() float64 { return t.seconds() / t.work.roster.census.fastSpeed }

@@ -82,16 +82,16 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 
 // levelFor returns the size of block that the agent should get from a job, if any.
 func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
-	cost, horizon := w.shardSeconds(), d.horizon(w)
+	cost, horizon, census := w.shardSeconds(), d.horizon(w), &w.roster.census
 	busy := len(a.held) >= a.Capacity.Slots
 	if math.IsInf(horizon, 1) {
 		// Nothing is known, so a shard must not wait behind another while other agents idle.
-		return 0, !busy || len(d.work) > 1 && d.urgentWork(w) && a.speed >= d.census.medianSpeed ||
-			w.uncut.shards > uint64(d.census.slots)
+		return 0, !busy || d.urgentWork(w) && a.speed >= census.medianSpeed ||
+			w.uncut.shards > uint64(census.slots)
 	}
 
 	// The longer that nobody has fitted, the slower an agent will do.
-	allowed := max(horizon*d.tuning.FirstVoteShare, cost/d.census.fastSpeed) + d.now - w.lastCut
+	allowed := max(horizon*d.tuning.FirstVoteShare, cost/census.fastSpeed) + d.now - w.lastCut
 	if cost/a.speed > allowed+d.tuning.Latency.Seconds()/2 {
 		return 0, false
 	}
@@ -99,15 +99,15 @@ func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
 		return 0, false
 	}
 	// Trust is earned by the block, and a novice's block needs an extra run.
-	if d.ledger.Standing(a.Worker) != Trusted || d.census.trustedShare < d.tuning.TrustedShare {
+	if d.ledger.Standing(a.Worker) != Trusted || !d.mostlyTrusted(w) {
 		return 0, true
 	}
 
 	// Its confirmer may be slower than the median.
-	shards := horizon * d.tuning.FirstVoteShare * min(a.speed, d.census.medianSpeed/2) / cost
+	shards := horizon * d.tuning.FirstVoteShare * min(a.speed, census.medianSpeed/2) / cost
 	shards = min(shards, max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost))
 	// The first times to come in are those of the cheapest shards.
-	shards = min(shards, 1+float64(w.job.TimedShards)/float64(max(d.census.slots, 1)))
+	shards = min(shards, 1+float64(w.job.TimedShards)/float64(max(census.slots, 1)))
 	if w.valuesGrow() && w.job.ValueBytes > 0 {
 		shards = min(shards, blockValueBytes*float64(w.job.ValueShards)/float64(w.job.ValueBytes))
 	}
@@ -147,18 +147,21 @@ func (d *Dispatcher) markHungry(a *agent) {
 	}
 }
 
-// feedHungry offers new work to all agents that have room: to the fastest
-// first, and to each idle slot before any queue.
+// feedsPerCall keeps a new job on a large idle fleet from holding up all else.
+const feedsPerCall = 2000
+
+// feedHungry offers new work to some of the agents that have room, the fastest of them first.
 func (d *Dispatcher) feedHungry() {
-	if !slices.ContainsFunc(d.work, (*work).hasFreshWork) {
+	if d.toFeed == 0 || !slices.ContainsFunc(d.work, (*work).hasFreshWork) {
 		return
 	}
-	hungry := d.hungry
-	d.hungry = nil
+	count := min(d.toFeed, feedsPerCall)
+	batch := d.hungry[:count]
+	d.hungry, d.toFeed = d.hungry[count:], d.toFeed-count
+	d.random.Shuffle(count, func(i, k int) { batch[i], batch[k] = batch[k], batch[i] })
 	for _, fast := range []bool{true, false} {
-		first := d.random.IntN(max(len(hungry), 1))
-		for i := range hungry {
-			if a := hungry[(first+i)%len(hungry)]; (a.speed >= d.census.fastSpeed) == fast {
+		for _, a := range batch {
+			if (a.speed >= d.everyone.census.fastSpeed) == fast {
 				a.isHungry = false
 				d.fill(a)
 			}

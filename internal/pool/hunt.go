@@ -57,7 +57,7 @@ const (
 )
 
 func (d *Dispatcher) fundHunts(elapsed float64) {
-	rate := d.tuning.HuntShare * d.census.capacity[""]
+	rate := d.tuning.HuntShare * d.everyone.census.capacity
 	d.huntBudget = min(d.huntBudget+rate*elapsed, rate*huntSavings)
 }
 
@@ -81,7 +81,7 @@ func (d *Dispatcher) narrow(h *hunt) {
 	level := h.span.Level - min(h.span.Level, narrowLevels)
 	for start := h.span.Start; start < h.span.End(); start += 1 << level {
 		part := reduce.Block{Start: start, Level: level}
-		other, _ := d.draw(&task{work: h.work, span: part, side: true, needsTrusted: true, barred: []uint32{h.liar.Owner}})
+		other := d.draw(&task{work: h.work, span: part, side: true, chances: 1, barred: []uint32{h.liar.Owner}}).agent
 		if other == nil || !d.probe(h, h.liar, part, probeDraw) || !d.probe(h, other, part, probeDraw) {
 			d.widen(h)
 			return
@@ -163,8 +163,8 @@ func (d *Dispatcher) widen(h *hunt) {
 	}
 	w := h.work
 	// The job's remaining time will earn more.
-	credit := d.tuning.HuntShare * d.census.capacity[""] * min(d.horizon(w), huntSavings)
-	agents := d.roster(w.job.Order.Group).agents
+	credit := d.tuning.HuntShare * w.roster.census.capacity * min(d.horizon(w), huntSavings)
+	agents := w.roster.agents
 	first := d.random.IntN(max(len(agents), 1))
 	for i := 0; i < len(agents) && d.huntBudget+credit > 0; i++ {
 		a := agents[(first+i)%len(agents)]
@@ -177,7 +177,7 @@ func (d *Dispatcher) widen(h *hunt) {
 
 func (d *Dispatcher) sampled(h *hunt, a *agent) bool {
 	chance := 1
-	if a.Platform == h.liar.Platform && d.census.platforms[a.Platform]*samePlatformBoost < len(d.roster("").agents) {
+	if a.Platform == h.liar.Platform && h.work.roster.census.platforms[a.Platform]*samePlatformBoost < len(h.work.roster.agents) {
 		chance = samePlatformBoost
 	}
 	return d.random.IntN(huntSample) < chance

@@ -25,6 +25,7 @@ type lease struct {
 	task   *task
 	agent  *agent
 	drawn  draw
+	look   int // its agent's place among those that its task's draws have looked at
 	state  leaseState
 	urgent bool
 
@@ -67,11 +68,12 @@ func (d *Dispatcher) newLease(a *agent, t *task, drawn draw) *lease {
 	return l
 }
 
-// owe queues a lease for an agent: urgent ones first, and then the longest, so
-// that what is left to move at the end of a job is small.
-func (d *Dispatcher) owe(a *agent, t *task, drawn draw) {
-	l := d.newLease(a, t, drawn)
-	l.urgent = d.urgent(t)
+// owe queues a lease for an agent that has been drawn: urgent ones first, and
+// then the longest, so that what is left to move at the end of a job is small.
+func (d *Dispatcher) owe(picked pick, t *task) {
+	a := picked.agent
+	l := d.newLease(a, t, d.drawOf(t))
+	l.urgent, l.look = d.urgent(t), picked.look
 	seconds := t.seconds()
 	at := slices.IndexFunc(a.owed, func(other *lease) bool {
 		if l.urgent != other.urgent {

@@ -41,6 +41,7 @@ type page struct {
 
 	// Shards in blocks that are settled, and in blocks whose winner is a value.
 	settled, valued uint64
+	lastVote        uint64 // its log index
 	version         uint64
 	folded          bool
 	unsaved         bool
@@ -155,10 +156,11 @@ func (p *page) outdate() {
 	p.record.Version = p.version
 }
 
-func (p *page) noteVoter(worker WorkerID) {
-	pages := p.job.votedIn[worker]
+func (p *page) noteVote(v *vote) {
+	p.lastVote = max(p.lastVote, v.Index)
+	pages := p.job.votedIn[WorkerID(v.Worker)]
 	if len(pages) == 0 || pages[len(pages)-1] != uint16(p.number) {
-		p.job.votedIn[worker] = append(pages, uint16(p.number))
+		p.job.votedIn[WorkerID(v.Worker)] = append(pages, uint16(p.number))
 	}
 }
 
@@ -170,7 +172,7 @@ func (p *page) restore(r *schema.Page) {
 	for _, b := range r.Blocks {
 		p.count(b, +1)
 		for _, v := range b.Votes {
-			p.noteVoter(WorkerID(v.Worker))
+			p.noteVote(v)
 		}
 	}
 }

@@ -11,8 +11,9 @@ type tally struct {
 	first *vote
 	// missing is how many more matching votes would make a quorum.
 	missing int
-	// needsTrusted says that so few will do only if they come from trusted workers.
-	needsTrusted bool
+	// If chances is positive, so few will do only if one is from a trusted worker
+	// whom the block's draws found within that many looks.
+	chances int
 	// settled says that the answer meets the job's assurance.
 	settled bool
 }
@@ -33,7 +34,7 @@ func confirms(v, first *vote) bool {
 // tally returns the count of the answer that is nearest to a quorum.
 func (l *Ledger) tally(j *Job, b *block) tally {
 	best := tally{missing: 1}
-	for answer := range b.Answers {
+	for answer := range b.GetAnswers() {
 		at := slices.IndexFunc(b.Votes, func(v *vote) bool { return int(v.Answer) == answer && l.stands(v) })
 		if at < 0 {
 			continue
@@ -49,7 +50,7 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 	// Each owner counts once on each side.
 	var backerSpace, dissenterSpace [8]uint32
 	backers, dissenters := append(backerSpace[:0], l.voter(first).Owner), dissenterSpace[:0]
-	trustedBacker := false
+	chances, trustedBacker := l.chancesLeft(j, first), false
 	for _, v := range b.Votes {
 		switch owner := l.voter(v).Owner; {
 		case !l.stands(v):
@@ -57,15 +58,17 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 			dissenters = append(dissenters, owner)
 		case confirms(v, first) && !slices.Contains(backers, owner):
 			backers = append(backers, owner)
-			trustedBacker = trustedBacker || v.Trusted
+			trustedBacker = trustedBacker || v.Trusted && looksOf(v) <= chances
 		}
 	}
 
 	t := tally{first: first}
 	quorum := fullQuorum
-	reliable := first.Trusted && !j.strict() && !l.underAttack(j, first)
-	if reliable && (trustedBacker || len(backers) == 1) {
-		quorum, t.needsTrusted = trustedQuorum, !trustedBacker
+	switch {
+	case trustedBacker:
+		quorum = trustedQuorum
+	case chances > 0 && len(backers) == 1:
+		quorum, t.chances = trustedQuorum, chances
 	}
 	t.missing = max(0, quorum+len(dissenters)-len(backers))
 
@@ -75,12 +78,18 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 	return t
 }
 
-// underAttack reports whether the job's plotters, if it has any, had used up
-// their tries before this first vote. It goes by when gambles were made, not by
-// when they were found out, so gambling all at once gains nothing.
-func (l *Ledger) underAttack(j *Job, first *vote) bool {
-	return len(j.LostGambles) >= l.rules.GambleLimit && first.Index >= j.LostGambles[l.rules.GambleLimit-1]
+// chancesLeft returns how many agents may be looked at to confirm a first vote
+// at a quorum of two. It goes by when gambles were made, not by when they were
+// found out, so gambling all at once gains nothing.
+func (l *Ledger) chancesLeft(j *Job, first *vote) int {
+	if !first.Trusted || j.strict() {
+		return 0
+	}
+	spent, _ := slices.BinarySearch(j.LostGambles, first.Index+1)
+	return l.rules.GambleLimit - spent
 }
+
+func looksOf(v *vote) int { return max(int(v.Looks), 1) }
 
 // spotChecked picks blocks by the pool's secret, so no worker can tell which.
 func (l *Ledger) spotChecked(j *Job, b *block) bool {

@@ -6,8 +6,9 @@ type Rules struct {
 	// TrustStreak confirmed blocks in a row make a worker trusted. Each standing
 	// verdict against its owner adds as many again, up to maxOwnerPenalty times.
 	TrustStreak int64
-	// After GambleLimit trusted first voters have been caught in a job, its later
-	// first votes need a full quorum. Plotters get that many tries at a job.
+	// GambleLimit is how many chances a job gives plotters at a quorum of two. A
+	// chance is one agent that a draw looks at, to confirm a trusted worker's lie.
+	// Once they are used up, later first votes need a full quorum.
 	GambleLimit int
 	// A screening job sends one in SpotCheckEvery of trusted workers' blocks to a quorum.
 	SpotCheckEvery uint64
@@ -23,7 +24,7 @@ type Rules struct {
 func DefaultRules() Rules {
 	return Rules{
 		TrustStreak:     10,
-		GambleLimit:     8,
+		GambleLimit:     9,
 		SpotCheckEvery:  16,
 		ProbationShards: 500,
 		RecheckBlocks:   3_000_000,

@@ -50,7 +50,7 @@ func (d *Dispatcher) enlist(w *work) {
 		d.sortAnalysts()
 		if at := slices.IndexFunc(d.analysts, (*analyst).hasFreshWork); at >= 0 {
 			least := d.analysts[at]
-			burst := burstShare * d.census.capacity[""] * cmp.Or(least.work[0].shardSeconds(), blindSeconds)
+			burst := burstShare * d.everyone.census.capacity * cmp.Or(least.work[0].shardSeconds(), blindSeconds)
 			a.served = max(a.served, least.served-burst/a.share)
 		} else {
 			for _, other := range d.accounts {

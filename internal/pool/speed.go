@@ -20,7 +20,7 @@ func (w *Worker) Speed() float64 { return math.Exp2(w.LogSpeed) }
 // same shards, so their times give their relative speeds whatever those shards
 // cost. A worker that answers at once without computing is never measured.
 func (l *Ledger) measure(j *Job, b *block) {
-	timed := func(v *vote) bool { return v.Answer == b.Winner-1 && v.Seconds > 0 }
+	timed := func(v *vote) bool { return isRight(b, v) && v.Seconds > 0 }
 	logCost := func(v *vote) float64 { return math.Log2(float64(v.Seconds)) + l.voter(v).LogSpeed }
 
 	var sum, weights float64

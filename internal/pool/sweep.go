@@ -6,11 +6,12 @@ import (
 )
 
 const (
-	// Every agent is looked at sweepsPerShard times in a shard's time, within these bounds in seconds.
-	sweepsPerShard                 = 4
-	minSweepPeriod, maxSweepPeriod = 0.02, 2
+	// Every agent is visited sweepsPerHorizon times in what is left of a job, but at
+	// most sweepsPerShard times in a shard's time, and within these bounds in seconds.
+	sweepsPerHorizon, sweepsPerShard = 8, 4
+	minSweepPeriod, maxSweepPeriod   = 0.02, 2
 	// maxVisitsPerSecond keeps sweeps to a small part of one core, however large the fleet.
-	maxVisitsPerSecond = 200_000
+	maxVisitsPerSecond = 100_000
 	// A lease is moved or copied only to an agent that would need under worthMoving of its remaining time.
 	worthMoving = 0.8
 )
@@ -19,22 +20,24 @@ func (d *Dispatcher) sweepPeriod() float64 {
 	period := float64(maxSweepPeriod)
 	for _, w := range d.work {
 		if cost := w.shardSeconds(); cost > 0 {
-			period = min(period, cost/sweepsPerShard)
+			period = min(period, max(cost/sweepsPerShard, d.horizon(w)/sweepsPerHorizon))
 		} else {
 			period = min(period, retryInterval)
 		}
 	}
-	return max(period, minSweepPeriod, float64(len(d.roster("").agents))/maxVisitsPerSecond)
+	return max(period, minSweepPeriod, float64(len(d.everyone.agents))/maxVisitsPerSecond)
 }
 
-// sweep visits the agents in turn. That takes the place of a timer for each lease.
+// sweep visits the agents in turn, and those that have just gone. That takes the place of a timer for each lease.
 func (d *Dispatcher) sweep(elapsed float64) {
-	d.refreshCensus()
-	all := d.roster("")
-	d.sweepDebt = min(d.sweepDebt+elapsed/d.sweepPeriod()*float64(len(all.agents)), float64(len(all.agents)))
+	attached, all := len(d.everyone.agents), len(d.everyone.agents)+len(d.away)
+	d.sweepDebt = min(d.sweepDebt+elapsed/d.sweepPeriod()*float64(all), float64(all))
 	for ; d.sweepDebt >= 1; d.sweepDebt-- {
-		d.sweepNext = (d.sweepNext + 1) % len(all.agents)
-		d.visit(all.agents[d.sweepNext])
+		if d.sweepNext = (d.sweepNext + 1) % all; d.sweepNext < attached {
+			d.visit(d.everyone.agents[d.sweepNext])
+		} else {
+			d.visit(d.away[d.sweepNext-attached])
+		}
 	}
 }
 
@@ -83,13 +86,14 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 			return false
 		}
 		finish = math.Inf(1)
-	} else if finish <= d.allowed(t) {
+	}
+	worthwhile := worthMoving*finish - d.tuning.Latency.Seconds()/2
+	if t.seconds() > 0 && (finish <= d.allowed(t) || t.atBest() > worthwhile) {
 		return false
 	}
 
-	other, otherFinish := d.draw(t)
-	if other == nil || otherFinish+d.tuning.Latency.Seconds()/2 > worthMoving*finish ||
-		t.seconds() == 0 && len(other.held) >= other.Capacity.Slots {
+	other := d.draw(t)
+	if other.agent == nil || other.finish > worthwhile || t.seconds() == 0 && len(other.agent.held) >= other.agent.Capacity.Slots {
 		return false
 	}
 	if moved = !l.running(); moved {
@@ -97,7 +101,8 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	} else {
 		l.late = true
 	}
-	d.owe(other, t, d.drawOf(t))
+	d.owe(other, t)
+	d.supply(t)
 	return moved
 }
 

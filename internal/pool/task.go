@@ -14,13 +14,16 @@ type task struct {
 	leases []*lease
 
 	// From the ledger's last tally. firstIndex is zero while no vote stands.
-	firstIndex   uint64
-	missing      int
-	needsTrusted bool
-	runsOwed     int64
+	firstIndex uint64
+	missing    int
+	chances    int
+	runsOwed   int64
 	// barred are the owners who have had their say, and voided the workers whose votes no longer stand.
 	barred []uint32
 	voided []WorkerID
+
+	// looks counts the agents that draws have looked at since its first vote. Each could have been a plotter.
+	looks int
 
 	// measured is its work according to its first voter, or zero.
 	measured float64
@@ -48,13 +51,17 @@ func (t *task) counts(drawn draw) bool { return uint64(drawn) >= t.firstIndex }
 
 // lacking returns how many more leases the task should have.
 func (t *task) lacking() int {
-	lacking := max(t.missing, t.trouble.wantedAtOnce())
+	missing, leased, tooPicky := t.missing, 0, t.chances > 0
 	for _, l := range t.leases {
 		if !l.late && t.counts(l.drawn) {
-			lacking--
+			leased++
+			tooPicky = tooPicky && l.look > t.chances
 		}
 	}
-	return lacking
+	if tooPicky && leased > 0 {
+		missing++ // none of them can make a quorum of two
+	}
+	return max(missing, t.trouble.wantedAtOnce()) - leased
 }
 
 func (w *work) taskAt(span reduce.Block) *task {
@@ -166,7 +173,7 @@ func (d *Dispatcher) yield(w *work, span reduce.Block) {
 // recount copies what the ledger says of an unsettled block into its task.
 func (d *Dispatcher) recount(t *task, b *block) {
 	tally := d.ledger.tally(t.work.job, b)
-	t.firstIndex, t.missing, t.needsTrusted = tally.first.GetIndex(), tally.missing, tally.needsTrusted
+	t.firstIndex, t.missing, t.chances = tally.first.GetIndex(), tally.missing, tally.chances
 	t.barred, t.voided = t.barred[:0], t.voided[:0]
 	if tally.first == nil {
 		t.setRunsOwed(d.runsPerShard(t.work))

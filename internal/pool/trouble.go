@@ -58,7 +58,7 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 	t, a := l.task, l.agent
 	if trouble := t.troubled(); !t.side && !slices.Contains(trouble.abstained, a.Owner) {
 		trouble.abstained, trouble.failure = append(trouble.abstained, a.Owner), failure
-		trouble.fastOne = trouble.fastOne || a.speed >= d.census.medianSpeed
+		trouble.fastOne = trouble.fastOne || a.speed >= t.work.roster.census.medianSpeed
 		if w := t.work; d.isHopeless(t) && w.job.Running() && (w.hopeless == nil || t.span.Start < w.hopeless.span.Start) {
 			w.hopeless = t
 		}

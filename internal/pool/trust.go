@@ -63,23 +63,21 @@ func (w *Worker) voidThrough() uint64 {
 // judge rewards and convicts the voters of a block that has a quorum.
 func (l *Ledger) judge(j *Job, b *block) {
 	span := spanOf(b)
-	// Voters are judged together: a verdict must not turn the next vote into the first.
-	first := b.Votes[slices.IndexFunc(b.Votes, l.stands)]
+	l.chargeGambles(j, b) // first, since a verdict must not turn the next vote into a gamble
 	for _, v := range b.Votes {
-		switch w, right := l.voter(v), v.Answer == b.Winner-1; {
+		switch w, right := l.voter(v), isRight(b, v); {
 		case right && !l.stands(v):
 			l.acquit(w, j, span)
-		case right && !v.Credited:
-			v.Credited = true
+		case right && !v.Judged:
+			v.Judged = true
 			l.credit(w, span)
 		case !right && l.stands(v):
-			if v == first && v.Trusted && !j.sealed() {
-				l.noteLostGamble(j, v)
-			}
 			l.convict(w, j, span)
 		}
 	}
 }
+
+func isRight(b *block, v *vote) bool { return v.Answer == b.Winner-1 }
 
 func (l *Ledger) credit(w *Worker, span reduce.Block) {
 	w.Streak, w.LastConfirmed = w.CurrentStreak()+1, l.index
@@ -148,17 +146,34 @@ func (l *Ledger) reviewVotesOf(w *Worker) {
 	}
 }
 
-func (l *Ledger) noteLostGamble(j *Job, v *vote) {
-	at, _ := slices.BinarySearch(j.LostGambles, v.Index)
-	if at >= l.rules.GambleLimit {
+// chargeGambles uses up a job's chances for each trusted worker's wrong vote that
+// no standing vote came before. A void one counts too, or a gambler who sees
+// that it has lost could get itself caught elsewhere first, and lose for free.
+func (l *Ledger) chargeGambles(j *Job, b *block) {
+	for _, v := range b.Votes {
+		if !isRight(b, v) && v.Trusted && !v.Judged && !j.sealed() && !j.strict() {
+			v.Judged = true
+			honest := b.Votes[slices.IndexFunc(b.Votes, func(v *vote) bool { return isRight(b, v) })]
+			l.spendChances(j, v.Index, looksOf(honest))
+		}
+		if l.stands(v) {
+			return
+		}
+	}
+}
+
+func (l *Ledger) spendChances(j *Job, index uint64, chances int) {
+	limit := l.rules.GambleLimit
+	at, _ := slices.BinarySearch(j.LostGambles, index+1)
+	if at >= limit {
 		return
 	}
-	j.LostGambles = slices.Insert(j.LostGambles, at, v.Index)
-	j.LostGambles = j.LostGambles[:min(len(j.LostGambles), l.rules.GambleLimit)]
+	j.LostGambles = slices.Insert(j.LostGambles, at, slices.Repeat([]uint64{index}, min(chances, limit))...)
+	j.LostGambles = j.LostGambles[:min(len(j.LostGambles), limit)]
 	l.saveJob(j)
-	if len(j.LostGambles) == l.rules.GambleLimit && !j.strict() {
-		l.reviewWhere(j, func(b *block) bool {
-			return len(b.Votes) > 0 && l.underAttack(j, b.Votes[len(b.Votes)-1])
-		})
+	for _, p := range j.pages {
+		if p.lastVote >= index {
+			l.reviewInPage(p, func(b *block) bool { return !b.Settled || !l.tally(j, b).settled })
+		}
 	}
 }

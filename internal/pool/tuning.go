@@ -22,9 +22,12 @@ type Tuning struct {
 	// FastQuantile of the agents are slower than those that get a job's last work.
 	FastQuantile float64
 
-	// An agent's chance in a draw follows its measured capacity, up to DrawCap
-	// times the median. The cap bounds what plotters can gain from fast machines.
-	DrawCap float64
+	// A lease may end TailSlack shard times after its job's horizon before another agent is sought.
+	TailSlack float64
+
+	// Agents have equal chances in a draw, but for those so small that confirming
+	// would take over DrawLoad of their time. So plotters gain little from fast machines.
+	DrawLoad float64
 	// A draw passes over at most DrawTries agents that would finish too late.
 	DrawTries int
 	// Once TrustedShare of the agents are trusted, novices are drawn only for
@@ -52,7 +55,8 @@ func DefaultTuning() Tuning {
 		HeadStart:      8,
 		UrgentHorizon:  8,
 		FastQuantile:   0.75,
-		DrawCap:        1.25,
+		TailSlack:      1,
+		DrawLoad:       0.8,
 		DrawTries:      8,
 		TrustedShare:   0.8,
 		KnownSlack:     1.5,

@@ -76,8 +76,8 @@ func (l *Ledger) countVote(v *schema.Vote) {
 	case earlier != nil:
 		// A committed vote is final. But one that came too early to confirm
 		// does so once its worker has been drawn, and has run the block again.
-		if placeOf(b, v) == int(earlier.Answer) {
-			earlier.Drawn = max(earlier.Drawn, v.Drawn)
+		if placeOf(b, v) == int(earlier.Answer) && v.Drawn > earlier.Drawn {
+			earlier.Drawn, earlier.Looks = v.Drawn, v.Looks
 		}
 	default:
 		l.record(j, b, w, v)
@@ -110,9 +110,9 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	}
 	b.Votes = append(b.Votes, &vote{
 		Worker: v.Worker, Answer: uint32(answer), Index: l.index, Drawn: v.Drawn,
-		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds,
+		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Looks: v.Looks,
 	})
-	p.noteVoter(w.ID)
+	p.noteVote(b.Votes[len(b.Votes)-1])
 }
 
 // reviewWhere has the job's blocks that match counted again.

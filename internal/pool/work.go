@@ -14,6 +14,7 @@ type work struct {
 	id        uint64
 	job       *Job
 	analyst   *analyst
+	roster    *roster // of the agents that may see it
 	diskBytes uint64
 
 	uncut   uncut
@@ -61,7 +62,7 @@ func (d *Dispatcher) follow(j *Job) {
 }
 
 func (d *Dispatcher) addWork(j *Job) *work {
-	w := &work{id: j.ID(), job: j, byStart: map[uint64]*task{}, uncut: findUncut(j), lastCut: d.now}
+	w := &work{id: j.ID(), job: j, byStart: map[uint64]*task{}, uncut: findUncut(j), lastCut: d.now, roster: d.roster(j.Order.Group)}
 	w.diskBytes = d.ledger.Blob(j.Contract.Kernel).GetSize()
 	for _, input := range j.Contract.Inputs {
 		w.diskBytes += input.Size
@@ -106,7 +107,7 @@ func (w *work) shardSeconds() float64 {
 // runsPerShard returns how many runs an uncut shard will take, if all goes well.
 func (d *Dispatcher) runsPerShard(w *work) int64 {
 	switch {
-	case w.job.strict() || d.ledger.QuorumRaised(w.job) && !w.job.screening() || d.census.trustedShare < 0.5:
+	case w.job.strict() || d.ledger.QuorumRaised(w.job) && !w.job.screening() || w.roster.census.trustedShare < 0.5:
 		return fullQuorum
 	case w.job.screening():
 		return 1
@@ -116,7 +117,7 @@ func (d *Dispatcher) runsPerShard(w *work) int64 {
 
 // capacity returns the work a second that the job can count on.
 func (d *Dispatcher) capacity(w *work) float64 {
-	return d.census.capacity[w.job.Order.Group] * w.analyst.fraction
+	return w.roster.census.capacity * w.analyst.fraction
 }
 
 // horizon returns how long the job would still take with its work spread
@@ -137,7 +138,7 @@ func (d *Dispatcher) horizon(w *work) float64 {
 func (d *Dispatcher) urgent(t *task) bool { return !t.side && d.urgentWork(t.work) }
 
 func (d *Dispatcher) urgentWork(w *work) bool {
-	if len(d.work) == 1 || w.job.sealed() || d.capacity(w) == 0 {
+	if !d.shared() || w.job.sealed() || d.capacity(w) == 0 {
 		return false
 	}
 	runs := int64(w.uncut.shards)*d.runsPerShard(w) + w.runsOwed
@@ -147,7 +148,7 @@ func (d *Dispatcher) urgentWork(w *work) bool {
 // hasHeadStart reports whether the job's last uncut shards go ahead of confirmations.
 func (d *Dispatcher) hasHeadStart(w *work) bool {
 	// Until most workers are trusted, confirmations are what earns that trust.
-	return w.hasFreshWork() && d.census.trustedShare >= d.tuning.TrustedShare &&
+	return w.hasFreshWork() && d.mostlyTrusted(w) &&
 		float64(w.uncut.shards) < d.tuning.HeadStart*d.capacity(w)
 }
 
@@ -172,4 +173,15 @@ func compareWork(a, b *work) int {
 		cmp.Compare(a.job.Contract.Shards, b.job.Contract.Shards),
 		cmp.Compare(a.job.Serial, b.job.Serial),
 	)
+}
+
+// shared reports whether several running jobs want the fleet.
+func (d *Dispatcher) shared() bool {
+	running := 0
+	for i := 0; i < len(d.work) && running < 2; i++ {
+		if d.work[i].job.Running() {
+			running++
+		}
+	}
+	return running > 1
 }

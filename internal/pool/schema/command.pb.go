@@ -539,7 +539,10 @@ type Vote struct {
 	// The leader was waiting for this answer, so it is not a repeat.
 	Awaited bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Counts as a run and no more: it is a step of a hunt.
-	Probe         bool `protobuf:"varint,11,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,11,opt,name=probe,proto3" json:"probe,omitempty"`
+	// How many agents the draws for the block had looked at: by the time that this
+	// worker was picked if it backs the leading answer, and otherwise in all.
+	Looks         uint32 `protobuf:"varint,12,opt,name=looks,proto3" json:"looks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +652,13 @@ func (x *Vote) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *Vote) GetLooks() uint32 {
+	if x != nil {
+		return x.Looks
+	}
+	return 0
 }
 
 // The last part of a value. The earlier ones went ahead of it, each in a Part.
@@ -1383,7 +1393,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xb1\x02\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xc7\x02\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -1396,7 +1406,8 @@ const file_command_proto_rawDesc = "" +
 	"\aseconds\x18\t \x01(\x02R\aseconds\x12\x18\n" +
 	"\aawaited\x18\n" +
 	" \x01(\bR\aawaited\x12\x14\n" +
-	"\x05probe\x18\v \x01(\bR\x05probe\"2\n" +
+	"\x05probe\x18\v \x01(\bR\x05probe\x12\x14\n" +
+	"\x05looks\x18\f \x01(\rR\x05looks\"2\n" +
 	"\x04Tail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +

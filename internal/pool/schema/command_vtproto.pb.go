@@ -297,6 +297,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.Seconds = m.Seconds
 	r.Awaited = m.Awaited
 	r.Probe = m.Probe
+	r.Looks = m.Looks
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1137,6 +1138,11 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Looks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Looks))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Probe {
 		i--
@@ -2191,6 +2197,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.Probe {
 		n += 2
+	}
+	if m.Looks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Looks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3746,6 +3755,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Probe = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
+			}
+			m.Looks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Looks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6541,6 +6569,25 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Probe = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
+			}
+			m.Looks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Looks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

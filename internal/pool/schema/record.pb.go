@@ -1131,7 +1131,8 @@ type Job struct {
 	Failure  *Failure `protobuf:"bytes,11,opt,name=failure,proto3" json:"failure,omitempty"`
 	// A recheck after sealing gave another answer for this block.
 	Dispute *Verdict `protobuf:"bytes,12,opt,name=dispute,proto3" json:"dispute,omitempty"`
-	// The log indexes of the first votes that trusted workers were caught on, in order.
+	// The log indexes of the first votes that trusted workers were caught on, in order,
+	// each once for every agent that the draws for its block had looked at.
 	LostGambles []uint64 `protobuf:"varint,13,rep,packed,name=lost_gambles,json=lostGambles,proto3" json:"lost_gambles,omitempty"`
 	// A running mean of a confirmed shard's time on a worker of speed 1, and the shards behind it.
 	ShardSeconds float64 `protobuf:"fixed64,14,opt,name=shard_seconds,json=shardSeconds,proto3" json:"shard_seconds,omitempty"`
@@ -1641,14 +1642,16 @@ func (x *PageAnswer) GetFailure() *Failure {
 }
 
 type PageVote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Answer        uint32                 `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Drawn         uint64                 `protobuf:"varint,4,opt,name=drawn,proto3" json:"drawn,omitempty"`
-	Trusted       bool                   `protobuf:"varint,5,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	Credited      bool                   `protobuf:"varint,6,opt,name=credited,proto3" json:"credited,omitempty"`
-	Seconds       float32                `protobuf:"fixed32,7,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Worker  uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Answer  uint32                 `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Drawn   uint64                 `protobuf:"varint,4,opt,name=drawn,proto3" json:"drawn,omitempty"`
+	Trusted bool                   `protobuf:"varint,5,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// It has been credited to its worker, or charged to the job as a lost gamble.
+	Judged        bool    `protobuf:"varint,6,opt,name=judged,proto3" json:"judged,omitempty"`
+	Seconds       float32 `protobuf:"fixed32,7,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Looks         uint32  `protobuf:"varint,8,opt,name=looks,proto3" json:"looks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1718,9 +1721,9 @@ func (x *PageVote) GetTrusted() bool {
 	return false
 }
 
-func (x *PageVote) GetCredited() bool {
+func (x *PageVote) GetJudged() bool {
 	if x != nil {
-		return x.Credited
+		return x.Judged
 	}
 	return false
 }
@@ -1728,6 +1731,13 @@ func (x *PageVote) GetCredited() bool {
 func (x *PageVote) GetSeconds() float32 {
 	if x != nil {
 		return x.Seconds
+	}
+	return 0
+}
+
+func (x *PageVote) GetLooks() uint32 {
+	if x != nil {
+		return x.Looks
 	}
 	return 0
 }
@@ -1932,15 +1942,16 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +
-	"\afailure\x18\x02 \x01(\v2\x18.tidepool.schema.FailureR\afailure\"\xb6\x01\n" +
+	"\afailure\x18\x02 \x01(\v2\x18.tidepool.schema.FailureR\afailure\"\xc8\x01\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05drawn\x18\x04 \x01(\x04R\x05drawn\x12\x18\n" +
-	"\atrusted\x18\x05 \x01(\bR\atrusted\x12\x1a\n" +
-	"\bcredited\x18\x06 \x01(\bR\bcredited\x12\x18\n" +
-	"\aseconds\x18\a \x01(\x02R\aseconds\"N\n" +
+	"\atrusted\x18\x05 \x01(\bR\atrusted\x12\x16\n" +
+	"\x06judged\x18\x06 \x01(\bR\x06judged\x12\x18\n" +
+	"\aseconds\x18\a \x01(\x02R\aseconds\x12\x14\n" +
+	"\x05looks\x18\b \x01(\rR\x05looks\"N\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +

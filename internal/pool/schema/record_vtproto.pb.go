@@ -492,8 +492,9 @@ func (m *PageVote) CloneVT() *PageVote {
 	r.Index = m.Index
 	r.Drawn = m.Drawn
 	r.Trusted = m.Trusted
-	r.Credited = m.Credited
+	r.Judged = m.Judged
 	r.Seconds = m.Seconds
+	r.Looks = m.Looks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1808,15 +1809,20 @@ func (m *PageVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Looks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Looks))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Seconds != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Seconds))))
 		i--
 		dAtA[i] = 0x3d
 	}
-	if m.Credited {
+	if m.Judged {
 		i--
-		if m.Credited {
+		if m.Judged {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2463,11 +2469,14 @@ func (m *PageVote) SizeVT() (n int) {
 	if m.Trusted {
 		n += 2
 	}
-	if m.Credited {
+	if m.Judged {
 		n += 2
 	}
 	if m.Seconds != 0 {
 		n += 5
+	}
+	if m.Looks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Looks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5983,7 +5992,7 @@ func (m *PageVote) UnmarshalVT(dAtA []byte) error {
 			m.Trusted = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Credited", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Judged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6000,7 +6009,7 @@ func (m *PageVote) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Credited = bool(v != 0)
+			m.Judged = bool(v != 0)
 		case 7:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Seconds", wireType)
@@ -6012,6 +6021,25 @@ func (m *PageVote) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Seconds = float32(math.Float32frombits(v))
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
+			}
+			m.Looks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Looks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9678,7 +9706,7 @@ func (m *PageVote) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Trusted = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Credited", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Judged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9695,7 +9723,7 @@ func (m *PageVote) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Credited = bool(v != 0)
+			m.Judged = bool(v != 0)
 		case 7:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Seconds", wireType)
@@ -9707,6 +9735,25 @@ func (m *PageVote) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Seconds = float32(math.Float32frombits(v))
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
+			}
+			m.Looks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Looks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
