@@ -15,5 +15,10 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Quick(), "Measure the stretch of 100,000 shards on 2,000 agents, cold and warm"))
 	cmd.AddCommand(newScenarioCommand(bench.Full(), "Measure the stretch of 2,000,000 shards on 40,000 agents, cold and warm"))
 	cmd.AddCommand(newBenchSandboxCommand())
+	cmd.AddCommand(newScenarioCommand(bench.Failover(bench.Quick()), "Measure what killing the leader and a gateway costs the quick run"))
+	cmd.AddCommand(newScenarioCommand(bench.Votes(), "Measure the most votes a second that the pool makes durable"))
+	cmd.AddCommand(newScenarioCommand(bench.Steady(), "Measure acknowledgements at 22,000 blocks a second for five minutes"))
+	cmd.AddCommand(newScenarioCommand(bench.Empty(), "Measure 2,000,000 shards that cost next to nothing"))
+	cmd.AddCommand(newScenarioCommand(bench.Wide(), "Measure shards that read 200 MB and write a large map"))
 	return cmd
 }

@@ -41,6 +41,14 @@ type Run struct {
 	ComputedPerShard float64 `json:"computed_per_shard,omitempty"`
 	// BytesPerShard went between agents and gateways, in both directions.
 	BytesPerShard float64 `json:"bytes_per_shard,omitempty"`
+	// VotesPerSecond were acknowledged as durable, over the whole wall time. An
+	// agent waited at most AckP50Seconds for half of them, and AckP99Seconds for 99%.
+	VotesPerSecond  float64 `json:"votes_per_second,omitempty"`
+	AckP50Seconds   float64 `json:"ack_p50_seconds,omitempty"`
+	AckP99Seconds   float64 `json:"ack_p99_seconds,omitempty"`
+	ShardsPerSecond float64 `json:"shards_per_second"`
+	// PauseSeconds is the longest that progress stood still, between 10% and 90%.
+	PauseSeconds float64 `json:"pause_seconds"`
 	// Connections were opened by newcomers, and by agents that had lost theirs.
 	Connections uint64  `json:"connections"`
 	Usage       []Usage `json:"usage,omitempty"`
@@ -52,7 +60,7 @@ type Run struct {
 }
 
 // Measure submits a job, and follows it to its end.
-func (r *Rig) Measure(ctx context.Context, job kernels.Job, step Step) (Run, error) {
+func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.SubmitOptions, step Step) (Run, error) {
 	path, err := job.Write(r.path(step.Name))
 	if err != nil {
 		return Run{}, err
@@ -64,7 +72,7 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, step Step) (Run, err
 	run := Run{Name: step.Name, IdealSeconds: r.Profile.IdealTime(job.Shards).Seconds(), job: job}
 
 	processesBefore, fleetBefore, began := r.sampleProcesses(), r.FleetReport(), time.Now()
-	submitted, err := r.Analyst.Submit(ctx, file, client.SubmitOptions{})
+	submitted, err := r.Analyst.Submit(ctx, file, options)
 	if err != nil {
 		return Run{}, err
 	}
@@ -81,6 +89,9 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, step Step) (Run, err
 	run.ComputedPerShard = float64(fleetAfter.Shards-fleetBefore.Shards) / shards
 	run.BytesPerShard = float64(fleetAfter.Bytes-fleetBefore.Bytes) / shards
 	run.Connections = fleetAfter.Connections - fleetBefore.Connections
+	waits := fleetAfter.Waits.Plus(-1, fleetBefore.Waits)
+	run.VotesPerSecond, run.ShardsPerSecond = float64(waits.Count())/run.WallSeconds, shards/run.WallSeconds
+	run.AckP50Seconds, run.AckP99Seconds = waits.Quantile(0.5).Seconds(), waits.Quantile(0.99).Seconds()
 	if run.IdealSeconds > 0 {
 		run.Stretch = run.WallSeconds / run.IdealSeconds
 	}
@@ -91,7 +102,7 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, step Step) (Run, err
 func (r *Rig) follow(ctx context.Context, job client.Job, step Step, began time.Time, run *Run) (client.Job, error) {
 	bar := cli.NewProgress(r.setup.Progress, step.Name)
 	defer bar.Close()
-	for nearlyDone := 0.0; ; {
+	for nearlyDone, moved := 0.0, 0.0; ; {
 		done := job.Progress()
 		bar.Set(done, job.Shards, job.Waiting)
 		run.WallSeconds = time.Since(began).Seconds()
@@ -121,6 +132,12 @@ func (r *Rig) follow(ctx context.Context, job client.Job, step Step, began time.
 		}
 		if next.Progress() < done {
 			return job, fmt.Errorf("progress fell from %d shards to %d", done, next.Progress())
+		}
+		if now := time.Since(began).Seconds(); next.Progress() > done {
+			if len(run.Tenths) >= 1 && len(run.Tenths) < 9 {
+				run.PauseSeconds = max(run.PauseSeconds, now-moved)
+			}
+			moved = now
 		}
 		job = next
 	}

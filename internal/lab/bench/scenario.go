@@ -7,7 +7,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"time"
 
@@ -21,12 +23,17 @@ type Scenario struct {
 	Name  string
 	Fleet fleet.Profile
 	Job   kernels.Job
-	Steps []Step
+	// MaxBlock limits the shards in a block, and InputBytes gives the job an input of that size.
+	MaxBlock   uint64
+	InputBytes int
+	Steps      []Step
 }
 
 // Step is one job of a scenario.
 type Step struct {
 	Name string
+	// JobShare, if set, makes this job smaller than the scenario's.
+	JobShare float64
 	// During, if set, sees the job each time that it is polled. It may break the rig's nodes.
 	During func(*Rig, client.Job) error
 }
@@ -69,7 +76,12 @@ func (s Scenario) Run(ctx context.Context, setup Setup) (Result, error) {
 	for _, step := range s.Steps {
 		job := s.Job
 		job.Name, job.Seed = s.Name+"-"+step.Name, fmt.Sprint(s.Fleet.Seed, "/", step.Name)
-		run, err := rig.Measure(ctx, job, step)
+		job.Shards = max(1, uint64(float64(job.Shards)*cmp.Or(step.JobShare, 1)))
+		if s.InputBytes > 0 {
+			job.Input = make([]byte, s.InputBytes)
+			rand.Read(job.Input)
+		}
+		run, err := rig.Measure(ctx, job, client.SubmitOptions{MaxBlock: s.MaxBlock}, step)
 		if err != nil {
 			return result, fmt.Errorf("the %s run: %w", step.Name, err)
 		}

@@ -46,6 +46,7 @@ func (c *conn) Send(frame *wire.FromAgent) error {
 	if c.in.liar != nil {
 		c.in.liar.noteSent(frame)
 	}
+	c.in.watch.start(frame.Answers)
 	return c.socket.Send(frame)
 }
 
@@ -54,6 +55,7 @@ func (c *conn) Receive() (*wire.ToAgent, error) {
 	if err := cmp.Or(c.in.clock.thaw(c.in.ctx), err); err != nil {
 		return nil, err
 	}
+	c.in.watch.stop(frame.Acks, &c.in.fleet.waits)
 	if c.in.liar != nil {
 		if dropped := c.in.liar.noteReceived(frame); len(dropped) > 0 {
 			err = c.socket.Send(&wire.FromAgent{Released: dropped})

@@ -70,6 +70,7 @@ type Fleet struct {
 	readyAt time.Time // set before ready is closed
 
 	bytes, shards, connections, left, stalls atomic.Uint64
+	waits                                    waitCounter
 
 	mu    sync.Mutex
 	liars map[uint32]*Liar

@@ -17,6 +17,7 @@ type Report struct {
 	Connections uint64 `json:"connections"`
 	Left        uint64 `json:"left"`
 	Stalls      uint64 `json:"stalls"`
+	Waits       Waits  `json:"waits"`
 	// Liars are those that have sent a wrong answer, by worker.
 	Liars []Liar `json:"liars,omitempty"`
 }
@@ -26,7 +27,7 @@ func (r Report) Plus(other Report) Report {
 	return Report{
 		Agents: r.Agents + other.Agents, Bytes: r.Bytes + other.Bytes, Shards: r.Shards + other.Shards,
 		Connections: r.Connections + other.Connections, Left: r.Left + other.Left, Stalls: r.Stalls + other.Stalls,
-		Liars: slices.Concat(r.Liars, other.Liars),
+		Waits: r.Waits.Plus(1, other.Waits), Liars: slices.Concat(r.Liars, other.Liars),
 	}
 }
 
@@ -41,7 +42,7 @@ type Liar struct {
 func (f *Fleet) Report() Report {
 	report := Report{
 		Agents: f.size, Bytes: f.bytes.Load(), Shards: f.shards.Load(),
-		Connections: f.connections.Load(), Left: f.left.Load(), Stalls: f.stalls.Load(),
+		Connections: f.connections.Load(), Left: f.left.Load(), Stalls: f.stalls.Load(), Waits: f.waits.read(),
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

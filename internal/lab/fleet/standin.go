@@ -29,6 +29,7 @@ type standIn struct {
 	pace   pace  // only the one slot touches it
 	liar   *liar // nil if it is honest
 	worker atomic.Uint32
+	watch  stopwatch
 
 	joining bool // it holds a turn to join; only OnLink touches this
 }
