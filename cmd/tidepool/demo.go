@@ -77,7 +77,7 @@ type demo struct {
 func (d *demo) resultsDir() string { return filepath.Join(d.dir, "demo-results") }
 
 func (d *demo) exportPath(job flood.JobRecord) string {
-	return filepath.Join(d.resultsDir(), job.Label+".tidepool")
+	return filepath.Join(d.resultsDir(), job.Label+".zip")
 }
 
 func (d *demo) say(format string, args ...any) {

@@ -37,6 +37,7 @@ func run(t *testing.T, s *study.Study, dir string, progress Progress) *Results {
 }
 
 func TestScenariosAreComparedYearByYear(t *testing.T) {
+	t.Parallel()
 	results := run(t, load(t, brook.New().Append("study.toml", scenarios), nil), t.TempDir(), nil)
 	baseline, levee, wetter := results.Scenarios[0], results.Scenarios[1], results.Scenarios[2]
 
@@ -65,6 +66,7 @@ func TestScenariosAreComparedYearByYear(t *testing.T) {
 }
 
 func TestYearsReadTheFlowsJobsOutput(t *testing.T) {
+	t.Parallel()
 	plan, err := Prepare(t.Context(), load(t, brook.New(), nil), t.TempDir(), Local{})
 	if err != nil {
 		t.Fatal(err)
@@ -95,6 +97,7 @@ func TestNeitherShardsNorCoresChangeTheLosses(t *testing.T) {
 }
 
 func TestFullModeAgreesWithFastMode(t *testing.T) {
+	t.Parallel()
 	inMode := func(mode string) *Results {
 		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, 200 }), t.TempDir(), nil)
 	}
@@ -110,6 +113,7 @@ func TestFullModeAgreesWithFastMode(t *testing.T) {
 }
 
 func TestOnlyChangedOrDamagedJobsRunAgain(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	computed := func(site brook.Site) (labels []string) {
 		run(t, load(t, site, nil), dir, func(job *Job, _ uint64, _ string) { labels = append(labels, job.Label) })

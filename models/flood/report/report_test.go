@@ -49,6 +49,7 @@ func write(t *testing.T, results *flood.Results) func(name string) string {
 }
 
 func TestFiles(t *testing.T) {
+	t.Parallel()
 	results := run(t, brook.New().
 		Replace("study.toml", "seed", "name = '<script>alert(1)</script>'\ncurrency = '<b>'\nseed").
 		Replace("study.toml", "[terrain]", "[terrain]\ncrs = 'EPSG:32616'").
@@ -57,70 +58,79 @@ func TestFiles(t *testing.T) {
 		Append("study.toml", "[[scenario]]\nname = 'stilts'\nraise_floors = 1"))
 	file := write(t, results)
 
-	t.Run("page", func(t *testing.T) {
-		page := file(report.PageFile)
-		if bad := regexp.MustCompile(`<script|<img|<b>|NaN|Inf\b.{0,3}[",]|ZgotmplZ|https?:`).FindString(regexp.MustCompile(`base64,[^"]*`).ReplaceAllString(page, "")); bad != "" {
-			t.Errorf("the page holds %q", bad)
+	for _, check := range []func(*testing.T, *flood.Results, func(string) string){checkPage, checkCSV, checkGeoJSON, checkGrid, checkSeals} {
+		check(t, results, file)
+	}
+}
+
+func checkPage(t *testing.T, results *flood.Results, file func(string) string) {
+	page := file(report.PageFile)
+	if bad := regexp.MustCompile(`<script|<img|<b>|NaN|Inf\b.{0,3}[",]|ZgotmplZ|https?:`).FindString(regexp.MustCompile(`base64,[^"]*`).ReplaceAllString(page, "")); bad != "" {
+		t.Errorf("the page holds %q", bad)
+	}
+	for _, job := range results.Jobs() {
+		if !strings.Contains(page, job.ResultHash.String()) || !strings.Contains(page, job.ContractHash.String()) {
+			t.Errorf("the page lacks a hash of %s", job.Label)
 		}
-		for _, job := range results.Jobs() {
-			if !strings.Contains(page, job.ResultHash.String()) || !strings.Contains(page, job.ContractHash.String()) {
-				t.Errorf("the page lacks a hash of %s", job.Label)
+	}
+	if !strings.Contains(page, "Not sealed") || !strings.Contains(page, "Saves") || write(t, results)(report.PageFile) != page {
+		t.Error("the page is not marked, gives no saving, or differs when written again")
+	}
+}
+
+func checkCSV(t *testing.T, results *flood.Results, file func(string) string) {
+	rows, err := csv.NewReader(strings.NewReader(file("scenarios/stilts/buildings.csv"))).ReadAll()
+	if err != nil || len(rows) != 13 || rows[1][0] != "100" || rows[2][0] != "'=cmd|'<img>'!A1" {
+		t.Fatalf("%q, %v", rows, err)
+	}
+	var loss, change float64
+	for _, row := range rows[1:] {
+		a, _ := strconv.ParseFloat(row[5], 64)
+		b, _ := strconv.ParseFloat(row[7], 64)
+		loss, change = loss+a, change+b
+	}
+	if stilts := results.Scenarios[1]; math.Abs(loss-stilts.AverageAnnualLoss) > 0.06 || math.Abs(change-stilts.Difference.Mean) > 0.06 {
+		t.Errorf("buildings sum to %v and %v, but the study has %v and %v", loss, change, stilts.AverageAnnualLoss, stilts.Difference.Mean)
+	}
+}
+
+func checkGeoJSON(t *testing.T, _ *flood.Results, file func(string) string) {
+	text := file("scenarios/baseline/buildings.geojson")
+	if !json.Valid([]byte(text)) || !strings.Contains(text, "urn:ogc:def:crs:EPSG::32616") || !strings.Contains(text, `"coordinates":[350,650]`) {
+		t.Error(text)
+	}
+}
+
+func checkGrid(t *testing.T, results *flood.Results, file func(string) string) {
+	g, err := grid.Parse("grid", []byte(file("scenarios/baseline/flood_probability.asc")))
+	if err != nil || g.Frame != results.Study.Frame {
+		t.Fatal(g, err)
+	}
+	column := func(row int) float64 { return g.Values[row*16+8] }
+	if !math.IsNaN(g.Values[0]) || column(4) != 1 || column(3) >= 1 || column(2) >= column(3) || column(2) <= column(0) {
+		t.Errorf("the chance should fall from 1 in the channel: %v", g.Values)
+	}
+}
+
+func checkSeals(t *testing.T, results *flood.Results, _ func(string) string) {
+	set := func(state client.State, dispute *client.Dispute) string {
+		for _, scenario := range results.Scenarios {
+			for i := range scenario.Jobs {
+				scenario.Jobs[i].ID, scenario.Jobs[i].State = "1", client.Sealed
 			}
 		}
-		if !strings.Contains(page, "Not sealed") || !strings.Contains(page, "Saves") || write(t, results)(report.PageFile) != page {
-			t.Error("the page is not marked, gives no saving, or differs when written again")
-		}
-	})
-	t.Run("CSV", func(t *testing.T) {
-		rows, err := csv.NewReader(strings.NewReader(file("scenarios/stilts/buildings.csv"))).ReadAll()
-		if err != nil || len(rows) != 13 || rows[1][0] != "100" || rows[2][0] != "'=cmd|'<img>'!A1" {
-			t.Fatalf("%q, %v", rows, err)
-		}
-		var loss, change float64
-		for _, row := range rows[1:] {
-			a, _ := strconv.ParseFloat(row[5], 64)
-			b, _ := strconv.ParseFloat(row[7], 64)
-			loss, change = loss+a, change+b
-		}
-		if stilts := results.Scenarios[1]; math.Abs(loss-stilts.AverageAnnualLoss) > 0.06 || math.Abs(change-stilts.Difference.Mean) > 0.06 {
-			t.Errorf("buildings sum to %v and %v, but the study has %v and %v", loss, change, stilts.AverageAnnualLoss, stilts.Difference.Mean)
-		}
-	})
-	t.Run("GeoJSON", func(t *testing.T) {
-		text := file("scenarios/baseline/buildings.geojson")
-		if !json.Valid([]byte(text)) || !strings.Contains(text, "urn:ogc:def:crs:EPSG::32616") || !strings.Contains(text, `"coordinates":[350,650]`) {
-			t.Error(text)
-		}
-	})
-	t.Run("grid", func(t *testing.T) {
-		g, err := grid.Parse("grid", []byte(file("scenarios/baseline/flood_probability.asc")))
-		if err != nil || g.Frame != results.Study.Frame {
-			t.Fatal(g, err)
-		}
-		column := func(row int) float64 { return g.Values[row*16+8] }
-		if !math.IsNaN(g.Values[0]) || column(4) != 1 || column(3) >= 1 || column(2) >= column(3) || column(2) <= column(0) {
-			t.Errorf("the chance should fall from 1 in the channel: %v", g.Values)
-		}
-	})
-	t.Run("seals", func(t *testing.T) {
-		set := func(state client.State, dispute *client.Dispute) string {
-			for _, scenario := range results.Scenarios {
-				for i := range scenario.Jobs {
-					scenario.Jobs[i].ID, scenario.Jobs[i].State = "1", client.Sealed
-				}
-			}
-			flows := &results.Scenarios[0].Jobs[0]
-			flows.State, flows.Dispute = state, dispute
-			return report.Caveat(results)
-		}
-		if set(client.Sealed, nil) != "" || !strings.Contains(set(client.Screened, nil), "screened") ||
-			!strings.Contains(set(client.Sealed, new(client.Dispute)), "disputed") {
-			t.Error("one job that is not sealed must mark the whole study")
-		}
-	})
+		flows := &results.Scenarios[0].Jobs[0]
+		flows.State, flows.Dispute = state, dispute
+		return report.Caveat(results)
+	}
+	if set(client.Sealed, nil) != "" || !strings.Contains(set(client.Screened, nil), "screened") ||
+		!strings.Contains(set(client.Sealed, new(client.Dispute)), "disputed") {
+		t.Error("one job that is not sealed must mark the whole study")
+	}
 }
 
 func TestTwoYearsWithoutLoss(t *testing.T) {
+	t.Parallel()
 	results := run(t, brook.New().Replace("study.toml", "2000", "2").Replace("study.toml", "log_mean = 2.2", "log_mean = 0"))
 	file := write(t, results)
 	if palt := file("scenarios/baseline/palt.csv"); palt != "SummaryId,SampleType,MeanLoss,SDLoss\n1,2,0.000000,0.000000\n" {

@@ -28,7 +28,7 @@ func (l *loader) readCurves() (occupancies, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
-	kinds := occupancies{}
+	kinds, curves := occupancies{}, make([]*damage.Curve, len(points))
 	for row, point := range points {
 		name := strings.ToUpper(names[row])
 		if kinds[name] == nil {
@@ -49,6 +49,11 @@ func (l *loader) readCurves() (occupancies, error) {
 			return nil, t.Errorf(row, "the curve for %q already has this depth", names[row])
 		}
 		curve.Points, curve.Normal = slices.Insert(curve.Points, at, point), curve.Normal || point.SD > 0
+		curves[row] = curve
+	}
+	// A lone point is most likely a misspelt row of another curve.
+	if row := slices.IndexFunc(curves, func(curve *damage.Curve) bool { return len(curve.Points) == 1 }); row >= 0 {
+		return nil, t.Errorf(row, "no other row is of the %s curve for %q", parts[row], names[row])
 	}
 	return kinds, nil
 }

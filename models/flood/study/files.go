@@ -28,7 +28,7 @@ func (f folder) path(name string) string {
 	return filepath.Join(string(f), name)
 }
 
-// text returns the file that a key of the study names, as UTF-8.
+// text returns the file that a key of the study names, as UTF-8 with plain line ends.
 func (f folder) text(key, name string) ([]byte, error) {
 	if name == "" {
 		return nil, fmt.Errorf("%s is missing", key)
@@ -51,8 +51,10 @@ func (f folder) text(key, name string) ([]byte, error) {
 		return nil, err
 	}
 	data, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
-	return data, err
+	return []byte(lineEnds.Replace(string(data))), err
 }
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // refuseBinary says how to convert the formats that analysts often have instead.
 func refuseBinary(path string, data []byte) error {

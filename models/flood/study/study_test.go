@@ -47,6 +47,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		"no column depth_ft or depth_m":                                            edit("curves.csv", "depth_m", "depth"),
 		`curves.csv row 4: the curve for "HOME" already has this depth`:            edit("curves.csv", "HOME,structure,0,", "HOME,structure,-1,"),
 		"curves.csv row 5: a normal point needs sd_pct, and a triangular":          edit("curves.csv", ",5,15", ",11,15"),
+		`curves.csv row 2: no other row is of the structure curve for "HOEM"`:      edit("curves.csv", "HOME", "HOEM"),
 		"declare it as NODATA_value":                                               edit("terrain.asc", "\n104.2 ", "\n-32767 "),
 		"look like degrees":                                                        edit("terrain.asc", "cellsize 100", "cellsize 0.0003"),
 		"convert it with: gdal_translate -of AAIGrid '":                            setting("terrain.asc", "my dem.tif").Append("my dem.tif", "II*\x00..."),
@@ -90,6 +91,7 @@ func TestSavingFilesDifferentlyChangesNoInput(t *testing.T) {
 	want := inputs(load(t, brook.New()))
 	for name, resave := range map[string]func(file, text string) string{
 		"Notepad": func(_, text string) string { return "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n") },
+		"old Mac": func(_, text string) string { return strings.ReplaceAll(text, "\n", "\r") },
 		"UTF-16": func(_, text string) string {
 			text, _ = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 			return text

@@ -33,6 +33,11 @@ func (t *Table) SparseNumbers(column string) ([]float64, error) {
 	if err != nil {
 		return nil, err
 	}
+	if strings.HasSuffix(column, "_pct") {
+		for row, cell := range cells {
+			cells[row] = strings.TrimSuffix(cell, "%")
+		}
+	}
 	style, known := t.decimalStyle(cells)
 	numbers := make([]float64, len(cells))
 	for row, cell := range cells {

@@ -34,9 +34,6 @@ type Table struct {
 // comments are skipped. Errors start with name.
 func Parse(name string, text []byte, anyOf ...string) (*Table, error) {
 	t := &Table{name: name}
-	if !bytes.Contains(text, []byte("\n")) || bytes.Count(text, []byte("\r")) > 2*bytes.Count(text, []byte("\n")) {
-		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
-	}
 	skipped := 0
 	for line := range bytes.Lines(text) {
 		if t.tryHeader(line, anyOf) {

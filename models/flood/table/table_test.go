@@ -19,7 +19,6 @@ func TestTablesAsPeopleSaveThem(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":              "id,val_struct\n1,1234.5\n2,-7\n",
 		"Windows":            "id,val_struct\r\n1,1234.5\r\n2,-7",
-		"old Mac":            "id,val_struct\r1,1234.5\r2,-7\r",
 		"tabs":               "id\tnote\tval_struct\n1\t\t1234.5\n2\ta, b\t-7\n",
 		"decimal commas":     "id;val_struct\n1;1234,5\n2;-7\n",
 		"German thousands":   "id;val_struct\n1;1.234,50 €\n2;-7\n",
@@ -47,6 +46,19 @@ func TestOtherCellsSettleAnAmbiguousNumber(t *testing.T) {
 		if got, err := values(text); err != nil || got[0] != want {
 			t.Errorf("%q: %v, %v; want %v", text, got, err, want)
 		}
+	}
+}
+
+func TestPercentSignsOnlyInColumnsOfPercent(t *testing.T) {
+	parsed, err := Parse("t.csv", []byte("damage_pct;depth\n12,5 %;3%\n"), "depth")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := parsed.Numbers("damage_pct"); err != nil || got[0] != 12.5 {
+		t.Errorf("%v, %v", got, err)
+	}
+	if got, err := parsed.Numbers("depth"); err == nil {
+		t.Errorf("a depth of 3%% was read as %v", got)
 	}
 }
 

@@ -37,7 +37,7 @@ func channel(x float64) float64 { return 15_000 + 1500*math.Sin(x/1900) }
 func ground(x, y float64) float64 {
 	away := math.Abs(y - channel(x))
 	bumps := math.Sin(x/170) * math.Sin(y/230) * min(away/1000, 3)
-	return 100 - 0.0006*x + 4*min(away/90, 1) + 0.002*away + math.Pow(away/2500, 2) + bumps
+	return 100 - 0.0006*x + 4*min(away/90, 1) + 0.002*away + away*away/6.25e6 + bumps
 }
 
 func main() {
