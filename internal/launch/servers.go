@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,16 +36,12 @@ const (
 func (p *Pool) plan() (*node.Plan, error) {
 	dir := p.path(ConfigDir)
 	if _, err := os.Stat(dir); errors.Is(err, os.ErrNotExist) {
-		ports := map[string]bool{}
-		coordinators, err := newHosts("c", cmp.Or(p.options.Coordinators, defaultCoordinators), ports)
+		coordinators := cmp.Or(p.options.Coordinators, defaultCoordinators)
+		hosts, err := LoopbackHosts(slices.Concat(names("c", coordinators), names("g", cmp.Or(p.options.Gateways, defaultGateways)))...)
 		if err != nil {
 			return nil, err
 		}
-		gateways, err := newHosts("g", cmp.Or(p.options.Gateways, defaultGateways), ports)
-		if err != nil {
-			return nil, err
-		}
-		return node.NewPlan(dir, coordinators, gateways)
+		return node.NewPlan(dir, hosts[:coordinators], hosts[coordinators:])
 	}
 
 	plan, err := node.LoadPlan(dir)
@@ -58,10 +55,17 @@ func (p *Pool) plan() (*node.Plan, error) {
 	return plan, nil
 }
 
-func newHosts(prefix string, count int, taken map[string]bool) ([]node.Host, error) {
-	hosts := make([]node.Host, count)
-	for i := range hosts {
-		name := fmt.Sprint(prefix, i+1)
+func names(prefix string, count int) (all []string) {
+	for i := range count {
+		all = append(all, fmt.Sprint(prefix, i+1))
+	}
+	return all
+}
+
+// LoopbackHosts gives each name free ports, and a data folder beside its plan's folder.
+func LoopbackHosts(names ...string) ([]node.Host, error) {
+	hosts, taken := make([]node.Host, len(names)), map[string]bool{}
+	for i, name := range names {
 		address, noAddress := freeAddress(taken)
 		monitor, noMonitor := freeAddress(taken)
 		if err := cmp.Or(noAddress, noMonitor); err != nil {

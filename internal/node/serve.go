@@ -115,7 +115,7 @@ func (s *server) serve(what, address string, tlsConfig *tls.Config, handler http
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		BaseContext:       func(net.Listener) context.Context { return s.ctx },
-		ErrorLog: slog.NewLogLogger(errorFilter{s.log.Handler()}, slog.LevelError),
+		ErrorLog:          slog.NewLogLogger(errorFilter{s.log.Handler()}, slog.LevelError),
 	}
 	// Every client retries, so there is nothing to gain by waiting for one.
 	context.AfterFunc(s.ctx, func() { web.Close() })

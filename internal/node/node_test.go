@@ -1,0 +1,238 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A pool runs its nodes in the test's own process, where the race detector sees them.
+type pool struct {
+	*node.Plan
+	t         *testing.T
+	dir       string
+	authority *pki.Authority
+	token     string // the operator's
+	stops     map[string]func()
+}
+
+// newPool plans hosts, of which the first few are coordinators.
+func newPool(t *testing.T, coordinators int, names ...string) *pool {
+	t.Parallel()
+	hosts, dir := must(launch.LoopbackHosts(names...)), filepath.Join(t.TempDir(), "plan")
+	return &pool{
+		Plan: must(node.NewPlan(dir, hosts[:coordinators], hosts[coordinators:])), t: t, dir: dir,
+		authority: must(pki.LoadAuthority(dir)), stops: map[string]func(){},
+		token: must(client.LoadConfig(filepath.Join(dir, node.OperatorFile))).Token,
+	}
+}
+
+func (p *pool) config(name string) *node.Config { return must(node.LoadConfig(p.Folder(name))) }
+
+func (p *pool) start(names ...string) {
+	for _, name := range names {
+		ctx, cancel := context.WithCancel(p.t.Context())
+		var running sync.WaitGroup
+		running.Go(func() {
+			if err := node.Run(ctx, p.config(name), slog.New(slog.NewTextHandler(p.t.Output(), nil))); err != nil {
+				p.t.Error(err)
+			}
+		})
+		p.stops[name] = func() { cancel(); running.Wait() }
+		p.t.Cleanup(p.stops[name])
+	}
+}
+
+func (p *pool) stop(names ...string) {
+	for _, name := range names {
+		p.stops[name]()
+	}
+}
+
+func (p *pool) awaitReady(names ...string) {
+	p.t.Helper()
+	for _, name := range names {
+		p.eventually(name+" is ready", func() bool { return p.isReady(name) })
+	}
+}
+
+func (p *pool) isReady(name string) bool {
+	status, _ := call(nil, "GET http://"+p.config(name).Monitor+node.ReadyPath)
+	return status == http.StatusOK
+}
+
+func (p *pool) eventually(what string, holds func() bool) {
+	p.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			p.t.Fatalf("it never happened that %s", what)
+		}
+	}
+}
+
+// operator reaches the pool through one gateway.
+func (p *pool) operator(gateway int) *client.Client {
+	config := p.ClientConfig(p.token)
+	config.Gateways = config.Gateways[gateway : gateway+1]
+	return pooltest.Client(p.t, config)
+}
+
+// identity returns one whose certificate was made age ago.
+func (p *pool) identity(role pki.Role, name string, age time.Duration) *pki.Identity {
+	id := must(p.authority.NewIdentity(role, name))
+	if err := id.Adopt(must(p.authority.Renew(id.Certificate(), time.Now().Add(-age)))); err != nil {
+		p.t.Fatal(err)
+	}
+	return id
+}
+
+// call sends "METHOD URL". The status is zero if no response came, as after a refused handshake.
+func call(config *tls.Config, request string, headers ...string) (status int, body string) {
+	method, url, _ := strings.Cut(request, " ")
+	message := must(http.NewRequest(method, url, nil))
+	for header := range slices.Chunk(headers, 2) {
+		message.Header.Set(header[0], header[1])
+	}
+	response, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(message)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		return response.StatusCode, ""
+	}
+	text, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(text)
+}
+
+func TestACoordinatorCanBeItsOwnGateway(t *testing.T) {
+	p := newPool(t, 1, "solo", "solo")
+	p.start("solo")
+	p.awaitReady("solo")
+	if me := must(p.operator(0).Me(t.Context())); me.Role != client.Operator {
+		t.Errorf("the operator is %v", me)
+	}
+
+	_, metrics := call(nil, "GET http://"+p.config("solo").Monitor+node.MetricsPath)
+	alerts := must(os.ReadFile("../../packaging/alerts.yml"))
+	for _, name := range regexp.MustCompile(`tidepool_\w+`).FindAllString(string(alerts), -1) {
+		if !strings.Contains(metrics, "\n"+name) {
+			t.Errorf("an example alert uses %s, which no node reports", name)
+		}
+	}
+}
+
+func TestAGatewayThatWasOffPastExpiryRenewsByItself(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	if err := p.identity(pki.Gateway, "g1", 2*pki.Lifetime).Save(p.Folder("g1")); err != nil {
+		t.Fatal(err)
+	}
+	p.start("g1")
+	health := func() (int, string) {
+		return call(pki.ClientTLS(p.authority.Pin()), "GET https://"+p.Gateways[0].Address+node.HealthPath)
+	}
+	p.eventually("a client names the cause", func() bool { _, why := health(); return strings.Contains(why, "expired certificate") })
+
+	p.start("c1")
+	p.awaitReady("g1")
+	must(p.operator(0).Me(t.Context()))
+
+	p.stop("c1", "g1")
+	p.start("g1")
+	p.eventually("the renewed certificate is used again", func() bool { status, _ := health(); return status == http.StatusOK })
+}
+
+func TestHostsAreAddedAndRemovedWhileThePoolRuns(t *testing.T) {
+	p, ctx := newPool(t, 3, "c1", "c2", "c3", "g1"), t.Context()
+	p.start("c1", "c2", "c3", "g1")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	must(p.operator(0).AddAccount(ctx, client.NewAccount{Name: "hydrology"}))
+
+	added := must(launch.LoopbackHosts("c4", "g2"))
+	if p.Plan = must(node.LoadPlan(p.dir)); p.Add(added[:1], added[1:]) != nil {
+		t.Fatal("cannot add hosts")
+	}
+	p.start("c4", "g2")
+	p.awaitReady("g2")
+	operator := p.operator(1)
+	if p.isReady("c4") {
+		t.Error("a coordinator votes before it is admitted")
+	}
+	must(operator.AddCoordinator(ctx, client.NewCoordinator{Name: "c4", Address: added[0].Address}))
+	p.awaitReady("c4")
+	must(operator.Drain(ctx, "c1"))
+	must(operator.RemoveCoordinator(ctx, "c1"))
+	p.stop("c1", "c2")
+
+	// c3 and c4 are now the majority, and g1 was never told of c4.
+	p.eventually("the pool serves", func() bool {
+		list, err := p.operator(0).Accounts(ctx)
+		return err == nil && len(list.Accounts) == 2
+	})
+
+	if _, err := p.operator(0).RevokeGateway(ctx, "g1"); err == nil {
+		t.Error("a gateway was revoked through itself")
+	}
+	must(operator.RevokeGateway(ctx, "g1"))
+	p.eventually("the revoked gateway lost its link", func() bool { return !p.isReady("g1") })
+}
+
+func TestALostPoolIsRestoredFromItsBackup(t *testing.T) {
+	p, ctx := newPool(t, 3, "c1", "c2", "c3", "g1"), t.Context()
+	coordinators := []string{"c1", "c2", "c3"}
+	p.start("c1", "c2", "c3", "g1")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	operator := p.operator(0)
+	must(operator.AddAccount(ctx, client.NewAccount{Name: "kept"}))
+	before := must(operator.Pool(ctx))
+	var backup bytes.Buffer
+	if err := operator.Backup(ctx, &backup); err != nil {
+		t.Fatal(err)
+	}
+	must(operator.AddAccount(ctx, client.NewAccount{Name: "lost"}))
+
+	p.stop(coordinators...)
+	if node.Restore(p.config("c2"), bytes.NewReader(backup.Bytes())) == nil {
+		t.Fatal("a restore overwrote a data folder")
+	}
+	for _, name := range coordinators {
+		os.RemoveAll(p.config(name).Data)
+	}
+	if node.Restore(p.config("c2"), bytes.NewReader(backup.Bytes()[:backup.Len()-1])) == nil {
+		t.Fatal("a backup that is cut short was restored")
+	}
+	if err := node.Restore(p.config("c2"), &backup); err != nil {
+		t.Fatal(err)
+	}
+	p.start(coordinators...)
+	p.awaitReady("c1", "c2", "c3", "g1")
+
+	accounts, after := must(operator.Accounts(ctx)).Accounts, must(operator.Pool(ctx))
+	if len(accounts) != 2 || accounts[0].Name != "kept" || after.Epoch <= before.Epoch || after.Key != before.Key {
+		t.Errorf("after the restore the accounts are %v, and the pool went from %v to %v", accounts, before, after)
+	}
+}

@@ -1,0 +1,47 @@
+# Example Prometheus alerts. Scrape each node's monitor address under the job name "tidepool".
+groups:
+  - name: tidepool
+    rules:
+      - alert: TidepoolNodeDown
+        expr: up{job="tidepool"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down. Start it before another fails."}
+      - alert: TidepoolNoLeader
+        expr: (sum(tidepool_coordinator_leading) or vector(0)) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No coordinator leads, so jobs are paused. Each one's /readyz says what it waits for."}
+      - alert: TidepoolHalted
+        expr: max(tidepool_halted) == 1
+        labels: {severity: critical}
+        annotations: {summary: "A client's receipt shows that the pool was rolled back. See `tidepool doctor`."}
+      - alert: TidepoolResultDisputed
+        expr: tidepool_disputed_jobs > 0
+        labels: {severity: critical}
+        annotations: {summary: "A recheck disagrees with a sealed result. See `tidepool doctor`."}
+      - alert: TidepoolGatewayCutOff
+        expr: tidepool_gateway_has_leader == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reaches no leader, so its agents are idle."}
+      - alert: TidepoolGatewayFull
+        expr: rate(tidepool_gateway_turned_away_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} turns agents away. Add a gateway, or raise its limit of open files."}
+      - alert: TidepoolCertificateNotRenewed
+        expr: tidepool_certificate_expiry_timestamp_seconds - time() < 75 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not renewed its certificate for two weeks. Its log says why."}
+      - alert: TidepoolSlowCommits
+        expr: histogram_quantile(0.99, rate(tidepool_vote_commit_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Votes take over 500 ms to commit. Look at the coordinators' disks and network."}
+      - alert: TidepoolJobsWaiting
+        expr: tidepool_waiting_jobs > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Jobs lack agents that may run them. See `tidepool doctor`."}
