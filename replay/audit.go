@@ -11,7 +11,8 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 )
 
-// outlierShare caps the outliers at this share of the drawn subtrees, so an audit's cost stays known.
+// outlierShare caps the outliers at this share of the drawn subtrees, or one for
+// each output if that is more, so that an audit's cost stays known.
 const outlierShare = 0.25
 
 // Audit is a sample of an export's subtrees, to be handed to [Check].
@@ -34,13 +35,13 @@ func PlanAudit(export *bundle.Export, seed string, share float64) (Audit, error)
 	for _, i := range shuffled(seed, a.Total)[:a.Drawn] {
 		chosen[i] = true
 	}
-	suspects, err := outliers(export)
+	suspects, err := outliers(export, int(math.Ceil(outlierShare*float64(a.Drawn))))
 	if err != nil {
 		return Audit{}, err
 	}
 	suspects = slices.DeleteFunc(suspects, func(i int) bool { return chosen[i] })
-	a.Outliers = min(len(suspects), int(math.Ceil(outlierShare*float64(a.Drawn))))
-	for _, i := range suspects[:a.Outliers] {
+	a.Outliers = len(suspects)
+	for _, i := range suspects {
 		chosen[i] = true
 	}
 	for i, subtree := range export.Subtrees {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/replay"
 )
 
@@ -66,6 +67,22 @@ func TestAForgeryThatStandsOutIsAlwaysCaught(t *testing.T) {
 				t.Errorf("%s: caught %v, with %d drawn and %d runs", name, caught, plan.Drawn, runs)
 			}
 		}
+	}
+}
+
+func TestOneOutputsHeavyTailDoesNotHideAForgeryInAnother(t *testing.T) {
+	job, r := newJob(1000, nil), rand.New(rand.NewPCG(1, 1))
+	job.Contract.Outputs = append(job.Contract.Outputs, contract.Output{Name: "y", Type: contract.I64, Length: 1, Reduce: contract.Sum})
+	for i := range job.Values {
+		steady := []int64{1000 + r.Int64N(100)}
+		if i == 617 {
+			steady[0] = 1500
+		}
+		job.Values[i] = encode(append([]int64{int64(math.Exp(4 * r.NormFloat64())), 0, 0}, steady...))
+	}
+	plan, err := replay.PlanAudit(job.Open(t), "", 0.001)
+	if err != nil || plan.Outliers != 2 || !slices.ContainsFunc(plan.Subtrees, func(s bundle.Subtree) bool { return s.Start == 617 }) {
+		t.Errorf("got %+v, %v", plan, err)
 	}
 }
 

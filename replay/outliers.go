@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/bundle"
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -23,54 +22,86 @@ func countPeers(export *bundle.Export) int {
 	return int(export.Contract.Shards >> export.Subtrees[0].Level)
 }
 
-// outliers returns the subtrees that lie far from their peers by some measure, farthest first.
-func outliers(export *bundle.Export) ([]int, error) {
-	var peers [][]float64
-	err := export.EachSubtree(func(i int, encoded []byte) error {
-		if i >= countPeers(export) {
-			return nil
-		}
-		value, err := reduce.Decode(export.Contract, export.Subtrees[i].Block, encoded)
-		if err == nil {
-			peers = append(peers, measure(export.Contract, value))
-		}
-		return err
-	})
+// outliers returns the farthest outlier by each output's total, and then others, up to limit in all.
+//
+// Losses have heavy tails, so an honest job has many outliers. One ranking would
+// fill up with those of its wildest measure. Instead the measures take turns.
+func outliers(export *bundle.Export, limit int) ([]int, error) {
+	totals, details, err := measurePeers(export)
 	if err != nil {
 		return nil, err
 	}
+	var rankings [][]int
+	for _, peers := range slices.Concat(totals, details) {
+		rankings = append(rankings, rank(peers))
+	}
+	var picked []int
+	for turn := range limit {
+		for r, ranking := range rankings {
+			hasRoom := len(picked) < limit || turn == 0 && r < len(totals)
+			if hasRoom && turn < len(ranking) && !slices.Contains(picked, ranking[turn]) {
+				picked = append(picked, ranking[turn])
+			}
+		}
+	}
+	return picked, nil
+}
+
+// measures holds, for each peer, the same few numbers about it.
+type measures [][]float64
+
+// measurePeers returns two sets of measures for each output: the total of all its
+// values; and each column's total, with the first value, which is a top's largest.
+func measurePeers(export *bundle.Export) (totals, details []measures, err error) {
+	c := export.Contract
+	totals, details = make([]measures, len(c.Outputs)), make([]measures, len(c.Outputs))
+	err = export.EachSubtree(func(i int, encoded []byte) error {
+		if i >= countPeers(export) {
+			return nil
+		}
+		value, err := reduce.Decode(c, export.Subtrees[i].Block, encoded)
+		if err != nil {
+			return err
+		}
+		outputs := value.Outputs()
+		for k, output := range c.Outputs {
+			total, detail := measure(outputs[output.Name])
+			totals[k], details[k] = append(totals[k], []float64{total}), append(details[k], detail)
+		}
+		return nil
+	})
+	return totals, details, err
+}
+
+func measure(table reduce.Table) (total float64, detail []float64) {
+	detail = make([]float64, table.Length()+1)
+	for row := range table.Rows() {
+		for column := range table.Length() {
+			cell := table.Float(row, column)
+			detail[column] += cell
+			total += cell
+		}
+	}
+	if table.Rows() > 0 {
+		detail[table.Length()] = table.Float(0, 0)
+	}
+	return total, detail
+}
+
+// rank returns the peers that lie far from the median by any measure, farthest first.
+func rank(peers measures) (far []int) {
 	scores := score(peers)
-	var far []int
 	for i := range peers {
 		if scores[i] >= outlierSpreads {
 			far = append(far, i)
 		}
 	}
 	slices.SortStableFunc(far, func(a, b int) int { return cmp.Compare(scores[b], scores[a]) })
-	return far, nil
+	return far
 }
 
-// measure returns, for each output, each column's total, the grand total, and the first value, which is a top's largest.
-func measure(c *contract.Contract, value *reduce.Value) (measures []float64) {
-	outputs := value.Outputs()
-	for _, output := range c.Outputs {
-		table := outputs[output.Name]
-		columns, total, first := make([]float64, output.Length), 0.0, 0.0
-		for row := range table.Rows() {
-			for column := range columns {
-				cell := table.Float(row, column)
-				columns[column] += cell
-				total += cell
-			}
-			first = table.Float(0, 0)
-		}
-		measures = append(append(measures, columns...), total, first)
-	}
-	return measures
-}
-
-// score returns each subtree's greatest distance from the median, in spreads.
-func score(peers [][]float64) []float64 {
+// score returns each peer's greatest distance from the median, in spreads.
+func score(peers measures) []float64 {
 	scores, sorted := make([]float64, len(peers)), make([]float64, len(peers))
 	quantile := func(q float64, of func(peer []float64) float64) float64 {
 		for i, peer := range peers {
@@ -83,11 +114,12 @@ func score(peers [][]float64) []float64 {
 		median := quantile(0.5, func(peer []float64) float64 { return peer[m] })
 		distance := func(peer []float64) float64 { return math.Abs(peer[m] - median) }
 		spread := quantile(spreadQuantile, distance)
+		farthest := sorted[len(sorted)-1]
 		for i, peer := range peers {
 			spreads := distance(peer) / spread
 			if spread == 0 && distance(peer) > 0 {
-				// Rare events are common in honest jobs, and must not crowd out the rest.
-				spreads = outlierSpreads
+				// A rare event is an outlier, in order of size, but must not outrank all others.
+				spreads = outlierSpreads + distance(peer)/farthest
 			}
 			if spreads > scores[i] {
 				scores[i] = spreads
