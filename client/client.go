@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
@@ -26,6 +27,9 @@ const Prefix = "/api/v1"
 
 // ReceiptHeader carries the client's last receipt to the pool.
 const ReceiptHeader = "Tidepool-Receipt"
+
+// idleTimeout closes a connection before a NAT forgets it.
+const idleTimeout = 30 * time.Second
 
 // Client talks to one pool as one account. It is safe for concurrent use.
 type Client struct {

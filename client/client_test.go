@@ -138,6 +138,19 @@ func TestAChangeThatIsNotSafeToRepeatIsNotRepeated(t *testing.T) {
 	}
 }
 
+func TestARefusalAfterALostAnswerIsJudgedWithCare(t *testing.T) {
+	t.Parallel()
+	after := func(status int) *client.Client {
+		return must(client.New(gateways(t, inTurn(lostLeader, answer(status, client.Error{Message: "refused"})))))
+	}
+	if err := after(http.StatusNotFound).Delete(t.Context(), "1"); err != nil {
+		t.Errorf("the job is gone, but got %v", err)
+	}
+	if _, err := after(http.StatusLocked).Submit(t.Context(), jobFile(t), client.SubmitOptions{Key: "k"}); err == nil || !strings.Contains(err.Error(), "--key k") {
+		t.Errorf("the job may have been made before the halt, but got %v", err)
+	}
+}
+
 func TestWaitRidesOutWhatOtherCallsGiveUpOn(t *testing.T) {
 	t.Parallel()
 	var outlasted atomic.Bool

@@ -101,7 +101,7 @@ func (c *Client) Seal(ctx context.Context, id string) (Job, error) {
 
 // Delete removes a job that has ended, with its result.
 func (c *Client) Delete(ctx context.Context, id string) error {
-	return c.do(ctx, request{method: http.MethodDelete, path: jobPath(id)})
+	return c.do(ctx, request{method: http.MethodDelete, path: jobPath(id), removes: true})
 }
 
 // Export writes the one file from which anyone can replay a sealed job. After

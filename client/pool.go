@@ -102,7 +102,11 @@ func (c *Client) AddCoordinator(ctx context.Context, coordinator NewCoordinator)
 
 // RemoveCoordinator takes a coordinator out of the group.
 func (c *Client) RemoveCoordinator(ctx context.Context, name string) (Pool, error) {
-	return call[Pool](ctx, c, request{method: http.MethodDelete, path: "/coordinators" + segment(name), once: true})
+	// A leader that removes itself may not live to answer.
+	if err := c.do(ctx, request{method: http.MethodDelete, path: "/coordinators" + segment(name), removes: true}); err != nil {
+		return Pool{}, err
+	}
+	return c.Pool(ctx)
 }
 
 // ReplaceCoordinator adds a coordinator, waits for as long as it takes to catch

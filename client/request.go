@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -16,26 +15,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
-const (
-	// patience outlasts a fail-over, and lets a command refuse within five seconds.
-	patience = 4200 * time.Millisecond
-	// quickSilence leaves time to try elsewhere when a gateway or leader has frozen.
-	quickSilence = 2 * time.Second
-	// bulkSilence allows for a pool that must first read or store gigabytes.
-	bulkSilence = 30 * time.Second
-	// busyPatience bounds the wait for a pool that answers, but asks us to come back.
-	busyPatience = 5 * time.Minute
-	// retryPause is short against a fail-over, and long against a round trip.
-	retryPause = 100 * time.Millisecond
-	// idleTimeout closes a connection before a NAT forgets it.
-	idleTimeout = 30 * time.Second
-	// maxErrorBytes holds the hashes of all a job's files.
-	maxErrorBytes = 1 << 20
-)
+// maxErrorBytes holds the hashes of all a job's files.
+const maxErrorBytes = 1 << 20
 
 var errSilent = errors.New("no answer in time")
 
@@ -52,6 +35,8 @@ type request struct {
 	bulk bool
 	// once marks a request that must not be repeated if it may have had its effect.
 	once bool
+	// removes marks a request whose repeat finds nothing, if the first had its effect.
+	removes bool
 }
 
 // An upload is a body that each attempt reads afresh.
@@ -61,64 +46,6 @@ type upload struct {
 	onSent func(bytes uint64)
 }
 
-// do tries the gateways in turn, until one gives a final answer or patience ends.
-func (c *Client) do(ctx context.Context, r request) error {
-	began := time.Now()
-	deadline, uncertain := began.Add(patience), false
-	var last error
-	strangers := 0 // if no gateway is the pool's, waiting will not help
-	for attempts := 1; ; attempts++ {
-		gateway := c.gateway.Load()
-		silence := min(quickSilence, time.Until(deadline))
-		if r.bulk {
-			silence = bulkSilence
-		}
-		address := c.config.Gateways[gateway]
-		got := c.attempt(ctx, address, r, silence)
-		if got.final {
-			return got.err
-		}
-		if errors.Is(got.err, pki.ErrUntrusted) || errors.Is(got.err, pki.ErrExpired) {
-			if strangers++; strangers == attempts && attempts == len(c.config.Gateways) {
-				return fmt.Errorf("gateway %s: %w", address, got.err)
-			}
-		}
-		// A timeout cut short by the deadline says less than the failure before it.
-		if last == nil || silence >= quickSilence || !errors.Is(got.err, errSilent) {
-			last = fmt.Errorf("%w: gateway %s: %w", ErrUnavailable, address, got.err)
-		}
-		uncertain = uncertain || got.uncertain && r.method != http.MethodGet
-		if got.alive && time.Since(began) < busyPatience {
-			deadline = time.Now().Add(patience)
-		}
-		c.passOver(gateway)
-		if attempts%len(c.config.Gateways) == 0 {
-			pause(ctx)
-		}
-		if ctx.Err() != nil {
-			last = ctx.Err()
-		} else if time.Now().Before(deadline) && (!r.once || !uncertain) {
-			continue
-		}
-		if uncertain {
-			return &UnknownOutcomeError{Err: last}
-		}
-		return last
-	}
-}
-
-// passOver moves on from a gateway that failed, unless another call has done so.
-func (c *Client) passOver(gateway int64) {
-	c.gateway.CompareAndSwap(gateway, (gateway+1)%int64(len(c.config.Gateways)))
-}
-
-func pause(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(retryPause/2 + rand.N(retryPause)):
-	}
-}
-
 // An outcome is how one attempt ended.
 type outcome struct {
 	err error
@@ -126,8 +53,8 @@ type outcome struct {
 	final bool
 	// uncertain means that the pool may have acted on the request.
 	uncertain bool
-	// alive means that the pool was at work until just now, so patience starts again.
-	alive bool
+	// busy means that the pool works and asks us to come back, so patience starts again.
+	busy bool
 }
 
 // attempt sends r to one gateway, and gives up once no byte has moved for silence.
@@ -208,7 +135,7 @@ func refusal(status int, body io.Reader) outcome {
 		err:       refused,
 		final:     !refused.passing(),
 		uncertain: status == http.StatusBadGateway || status == http.StatusGatewayTimeout,
-		alive:     status == http.StatusTooManyRequests,
+		busy:      status == http.StatusTooManyRequests,
 	}
 }
 

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+const (
+	// patience outlasts a fail-over, and lets a command refuse within five seconds.
+	patience = 4 * time.Second
+	// leastSilence gives the last attempt a fair chance.
+	leastSilence = 600 * time.Millisecond
+	// quickSilence leaves time to try elsewhere when a gateway or leader has frozen.
+	quickSilence = 2 * time.Second
+	// bulkSilence allows for a pool that must first read or store gigabytes.
+	bulkSilence = 30 * time.Second
+	// busyPatience bounds the wait for a pool that answers, but asks us to come back.
+	busyPatience = 5 * time.Minute
+	// retryPause is short against a fail-over, and long against a round trip.
+	retryPause = 100 * time.Millisecond
+)
+
+// do tries the gateways in turn, until one gives a final answer or patience ends.
+func (c *Client) do(ctx context.Context, r request) error {
+	now := time.Now()
+	e := effort{request: r, began: now, deadline: now.Add(patience)}
+	for {
+		gateway, started := c.gateway.Load(), time.Now()
+		got := c.attempt(ctx, c.config.Gateways[gateway], r, e.silence())
+		if got.final {
+			return e.settle(got.err)
+		}
+		e.record(c.config.Gateways[gateway], got)
+		c.passOver(gateway)
+		if e.attempts%len(c.config.Gateways) == 0 {
+			if e.strangers == e.attempts {
+				return e.failure // no gateway is this pool's, so waiting will not help
+			}
+			pause(ctx)
+		}
+		if ctx.Err() != nil || !e.mayGoOn(time.Since(started)) {
+			return e.giveUp(cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrUnavailable, e.failure)))
+		}
+	}
+}
+
+// An effort is what the attempts at one request have come to so far.
+type effort struct {
+	request
+	began, deadline     time.Time
+	attempts, strangers int
+	failure             error
+	// uncertain means that the request changes the pool, and may have done so.
+	uncertain bool
+}
+
+func (e *effort) silence() time.Duration {
+	if e.bulk {
+		return bulkSilence
+	}
+	return min(quickSilence, max(time.Until(e.deadline), leastSilence))
+}
+
+func (e *effort) record(gateway string, got outcome) {
+	e.attempts++
+	if errors.Is(got.err, pki.ErrUntrusted) || errors.Is(got.err, pki.ErrExpired) {
+		e.strangers++
+	}
+	// Silence says less than any failure before it.
+	if e.failure == nil || !errors.Is(got.err, errSilent) {
+		e.failure = fmt.Errorf("gateway %s: %w", gateway, got.err)
+	}
+	e.uncertain = e.uncertain || got.uncertain && e.method != http.MethodGet
+	if got.busy && time.Since(e.began) < busyPatience {
+		e.deadline = time.Now().Add(patience)
+	}
+}
+
+func (e *effort) mayGoOn(lastAttempt time.Duration) bool {
+	left := time.Until(e.deadline)
+	if e.uncertain || e.method == http.MethodGet {
+		return left > 0 && !e.once
+	}
+	// An attempt that the deadline cut short would turn a sure refusal into an unknown outcome.
+	return left > lastAttempt
+}
+
+func (e *effort) giveUp(err error) error {
+	if e.uncertain {
+		return &UnknownOutcomeError{Err: err}
+	}
+	return err
+}
+
+// settle judges a final answer by the attempts before it.
+func (e *effort) settle(err error) error {
+	refused, ok := errors.AsType[*Error](err)
+	switch {
+	case !ok || !e.uncertain:
+		return err
+	case e.removes && refused.Status == http.StatusNotFound:
+		return nil
+	case refused.Status == http.StatusUnauthorized, refused.Status == http.StatusLocked, refused.Status == http.StatusInternalServerError:
+		return e.giveUp(err) // these say nothing of the earlier attempts
+	}
+	return err
+}
+
+// passOver moves on from a gateway that failed, unless another call has done so.
+func (c *Client) passOver(gateway int64) {
+	c.gateway.CompareAndSwap(gateway, (gateway+1)%int64(len(c.config.Gateways)))
+}
+
+func pause(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(retryPause/2 + rand.N(retryPause)):
+	}
+}

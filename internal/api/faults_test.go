@@ -1,0 +1,156 @@
+package api_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+)
+
+func (p testPool) withRole(role string) (node launch.Node) {
+	eventually(p.t, func() bool {
+		state, _ := p.operator.Pool(p.t.Context())
+		at := slices.IndexFunc(state.Coordinators, func(c client.Coordinator) bool { return c.Role == role && c.Reachable })
+		if at >= 0 {
+			node = p.Nodes[slices.IndexFunc(p.Nodes, func(n launch.Node) bool { return n.Name == state.Coordinators[at].Name })]
+		}
+		return at >= 0
+	})
+	return node
+}
+
+func kill(t *testing.T, node launch.Node) {
+	if err := must(os.FindProcess(node.PID)).Kill(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// waitInBackground runs the wait command, and returns what collects its job.
+func (u user) waitInBackground(id string) func() client.Job {
+	done := make(chan pooltest.Result, 1)
+	go func() { done <- pooltest.Run(u.t, u.path, "wait", id, "--json") }()
+	return func() client.Job { return decode[client.Job](u.t, (<-done).Stdout) }
+}
+
+func TestAJobSealsAfterItsLeaderIsKilledAndItsProgressNeverFalls(t *testing.T) {
+	p := startPool(t, launch.Options{Gateways: 2})
+	p.join(paced(8, 20*time.Millisecond), "")
+	path := writeJob(t, kernels.Job{Shards: 800, Top: true})
+	job, leader := p.analyst.job("submit", path), p.withRole("leader")
+	waited := p.analyst.waitInBackground(job.ID)
+
+	var seen, killedAt uint64
+	p.analyst.await(job.ID, func(now client.Job) bool {
+		if now.ID == "" {
+			return false // refused, which is allowed
+		}
+		if now.Accepted < seen {
+			t.Errorf("progress fell from %d to %d", seen, now.Accepted)
+		}
+		if seen = now.Accepted; seen >= 100 && killedAt == 0 {
+			kill(t, leader)
+			killedAt = seen
+		}
+		return now.State.Ended()
+	})
+	if sealed := waited(); killedAt == job.Shards || sealed.ResultHash != p.analyst.job("run", path).ResultHash {
+		t.Errorf("the leader died at %d shards, and wait gave %+v", killedAt, sealed)
+	}
+	contains(t, pooltest.Run(t, p.operator.path, "doctor").Stdout, "does not hear from "+leader.Name)
+}
+
+func TestWithoutAMajoritySubmitAndStatusRefuseAndWaitWaits(t *testing.T) {
+	p := startPool(t, launch.Options{})
+	path := writeJob(t, kernels.Job{Shards: 20})
+	job := p.analyst.job("submit", path)
+	waited := p.analyst.waitInBackground(job.ID)
+	first := p.withRole("follower")
+	kill(t, first)
+	var second launch.Node
+	eventually(t, func() bool { second = p.withRole("follower"); return second.Name != first.Name })
+	kill(t, second)
+
+	// The old leader still runs, and must not answer from its own state.
+	p.analyst.refused("the pool is unavailable", "status", job.ID)
+	p.analyst.refused("the pool is unavailable", "submit", path, "--key", "retry")
+	pooltest.Restart(t, first)
+	p.withRole("leader")
+	p.join(paced(3, 0), "")
+	if sealed := waited(); sealed.State != client.Sealed {
+		t.Errorf("wait gave %+v", sealed)
+	}
+	p.analyst.run("submit", path, "--key", "retry")
+	if list := must(p.analyst.Jobs(t.Context(), client.JobFilter{})); len(list.Jobs) != 2 {
+		t.Errorf("got %+v", list.Jobs)
+	}
+}
+
+// snapshot returns what rolls a folder back as a virtual machine's snapshot
+// would: in place, so that nothing on the disk shows it.
+func snapshot(t *testing.T, dir string) (rollBack func()) {
+	each := func(visit func(path string) error) {
+		err := filepath.WalkDir(dir, func(path string, entry os.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			return visit(path)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	files := map[string]string{}
+	each(func(path string) error {
+		files[path] = string(must(os.ReadFile(path)))
+		return nil
+	})
+	return func() {
+		each(func(path string) error {
+			if text, kept := files[path]; !kept {
+				return os.Remove(path)
+			} else if text == string(must(os.ReadFile(path))) {
+				delete(files, path)
+			}
+			return nil
+		})
+		for path, text := range files {
+			writeFile(t, path, text)
+		}
+	}
+}
+
+func TestAReceiptHaltsAPoolThatWasRolledBack(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	options, path := launch.Options{Dir: p.Dir}, writeJob(t, kernels.Job{Shards: 4})
+	kept := p.analyst.job("submit", path)
+	p.Stop()
+	rollBack := snapshot(t, p.Nodes[0].Data)
+	p = resumePool(t, options)
+	lost := p.analyst.job("submit", path)
+	p.Stop()
+	rollBack()
+	p = resumePool(t, options)
+
+	// This client has no receipt, and cannot tell. The command has kept one.
+	must(p.analyst.Jobs(t.Context(), client.JobFilter{}))
+	p.analyst.refused("receipt for job "+lost.ID, "status", kept.ID)
+	if _, err := p.analyst.Status(t.Context(), kept.ID); !errors.As(err, new(*client.Error)) {
+		t.Errorf("the halt does not hold for everyone: %v", err)
+	}
+	p.analyst.refused("the pool has halted", "submit", path)
+	if doctor := pooltest.Run(t, p.operator.path, "doctor"); doctor.Code == 0 {
+		t.Errorf("doctor is content:\n%s", doctor.Stdout)
+	}
+
+	p.operator.run("pool", "new-epoch")
+	p.analyst.refused("there is no job", "status", lost.ID)
+	p.analyst.run("status", kept.ID)
+	contains(t, p.operator.run("audit-log"), "halted the pool", "raised the epoch")
+}

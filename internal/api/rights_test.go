@@ -1,0 +1,172 @@
+package api_test
+
+import (
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/api"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+)
+
+var wildcard = regexp.MustCompile(`\{\w+\}`)
+
+func (u user) cookie() string {
+	cookie := u.send(http.MethodPost, "/session", "").Cookies()[0]
+	if !cookie.HttpOnly || !cookie.Secure || cookie.SameSite != http.SameSiteStrictMode {
+		u.t.Errorf("the cookie is not protected: %v", cookie)
+	}
+	return cookie.Name + "=" + cookie.Value
+}
+
+func TestEveryRouteRefusesMissingWrongRevokedAndWrongRoleCredentials(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	exAnalyst, exOperator, renewed := p.addAccount("gone"), p.addAccount("retired", "--role", "operator"), p.addAccount("renewed")
+	revokedCookies := []string{exAnalyst.cookie(), exOperator.cookie(), renewed.cookie()}
+	p.operator.run("account", "revoke", "gone")
+	p.operator.run("account", "revoke", "retired")
+	p.operator.run("account", "token", "renewed")
+	analystCookie, operatorCookie := p.analyst.cookie(), p.operator.cookie()
+	revokedCookies = append(revokedCookies, strings.Replace(analystCookie, ":analyst", ":operator", 1), strings.Replace(analystCookie, "=", "=9", 1))
+	before := p.operator.run("audit-log")
+
+	for _, route := range api.Routes() {
+		path := wildcard.ReplaceAllString(route.Path, "1")
+		expect := func(status int, u user, headers ...string) {
+			var got reply
+			eventually(t, func() bool {
+				got = u.send(route.Method, path, "{}", headers...)
+				return got.StatusCode != http.StatusTooManyRequests
+			})
+			if got.StatusCode != status || decode[client.Error](t, got.body).Message == "" {
+				t.Errorf("%s %s with %s and %q: got %d %s, want %d", route.Method, path, u.path, headers, got.StatusCode, got.body, status)
+			}
+		}
+		for _, header := range []string{"", "Bearer", "Bearer wrong", "Basic " + p.Operator.Token} {
+			expect(http.StatusUnauthorized, p.analyst, "Authorization", header)
+		}
+		for _, revoked := range []user{exAnalyst, exOperator, renewed} {
+			expect(http.StatusUnauthorized, revoked)
+		}
+		for _, cookie := range revokedCookies {
+			expect(http.StatusUnauthorized, p.analyst, "Authorization", "", "Cookie", cookie)
+		}
+		for _, role := range []struct {
+			allowed bool
+			user    user
+			cookie  string
+		}{{route.Analysts, p.analyst, analystCookie}, {route.Operators, p.operator, operatorCookie}} {
+			if !role.allowed {
+				expect(http.StatusForbidden, role.user)
+			}
+			if !route.Page {
+				expect(http.StatusUnauthorized, role.user, "Authorization", "", "Cookie", role.cookie)
+			} else if !role.allowed {
+				expect(http.StatusForbidden, role.user, "Authorization", "", "Cookie", role.cookie)
+			}
+		}
+	}
+	if after := p.operator.run("audit-log"); after != before {
+		t.Errorf("a refused request changed the pool:\n%s", after)
+	}
+}
+
+// The walk above takes each route's rights from the table. This holds the table to the policy and to the docs.
+func TestTheRouteTableKeepsRightsApartAndIsDocumented(t *testing.T) {
+	docs := string(must(os.ReadFile("../../docs/api.md")))
+	for _, route := range api.Routes() {
+		area := strings.Split(route.Path, "/")[1]
+		everyones := area == "me" || area == "session" || area == "fleet"
+		analysts := area == "jobs" || area == "blobs" || area == "estimate"
+		if route.Analysts != (everyones || analysts) || route.Operators == analysts || route.Page && route.Method != http.MethodGet && area != "session" {
+			t.Errorf("%+v has the wrong rights", route)
+		}
+		if !strings.Contains(docs, fmt.Sprintf("`%s %s`", route.Method, route.Path)) {
+			t.Errorf("docs/api.md lacks %s %s", route.Method, route.Path)
+		}
+	}
+}
+
+func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
+	p := startPool(t, smallPool(3))
+	ctx, other := t.Context(), p.addAccount("rival")
+	secret := []byte("confidential terrain")
+	job := p.analyst.finish(kernels.Job{Shards: 8, Input: secret})
+	job = must(p.analyst.AttachReport(ctx, job.ID, []byte("<p>report")))
+
+	// each asks about the job, and about one that never existed, on every route that takes a job.
+	each := func(check func(route api.Route, known, unknown reply)) {
+		const unknown = "0123456789abcdef"
+		for _, route := range api.Routes() {
+			if strings.Contains(route.Path, "{job}") {
+				ask := func(id string) reply {
+					got := other.send(route.Method, wildcard.ReplaceAllString(route.Path, id), "{}")
+					got.body = strings.ReplaceAll(got.body, id, "ID")
+					return got
+				}
+				check(route, ask(job.ID), ask(unknown))
+			}
+		}
+	}
+	hidden := func() {
+		each(func(route api.Route, known, unknown reply) {
+			if known.StatusCode != http.StatusNotFound || known.body != unknown.body {
+				t.Errorf("%+v tells that the job exists: %d %s", route, known.StatusCode, known.body)
+			}
+		})
+		if list := must(other.Jobs(ctx, client.JobFilter{})); len(list.Jobs) > 0 {
+			t.Errorf("the list has %+v", list.Jobs)
+		}
+		other.refused("none of your jobs", "job", "list", "--after", job.ID)
+	}
+
+	hidden()
+	p.analyst.refused(`no analyst "rivl"`, "job", "share", job.ID, "rivl")
+	p.analyst.run("job", "share", job.ID, "rival")
+	each(func(route api.Route, known, _ reply) {
+		if want := map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[route.Method == http.MethodGet]; known.StatusCode != want {
+			t.Errorf("%+v on a shared job: got %d, want %d", route, known.StatusCode, want)
+		}
+	})
+	contains(t, other.run("job", "list"), job.ID)
+	p.analyst.run("job", "unshare", job.ID, "rival")
+	hidden()
+	if now := must(p.analyst.Status(ctx, job.ID)); fmt.Sprint(now) != fmt.Sprint(job) && now.Runs == job.Runs {
+		t.Errorf("the job went from %+v to %+v", job, now)
+	}
+
+	// Knowing a file's hash neither fetches it into a job, nor shows that the pool has it.
+	files := []contract.Hash{contract.HashOf(kernels.Sums), contract.HashOf(secret), contract.HashOf([]byte("never uploaded"))}
+	got := other.send(http.MethodPost, "/jobs", fmt.Sprintf(`{"kernel": "%v", "inputs": {"a": "%v", "b": "%v"}, "seed": 1, "shards": 1,
+		"outputs": {"sums": {"type": "i64", "length": 1, "reduce": "sum"}}}`, files[0], files[1], files[2]))
+	if missing := decode[client.Error](t, got.body).Missing; fmt.Sprint(missing) != fmt.Sprint(files) {
+		t.Errorf("got %s", got.body)
+	}
+}
+
+func TestNoTokenIsStored(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	token := p.addAccount("hydrology").Config().Token
+	p.Stop()
+	sawAccount := false
+	err := filepath.WalkDir(p.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			text := string(must(os.ReadFile(path)))
+			sawAccount = sawAccount || strings.Contains(text, "hydrology")
+			if strings.Contains(text, token) {
+				t.Errorf("%s has the token", path)
+			}
+		}
+		return err
+	})
+	if err != nil || !sawAccount {
+		t.Fatalf("the search did not reach the account's record: %v", err)
+	}
+}
