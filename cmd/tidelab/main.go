@@ -20,5 +20,6 @@ func newRoot() *cobra.Command {
 	}
 	root.AddCommand(newFleetCommand())
 	root.AddCommand(newBenchCommand())
+	root.AddCommand(newSimCommand())
 	return root
 }

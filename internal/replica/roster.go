@@ -38,6 +38,8 @@ func (s Seat) holds(id uint64) bool {
 	return id != 0 && (id == s.Voter || id == s.Learner || id == s.Outgoing)
 }
 
+func (s Seat) votes(id uint64) bool { return s.holds(id) && id != s.Learner }
+
 func (r Roster) find(name string) int {
 	return slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Name == name })
 }

@@ -71,13 +71,13 @@ func (n *Node) Status() Status {
 		s.Why = n.whyOutside(leader)
 	case leader == nil:
 		s.Why = "it waits for a majority of the coordinators to elect a leader" + n.aboutPeers()
-	case n.applied.Roster.seatOf(n.state.ID).Voter != n.state.ID || n.applied.Roster.joint():
-		s.Role, s.Why = Follower, "the membership is changing"
-		if seat := n.applied.Roster.seatOf(n.state.ID); seat.Outgoing != n.state.ID {
-			s.Role, s.Why = Learner, "it is catching up, and does not vote until then"
-		}
+	case !n.applied.Roster.seatOf(n.state.ID).votes(n.state.ID):
+		s.Role, s.Why = Learner, "it is catching up, and does not vote until then"
 	default:
 		s.Role = Follower
+	}
+	if s.Why == "" && (n.applied.Roster.joint() || n.durable.Commit < n.applied.Roster.At.Index) {
+		s.Why = "the membership is changing"
 	}
 	return s
 }

@@ -1,0 +1,259 @@
+package poolsim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// A fault strikes one member or all, and ends by itself. Any number may be under
+// way at once, except that only a minority may have lost data.
+type fault struct {
+	name   string
+	strike func(*sim, *member) (struck bool)
+}
+
+var faults = []fault{
+	{"kill", func(s *sim, m *member) bool { return s.crash(m, false) }},
+	{"power loss", func(s *sim, m *member) bool { return s.crash(m, true) }},
+	{"lit fuse", (*sim).lightFuse},
+	{"power cut of the whole pool", (*sim).blackOut},
+	{"pause", (*sim).pause},
+	{"wrong clock", (*sim).skewClock},
+	{"slow disk", (*sim).slowDisk},
+	{"full disk", (*sim).fillDisk},
+	{"isolation", (*sim).isolate},
+	{"random partition", (*sim).partition},
+	{"lossy network", (*sim).storm},
+	{"empty disk", func(s *sim, m *member) bool { return s.forget(m, newDisk(&s.world)) }},
+	{"earlier disk", func(s *sim, m *member) bool { return s.forget(m, m.earlier) }},
+	{"copy taken", (*sim).takeCopy},
+	{"damaged file", (*sim).damage},
+	{"hard order", (*sim).hardOrder},
+	{"handover", func(_ *sim, m *member) bool {
+		return m.process != nil && m.process.awake() && m.process.node.HandOver()
+	}},
+	{"replacement", (*sim).replace},
+}
+
+// strike picks the leader half of the time, since most can go wrong there.
+func (s *sim) strike(f fault) {
+	m := pick(&s.world, s.members...)
+	if leader := s.leader(); leader != nil && s.chance(0.5) {
+		m = leader.member
+	}
+	if f.strike(s, m) {
+		s.note("fault: %s (%s)", f.name, m.name)
+		s.count(f.name)
+	}
+}
+
+func (s *sim) outage() time.Duration {
+	return s.upTo(pick(&s.world, 50*time.Millisecond, time.Second, 3*time.Second))
+}
+
+func (s *sim) crash(m *member, powerLoss bool) bool {
+	m.stop(powerLoss)
+	m.keepDown(s.outage())
+	return true
+}
+
+// lightFuse cuts the power between two calls to the file system, perhaps during the next start.
+func (s *sim) lightFuse(m *member) bool {
+	m.disk.fuse = 1 + s.rand.IntN(30)
+	return true
+}
+
+func (s *sim) blackOut(*member) bool {
+	for _, m := range s.members {
+		s.crash(m, true)
+	}
+	return true
+}
+
+func (s *sim) pause(m *member) bool {
+	if m.process != nil {
+		m.process.pausedUntil = max(m.process.pausedUntil, s.now+s.outage())
+	}
+	return m.process != nil
+}
+
+func (s *sim) skewClock(m *member) bool {
+	p := m.process
+	if p != nil {
+		p.tick = pick(&s.world, replica.TickInterval/8, replica.TickInterval*8)
+		s.after(s.outage()/2, func() { p.tick = replica.TickInterval })
+	}
+	return p != nil
+}
+
+func (s *sim) slowDisk(m *member) bool {
+	m.syncTime = pick(&s.world, 100*time.Millisecond, 600*time.Millisecond)
+	s.after(2*s.outage(), func() { m.syncTime = s.syncTime })
+	return true
+}
+
+func (s *sim) fillDisk(m *member) bool {
+	m.stalledUntil = s.now + s.outage()
+	return true
+}
+
+func (s *sim) cut(from, to string, span time.Duration) {
+	s.net.cuts[route{from, to}]++
+	s.after(span, func() { s.net.cuts[route{from, to}]-- })
+}
+
+// isolate cuts a member off from its peers, both ways or one. Clients still reach it.
+func (s *sim) isolate(m *member) bool {
+	span, ways := s.outage(), pick(&s.world, "in", "out", "in out", "in out")
+	for _, other := range s.members {
+		if strings.Contains(ways, "in") {
+			s.cut(other.name, m.name, span)
+		}
+		if strings.Contains(ways, "out") {
+			s.cut(m.name, other.name, span)
+		}
+	}
+	return true
+}
+
+func (s *sim) partition(*member) bool {
+	span := s.outage()
+	for _, from := range s.members {
+		for _, to := range s.members {
+			if s.chance(0.35) {
+				s.cut(from.name, to.name, span)
+			}
+		}
+	}
+	return true
+}
+
+func (s *sim) storm(*member) bool {
+	s.net.storms++
+	s.after(s.outage(), func() { s.net.storms-- })
+	return true
+}
+
+func (s *sim) takeCopy(m *member) bool {
+	m.earlier = m.disk.copied()
+	return true
+}
+
+// mayForget keeps the members that have lost data, and not caught up, a minority.
+func (s *sim) mayForget(m *member) bool {
+	forgetful := 1
+	for _, other := range s.members {
+		if other.forgetful = other.forgetful && !other.whole(); other.forgetful && other != m {
+			forgetful++
+		}
+	}
+	return !s.replacing && 2*forgetful < s.size
+}
+
+// forget puts another disk in a member.
+func (s *sim) forget(m *member, d *disk) bool {
+	if d == nil || !s.mayForget(m) {
+		return false
+	}
+	s.crash(m, s.chance(0.5))
+	m.disk, m.forgetful = d, true
+	s.dropImages()
+	return true
+}
+
+// dropImages is due when a witness may be lost. Only its peers can find out an
+// image, and the pool does not promise to survive one that none of them can.
+func (s *sim) dropImages() {
+	for _, m := range s.members {
+		if m.earlier != nil {
+			m.earlier = m.earlier.copied()
+		}
+	}
+}
+
+// damage flips one bit. The member was running, so its log has proof of every sync.
+func (s *sim) damage(m *member) bool {
+	names := slices.DeleteFunc(m.disk.names(), func(name string) bool {
+		return !strings.HasSuffix(name, ".log") && !strings.HasSuffix(name, tableName)
+	})
+	// A damaged disk is not an empty one, so it would rightly keep the pool from being founded.
+	if m.process == nil || s.history.acknowledged == 0 || !s.mayForget(m) {
+		return false
+	}
+	damaged := m.disk.image()
+	data := damaged.live[pick(&s.world, names...)].data
+	data[s.rand.IntN(len(data))] ^= 1 << s.rand.IntN(8)
+	return s.forget(m, damaged)
+}
+
+// hardOrder lets only a bare majority hold some writes. Then one of them forgets,
+// while the others are down. Those that are left must wait.
+func (s *sim) hardOrder(m *member) bool {
+	leader := s.leader()
+	if leader == nil || leader.member == m || !s.mayForget(m) {
+		return false
+	}
+	const writing, waiting = 300 * time.Millisecond, 2500 * time.Millisecond
+	others := slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool { return other == m || other == leader.member })
+	behind, holders := others[:s.size/2], append(others[s.size/2:], leader.member)
+	for _, from := range s.members {
+		for _, to := range behind {
+			s.cut(from.name, to.name, writing)
+		}
+	}
+	replacement := pick(&s.world, newDisk(&s.world), m.disk.copied(), nil)
+	s.after(writing-time.Millisecond, func() {
+		if replacement == nil {
+			replacement = m.earlier
+		}
+		if !s.healed && s.forget(m, replacement) {
+			for _, holder := range holders {
+				holder.stop(true)
+				holder.keepDown(waiting)
+			}
+		}
+	})
+	return true
+}
+
+// replace adds a new coordinator and removes the old, as an operator would.
+func (s *sim) replace(old *member) bool {
+	if !s.mayForget(old) || slices.ContainsFunc(s.members, func(m *member) bool { return m.forgetful }) || s.leader() == nil {
+		return false
+	}
+	s.replacing = true
+	s.dropImages()
+	fresh := s.addMember()
+	fresh.start()
+	var step func()
+	step = func() {
+		if p := s.leader(); p != nil && p.awake() && s.stepReplacement(p.node, old, fresh) {
+			old.stop(false)
+			old.retired, s.replacing = true, false
+			s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m == old })
+			delete(s.peers, old.name)
+			s.peers[fresh.name] = fresh.address()
+			return
+		}
+		s.after(s.upTo(200*time.Millisecond), step)
+	}
+	step()
+	return true
+}
+
+func (s *sim) stepReplacement(leader *replica.Node, old, fresh *member) (done bool) {
+	members := leader.Status().Members
+	listed := func(m *member) bool {
+		return slices.ContainsFunc(members, func(listed replica.Member) bool { return listed.Name == m.name })
+	}
+	switch {
+	case !listed(fresh):
+		leader.AddMember(fresh.name, fresh.address(), func(error) {})
+	case listed(old) && fresh.whole():
+		leader.RemoveMember(old.name, func(error) {})
+	}
+	return !listed(old) && listed(fresh) && !slices.ContainsFunc(s.members, func(m *member) bool { return m != old && !m.whole() })
+}
