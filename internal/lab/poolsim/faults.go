@@ -84,6 +84,8 @@ func (s *sim) skewClock(m *member) bool {
 	p := m.process
 	if p != nil {
 		p.tick = pick(&s.world, replica.TickInterval/8, replica.TickInterval*8)
+		p.uptimeJumps += pick(&s.world, 0, time.Minute, time.Hour)
+		p.dateError = pick[time.Duration](&s.world, -1, 1) * 30 * 24 * time.Hour
 		s.after(s.outage()/2, func() { p.tick = replica.TickInterval })
 	}
 	return p != nil

@@ -40,7 +40,9 @@ type process struct {
 	app         app
 	pausedUntil time.Duration
 	// tick is how long its clock takes for one tick.
-	tick  time.Duration
+	tick                   time.Duration
+	uptimeJumps, dateError time.Duration
+	// final is its store at the end of the run.
 	final map[string]string
 }
 

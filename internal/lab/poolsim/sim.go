@@ -92,7 +92,11 @@ func newSim(seed uint64, options Options) *sim {
 		m := s.addMember()
 		s.peers[m.name] = m.address()
 	}
-	s.work = newCounting(s)
+	if options.LogOnly {
+		s.work = newCounting(s)
+	} else {
+		s.work = newFullPool(s)
+	}
 	return s
 }
 
@@ -139,17 +143,16 @@ func (s *sim) run() {
 
 // takeImages images every disk of a calm pool, and lets all peers see each move on.
 func (s *sim) takeImages() {
-	s.await("the founding", func() string { return s.unsettled() })
+	s.await("the founding", func() string {
+		if s.leader() == nil {
+			return "nobody leads"
+		}
+		return s.unsettled()
+	})
 	for _, m := range s.members {
 		m.earlier = m.disk.image()
 	}
-	written := s.history.acknowledged
-	s.await("a write", func() string {
-		if s.history.acknowledged <= written+1 {
-			return "nothing is acknowledged"
-		}
-		return ""
-	})
+	s.leader().watch.Propose(nil, nil)
 	s.runFor(600 * time.Millisecond)
 }
 

@@ -112,6 +112,8 @@ func (w *watch) Read(done func(error)) {
 	})
 }
 
+func (w *watch) Status() replica.Status { return w.p.node.Status() }
+
 // checkAnswer requires a majority to have spoken since the request.
 func (w *watch) checkAnswer(did string, asked time.Duration) {
 	voices := 1

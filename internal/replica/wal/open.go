@@ -60,20 +60,36 @@ func (l *Log) list() ([]uint64, error) {
 }
 
 func (l *Log) replay(numbers []uint64) (Found, error) {
+	const maxSegmentBytes = 1 << 32 // offsets have 32 bits
 	path := l.path(l.header.Number)
 	newest, err := l.headerOf(l.header.Number)
 	if err != nil {
 		return Found{}, err
 	}
 	l.base = newest.Base
-	var found Found
+	var headers []header
 	for number := newest.FirstSegment; number <= newest.Number; number++ {
 		if !slices.Contains(numbers, number) {
 			return Found{}, damaged(l.path(number), "it is missing")
 		}
-		if found.State, err = l.replaySegment(number); err != nil {
+		h, err := l.headerOf(number)
+		if err != nil {
 			return Found{}, err
 		}
+		headers = append(headers, h)
+	}
+	// What lies past the length that the next segment gives is a torn write, even if it reads well.
+	for i, next := range headers[1:] {
+		if _, err := l.replaySegment(headers[i], next.PreviousBytes); err != nil {
+			return Found{}, err
+		}
+		if bytes := l.segments[i].bytes; uint64(bytes) != next.PreviousBytes {
+			return Found{}, damaged(l.path(headers[i].Number), "only %d of its %d bytes can be read", bytes, next.PreviousBytes)
+		}
+	}
+	var found Found
+	if found.State, err = l.replaySegment(newest, maxSegmentBytes); err != nil {
+		return Found{}, err
 	}
 	identity, err := l.identity(path)
 	if err != nil {
@@ -101,7 +117,7 @@ func (l *Log) headerOf(number uint64) (header, error) {
 	return h, nil
 }
 
-func (l *Log) readFile(path string, limit int64) ([]byte, error) {
+func (l *Log) readFile(path string, limit uint64) ([]byte, error) {
 	file, err := l.fs.Open(path)
 	if err != nil {
 		return nil, err
@@ -111,27 +127,19 @@ func (l *Log) readFile(path string, limit int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, min(info.Size(), limit))
+	data := make([]byte, min(uint64(info.Size()), limit))
 	_, err = io.ReadFull(file, data)
 	return data, err
 }
 
 // replaySegment indexes a segment's whole batches, and returns the last state.
-func (l *Log) replaySegment(number uint64) ([]byte, error) {
-	const maxSegmentBytes = 1 << 32 // offsets have 32 bits
-	path := l.path(number)
-	h, err := l.headerOf(number)
+func (l *Log) replaySegment(h header, limit uint64) ([]byte, error) {
+	path := l.path(h.Number)
+	data, err := l.readFile(path, max(limit, headerBytes))
 	if err != nil {
 		return nil, err
 	}
-	if n := len(l.segments); n > 0 && uint64(l.segments[n-1].bytes) != h.PreviousBytes {
-		return nil, damaged(l.path(number-1), "it ends at byte %d, not %d", l.segments[n-1].bytes, h.PreviousBytes)
-	}
-	data, err := l.readFile(path, maxSegmentBytes)
-	if err != nil {
-		return nil, err
-	}
-	s := &segment{number: number, salt: h.salt()}
+	s := &segment{number: h.Number, salt: h.salt()}
 	l.segments = append(l.segments, s)
 
 	var state []byte
@@ -148,8 +156,8 @@ func (l *Log) replaySegment(number uint64) ([]byte, error) {
 		} else if body[0] == kindState {
 			l.replayBatch(batch)
 			state, batch, s.bytes = body[1:], batch[:0], offset+size
-		} else if body[0] == kindContinued && number == l.header.Number {
-			return nil, damaged(l.path(number+1), "it is missing")
+		} else if body[0] == kindContinued {
+			return nil, damaged(l.path(h.Number+1), "it is missing")
 		}
 		offset += size
 	}

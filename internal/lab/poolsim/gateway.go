@@ -1,0 +1,166 @@
+package poolsim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// A gateway does what the protocol asks of one: it follows the leader of the
+// highest term, and reports all its agents whenever that changes.
+type gateway struct {
+	f     *fullPool
+	down  int
+	links []*link
+
+	leader *link
+	term   uint64
+
+	sessions    []*session
+	lastSession uint64
+}
+
+type session struct {
+	id    uint64
+	g     *gateway
+	agent *agent
+}
+
+// A link is a connection to a coordinator. It keeps frames in order, until it breaks.
+type link struct {
+	g        *gateway
+	p        *process
+	far      *coordinator.Link
+	up, down pipe
+	said     *wire.Leadership
+	closed   bool
+}
+
+// A pipe delivers in order, each after its delay or later.
+type pipe struct{ waiting []func() }
+
+func (p *pipe) send(after func(time.Duration, func()), delay time.Duration, deliver func()) {
+	p.waiting = append(p.waiting, deliver)
+	after(delay, func() {
+		next := p.waiting[0]
+		p.waiting = p.waiting[1:]
+		next()
+	})
+}
+
+func newGateway(f *fullPool) *gateway {
+	g := &gateway{f: f}
+	f.s.every(100*time.Millisecond, g.dial)
+	return g
+}
+
+func (g *gateway) dial() {
+	for _, m := range g.f.s.members {
+		p := m.process
+		if g.down > 0 || p == nil || !p.awake() || slices.ContainsFunc(g.links, func(l *link) bool { return l.p == p }) {
+			continue
+		}
+		l := &link{g: g, p: p}
+		g.links = append(g.links, l)
+		l.far = p.core().OpenLink(func() { p.after(g.f.s.upTo(300*time.Microsecond), l.write) })
+	}
+}
+
+// write is the coordinator's side, once it has something to say.
+func (l *link) write() {
+	s := l.g.f.s
+	if l.far.Closed() {
+		l.down.send(s.after, s.delay(), l.close)
+	} else if frame := l.far.Take(); frame != nil {
+		l.down.send(s.after, s.delay(), func() { l.read(frame) })
+	}
+}
+
+func (l *link) close() {
+	if l.closed {
+		return
+	}
+	l.closed = true
+	l.g.links = slices.DeleteFunc(slices.Clone(l.g.links), func(other *link) bool { return other == l })
+	l.up.send(l.p.after, l.g.f.s.delay(), func() { l.p.core().CloseLink(l.far) })
+	l.g.chooseLeader()
+}
+
+func (l *link) read(frame *wire.ToGateway) {
+	g := l.g
+	if frame.Leadership != nil && !l.closed {
+		l.said = frame.Leadership
+		g.chooseLeader()
+	}
+	for _, delivery := range frame.Deliveries {
+		at := slices.IndexFunc(g.sessions, func(s *session) bool { return s.id == delivery.Session })
+		if g.leader == l && at >= 0 {
+			g.sessions[at].agent.receive(g.sessions[at], delivery.Frame)
+		}
+	}
+}
+
+func (g *gateway) chooseLeader() {
+	var best *link
+	var term uint64
+	for _, l := range g.links {
+		if l.said.GetLeading() && l.said.Term > term {
+			best, term = l, l.said.Term
+		}
+	}
+	old, oldTerm := g.leader, g.term
+	if old == best && oldTerm == term {
+		return
+	}
+	g.leader, g.term = best, term
+	if old != nil && old.said.Leading && old.said.Term == oldTerm {
+		old.close()
+	}
+	if best != nil {
+		report := &wire.FromGateway{Reported: true}
+		for _, s := range g.sessions {
+			report.Events = append(report.Events, &wire.Event{Session: s.id, Attach: s.agent.hello()})
+		}
+		g.send(report)
+	}
+}
+
+func (g *gateway) send(frame *wire.FromGateway) {
+	if l := g.leader; l != nil {
+		frame.Term = g.term
+		l.up.send(l.p.after, g.f.s.delay(), func() { l.p.core().Receive(l.far, frame) })
+	}
+}
+
+func (s *session) send(event *wire.Event) {
+	event.Session = s.id
+	s.g.send(&wire.FromGateway{Events: []*wire.Event{event}})
+}
+
+func (g *gateway) connect(a *agent) *session {
+	g.lastSession++
+	s := &session{g.lastSession, g, a}
+	g.sessions = append(g.sessions, s)
+	s.send(&wire.Event{Attach: a.hello()})
+	return s
+}
+
+func (s *session) close() {
+	s.g.sessions = slices.DeleteFunc(slices.Clone(s.g.sessions), func(other *session) bool { return other == s })
+	s.send(&wire.Event{Detach: true})
+}
+
+func (g *gateway) crash(outage time.Duration) {
+	g.down++
+	g.f.s.after(outage, func() { g.down-- })
+	links, sessions := g.links, g.sessions
+	g.links, g.sessions, g.leader, g.term = nil, nil, nil, 0
+	for _, l := range links {
+		l.close()
+	}
+	for _, s := range sessions {
+		s.agent.disconnect()
+	}
+}

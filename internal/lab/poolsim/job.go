@@ -1,0 +1,108 @@
+package poolsim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A job is what an analyst asks for, and the truth about it.
+type job struct {
+	s         *sim
+	contract  *contract.Contract
+	kernel    []byte
+	assurance schema.Assurance
+	want      contract.Hash
+	ids       []uint64 // one for each try at submitting it
+
+	// runs counts the shards that agents have run, and confirmed those that two have.
+	runs, confirmed uint64
+	firstRunner     map[uint64]*agent
+}
+
+func newJob(s *sim, number int) job {
+	j := job{
+		s: s, kernel: fmt.Append(nil, "the kernel of job ", number), firstRunner: map[uint64]*agent{},
+		assurance: pick(&s.world, schema.Assurance_ASSURANCE_STANDARD, schema.Assurance_ASSURANCE_STRICT),
+	}
+	j.contract = &contract.Contract{
+		Kernel: contract.HashOf(j.kernel), Seed: "1", Shards: 1 + s.rand.Uint64N(pick[uint64](&s.world, 5, 40)), MemoryBytes: contract.PageBytes,
+		Outputs: []contract.Output{
+			{Name: "count", Type: contract.I64, Length: 1, Reduce: contract.Sum},
+			{Name: "rounded", Type: contract.F64, Length: 1, Reduce: contract.Sum},
+		},
+	}
+	folder := reduce.NewFolder(j.contract, 0)
+	j.want = reduce.ResultHash(j.contract, j.fold(folder, j.contract.Shards, 0))
+	return j
+}
+
+// compute stands for the kernel. A shard that is missed, repeated or added out of order changes the sums.
+func (j *job) compute(span reduce.Block, skew int64) *reduce.Value {
+	return j.fold(reduce.NewFolder(j.contract, span.Start), span.End(), skew)
+}
+
+func (j *job) fold(folder *reduce.Folder, end uint64, skew int64) *reduce.Value {
+	for shard := folder.Next(); shard < end; shard++ {
+		count, rounded := 1<<shard+uint64(skew), math.Float64bits(1/float64(shard+3))
+		if err := folder.AddShard([][]byte{binary.LittleEndian.AppendUint64(nil, count), binary.LittleEndian.AppendUint64(nil, rounded)}); err != nil {
+			panic(err)
+		}
+	}
+	value, err := folder.Value()
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (j *job) noteRun(by *agent, span reduce.Block) {
+	j.runs += span.Size()
+	for shard := span.Start; shard < span.End(); shard++ {
+		if first, run := j.firstRunner[shard]; !run {
+			j.firstRunner[shard] = by
+		} else if first != nil && first != by {
+			j.firstRunner[shard] = nil
+			j.confirmed++
+		}
+	}
+}
+
+func (f *fullPool) analystOf(job uint64) *analyst {
+	return f.analysts[slices.IndexFunc(f.analysts, func(a *analyst) bool { return slices.Contains(a.ids, job) })]
+}
+
+// checkStored requires all that an export of the job needs.
+func (a *analyst) checkStored(p *process) {
+	ledger, store := p.core().Ledger(), p.node.Store()
+	j, blob := ledger.Job(a.id), ledger.Blob(a.contract.Kernel)
+	if j == nil || j.Running() || blob == nil {
+		a.s.violate("promise 2: %s has lost %s's sealed job or its kernel", p.name, a.name)
+	}
+	first, _ := store.Get(pool.ChunkKey(blob.Upload, 0))
+	second, _ := store.Get(pool.ChunkKey(blob.Upload, uint64(len(first))))
+	if !bytes.Equal(append(first, second...), a.kernel) {
+		a.s.violate("promise 2: %s has lost the bytes of %s's kernel", p.name, a.name)
+	}
+	folder := reduce.NewFolder(a.contract, 0)
+	for _, piece := range j.KeptPieces() {
+		value, err := coordinator.ReadValue(store, piece.Key)
+		if err == nil {
+			err = folder.AddEncoded(piece.Span, value)
+		}
+		if err != nil {
+			a.s.violate("promise 2: %s has lost a kept subtree of %s's job: %v", p.name, a.name, err)
+		}
+	}
+	if root, err := folder.Value(); err != nil || reduce.ResultHash(a.contract, root) != a.want {
+		a.s.violate("promise 1: the subtrees of %s's job on %s do not add up to its hash", a.name, p.name)
+	}
+}

@@ -1,0 +1,150 @@
+package poolsim
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// A fullPool is the real workload: coordinators' cores, with gateways, agents and analysts.
+type fullPool struct {
+	s        *sim
+	rules    pool.Rules
+	gateways []*gateway
+	agents   []*agent
+	analysts []*analyst
+	// shardTime is the mean time that an agent takes for a shard.
+	shardTime time.Duration
+	// inline says that agents send values with their answers, as they do small ones.
+	inline bool
+}
+
+func newFullPool(s *sim) *fullPool {
+	w := &s.world
+	f := &fullPool{s: s, rules: pool.DefaultRules(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), inline: s.chance(0.7)}
+	f.rules.TrustStreak = pick[int64](w, 2, f.rules.TrustStreak)
+	for range 1 + s.rand.IntN(2) {
+		f.gateways = append(f.gateways, newGateway(f))
+	}
+	// Three honest owners make a quorum, and each dissent takes one more.
+	const fewestAgents = 6
+	for number := range fewestAgents + s.rand.IntN(4) {
+		f.agents = append(f.agents, newAgent(f, number))
+	}
+	f.agents[0].lies = pick(w, 0, 0.2, 1)
+	for number := range 1 + s.rand.IntN(3) {
+		f.analysts = append(f.analysts, newAnalyst(f, number))
+	}
+	s.every(pick(w, 200*time.Millisecond, 2*time.Second), f.strike)
+	return f
+}
+
+func (f *fullPool) strike() {
+	s := f.s
+	if s.healed {
+		return
+	}
+	switch a, g := pick(&s.world, f.agents...), pick(&s.world, f.gateways...); s.rand.IntN(5) {
+	case 0:
+		s.count("gateway killed")
+		g.crash(s.outage())
+	case 1:
+		if len(g.links) > 0 {
+			s.count("gateway's link broken")
+			pick(&s.world, g.links...).close()
+		}
+	case 2:
+		s.count("agent restarted")
+		a.restart(s.outage())
+	default:
+		s.count("agent stalled")
+		a.stalledUntil = s.now + s.outage()
+	}
+}
+
+func (f *fullPool) unfinished() string {
+	for _, a := range f.analysts {
+		if !a.sawEnd {
+			return fmt.Sprintf("%s waits for its job: %s", a.name, a.lastStatus)
+		}
+	}
+	return ""
+}
+
+func (f *fullPool) verify(p *process) {
+	ledger := p.core().Ledger()
+	if jobs := len(ledger.Jobs()); jobs != len(f.analysts) {
+		f.s.violate("promise 2: %s has %d jobs for %d submissions", p.name, jobs, len(f.analysts))
+	}
+	for _, a := range f.analysts {
+		a.checkStored(p)
+	}
+}
+
+// A coreApp runs a coordinator's core as its host would.
+type coreApp struct {
+	*coordinator.Core
+	f *fullPool
+	p *process
+}
+
+func (p *process) core() *coordinator.Core { return p.app.(*coreApp).Core }
+
+var signingKey = sync.OnceValue(func() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) })
+
+func (f *fullPool) boot(p *process) app {
+	s, began := f.s, f.s.now
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], s.rand.Uint64())
+	core := coordinator.NewCore(coordinator.CoreConfig{
+		Rules: f.rules, Tuning: pool.DefaultTuning(), SigningKey: signingKey(),
+		Uptime: func() time.Duration { return s.now - began + p.uptimeJumps },
+		Date:   func() time.Time { return time.Unix(1<<31, 0).Add(s.now + p.dateError) },
+		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
+		OnDamage: func(err error) { s.violate("promise 2: %s lacks a value that was accepted: %v", p.name, err) },
+	})
+	core.SetLog(p.watch)
+	return &coreApp{core, f, p}
+}
+
+func (c *coreApp) Apply(index uint64, entry []byte, store replica.Writer) any {
+	outcome := c.Core.Apply(index, entry, store)
+	for _, a := range c.f.analysts {
+		a.checkApplied(c.Ledger(), index)
+	}
+	return outcome
+}
+
+func (c *coreApp) tick() {
+	c.Tick()
+	for _, chore := range c.Chores() {
+		c.p.after(c.f.s.upTo(5*time.Millisecond), func() {
+			// A deposed leader's store may have moved on, and its core then ignores the chore.
+			chore.Run(c.p.node.Store())
+			c.p.after(c.f.s.upTo(5*time.Millisecond), func() { c.FinishChore(chore) })
+		})
+	}
+}
+
+func (c *coreApp) ended(powerLoss bool) {
+	// Without a farewell, only silence tells.
+	var notice time.Duration
+	if powerLoss {
+		notice = c.f.s.outage()
+	}
+	for _, g := range c.f.gateways {
+		for _, l := range g.links {
+			if l.p == c.p {
+				c.f.s.after(notice, l.close)
+			}
+		}
+	}
+}
