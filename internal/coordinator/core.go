@@ -63,8 +63,10 @@ type Core struct {
 	// leading is set from Lead to Follow. The reign starts once the pool is founded.
 	leading bool
 	reign   *reign
-	members []string
-	ticks   int
+	// lastTerm is that of the last reign. A failed handover starts another in it.
+	lastTerm uint64
+	members  []string
+	ticks    int
 }
 
 const (
@@ -160,10 +162,11 @@ func (c *Core) Follow() {
 
 func (c *Core) beginReign() {
 	// A gateway reports its agents once in a term, so a second reign in one needs new links.
-	for c.reign != nil && len(c.links) > 0 {
+	for c.lastTerm == c.log.Status().Term && len(c.links) > 0 {
 		c.CloseLink(c.links[0])
 	}
 	c.reign = newReign(c)
+	c.lastTerm = c.reign.term
 	c.members = memberAddresses(c.log.Status())
 	c.announceLeadership()
 }

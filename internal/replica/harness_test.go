@@ -67,6 +67,8 @@ func numbered(number uint64, size int) []byte {
 	return entry
 }
 
+func numberOf(entry []byte) uint64 { return binary.BigEndian.Uint64(entry) }
+
 // A group is real hosts, on loopback.
 type group struct {
 	t       testing.TB

@@ -31,6 +31,7 @@ func (s *sim) delay() time.Duration {
 }
 
 func (s *sim) send(from *process, address string, m replica.Message) {
+	from.watch.checkSynced(m.Raft)
 	stormy := s.net.storms > 0
 	to := s.byAddress[address]
 	if !from.running() || to.process == nil || !s.open(from.name, to.name) || stormy && s.chance(0.15) {

@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"strings"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
@@ -113,6 +116,23 @@ func (w *watch) Read(done func(error)) {
 }
 
 func (w *watch) Status() replica.Status { return w.p.node.Status() }
+
+// checkSynced requires a member that promises something to have synced its log.
+func (w *watch) checkSynced(m *pb.Message) {
+	const proofBytes = 17 // the empty frame that follows each sync
+	if kind := m.GetType(); kind != pb.MsgAppResp && kind != pb.MsgVoteResp || m.GetReject() || !w.p.running() {
+		return
+	}
+	var newest string
+	for name := range w.p.disk.live {
+		if strings.HasSuffix(name, ".log") {
+			newest = max(newest, name)
+		}
+	}
+	if log := w.p.disk.live[newest]; len(log.data)-log.synced > proofBytes {
+		w.p.s.violate("promise 2: %s sent %v before syncing %s", w.p.name, m.GetType(), newest)
+	}
+}
 
 // checkAnswer requires a majority to have spoken since the request.
 func (w *watch) checkAnswer(did string, asked time.Duration) {

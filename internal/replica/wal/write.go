@@ -19,6 +19,7 @@ func (l *Log) Append(entries []*pb.Entry, state []byte) error {
 		slots[i] = slot{e.GetTerm(), current, uint32(start), uint32(l.out.end() - start), e}
 	}
 	l.out.add(kindState, state)
+	end := l.out.end()
 	if err := l.sync(); err != nil {
 		return err
 	}
@@ -26,7 +27,7 @@ func (l *Log) Append(entries []*pb.Entry, state []byte) error {
 	for i, e := range entries {
 		l.put(e.GetIndex(), slots[i])
 	}
-	current.bytes = l.out.synced
+	current.bytes = end
 	l.mu.Unlock()
 	if current.bytes >= l.limits.SegmentBytes {
 		return l.Rotate(state)

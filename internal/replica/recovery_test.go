@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func copyOf(t *testing.T, m *member) (restore func()) {
+	copied := t.TempDir()
+	must(t, os.CopyFS(copied, os.DirFS(m.cfg.Dir)))
+	return func() { must(t, errors.Join(os.RemoveAll(m.cfg.Dir), os.CopyFS(m.cfg.Dir, os.DirFS(copied)))) }
+}
+
+// Only A and B hold a write. B forgets it while A is down. B and C must wait for A.
+func TestHardOrder(t *testing.T) {
+	t.Parallel()
+	for _, why := range []string{"its disk is empty", "its files are copies"} {
+		t.Run(why, func(t *testing.T) {
+			g := startGroup(t, 3)
+			a, b, c := g.members[0], g.members[1], g.members[2]
+			g.stop(a, b, c)
+			forget := copyOf(t, b)
+			if strings.Contains(why, "empty") {
+				forget = func() { must(t, os.RemoveAll(b.cfg.Dir)) }
+			}
+			g.start(a, b)
+			g.write(1, 100)
+			g.stop(a, b)
+			forget()
+			g.start(b, c)
+			g.says(b, why)
+			g.says(c, "c1 is silent, c2")
+			if time.Sleep(2 * time.Second); g.leaderNow() != nil {
+				t.Fatal("B and C went on without the write")
+			}
+			g.start(a)
+			g.converge()
+		})
+	}
+}
+
+func TestMovedPoolResumes(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		t.Run(strings.Repeat("c", size), func(t *testing.T) {
+			g := startGroup(t, size)
+			g.stop(g.members...)
+			for _, m := range g.members {
+				copyOf(t, m)()
+			}
+			g.start(g.members...)
+			g.converge()
+		})
+	}
+}
+
+func TestOldMajorityWaits(t *testing.T) {
+	g := startGroup(t, 3)
+	g.stop(g.members...)
+	restores := []func(){copyOf(t, g.members[0]), copyOf(t, g.members[1])}
+	g.start(g.members...)
+	g.converge()
+	g.stop(g.members...)
+	restores[0]()
+	restores[1]()
+	g.start(g.members...)
+	g.says(g.members[0], "older than a peer remembers (c3)")
+	g.says(g.members[1], "older than a peer remembers (c3)")
+}
+
+// damage flips a byte early in each file that matches.
+func damage(t *testing.T, m *member, pattern string) {
+	paths, err := filepath.Glob(filepath.Join(m.cfg.Dir, pattern))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no file matches %s: %v", pattern, err)
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		data[len(data)/8] ^= 0xff
+		must(t, os.WriteFile(path, data, 0o600))
+	}
+}
+
+// fillStores writes until every member has flushed values, and compacted its log.
+func (g *group) fillStores() {
+	for _, m := range g.members {
+		g.eventually("a compaction", func() bool {
+			g.write(5, 20_000)
+			first, _ := m.host().node.log.FirstIndex()
+			return first > 20
+		})
+	}
+}
+
+func TestDamageIsMendedFromPeers(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"log/*.log", "store-*/*.sst", "store-*/*.blob", "store-*/MANIFEST-*"} {
+		t.Run(filepath.Base(pattern), func(t *testing.T) {
+			g := startGroup(t, 3)
+			g.fillStores()
+			m := g.members[0]
+			id := m.id()
+			g.stop(m)
+			damage(t, m, pattern)
+			g.start(m)
+			g.eventually("a new id", func() bool {
+				err := m.host().Store().Scan(entryKey(nil), func(key, value []byte) error {
+					if want := numbered(numberOf(key[1:]), len(value)); string(want) != string(value) {
+						t.Fatal("damaged data was served")
+					}
+					return nil
+				})
+				return m.id() != id && m.id() != 0 && err == nil
+			})
+			g.converge()
+		})
+	}
+}
+
+func TestLoneCoordinatorStopsAndNamesTheFile(t *testing.T) {
+	g := startGroup(t, 1)
+	m := g.members[0]
+	g.stop(m)
+	damage(t, m, "log/*.log")
+	if _, err := Open(m.cfg, new(ledger)); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), ".log is damaged") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestFolderHasOneUser(t *testing.T) {
+	g := startGroup(t, 1)
+	if _, err := Open(g.members[0].cfg, new(ledger)); err == nil || !strings.Contains(err.Error(), "another coordinator") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func folderBytes(dir string) (total int64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return nil //nolint:nilerr // files come and go
+		}
+		if info, err := entry.Info(); err == nil {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
+}
+
+func TestDisksLevelOff(t *testing.T) {
+	g := startGroup(t, 3)
+	for range 10 {
+		g.write(20, 100_000)
+		g.propose([]byte{0}) // deletes them all
+		clear(g.acknowledged)
+	}
+	for _, m := range g.members {
+		g.eventually("20 MB of deleted values are gone", func() bool {
+			g.write(1, 20_000)
+			g.propose([]byte{0})
+			return folderBytes(m.cfg.Dir) < 2<<20
+		})
+	}
+}
