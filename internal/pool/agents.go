@@ -32,7 +32,7 @@ type agent struct {
 	owed      []*lease // drawn for it and not sent, in the order that they will be
 	uncounted []*lease // answered, and not yet applied
 
-	speed         float64 // a copy of Worker.Speed, which is slow to work out
+	speed         float64 // what it is expected to have now
 	loadedJobs    [4]uint64
 	lastProbation blockRef
 	restUntil     float64
@@ -97,10 +97,11 @@ func (d *Dispatcher) Attach(now time.Duration, w *Worker, presence Presence, hel
 	}
 	a := d.agents[w.ID]
 	if a == nil {
-		a = &agent{Worker: w, speed: w.Speed()}
+		a = &agent{Worker: w}
 		d.agents[w.ID] = a
 	}
 	a.Presence = presence
+	d.believe(a)
 	if !a.attached {
 		a.attached = true
 		for _, r := range d.rostersOf(a) {
@@ -235,4 +236,17 @@ func (a *agent) load(job uint64) (loaded bool) {
 	copy(a.loadedJobs[1:], a.loadedJobs[:])
 	a.loadedJobs[0] = job
 	return false
+}
+
+// doubt takes an agent to be slow until it next answers. One that has gone
+// without a word would otherwise look idle, and attract the most pressing work.
+func (a *agent) doubt() { a.speed = min(a.speed, a.Speed()/doubtFactor) }
+
+const doubtFactor = 8
+
+// believe returns an agent to its measured speed. A new one is taken to be ordinary.
+func (d *Dispatcher) believe(a *agent) {
+	if a.speed = a.Speed(); a.TimedBlocks == 0 {
+		a.speed = d.everyone.census.medianSpeed
+	}
 }

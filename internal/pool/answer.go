@@ -43,6 +43,7 @@ func (d *Dispatcher) Answer(now time.Duration, id WorkerID, answer Answer) *sche
 		v.Drawn = uint64(drawn)
 	}
 
+	d.believe(a)
 	l := find(a.held, job, span)
 	switch {
 	case answer.Abstains:
@@ -107,7 +108,7 @@ func (d *Dispatcher) take(l *lease) {
 	l.charge(max(t.seconds(), 1e-9))
 	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
 	l.state, l.startedAt, l.late = uncounted, d.now, false
-	a.speed, a.releases = a.Speed(), 0
+	a.releases = 0
 	d.startNext(a, true)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A Reader reads what [Ledger.Checkpoint] wrote.
@@ -166,12 +167,11 @@ func (l *Ledger) loadJob(_ []byte, r *schema.Job) error {
 
 func (l *Ledger) loadPage(key []byte, r *schema.Page) error {
 	serial, number := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:])
-	at, found := slices.BinarySearchFunc(l.remembered, serial, compareSerial)
-	if !found || number >= uint64(len(l.remembered[at].pages)) {
+	p := l.page(pageRef(serial*reduce.MaxKept + number))
+	if p == nil {
 		return fmt.Errorf("no job has page %d", number)
 	}
-	p := l.remembered[at].pages[number]
-	p.restore(r)
+	l.restore(p, r)
 	p.freezeIfDone(marshal(r))
 	return nil
 }

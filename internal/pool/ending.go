@@ -102,7 +102,7 @@ func (l *Ledger) dropVotes(j *Job) {
 	if j.VotesDropped {
 		return
 	}
-	j.VotesDropped, j.pages, j.votedIn, j.lowestFailure = true, nil, nil, nil
+	j.VotesDropped, j.pages, j.lowestFailure = true, nil, nil
 	l.remembered = slices.DeleteFunc(l.remembered, func(other *Job) bool { return other == j })
 	l.unsaved.forgotten = append(l.unsaved.forgotten, j)
 	l.saveJob(j)

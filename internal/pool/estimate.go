@@ -96,7 +96,7 @@ func (d *Dispatcher) wait(a *agent, urgent bool) float64 {
 
 // allowed returns in how many seconds a run of the task must end so as not to hold its job up.
 func (d *Dispatcher) allowed(t *task) float64 {
-	horizon := d.horizon(t.work) + d.tuning.TailSlack*t.work.shardSeconds()
+	horizon := d.horizon(t.work) + d.tuning.TailSlack*t.work.shardTime()
 	if t.firstIndex == 0 && !t.side && !t.work.job.screening() {
 		horizon /= 2 // its confirmation comes after it
 	}

@@ -88,11 +88,11 @@ func (d *Dispatcher) narrow(h *hunt) {
 		}
 		h.undecided++
 	}
-	h.deadline = d.now + d.patience(h)/min(h.liar.speed, 1)
+	h.deadline = d.now + d.patience(h)*max(h.work.roster.census.medianSpeed/h.liar.speed, 1)
 }
 
 func (d *Dispatcher) patience(h *hunt) float64 {
-	return huntPatience*float64(h.span.Size())*h.work.shardSeconds() + 4*d.tuning.Latency.Seconds()
+	return huntPatience*float64(h.span.Size())*h.work.shardTime() + 4*d.tuning.Latency.Seconds()
 }
 
 // probe gives an agent a side task, and reports whether it could.

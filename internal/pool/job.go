@@ -19,7 +19,6 @@ type Job struct {
 
 	// The rest is empty once VotesDropped.
 	pages   []*page
-	votedIn map[WorkerID][]uint16 // pages, so that a catch need not search them all
 	blocks  int
 	settled uint64 // shards in blocks that are settled now
 	folded  int    // pages
@@ -75,7 +74,6 @@ func newJob(r *schema.Job) (*Job, error) {
 		return nil, err
 	}
 	if !r.VotesDropped {
-		j.votedIn = map[WorkerID][]uint16{}
 		for number, span := range reduce.Kept(j.Contract) {
 			j.pages = append(j.pages, &page{job: j, number: number, span: span, record: &schema.Page{}})
 		}

@@ -161,6 +161,9 @@ func (d *Dispatcher) end(l *lease) {
 
 // withdraw ends a lease, and tells its agent if it is working on it.
 func (d *Dispatcher) withdraw(l *lease) {
+	if l.running() && l.task.seconds() > 0 && d.overdueBy(l) > 0 {
+		l.agent.doubt()
+	}
 	if l.state == held && l.agent.attached {
 		d.out.Cancel(l.agent.ID, l.task.work.id, l.task.span)
 	}

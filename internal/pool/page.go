@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -54,11 +55,10 @@ type blockRef struct {
 }
 
 func (j *Job) pageOf(shard uint64) *page {
-	at, found := slices.BinarySearchFunc(j.pages, shard, func(p *page, shard uint64) int {
-		return cmp.Compare(p.span.Start, shard)
-	})
-	if !found {
-		at--
+	// Pages are of one size, but for a few smaller ones at the end.
+	at := int(shard >> j.pages[0].span.Level)
+	for j.pages[at].span.End() <= shard {
+		at++
 	}
 	return j.pages[at]
 }
@@ -118,13 +118,36 @@ func (j *Job) lookup(span reduce.Block) (b *block, free bool) {
 	return b, free && span.Level <= p.span.Level
 }
 
+// A roomyBlock has the usual block's answer and votes beside it. Counting votes
+// is bound by cache misses and by the collector, and this is one object in place of seven.
+type roomyBlock struct {
+	block
+	answer      schema.PageAnswer
+	hash        contract.Hash
+	votes       [trustedQuorum]vote
+	answerSpace [1]*schema.PageAnswer
+	voteSpace   [trustedQuorum]*vote
+}
+
 // cut adds a block at a free span of a thawed page.
 func (p *page) cut(span reduce.Block) *block {
 	_, at, _ := search(p.record.Blocks, span)
-	b := &block{Start: span.Start, Level: uint32(span.Level)}
-	p.record.Blocks = slices.Insert(p.record.Blocks, at, b)
+	r := &roomyBlock{}
+	r.answer.Hash = r.hash[:0]
+	r.answerSpace[0], r.voteSpace[0], r.voteSpace[1] = &r.answer, &r.votes[0], &r.votes[1]
+	r.Start, r.Level, r.Answers, r.Votes = span.Start, uint32(span.Level), r.answerSpace[:0], r.voteSpace[:0]
+	p.record.Blocks = slices.Insert(p.record.Blocks, at, &r.block)
 	p.job.blocks++
-	return b
+	return &r.block
+}
+
+// extend adds an empty item to a list, and returns it. It uses one that [page.cut] left ready, if it can.
+func extend[T any](list *[]*T) *T {
+	at := len(*list)
+	if *list = slices.Grow(*list, 1)[:at+1]; (*list)[at] == nil {
+		(*list)[at] = new(T)
+	}
+	return (*list)[at]
 }
 
 // count adds a block to the totals, or with a sign of -1 takes it out of them.
@@ -156,23 +179,44 @@ func (p *page) outdate() {
 	p.record.Version = p.version
 }
 
-func (p *page) noteVote(v *vote) {
+// A pageRef names a page without a pointer for the collector to follow: its job's serial, and its number.
+type pageRef uint64
+
+func (r pageRef) serial() uint64 { return uint64(r) / reduce.MaxKept }
+func (r pageRef) number() int    { return int(r % reduce.MaxKept) }
+
+// noteVote lists the page under the vote's worker, so that a catch need not search all pages.
+func (l *Ledger) noteVote(p *page, v *vote) {
 	p.lastVote = max(p.lastVote, v.Index)
-	pages := p.job.votedIn[WorkerID(v.Worker)]
-	if len(pages) == 0 || pages[len(pages)-1] != uint16(p.number) {
-		p.job.votedIn[WorkerID(v.Worker)] = append(pages, uint16(p.number))
+	w, ref := l.voter(v), pageRef(p.job.Serial*reduce.MaxKept+uint64(p.number))
+	if len(w.votedIn) == cap(w.votedIn) {
+		slices.Sort(w.votedIn)
+		w.votedIn = slices.DeleteFunc(slices.Compact(w.votedIn), func(r pageRef) bool { return l.page(r) == nil })
+		w.votedIn = slices.Grow(w.votedIn, max(len(w.votedIn), minVotedIn))
 	}
+	w.votedIn = append(w.votedIn, ref)
+}
+
+const minVotedIn = 8
+
+// page returns nil if the job's votes have been dropped.
+func (l *Ledger) page(r pageRef) *page {
+	at, found := slices.BinarySearchFunc(l.remembered, r.serial(), compareSerial)
+	if !found || r.number() >= len(l.remembered[at].pages) {
+		return nil
+	}
+	return l.remembered[at].pages[r.number()]
 }
 
 // restore fills an empty page, and its job's totals, from a stored record.
-func (p *page) restore(r *schema.Page) {
+func (l *Ledger) restore(p *page, r *schema.Page) {
 	p.record, p.version = r, r.Version
 	p.setFolded(r.Folded)
 	p.job.blocks += len(r.Blocks)
 	for _, b := range r.Blocks {
 		p.count(b, +1)
 		for _, v := range b.Votes {
-			p.noteVote(v)
+			l.noteVote(p, v)
 		}
 	}
 }

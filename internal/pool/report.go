@@ -67,7 +67,7 @@ func (d *Dispatcher) TimeLeft(job uint64) (time.Duration, bool) {
 	if w == nil || !w.job.Running() || d.horizon(w) > math.MaxInt64/float64(time.Second) {
 		return 0, false
 	}
-	return time.Duration(max(d.horizon(w), w.shardSeconds()) * float64(time.Second)), true
+	return time.Duration(max(d.horizon(w), w.shardTime()) * float64(time.Second)), true
 }
 
 // Waiting says in words what a running job waits for, or nothing if it is getting on.

@@ -19,7 +19,7 @@ const (
 func (d *Dispatcher) sweepPeriod() float64 {
 	period := float64(maxSweepPeriod)
 	for _, w := range d.work {
-		if cost := w.shardSeconds(); cost > 0 {
+		if cost := w.shardTime(); cost > 0 {
 			period = min(period, max(cost/sweepsPerShard, d.horizon(w)/sweepsPerHorizon))
 		} else {
 			period = min(period, retryInterval)

@@ -139,9 +139,12 @@ func (l *Ledger) serveProbation(w *Worker, span reduce.Block, right bool) {
 
 // reviewVotesOf has every remembered block that the worker voted on counted again.
 func (l *Ledger) reviewVotesOf(w *Worker) {
-	for _, j := range l.remembered {
-		for _, number := range slices.Compact(slices.Sorted(slices.Values(j.votedIn[w.ID]))) {
-			l.reviewInPage(j.pages[number], func(b *block) bool { return voteBy(b, w) != nil })
+	slices.Sort(w.votedIn)
+	w.votedIn = slices.Compact(w.votedIn)
+	for _, ref := range w.votedIn {
+		if p := l.page(ref); p != nil {
+			l.thaw(p)
+			l.reviewInPage(p, func(b *block) bool { return voteBy(b, w) != nil })
 		}
 	}
 }

@@ -103,18 +103,20 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	answer := placeOf(b, v)
 	if answer < 0 {
 		answer = len(b.Answers)
-		b.Answers = append(b.Answers, &schema.PageAnswer{Hash: bytes.Clone(v.Hash), Failure: v.Failure.CloneVT()})
+		added := extend(&b.Answers)
+		added.Hash, added.Failure = append(added.Hash, v.Hash...), v.Failure.CloneVT()
 		if v.Failure == nil && j.keepsValues() {
 			l.storeTail(j.ValueKey(v.Start, contract.Hash(v.Hash)), v.Value)
 			j.ValueBytes += uint64(v.Value.Number)*PartBytes + uint64(len(v.Value.Data))
 			j.ValueShards += voteSpan(v).Size()
 		}
 	}
-	b.Votes = append(b.Votes, &vote{
+	added := extend(&b.Votes)
+	*added = vote{
 		Worker: v.Worker, Answer: uint32(answer), Index: l.index, Drawn: v.Drawn,
 		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Looks: v.Looks,
-	})
-	p.noteVote(b.Votes[len(b.Votes)-1])
+	}
+	l.noteVote(p, added)
 }
 
 // reviewWhere has the job's blocks that match counted again.

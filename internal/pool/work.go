@@ -104,6 +104,9 @@ func (w *work) shardSeconds() float64 {
 	return 0
 }
 
+// shardTime returns how long an ordinary agent takes over one of the job's shards, or zero.
+func (w *work) shardTime() float64 { return w.shardSeconds() / w.roster.census.medianSpeed }
+
 // runsPerShard returns how many runs an uncut shard will take, if all goes well.
 func (d *Dispatcher) runsPerShard(w *work) int64 {
 	switch {
@@ -142,14 +145,14 @@ func (d *Dispatcher) urgentWork(w *work) bool {
 		return false
 	}
 	runs := int64(w.uncut.shards)*d.runsPerShard(w) + w.runsOwed
-	return float64(runs)/d.capacity(w) < d.tuning.UrgentHorizon
+	return float64(runs)*w.roster.census.medianSpeed/d.capacity(w) < d.tuning.UrgentHorizon
 }
 
 // hasHeadStart reports whether the job's last uncut shards go ahead of confirmations.
 func (d *Dispatcher) hasHeadStart(w *work) bool {
 	// Until most workers are trusted, confirmations are what earns that trust.
 	return w.hasFreshWork() && d.mostlyTrusted(w) &&
-		float64(w.uncut.shards) < d.tuning.HeadStart*d.capacity(w)
+		float64(w.uncut.shards)*w.roster.census.medianSpeed < d.tuning.HeadStart*d.capacity(w)
 }
 
 // hasFreshWork reports whether there are uncut shards that should be run now.

@@ -16,6 +16,7 @@ type Worker struct {
 	ID WorkerID
 
 	owner   *schema.Owner
+	votedIn []pageRef
 	unsaved bool
 }
 

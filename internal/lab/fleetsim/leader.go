@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointTicks is the number of ticks from one checkpoint to the next.
-const checkpointTicks = 50
+const checkpointTicks = 500
 
 // leader does for the rules what a coordinator does.
 type leader struct {

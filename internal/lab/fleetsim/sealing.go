@@ -22,7 +22,7 @@ type sealing struct {
 }
 
 // foldEvery is how often finished pages are folded, in ticks.
-const foldEvery = 25
+const foldEvery = 100
 
 func (l *leader) advanceSealing() {
 	var ended []*sealing
