@@ -42,6 +42,7 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.Uint64Var(&scenario.Job.Shards, "shards", scenario.Job.Shards, "shards in each job")
 	flags.IntVar(&scenario.Job.Sums, "sums", scenario.Job.Sums, "sums that each shard writes")
 	flags.IntVar(&scenario.Fleet.Agents, "agents", scenario.Fleet.Agents, "agents in the fleet")
+	flags.IntVar(&scenario.Fleet.Slots, "slots", scenario.Fleet.Slots, "shards that an agent runs at once, if the fleet runs flat out")
 	flags.Int64Var(&scenario.Fleet.Seed, "seed", scenario.Fleet.Seed, "seed of the fleet and the jobs")
 	flags.IntVar(&setup.Coordinators, "coordinators", 3, "coordinators to start")
 	flags.IntVar(&setup.Gateways, "gateways", 0, "gateways to start (default: one for 10,000 agents, and at least 2)")

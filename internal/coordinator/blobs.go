@@ -80,7 +80,7 @@ func (c *Coordinator) OpenBlob(ctx context.Context, hash contract.Hash) (io.Read
 	if err != nil {
 		return nil, err
 	}
-	return io.NewSectionReader(&chunkReader{store: c.store(), upload: upload}, 0, int64(size)), nil
+	return io.NewSectionReader(&chunkReader{store: c.host.Store(), upload: upload}, 0, int64(size)), nil
 }
 
 // A chunkReader keeps the last chunk that it read, so it is not safe for concurrent use.

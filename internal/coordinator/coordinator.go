@@ -36,9 +36,6 @@ type Coordinator struct {
 	core     *Core
 	relieved *sync.Cond // the core may no longer be congested
 	watchers map[uint64]chan struct{}
-
-	// writing is held from applying an entry until its writes are in the store.
-	writing sync.RWMutex
 }
 
 // Open reads a coordinator's disk. It takes part in the pool once it is [Coordinator.Run].
@@ -83,7 +80,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		})
 		for _, chore := range chores {
 			group.Go(func() error {
-				chore.Run(c.store())
+				chore.Run(c.host.Store())
 				c.locked(func() { c.core.FinishChore(chore) })
 				return nil
 			})
@@ -95,13 +92,6 @@ func (c *Coordinator) locked(do func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	do()
-}
-
-// store returns the store, once it holds all that the ledger has referred to so far.
-func (c *Coordinator) store() replica.Reader {
-	c.writing.RLock()
-	defer c.writing.RUnlock()
-	return c.host.Store()
 }
 
 // stepAside lets a coordinator with a sound disk lead.

@@ -24,8 +24,6 @@ func (m machine) Apply(index uint64, entry []byte, store replica.Writer) any {
 	command := decodeCommand(index, entry)
 	var writes laterWrites
 	var outcome pool.Outcome
-	m.c.writing.Lock()
-	defer m.c.writing.Unlock()
 	m.c.locked(func() { outcome = m.c.core.apply(index, command, &writes) })
 	writes.writeTo(store)
 	return outcome

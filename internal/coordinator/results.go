@@ -42,7 +42,7 @@ func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := ReadValue(c.store(), key)
+	encoded, err := ReadValue(c.host.Store(), key)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce
 	if err != nil || len(pieces) == 0 {
 		return nil, 0, err
 	}
-	value, err = foldPieces(terms, c.store(), pieces)
+	value, err = foldPieces(terms, c.host.Store(), pieces)
 	return value, pieces[len(pieces)-1].Span.End(), err
 }
 
@@ -82,7 +82,7 @@ func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Sour
 		blob, err := c.OpenBlob(ctx, hash)
 		return io.NopCloser(blob), err
 	}
-	source.Subtree = func(index int, _ reduce.Block) ([]byte, error) { return ReadValue(c.store(), pieces[index].Key) }
+	source.Subtree = func(index int, _ reduce.Block) ([]byte, error) { return ReadValue(c.host.Store(), pieces[index].Key) }
 	return source, err
 }
 
@@ -95,7 +95,7 @@ func (c *Coordinator) AuditLog(ctx context.Context, limit int) ([]*schema.AuditE
 		return nil, err
 	}
 	var entries []*schema.AuditEntry
-	err := c.store().Scan(pool.AuditPrefix(), func(_, value []byte) error {
+	err := c.host.Store().Scan(pool.AuditPrefix(), func(_, value []byte) error {
 		entry := new(schema.AuditEntry)
 		entries = append(entries[max(0, len(entries)+1-limit):], entry)
 		return entry.UnmarshalVT(value)

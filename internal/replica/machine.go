@@ -74,9 +74,7 @@ func (r *runner) applyAll(entries []*pb.Entry, proposals []proposal) (changes []
 		case e.GetType() == pb.EntryConfChangeV2:
 			changes = append(changes, r.applyChange(at, e.GetData()))
 		case len(e.GetData()) > 0:
-			writer := eagerWriter{store: r.store}
-			result = r.machine.Apply(at.Index, e.GetData(), machineWriter{&writer})
-			r.check(writer.err)
+			result = r.apply(at.Index, e.GetData())
 		}
 		r.at.Applied = at
 		r.unflushedBytes += len(e.GetData())
@@ -90,6 +88,16 @@ func (r *runner) applyAll(entries []*pb.Entry, proposals []proposal) (changes []
 		}
 	}
 	return changes
+}
+
+func (r *runner) apply(index uint64, entry []byte) any {
+	batch := r.store.NewBatch()
+	r.n.applying.Lock()
+	result := r.machine.Apply(index, entry, machineWriter{batch})
+	err := batch.Commit()
+	r.n.applying.Unlock()
+	r.check(err)
+	return result
 }
 
 func (r *runner) applyChange(at wal.Position, data []byte) *pb.ConfChangeV2 {

@@ -46,7 +46,10 @@ type Node struct {
 	env    Env
 	log    *wal.Log
 	served atomic.Pointer[sharedStore]
-	runner runner // belongs to the machine lane
+	// applying is held until an entry's writes are committed, so that the machine's
+	// memory is never ahead of what readers find.
+	applying sync.RWMutex
+	runner   runner // belongs to the machine lane
 
 	mu      sync.Mutex
 	now     int64 // ticks since boot

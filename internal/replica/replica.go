@@ -62,8 +62,8 @@ type Writer interface {
 type Machine interface {
 	// Load replaces all memory from the store.
 	Load(r Reader) error
-	// Apply is deterministic, and never reads the store. Its writes are visible
-	// to readers before the proposal's done runs. It may keep entry, but not
+	// Apply is deterministic, and never reads the store. A reader that starts
+	// after Apply has begun finds all its writes. It may keep entry, but not
 	// change it.
 	Apply(index uint64, entry []byte, w Writer) any
 	// Checkpoint writes the records changed since the last Checkpoint or Load.

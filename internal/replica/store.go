@@ -180,7 +180,9 @@ func (r liveReader) Scan(prefix []byte, visit func(key, value []byte) error) err
 }
 
 func (r liveReader) with(read func(Reader) error) error {
+	r.n.applying.RLock()
 	store := r.n.served.Load()
+	r.n.applying.RUnlock()
 	for !store.acquire() {
 		replaced := store
 		if store = r.n.served.Load(); store == replaced {
@@ -222,24 +224,3 @@ type machineWriter struct{ batch Writer }
 func (w machineWriter) Set(key, value []byte)      { w.batch.Set(machineKey(key), value) }
 func (w machineWriter) Delete(key []byte)          { w.batch.Delete(machineKey(key)) }
 func (w machineWriter) DeletePrefix(prefix []byte) { w.batch.DeletePrefix(machineKey(prefix)) }
-
-// An eagerWriter commits each change at once, so that the machine's memory is
-// never ahead of what readers find. It remembers the first failure.
-type eagerWriter struct {
-	store Store
-	err   error
-}
-
-func (w *eagerWriter) Set(key, value []byte) { w.commit(func(b Batch) { b.Set(key, value) }) }
-func (w *eagerWriter) Delete(key []byte)     { w.commit(func(b Batch) { b.Delete(key) }) }
-func (w *eagerWriter) DeletePrefix(prefix []byte) {
-	w.commit(func(b Batch) { b.DeletePrefix(prefix) })
-}
-
-func (w *eagerWriter) commit(change func(Batch)) {
-	if w.err == nil {
-		batch := w.store.NewBatch()
-		change(batch)
-		w.err = batch.Commit()
-	}
-}

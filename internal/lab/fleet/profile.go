@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 const (
@@ -29,6 +30,8 @@ type Profile struct {
 	Seed   int64 `toml:"seed"`
 	// A shard takes ShardTime × cost ÷ speed, or the kernel's own time if that is longer.
 	ShardTime Duration `toml:"shard_time"`
+	// Slots is one if it is zero. Only a fleet that runs flat out, and is honest, may have more.
+	Slots int `toml:"slots,omitempty"`
 	// Speeds are log-normal with median 1, and costs with mean 1.
 	SpeedSigma float64 `toml:"speed_sigma"`
 	CostSigma  float64 `toml:"cost_sigma"`
@@ -127,6 +130,7 @@ func (p Profile) Save(path string) error {
 func (p Profile) Validate() error {
 	errs := []error{
 		within("agents", float64(p.Agents), 1, maxAgents),
+		within("slots", float64(p.Slots), 0, wire.MaxSlots),
 		within("speed_sigma", p.SpeedSigma, 0, maxSigma),
 		within("cost_sigma", p.CostSigma, 0, maxSigma),
 		within("leave_per_hour", p.LeavePerHour, 0, maxPerHour),
@@ -134,6 +138,9 @@ func (p Profile) Validate() error {
 	}
 	for _, exodus := range p.Exodus {
 		errs = append(errs, within("exodus.share", exodus.Share, 0, 1))
+	}
+	if p.Slots > 1 && (p.ShardTime.Duration > 0 || len(p.Liars) > 0) {
+		errs = append(errs, errors.New("a fleet with several slots can have neither a shard_time nor liars"))
 	}
 	liars := 0
 	for _, group := range p.Liars {

@@ -40,12 +40,13 @@ func (f *Fleet) newStandIn(s seat, generation int, key ed25519.PrivateKey) *stan
 	if s.liars != nil {
 		in.liar = newLiar(in, generation)
 	}
+	slots := max(f.config.Profile.Slots, 1)
 	in.agent = agent.New(agent.Config{
 		Key:        key,
 		Invitation: f.config.Invite.Secret,
 		Name:       fmt.Sprintf("seat-%d.%d", s.number, generation),
 		Version:    agent.Version(),
-		Capacity:   agent.Capacity{Slots: 1, MemoryBytes: contract.MaxMemoryBytes, DiskBytes: cacheBytes},
+		Capacity:   agent.Capacity{Slots: slots, MemoryBytes: uint64(slots) * contract.MaxMemoryBytes, DiskBytes: cacheBytes},
 		Gateways:   f.config.Invite.Gateways,
 		Dialer:     in,
 		Runner:     in,
@@ -129,13 +130,14 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 		hurry = in.liar.rework(shard, result.Outputs)
 	}
 
-	profile := &in.fleet.config.Profile
-	takes := in.clock.now().Sub(called)
-	if !hurry && profile.ShardTime.Duration > 0 {
-		takes = max(takes, time.Duration(float64(profile.ShardTime.Duration)*profile.cost(shard.Index)/in.seat.speed))
-	}
-	if err := in.pace.wait(ctx, &in.clock, called, takes); err != nil {
-		return sandbox.Result{}, err
+	if profile := &in.fleet.config.Profile; profile.ShardTime.Duration > 0 {
+		takes := in.clock.now().Sub(called)
+		if !hurry {
+			takes = max(takes, time.Duration(float64(profile.ShardTime.Duration)*profile.cost(shard.Index)/in.seat.speed))
+		}
+		if err := in.pace.wait(ctx, &in.clock, called, takes); err != nil {
+			return sandbox.Result{}, err
+		}
 	}
 	in.fleet.shards.Add(1)
 	return result, err
