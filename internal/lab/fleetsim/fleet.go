@@ -47,12 +47,7 @@ func (s *Sim) seatFleet() {
 	staying := s.random.Perm(profile.Agents)
 	for _, exodus := range profile.Exodus {
 		leaving := s.deal(&staying, exodus.Share)
-		s.After(exodus.After.Duration, func() {
-			for _, seat := range leaving {
-				seat.occupant.freeze(never)
-				seat.occupant = nil
-			}
-		})
+		s.After(exodus.After.Duration, func() { vanish(leaving) })
 	}
 	s.atRandom(profile.LeavePerHour, func(m *machine) {
 		m.freeze(never)
@@ -206,4 +201,13 @@ func (s *Sim) Census() (lied, caught, framed int) {
 		}
 	}
 	return lied, caught, framed
+}
+
+func vanish(seats []*seat) {
+	for _, seat := range seats {
+		if seat.occupant != nil {
+			seat.occupant.freeze(never)
+			seat.occupant = nil
+		}
+	}
 }

@@ -61,9 +61,11 @@ func (s *Sim) Submit(order Order) *Job {
 }
 
 // Finish lets time pass until a job has its result. It reports false if the pool seems stuck.
-func (s *Sim) Finish(j *Job) bool {
+func (s *Sim) Finish(j *Job) bool { return s.RunUntil(s.deadline(j)-s.now, j.Done) }
+
+func (s *Sim) deadline(j *Job) time.Duration {
 	const patience = 100
-	return s.RunUntil(patience*(j.Ideal+patience*s.config.Fleet.ShardTime.Duration+time.Second), j.Done)
+	return j.Submitted + patience*(j.Ideal+10*s.config.Fleet.ShardTime.Duration+time.Second)
 }
 
 func (s *Sim) job(id uint64) *Job { return s.jobs[id-1] }

@@ -238,13 +238,11 @@ func (l *leader) tick() {
 
 // Lease implements [pool.Outbox].
 func (l *leader) Lease(id pool.WorkerID, lease pool.Lease) {
-	l.sim.load.Leases++
 	l.attached(id).send(leaseMessage, lease, 0)
 }
 
 // Cancel implements [pool.Outbox].
 func (l *leader) Cancel(id pool.WorkerID, job uint64, span reduce.Block) {
-	l.sim.load.Cancels++
 	l.attached(id).send(cancelMessage, pool.Lease{Job: job, Span: span}, 0)
 }
 

@@ -31,6 +31,9 @@ type message struct {
 
 func (m *machine) send(kind messageKind, lease pool.Lease, t twist) {
 	if s := m.sim; m.attached {
+		if kind != ackMessage {
+			s.messageCount++
+		}
 		s.messages.push(message{s.now + s.config.Delays.RoundTrip/2, m, m.session, kind, t, lease})
 	}
 }
@@ -39,7 +42,6 @@ func (s *Sim) deliver(msg message) {
 	switch m := msg.machine; {
 	case !m.attached || msg.session != m.session:
 	case msg.kind == answerMessage:
-		s.load.Answers++
 		s.job(msg.lease.Job).answered[msg.lease.Span.Start] = true
 		s.server.answer(m, pool.Answer{Lease: msg.lease, Hash: msg.twist.hash()})
 	case msg.kind == releaseMessage:

@@ -1,8 +1,11 @@
 package fleetsim
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
 
@@ -31,3 +34,13 @@ func spedUp(agents int, shardTime time.Duration) Run {
 		},
 	}}
 }
+
+// Validate returns an error if the run cannot be simulated.
+func (r Run) Validate() error {
+	if r.Shards < 1 || r.Shards > contract.MaxShards || r.Fleet.ShardTime.Duration <= 0 {
+		return fmt.Errorf("a simulation needs a shard_time, and from 1 to %d shards", contract.MaxShards)
+	}
+	return r.Fleet.Validate()
+}
+
+var errNothingToDo = errors.New("a simulation needs at least one seed, job, analyst and shard")

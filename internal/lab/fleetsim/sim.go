@@ -89,12 +89,8 @@ type Sim struct {
 	machines []*machine // by worker id, from 1
 	jobs     []*Job     // by id, from 1
 	plot     plot
-	load     Load
-}
-
-// Load counts what the coordinators have had to handle.
-type Load struct {
-	Answers, Leases, Cancels uint64
+	// messageCount is the answers, leases and cancellations that the server has handled.
+	messageCount uint64
 }
 
 // New returns a pool whose fleet has just connected.
@@ -117,9 +113,6 @@ func New(config Config) *Sim {
 
 // Now returns the time since the fleet connected.
 func (s *Sim) Now() time.Duration { return s.now }
-
-// Load returns the counts so far.
-func (s *Sim) Load() Load { return s.load }
 
 // Ledger returns the leader's ledger.
 func (s *Sim) Ledger() *pool.Ledger { return s.leader.ledger }

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleetsim"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+)
+
+func newSimTrustCommand() *cobra.Command {
+	var policy, tactics string
+	var jobs int
+	var seed int64
+	trial := fleetsim.Trial{Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning()}
+	repertoire := fleetsim.Repertoire()
+	var names []string
+	for _, t := range repertoire {
+		names = append(names, t.Name)
+	}
+	cmd := &cobra.Command{
+		Use:       "trust always|flaky|same-bug|sleeper|plotter",
+		Short:     "Count the simulated jobs that liars spoil",
+		Example:   "  tidelab sim trust always --policy fixed-2 --jobs 20\n  tidelab sim trust plotter --tactics tail --agents 4000 --share 0.02",
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: []string{"always", "flaky", "same-bug", "sleeper", "plotter"},
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if trial.Policy, err = oneOf("policy", policy, fleetsim.Policies()...); err != nil {
+				return err
+			}
+			if _, err = oneOf("tactics", tactics, names...); err != nil {
+				return err
+			}
+			trial.Kind, trial.Tactics = fleet.Kind(args[0]), repertoire[slices.Index(names, tactics)]
+			bar := cli.NewProgress(cmd.ErrOrStderr(), "jobs")
+			risk, err := trial.Repeat(cmd.Context(), seed, jobs, func(r fleetsim.Risk) { bar.Set(uint64(r.Jobs), uint64(jobs), "") })
+			bar.Close()
+			if risk.Jobs == 0 {
+				return err
+			}
+			// An interrupted run still prints what it has.
+			if printErr := cli.Print(cmd, risk, func(w io.Writer) { printRisk(w, risk) }); err == nil {
+				return printErr
+			}
+			return cli.AfterResult(err)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&policy, "policy", "standard", "an assurance, or a rival's rule: fixed-2, fixed-3 or boinc")
+	flags.StringVar(&tactics, "tactics", "fast", fmt.Sprint("the plotters' tactics: one of ", names))
+	flags.IntVar(&jobs, "jobs", 100, "how many jobs, each on a new pool")
+	flags.IntVar(&trial.Agents, "agents", 40_000, "the fleet's size")
+	flags.Uint64Var(&trial.Shards, "shards", 100_000, "each job's size")
+	flags.Float64Var(&trial.Share, "share", 0.002, "the share of the agents that lie")
+	flags.IntVar(&trial.Rules.GambleLimit, "gamble-limit", trial.Rules.GambleLimit, "plotters' chances at a quorum of two")
+	flags.Float64Var(&trial.Tuning.HuntShare, "hunt-share", trial.Tuning.HuntShare, "the share of the fleet's time that hunts may take")
+	flags.Int64Var(&seed, "seed", 1, "the first seed")
+	return cmd
+}
+
+func printRisk(w io.Writer, r fleetsim.Risk) {
+	fmt.Fprintf(w, "%d of %d jobs were wrong, at %.3f runs a shard", r.Wrong, r.Jobs, r.RunsPerShard)
+	if r.Lied > 0 {
+		fmt.Fprintf(w, "; %d of %d liars were caught, and %d honest agents were marked", r.Caught, r.Lied, r.Framed)
+	}
+	fmt.Fprintln(w)
+}

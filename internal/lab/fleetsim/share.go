@@ -1,0 +1,113 @@
+package fleetsim
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool"
+)
+
+// A Crowd is many analysts on one warm pool. Each keeps work waiting, in jobs
+// whose sizes follow a Zipf curve. Meanwhile others submit a small job now and then.
+type Crowd struct {
+	Run
+	Analysts    int
+	SmallShards uint64
+	// ShardTimes is how long it is watched.
+	ShardTimes int
+	Tuning     pool.Tuning
+}
+
+// Shares is how a crowd fared.
+type Shares struct {
+	// Least and Most are the fleet's time that an analyst got, against an equal share.
+	Least float64 `json:"least"`
+	Most  float64 `json:"most"`
+	// Busy is the share of the fleet's time that went to runs.
+	Busy float64 `json:"busy"`
+	// The small jobs' times are in median shard times.
+	SmallJobs   int     `json:"small_jobs"`
+	SmallMedian float64 `json:"small_median"`
+	SmallP99    float64 `json:"small_p99"`
+	SmallRuns   float64 `json:"small_runs_per_shard"`
+}
+
+const (
+	// The job of rank k has 1/k of the largest one's shards, up to zipfRanks.
+	zipfRanks = 100
+	// settleFor shard times pass before anything is measured.
+	settleFor = 15
+	// Each analyst of a crowd has jobsAtOnce jobs, so that one has work waiting while another ends.
+	jobsAtOnce = 3
+)
+
+// Watch runs the crowd.
+func (c Crowd) Watch(seed int64) (Shares, error) {
+	if c.Analysts < 1 || c.SmallShards < 1 || c.ShardTimes < 1 {
+		return Shares{}, errNothingToDo
+	}
+	config := NewConfig(c.Fleet)
+	config.Fleet.Seed, config.Warm, config.Tuning = seed, true, c.Tuning
+	s, shardTime := New(config), c.Fleet.ShardTime.Duration
+	random := rand.New(rand.NewPCG(uint64(seed), 2))
+	var submit func(analyst string)
+	submit = func(analyst string) {
+		shards := max(1, c.Shards/uint64(1+random.IntN(zipfRanks)))
+		s.Submit(Order{Analyst: analyst, Shards: shards, Cost: math.Exp(random.Float64() - 0.5)}).OnEnd = func() { submit(analyst) }
+	}
+	for i := range c.Analysts * jobsAtOnce {
+		submit(fmt.Sprint("analyst", i%c.Analysts))
+	}
+	s.Run(settleFor * shardTime)
+
+	before, began := s.workByAnalyst(), s.now
+	var small []*Job
+	for range 2 * c.ShardTimes {
+		small = append(small, s.Submit(Order{Analyst: fmt.Sprint("visitor", len(small)), Shards: c.SmallShards}))
+		s.Run(shardTime / 2)
+	}
+	shares := c.compare(before, s.workByAnalyst(), s.Capacity()*float64(s.now-began)/float64(shardTime))
+
+	var times []float64
+	for _, j := range small {
+		if !s.Finish(j) {
+			return shares, stuck(seed)
+		}
+		times = append(times, float64(j.Took())/float64(c.medianShardTime()))
+		shares.SmallRuns += j.RunsPerShard() / float64(len(small))
+	}
+	slices.Sort(times)
+	shares.SmallJobs, shares.SmallMedian, shares.SmallP99 = len(times), times[len(times)/2], times[(len(times)*99-1)/100]
+	return shares, nil
+}
+
+// medianShardTime is below the shard time, since costs have a mean of 1 and a long tail.
+func (c Crowd) medianShardTime() time.Duration {
+	return scale(c.Fleet.ShardTime.Duration, math.Exp(-c.Fleet.CostSigma*c.Fleet.CostSigma/2))
+}
+
+func (s *Sim) workByAnalyst() map[string]float64 {
+	work := map[string]float64{}
+	for _, j := range s.jobs {
+		work[j.Analyst] += float64(j.Computed) * j.Cost
+	}
+	return work
+}
+
+func (c Crowd) compare(before, after map[string]float64, possible float64) (shares Shares) {
+	got, total := make([]float64, c.Analysts), 0.0
+	for i := range got {
+		name := fmt.Sprint("analyst", i)
+		got[i] = after[name] - before[name]
+		total += got[i]
+	}
+	for name, work := range after {
+		shares.Busy += (work - before[name]) / possible
+	}
+	equal := total / float64(c.Analysts)
+	shares.Least, shares.Most = slices.Min(got)/equal, slices.Max(got)/equal
+	return shares
+}
