@@ -304,7 +304,7 @@ func TestBitsOfWhatWazeroMiscompiles(t *testing.T) {
 			(v128.store (i32.const 3000) (local.get 1))
 			(call $output (i32.const 2048) (i32.const 8)))`))
 	onEachEngine(t, func(t *testing.T, e Engine) {
-		if got := answer(t, job{module: module}.load(t, e), 0); got != 7 {
+		if got := answer(t, job{module: module}.load(t, e)); got != 7 {
 			t.Errorf("got %#x", got)
 		}
 	})

@@ -88,7 +88,7 @@ func TestShortageIsTheHostsFault(t *testing.T) {
 			if !errors.Is(err, ErrHost) {
 				t.Errorf("short of %s: got %v", field, err)
 			}
-			if got := answer(t, p, 0); got != 1 {
+			if got := answer(t, p); got != 1 {
 				t.Errorf("after the shortage of %s: got %d", field, got)
 			}
 		}

@@ -104,7 +104,11 @@ func checkAdmission(t *testing.T, module []byte) {
 }
 
 func fuzzSeeds(t testing.TB) [][]byte {
-	return [][]byte{selfTestKernel, wat(t, endless), wat(t, `(module
+	return [][]byte{selfTestKernel, wat(t, endless), wat(t, `(module (func (export "_start") (local i32 f64)
+		(block (loop (block (block (block (br_table 0 0 1 2 (local.get 0)))
+			(local.set 0 (i32.const 3)) (br 2))
+			(local.set 1 (f64.sqrt (local.get 1))) (br_if 2 (i32.const 0)))
+			(if (i32.const 0) (then (local.set 0 (i32.const 2)) (br 1)))))))`), wat(t, `(module
 		(type $two (func (param i32 f64) (result f64 i32)))
 		(memory 1 2) (table $t 4 8 funcref) (table $x 2 externref)
 		(global $g (mut f32) (f32.const 1)) (global funcref (ref.func $swap))

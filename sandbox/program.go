@@ -91,17 +91,18 @@ func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Resul
 		return Result{}, err
 	}
 	defer p.slots.release(s)
+	if err := p.fill(s); err != nil {
+		return Result{}, hostError(err)
+	}
 	result, err := p.runIn(ctx, s, shard, opts)
-	if errors.Is(err, ErrHost) {
+	// Wiping now, and not before the next run, gives an idle slot's memory back.
+	if errors.Is(err, ErrHost) || s.machine.Reset(p.firstPages) != nil {
 		s.empty() // its memory may be in any state
 	}
 	return result, err
 }
 
 func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOptions) (Result, error) {
-	if err := p.prepare(s); err != nil {
-		return Result{}, hostError(err)
-	}
 	s.system.Start(shard)
 	defer s.system.Finish()
 
@@ -115,14 +116,18 @@ func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOpti
 
 func (p *Program) pages() uint32 { return uint32(p.contract.MemoryBytes / contract.PageBytes) }
 
-func (p *Program) prepare(s *slot) (err error) {
-	if s.machine == nil {
-		s.system = wasi.New(p.contract, p.inputs)
-		if s.machine, err = p.kernel.NewMachine(s.system, p.pages()); err != nil {
-			return err
-		}
+func (p *Program) fill(s *slot) (err error) {
+	if s.machine != nil {
+		return nil
 	}
-	return s.machine.Reset(p.firstPages)
+	s.system = wasi.New(p.contract, p.inputs)
+	if s.machine, err = p.kernel.NewMachine(s.system, p.pages()); err == nil {
+		err = s.machine.Reset(p.firstPages)
+	}
+	if err != nil {
+		s.empty()
+	}
+	return err
 }
 
 // conclude decides whether the end of a run is the shard's answer or the host's fault.

@@ -15,9 +15,10 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 )
 
-func answer(t *testing.T, p *Program, shard uint64) int64 {
+// answer runs shard 0 of a kernel that calls $answer.
+func answer(t *testing.T, p *Program) int64 {
 	t.Helper()
-	return int64(binary.LittleEndian.Uint64(output(t, p, shard)))
+	return int64(binary.LittleEndian.Uint64(output(t, p, 0)))
 }
 
 func TestSelfTest(t *testing.T) {
@@ -86,7 +87,7 @@ func TestNothingCarriesOver(t *testing.T) {
 			p := job{module: module}.load(t, e)
 			for _, shard := range []uint64{0, 0, 1, 2, 9, 0} {
 				if shard == 1 || shard == 9 { // 9 reads where the others grew
-					failure(t, p, shard)
+					_ = failure(t, p, shard)
 				} else if got := output(t, p, shard); !bytes.Equal(got, make([]byte, 8)) {
 					t.Errorf("growing by %d pages, shard %d saw %x", pages, shard, got)
 				}
@@ -111,7 +112,7 @@ func TestMemoryStopsAtTheLimit(t *testing.T) {
 			{"1", 1 << 16, 1}, {"1", 256 << 20, 4096}, {"1 7", 256 << 20, 7}, {"1 65536", contract.MaxMemoryBytes, 65535},
 		} {
 			p := job{module: wat(t, command("(memory "+c.declared+")"+fill)), memory: c.limit}.load(t, e)
-			if got := answer(t, p, 0); got != int64(c.pages) {
+			if got := answer(t, p); got != int64(c.pages) {
 				t.Errorf("(memory %s) under a limit of %d grew to %d pages, want %d", c.declared, c.limit, got, c.pages)
 			}
 		}
@@ -127,7 +128,7 @@ func TestTablesStopAtTheLimit(t *testing.T) {
 		(loop (br_if 0 (i32.ne (table.grow 0 (ref.null func) (i32.const 65536)) (i32.const -1))))
 		(call $answer (i64.extend_i32_u (table.size 0))))`))
 	onEachEngine(t, func(t *testing.T, e Engine) {
-		if got := answer(t, job{module: module}.load(t, e), 0); got != 1<<20 {
+		if got := answer(t, job{module: module}.load(t, e)); got != 1<<20 {
 			t.Errorf("the table grew to %d entries", got)
 		}
 	})
@@ -181,7 +182,7 @@ func TestTimeoutStopsEveryKindOfEndlessKernel(t *testing.T) {
 			if elapsed := time.Since(start); !errors.Is(err, ErrTimeout) || elapsed < 30*time.Millisecond {
 				t.Errorf("shard %d: got %v after %v", shard, err, elapsed)
 			}
-			if got := answer(t, p, 0); got != 7 {
+			if got := answer(t, p); got != 7 {
 				t.Errorf("the next shard gave %d", got)
 			}
 		}
@@ -214,7 +215,7 @@ func TestCancellingStopsRunningAndWaitingShards(t *testing.T) {
 				t.Errorf("got %v", err)
 			}
 		}
-		answer(t, p, 0)
+		answer(t, p)
 	})
 }
 

@@ -14,7 +14,7 @@ var emulate = flag.Bool("arm64", false, "also run the tests of bits on arm64, un
 
 func TestArm64GivesTheSameBits(t *testing.T) {
 	if !*emulate {
-		t.Skip("takes minutes: ask for it with -arm64")
+		t.Skip("takes a minute or more: ask for it with -arm64")
 	}
 	program := filepath.Join(t.TempDir(), "arm64.test")
 	execute(t, []string{"GOARCH=arm64", "CGO_ENABLED=1", "CC=aarch64-linux-gnu-gcc"}, "go", "test", "-c", "-o", program)

@@ -46,6 +46,7 @@ func newLinker() (*C.wasmtime_linker_t, error) {
 // cString is valid for the length of one call.
 func cString(s string) *C.char { return (*C.char)(unsafe.Pointer(unsafe.StringData(s + "\x00"))) }
 
+//nolint:gocritic // it objects to code that cgo generates
 func takeError(err *C.wasmtime_error_t) error {
 	defer C.wasmtime_error_delete(err)
 	var message C.wasm_byte_vec_t
@@ -66,13 +67,9 @@ func Wasmtime(m *wasm.Module) (Kernel, error) {
 	if err != nil {
 		return nil, err
 	}
-	var module *C.wasmtime_module_t
-	if err := C.wasmtime_module_new(wasmtimeEngine(), (*C.uint8_t)(&binary[0]), C.size_t(len(binary)), &module); err != nil {
-		return nil, takeError(err)
-	}
-	defer C.wasmtime_module_delete(module)
 	var linked *C.wasmtime_instance_pre_t
-	if err := C.wasmtime_linker_instantiate_pre(linker, module, &linked); err != nil {
+	//nolint:gocritic // it objects to code that cgo generates
+	if err := C.tidepool_compile(wasmtimeEngine(), linker, (*C.uint8_t)(&binary[0]), C.size_t(len(binary)), &linked); err != nil {
 		return nil, takeError(err)
 	}
 	return wasmtimeKernel{linked}, nil
@@ -171,5 +168,7 @@ func tidepoolCall(handle, index C.uintptr_t, args *C.uint64_t) C.int32_t {
 
 //export tidepoolGrow
 func tidepoolGrow(handle C.uintptr_t, size C.size_t) C.bool {
-	return machineOf(handle).memory.Grow(int(size)) == nil
+	m := machineOf(handle)
+	// An admitted module keeps to the limit by itself, but a forged export may hold any module.
+	return uint64(size) <= uint64(m.pages)*wasm.PageBytes && m.memory.Grow(int(size)) == nil
 }

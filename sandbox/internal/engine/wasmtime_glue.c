@@ -102,6 +102,16 @@ wasmtime_error_t *tidepool_define(wasmtime_linker_t *linker, const char *module,
   return error;
 }
 
+wasmtime_error_t *tidepool_compile(wasm_engine_t *engine, wasmtime_linker_t *linker, const uint8_t *binary,
+                                   size_t size, wasmtime_instance_pre_t **kernel) {
+  wasmtime_module_t *module;
+  wasmtime_error_t *error = wasmtime_module_new(engine, binary, size, &module);
+  if (error) return error;
+  error = wasmtime_linker_instantiate_pre(linker, module, kernel);
+  wasmtime_module_delete(module);
+  return error;
+}
+
 // Load has checked that the export is there, and of the right type.
 static wasmtime_extern_t find(wasmtime_context_t *context, const wasmtime_instance_t *instance, const char *name) {
   wasmtime_extern_t item;

@@ -23,14 +23,14 @@ const (
 // integer remainder may be wrong, unless it has a function to itself. On amd64 a
 // select of floats or vectors may read a stale register, so it becomes an if.
 func ForWazero(m *wasm.Module, goarch string) error {
-	functions := len(m.Functions)
+	original := *m // so that no body can be valid by naming what is added here
 	p := addPacer(m)
 	remainders := map[wasm.Op]uint32{}
 	if goarch == "arm64" {
 		remainders = addRemainders(m)
 	}
-	for i := range functions {
-		body, err := m.Check(&m.Functions[i])
+	for i := range original.Functions {
+		body, err := original.Check(&m.Functions[i])
 		if err != nil {
 			return err
 		}
