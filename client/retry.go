@@ -78,7 +78,9 @@ func (e *effort) record(gateway string, got outcome) {
 		e.failure = fmt.Errorf("gateway %s: %w", gateway, got.err)
 	}
 	e.uncertain = e.uncertain || got.uncertain && e.method != http.MethodGet
-	if got.busy && time.Since(e.began) < busyPatience {
+	// A long upload outlasts patience, and must still ride out a fail-over.
+	brokeOff := e.upload != nil && got.uncertain && e.attempts == 1
+	if brokeOff || got.busy && time.Since(e.began) < busyPatience {
 		e.deadline = time.Now().Add(patience)
 	}
 }

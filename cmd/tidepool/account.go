@@ -1,8 +1,12 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -52,6 +56,9 @@ func newAccountAddCommand() *cobra.Command {
 func tokenCommand(use, short, example string, issue func(cmd *cobra.Command, pool *client.Client, name string) (client.Account, error)) *cobra.Command {
 	var path string
 	cmd := poolCommand(use, short, example, func(cmd *cobra.Command, pool *client.Client, args []string) error {
+		if err := checkReplaceable(cmd.Context(), path, args[0]); err != nil {
+			return err
+		}
 		account, err := issue(cmd, pool, args[0])
 		if err == nil && path != "" {
 			config := pool.Config()
@@ -68,6 +75,27 @@ func tokenCommand(use, short, example string, issue func(cmd *cobra.Command, poo
 	})
 	cmd.Flags().StringVarP(&path, "output", "o", "", "write a config file with the token, instead of printing it")
 	return cmd
+}
+
+// checkReplaceable keeps a slip of the hand from overwriting the only copy of another account's token.
+func checkReplaceable(ctx context.Context, path, name string) error {
+	if _, err := os.Stat(path); err != nil {
+		return nil //nolint:nilerr // there is nothing to overwrite
+	}
+	config, err := client.LoadConfig(path)
+	if err != nil {
+		return fmt.Errorf("%s exists, and is not a config file: choose another", path)
+	}
+	holder, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer holder.Close()
+	me, err := holder.Me(ctx)
+	if refused, ok := errors.AsType[*client.Error](err); ok && refused.Status == http.StatusUnauthorized || me.Name == name {
+		return nil
+	}
+	return fmt.Errorf("%s may hold another account's token: choose another file", path)
 }
 
 func writeAccount(w io.Writer, account client.Account) {

@@ -1,12 +1,8 @@
 package main
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -96,26 +92,4 @@ func when(t time.Time) string {
 		return "never"
 	}
 	return t.Local().Format("2006-01-02 15:04")
-}
-
-// saveFile writes a file whole or not at all, and returns its size.
-func saveFile(path string, mode os.FileMode, write func(io.Writer) error) (int64, error) {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
-	if err != nil {
-		return 0, fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	buffered := bufio.NewWriter(file)
-	if err := write(buffered); err != nil {
-		return 0, err
-	}
-	if err := errors.Join(buffered.Flush(), file.Chmod(mode), file.Sync()); err != nil {
-		return 0, err
-	}
-	size, err := file.Seek(0, io.SeekCurrent)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return 0, err
-	}
-	return size, os.Rename(file.Name(), path)
 }

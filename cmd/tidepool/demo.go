@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/models/flood"
@@ -150,7 +151,7 @@ func (d *demo) runOnPool(s *study.Study) (err error) {
 	}
 	for _, job := range d.result.Jobs() {
 		d.say("exporting %s: %s shards, sealed after %s runs", job.Label, count(job.Shards), count(job.Runs))
-		if _, err := saveFile(d.exportPath(job), 0o644, func(w io.Writer) error { return pool.Export(ctx, job.ID, w) }); err != nil {
+		if _, err := atomicfile.Stream(d.exportPath(job), 0o644, func(w io.Writer) error { return pool.Export(ctx, job.ID, w) }); err != nil {
 			return err
 		}
 	}

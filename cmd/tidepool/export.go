@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 )
 
@@ -35,7 +36,7 @@ func newExportCommand() *cobra.Command {
 }
 
 func saveJob(cmd *cobra.Command, job client.Job, path string, write func(io.Writer) error) error {
-	size, err := saveFile(path, 0o644, write)
+	size, err := atomicfile.Stream(path, 0o644, write)
 	if err != nil {
 		return err
 	}

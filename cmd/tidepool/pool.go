@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 )
 
@@ -73,7 +74,7 @@ func writePool(w io.Writer, pool client.Pool) {
 func newBackupCommand() *cobra.Command {
 	return poolCommand("backup FILE", "Save a consistent copy of all that the pool stores, while it runs", "tidepool backup pool.backup",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			size, err := saveFile(args[0], 0o600, func(w io.Writer) error { return pool.Backup(cmd.Context(), w) })
+			size, err := atomicfile.Stream(args[0], 0o600, func(w io.Writer) error { return pool.Backup(cmd.Context(), w) })
 			if err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -54,7 +55,7 @@ func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportP
 		return runner.Job(cmd.Context())
 	}
 	// The file is made first, so that a bad path does not cost a whole run.
-	_, err = saveFile(exportPath, 0o644, func(w io.Writer) error {
+	_, err = atomicfile.Stream(exportPath, 0o644, func(w io.Writer) error {
 		root, err = runAndExport(cmd.Context(), w, runner, job)
 		return err
 	})

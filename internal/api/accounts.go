@@ -118,7 +118,12 @@ func (s *server) setShare(c *call) (any, error) {
 	})
 }
 
-func (s *server) renewToken(c *call) (any, error) { return s.editAccount(c, newToken) }
+func (s *server) renewToken(c *call) (any, error) {
+	if c.PathValue("name") == c.account.Name {
+		return nil, refuse(http.StatusConflict, "a lost answer would lock you out: have another operator renew your token")
+	}
+	return s.editAccount(c, newToken)
+}
 
 func (s *server) revokeToken(c *call) (any, error) {
 	return s.editAccount(c, func(account *schema.Account) string {

@@ -55,6 +55,8 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 	blob.Hash, blob.Size, err = s.node.PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(c.response, c.Body, limit))
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		err = tooLarge
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = invalid("the upload was cut short")
 	}
 	return blob, err
 }

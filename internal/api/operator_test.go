@@ -24,6 +24,9 @@ func TestAnOperatorManagesAccounts(t *testing.T) {
 	p.operator.refused("share is 0", "account", "share", "hydrology", "0")
 	p.operator.refused("no account", "account", "revoke", "hydrolgy")
 	p.operator.refused("last operator", "account", "revoke", "operator")
+	p.operator.refused("lock you out", "account", "token", "operator")
+	p.operator.refused("another account's token", "account", "token", "hydrology", "-o", p.operator.path)
+	p.operator.refused("not a plain file", "backup", t.TempDir())
 	p.operator.run("account", "share", "hydrology", "2.5")
 	if me := must(hydrology.Me(t.Context())); me.Share != 2.5 || me.Role != client.Analyst || me.Token != "" {
 		t.Errorf("got %+v", me)

@@ -114,3 +114,20 @@ func TestAFloodOfWrongTokensIsRefusedWithoutLockingOutAGoodOne(t *testing.T) {
 		t.Error("the good token was refused")
 	}
 }
+
+func BenchmarkReceipt(b *testing.B) {
+	l := ledgerWithJob(b)
+	text := receiptFor(l, l.Job(7)).sign(testKey)
+	b.Run("sign", func(b *testing.B) {
+		for b.Loop() {
+			receiptFor(l, l.Job(7)).sign(testKey)
+		}
+	})
+	b.Run("check", func(b *testing.B) {
+		for b.Loop() {
+			if r, ok := parseReceipt(testKey, text); !ok || r.lostBy(l) != "" {
+				b.Fatal("the receipt was refused")
+			}
+		}
+	})
+}

@@ -1,8 +1,11 @@
-// Package atomicfile replaces a small file whole or not at all.
+// Package atomicfile replaces a file whole or not at all.
 package atomicfile
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -10,14 +13,38 @@ import (
 // Write puts data at path. Readers, other writers and a power cut see the old
 // contents or the new, and nobody can read the new before it has its mode.
 func Write(path string, data []byte, mode os.FileMode) error {
+	_, err := Stream(path, mode, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+	return err
+}
+
+// Stream is [Write] for what write produces, and returns its size. It refuses a bad path before calling write.
+func Stream(path string, mode os.FileMode, write func(io.Writer) error) (int64, error) {
+	// A rename would put a plain file in place of a device or a pipe.
+	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
+		return 0, fmt.Errorf("cannot write %s: it is not a plain file", path)
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
-		return err
+		return 0, fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
-		return err
+	defer file.Close()
+	buffered := bufio.NewWriter(file)
+	if err := write(buffered); err != nil {
+		return 0, err
 	}
-	return os.Rename(file.Name(), path)
+	if err := errors.Join(buffered.Flush(), file.Chmod(mode), file.Sync()); err != nil {
+		return 0, err
+	}
+	size, err := file.Seek(0, io.SeekCurrent)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return 0, err
+	}
+	return size, os.Rename(file.Name(), path)
 }

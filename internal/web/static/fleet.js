@@ -18,7 +18,7 @@ export function fleetFigures(fleet) {
     tile("Slots busy", percent(fleet.busy, fleet.slots),
       bar([["running", fleet.busy]], fleet.slots), element("small", `${count(fleet.busy)} of ${count(fleet.slots)}`)),
     tile("Trusted workers", count(standings[0][1]), bar(standings, fleet.enrolled), element("small", others.join(" · "))),
-    tile("Owners connected", count(fleet.owners), element("small", "Only different owners confirm each other.")));
+    tile("Owners at work", count(fleet.owners), element("small", "A shard's voters must have different owners.")));
 }
 
 /** @type {(title: string, counts: Record<string, number>, whole: number) => HTMLElement} */

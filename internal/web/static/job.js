@@ -42,7 +42,7 @@ function chart(output) {
 function outputCard(output) {
   const headings = ["Row", ...(output.cells[0] ?? []).map((_, i) => `${i} `)];
   const along = output.rows === 1 ? "The values in order." : "The first value of each row.";
-  return element("section.card",
+  return element("section.card.output",
     element("h2", element("code", output.name), ` ${count(output.rows)} × ${count(output.length)}`),
     output.high.length > 1 && element("figure", chart(output), element("figcaption", along)),
     table(headings, output.cells.map((cells, row) => [String(row), ...cells])));
