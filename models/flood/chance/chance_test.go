@@ -62,3 +62,11 @@ func TestFitRecoversItsSource(t *testing.T) {
 		}
 	}
 }
+
+func TestNormalInvertsItsDistribution(t *testing.T) {
+	for z := -6.0; z < 6; z += 0.001 {
+		if got := Normal(math.Erfc(-z/math.Sqrt2) / 2); math.Abs(got-z) > 1e-7 {
+			t.Fatalf("%v came back as %v", z, got)
+		}
+	}
+}

@@ -18,10 +18,11 @@ type Triangle struct{ Min, Mode, Max float64 }
 
 // Quantile returns the value with probability u below it.
 func (t Triangle) Quantile(u float64) float64 {
-	// Along the rising side and then the falling one, with no jump between them.
-	area, rising, falling := u*(t.Max-t.Min), t.Mode-t.Min, t.Max-t.Mode
-	past := (area - rising + math.Abs(area-rising)) / 2
-	return t.Min + math.Sqrt((area-past)*rising) + (falling - math.Sqrt(math.Abs(falling-past)*falling))
+	width := t.Max - t.Min
+	if u*width < t.Mode-t.Min {
+		return t.Min + math.Sqrt(u*width*(t.Mode-t.Min))
+	}
+	return t.Max - math.Sqrt((1-u)*width*(t.Max-t.Mode))
 }
 
 // Family is a kind of distribution for a river's annual peak flow.

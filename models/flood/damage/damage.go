@@ -1,11 +1,7 @@
 // Package damage prices the water in a building. Lengths are in metres.
 package damage
 
-import (
-	"math"
-
-	"github.com/tidepool-compute/tidepool/models/flood/chance"
-)
+import "github.com/tidepool-compute/tidepool/models/flood/chance"
 
 // Portfolio is a study's buildings and the kinds that they belong to.
 type Portfolio struct {
@@ -67,12 +63,18 @@ func (c *Curve) Share(depth, u float64) float64 {
 	if c.Normal {
 		z = chance.Normal(u)
 	}
-	// The loop chooses by arithmetic, because each if would be a slow jump in WebAssembly.
 	share, shareDepth := 0.0, 0.0
 	for i := range c.Points {
 		point := &c.Points[i]
-		next := share + positive(point.Share.Quantile(u)+z*point.SD-share)
-		next -= positive(next - 1)
+		next := point.Share.Mode + z*point.SD
+		if point.Share.Min != point.Share.Max {
+			next = point.Share.Quantile(u) + z*point.SD
+		}
+		if next < share {
+			next = share
+		} else if next > 1 {
+			next = 1
+		}
 		if point.Depth > depth {
 			return share + (next-share)*(depth-shareDepth)/(point.Depth-shareDepth)
 		}
@@ -80,6 +82,3 @@ func (c *Curve) Share(depth, u float64) float64 {
 	}
 	return share
 }
-
-// positive is max(x, 0).
-func positive(x float64) float64 { return (x + math.Abs(x)) / 2 }

@@ -51,7 +51,7 @@ func TestLakeStaysAtRest(t *testing.T) {
 func TestMassIsKept(t *testing.T) {
 	for seed := range uint64(4) {
 		terrain := valley(seed, 40, 30)
-		river := River{terrain, usual, []int{15 * 40}, []Outlet{{16*40 - 1, 0.001}}, 600, 7200}
+		river := River{terrain, usual, []int{15 * 40}, []Outlet{{16*40 - 1, 0.001}}, 600, 7200, 0}
 		flood := river.Flood(60)
 		if flood.Exited < flood.Entered/10 {
 			t.Fatalf("only %g of %g m³ reached the outlet", flood.Exited, flood.Entered)
@@ -59,6 +59,18 @@ func TestMassIsKept(t *testing.T) {
 		if lost := flood.Entered - flood.Exited - stored(flood.Solver, terrain); math.Abs(lost) > 1e-10*flood.Entered {
 			t.Errorf("seed %d: %g of %g m³ went missing", seed, lost, flood.Entered)
 		}
+	}
+}
+
+func TestSlowReachRunsUntilTheFloodHasPassedThrough(t *testing.T) {
+	const outlet = 16*40 - 1
+	depthAtOutlet := func(seconds, most float64) float64 {
+		river := River{valley(1, 40, 30), usual, []int{15 * 40}, []Outlet{{outlet, 0.001}}, 60, seconds, most}
+		return river.Flood(60).Depth(outlet)
+	}
+	cutShort, extended, settled := depthAtOutlet(100, 100), depthAtOutlet(100, 1e6), depthAtOutlet(40000, 0)
+	if cutShort != 0 || extended < 0.96*settled || extended > 0.98*settled || depthAtOutlet(40000, 1e6) != settled {
+		t.Errorf("%v m when cut short, %v m when extended, and %v m in the end", cutShort, extended, settled)
 	}
 }
 

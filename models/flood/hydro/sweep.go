@@ -9,9 +9,8 @@ const sweepWidth = 64
 // reading order, a cell's west and north faces are already new. Once it has
 // computed its east and south faces, nobody needs its old depth.
 //
-// Nearly all of a flood's time is spent here. In WebAssembly, Go sends every
-// call and every jump through a dispatch table. So the helpers below are small
-// enough to be inlined, and choose between floats by arithmetic, not by if.
+// Nearly all of a flood's time is spent here. Calls are dear in WebAssembly built
+// by Go, so the helpers are small enough to be inlined, and the loop has no branch.
 //
 // It returns a bit for each cell that needs a closer look, the last cell lowest.
 func (s *Solver) sweep(span span) (flagged uint64) {

@@ -57,8 +57,12 @@ func describePeaks(s *study.Study) string {
 func describeWater(s *study.Study) string {
 	baseline := &s.Scenarios[0]
 	river := &baseline.Site.River
-	text := fmt.Sprintf("Local-inertial solver, Manning's n of %v, %d inflow and %d outflow cells, read after %v hours. ",
+	text := fmt.Sprintf("Local-inertial solver, Manning's n of %v, %d inflow and %d outflow cells, read after %v hours",
 		river.Settings.Manning, len(river.Inlets), len(river.Outlets), river.Seconds/3600)
+	if river.MostSeconds > river.Seconds {
+		text += fmt.Sprintf(", or once the flood has passed through (at most %v)", river.MostSeconds/3600)
+	}
+	text += ". "
 	switch {
 	case s.Mode == sim.Fast:
 		return text + fmt.Sprintf("%d floods from %s to %s are solved, and each year's depths interpolated between them.",

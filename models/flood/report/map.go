@@ -62,7 +62,7 @@ type scenarioMap struct {
 	Buildings []dot
 }
 
-// dot is a building. Its area grows with its loss.
+// dot is a building. Its area grows with its share of the study's loss.
 type dot struct {
 	X, Y, Radius float64
 	Title        string // empty if it loses nothing
@@ -80,14 +80,14 @@ func newMaps(results *flood.Results) maps {
 	}
 	largest := 0.01
 	for _, s := range results.Scenarios {
-		largest = max(largest, slices.Max(s.BuildingLoss))
+		largest = max(largest, s.AverageAnnualLoss)
 	}
 	tenths := func(v float64) float64 { return math.Round(10*v) / 10 }
 	for i, s := range results.Scenarios {
 		drawn := scenarioMap{Name: s.Name, Water: paintWater(results, i)}
 		for _, index := range byLoss(s.BuildingLoss, mappedBuildings) {
 			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]
-			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(2.2 + 15*math.Sqrt(loss/largest))}
+			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(1.8 + 32*math.Sqrt(loss/largest))}
 			if loss > 0 {
 				d.Title = fmt.Sprintf("%s (%s): %s a year", b.ID, b.Occupancy, Money(results.Currency).Exact(loss))
 			}

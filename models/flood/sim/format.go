@@ -106,7 +106,7 @@ func (c *codec) river(r *hydro.River) {
 	c.int(&r.Terrain.Rows)
 	c.float(&r.Terrain.CellSize)
 	list(c, &r.Terrain.Bed, c.float)
-	c.floats(&r.Settings.Manning, &r.Settings.Theta, &r.Settings.Alpha, &r.Settings.DryDepth, &r.RampSeconds, &r.Seconds)
+	c.floats(&r.Settings.Manning, &r.Settings.Theta, &r.Settings.Alpha, &r.Settings.DryDepth, &r.RampSeconds, &r.Seconds, &r.MostSeconds)
 	list(c, &r.Inlets, c.int)
 	list(c, &r.Outlets, func(o *hydro.Outlet) { c.int(&o.Cell); c.float(&o.Slope) })
 }

@@ -60,7 +60,7 @@ type File struct {
 		Alpha         float64  `toml:"alpha"`
 		DryDepth      *float64 `toml:"dry_depth"`
 		RampHours     float64  `toml:"ramp_hours"`
-		DurationHours float64  `toml:"duration_hours"`
+		DurationHours *float64 `toml:"duration_hours"`
 	} `toml:"hydraulics"`
 
 	Inflow    stretch        `toml:"inflow"`
@@ -109,7 +109,7 @@ func parseFile(text []byte) (*File, error) {
 	f := &File{Version: version, Mode: "fast", Uncertainty: true, Currency: "USD"}
 	f.Flows.Distribution, f.Flows.Sizes = "log-pearson-3", 32
 	h := &f.Hydraulics
-	h.ManningN, h.Theta, h.Alpha, h.RampHours, h.DurationHours = 0.035, 0.9, 0.7, 1, 12
+	h.ManningN, h.Theta, h.Alpha, h.RampHours = 0.035, 0.9, 0.7, 1
 
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(f)
 	if f.Version != version {

@@ -21,6 +21,9 @@ const (
 	maxCoordinate = 1e9
 	// A smaller cell is almost surely in degrees.
 	minCellSize = 0.1
+	// Unless a study sets a duration, a flood runs for usualHours, and then for as long
+	// as it takes to reach the outflow. Four days carry it over a hundred kilometres.
+	usualHours, longestFillingHours = 12, 96
 	// usualDryDepth is 0.003 ft.
 	usualDryDepth = 0.0009144
 )
@@ -44,7 +47,11 @@ func (l *loader) river() error {
 
 	h := f.Hydraulics
 	river.Settings = hydro.Settings{Manning: h.ManningN, Theta: h.Theta, Alpha: h.Alpha, DryDepth: usualDryDepth}
-	river.RampSeconds, river.Seconds = h.RampHours*3600, h.DurationHours*3600
+	hours, most := float64(usualHours), float64(longestFillingHours)
+	if h.DurationHours != nil {
+		hours, most = *h.DurationHours, *h.DurationHours
+	}
+	river.RampSeconds, river.Seconds, river.MostSeconds = h.RampHours*3600, hours*3600, most*3600
 	if h.DryDepth != nil {
 		river.Settings.DryDepth = l.elevation.toSI(*h.DryDepth)
 	}
@@ -53,8 +60,8 @@ func (l *loader) river() error {
 		bound{"hydraulics.theta", h.Theta, 0.5, 1},
 		bound{"hydraulics.alpha", h.Alpha, 0.05, 0.7},
 		bound{"hydraulics.dry_depth, in metres,", river.Settings.DryDepth, 0.00001, 0.1},
-		bound{"hydraulics.duration_hours", h.DurationHours, 0.01, 1000},
-		bound{"hydraulics.ramp_hours", h.RampHours, 0.001, h.DurationHours},
+		bound{"hydraulics.duration_hours", hours, 0.01, 1000},
+		bound{"hydraulics.ramp_hours", h.RampHours, 0.001, hours},
 	); err != nil {
 		return err
 	}
