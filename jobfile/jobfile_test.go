@@ -178,7 +178,7 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		spec, _, err := parse(text, ".")
 		if err == nil {
-			err = spec.outline().Validate()
+			err = spec.Outline().Validate()
 		}
 		if err != nil && strings.ContainsAny(err.Error(), "\n\r\x1b") {
 			t.Errorf("%q is not one plain line", err)
