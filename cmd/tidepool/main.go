@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 )
 
@@ -17,6 +18,7 @@ func newRoot() *cobra.Command {
 		Use:     "tidepool",
 		Short:   "Run seeded simulations on untrusted machines, and seal a result that anyone can reproduce",
 		Example: "  tidepool demo",
+		Version: agent.Version(),
 	}
 	addGroup(root, "Analysts", newEstimateCommand(), newSubmitCommand(), newStatusCommand(), newWaitCommand(), newOutputsCommand(),
 		newSealCommand(), newExportCommand(), newJobCommand(), newWebCommand(), newCACommand())
