@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +34,8 @@ const (
 	DefaultCacheBytes = 16 << 30
 	// DefaultMaxAgents is about 2 GiB of connections.
 	DefaultMaxAgents = 50_000
+	// DefaultCutOffAfter outlasts a restart of every coordinator.
+	DefaultCutOffAfter = 30 * time.Second
 )
 
 // Config describes a gateway.
@@ -42,10 +45,12 @@ type Config struct {
 	Coordinators []string
 	// Dir holds the cache. It may be emptied at any time.
 	Dir string
-	// CacheBytes and MaxAgents are zero for their defaults.
-	CacheBytes int64
-	MaxAgents  int
-	Logger     *slog.Logger
+	// CutOffAfter is how long the gateway keeps its agents while it hears from no
+	// coordinator at all. It and the limits are zero for their defaults.
+	CutOffAfter time.Duration
+	CacheBytes  int64
+	MaxAgents   int
+	Logger      *slog.Logger
 }
 
 // A Gateway serves agents and analysts while [Gateway.Run] runs.
@@ -61,6 +66,8 @@ type Gateway struct {
 	requests    *semaphore.Weighted // API requests under way
 	helloBytes  *semaphore.Weighted
 	valueBytes  *semaphore.Weighted
+
+	heard atomic.Int64 // uptime of the last frame from any coordinator
 
 	// ctx ends when Run does.
 	ctx  context.Context
@@ -121,16 +128,31 @@ func (g *Gateway) Run(ctx context.Context) {
 	g.dialAll(g.rememberedCoordinators())
 	g.mu.Unlock()
 
-	sweep := time.NewTicker(unannouncedAfter)
+	g.heard.Store(int64(uptime()))
+	cutOffAfter := cmp.Or(g.config.CutOffAfter, DefaultCutOffAfter)
+	sweep := time.NewTicker(cutOffAfter / 2)
 	defer sweep.Stop()
 	for {
 		select {
 		case <-sweep.C:
 			g.endUnannouncedJobs()
+			if uptime()-time.Duration(g.heard.Load()) > cutOffAfter {
+				g.sendAgentsAway()
+			}
 		case <-ctx.Done():
 			g.shutDown()
 			return
 		}
+	}
+}
+
+// sendAgentsAway lets agents look for a gateway that is not cut off. A pool that
+// only lacks a leader is no reason to: they would be no better off elsewhere.
+func (g *Gateway) sendAgentsAway() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, s := range g.sessions {
+		s.refuse(wire.Refusal_REASON_BUSY, "this gateway reaches no coordinator")
 	}
 }
 

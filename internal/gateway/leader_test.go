@@ -64,6 +64,16 @@ func TestAgentsStayWhileThereIsNoLeader(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatIsCutOffLetsItsAgentsGo(t *testing.T) {
+	r := newRig(t)
+	r.start(gateway.Config{CutOffAfter: 50 * time.Millisecond})
+	a := r.dial()
+	a.send(&wire.FromAgent{Hello: a.hello()})
+	if refusal := a.next().Refusal; refusal == nil || refusal.Reason != wire.Refusal_REASON_BUSY {
+		t.Errorf("got %v", refusal)
+	}
+}
+
 func TestCoordinatorsAreLearntAndRemembered(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	c1, c2 := r.newCoordinator("c1"), r.newCoordinator("c2")

@@ -91,6 +91,7 @@ func (g *Gateway) readLink(l *link) error {
 		}
 		watchdog.Reset(wire.LinkSilence)
 		l.heard.Store(int64(uptime()))
+		g.heard.Store(l.heard.Load())
 
 		frame := new(wire.ToGateway)
 		if err := frame.UnmarshalVT(buffer.Bytes()); err != nil {

@@ -347,7 +347,11 @@ func (r *rig) get(path string, headers ...string) reply {
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
-	response := must(r.http.Do(request))
+	response, err := r.http.Do(request)
+	if err != nil {
+		r.t.Error(err)
+		return reply{}
+	}
 	defer response.Body.Close()
 	return reply{response.StatusCode, response.Header, string(must(io.ReadAll(response.Body)))}
 }

@@ -47,7 +47,7 @@ const (
 	Agent       = "agent"
 )
 
-// AsBefore, as [Options.Agents], starts as many agents as the pool has had.
+// AsBefore is the value of [Options.Agents] that starts as many as the pool has had.
 const AsBefore = -1
 
 const (
