@@ -14,6 +14,8 @@ const (
 	// pieceTime is long enough to hide the cost of handing a piece over and
 	// folding it, and short enough that progress is smooth.
 	pieceTime = 200 * time.Millisecond
+	// pieceBytes keeps a concat, which grows with its piece, from filling memory on every core.
+	pieceBytes = 8 << 20
 	// piecesPerCore makes pieces shrink toward the end, so that all cores finish together.
 	piecesPerCore = 8
 	// maxWaitingBytes bounds finished pieces that wait for a slower one before them.
@@ -96,14 +98,23 @@ func (s *schedule) work(ctx context.Context) {
 	for p := s.take(level); p != nil; p = s.take(level) {
 		began := time.Now()
 		p.value, p.err = s.runPiece(ctx, folder, p.Block)
-		switch took := time.Since(began); {
-		case took < pieceTime/2:
-			level = max(level, p.Level+1)
-		case took > pieceTime:
-			level = p.Level - min(p.Level, uint8(bits.Len64(uint64(took/pieceTime))))
+		if p.err == nil {
+			level = nextLevel(level, p, time.Since(began))
 		}
 		s.finish(p)
 	}
+}
+
+// nextLevel returns the size of piece for a core to ask for, given what it last asked for and ran.
+func nextLevel(asked uint8, last *piece, took time.Duration) uint8 {
+	load := max(float64(took)/float64(pieceTime), float64(last.value.MemoryBytes())/pieceBytes)
+	switch {
+	case load < 0.5:
+		return max(asked, last.Level+1)
+	case load > 1:
+		return last.Level - min(last.Level, uint8(bits.Len64(uint64(load))))
+	}
+	return last.Level
 }
 
 func (s *schedule) runPiece(ctx context.Context, folder *reduce.Folder, block reduce.Block) (*reduce.Value, error) {

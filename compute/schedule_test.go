@@ -110,6 +110,26 @@ func TestASlowShardDoesNotLetValuesPileUp(t *testing.T) {
 	})
 }
 
+func TestPiecesOfAConcatStaySmall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shardBytes = 1 << 20
+		s := schedule{c: floatSum(1<<20, 1), cores: 1}
+		s.c.Outputs[0].Reduce = contract.Concat
+		var before uint64
+		s.progress = func(ran uint64) {
+			if (ran-before)*shardBytes > pieceBytes {
+				t.Errorf("a piece had %d shards", ran-before)
+			}
+			before = ran
+		}
+		rows := [][]byte{make([]byte, shardBytes)}
+		s.addShard = func(_ context.Context, folder *reduce.Folder) error { return folder.AddShard(rows) }
+		if err := s.run(t.Context(), []reduce.Block{{Level: 20}}, ignore); !errors.Is(err, reduce.ErrOverflow) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 func TestCancellingStopsEveryCore(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	s := schedule{c: floatSum(contract.MaxShards, 1), cores: runtime.GOMAXPROCS(0), progress: func(uint64) { cancel() }}

@@ -46,3 +46,6 @@ shard. Finished blocks that wait behind a slow one are capped at 128 MiB.
 | The heap is so small that Go collects all the time (443 times in 7 s) | 6.2, 5.6, 5.5 s; 3.2, 2.7, 2.5 s | Right. 2 MiB of untouched ballast for each core, at about 70 MB more memory. |
 
 `GOGC=3000` gave the same gain (3.0 s, one run), but would multiply the memory of a job with a 200 MB input.
+
+Time alone was not enough to size blocks. A `concat` grows with its block, and a job that passed its limit peaked at 1.4 GB on 4 cores.
+With blocks also held to 8 MiB it peaks at 0.7 GB, and at 1.3 GB on 32.
