@@ -75,6 +75,8 @@ type group struct {
 	sizes   Sizes
 	peers   map[string]string
 	members []*member
+	// newMachine returns a machine, and the ledger inside it.
+	newMachine func() (Machine, *ledger)
 	// acknowledged is the size of each entry whose proposal succeeded.
 	acknowledged map[uint64]int
 	next         uint64
@@ -94,6 +96,7 @@ var smallSizes = Sizes{Segment: 64 << 10, Cache: 32 << 10, Keep: 128 << 10, Hold
 // newGroup prepares members, on the real disk unless fs says otherwise.
 func newGroup(t testing.TB, size int, fs func() vfs.FS) *group {
 	g := &group{t: t, sizes: smallSizes, peers: map[string]string{}, acknowledged: map[uint64]int{}}
+	g.newMachine = func() (Machine, *ledger) { l := new(ledger); return l, l }
 	for range size {
 		m := g.newMember()
 		g.peers[m.cfg.Name] = m.cfg.Address
@@ -163,8 +166,10 @@ func must(t testing.TB, err error) {
 func (g *group) start(members ...*member) {
 	g.t.Helper()
 	for _, m := range members {
-		m.ledger, m.cfg.Sizes = new(ledger), g.sizes
-		host, err := Open(m.cfg, m.ledger)
+		var machine Machine
+		machine, m.ledger = g.newMachine()
+		m.cfg.Sizes = g.sizes
+		host, err := Open(m.cfg, machine)
 		must(g.t, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		ended := make(chan error, 1)

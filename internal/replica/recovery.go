@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
@@ -88,7 +87,7 @@ func (n *Node) recover() {
 	}
 	for _, p := range n.peers {
 		if n.present(p) && p.group != 0 && n.mayJoin(p.group) && p.hello.Roster.holds(n.wantedID()) {
-			n.enter(p.group, p.hello.Roster)
+			n.enter(p.group, p.hello.Roster, n.wantedID())
 			return
 		}
 	}
@@ -107,10 +106,16 @@ func (n *Node) checkStillMember() {
 		n.condemn(errReplaced)
 	}
 	// A disk lost during the founding can leave a minority in a group of its own.
-	if n.state.neverLed() && slices.ContainsFunc(n.peers, func(p *peer) bool {
-		return n.present(p) && p.hello.Leads && p.group != n.state.Group
-	}) {
-		n.condemn(errStranded)
+	for _, p := range n.peers {
+		if n.raft == nil || !n.state.neverLed() || !n.present(p) || !p.hello.Leads || p.group == n.state.Group {
+			continue
+		}
+		if p.hello.Roster.holds(n.state.ID) {
+			n.leaveRaft()
+			n.enter(p.group, p.hello.Roster, n.state.ID)
+		} else {
+			n.condemn(errStranded)
+		}
 	}
 }
 
@@ -177,14 +182,14 @@ func (n *Node) found() {
 		roster = roster.withSeat(Seat{Name: name, Address: address, Voter: id})
 		group ^= id
 	}
-	n.enter(group, roster)
+	n.enter(group, roster, n.state.ID)
 }
 
-// enter starts afresh in a group whose roster holds the wanted id.
-func (n *Node) enter(group uint64, roster Roster) {
-	n.cfg.Logger.Info("joining the group", "id", n.wantedID(), "founding", roster.At == founding)
+// enter starts afresh in a group whose roster holds id.
+func (n *Node) enter(group uint64, roster Roster, id uint64) {
+	n.cfg.Logger.Info("joining the group", "id", id, "founding", roster.At == founding)
 	n.moving = true
-	next := state{Group: group, ID: n.wantedID(), AdmittedAt: roster.At.Index, Boots: n.state.Boots}
+	next := state{Group: group, ID: id, AdmittedAt: roster.At.Index, Boots: n.state.Boots}
 	reset := func(store *sharedStore, at checkpoint) {
 		n.state, n.newest = next, Roster{}
 		n.learnRoster(roster)

@@ -93,13 +93,6 @@ func (d *disk) copied() *disk {
 	return copied
 }
 
-func (d *disk) bytes() (total int) {
-	for _, node := range d.live {
-		total += len(node.data)
-	}
-	return total
-}
-
 func (d *disk) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := d.change(); err != nil {
 		return nil, err

@@ -200,7 +200,7 @@ func (s *sim) hardOrder(m *member) bool {
 	}
 	const writing, waiting = 300 * time.Millisecond, 2500 * time.Millisecond
 	others := slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool { return other == m || other == leader.member })
-	behind, holders := others[:s.size/2], append(others[s.size/2:], leader.member)
+	behind, holders := others[:s.size/2], slices.Concat(others[s.size/2:], []*member{leader.member})
 	for _, from := range s.members {
 		for _, to := range behind {
 			s.cut(from.name, to.name, writing)

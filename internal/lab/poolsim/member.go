@@ -46,7 +46,7 @@ type process struct {
 	final map[string]string
 }
 
-func (p *process) running() bool { return p.member.process == p && p.disk.fuse != 0 }
+func (p *process) running() bool { return p.process == p && p.disk.fuse != 0 }
 func (p *process) awake() bool   { return p.running() && p.s.now >= p.pausedUntil }
 
 // do runs a step in the process, once it is not paused.
@@ -66,7 +66,7 @@ func (p *process) after(delay time.Duration, step func()) {
 }
 
 func (p *process) checkPower() {
-	if p.member.process == p && p.disk.fuse == 0 {
+	if p.process == p && p.disk.fuse == 0 {
 		p.s.count("power loss in mid-write")
 		p.s.note("%s loses power in mid-write", p.name)
 		p.stop(true)

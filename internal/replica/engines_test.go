@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// These benchmarks keep the designs that lost beside the ones that were chosen.
+
+func benchConfig(b *testing.B) Config {
+	return Config{FS: vfs.Default, Dir: b.TempDir(), Sizes: defaultSizes}
+}
+
+func openBenchPebble(b *testing.B, edit func(*pebble.Options)) *pebble.DB {
+	cfg := benchConfig(b)
+	options := pebbleOptions(cfg)
+	options.Logger = pebbleLogger{func(err error) { b.Error(err) }}
+	edit(options)
+	db, err := pebble.Open(cfg.Dir, options)
+	must(b, err)
+	b.Cleanup(func() { db.Close() })
+	return db
+}
+
+func reportWritten(b *testing.B, db *pebble.DB, payload int) {
+	metrics := db.Metrics()
+	total := metrics.Total()
+	written := total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted
+	b.ReportMetric(float64(written)/float64(payload), "written/byte")
+}
+
+// BenchmarkLogEngine appends and syncs 500 KB at a time, and keeps the last 128 MB.
+func BenchmarkLogEngine(b *testing.B) {
+	const kept = 256
+	data := numbered(1, 500_000)
+	run := func(b *testing.B, appendEntry func(index uint64) error, compact func(index uint64) error) {
+		var latencies []time.Duration
+		b.SetBytes(int64(len(data)))
+		for index := uint64(1); b.Loop(); index++ {
+			began := time.Now()
+			must(b, appendEntry(index))
+			if index > kept && index%(kept/2) == 0 {
+				must(b, compact(index-kept))
+			}
+			latencies = append(latencies, time.Since(began))
+		}
+		reportLatencies(b, latencies)
+	}
+	b.Run("segments", func(b *testing.B) {
+		log, _, err := benchConfig(b).openLog()
+		must(b, err)
+		defer log.Close()
+		must(b, log.Rotate(nil))
+		run(b, func(index uint64) error { return log.Append([]*pb.Entry{{Index: &index, Data: data}}, []byte{0}) },
+			func(index uint64) error {
+				must(b, log.Compact(index, []byte{0}))
+				return log.RemoveUnused()
+			})
+	})
+	b.Run("pebble", func(b *testing.B) {
+		db := openBenchPebble(b, func(o *pebble.Options) { o.DisableWAL = false })
+		key := func(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
+		run(b, func(index uint64) error { return db.Set(key(index), data, pebble.Sync) },
+			func(index uint64) error { return db.DeleteRange(key(0), key(index), pebble.NoSync) })
+		reportWritten(b, db, b.N*len(data))
+	})
+}
+
+// BenchmarkValueLayout stores 5 KB values under ascending keys, with checkpoints on either side of them.
+func BenchmarkValueLayout(b *testing.B) {
+	for name, edit := range map[string]func(*pebble.Options){
+		"blobs":  func(*pebble.Options) {},
+		"tables": func(o *pebble.Options) { o.Experimental.ValueSeparationPolicy = nil },
+	} {
+		b.Run(name, func(b *testing.B) {
+			db, value := openBenchPebble(b, edit), numbered(1, valueBytes)
+			b.SetBytes(valueBytes)
+			for i := uint64(0); b.Loop(); i++ {
+				// Two jobs at once, each a little out of order.
+				key := binary.BigEndian.AppendUint64([]byte{'v', byte(i % 2)}, i+i*7919%40_000)
+				must(b, db.Set(key, value, pebble.NoSync))
+				if i%10_000 == 0 {
+					must(b, db.Set([]byte("j"), key, pebble.NoSync))
+					must(b, db.Set([]byte("w"), key, pebble.NoSync))
+				}
+			}
+			must(b, db.Flush())
+			reportWritten(b, db, b.N*valueBytes)
+		})
+	}
+}
