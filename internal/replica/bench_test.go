@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -106,4 +107,26 @@ func BenchmarkFailOver(b *testing.B) {
 			reportLatencies(b, latencies)
 		})
 	}
+}
+
+// BenchmarkRejoin empties one disk of a group that holds 1 GB, while 20 MB/s more arrive.
+func BenchmarkRejoin(b *testing.B) {
+	g := startBenchGroup(b)
+	for range 500 {
+		g.propose(numbered(1, 2_000_000))
+	}
+	m, entry := g.others(g.leader())[0], numbered(1, 200_000)
+	var latencies []time.Duration
+	for b.Loop() {
+		g.stop(m)
+		must(b, os.RemoveAll(m.cfg.Dir))
+		g.start(m)
+		for due := time.Now(); m.host().Status().Why != ""; due = due.Add(10 * time.Millisecond) {
+			time.Sleep(time.Until(due))
+			began := time.Now()
+			g.propose(entry)
+			latencies = append(latencies, time.Since(began))
+		}
+	}
+	reportLatencies(b, latencies)
 }

@@ -75,6 +75,8 @@ const (
 	inflightMessages = 4096
 	// The machine is handed this much at a time.
 	applyBytes = 16 << 20
+	// A leader with less free disk than this holds no log for stragglers, so they cannot fill it.
+	spareBytes = 1 << 30
 	// A follower whose disk has stalled takes no more entries past this many writes.
 	maxQueuedWrites = 4 * inflightMessages
 )

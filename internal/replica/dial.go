@@ -42,8 +42,9 @@ const (
 type linkKey struct{ address, path string }
 
 type links struct {
-	mu     sync.Mutex
-	queues map[linkKey]chan Message
+	mu       sync.Mutex
+	queues   map[linkKey]chan Message
+	incoming map[string]int // streams, by the peer's name
 }
 
 // send drops the message if the link is full or down, and Raft sends it again.

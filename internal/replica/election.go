@@ -29,7 +29,7 @@ func (n *Node) tickElection() {
 	}
 }
 
-// Lost says that the connection from a peer has closed, as when it is killed.
+// Lost says that the connections from a peer have closed, as when it is killed.
 func (n *Node) Lost(name string) {
 	n.do(func() { n.suspect(n.peerNamed(name)) })
 }

@@ -46,7 +46,7 @@ func Open(cfg Config, machine Machine) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{failures: make(chan func(), 16), ended: make(chan struct{})}
-	h.links.queues = map[linkKey]chan Message{}
+	h.links.queues, h.links.incoming = map[linkKey]chan Message{}, map[string]int{}
 	if h.lock, err = cfg.lockDir(); err != nil {
 		return nil, err
 	}

@@ -173,10 +173,11 @@ func (r *runner) flush() {
 			if held && needed {
 				err = store.Flush()
 			}
+			usage, unknown := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
 			n.do(func() {
 				n.flushing = false
 				if held && err == nil && n.raft != nil && store.number == n.state.Store {
-					n.compact(index)
+					n.compact(index, unknown != nil || usage.AvailBytes > spareBytes)
 				}
 			})
 			return err
@@ -185,9 +186,9 @@ func (r *runner) flush() {
 }
 
 // compact drops flushed entries, but for those that a member may soon need.
-func (n *Node) compact(flushed uint64) {
+func (n *Node) compact(flushed uint64, roomy bool) {
 	index := min(flushed, n.log.IndexKeeping(n.cfg.Sizes.Keep))
-	if n.leads() {
+	if n.leads() && roomy {
 		oldest := n.log.IndexKeeping(n.cfg.Sizes.Hold)
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			has := progress.Next - 1

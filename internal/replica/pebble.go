@@ -29,6 +29,8 @@ func pebbleOptions(cfg Config) *pebble.Options {
 		cacheBytes = 32 << 20 // most values are read once, at sealing
 		// Values past this go to blob files, which compactions do not rewrite.
 		blobBytes = 1 << 10
+		// Each block is one system call, and values are read in order.
+		blockBytes = 32 << 10
 	)
 	options := &pebble.Options{
 		FS:                 cfg.FS,
@@ -42,6 +44,7 @@ func pebbleOptions(cfg Config) *pebble.Options {
 		MaxOpenFiles:                1000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/4)) },
 	}
+	options.Levels[0].BlockSize = blockBytes // the other levels follow
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
 		return pebble.UniformDBCompressionSettings(sstable.NoCompression)
 	})

@@ -37,8 +37,8 @@ func (h *Host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	go conn.pulse()
 	if path == snapshotPath {
 		h.receiveSnapshot(conn)
-	} else if from := h.receiveMessages(conn); path == controlPath {
-		h.node.Lost(from)
+	} else {
+		h.receiveMessages(conn)
 	}
 }
 
@@ -53,17 +53,29 @@ func (c *peerConn) pulse() {
 	}
 }
 
-// receiveMessages returns the sender's name, once the stream has ended.
-func (h *Host) receiveMessages(conn *peerConn) (from string) {
+// receiveMessages takes a peer for lost once the last of its streams has ended,
+// since a message still on its way would undo that.
+func (h *Host) receiveMessages(conn *peerConn) {
 	var buffer bytes.Buffer
-	for {
-		m, err := readMessage(conn.reader, &buffer)
-		if err != nil {
-			return from
-		}
-		from = m.From
+	m, err := readMessage(conn.reader, &buffer)
+	if err != nil {
+		return
+	}
+	from := m.From
+	h.countStreams(from, +1)
+	for ; err == nil; m, err = readMessage(conn.reader, &buffer) {
 		h.node.Step(m)
 	}
+	if h.countStreams(from, -1) == 0 {
+		h.node.Lost(from)
+	}
+}
+
+func (h *Host) countStreams(from string, change int) int {
+	h.links.mu.Lock()
+	defer h.links.mu.Unlock()
+	h.links.incoming[from] += change
+	return h.links.incoming[from]
 }
 
 func (h *Host) receiveSnapshot(conn *peerConn) {

@@ -92,7 +92,7 @@ func (a *analyst) askStatus(p *process) {
 			if j == nil {
 				s.violate("promise 2: %s does not know %s's job", p.name, a.name)
 			}
-			if j.Accepted < atLeast || hadEnded && j.Running() {
+			if j.Accepted < atLeast || hadEnded && j.State != schema.State_STATE_SEALED {
 				s.violate("promise 4: %s's job went back from %d to %d shards", a.name, atLeast, j.Accepted)
 			}
 			s.count("status")
@@ -100,9 +100,12 @@ func (a *analyst) askStatus(p *process) {
 			if s.healed {
 				a.lastStatus = fmt.Sprintf("%d of %d shards, %d unsettled; %s", j.Accepted, a.contract.Shards, j.Unsettled(), dispatcher.Waiting(a.id))
 			}
-			if !j.Running() && !a.sawEnd {
+			if j.State == schema.State_STATE_SCREENED {
+				p.core().Propose(&schema.Command{Op: &schema.Command_Seal{Seal: a.id}}, nil)
+			}
+			if j.State == schema.State_STATE_SEALED && !a.sawEnd {
 				s.count("job sealed")
-				s.note("%s's job has ended", a.name)
+				s.note("%s's job is sealed", a.name)
 				a.sawEnd = true
 			}
 		})
@@ -120,7 +123,7 @@ func (a *analyst) checkApplied(ledger *pool.Ledger, index uint64) {
 		s.violate("promise 3: at entry %d, %s's job counts %d shards and %d runs, but agents have confirmed %d and run %d",
 			index, a.name, j.Accepted, j.Runs, a.confirmed, a.runs)
 	}
-	if j.Running() {
+	if j.Running() || j.State == schema.State_STATE_SCREENED { // which promises nothing
 		return
 	}
 	if j.State != schema.State_STATE_SEALED || !bytes.Equal(j.Result.Hash, a.want[:]) {

@@ -161,6 +161,8 @@ func (d *disk) List(dir string) (names []string, _ error) {
 
 func isIn(name, dir string) bool { return name[:strings.LastIndexByte(name, '/')] == dir }
 
+func (*disk) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, vfs.ErrUnsupported }
+
 func (*disk) PathJoin(parts ...string) string { return strings.Join(parts, "/") }
 func (*disk) PathDir(name string) string      { return path.Dir(name) }
 

@@ -31,7 +31,7 @@ type job struct {
 func newJob(s *sim, number int) job {
 	j := job{
 		s: s, kernel: fmt.Append(nil, "the kernel of job ", number), firstRunner: map[uint64]*agent{},
-		assurance: pick(&s.world, schema.Assurance_ASSURANCE_STANDARD, schema.Assurance_ASSURANCE_STRICT),
+		assurance: pick(&s.world, schema.Assurance_ASSURANCE_STANDARD, schema.Assurance_ASSURANCE_STRICT, schema.Assurance_ASSURANCE_SCREENING),
 	}
 	j.contract = &contract.Contract{
 		Kernel: contract.HashOf(j.kernel), Seed: "1", Shards: 1 + s.rand.Uint64N(pick[uint64](&s.world, 5, 40)), MemoryBytes: contract.PageBytes,
@@ -39,6 +39,12 @@ func newJob(s *sim, number int) job {
 			{Name: "count", Type: contract.I64, Length: 1, Reduce: contract.Sum},
 			{Name: "rounded", Type: contract.F64, Length: 1, Reduce: contract.Sum},
 		},
+	}
+	const wideShare = 0.001 // such a job costs as much as a hundred others
+	if s.chance(wideShare) {
+		s.count("job with values of several parts")
+		j.contract.Shards = 1 + s.rand.Uint64N(2)
+		j.contract.Outputs[1].Length = pool.PartBytes/contract.ValueBytes + 1
 	}
 	folder := reduce.NewFolder(j.contract, 0)
 	j.want = reduce.ResultHash(j.contract, j.fold(folder, j.contract.Shards, 0))
@@ -52,8 +58,9 @@ func (j *job) compute(span reduce.Block, skew int64) *reduce.Value {
 
 func (j *job) fold(folder *reduce.Folder, end uint64, skew int64) *reduce.Value {
 	for shard := folder.Next(); shard < end; shard++ {
-		count, rounded := 1<<shard+uint64(skew), math.Float64bits(1/float64(shard+3))
-		if err := folder.AddShard([][]byte{binary.LittleEndian.AppendUint64(nil, count), binary.LittleEndian.AppendUint64(nil, rounded)}); err != nil {
+		count := binary.LittleEndian.AppendUint64(nil, 1<<shard+uint64(skew))
+		rounded := binary.LittleEndian.AppendUint64(nil, math.Float64bits(1/float64(shard+3)))
+		if err := folder.AddShard([][]byte{count, bytes.Repeat(rounded, int(j.contract.Outputs[1].Length))}); err != nil {
 			panic(err)
 		}
 	}

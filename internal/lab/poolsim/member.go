@@ -142,7 +142,7 @@ func (m *member) stop(powerLoss bool) {
 	}
 	for _, other := range m.s.members {
 		if p := other.process; p != nil && !powerLoss && m.s.open(m.name, other.name) {
-			p.after(m.s.delay(), func() { p.node.Lost(m.name) })
+			p.after(m.s.delay()+m.s.net.latency/4, func() { p.node.Lost(m.name) })
 		}
 	}
 }

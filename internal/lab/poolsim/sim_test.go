@@ -3,7 +3,9 @@ package poolsim
 import (
 	"bytes"
 	"flag"
+	"slices"
 	"testing"
+	"time"
 )
 
 var seeds = flag.Uint64("seeds", 150, "how many seeds each sweep runs")
@@ -30,6 +32,39 @@ func TestSeedReplaysExactly(t *testing.T) {
 		a, b, untraced := Run(seed, Options{Trace: &first}), Run(seed, Options{Trace: &second}), Run(seed, Options{})
 		if first.String() != second.String() || a.Events != b.Events || a.Events != untraced.Events {
 			t.Errorf("seed %d ran in two ways", seed)
+		}
+	}
+}
+
+// With a round trip of 50 ms, a calm pool keeps its leader, and one that loses it soon writes again.
+func TestFailOverAcrossACountry(t *testing.T) {
+	for _, powerLoss := range []bool{false, true} {
+		var pauses []time.Duration
+		for seed := range uint64(100) {
+			s := newSim(seed, Options{LogOnly: true})
+			s.net.latency = 25 * time.Millisecond
+			violation := s.catch(func() {
+				for _, m := range s.members {
+					m.start()
+				}
+				if s.runFor(5 * time.Second); s.counts["leadership"] != 1 {
+					s.violate("a calm pool had %d leaders", s.counts["leadership"])
+				}
+				s.leader().stop(powerLoss)
+				lost, written := s.now, s.counts["write"]
+				for s.counts["write"] == written && s.now-lost < time.Minute {
+					s.runFor(time.Millisecond)
+				}
+				pauses = append(pauses, s.now-lost)
+			})
+			if violation != nil {
+				t.Fatalf("seed %d: %s", seed, violation.What)
+			}
+		}
+		slices.Sort(pauses)
+		t.Logf("power loss %v: writes resume after %v in the median, and %v at worst", powerLoss, pauses[len(pauses)/2], slices.Max(pauses))
+		if slices.Max(pauses) > 2*time.Second {
+			t.Error("that is over 2 s")
 		}
 	}
 }
