@@ -11,7 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
-var modules = flag.Uint64("modules", 40, "how many modules to generate")
+var modules = flag.Uint64("modules", 24, "how many modules to generate")
 
 var valueTypes = []wasm.Type{wasm.I32, wasm.I64, wasm.F32, wasm.F64, wasm.V128}
 
@@ -91,7 +91,7 @@ func (g *generator) body(locals []wasm.Type) (entries int) {
 
 // dispatchLoop writes control flow as Go's compiler does, with jumps that make any graph.
 func (g *generator) dispatchLoop() (entries int) {
-	steps := 1 + g.Uint32N(14)
+	steps := 1 + g.Uint32N(40)
 	var table []uint32
 	g.code = g.code.Block().Loop()
 	for step := range steps {

@@ -139,7 +139,7 @@ func FuzzAdmit(f *testing.F) {
 func TestAdmitAgreesWithWasmtimeOnDamagedModules(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, seed := range fuzzSeeds(t) {
-		for range 10 * *modules {
+		for range 15 * *modules {
 			module := bytes.Clone(seed)
 			module[random.IntN(len(module))] = []byte{byte(random.Uint32()), byte(random.IntN(16)), seed[random.IntN(len(seed))]}[random.IntN(3)]
 			checkAdmission(t, module)

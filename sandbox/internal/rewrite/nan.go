@@ -120,9 +120,6 @@ func (g *graph) demand(cleanings []wasm.Shape) {
 			cleanings[n.site] = wasm.Shape(n.source)
 			continue
 		}
-		if n.carries != 0 {
-			u.blind = 0
-		}
 		for _, input := range n.inputs {
 			pending = append(pending, use{input, u.blind})
 		}
