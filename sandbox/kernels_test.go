@@ -51,3 +51,13 @@ func TestACKernelsLogSurvivesATrap(t *testing.T) {
 		t.Errorf("got the log %q", got.Log)
 	}
 }
+
+func BenchmarkAdmitAGoKernel(b *testing.B) {
+	module := compileGo(b, "./testdata/gokernel")
+	b.SetBytes(int64(len(module)))
+	for b.Loop() {
+		if _, err := Admit(module); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 // Package rewrite turns a kernel into a module that behaves the same on every
 // engine and processor: its NaNs are canonical wherever their bits can be seen,
-// and it enforces its own limits on call depth and memory.
+// and it enforces its own limits on call depth and memory. On the way it removes
+// two costs that Go's compiler leaves: dispatch loops and scattered data.
 //
 // The contract holds the rewritten module, so a later release may rewrite
 // differently. Only the exports named here are frozen.
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
@@ -60,6 +62,7 @@ func Admit(m *wasm.Module, mode NaNMode) error {
 	}
 	g := addGuards(m)
 	var takesReferences, namesData bool
+	codeBytes := 0
 	for i := range original.Functions {
 		body, err := checkAndStraighten(&original, &original.Functions[i])
 		if err == nil {
@@ -67,6 +70,9 @@ func Admit(m *wasm.Module, mode NaNMode) error {
 		}
 		if err != nil {
 			return fmt.Errorf("%w (function %d)", err, len(m.Imports)+i)
+		}
+		if codeBytes += len(m.Functions[i].Code); codeBytes > contract.MaxKernelBytes {
+			return fmt.Errorf("is larger than the limit of %d MiB once it is guarded", contract.MaxKernelBytes>>20)
 		}
 		takesReferences = takesReferences || uses(body, wasm.RefFunc)
 		namesData = namesData || uses(body, wasm.MemoryInit, wasm.DataDrop)
@@ -86,7 +92,7 @@ func Admit(m *wasm.Module, mode NaNMode) error {
 	return nil
 }
 
-// CheckAdmitted reports whether m has the outline that [Admit] gives, which is
+// CheckAdmitted returns an error unless m has the outline that [Admit] gives, which is
 // all that an engine relies on to run it safely.
 func CheckAdmitted(m *wasm.Module) error {
 	isVariable := func(name string) bool {

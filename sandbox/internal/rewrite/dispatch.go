@@ -22,6 +22,7 @@ type dispatch struct {
 	stepOf        []int  // for each pc; the last entry stands for all larger ones too
 	firstPC       []int  // of each step
 	jumps         []jump
+	room          []wasm.Instruction // for the steps that are not read yet
 }
 
 type jump struct{ from, to int }
@@ -46,7 +47,7 @@ func findDispatch(code []wasm.Instruction) *dispatch {
 	if steps == 0 || !startsWith(head, wasm.LocalGet, wasm.BrTable, wasm.End) {
 		return nil
 	}
-	d := &dispatch{before: code[:loop], pc: head[0].A, after: head[3:]}
+	d := &dispatch{before: code[:loop], pc: head[0].A, after: head[3:], room: make([]wasm.Instruction, 0, len(head))}
 	if !d.readTable(head[1].Table(), steps) {
 		return nil
 	}
@@ -88,8 +89,7 @@ func (d *dispatch) readTable(table []uint32, steps int) bool {
 
 // readStep moves the next step out of d.after.
 func (d *dispatch) readStep() bool {
-	var step []wasm.Instruction
-	index := len(d.steps)
+	step, index := d.room, len(d.steps)
 	toLoop := uint32(len(d.firstPC) - 1 - index) // the blocks that are still open
 	for depth := uint32(0); ; {
 		in, length := d.after[0], 1
@@ -105,7 +105,7 @@ func (d *dispatch) readStep() bool {
 		case d.touchesPC(in), branches(in) && slices.Max(in.Targets()) >= depth:
 			return false
 		case in.Op == wasm.End && depth == 0:
-			d.steps, d.after = append(d.steps, step), d.after[1:]
+			d.steps, d.after, d.room = append(d.steps, step), d.after[1:], step[len(step):]
 			return true
 		}
 		depth = nest(depth, in)

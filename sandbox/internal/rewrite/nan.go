@@ -7,7 +7,7 @@ import (
 )
 
 // Processors disagree on the sign and payload of a NaN that arithmetic makes.
-// Cleaning every result would cure that, at a third of the speed. But more
+// Cleaning every result would cure that, but slows float code by a half or more. But more
 // arithmetic, a comparison or a truncation cannot tell NaNs apart, so a result
 // needs cleaning only on its way to a use that sees bits. A NaN that was loaded
 // or is a constant must keep its bits, so it must never be cleaned.

@@ -9,6 +9,9 @@ import (
 const (
 	// maxLoopDepth bounds how often the table is repeated. Deeper functions are left as they are.
 	maxLoopDepth = 16
+	// A function is also left if it is longer than maxStraightenBytes, or would
+	// grow more than maxGrowth times. Compiled code that runs often is neither.
+	maxStraightenBytes, maxGrowth = 1 << 19, 4
 	// maxQuickEntries is how many comparisons are cheaper than a br_table.
 	maxQuickEntries = 4
 	// maxClearedLocals is more than Go's compiler has registers.
@@ -46,6 +49,9 @@ func (r *region) partOf(step int) int {
 
 // straighten returns f's code with real branches in place of its dispatch loop, or nil.
 func straighten(m *wasm.Module, f *wasm.Function, body wasm.Body) wasm.Code {
+	if len(f.Code) > maxStraightenBytes {
+		return nil
+	}
 	d := findDispatch(body.Instructions)
 	if d == nil {
 		return nil
@@ -64,7 +70,9 @@ func straighten(m *wasm.Module, f *wasm.Function, body wasm.Body) wasm.Code {
 	}
 	s.copy(d.before)
 	s.writeRegion(whole, 0)
-	s.copy(d.after)
+	if s.copy(d.after); len(s.code) > maxGrowth*len(f.Code) {
+		return nil
+	}
 	return s.code
 }
 
