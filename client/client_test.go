@@ -84,6 +84,19 @@ func TestACallTriesEveryGateway(t *testing.T) {
 	}
 }
 
+func TestASubmissionGetsPastGatewaysThatNeverShakeHands(t *testing.T) {
+	t.Parallel()
+	config := gateways(t, running)
+	for range 2 {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		config.Gateways = slices.Insert(config.Gateways, 0, listener.Addr().String())
+	}
+	if _, err := must(client.New(config)).Submit(t.Context(), jobFile(t), client.SubmitOptions{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestARefusedSubmissionIsKnownToHaveNoEffect(t *testing.T) {
 	t.Parallel()
 	_, err := must(client.New(gateways(t, nil, noLeader))).Submit(t.Context(), jobFile(t), client.SubmitOptions{})

@@ -61,12 +61,17 @@ type outcome struct {
 func (c *Client) attempt(ctx context.Context, gateway string, r request, silence time.Duration) outcome {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(silence, func() { cancel(errSilent) })
+	// Connecting gets only its share of patience, so that frozen gateways leave time for the last.
+	began, share := time.Now(), max(patience/time.Duration(len(c.config.Gateways)), leastSilence)
+	watchdog := time.AfterFunc(min(silence, share), func() { cancel(errSilent) })
 	defer watchdog.Stop()
 	moved := func() { watchdog.Reset(silence) }
 
 	var connected atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		connected.Store(true)
+		watchdog.Reset(silence - time.Since(began))
+	}}
 	message, err := c.encode(httptrace.WithClientTrace(ctx, trace), gateway, r, moved)
 	if err != nil {
 		return outcome{err: err, final: true}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// patience outlasts a fail-over, and lets a command refuse within five seconds.
-	patience = 4 * time.Second
+	patience = 3600 * time.Millisecond
 	// leastSilence gives the last attempt a fair chance.
 	leastSilence = 600 * time.Millisecond
 	// quickSilence leaves time to try elsewhere when a gateway or leader has frozen.
@@ -30,7 +30,7 @@ const (
 // do tries the gateways in turn, until one gives a final answer or patience ends.
 func (c *Client) do(ctx context.Context, r request) error {
 	now := time.Now()
-	e := effort{request: r, began: now, deadline: now.Add(patience)}
+	e := effort{request: r, gateways: len(c.config.Gateways), began: now, deadline: now.Add(patience)}
 	for {
 		gateway, started := c.gateway.Load(), time.Now()
 		got := c.attempt(ctx, c.config.Gateways[gateway], r, e.silence())
@@ -39,7 +39,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 		}
 		e.record(c.config.Gateways[gateway], got)
 		c.passOver(gateway)
-		if e.attempts%len(c.config.Gateways) == 0 {
+		if e.attempts%e.gateways == 0 {
 			if e.strangers == e.attempts {
 				return e.failure // no gateway is this pool's, so waiting will not help
 			}
@@ -54,9 +54,11 @@ func (c *Client) do(ctx context.Context, r request) error {
 // An effort is what the attempts at one request have come to so far.
 type effort struct {
 	request
-	began, deadline     time.Time
-	attempts, strangers int
-	failure             error
+	began, deadline    time.Time
+	gateways, attempts int
+	// strangers counts the attempts that met a certificate which is not the pool's.
+	strangers int
+	failure   error
 	// uncertain means that the request changes the pool, and may have done so.
 	uncertain bool
 }
@@ -87,8 +89,8 @@ func (e *effort) record(gateway string, got outcome) {
 
 func (e *effort) mayGoOn(lastAttempt time.Duration) bool {
 	left := time.Until(e.deadline)
-	if e.uncertain || e.method == http.MethodGet {
-		return left > 0 && !e.once
+	if e.uncertain || e.method == http.MethodGet || e.attempts < e.gateways {
+		return left > 0 && (!e.once || !e.uncertain)
 	}
 	// An attempt that the deadline cut short would turn a sure refusal into an unknown outcome.
 	return left > lastAttempt
