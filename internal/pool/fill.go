@@ -147,15 +147,15 @@ func (d *Dispatcher) markHungry(a *agent) {
 	}
 }
 
-// feedsPerCall keeps a new job on a large idle fleet from holding up all else.
-const feedsPerCall = 2000
+// leasesPerCall keeps a new job or a hunt on a large fleet from holding up all else.
+const leasesPerCall = 2048
 
 // feedHungry offers new work to some of the agents that have room, the fastest of them first.
 func (d *Dispatcher) feedHungry() {
 	if d.toFeed == 0 || !slices.ContainsFunc(d.work, (*work).hasFreshWork) {
 		return
 	}
-	count := min(d.toFeed, feedsPerCall)
+	count := min(d.toFeed, leasesPerCall)
 	batch := d.hungry[:count]
 	d.hungry, d.toFeed = d.hungry[count:], d.toFeed-count
 	d.random.Shuffle(count, func(i, k int) { batch[i], batch[k] = batch[k], batch[i] })

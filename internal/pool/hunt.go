@@ -24,16 +24,22 @@ type hunt struct {
 	// span is the smallest range so far on which the liar answered lie.
 	span reduce.Block
 	lie  []byte
-	// While narrowing: the first answer for each part of span.
-	parts     map[reduce.Block][]byte
-	undecided int
+	// While narrowing: the parts of span that may yet show the lie.
+	parts map[reduce.Block]*part
 
-	probes   []*task
-	probed   map[WorkerID]bool
-	repeated bool
-	suspects []*agent // have repeated the lie, and await their lease of the block
+	// While sampling or sweeping: the agents that the stage has yet to consider, and its probes' count.
+	unasked      []*agent
+	asked, heard int
+	probed       map[WorkerID]bool
+	repeated     bool
+	suspects     []*agent // have repeated the lie, and await their lease of the block
+
+	probes   []*task // for parts, and for suspects
 	deadline float64
 }
+
+// A part holds the answers so far for a part of a hunt's range.
+type part struct{ liars, others []byte }
 
 type huntStage uint8
 
@@ -45,13 +51,17 @@ const (
 )
 
 const (
-	// A range is narrowed to one of 2^narrowLevels parts at a time.
-	narrowLevels = 4
-	// One in huntSample workers gets the range, or samePlatformBoost times as many on the liar's platform.
-	huntSample        = 40
+	// A range is narrowed to one of 2^narrowLevels parts at a time. Each goes to
+	// the liar and to partWitnesses others, in case one has gone.
+	narrowLevels, partWitnesses = 4, 2
+	// One in huntSample workers gets the range, but at least minHuntSample of them: that
+	// finds a bug that one in 500 shares six times in seven, whatever the fleet's size.
+	huntSample, minHuntSample = 40, 1000
+	// Workers on the liar's platform, if it is rare, are samePlatformBoost times as likely to get it.
 	samePlatformBoost = 4
-	// A stage waits huntPatience times its expected work.
-	huntPatience = 6
+	// A stage has told all that it will once huntQuorum of its probes are answered,
+	// or after huntPatience times their expected time.
+	huntQuorum, huntPatience = 0.9, 3
 	// The budget saves up for at most huntSavings seconds.
 	huntSavings = 24 * 3600
 )
@@ -74,38 +84,49 @@ func (d *Dispatcher) startHunt(c catch) {
 	d.narrow(h)
 }
 
-// narrow has the liar and one other agent run each part of the hunt's range.
+// narrow has the liar and others run each part of the hunt's range.
 func (d *Dispatcher) narrow(h *hunt) {
 	d.endProbes(h)
-	h.parts, h.undecided = map[reduce.Block][]byte{}, 0
+	h.parts = map[reduce.Block]*part{}
 	level := h.span.Level - min(h.span.Level, narrowLevels)
 	for start := h.span.Start; start < h.span.End(); start += 1 << level {
-		part := reduce.Block{Start: start, Level: level}
-		other := d.draw(&task{work: h.work, span: part, side: true, chances: 1, barred: []uint32{h.liar.Owner}}).agent
-		if other == nil || !d.probe(h, h.liar, part, probeDraw) || !d.probe(h, other, part, probeDraw) {
+		span := reduce.Block{Start: start, Level: level}
+		h.parts[span] = &part{}
+		if !h.track(d.probe(h, h.liar, span, probeDraw)) {
 			d.widen(h)
 			return
 		}
-		h.undecided++
+		for range partWitnesses {
+			if other := d.draw(&task{work: h.work, span: span, side: true, chances: 1, barred: []uint32{h.liar.Owner}}).agent; other != nil {
+				h.track(d.probe(h, other, span, probeDraw))
+			}
+		}
 	}
-	h.deadline = d.now + d.patience(h)*max(h.work.roster.census.medianSpeed/h.liar.speed, 1)
+	h.deadline = d.now + d.patience(h, h.span, min(h.liar.Speed(), h.work.roster.census.medianSpeed))
 }
 
-func (d *Dispatcher) patience(h *hunt) float64 {
-	return huntPatience*float64(h.span.Size())*h.work.shardTime() + 4*d.tuning.Latency.Seconds()
+func (d *Dispatcher) patience(h *hunt, span reduce.Block, speed float64) float64 {
+	const steps = 4 // each of them a round trip and a commit
+	return huntPatience*float64(span.Size())*h.work.shardSeconds()/speed + steps*d.tuning.Latency.Seconds()
 }
 
-// probe gives an agent a side task, and reports whether it could.
-func (d *Dispatcher) probe(h *hunt, a *agent, span reduce.Block, drawn draw) bool {
+// probe gives an agent a side task, if it can.
+func (d *Dispatcher) probe(h *hunt, a *agent, span reduce.Block, drawn draw) *task {
 	if !d.available(a) || !a.mayRun(h.work) || a.hasLease(h.work.id, span) {
-		return false
+		return nil
 	}
 	t := h.work.list(&task{span: span, side: true, hunt: h})
-	h.probes = append(h.probes, t)
 	d.huntBudget -= t.seconds()
 	a.owed = slices.Insert(a.owed, 0, d.newLease(a, t, drawn))
 	d.fill(a)
-	return true
+	return t
+}
+
+func (h *hunt) track(probe *task) bool {
+	if probe != nil {
+		h.probes = append(h.probes, probe)
+	}
+	return probe != nil
 }
 
 func (d *Dispatcher) endProbes(h *hunt) {
@@ -118,99 +139,115 @@ func (d *Dispatcher) endProbes(h *hunt) {
 }
 
 func (d *Dispatcher) hearProbe(h *hunt, l *lease, v *schema.Vote) {
-	span := l.task.span
 	switch {
 	case !v.Probe:
 	case h.stage == narrowing:
 		d.hearPart(h, l, v)
-	case span == h.span && l.agent != h.liar && bytes.Equal(v.Hash, h.lie):
-		h.repeated, l.agent.exposed = true, true
-		h.suspects = append(h.suspects, l.agent)
+	case l.task.span == h.span && l.agent != h.liar:
+		if h.heard++; bytes.Equal(v.Hash, h.lie) {
+			h.repeated, l.agent.exposed = true, true
+			h.suspects = append(h.suspects, l.agent)
+			h.deadline = max(h.deadline, d.now+d.patience(h, h.block, l.agent.Speed()))
+		}
 	}
 }
 
 func (d *Dispatcher) hearPart(h *hunt, l *lease, v *schema.Vote) {
-	part := l.task.span
-	first, heard := h.parts[part]
+	span := l.task.span
+	p, answer := h.parts[span], append([]byte{}, v.Hash...) // empty for a failure
 	switch {
-	case !heard:
-		h.parts[part] = v.Hash
-	case bytes.Equal(first, v.Hash):
-		// A lie that its own teller does not repeat was a passing fault, which no other machine shares.
-		if h.undecided--; h.undecided == 0 {
-			h.stage = over
-		}
+	case p == nil:
+		return
+	case l.agent == h.liar:
+		p.liars = answer
 	default:
-		if h.span, h.lie = part, first; l.agent == h.liar {
-			h.lie = v.Hash
+		p.others = answer
+	}
+
+	switch {
+	case p.liars == nil || p.others == nil:
+	case bytes.Equal(p.liars, p.others):
+		// A lie that its own teller does not repeat was a passing fault, which no other machine shares.
+		if delete(h.parts, span); len(h.parts) == 0 {
+			h.stage = over
+			d.endProbes(h)
 		}
-		if part.Level > 0 {
-			d.narrow(h)
-		} else {
-			d.widen(h)
-		}
+	case span.Level > 0:
+		h.span, h.lie = span, p.liars
+		d.narrow(h)
+	default:
+		h.span, h.lie = span, p.liars
+		d.widen(h)
 	}
 }
 
-// widen moves a hunt to its next stage, which probes more of the fleet, as far as the budget goes.
+// widen moves a hunt to its next stage, which probes more of the fleet.
 func (d *Dispatcher) widen(h *hunt) {
 	if h.stage == narrowing {
 		d.endProbes(h)
 	}
-	if h.stage++; h.stage == over || h.liar.exposed && h.stage == sampling {
+	if h.stage++; h.liar.exposed && h.stage == sampling {
 		h.stage = over
 		return
 	}
-	w := h.work
-	// The job's remaining time will earn more.
-	credit := d.tuning.HuntShare * w.roster.census.capacity * min(d.horizon(w), huntSavings)
-	agents := w.roster.agents
+	agents := h.work.roster.agents
 	first := d.random.IntN(max(len(agents), 1))
-	for i := 0; i < len(agents) && d.huntBudget+credit > 0; i++ {
-		a := agents[(first+i)%len(agents)]
-		if a.mayVote() && !h.probed[a.ID] && (h.stage == sweeping || d.sampled(h, a)) {
-			h.probed[a.ID] = d.probe(h, a, h.span, probeDraw)
+	h.unasked = slices.Concat(agents[first:], agents[:first])
+}
+
+// askMore sends out some more of a stage's probes, as far as the budget goes.
+func (d *Dispatcher) askMore(h *hunt) {
+	w := h.work
+	credit := d.tuning.HuntShare * w.roster.census.capacity * min(d.horizon(w), huntSavings) // what the job's remaining time will earn
+	for sent := 0; len(h.unasked) > 0 && sent < leasesPerCall; h.unasked = h.unasked[1:] {
+		if d.huntBudget+credit <= 0 {
+			h.unasked = nil
+			return
+		}
+		a := h.unasked[0]
+		if (h.stage == sweeping || d.sampled(h, a)) && a.mayVote() && !h.probed[a.ID] && d.probe(h, a, h.span, probeDraw) != nil {
+			h.probed[a.ID], h.asked, sent = true, h.asked+1, sent+1
+			h.deadline = d.now + d.patience(h, h.span, w.roster.census.medianSpeed/2)
 		}
 	}
-	h.deadline = d.now + d.patience(h)
 }
 
 func (d *Dispatcher) sampled(h *hunt, a *agent) bool {
-	chance := 1
-	if a.Platform == h.liar.Platform && h.work.roster.census.platforms[a.Platform]*samePlatformBoost < len(h.work.roster.agents) {
-		chance = samePlatformBoost
+	agents := len(h.work.roster.agents)
+	chance := max(1.0/huntSample, minHuntSample/float64(agents))
+	if a.Platform == h.liar.Platform && h.work.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
+		chance *= samePlatformBoost
 	}
-	return d.random.IntN(huntSample) < chance
+	return d.random.Float64() < chance
 }
 
 func (d *Dispatcher) advanceHunts(w *work) {
 	for _, h := range w.hunts {
 		// A suspect's probe may be on the very block, so this waits until that is counted.
 		h.suspects = slices.DeleteFunc(h.suspects, func(a *agent) bool {
-			return !a.attached || !a.mayVote() || d.probe(h, a, h.block, notDrawn)
+			return !a.attached || !a.mayVote() || h.track(d.probe(h, a, h.block, notDrawn))
 		})
 		h.probes = slices.DeleteFunc(h.probes, func(t *task) bool { return t.place < 0 })
-		quiet := len(h.probes)+len(h.suspects) == 0
 		switch {
-		case h.stage == sampling && h.repeated, h.stage == narrowing && (quiet || d.now > h.deadline):
+		case h.stage == sampling && h.repeated, h.stage == narrowing && (len(h.probes) == 0 || d.now > h.deadline):
 			d.widen(h)
-		case quiet:
-			h.stage = over
+		case h.stage != over:
+			d.askMore(h)
 		}
 	}
-	w.hunts = slices.DeleteFunc(w.hunts, func(h *hunt) bool { return h.stage == over })
+	w.hunts = slices.DeleteFunc(w.hunts, func(h *hunt) bool {
+		return h.stage == over || h.heard >= h.asked && !h.busy()
+	})
+}
+
+// busy reports whether the hunt may yet void some votes.
+func (h *hunt) busy() bool {
+	return h.stage == narrowing || h.stage != over && (h.stage == sampling && h.repeated ||
+		len(h.unasked)+len(h.suspects)+len(h.probes) > 0 || float64(h.heard) < huntQuorum*float64(h.asked))
 }
 
 // Hunting reports whether a job should wait to be sealed, because a hunt may yet void some of its votes.
 func (d *Dispatcher) Hunting(job uint64) bool {
 	w := d.workByID[job]
-	return w != nil && slices.ContainsFunc(w.hunts, func(h *hunt) bool {
-		return h.stage != over && (d.now <= h.deadline || h.stage == narrowing || h.awaitsSuspect(d.now-d.patience(h)))
-	})
-}
-
-// awaitsSuspect reports whether one who repeated the lie has yet to vote, unless the deadline was before overdue.
-func (h *hunt) awaitsSuspect(overdue float64) bool {
-	return overdue <= h.deadline && (len(h.suspects) > 0 ||
-		slices.ContainsFunc(h.probes, func(t *task) bool { return len(t.leases) > 0 && t.leases[0].drawn == notDrawn }))
+	return w != nil && slices.ContainsFunc(w.hunts, func(h *hunt) bool { return h.busy() && (d.now <= h.deadline || len(h.unasked) > 0) })
 }
