@@ -22,7 +22,7 @@ type census struct {
 	platforms    map[string]int // about how many agents report each
 	trustedShare float64
 	medianSpeed  float64
-	fastSpeed    float64
+	speeds       []float64 // sorted
 	// The capacity from which an agent has its full chance in a draw, at a quorum of two and at a full one.
 	trustedCap, fullCap float64
 
@@ -67,7 +67,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	slices.Sort(speeds)
 	slices.Sort(capacities)
 	c.trustedShare = float64(trusted) / float64(max(len(speeds), 1))
-	c.medianSpeed, c.fastSpeed = quantile(speeds, 0.5), quantile(speeds, d.tuning.FastQuantile)
+	c.speeds, c.medianSpeed = speeds, quantile(speeds, 0.5)
 	c.trustedCap = drawCap(capacities, (1-1.0/trustedQuorum)/d.tuning.DrawLoad)
 	c.fullCap = drawCap(capacities, (1-1.0/fullQuorum)/d.tuning.DrawLoad)
 	r.census = c

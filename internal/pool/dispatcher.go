@@ -56,6 +56,8 @@ type Dispatcher struct {
 	workByID map[uint64]*work
 	analysts []*analyst // those with work, least served first
 	accounts map[string]*analyst
+	// How far the analysts who get fresh work have been served, and the cost of a shard of the last such work.
+	servedUpTo, lastCost float64
 
 	droppedBy  []uint32
 	huntBudget float64 // seconds of work

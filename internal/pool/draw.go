@@ -88,6 +88,9 @@ func (d *Dispatcher) draw(t *task) (best pick) {
 		return best
 	}
 	allowed, urgent, fullChance := d.allowed(t), d.urgent(t), t.work.roster.census.fullChance(t.chances > 0)
+	if t.firstIndex == 0 && len(t.leases) > 0 {
+		allowed = 0 // a second try at a first vote is pressing, and its looks cost nothing
+	}
 	tries := 0
 	for range samplesPerTry * d.tuning.DrawTries {
 		a := candidates[d.random.IntN(len(candidates))]

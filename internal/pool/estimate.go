@@ -15,6 +15,8 @@ const (
 	lastStretch = 0.25
 	// valuePatience is how many seconds an answer may take to be counted, with its value.
 	valuePatience = 10
+	// A job's last shards go to the fastest slotsPerLastShard times as many slots, so that they need not wait long for one.
+	slotsPerLastShard = 3
 )
 
 func (a *agent) capacity() float64 { return a.speed * float64(a.Capacity.Slots) }
@@ -96,12 +98,21 @@ func (d *Dispatcher) wait(a *agent, urgent bool) float64 {
 
 // allowed returns in how many seconds a run of the task must end so as not to hold its job up.
 func (d *Dispatcher) allowed(t *task) float64 {
-	horizon := d.horizon(t.work) + d.tuning.TailSlack*t.work.shardTime()
+	horizon := max(d.horizon(t.work)-d.tuning.TailMargin*t.work.shardTime(), d.tuning.TailFloor*t.work.shardTime())
 	if t.firstIndex == 0 && !t.side && !t.work.job.screening() {
 		horizon /= 2 // its confirmation comes after it
 	}
-	return max(horizon, t.atBest()) + d.tuning.Latency.Seconds()
+	return max(horizon, d.atBest(t)) + d.tuning.Latency.Seconds()
 }
 
-// atBest returns how long the task would take a fast agent.
-func (t *task) atBest() float64 { return t.seconds() / t.work.roster.census.fastSpeed }
+// atBest returns how long the task would take the fastest agent that a draw is likely to find.
+func (d *Dispatcher) atBest(t *task) float64 {
+	return t.seconds() / quantile(t.work.roster.census.speeds, d.tuning.TopQuantile)
+}
+
+// fastEnough returns the speed of the agents that get a job's last shards. The fewer are left, the faster.
+func (d *Dispatcher) fastEnough(w *work) float64 {
+	census := &w.roster.census
+	needed := slotsPerLastShard * float64(w.uncut.shards) / float64(max(census.slots, 1))
+	return quantile(census.speeds, max(d.tuning.FastQuantile, min(1-needed, outlierQuantile)))
+}

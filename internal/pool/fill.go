@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -50,7 +51,7 @@ func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
 		return d.freshLease(a)
 	}
 	l := a.owed[0]
-	if w := l.task.work; hasRoom && l.task.firstIndex != 0 && !l.urgent && a.mayVote() && d.hasHeadStart(w) &&
+	if w := l.task.work; hasRoom && l.task.firstIndex != 0 && !l.urgent && a.mayVote() && !d.shared() && d.hasHeadStart(w) &&
 		d.wait(a, false) < d.horizon(w)*headStartLoad {
 		if fresh := d.freshLease(a); fresh != nil {
 			return fresh
@@ -72,7 +73,7 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 				continue
 			}
 			if level, fits := d.levelFor(a, w); fits {
-				w.lastCut = d.now
+				w.lastCut, d.servedUpTo, d.lastCost = d.now, max(d.servedUpTo, analyst.served), cmp.Or(w.shardSeconds(), blindSeconds)
 				return d.newLease(a, d.addTask(w, w.uncut.cut(d.now, level)), notDrawn)
 			}
 		}
@@ -86,12 +87,18 @@ func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
 	busy := len(a.held) >= a.Capacity.Slots
 	if math.IsInf(horizon, 1) {
 		// Nothing is known, so a shard must not wait behind another while other agents idle.
-		return 0, !busy || d.urgentWork(w) && a.speed >= census.medianSpeed ||
-			w.uncut.shards > uint64(census.slots)
+		if d.urgentWork(w) {
+			return 0, a.speed >= d.fastEnough(w) || d.now > w.lastCut+retryInterval
+		}
+		return 0, !busy || float64(w.uncut.shards) > float64(census.slots)*w.analyst.fraction
 	}
 
+	share := d.tuning.FirstVoteShare
+	if w.job.screening() {
+		share *= 2 // few of its first votes are followed by another
+	}
 	// The longer that nobody has fitted, the slower an agent will do.
-	allowed := max(horizon*d.tuning.FirstVoteShare, cost/census.fastSpeed) + d.now - w.lastCut
+	allowed := max(horizon*share, cost/d.fastEnough(w)) + d.now - w.lastCut
 	if cost/a.speed > allowed+d.tuning.Latency.Seconds()/2 {
 		return 0, false
 	}
@@ -159,9 +166,10 @@ func (d *Dispatcher) feedHungry() {
 	batch := d.hungry[:count]
 	d.hungry, d.toFeed = d.hungry[count:], d.toFeed-count
 	d.random.Shuffle(count, func(i, k int) { batch[i], batch[k] = batch[k], batch[i] })
+	fastSpeed := quantile(d.everyone.census.speeds, d.tuning.FastQuantile)
 	for _, fast := range []bool{true, false} {
 		for _, a := range batch {
-			if (a.speed >= d.everyone.census.fastSpeed) == fast {
+			if (a.speed >= fastSpeed) == fast {
 				a.isHungry = false
 				d.fill(a)
 			}

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -21,7 +20,7 @@ const (
 	// An analyst who has had no work may be served burstShare of a shard on every
 	// slot ahead of the others, so that a small job starts all at once.
 	burstShare = 1.0 / 16
-	// blindSeconds is charged for a shard of unknown cost, until its answer shows the cost.
+	// blindSeconds is charged for a shard of unknown cost, until it has run for longer, or its answer shows the cost.
 	blindSeconds = 1
 )
 
@@ -44,19 +43,6 @@ func (d *Dispatcher) enlist(w *work) {
 	if a == nil {
 		a = &analyst{name: name, share: shareOf(d.ledger.Account(name))}
 		d.accounts[name] = a
-	}
-	// Time without fresh work earns no more than one burst.
-	if !a.hasFreshWork() {
-		d.sortAnalysts()
-		if at := slices.IndexFunc(d.analysts, (*analyst).hasFreshWork); at >= 0 {
-			least := d.analysts[at]
-			burst := burstShare * d.everyone.census.capacity * cmp.Or(least.work[0].shardSeconds(), blindSeconds)
-			a.served = max(a.served, least.served-burst/a.share)
-		} else {
-			for _, other := range d.accounts {
-				other.served = 0
-			}
-		}
 	}
 	if len(a.work) == 0 {
 		d.analysts = append(d.analysts, a)
@@ -89,9 +75,10 @@ func (d *Dispatcher) sortAnalysts() {
 
 // weighAnalysts works out each one's fraction, against those that compete for fresh work.
 func (d *Dispatcher) weighAnalysts() {
-	total := 0.0
+	total, burst := 0.0, burstShare*d.everyone.census.capacity*d.lastCost
 	for _, a := range d.analysts {
 		a.share = shareOf(d.ledger.Account(a.name))
+		a.served = max(a.served, d.servedUpTo-burst/a.share) // time without work earns no more than one burst
 		if a.hasFreshWork() {
 			total += a.share
 		}

@@ -57,6 +57,9 @@ func (d *Dispatcher) visit(a *agent) {
 		if l.state != held && l.state != owed {
 			continue
 		}
+		if l.running() && l.task.seconds() == 0 {
+			l.charge(max(l.charged, (d.now-l.startedAt)*a.speed))
+		}
 		seconds := d.remaining(l)
 		finish := seconds
 		switch {
@@ -88,7 +91,7 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 		finish = math.Inf(1)
 	}
 	worthwhile := worthMoving*finish - d.tuning.Latency.Seconds()/2
-	if t.seconds() > 0 && (finish <= d.allowed(t) || t.atBest() > worthwhile) {
+	if t.seconds() > 0 && (finish <= d.allowed(t) || d.atBest(t) > worthwhile) {
 		return false
 	}
 

@@ -19,11 +19,13 @@ type Tuning struct {
 	HeadStart float64
 	// A job within UrgentHorizon shard times of its end goes ahead of other jobs.
 	UrgentHorizon float64
-	// FastQuantile of the agents are slower than those that get a job's last work.
+	// At least FastQuantile of the agents are slower than those that get a job's last work.
 	FastQuantile float64
 
-	// A lease may end TailSlack shard times after its job's horizon before another agent is sought.
-	TailSlack float64
+	// A lease should end TailMargin shard times before its job's horizon, which counts
+	// runs in progress as whole. But it always has TailFloor shard times, and as long
+	// as it would take an agent that is faster than TopQuantile of the others.
+	TailMargin, TailFloor, TopQuantile float64
 
 	// Agents have equal chances in a draw, but for those so small that confirming
 	// would take over DrawLoad of their time. So plotters gain little from fast machines.
@@ -55,12 +57,14 @@ func DefaultTuning() Tuning {
 		HeadStart:      5,
 		UrgentHorizon:  8,
 		FastQuantile:   0.75,
-		TailSlack:      0.5,
+		TailMargin:     0.5,
+		TailFloor:      1.5,
+		TopQuantile:    0.85,
 		DrawLoad:       0.8,
 		DrawTries:      8,
 		TrustedShare:   0.8,
-		KnownSlack:     1.5,
-		UnknownSlack:   3,
+		KnownSlack:     1.3,
+		UnknownSlack:   2.5,
 		Latency:        40 * time.Millisecond,
 		ReconnectGrace: 3 * time.Second,
 		HuntShare:      0.02,
