@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,9 +13,13 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-// programLinger keeps a compiled kernel through the gaps in a job, and then
-// lets an idle agent shrink.
-const programLinger = 30 * time.Second
+const (
+	// programLinger keeps a compiled kernel through the gaps in a job, and then
+	// lets an idle agent shrink.
+	programLinger = 30 * time.Second
+	// startUp is time enough to connect, after which an agent with no work shrinks too.
+	startUp = time.Second
+)
 
 // KernelsConfig says where and how kernels run.
 type KernelsConfig struct {
@@ -58,6 +61,7 @@ func SelfTest(engine sandbox.Engine) error {
 
 // OpenKernels starts with [SelfTest], so a machine that miscomputes never takes work.
 func OpenKernels(config KernelsConfig) (*Kernels, error) {
+	prepareCHeap()
 	if err := SelfTest(config.Engine); err != nil {
 		return nil, err
 	}
@@ -69,6 +73,7 @@ func OpenKernels(config KernelsConfig) (*Kernels, error) {
 		makeRoom:   func() bool { return k.closeIdle(0, 0) },
 		open:       make(map[contract.Hash]int),
 	}
+	time.AfterFunc(startUp, k.expire)
 	return k, os.MkdirAll(config.CacheDir, 0o700)
 }
 
@@ -175,9 +180,14 @@ func (k *Kernels) closeBlobs(p *program) {
 	}
 }
 
+// expire closes the programs that have lingered, and shrinks the process once none is left.
 func (k *Kernels) expire() {
-	if k.closeIdle(0, programLinger) {
-		debug.FreeOSMemory()
+	k.closeIdle(0, programLinger)
+	k.mu.Lock()
+	idle := len(k.programs) == 0 && len(k.loading) == 0
+	k.mu.Unlock()
+	if idle {
+		shrink()
 	}
 }
 

@@ -93,6 +93,7 @@ func (d *daemon) open() (err error) {
 	if err != nil {
 		return err
 	}
+	limitCompiler(settings.Cores)
 	if settings.LowPriority {
 		if err := lowerPriority(); err != nil {
 			d.options.Logger.Warn("cannot lower the agent's priority", "error", err)

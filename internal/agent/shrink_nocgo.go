@@ -1,0 +1,7 @@
+//go:build !cgo
+
+package agent
+
+func trimCHeap() {}
+
+func prepareCHeap() {}
