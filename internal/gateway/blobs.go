@@ -17,8 +17,8 @@ import (
 const (
 	// maxDownloads bounds the files and sockets that one session keeps open.
 	maxDownloads = 8
-	// maxDownloadStall ends the download of an agent that has stopped reading.
-	maxDownloadStall = 30 * time.Second
+	// maxStall ends a download or an upload that has stopped moving.
+	maxStall = 30 * time.Second
 )
 
 func (g *Gateway) serveBlob(w http.ResponseWriter, r *http.Request) {
@@ -85,7 +85,7 @@ type stallGuard struct {
 }
 
 func (s stallGuard) Read(p []byte) (int, error) {
-	_ = s.response.SetWriteDeadline(time.Now().Add(maxDownloadStall))
+	_ = s.response.SetWriteDeadline(time.Now().Add(maxStall))
 	return s.ReadSeeker.Read(p)
 }
 

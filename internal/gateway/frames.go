@@ -25,7 +25,7 @@ const (
 
 	// A frame that arrives slowly counts as a heartbeat for each progressBytes.
 	progressBytes = 4 << 10
-	// One that holds shared memory must keep up minBytesPerSecond, after slowStart.
+	// A sender that holds something shared must keep up minBytesPerSecond, after slowStart.
 	minBytesPerSecond = 8 << 10
 	slowStart         = 10 * time.Second
 )

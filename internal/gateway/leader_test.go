@@ -1,12 +1,16 @@
 package gateway_test
 
 import (
+	"crypto/tls"
+	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -99,6 +103,31 @@ func TestRequestsReachTheLeaderMarkedAsPublic(t *testing.T) {
 	got := r.get("/api/jobs/a%2Fb?wait=1", "Authorization", "Bearer t", "Connection", gateway.PublicHeader)
 	if got.body != "/api/jobs/a%2Fb?wait=1 Bearer t yes" {
 		t.Errorf("the leader saw %q", got.body)
+	}
+}
+
+func TestAStalledUploadIsEndedButASlowAnswerIsNot(t *testing.T) {
+	t.Parallel()
+	r, c, _ := withLeader(t)
+	stalled := make(chan error, 1)
+	c.HandleFunc("/api/stalled", func(_ http.ResponseWriter, request *http.Request) {
+		_, err := io.Copy(io.Discard, request.Body)
+		stalled <- err
+	})
+	c.HandleFunc("/api/slow", func(w http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		conn := must(tls.Dial("tcp", r.address, pki.ClientTLS(r.authority.Pin())))
+		defer conn.Close()
+		fmt.Fprint(conn, "PUT /api/stalled HTTP/1.1\r\nHost: pool\r\nContent-Length: 100000\r\n\r\n", strings.Repeat("x", 100))
+		fmt.Fprint(w, <-stalled)
+	})
+	response, err := r.http.Post("https://"+r.address+"/api/slow", "text/plain", strings.NewReader("whole"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if got := string(must(io.ReadAll(response.Body))); got != io.ErrUnexpectedEOF.Error() {
+		t.Errorf("got %q", got)
 	}
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -80,7 +81,41 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 			g.refuseRequest(w, connected.Load(), "the pool lost its leader")
 		},
 	}
-	proxy.ServeHTTP(w, r.WithContext(ctx))
+	r = r.WithContext(ctx)
+	if r.ContentLength != 0 {
+		r.Body = &pacedBody{ReadCloser: r.Body, response: http.NewResponseController(w), credit: slowStart}
+	}
+	proxy.ServeHTTP(w, r)
+}
+
+// A pacedBody fails if its sender is slower than minBytesPerSecond. Otherwise a
+// stranger could keep all of maxRequests waiting, at no cost. Time that the
+// leader takes to read does not count.
+type pacedBody struct {
+	io.ReadCloser
+	response *http.ResponseController
+	credit   time.Duration
+	// ended keeps a late Read from setting a deadline on the connection's next request.
+	ended atomic.Bool
+}
+
+func (b *pacedBody) Read(p []byte) (int, error) {
+	if b.ended.Load() {
+		return b.ReadCloser.Read(p)
+	}
+	began := time.Now()
+	_ = b.response.SetReadDeadline(began.Add(b.credit)) // the server lifts it at the body's end
+	n, err := b.ReadCloser.Read(p)
+	b.credit = min(b.credit-time.Since(began)+time.Duration(n)*time.Second/minBytesPerSecond, maxStall)
+	if err != nil {
+		b.ended.Store(true)
+	}
+	return n, err
+}
+
+func (b *pacedBody) Close() error {
+	b.ended.Store(true)
+	return b.ReadCloser.Close()
 }
 
 // abortWithout ends a request, such as a long poll, when its leader is deposed or falls quiet.

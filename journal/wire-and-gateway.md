@@ -1,0 +1,59 @@
+# The wire, and what a gateway takes off the leader
+
+40,000 agents sit behind NAT and office proxies, and the quick run gives a shard 200 ms. So an agent must dial out, get
+its next lease within milliseconds, and cost the one Raft leader nothing while it has nothing to say.
+
+## Transport
+
+These figures are from the starting design's trials, on one core. They were not measured again.
+
+| Option | Round trips/s | Memory a connection |
+|---|---|---|
+| **WebSocket, protobuf frames** | 46,000 | 25 KiB |
+| gRPC | 34,000 | 42 to 57 KiB |
+| HTTP POST | 29,000 to 34,000 | |
+
+A WebSocket also passes `CONNECT` proxies and nginx, which `packaging/check-guide` shows with tinyproxy and nginx.
+
+## Measured here
+
+`go test ./internal/gateway -run '^$' -bench Answers`, with `GOMAXPROCS=4`. The gateway is its own process, between scripted
+agents and a leader that only acknowledges. The 32-core machine had a load of 85 to 135 from other work, so only processor time
+and memory mean much. Each rival is a change of one line, named below. They ran in turn.
+
+| Design | Gateway's µs an answer, 682 sums, 200 agents |
+|---|---|
+| **Batch whatever queued during the last write, and gather its writes below TLS** | **87, 84, 83** |
+| No gathering (`corked` stays false) | 92, 92, 87 |
+| One event a frame (`nextBatch` stops at one) | 91, 95, 93 |
+| The first, with 8 sums | 58, 53, 50 |
+
+| Design | KiB an agent at 10,000: at rest, and peak with every agent answering flat out |
+|---|---|
+| **The HTTP handler returns, and a new goroutine reads** | **41, 59** (37, 60 in an earlier run) |
+| The handler's goroutine reads (no `go` before `runSession`) | 50, 74 |
+
+The second misses the 64 KiB limit. It keeps the request alive, and the stack that the TLS handshake grew.
+
+**A wrong guess.** The WebSocket client masks and writes 4 KiB at a time, so the link looked like the bottleneck, and batching like
+the cure. Batching gains 9%, and gathering 6%. The profile is flat: system calls are 28%, most of them on the agents' own sockets,
+and checking a value is 11%. So the target of 100,000 answers a second takes 5 to 9 such cores, not a few. The full run needs about
+20,000 a second in all, and gateways add up, so we stopped there. Batches stay, as they also cut the leader's turns at its lock.
+
+With no timer in the batch, a lone agent's round trip through the gateway was 176 µs at the median.
+
+## Choices that were reasoned, not measured
+
+- **Leases pay for answers.** A fixed rate is too low for 256 cores on empty shards, or too high for a flood. Each lease grants
+  tokens, and the rest is a trickle. Acks grant none: a flood would feed on the Acks that it caused.
+- **A bad value becomes a released lease.** Closing the connection was the first idea. But a value may be bad from one flipped bit
+  in the agent's spool, and the agent would then send it after every reconnection, for ever.
+- **Memory for a large value is reserved when its frame passes 256 KiB.** Reserving when it is asked for lets agents that send nothing
+  hold it all. Reserving piece by piece can deadlock.
+- **Fields are counted before they are decoded.** Two bytes decode to a whole answer's struct, so a frame within its size limit could
+  grow some seventy times.
+- **A gateway links to every coordinator,** so a new leader needs no dial or handshake. It closes the link of one that it stops
+  following, which would otherwise keep sessions that get no events.
+- **A late timer excuses the agent.** After a pause of the gateway, its timers fire before its readers run, and it would drop everyone.
+- **Agents stay while there is no leader,** so an election causes no storm of handshakes. They are sent away only after 30 s
+  without any coordinator, since another gateway may then be better off.
