@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
@@ -48,55 +50,92 @@ starts with "ready" once all have connected. docs/fleet.md describes the profile
 	return cmd
 }
 
+// runningFleet is in this process, or in several.
+type runningFleet interface {
+	Report() fleet.Report
+	Err() error
+	Stop()
+}
+
 func (f *fleetCommand) run(cmd *cobra.Command, _ []string) error {
-	config, err := f.config(cmd)
-	if err != nil {
-		return err
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(fleetGCPercent)
-	}
-	complaints := rate.Sometimes{Interval: 5 * time.Second}
-	config.OnTrouble = func(err error) { complaints.Do(func() { cmd.PrintErrln("still connecting:", err) }) }
-	began := time.Now()
-	running, err := fleet.Start(cmd.Context(), config)
-	if cmd.Context().Err() != nil && err != nil {
+	ctx, began := cmd.Context(), time.Now()
+	running, err := f.start(cmd)
+	if ctx.Err() != nil && err != nil {
 		return nil // being stopped is how a fleet ends
 	} else if err != nil {
 		return err
 	}
 	defer running.Stop()
 	fmt.Fprintf(cmd.OutOrStdout(), "ready: %d agents connected in %.1f s\n", running.Report().Agents, time.Since(began).Seconds())
-	for reports := time.Tick(f.reportEvery); ; {
+	for reports, checks := time.Tick(f.reportEvery), time.Tick(time.Second); err == nil; {
 		select {
 		case <-reports:
-			if err := json.NewEncoder(cmd.OutOrStdout()).Encode(running.Report()); err != nil {
-				return err
+			err = json.NewEncoder(cmd.OutOrStdout()).Encode(running.Report())
+		case <-checks:
+			if ctx.Err() == nil {
+				err = running.Err()
 			}
-		case <-cmd.Context().Done():
-			r := running.Report()
-			cmd.PrintErrf("stopping: %d shards were run, %d agents left, %d stalled and %d lied\n", r.Shards, r.Left, r.Stalls, len(r.Liars))
+		case <-ctx.Done():
+			if r := running.Report(); f.reportEvery == 0 {
+				cmd.PrintErrf("stopping: %d shards were run, %d agents left, %d stalled and %d lied\n", r.Shards, r.Left, r.Stalls, len(r.Liars))
+			}
 			return nil
 		}
 	}
+	return err
 }
 
-// config ties the identities to the pool's folder or to the invitation, whichever the user will give again.
-func (f *fleetCommand) config(cmd *cobra.Command) (config fleet.Config, err error) {
-	config.Part = f.part
-	if config.Profile, err = fleet.Load(f.profile); err != nil {
-		return config, err
-	}
-	if f.invitation != "" {
-		config.Invite, err = pki.ParseInvite(f.invitation)
-		config.Salt = config.Invite.Secret
-		return config, err
-	}
-	operator, err := client.LoadConfig(filepath.Join(f.dir, "operator.toml"))
+func (f *fleetCommand) start(cmd *cobra.Command) (runningFleet, error) {
+	profile, err := fleet.Load(f.profile)
 	if err != nil {
-		return config, fmt.Errorf("%s holds no pool that tidepool up has started: %w", f.dir, err)
+		return nil, err
 	}
-	config.Salt = []byte(operator.CAPin)
-	config.Invite, err = fleet.Invite(cmd.Context(), operator)
-	return config, err
+	if profile.Agents > fleet.MaxAgentsInProcess && f.part.Count == 0 {
+		return f.startParts(cmd, profile)
+	}
+	complaints := rate.Sometimes{Interval: 5 * time.Second}
+	config := fleet.Config{Profile: profile, Part: f.part, OnTrouble: func(err error) {
+		complaints.Do(func() { cmd.PrintErrln("still connecting:", err) })
+	}}
+	if config.Invite, config.Salt, err = f.invite(cmd); err != nil {
+		return nil, err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(fleetGCPercent)
+	}
+	return fleet.Start(cmd.Context(), config)
+}
+
+func (f *fleetCommand) startParts(cmd *cobra.Command, profile fleet.Profile) (runningFleet, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	pool := "--dir=" + f.dir
+	if f.invitation != "" {
+		pool = "--invitation=" + f.invitation
+	}
+	parts, err := fleet.Spawn(self, profile.Agents, cmd.ErrOrStderr(), pool, "--profile="+f.profile)
+	for ; err == nil && !parts.Ready(); time.Sleep(fleet.ReportEvery) {
+		err = cmp.Or(cmd.Context().Err(), parts.Err())
+	}
+	if err != nil {
+		parts.Stop()
+	}
+	return parts, err
+}
+
+// invite also returns the salt of the identities. It comes from the pool's
+// folder or from the invitation, whichever the user will give again.
+func (f *fleetCommand) invite(cmd *cobra.Command) (invite pki.Invite, salt []byte, err error) {
+	if f.invitation != "" {
+		invite, err = pki.ParseInvite(f.invitation)
+		return invite, invite.Secret, err
+	}
+	operator, err := client.LoadConfig(filepath.Join(f.dir, launch.OperatorFile))
+	if err != nil {
+		return invite, nil, fmt.Errorf("%s holds no pool that tidepool up has started: %w", f.dir, err)
+	}
+	invite, err = fleet.Invite(cmd.Context(), operator)
+	return invite, []byte(operator.CAPin), err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
@@ -81,7 +82,7 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 		return Run{}, err
 	}
 	run.Usage = usageBetween(processesBefore, r.sampleProcesses())
-	time.Sleep(reportEvery)
+	time.Sleep(fleet.ReportEvery)
 	fleetAfter, shards := r.FleetReport(), float64(job.Shards)
 
 	run.Job, run.State, run.ResultHash = ended.ID, ended.State, ended.ResultHash
@@ -127,7 +128,7 @@ func (r *Rig) follow(ctx context.Context, job client.Job, step Step, began time.
 		if errors.Is(err, client.ErrUnavailable) {
 			next, err = job, nil
 		}
-		if err := cmp.Or(ctx.Err(), err, r.fleetErr()); err != nil {
+		if err := cmp.Or(ctx.Err(), err, r.fleet.Err()); err != nil {
 			return job, err
 		}
 		if next.Progress() < done {

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// agentsPerProcess leaves a gateway, which may open 20,000 files, room for a dead neighbour's agents.
-	agentsPerProcess = 10_000
+	// agentsPerGateway leaves a gateway, which may open 20,000 files, room for a dead neighbour's agents.
+	agentsPerGateway = 10_000
 	fleetPoll        = 200 * time.Millisecond
 )
 
@@ -50,7 +50,7 @@ type Rig struct {
 
 	setup     Setup
 	temporary bool
-	fleets    []*fleetProcess
+	fleet     fleet.Processes
 }
 
 // Start returns once every agent has connected.
@@ -73,8 +73,6 @@ func Start(ctx context.Context, setup Setup, profile fleet.Profile) (*Rig, error
 
 func (r *Rig) path(name string) string { return filepath.Join(r.setup.Dir, name) }
 
-func (r *Rig) processesNeeded() int { return (r.Profile.Agents-1)/agentsPerProcess + 1 }
-
 func (r *Rig) makeDir(context.Context) (err error) {
 	if r.temporary = r.setup.Dir == ""; r.temporary {
 		r.setup.Dir, err = os.MkdirTemp("", "tidelab-bench-")
@@ -95,7 +93,7 @@ func (r *Rig) startPool(ctx context.Context) (err error) {
 				return err
 			}
 		}
-		gateways := cmp.Or(r.setup.Gateways, max(r.processesNeeded(), 2)) // one may be killed
+		gateways := cmp.Or(r.setup.Gateways, max((r.Profile.Agents-1)/agentsPerGateway+1, 2)) // one may be killed
 		r.Pool, err = launch.Start(ctx, launch.Options{Dir: r.path("pool"), Coordinators: r.setup.Coordinators, Gateways: gateways, Program: program})
 		if err != nil {
 			return err
@@ -131,11 +129,8 @@ func (r *Rig) startFleet(ctx context.Context) error {
 			return err
 		}
 		bar.Set(uint64(figures.Connected), uint64(r.Profile.Agents), "")
-		ready := !r.setup.FleetElsewhere || figures.Connected >= r.Profile.Agents
-		for _, process := range r.fleets {
-			ready = ready && process.isReady()
-		}
-		if err := r.fleetErr(); err != nil || ready {
+		ready := r.fleet.Ready() && (!r.setup.FleetElsewhere || figures.Connected >= r.Profile.Agents)
+		if err := r.fleet.Err(); err != nil || ready {
 			return err
 		}
 		time.Sleep(fleetPoll)
@@ -155,38 +150,17 @@ func (r *Rig) spawnFleet(ctx context.Context) (err error) {
 	if err = cmp.Or(err, r.Profile.Save(r.path("fleet.toml"))); err != nil {
 		return err
 	}
-	for i := range r.processesNeeded() {
-		part := fmt.Sprintf("%d/%d", i+1, r.processesNeeded())
-		process, err := startFleetProcess(r.setup.Tidelab, r.setup.Progress, "--profile", r.path("fleet.toml"), "--invitation", invite.String(), "--part", part)
-		if err != nil {
-			return err
-		}
-		r.fleets = append(r.fleets, process)
-	}
-	return nil
-}
-
-func (r *Rig) fleetErr() (err error) {
-	for _, process := range r.fleets {
-		err = cmp.Or(err, process.err())
-	}
+	r.fleet, err = fleet.Spawn(r.setup.Tidelab, r.Profile.Agents, r.setup.Progress, "--profile", r.path("fleet.toml"), "--invitation", invite.String())
 	return err
 }
 
-// FleetReport adds up the latest reports of the fleet's processes on this machine.
-func (r *Rig) FleetReport() (total fleet.Report) {
-	for _, process := range r.fleets {
-		total = total.Plus(process.report())
-	}
-	return total
-}
+// FleetReport returns the latest figures of the fleet on this machine.
+func (r *Rig) FleetReport() fleet.Report { return r.fleet.Report() }
 
 // StopFleet ends the fleet's processes.
 func (r *Rig) StopFleet() {
-	for _, process := range r.fleets {
-		process.stop()
-	}
-	r.fleets = nil
+	r.fleet.Stop()
+	r.fleet = nil
 }
 
 // Stop ends all that the rig started.

@@ -42,8 +42,8 @@ func (r *Rig) sampleProcesses() (samples []sample) {
 			add(node.Role, node.PID)
 		}
 	}
-	for _, p := range r.fleets {
-		add(fleetRole, p.command.Process.Pid)
+	for _, pid := range r.fleet.PIDs() {
+		add(fleetRole, pid)
 	}
 	return samples
 }

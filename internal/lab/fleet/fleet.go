@@ -99,7 +99,7 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 	f := &Fleet{config: config, joining: make(chan struct{}, joiningAtOnce), ready: make(chan struct{}), liars: map[uint32]*Liar{}}
 	seats := slices.DeleteFunc(config.Profile.seats(), func(s seat) bool { return !config.Part.has(s) })
 	if len(seats) > MaxAgentsInProcess {
-		return nil, fmt.Errorf("one process can hold %d agents, not %d: run the fleet as several, each with --part", MaxAgentsInProcess, len(seats))
+		return nil, fmt.Errorf("one process can hold %d agents, not %d: split the fleet into more parts", MaxAgentsInProcess, len(seats))
 	}
 	if err := f.open(); err != nil {
 		return nil, err
@@ -145,6 +145,9 @@ func (f *Fleet) open() (err error) {
 	f.network = agent.NewNetwork(transport)
 	return nil
 }
+
+// Err is nil while the fleet runs.
+func (f *Fleet) Err() error { return context.Cause(f.ctx) }
 
 // Stop closes every connection, and waits for the agents to end.
 func (f *Fleet) Stop() {

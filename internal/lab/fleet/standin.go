@@ -58,6 +58,7 @@ func (f *Fleet) newStandIn(s seat, generation int, key ed25519.PrivateKey) *stan
 // live runs the agent and deals it its stalls. It reports whether the agent left, to be replaced.
 func (in *standIn) live(fate *rand.Rand) (replaced bool) {
 	f, profile := in.fleet, &in.fleet.config.Profile
+	defer in.agent.Interrupt() // its reader may be slow to notice
 	defer in.vanish()
 	f.agents.Go(func() { in.agent.Run(in.ctx) })
 	select {
