@@ -80,7 +80,7 @@ func tokenCommand(use, short, example string, issue func(cmd *cobra.Command, poo
 // checkReplaceable keeps a slip of the hand from overwriting the only copy of another account's token.
 func checkReplaceable(ctx context.Context, path, name string) error {
 	if _, err := os.Stat(path); err != nil {
-		return nil //nolint:nilerr // there is nothing to overwrite
+		return nil // there is nothing to overwrite
 	}
 	config, err := client.LoadConfig(path)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -69,7 +70,7 @@ func timeShards(ctx context.Context, file *jobfile.Job) (time.Duration, error) {
 
 func writeEstimate(w io.Writer, e client.Estimate) {
 	writeField(w, "shards", fmt.Sprintf("%s of about %s each", count(e.Shards), humanize.SIWithDigits(e.ShardSeconds, 1, "s")))
-	writeField(w, "cost", fmt.Sprintf("%s core-hours, at %.2f runs a shard", humanize.CommafWithDigits(e.CoreHours, 3), e.RunsPerShard))
+	writeField(w, "cost", fmt.Sprintf("%s core-hours, at %.2f runs a shard", humanize.Commaf(math.Ceil(100*e.CoreHours)/100), e.RunsPerShard))
 	writeField(w, "would wait", e.Waiting)
 	if e.Waiting == "" {
 		writeField(w, "time", fmt.Sprintf("about %v on your share of %.0f slots, if they are as fast as this machine", roughly(e.Seconds), e.Slots))
