@@ -82,7 +82,7 @@ func (n *Node) bootStore() error {
 	if err != nil {
 		return err
 	}
-	at, err := n.readCheckpoint(store)
+	at, err := readCheckpoint(store, n.log)
 	if err != nil {
 		store.release()
 		return fmt.Errorf("%s: %w", n.cfg.storeDir(n.state.Store), err)
@@ -91,7 +91,7 @@ func (n *Node) bootStore() error {
 	return nil
 }
 
-func (n *Node) readCheckpoint(store Reader) (checkpoint, error) {
+func readCheckpoint(store Reader, log *wal.Log) (checkpoint, error) {
 	data, err := store.Get(checkpointKey)
 	if errors.Is(err, ErrNotFound) {
 		return checkpoint{}, fmt.Errorf("it is %w: it has no checkpoint", ErrDamaged)
@@ -99,7 +99,7 @@ func (n *Node) readCheckpoint(store Reader) (checkpoint, error) {
 		return checkpoint{}, err
 	}
 	at, err := decodeCheckpoint(data)
-	if err == nil && !n.log.Holds(at.Applied) {
+	if err == nil && !log.Holds(at.Applied) {
 		err = fmt.Errorf("it or the log is %w: the log lacks its entry %d", ErrDamaged, at.Applied.Index)
 	}
 	return at, err

@@ -165,3 +165,28 @@ func TestBackupAndRestore(t *testing.T) {
 	g.start(former)
 	g.converge()
 }
+
+func TestSalvageFromTheLastDisk(t *testing.T) {
+	g := startGroup(t, 3)
+	g.fillStores()
+	unstarted := g.newMember().cfg
+	g.members = g.members[:3]
+	must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), unstarted.Name, unstarted.Address) }))
+	g.converge()
+	last, count := g.members[2], g.members[2].ledger.count.Load()
+	g.stop(g.members...)
+	survivor := last.cfg.Dir
+	for _, m := range g.members {
+		m.cfg.Dir = t.TempDir()
+	}
+	if err := Salvage(last.cfg, t.TempDir(), nil); err == nil || !strings.Contains(err.Error(), "not the data folder") {
+		t.Errorf("from an empty folder: %v", err)
+	}
+	must(t, Salvage(last.cfg, survivor, numbered(1000, 16)))
+	g.acknowledged[1000] = 16
+	g.start(g.members...)
+	g.converge()
+	if got, members := last.ledger.count.Load(), last.host().Status().Members; got < count+2 || len(members) != 3 {
+		t.Errorf("%d entries became %d, with %+v", count, got, members)
+	}
+}

@@ -2,14 +2,9 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
-
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 // AddMember is [Node.AddMember], on the leader. Start the new coordinator with
@@ -78,85 +73,6 @@ func (h *Host) Backup(ctx context.Context, w io.Writer) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// Restore fills the empty folder of one stopped coordinator from a backup. That
-// founds a new group, with a seat for each of cfg.Peers, whose first entry is
-// first: the machine can tell by it. The others start empty, and the group
-// serves once most have caught up.
-func Restore(cfg Config, backup io.Reader, first []byte) error {
-	cfg, err := cfg.withDefaults()
-	if err != nil {
-		return err
-	}
-	chunks, at, err := openStream(backup)
-	if err != nil {
-		return fmt.Errorf("cannot read the backup: %w", err)
-	}
-	lock, err := cfg.lockDir()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	log, err := cfg.openEmptyLog()
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-
-	random := newRand()
-	at.Applied.Term = max(at.Applied.Term, at.KnownIn) + 1
-	at.KnownIn = at.Applied.Term
-	s := state{
-		Group: newID(random), ID: newID(random), Store: newID(random), AdmittedAt: at.Applied.Index,
-		Term: at.Applied.Term, Commit: at.Applied.Index,
-	}
-	at.Roster = cfg.restoredRoster(at.Applied, s.ID)
-	if err := cfg.restoreStore(s.Store, at, chunks); err != nil {
-		return errors.Join(fmt.Errorf("cannot restore the backup: %w", err), cfg.FS.RemoveAll(cfg.storeDir(s.Store)))
-	}
-	// Until the entry is in, the folder must not pass for a member.
-	unfinished := s
-	unfinished.Doubt = doubtOld
-	if err := log.Reset(at.Applied, encodeState(unfinished, nil)); err != nil {
-		return err
-	}
-	entry := &pb.Entry{Index: new(at.Applied.Index + 1), Term: new(s.Term), Data: first}
-	return log.Append([]*pb.Entry{entry}, encodeState(s, nil))
-}
-
-func (c Config) openEmptyLog() (*wal.Log, error) {
-	log, found, err := c.openLog()
-	if err != nil {
-		return nil, err
-	}
-	stores, err := c.storeNumbers()
-	if err != nil {
-		return nil, err
-	}
-	if s, _, _ := decodeState(found.State); s.Group != 0 || found.Damage != nil || len(stores) > 0 {
-		return nil, fmt.Errorf("%s holds a coordinator's data: move it away first", c.Dir)
-	}
-	return log, nil
-}
-
-func (c Config) restoredRoster(at wal.Position, id uint64) Roster {
-	roster := Roster{At: at, KnownIn: at.Term}.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
-	for name, address := range c.Peers {
-		if name != c.Name {
-			roster = roster.withSeat(Seat{Name: name, Address: address})
-			roster.Restored = true
-		}
-	}
-	return roster
-}
-
-func (c Config) restoreStore(number uint64, at checkpoint, chunks *chunkReader) error {
-	store, err := openPebble(c, c.storeDir(number), true, func(error) {})
-	if err != nil {
-		return err
-	}
-	return errors.Join(c.fillStore(store, at, chunks.copyTo), store.Close())
 }
 
 // scrub reads the whole store now and then, so that damage to data which nobody

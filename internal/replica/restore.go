@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
+)
+
+// Restore fills the empty folder of one stopped coordinator from a backup. That
+// founds a new group, with a seat for each of cfg.Peers, whose first entry is
+// first: the machine can tell by it. The others start empty, and the group
+// serves once most have caught up.
+func Restore(cfg Config, backup io.Reader, first []byte) error {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	return cfg.restore(backup, [][]byte{first})
+}
+
+// Salvage is [Restore] from the folder of a stopped coordinator, for a group that
+// has lost most of its disks. It keeps every entry there, committed or not.
+func Salvage(cfg Config, survivor string, first []byte) error {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	old := cfg
+	old.Dir = survivor
+	if stores, _ := old.storeNumbers(); len(stores) == 0 {
+		return fmt.Errorf("%s is not the data folder of a coordinator", survivor)
+	}
+	lock, err := old.lockDir()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	log, found, err := old.openLog()
+	if err = errors.Join(err, found.Damage); err != nil {
+		return err
+	}
+	s, _, err := decodeState(found.State)
+	if err != nil {
+		return err
+	}
+	store, err := openPebble(old, old.storeDir(s.Store), false, func(error) {})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	at, err := readCheckpoint(store, log)
+	if err != nil {
+		return fmt.Errorf("%s: %w", old.storeDir(s.Store), err)
+	}
+	entries, err := entriesAfter(log, at.Applied.Index)
+	if err != nil {
+		return err
+	}
+
+	backup, sink := io.Pipe()
+	streamed := make(chan error)
+	go func() { streamed <- sink.CloseWithError(writeStream(sink, at, machineReader{store})) }()
+	return errors.Join(cfg.restore(backup, append(entries, first)), backup.Close(), <-streamed)
+}
+
+// entriesAfter leaves changes of roster empty, so that the other entries keep their indexes.
+func entriesAfter(log *wal.Log, index uint64) ([][]byte, error) {
+	last, _ := log.LastIndex()
+	entries, err := log.Entries(index+1, last+1, math.MaxUint64)
+	data := make([][]byte, len(entries))
+	for i, e := range entries {
+		if e.GetType() == pb.EntryNormal {
+			data[i] = e.GetData()
+		}
+	}
+	return data, err
+}
+
+func (c Config) restore(backup io.Reader, entries [][]byte) error {
+	chunks, at, err := openStream(backup)
+	if err != nil {
+		return fmt.Errorf("cannot read the backup: %w", err)
+	}
+	if stores, _ := c.storeNumbers(); len(stores) > 0 {
+		return c.errNotEmpty()
+	}
+	lock, err := c.lockDir()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	log, found, err := c.openLog()
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if s, _, _ := decodeState(found.State); s.Group != 0 || found.Damage != nil {
+		return c.errNotEmpty()
+	}
+
+	random := newRand()
+	at.Applied.Term = max(at.Applied.Term, at.KnownIn) + 1
+	at.KnownIn = at.Applied.Term
+	s := state{
+		Group: newID(random), ID: newID(random), Store: newID(random), AdmittedAt: at.Applied.Index,
+		Term: at.Applied.Term, Commit: at.Applied.Index,
+	}
+	at.Roster = c.restoredRoster(at.Applied, s.ID)
+	if err := c.restoreStore(s.Store, at, chunks); err != nil {
+		return errors.Join(fmt.Errorf("cannot restore the backup: %w", err), c.FS.RemoveAll(c.storeDir(s.Store)))
+	}
+	return restoreLog(log, s, at.Applied, entries)
+}
+
+func (c Config) errNotEmpty() error {
+	return fmt.Errorf("%s holds a coordinator's data: move it away first", c.Dir)
+}
+
+func restoreLog(log *wal.Log, s state, base wal.Position, data [][]byte) error {
+	// Until the entries are in, the folder must not pass for a member.
+	unfinished := s
+	unfinished.Doubt = doubtOld
+	if err := log.Reset(base, encodeState(unfinished, nil)); err != nil {
+		return err
+	}
+	entries := make([]*pb.Entry, len(data))
+	for i := range data {
+		entries[i] = &pb.Entry{Index: new(base.Index + 1 + uint64(i)), Term: &base.Term, Data: data[i]}
+	}
+	return log.Append(entries, encodeState(s, nil))
+}
+
+func (c Config) restoredRoster(at wal.Position, id uint64) Roster {
+	roster := Roster{At: at, KnownIn: at.Term}.withSeat(Seat{Name: c.Name, Address: c.Address, Voter: id})
+	for name, address := range c.Peers {
+		if name != c.Name {
+			roster = roster.withSeat(Seat{Name: name, Address: address})
+			roster.Restored = true
+		}
+	}
+	return roster
+}
+
+func (c Config) restoreStore(number uint64, at checkpoint, chunks *chunkReader) error {
+	store, err := openPebble(c, c.storeDir(number), true, func(error) {})
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.fillStore(store, at, chunks.copyTo), store.Close())
+}
