@@ -122,7 +122,7 @@ func (d *demo) runOnPool(s *study.Study) (err error) {
 	// Nothing restarts a node here, so without this the demo could wait for ever.
 	ctx, abandon := context.WithCancelCause(d.cmd.Context())
 	defer abandon(nil)
-	defer func() { err = cmp.Or(context.Cause(ctx), err) }()
+	defer func() { err = cmp.Or(context.Cause(d.cmd.Context()), context.Cause(ctx), err) }()
 
 	agents := min(max(runtime.GOMAXPROCS(0), fewestDemoAgents), mostDemoAgents)
 	d.say("starting 3 coordinators, a gateway and %d agents, each its own process", agents)

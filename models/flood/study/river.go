@@ -22,7 +22,7 @@ const (
 	// A smaller cell is almost surely in degrees.
 	minCellSize = 0.1
 	// Unless a study sets a duration, a flood runs for usualHours, and then for as long
-	// as it takes to reach the outflow. Four days carry it over a hundred kilometres.
+	// as it takes to reach the outflow. The limit ends a flood that never does.
 	usualHours, longestFillingHours = 12, 96
 	// usualDryDepth is 0.003 ft.
 	usualDryDepth = 0.0009144
