@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -95,17 +96,22 @@ func (a Answer) fits(span reduce.Block) bool {
 // take moves an answered lease out of its slot, and notes how long it took.
 func (d *Dispatcher) take(l *lease) {
 	a, t := l.agent, l.task
+	work := t.seconds()
 	if l.running() {
 		seconds := d.now - l.startedAt
+		spent := max(seconds-l.extra/2, seconds/4) * a.speed
+		if work == 0 || l.timed {
+			work = min(spent, cmp.Or(work*maxCostSurprise, spent))
+		}
 		if l.timed {
 			l.seconds = float32(seconds)
 		}
 		if w := t.work; w.job.TimedShards < minTimings && !t.side {
 			w.guesses++
-			w.guessSeconds += max(seconds-l.extra/2, seconds/4) * a.speed / float64(t.span.Size())
+			w.guessSeconds += spent / float64(t.span.Size())
 		}
 	}
-	l.charge(max(t.seconds(), 1e-9))
+	l.charge(work)
 	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
 	l.state, l.startedAt, l.late = uncounted, d.now, false
 	a.releases = 0

@@ -112,7 +112,7 @@ func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
 
 	// Its confirmer may be slower than the median.
 	shards := horizon * d.tuning.FirstVoteShare * min(a.speed, census.medianSpeed/2) / cost
-	shards = min(shards, max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost))
+	shards = min(shards, max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost)*min(1, a.speed/census.medianSpeed))
 	// The first times to come in are those of the cheapest shards.
 	shards = min(shards, 1+float64(w.job.TimedShards)/float64(max(census.slots, 1)))
 	if w.valuesGrow() && w.job.ValueBytes > 0 {

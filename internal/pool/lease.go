@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -64,7 +65,7 @@ func without(leases []*lease, l *lease) []*lease {
 func (d *Dispatcher) newLease(a *agent, t *task, drawn draw) *lease {
 	l := &lease{task: t, agent: a, drawn: drawn, startedAt: notStarted}
 	t.leases = append(t.leases, l)
-	l.charge(t.seconds())
+	l.charge(cmp.Or(t.seconds(), blindSeconds))
 	return l
 }
 

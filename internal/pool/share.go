@@ -29,9 +29,6 @@ func (l *lease) charge(seconds float64) {
 	if l.task.side {
 		return
 	}
-	if seconds == 0 && l.charged == 0 {
-		seconds = blindSeconds
-	}
 	analyst := l.task.work.analyst
 	analyst.served += (seconds - l.charged) / analyst.share
 	l.charged = seconds

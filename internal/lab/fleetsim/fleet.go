@@ -190,7 +190,8 @@ func (s *Sim) Capacity() (total float64) {
 // that have a verdict, and those that have one without having given any.
 func (s *Sim) Census() (lied, caught, framed int) {
 	for _, m := range s.machines {
-		convicted := len(s.Ledger().Worker(m.id).GetVerdicts()) > 0
+		w := s.Ledger().Worker(m.id) // nil for a newcomer whose enrolment is on its way
+		convicted := w != nil && len(w.Verdicts) > 0
 		switch {
 		case m.lied && convicted:
 			lied, caught = lied+1, caught+1

@@ -18,11 +18,10 @@ type Tactics struct {
 	// Their machines are Speed times as fast as others, and have Slots slots each.
 	Speed float64
 	Slots int
-	// They gamble once From of a job's shards have been leased: Gambles times at
-	// most, if that is set, and at least Gap shard times apart.
-	From    float64
-	Gambles int
-	Gap     float64
+	// They gamble once From of a job's shards have been leased: at least Gap shard
+	// times apart, and with at most Open gambles undecided, so that the rest can back one.
+	From, Gap float64
+	Open      int
 	// A gamble is answered after Linger times an honest machine's time. It sets what the
 	// pool expects of the confirmer, who is replaced if it seems late.
 	Linger float64
@@ -94,15 +93,22 @@ func (p *plot) play(r *run, takes time.Duration) time.Duration {
 
 func (p *plot) mayGamble(m *machine) bool {
 	j := p.sim.job(p.job)
-	if p.sim.now < p.next || float64(j.frontier) < p.From*float64(j.Shards) || p.Gambles > 0 && len(p.made) >= p.Gambles {
+	if p.sim.now < p.next || float64(j.frontier) < p.From*float64(j.Shards) {
 		return false
 	}
+	open := 0
 	for _, g := range p.made {
-		if g.gambler == m || g.backer != nil && !p.caught(g.backer) && !p.caught(g.gambler) {
+		switch {
+		case g.gambler == m || g.backer == m:
 			return false
+		case p.caught(g.gambler):
+		case g.backer != nil && !p.caught(g.backer):
+			return false
+		default:
+			open++
 		}
 	}
-	return p.trusted(m)
+	return open < p.Open && p.trusted(m)
 }
 
 func (p *plot) gamble(m *machine, id blockID) {

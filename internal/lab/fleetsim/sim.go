@@ -52,7 +52,7 @@ type Delays struct {
 // NewConfig returns a cold pool with the product's rules, on a network like a busy loopback.
 func NewConfig(profile fleet.Profile) Config {
 	return Config{
-		Fleet: profile, Tactics: Tactics{Speed: 1, Slots: 1}, Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(),
+		Fleet: profile, Tactics: Repertoire()[0], Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(),
 		Delays: Delays{
 			RoundTrip: 4 * time.Millisecond, Commit: 8 * time.Millisecond, Seal: 50 * time.Millisecond,
 			Load: 20 * time.Millisecond, Jitter: time.Millisecond, Silence: 30 * time.Second, Election: time.Second,

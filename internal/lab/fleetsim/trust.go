@@ -50,16 +50,18 @@ func (p Policy) apply(config *Config) schema.Assurance {
 
 // Repertoire returns the plotters' named tactics.
 func Repertoire() []Tactics {
-	const fast, tail = 8, 0.9
+	// A hundredth of a shard time puts each gamble in a log entry of its own.
+	const fast, tail, gap = 4, 0.9, 0.01
+	chances := pool.DefaultRules().GambleLimit
 	return []Tactics{
-		{Name: "patient", Speed: 1, Slots: 1, Gap: 1},
-		{Name: "at-once", Speed: 1, Slots: 1, Gambles: 30},
-		{Name: "fast", Speed: fast, Slots: 4, Gap: 0.02},
-		{Name: "tail", Speed: fast, Slots: 1, Gap: 0.02, From: tail},
-		{Name: "tail-at-once", Speed: fast, Slots: 1, Gambles: 30, From: tail},
-		{Name: "linger", Speed: fast, Slots: 4, Gap: 0.02, From: tail, Linger: 2},
-		{Name: "dodge", Speed: fast, Slots: 4, Gap: 0.02, Dodge: true},
-		{Name: "fish", Speed: fast, Slots: 1, Gap: 0.1, Drop: true, Reconnect: true},
+		{Name: "plain", Speed: 1, Slots: 1, Gap: gap, Open: chances},
+		{Name: "fast", Speed: fast, Slots: 2, Gap: gap, Open: chances},
+		{Name: "at-once", Speed: fast, Slots: 1, Open: 3 * chances},
+		{Name: "tail", Speed: fast, Slots: 2, Gap: gap, Open: chances, From: tail},
+		{Name: "tail-wave", Speed: fast, Slots: 2, Gap: gap, Open: 3 * chances, From: tail},
+		{Name: "linger", Speed: fast, Slots: 2, Gap: gap, Open: chances, From: tail, Linger: 3},
+		{Name: "dodge", Speed: fast, Slots: 2, Gap: gap, Open: chances, Dodge: true},
+		{Name: "fish", Speed: fast, Slots: 2, Gap: gap, Open: chances, Drop: true, Reconnect: true},
 	}
 }
 
