@@ -150,6 +150,7 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 	a.held = append(a.held, l)
 	d.startNext(a, false)
 	d.withdrawSurplus(t)
+	d.supply(t)
 	return true
 }
 

@@ -36,10 +36,7 @@ func (d *Dispatcher) Answer(now time.Duration, id WorkerID, answer Answer) *sche
 	if !valid || !answer.fits(span) {
 		return nil
 	}
-	v := &schema.Vote{Worker: uint32(id), Job: job, Start: span.Start, Level: uint32(span.Level), Failure: answer.Failure}
-	if v.Failure == nil {
-		v.Hash = answer.Hash[:]
-	}
+	v := answer.vote(id)
 	if v.Probe = drawn == probeDraw; !v.Probe {
 		v.Drawn = uint64(drawn)
 	}
@@ -84,6 +81,18 @@ func (d *Dispatcher) looksFor(v *schema.Vote, l *lease) int {
 		}
 	}
 	return l.look
+}
+
+func (a Answer) vote(worker WorkerID) *schema.Vote {
+	v := &struct { // one allocation
+		schema.Vote
+		hash contract.Hash
+	}{hash: a.Hash}
+	v.Worker, v.Job, v.Start, v.Level = uint32(worker), a.Lease.Job, a.Lease.Span.Start, uint32(a.Lease.Span.Level)
+	if v.Failure = a.Failure; v.Failure == nil {
+		v.Hash = v.hash[:]
+	}
+	return &v.Vote
 }
 
 func (a Answer) fits(span reduce.Block) bool {

@@ -81,9 +81,7 @@ func (l *Ledger) Checkpoint(store Writer) {
 	}
 	for _, p := range l.unsaved.pages {
 		if !p.job.VotesDropped {
-			encoded := marshal(p.record)
-			store.Set(numberKey(pageKind, p.job.Serial, uint64(p.number)), encoded)
-			p.freezeIfDone(encoded)
+			store.Set(numberKey(pageKind, p.job.Serial, uint64(p.number)), p.encode())
 		}
 		p.unsaved = false
 	}
@@ -172,6 +170,6 @@ func (l *Ledger) loadPage(key []byte, r *schema.Page) error {
 		return fmt.Errorf("no job has page %d", number)
 	}
 	l.restore(p, r)
-	p.freezeIfDone(marshal(r))
+	p.encode()
 	return nil
 }

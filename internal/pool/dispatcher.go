@@ -102,7 +102,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, j := range outcome.Changed {
 		d.follow(j)
 	}
-	var freed []*agent
+	freed := make([]*agent, 0, len(command.GetVotes().GetVotes()))
 	if outcome.Err == nil {
 		for i, v := range command.GetVotes().GetVotes() {
 			if a := d.agent(WorkerID(v.Worker)); a != nil && !slices.Contains(outcome.NeedValue, i) && d.closeLease(a, v) {

@@ -31,8 +31,8 @@ func (d *Dispatcher) supply(t *task) {
 }
 
 func (d *Dispatcher) drawFor(t *task) (done bool) {
-	for t.place >= 0 && !t.side && t.work.hopeless != t && t.lacking() > 0 {
-		if d.now < t.work.retryAt {
+	for t.place >= 0 && !t.side && t.lacking() > 0 {
+		if d.now < t.work.retryAt || t.span.Start >= t.work.failsAt() {
 			return false
 		}
 		picked := d.draw(t)
@@ -57,8 +57,10 @@ func (d *Dispatcher) retryWaiting(w *work) {
 		w.waiting, t.waiting, w.retryAt = w.waiting[1:], false, 0
 		t.trouble.forgetReleases()
 		d.supply(t)
-		if failures++; !t.waiting {
+		if !t.waiting {
 			failures = 0
+		} else if t.span.Start < w.failsAt() {
+			failures++
 		}
 	}
 }

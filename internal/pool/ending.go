@@ -30,6 +30,7 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) error {
 		if p := j.pages[fold.Page]; p.foldable() && p.version == fold.Version {
 			l.thaw(p)
 			p.setFolded(true)
+			p.encode() // now, so that a checkpoint has little left to do
 			l.storeTail(j.KeptKey(p.number), fold.Value)
 		}
 	}
@@ -105,7 +106,7 @@ func (l *Ledger) dropVotes(j *Job) {
 	j.VotesDropped, j.pages, j.lowestFailure = true, nil, nil
 	l.remembered = slices.DeleteFunc(l.remembered, func(other *Job) bool { return other == j })
 	l.unsaved.forgotten = append(l.unsaved.forgotten, j)
-	l.saveJob(j)
+	l.announce(j)
 }
 
 func settledOnFailure(b *block) bool { return b.Settled && !hasValue(b) }

@@ -59,13 +59,17 @@ func (d *Dispatcher) remaining(l *lease) float64 {
 	return max(l.startedAt+l.extra+expected-d.now, lastStretch*expected)
 }
 
-// stalled reports whether the agent has stopped answering.
+// stalled reports whether the agent has stopped answering: all its slots hold overdue leases.
 func (d *Dispatcher) stalled(a *agent) bool {
 	overdue := 0
 	for _, l := range a.held {
-		if l.running() && l.task.seconds() > 0 && d.overdueBy(l) > 0 {
-			overdue++
+		if !l.running() {
+			continue
 		}
+		if l.task.seconds() == 0 || d.overdueBy(l) <= 0 {
+			return false
+		}
+		overdue++
 	}
 	return overdue >= a.Capacity.Slots
 }

@@ -84,13 +84,8 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 // levelFor returns the size of block that the agent should get from a job, if any.
 func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
 	cost, horizon, census := w.shardSeconds(), d.horizon(w), &w.roster.census
-	busy := len(a.held) >= a.Capacity.Slots
 	if math.IsInf(horizon, 1) {
-		// Nothing is known, so a shard must not wait behind another while other agents idle.
-		if d.urgentWork(w) {
-			return 0, a.speed >= d.fastEnough(w) || d.now > w.lastCut+retryInterval
-		}
-		return 0, !busy || float64(w.uncut.shards) > float64(census.slots)*w.analyst.fraction
+		return 0, d.fitsBlindly(a, w)
 	}
 
 	share := d.tuning.FirstVoteShare
@@ -102,7 +97,7 @@ func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
 	if cost/a.speed > allowed+d.tuning.Latency.Seconds()/2 {
 		return 0, false
 	}
-	if busy && !d.urgentWork(w) && (d.stalled(a) || d.remaining(a.held[0]) > 2*allowed) {
+	if len(a.held) >= a.Capacity.Slots && !d.urgentWork(w) && (d.stalled(a) || d.remaining(a.held[0]) > 2*allowed) {
 		return 0, false
 	}
 	// Trust is earned by the block, and a novice's block needs an extra run.
@@ -139,9 +134,11 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 		return nil
 	}
 	for _, w := range d.work {
-		if b, _ := w.job.lookup(w.known); b.GetAccepted() && w.uncut.shards > 0 && a.mayRun(w) &&
-			voteBy(b, a.Worker) == nil && a.lastProbation != (blockRef{w.job, w.known}) {
-			a.lastProbation = blockRef{w.job, w.known}
+		if w.uncut.shards == 0 || !a.mayRun(w) || a.lastProbation == (blockRef{w.job, w.known}) {
+			continue
+		}
+		a.lastProbation = blockRef{w.job, w.known}
+		if b, _ := w.job.lookup(w.known); b.GetAccepted() && voteBy(b, a.Worker) == nil {
 			return d.newLease(a, w.list(&task{span: w.known, side: true}), notDrawn)
 		}
 	}
@@ -175,4 +172,18 @@ func (d *Dispatcher) feedHungry() {
 			}
 		}
 	}
+}
+
+// fitsBlindly reports whether the agent should get a shard of a job whose cost is not known yet.
+func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
+	nobodyElse := d.now > w.lastCut+retryInterval
+	switch {
+	case d.urgentWork(w):
+		return a.speed >= d.fastEnough(w) || nobodyElse
+	case !nobodyElse && a.ConfirmedShards == 0 && uint64(len(a.held)*len(w.roster.agents)) > w.job.Contract.Shards:
+		// No lease can be overdue until some are answered, so one who only claims many slots must not get them all.
+		return false
+	}
+	// A shard must not wait behind another while other agents idle.
+	return len(a.held) < a.Capacity.Slots || float64(w.uncut.shards) > float64(w.roster.census.slots)*w.analyst.fraction
 }

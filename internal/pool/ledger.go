@@ -56,6 +56,7 @@ type Ledger struct {
 	pool    *schema.Pool
 	secret  cipher.Block
 	tickets cipher.AEAD
+	space   ticketSpace
 
 	accounts    map[string]*schema.Account
 	tokens      map[contract.Hash]*schema.Account

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -39,6 +38,8 @@ type page struct {
 	// and holds no pointers. Exactly one of these two is set.
 	record *schema.Page
 	frozen []byte
+	// starts has the start of each of record's blocks, so that a search follows no pointers.
+	starts []uint64
 
 	// Shards in blocks that are settled, and in blocks whose winner is a value.
 	settled, valued uint64
@@ -83,28 +84,45 @@ func (p *page) decode() *schema.Page {
 func (l *Ledger) thaw(p *page) {
 	if p.record == nil {
 		p.record, p.frozen = p.decode(), nil
+		p.starts = startsOf(p.record.Blocks)
 	}
 	l.savePage(p)
 }
 
-func (p *page) freezeIfDone(encoded []byte) {
-	if p.folded && p.settled == p.span.Size() {
-		p.record, p.frozen = nil, encoded
+// encode returns the page's record as it is stored. If the page is done, it keeps only that.
+func (p *page) encode() []byte {
+	if p.record == nil {
+		return p.frozen
 	}
+	encoded := marshal(p.record)
+	if p.folded && p.settled == p.span.Size() {
+		p.record, p.starts, p.frozen = nil, nil, encoded
+	}
+	return encoded
 }
 
 // search returns the block that is span, or else where it would go, and
 // whether it can go there without overlapping another.
-func search(blocks []*block, span reduce.Block) (b *block, at int, free bool) {
-	at, found := slices.BinarySearchFunc(blocks, span.Start, func(b *block, start uint64) int {
-		return cmp.Compare(b.Start, start)
-	})
+func (p *page) search(span reduce.Block) (b *block, at int, free bool) {
+	blocks, starts := p.blocks(), p.starts
+	if p.record == nil {
+		starts = startsOf(blocks)
+	}
+	at, found := slices.BinarySearch(starts, span.Start)
 	if found && spanOf(blocks[at]) == span {
 		return blocks[at], at, false
 	}
 	clearBefore := at == 0 || spanOf(blocks[at-1]).End() <= span.Start
-	clearAfter := at == len(blocks) || span.End() <= blocks[at].Start
+	clearAfter := at == len(blocks) || span.End() <= starts[at]
 	return nil, at, clearBefore && clearAfter
+}
+
+func startsOf(blocks []*block) []uint64 {
+	starts := make([]uint64, len(blocks))
+	for i, b := range blocks {
+		starts[i] = b.Start
+	}
+	return starts
 }
 
 // lookup returns the job's block at span for reading. If there is none, free
@@ -114,7 +132,7 @@ func (j *Job) lookup(span reduce.Block) (b *block, free bool) {
 		return nil, false
 	}
 	p := j.pageOf(span.Start)
-	b, _, free = search(p.blocks(), span)
+	b, _, free = p.search(span)
 	return b, free && span.Level <= p.span.Level
 }
 
@@ -131,12 +149,13 @@ type roomyBlock struct {
 
 // cut adds a block at a free span of a thawed page.
 func (p *page) cut(span reduce.Block) *block {
-	_, at, _ := search(p.record.Blocks, span)
+	_, at, _ := p.search(span)
 	r := &roomyBlock{}
 	r.answer.Hash = r.hash[:0]
 	r.answerSpace[0], r.voteSpace[0], r.voteSpace[1] = &r.answer, &r.votes[0], &r.votes[1]
 	r.Start, r.Level, r.Answers, r.Votes = span.Start, uint32(span.Level), r.answerSpace[:0], r.voteSpace[:0]
 	p.record.Blocks = slices.Insert(p.record.Blocks, at, &r.block)
+	p.starts = slices.Insert(p.starts, at, span.Start)
 	p.job.blocks++
 	return &r.block
 }
@@ -189,6 +208,9 @@ func (r pageRef) number() int    { return int(r % reduce.MaxKept) }
 func (l *Ledger) noteVote(p *page, v *vote) {
 	p.lastVote = max(p.lastVote, v.Index)
 	w, ref := l.voter(v), pageRef(p.job.Serial*reduce.MaxKept+uint64(p.number))
+	if len(w.votedIn) > 0 && w.votedIn[len(w.votedIn)-1] == ref {
+		return
+	}
 	if len(w.votedIn) == cap(w.votedIn) {
 		slices.Sort(w.votedIn)
 		w.votedIn = slices.DeleteFunc(slices.Compact(w.votedIn), func(r pageRef) bool { return l.page(r) == nil })
@@ -210,7 +232,7 @@ func (l *Ledger) page(r pageRef) *page {
 
 // restore fills an empty page, and its job's totals, from a stored record.
 func (l *Ledger) restore(p *page, r *schema.Page) {
-	p.record, p.version = r, r.Version
+	p.record, p.starts, p.version = r, startsOf(r.Blocks), r.Version
 	p.setFolded(r.Folded)
 	p.job.blocks += len(r.Blocks)
 	for _, b := range r.Blocks {

@@ -51,13 +51,16 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 	var backerSpace, dissenterSpace [8]uint32
 	backers, dissenters := append(backerSpace[:0], l.voter(first).Owner), dissenterSpace[:0]
 	chances, trustedBacker := l.chancesLeft(j, first), false
+	var lastDissent, lastDraw uint64
 	for _, v := range b.Votes {
 		switch owner := l.voter(v).Owner; {
 		case !l.stands(v):
-		case v.Answer != first.Answer && !slices.Contains(dissenters, owner):
-			dissenters = append(dissenters, owner)
+		case v.Answer != first.Answer:
+			if lastDissent = v.Index; !slices.Contains(dissenters, owner) {
+				dissenters = append(dissenters, owner)
+			}
 		case confirms(v, first) && !slices.Contains(backers, owner):
-			backers = append(backers, owner)
+			backers, lastDraw = append(backers, owner), max(lastDraw, v.Drawn)
 			trustedBacker = trustedBacker || v.Trusted && looksOf(v) <= chances
 		}
 	}
@@ -71,6 +74,10 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 		quorum, t.chances = trustedQuorum, chances
 	}
 	t.missing = max(0, quorum+len(dissenters)-len(backers))
+	if lastDraw < lastDissent {
+		// However many have agreed, they may be plotters. So a dissent convicts nobody until a fresh draw has looked.
+		t.missing = max(t.missing, 1)
+	}
 
 	runsAlone := j.screening() && first.Trusted && len(dissenters) == 0 &&
 		b.Answers[first.Answer].Failure == nil && !l.spotChecked(j, b)

@@ -83,6 +83,10 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	if t.side || l.late {
 		return false
 	}
+	if t.span.Start > t.work.failsAt() {
+		d.reassign([]*lease{l})
+		return true
+	}
 	if t.seconds() == 0 {
 		// With no cost to go by, only an agent that has nothing to do is worth using.
 		if t.work.uncut.shards > 0 || !d.blindlyOverdue(l.agent) {

@@ -26,13 +26,17 @@ type task struct {
 	looks int
 
 	// measured is its work according to its first voter, or zero.
-	measured float64
-	trouble  *trouble
-	waiting  bool
+	measured          float64
+	trouble           *trouble
+	waiting, pressing bool
 
 	// A side task is one lease, for a hunt or a probation, on shards that need no more votes.
 	side bool
 	hunt *hunt
+
+	// Room for the usual task's lists.
+	leaseSpace  [2]*lease
+	barredSpace [2]uint32
 }
 
 // maxCostSurprise bounds how far one unconfirmed time can move a task's expected cost.
@@ -72,7 +76,7 @@ func (w *work) taskAt(span reduce.Block) *task {
 }
 
 func (w *work) list(t *task) *task {
-	t.work, t.place = w, len(w.tasks)
+	t.work, t.place, t.leases, t.barred = w, len(w.tasks), t.leaseSpace[:0], t.barredSpace[:0]
 	w.tasks = append(w.tasks, t)
 	return t
 }
@@ -175,6 +179,8 @@ func (d *Dispatcher) recount(t *task, b *block) {
 	tally := d.ledger.tally(t.work.job, b)
 	t.firstIndex, t.missing, t.chances = tally.first.GetIndex(), tally.missing, tally.chances
 	t.barred, t.voided = t.barred[:0], t.voided[:0]
+	// A failure that needs only to be confirmed may end the job, and save all its other runs.
+	t.pressing = tally.first != nil && b.Answers[tally.first.Answer].Failure != nil
 	if tally.first == nil {
 		t.setRunsOwed(d.runsPerShard(t.work))
 	} else {

@@ -42,8 +42,14 @@ const (
 	probeDraw draw = 1<<64 - 1
 )
 
-func ticketSubject(worker WorkerID, job uint64, span reduce.Block) []byte {
-	subject := binary.BigEndian.AppendUint32(make([]byte, 0, 21), uint32(worker))
+// ticketSpace is room to work in, since a cipher's arguments would otherwise each be allocated.
+type ticketSpace struct {
+	subject [21]byte
+	text    [8]byte
+}
+
+func (s *ticketSpace) subjectOf(worker WorkerID, job uint64, span reduce.Block) []byte {
+	subject := binary.BigEndian.AppendUint32(s.subject[:0], uint32(worker))
 	subject = binary.BigEndian.AppendUint64(subject, job)
 	return append(binary.BigEndian.AppendUint64(subject, span.Start), span.Level)
 }
@@ -52,14 +58,14 @@ func (l *Ledger) issueTicket(random *rand.Rand, worker WorkerID, job uint64, spa
 	ticket := binary.BigEndian.AppendUint64(make([]byte, 0, ticketBytes), random.Uint64())
 	ticket = binary.BigEndian.AppendUint32(ticket, random.Uint32())
 	text := binary.BigEndian.AppendUint64(ticket[nonceBytes:], uint64(drawn))
-	return l.tickets.Seal(ticket, ticket, text, ticketSubject(worker, job, span))
+	return l.tickets.Seal(ticket, ticket, text, l.space.subjectOf(worker, job, span))
 }
 
 func (l *Ledger) openTicket(ticket []byte, worker WorkerID, job uint64, span reduce.Block) (draw, bool) {
 	if len(ticket) != ticketBytes {
 		return notDrawn, false
 	}
-	text, err := l.tickets.Open(nil, ticket[:nonceBytes], ticket[nonceBytes:], ticketSubject(worker, job, span))
+	text, err := l.tickets.Open(l.space.text[:0], ticket[:nonceBytes], ticket[nonceBytes:], l.space.subjectOf(worker, job, span))
 	if err != nil {
 		return notDrawn, false
 	}

@@ -79,7 +79,12 @@ func (u *uncut) cut(now float64, maxLevel uint8) reduce.Block {
 	}
 	start := u.next()
 	span := reduce.Largest(start, u.gaps[u.page][0].end, maxLevel)
-	u.remove(u.page, span)
+	u.shards -= span.Size()
+	if first := &u.gaps[u.page][0]; span.End() < first.end {
+		first.start = span.End()
+	} else {
+		u.gaps[u.page] = u.gaps[u.page][1:]
+	}
 	return span
 }
 

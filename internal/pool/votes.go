@@ -13,8 +13,9 @@ func (l *Ledger) countVotes(votes *schema.Votes) {
 	for _, id := range votes.DroppedBy {
 		l.noteDrop(l.Worker(WorkerID(id)))
 	}
+	l.outcome.reviewed = make([]blockRef, 0, len(votes.Votes))
 	for i, v := range votes.Votes {
-		if l.NeedsValue(v) && v.Value == nil {
+		if v.Value == nil && l.NeedsValue(v) {
 			l.outcome.NeedValue = append(l.outcome.NeedValue, i)
 			continue
 		}

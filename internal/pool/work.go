@@ -130,6 +130,8 @@ func (d *Dispatcher) horizon(w *work) float64 {
 	switch {
 	case w.job.sealed():
 		return recheckHorizon
+	case cost > 0 && w.failsAt() < math.MaxUint64 && !w.hasFreshWork():
+		return 0 // all that it waits for is the few blocks before the failure
 	case cost == 0 || capacity == 0:
 		return math.Inf(1)
 	}
@@ -138,7 +140,9 @@ func (d *Dispatcher) horizon(w *work) float64 {
 
 // urgent reports whether a task should go ahead of other jobs' leases, because
 // its job could otherwise end sooner than their blocks do.
-func (d *Dispatcher) urgent(t *task) bool { return !t.side && d.urgentWork(t.work) }
+func (d *Dispatcher) urgent(t *task) bool {
+	return !t.side && (t.pressing || t.work.failsAt() < math.MaxUint64 || d.urgentWork(t.work))
+}
 
 func (d *Dispatcher) urgentWork(w *work) bool {
 	if !d.shared() || w.job.sealed() || d.capacity(w) == 0 {
@@ -156,17 +160,28 @@ func (d *Dispatcher) hasHeadStart(w *work) bool {
 }
 
 // hasFreshWork reports whether there are uncut shards that should be run now.
-// Those after a failing shard never need to be.
 func (w *work) hasFreshWork() bool {
-	if w.uncut.shards == 0 || len(w.waiting) > maxWaitingTasks {
+	switch {
+	case w.uncut.shards == 0:
 		return false
-	}
-	if w.job.lowestFailure == nil && w.hopeless == nil {
-		return true
+	case w.failsAt() == math.MaxUint64:
+		return len(w.waiting) <= maxWaitingTasks
 	}
 	w.uncut.rewind()
-	return (w.job.lowestFailure == nil || w.uncut.next() < w.job.lowestFailure.Start) &&
-		(w.hopeless == nil || w.uncut.next() < w.hopeless.span.Start)
+	return w.uncut.next() < w.failsAt()
+}
+
+// failsAt returns where the first block that seems to fail starts. From there on
+// no run is of any use, unless that answer is overturned.
+func (w *work) failsAt() uint64 {
+	start := uint64(math.MaxUint64)
+	if w.hopeless != nil {
+		start = w.hopeless.span.Start
+	}
+	if failure := w.job.lowestFailure; failure != nil && w.job.Running() {
+		start = min(start, failure.Start)
+	}
+	return start
 }
 
 // compareWork orders one analyst's jobs: by priority, and then so that a small job never waits for a large one.

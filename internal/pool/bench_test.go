@@ -1,0 +1,104 @@
+package pool
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// BenchmarkVotes measures all that the rules do for a vote on a single shard:
+// its lease, its answer, its count, and its share of ticks, folds and checkpoints.
+func BenchmarkVotes(b *testing.B) {
+	for _, fleet := range []struct{ agents, slots int }{{256, 8}, {40_000, 1}} {
+		b.Run(fmt.Sprintf("%dx%d", fleet.agents, fleet.slots), func(b *testing.B) {
+			const ballotVotes, checkpointEvery, voteTime = 256, 400, 5 * time.Microsecond
+			m := newMill(b, fleet.agents, fleet.slots)
+			b.ReportAllocs()
+			b.ResetTimer()
+			for ballot := 0; ballot*ballotVotes < b.N; ballot++ {
+				m.now += ballotVotes * voteTime
+				m.vote(ballotVotes)
+				if ballot%16 == 0 {
+					m.timed(func() { m.dispatcher.Tick(m.now) })
+				}
+				if ballot%checkpointEvery == 0 {
+					m.timed(m.fold)
+					m.timed(func() { m.ledger.Checkpoint(discard{}) })
+				}
+			}
+			b.ReportMetric(m.longest.Seconds()*1000, "ms/longest-call")
+		})
+	}
+}
+
+// A mill is a fleet that answers its leases in the order that they were sent.
+type mill struct {
+	*rig
+	queue   []milled
+	longest time.Duration
+}
+
+type milled struct {
+	worker WorkerID
+	lease  Lease
+}
+
+func newMill(b *testing.B, agents, slots int) *mill {
+	m := &mill{rig: newRig(b, DefaultRules())}
+	m.tuning.BlockShards, m.tuning.BlockSeconds = 1, 0
+	m.dispatcher = NewDispatcher(m.ledger, m.tuning, [32]byte{}, m)
+	for i := range agents {
+		m.dispatcher.Attach(0, m.enrol(fmt.Sprint(i), "", true), Presence{Capacity: Capacity{Slots: slots, MemoryBytes: math.MaxUint32}}, nil)
+	}
+	m.ledger.Checkpoint(discard{})
+	m.dispatcher.Start(0)
+	c := contract.Contract{
+		Kernel: testKernel, Shards: 2_000_000, MemoryBytes: contract.PageBytes,
+		Outputs: []contract.Output{{Name: "loss", Type: contract.I64, Length: 8, Reduce: contract.Sum}},
+	}
+	m.must(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: &schema.Order{Id: 1, Contract: c.Encode(), SubmittedKernel: testKernel[:]}}}})
+	return m
+}
+
+func (m *mill) timed(call func()) {
+	began := time.Now()
+	call()
+	m.longest = max(m.longest, time.Since(began))
+}
+
+func (m *mill) vote(count int) {
+	votes, value := make([]*schema.Vote, 0, count), &schema.Tail{}
+	for ; len(votes) < count && len(m.queue) > 0; m.queue = m.queue[1:] {
+		v := m.dispatcher.Answer(m.now, m.queue[0].worker, Answer{Lease: m.queue[0].lease})
+		if votes = append(votes, v); m.ledger.NeedsValue(v) {
+			v.Value = value
+		}
+	}
+	m.timed(func() { m.commit(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}}) })
+}
+
+func (m *mill) commit(command *schema.Command) {
+	m.dispatcher.Observe(m.now, command, m.ledger.Apply(m.ledger.pool.Applied+1, command, discard{}))
+}
+
+func (m *mill) fold() {
+	folds := &schema.Folds{Job: 1}
+	for _, plan := range m.ledger.FoldPlans(m.ledger.Job(1), math.MaxInt) {
+		folds.Pages = append(folds.Pages, &schema.Fold{Page: uint32(plan.Page), Version: plan.Version})
+	}
+	m.commit(&schema.Command{Op: &schema.Command_Folds{Folds: folds}})
+}
+
+func (m *mill) Lease(id WorkerID, lease Lease)        { m.queue = append(m.queue, milled{id, lease}) }
+func (m *mill) Cancel(WorkerID, uint64, reduce.Block) {}
+
+type discard struct{}
+
+func (discard) Set(_, _ []byte)     {}
+func (discard) Delete([]byte)       {}
+func (discard) DeletePrefix([]byte) {}

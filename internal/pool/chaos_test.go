@@ -1,0 +1,210 @@
+package pool
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// FuzzAgents has agents do anything that the wire allows, in any order. The
+// books must balance after every step, progress must not fall, and a follower
+// that keeps loading its checkpoints must store the same bytes as the leader.
+// Once the agents behave, every job must end.
+func FuzzAgents(f *testing.F) {
+	for seed := range uint64(100) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		c := newChaos(t, seed)
+		for range 600 {
+			c.step()
+			c.check()
+		}
+		c.heal()
+		c.ledger.Checkpoint(c.store)
+		c.follower.ledger.Checkpoint(c.follower.store)
+		if !maps.EqualFunc(c.store, c.follower.store, bytes.Equal) {
+			t.Fatal("the follower's store differs")
+		}
+	})
+}
+
+type chaos struct {
+	*rig
+	follower *rig
+	random   *rand.Rand
+	// mischief is the chance that an answer is not simply right.
+	mischief float64
+	ballot   []*schema.Vote
+	accepted map[uint64]uint64
+}
+
+func newChaos(t *testing.T, seed uint64) *chaos {
+	rules := Rules{TrustStreak: 2, GambleLimit: 3, SpotCheckEvery: 3, ProbationShards: 2, RecheckBlocks: 60}
+	c := &chaos{rig: newRig(t, rules), follower: newRig(t, rules), random: rand.New(rand.NewPCG(seed, 0)), accepted: map[uint64]uint64{}}
+	c.mischief, c.tuning.HuntShare, c.tuning.FirstVoteShare = 0.3*c.random.Float64(), 1, 4
+	c.onApply = func(command *schema.Command) {
+		if c.random.IntN(20) == 0 {
+			c.follower.reload()
+		}
+		c.follower.apply(command.CloneVT())
+	}
+	c.lead()
+	c.join(3 + c.random.IntN(8))
+	c.dispatcher.Start(c.now)
+	return c
+}
+
+func (c *chaos) join(workers int) {
+	for range workers {
+		number := len(c.ids)
+		c.connection("attach", c.enrol(fmt.Sprint("worker", number), fmt.Sprint("owner", number-c.random.IntN(4)/3), false).ID)
+	}
+}
+
+func (c *chaos) step() {
+	id := WorkerID(1 + c.random.IntN(len(c.ids)))
+	switch roll := c.random.IntN(100); {
+	case roll < 20:
+		c.commit()
+	case roll < 30:
+		c.wait(time.Duration(c.random.ExpFloat64() * float64(time.Second)))
+	case roll < 35:
+		c.operate(id)
+	case !c.isAttached(id):
+		c.connection("attach", id)
+	case roll < 42:
+		c.connection([]string{"attach", "attach", "detach", "pause", "forget"}[c.random.IntN(5)], id)
+	case roll < 44:
+		lease := c.anyLease(id)
+		c.letGo(id, lease.Job, lease.Span)
+		c.dispatcher.Release(c.now, id, lease.Job, lease.Span)
+	case roll < 46:
+		capacity := Capacity{Slots: c.random.IntN(4), MemoryBytes: c.random.Uint64N(1 << 20)}
+		c.dispatcher.Attach(c.now, c.ledger.Worker(id), Presence{Capacity: capacity}, []Lease{c.anyLease(id), c.anyLease(id)})
+	case roll < 54:
+		c.send(id, c.anyLease(id))
+	case len(c.holds[id]) > 0:
+		c.send(id, c.holds[id][0])
+	}
+}
+
+func (c *chaos) operate(id WorkerID) {
+	job := 1 + c.random.Uint64N(uint64(len(c.ledger.jobs))+1)
+	switch roll := c.random.IntN(20); {
+	case roll < 8 && len(c.dispatcher.work) < 2:
+		_ = c.submit(1+c.random.Uint64N(60), []string{"standard", "strict", "screening", "extends"}[c.random.IntN(4)]) // an extension may be refused
+	case roll < 12:
+		c.finishAll()
+	case roll < 14:
+		c.ballot = c.ballot[:c.random.IntN(len(c.ballot)+1)] // an old leader's entries may yet commit
+		c.dispatcher = nil
+		c.commit()
+		c.lead()
+		c.connection("attach", id)
+		c.dispatcher.Start(c.now)
+	case roll < 16:
+		change := &schema.Configure{Job: job, Fields: []string{"paused"}, Settings: &schema.Settings{Paused: c.random.IntN(3) == 0}}
+		c.apply(&schema.Command{Op: &schema.Command_Configure{Configure: change}})
+	default:
+		c.apply([]*schema.Command{
+			{Op: &schema.Command_Seal{Seal: job}},
+			{Op: &schema.Command_Cancel{Cancel: job}},
+			{Op: &schema.Command_Delete{Delete: job}},
+			{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(id), Banned: c.random.IntN(2) == 0}}},
+		}[c.random.IntN(4)])
+	}
+}
+
+// anyLease returns a lease that the worker has had, or another's, or one that has been tampered with.
+func (c *chaos) anyLease(id WorkerID) (lease Lease) {
+	if c.random.IntN(8) == 0 {
+		id = WorkerID(1 + c.random.IntN(len(c.ids)))
+	}
+	if issued := c.issued[id]; len(issued) > 0 {
+		lease = issued[len(issued)-1-c.random.IntN(min(len(issued), 10))]
+	}
+	if c.random.IntN(8) == 0 {
+		lease.Span = reduce.Block{Start: c.random.Uint64() >> c.random.IntN(65), Level: uint8(c.random.Uint32() >> c.random.IntN(33))}
+	}
+	return lease
+}
+
+func (c *chaos) send(id WorkerID, lease Lease) {
+	answer := answerOf("right")
+	if c.random.Float64() < c.mischief {
+		answer = answerOf([]string{"wrong", "wrong", "worse", fmt.Sprint("fails=", lease.Span.Start+c.random.Uint64N(2))}[c.random.IntN(4)])
+		if answer.Abstains = c.random.IntN(3) == 0; answer.Failure != nil && c.random.IntN(4) == 0 {
+			answer.Failure.Shard = nil
+		}
+	}
+	answer.Lease = lease
+	v := c.dispatcher.Answer(c.now, id, answer)
+	if v == nil {
+		if answer.Abstains {
+			c.letGo(id, lease.Job, lease.Span)
+		}
+		return
+	}
+	if c.ledger.NeedsValue(v) {
+		v.Value = &schema.Tail{}
+	}
+	c.ballot = append(c.ballot, v)
+	c.letGo(id, lease.Job, lease.Span)
+}
+
+func (c *chaos) commit() {
+	ballot := c.ballot
+	c.ballot = nil
+	c.count(ballot...)
+}
+
+func (c *chaos) finishAll() (running int) {
+	for _, j := range c.ledger.jobs {
+		if c.job = j.ID(); j.Running() && c.finish() != nil {
+			running++
+		}
+	}
+	return running
+}
+
+func (c *chaos) check() {
+	c.checkBooks()
+	c.sent = nil
+	for _, j := range c.ledger.jobs {
+		if j.Contract != nil && j.Accepted < c.accepted[j.ID()] {
+			c.t.Fatalf("job %d's progress fell", j.ID())
+		}
+		c.accepted[j.ID()] = j.Accepted
+	}
+}
+
+// heal brings enough new owners to outvote any dissent, and has everyone answer rightly.
+func (c *chaos) heal() {
+	c.mischief = 0
+	c.join(2 * len(c.ids))
+	for _, w := range c.ledger.workers {
+		c.connection("attach", w.ID)
+	}
+	for _, j := range c.ledger.jobs {
+		c.apply(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: j.ID(), Fields: []string{"paused"}}}})
+	}
+	for began := c.now; c.finishAll() > 0; c.check() {
+		if c.now-began > 10*time.Minute {
+			c.t.Fatal("a job does not end")
+		}
+		c.wait(time.Second)
+		for _, w := range c.ledger.workers {
+			if len(c.holds[w.ID]) > 0 {
+				c.send(w.ID, c.holds[w.ID][0])
+			}
+		}
+		c.commit()
+	}
+}

@@ -1,0 +1,244 @@
+package pool
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A rig is a ledger, and perhaps a dispatcher, whose commands commit at once.
+type rig struct {
+	t          testing.TB
+	ledger     *Ledger
+	store      memory
+	tuning     Tuning
+	dispatcher *Dispatcher
+	now        time.Duration
+
+	job   uint64 // the one that steps are about
+	ids   map[string]WorkerID
+	holds map[WorkerID][]Lease
+	// issued has every lease that a worker was ever sent.
+	issued    map[WorkerID][]Lease
+	sent      []string
+	proposals []*schema.Command
+	// onApply, if set, sees each command before the ledger does.
+	onApply func(*schema.Command)
+}
+
+var testKernel = contract.HashOf([]byte("kernel"))
+
+func newRig(t testing.TB, rules Rules) *rig {
+	r := &rig{
+		t: t, ledger: NewLedger(rules), store: memory{}, tuning: DefaultTuning(),
+		ids: map[string]WorkerID{}, holds: map[WorkerID][]Lease{}, issued: map[WorkerID][]Lease{},
+	}
+	r.must(&schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Secret: make([]byte, SecretBytes), Operator: &schema.Account{Name: "operator"}}}})
+	r.must(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: testKernel[:]}}})
+	return r
+}
+
+func (r *rig) apply(command *schema.Command) Outcome {
+	if r.onApply != nil {
+		r.onApply(command)
+	}
+	outcome := r.ledger.Apply(r.ledger.pool.Applied+1, command, r.store)
+	if r.dispatcher != nil {
+		r.dispatcher.Observe(r.now, command, outcome)
+	}
+	return outcome
+}
+
+func (r *rig) must(command *schema.Command) Outcome {
+	outcome := r.apply(command)
+	if outcome.Err != nil {
+		r.t.Fatal(outcome.Err)
+	}
+	return outcome
+}
+
+func (r *rig) count(votes ...*schema.Vote) Outcome {
+	return r.must(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}})
+}
+
+func (r *rig) reload() {
+	r.ledger.Checkpoint(r.store)
+	var err error
+	if r.ledger, err = Load(r.ledger.rules, r.store); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) enrol(name, owner string, trusted bool) *Worker {
+	invitation := contract.HashOf([]byte(name))
+	r.must(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: invitation[:], Owner: cmp.Or(owner, name), MaxUses: 1}}})
+	r.ids[name] = r.must(&schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: []byte(name), InvitationHash: invitation[:], Name: name}}}).Worker
+	w := r.ledger.Worker(r.ids[name])
+	if trusted {
+		w.Streak, w.LastConfirmed, w.ConfirmedShards = r.ledger.rules.TrustStreak, 1, 1
+	}
+	return w
+}
+
+func (r *rig) submit(shards uint64, options ...string) error {
+	c := contract.Contract{
+		Kernel: testKernel, Shards: shards, MemoryBytes: contract.PageBytes,
+		// So large an output makes for few pages, each with several blocks.
+		Outputs: []contract.Output{{Name: "map", Type: contract.I64, Length: contract.MaxOutputValues, Reduce: contract.Sum}},
+	}
+	order := &schema.Order{Id: uint64(len(r.ledger.jobs) + 1), Analyst: "analyst", Contract: c.Encode(), SubmittedKernel: testKernel[:]}
+	for _, option := range options {
+		if option == "extends" {
+			order.Extends = r.job
+		} else {
+			order.Assurance = schema.Assurance(schema.Assurance_value["ASSURANCE_"+strings.ToUpper(option)])
+		}
+	}
+	err := r.apply(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}}).Err
+	if err == nil {
+		r.job = order.Id
+	}
+	return err
+}
+
+// finish folds what it can of the job, and asks for it to end.
+func (r *rig) finish() error {
+	j, folds := r.ledger.Job(r.job), &schema.Folds{Job: r.job}
+	for _, plan := range r.ledger.FoldPlans(j, math.MaxInt) {
+		for _, piece := range plan.Pieces {
+			if _, stored := r.store[string(PartKey(piece.Key, 0))]; !stored {
+				r.t.Fatalf("the value of %v is not in the store", piece.Span)
+			}
+		}
+		folds.Pages = append(folds.Pages, &schema.Fold{Page: uint32(plan.Page), Version: plan.Version})
+	}
+	r.apply(&schema.Command{Op: &schema.Command_Folds{Folds: folds}})
+	finish := &schema.Finish{Job: r.job, Version: j.version(), Result: &schema.Result{Seal: []byte("seal")}}
+	if j.screening() {
+		finish.Result.Seal = nil
+	}
+	return r.apply(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}).Err
+}
+
+func (r *rig) lead() {
+	r.proposals = nil
+	r.dispatcher = NewDispatcher(r.ledger, r.tuning, [32]byte{byte(r.ledger.pool.Applied)}, r)
+}
+
+func (r *rig) isAttached(id WorkerID) bool {
+	_, _, attached := r.dispatcher.Presence(id)
+	return attached
+}
+
+func (r *rig) connection(verb string, id WorkerID) {
+	capacity := Capacity{Slots: 1, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
+	switch verb {
+	case "attach":
+		r.dispatcher.Attach(r.now, r.ledger.Worker(id), Presence{Capacity: capacity}, slices.Clone(r.holds[id]))
+	case "detach":
+		r.dispatcher.Detach(r.now, id)
+	case "pause":
+		r.dispatcher.SetCapacity(r.now, id, Capacity{})
+	case "forget":
+		r.holds[id] = nil
+	}
+}
+
+// answer uses the worker's latest ticket for the span, whether or not that lease has ended.
+func (r *rig) answer(id WorkerID, span reduce.Block, value string, times int) {
+	answer := answerOf(value)
+	if value == "times-out" {
+		answer.Abstains, answer.Failure = true, &schema.Failure{Shard: &span.Start, Text: []byte("the shard ran out of time")}
+	}
+	for _, lease := range r.issued[id] {
+		if lease.Span == span {
+			answer.Lease = lease
+		}
+	}
+	if answer.Lease.Ticket == nil {
+		r.t.Fatalf("%s was never leased %v, only %v", r.ledger.Worker(id).Name, span, r.issued[id])
+	}
+	r.letGo(id, answer.Lease.Job, span)
+	var votes []*schema.Vote
+	for range times {
+		if v := r.dispatcher.Answer(r.now, id, answer); v != nil {
+			v.Value, votes = &schema.Tail{}, append(votes, v)
+		}
+	}
+	r.count(votes...)
+}
+
+func (r *rig) release(id WorkerID, span reduce.Block) {
+	r.letGo(id, r.job, span)
+	r.dispatcher.Release(r.now, id, r.job, span)
+}
+
+func (r *rig) letGo(id WorkerID, job uint64, span reduce.Block) {
+	r.holds[id] = slices.DeleteFunc(r.holds[id], func(l Lease) bool { return l.Job == job && l.Span == span })
+}
+
+func (r *rig) wait(duration time.Duration) {
+	const tick = 50 * time.Millisecond
+	for end := r.now + duration; r.now < end; {
+		r.now += tick
+		r.dispatcher.Tick(r.now)
+		proposals := r.proposals
+		r.proposals = nil
+		for _, command := range proposals {
+			r.apply(command)
+		}
+	}
+}
+
+func (r *rig) Lease(id WorkerID, lease Lease) {
+	r.write(id, "lease", lease.Span)
+	r.letGo(id, lease.Job, lease.Span)
+	r.holds[id], r.issued[id] = append(r.holds[id], lease), append(r.issued[id], lease)
+}
+
+func (r *rig) Cancel(id WorkerID, job uint64, span reduce.Block) {
+	r.write(id, "cancel", span)
+	r.letGo(id, job, span)
+}
+
+func (r *rig) write(id WorkerID, what string, span reduce.Block) {
+	if !r.isAttached(id) {
+		r.t.Fatalf("a %s for worker %d, which is not attached", what, id)
+	}
+	r.sent = append(r.sent, fmt.Sprintf("to %s: %s %v", r.ledger.Worker(id).Name, what, span))
+}
+
+func (*rig) Retire(uint64) {}
+
+func (r *rig) Propose(command *schema.Command) { r.proposals = append(r.proposals, command) }
+
+// memory is a store.
+type memory map[string][]byte
+
+func (m memory) Set(key, value []byte) { m[string(key)] = bytes.Clone(value) }
+func (m memory) Delete(key []byte)     { delete(m, string(key)) }
+
+func (m memory) DeletePrefix(prefix []byte) {
+	maps.DeleteFunc(m, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
+}
+
+func (m memory) Scan(prefix []byte, visit func(key, value []byte) error) error {
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		if strings.HasPrefix(key, string(prefix)) {
+			if err := visit([]byte(key), m[key]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,314 @@
+package pool
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
+
+// TestTranscripts plays each file in testdata. Lines at the margin are steps or
+// comments, and indented lines are what came of the step above. Each file is
+// played twice: as it is, and with the ledger loaded afresh wherever it can be.
+//
+// Workers and values are words. A span is a shard, or a range such as 4-7.
+//
+//	rule NAME N                   changes a number of the rules or the tuning
+//	trusted|novice NAME[@OWNER]…  enrols workers
+//	submit SHARDS [strict|screening|extends]
+//	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [awaited] [no-value]
+//	finish, seal, ban WORKER, drop WORKER, job N, show [WORKER…]
+//
+// A value of fails=N says that shard N fails. These steps go through a dispatcher:
+//
+//	lead                          a new leader takes over, and start lets it give out work
+//	attach|detach|pause WORKER…   forget WORKER loses its leases first
+//	answer WORKER SPAN VALUE [twice]   a value of times-out abstains
+//	work [WORKER=VALUE]…          all attached answer until there are no leases, rightly unless named
+//	release WORKER SPAN, wait SECONDS, why
+func TestTranscripts(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.txt")
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			got := play(t, string(text), false)
+			if *update {
+				text = []byte(got)
+				if err := os.WriteFile(path, text, 0o644); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if got != string(text) {
+				t.Errorf("the transcript has changed: run with -update, and review the diff\n%s", got)
+			}
+			if reloaded := play(t, string(text), true); reloaded != got {
+				t.Errorf("a ledger loaded from its checkpoints went another way\n%s", reloaded)
+			}
+		})
+	}
+}
+
+func play(t *testing.T, text string, reloads bool) string {
+	s := &script{rig: newRig(t, DefaultRules()), said: map[string]string{}}
+	for line := range strings.Lines(text) {
+		if strings.HasPrefix(line, "\t") {
+			continue
+		}
+		s.out.WriteString(line)
+		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
+			if reloads && s.dispatcher == nil {
+				s.reload()
+			}
+			s.step(words[0], words[1:])
+			s.checkBooks()
+			s.sayChanges()
+		}
+	}
+	return s.out.String()
+}
+
+type script struct {
+	*rig
+	out strings.Builder
+	// said is the last thing said of each job, block and worker.
+	said map[string]string
+}
+
+func (s *script) say(format string, args ...any) { fmt.Fprintf(&s.out, "\t"+format+"\n", args...) }
+
+func (s *script) step(verb string, args []string) {
+	switch verb {
+	case "rule":
+		s.setRule(args[0], number(args[1]))
+	case "trusted", "novice":
+		for _, arg := range args {
+			name, owner, _ := strings.Cut(arg, "@")
+			w := s.enrol(name, owner, verb == "trusted")
+			s.said[name] = string(s.ledger.Standing(w))
+		}
+	case "submit":
+		s.sayRefusal(s.submit(number(args[0]), args[1:]...))
+	case "job":
+		s.job = number(args[0])
+	case "vote":
+		s.vote(args[0], parseSpan(args[1]), args[2], args[3:])
+	case "finish":
+		s.sayRefusal(s.finish())
+	case "seal":
+		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Seal{Seal: s.job}}).Err)
+	case "ban":
+		s.apply(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(s.ids[args[0]]), Banned: true}}})
+	case "drop":
+		s.apply(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: []uint32{uint32(s.ids[args[0]])}}}})
+	case "show":
+		s.show(args)
+	default:
+		s.dispatch(verb, args)
+		for _, line := range s.sent {
+			s.say("%s", line)
+		}
+	}
+	s.sent = nil
+}
+
+func (s *script) dispatch(verb string, args []string) {
+	switch verb {
+	case "lead":
+		s.lead()
+	case "start":
+		s.dispatcher.Start(s.now)
+	case "attach", "detach", "pause", "forget":
+		for _, name := range args {
+			s.connection(verb, s.ids[name])
+		}
+	case "answer":
+		s.answer(s.ids[args[0]], parseSpan(args[1]), args[2], 1+len(args[3:]))
+	case "release":
+		s.release(s.ids[args[0]], parseSpan(args[1]))
+	case "wait":
+		s.wait(time.Duration(number(args[0])) * time.Second)
+	case "work":
+		s.work(args)
+		s.sent = nil
+	case "why":
+		s.say("waiting: %q, hunting: %v", s.dispatcher.Waiting(s.job), s.dispatcher.Hunting(s.job))
+	default:
+		s.t.Fatalf("no step %q", verb)
+	}
+}
+
+func (s *script) setRule(name string, value uint64) {
+	switch name {
+	case "TrustStreak":
+		s.ledger.rules.TrustStreak = int64(value)
+	case "GambleLimit":
+		s.ledger.rules.GambleLimit = int(value)
+	case "SpotCheckEvery":
+		s.ledger.rules.SpotCheckEvery = value
+	case "ProbationShards":
+		s.ledger.rules.ProbationShards = value
+	case "RecheckBlocks":
+		s.ledger.rules.RecheckBlocks = int(value)
+	case "HuntPercent":
+		s.tuning.HuntShare = float64(value) / 100
+	default:
+		s.t.Fatalf("no rule %q", name)
+	}
+}
+
+func (s *script) sayRefusal(err error) {
+	if refusal, ok := errors.AsType[Refusal](err); ok {
+		s.say("refused: %s", refusal)
+	} else if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *script) vote(name string, span reduce.Block, value string, options []string) {
+	said := answerOf(value)
+	v := &schema.Vote{Worker: uint32(s.ids[name]), Job: s.job, Start: span.Start, Level: uint32(span.Level), Failure: said.Failure, Value: &schema.Tail{}}
+	if v.Failure == nil {
+		v.Hash = said.Hash[:]
+	}
+	for _, option := range options {
+		switch option, count, _ := strings.Cut(option, "="); option {
+		case "drawn":
+			v.Drawn = s.ledger.pool.Applied
+		case "drawn-early":
+			v.Drawn = s.ledger.Job(s.job).Serial
+		case "looks":
+			v.Looks = uint32(number(count))
+		case "awaited":
+			v.Awaited = true
+		case "no-value":
+			v.Value = nil
+		default:
+			s.t.Fatalf("no option %q", option)
+		}
+	}
+	if outcome := s.count(v); len(outcome.NeedValue) > 0 {
+		s.say("the value is needed")
+	}
+}
+
+func (s *script) show(names []string) {
+	for _, name := range names {
+		w := s.ledger.Worker(s.ids[name])
+		s.say("%s: streak %d of %d, %d verdicts, probation %d", name, w.CurrentStreak(), s.ledger.StreakNeeded(w), len(w.Verdicts), w.Probation)
+	}
+	if len(names) == 0 {
+		s.say("%d runs", s.ledger.Job(s.job).Runs)
+	}
+}
+
+func (s *script) sayChanges() {
+	note := func(subject, state string) {
+		if s.said[subject] != state {
+			s.said[subject] = state
+			s.say("%s: %s", subject, state)
+		}
+	}
+	for _, j := range s.ledger.jobs {
+		for _, p := range j.pages {
+			for _, b := range p.blocks() {
+				note(fmt.Sprintf("job %d, %v", j.ID(), spanOf(b)), s.describeBlock(j, b))
+			}
+		}
+		note(fmt.Sprintf("job %d", j.ID()), describeJob(j))
+	}
+	for _, w := range s.ledger.workers {
+		note(w.Name, string(s.ledger.Standing(w)))
+	}
+}
+
+func (s *script) describeBlock(j *Job, b *block) string {
+	switch {
+	case b.Inherited:
+		return "inherited"
+	case !b.Settled:
+		return fmt.Sprintf("needs %d", s.ledger.tally(j, b).missing)
+	case !hasValue(b):
+		return fmt.Sprintf("settled: shard %d fails", winnerOf(b).Failure.GetShard())
+	}
+	return "settled on " + strings.TrimRight(string(winnerOf(b).Hash), "\x00")
+}
+
+func describeJob(j *Job) string {
+	text := fmt.Sprintf("%s, %d accepted", strings.ToLower(strings.TrimPrefix(j.State.String(), "STATE_")), j.Accepted)
+	if j.Screened != j.Accepted {
+		text += fmt.Sprintf(", %d screened", j.Screened)
+	}
+	if len(j.LostGambles) > 0 {
+		text += fmt.Sprintf(", %d chances used", len(j.LostGambles))
+	}
+	if j.Failure != nil {
+		text += fmt.Sprintf(", at shard %d: %q", j.Failure.GetShard(), j.Failure.Text)
+	}
+	if j.Dispute != nil {
+		text += fmt.Sprintf(", disputed at shard %d", j.Dispute.Start)
+	}
+	if j.sealed() && j.VotesDropped {
+		text += ", votes dropped"
+	}
+	return text
+}
+
+// work has the attached workers answer every lease, a second apart, until no more come.
+func (s *script) work(lies []string) {
+	const quietSeconds, limit = 3, 200
+	for quiet, rounds := 0, 0; quiet < quietSeconds; rounds++ {
+		if quiet++; rounds == limit {
+			s.t.Fatal("the work does not end")
+		}
+		s.wait(time.Second)
+		for _, w := range s.ledger.workers {
+			if leases := s.holds[w.ID]; len(leases) > 0 && s.isAttached(w.ID) {
+				value := "right"
+				if at := slices.IndexFunc(lies, func(lie string) bool { return strings.HasPrefix(lie, w.Name+"=") }); at >= 0 {
+					value = strings.TrimPrefix(lies[at], w.Name+"=")
+				}
+				s.answer(w.ID, leases[0].Span, value, 1)
+				quiet = 0
+			}
+		}
+	}
+}
+
+func answerOf(value string) (answer Answer) {
+	if shard, fails := strings.CutPrefix(value, "fails="); fails {
+		answer.Failure = &schema.Failure{Shard: new(number(shard)), Text: []byte("it trapped")}
+	}
+	answer.Hash = contract.Hash(append([]byte(value), make([]byte, len(answer.Hash))...))
+	return answer
+}
+
+func parseSpan(text string) reduce.Block {
+	first, last, isRange := strings.Cut(text, "-")
+	if !isRange {
+		last = first
+	}
+	return reduce.Largest(number(first), number(last)+1, 30)
+}
+
+func number(text string) uint64 {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		panic(err)
+	}
+	return n
+}
