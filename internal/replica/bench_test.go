@@ -51,7 +51,7 @@ func BenchmarkCommit(b *testing.B) {
 				time.Sleep(time.Until(due))
 				finished.Add(1)
 				host.Propose(entry, func(_ any, err error) {
-					if err != nil {
+					if err != nil && !b.Failed() {
 						b.Error(err)
 					}
 					latencies = append(latencies, time.Since(due))
@@ -72,7 +72,7 @@ func BenchmarkThroughput(b *testing.B) {
 	for b.Loop() {
 		window <- struct{}{}
 		host.Propose(entry, func(_ any, err error) {
-			if err != nil {
+			if err != nil && !b.Failed() {
 				b.Error(err)
 			}
 			<-window

@@ -22,12 +22,22 @@ type write struct {
 	then      func()
 }
 
+func (w write) bytes() (total int) {
+	for _, e := range w.entries {
+		total += len(e.GetData())
+	}
+	return total
+}
+
+// A write is slow past 0.1 s and 20 MB/s. A busy disk with large batches is not.
+const slowWriteTicks, slowBytesPerTick = second / 10, 20e6 / int(second)
+
 func (n *Node) addWrite(w write) {
 	w.state, w.raft = n.state, n.raft
 	add(n, DiskLane, &n.writes, w)
 }
 
-func (n *Node) diskBusy() bool { return len(n.writes) > 0 || n.writingSince != idle }
+func (n *Node) diskBusy() bool { return len(n.writes) > 0 || n.writeDue != idle }
 
 func (n *Node) queueAppend(m *pb.Message) {
 	w := write{entries: m.GetEntries(), responses: m.GetResponses(), sync: len(m.GetEntries()) > 0}
@@ -80,7 +90,7 @@ func (n *Node) workDisk() {
 		n.marksDirty = false
 	}
 	encoded := encodeState(merged.state, n.marks)
-	n.writingSince = n.now
+	n.writeDue = n.now + slowWriteTicks + int64(merged.bytes()/slowBytesPerTick)
 	n.mu.Unlock()
 
 	err := n.persist(merged, encoded)
@@ -88,7 +98,7 @@ func (n *Node) workDisk() {
 		merged.store.release()
 	}
 	n.do(func() {
-		n.writingSince = idle
+		n.writeDue = idle
 		if err != nil {
 			n.fail(err)
 			return
@@ -120,9 +130,7 @@ func (n *Node) takeBatch() []write {
 		if alone {
 			break
 		}
-		for _, e := range w.entries {
-			bytes += len(e.GetData())
-		}
+		bytes += w.bytes()
 	}
 	batch := n.writes[:count]
 	if n.writes = n.writes[count:]; len(n.writes) == 0 {

@@ -82,7 +82,8 @@ func BenchmarkValueLayout(b *testing.B) {
 			b.SetBytes(valueBytes)
 			for i := uint64(0); b.Loop(); i++ {
 				// Two jobs at once, each a little out of order.
-				key := binary.BigEndian.AppendUint64([]byte{'v', byte(i % 2)}, i+i*7919%40_000)
+				key := binary.BigEndian.AppendUint64([]byte{'v', byte(i % 2)}, i+i*i%40_009)
+				key = binary.BigEndian.AppendUint64(key, i)
 				must(b, db.Set(key, value, pebble.NoSync))
 				if i%10_000 == 0 {
 					must(b, db.Set([]byte("j"), key, pebble.NoSync))

@@ -112,7 +112,7 @@ func (g *group) newMember() *member {
 	must(g.t, err)
 	name := fmt.Sprintf("c%d", len(g.members)+1)
 	m := &member{cfg: Config{Name: name, Address: listener.Addr().String(), Peers: g.peers, Dir: g.t.TempDir()}}
-	if _, isTest := g.t.(*testing.T); isTest {
+	if _, isTest := g.t.(*testing.T); isTest || testing.Verbose() {
 		m.cfg.Logger = slog.New(slog.NewTextHandler(newTestLog(g.t), nil)).With("at", name)
 	}
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

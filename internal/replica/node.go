@@ -82,11 +82,11 @@ type Node struct {
 	resignations int
 
 	// The lanes.
-	writes       []write
-	tasks        []func()
-	chores       []func() error
-	writingSince int64 // the tick, or idle
-	flushing     bool
+	writes   []write
+	tasks    []func()
+	chores   []func() error
+	writeDue int64 // the tick by which a sound disk ends the write under way, or idle
+	flushing bool
 }
 
 const idle = -1
@@ -97,7 +97,7 @@ func NewNode(cfg Config, machine Machine, env Env) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, env: env, openStores: map[uint64]bool{}, writingSince: idle}
+	n := &Node{cfg: cfg, env: env, openStores: map[uint64]bool{}, writeDue: idle}
 	n.runner = runner{n: n, machine: machine}
 	n.nonce = n.newID()
 	if err := n.boot(); err != nil {

@@ -221,11 +221,11 @@ func (n *Node) tickOffice() {
 
 // holdsGroupBack finds a leader whose heartbeats flow while its disk does not.
 func (n *Node) holdsGroupBack() bool {
-	const slowWriteTicks, slowLimit, stallLimit = second / 10, 4 * second, 2 * second
+	const slowWeight, slowLimit, stallLimit = 4, 4 * second, 2 * second
 	o := &n.office
 	// Only what the followers have committed without it shows that they are faster.
-	if stored, _ := n.log.LastIndex(); n.writingSince != idle && n.now-n.writingSince > slowWriteTicks && n.state.Commit > stored {
-		o.slowDisk += 4
+	if stored, _ := n.log.LastIndex(); n.writeDue != idle && n.now > n.writeDue && n.state.Commit > stored {
+		o.slowDisk += slowWeight
 	} else {
 		o.slowDisk = max(o.slowDisk-1, 0)
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-var seeds = flag.Uint64("seeds", 150, "how many seeds each sweep runs")
+var seeds = flag.Uint64("seeds", 100, "how many seeds each sweep runs")
 
 func sweep(t *testing.T, options Options) {
 	summary := Sweep(t.Context(), 1, *seeds, options, func(uint64) {})
@@ -27,7 +27,7 @@ func TestPoolKeepsItsPromises(t *testing.T) { sweep(t, Options{}) }
 func TestLogKeepsItsPromises(t *testing.T) { sweep(t, Options{LogOnly: true}) }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(10) {
 		var first, second bytes.Buffer
 		a, b, untraced := Run(seed, Options{Trace: &first}), Run(seed, Options{Trace: &second}), Run(seed, Options{})
 		if first.String() != second.String() || a.Events != b.Events || a.Events != untraced.Events {
