@@ -57,11 +57,9 @@ func (c *conn) Receive() (*wire.ToAgent, error) {
 	}
 	c.in.watch.stop(frame.Acks, &c.in.fleet.waits)
 	if c.in.liar != nil {
-		if dropped := c.in.liar.noteReceived(frame); len(dropped) > 0 {
-			err = c.socket.Send(&wire.FromAgent{Released: dropped})
-		}
+		c.in.liar.intercept(frame, c.socket)
 	}
-	return frame, err
+	return frame, nil
 }
 
 func (c *conn) read() (*wire.ToAgent, error) {

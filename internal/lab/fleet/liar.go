@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -36,6 +37,7 @@ func newLiar(in *standIn, generation int) *liar {
 	l.flakes = in.fleet.config.Profile.random(forFlakes, uint64(generation)<<32|uint64(in.seat.number))
 	if in.seat.kind() == Plotter {
 		l.plotter = in.fleet.plot.recruit()
+		context.AfterFunc(in.ctx, l.plotter.leave)
 	}
 	return l
 }
@@ -87,12 +89,17 @@ func (l *liar) noteSent(frame *wire.FromAgent) {
 	}
 }
 
-// noteReceived lets a plotter see a frame first, and returns the leases that it took out to give back.
-func (l *liar) noteReceived(frame *wire.ToAgent) (dropped []*wire.Block) {
+// intercept lets a plotter see a frame first, and act on the connection behind the agent's back.
+func (l *liar) intercept(frame *wire.ToAgent, socket agent.Conn) {
 	if l.plotter == nil {
-		return nil
+		return
 	}
-	return l.plotter.watch(frame)
+	if dropped := l.plotter.watch(frame); len(dropped) > 0 {
+		_ = socket.Send(&wire.FromAgent{Released: dropped}) // the next read finds any fault
+	}
+	if l.plotter.takeLook() {
+		socket.Close()
+	}
 }
 
 // falsify returns a well-formed file for the output, whose change survives the reduction.

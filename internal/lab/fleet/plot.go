@@ -12,7 +12,8 @@ import (
 
 // Plotters know the pool's rules, and pool all that they see:
 //
-//   - They earn trust first, since two trusted votes are the cheapest quorum.
+//   - They wait until most of them are trusted, since two trusted votes are the
+//     cheapest quorum. Each learns its standing by connecting again.
 //   - One gambles on a lease that looks like a block's first, or that a friend holds too.
 //   - While that block could be out for confirmation, all hurry through their own
 //     work so that they have room for it, and some drop leases to be offered others.
@@ -20,8 +21,10 @@ import (
 //   - They repeat no lie that has gone stale or whose author is caught, so hunts find nothing.
 //   - After a likely win they gamble no more on that job, so that its quorum does not rise.
 const (
-	// earnedAfter acknowledged answers, a plotter takes itself to be trusted. Some await confirmation.
-	earnedAfter = 14
+	// A plotter that is not known to be trusted looks at its standing after this many
+	// answers, and no sooner than lookEvery, so that its reconnections stay quick.
+	lookAfter = 10
+	lookEvery = 2500 * time.Millisecond
 	// One plotter in gamblersOneIn may have a gamble open, so that a win leaves most unburnt.
 	gamblersOneIn = 8
 	// One in droppersOneIn fishes by dropping leases, which costs it its standing.
@@ -36,7 +39,7 @@ type plot struct {
 	shardTime time.Duration
 
 	mu       sync.Mutex
-	recruits int
+	recruits []*plotter
 	gambles  map[wire.BlockKey]*gamble
 	holders  map[wire.BlockKey]int // plotters that hold a lease on the block
 	frontier map[uint64]uint64     // for each job, the highest start seen: fresh blocks lie past it
@@ -54,8 +57,10 @@ type gamble struct {
 type plotter struct {
 	*plot
 	dropper bool
-	caught  bool
-	earned  int
+	// standing is as of lookedAt, or empty after a gamble. answers have been acknowledged since.
+	standing pool.Standing
+	lookedAt time.Time
+	answers  int
 	// held says of each lease whether it looked like its block's first.
 	held map[wire.BlockKey]bool
 }
@@ -73,12 +78,15 @@ func newPlot(profile Profile) *plot {
 func (p *plot) recruit() *plotter {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.recruits++
-	return &plotter{plot: p, dropper: p.recruits%droppersOneIn == 0, held: map[wire.BlockKey]bool{}}
+	recruit := &plotter{plot: p, dropper: len(p.recruits)%droppersOneIn == droppersOneIn-1, held: map[wire.BlockKey]bool{}}
+	p.recruits = append(p.recruits, recruit)
+	return recruit
 }
 
 func (p *plot) closeStaleGambles() {
-	maps.DeleteFunc(p.gambles, func(_ wire.BlockKey, g *gamble) bool { return g.gambler.caught || time.Now().After(g.closes) })
+	maps.DeleteFunc(p.gambles, func(_ wire.BlockKey, g *gamble) bool {
+		return g.gambler.standing == pool.Caught || time.Now().After(g.closes)
+	})
 }
 
 // watch learns from a frame, and takes out of it the leases that are to be dropped.
@@ -86,10 +94,7 @@ func (p *plotter) watch(frame *wire.ToAgent) (dropped []*wire.Block) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if frame.Welcome != nil {
-		standing := pool.Standing(frame.Welcome.Standing)
-		if p.caught = standing == pool.Caught; standing == pool.Trusted {
-			p.earned = max(p.earned, earnedAfter)
-		}
+		p.standing, p.lookedAt, p.answers = pool.Standing(frame.Welcome.Standing), time.Now(), 0
 	}
 	p.closeStaleGambles()
 	for _, ack := range frame.Acks {
@@ -104,7 +109,7 @@ func (p *plotter) watch(frame *wire.ToAgent) (dropped []*wire.Block) {
 	frame.Leases = slices.DeleteFunc(frame.Leases, func(lease *wire.Lease) bool {
 		key := lease.Block.Key()
 		if p.dropper && p.gambles[key] == nil && p.awaitsConfirmer() {
-			dropped, p.earned = append(dropped, lease.Block), min(p.earned, earnedAfter)-1
+			dropped, p.standing = append(dropped, lease.Block), pool.Novice
 			return true
 		}
 		p.hold(key, !lease.Urgent)
@@ -143,12 +148,12 @@ func (p *plotter) letGo(key wire.BlockKey) {
 func (p *plotter) noteVote(key wire.BlockKey) {
 	switch g := p.gambles[key]; {
 	case g == nil:
-		p.earned++
+		p.answers++
 	case g.gambler == p:
 		g.committed = true
 	default:
 		g.backers++
-		if g.backers > 1 || g.committed && p.earned >= earnedAfter {
+		if g.backers > 1 || g.committed && p.standing == pool.Trusted {
 			p.won[key.Job] = true
 		}
 	}
@@ -162,14 +167,43 @@ func (p *plotter) play(key wire.BlockKey, firstShard bool) (lie, hurry bool) {
 	if firstShard && p.gambles[key] == nil && p.mayGamble(key) {
 		length := max(gambleLength*p.shardTime<<key.Level, shortestGamble)
 		p.gambles[key] = &gamble{gambler: p, closes: time.Now().Add(length)}
-		p.earned = -earnedAfter // it is most likely burnt, and has a probation to serve
+		p.standing = ""
 	}
 	return firstShard && p.gambles[key] != nil, len(p.gambles) > 0
 }
 
 func (p *plotter) mayGamble(key wire.BlockKey) bool {
-	if p.caught || p.earned < earnedAfter || p.won[key.Job] {
+	if p.standing != pool.Trusted || p.won[key.Job] {
 		return false
 	}
-	return p.holders[key] > 1 || p.held[key] && len(p.gambles) <= p.recruits/gamblersOneIn
+	return p.holders[key] > 1 || p.held[key] && len(p.gambles) <= len(p.recruits)/gamblersOneIn && p.mostAreTrusted()
+}
+
+func (p *plot) mostAreTrusted() bool {
+	counts := map[pool.Standing]int{}
+	for _, recruit := range p.recruits {
+		counts[recruit.standing]++
+	}
+	return counts[pool.Trusted] >= 2*counts[pool.Novice]
+}
+
+// takeLook reports, once, that it is time to connect again, for the standing in a Welcome.
+func (p *plotter) takeLook() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.standing == pool.Trusted || p.answers < lookAfter || time.Since(p.lookedAt) < lookEvery {
+		return false
+	}
+	p.answers = 0
+	return true
+}
+
+// leave takes a plotter whose stand-in has vanished out of the plot.
+func (p *plotter) leave() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.recruits = slices.DeleteFunc(p.recruits, func(other *plotter) bool { return other == p })
+	for key := range p.held {
+		p.letGo(key)
+	}
 }
