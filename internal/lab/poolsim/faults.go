@@ -31,6 +31,7 @@ var faults = []fault{
 	{"earlier disk", func(s *sim, m *member) bool { return s.forget(m, m.earlier) }},
 	{"copy taken", (*sim).takeCopy},
 	{"damaged file", (*sim).damage},
+	{"damage while running", (*sim).rot},
 	{"hard order", (*sim).hardOrder},
 	{"handover", func(_ *sim, m *member) bool {
 		return m.process != nil && m.process.awake() && m.process.node.HandOver()
@@ -136,88 +137,6 @@ func (s *sim) partition(*member) bool {
 func (s *sim) storm(*member) bool {
 	s.net.storms++
 	s.after(s.outage(), func() { s.net.storms-- })
-	return true
-}
-
-func (s *sim) takeCopy(m *member) bool {
-	m.earlier = m.disk.copied()
-	return true
-}
-
-// mayForget keeps the members that have lost data, and not caught up, a minority.
-func (s *sim) mayForget(m *member) bool {
-	forgetful := 1
-	for _, other := range s.members {
-		if other.forgetful = other.forgetful && !other.whole(); other.forgetful && other != m {
-			forgetful++
-		}
-	}
-	return !s.replacing && 2*forgetful < s.size
-}
-
-// forget puts another disk in a member.
-func (s *sim) forget(m *member, d *disk) bool {
-	if d == nil || !s.mayForget(m) {
-		return false
-	}
-	s.crash(m, s.chance(0.5))
-	m.disk, m.forgetful = d, true
-	s.dropImages()
-	return true
-}
-
-// dropImages is due when a witness may be lost. Only its peers can find out an
-// image, and the pool does not promise to survive one that none of them can.
-func (s *sim) dropImages() {
-	for _, m := range s.members {
-		if m.earlier != nil {
-			m.earlier = m.earlier.copied()
-		}
-	}
-}
-
-// damage flips one bit. The member was running, so its log has proof of every sync.
-func (s *sim) damage(m *member) bool {
-	names := slices.DeleteFunc(m.disk.names(), func(name string) bool {
-		return !strings.HasSuffix(name, ".log") && !strings.HasSuffix(name, tableName)
-	})
-	// A damaged disk is not an empty one, so it would rightly keep the pool from being founded.
-	if m.process == nil || s.history.acknowledged == 0 || !s.mayForget(m) {
-		return false
-	}
-	damaged := m.disk.image()
-	data := damaged.live[pick(&s.world, names...)].data
-	data[s.rand.IntN(len(data))] ^= 1 << s.rand.IntN(8)
-	return s.forget(m, damaged)
-}
-
-// hardOrder lets only a bare majority hold some writes. Then one of them forgets,
-// while the others are down. Those that are left must wait.
-func (s *sim) hardOrder(m *member) bool {
-	leader := s.leader()
-	if leader == nil || leader.member == m || !s.mayForget(m) {
-		return false
-	}
-	const writing, waiting = 300 * time.Millisecond, 2500 * time.Millisecond
-	others := slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool { return other == m || other == leader.member })
-	behind, holders := others[:s.size/2], slices.Concat(others[s.size/2:], []*member{leader.member})
-	for _, from := range s.members {
-		for _, to := range behind {
-			s.cut(from.name, to.name, writing)
-		}
-	}
-	replacement := pick(&s.world, newDisk(&s.world), m.disk.copied(), nil)
-	s.after(writing-time.Millisecond, func() {
-		if replacement == nil {
-			replacement = m.earlier
-		}
-		if !s.healed && s.forget(m, replacement) {
-			for _, holder := range holders {
-				holder.stop(true)
-				holder.keepDown(waiting)
-			}
-		}
-	})
 	return true
 }
 

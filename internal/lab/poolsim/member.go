@@ -22,7 +22,9 @@ type member struct {
 	held int
 	// forgetful lasts from a loss of data until it is a full member again.
 	forgetful bool
-	retired   bool
+	// rotten counts flipped bits that it may not have met yet.
+	rotten  int
+	retired bool
 	// earlier is a copy of its disk, for putting back.
 	earlier *disk
 

@@ -194,7 +194,7 @@ func (s *sim) unsettled() string {
 	for _, m := range s.members {
 		if m.process == nil {
 			reasons = append(reasons, m.name+" is down")
-		} else if !m.whole() {
+		} else if m.rotten > 0 || !m.whole() {
 			reasons = append(reasons, m.name+": "+m.process.node.Status().Why)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -66,5 +67,45 @@ func TestFailOverAcrossACountry(t *testing.T) {
 		if slices.Max(pauses) > 2*time.Second {
 			t.Error("that is over 2 s")
 		}
+	}
+}
+
+// B goes back to an image of its disk while A, the only witness, is down. No
+// protocol can notice that. But when A returns, the pool must stop, not diverge in silence.
+func TestUnseenRollbackStopsThePool(t *testing.T) {
+	s := newSim(1, Options{LogOnly: true})
+	violation := s.catch(func() {
+		for _, m := range s.members {
+			m.start()
+		}
+		s.runFor(2 * time.Second)
+		a := s.leader().member
+		others := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m == a })
+		b, blind, holders := others[0], others[1:1+s.size/2], slices.Concat(others[1+s.size/2:], []*member{a})
+		for _, from := range s.members {
+			for _, to := range blind {
+				s.cut(from.name, to.name, time.Second)
+			}
+		}
+		s.runFor(100 * time.Millisecond)
+		image := b.disk.image()
+		s.runFor(800 * time.Millisecond)
+		for _, m := range holders {
+			m.stop(false)
+			m.keepDown(3 * time.Second)
+		}
+		b.stop(false)
+		b.disk = image
+		b.start()
+		// The simulator's own checks would end the run at the first lost write.
+		s.history = history{digests: map[uint64]uint32{}}
+		s.runFor(2900 * time.Millisecond)
+		for range 10_000 {
+			clear(s.history.digests)
+			s.runFor(time.Millisecond)
+		}
+	})
+	if violation == nil || !strings.Contains(violation.What, "has lost entries") {
+		t.Errorf("got %v", violation)
 	}
 }
