@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -16,10 +15,11 @@ import (
 
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore FILE",
+		Use:   "restore FILE|FOLDER",
 		Short: "Rebuild a lost pool from a backup, on one stopped coordinator",
-		Long: "Rebuild a lost pool from a backup. Stop all coordinators, empty their data folders,\n" +
-			"and run this on one of them. All that happened after the backup is lost.\n" +
+		Long: "Rebuild a lost pool from a backup, or from the newest surviving data folder.\n" +
+			"Stop all coordinators, move their data folders aside, and run this on one of them.\n" +
+			"Whatever the backup or folder lacks is lost.\n" +
 			"A pool that still has a majority of its disks needs no restore: it mends itself.",
 		Example: "  tidepool restore pool.backup --config " + defaultNodeConfig,
 		Args:    cobra.ExactArgs(1),
@@ -30,12 +30,7 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		backup, err := os.Open(args[0])
-		if err != nil {
-			return err
-		}
-		defer backup.Close()
-		if err := node.Restore(config, backup); err != nil {
+		if err := node.Restore(config, args[0]); err != nil {
 			return err
 		}
 		members := slices.Sorted(maps.Keys(config.Coordinators))

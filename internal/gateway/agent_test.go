@@ -106,12 +106,10 @@ func TestLargeValuesPassOnlyWhenAskedFor(t *testing.T) {
 		wantProto(t, l.event().Answers[0], j.answer(0))
 	}
 
-	// More than the gateway's whole budget, so a reservation that leaks would show.
-	for range 400 {
-		askFor(a, large)
-		a.answer(answerWith(large.lease(1), large.value[:wire.MaxFrameBytes]))
-		l.event()
-	}
+	askFor(a, large)
+	go a.answer(answerWith(large.lease(0), bytes.Repeat(large.value, 4)))
+	wantProto(t, l.event(), &wire.Event{Session: a.session, Detach: true})
+	eventually(t, "all memory for values was given back", r.gateway.ValueMemoryIsFree)
 
 	unasked := r.join(l)
 	l.grant(unasked, large, 0)
@@ -168,8 +166,8 @@ func TestSilenceEndsASessionAndHeartbeatsKeepOne(t *testing.T) {
 func TestAFloodGetsATrickle(t *testing.T) {
 	t.Parallel()
 	r, _, l := withLeader(t)
-	flooder, honest, j := r.join(l), r.join(l), newJob(1, 1)
 	began := time.Now()
+	flooder, honest, j := r.join(l), r.join(l), newJob(1, 1)
 	go func() {
 		frame := must((&wire.FromAgent{Answers: []*wire.Answer{j.answer(0)}}).MarshalVT())
 		for flooder.write(frame) == nil { //nolint:revive // the write is the work
@@ -177,7 +175,7 @@ func TestAFloodGetsATrickle(t *testing.T) {
 	}()
 
 	flooded := 0
-	for shard := range uint64(5000) {
+	for shard := range uint64(1000) {
 		l.grant(honest, j, shard)
 		honest.answer(j.answer(shard))
 		for l.event().Session == flooder.session {
@@ -186,6 +184,10 @@ func TestAFloodGetsATrickle(t *testing.T) {
 	}
 	if limit := 101 + 50*time.Since(began).Seconds(); float64(flooded) > limit {
 		t.Errorf("%d answers of the flood got through, and at most %.0f should", flooded, limit)
+	}
+	// Each of the flood's frames past its first 100 is one pause, so any more were the honest agent's.
+	if pauses := r.metric("throttled_total"); pauses > 2+50*time.Since(began).Seconds() {
+		t.Errorf("the honest agent was slowed: there were %.0f pauses", pauses)
 	}
 }
 

@@ -78,7 +78,11 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		},
 		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
-			g.refuseRequest(w, connected.Load(), "the pool lost its leader")
+			reason := "the pool lost its leader"
+			if connected.Load() && r.Method != http.MethodGet {
+				reason += " while the request was under way, so it may or may not take effect"
+			}
+			g.refuseRequest(w, connected.Load(), reason)
 		},
 	}
 	r = r.WithContext(ctx)
@@ -137,7 +141,6 @@ func (g *Gateway) refuseRequest(w http.ResponseWriter, maybeForwarded bool, reas
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Retry-After", "1")
 	if maybeForwarded {
-		reason += " while the request was under way, so it may or may not take effect"
 		w.WriteHeader(http.StatusBadGateway)
 	} else {
 		w.Header().Set(ForwardedHeader, "no")

@@ -356,13 +356,13 @@ func (r *rig) get(path string, headers ...string) reply {
 	return reply{response.StatusCode, response.Header, string(must(io.ReadAll(response.Body)))}
 }
 
-// metric reads one of the gateway's gauges.
+// metric reads one of the gateway's gauges or counters.
 func (r *rig) metric(name string) float64 {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(r.gateway.Collector())
 	for _, family := range must(registry.Gather()) {
 		if family.GetName() == "tidepool_gateway_"+name {
-			return family.Metric[0].GetGauge().GetValue()
+			return family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()
 		}
 	}
 	panic("no metric " + name)

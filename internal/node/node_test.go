@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -201,38 +202,52 @@ func TestHostsAreAddedAndRemovedWhileThePoolRuns(t *testing.T) {
 	p.eventually("the revoked gateway lost its link", func() bool { return !p.isReady("g1") })
 }
 
-func TestALostPoolIsRestoredFromItsBackup(t *testing.T) {
+func TestALostPoolIsRestored(t *testing.T) {
 	p, ctx := newPool(t, 3, "c1", "c2", "c3", "g1"), t.Context()
 	coordinators := []string{"c1", "c2", "c3"}
 	p.start("c1", "c2", "c3", "g1")
 	p.awaitReady("c1", "c2", "c3", "g1")
 	operator := p.operator(0)
-	must(operator.AddAccount(ctx, client.NewAccount{Name: "kept"}))
-	before := must(operator.Pool(ctx))
+	must(operator.AddAccount(ctx, client.NewAccount{Name: "before"}))
 	var backup bytes.Buffer
 	if err := operator.Backup(ctx, &backup); err != nil {
 		t.Fatal(err)
 	}
-	must(operator.AddAccount(ctx, client.NewAccount{Name: "lost"}))
+	must(operator.AddAccount(ctx, client.NewAccount{Name: "later"}))
+	before := must(operator.Pool(ctx))
+	leader := before.Coordinators[slices.IndexFunc(before.Coordinators, func(c client.Coordinator) bool { return c.Role == "leader" })]
 
 	p.stop(coordinators...)
-	if node.Restore(p.config("c2"), bytes.NewReader(backup.Bytes())) == nil {
-		t.Fatal("a restore overwrote a data folder")
-	}
-	for _, name := range coordinators {
-		os.RemoveAll(p.config(name).Data)
-	}
-	if node.Restore(p.config("c2"), bytes.NewReader(backup.Bytes()[:backup.Len()-1])) == nil {
-		t.Fatal("a backup that is cut short was restored")
-	}
-	if err := node.Restore(p.config("c2"), &backup); err != nil {
+	whole, cut, survivor := filepath.Join(p.dir, "whole"), filepath.Join(p.dir, "cut"), filepath.Join(p.dir, "survivor")
+	if err := errors.Join(os.WriteFile(whole, backup.Bytes(), 0o600), os.WriteFile(cut, backup.Bytes()[:backup.Len()-1], 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	p.start(coordinators...)
-	p.awaitReady("c1", "c2", "c3", "g1")
+	if node.Restore(p.config("c2"), whole) == nil {
+		t.Fatal("a restore overwrote a data folder")
+	}
+	if err := os.Rename(p.config(leader.Name).Data, survivor); err != nil {
+		t.Fatal(err)
+	}
 
-	accounts, after := must(operator.Accounts(ctx)).Accounts, must(operator.Pool(ctx))
-	if len(accounts) != 2 || accounts[0].Name != "kept" || after.Epoch <= before.Epoch || after.Key != before.Key {
-		t.Errorf("after the restore the accounts are %v, and the pool went from %v to %v", accounts, before, after)
+	for from, want := range map[string][]string{whole: {"before", "operator"}, survivor: {"before", "later", "operator"}} {
+		for _, name := range coordinators {
+			os.RemoveAll(p.config(name).Data)
+		}
+		if node.Restore(p.config("c2"), cut) == nil {
+			t.Fatal("a backup that is cut short was restored")
+		}
+		if err := node.Restore(p.config("c2"), from); err != nil {
+			t.Fatal(err)
+		}
+		p.start(coordinators...)
+		p.awaitReady("c1", "c2", "c3", "g1")
+		var names []string
+		for _, account := range must(operator.Accounts(ctx)).Accounts {
+			names = append(names, account.Name)
+		}
+		if after := must(operator.Pool(ctx)); !slices.Equal(names, want) || after.Epoch <= before.Epoch || after.Key != before.Key {
+			t.Errorf("from %s: the accounts are %v, and the pool went from %v to %v", from, names, before, after)
+		}
+		p.stop(coordinators...)
 	}
 }
