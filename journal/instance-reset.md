@@ -1,0 +1,42 @@
+# A fresh state for each shard
+
+Every shard must start from the same state. The starting design's trials took 0.11 ms for a new wasmtime instance, and
+eight threads made only 7,400 a second. A stand-in fleet needs 25,000.
+
+## Rivals
+
+`internal/lab/sandboxbench/src/reset_rivals.c` runs each on wasmtime's C API, with no WASI. "Small" has one page.
+"Growing" has 37 and grows four times, as an empty Go kernel does. Thousands of shards a second, as the range of six
+runs on a 32-core virtual machine that other work kept over 80% busy, so the 32-thread columns are floors:
+
+| Way | small, 1 thread | small, 32 | growing, 1 | growing, 32 |
+|---|---|---|---|---|
+| a new instance and a new mapping | 20 to 42 | 36 to 67 | 2.6 to 3.9 | 3.3 to 4.2 |
+| wasmtime's pooling allocator | 50 to 83 | 60 to 82 | 1.8 to 3.7 | 3.9 to 10.4 |
+| the same, keeping 8 MiB resident | 137 to 320 | 173 to 314 | 3.3 to 5.1 | 3.5 to 13.9 |
+| **a new instance on memory that we wipe and lend** | 261 to 345 | 821 to 1,145 | 1.8 to 5.4 | 5.8 to 10.0 |
+| one instance, with its memory wiped | 435 to 648 | 4,325 to 8,200 | impossible | impossible |
+
+The cost was never the instance. It was mapping and unmapping its memory, under one lock for the whole process.
+For a kernel that grows, every rival still takes that lock; the next section removes it.
+
+Reusing an instance is the fastest, and I had expected to build it. But a memory cannot shrink, so a shard after one that
+grew would not trap where it should, and the answer would depend on what ran before. Every global, table and dropped segment
+would also need undoing, and one that we missed would be a wrong hash. A new instance on lent memory is fresh by
+construction, and its few microseconds are less than the shard's host calls. wazero borrows the same memory, and a
+failure to map it is an error that we can report, where wasmtime's pool reserves all its addresses at once.
+
+## What was left
+
+Measured through `Program.Run`, alternately:
+
+| Problem | Cure | Before | After |
+|---|---|---|---|
+| On 32 threads an empty Go kernel spent 75% of its time queueing in `mprotect` | Linux's guard regions, which take no lock on the whole address space | 2,600 to 3,500 shards/s | 10,200 to 11,800 |
+| The channel that bounded live instances | An atomic count, and the channel only for waiters | 350,000 shards/s | 680,000 |
+| Go's linker makes 28,000 data segments, placed one by one | Admission joins them | 1.5 ms a shard | 1.1 to 1.4 ms |
+
+My first joining did nothing, because it assumed that the segments were in order. Without guard regions (before Linux
+6.13, and on other systems) a kernel that grows its memory stays near 3,500 shards a second for one process, which
+matters only for shards under 10 ms on 32 cores. Emulators accept advice that they ignore, so the probe for guard
+regions checks that a page really comes back zero.
