@@ -1,0 +1,97 @@
+// spec.md: "The contract", "Seeds" and "Kept subtrees".
+import { Reader, demand, sha256, u64 } from "./bytes.js";
+
+/**
+ * @typedef {{name: string, hash: string, size: number}} Input
+ * @typedef {{name: string, type: string, length: number, reduce: string, keep: number}} Output
+ * @typedef {{kernel: string, seed: string, shards: number, memoryBytes: number,
+ *   args: string[], inputs: Input[], outputs: Output[]}} Contract
+ * @typedef {{start: number, size: number}} Span Adjacent shards.
+ */
+
+export const PAGE_BYTES = 65536;
+/** The most values in a job's width, and in one concat. */
+export const MAX_VALUES = 2 ** 23;
+/** With up to 30 smaller blocks at the job's end, this keeps at most 4,096. */
+const MAX_EQUAL_SUBTREES = 4066;
+const MAGIC = Buffer.from("tidepool/1/contract/");
+
+/** @param {Buffer} bytes @returns {Contract} */
+export function decodeContract(bytes) {
+  const r = new Reader(bytes);
+  demand(r.take(MAGIC.length).equals(MAGIC), "it is not a contract of version 1");
+  const contract = {
+    kernel: r.hash(),
+    seed: r.text(),
+    shards: r.u64(),
+    memoryBytes: r.u64(),
+    args: list(r, () => r.text()),
+    inputs: list(r, () => ({ name: r.text(), hash: r.hash(), size: r.u64() })),
+    outputs: list(r, () => ({ name: r.text(), type: r.text(), length: r.u64(), reduce: r.text(), keep: r.u64() })),
+  };
+  r.end();
+  validate(contract);
+  return contract;
+}
+
+/** @template T @param {Reader} r @param {() => T} readItem @returns {T[]} */
+function list(r, readItem) {
+  const items = [];
+  for (let left = r.u64(); left > 0; left--) items.push(readItem());
+  return items;
+}
+
+/** @param {Contract} contract */
+function validate({ seed, shards, memoryBytes, args, inputs, outputs }) {
+  demand(Buffer.byteLength(seed) <= 1024, "the seed is too long");
+  demand(shards >= 1 && shards <= 2 ** 30, "the number of shards is out of range");
+  demand(memoryBytes > 0 && memoryBytes < 2 ** 32, "the memory limit is out of range");
+  demand(memoryBytes % PAGE_BYTES === 0, "the memory limit is not in whole pages");
+  demand(!args.some((arg) => arg.includes("\0")), "an argument holds a zero byte");
+  demand(total(args, (arg) => Buffer.byteLength(arg) + 1) <= 65536, "the arguments are too long");
+  demand(inputs.length <= 1024, "it has too many inputs");
+  demand(total(inputs, (input) => input.size) <= 2 ** 32, "the inputs are too large");
+  demand(outputs.length >= 1 && outputs.length <= 64, "the number of outputs is out of range");
+  demand(width(outputs) <= MAX_VALUES, "the outputs are too wide");
+  validateNames(inputs);
+  validateNames(outputs);
+  for (const { name, type, length, reduce, keep } of outputs) {
+    demand(["i64", "f64"].includes(type), `${name} has an unknown type`);
+    demand(length >= 1, `${name} has no length`);
+    demand(["sum", "min", "max", "top", "concat"].includes(reduce), `${name} has an unknown reducer`);
+    demand(reduce === "top" ? keep >= 1 : keep === 0, `${name} has a wrong keep`);
+  }
+}
+
+/** @param {{name: string}[]} items */
+function validateNames(items) {
+  items.forEach(({ name }, i) => {
+    demand(/^\w[\w.-]{0,199}$/.test(name), "a name has a wrong character or length");
+    demand(i === 0 || items[i - 1].name < name, `${name} is repeated or out of order`);
+  });
+}
+
+/** @template T @param {T[]} items @param {(item: T) => number} measure */
+const total = (items, measure) => items.reduce((sum, item) => sum + measure(item), 0);
+
+/** @param {Output[]} outputs */
+export const width = (outputs) => total(outputs, ({ length, keep }) => length * Math.max(keep, 1));
+
+/** @param {string} seed */
+export const jobSeed = (seed) => sha256("tidepool/1/seed/", seed);
+
+/** @param {string} seed @param {number} shard */
+export const shardSeed = (seed, shard) => sha256(jobSeed(seed), u64(shard));
+
+/** @param {number} shards @param {number} width @returns {Span[]} */
+export function keptSubtrees(shards, width) {
+  const limit = Math.min(MAX_EQUAL_SUBTREES, Math.floor(MAX_VALUES / width));
+  let size = 1;
+  while (Math.floor(shards / size) > limit) size *= 2;
+  const kept = [];
+  for (let start = 0; start < shards; start += size) {
+    while (start + size > shards) size /= 2;
+    kept.push({ start, size });
+  }
+  return kept;
+}

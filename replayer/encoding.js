@@ -1,0 +1,97 @@
+// spec.md: "Encoding a value", "Hashes" and "outputs.json".
+import { Reader, demand, hexHash } from "./bytes.js";
+import { MAX_VALUES } from "./contract.js";
+import { below, hasOneRow, rows } from "./tree.js";
+
+/**
+ * @typedef {import("./contract.js").Output} Output
+ * @typedef {import("./tree.js").Cell} Cell
+ * @typedef {import("./tree.js").Value} Value
+ */
+
+const MAX_INTEGER_BYTES = 14;
+
+/** @param {Output[]} outputs @param {Value} value */
+export function encodeValue(outputs, value) {
+  const bytes = Buffer.alloc(value.reduce((size, cells) => size + (cells.length + 1) * MAX_INTEGER_BYTES, 0));
+  let at = 0;
+  outputs.forEach((output, i) => {
+    if (!hasOneRow(output)) at = writeInteger(bytes, at, BigInt(value[i].length / output.length));
+    for (const cell of value[i]) {
+      at = typeof cell === "bigint" ? writeInteger(bytes, at, cell) : bytes.writeDoubleLE(cell, at);
+    }
+  });
+  return bytes.subarray(0, at);
+}
+
+/** Returns where the integer ends. @param {Buffer} bytes @param {number} at @param {bigint} n */
+function writeInteger(bytes, at, n) {
+  let z = n >= 0n ? 2n * n : -2n * n - 1n;
+  for (; z >= 128n; z >>= 7n) bytes[at++] = Number(z & 127n) + 128;
+  bytes[at] = Number(z);
+  return at + 1;
+}
+
+/** @param {Output[]} outputs @param {number} shards @param {Buffer} bytes @returns {Value} */
+export function decodeValue(outputs, shards, bytes) {
+  const r = new Reader(bytes);
+  const value = outputs.map((output) => readOutput(r, output, shards));
+  r.end();
+  return value;
+}
+
+/** @param {Reader} r @param {Output} output @param {number} shards */
+function readOutput(r, output, shards) {
+  const { name, type, length, reduce, keep } = output;
+  const rowCount = hasOneRow(output) ? 1 : Number(readInteger(r));
+  const mostRows = reduce === "top" ? keep : MAX_VALUES / length;
+  demand(rowCount >= 0 && rowCount <= mostRows, `${name} has an impossible number of rows`);
+
+  const addends = BigInt(reduce === "sum" ? shards : 1);
+  const [least, most] = [addends * -(2n ** 63n), addends * (2n ** 63n - 1n)];
+  const cells = Array.from({ length: rowCount * length }, () => {
+    const cell = type === "i64" ? readInteger(r) : r.bytes.readDoubleLE(r.skip(8));
+    const possible = type === "i64" ? cell >= least && cell <= most : Number.isFinite(cell);
+    demand(possible, `${name} holds an impossible number`);
+    return cell;
+  });
+  for (let at = length; reduce === "top" && at < cells.length; at += length) {
+    demand(!below(cells[at - length], cells[at]), `${name} is not sorted`);
+  }
+  return cells;
+}
+
+/** @param {Reader} r */
+function readInteger(r) {
+  let z = 0n;
+  for (let i = 0; ; i++) {
+    demand(i < MAX_INTEGER_BYTES, "an integer is too long");
+    const byte = r.bytes[r.skip(1)];
+    demand(byte !== 0 || i === 0, "an integer is padded");
+    z |= BigInt(byte & 127) << BigInt(7 * i);
+    if (byte < 128) return z % 2n === 0n ? z / 2n : -(z + 1n) / 2n;
+  }
+}
+
+/** @param {string} contractHash @param {Output[]} outputs @param {Value} root */
+export function resultHash(contractHash, outputs, root) {
+  return hexHash("tidepool/1/result/", Buffer.from(contractHash, "hex"), encodeValue(outputs, root));
+}
+
+/** @param {Output[]} outputs @param {Value} root */
+export function outputsJSON(outputs, root) {
+  const members = outputs.map((output, i) => {
+    const rowTexts = rows(output, root[i]).map((row) => `[${row.map(cellJSON).join()}]`);
+    return `"${output.name}":[${rowTexts.join()}]`;
+  });
+  return `{${members.join()}}\n`;
+}
+
+/** @param {Cell} cell */
+function cellJSON(cell) {
+  if (typeof cell === "bigint") return `"${cell}"`;
+  if (Object.is(cell, -0)) return "-0.0";
+  const size = Math.abs(cell);
+  if (size === 0 || (size >= 1e-6 && size < 1e15)) return String(cell);
+  return cell.toExponential().replace(/e([+-])(\d)$/, (_, sign, digit) => `e${sign}0${digit}`);
+}

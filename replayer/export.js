@@ -1,0 +1,100 @@
+// spec.md: the parts of "The export", checked in the order of its table.
+import { closeSync, openSync } from "node:fs";
+import { Invalid, Reader, Refusal, checking, demand, hexHash, sha256 } from "./bytes.js";
+import { decodeContract, keptSubtrees, width } from "./contract.js";
+import { decodeValue, outputsJSON, resultHash } from "./encoding.js";
+import { checkSignature, parseSeal } from "./seal.js";
+import { Overflow, fold } from "./tree.js";
+import { ARCHIVE, Archive } from "./zip.js";
+
+/**
+ * @typedef {import("./contract.js").Contract} Contract
+ * @typedef {import("./seal.js").Seal} Seal
+ * @typedef {import("./contract.js").Span & {encoding: Buffer}} Subtree
+ * @typedef {{seal: Seal, contract: Contract, kernel: Buffer, inputs: Buffer[], subtrees: Subtree[]}} Export
+ */
+
+const README_HASH = "c098e2ba051ba606e2da664dbaecf9328f1a3a8c0fe3cfa33a12a7832e23dcd6";
+const MAX_TEXT_BYTES = 4096;
+const MAX_CONTRACT_BYTES = 2 ** 20;
+const MAX_KERNEL_BYTES = 2 ** 26;
+/** The most that one of Node's buffers holds. */
+const MAX_BUFFER_BYTES = 2 ** 32;
+
+/** Reads an export, and makes every check that needs no shard to be run. @param {string} path @returns {Export} */
+export function openExport(path) {
+  const fd = openSync(path, "r");
+  try {
+    return readParts(new Archive(fd));
+  } finally {
+    closeSync(fd);
+  }
+}
+
+/** @param {Archive} archive @returns {Export} */
+function readParts(archive) {
+  const unread = new Set(archive.entries.keys());
+  /** @type {<T>(name: string, maxBytes: number, check: (bytes: Buffer) => T) => T} */
+  const part = (name, maxBytes, check) => {
+    unread.delete(name);
+    return checking(name, () => check(archive.unpack(name, maxBytes)));
+  };
+
+  part("README.txt", MAX_TEXT_BYTES, hashing(README_HASH));
+  const [seal, statement] = part(
+    "seal.txt",
+    MAX_TEXT_BYTES,
+    (bytes) => /** @type {const} */ ([parseSeal(bytes), bytes]),
+  );
+  if (seal.poolKey !== "none") part("seal.sig", 64, (bytes) => checkSignature(seal.poolKey, statement, bytes));
+  const contract = part("contract.bin", MAX_CONTRACT_BYTES, (bytes) => decodeContract(hashing(seal.contract)(bytes)));
+  const kernel = part("kernel.wasm", MAX_KERNEL_BYTES, hashing(contract.kernel));
+  part("kernel-submitted.wasm", MAX_KERNEL_BYTES, hashing(seal.submittedKernel));
+  const inputs = contract.inputs.map(({ name, hash, size }) =>
+    part(`inputs/${name}`, size, (bytes) => {
+      demand(bytes.length === size, "its size is not the contract's");
+      return hashing(hash)(bytes);
+    }),
+  );
+  const { subtrees, root } = part("subtrees.bin", MAX_BUFFER_BYTES, (bytes) => readSubtrees(seal, contract, bytes));
+  const json = Buffer.from(outputsJSON(contract.outputs, root));
+  part("outputs.json", json.length, (bytes) => demand(bytes.equals(json), "it is not the text of the result"));
+
+  for (const name of unread) throw new Refusal(name, "it does not belong in this export");
+  checking(ARCHIVE, () => archive.checkComment());
+  return { seal, contract, kernel, inputs, subtrees };
+}
+
+/** A check that passes on only bytes with this hash. @param {string} hash @returns {(bytes: Buffer) => Buffer} */
+function hashing(hash) {
+  return (bytes) => {
+    demand(hexHash(bytes) === hash, `its hash is not ${hash}`);
+    return bytes;
+  };
+}
+
+/** @param {Seal} seal @param {Contract} contract @param {Buffer} bytes */
+function readSubtrees(seal, contract, bytes) {
+  const r = new Reader(bytes);
+  const kept = keptSubtrees(contract.shards, width(contract.outputs));
+  const subtrees = kept.map((span) => ({ ...span, encoding: r.take(r.u64()) }));
+  r.end();
+  const hash = hexHash("tidepool/1/subtrees/", ...subtrees.map(({ encoding }) => sha256(encoding)));
+  demand(hash === seal.subtrees, "its subtrees are not those in the seal");
+  const root = foldSubtrees(contract, subtrees);
+  demand(resultHash(seal.contract, contract.outputs, root) === seal.result, "it does not fold to the seal's result");
+  return { subtrees, root };
+}
+
+/** @param {Contract} contract @param {Subtree[]} subtrees */
+function foldSubtrees({ outputs, shards }, subtrees) {
+  const byStart = new Map(subtrees.map((subtree) => [subtree.start, subtree]));
+  try {
+    return fold(outputs, { start: 0, size: shards }, ({ start, size }) => {
+      const subtree = byStart.get(start);
+      return subtree?.size === size ? decodeValue(outputs, size, subtree.encoding) : undefined;
+    });
+  } catch (error) {
+    throw error instanceof Overflow ? new Invalid(error.message) : error;
+  }
+}

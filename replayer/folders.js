@@ -1,0 +1,100 @@
+// spec-sandbox.md: "Folders".
+import { RIGHT_READ, RIGHT_WRITE, storeFilestat } from "./files.js";
+import { EXIST, ISDIR, NAMETOOLONG, NOENT, NOTDIR, ROFS, need } from "./memory.js";
+import { FILE, FOLDER } from "./nodes.js";
+
+/**
+ * @typedef {import("./nodes.js").FileSystem} FileSystem
+ * @typedef {import("./nodes.js").Node} Node
+ * @typedef {{folder: Node, name: string, node: Node | undefined}} Resolved `node` is undefined if the name is absent.
+ */
+
+const [CREAT, DIRECTORY, EXCL, TRUNC] = [1, 2, 4, 8];
+const MAX_PATH_BYTES = 255;
+
+/** @param {import("./memory.js").Memory} memory @param {FileSystem} fs @returns {import("./process.js").Calls} */
+export function folderCalls(memory, fs) {
+  /** @param {number} fd */
+  const folderAt = (fd) => {
+    const { node } = fs.get(fd);
+    need(node.type === FOLDER, NOTDIR);
+    return node;
+  };
+  /** @type {(fd: number, path: number, size: number) => Resolved} */
+  const lookUp = (fd, path, size) => resolve(folderAt(fd), memory.range(path, size));
+  /** @param {Resolved} resolved */
+  const removable = ({ folder, name, node }) => {
+    need(node, NOENT);
+    need(node !== folder, ISDIR);
+    need(folder === fs.out, ROFS);
+    return { name, node };
+  };
+  return {
+    path_filestat_get(fd, _flags, path, size, p) {
+      const { node } = lookUp(fd, path, size);
+      need(node, NOENT);
+      storeFilestat(memory, p, node);
+    },
+    path_unlink_file: (fd, path, size) => fs.unlink(fs.out, removable(lookUp(fd, path, size)).name),
+    path_rename(fd, path, size, fd2, path2, size2) {
+      const from = removable(lookUp(fd, path, size));
+      need(fs.find(fd2)?.node === fs.out, ROFS);
+      const to = lookUp(fd2, path2, size2);
+      need(to.node !== fs.out, ISDIR);
+      if (to.node === from.node) return;
+      fs.link(fs.out, to.name, from.node);
+      fs.unlink(fs.out, from.name);
+    },
+    fd_readdir(fd, buf, size, cookie, p) {
+      const records = Buffer.concat(listing(folderAt(fd)).slice(Number(cookie)));
+      memory.setU32(p, records.copy(memory.range(buf, size)));
+    },
+    path_open(fd, _flags, path, size, oflags, rights, _inherited, fdflags, p) {
+      memory.setU32(p, open(fs, lookUp(fd, path, size), oflags, Number(BigInt.asUintN(32, rights)), fdflags));
+    },
+  };
+}
+
+/** @param {Node} folder @param {Buffer} path @returns {Resolved} */
+function resolve(folder, path) {
+  need(path.length <= MAX_PATH_BYTES, NAMETOOLONG);
+  const name = path.toString("latin1").replace(/^(\.\/)+/, "");
+  if (name === "" || name === ".") return { folder, name, node: folder };
+  need(name !== ".." && !/[/\0]/.test(name), NOENT);
+  return { folder, name, node: folder.files.get(name) };
+}
+
+/** @param {Node} folder */
+function listing(folder) {
+  const sorted = [...folder.files].sort(([a], [b]) => (a < b ? -1 : 1));
+  return sorted.map(([name, { inode }], i) => {
+    const record = Buffer.alloc(24 + name.length);
+    record.writeBigUInt64LE(BigInt(i + 1), 0);
+    record.writeBigUInt64LE(BigInt(inode), 8);
+    record.writeUInt32LE(name.length, 16);
+    record.writeUInt32LE(FILE, 20);
+    record.write(name, 24, "latin1");
+    return record;
+  });
+}
+
+/**
+ * The table of path_open, row by row.
+ * @param {FileSystem} fs @param {Resolved} resolved @param {number} oflags @param {number} rights @param {number} fdflags
+ */
+function open(fs, { folder, name, node }, oflags, rights, fdflags) {
+  const [create, directory, exclusive, truncate] = [CREAT, DIRECTORY, EXCL, TRUNC].map((bit) => (oflags & bit) !== 0);
+  const write = (rights & RIGHT_WRITE) !== 0;
+  const changes = truncate || write;
+  need(node || (create && !directory), NOENT);
+  need(!(node && create && exclusive), EXIST);
+  if (node === folder) {
+    need(directory || !changes, ISDIR);
+    return fs.open(folder, {});
+  }
+  need(!directory, NOTDIR);
+  need(folder === fs.out || (node && !changes), ROFS);
+  const file = node ?? fs.create(name);
+  if (truncate) fs.resize(file, 0);
+  return fs.open(file, { read: (rights & RIGHT_READ) !== 0, write, append: (fdflags & 1) !== 0 });
+}

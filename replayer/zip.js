@@ -1,0 +1,179 @@
+// spec.md: the archive of "The export". Field offsets are those of PKWARE's APPNOTE.TXT.
+import { createHash } from "node:crypto";
+import { fstatSync, readSync } from "node:fs";
+import { inflateRawSync } from "node:zlib";
+import { CHUNK_BYTES, Invalid, Reader, checking, demand } from "./bytes.js";
+
+/**
+ * @typedef {{name: string, mode: number, method: number, crc: number, size: number, packedSize: number,
+ *   offset: number}} Entry
+ */
+
+export const ARCHIVE = "the archive";
+
+const [STORED, DEFLATED] = [0, 8];
+const [MODE_FILE, MODE_FOLDER, MODE_MASK] = [0o100000, 0o040000, 0o170000];
+/** A field with this value has its true value in a ZIP64 record. */
+const SEE_ZIP64 = 0xffffffff;
+const [END_BYTES, LOCATOR_BYTES, COMMENT_BYTES] = [22, 20, 64];
+/** Ample for the 1,033 entries that an export can have. */
+const MAX_DIRECTORY_BYTES = 2 ** 22;
+
+/** An open archive, whose entries are safe to unpack. */
+export class Archive {
+  /** @param {number} fd */
+  constructor(fd) {
+    this.fd = fd;
+    this.size = fstatSync(fd).size;
+    const end = checking(ARCHIVE, () => this.#readEnd());
+    this.comment = end.comment;
+    this.entries = this.#admit(checking(ARCHIVE, () => this.#readDirectory(end.at)));
+  }
+
+  /** Unpacks an entry into memory that threads can share. @param {string} name @param {number} maxBytes */
+  unpack(name, maxBytes) {
+    const entry = this.entries.get(name);
+    demand(entry, "it is missing");
+    demand(entry.size <= maxBytes, `it has more than ${maxBytes} bytes`);
+    demand(entry.method === STORED || entry.method === DEFLATED, "it is neither stored nor deflated");
+    const header = this.#record(entry.offset, 30, "PK\x03\x04");
+    const start = entry.offset + header.length + header.readUInt16LE(26) + header.readUInt16LE(28);
+    const packed = this.#read(start, entry.packedSize);
+    const bytes = entry.method === STORED ? packed : inflate(packed, entry.size);
+    demand(bytes.length === entry.size && crc32(bytes) === entry.crc, "its size or CRC-32 is not as claimed");
+    return bytes;
+  }
+
+  checkComment() {
+    if (this.comment === "") return;
+    const hash = createHash("sha256");
+    const end = this.size - COMMENT_BYTES;
+    for (let at = 0; at < end; at += CHUNK_BYTES) hash.update(this.#read(at, Math.min(CHUNK_BYTES, end - at)));
+    demand(hash.digest("hex") === this.comment, "its comment is not the hash of its bytes");
+  }
+
+  /** @param {number} at @param {number} size */
+  #read(at, size) {
+    demand(at >= 0 && at + size <= this.size, "it is cut short");
+    const bytes = Buffer.from(new SharedArrayBuffer(size));
+    for (let done = 0; done < size;) {
+      const count = readSync(this.fd, bytes.subarray(done, done + CHUNK_BYTES), { position: at + done });
+      demand(count > 0, "it is cut short");
+      done += count;
+    }
+    return bytes;
+  }
+
+  /** @param {number} at @param {number} size @param {string} signature */
+  #record(at, size, signature) {
+    const bytes = this.#read(at, size);
+    demand(signed(bytes, signature), "a ZIP header is damaged");
+    return bytes;
+  }
+
+  /** The comment has one of two sizes, so the end record has one of two places. */
+  #readEnd() {
+    for (const commentBytes of [0, COMMENT_BYTES]) {
+      const at = this.size - commentBytes - END_BYTES;
+      const end = this.#read(at, END_BYTES + commentBytes);
+      if (signed(end, "PK\x05\x06") && end.readUInt16LE(20) === commentBytes) {
+        return { at, comment: end.toString("latin1", END_BYTES) };
+      }
+    }
+    throw new Invalid("it does not end as an export does: it is cut short, added to, or no ZIP archive");
+  }
+
+  /** @param {number} endAt */
+  #readDirectory(endAt) {
+    const end = this.#read(endAt, END_BYTES);
+    let [count, size, at] = [end.readUInt16LE(10), end.readUInt32LE(12), end.readUInt32LE(16)];
+    if (count === 0xffff || size === SEE_ZIP64 || at === SEE_ZIP64) {
+      const locator = this.#record(endAt - LOCATOR_BYTES, LOCATOR_BYTES, "PK\x06\x07");
+      const end64 = this.#record(u64At(locator, 8), 56, "PK\x06\x06");
+      [count, size, at] = [u64At(end64, 32), u64At(end64, 40), u64At(end64, 48)];
+    }
+    demand(size <= MAX_DIRECTORY_BYTES, "its directory is too large");
+    const r = new Reader(this.#read(at, size));
+    const entries = [];
+    while (entries.length < count) entries.push(readEntry(r));
+    r.end();
+    return entries;
+  }
+
+  /** The checks that come before anything is unpacked. @param {Entry[]} entries */
+  #admit(entries) {
+    /** @type {Map<string, Entry>} */
+    const byName = new Map();
+    let allowance = 2 ** 24 + 20 * this.size;
+    for (const entry of entries) {
+      const { name, mode, size } = entry;
+      if (name === "inputs/" && size === 0 && [0, MODE_FOLDER].includes(mode)) continue;
+      checking(name, () => {
+        const strays = /[\\:]/.test(name) || name.split("/").some((part) => ["", ".", ".."].includes(part));
+        demand(!strays, "its name is not a plain path inside the archive");
+        demand([0, MODE_FILE].includes(mode), "it is not a plain file");
+        demand(!byName.has(name), "it is there twice");
+        allowance -= size;
+        demand(allowance >= 0, "it unpacks to far more than the archive's size");
+      });
+      byName.set(name, entry);
+    }
+    return byName;
+  }
+}
+
+/** @param {Reader} r @returns {Entry} */
+function readEntry(r) {
+  const header = r.take(46);
+  demand(signed(header, "PK\x01\x02"), "its directory is damaged");
+  const name = r.take(header.readUInt16LE(28)).toString();
+  const zip64 = new Reader(findZip64(r.take(header.readUInt16LE(30))));
+  r.skip(header.readUInt16LE(32));
+  const [size, packedSize, offset] = [24, 20, 42]
+    .map((at) => header.readUInt32LE(at))
+    .map((field) => (field === SEE_ZIP64 ? u64At(zip64.take(8), 0) : field));
+  const mode = header.readUInt16LE(40) & MODE_MASK;
+  return { name, mode, method: header.readUInt16LE(10), crc: header.readUInt32LE(16), size, packedSize, offset };
+}
+
+/** The ZIP64 field among an entry's extra fields, or no bytes. @param {Buffer} extra */
+function findZip64(extra) {
+  for (const r = new Reader(extra); r.at + 4 <= extra.length;) {
+    const header = r.take(4);
+    const field = r.take(header.readUInt16LE(2));
+    if (header.readUInt16LE(0) === 1) return field;
+  }
+  return Buffer.alloc(0);
+}
+
+/** @param {Buffer} packed @param {number} size */
+function inflate(packed, size) {
+  let bytes;
+  try {
+    bytes = inflateRawSync(packed, { maxOutputLength: Math.max(size, 1) });
+  } catch {
+    throw new Invalid("it does not unpack to the size that it claims");
+  }
+  const shared = Buffer.from(new SharedArrayBuffer(bytes.length));
+  shared.set(bytes);
+  return shared;
+}
+
+/** @param {Buffer} bytes @param {string} signature */
+const signed = (bytes, signature) => bytes.toString("latin1", 0, 4) === signature;
+
+/** @param {Buffer} bytes @param {number} at */
+const u64At = (bytes, at) => Number(bytes.readBigUInt64LE(at));
+
+// Node has its own CRC-32 only from 20.15 on.
+const CRC_TABLE = Int32Array.from({ length: 256 }, (_, crc) => {
+  for (let bit = 0; bit < 8; bit++) crc = crc & 1 ? 0xedb88320 ^ (crc >>> 1) : crc >>> 1;
+  return crc;
+});
+
+/** @param {Buffer} bytes */
+export function crc32(bytes) {
+  let crc = -1;
+  for (let i = 0; i < bytes.length; i++) crc = CRC_TABLE[(crc ^ bytes[i]) & 255] ^ (crc >>> 8);
+  return ~crc >>> 0;
+}
