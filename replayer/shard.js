@@ -14,8 +14,8 @@ import { Failure } from "./tree.js";
  *   tidepool_status: WebAssembly.Global}} Exports
  */
 
-/** What a thread that runs shards needs. */
-export const RESOURCE_LIMITS = { stackSizeMb: 8 };
+/** V8's frames can be several times the 16 bytes a unit that their values need. Unused stack costs no memory. */
+export const RESOURCE_LIMITS = { stackSizeMb: 256 };
 
 const WASI = "wasi_snapshot_preview1";
 const EXPORTS = { memory: "memory", _start: "function", tidepool_pages: "global", tidepool_status: "global" };

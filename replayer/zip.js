@@ -13,6 +13,7 @@ export const ARCHIVE = "the archive";
 
 const [STORED, DEFLATED] = [0, 8];
 const [MODE_FILE, MODE_FOLDER, MODE_MASK] = [0o100000, 0o040000, 0o170000];
+const [UNIX_SYSTEMS, DOS_FOLDER] = [[3, 19], 0x10];
 /** A field with this value has its true value in a ZIP64 record. */
 const SEE_ZIP64 = 0xffffffff;
 const [END_BYTES, LOCATOR_BYTES, COMMENT_BYTES] = [22, 20, 64];
@@ -107,7 +108,7 @@ export class Archive {
     let allowance = 2 ** 24 + 20 * this.size;
     for (const entry of entries) {
       const { name, mode, size } = entry;
-      if (name === "inputs/" && size === 0 && [0, MODE_FOLDER].includes(mode)) continue;
+      if (name === "inputs/" && size === 0) continue;
       checking(name, () => {
         const strays = /[\\:]/.test(name) || name.split("/").some((part) => ["", ".", ".."].includes(part));
         demand(!strays, "its name is not a plain path inside the archive");
@@ -132,7 +133,8 @@ function readEntry(r) {
   const [size, packedSize, offset] = [24, 20, 42]
     .map((at) => header.readUInt32LE(at))
     .map((field) => (field === SEE_ZIP64 ? u64At(zip64.take(8), 0) : field));
-  const mode = header.readUInt16LE(40) & MODE_MASK;
+  const dosMode = header[38] & DOS_FOLDER ? MODE_FOLDER : MODE_FILE;
+  const mode = UNIX_SYSTEMS.includes(header[5]) ? header.readUInt16LE(40) & MODE_MASK : dosMode;
   return { name, mode, method: header.readUInt16LE(10), crc: header.readUInt32LE(16), size, packedSize, offset };
 }
 

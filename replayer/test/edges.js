@@ -59,6 +59,11 @@ function recursion(vectors) {
     (i32.add (call $down (i32.sub (local.get $n) (i32.const 1))) (i32.const 1))
     ${each((i) => `(v128.store offset=${i} (i32.const 256) (local.get ${i}))`)})`;
 }
+/** A function that recurses, and passes on 999 vectors in reverse order. */
+const manyParameters = `(func $down (param $n i32) (param ${"v128 ".repeat(999)}) (result i32)
+  (if (i32.eqz (local.get $n)) (then (v128.store (i32.const 256) (local.get 999)) (return (i32.const 0))))
+  (call $down (i32.sub (local.get $n) (i32.const 1))
+    ${Array.from({ length: 999 }, (_, i) => `(local.get ${999 - i})`).join(" ")}))`;
 const signallingNaN = "(f32.reinterpret_i32 (i32.add (i32.const 0xffa00001) (i32.load (i32.const 128))))";
 /** @param {string} f32 */
 const bits = (f32) => op("i32.reinterpret_f32", f32);
@@ -83,6 +88,12 @@ export const edges = [
   { why: "endless calls of the least frame", fields: "(func $f call $f)", code: "call $f i32.const 0", gives: "fail" },
   { why: "deep calls of large frames", fields: recursion(1000), code: call("down", 390), gives: 390 },
   { why: "endless calls of large frames", fields: recursion(1000), code: call("down", -1), gives: "fail" },
+  {
+    why: "deep calls with many parameters",
+    fields: manyParameters,
+    code: call("down", 195, "(v128.const i64x2 1 2)".repeat(999)),
+    gives: 0,
+  },
   { why: "a sum of a NaN", code: bits(op("f32.add", signallingNaN, "(f32.const -0)")), gives: 0x7fc00000 },
   {
     why: "a NaN there and back",
