@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -102,29 +101,35 @@ func (a Answer) fits(span reduce.Block) bool {
 	return span.Start <= *a.Failure.Shard && *a.Failure.Shard < span.End()
 }
 
-// take moves an answered lease out of its slot, and notes how long it took.
+// take moves an answered lease out of its slot.
 func (d *Dispatcher) take(l *lease) {
-	a, t := l.agent, l.task
-	work := t.seconds()
 	if l.running() {
-		seconds := d.now - l.startedAt
-		spent := max(seconds-l.extra/2, seconds/4) * a.speed
-		if work == 0 || l.timed {
-			work = min(spent, cmp.Or(work*maxCostSurprise, spent))
-		}
-		if l.timed {
-			l.seconds = float32(seconds)
-		}
-		if w := t.work; w.job.TimedShards < minTimings && !t.side {
-			w.guesses++
-			w.guessSeconds += spent / float64(t.span.Size())
-		}
+		d.clock(l)
 	}
-	l.charge(work)
+	a := l.agent
 	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
 	l.state, l.startedAt, l.late = uncounted, d.now, false
 	a.releases = 0
 	d.startNext(a, true)
+}
+
+// clock learns from how long a lease has taken.
+func (d *Dispatcher) clock(l *lease) {
+	t, w, seconds := l.task, l.task.work, d.now-l.startedAt
+	expected, spent := t.seconds(), max(seconds-l.extra, seconds/4)*l.agent.speed
+	if expected > 0 {
+		spent = min(spent, expected*maxCostSurprise)
+	}
+	l.charge(spent)
+	if l.timed {
+		l.seconds = float32(seconds)
+	} else if t.measured == 0 && expected > 0 && spent > 2*expected {
+		t.measured = spent // a rough time still shows a long shard
+	}
+	if w.job.TimedShards < minTimings && !t.side {
+		w.guesses++
+		w.guessSeconds += spent / float64(t.span.Size())
+	}
 }
 
 // hear looks at the answer to a side task.

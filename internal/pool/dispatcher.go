@@ -56,8 +56,10 @@ type Dispatcher struct {
 	workByID map[uint64]*work
 	analysts []*analyst // those with work, least served first
 	accounts map[string]*analyst
-	// How far the analysts who get fresh work have been served, and the cost of a shard of the last such work.
+	// How far the analysts who get fresh work have been served, and the cost of a shard of the
+	// last such work. A shard of unknown cost is charged as much, until it has run for longer.
 	servedUpTo, lastCost float64
+	urgentShards         uint64 // uncut, in all urgent jobs
 
 	droppedBy  []uint32
 	huntBudget float64 // seconds of work
@@ -72,7 +74,7 @@ type Dispatcher struct {
 func NewDispatcher(ledger *Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher {
 	d := &Dispatcher{
 		ledger: ledger, tuning: tuning, out: out, random: rand.New(rand.NewChaCha8(seed)),
-		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{},
+		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
 	}
 	d.everyone = d.roster("")
 	for _, j := range ledger.remembered {

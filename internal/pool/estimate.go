@@ -13,6 +13,8 @@ const (
 	overdueFactor = 8
 	// A lease that has outrun its estimate, but is not overdue, is expected to need this share of it again.
 	lastStretch = 0.25
+	// Time that a lease spends waiting for others may be extraSlack times what was expected.
+	extraSlack = 2.5
 	// valuePatience is how many seconds an answer may take to be counted, with its value.
 	valuePatience = 10
 	// A job's last shards go to the fastest slotsPerLastShard times as many slots, so that they need not wait long for one.
@@ -44,7 +46,7 @@ func (d *Dispatcher) overdueBy(l *lease) float64 {
 			patience *= 2
 		}
 	}
-	return d.now - l.startedAt - l.extra - patience - d.tuning.Latency.Seconds()
+	return d.now - l.startedAt - extraSlack*l.extra - patience - d.tuning.Latency.Seconds()
 }
 
 // remaining returns how much longer a held lease should keep its slot.
@@ -117,6 +119,6 @@ func (d *Dispatcher) atBest(t *task) float64 {
 // fastEnough returns the speed of the agents that get a job's last shards. The fewer are left, the faster.
 func (d *Dispatcher) fastEnough(w *work) float64 {
 	census := &w.roster.census
-	needed := slotsPerLastShard * float64(w.uncut.shards) / float64(max(census.slots, 1))
+	needed := slotsPerLastShard * float64(max(w.uncut.shards, d.urgentShards)) / float64(max(census.slots, 1))
 	return quantile(census.speeds, max(d.tuning.FastQuantile, min(1-needed, outlierQuantile)))
 }

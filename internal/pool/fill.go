@@ -73,7 +73,7 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 				continue
 			}
 			if level, fits := d.levelFor(a, w); fits {
-				w.lastCut, d.servedUpTo, d.lastCost = d.now, max(d.servedUpTo, analyst.served), cmp.Or(w.shardSeconds(), blindSeconds)
+				w.lastCut, analyst.lastCut, d.lastCost = d.now, d.now, cmp.Or(w.shardSeconds(), d.lastCost)
 				return d.newLease(a, d.addTask(w, w.uncut.cut(d.now, level)), notDrawn)
 			}
 		}

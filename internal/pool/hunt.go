@@ -2,6 +2,8 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -57,6 +59,9 @@ const (
 	// One in huntSample workers gets the range, but at least minHuntSample of them: that
 	// finds a bug that one in 500 shares six times in seven, whatever the fleet's size.
 	huntSample, minHuntSample = 40, 1000
+	// A long job spends up to sampleCredit of its credit on a larger sample, since each
+	// machine that a hunt misses may use up one of the job's chances.
+	sampleCredit = 0.125
 	// Workers on the liar's platform, if it is rare, are samePlatformBoost times as likely to get it.
 	samePlatformBoost = 4
 	// A stage has told all that it will once huntQuorum of its probes are answered,
@@ -69,6 +74,11 @@ const (
 func (d *Dispatcher) fundHunts(elapsed float64) {
 	rate := d.tuning.HuntShare * d.everyone.census.capacity
 	d.huntBudget = min(d.huntBudget+rate*elapsed, rate*huntSavings)
+}
+
+// huntCredit returns what the job's remaining time will add to the budget.
+func (d *Dispatcher) huntCredit(w *work) float64 {
+	return d.tuning.HuntShare * w.roster.census.capacity * min(d.horizon(w), huntSavings)
 }
 
 func (d *Dispatcher) startHunt(c catch) {
@@ -198,7 +208,7 @@ func (d *Dispatcher) widen(h *hunt) {
 // askMore sends out some more of a stage's probes, as far as the budget goes.
 func (d *Dispatcher) askMore(h *hunt) {
 	w := h.work
-	credit := d.tuning.HuntShare * w.roster.census.capacity * min(d.horizon(w), huntSavings) // what the job's remaining time will earn
+	credit := d.huntCredit(w)
 	for sent := 0; len(h.unasked) > 0 && sent < leasesPerCall; h.unasked = h.unasked[1:] {
 		if d.huntBudget+credit <= 0 {
 			h.unasked = nil
@@ -214,7 +224,8 @@ func (d *Dispatcher) askMore(h *hunt) {
 
 func (d *Dispatcher) sampled(h *hunt, a *agent) bool {
 	agents := len(h.work.roster.agents)
-	chance := max(1.0/huntSample, minHuntSample/float64(agents))
+	affordable := sampleCredit * d.huntCredit(h.work) / (float64(h.span.Size()) * cmp.Or(h.work.shardSeconds(), math.MaxFloat32))
+	chance := max(1.0/huntSample, max(minHuntSample, affordable)/float64(agents))
 	if a.Platform == h.liar.Platform && h.work.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
 		chance *= samePlatformBoost
 	}

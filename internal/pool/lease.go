@@ -65,7 +65,7 @@ func without(leases []*lease, l *lease) []*lease {
 func (d *Dispatcher) newLease(a *agent, t *task, drawn draw) *lease {
 	l := &lease{task: t, agent: a, drawn: drawn, startedAt: notStarted}
 	t.leases = append(t.leases, l)
-	l.charge(cmp.Or(t.seconds(), blindSeconds))
+	l.charge(cmp.Or(t.seconds(), d.lastCost))
 	return l
 }
 
@@ -91,12 +91,15 @@ func (d *Dispatcher) owe(picked pick, t *task) {
 
 // send hands a lease to its agent.
 func (d *Dispatcher) send(l *lease) {
-	a := l.agent
+	a, at := l.agent, len(l.agent.held)
 	l.state, l.urgent = held, d.urgent(l.task)
-	if l.urgent && len(a.held) >= a.Capacity.Slots {
+	if l.urgent {
 		d.cutIn(l)
+		if queued := slices.IndexFunc(a.held, func(other *lease) bool { return !other.running() && !other.urgent }); queued >= 0 {
+			at = queued
+		}
 	}
-	a.held = append(a.held, l)
+	a.held = slices.Insert(a.held, at, l)
 	d.startNext(a, true)
 	d.transmit(l)
 }
@@ -107,16 +110,21 @@ func (d *Dispatcher) transmit(l *lease) {
 	d.out.Lease(l.agent.ID, Lease{Job: job, Span: span, Ticket: ticket, Urgent: l.urgent})
 }
 
-// cutIn follows what an agent with no free slot does with an urgent lease: it
-// starts it after the shard in hand, and goes back to the other block afterwards.
+// cutIn follows what an agent with no free slot does with an urgent lease, if it
+// is in a block of several shards: it starts the lease after the shard in hand,
+// and goes back to the block afterwards.
 func (d *Dispatcher) cutIn(urgent *lease) {
 	a := urgent.agent
-	urgent.startedAt, urgent.extra = d.now, 2*d.wait(a, true)
+	interruptible := func(l *lease) bool { return l.running() && !l.urgent && l.task.span.Size() > 1 }
+	if len(a.held) < a.Capacity.Slots || !slices.ContainsFunc(a.held, interruptible) {
+		return
+	}
+	urgent.startedAt, urgent.extra = d.now, d.wait(a, true)
 	a.load(urgent.task.work.id)
 	for _, l := range a.held {
-		if l.running() && !l.urgent {
+		if interruptible(l) {
 			l.timed = false
-			l.extra += a.expects(urgent.task)
+			l.extra += a.expects(urgent.task) / float64(a.Capacity.Slots)
 		}
 	}
 }
@@ -144,6 +152,7 @@ func (d *Dispatcher) end(l *lease) {
 		a.owed = without(a.owed, l)
 		l.charge(0)
 	case held:
+		l.charge(min(l.charged, max(0, d.now-l.startedAt-l.extra)*a.speed))
 		a.held = without(a.held, l)
 		d.startNext(a, false)
 		d.markHungry(a)

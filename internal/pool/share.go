@@ -10,19 +10,16 @@ type analyst struct {
 	name string
 	work []*work // in the order of compareWork
 	// served is the work leased for it, divided by its share.
-	served float64
-	share  float64
+	served  float64
+	share   float64
+	lastCut float64
 	// fraction is the part of the fleet that it can count on.
 	fraction float64
 }
 
-const (
-	// An analyst who has had no work may be served burstShare of a shard on every
-	// slot ahead of the others, so that a small job starts all at once.
-	burstShare = 1.0 / 16
-	// blindSeconds is charged for a shard of unknown cost, until it has run for longer, or its answer shows the cost.
-	blindSeconds = 1
-)
+// An analyst who has had no work may be served burstShare of a shard on every
+// slot ahead of the others, so that a small job starts all at once.
+const burstShare = 1.0 / 16
 
 // charge sets what a lease costs its analyst. The pool's own checks are free.
 func (l *lease) charge(seconds float64) {
@@ -72,6 +69,7 @@ func (d *Dispatcher) sortAnalysts() {
 
 // weighAnalysts works out each one's fraction, against those that compete for fresh work.
 func (d *Dispatcher) weighAnalysts() {
+	d.advanceClock()
 	total, burst := 0.0, burstShare*d.everyone.census.capacity*d.lastCost
 	for _, a := range d.analysts {
 		a.share = shareOf(d.ledger.Account(a.name))
@@ -86,5 +84,27 @@ func (d *Dispatcher) weighAnalysts() {
 		} else {
 			a.fraction = a.share / (total + a.share)
 		}
+	}
+	d.urgentShards = 0
+	for _, w := range d.work {
+		if d.urgentWork(w) {
+			d.urgentShards += w.uncut.shards
+		}
+	}
+}
+
+// advanceClock moves servedUpTo to the middle of those who have lately had fresh
+// work. Neither one whom few agents can serve, nor one who is in debt, can drag it along.
+func (d *Dispatcher) advanceClock() {
+	const lately = 8 // shards' times
+	d.sortAnalysts()
+	var served []float64
+	for _, a := range d.analysts {
+		if a.lastCut > 0 && a.hasFreshWork() && d.now-a.lastCut < max(lately*d.lastCost, retryInterval) {
+			served = append(served, a.served)
+		}
+	}
+	if len(served) > 0 {
+		d.servedUpTo = max(d.servedUpTo, served[(len(served)-1)/2])
 	}
 }

@@ -59,7 +59,7 @@ func DefaultTuning() Tuning {
 		FastQuantile:   0.75,
 		TailMargin:     0.5,
 		TailFloor:      1.5,
-		TopQuantile:    0.85,
+		TopQuantile:    0.95,
 		DrawLoad:       0.8,
 		DrawTries:      8,
 		TrustedShare:   0.8,

@@ -173,7 +173,10 @@ func (m *machine) endShard(r *run) {
 		m.sim.timers.push(timer{at: r.due, run: r})
 	default:
 		m.stop(r)
-		m.sim.job(r.Job).Computed++
+		j := m.sim.job(r.Job)
+		if j.Computed++; r.first {
+			j.fresh++
+		}
 		if r.next++; r.finished() {
 			m.lied = m.lied || r.twist != 0
 			m.send(answerMessage, r.Lease, r.twist)

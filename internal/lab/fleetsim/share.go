@@ -23,7 +23,7 @@ type Crowd struct {
 
 // Shares is how a crowd fared.
 type Shares struct {
-	// Least and Most are the fleet's time that an analyst got, against an equal share.
+	// Least and Most are the work that an analyst got done, against an equal share.
 	Least float64 `json:"least"`
 	Most  float64 `json:"most"`
 	// Busy is the share of the fleet's time that went to runs.
@@ -67,13 +67,13 @@ func (c Crowd) Watch(seed int64) (Shares, error) {
 	}
 	s.Run(settleFor * shardTime)
 
-	before, began := s.workByAnalyst(), s.now
+	before, began := s.usage(), s.now
 	var small []*Job
 	for range 2 * c.ShardTimes {
 		small = append(small, s.Submit(Order{Analyst: fmt.Sprint("visitor", len(small)), Shards: c.SmallShards}))
 		s.Run(shardTime / 2)
 	}
-	shares := c.compare(before, s.workByAnalyst(), s.Capacity()*float64(s.now-began)/float64(shardTime))
+	shares := c.compare(before, s.usage(), s.Capacity()*float64(s.now-began)/float64(shardTime))
 
 	var times []float64
 	for _, j := range small {
@@ -93,24 +93,29 @@ func (c Crowd) medianShardTime() time.Duration {
 	return scale(c.Fleet.ShardTime.Duration, math.Exp(-c.Fleet.CostSigma*c.Fleet.CostSigma/2))
 }
 
-func (s *Sim) workByAnalyst() map[string]float64 {
-	work := map[string]float64{}
-	for _, j := range s.jobs {
-		work[j.Analyst] += float64(j.Computed) * j.Cost
-	}
-	return work
+// usage is the work that has been done, in shard times on a machine of speed 1.
+type usage struct {
+	all   float64
+	fresh map[string]float64 // by analyst
 }
 
-func (c Crowd) compare(before, after map[string]float64, possible float64) (shares Shares) {
+func (s *Sim) usage() usage {
+	u := usage{fresh: map[string]float64{}}
+	for _, j := range s.jobs {
+		u.all += float64(j.Computed) * j.Cost
+		u.fresh[j.Analyst] += float64(j.fresh) * j.Cost
+	}
+	return u
+}
+
+func (c Crowd) compare(before, after usage, possible float64) (shares Shares) {
 	got, total := make([]float64, c.Analysts), 0.0
 	for i := range got {
 		name := fmt.Sprint("analyst", i)
-		got[i] = after[name] - before[name]
+		got[i] = after.fresh[name] - before.fresh[name]
 		total += got[i]
 	}
-	for name, work := range after {
-		shares.Busy += (work - before[name]) / possible
-	}
+	shares.Busy = (after.all - before.all) / possible
 	equal := total / float64(c.Analysts)
 	shares.Least, shares.Most = slices.Min(got)/equal, slices.Max(got)/equal
 	return shares

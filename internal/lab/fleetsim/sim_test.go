@@ -1,0 +1,157 @@
+package fleetsim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// small is the quick run's day, on fewer agents. Its times are simulated, so no test here depends on the machine.
+func small(agents int) Run {
+	run := Quick()
+	run.Fleet.Agents, run.Shards = agents, 50*uint64(agents)
+	return run
+}
+
+func TestASeedRepeatsExactly(t *testing.T) {
+	t.Parallel()
+	var took [2]time.Duration
+	for i := range took {
+		config := NewConfig(small(50).Fleet)
+		config.Durable = i == 1 // a ledger that was loaded must act as one that was not
+		s := New(config)
+		j := s.Submit(Order{Shards: 2000})
+		s.After(3*time.Second, s.FailOver)
+		if !s.Finish(j) || j.Wrong {
+			t.Fatal("the job did not end rightly")
+		}
+		took[i] = j.Took()
+	}
+	if took[0] != took[1] {
+		t.Errorf("one seed took %v", took)
+	}
+}
+
+// Whatever befalls three to seven honest machines, their jobs end, and nobody is marked.
+func FuzzSmallHonestPool(f *testing.F) {
+	for seed := range int64(200) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed int64) {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		profile := Quick().Fleet
+		profile.Agents, profile.Seed, profile.Liars = 3+random.IntN(5), seed, nil
+		profile.LeavePerHour, profile.StallPerHour, profile.StallFor.Duration = 60, 200, time.Duration(random.IntN(8000))*time.Millisecond
+		config := NewConfig(profile)
+		config.Durable, config.Delays.Silence = true, 3*time.Second
+		config.Slots = func(int) int { return 1 << random.IntN(4) }
+		s := New(config)
+		s.every(time.Second, func() {
+			s.Suffer(random.IntN(profile.Agents), Mishap(random.IntN(int(Mishaps))), s.exponential(2*time.Second))
+			if random.IntN(15) == 0 {
+				s.FailOver()
+			}
+		})
+
+		var jobs []*Job
+		for range 3 {
+			jobs = append(jobs, s.Submit(Order{Shards: 1 + random.Uint64N(150), Assurance: schema.Assurance(random.IntN(3))}))
+			s.Run(s.exponential(5 * time.Second))
+		}
+		for _, j := range jobs {
+			if s.Finish(j) && j.Assurance == schema.Assurance_ASSURANCE_SCREENING {
+				s.Seal(j)
+			}
+			if !s.Finish(j) || j.Wrong {
+				t.Fatalf("job %d of %d shards did not end rightly", j.ID, j.Shards)
+			}
+		}
+		if _, _, framed := s.Census(); framed > 0 {
+			t.Errorf("%d honest agents were marked", framed)
+		}
+	})
+}
+
+func TestStretchOfASmallFleet(t *testing.T) {
+	t.Parallel()
+	race := Race{Run: small(200), Policy: Standard, Tuning: pool.DefaultTuning()}
+	race.Fleet.Liars = nil // rounded up, they would be too many
+	laps, err := race.Repeat(t.Context(), 1, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, most := range []float64{2.4, 2.2, 1.3} {
+		if lap := laps[i]; lap.Stretch.Median > most || lap.Wrong > 0 {
+			t.Errorf("%s: stretch %.2f is over %.2f, or %d jobs were wrong", lap.Job, lap.Stretch.Median, most, lap.Wrong)
+		}
+	}
+}
+
+func TestUpsetsCostLittle(t *testing.T) {
+	t.Parallel()
+	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
+		race := Race{Run: small(200), Policy: Standard, Tuning: pool.DefaultTuning(), Upset: upset}
+		laps, err := race.Repeat(t.Context(), 1, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if warm := laps[1]; warm.Stretch.Worst > 2.6 || warm.Wrong > 0 {
+			t.Errorf("%s: stretch %.2f, and %d wrong", upset, warm.Stretch.Worst, warm.Wrong)
+		}
+	}
+}
+
+func trialOf(policy Policy, kind fleet.Kind, share float64) Trial {
+	return Trial{
+		Policy: policy, Agents: 200, Shards: 2000, Kind: kind, Share: share,
+		Tactics: Repertoire()[0], Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(),
+	}
+}
+
+func riskOf(t *testing.T, trial Trial, jobs int) Risk {
+	risk, err := trial.Repeat(t.Context(), 1, jobs, func(Risk) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return risk
+}
+
+func TestLiarsSpoilRivalsJobsButNotOurs(t *testing.T) {
+	t.Parallel()
+	const jobs, share = 8, 0.03
+	for kind, rival := range map[fleet.Kind]Rival{fleet.Always: Fixed2, Sleeper: Adaptive, fleet.Flaky: Adaptive, fleet.SameBug: Adaptive} {
+		if risk := riskOf(t, trialOf(Policy(rival), kind, share), jobs); risk.Wrong == 0 {
+			t.Errorf("%s liars spoil nothing under %s, so the trial shows nothing", kind, rival)
+		}
+		if risk := riskOf(t, trialOf(Standard, kind, share), jobs); risk.Wrong > 0 || risk.Framed > 0 || risk.Caught == 0 {
+			t.Errorf("%s: %+v", kind, risk)
+		}
+	}
+}
+
+func TestPlottersWinOnlyByChance(t *testing.T) {
+	t.Parallel()
+	// Ten plotters in 200 should spoil about one job in five.
+	const jobs, share = 6, 0.05
+	wrong := 0
+	for _, tactics := range Repertoire() {
+		trial := trialOf(Standard, fleet.Plotter, share)
+		trial.Tactics, trial.Tactics.Open = tactics, 3 // more would leave too few to back them
+		wrong += riskOf(t, trial, jobs).Wrong
+	}
+	if all := jobs * len(Repertoire()); wrong == 0 || wrong > all/2 {
+		t.Errorf("plotters spoiled %d of %d jobs", wrong, all)
+	}
+}
+
+func TestAnalystsGetEqualShares(t *testing.T) {
+	t.Parallel()
+	shares, err := Crowd{Run: small(400), Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: pool.DefaultTuning()}.Watch(1)
+	if err != nil || shares.Least < 0.9 || shares.Most > 1.1 || shares.Busy < 0.9 || shares.SmallP99 > 10 {
+		t.Errorf("%+v, %v", shares, err)
+	}
+}
