@@ -99,8 +99,12 @@ func (d *Dispatcher) draw(t *task) (best pick) {
 		if d.random.Float64()*fullChance > a.capacity() || !d.eligible(a, t) {
 			continue
 		}
-		look, wait := d.look(t), d.wait(a, urgent)
-		if !d.preferred(a, t) || math.IsInf(wait, 1) {
+		look := d.look(t)
+		if a.swamped() || !d.preferred(a, t) {
+			continue
+		}
+		wait := d.wait(a, urgent)
+		if math.IsInf(wait, 1) {
 			continue
 		}
 		if finish := wait + a.expects(t); best.agent == nil || finish < best.finish {
@@ -130,7 +134,7 @@ func (d *Dispatcher) anyEligible(t *task) (fallback *agent) {
 	first := d.random.IntN(len(candidates))
 	for i := range candidates {
 		switch a := candidates[(first+i)%len(candidates)]; {
-		case !d.eligible(a, t):
+		case a.swamped() || !d.eligible(a, t):
 		case d.preferred(a, t) && !math.IsInf(d.wait(a, false), 1):
 			return a
 		case fallback == nil:
@@ -140,9 +144,9 @@ func (d *Dispatcher) anyEligible(t *task) (fallback *agent) {
 	return fallback
 }
 
-// eligible reports whether the agent's vote on the task would count, and it has room.
+// eligible reports whether the agent's vote on the task would count.
 func (d *Dispatcher) eligible(a *agent, t *task) bool {
-	if !d.available(a) || !a.mayVote() || len(a.owed) >= owedPerSlot*a.Capacity.Slots || !a.mayRun(t.work) {
+	if !d.available(a) || !a.mayVote() || !a.mayRun(t.work) {
 		return false
 	}
 	return !slices.Contains(t.barred, a.Owner) && !slices.Contains(t.voided, a.ID) && !t.trouble.bars(a) &&
@@ -161,3 +165,5 @@ func (d *Dispatcher) preferred(a *agent, t *task) bool {
 func (d *Dispatcher) mostlyTrusted(w *work) bool {
 	return w.roster.census.trustedShare >= d.tuning.TrustedShare
 }
+
+func (a *agent) swamped() bool { return len(a.owed) >= owedPerSlot*a.Capacity.Slots }

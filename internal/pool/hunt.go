@@ -125,9 +125,11 @@ func (d *Dispatcher) probe(h *hunt, a *agent, span reduce.Block, drawn draw) *ta
 	if !d.available(a) || !a.mayRun(h.work) || a.hasLease(h.work.id, span) {
 		return nil
 	}
-	t := h.work.list(&task{span: span, side: true, hunt: h})
+	t := h.work.list(&task{span: span, side: true, hunt: h, pressing: h.stage == narrowing || drawn == notDrawn})
 	d.huntBudget -= t.seconds()
-	a.owed = slices.Insert(a.owed, 0, d.newLease(a, t, drawn))
+	l := d.newLease(a, t, drawn)
+	l.urgent = t.pressing
+	a.owed = slices.Insert(a.owed, 0, l)
 	d.fill(a)
 	return t
 }

@@ -16,6 +16,8 @@ type tally struct {
 	chances int
 	// settled says that the answer meets the job's assurance.
 	settled bool
+	// contested says that a vote for another answer stands.
+	contested bool
 }
 
 func (t tally) hasQuorum() bool { return t.first != nil && t.missing == 0 }
@@ -65,7 +67,7 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 		}
 	}
 
-	t := tally{first: first}
+	t := tally{first: first, contested: len(dissenters) > 0}
 	quorum := fullQuorum
 	switch {
 	case trustedBacker:
@@ -79,7 +81,7 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 		t.missing = max(t.missing, 1)
 	}
 
-	runsAlone := j.screening() && first.Trusted && len(dissenters) == 0 &&
+	runsAlone := j.screening() && first.Trusted && !t.contested &&
 		b.Answers[first.Answer].Failure == nil && !l.spotChecked(j, b)
 	t.settled = t.missing == 0 || runsAlone
 	return t

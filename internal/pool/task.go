@@ -179,8 +179,8 @@ func (d *Dispatcher) recount(t *task, b *block) {
 	tally := d.ledger.tally(t.work.job, b)
 	t.firstIndex, t.missing, t.chances = tally.first.GetIndex(), tally.missing, tally.chances
 	t.barred, t.voided = t.barred[:0], t.voided[:0]
-	// A failure that needs only to be confirmed may end the job, and save all its other runs.
-	t.pressing = tally.first != nil && b.Answers[tally.first.Answer].Failure != nil
+	// A failure may end the job, and save all its other runs. A quarrel has a liar in it, who is still voting.
+	t.pressing = tally.contested || tally.first != nil && b.Answers[tally.first.Answer].Failure != nil
 	if tally.first == nil {
 		t.setRunsOwed(d.runsPerShard(t.work))
 	} else {

@@ -138,10 +138,10 @@ func (d *Dispatcher) horizon(w *work) float64 {
 	return float64(int64(w.uncut.shards)*d.runsPerShard(w)+w.runsOwed) * cost / capacity
 }
 
-// urgent reports whether a task should go ahead of other jobs' leases, because
-// its job could otherwise end sooner than their blocks do.
+// urgent reports whether a task should go ahead of other leases: because it is
+// pressing, or because its job could otherwise end sooner than their blocks do.
 func (d *Dispatcher) urgent(t *task) bool {
-	return !t.side && (t.pressing || t.work.failsAt() < math.MaxUint64 || d.urgentWork(t.work))
+	return t.pressing || !t.side && (t.work.failsAt() < math.MaxUint64 || d.urgentWork(t.work))
 }
 
 func (d *Dispatcher) urgentWork(w *work) bool {
