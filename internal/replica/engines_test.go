@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,26 +13,45 @@ import (
 
 // These benchmarks keep the designs that lost beside the ones that were chosen.
 
-func benchConfig(b *testing.B) Config {
-	return Config{FS: vfs.Default, Dir: b.TempDir(), Sizes: defaultSizes}
+// A countingFS adds up what is written. Pebble's own figures count blob files twice.
+type countingFS struct {
+	vfs.FS
+	written atomic.Int64
 }
 
-func openBenchPebble(b *testing.B, edit func(*pebble.Options)) *pebble.DB {
-	cfg := benchConfig(b)
-	options := pebbleOptions(cfg)
+type countingFile struct {
+	vfs.File
+	fs *countingFS
+}
+
+func (fs *countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	return countingFile{file, fs}, err
+}
+
+func (fs *countingFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.ReuseForWrite(old, name, category)
+	return countingFile{file, fs}, err
+}
+
+func (f countingFile) Write(data []byte) (int, error) {
+	f.fs.written.Add(int64(len(data)))
+	return f.File.Write(data)
+}
+
+func (fs *countingFS) report(b *testing.B, payload int) {
+	b.ReportMetric(float64(fs.written.Load())/float64(payload), "written/byte")
+}
+
+func openBenchPebble(b *testing.B, edit func(*pebble.Options)) (*pebble.DB, *countingFS) {
+	fs := &countingFS{FS: vfs.Default}
+	options := pebbleOptions(Config{FS: fs, Sizes: defaultSizes})
 	options.Logger = pebbleLogger{func(err error) { b.Error(err) }}
 	edit(options)
-	db, err := pebble.Open(cfg.Dir, options)
+	db, err := pebble.Open(b.TempDir(), options)
 	must(b, err)
 	b.Cleanup(func() { db.Close() })
-	return db
-}
-
-func reportWritten(b *testing.B, db *pebble.DB, payload int) {
-	metrics := db.Metrics()
-	total := metrics.Total()
-	written := total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted
-	b.ReportMetric(float64(written)/float64(payload), "written/byte")
+	return db, fs
 }
 
 // BenchmarkLogEngine appends and syncs 500 KB at a time, and keeps the last 128 MB.
@@ -52,7 +72,7 @@ func BenchmarkLogEngine(b *testing.B) {
 		reportLatencies(b, latencies)
 	}
 	b.Run("segments", func(b *testing.B) {
-		log, _, err := benchConfig(b).openLog()
+		log, _, err := Config{FS: vfs.Default, Dir: b.TempDir(), Sizes: defaultSizes}.openLog()
 		must(b, err)
 		defer log.Close()
 		must(b, log.Rotate(nil))
@@ -63,11 +83,11 @@ func BenchmarkLogEngine(b *testing.B) {
 			})
 	})
 	b.Run("pebble", func(b *testing.B) {
-		db := openBenchPebble(b, func(o *pebble.Options) { o.DisableWAL = false })
+		db, fs := openBenchPebble(b, func(o *pebble.Options) { o.DisableWAL = false })
 		key := func(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
 		run(b, func(index uint64) error { return db.Set(key(index), data, pebble.Sync) },
 			func(index uint64) error { return db.DeleteRange(key(0), key(index), pebble.NoSync) })
-		reportWritten(b, db, b.N*len(data))
+		fs.report(b, b.N*len(data))
 	})
 }
 
@@ -78,7 +98,8 @@ func BenchmarkValueLayout(b *testing.B) {
 		"tables": func(o *pebble.Options) { o.Experimental.ValueSeparationPolicy = nil },
 	} {
 		b.Run(name, func(b *testing.B) {
-			db, value := openBenchPebble(b, edit), numbered(1, valueBytes)
+			db, fs := openBenchPebble(b, edit)
+			value := numbered(1, valueBytes)
 			b.SetBytes(valueBytes)
 			for i := uint64(0); b.Loop(); i++ {
 				// Two jobs at once, each a little out of order.
@@ -91,7 +112,7 @@ func BenchmarkValueLayout(b *testing.B) {
 				}
 			}
 			must(b, db.Flush())
-			reportWritten(b, db, b.N*valueBytes)
+			fs.report(b, b.N*valueBytes)
 		})
 	}
 }

@@ -102,7 +102,8 @@ func (n *Node) recover() {
 }
 
 func (n *Node) checkStillMember() {
-	if n.newest.At.Index > n.state.AdmittedAt && !n.newest.holds(n.state.ID) {
+	// A leader that removes itself first applies that, so that it can answer the operator.
+	if !n.leads() && n.newest.At.Index > n.state.AdmittedAt && !n.newest.holds(n.state.ID) {
 		n.condemn(errReplaced)
 	}
 	// A disk lost during the founding can leave a minority in a group of its own.

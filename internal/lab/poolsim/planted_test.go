@@ -10,53 +10,41 @@ import (
 	"testing"
 )
 
-// A plantedBug changes one line of the product, in a build that only this test makes.
+// A plantedBug changes a line or two of the product, in a build that only this test makes.
 type plantedBug struct {
-	name, file, sound, broken string
+	name string
 	// caught matches the violation that the simulator must report.
 	caught string
+	edits  []edit
 }
 
+type edit struct{ file, sound, broken string }
+
 var plantedBugs = []plantedBug{
-	{
-		"an acknowledgement before fsync", "replica/wal/write.go",
-		"if err := l.sync(); err != nil {", "if err := l.write(); err != nil {",
-		"promise 2|lost entries",
-	},
-	{
-		"a vote from an empty disk", "replica/recovery.go",
-		"standing := n.standing()", `standing := n.standing()
-		if hello := n.peers[0].hello; standing == Blank && hello.Roster.find(n.cfg.Name) >= 0 {
-			n.state.ID = max(hello.Roster.Seats[hello.Roster.find(n.cfg.Name)].Voter, 1)
-			n.state.Boots, n.nonce = 1<<20, hello.Seen.Nonce
-		}`,
-		"promise 2|lost entries",
-	},
-	{
-		"a vote from an earlier copy of a disk", "replica/boot.go",
-		"n.state.Doubt = max(n.state.Doubt, doubtCopied)", "",
-		"promise 2|lost entries",
-	},
-	{
-		"a stale status", "replica/office.go",
-		"n.office.readsWaiting = append(n.office.readsWaiting, done)", "n.addTask(func() { done(nil) })",
-		"promise [45]",
-	},
-	{
-		"a late answer counted twice", "pool/votes.go",
-		"if !b.Accepted && t.hasQuorum() {", "if t.hasQuorum() {",
-		"promise 3",
-	},
-	{
-		"a block accepted before its value is on a majority", "coordinator/core.go",
-		"outcome := c.ledger.Apply(index, command, store)", `for _, v := range command.GetVotes().GetVotes() {
+	{"an acknowledgement before fsync", "promise 2", []edit{
+		{"replica/wal/write.go", "if err := l.sync(); err != nil {", "if err := l.write(); err != nil {"},
+	}},
+	{"a vote from an empty disk", "promise 2|lost entries", []edit{
+		{"replica/boot.go", "n.state.ID = n.newID()", "n.state.ID = 1 << (n.cfg.Name[1] - '0')"},
+		{"replica/state.go", "return s.ID != 0 &&", "return false &&"},
+	}},
+	{"a vote from an earlier copy of a disk", "promise 2|lost entries", []edit{
+		{"replica/boot.go", "n.state.Doubt = max(n.state.Doubt, doubtCopied)", ""},
+	}},
+	{"a stale status", "promise [45]", []edit{
+		{"replica/office.go", "n.office.readsWaiting = append(n.office.readsWaiting, done)", "n.addTask(func() { done(nil) })"},
+	}},
+	{"a late answer counted twice", "promise 3", []edit{
+		{"pool/votes.go", "if !b.Accepted && t.hasQuorum() {", "if t.hasQuorum() {"},
+	}},
+	{"a block accepted before its value is on a majority", "promise 2: .* lacks a value", []edit{
+		{"coordinator/core.go", "outcome := c.ledger.Apply(index, command, store)", `for _, v := range command.GetVotes().GetVotes() {
 			if v.Value != nil && !c.leading {
 				v.Value.Data = nil
 			}
 		}
-		outcome := c.ledger.Apply(index, command, store)`,
-		"promise 2: .* lacks a value",
-	},
+		outcome := c.ledger.Apply(index, command, store)`},
+	}},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -79,16 +67,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 }
 
 func (bug plantedBug) overlay(t *testing.T) string {
-	original, err := filepath.Abs(filepath.Join("..", "..", bug.file))
-	must(t, err)
-	source, err := os.ReadFile(original)
-	must(t, err)
-	if strings.Count(string(source), bug.sound) != 1 {
-		t.Fatalf("%s has changed: plant this bug anew, in place of %q", bug.file, bug.sound)
+	mutants := map[string]string{}
+	for _, e := range bug.edits {
+		original, err := filepath.Abs(filepath.Join("..", "..", e.file))
+		must(t, err)
+		source, err := os.ReadFile(original)
+		must(t, err)
+		if strings.Count(string(source), e.sound) != 1 {
+			t.Fatalf("%s has changed: plant this bug anew, in place of %q", e.file, e.sound)
+		}
+		mutants[original] = filepath.Join(t.TempDir(), "mutant.go")
+		must(t, os.WriteFile(mutants[original], []byte(strings.Replace(string(source), e.sound, e.broken, 1)), 0o600))
 	}
-	mutant, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-	must(t, os.WriteFile(mutant, []byte(strings.Replace(string(source), bug.sound, bug.broken, 1)), 0o600))
-	replace, err := json.Marshal(map[string]map[string]string{"Replace": {original: mutant}})
+	overlay := filepath.Join(t.TempDir(), "overlay.json")
+	replace, err := json.Marshal(map[string]any{"Replace": mutants})
 	must(t, err)
 	must(t, os.WriteFile(overlay, replace, 0o600))
 	return overlay
