@@ -21,5 +21,6 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newFleetCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newSimCommand())
+	root.AddCommand(newFaultsCommand())
 	return root
 }

@@ -1,0 +1,90 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// damageBytes is a sector.
+const damageBytes = 512
+
+func emptyDisk(s *server) error { return errors.Join(os.RemoveAll(s.Data), os.Mkdir(s.Data, 0o700)) }
+
+// copyDisk copies a coordinator's folder as it is at one instant.
+func copyDisk(s *server) (copied string, err error) {
+	s.pause()
+	defer s.resume()
+	copied = s.Data + ".earlier"
+	return copied, os.CopyFS(copied, os.DirFS(s.Data))
+}
+
+// restoreCopy puts the copied files in the folder's place, as a restore with cp or tar would.
+func restoreCopy(s *server, copied string) error {
+	return errors.Join(os.RemoveAll(s.Data), os.Rename(copied, s.Data))
+}
+
+// rollBack gives the folder's own files their earlier contents, as the snapshot of a
+// whole device would. They keep their inodes, so only a peer can tell.
+func rollBack(s *server, copied string) error {
+	now, errNow := filesIn(s.Data)
+	earlier, errEarlier := filesIn(copied)
+	err := errors.Join(errNow, errEarlier)
+	for _, name := range now {
+		if !slices.Contains(earlier, name) {
+			err = errors.Join(err, os.Remove(filepath.Join(s.Data, name)))
+		}
+	}
+	for _, name := range earlier {
+		if filepath.Base(name) != "FORMAT" { // it never changes, and a write would show in its times
+			path := filepath.Join(s.Data, name)
+			bytes, unread := os.ReadFile(filepath.Join(copied, name))
+			err = errors.Join(err, unread, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, bytes, 0o600))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(copied))
+}
+
+func filesIn(dir string) (names []string, err error) {
+	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			names = append(names, name)
+		}
+		return err
+	})
+	return names, err
+}
+
+// damageFile deletes one of a coordinator's files, flips a bit of it or zeroes a sector.
+func damageFile(random *rand.Rand, s *server) (path, how string, err error) {
+	var paths []string
+	for _, pattern := range shuffled(random, []string{"log/*.log", "log/*", "store-*/*.sst", "store-*/MANIFEST-*"}) {
+		if paths, _ = filepath.Glob(filepath.Join(s.Data, pattern)); len(paths) > 0 {
+			break
+		}
+	}
+	if len(paths) == 0 {
+		return "", "", fmt.Errorf("%s has no files to damage", s.Name)
+	}
+	path = pick(random, paths)
+	bytes, err := os.ReadFile(path)
+	if err != nil {
+		return "", "", err
+	}
+	at := random.IntN(max(len(bytes), 1))
+	switch way := random.IntN(3); {
+	case way == 0 || len(bytes) == 0:
+		return path, "deleted", os.Remove(path)
+	case way == 1:
+		bytes[at] ^= 1 << random.IntN(8)
+		how = "flipped a bit"
+	default:
+		clear(bytes[at:min(at+damageBytes, len(bytes))])
+		how = "zeroed a sector"
+	}
+	return path, fmt.Sprintf("%s at %d of %d in", how, at, len(bytes)), os.WriteFile(path, bytes, 0o600)
+}

@@ -1,0 +1,117 @@
+// Package faults tests a pool from outside, as its users meet it.
+//
+// Real clients keep real processes busy while random faults strike them. All that
+// the clients send and get goes into a file, which package history judges. A seed
+// fixes the jobs and the order of the faults, though not how processes interleave.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+)
+
+// Options describe a run.
+type Options struct {
+	Seed uint64
+	// Duration is how long new jobs and faults start. Those under way are then seen to their end.
+	Duration time.Duration
+	Analysts int
+	// Fleet joins the pool for the run, unless it has no agents.
+	Fleet fleet.Profile
+	// Log hears of each fault.
+	Log io.Writer
+
+	// The rest is only for [Run]. Dir is for the pool's folders, and Program is the path of tidepool.
+	Dir, Program           string
+	Coordinators, Gateways int
+	// Only limits the faults to some of [Kinds].
+	Only []string
+}
+
+// Volunteers returns a fleet in which some agent leaves, stalls or lies every few seconds.
+// Its liars do not agree with each other, so no wrong result can be put down to bad luck.
+func Volunteers(agents int, seed uint64) fleet.Profile {
+	one := 0.5 / float64(max(agents, 1)) // shares are rounded up
+	return fleet.Profile{
+		Agents: agents, Seed: int64(seed), ShardTime: fleet.Duration{Duration: 40 * time.Millisecond}, SpeedSigma: 0.5, CostSigma: 0.5,
+		LeavePerHour: 6, StallPerHour: 30, StallFor: fleet.Duration{Duration: 3 * time.Second},
+		Liars: []fleet.Liars{
+			{Kind: fleet.Flaky, Share: 0.03, Rate: 0.002},
+			{Kind: fleet.Always, Share: one, After: fleet.Duration{Duration: 10 * time.Second}},
+			{Kind: fleet.SameBug, Share: one, Rate: 0.01},
+		},
+	}
+}
+
+// Run starts a pool on this machine, and records its clients while faults strike it.
+func Run(ctx context.Context, options Options, record *history.Recorder) error {
+	if err := options.validate(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c, err := startCluster(ctx, options, record)
+	defer c.stop()
+	if err != nil {
+		return err
+	}
+	account, err := c.operator.AddAccount(ctx, client.NewAccount{Name: "analyst"})
+	if err != nil {
+		return err
+	}
+	return observe(ctx, c.plan.ClientConfig(account.Token), c.operator.Config(), options, record, func() { runStorm(ctx, c, options) })
+}
+
+// Record only records the clients of a pool that runs elsewhere, and whose faults come from outside.
+// It needs the operator's config only to invite a fleet.
+func Record(ctx context.Context, analyst, operator client.Config, options Options, record *history.Recorder) error {
+	return observe(ctx, analyst, operator, options, record, func() { sleep(ctx, options.Duration) })
+}
+
+func observe(ctx context.Context, analyst, operator client.Config, options Options, record *history.Recorder, during func()) error {
+	fleetRuns := func() uint64 { return 0 }
+	if options.Fleet.Agents > 0 {
+		invite, err := fleet.Invite(ctx, operator)
+		if err != nil {
+			return err
+		}
+		volunteers, err := fleet.Start(ctx, fleet.Config{Profile: options.Fleet, Invite: invite, Salt: invite.Secret})
+		if err != nil {
+			return err
+		}
+		defer volunteers.Stop()
+		fleetRuns = func() uint64 { return volunteers.Report().Shards }
+	}
+	fmt.Fprintf(options.Log, "recording for %v\n", options.Duration)
+	if err := errors.Join(runLoad(ctx, analyst, options, record, during), ctx.Err()); err != nil {
+		return err
+	}
+	record.Add(history.Entry{End: &history.End{At: record.Now(), FleetRuns: fleetRuns()}})
+	return nil
+}
+
+func (o Options) validate() error {
+	switch {
+	case !canStrike:
+		return errors.New("only Linux can strike faults: elsewhere, record a pool whose faults come from outside")
+	case o.Coordinators != 3 && o.Coordinators != 5:
+		return fmt.Errorf("a fault run has 3 or 5 coordinators, not %d", o.Coordinators)
+	case o.Gateways < 1:
+		return fmt.Errorf("a fault run needs a gateway, not %d", o.Gateways)
+	}
+	for _, name := range o.Only {
+		if !slices.Contains(Kinds(), name) {
+			return fmt.Errorf("there is no fault %q: choose from %s", name, strings.Join(Kinds(), ", "))
+		}
+	}
+	return nil
+}

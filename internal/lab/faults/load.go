@@ -1,0 +1,132 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
+)
+
+const (
+	// watchersEach gateway poll every pollEvery, which is how finely a pause in the work is measured.
+	watchersEach = 2
+	pollEvery    = 30 * time.Millisecond
+	// One poll in outputsOneIn asks for the outputs too.
+	outputsOneIn = 50
+	listEvery    = 3 * time.Second
+	// endPatience is how long a healed pool has to end its jobs, which take seconds.
+	endPatience = 3 * time.Minute
+)
+
+// A load is the clients of one run.
+type load struct {
+	// name sets this run's keys and seeds apart from those of others on the same pool.
+	name   string
+	config client.Config
+	record *history.Recorder
+	board  board
+}
+
+// runLoad keeps a pool busy while during runs. It then sees all jobs to their end, and reads the kept ones again.
+func runLoad(ctx context.Context, config client.Config, options Options, record *history.Recorder, during func()) error {
+	config.ReceiptPath = "" // each client shows its own last receipt
+	l := &load{name: strconv.FormatInt(time.Now().UnixMicro(), 36), config: config, record: record}
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	ctx, stop := context.WithCancel(ctx)
+	var watching, working sync.WaitGroup
+	defer watching.Wait()
+	defer stop()
+
+	lister, err := l.newWitness("lister", config.Gateways)
+	if err != nil {
+		return err
+	}
+	watching.Go(func() {
+		for sleep(ctx, listEvery) {
+			lister.list(ctx)
+		}
+	})
+	for i := range watchersEach * len(config.Gateways) {
+		gateway, random := i%len(config.Gateways), split(random)
+		w, err := l.newWitness(fmt.Sprint("watcher", i+1), config.Gateways[gateway:gateway+1])
+		if err != nil {
+			return err
+		}
+		watching.Go(func() { l.watch(ctx, w, random) })
+	}
+	enough := make(chan struct{})
+	for i := range options.Analysts {
+		w, err := l.newWitness(fmt.Sprint("analyst", i+1), shuffled(random, config.Gateways))
+		if err != nil {
+			return err
+		}
+		a := &analyst{witness: w, load: l, random: split(random), kinds: deck[string]{cards: jobKinds}}
+		working.Go(func() {
+			if err := a.work(ctx, enough); err != nil && ctx.Err() == nil {
+				record.Troublef("%s could not run a job locally: %v", a.name, err)
+			}
+			a.reread(ctx)
+		})
+	}
+
+	during()
+	close(enough)
+	defer time.AfterFunc(endPatience, func() {
+		record.Troublef("the clients were not done %v after the last fault", endPatience)
+		stop()
+	}).Stop()
+	working.Wait()
+	insist(ctx, func() history.Call { return lister.list(ctx) })
+	return nil
+}
+
+func (l *load) newWitness(name string, gateways []string) (witness, error) {
+	config := l.config
+	config.Gateways = gateways
+	pool, err := client.New(config)
+	return witness{name, pool, l.record}, err
+}
+
+// watch polls running jobs through one gateway.
+func (l *load) watch(ctx context.Context, w witness, random *rand.Rand) {
+	for sleep(ctx, pollEvery) {
+		for _, id := range l.board.some(random) {
+			if random.IntN(outputsOneIn) == 0 {
+				w.about(ctx, history.Outputs, id, w.pool.Outputs)
+			} else {
+				w.about(ctx, history.Status, id, w.pool.Status)
+			}
+		}
+	}
+}
+
+// A board lists the jobs that analysts are waiting for, oldest first.
+type board struct {
+	mu   sync.Mutex
+	jobs []string
+}
+
+func (b *board) add(id string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.jobs = append(b.jobs, id)
+}
+
+func (b *board) remove(id string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.jobs = slices.DeleteFunc(b.jobs, func(other string) bool { return other == id })
+}
+
+// some returns a job, if there is one.
+func (b *board) some(random *rand.Rand) []string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return shuffled(random, b.jobs)[:min(len(b.jobs), 1)]
+}

@@ -1,0 +1,108 @@
+package faults
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/node"
+)
+
+// A server is a coordinator or a gateway, through all its processes. One fault at a time holds it.
+type server struct {
+	launch.Node
+	record  *history.Recorder
+	running atomic.Pointer[process]
+}
+
+type process struct {
+	*os.Process
+	exited chan struct{}
+}
+
+// start runs the server's command. If that ends by itself, it is recorded as trouble.
+func (s *server) start() {
+	log, err := os.OpenFile(s.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		s.record.Troublef("starting %s: %v", s.Name, err)
+		return
+	}
+	defer log.Close()
+	command := exec.Command(s.Argv[0], s.Argv[1:]...)
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, endWithParent()
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // Linux takes the starting thread for the parent
+		defer runtime.UnlockOSThread()
+		if err := command.Start(); err != nil {
+			started <- err
+			return
+		}
+		p := &process{command.Process, make(chan struct{})}
+		defer close(p.exited)
+		s.running.Store(p)
+		close(started)
+		if err := command.Wait(); s.running.CompareAndSwap(p, nil) {
+			s.record.Troublef("%s ended by itself (%v): see %s", s.Name, err, s.Log)
+		}
+	}()
+	if err := <-started; err != nil {
+		s.record.Troublef("starting %s: %v", s.Name, err)
+	}
+}
+
+// kill returns once the process is gone.
+func (s *server) kill() {
+	if p := s.running.Swap(nil); p != nil {
+		_ = p.Kill()
+		<-p.exited
+	}
+}
+
+func (s *server) pause()  { s.signal(freeze) }
+func (s *server) resume() { s.signal(thaw) }
+
+func (s *server) signal(send func(*os.Process)) {
+	if p := s.running.Load(); p != nil {
+		send(p.Process)
+	}
+}
+
+var probes = &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// ready reports whether a coordinator votes, or a gateway has a leader.
+func (s *server) ready(ctx context.Context) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+s.Monitor+node.ReadyPath, nil)
+	if err != nil {
+		return false
+	}
+	response, err := probes.Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+// servers are some nodes of a pool.
+type servers []*server
+
+func (all servers) each(do func(*server)) {
+	for _, s := range all {
+		do(s)
+	}
+}
+
+func (all servers) names() (names []string) {
+	for _, s := range all {
+		names = append(names, s.Name)
+	}
+	return names
+}
+
+func (all servers) without(others ...*server) servers {
+	return slices.DeleteFunc(slices.Clone(all), func(s *server) bool { return slices.Contains(others, s) })
+}

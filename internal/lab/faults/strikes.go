@@ -1,0 +1,230 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+)
+
+// A reach is how much of a pool a kind of fault needs to itself.
+type reach int
+
+const (
+	oneCoordinator reach = iota // as many strike at once as make a minority
+	someGateways
+	wholePool // no other fault strikes a coordinator meanwhile
+)
+
+// A kind of fault strikes its victims and undoes that. They must then get back to work by themselves.
+type kind struct {
+	name   string
+	reach  reach
+	strike func(*strike) error
+}
+
+var kinds = []kind{
+	{"kill", oneCoordinator, kill},
+	{"pause", oneCoordinator, pause},
+	{"empty-disk", oneCoordinator, loseDisk},
+	{"earlier-copy", oneCoordinator, func(s *strike) error { return goBack(s, restoreCopy) }},
+	{"damaged-file", oneCoordinator, damage},
+	{"cut-off", oneCoordinator, func(s *strike) error { return s.obstruct(s.both(s.servers())...) }},
+	{"cut-from-peers", oneCoordinator, func(s *strike) error { return s.obstruct(s.both(s.coordinators())...) }},
+	{"cut-one-way", oneCoordinator, func(s *strike) error { return s.obstruct(pick(s.random, s.both(s.servers()))) }},
+	{"cut-one-link", oneCoordinator, cutOneLink},
+	{"delay", oneCoordinator, delay},
+
+	{"gateway-kill", someGateways, kill},
+	{"gateway-pause", someGateways, pause},
+	{"gateway-empty-disk", someGateways, loseDisk},
+	{"gateway-cut-off", someGateways, func(s *strike) error { return s.obstruct(s.both(s.coordinators())...) }},
+
+	{"device-rollback", wholePool, func(s *strike) error { return goBack(s, rollBack) }},
+	{"replace", wholePool, replace},
+	{"kill-all", wholePool, killAll},
+	{"no-majority", wholePool, loseMajority},
+	{"forgotten-write", wholePool, forgetWrite},
+}
+
+// Kinds returns the names of the kinds of fault.
+func Kinds() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+const (
+	// A fault lasts from less than an election to longer than a client's patience.
+	shortestFault, longestFault = 200 * time.Millisecond, 6 * time.Second
+	// An outage is long enough for a refusal to be late.
+	shortestOutage, longestOutage = 6 * time.Second, 9 * time.Second
+	shortestDelay, longestDelay   = 20 * time.Millisecond, 700 * time.Millisecond
+	// scrubTime is how long damage may lie unseen: a store is read whole a minute after each start.
+	scrubTime = 90 * time.Second
+)
+
+func kill(s *strike) error {
+	s.victims.each((*server).kill)
+	s.hold()
+	s.victims.each((*server).start)
+	return nil
+}
+
+func pause(s *strike) error {
+	s.victims.each((*server).pause)
+	s.hold()
+	s.victims.each((*server).resume)
+	return nil
+}
+
+func loseDisk(s *strike) (err error) {
+	s.victims.each((*server).kill)
+	s.hold()
+	s.victims.each(func(victim *server) { err = errors.Join(err, emptyDisk(victim)) })
+	s.victims.each((*server).start)
+	return err
+}
+
+// goBack starts a coordinator on the disk that it had some seconds ago.
+func goBack(s *strike, restore func(*server, string) error) error {
+	victim := s.victims[0]
+	copied, err := copyDisk(victim)
+	if err != nil {
+		return err
+	}
+	s.idle(time.Second, longestFault)
+	s.Leader = s.leader() == victim
+	victim.kill()
+	s.hold()
+	defer victim.start()
+	return restore(victim, copied)
+}
+
+// damage holds its victim until the file is gone or must have been read, since until then the disk counts as lost.
+func damage(s *strike) error {
+	victim := s.victims[0]
+	victim.kill()
+	s.hold()
+	path, how, err := damageFile(s.random, victim)
+	s.Detail = how + " " + path
+	damaged, _ := os.Stat(path)
+	victim.start()
+	for began := time.Now(); time.Since(began) < scrubTime && sleep(s.striking, probeEvery); {
+		if file, err := os.Stat(path); err != nil || !os.SameFile(file, damaged) || !file.ModTime().Equal(damaged.ModTime()) {
+			break
+		}
+	}
+	return err
+}
+
+// cutOneLink leaves two coordinators that reach all others, but not each other.
+func cutOneLink(s *strike) error {
+	other := pick(s.random, s.coordinators().without(s.victims...))
+	s.Detail = "from " + other.Name
+	return s.obstruct(s.both(servers{other})...)
+}
+
+func delay(s *strike) error {
+	ways, delay := s.both(s.servers()), between(s.random, shortestDelay, longestDelay)
+	ways[0].delay, ways[1].delay, s.Detail = delay, delay, delay.String()
+	return s.obstruct(ways...)
+}
+
+// replace swaps a coordinator, dead or alive, for a new host.
+func replace(s *strike) error {
+	old := s.victims[0]
+	if s.random.IntN(2) == 0 {
+		old.kill()
+		s.Detail = "dead"
+	}
+	s.struck()
+	recruit, err := s.recruit(s.ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, recoveryPatience)
+	defer cancel()
+	for {
+		_, err := s.operator.ReplaceCoordinator(ctx, old.Name, client.NewCoordinator{Name: recruit.Name, Address: recruit.Address})
+		if err == nil {
+			s.victims = servers{recruit}
+			return s.retire(old)
+		}
+		if !sleep(ctx, probeEvery) {
+			return fmt.Errorf("replacing %s with %s: %w", old.Name, recruit.Name, err)
+		}
+	}
+}
+
+func killAll(s *strike) error {
+	s.victims, s.Leader = shuffled(s.random, s.coordinators()), false
+	s.victims.each((*server).pause) // so that all die in the same instant
+	s.victims.each((*server).kill)
+	gateways := s.claim(s.role(launch.Gateway))
+	defer s.release(gateways)
+	gateways.each((*server).kill)
+	s.outage()
+	s.victims = slices.Concat(s.victims, gateways)
+	servers(shuffled(s.random, s.victims)).each((*server).start)
+	return nil
+}
+
+// loseMajority leaves only a minority at work. The first victim is one of those, so it is often the leader.
+func loseMajority(s *strike) error {
+	others := servers(shuffled(s.random, s.coordinators().without(s.victims...)))
+	s.victims, s.Leader = others[:len(s.coordinators())/2+1], false
+	var undo []func()
+	for _, victim := range s.victims {
+		switch s.random.IntN(3) {
+		case 0:
+			victim.kill()
+			undo = append(undo, victim.start)
+		case 1:
+			victim.pause()
+			undo = append(undo, victim.resume)
+		default:
+			for _, way := range bothWays(servers{victim}, s.coordinators()) {
+				undo = append(undo, s.network.obstruct(way))
+			}
+		}
+	}
+	s.outage()
+	for _, undo := range undo {
+		undo()
+	}
+	return nil
+}
+
+// forgetWrite lets only a bare majority hold some writes. One of those forgets them while the
+// rest are down. It must not make a majority with the coordinators that never had them.
+func forgetWrite(s *strike) error {
+	forgetful := s.victims[0]
+	others := servers(shuffled(s.random, s.coordinators().without(forgetful)))
+	behind, holders := others[:len(others)/2], others[len(others)/2:]
+	s.victims, s.Leader = s.coordinators(), false
+	forget := emptyDisk
+	if s.Detail = forgetful.Name + " is emptied"; s.random.IntN(2) == 0 {
+		copied, err := copyDisk(forgetful)
+		if err != nil {
+			return err
+		}
+		s.Detail, forget = forgetful.Name+" is an earlier copy", func(s *server) error { return restoreCopy(s, copied) }
+	}
+	behind.each((*server).kill)
+	s.struck()
+	s.idle(2*time.Second, longestFault)
+	holders.each((*server).kill)
+	forgetful.kill()
+	err := forget(forgetful)
+	append(servers{forgetful}, behind...).each((*server).start)
+	s.outage()
+	holders.each((*server).start)
+	return err
+}
