@@ -2,6 +2,7 @@ package pool
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
@@ -44,7 +45,7 @@ func nameKey[Name string | []byte](kind byte, name Name) []byte { return append(
 
 // PartKey returns the key of one part of the value that key names.
 func PartKey(key []byte, number uint32) []byte {
-	return binary.BigEndian.AppendUint32(key[:len(key):len(key)], number)
+	return binary.BigEndian.AppendUint32(slices.Clip(key), number)
 }
 
 // ChunkKey returns the key of the chunk of an upload that starts at offset.

@@ -29,7 +29,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	trusted|novice NAME[@OWNER]…  enrols workers
 //	submit SHARDS [strict|screening|extends]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [awaited] [no-value]
-//	finish, seal, ban WORKER, drop WORKER, job N, show [WORKER…]
+//	finish, seal, ban WORKER, drop WORKER, job N, index N, show [WORKER…]
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
@@ -103,6 +103,8 @@ func (s *script) step(verb string, args []string) {
 		}
 	case "submit":
 		s.sayRefusal(s.submit(number(args[0]), args[1:]...))
+	case "index":
+		s.ledger.pool.Applied = number(args[0])
 	case "job":
 		s.job = number(args[0])
 	case "vote":
