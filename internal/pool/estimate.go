@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// A lease of unknown cost is overdue after blindPatience seconds.
-	blindPatience = 30
+	// A lease of unknown cost is overdue after blindPatience seconds, and each copy
+	// of it blindBackOff times later, so that a shard of hours gets only a few.
+	blindPatience, blindBackOff = 30, 8
 	// An overdue lease is expected to need overdueFactor times as long again as it is overdue.
 	overdueFactor = 8
 	// A lease that has outrun its estimate, but is not overdue, is expected to need this share of it again.
@@ -33,17 +34,17 @@ func (a *agent) hasLease(job uint64, span reduce.Block) bool {
 // overdueBy returns how long ago a running lease should have ended at the latest.
 func (d *Dispatcher) overdueBy(l *lease) float64 {
 	t := l.task
-	patience := l.agent.expects(t) * d.tuning.KnownSlack
+	patience, backOff := l.agent.expects(t)*d.tuning.KnownSlack, 2.0
 	switch {
 	case patience == 0:
-		patience = blindPatience
+		patience, backOff = blindPatience, blindBackOff
 	case t.measured == 0:
 		patience = l.agent.expects(t) * d.tuning.UnknownSlack
 	}
-	// Each lease that is late already doubles it, since the shard may simply be a long one.
+	// Each lease that is late already lengthens it, since the shard may simply be a long one.
 	for _, other := range t.leases {
 		if other.late && other != l {
-			patience *= 2
+			patience *= backOff
 		}
 	}
 	return d.now - l.startedAt - extraSlack*l.extra - patience - d.tuning.Latency.Seconds()
