@@ -33,8 +33,12 @@ Measured through `Program.Run`, alternately:
 | Problem | Cure | Before | After |
 |---|---|---|---|
 | On 32 threads an empty Go kernel spent 75% of its time queueing in `mprotect` | Linux's guard regions, which take no lock on the whole address space | 2,600 to 3,500 shards/s | 10,200 to 11,800 |
-| The channel that bounded live instances | An atomic count, and the channel only for waiters | 350,000 shards/s | 680,000 |
+| The channel that bounded live instances | An atomic count (since replaced by the next row) | 350,000 shards/s | 680,000 |
+| With more callers than slots, each freed slot waited for a sleeping goroutine, and the queue never drained | Any caller takes a free slot; a waiter is handed one only after it has been first for 200 µs | 2,000 callers: 41,000 to 55,000 shards/s | 337,000 to 615,000 |
 | Go's linker makes 28,000 data segments, placed one by one | Admission joins them | 1.5 ms a shard | 1.1 to 1.4 ms |
+
+With a heap of a few MiB, Go's collector is now the limit: `GOGC=2000` took shards of 682 sums on 32 threads from about
+115,000 a second to between 220,000 and 400,000.
 
 My first joining did nothing, because it assumed that the segments were in order. Without guard regions (before Linux
 6.13, and on other systems) a kernel that grows its memory stays near 3,500 shards a second for one process, which

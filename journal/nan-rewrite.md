@@ -2,7 +2,7 @@
 
 Processors disagree on the sign and payload of a NaN that arithmetic makes. Without a rewrite, 48 of the 341
 instructions that we probe gave other bits than the deterministic profile, and the probes' hashes differed between
-amd64 and arm64, and between the two engines on amd64. With it, all four agree.
+amd64 and arm64, and between the two engines on amd64. With it, all four agree, and so did V8 in a trial.
 
 ## Options
 

@@ -189,14 +189,14 @@ func TestTimeoutStopsEveryKindOfEndlessKernel(t *testing.T) {
 	})
 }
 
-// hog fills every slot of p with an endless shard, and returns a function that waits for their errors.
+// hog starts more endless shards than p has slots, and returns a function that waits for their errors.
 func hog(ctx context.Context, p *Program, shards int) (wait func() []error) {
 	var group sync.WaitGroup
 	errs := make([]error, shards)
 	for i := range errs {
 		group.Go(func() { _, errs[i] = p.Run(ctx, 1, RunOptions{}) })
 	}
-	for p.slots.free.Load() > int64(len(p.slots.all)-shards) {
+	for p.slots.first.Load() == nil {
 		time.Sleep(time.Millisecond)
 	}
 	return func() []error { group.Wait(); return errs }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
@@ -26,80 +27,122 @@ func (s *slot) empty() {
 	s.machine, s.system = nil, nil
 }
 
+// patience is how long the first waiter may be overtaken by callers that are already running.
+const patience = 200 * time.Microsecond
+
 // slots bounds a program's memory and threads, however many goroutines call it.
+//
+// Handing each freed slot to a sleeping waiter would leave it idle for longer than
+// a short shard takes, and the queue would never drain. So a caller takes any free
+// slot, and only a waiter that has been first for a while is handed one.
 type slots struct {
 	all    []slot
 	closed atomic.Bool
-	// free counts the free slots, less the callers that wait on turns. A channel
-	// alone would do, but its lock halves the rate of short shards on 32 cores.
-	free  atomic.Int64
-	turns chan struct{}
 	// recent offers the slot that this core used last, whose memory is still in its cache.
 	recent sync.Pool
+
+	queue chan struct{} // the first waiter holds its one token
+	first atomic.Pointer[waiter]
+	freed chan struct{} // tells the first waiter to look again
+}
+
+// A waiter is handed a slot by whoever removes it from slots.first, unless it does so itself.
+type waiter struct {
+	since  time.Time
+	handed chan *slot
 }
 
 func newSlots(n int) *slots {
-	s := &slots{all: make([]slot, n), turns: make(chan struct{}, n)}
-	s.free.Store(int64(n))
+	s := &slots{all: make([]slot, n), queue: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
 	watchdog.add(s)
 	return s
 }
 
-func (s *slots) takeTurn(ctx context.Context) error {
-	if err := ctx.Err(); err != nil || s.free.Add(-1) >= 0 {
-		return err
-	}
-	select {
-	case <-s.turns:
-		return nil
-	case <-ctx.Done():
-		go func() { // the turn is still owed, so pass it on
-			<-s.turns
-			s.endTurn()
-		}()
-		return ctx.Err()
-	}
-}
-
-func (s *slots) endTurn() {
-	if s.free.Add(1) <= 0 {
-		s.turns <- struct{}{}
-	}
-}
-
 func (s *slots) acquire(ctx context.Context) (*slot, error) {
-	if err := s.takeTurn(ctx); err != nil {
-		return nil, err
-	}
-	if s.closed.Load() {
-		s.endTurn()
+	taken, err := s.take(ctx)
+	if err == nil && s.closed.Load() {
+		s.release(taken)
 		return nil, hostError(errClosed)
 	}
-	if last, ok := s.recent.Get().(*slot); ok && last.busy.CompareAndSwap(false, true) {
-		return last, nil
+	return taken, err
+}
+
+func (s *slots) take(ctx context.Context) (*slot, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
-	for i := 0; ; i = (i + 1) % len(s.all) {
+	if free := s.takeFree(); free != nil {
+		return free, nil
+	}
+	select {
+	case s.queue <- struct{}{}:
+		defer func() { <-s.queue }()
+		return s.waitFirst(ctx)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *slots) takeFree() *slot {
+	if last, ok := s.recent.Get().(*slot); ok && last.busy.CompareAndSwap(false, true) {
+		return last
+	}
+	for i := range s.all {
 		if free := &s.all[i]; !free.busy.Load() && free.busy.CompareAndSwap(false, true) {
+			return free
+		}
+	}
+	return nil
+}
+
+func (s *slots) waitFirst(ctx context.Context) (*slot, error) {
+	w := &waiter{since: time.Now(), handed: make(chan *slot, 1)}
+	s.first.Store(w)
+	leave := func() {
+		if !s.first.CompareAndSwap(w, nil) {
+			s.release(<-w.handed)
+		}
+	}
+	for {
+		if free := s.takeFree(); free != nil {
+			leave()
 			return free, nil
+		}
+		select {
+		case handed := <-w.handed:
+			return handed, nil
+		case <-s.freed:
+		case <-ctx.Done():
+			leave()
+			return nil, ctx.Err()
 		}
 	}
 }
 
 func (s *slots) release(used *slot) {
+	if w := s.first.Load(); w != nil && time.Since(w.since) > patience && s.first.CompareAndSwap(w, nil) {
+		w.handed <- used
+		return
+	}
 	used.busy.Store(false)
 	s.recent.Put(used)
-	s.endTurn()
+	if s.first.Load() != nil {
+		select {
+		case s.freed <- struct{}{}:
+		default:
+		}
+	}
 }
 
-// close waits until it has every turn. The watchdog stops the runs that hold one.
+// close waits until it has every slot. The watchdog stops the runs that hold one.
 func (s *slots) close() {
 	s.closed.Store(true)
 	for range s.all {
-		_ = s.takeTurn(context.Background())
+		_, _ = s.take(context.Background())
 	}
 	watchdog.remove(s)
 	for i := range s.all {
 		s.all[i].empty()
-		s.endTurn()
+		s.release(&s.all[i])
 	}
 }
