@@ -18,6 +18,9 @@ type tally struct {
 	settled bool
 	// contested says that a vote for another answer stands.
 	contested bool
+	// lacksOnlyALook says that enough have agreed, but none was drawn after the last dissent.
+	// A backer may then be drawn again, or a dissent that came last would stop a small pool for ever.
+	lacksOnlyALook bool
 }
 
 func (t tally) hasQuorum() bool { return t.first != nil && t.missing == 0 }
@@ -61,9 +64,11 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 			if lastDissent = v.Index; !slices.Contains(dissenters, owner) {
 				dissenters = append(dissenters, owner)
 			}
-		case confirms(v, first) && !slices.Contains(backers, owner):
-			backers, lastDraw = append(backers, owner), max(lastDraw, v.Drawn)
-			trustedBacker = trustedBacker || v.Trusted && looksOf(v) <= chances
+		case confirms(v, first):
+			if lastDraw = max(lastDraw, v.Drawn); !slices.Contains(backers, owner) {
+				backers = append(backers, owner)
+				trustedBacker = trustedBacker || v.Trusted && looksOf(v) <= chances
+			}
 		}
 	}
 
@@ -76,9 +81,9 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 		quorum, t.chances = trustedQuorum, chances
 	}
 	t.missing = max(0, quorum+len(dissenters)-len(backers))
-	if lastDraw < lastDissent {
+	if t.missing == 0 && lastDraw < lastDissent {
 		// However many have agreed, they may be plotters. So a dissent convicts nobody until a fresh draw has looked.
-		t.missing = max(t.missing, 1)
+		t.missing, t.lacksOnlyALook = 1, true
 	}
 
 	runsAlone := j.screening() && first.Trusted && !t.contested &&

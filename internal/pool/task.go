@@ -191,7 +191,7 @@ func (d *Dispatcher) recount(t *task, b *block) {
 		switch {
 		case !d.ledger.stands(v):
 			t.voided = append(t.voided, voter.ID)
-		case v == tally.first || v.Answer != tally.first.Answer || confirms(v, tally.first):
+		case v == tally.first || v.Answer != tally.first.Answer || confirms(v, tally.first) && !tally.lacksOnlyALook:
 			t.barred = append(t.barred, voter.Owner)
 		}
 		if mean := t.seconds(); t.measured == 0 && v.Seconds > 0 && mean > 0 {
