@@ -225,7 +225,7 @@ func (d *Dispatcher) available(a *agent) bool {
 func (a *agent) mayRun(w *work) bool {
 	group := w.job.Order.Group
 	return (group == "" || group == a.Group) &&
-		a.Capacity.MemoryBytes >= w.job.Contract.MemoryBytes && a.Capacity.DiskBytes >= w.diskBytes
+		a.Capacity.MemoryBytes >= w.contract.MemoryBytes && a.Capacity.DiskBytes >= w.diskBytes
 }
 
 // load notes that the agent is about to run a job, and reports whether it had

@@ -120,7 +120,7 @@ func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
 }
 
 func (w *work) valuesGrow() bool {
-	for _, output := range w.job.Contract.Outputs {
+	for _, output := range w.contract.Outputs {
 		if output.Reduce == contract.Concat {
 			return true
 		}
@@ -180,7 +180,7 @@ func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
 	switch {
 	case d.urgentWork(w):
 		return a.speed >= d.fastEnough(w) || nobodyElse
-	case !nobodyElse && a.ConfirmedShards == 0 && uint64(len(a.held)*len(w.roster.agents)) > w.job.Contract.Shards:
+	case !nobodyElse && a.ConfirmedShards == 0 && uint64(len(a.held)*len(w.roster.agents)) > w.contract.Shards:
 		// No lease can be overdue until some are answered, so one who only claims many slots must not get them all.
 		return false
 	}

@@ -29,7 +29,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	trusted|novice NAME[@OWNER]…  enrols workers
 //	submit SHARDS [strict|screening|extends]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [awaited] [no-value]
-//	finish, seal, ban WORKER, drop WORKER, job N, index N, show [WORKER…]
+//	finish, seal, delete, ban WORKER, drop WORKER, job N, index N, show [WORKER…]
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
@@ -113,6 +113,8 @@ func (s *script) step(verb string, args []string) {
 		s.sayRefusal(s.finish())
 	case "seal":
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Seal{Seal: s.job}}).Err)
+	case "delete":
+		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Delete{Delete: s.job}}).Err)
 	case "ban":
 		s.apply(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(s.ids[args[0]]), Banned: true}}})
 	case "drop":

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -13,6 +14,7 @@ import (
 type work struct {
 	id        uint64
 	job       *Job
+	contract  *contract.Contract // the job drops its own when it is deleted, before its leases end
 	analyst   *analyst
 	roster    *roster // of the agents that may see it
 	diskBytes uint64
@@ -62,7 +64,7 @@ func (d *Dispatcher) follow(j *Job) {
 }
 
 func (d *Dispatcher) addWork(j *Job) *work {
-	w := &work{id: j.ID(), job: j, byStart: map[uint64]*task{}, uncut: findUncut(j), lastCut: d.now, roster: d.roster(j.Order.Group)}
+	w := &work{id: j.ID(), job: j, contract: j.Contract, byStart: map[uint64]*task{}, uncut: findUncut(j), lastCut: d.now, roster: d.roster(j.Order.Group)}
 	w.diskBytes = d.ledger.Blob(j.Contract.Kernel).GetSize()
 	for _, input := range j.Contract.Inputs {
 		w.diskBytes += input.Size
@@ -98,7 +100,7 @@ func (w *work) shardSeconds() float64 {
 	switch {
 	case w.job.TimedShards >= minTimings:
 		return w.job.ShardSeconds
-	case w.guesses >= minTimings || uint64(w.guesses) >= w.job.Contract.Shards:
+	case w.guesses >= minTimings || uint64(w.guesses) >= w.contract.Shards:
 		return w.guessSeconds / float64(w.guesses)
 	}
 	return 0
@@ -188,7 +190,7 @@ func (w *work) failsAt() uint64 {
 func compareWork(a, b *work) int {
 	return cmp.Or(
 		cmp.Compare(b.job.Settings.Priority, a.job.Settings.Priority),
-		cmp.Compare(a.job.Contract.Shards, b.job.Contract.Shards),
+		cmp.Compare(a.contract.Shards, b.contract.Shards),
 		cmp.Compare(a.job.Serial, b.job.Serial),
 	)
 }
