@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ type server struct {
 	launch.Node
 	record  *history.Recorder
 	running atomic.Pointer[process]
+	mu      sync.Mutex // keeps a restart after a crash from undoing a kill
 }
 
 type process struct {
@@ -27,7 +29,7 @@ type process struct {
 	exited chan struct{}
 }
 
-// start runs the server's command. If that ends by itself, it is recorded as trouble.
+// start runs the server's command.
 func (s *server) start() {
 	log, err := os.OpenFile(s.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
@@ -46,20 +48,35 @@ func (s *server) start() {
 			return
 		}
 		p := &process{command.Process, make(chan struct{})}
-		defer close(p.exited)
 		s.running.Store(p)
 		close(started)
-		if err := command.Wait(); s.running.CompareAndSwap(p, nil) {
-			s.record.Troublef("%s ended by itself (%v): see %s", s.Name, err, s.Log)
-		}
+		err := command.Wait()
+		close(p.exited)
+		s.restartIfCrashed(p, err)
 	}()
 	if err := <-started; err != nil {
 		s.record.Troublef("starting %s: %v", s.Name, err)
 	}
 }
 
+// restartIfCrashed does as a service manager would, so that the rest of the run still shows something.
+func (s *server) restartIfCrashed(p *process, exit error) {
+	if s.running.Load() != p {
+		return
+	}
+	s.record.Troublef("%s ended by itself (%v): see %s", s.Name, exit, s.Log)
+	time.Sleep(time.Second)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running.CompareAndSwap(p, nil) {
+		s.start()
+	}
+}
+
 // kill returns once the process is gone.
 func (s *server) kill() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if p := s.running.Swap(nil); p != nil {
 		_ = p.Kill()
 		<-p.exited
