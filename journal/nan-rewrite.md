@@ -37,6 +37,9 @@ function would win back about half. I left it, because compilers inline such cal
 A frame is charged for its locals and operands, not as one, so that the limit bounds bytes of real stack. Each function
 keeps what is left in a local and hands it on before each call, so no exit needs code. Leaves are free.
 
+I took that bound to be firm. It is not: an optimiser can keep common subexpressions alive across a call, and a kernel
+written to do so overflowed wasmtime's 7.5 MiB inside the limit. Such a shard now runs again on wazero, whose stack grows.
+
 ## How we know it is right
 
 A generator writes modules in which loaded, constant and computed NaNs meet in locals, loops, block parameters, calls and

@@ -39,6 +39,7 @@ func TestAdmitRefusesModulesByName(t *testing.T) {
 		{`(memory 1) (memory 1)` + start, "multiple memories"},
 		{`(memory 65536)` + start, "65536 pages of memory"},
 		{`(table 2000000 funcref)` + start, "2000000 entries in one table"},
+		{`(table 1 externref)` + start, "externref"},
 		{`(tag)` + start, "exception handling"},
 		{`(global i32 (i32.add (i32.const 1) (i32.const 2)))` + start, "extended constant"},
 		{`(memory 1) (data (i32.const 65535) "ab")` + start, "does not fit the memory"},

@@ -95,15 +95,10 @@ func TestShortageIsTheHostsFault(t *testing.T) {
 	})
 }
 
-func TestSmallStackIsTheHostsFault(t *testing.T) {
-	if DefaultEngine != Wasmtime {
-		t.Skip("only wasmtime runs on the thread's stack")
-	}
+func TestASmallStackChangesNoAnswer(t *testing.T) {
 	if !inChild() {
 		execute(t, []string{childVariable + "=1"}, "sh", "-c", `ulimit -s 1024 && exec "$0" -test.run="^$1\$"`, os.Args[0], t.Name())
 		return
 	}
-	if _, err := (job{module: wat(t, recursion(20))}).load(t, Wasmtime).Run(t.Context(), 0, RunOptions{}); !errors.Is(err, ErrHost) {
-		t.Errorf("got %v", err)
-	}
+	TestDepthStopsAtTheSameFrameOnEveryEngine(t)
 }

@@ -5,13 +5,17 @@ package sandbox
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/bytecodealliance/wasmtime-go/v44"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
 )
 
@@ -86,7 +90,7 @@ func TestGeneratedModulesEqualWasmtimesNaNMode(t *testing.T) {
 }
 
 // checkAdmission requires that Admit agrees with wasmtime on what is valid, and
-// that every engine compiles what it admits.
+// that every engine gives the same answer for what it admits.
 func checkAdmission(t *testing.T, module []byte) {
 	_, err := Admit(module)
 	invalid := wasmtime.ModuleValidate(oracle(), module)
@@ -95,11 +99,25 @@ func checkAdmission(t *testing.T, module []byte) {
 		// Admission lowers a maximum that is too large, so no engine sees it.
 		t.Fatalf("admitted %x, but wasmtime says: %v", module, invalid)
 	case err == nil:
-		for _, e := range Engines() {
-			job{module: module}.load(t, e).Close()
-		}
+		checkEnginesAgree(t, module)
 	case invalid == nil && strings.Contains(err.Error(), "not valid") && !strings.Contains(err.Error(), "does not fit"):
 		t.Fatalf("wasmtime accepts %x, but %v", module, err)
+	}
+}
+
+func checkEnginesAgree(t *testing.T, module []byte) {
+	var answers []string
+	for _, e := range Engines() {
+		p := job{module: module, memory: 8 << 20}.load(t, e)
+		result, err := p.Run(t.Context(), 0, RunOptions{Timeout: watchPeriod})
+		if p.Close(); errors.Is(err, ErrHost) {
+			t.Fatalf("%s has no answer for %x: %v", e, module, err)
+		} else if !errors.Is(err, ErrTimeout) {
+			answers = append(answers, fmt.Sprint(contract.HashOf(bytes.Join(result.Outputs, nil)), err))
+		}
+	}
+	if len(slices.Compact(answers)) > 1 {
+		t.Fatalf("the engines give %q for %x", answers, module)
 	}
 }
 
@@ -110,19 +128,19 @@ func fuzzSeeds(t testing.TB) [][]byte {
 			(local.set 1 (f64.sqrt (local.get 1))) (br_if 2 (i32.const 0)))
 			(if (i32.const 0) (then (local.set 0 (i32.const 2)) (br 1)))))))`), wat(t, `(module
 		(type $two (func (param i32 f64) (result f64 i32)))
-		(memory 1 2) (table $t 4 8 funcref) (table $x 2 externref)
+		(memory 1 2) (table $t 4 8 funcref) (table $x 2 funcref)
 		(global $g (mut f32) (f32.const 1)) (global funcref (ref.func $swap))
 		(elem (i32.const 0) $swap) (elem $e funcref (ref.func $swap) (ref.null func))
-		(elem (table $x) (i32.const 1) externref (ref.null extern)) (elem declare func $start)
+		(elem (table $x) (i32.const 1) funcref (ref.null func)) (elem declare func $start)
 		(data (i32.const 8) "ab") (data $d "cd")
 		(func $swap (type $two) (local.get 1) (local.get 0) (return) (select) (br_table 0 0))
-		(func $start (export "_start") (local v128 externref)
+		(func $start (export "_start") (local v128 funcref)
 			(i32.const 1) (f64.const 2) (block (type $two) (call_indirect $t (type $two) (i32.const 0))) drop drop
 			(memory.init $d (i32.const 0) (i32.const 0) (i32.const 1)) (data.drop $d)
 			(table.init $t $e (i32.const 0) (i32.const 0) (i32.const 1)) (elem.drop $e)
 			(table.copy $t $t (i32.const 0) (i32.const 1) (table.size $x))
 			(table.fill $x (i32.const 0) (table.get $x (i32.const 0)) (table.grow $t (ref.func $start) (i32.const 1)))
-			(local.set 1 (select (result externref) (local.get 1) (ref.null extern) (ref.is_null (local.get 1))))
+			(local.set 1 (select (result funcref) (local.get 1) (ref.null func) (ref.is_null (local.get 1))))
 			(v128.store32_lane 1 (i32.const 0) (f32x4.replace_lane 3 (local.get 0) (f32.sqrt (global.get $g))))
 			(if (result f32) (memory.grow (i32.const 1)) (then (unreachable)) (else (loop (result f32) (br 0))))
 			(global.set $g))

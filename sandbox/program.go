@@ -27,11 +27,12 @@ type Program struct {
 	kernel     engine.Kernel
 	firstPages uint32
 	slots      *slots
+	spare      spare
 	close      func()
 }
 
 // Load compiles the admitted kernel of c. inputs holds the bytes of each of c's
-// inputs; the caller has checked their hashes, and keeps them unchanged until Close.
+// inputs; the caller has checked their hashes, and keeps every argument unchanged until Close.
 func Load(e Engine, c *contract.Contract, admitted []byte, inputs map[string][]byte) (*Program, error) {
 	if hash := contract.HashOf(admitted); hash != c.Kernel {
 		return nil, fmt.Errorf("the kernel's hash is %v, but the contract names %v", hash, c.Kernel)
@@ -53,7 +54,9 @@ func Load(e Engine, c *contract.Contract, admitted []byte, inputs map[string][]b
 		return nil, fmt.Errorf("compiling the kernel: %w", err)
 	}
 	p.slots = newSlots(max(minSlots, runtime.GOMAXPROCS(0)))
+	p.spare.load = func() (*Program, error) { return Load(Wazero, c, admitted, inputs) }
 	p.close = sync.OnceFunc(func() {
+		p.spare.close()
 		p.slots.close()
 		p.kernel.Close()
 	})
@@ -98,6 +101,9 @@ func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Resul
 	// Wiping now, and not before the next run, gives an idle slot's memory back.
 	if errors.Is(err, ErrHost) || s.machine.Reset(p.firstPages) != nil {
 		s.empty() // its memory may be in any state
+	}
+	if errors.Is(err, engine.ErrThreadStack) {
+		return p.spare.run(ctx, shard, opts)
 	}
 	return result, err
 }

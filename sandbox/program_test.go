@@ -161,6 +161,24 @@ func TestDepthStopsAtTheSameFrameOnEveryEngine(t *testing.T) {
 	})
 }
 
+// The optimiser keeps 100 vectors alive across each call, though the frame has no locals.
+func TestFramesLargerThanTheirUnitsStillGiveAnAnswer(t *testing.T) {
+	var stores strings.Builder
+	for i := range 100 {
+		fmt.Fprintf(&stores, "(v128.store (i32.const %d) (f32x4.div (f32x4.convert_i32x4_s (i32x4.splat (local.get 0))) (v128.const f32x4 %d 2 3 4)))", 1024+16*i, 3+2*i)
+	}
+	module := wat(t, command(`(memory 1)
+		(func $deep (param i32) `+stores.String()+`
+			(if (local.get 0) (then (call $deep (i32.sub (local.get 0) (i32.const 1)))))`+stores.String()+`)
+		(func $main (param i32) (call $deep (i32.const 15000)) (call $answer (i64.trunc_f32_s (f32.load (i32.const 1024)))))`))
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		p := job{module: module}.load(t, e)
+		if got := answer(t, p); got != 5000 || e == Wasmtime && p.spare.program == nil {
+			t.Errorf("got %d, or wasmtime's stack was enough and this tests nothing", got)
+		}
+	})
+}
+
 // endless runs for ever in a different way in each shard from 1 to 4, and at once in shard 0.
 var endless = command(`(memory 100)
 	(func $fork (param i32) (if (local.get 0) (then

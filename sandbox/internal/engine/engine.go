@@ -47,6 +47,9 @@ const (
 	trapInteger     Trap = "trapped: integer division by zero, overflow or bad conversion"
 )
 
+// ErrThreadStack reports that wasmtime ran out of stack before the kernel reached its depth limit.
+var ErrThreadStack = errors.New("the thread's stack is too small for this kernel")
+
 var errUnwound = errors.New("a host call unwound the kernel")
 
 // machine is the part of a [Machine] that both engines share.

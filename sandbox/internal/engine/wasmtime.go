@@ -139,8 +139,7 @@ func takeTrap(trap *C.wasm_trap_t) error {
 	if known, ok := wasmtimeTraps[code]; ok {
 		return known
 	}
-	// No other trap is open to an admitted module.
-	return errors.New("the thread's stack is too small for this kernel")
+	return ErrThreadStack // no other trap is open to an admitted module
 }
 
 func (m *wasmtimeMachine) Stop() {

@@ -5,9 +5,9 @@
 
 #include "_cgo_export.h"
 
-// A kernel runs on the stack of the thread that calls it. The depth limit of an
-// admitted module fits WANTED_STACK. With less, the deepest kernels overflow
-// wasmtime's own limit first, and that is reported as the host's shortage.
+// A kernel runs on the stack of the thread that calls it. Ordinary kernels reach
+// their depth limit within WANTED_STACK. Any other overflows wasmtime's own limit
+// first, and is run again on wazero.
 #define WANTED_STACK (8 << 20)
 #define HOST_STACK (512 << 10)
 

@@ -38,19 +38,18 @@ type Type byte
 
 // The value types.
 const (
-	I32       Type = 0x7f
-	I64       Type = 0x7e
-	F32       Type = 0x7d
-	F64       Type = 0x7c
-	V128      Type = 0x7b
-	FuncRef   Type = 0x70
-	ExternRef Type = 0x6f
+	I32     Type = 0x7f
+	I64     Type = 0x7e
+	F32     Type = 0x7d
+	F64     Type = 0x7c
+	V128    Type = 0x7b
+	FuncRef Type = 0x70
 
 	anyType Type = 0 // what code that cannot be reached finds on an empty stack
 )
 
 var typeNames = map[Type]string{
-	I32: "i32", I64: "i64", F32: "f32", F64: "f64", V128: "v128", FuncRef: "funcref", ExternRef: "externref",
+	I32: "i32", I64: "i64", F32: "f32", F64: "f64", V128: "v128", FuncRef: "funcref",
 }
 
 func (t Type) String() string { return typeNames[t] }
@@ -58,7 +57,7 @@ func (t Type) String() string { return typeNames[t] }
 // HoldsFloats reports whether a value of this type can be or contain a NaN.
 func (t Type) HoldsFloats() bool { return t == F32 || t == F64 || t == V128 }
 
-func (t Type) isReference() bool { return t == FuncRef || t == ExternRef }
+func (t Type) isReference() bool { return t == FuncRef }
 
 // Signature is the type of a function or a block.
 type Signature struct{ Params, Results []Type }

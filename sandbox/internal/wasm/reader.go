@@ -118,6 +118,8 @@ func (r *reader) valueType() Type {
 	t := Type(r.byte())
 	switch {
 	case t >= V128 && t <= I32, t.isReference():
+	case t == 0x6f:
+		unsupported("externref") // WASI has no use for it, and wasmtime would want a heap for it
 	case t == 0x69 || t == 0x74:
 		unsupported(exceptions)
 	case t >= 0x63 && t <= 0x73:
