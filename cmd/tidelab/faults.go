@@ -67,7 +67,7 @@ The pool must be whole again soon after the time is up. With --operator, a fleet
 func (f *faultsCommand) addLoadFlags(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.options.Duration, "for", 2*time.Minute, "how long to go on")
 	cmd.Flags().Uint64Var(&f.options.Seed, "seed", 1, "decides the jobs, the fleet and the faults")
-	cmd.Flags().IntVar(&f.options.Analysts, "analysts", 8, "how many jobs are under way at once")
+	cmd.Flags().IntVar(&f.options.Analysts, "analysts", 8, "how many jobs are under way at once, besides tiny ones")
 	cmd.Flags().IntVar(&f.agents, "agents", 200, "the size of the fleet")
 	cmd.Flags().StringVar(&f.profile, "profile", "", "a fleet `file`, in place of the usual fleet")
 	cmd.MarkFlagsMutuallyExclusive("agents", "profile")
@@ -100,13 +100,14 @@ func (f *faultsCommand) record(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	var operator client.Config
-	if f.operatorConfig != "" {
+	switch {
+	case f.operatorConfig != "":
 		if operator, err = client.LoadConfig(f.operatorConfig); err != nil {
 			return err
 		}
-	} else if cmd.Flags().Changed("agents") || f.profile != "" {
+	case cmd.Flags().Changed("agents") || f.profile != "":
 		return errors.New("a fleet needs --operator, to be invited")
-	} else {
+	default:
 		f.agents = 0
 	}
 	return f.run(cmd, func(record *history.Recorder) error {

@@ -94,7 +94,7 @@ func printFaultFigures(w io.Writer, f history.Figures) {
 	fmt.Fprintf(w, "calls     in %.0f s: %s\n", f.Seconds, tally(f.Calls))
 	fmt.Fprintf(w, "jobs      %s; %d shards sealed, %d exports replayed\n", tally(f.Jobs), f.Shards, f.Replays)
 	fmt.Fprintf(w, "faults    %s\n", tally(f.Faults))
-	fmt.Fprintf(w, "outages   %d, with %d calls in them; slowest status %.2f s, longest standstill %.1f s\n", f.Outages, f.CallsInOutages, f.SlowestStatus, f.LongestStandstill)
+	fmt.Fprintf(w, "outages   %d (calls in them: %s); slowest status %.2f s, longest standstill %.1f s\n", f.Outages, tally(f.CallsInOutages), f.SlowestStatus, f.LongestStandstill)
 	for _, kind := range slices.Sorted(maps.Keys(f.Resumed)) {
 		times := f.Resumed[kind]
 		fmt.Fprintf(w, "resumed   after %s of the leader, %d times: median %.2f s, slowest %.2f s\n", cli.Line(kind), len(times), times[len(times)/2], times[len(times)-1])

@@ -26,13 +26,15 @@ type analyst struct {
 	load   *load
 	random *rand.Rand
 	kinds  deck[string]
+	// rest is the longest pause between jobs.
+	rest   time.Duration
 	orders int
 	kept   []history.View
 }
 
 // work orders jobs until enough is closed, and sees the last one to its end.
 func (a *analyst) work(ctx context.Context, enough <-chan struct{}) error {
-	for ctx.Err() == nil {
+	for sleep(ctx, between(a.random, 0, a.rest)) {
 		select {
 		case <-enough:
 			return nil

@@ -19,7 +19,9 @@ const (
 	pollEvery    = 30 * time.Millisecond
 	// One poll in outputsOneIn asks for the outputs too.
 	outputsOneIn = 50
-	listEvery    = 3 * time.Second
+	listEvery    = 5 * time.Second
+	// Analysts mostly wait. As many again send tiny jobs up to tinyRest apart, so that submissions meet every fault.
+	tinyRest = 5 * time.Second
 	// endPatience is how long a healed pool has to end its jobs, which take seconds.
 	endPatience = 3 * time.Minute
 )
@@ -61,12 +63,15 @@ func runLoad(ctx context.Context, config client.Config, options Options, record 
 		watching.Go(func() { l.watch(ctx, w, random) })
 	}
 	enough := make(chan struct{})
-	for i := range options.Analysts {
+	for i := range 2 * options.Analysts {
 		w, err := l.newWitness(fmt.Sprint("analyst", i+1), shuffled(random, config.Gateways))
 		if err != nil {
 			return err
 		}
 		a := &analyst{witness: w, load: l, random: split(random), kinds: deck[string]{cards: jobKinds}}
+		if i >= options.Analysts {
+			a.kinds.cards, a.rest = []string{tiny}, tinyRest
+		}
 		working.Go(func() {
 			if err := a.work(ctx, enough); err != nil && ctx.Err() == nil {
 				record.Troublef("%s could not run a job locally: %v", a.name, err)

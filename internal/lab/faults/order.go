@@ -22,6 +22,7 @@ import (
 // The kinds of job that analysts order.
 const (
 	plain     = "plain"
+	tiny      = "tiny"
 	wide      = "wide"   // a value as in the main run
 	large     = "large"  // values too large to travel with a vote
 	upload    = "upload" // an input of several MB
@@ -39,6 +40,7 @@ var jobKinds = []string{plain, plain, plain, wide, wide, large, upload, strict, 
 const (
 	usualShards = 4000
 	heavyShards = 48
+	tinyShards  = 8
 	largeSums   = 50_000
 	inputBytes  = 2 << 20
 )
@@ -47,6 +49,8 @@ const (
 func drawJob(random *rand.Rand, kind, key string) kernels.Job {
 	job := kernels.Job{Name: key, Seed: key, Shards: 1 + random.Uint64N(usualShards), Sums: kernels.SmallValue, Top: true}
 	switch kind {
+	case tiny:
+		job.Shards = 1 + random.Uint64N(tinyShards)
 	case wide:
 		job.Sums = kernels.MainRun
 	case large:

@@ -20,9 +20,9 @@ type Figures struct {
 	Replays int                  `json:"replays"`
 	Faults  map[string]int       `json:"faults"`
 
-	Outages        int     `json:"outages"`
-	CallsInOutages int     `json:"calls_in_outages"`
-	SlowestStatus  float64 `json:"slowest_status_seconds"`
+	Outages        int        `json:"outages"`
+	CallsInOutages map[Op]int `json:"calls_in_outages"`
+	SlowestStatus  float64    `json:"slowest_status_seconds"`
 	// LongestStandstill is the longest time in which no job was seen to advance.
 	LongestStandstill float64 `json:"longest_standstill_seconds"`
 	// Resumed has the seconds from a fault on the leader until a job was next seen to
@@ -47,7 +47,7 @@ type Cost struct {
 // Measure returns a history's figures.
 func Measure(h *History) Figures {
 	c := index(h)
-	f := Figures{Calls: map[Outcome]int{}, Jobs: map[client.State]int{}, Faults: map[string]int{}, Resumed: map[string][]float64{}, Outages: len(h.Outages)}
+	f := Figures{Calls: map[Outcome]int{}, Jobs: map[client.State]int{}, Faults: map[string]int{}, Resumed: map[string][]float64{}, Outages: len(h.Outages), CallsInOutages: map[Op]int{}}
 	if h.End != nil {
 		f.FleetRuns = h.End.FleetRuns
 	}
@@ -78,7 +78,7 @@ func (f *Figures) addCall(call *Call, inOutage bool) {
 		f.Replays++
 	}
 	if inOutage {
-		f.CallsInOutages++
+		f.CallsInOutages[call.Op]++
 	}
 	if call.Op == Status {
 		f.SlowestStatus = max(f.SlowestStatus, call.Took().Seconds())
