@@ -17,6 +17,8 @@ const (
 	// watchersEach gateway poll every pollEvery, which is how finely a pause in the work is measured.
 	watchersEach = 2
 	pollEvery    = 30 * time.Millisecond
+	// After pollPatience the next poll starts beside the last, so that every moment of a fault meets a new one.
+	pollPatience = 500 * time.Millisecond
 	// One poll in outputsOneIn asks for the outputs too.
 	outputsOneIn = 50
 	listEvery    = 5 * time.Second
@@ -100,18 +102,27 @@ func (l *load) newWitness(name string, gateways []string) (witness, error) {
 
 // watch polls running jobs through one gateway.
 func (l *load) watch(ctx context.Context, w witness, random *rand.Rand) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
 	for sleep(ctx, pollEvery) {
-		for _, id := range l.board.some(random) {
-			if random.IntN(outputsOneIn) == 0 {
-				w.about(ctx, history.Outputs, id, w.pool.Outputs)
-			} else {
-				w.about(ctx, history.Status, id, w.pool.Status)
-			}
+		id, ok := l.board.draw(random)
+		if !ok {
+			continue
 		}
+		op, method := history.Status, w.pool.Status
+		if random.IntN(outputsOneIn) == 0 {
+			op, method = history.Outputs, w.pool.Outputs
+		}
+		waiting, answered := context.WithCancel(ctx)
+		polls.Go(func() {
+			defer answered()
+			w.about(ctx, op, id, method)
+		})
+		sleep(waiting, pollPatience)
 	}
 }
 
-// A board lists the jobs that analysts are waiting for, oldest first.
+// A board lists the jobs that analysts are waiting for.
 type board struct {
 	mu   sync.Mutex
 	jobs []string
@@ -129,9 +140,11 @@ func (b *board) remove(id string) {
 	b.jobs = slices.DeleteFunc(b.jobs, func(other string) bool { return other == id })
 }
 
-// some returns a job, if there is one.
-func (b *board) some(random *rand.Rand) []string {
+func (b *board) draw(random *rand.Rand) (id string, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return shuffled(random, b.jobs)[:min(len(b.jobs), 1)]
+	if len(b.jobs) == 0 {
+		return "", false
+	}
+	return pick(random, b.jobs), true
 }
