@@ -51,6 +51,8 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.StringVar(&setup.AnalystFile, "analyst", "", "use the pool of this client config `file`, and start none")
 	flags.StringVar(&setup.OperatorFile, "operator", "", "that pool's operator's config `file`, to invite the fleet")
 	flags.BoolVar(&setup.FleetElsewhere, "fleet-elsewhere", false, "start no fleet: wait for one with the same profile")
+	flags.StringVar(&setup.JobFile, "job", "", "run this job `file`, which must have as many shards as --shards")
+	flags.BoolVar(&setup.ReplayLater, "replay-later", false, "leave the exports in --dir, and replay none")
 	flags.StringVar(&profileFile, "write-profile", "", "only write that profile to this `file`")
 	return cmd
 }

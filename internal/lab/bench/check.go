@@ -34,6 +34,10 @@ func (r *Rig) Check(ctx context.Context, run *Run) (err error) {
 	if err := errors.Join(r.Analyst.Export(ctx, run.Job, file), file.Close()); err != nil {
 		return err
 	}
+	if r.setup.ReplayLater {
+		run.Check = "NOT REPLAYED YET"
+		return nil
+	}
 	replayed, err := replay.File(ctx, path, sandbox.DefaultEngine, progress)
 	if err != nil {
 		return err

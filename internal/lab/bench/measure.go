@@ -62,14 +62,11 @@ type Run struct {
 
 // Measure submits a job, and follows it to its end.
 func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.SubmitOptions, step Step) (Run, error) {
-	path, err := job.Write(r.path(step.Name))
+	file, err := r.loadJob(job, step)
 	if err != nil {
 		return Run{}, err
 	}
-	file, err := jobfile.Load(path)
-	if err != nil {
-		return Run{}, err
-	}
+	job.Shards = file.Contract.Shards
 	run := Run{Name: step.Name, IdealSeconds: r.Profile.IdealTime(job.Shards).Seconds(), job: job}
 
 	processesBefore, fleetBefore, began := r.sampleProcesses(), r.FleetReport(), time.Now()
@@ -97,6 +94,16 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 		run.Stretch = run.WallSeconds / run.IdealSeconds
 	}
 	return run, nil
+}
+
+func (r *Rig) loadJob(job kernels.Job, step Step) (file *jobfile.Job, err error) {
+	path := r.setup.JobFile
+	if path == "" {
+		if path, err = job.Write(r.path(step.Name)); err != nil {
+			return nil, err
+		}
+	}
+	return jobfile.Load(path)
 }
 
 // follow polls a job until it ends, and notes its times in run. It rides out a pool that is unavailable.

@@ -36,6 +36,11 @@ type Setup struct {
 	// FleetElsewhere starts no fleet, and waits for one with the same profile to connect.
 	FleetElsewhere bool
 
+	// JobFile, if set, is run in place of a scenario's own job.
+	JobFile string
+	// ReplayLater leaves each export in Dir, for a replay on a larger machine.
+	ReplayLater bool
+
 	// Progress may be nil.
 	Progress io.Writer
 }
