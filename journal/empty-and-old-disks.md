@@ -1,0 +1,47 @@
+# Empty and old disks
+
+## The problem
+
+Only A and B hold a write. While A is down, B gets an empty disk, or last week's copy. To Raft, B and C are a majority, and the write is gone.
+The simulator shows it: with ids that come from names, or with copies trusted, it loses a write within about 130 seeds.
+
+B cannot always wait for everyone, though. A bare majority that merely restarts must resume by itself.
+
+## Coming back
+
+| Option | Why not, or why |
+|---|---|
+| An operator removes and adds the member | Nobody is there at night, and nothing stops an old disk from voting first. |
+| Keep the id, and stay silent until caught up | The leader still believes what that id acknowledged, and etcd's Raft panics when the follower has less. The member may also have voted in a term that it has forgotten. |
+| **A new id, as a learner, then one joint change** | Raft's own proof applies, since no id ever forgets. It costs a whole snapshot, even for a copy that is a minute old. |
+
+So empty, old, damaged and removed disks all take one path. The old files stay until a leader has committed the new id, which shows that a majority lives without them.
+
+## Finding out
+
+| Sign | Finds | Misses |
+|---|---|---|
+| The files' identity | any `cp`, `tar` or `rsync`, with no witness | a snapshot of the whole device |
+| Peers' marks | that too, and a disk that lied about a sync | anything, while every witness is down |
+
+Neither is enough alone. In the order above, C may never have heard from B after the copy was made.
+
+Two first ideas fell on paper. An inode number alone will not do, since ext4 hands the same one out again after `rm` and `cp`. And one counter for starts and writes
+lets an old disk pass its mark by restarting often enough. So the identity includes a change time, and the two counts are separate.
+
+Identity also suspects the innocent: a pool that is moved to new disks consists of copies, and would wait for ever. If all voters are up, most are copies and
+no mark speaks against any, it resumes. That would also accept a rollback of the whole pool. Clients' receipts are the guard against that.
+
+## What the simulator found
+
+| Seeds | Fault | Cure |
+|---|---|---|
+| 1 in 40,000 | A disk emptied during the founding left one member in a group of its own. It rejoined under a new id, a second disk was emptied meanwhile, and the pool was stuck. | A member that has promised nothing keeps its id, and votes at once. |
+| 1 in 20,000 | A torn write came back. | See [storage-engines.md](storage-engines.md). |
+| 1 in 4 | An answer that was sent again to a new leader counted as a second run. | It counts only under a new draw. |
+| 1 in 2,000 | A dissent that came after all owners had voted needed a fresh draw, and nobody was left to draw. | A backer may be drawn again. |
+
+None of them changed a result. A few hundred seeds would have missed three, so a change to the rules or to recovery deserves ten thousand.
+
+One early failure was the simulator's mistake. It damaged a disk before the founding, and expected a pool. But a damaged disk is not an empty one, and may hold
+the only copy of something. The coordinators were right to wait and name the file.

@@ -1,0 +1,45 @@
+# The log's files, and the store
+
+All figures: one shared 32-core virtual machine at a load of about 45, ext4, three alternating runs of each design.
+Both losing designs are in `internal/replica/engines_test.go`.
+
+## The log
+
+It takes up to 100 MB/s, is synced for every commit, and is deleted soon after. It must also run in the simulator, and tell a torn write from damage.
+
+`go test ./internal/replica -run '^$' -bench LogEngine -benchtime 2000x` appends and syncs 500 KB at a time, and keeps the last 128 MB.
+
+| | MB/s | Median | p99 | Worst | Bytes written for one |
+|---|---|---|---|---|---|
+| **Our segments** | 297, 385, 288 | 1.3, 1.0, 1.4 ms | 7.8, 4.7, 5.8 ms | 64, 35, 41 ms | 1, by design |
+| Pebble, with its own log | 218, 285, 212 | 1.8, 1.5, 2.0 ms | 8.1, 4.0, 6.9 ms | 22, 130, 17 ms | 1.85 |
+
+The tails are alike, so speed alone would not justify 700 lines. Two other things did. Segments have no goroutines, so the simulator tears the real files.
+And an empty frame after each sync shows that a bad last batch had been synced, which a log that drops any bad tail cannot know.
+etcd's log was not tried, as it does not go through a file-system interface.
+
+The simulator found one bug here, in 1 seed of 20,000. A power cut had left a hole of 17 bytes with a whole, unsynced batch behind it. The mark that closes a
+segment has 17 bytes too. It filled the hole, and the batch came back at the next start. A segment is now read only as far as its successor says.
+
+## The store
+
+In the starting design's trials, Pebble made 398,000 updates a second and bbolt 25,000. Pebble runs without its own log, since the Raft log can replay it.
+
+We expected ascending keys to spare values from compaction. They do not: two jobs interleave, blocks finish out of order, and each checkpoint touches both
+ends of the key space. `-bench ValueLayout -benchtime 400000x` stores 2 GB of 5 KB values that way.
+
+| | MB/s | Bytes written for one |
+|---|---|---|
+| **Values in blob files** | 237, 230, 209 | 1.02 |
+| Values in the tables | 228, 211, 194 | 2.12, 2.07, 2.13 |
+
+The first measurement showed 3.0 for both, and nearly had us drop blob files. Pebble's total counts a log that is switched off, and counts flushed blob files twice.
+The benchmark now counts the bytes at the file system.
+
+Pebble marks blob files as experimental, so `go test ./internal/replica` cuts their power and flips their bytes. In one trial, a folder of 722 MiB fell to
+149 MiB within 5 s of deleting its values, with no further writes. Of that, 136 MiB was the log that is kept for absent members.
+
+## A full disk
+
+Pebble ends the process if it cannot write its manifest, and a log cannot go on after a failed write. We considered closing and reopening everything, and
+pausing below a reserve, which a small disk never has. The simplest was a file system whose writes wait for room. A full disk is then a slow disk, which is handled anyway.
