@@ -14,8 +14,11 @@ import (
 
 const canStrike = true
 
-// endWithParent leaves no node behind if the lab is killed.
-func endWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+// endWithParent leaves no node behind if the lab is killed. A group of its own keeps a
+// shell's signals from it, such as the hang-up for a stopped process, which would pass for a crash.
+func endWithParent() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+}
 
 // freeze returns once every thread of a child has stopped.
 func freeze(child *os.Process) {
