@@ -1,0 +1,151 @@
+// Package tidepool_test holds the repository to the layout that docs/architecture.md describes.
+package tidepool_test
+
+import (
+	"go/ast"
+	"go/types"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/tools/go/packages"
+)
+
+const module = "github.com/tidepool-compute/tidepool/"
+
+// deciding is all that a replay needs.
+var deciding = []string{"contract", "reduce", "sandbox", "compute", "jobfile", "bundle", "replay"}
+
+func TestImportsPointOneWay(t *testing.T) {
+	floodMay := append([]string{"models/flood", "client", "kernel", "internal/atomicfile"}, deciding...)
+	may := map[string][]string{
+		"contract":             {},
+		"kernel":               {},
+		"client":               append([]string{"internal/pki", "internal/atomicfile"}, deciding...),
+		"models/flood":         floodMay,
+		"internal/pool":        {"contract", "reduce"},
+		"internal/replica":     {},
+		"internal/coordinator": {"contract", "reduce", "bundle", "internal/pool", "internal/replica", "internal/wire"},
+		"internal/gateway":     {"contract", "reduce", "internal/pki", "internal/wire"},
+		"internal/agent":       append([]string{"internal/pki", "internal/wire", "internal/atomicfile"}, deciding...),
+	}
+	for i, name := range deciding {
+		may[name] = deciding[:i]
+	}
+	for tree, allowed := range may {
+		for _, pkg := range load(t, packages.NeedImports, "./"+tree+"/...") {
+			for path := range pkg.Imports {
+				if strings.HasPrefix(path, module) && !within(path, tree) && !within(path, allowed...) {
+					t.Errorf("%s imports %s", pkg.PkgPath, path)
+				}
+			}
+		}
+	}
+}
+
+func TestProductHoldsNoLabCode(t *testing.T) {
+	for _, pkg := range load(t, packages.NeedImports, "./...") {
+		if within(pkg.PkgPath, "internal/lab", "cmd/tidelab") {
+			continue
+		}
+		for path := range pkg.Imports {
+			if within(path, "internal/lab", "internal/exporttest") {
+				t.Errorf("%s imports %s", pkg.PkgPath, path)
+			}
+		}
+	}
+}
+
+func TestReplayNeedsNoNetwork(t *testing.T) {
+	for pkg := range packages.Postorder(load(t, packages.NeedImports|packages.NeedDeps, "./replay")) {
+		if pkg.PkgPath == "net/http" || pkg.PkgPath == "crypto/tls" {
+			t.Errorf("package replay depends on %s", pkg.PkgPath)
+		}
+	}
+}
+
+func TestPublicPackagesExposeNoInternalTypes(t *testing.T) {
+	for _, pkg := range load(t, packages.NeedTypes, "./client", "./kernel") {
+		for _, name := range pkg.Types.Scope().Names() {
+			for _, object := range exposedBy(pkg.Types.Scope().Lookup(name)) {
+				if text := types.TypeString(types.Unalias(object.Type()), nil); strings.Contains(text, module+"internal/") {
+					t.Errorf("%s.%s exposes %s", pkg.Name, name, text)
+				}
+			}
+		}
+	}
+}
+
+// exposedBy returns an exported object, with its exported fields and methods if it is a type.
+func exposedBy(object types.Object) []types.Object {
+	if !object.Exported() {
+		return nil
+	}
+	all := []types.Object{object}
+	if _, isType := object.(*types.TypeName); isType {
+		for method := range types.NewMethodSet(types.NewPointer(object.Type())).Methods() {
+			all = append(all, method.Obj())
+		}
+		if record, ok := object.Type().Underlying().(*types.Struct); ok {
+			for field := range record.Fields() {
+				all = append(all, field)
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(o types.Object) bool { return !o.Exported() })
+}
+
+func TestRulesArePure(t *testing.T) {
+	pure := []string{
+		"bytes", "cmp", "container/heap", "crypto/aes", "crypto/cipher", "crypto/sha256", "encoding/binary", "errors", "fmt",
+		"iter", "maps", "math", "math/bits", "math/rand/v2", "slices", "sort", "strconv", "strings", "time",
+	}
+	// Of these packages' functions, only the listed ones leave the world alone.
+	pureFunctions := map[string][]string{
+		"fmt":          {"Errorf", "Sprint", "Sprintf", "Appendf"},
+		"math/rand/v2": {"New", "NewChaCha8", "NewPCG"},
+		"time":         {"Unix"},
+	}
+	rules := load(t, packages.NeedImports|packages.NeedSyntax|packages.NeedTypes|packages.NeedTypesInfo, "./internal/pool")[0]
+	for path := range rules.Imports {
+		if !strings.HasPrefix(path, module) && !slices.Contains(pure, path) {
+			t.Errorf("the rules import %s", path)
+		}
+	}
+	for name, object := range rules.TypesInfo.Uses {
+		if f, ok := object.(*types.Func); ok && f.Signature().Recv() == nil {
+			if allowed, limited := pureFunctions[f.Pkg().Path()]; limited && !slices.Contains(allowed, f.Name()) {
+				t.Errorf("%v: the rules use %s", rules.Fset.Position(name.Pos()), f.FullName())
+			}
+		}
+	}
+	for _, file := range rules.Syntax {
+		for node := range ast.Preorder(file) {
+			switch node.(type) {
+			case *ast.GoStmt, *ast.ChanType:
+				t.Errorf("%v: the rules use a goroutine or a channel", rules.Fset.Position(node.Pos()))
+			}
+		}
+	}
+}
+
+func load(t *testing.T, mode packages.LoadMode, patterns ...string) []*packages.Package {
+	t.Helper()
+	loaded, err := packages.Load(&packages.Config{Mode: mode | packages.NeedName | packages.NeedFiles}, patterns...)
+	if err != nil || len(loaded) == 0 || packages.PrintErrors(loaded) > 0 {
+		t.Fatalf("cannot load %v: %v", patterns, err)
+	}
+	for _, pkg := range loaded {
+		// Another process read the sources, so go test would not know that its cached result depends on them.
+		if _, err := os.ReadDir(pkg.Dir); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return loaded
+}
+
+// within reports whether an import path is in one of this module's trees.
+func within(path string, trees ...string) bool {
+	return slices.ContainsFunc(trees, func(tree string) bool { return strings.HasPrefix(path+"/", module+tree+"/") })
+}
