@@ -114,6 +114,14 @@ func (d *Dispatcher) Attach(now time.Duration, w *Worker, presence Presence, hel
 
 // reconcile squares the leases that an agent reports with those on record.
 func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
+	// False claims are cancelled before anything else is sent, since a gateway shows an agent the jobs that it still holds.
+	reported = slices.DeleteFunc(slices.Clone(reported), func(r Lease) bool {
+		_, valid := d.ledger.openTicket(r.Ticket, a.ID, r.Job, r.Span)
+		if !valid {
+			d.out.Cancel(a.ID, r.Job, r.Span)
+		}
+		return !valid
+	})
 	// What it lacks is sent again, not drawn again: reconnecting is no way to shed a lease.
 	for _, l := range a.held {
 		l.timed = false
@@ -134,8 +142,8 @@ func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 // adopt takes on a lease from an earlier leader, or one that had expired, if it is still of use.
 func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 	w := d.workByID[reported.Job]
-	drawn, valid := d.ledger.openTicket(reported.Ticket, a.ID, reported.Job, reported.Span)
-	if w == nil || !valid || drawn == probeDraw || !a.mayVote() || find(a.owed, reported.Job, reported.Span) != nil {
+	drawn, _ := d.ledger.openTicket(reported.Ticket, a.ID, reported.Job, reported.Span)
+	if w == nil || drawn == probeDraw || !a.mayVote() || find(a.owed, reported.Job, reported.Span) != nil {
 		return false
 	}
 	t := w.taskAt(reported.Span)
