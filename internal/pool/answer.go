@@ -147,10 +147,13 @@ func (d *Dispatcher) hear(l *lease, v *schema.Vote) {
 // closeLease ends the lease behind a vote that the ledger has applied, and reports whether there was one.
 func (d *Dispatcher) closeLease(a *agent, v *schema.Vote) bool {
 	l := find(a.uncounted, v.Job, voteSpan(v))
-	if l != nil {
-		d.end(l)
+	if l == nil {
+		return false
 	}
-	return l != nil
+	if d.end(l); v.Probe {
+		d.supply(l.task) // no review follows a probe, and its ticket may have answered a later lease of the block
+	}
+	return true
 }
 
 // Release says that an attached worker gives a lease back without an answer.
