@@ -44,7 +44,9 @@ type Chore struct {
 	run    func(replica.Reader) error
 	// propose puts what run found in the log, and calls done once that has finished.
 	propose func(done func(pool.Outcome))
-	err     error
+	// basis returns the kept subtrees that run was folding when it failed.
+	basis func() []pool.Piece
+	err   error
 }
 
 // Run does the chore. It touches nothing that the core does.
@@ -90,7 +92,8 @@ func (r *reign) planChore(s *sealer) *Chore {
 	if now >= s.nextRoot {
 		s.nextRoot = now + rootInterval
 		if pieces := s.job.KeptPieces(); len(pieces) > len(s.versions) {
-			return &Chore{run: func(store replica.Reader) error { return s.foldRoot(store, pieces) }}
+			run := func(store replica.Reader) error { return s.foldRoot(store, pieces) }
+			return &Chore{run: run, basis: func() []pool.Piece { return pieces }}
 		}
 	}
 	if now < s.nextFold && s.job.Unsettled() > 0 {
@@ -110,8 +113,7 @@ func (c *Core) FinishChore(chore *Chore) {
 	switch {
 	case r.over() || !s.job.Running():
 	case errors.Is(chore.err, reduce.ErrOverflow):
-		fail := &schema.Fail{Job: s.job.ID(), Failure: &schema.Failure{Text: []byte(chore.err.Error() + "\n")}}
-		r.Propose(&schema.Command{Op: &schema.Command_Fail{Fail: fail}}, done)
+		r.judgeOverflow(chore, done)
 	case chore.err != nil:
 		// The job stays busy, and so unsealed, until another leader tries with its own disk.
 		c.config.Logger.Error("cannot fold a job", "job", pool.JobName(s.job.ID()), "error", chore.err)
@@ -120,6 +122,21 @@ func (c *Core) FinishChore(chore *Chore) {
 		}
 	case chore.propose != nil:
 		chore.propose(done)
+	default:
+		s.busy = false
+	}
+}
+
+// judgeOverflow fails a job only for values that have their quorum, since a liar can make any sum overflow.
+func (r *reign) judgeOverflow(chore *Chore, done func(pool.Outcome)) {
+	s, j := chore.sealer, chore.sealer.job
+	s.forgetRoot()
+	switch {
+	case j.Order.Assurance == schema.Assurance_ASSURANCE_SCREENING:
+		r.Propose(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}}, done)
+	case j.Upholds(chore.basis()):
+		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(chore.err.Error() + "\n")}}
+		r.Propose(&schema.Command{Op: &schema.Command_Fail{Fail: fail}}, done)
 	default:
 		s.busy = false
 	}
@@ -150,15 +167,23 @@ func (r *reign) planFolds(s *sealer, plans []pool.FoldPlan) *Chore {
 		}
 		r.Propose(&schema.Command{Op: &schema.Command_Folds{Folds: folds}}, done)
 	}
-	return &Chore{run: run, propose: propose}
+	basis := func() []pool.Piece {
+		plan := plans[len(values)]
+		return []pool.Piece{{Span: plan.Span, Version: plan.Version}}
+	}
+	return &Chore{run: run, propose: propose, basis: basis}
+}
+
+func (s *sealer) forgetRoot() {
+	s.root.Reset(0)
+	s.versions, s.hashes = nil, nil
 }
 
 // foldRoot brings root up to pieces. It starts again if a page that it holds has been overturned.
 func (s *sealer) foldRoot(store replica.Reader, pieces []pool.Piece) error {
 	for i, version := range s.versions {
 		if pieces[i].Version != version {
-			s.root.Reset(0)
-			s.versions, s.hashes = nil, nil
+			s.forgetRoot()
 			break
 		}
 	}
@@ -203,7 +228,7 @@ func (r *reign) planFinish(s *sealer, version uint64) *Chore {
 		finish := &schema.Finish{Job: j.ID(), Version: version, Result: result, Root: r.proposeParts(j.ID(), j.RootKey(), encoded)}
 		r.Propose(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}, done)
 	}
-	return &Chore{run: run, propose: propose}
+	return &Chore{run: run, propose: propose, basis: func() []pool.Piece { return pieces }}
 }
 
 // AssuranceName returns an assurance as a job file spells it.

@@ -77,6 +77,14 @@ func (j *Job) KeptPieces() []Piece {
 	return pieces
 }
 
+// Upholds reports whether some kept subtrees of a running job are still as they
+// were, and every shard up to their end is settled.
+func (j *Job) Upholds(pieces []Piece) bool {
+	last := j.pageOf(pieces[len(pieces)-1].Span.Start)
+	return !slices.ContainsFunc(pieces, func(piece Piece) bool { return j.pageOf(piece.Span.Start).version != piece.Version }) &&
+		!slices.ContainsFunc(j.pages[:last.number+1], func(p *page) bool { return p.settled < p.span.Size() })
+}
+
 // Complete reports whether a running job has all its votes and folds, and the
 // version that a Finish must carry.
 func (j *Job) Complete() (version uint64, complete bool) {

@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"math"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// workWith is [rig.work] with a number for each session and block.
+func (r *rig) workWith(number func(session uint64, block *wire.Block) float64, sessions ...uint64) {
+	const ticks = 1000
+	for range ticks {
+		for _, session := range sessions {
+			for _, lease := range r.inbox(session).Leases {
+				r.reply(session, r.answer(lease, number(session, lease.Block)))
+			}
+		}
+		r.tick()
+	}
+}
+
+func TestLoneLiarCannotFailAScreeningJobByOverflow(t *testing.T) {
+	const shards, liesFrom = 200, 180
+	r := newRig(t, shards, 1)
+	r.job().Order.Assurance, r.job().Order.MaxBlock = schema.Assurance_ASSURANCE_SCREENING, 1
+	r.join(1, 2, 3, 4, 5)
+	r.workWith(func(session uint64, block *wire.Block) float64 {
+		if session == 1 && block.Start >= liesFrom {
+			return math.MaxFloat64
+		}
+		return 1
+	}, 1, 2, 3, 4, 5)
+	if j := r.job(); j.State != schema.State_STATE_SEALED || len(r.core.Ledger().Worker(1).Verdicts) == 0 {
+		t.Fatalf("the job is %v, with the failure %q", j.State, j.Failure.GetText())
+	}
+}
+
+func TestOverflowOfVoidVotesWaitsForTheirRecheck(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.join(1, 2, 3)
+	for r.job().Accepted < 2 {
+		for session := uint64(1); session <= 3; session++ {
+			for _, lease := range r.inbox(session).Leases {
+				r.reply(session, r.answer(lease, math.MaxFloat64))
+			}
+			r.commit()
+		}
+		r.now += TickInterval
+		r.core.Tick()
+	}
+	for worker := uint32(1); worker <= 3; worker++ {
+		r.do(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: worker, Banned: true}}})
+	}
+	r.work(0)
+	r.join(4, 5, 6)
+	r.work(1, 4, 5, 6)
+	if j := r.job(); j.State != schema.State_STATE_SEALED {
+		t.Fatalf("the job is %v, with the failure %q", j.State, j.Failure.GetText())
+	}
+}
+
+func TestTrueOverflowFailsAScreeningJob(t *testing.T) {
+	r := newRig(t, 200, 1)
+	r.job().Order.Assurance, r.job().Order.MaxBlock = schema.Assurance_ASSURANCE_SCREENING, 1
+	r.join(1, 2, 3)
+	r.work(math.MaxFloat64/150, 1, 2, 3)
+	if j := r.job(); j.State != schema.State_STATE_FAILED || j.Failure.Shard != nil {
+		t.Fatalf("the job is %v", j.Job)
+	}
+}
