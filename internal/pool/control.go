@@ -59,7 +59,7 @@ func (l *Ledger) delete(j *Job) error {
 	l.end(j, schema.State_STATE_DELETED)
 	j.Contract = nil
 	j.Job = &schema.Job{
-		Order:    &schema.Order{Id: j.ID(), Analyst: j.Order.Analyst, Key: j.Order.Key},
+		Order:    &schema.Order{Id: j.ID(), Analyst: j.Order.Analyst, Key: j.Order.Key, Extends: j.Order.Extends},
 		Settings: &schema.Settings{},
 		Serial:   j.Serial, State: j.State, Ended: j.Ended, VotesDropped: true,
 	}

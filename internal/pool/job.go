@@ -55,7 +55,7 @@ func (j *Job) keepsValues() bool { return j.Running() || j.State == schema.State
 
 func (j *Job) mayHaveResult() bool { return j.keepsValues() || j.sealed() }
 
-// Job returns the job with an id, or nil. A deleted job keeps only its id, analyst and key.
+// Job returns the job with an id, or nil. A deleted job keeps only its id, analyst, key and what it extended.
 func (l *Ledger) Job(id uint64) *Job { return l.jobsByID[id] }
 
 // JobByKey returns the job that an analyst submitted with a key, or nil.
@@ -97,8 +97,8 @@ func compareSerial(j *Job, serial uint64) int { return cmp.Compare(j.Serial, ser
 func (l *Ledger) submit(submit *schema.Submit) error {
 	order := submit.Order
 	if earlier := l.JobByKey(order.GetAnalyst(), order.GetKey()); earlier != nil {
-		if earlier.Contract != nil && !slices.Equal(earlier.Order.Contract, order.Contract) {
-			return refuse("the key %q was used for job %s, which has another contract", order.Key, JobName(earlier.ID()))
+		if earlier.Contract != nil && !fulfils(earlier.Order, order) {
+			return refuse("the key %q was used for job %s, which has another contract, group or assurance", order.Key, JobName(earlier.ID()))
 		}
 		l.outcome.Job = earlier.ID()
 		return nil
@@ -125,6 +125,12 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	l.announce(j)
 	l.outcome.Job = j.ID()
 	return nil
+}
+
+// fulfils reports whether an earlier order gives all that a later one asks. A screening job may have been raised since.
+func fulfils(earlier, later *schema.Order) bool {
+	return slices.Equal(earlier.Contract, later.Contract) && earlier.Group == later.Group &&
+		(earlier.Assurance == later.Assurance || later.Assurance == schema.Assurance_ASSURANCE_SCREENING)
 }
 
 // inherit settles the first shards of j with the kept subtrees of a sealed job.

@@ -198,11 +198,13 @@ func (l *Ledger) reportProgress(j *Job, b *block, t tally) {
 
 // dispute marks a sealed job, and those built on it. Their results stay as they were.
 func (l *Ledger) dispute(j *Job, verdict *schema.Verdict) {
-	if j.Dispute != nil || j.Contract == nil {
+	if j.Dispute != nil {
 		return
 	}
-	j.Dispute = verdict
-	l.announce(j)
+	if j.State != schema.State_STATE_DELETED {
+		j.Dispute = verdict
+		l.announce(j)
+	}
 	for _, other := range l.jobs {
 		if other.Order.Extends == j.ID() {
 			l.dispute(other, verdict)
