@@ -3,7 +3,6 @@ package reduce
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 )
 
-// MarshalJSON implements [json.Marshaler].
+// MarshalJSON implements [encoding/json.Marshaler].
 func (t Table) MarshalJSON() ([]byte, error) {
 	var text bytes.Buffer
 	err := t.WriteJSON(&text)
@@ -47,36 +46,59 @@ func (t Table) WriteJSON(w io.Writer) error {
 	return out.Flush()
 }
 
-// UnmarshalJSON implements [json.Unmarshaler].
+// UnmarshalJSON implements [encoding/json.Unmarshaler]. The text is valid JSON, and no
+// cell of a table holds a comma or a bracket, so it is enough to cut at those.
+// For a concat's millions of rows that is several times faster than a decoder.
 func (t *Table) UnmarshalJSON(text []byte) error {
 	*t = Table{}
-	// Rows are read one at a time, since a concat can have millions.
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	if token, err := decoder.Token(); err != nil || token != json.Delim('[') {
-		return errors.New("an output must be a list of rows")
+	rows, isList := unwrap(text, "[", "]")
+	if !isList {
+		return errNotRows
 	}
-	var row []json.RawMessage
-	for decoder.More() {
-		if err := decoder.Decode(&row); err != nil {
-			return fmt.Errorf("an output's row: %w", err)
+	for rows = bytes.TrimSpace(rows); len(rows) > 0; {
+		end := bytes.IndexByte(rows, ']') + 1
+		row, isList := unwrap(bytes.TrimPrefix(rows[:end], comma), "[", "]")
+		if !isList {
+			return errNotRows
 		}
-		if len(row) == 0 || t.length != 0 && len(row) != t.length {
-			return errors.New("an output's rows must have one length, of at least 1")
+		if err := t.appendRow(row); err != nil {
+			return err
 		}
-		t.length = len(row)
-		for _, cell := range row {
-			if err := t.appendCell(cell); err != nil {
-				return err
-			}
+		rows = bytes.TrimSpace(rows[end:])
+	}
+	return nil
+}
+
+var (
+	comma      = []byte(",")
+	errNotRows = errors.New("an output must be a list of rows")
+)
+
+// unwrap returns what stands between two marks, and whether the text has both.
+func unwrap(text []byte, opening, closing string) ([]byte, bool) {
+	text, opened := bytes.CutPrefix(bytes.TrimSpace(text), []byte(opening))
+	text, closed := bytes.CutSuffix(text, []byte(closing))
+	return text, opened && closed
+}
+
+func (t *Table) appendRow(row []byte) error {
+	length := bytes.Count(row, comma) + 1
+	if len(row) == 0 || t.length != 0 && length != t.length {
+		return errors.New("an output's rows must have one length, of at least 1")
+	}
+	t.length = length
+	for cell := range bytes.SplitSeq(row, comma) {
+		if err := t.appendCell(bytes.TrimSpace(cell)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 func (t *Table) appendCell(cell []byte) error {
-	digits := bytes.Trim(cell, `"`)
+	digits, quoted := unwrap(cell, `"`, `"`)
 	typ := contract.F64
-	if len(digits) < len(cell) {
+	if quoted {
 		typ = contract.I64
 	}
 	if t.typ != "" && t.typ != typ {
