@@ -20,5 +20,10 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Steady(), "Measure acknowledgements at 22,000 blocks a second for five minutes"))
 	cmd.AddCommand(newScenarioCommand(bench.Empty(), "Measure 2,000,000 shards that cost next to nothing"))
 	cmd.AddCommand(newScenarioCommand(bench.Wide(), "Measure shards that read 200 MB and write a large map"))
+	cmd.AddCommand(newScenarioCommand(bench.Exodus(bench.Quick()), "Measure what losing 30% of the agents at once costs the quick run"))
+	cmd.AddCommand(newScenarioCommand(bench.Stalls(), "Measure what stalls that outlast leases cost the coordinators"))
+	cmd.AddCommand(newScenarioCommand(bench.Reconnect(), "Measure how soon 40,000 agents are back after all gateways restart"))
+	cmd.AddCommand(newScenarioCommand(bench.Share(), "Measure fair shares, and small jobs' times, on a busy pool"))
+	cmd.AddCommand(newScenarioCommand(bench.Calls(), "Time commands and API calls on a small pool and a large one"))
 	return cmd
 }

@@ -23,7 +23,7 @@ func TestTheTwoRunsAreTheSameDay(t *testing.T) {
 func TestSmallScenarioIsMeasuredAndChecked(t *testing.T) {
 	scenario := day("small", 500, 30, 20*time.Millisecond)
 	scenario.Fleet.Liars = scenario.Fleet.Liars[:1]
-	result, err := scenario.Run(t.Context(), Setup{Tidepool: pooltest.Program(t, "tidepool"), Tidelab: pooltest.Program(t, "tidelab")})
+	result, err := scenario.Run(t.Context(), programs(t))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,4 +38,30 @@ func TestSmallScenarioIsMeasuredAndChecked(t *testing.T) {
 	if lines := strings.Split(strings.TrimSpace(text.String()), "\n"); !strings.HasPrefix(lines[len(lines)-1], "stretch") {
 		t.Errorf("stretch is not last:\n%s", &text)
 	}
+}
+
+// This keeps the script in step with the commands and the API: any call that fails ends the study.
+func TestEveryCallOfTheScriptSucceeds(t *testing.T) {
+	scenario := Calls()
+	scenario.Fleet.Agents, scenario.Fleet.ShardTime.Duration, scenario.Job.Shards = 8, 20*time.Millisecond, 200
+	_, times, err := scenario.timeCalls(t.Context(), programs(t))
+	if err != nil || len(times) != len(script) {
+		t.Fatalf("%d of %d calls were timed: %v", len(times), len(script), err)
+	}
+}
+
+func TestRestartedGatewaysGetTheirAgentsBack(t *testing.T) {
+	scenario := Reconnect()
+	scenario.Fleet.Agents, scenario.Fleet.ShardTime.Duration, scenario.Job.Shards = 30, 20*time.Millisecond, 500
+	result, err := scenario.Run(t.Context(), programs(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if run := result.Runs[1]; run.Check != "equals replay" || run.Connections < 30 {
+		t.Errorf("%+v", run)
+	}
+}
+
+func programs(t *testing.T) Setup {
+	return Setup{Tidepool: pooltest.Program(t, "tidepool"), Tidelab: pooltest.Program(t, "tidelab")}
 }

@@ -11,7 +11,10 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/compute"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/replay"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -54,12 +57,7 @@ func (r *Rig) compareOutputs(ctx context.Context, run *Run, progress func(uint64
 	if err != nil {
 		return "", err
 	}
-	program, err := run.job.Load()
-	if err != nil {
-		return "", err
-	}
-	defer program.Close()
-	root, err := (&compute.Runner{Program: program, Contract: run.job.Contract(), Progress: progress}).Job(ctx)
+	root, err := computeHere(ctx, run.job, progress)
 	if err != nil {
 		return "", err
 	}
@@ -69,4 +67,25 @@ func (r *Rig) compareOutputs(ctx context.Context, run *Run, progress func(uint64
 		return "equals local run", cmp.Or(gotErr, wantErr)
 	}
 	return "DIFFERS from local run", nil
+}
+
+// checkHash returns an error if the pool sealed another result than this machine computes.
+func checkHash(ctx context.Context, job kernels.Job, sealed contract.Hash) error {
+	root, err := computeHere(ctx, job, nil)
+	if err != nil {
+		return err
+	}
+	if want := reduce.ResultHash(job.Contract(), root); sealed != want {
+		return fmt.Errorf("the pool sealed %s as %v, but a local run gives %v", job.Name, sealed, want)
+	}
+	return nil
+}
+
+func computeHere(ctx context.Context, job kernels.Job, progress func(uint64)) (*reduce.Value, error) {
+	program, err := job.Load()
+	if err != nil {
+		return nil, err
+	}
+	defer program.Close()
+	return (&compute.Runner{Program: program, Contract: job.Contract(), Progress: progress}).Job(ctx)
 }

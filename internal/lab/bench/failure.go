@@ -14,6 +14,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/node"
 )
 
+var errPoolElsewhere = errors.New("this scenario watches or kills nodes, so it needs a pool and a fleet of its own")
+
 // Failover runs a day's job again, and kills the leader and a gateway when it is at its busiest.
 func Failover(day Scenario) Scenario {
 	day.Name = "failover"
@@ -49,7 +51,7 @@ func (r *Rig) KillGateway() error {
 
 func (r *Rig) kill(match func(launch.Node) bool) error {
 	if r.Pool == nil {
-		return errors.New("only a pool on this machine can have its nodes killed")
+		return errPoolElsewhere
 	}
 	at := slices.IndexFunc(r.Pool.Nodes, match)
 	if at < 0 {
@@ -60,6 +62,16 @@ func (r *Rig) kill(match func(launch.Node) bool) error {
 		return err
 	}
 	return process.Kill()
+}
+
+// total adds up a metric over the nodes of a role.
+func (r *Rig) total(role, name string) (sum float64) {
+	for _, n := range r.Pool.Nodes {
+		if n.Role == role {
+			sum += metric(n, name)
+		}
+	}
+	return sum
 }
 
 // metric returns one of a node's unlabelled metrics, or zero if it does not report it.

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -57,28 +58,31 @@ type Run struct {
 	// Stretch is the wall time over the ideal, or zero for a fleet that runs flat out.
 	Stretch float64 `json:"stretch"`
 
-	job kernels.Job
+	job   kernels.Job
+	began time.Time
 }
 
 // Measure submits a job, and follows it to its end.
 func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.SubmitOptions, step Step) (Run, error) {
-	file, err := r.loadJob(job, step)
+	file, err := r.loadJob(job)
 	if err != nil {
 		return Run{}, err
 	}
 	job.Shards = file.Contract.Shards
 	run := Run{Name: step.Name, IdealSeconds: r.Profile.IdealTime(job.Shards).Seconds(), job: job}
 
-	processesBefore, fleetBefore, began := r.sampleProcesses(), r.FleetReport(), time.Now()
+	usage, fleetBefore := r.watchUsage(), r.FleetReport()
+	defer usage()
+	run.began = time.Now()
 	submitted, err := r.Analyst.Submit(ctx, file, options)
 	if err != nil {
 		return Run{}, err
 	}
-	ended, err := r.follow(ctx, submitted, step, began, &run)
+	ended, err := r.follow(ctx, submitted, step, &run)
 	if err != nil {
 		return Run{}, err
 	}
-	run.Usage = usageBetween(processesBefore, r.sampleProcesses())
+	run.Usage = usage()
 	time.Sleep(fleet.ReportEvery)
 	fleetAfter, shards := r.FleetReport(), float64(job.Shards)
 
@@ -96,24 +100,47 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 	return run, nil
 }
 
-func (r *Rig) loadJob(job kernels.Job, step Step) (file *jobfile.Job, err error) {
+func (r *Rig) loadJob(job kernels.Job) (file *jobfile.Job, err error) {
 	path := r.setup.JobFile
 	if path == "" {
-		if path, err = job.Write(r.path(step.Name)); err != nil {
+		if path, err = job.Write(r.path(job.Name)); err != nil {
 			return nil, err
 		}
 	}
 	return jobfile.Load(path)
 }
 
+// complete submits a job as an analyst, and returns it with its outputs.
+func (r *Rig) complete(ctx context.Context, analyst *client.Client, job kernels.Job) (client.Job, error) {
+	file, err := r.loadJob(job)
+	if err != nil {
+		return client.Job{}, err
+	}
+	submitted, err := submit(ctx, analyst, file)
+	if err != nil {
+		return client.Job{}, err
+	}
+	ended, err := analyst.Wait(ctx, submitted.ID, nil)
+	return ended, cmp.Or(err, ended.Err())
+}
+
+// submit tries again while the pool is unavailable, as an analyst would. The key keeps it to one job.
+func submit(ctx context.Context, analyst *client.Client, file *jobfile.Job) (client.Job, error) {
+	for key := rand.Text(); ; {
+		if job, err := analyst.Submit(ctx, file, client.SubmitOptions{Key: key}); !errors.Is(err, client.ErrUnavailable) {
+			return job, err
+		}
+	}
+}
+
 // follow polls a job until it ends, and notes its times in run. It rides out a pool that is unavailable.
-func (r *Rig) follow(ctx context.Context, job client.Job, step Step, began time.Time, run *Run) (client.Job, error) {
+func (r *Rig) follow(ctx context.Context, job client.Job, step Step, run *Run) (client.Job, error) {
 	bar := cli.NewProgress(r.setup.Progress, step.Name)
 	defer bar.Close()
 	for nearlyDone, moved := 0.0, 0.0; ; {
 		done := job.Progress()
 		bar.Set(done, job.Shards, job.Waiting)
-		run.WallSeconds = time.Since(began).Seconds()
+		run.WallSeconds = time.Since(run.began).Seconds()
 		for uint64(len(run.Tenths)) < 10*done/job.Shards {
 			run.Tenths = append(run.Tenths, run.WallSeconds)
 		}
@@ -141,7 +168,7 @@ func (r *Rig) follow(ctx context.Context, job client.Job, step Step, began time.
 		if next.Progress() < done {
 			return job, fmt.Errorf("progress fell from %d shards to %d", done, next.Progress())
 		}
-		if now := time.Since(began).Seconds(); next.Progress() > done {
+		if now := time.Since(run.began).Seconds(); next.Progress() > done {
 			if len(run.Tenths) >= 1 && len(run.Tenths) < 9 {
 				run.PauseSeconds = max(run.PauseSeconds, now-moved)
 			}

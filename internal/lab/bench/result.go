@@ -16,13 +16,37 @@ type Result struct {
 	Agents   int    `json:"agents"`
 	Seed     int64  `json:"seed"`
 	Runs     []Run  `json:"runs"`
+	// Figures are what a study found, beyond its runs.
+	Figures []Figure `json:"figures,omitempty"`
+	Calls   []Call   `json:"calls,omitempty"`
 }
 
-// WriteText writes a column for each run, and stretch last.
+// Figure is a number, whose name gives its unit.
+type Figure struct {
+	Name  string  `json:"name"`
+	Value float64 `json:"value"`
+}
+
+func (r *Result) note(name string, value float64) {
+	r.Figures = append(r.Figures, Figure{name, value})
+}
+
+// WriteText writes a column for each run, down to its stretch, and then what a study found.
 func (r Result) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "%s: %s shards on %s agents, seed %d\n\n", r.Scenario, humanize.Comma(int64(r.Shards)), humanize.Comma(int64(r.Agents)), r.Seed)
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	defer table.Flush()
+	r.writeRuns(table)
+	if len(r.Figures)+len(r.Calls) > 0 {
+		fmt.Fprintln(table)
+	}
+	for _, figure := range r.Figures {
+		fmt.Fprintf(table, "%s\t%s\n", figure.Name, humanize.CommafWithDigits(figure.Value, 3))
+	}
+	writeCalls(table, r.Calls)
+}
+
+func (r Result) writeRuns(table io.Writer) {
 	row := func(label string, cell func(Run) string) {
 		cells := []string{label}
 		for _, run := range r.Runs {
@@ -53,16 +77,11 @@ func (r Result) WriteText(w io.Writer) {
 	figure("with lost runs", "%.3f", func(run Run) float64 { return run.ComputedPerShard })
 	figure("bytes a shard", "%.0f", func(run Run) float64 { return run.BytesPerShard })
 	for _, role := range r.Runs[0].Usage {
-		row(fmt.Sprintf("%s × %d", role.Role, role.Processes), func(run Run) string { return run.usageText(role.Role) })
+		row(fmt.Sprintf("%s × %d", role.Role, role.Processes), func(run Run) string { return run.usageOf(role.Role).String() })
 	}
 	figure("stretch", "%.3f", func(run Run) float64 { return run.Stretch })
 }
 
-func (r Run) usageText(role string) string {
-	for _, u := range r.Usage {
-		if u.Role == role {
-			return fmt.Sprintf("%.1f s CPU (busiest %.1f), peak %s", u.CPUSeconds, u.BusiestCPUSeconds, humanize.IBytes(u.PeakBytes))
-		}
-	}
-	return "-"
+func (u Usage) String() string {
+	return fmt.Sprintf("%.1f s CPU (busiest %.1f, peak %.1f cores), %s", u.CPUSeconds, u.BusiestCPUSeconds, u.PeakCores, humanize.IBytes(u.PeakBytes))
 }

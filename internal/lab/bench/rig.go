@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -45,6 +46,14 @@ type Setup struct {
 	Progress io.Writer
 }
 
+// within returns the setup for one of a study's several pools.
+func (s Setup) within(name string) Setup {
+	if s.Dir != "" {
+		s.Dir = filepath.Join(s.Dir, name)
+	}
+	return s
+}
+
 // Rig is a pool with a fleet.
 type Rig struct {
 	// Pool is nil if it runs elsewhere.
@@ -56,6 +65,9 @@ type Rig struct {
 	setup     Setup
 	temporary bool
 	fleet     fleet.Processes
+	readyAt   time.Time
+	// restarting guards the pool's list of nodes, which is sampled while they restart.
+	restarting sync.Mutex
 }
 
 // Start returns once every agent has connected.
@@ -73,6 +85,7 @@ func Start(ctx context.Context, setup Setup, profile fleet.Profile) (*Rig, error
 			return nil, err
 		}
 	}
+	r.readyAt = time.Now()
 	return r, nil
 }
 
@@ -92,14 +105,13 @@ func (r *Rig) makeDir(context.Context) (err error) {
 func (r *Rig) startPool(ctx context.Context) (err error) {
 	analystFile, operatorFile := r.setup.AnalystFile, r.setup.OperatorFile
 	if analystFile == "" {
-		program := r.setup.Tidepool
-		if program == "" {
-			if program, err = FindTidepool(ctx, r.setup.Dir); err != nil {
+		if r.setup.Tidepool == "" {
+			if r.setup.Tidepool, err = FindTidepool(ctx, r.setup.Dir); err != nil {
 				return err
 			}
 		}
 		gateways := cmp.Or(r.setup.Gateways, max((r.Profile.Agents-1)/agentsPerGateway+1, 2)) // one may be killed
-		r.Pool, err = launch.Start(ctx, launch.Options{Dir: r.path("pool"), Coordinators: r.setup.Coordinators, Gateways: gateways, Program: program})
+		r.Pool, err = launch.Start(ctx, launch.Options{Dir: r.path("pool"), Coordinators: r.setup.Coordinators, Gateways: gateways, Program: r.setup.Tidepool})
 		if err != nil {
 			return err
 		}

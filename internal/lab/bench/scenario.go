@@ -27,6 +27,9 @@ type Scenario struct {
 	MaxBlock   uint64
 	InputBytes int
 	Steps      []Step
+
+	// study, if set, runs the scenario: one that measures more than its steps' jobs.
+	study func(context.Context, Scenario, Setup) (Result, error)
 }
 
 // Step is one job of a scenario.
@@ -34,6 +37,8 @@ type Step struct {
 	Name string
 	// JobShare, if set, makes this job smaller than the scenario's.
 	JobShare float64
+	// Before, if set, is called before the job is submitted.
+	Before func(context.Context, *Rig) error
 	// During, if set, sees the job each time that it is polled. It may break the rig's nodes.
 	During func(*Rig, client.Job) error
 }
@@ -65,8 +70,28 @@ func day(name string, shards uint64, agents int, shardTime time.Duration) Scenar
 	}
 }
 
-// Run starts a rig, measures each step, and checks every result.
+// undisturbed returns a scenario whose agents neither leave, stall nor lie.
+func undisturbed(s Scenario) Scenario {
+	s.Fleet.LeavePerHour, s.Fleet.StallPerHour, s.Fleet.Liars = 0, 0, nil
+	return s
+}
+
+// Run measures the scenario, and checks every result.
 func (s Scenario) Run(ctx context.Context, setup Setup) (Result, error) {
+	if s.study == nil {
+		return s.onRig(ctx, setup, nil)
+	}
+	if setup.AnalystFile != "" || setup.FleetElsewhere {
+		return Result{}, errPoolElsewhere
+	}
+	if setup.JobFile != "" {
+		return Result{}, fmt.Errorf("%s makes its own jobs, and takes no job file", s.Name)
+	}
+	return s.study(ctx, s, setup)
+}
+
+// onRig starts a rig and measures each step. Then it calls more, unless that is nil, and checks every result.
+func (s Scenario) onRig(ctx context.Context, setup Setup, more func(*Rig, *Result) error) (Result, error) {
 	rig, err := Start(ctx, setup, s.Fleet)
 	if err != nil {
 		return Result{}, err
@@ -74,18 +99,16 @@ func (s Scenario) Run(ctx context.Context, setup Setup) (Result, error) {
 	defer rig.Stop()
 	result := Result{Scenario: s.Name, Agents: s.Fleet.Agents, Shards: s.Job.Shards, Seed: s.Fleet.Seed}
 	for _, step := range s.Steps {
-		job := s.Job
-		job.Name, job.Seed = s.Name+"-"+step.Name, fmt.Sprint(s.Fleet.Seed, "/", step.Name)
-		job.Shards = max(1, uint64(float64(job.Shards)*cmp.Or(step.JobShare, 1)))
-		if s.InputBytes > 0 {
-			job.Input = make([]byte, s.InputBytes)
-			rand.Read(job.Input)
-		}
-		run, err := rig.Measure(ctx, job, client.SubmitOptions{MaxBlock: s.MaxBlock}, step)
+		run, err := s.measure(ctx, rig, step)
 		if err != nil {
 			return result, fmt.Errorf("the %s run: %w", step.Name, err)
 		}
 		result.Runs = append(result.Runs, run)
+	}
+	if more != nil {
+		if err := more(rig, &result); err != nil {
+			return result, err
+		}
 	}
 	rig.StopFleet() // the checks want the cores
 	for i := range result.Runs {
@@ -94,4 +117,25 @@ func (s Scenario) Run(ctx context.Context, setup Setup) (Result, error) {
 		}
 	}
 	return result, nil
+}
+
+func (s Scenario) measure(ctx context.Context, rig *Rig, step Step) (Run, error) {
+	job := s.job(step.Name, uint64(float64(s.Job.Shards)*cmp.Or(step.JobShare, 1)))
+	if s.InputBytes > 0 {
+		job.Input = make([]byte, s.InputBytes)
+		rand.Read(job.Input)
+	}
+	if step.Before != nil {
+		if err := step.Before(ctx, rig); err != nil {
+			return Run{}, err
+		}
+	}
+	return rig.Measure(ctx, job, client.SubmitOptions{MaxBlock: s.MaxBlock}, step)
+}
+
+// job returns the scenario's job with another size, and a seed that its name decides.
+func (s Scenario) job(name string, shards uint64) kernels.Job {
+	job := s.Job
+	job.Name, job.Seed, job.Shards = s.Name+"-"+name, fmt.Sprint(s.Fleet.Seed, "/", name), max(1, shards)
+	return job
 }

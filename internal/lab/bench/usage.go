@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
 )
@@ -18,6 +20,8 @@ type Usage struct {
 	// CPUSeconds is of all of them, and BusiestCPUSeconds of one, such as the leader.
 	CPUSeconds        float64 `json:"cpu_seconds"`
 	BusiestCPUSeconds float64 `json:"busiest_cpu_seconds"`
+	// PeakCores is the most CPU that one of them used in any one second.
+	PeakCores float64 `json:"peak_cores"`
 	// PeakBytes is the most that any one of them has had resident since it started.
 	PeakBytes uint64 `json:"peak_bytes"`
 }
@@ -30,6 +34,43 @@ type sample struct {
 	peakBytes  uint64
 }
 
+// watchUsage samples the processes each second, until the function that it returns is called.
+func (r *Rig) watchUsage() func() []Usage {
+	first, peakCores, stop := r.sampleProcesses(), map[string]float64{}, make(chan struct{})
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for last, lastAt := first, time.Now(); ; {
+			select {
+			case <-stop:
+				return
+			case <-time.After(time.Second):
+			}
+			next, at := r.sampleProcesses(), time.Now()
+			for _, u := range usageBetween(last, next) {
+				peakCores[u.Role] = max(peakCores[u.Role], u.BusiestCPUSeconds/at.Sub(lastAt).Seconds())
+			}
+			last, lastAt = next, at
+		}
+	})
+	return sync.OnceValue(func() []Usage {
+		close(stop)
+		watching.Wait()
+		roles := usageBetween(first, r.sampleProcesses())
+		for i := range roles {
+			roles[i].PeakCores = peakCores[roles[i].Role]
+		}
+		return roles
+	})
+}
+
+// usageOf is zero for a role that was not watched.
+func (r Run) usageOf(role string) Usage {
+	if i := slices.IndexFunc(r.Usage, func(u Usage) bool { return u.Role == role }); i >= 0 {
+		return r.Usage[i]
+	}
+	return Usage{}
+}
+
 // sampleProcesses leaves out those that have died.
 func (r *Rig) sampleProcesses() (samples []sample) {
 	add := func(role string, pid int) {
@@ -37,6 +78,8 @@ func (r *Rig) sampleProcesses() (samples []sample) {
 			samples = append(samples, sample{role, pid, times.User + times.System, peakBytes(pid)})
 		}
 	}
+	r.restarting.Lock()
+	defer r.restarting.Unlock()
 	if r.Pool != nil {
 		for _, node := range r.Pool.Nodes {
 			add(node.Role, node.PID)

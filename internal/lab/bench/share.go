@@ -1,0 +1,191 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+)
+
+const (
+	crowdAnalysts = 60
+	// Each analyst keeps jobsAtOnce jobs running, so that one has work waiting while another ends.
+	jobsAtOnce = 3
+	// A job of rank k has 1/k of the largest one's shards, up to zipfRanks.
+	zipfRanks = 100
+	// settleFor shard times pass before anything is measured.
+	settleFor = 10
+	// Visitors come two to a shard time, each with one small job: 1,000 shards for 40,000 agents.
+	visitors, agentsPerSmallShard = 100, 40
+)
+
+// Share has 60 analysts keep 40,000 agents busy, while visitors each submit a small job.
+func Share() Scenario {
+	s := Full()
+	s.Name, s.Steps = "share", []Step{{Name: "cold"}}
+	s.Job.Shards = 300_000
+	s.study = func(ctx context.Context, s Scenario, setup Setup) (Result, error) {
+		return s.onRig(ctx, setup, func(r *Rig, result *Result) error {
+			return (&crowd{scenario: s, rig: r}).watch(ctx, result)
+		})
+	}
+	return s
+}
+
+// A crowd is many analysts on one rig.
+type crowd struct {
+	scenario Scenario
+	rig      *Rig
+	analysts []*client.Client // those who always have work, and then the visitors
+
+	mu     sync.Mutex
+	sealed []sealedJob
+}
+
+type sealedJob struct {
+	kernels.Job
+	hash contract.Hash
+}
+
+func (c *crowd) watch(ctx context.Context, result *Result) error {
+	for i := range crowdAnalysts + visitors {
+		analyst, err := c.rig.newAnalyst(ctx, fmt.Sprint("analyst-", i))
+		if err != nil {
+			return err
+		}
+		defer analyst.Close()
+		c.analysts = append(c.analysts, analyst)
+	}
+	errWatched := errors.New("the crowd has been watched for long enough")
+	group, busy := errgroup.WithContext(ctx)
+	for lane := range crowdAnalysts * jobsAtOnce {
+		group.Go(func() error { return c.keepBusy(busy, lane) })
+	}
+	group.Go(func() error { return cmp.Or(c.measure(busy, result), errWatched) })
+	if err := group.Wait(); !errors.Is(err, errWatched) {
+		return err
+	}
+	c.rig.StopFleet()
+	for _, job := range c.sealed {
+		if err := checkHash(ctx, job.Job, job.hash); err != nil {
+			return err
+		}
+	}
+	result.note("sealed jobs, all equal to a local run", float64(len(c.sealed)))
+	return nil
+}
+
+func (r *Rig) newAnalyst(ctx context.Context, name string) (*client.Client, error) {
+	account, err := r.Operator.AddAccount(ctx, client.NewAccount{Name: name})
+	if err != nil {
+		return nil, err
+	}
+	config := r.Analyst.Config()
+	config.Token = account.Token
+	return client.New(config)
+}
+
+// keepBusy runs one job after another, until ctx ends.
+func (c *crowd) keepBusy(ctx context.Context, lane int) error {
+	random := rand.New(rand.NewPCG(uint64(c.scenario.Fleet.Seed), uint64(lane)))
+	for number := 0; ; number++ {
+		job := c.scenario.job(fmt.Sprint(lane, "-", number), c.scenario.Job.Shards/uint64(1+random.IntN(zipfRanks)))
+		if _, err := c.run(ctx, c.analysts[lane%crowdAnalysts], job); err != nil {
+			return err
+		}
+	}
+}
+
+// run returns the time from the call to submit until the outputs have arrived.
+func (c *crowd) run(ctx context.Context, analyst *client.Client, job kernels.Job) (time.Duration, error) {
+	began := time.Now()
+	ended, err := c.rig.complete(ctx, analyst, job)
+	if err != nil {
+		return 0, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ended.State == client.Sealed {
+		c.sealed = append(c.sealed, sealedJob{job, ended.ResultHash})
+	}
+	return time.Since(began), nil
+}
+
+func (c *crowd) measure(ctx context.Context, result *Result) error {
+	profile := c.scenario.Fleet
+	if err := sleep(ctx, settleFor*profile.ShardTime.Duration); err != nil {
+		return err
+	}
+	before, err := c.runsByAnalyst(ctx)
+	if err != nil {
+		return err
+	}
+	began, shardsBefore := time.Now(), c.rig.FleetReport().Shards
+	times, err := c.visit(ctx)
+	if err != nil {
+		return err
+	}
+	busy := float64(c.rig.FleetReport().Shards-shardsBefore) * float64(profile.ShardTime.Duration) / float64(time.Since(began)) / profile.SpeedAfter(-1)
+	got, err := c.runsByAnalyst(ctx)
+	if err != nil {
+		return err
+	}
+	equal := 0.0
+	for i := range got {
+		got[i] -= before[i]
+		equal += got[i] / crowdAnalysts
+	}
+	result.note("share of the fleet's time spent on runs", busy)
+	result.note("least runs for an analyst ÷ an equal share", slices.Min(got)/equal)
+	result.note("most runs for an analyst ÷ an equal share", slices.Max(got)/equal)
+
+	// Costs have a mean of 1 and a long tail, so the median shard is shorter than the shard time.
+	median := float64(profile.ShardTime.Duration) * math.Exp(-profile.CostSigma*profile.CostSigma/2)
+	slices.Sort(times)
+	for _, percent := range []int{50, 99, 100} {
+		result.note(fmt.Sprintf("median shard times to seal a small job, p%d", percent), float64(times[(len(times)*percent-1)/100])/median)
+	}
+	return nil
+}
+
+// visit returns how long each visitor's job took.
+func (c *crowd) visit(ctx context.Context) ([]time.Duration, error) {
+	times := make([]time.Duration, visitors)
+	group, ctx := errgroup.WithContext(ctx)
+	for i, visitor := range c.analysts[crowdAnalysts:] {
+		group.Go(func() (err error) {
+			if err = sleep(ctx, time.Duration(i)*c.scenario.Fleet.ShardTime.Duration/2); err == nil {
+				times[i], err = c.run(ctx, visitor, c.scenario.job(fmt.Sprint("small-", i), uint64(c.scenario.Fleet.Agents/agentsPerSmallShard)))
+			}
+			return err
+		})
+	}
+	return times, group.Wait()
+}
+
+func (c *crowd) runsByAnalyst(ctx context.Context) ([]float64, error) {
+	const allJobs = 1000 // far more than an analyst gets through
+	runs := make([]float64, crowdAnalysts)
+	var group errgroup.Group
+	for i := range runs {
+		group.Go(func() error {
+			page, err := c.analysts[i].Jobs(ctx, client.JobFilter{Limit: allJobs})
+			for _, job := range page.Jobs {
+				runs[i] += float64(job.Runs)
+			}
+			return err
+		})
+	}
+	return runs, group.Wait()
+}
