@@ -2,9 +2,12 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,10 +32,32 @@ func FuzzAgents(f *testing.F) {
 		c.heal()
 		c.ledger.Checkpoint(c.store)
 		c.follower.ledger.Checkpoint(c.follower.store)
-		if !maps.EqualFunc(c.store, c.follower.store, bytes.Equal) {
+		if !maps.EqualFunc(withoutPatches(t, c.store), withoutPatches(t, c.follower.store), bytes.Equal) {
 			t.Fatal("the follower's store differs")
 		}
 	})
+}
+
+// withoutPatches gives each page one record, since where its patches are cut depends on when checkpoints were taken.
+func withoutPatches(t *testing.T, store map[string][]byte) map[string][]byte {
+	whole := map[string][]byte{}
+	for _, key := range slices.Sorted(maps.Keys(store)) {
+		if key[0] != pageKind {
+			whole[key] = store[key]
+			continue
+		}
+		name, earlier, patch := key[:len(key)-8], new(schema.Page), new(schema.Page)
+		if err := errors.Join(earlier.UnmarshalVT(whole[name]), patch.UnmarshalVT(store[key])); err != nil {
+			t.Fatal(err)
+		}
+		byStart := map[uint64]*block{}
+		for _, b := range slices.Concat(earlier.Blocks, patch.Blocks) {
+			byStart[b.Start] = b
+		}
+		patch.Blocks = slices.SortedFunc(maps.Values(byStart), func(a, b *block) int { return cmp.Compare(a.Start, b.Start) })
+		whole[name] = marshal(patch)
+	}
+	return whole
 }
 
 type chaos struct {

@@ -1,13 +1,11 @@
 package pool
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A Reader reads what [Ledger.Checkpoint] wrote.
@@ -81,7 +79,7 @@ func (l *Ledger) Checkpoint(store Writer) {
 	}
 	for _, p := range l.unsaved.pages {
 		if !p.job.VotesDropped {
-			store.Set(numberKey(pageKind, p.job.Serial, uint64(p.number)), p.encode())
+			p.checkpoint(store)
 		}
 		p.unsaved = false
 	}
@@ -104,7 +102,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		loader(blobKind, infallible(l.indexBlob)),
 		loader(uploadKind, infallible(func(u *schema.Upload) { l.uploads[u.Id] = u })),
 		loader(jobKind, l.loadJob),
-		loader(pageKind, l.loadPage),
+		l.loadPages,
 	}
 	for _, load := range loaders {
 		if err := load(store); err != nil {
@@ -161,15 +159,4 @@ func (l *Ledger) loadJob(_ []byte, r *schema.Job) error {
 		l.indexJob(j)
 	}
 	return err
-}
-
-func (l *Ledger) loadPage(key []byte, r *schema.Page) error {
-	serial, number := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:])
-	p := l.page(pageRef(serial*reduce.MaxKept + number))
-	if p == nil {
-		return fmt.Errorf("no job has page %d", number)
-	}
-	l.restore(p, r)
-	p.encode()
-	return nil
 }

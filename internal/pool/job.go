@@ -152,7 +152,7 @@ func (l *Ledger) inherit(j, parent *Job) error {
 		b := p.cut(span)
 		b.Inherited, b.Settled, b.Accepted, b.Screened = true, true, true, true
 		p.count(b, +1)
-		l.savePage(p)
+		l.saveBlock(p, b)
 	}
 	j.Accepted, j.Screened = parent.Contract.Shards, parent.Contract.Shards
 	j.ShardSeconds, j.TimedShards = parent.ShardSeconds, parent.TimedShards

@@ -18,7 +18,7 @@ const (
 	blobKind       = 'b' // hash
 	uploadKind     = 'u' // id
 	jobKind        = 'j' // serial
-	pageKind       = 'p' // job's serial, page
+	pageKind       = 'p' // job's serial, page, patch
 
 	// Bulk data, which commands write and the ledger never reads. A job's
 	// serial rises with time, so new values land at the end of the store.

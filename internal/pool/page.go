@@ -46,7 +46,10 @@ type page struct {
 	lastVote        uint64 // its log index
 	version         uint64
 	folded          bool
-	unsaved         bool
+
+	unsaved bool
+	changed []uint64 // the starts of blocks, since the last checkpoint
+	patches uint64   // in the store
 }
 
 // A blockRef names a block without keeping its page thawed.
@@ -89,13 +92,15 @@ func (l *Ledger) thaw(p *page) {
 	l.savePage(p)
 }
 
+func (p *page) done() bool { return p.folded && p.settled == p.span.Size() }
+
 // encode returns the page's record as it is stored. If the page is done, it keeps only that.
 func (p *page) encode() []byte {
 	if p.record == nil {
 		return p.frozen
 	}
 	encoded := marshal(p.record)
-	if p.folded && p.settled == p.span.Size() {
+	if p.done() {
 		p.record, p.starts, p.frozen = nil, nil, encoded
 	}
 	return encoded

@@ -157,6 +157,7 @@ func (l *Ledger) review(j *Job, span reduce.Block) {
 	if b == nil || b.Inherited {
 		return
 	}
+	l.saveBlock(p, b)
 	t := l.tally(j, b)
 	p.count(b, -1)
 	b.Settled = t.settled
