@@ -86,10 +86,10 @@ func writeAgentStatus(w io.Writer, s volunteer.Status) {
 	}
 	if s.Owner != "" {
 		fmt.Fprintf(w, "Worker       %d, of %s\n", s.Worker, s.Owner)
-		fmt.Fprintf(w, "Standing     %s, with %s shards confirmed by others, when it last connected\n", s.Standing, humanize.Comma(int64(s.ConfirmedShards)))
+		fmt.Fprintf(w, "Standing     %s, with %s shards confirmed by others, when it last connected\n", s.Standing, count(s.ConfirmedShards))
 		fmt.Fprintf(w, "Caps         %s of memory, %s of disk\n", humanize.IBytes(s.MemoryBytes), humanize.IBytes(s.DiskBytes))
 	}
-	fmt.Fprintf(w, "Contributed  %s shards, in %v of a core's time\n", humanize.Comma(int64(s.Shards)), time.Duration(s.CoreSeconds)*time.Second)
+	fmt.Fprintf(w, "Contributed  %s shards, in %v of a core's time\n", count(s.Shards), time.Duration(s.CoreSeconds)*time.Second)
 	if s.Undelivered > 0 {
 		fmt.Fprintf(w, "Undelivered  %d answers, kept until the pool has them\n", s.Undelivered)
 	}

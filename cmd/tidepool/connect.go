@@ -48,17 +48,9 @@ func poolCommand(use, short, example string, action poolAction) *cobra.Command {
 	}
 }
 
-// parentCommand groups commands under one word, and refuses a word that is none of them.
+// parentCommand groups commands under one word.
 func parentCommand(name, short string, children ...*cobra.Command) *cobra.Command {
-	parent := &cobra.Command{
-		Use: name, Short: short, Example: children[0].Example, Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if cli.WantsJSON(cmd) {
-				return fmt.Errorf("%s needs a command: see `%s --help`", name, cmd.CommandPath())
-			}
-			return cmd.Help()
-		},
-	}
+	parent := &cobra.Command{Use: name, Short: short, Example: children[0].Example}
 	parent.AddCommand(children...)
 	return parent
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
@@ -73,7 +72,7 @@ func newLeaveCommand() *cobra.Command {
 			return err
 		}
 		return cli.Print(cmd, last, func(w io.Writer) {
-			fmt.Fprintf(w, "This machine has left the pool, after %s shards. Thank you.\n", humanize.Comma(int64(last.Shards)))
+			fmt.Fprintf(w, "This machine has left the pool, after %s shards. Thank you.\n", count(last.Shards))
 		})
 	}
 	return cmd

@@ -28,6 +28,7 @@ func Main(root *cobra.Command) int {
 	defer stop()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON object on standard output")
+	requireCommands(root)
 
 	err := root.ExecuteContext(ctx)
 	if err == nil {
@@ -35,11 +36,31 @@ func Main(root *cobra.Command) int {
 	}
 	fmt.Fprintf(root.ErrOrStderr(), "%s: %s\n", root.Name(), Lines(err.Error()))
 	// A misspelt flag stops parsing early, so look at the arguments too.
-	wantsJSON := WantsJSON(root) || slices.Contains(os.Args[1:], "--"+jsonFlag)
+	wantsJSON := WantsJSON(root) || slices.Contains(os.Args, "--"+jsonFlag) || slices.Contains(os.Args, "--"+jsonFlag+"=true")
 	if wantsJSON && !errors.As(err, new(printedError)) {
 		_ = json.NewEncoder(root.OutOrStdout()).Encode(map[string]string{"error": err.Error()})
 	}
 	return 1
+}
+
+// requireCommands makes each command that only groups others refuse a word that
+// is none of them. Left alone, cobra would print its help and succeed.
+func requireCommands(cmd *cobra.Command) {
+	for _, child := range cmd.Commands() {
+		requireCommands(child)
+	}
+	if cmd.Runnable() {
+		return
+	}
+	if cmd.HasParent() { // cobra does check the root's arguments, and suggests a spelling
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if WantsJSON(cmd) {
+			return fmt.Errorf("%s needs a command: see `%s --help`", cmd.Name(), cmd.CommandPath())
+		}
+		return cmd.Help()
+	}
 }
 
 // WantsJSON reports whether the user passed --json.
