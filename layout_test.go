@@ -17,26 +17,31 @@ const module = "github.com/tidepool-compute/tidepool/"
 // deciding is all that a replay needs.
 var deciding = []string{"contract", "reduce", "sandbox", "compute", "jobfile", "bundle", "replay"}
 
+// plumbing knows nothing of Tidepool, so any package may import it.
+var plumbing = []string{"internal/atomicfile", "internal/tomltext"}
+
 func TestImportsPointOneWay(t *testing.T) {
-	floodMay := append([]string{"models/flood", "client", "kernel", "internal/atomicfile"}, deciding...)
 	may := map[string][]string{
 		"contract":             {},
 		"kernel":               {},
-		"client":               append([]string{"internal/pki", "internal/atomicfile"}, deciding...),
-		"models/flood":         floodMay,
+		"client":               append([]string{"internal/pki"}, deciding...),
+		"models/flood":         append([]string{"client", "kernel"}, deciding...),
 		"internal/pool":        {"contract", "reduce"},
 		"internal/replica":     {},
 		"internal/coordinator": {"contract", "reduce", "bundle", "internal/pool", "internal/replica", "internal/wire"},
 		"internal/gateway":     {"contract", "reduce", "internal/pki", "internal/wire"},
-		"internal/agent":       append([]string{"internal/pki", "internal/wire", "internal/atomicfile"}, deciding...),
+		"internal/agent":       append([]string{"internal/pki", "internal/wire"}, deciding...),
 	}
 	for i, name := range deciding {
 		may[name] = deciding[:i]
 	}
+	for _, name := range plumbing {
+		may[name] = nil
+	}
 	for tree, allowed := range may {
 		for _, pkg := range load(t, packages.NeedImports, "./"+tree+"/...") {
 			for path := range pkg.Imports {
-				if strings.HasPrefix(path, module) && !within(path, tree) && !within(path, allowed...) {
+				if strings.HasPrefix(path, module) && !within(path, tree) && !within(path, plumbing...) && !within(path, allowed...) {
 					t.Errorf("%s imports %s", pkg.PkgPath, path)
 				}
 			}
@@ -109,7 +114,7 @@ func TestRulesArePure(t *testing.T) {
 	}
 	rules := load(t, packages.NeedImports|packages.NeedSyntax|packages.NeedTypes|packages.NeedTypesInfo, "./internal/pool")[0]
 	for path := range rules.Imports {
-		if !strings.HasPrefix(path, module) && !slices.Contains(pure, path) {
+		if !within(path, "contract", "reduce", "internal/pool/schema") && !slices.Contains(pure, path) {
 			t.Errorf("the rules import %s", path)
 		}
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
 // ConfigVariable is the environment variable that names the config file.
@@ -50,7 +50,7 @@ func LoadConfig(path string) (Config, error) {
 }
 
 func parseConfig(text []byte) (config Config, err error) {
-	if err := toml.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &config); err != nil {
+	if err := tomltext.Decode(text, &config); err != nil {
 		return Config{}, err
 	}
 	return config, config.validate()

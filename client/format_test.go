@@ -16,7 +16,8 @@ func TestAConfigIsReadAsEditorsSaveItOrRefusedByName(t *testing.T) {
 		"\uFEFF" + strings.ReplaceAll(goodConfig, "\n", "\r\n"):  "",
 		strings.Replace(goodConfig, "pool.", "https://pool.", 1): "host:port",
 		strings.Replace(goodConfig, ":443", "", 1):               "host:port",
-		strings.Replace(goodConfig, "token", "tokne", 1):         "token is missing",
+		strings.Replace(goodConfig, "token", "tokne", 1):         `line 3: unknown key "tokne"`,
+		strings.Replace(goodConfig, "token =", "#", 1):           "token is missing",
 		strings.Replace(goodConfig, "SECRET", "SEC RET", 1):      "token has a space",
 		strings.Replace(goodConfig, "web-pki", "abc", 1):         "pin",
 	} {

@@ -1,7 +1,6 @@
 package jobfile
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,11 +10,9 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
 // maxFileBytes holds the most inputs and arguments that a contract can have.
@@ -74,20 +71,10 @@ func parse(text []byte, dir string) (spec Spec, kernelPath string, err error) {
 }
 
 func decodeTOML(text []byte) (values map[string]any, err error) {
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
-		return nil, err
+	if err := tomltext.Decode(text, &values); err != nil {
+		return nil, errors.New(escape(err.Error())) // it may quote a key
 	}
-	// Line endings must not reach the contract through a text of several lines.
-	err = toml.Unmarshal(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), &values)
-	if err == nil {
-		return values, nil
-	}
-	message := escape(strings.TrimPrefix(err.Error(), "toml: ")) // it may quote a key
-	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, column := syntax.Position()
-		return nil, fmt.Errorf("line %d, column %d: %s", line, column, message)
-	}
-	return nil, errors.New(message)
+	return values, nil
 }
 
 func resolve(dir, path string) string {

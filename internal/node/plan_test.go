@@ -79,8 +79,8 @@ func TestSettingsAreReadAsEditorsSaveThem(t *testing.T) {
 		{"\n", "\r\n", ""},
 		{"format", "\uFEFFformat", ""},
 		{"format = 1", "format = 2", "format is 2"},
-		{"max_agents", "max_agent", `unknown key "max_agent"`},
-		{"name = 'c1'", "name = c1", "node.toml:2"},
+		{"max_agents", "max_agent", `unknown key "gateway.max_agent"`},
+		{"name = 'c1'", "name = c1", "node.toml: line 2, column 8"},
 		{"name = 'c1'", "name = 'c2'", "lacks this one"},
 		{"listen = 'localhost:7400'", "", "listen is missing"},
 	} {

@@ -16,6 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
 // Settings are a volunteer's terms. The zero value suits a machine that has nothing else to do.
@@ -91,12 +92,7 @@ func (h Home) settings() (Settings, error) {
 }
 
 func parseSettings(content []byte) (s Settings, err error) {
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
-	err = toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&s)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return s, fmt.Errorf("there is no setting %q", strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if err != nil {
+	if err := tomltext.Decode(content, &s); err != nil {
 		return s, err
 	}
 	return s, s.validate()

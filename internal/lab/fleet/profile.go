@@ -1,17 +1,17 @@
 package fleet
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tidepool-compute/tidepool/internal/tomltext"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -102,16 +102,7 @@ func Load(path string) (Profile, error) {
 }
 
 func parse(text []byte) (p Profile, err error) {
-	text = bytes.TrimPrefix(text, []byte("\ufeff"))
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&p)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return p, fmt.Errorf("unknown key %q", strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return p, fmt.Errorf("line %d: %w", line, err)
-	}
-	if err != nil {
+	if err := tomltext.Decode(text, &p); err != nil {
 		return p, err
 	}
 	return p, p.Validate()

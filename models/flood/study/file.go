@@ -1,12 +1,9 @@
 package study
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"strings"
 
-	"github.com/pelletier/go-toml/v2"
+	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
 // version is the newest study file that this program reads.
@@ -111,21 +108,9 @@ func parseFile(text []byte) (*File, error) {
 	h := &f.Hydraulics
 	h.ManningN, h.Theta, h.Alpha, h.RampHours = 0.035, 0.9, 0.7, 1
 
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(f)
+	err := tomltext.Decode(text, f)
 	if f.Version != version {
 		return nil, fmt.Errorf("version %d needs another release of Tidepool: this one reads version %d", f.Version, version)
-	}
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return nil, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if broken, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := broken.Position()
-		reason := strings.TrimPrefix(broken.Error(), "toml: ")
-		if strings.HasPrefix(reason, "cannot decode") || strings.HasPrefix(reason, "cannot store") {
-			reason = "this key takes another kind of value; compare it with the study that `tidepool flood init` writes"
-		}
-		return nil, fmt.Errorf("line %d: %s", line, reason)
 	}
 	return f, err
 }

@@ -1,0 +1,38 @@
+// Package tomltext decodes TOML as people's editors save it, and says where it is wrong.
+package tomltext
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Decode fills into from text, which may be UTF-16 or have a byte order mark.
+// A key that into lacks is an error, though the other keys are still decoded.
+func Decode(text []byte, into any) error {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	if err != nil {
+		return err
+	}
+	// Line endings must not reach a value through a text of several lines.
+	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if broken, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := broken.Position()
+		reason := strings.TrimPrefix(broken.Error(), "toml: ")
+		if strings.HasPrefix(reason, "cannot decode") || strings.HasPrefix(reason, "cannot store") {
+			return fmt.Errorf("line %d: this key takes another kind of value", line) // the library would name our Go types
+		}
+		return fmt.Errorf("line %d, column %d: %s", line, column, reason)
+	}
+	return err
+}
