@@ -14,7 +14,7 @@ It takes up to 100 MB/s, is synced for every commit, and is deleted soon after. 
 | **Our segments** | 297, 385, 288 | 1.3, 1.0, 1.4 ms | 7.8, 4.7, 5.8 ms | 64, 35, 41 ms | 1, by design |
 | Pebble, with its own log | 218, 285, 212 | 1.8, 1.5, 2.0 ms | 8.1, 4.0, 6.9 ms | 22, 130, 17 ms | 1.85 |
 
-The tails are alike, so speed alone would not justify 700 lines. Two other things did. Segments have no goroutines, so the simulator tears the real files.
+The tails are alike, so speed alone would not justify 800 lines. Two other things did. Segments have no goroutines, so the simulator tears the real files.
 And an empty frame after each sync shows that a bad last batch had been synced, which a log that drops any bad tail cannot know.
 etcd's log was not tried, as it does not go through a file-system interface.
 
