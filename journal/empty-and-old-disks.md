@@ -37,11 +37,16 @@ no mark speaks against any, it resumes. That would also accept a rollback of the
 | Seeds | Fault | Cure |
 |---|---|---|
 | 1 in 40,000 | A disk emptied during the founding left one member in a group of its own. It rejoined under a new id, a second disk was emptied meanwhile, and the pool was stuck. | A member that has promised nothing keeps its id, and votes at once. |
+| 2 in 100,000 | Disks emptied again and again during the founding left several groups, none with a majority. | A member whose group can never elect becomes blank again. |
+| 1 in 100,000 | A leader's clock leapt an hour, which passed for the time that shards take. A hunt then held up a seal. | The core leaves such leaps out. |
 | 1 in 20,000 | A torn write came back. | See [storage-engines.md](storage-engines.md). |
 | 1 in 4 | An answer that was sent again to a new leader counted as a second run. | It counts only under a new draw. |
 | 1 in 2,000 | A dissent that came after all owners had voted needed a fresh draw, and nobody was left to draw. | A backer may be drawn again. |
 
-None of them changed a result. A few hundred seeds would have missed three, so a change to the rules or to recovery deserves ten thousand.
+None of them changed a result. A few hundred seeds would have missed all but one, so a change to the rules or to recovery deserves ten thousand.
+
+A test of only such foundings then showed a worse hole. A founder trusted a peer's word that it was empty for 2 s, in which that peer could have founded a pool
+with a third, which was then emptied. No seed lost a write that way, but one could have. Founders must now name the same disks to each other.
 
 One early failure was the simulator's mistake. It damaged a disk before the founding, and expected a pool. But a damaged disk is not an empty one, and may hold
 the only copy of something. The coordinators were right to wait and name the file.

@@ -78,7 +78,20 @@ const (
 
 // NewCore returns a core with an empty ledger.
 func NewCore(config CoreConfig) *Core {
+	config.Uptime = withoutLeaps(config.Uptime)
 	return &Core{config: config, ledger: pool.NewLedger(config.Rules)}
+}
+
+// withoutLeaps leaves out time in which the core did not run, as when its machine
+// was suspended. That would pass for the time that shards take, and stretch every wait.
+func withoutLeaps(uptime func() time.Duration) func() time.Duration {
+	const longestStep = 2 * time.Second // a leader reads the clock at every tick
+	var last, now time.Duration
+	return func() time.Duration {
+		read := uptime()
+		last, now = read, now+min(read-last, longestStep)
+		return now
+	}
 }
 
 // SetLog closes the circle between the core and the log that drives it.

@@ -36,7 +36,9 @@ type Hello struct {
 	Standing Standing `json:"standing"`
 	// Joining is the id under which a member that is not fit asks to be admitted.
 	Joining uint64 `json:"joining,omitempty"`
-	Leads   bool   `json:"leads,omitempty"`
+	// Founding is the group that a blank sender would found, if any.
+	Founding uint64 `json:"founding,omitempty"`
+	Leads    bool   `json:"leads,omitempty"`
 	// Roster is the newest that the sender knows to be committed.
 	Roster Roster `json:"roster"`
 	// Echo is the receiver's nonce, which proves that the hello is newer than its boot.

@@ -101,6 +101,7 @@ func (n *Node) greet(p *peer) {
 	}
 	m := n.envelope()
 	m.Hello = &Hello{Address: n.cfg.Address, Standing: n.standing(), Leads: n.leads(), Roster: n.newest, Echo: p.stamp.Nonce}
+	m.Hello.Founding = n.wouldFound()
 	if seen := n.markOf(p.stamp.ID); seen != nil {
 		m.Hello.Seen = *seen
 	}

@@ -86,7 +86,7 @@ func (n *Node) recover() {
 		return
 	}
 	for _, p := range n.peers {
-		if n.present(p) && p.group != 0 && n.mayJoin(p.group) && p.hello.Roster.holds(n.wantedID()) {
+		if n.present(p) && p.group != 0 && n.mayJoin(p.group) && p.hello.Roster.holds(n.wantedID()) && !n.stillborn(p.group, p.hello.Roster) {
 			n.enter(p.group, p.hello.Roster, n.wantedID())
 			return
 		}
@@ -106,18 +106,31 @@ func (n *Node) checkStillMember() {
 	if !n.leads() && n.newest.At.Index > n.state.AdmittedAt && !n.newest.holds(n.state.ID) {
 		n.condemn(errReplaced)
 	}
-	// A disk lost during the founding can leave a minority in a group of its own.
+	// A disk lost during the founding can leave a minority in a group of its own, which commits nothing.
 	for _, p := range n.peers {
-		if n.raft == nil || !n.state.neverLed() || !n.present(p) || !p.hello.Leads || p.group == n.state.Group {
+		if n.raft == nil || !n.present(p) || !p.hello.Leads || p.group == n.state.Group {
 			continue
 		}
 		if p.hello.Roster.holds(n.state.ID) {
 			n.leaveRaft()
 			n.enter(p.group, p.hello.Roster, n.state.ID)
-		} else {
+		} else if n.state.neverLed() {
 			n.condemn(errStranded)
 		}
 	}
+	if n.raft != nil && n.state.neverLed() && n.stillborn(n.state.Group, n.newest) {
+		n.leaveRaft()
+		n.enter(0, Roster{}, n.state.ID)
+	}
+}
+
+// stillborn reports that most of a group's founders have other disks or groups
+// by now, so that it will never have a leader. Its members become blank again.
+func (n *Node) stillborn(group uint64, roster Roster) bool {
+	return roster.At == founding && !roster.majority(func(s Seat) bool {
+		p := n.peerNamed(s.Name)
+		return !n.present(p) || p.stamp.ID == s.Voter && (p.group == group || p.group == 0)
+	})
 }
 
 // vet lets a member speak once every peer has had the chance to find it old. So
@@ -155,38 +168,52 @@ func (n *Node) movedTogether() bool {
 	return n.newest.holds(n.state.ID) && !n.newest.majority(func(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) })
 }
 
-// mayFound requires every founder to be blank, so that no disk holds a write.
-func (n *Node) mayFound() bool {
-	if _, founder := n.cfg.Peers[n.cfg.Name]; !founder {
-		return false
+// wouldFound names the group of the founders' present disks if all of them are blank, and is otherwise 0.
+func (n *Node) wouldFound() uint64 {
+	if _, founder := n.cfg.Peers[n.cfg.Name]; !founder || n.standing() != Blank {
+		return 0
 	}
+	group := n.state.ID
 	for _, p := range n.peers {
 		_, founder := n.cfg.Peers[p.name]
 		if p.group != 0 || founder && !n.fellow(p, Blank) {
+			return 0
+		}
+		if founder {
+			group ^= p.stamp.ID
+		}
+	}
+	return group
+}
+
+// mayFound requires every founder to name the same disks. So each was still blank
+// after the last of them was emptied, and no majority can have held a write.
+func (n *Node) mayFound() bool {
+	group := n.wouldFound()
+	for _, p := range n.peers {
+		if _, founder := n.cfg.Peers[p.name]; founder && p.hello.Founding != group {
 			return false
 		}
 	}
 	// A lone founder's group may have grown since, and would then be calling.
-	return len(n.cfg.Peers) > 1 || n.now >= graceTicks
+	return group != 0 && (len(n.cfg.Peers) > 1 || n.now >= graceTicks)
 }
 
 // found starts the group of all founders. Their ids are durable, so each of them
 // arrives at the same group, whoever crashes on the way.
 func (n *Node) found() {
 	roster := Roster{At: founding}
-	group := uint64(0)
 	for name, address := range n.cfg.Peers {
 		id := n.state.ID
 		if p := n.peerNamed(name); p != nil {
 			id = p.stamp.ID
 		}
 		roster = roster.withSeat(Seat{Name: name, Address: address, Voter: id})
-		group ^= id
 	}
-	n.enter(group, roster, n.state.ID)
+	n.enter(n.wouldFound(), roster, n.state.ID)
 }
 
-// enter starts afresh in a group whose roster holds id.
+// enter starts afresh in a group whose roster holds id, or blank if the group is 0.
 func (n *Node) enter(group uint64, roster Roster, id uint64) {
 	n.cfg.Logger.Info("joining the group", "id", id, "founding", roster.At == founding)
 	n.moving = true
@@ -217,7 +244,9 @@ func (n *Node) enter(group uint64, roster Roster, id uint64) {
 // resume runs Raft on a disk that is now known to be sound.
 func (n *Node) resume() {
 	n.moving, n.condemned = false, nil
-	n.startRaft()
+	if n.state.Group != 0 {
+		n.startRaft()
+	}
 	n.addChore(n.removeUnused)
 	n.greetAll()
 	n.recover()

@@ -173,8 +173,13 @@ func (s *sim) heal() {
 	})
 	want := s.members[0].process.contents()
 	for _, m := range s.members {
-		if !maps.Equal(m.process.contents(), want) {
-			s.violate("promise 2: the stores of %s and %s differ", m.name, s.members[0].name)
+		if got := m.process.contents(); !maps.Equal(got, want) {
+			for _, key := range slices.Sorted(maps.Keys(want)) {
+				if got[key] != want[key] {
+					s.note("at %q, %s has %x and %s has %x", key, m.name, got[key], s.members[0].name, want[key])
+				}
+			}
+			s.violate("promise 2: the stores of %s and %s differ, with %d and %d keys", m.name, s.members[0].name, len(got), len(want))
 		}
 		s.work.verify(m.process)
 	}

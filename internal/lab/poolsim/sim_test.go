@@ -109,3 +109,28 @@ func TestUnseenRollbackStopsThePool(t *testing.T) {
 		t.Errorf("got %v", violation)
 	}
 }
+
+// Disks that are emptied during the founding once left every member in a group that could not elect.
+func TestFoundingSurvivesEmptiedDisks(t *testing.T) {
+	for seed := range 2 * *seeds {
+		s := newSim(seed, Options{LogOnly: true})
+		s.net.latency = 25 * time.Millisecond
+		violation := s.catch(func() {
+			for _, m := range s.members {
+				m.keepDown(s.upTo(50 * time.Millisecond))
+			}
+			for range 5 {
+				s.runFor(s.upTo(120 * time.Millisecond))
+				if m := s.members[s.rand.IntN(s.size/2)]; s.mayForget(m) {
+					m.stop(true)
+					m.disk, m.forgetful = newDisk(&s.world), true
+					m.start()
+				}
+			}
+			s.heal()
+		})
+		if violation != nil {
+			t.Fatalf("seed %d: %s", seed, violation.What)
+		}
+	}
+}
