@@ -236,6 +236,7 @@ func (p *process) contents() map[string]string {
 	for _, change := range changes.changes {
 		change(all)
 	}
+	all.mergePatches()
 	p.final = map[string]string{}
 	for key, value := range all {
 		p.final[key] = string(value)
