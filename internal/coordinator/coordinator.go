@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -47,7 +48,7 @@ func Open(config Config) (*Coordinator, error) {
 		Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(),
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
-		OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
+		Folders: runtime.GOMAXPROCS(0), OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
 	})
 	var err error
 	if c.host, err = replica.Open(config.Replica, machine{c}); err != nil {

@@ -45,6 +45,9 @@ type CoreConfig struct {
 	Random io.Reader
 	Logger *slog.Logger
 
+	// Folders is how many goroutines a chore may use. A simulator leaves it zero, for none.
+	Folders int
+
 	// OnChange, if set, is called when a job's state or settings change.
 	OnChange func(job uint64)
 	// OnVotes, if set, is called when votes are durable, with how long the first of them waited.

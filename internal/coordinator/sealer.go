@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// One chore folds at most foldPages pages, and stops once their values fill a part.
-	foldPages = 256
 	// While votes are missing, a job's pages are folded every foldInterval, and its root every rootInterval.
 	foldInterval = 50 * time.Millisecond
 	rootInterval = 500 * time.Millisecond
@@ -140,38 +138,6 @@ func (r *reign) judgeOverflow(chore *Chore, done func(pool.Outcome)) {
 	default:
 		s.busy = false
 	}
-}
-
-func (r *reign) planFolds(s *sealer, plans []pool.FoldPlan) *Chore {
-	j, c := s.job, s.job.Contract
-	var values [][]byte
-	run := func(store replica.Reader) error {
-		for bytes := 0; len(values) < len(plans) && bytes < pool.PartBytes; {
-			value, err := foldPieces(c, store, plans[len(values)].Pieces)
-			if err != nil {
-				return err
-			}
-			values = append(values, value.Encode())
-			bytes += len(values[len(values)-1])
-		}
-		return nil
-	}
-	propose := func(done func(pool.Outcome)) {
-		folds := &schema.Folds{Job: j.ID()}
-		for i, value := range values {
-			tail := r.proposeParts(j.ID(), j.KeptKey(plans[i].Page), value)
-			folds.Pages = append(folds.Pages, &schema.Fold{Page: uint32(plans[i].Page), Version: plans[i].Version, Value: tail})
-		}
-		if len(values) < len(plans) || len(plans) == foldPages {
-			s.nextFold = 0 // there are more
-		}
-		r.Propose(&schema.Command{Op: &schema.Command_Folds{Folds: folds}}, done)
-	}
-	basis := func() []pool.Piece {
-		plan := plans[len(values)]
-		return []pool.Piece{{Span: plan.Span, Version: plan.Version}}
-	}
-	return &Chore{run: run, propose: propose, basis: basis}
 }
 
 func (s *sealer) forgetRoot() {

@@ -1,0 +1,90 @@
+package coordinator
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+const (
+	// One chore folds at most foldPages pages, and takes no more once their values have foldBytes.
+	foldPages = 256
+	foldBytes = 4 << 20
+	// A goroutine is worth starting for piecesPerFolder values.
+	piecesPerFolder = 256
+)
+
+// folds is a chore's pages. Most of a large job's pages wait for one slow block
+// until its last seconds, so they are folded on all cores.
+type folds struct {
+	plans  []pool.FoldPlan
+	values [][]byte // of the first plans
+	failed pool.FoldPlan
+}
+
+func (r *reign) planFolds(s *sealer, plans []pool.FoldPlan) *Chore {
+	f, c, folders := &folds{plans: plans}, s.job.Contract, r.config.Folders
+	return &Chore{
+		run: func(store replica.Reader) error { return f.run(c, store, folders) },
+		propose: func(done func(pool.Outcome)) {
+			if len(f.values) < len(plans) || len(plans) == foldPages {
+				s.nextFold = 0 // there are more
+			}
+			f.propose(r, s.job, done)
+		},
+		basis: func() []pool.Piece { return []pool.Piece{{Span: f.failed.Span, Version: f.failed.Version}} },
+	}
+}
+
+func (f *folds) run(c *contract.Contract, store replica.Reader, folders int) error {
+	values, errs := make([][]byte, len(f.plans)), make([]error, len(f.plans))
+	var taken, bytes atomic.Int64
+	fold := func() {
+		for bytes.Load() < foldBytes {
+			i := int(taken.Add(1) - 1)
+			if i >= len(f.plans) {
+				return
+			}
+			if value, err := foldPieces(c, store, f.plans[i].Pieces); err != nil {
+				errs[i] = err
+			} else {
+				values[i] = value.Encode()
+			}
+			bytes.Add(int64(len(values[i])))
+		}
+	}
+	var others sync.WaitGroup
+	for range min(folders, len(f.plans)*len(f.plans[0].Pieces)/piecesPerFolder) - 1 {
+		others.Go(fold)
+	}
+	fold()
+	others.Wait()
+
+	if at := slices.IndexFunc(errs, func(err error) bool { return err != nil }); at >= 0 {
+		f.failed = f.plans[at]
+		return errs[at]
+	}
+	f.values = values[:min(int(taken.Load()), len(values))]
+	return nil
+}
+
+// propose calls done with the outcome of the last of its entries.
+func (f *folds) propose(r *reign, j *pool.Job, done func(pool.Outcome)) {
+	entry, bytes := &schema.Folds{Job: j.ID()}, 0
+	for i, value := range f.values {
+		if bytes >= pool.PartBytes {
+			r.Propose(&schema.Command{Op: &schema.Command_Folds{Folds: entry}}, nil)
+			entry, bytes = &schema.Folds{Job: j.ID()}, 0
+		}
+		plan := f.plans[i]
+		tail := r.proposeParts(j.ID(), j.KeptKey(plan.Page), value)
+		entry.Pages = append(entry.Pages, &schema.Fold{Page: uint32(plan.Page), Version: plan.Version, Value: tail})
+		bytes += len(tail.Data)
+	}
+	r.Propose(&schema.Command{Op: &schema.Command_Folds{Folds: entry}}, done)
+}
