@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math"
@@ -80,8 +81,8 @@ func printable(name string) string {
 	return name
 }
 
-// use calls read with a part that has at most limit bytes. The ZIP reader never
-// yields more than the size that a part declares.
+// use calls read with a part that has at most limit bytes. It must read it all.
+// The ZIP reader never yields more than the size that a part declares.
 func (a *archive) use(name string, limit uint64, read func(body io.Reader, size uint64) error) error {
 	file := a.byName[name]
 	if file == nil {
@@ -91,9 +92,13 @@ func (a *archive) use(name string, limit uint64, read func(body io.Reader, size 
 		return refuse(name, "was altered: it has %d bytes, but can have at most %d", file.UncompressedSize64, limit)
 	}
 	body, err := file.Open()
+	sum := crc32.NewIEEE() // the ZIP reader passes over a CRC-32 of zero
 	if err == nil {
 		defer body.Close()
-		err = read(body, file.UncompressedSize64)
+		err = read(io.TeeReader(body, sum), file.UncompressedSize64)
+	}
+	if err == nil && sum.Sum32() != file.CRC32 {
+		err = zip.ErrChecksum
 	}
 	if err != nil {
 		return refuse(name, "was altered: %w", err)

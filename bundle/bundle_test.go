@@ -104,6 +104,30 @@ func TestAnyChangeToTheFileIsRefused(t *testing.T) {
 	}
 }
 
+// Go's reader takes a CRC-32 of zero to mean that there is none.
+func TestAZeroCRCIsRefusedLikeAnyWrongOne(t *testing.T) {
+	archive := sampleJob().Export(t, exporttest.Key)
+	sound, err := zip.NewReader(bytes.NewReader(archive), int64(len(archive)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, victim := range sound.File {
+		var repacked bytes.Buffer
+		w := zip.NewWriter(&repacked)
+		for _, file := range sound.File {
+			copied := *file
+			if file == victim {
+				copied.CRC32, copied.Flags = 0, 0
+			}
+			err = errors.Join(err, w.Copy(&copied))
+		}
+		if err := errors.Join(err, w.Close()); err != nil {
+			t.Fatal(err)
+		}
+		wantRefusal(t, repacked.Bytes(), victim.Name, "checksum")
+	}
+}
+
 func TestStrayEntriesAreRefused(t *testing.T) {
 	entries := exporttest.Unpack(t, sampleJob().Export(t, exporttest.Key))
 	for name, want := range map[string]string{
