@@ -8,10 +8,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
-// Write puts data at path. Readers, other writers and a power cut see the old
-// contents or the new, and nobody can read the new before it has its mode.
+// Write puts data at path, and returns once it is on disk. Readers, other writers and a power
+// cut see the old contents or the new, and nobody can read the new before it has its mode.
 func Write(path string, data []byte, mode os.FileMode) error {
 	_, err := Stream(path, mode, func(w io.Writer) error {
 		_, err := w.Write(data)
@@ -46,5 +47,22 @@ func Stream(path string, mode os.FileMode, write func(io.Writer) error) (int64, 
 	if err := errors.Join(err, file.Close()); err != nil {
 		return 0, err
 	}
-	return size, os.Rename(file.Name(), path)
+	return size, Rename(file.Name(), path)
+}
+
+// Rename is [os.Rename], and returns once a power cut cannot undo it.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	// Windows, some network file systems and folders that may only be written to cannot be synced, and the rename stands.
+	folder, err := os.Open(filepath.Dir(to))
+	if err != nil {
+		return nil //nolint:nilerr // as above
+	}
+	defer folder.Close()
+	if err := folder.Sync(); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
@@ -120,7 +121,7 @@ func NewPlan(dir string, coordinators, gateways []Host) (*Plan, error) {
 	}
 	_ = os.Remove(dir) // if it is there, it is empty
 	p.dir = dir
-	return p, os.Rename(draft, dir)
+	return p, atomicfile.Rename(draft, dir)
 }
 
 // LoadPlan reads the folder that [NewPlan] made.
