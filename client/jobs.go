@@ -110,6 +110,11 @@ func (c *Client) Export(ctx context.Context, id string, w io.Writer) error {
 	return c.download(ctx, jobPath(id)+"/export", w)
 }
 
+// ExportEvenIfDisputed is [Client.Export] without its refusal of a disputed job. The file does not show the dispute.
+func (c *Client) ExportEvenIfDisputed(ctx context.Context, id string, w io.Writer) error {
+	return c.download(ctx, jobPath(id)+"/export"+query("disputed", true), w)
+}
+
 // AttachReport stores a self-contained HTML page, which the pool's web page shows with the job.
 func (c *Client) AttachReport(ctx context.Context, id string, html []byte) (Job, error) {
 	page := &upload{size: uint64(len(html)), open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(html)), nil }}

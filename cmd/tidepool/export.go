@@ -21,6 +21,7 @@ type savedJob struct {
 
 func newExportCommand() *cobra.Command {
 	var path string
+	var disputed bool
 	cmd := poolCommand("export JOB", "Write the one file from which a regulator can replay a sealed job",
 		"tidepool export 5f0c2a9be1d4773a -o study.tidepool",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
@@ -28,9 +29,14 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return saveJob(cmd, job, path, func(w io.Writer) error { return pool.Export(cmd.Context(), job.ID, w) })
+			export := pool.Export
+			if disputed {
+				export = pool.ExportEvenIfDisputed
+			}
+			return saveJob(cmd, job, path, func(w io.Writer) error { return export(cmd.Context(), job.ID, w) })
 		})
 	cmd.Flags().StringVarP(&path, "output", "o", "", "the file to write")
+	cmd.Flags().BoolVar(&disputed, "disputed", false, "export it even if it is disputed, which the file does not show")
 	cobra.CheckErr(cmd.MarkFlagRequired("output"))
 	return cmd
 }

@@ -23,13 +23,13 @@ const (
 	shownLogLines = 15
 )
 
-// printJob prints a job as a command's result. A failed or cancelled one also makes the command fail.
+// printJob prints a job as a command's result. A failed, cancelled or disputed one also makes the command fail.
 func printJob(cmd *cobra.Command, job client.Job) error {
 	if err := cli.Print(cmd, job, func(w io.Writer) { writeJob(w, job) }); err != nil {
 		return err
 	}
-	if job.Dispute != nil && cli.WantsJSON(cmd) {
-		warnOfDispute(cmd, job)
+	if job.Dispute != nil {
+		return cli.AfterResult(fmt.Errorf("job %s is DISPUTED: %v", job.ID, job.Dispute))
 	}
 	if err := job.Err(); err != nil {
 		return cli.AfterResult(err)

@@ -43,6 +43,14 @@ func newPoolCommand() *cobra.Command {
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				return show(cmd, writePool)(pool.RevokeGateway(cmd.Context(), args[0]))
 			}),
+		poolCommand("jobs", "List every analyst's running and paused jobs", "tidepool pool jobs",
+			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+				return show(cmd, writeLoads)(pool.Loads(cmd.Context()))
+			}),
+		poolCommand("cancel JOB", "Stop any analyst's job for good, and list those that are left", "tidepool pool cancel 5f0c2a9be1d4773a",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				return show(cmd, writeLoads)(pool.CancelAny(cmd.Context(), args[0]))
+			}),
 		poolCommand("heartbeat INTERVAL", "Set how often agents show that they are alive", "tidepool pool heartbeat 10s",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				every, err := time.ParseDuration(args[0])
@@ -68,6 +76,12 @@ func writePool(w io.Writer, pool client.Pool) {
 	fmt.Fprintln(w)
 	writeRows(w, "COORDINATOR ADDRESS ROLE REACHABLE", pool.Coordinators, func(c client.Coordinator) []any {
 		return []any{c.Name, c.Address, c.Role, c.Reachable}
+	})
+}
+
+func writeLoads(w io.Writer, list client.LoadList) {
+	writeRows(w, "JOB ANALYST STATE DONE SHARDS RUNS SUBMITTED", list.Jobs, func(j client.Load) []any {
+		return []any{j.ID, j.Analyst, j.State, count(j.Screened), count(j.Shards), count(j.Runs), when(j.Submitted)}
 	})
 }
 

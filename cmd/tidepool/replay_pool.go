@@ -61,7 +61,7 @@ func compareWithPool(cmd *cobra.Command, pool *client.Client, export *bundle.Exp
 		return err
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(pool.Export(cmd.Context(), id, file), file.Close()); err != nil {
+	if err := errors.Join(pool.ExportEvenIfDisputed(cmd.Context(), id, file), file.Close()); err != nil {
 		return err
 	}
 	other, err := bundle.Open(file.Name(), nil)

@@ -175,11 +175,37 @@ func TestADisputedJobTellsItsAnalystEverywhere(t *testing.T) {
 	if disputed.State != client.Sealed || disputed.ResultHash != job.ResultHash {
 		t.Errorf("a sealed result changed: %+v", disputed)
 	}
-	for _, args := range [][]string{{"status", job.ID}, {"wait", job.ID}, {"job", "list"}, {"export", job.ID, "-o", filepath.Join(t.TempDir(), "job.zip")}} {
+	export := []string{"export", job.ID, "-o", filepath.Join(t.TempDir(), "job.zip")}
+	for _, args := range [][]string{{"status", job.ID}, {"wait", job.ID}, {"job", "list"}, append(export, "--disputed")} {
 		result := pooltest.Run(t, p.analyst.path, args...)
 		contains(t, result.Stdout+result.Stderr, "DISPUTED")
-		contains(t, p.analyst.run(append(args, "--json")...), `"dispute":{`)
+		contains(t, pooltest.Run(t, p.analyst.path, append(args, "--json")...).Stdout, `"dispute":{`)
 	}
+	// Neither a script nor a regulator may take it for a sound result by default.
+	if result := pooltest.Run(t, p.analyst.path, "wait", job.ID); result.Code == 0 {
+		t.Error("waiting for a disputed job succeeded")
+	}
+	p.analyst.refused("--disputed", export...)
+	p.analyst.run(append(export, "--disputed")...)
 	p.analyst.refused("not disputed", "job", "extend", job.ID, "--shards", "8")
 	contains(t, pooltest.Run(t, p.operator.path, "doctor").Stdout, job.ID+" of analyst is disputed")
+}
+
+func TestAnOperatorStopsTheJobOfARevokedAnalystWithoutReadingIt(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	job := p.analyst.submit(kernels.Job{Shards: 4})
+	p.analyst.run("job", "rename", job.ID, "takeover-target")
+	p.operator.run("account", "revoke", "analyst")
+
+	listed := p.operator.run("pool", "jobs", "--json")
+	contains(t, listed, job.ID, `"analyst":"analyst"`)
+	cancelled := p.operator.run("pool", "cancel", job.ID, "--json")
+	if shown := listed + cancelled; strings.Contains(shown, "takeover-target") || strings.Contains(shown, job.ContractHash.String()) {
+		t.Errorf("the operator saw %s", shown)
+	}
+	if listed := p.operator.run("pool", "jobs"); strings.Contains(listed, job.ID) {
+		t.Errorf("it still runs: %s", listed)
+	}
+	contains(t, p.operator.run("audit-log"), "cancelled job "+job.ID)
+	p.operator.refused("no such job", "pool", "cancel", "nonsense")
 }

@@ -81,6 +81,9 @@ func (s *server) getExport(c *call) (any, error) {
 		return nil, refuse(http.StatusConflict, "job %s is screened, and only a sealed job can be exported: `tidepool seal %[1]s` buys the missing votes", job.view.ID)
 	case job.view.State != client.Sealed:
 		return nil, refuse(http.StatusConflict, "job %s is %s, and only a sealed job can be exported", job.view.ID, job.view.State)
+	case job.view.Dispute != nil && c.parameter("disputed") != "true":
+		// The seal was signed before the dispute, so the file itself would look sound.
+		return nil, refuse(http.StatusConflict, "job %s is disputed: %v. To have the file as evidence, add --disputed", job.view.ID, job.view.Dispute)
 	}
 	source, err := s.node.Export(c.Context(), job.id)
 	return download{"application/zip", filename(job.view, ".zip"), func(w io.Writer) error { return bundle.Write(w, source) }}, err

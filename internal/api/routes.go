@@ -56,6 +56,8 @@ var routes = []route{
 	{http.MethodDelete, "/workers/{id}/ban", operators, (*server).setBan},
 	{http.MethodGet, "/pool", operators | page, (*server).getPool},
 	{http.MethodPatch, "/pool", operators, (*server).setHeartbeat},
+	{http.MethodGet, "/pool/jobs", operators, (*server).listLoads},
+	{http.MethodPost, "/pool/jobs/{job}/cancel", operators, (*server).cancelAnyJob},
 	{http.MethodPost, "/pool/epoch", operators, (*server).raiseEpoch},
 	{http.MethodPost, "/coordinators", operators, (*server).addCoordinator},
 	{http.MethodDelete, "/coordinators/{name}", operators, (*server).removeCoordinator},

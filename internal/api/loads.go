@@ -1,0 +1,33 @@
+package api
+
+import (
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func (s *server) listLoads(*call) (any, error) {
+	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (any, error) {
+		list := client.LoadList{Jobs: []client.Load{}}
+		for _, j := range l.Jobs() {
+			if j.Running() {
+				list.Jobs = append(list.Jobs, client.Load{
+					ID: pool.JobName(j.ID()), Analyst: j.Order.Analyst, State: stateOf(j),
+					Shards: j.Contract.Shards, Screened: j.Screened, Runs: j.Runs, Submitted: timeOf(j.Submitted),
+				})
+			}
+		}
+		return list, nil
+	})
+}
+
+func (s *server) cancelAnyJob(c *call) (any, error) {
+	id, err := pool.ParseJobName(c.PathValue("job"))
+	if err == nil {
+		_, err = s.do(c, &schema.Command{Op: &schema.Command_Cancel{Cancel: id}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.listLoads(c)
+}
