@@ -106,10 +106,12 @@ func TestWettingFront(t *testing.T) {
 // separate puddles that later join. Both solvers start each step from one state,
 // because the scheme treats a flow of zero and one of 1e-17 differently.
 func TestSolverAgreesWithThePlainScheme(t *testing.T) {
-	for seed := range uint64(10) {
-		terrain := valley(seed, 80, 6)
+	for seed := range uint64(20) {
+		// Rows that are longer than a word of flags, and a valley with room for walls.
+		shape := [][2]int{{80, 6}, {24, 18}}[seed/10]
+		terrain := valley(seed%10, shape[0], shape[1])
 		fast, plain := NewSolver(terrain, usual), newPlainSolver(terrain, usual)
-		random := rand.New(rand.NewPCG(seed, 1))
+		random := rand.New(rand.NewPCG(seed%10, 1))
 		for range 8 {
 			if i := random.IntN(len(terrain.Bed)); terrain.Bed[i] < Wall {
 				fast.SetDepth(i, 3*random.Float64())
