@@ -91,8 +91,8 @@ func (d *demo) run() error {
 	}
 	s, err := study.Load(filepath.Join(d.dir, muncie.StudyFile), func(f *study.File) {
 		d.result.Note = fmt.Sprintf("The demo solves %d flood sizes and simulates %s years; the full study has %d and %s. "+
-			"Its data is a teaching example, not Muncie's real risk.", demoSizes, count(demoYears), f.Flows.Sizes, count(int(f.Years)))
-		f.Years, f.Flows.Sizes = demoYears, demoSizes
+			"Its data is a teaching example, not Muncie's real risk.", demoSizes, count(demoYears), f.Flows.Sizes+f.Flows.Sizes/2, count(int(f.Years)))
+		f.Years, f.Flows.Sizes, f.Flows.ExtraSizes = demoYears, demoSizes, new(0)
 	})
 	if err != nil {
 		return err

@@ -159,7 +159,7 @@ func newFloodJobsCommand() *cobra.Command {
 				}
 				return list
 			}
-			solved, years := paths(plan.Flows), paths(plan.Years)
+			solved, years := paths(slices.Concat(plan.Flows...)), paths(plan.Years)
 			return cli.Print(cmd, map[string][]string{"flows_jobs": solved, "years_jobs": years}, func(w io.Writer) {
 				for _, path := range solved {
 					writeField(w, "solved", path)

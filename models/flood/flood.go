@@ -1,47 +1,52 @@
 // Package flood runs a flood study as Tidepool jobs, and sums up their results.
 //
-//	study ─ flows job ─ depths ─ years job ─ Results ─ report
+//	study ─ flows jobs ─ depths ─ years job ─ Results ─ report
 //
 // Package study reads the analyst's files, and package report writes the answers.
-// In between, each scenario is two jobs in fast mode and one in full mode. Their
+// In between, each scenario is three jobs in fast mode and one in full mode. Their
 // kernel is built from sim, hydro, damage and chance.
 package flood
 
 import (
 	"context"
-	"encoding/binary"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // Plan is a study's jobs: one entry for each scenario.
 type Plan struct {
-	// Flows is empty in full mode. Scenarios on one terrain share a job.
-	Flows []*Job
+	// Flows has the even flood sizes and then any extra ones, or nothing in full
+	// mode. Scenarios on one terrain share their jobs.
+	Flows [][]*Job
 	Years []*Job
 }
 
 // Prepare writes the study's job folders under dir. In fast mode it must run the
 // flows jobs for that, since their results are inputs of the years jobs.
 func Prepare(ctx context.Context, s *study.Study, dir string, runner Runner) (*Plan, error) {
-	plan := new(Plan)
+	plan := &Plan{Flows: make([][]*Job, len(s.Scenarios))}
+	even := func(i int) (*Job, error) { return flowsJob(s, dir, &s.Scenarios[i], "-flows", s.Ladder) }
+	extra := func(i int) (*Job, error) {
+		flows := extraFlows(floodsOf(plan.Flows[i]), s.ExtraSizes)
+		return flowsJob(s, dir, &s.Scenarios[i], "-extra", sim.Ladder{Rungs: len(flows), Chosen: flows})
+	}
+	var rounds []func(int) (*Job, error)
 	if s.Mode == sim.Fast {
-		if err := plan.solveFlows(ctx, s, dir, runner); err != nil {
+		if rounds = append(rounds, even); s.ExtraSizes > 0 {
+			rounds = append(rounds, extra)
+		}
+	}
+	for _, round := range rounds {
+		if err := plan.solveFlows(ctx, runner, round); err != nil {
 			return nil, err
 		}
 	}
 	for i := range s.Scenarios {
-		var depths []byte
-		if s.Mode == sim.Fast {
-			depths = tableBytes(plan.Flows[i].Result.Outputs[sim.DepthsOutput])
-		}
-		job, err := yearsJob(s, &s.Scenarios[i], dir, depths)
+		job, err := yearsJob(s, &s.Scenarios[i], dir, floodsOf(plan.Flows[i]))
 		if err != nil {
 			return nil, err
 		}
@@ -50,10 +55,11 @@ func Prepare(ctx context.Context, s *study.Study, dir string, runner Runner) (*P
 	return plan, nil
 }
 
-func (p *Plan) solveFlows(ctx context.Context, s *study.Study, dir string, runner Runner) error {
+// solveFlows adds a job to each scenario, and runs those that differ.
+func (p *Plan) solveFlows(ctx context.Context, runner Runner, jobOf func(scenario int) (*Job, error)) error {
 	var distinct []*Job
-	for i := range s.Scenarios {
-		job, err := flowsJob(s, &s.Scenarios[i], dir)
+	for i := range p.Flows {
+		job, err := jobOf(i)
 		if err != nil {
 			return err
 		}
@@ -63,20 +69,9 @@ func (p *Plan) solveFlows(ctx context.Context, s *study.Study, dir string, runne
 		} else if err := os.RemoveAll(filepath.Dir(job.Path)); err != nil {
 			return err
 		}
-		p.Flows = append(p.Flows, distinct[same])
+		p.Flows[i] = append(p.Flows[i], distinct[same])
 	}
 	return runner.Run(ctx, distinct)
-}
-
-// tableBytes returns an f64 output as its shards wrote it.
-func tableBytes(t reduce.Table) []byte {
-	data := make([]byte, 0, 8*t.Rows()*t.Length())
-	for row := range t.Rows() {
-		for _, value := range t.Floats(row) {
-			data = binary.LittleEndian.AppendUint64(data, math.Float64bits(value))
-		}
-	}
-	return data
 }
 
 // Run computes a study, keeping its job folders under dir.

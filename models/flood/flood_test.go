@@ -12,7 +12,6 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
-	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -51,16 +50,27 @@ func TestScenariosAreComparedYearByYear(t *testing.T) {
 	if levee.Difference.High >= 0 {
 		t.Errorf("the levee changed the loss by %+v", levee.Difference)
 	}
-	unpaired := math.Hypot(baseline.StandardError, wetter.StandardError)
-	if d := wetter.Difference; d.Low <= 0 || d.StandardError > unpaired/10 {
-		t.Errorf("2%% more flow changed the loss by %+v; unpaired, the error is %v", d, unpaired)
+	if d := wetter.Difference; d.Low <= 0 || d.StandardError > baseline.StandardError/10 {
+		t.Errorf("2%% more flow changed the loss by %+v; the baseline's own error is %v", d, baseline.StandardError)
+	}
+	// The years share their draws, so more flow never lowers a loss, and the error is exactly that of the changes.
+	var sum, squares float64
+	for year, loss := range wetter.yearLoss {
+		change := loss - baseline.yearLoss[year]
+		if change < 0 {
+			t.Fatalf("more flow lowered the loss of year %d by %v", year, -change)
+		}
+		sum, squares = sum+change, squares+change*change
+	}
+	if paired := math.Sqrt((squares - sum*sum/2000) / 1999 / 2000); math.Abs(wetter.Difference.StandardError/paired-1) > 1e-9 {
+		t.Errorf("the error of the change is %v, but the years give %v", wetter.Difference.StandardError, paired)
 	}
 
 	var labels []string
 	for _, job := range results.Jobs() {
 		labels = append(labels, job.Label)
 	}
-	if !slices.Equal(labels, []string{"baseline-flows", "baseline-years", "levee-flows", "levee-years", "wetter-years"}) || results.Sealed {
+	if !slices.Equal(labels, []string{"baseline-flows", "baseline-extra", "baseline-years", "levee-flows", "levee-extra", "levee-years", "wetter-years"}) || results.Sealed {
 		t.Errorf("jobs %v; sealed: %v", labels, results.Sealed)
 	}
 }
@@ -71,9 +81,28 @@ func TestYearsReadTheFlowsJobsOutput(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	table := plan.Flows[0].Result.Outputs[sim.DepthsOutput]
-	if table.Rows() != 32 || plan.Years[0].Record().Depths != contract.HashOf(tableBytes(table)) {
-		t.Errorf("a table of %d rows is not the input %v", table.Rows(), plan.Years[0].Record().Depths)
+	floods := floodsOf(plan.Flows[0])
+	if len(floods) != 48 || plan.Years[0].Record().Depths != contract.HashOf(depthsInput(floods)) {
+		t.Errorf("a table of %d rows is not the input %v", len(floods), plan.Years[0].Record().Depths)
+	}
+}
+
+func TestExtraFloodsGoWhereTheDepthsJump(t *testing.T) {
+	var floods []solved
+	for flow := 10.0; flow <= 200; flow += 10 {
+		behindLevee := 0.0
+		if flow > 95 {
+			behindLevee = 2
+		}
+		floods = append(floods, solved{depths: []float64{flow, flow / 50, behindLevee}})
+	}
+	flows := extraFlows(floods, 9)
+	if len(flows) != 9 || flows[0] <= 80 || flows[8] >= 110 || !slices.Equal(flows[3:6], []float64{92.5, 95, 97.5}) {
+		t.Errorf("with a jump between 90 and 100, the extra flows are %v", flows)
+	}
+	dry := []solved{{depths: []float64{10, 0}}, {depths: []float64{20, 0}}, {depths: []float64{30, 0}}}
+	if flows := extraFlows(dry, 2); !slices.Equal(flows, []float64{15, 25}) {
+		t.Errorf("with no jump, the extra flows are %v", flows)
 	}
 }
 

@@ -56,17 +56,17 @@ type output struct {
 
 // flowsJob solves each flood size on the scenario's terrain. It draws nothing,
 // so its seed is fixed and its result serves a study of any seed or length.
-func flowsJob(s *study.Study, scenario *study.Scenario, dir string) (*Job, error) {
-	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(s.Ladder.Rungs), Outputs: map[string]output{
+func flowsJob(s *study.Study, dir string, scenario *study.Scenario, suffix string, ladder sim.Ladder) (*Job, error) {
+	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(ladder.Rungs), Outputs: map[string]output{
 		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(s.Buildings), Reduce: contract.Concat},
 		sim.WetOutput:    {Type: contract.I64, Length: sim.WetWords(len(scenario.Site.River.Terrain.Bed)), Reduce: contract.Concat},
 	}}
-	inputs := map[string][]byte{sim.SiteInput: sim.Encode(&scenario.Site), sim.LadderInput: sim.Encode(&s.Ladder)}
-	return writeJob(s, dir, scenario.Name+"-flows", file, inputs)
+	inputs := map[string][]byte{sim.SiteInput: sim.Encode(&scenario.Site), sim.LadderInput: sim.Encode(&ladder)}
+	return writeJob(s, dir, scenario.Name+suffix, file, inputs)
 }
 
-// yearsJob simulates the scenario's years. In fast mode, depths is the table of its flows job.
-func yearsJob(s *study.Study, scenario *study.Scenario, dir string, depths []byte) (*Job, error) {
+// yearsJob simulates the scenario's years. In fast mode, it interpolates between floods.
+func yearsJob(s *study.Study, scenario *study.Scenario, dir string, floods []solved) (*Job, error) {
 	sums := func(length int) output { return output{Type: contract.I64, Length: length, Reduce: contract.Sum} }
 	file := jobFile{
 		Args: []string{s.Mode, strconv.FormatUint(s.YearsPerShard, 10)}, Seed: s.Seed, Shards: s.Years / s.YearsPerShard,
@@ -80,7 +80,7 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir string, depths []byt
 	}
 	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio)}
 	if s.Mode == sim.Fast {
-		inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depths, sums(s.Ladder.Rungs+1)
+		inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
 	} else {
 		inputs[sim.SiteInput], file.Outputs[sim.WetYearsOutput] = sim.Encode(&scenario.Site), sums(len(scenario.Site.River.Terrain.Bed))
 	}

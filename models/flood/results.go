@@ -86,9 +86,9 @@ type JobRecord struct {
 	Label   string        `json:"label"`
 	JobFile string        `json:"job_file"`
 	Kernel  contract.Hash `json:"kernel_hash"`
-	// Depths is the hash of a years job's input, which is the output of the job labelled DepthsFrom.
+	// Depths is the hash of a years job's input, which is the rows of the jobs labelled DepthsFrom, in order of flow.
 	Depths     contract.Hash `json:"depths_hash,omitzero"`
-	DepthsFrom string        `json:"depths_from,omitempty"`
+	DepthsFrom []string      `json:"depths_from,omitempty"`
 }
 
 // SealedByPool reports whether untrusted machines agreed on this result.
@@ -131,8 +131,10 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		if s.Mode == sim.Fast {
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
-			scenario.WetChance = wetChance(plan.Flows[i].Result.Outputs[sim.WetOutput], bands, years, s.Frame.Columns*s.Frame.Rows)
-			scenario.Jobs, record.DepthsFrom = []JobRecord{plan.Flows[i].Record()}, plan.Flows[i].Label
+			scenario.WetChance = wetChance(floodsOf(plan.Flows[i]), bands, years, s.Frame.Columns*s.Frame.Rows)
+			for _, flows := range plan.Flows[i] {
+				scenario.Jobs, record.DepthsFrom = append(scenario.Jobs, flows.Record()), append(record.DepthsFrom, flows.Label)
+			}
 		} else {
 			scenario.WetChance = divided(outputs[sim.WetYearsOutput].Floats(0), years)
 		}
@@ -201,18 +203,18 @@ func difference(baseline, scenario *Scenario, years float64) *Difference {
 // wetChance gives each cell the share of years in which it is wet. A year
 // between two solved floods counts half toward each, and one beyond the
 // smallest or the largest counts as that flood.
-func wetChance(wet reduce.Table, bands []float64, years float64, cells int) []float64 {
+func wetChance(floods []solved, bands []float64, years float64, cells int) []float64 {
 	wetYears := make([]float64, cells)
-	for rung := range wet.Rows() {
+	for rung, flood := range floods {
 		count := (bands[rung] + bands[rung+1]) / 2
 		if rung == 0 {
 			count += bands[0] / 2
 		}
-		if rung == wet.Rows()-1 {
+		if rung == len(floods)-1 {
 			count += bands[rung+1] / 2
 		}
-		for word := range wet.Length() {
-			bits := wet.Int(rung, word).Int64()
+		for word := range flood.wet.Length() {
+			bits := flood.wet.Int(flood.row, word).Int64()
 			for cell := 64 * word; cell < min(64*(word+1), cells); cell++ {
 				wetYears[cell] += count * float64(bits>>(cell%64)&1)
 			}

@@ -29,7 +29,7 @@ func outputsOfEveryMode(t *testing.T) (outputs []byte) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, job := range append(plan.Flows, plan.Years...) {
+		for _, job := range append(plan.Flows[0], plan.Years...) {
 			text, err := json.Marshal(job.Result.Outputs)
 			if err != nil {
 				t.Fatal(err)

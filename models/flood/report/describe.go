@@ -66,7 +66,7 @@ func describeWater(s *study.Study) string {
 	switch {
 	case s.Mode == sim.Fast:
 		return text + fmt.Sprintf("%d floods from %s to %s are solved, and each year's depths interpolated between them.",
-			s.Ladder.Rungs, flowText(s, s.Ladder.Flow(0)), flowText(s, s.Ladder.Flow(s.Ladder.Rungs-1)))
+			s.Ladder.Rungs+s.ExtraSizes, flowText(s, s.Ladder.Flow(0)), flowText(s, s.Ladder.Flow(s.Ladder.Rungs-1)))
 	case baseline.Peaks.DryBelow > 0:
 		return text + fmt.Sprintf("Each year of %s or more is solved; the others count as dry, also on maps.", flowText(s, baseline.Peaks.DryBelow))
 	}

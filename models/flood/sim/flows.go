@@ -14,15 +14,19 @@ const (
 	headroom      = 1.25
 )
 
-// Ladder is the flood sizes that fast mode solves, evenly spaced in logarithm.
+// Ladder is the flood sizes that a flows job solves, evenly spaced in logarithm unless they are Chosen.
 type Ladder struct {
 	Gauge           Gauge
 	Rungs           int
 	Lowest, Highest float64 // zero to take it from the gauge
+	Chosen          []float64
 }
 
 // Flow returns the size of a rung, counted from 0.
 func (l *Ladder) Flow(rung int) float64 {
+	if len(l.Chosen) > 0 {
+		return l.Chosen[rung]
+	}
 	lowest, highest := l.Lowest, l.Highest
 	if lowest == 0 {
 		lowest = l.Gauge.Unit * l.Gauge.Fitted().Flow(lowestPeriod)

@@ -91,6 +91,7 @@ func (c *codec) input(input any) {
 		c.gauge(&v.Gauge)
 		c.int(&v.Rungs)
 		c.floats(&v.Lowest, &v.Highest)
+		list(c, &v.Chosen, c.float)
 	case *Peaks:
 		c.gauge(&v.Gauge)
 		c.triangle(&v.Factor)

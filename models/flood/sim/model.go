@@ -28,7 +28,7 @@ const (
 	LadderInput    = "ladder"    // Ladder, for Flows
 	PeaksInput     = "peaks"     // Peaks, for Fast and Full
 	BuildingsInput = "buildings" // damage.Portfolio, for Fast and Full
-	DepthsInput    = "depths"    // for Fast: a flows job's DepthsOutput, byte for byte
+	DepthsInput    = "depths"    // for Fast: flows jobs' rows of DepthsOutput, in order of flow
 )
 
 // The kernel's outputs.

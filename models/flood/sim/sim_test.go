@@ -157,7 +157,7 @@ func TestInputsSurviveEncoding(t *testing.T) {
 	gauge := sim.Gauge{Frequency: chance.Frequency{Family: chance.GEV, Location: 1, Scale: 2, Shape: 3}, Record: []float64{4, 5}, Unit: 6}
 	roundTrip(t, &baseline.Site, new(sim.Site))
 	roundTrip(t, &baseline.Portfolio, new(damage.Portfolio))
-	roundTrip(t, &sim.Ladder{Gauge: gauge, Rungs: 7, Lowest: 8, Highest: 9}, new(sim.Ladder))
+	roundTrip(t, &sim.Ladder{Gauge: gauge, Rungs: 7, Lowest: 8, Highest: 9, Chosen: []float64{10}}, new(sim.Ladder))
 	roundTrip(t, &sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 2, Max: 3}, DryBelow: 4}, new(sim.Peaks))
 }
 

@@ -46,6 +46,7 @@ type File struct {
 		Scale        *float64 `toml:"scale"`
 		Shape        *float64 `toml:"shape"`
 		Sizes        int      `toml:"sizes"`
+		ExtraSizes   *int     `toml:"extra_sizes"`
 		Lowest       float64  `toml:"lowest"`
 		Highest      float64  `toml:"highest"`
 		DryBelow     float64  `toml:"dry_below"`

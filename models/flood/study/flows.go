@@ -34,12 +34,16 @@ func (l *loader) flows() error {
 		return err
 	}
 	l.Ladder = sim.Ladder{Gauge: gauge, Rungs: f.Sizes, Lowest: l.Flow.toSI(f.Lowest), Highest: l.Flow.toSI(f.Highest)}
+	if l.ExtraSizes = f.Sizes / 2; f.ExtraSizes != nil {
+		l.ExtraSizes = *f.ExtraSizes
+	}
 	l.baseline.Peaks = sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 1, Max: 1}, DryBelow: l.Flow.toSI(f.DryBelow)}
 
 	most := maxFlow / l.Flow.SI
 	fitted := gauge.Fitted()
 	if err := checkBounds(
 		bound{"flows.sizes", float64(f.Sizes), 2, maxSizes},
+		bound{"flows.extra_sizes", float64(l.ExtraSizes), 0, float64(f.Sizes)},
 		bound{"flows.lowest", f.Lowest, 0, most},
 		bound{"flows.highest", f.Highest, 0, most},
 		bound{"flows.dry_below", f.DryBelow, 0, most},

@@ -46,6 +46,7 @@ type Study struct {
 	Length, Flow        Unit
 	Buildings           []Building
 	Ladder              sim.Ladder
+	ExtraSizes          int        // floods that fast mode adds where the ladder is too coarse
 	Scenarios           []Scenario // the baseline first
 	UncertaintyIncluded bool
 }

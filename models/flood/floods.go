@@ -1,0 +1,78 @@
+package flood
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A solved is one flood of a flows job.
+type solved struct {
+	depths []float64 // the flow, then each building's
+	wet    reduce.Table
+	row    int
+}
+
+func (s solved) flow() float64 { return s.depths[0] }
+
+// floodsOf returns the floods that some flows jobs have solved, smallest first.
+func floodsOf(jobs []*Job) (floods []solved) {
+	for _, job := range jobs {
+		depths := job.Result.Outputs[sim.DepthsOutput]
+		for row := range depths.Rows() {
+			floods = append(floods, solved{depths.Floats(row), job.Result.Outputs[sim.WetOutput], row})
+		}
+	}
+	slices.SortStableFunc(floods, func(a, b solved) int { return cmp.Compare(a.flow(), b.flow()) })
+	return floods
+}
+
+// depthsInput returns the floods' rows as their shards wrote them.
+func depthsInput(floods []solved) (data []byte) {
+	for _, flood := range floods {
+		for _, value := range flood.depths {
+			data = binary.LittleEndian.AppendUint64(data, math.Float64bits(value))
+		}
+	}
+	return data
+}
+
+// extraFlows places count more flows where a line between the floods fits worst,
+// as where a levee starts to overtop. They enter a contract, so no operation here may be fused.
+func extraFlows(floods []solved, count int) (flows []float64) {
+	bends := make([]float64, len(floods))
+	for i := 1; i+1 < len(floods); i++ {
+		bends[i] = bend(floods[i-1], floods[i], floods[i+1])
+	}
+	added := make([]int, len(floods)-1)
+	misfit := func(band int) float64 { return max(bends[band], bends[band+1]) / float64(1+added[band]) }
+	for range count {
+		worst := 0
+		for band := range added {
+			if cmp.Or(cmp.Compare(misfit(band), misfit(worst)), added[worst]-added[band]) > 0 {
+				worst = band
+			}
+		}
+		added[worst]++
+	}
+	for band, n := range added {
+		low, high := floods[band].flow(), floods[band+1].flow()
+		for i := range n {
+			flows = append(flows, low+float64((high-low)*float64(i+1))/float64(n+1))
+		}
+	}
+	return flows
+}
+
+// bend returns how far the middle flood's depths lie from the line between its neighbours', over all buildings.
+func bend(low, middle, high solved) (metres float64) {
+	along := (middle.flow() - low.flow()) / (high.flow() - low.flow())
+	for i := 1; i < len(middle.depths); i++ {
+		metres += math.Abs(middle.depths[i] - low.depths[i] - float64(along*(high.depths[i]-low.depths[i])))
+	}
+	return metres
+}
