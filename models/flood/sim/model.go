@@ -6,7 +6,7 @@
 // and in full mode it solves each year. A scenario is the same job with other
 // inputs and the same seed.
 //
-// The host only parses, and converts units. Whatever needs a logarithm happens
+// The host only does plain arithmetic. Whatever needs a logarithm happens
 // here, in WebAssembly, so a study has the same contracts on every platform.
 package sim
 
