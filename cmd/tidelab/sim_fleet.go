@@ -69,6 +69,9 @@ func newSimStretchCommand() *cobra.Command {
 			if race.Upset, err = oneOf("upset", upset, "", fleetsim.LeaderDies, fleetsim.ManyVanish, fleetsim.LongStalls); err != nil {
 				return err
 			}
+			if cmd.Flags().Changed("block-shards") {
+				race.Tuning.BlockSeconds = 0 // or short shards would still make larger blocks
+			}
 			laps, err := race.Repeat(cmd.Context(), flags.seed, seeds)
 			if err != nil {
 				return err
