@@ -1,0 +1,56 @@
+# The tail
+
+## The problem
+
+A warm job needs 2.02 runs a shard, so all stretch above that is idle time, and nearly all of it comes at the end. The
+job's ideal time is 44 shard times, so each shard time of waiting adds 0.023. The first version of the dispatcher
+had a warm stretch of 2.34 in the simulator, and 1.49 at screening. Listing the last open blocks, one shard time
+after another, showed why. It was not what we had expected, which was long shards on slow machines.
+
+## What it was
+
+All figures are means of ten seeds of the quick run.
+
+| Change | Warm | Worst | Screening |
+|---|---|---|---|
+| first version | 2.335 | 2.55 | 1.485 |
+| sweeps also visit agents whose connection has just closed, and a recheck of an old job no longer makes all leases urgent | 2.305 | 2.65 | 1.309 |
+| an agent whose lease was taken for lateness counts as slow until it answers | 2.155 | 2.23 | 1.255 |
+| tighter deadlines; at screening slow agents keep taking first votes for longer (21 seeds) | 2.124 | 2.16 | 1.203 |
+
+The large gain was the third. A machine that has gone without a word loses its leases, and from then on looks idle.
+Draws in the tail prefer idle agents, so the most pressing work went to exactly those who would never do it.
+
+## Rival designs
+
+The design: blocks shrink as the end nears. The last first votes get a head start over confirmations, so that the job
+ends on work whose cost is known, longest first. Sweeps move a queued lease that would end too late, and copy a running one.
+
+| Head start, in shard times (`--head-start`) | Warm | 99% to sealed |
+|---|---|---|
+| 0 | 2.149 | 0.90 s |
+| **5** | **2.124** | 0.48 s |
+| 10 | 2.151 | 0.65 s |
+
+A long head start queues many confirmations by equal chances, and fast agents then run dry first.
+
+| A lease must end by (8 seeds, no liars) | Warm |
+|---|---|
+| the horizon, and half a shard time | 2.151 |
+| the horizon | 2.124 |
+| **half a shard time before it** | **2.119** |
+| a whole one before it | 2.107 |
+
+The last is a little faster, but a tighter deadline means more looks in each draw, and looks use up a job's chances.
+
+The plainest rival does as well on speed alone. It gives single shards to whoever asks next, cancels spare copies, and
+copies late units past 85%, as BOINC does. With two runs a shard its stretch is 2.135, and with BOINC's adaptive rule
+1.196 (`--policy fixed-2`, `--policy boinc`). It is treated generously, with no polling and no deadline to wait for.
+But the next to ask may be the liar's friend, it sends 1.8 times the messages, and under the adaptive rule two of its
+three warm jobs were wrong. All of the above is the price of matching it with a draw that cannot be gamed.
+
+## What is left
+
+Of 2.124, runs are 2.018, and stalls and a busy machine's delays about 0.02. The rest is some four shard times: the
+start, sealing, the last machine to vanish, and slow agents who cannot finish anything in time. A liar caught in the
+last moments costs about 0.1, because its large blocks from mid-job must be run again.
