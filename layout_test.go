@@ -18,7 +18,7 @@ const module = "github.com/tidepool-compute/tidepool/"
 var deciding = []string{"contract", "reduce", "sandbox", "compute", "jobfile", "bundle", "replay"}
 
 // plumbing knows nothing of Tidepool, so any package may import it.
-var plumbing = []string{"internal/atomicfile", "internal/tomltext"}
+var plumbing = []string{"internal/atomicfile", "internal/tomltext", "internal/wait"}
 
 func TestImportsPointOneWay(t *testing.T) {
 	may := map[string][]string{

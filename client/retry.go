@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -122,9 +123,4 @@ func (c *Client) passOver(gateway int64) {
 	c.gateway.CompareAndSwap(gateway, (gateway+1)%int64(len(c.config.Gateways)))
 }
 
-func pause(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(retryPause/2 + rand.N(retryPause)):
-	}
-}
+func pause(ctx context.Context) { wait.For(ctx, retryPause/2+rand.N(retryPause)) }

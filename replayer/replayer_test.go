@@ -7,7 +7,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 )
+
+func TestMain(m *testing.M) { pooltest.Main(m) }
 
 func TestVectors(t *testing.T) {
 	nodeTest(t, "", "test/vectors.test.js", "test/damage.test.js")
@@ -17,7 +21,8 @@ func TestAgreesWithTidepool(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds and runs many kernels")
 	}
-	nodeTest(t, tidepoolProgram(t), "test/fresh.test.js", "test/edges.test.js")
+	dependOn(t, "../compute")
+	nodeTest(t, pooltest.Program(t, "tidepool"), "test/fresh.test.js", "test/edges.test.js")
 }
 
 func nodeTest(t *testing.T, program string, files ...string) {
@@ -42,19 +47,4 @@ func dependOn(t *testing.T, folder string) {
 	if err := filepath.WalkDir(folder, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 		t.Fatal(err)
 	}
-}
-
-func tidepoolProgram(t *testing.T) string {
-	t.Helper()
-	if built := os.Getenv("TIDEPOOL_TEST_PROGRAMS"); built != "" {
-		return filepath.Join(built, "tidepool")
-	}
-	for _, folder := range []string{"../bundle", "../compute", "../contract", "../reduce", "../sandbox"} {
-		dependOn(t, folder)
-	}
-	program := filepath.Join(t.TempDir(), "tidepool")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../cmd/tidepool").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
-	return program
 }

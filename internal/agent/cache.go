@@ -16,6 +16,7 @@ import (
 	"github.com/edsrzf/mmap-go"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -111,8 +112,8 @@ func (c *cache) download(ctx context.Context, source BlobSource, hash contract.H
 		if onDisk || failures == fetchAttempts || errors.Is(err, ErrNoBlob) || errors.Is(err, errCacheFull) {
 			return err
 		}
-		if err := sleep(ctx, waits.after(0, err)); err != nil {
-			return err
+		if !wait.For(ctx, waits.after(0, err)) {
+			return ctx.Err()
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -73,8 +74,8 @@ func (w *world) start(adjust ...func(*Config)) {
 }
 
 func (w *world) Run(ctx context.Context, shard Shard) (sandbox.Result, error) {
-	if err := sleep(ctx, shardTime); err != nil {
-		return sandbox.Result{}, err
+	if !wait.For(ctx, shardTime) {
+		return sandbox.Result{}, ctx.Err()
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (a *Agent) stayConnected(ctx context.Context) {
 			return
 		}
 		a.config.OnLink(Link{Gateway: gateway, Err: err})
-		if sleep(ctx, waits.after(worked, err)) != nil {
+		if !wait.For(ctx, waits.after(worked, err)) {
 			return
 		}
 	}
@@ -84,12 +85,3 @@ func (b *backoff) after(worked time.Duration, err error) time.Duration {
 
 // spread returns a random time from least to twice that, so that agents do not come back together.
 func spread(least time.Duration) time.Duration { return least + rand.N(least) }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -118,7 +119,7 @@ func (g *Gateway) readEvent(s *session) error {
 	if debt := g.pass(s, event, reserved, cost); debt > 0 {
 		g.metrics.throttled.Inc()
 		s.pulse.noteDeaf()
-		sleep(s.ctx, debt)
+		wait.For(s.ctx, debt)
 		s.pulse.noteHeard()
 	}
 	return s.ctx.Err()

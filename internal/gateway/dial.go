@@ -17,6 +17,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func (g *Gateway) keepLink(ctx context.Context, address string) {
 			g.log.Warn("no link to coordinator", "address", address, "error", err)
 			complained = true
 		}
-		sleep(ctx, pause/2+rand.N(pause/2))
+		wait.For(ctx, pause/2+rand.N(pause/2))
 		pause = min(2*pause, lastRedial)
 	}
 }

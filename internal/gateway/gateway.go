@@ -186,15 +186,3 @@ var processStart = time.Now()
 
 // uptime is a monotonic clock whose readings fit in an atomic integer.
 func uptime() time.Duration { return time.Since(processStart) }
-
-// sleep reports whether it slept for all of d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func (l *link) write(frame []byte) {
 }
 
 func (l *link) keepAlive() {
-	for sleep(l.ctx, wire.LinkHeartbeat/2) {
+	for wait.For(l.ctx, wire.LinkHeartbeat/2) {
 		l.write(nil)
 	}
 }

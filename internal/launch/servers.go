@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -137,9 +138,7 @@ func poll(ctx context.Context, check func() (waiting, fatal error)) error {
 		if waiting == nil || fatal != nil {
 			return fatal
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
+		if !wait.For(ctx, pollEvery) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), waiting)
 		}
 	}

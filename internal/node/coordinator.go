@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -101,7 +102,7 @@ func untilRevoked(c *coordinator.Coordinator, next http.Handler) http.Handler {
 		defer end()
 		go func() {
 			defer end()
-			for sleep(ctx, revocationPoll) {
+			for wait.For(ctx, revocationPoll) {
 				if c.GatewayRevoked(name) {
 					return
 				}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -54,7 +55,7 @@ func (s *server) keepRenewed(identity *pki.Identity, renew func(context.Context)
 					complained = time.Now()
 				}
 			}
-			if !sleep(s.ctx, renewPoll) {
+			if !wait.For(s.ctx, renewPoll) {
 				return nil
 			}
 		}

@@ -129,16 +129,6 @@ func (s *server) serve(what, address string, tlsConfig *tls.Config, handler http
 	return nil
 }
 
-// sleep reports whether it slept for all of d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // errorFilter lowers failed handshakes to the debug level: strangers could fill a disk with them.
 type errorFilter struct{ slog.Handler }
 
