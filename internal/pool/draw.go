@@ -151,7 +151,7 @@ func (d *Dispatcher) eligible(a *agent, t *task) bool {
 	}
 	return !slices.Contains(t.barred, a.Owner) && !slices.Contains(t.voided, a.ID) && !t.trouble.bars(a) &&
 		!slices.ContainsFunc(t.leases, func(l *lease) bool { return l.agent.Owner == a.Owner }) &&
-		!a.hasLease(t.work.id, t.span)
+		!((t.side || t.work.hasSideTasks()) && a.hasLease(t.work.id, t.span))
 }
 
 // preferred reports whether drawing the agent would waste no run.

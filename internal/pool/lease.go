@@ -23,6 +23,10 @@ var notStarted = math.Inf(1)
 
 // A lease is one agent's part in one task.
 type lease struct {
+	// Its task's job and span, so that a search of an agent's leases reads nothing else.
+	job  uint64
+	span reduce.Block
+
 	task   *task
 	agent  *agent
 	drawn  draw
@@ -46,7 +50,7 @@ type lease struct {
 func (l *lease) running() bool { return l.state == held && l.startedAt != notStarted }
 
 func (l *lease) isFor(job uint64, span reduce.Block) bool {
-	return l.task.span == span && l.task.work.id == job
+	return l.span == span && l.job == job
 }
 
 func find(leases []*lease, job uint64, span reduce.Block) *lease {
@@ -63,7 +67,8 @@ func without(leases []*lease, l *lease) []*lease {
 
 // newLease returns a lease that the caller must put in one of its agent's lists.
 func (d *Dispatcher) newLease(a *agent, t *task, drawn draw) *lease {
-	l := &lease{task: t, agent: a, drawn: drawn, startedAt: notStarted}
+	l := t.blankLease()
+	*l = lease{job: t.work.id, span: t.span, task: t, agent: a, drawn: drawn, startedAt: notStarted}
 	t.leases = append(t.leases, l)
 	l.charge(cmp.Or(t.seconds(), d.lastCost))
 	return l
@@ -105,7 +110,7 @@ func (d *Dispatcher) send(l *lease) {
 }
 
 func (d *Dispatcher) transmit(l *lease) {
-	job, span := l.task.work.id, l.task.span
+	job, span := l.job, l.span
 	ticket := d.ledger.issueTicket(d.random, l.agent.ID, job, span, l.drawn)
 	d.out.Lease(l.agent.ID, Lease{Job: job, Span: span, Ticket: ticket, Urgent: l.urgent})
 }
@@ -139,7 +144,7 @@ func (d *Dispatcher) startNext(a *agent, timed bool) {
 	}
 	for _, l := range a.held {
 		if free > 0 && !l.running() {
-			l.startedAt, l.timed = d.now, a.load(l.task.work.id) && timed
+			l.startedAt, l.timed = d.now, a.load(l.job) && timed
 			free--
 		}
 	}

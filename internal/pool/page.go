@@ -38,8 +38,8 @@ type page struct {
 	// and holds no pointers. Exactly one of these two is set.
 	record *schema.Page
 	frozen []byte
-	// starts has the start of each of record's blocks, so that a search follows no pointers.
-	starts []uint64
+	// spans has that of each of record's blocks, so that a search follows no pointers.
+	spans []packedSpan
 
 	// Shards in blocks that are settled, and in blocks whose winner is a value.
 	settled, valued uint64
@@ -48,8 +48,8 @@ type page struct {
 	folded          bool
 
 	unsaved bool
-	changed []uint64 // the starts of blocks, since the last checkpoint
-	patches uint64   // in the store
+	changed []packedSpan // the starts of blocks, since the last checkpoint
+	patches uint64       // in the store
 }
 
 // A blockRef names a block without keeping its page thawed.
@@ -87,7 +87,7 @@ func (p *page) decode() *schema.Page {
 func (l *Ledger) thaw(p *page) {
 	if p.record == nil {
 		p.record, p.frozen = p.decode(), nil
-		p.starts = startsOf(p.record.Blocks)
+		p.spans = spansOf(p.record.Blocks)
 	}
 	l.savePage(p)
 }
@@ -101,7 +101,7 @@ func (p *page) encode() []byte {
 	}
 	encoded := marshal(p.record)
 	if p.done() {
-		p.record, p.starts, p.frozen = nil, nil, encoded
+		p.record, p.spans, p.frozen = nil, nil, encoded
 	}
 	return encoded
 }
@@ -109,25 +109,34 @@ func (p *page) encode() []byte {
 // search returns the block that is span, or else where it would go, and
 // whether it can go there without overlapping another.
 func (p *page) search(span reduce.Block) (b *block, at int, free bool) {
-	blocks, starts := p.blocks(), p.starts
+	blocks, spans := p.blocks(), p.spans
 	if p.record == nil {
-		starts = startsOf(blocks)
+		spans = spansOf(blocks)
 	}
-	at, found := slices.BinarySearch(starts, span.Start)
-	if found && spanOf(blocks[at]) == span {
+	at, found := slices.BinarySearch(spans, pack(span))
+	if found {
 		return blocks[at], at, false
 	}
-	clearBefore := at == 0 || spanOf(blocks[at-1]).End() <= span.Start
-	clearAfter := at == len(blocks) || span.End() <= starts[at]
+	clearBefore := at == 0 || spans[at-1].unpack().End() <= span.Start
+	clearAfter := at == len(spans) || span.End() <= spans[at].unpack().Start
 	return nil, at, clearBefore && clearAfter
 }
 
-func startsOf(blocks []*block) []uint64 {
-	starts := make([]uint64, len(blocks))
+// A packedSpan is a span's start above its level, and so sorts by start.
+type packedSpan uint64
+
+func pack(span reduce.Block) packedSpan { return packedSpan(span.Start<<8 | uint64(span.Level)) }
+
+func (s packedSpan) unpack() reduce.Block {
+	return reduce.Block{Start: uint64(s >> 8), Level: uint8(s)}
+}
+
+func spansOf(blocks []*block) []packedSpan {
+	spans := make([]packedSpan, len(blocks))
 	for i, b := range blocks {
-		starts[i] = b.Start
+		spans[i] = pack(spanOf(b))
 	}
-	return starts
+	return spans
 }
 
 // lookup returns the job's block at span for reading. If there is none, free
@@ -160,7 +169,7 @@ func (p *page) cut(span reduce.Block) *block {
 	r.answerSpace[0], r.voteSpace[0], r.voteSpace[1] = &r.answer, &r.votes[0], &r.votes[1]
 	r.Start, r.Level, r.Answers, r.Votes = span.Start, uint32(span.Level), r.answerSpace[:0], r.voteSpace[:0]
 	p.record.Blocks = slices.Insert(p.record.Blocks, at, &r.block)
-	p.starts = slices.Insert(p.starts, at, span.Start)
+	p.spans = slices.Insert(p.spans, at, pack(span))
 	p.job.blocks++
 	return &r.block
 }
@@ -237,7 +246,7 @@ func (l *Ledger) page(r pageRef) *page {
 
 // restore fills an empty page, and its job's totals, from a stored record.
 func (l *Ledger) restore(p *page, r *schema.Page) {
-	p.record, p.starts, p.version = r, startsOf(r.Blocks), r.Version
+	p.record, p.spans, p.version = r, spansOf(r.Blocks), r.Version
 	p.setFolded(r.Folded)
 	p.job.blocks += len(r.Blocks)
 	for _, b := range r.Blocks {

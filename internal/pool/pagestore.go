@@ -22,7 +22,7 @@ func (p *page) key(patch uint64) []byte {
 }
 
 func (l *Ledger) saveBlock(p *page, b *block) {
-	p.changed = append(p.changed, b.Start)
+	p.changed = append(p.changed, pack(spanOf(b)))
 	l.savePage(p)
 }
 
@@ -37,8 +37,8 @@ func (p *page) checkpoint(store Writer) {
 		return
 	}
 	patch := &schema.Page{Folded: p.folded, Version: p.version, Blocks: make([]*block, len(changed))}
-	for i, start := range changed {
-		at, _ := slices.BinarySearch(p.starts, start)
+	for i, span := range changed {
+		at, _ := slices.BinarySearch(p.spans, span)
 		patch.Blocks[i] = p.record.Blocks[at]
 	}
 	p.patches++

@@ -34,9 +34,20 @@ type task struct {
 	side bool
 	hunt *hunt
 
-	// Room for the usual task's lists.
+	// Room for the usual task's leases and lists, so that all lie together in memory.
+	ownLeases   [trustedQuorum]lease
 	leaseSpace  [2]*lease
 	barredSpace [2]uint32
+}
+
+// blankLease returns a lease that has never been used.
+func (t *task) blankLease() *lease {
+	for i := range t.ownLeases {
+		if l := &t.ownLeases[i]; l.task == nil {
+			return l
+		}
+	}
+	return new(lease)
 }
 
 // maxCostSurprise bounds how far one unconfirmed time can move a task's expected cost.
@@ -74,6 +85,9 @@ func (w *work) taskAt(span reduce.Block) *task {
 	}
 	return nil
 }
+
+// hasSideTasks reports whether two of the job's tasks may have the same span.
+func (w *work) hasSideTasks() bool { return len(w.tasks) > len(w.byStart) }
 
 func (w *work) list(t *task) *task {
 	t.work, t.place, t.leases, t.barred = w, len(w.tasks), t.leaseSpace[:0], t.barredSpace[:0]
