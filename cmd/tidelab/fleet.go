@@ -6,20 +6,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/heap"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
-// fleetGCPercent trades memory for time: each collection scans every agent's stacks.
-const fleetGCPercent = 300
+// A fleet trades memory for time: each collection scans every agent's stacks.
+const fleetGarbageBytes, fleetGarbagePercent = 256 << 20, 300
 
 type fleetCommand struct {
 	dir, invitation, profile string
@@ -100,9 +100,7 @@ func (f *fleetCommand) start(cmd *cobra.Command) (runningFleet, error) {
 	if config.Invite, config.Salt, err = f.invite(cmd); err != nil {
 		return nil, err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(fleetGCPercent)
-	}
+	heap.Allow(fleetGarbageBytes, fleetGarbagePercent)
 	return fleet.Start(cmd.Context(), config)
 }
 

@@ -8,10 +8,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/heap"
 	"github.com/tidepool-compute/tidepool/internal/node"
 )
 
 const defaultNodeConfig = "/etc/tidepool"
+
+// How much garbage may gather between collections. A gateway's heap is mostly
+// its connections, and it has cores to spare, so it collects sooner.
+const (
+	coordinatorGarbageBytes, coordinatorGarbagePercent = 128 << 20, 100
+	gatewayGarbageBytes, gatewayGarbagePercent         = 64 << 20, 50
+)
 
 func newCoordinatorCommand() *cobra.Command {
 	return serverCommand("coordinator", "Run a coordinator, and its gateway if it has one",
@@ -43,6 +51,11 @@ func serverCommand(role, short string, fits func(*node.Config) bool) *cobra.Comm
 			return fmt.Errorf("%s is not set up as a %s", config.Name, role)
 		}
 		logger := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		if config.Coordinator != nil {
+			heap.Allow(coordinatorGarbageBytes, coordinatorGarbagePercent)
+		} else {
+			heap.Allow(gatewayGarbageBytes, gatewayGarbagePercent)
+		}
 		if err := node.Run(cmd.Context(), config, logger); err != nil {
 			return err
 		}

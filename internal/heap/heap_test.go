@@ -1,0 +1,30 @@
+package heap
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"time"
+)
+
+func TestAllowanceFollowsTheHeap(t *testing.T) {
+	const bytes, percent = 16 << 20, 50
+	t.Setenv("GOGC", "")
+	Allow(bytes, percent)
+	awaitPercent(t, func(got uint64) bool { return got == 100*bytes/smallestHeap })
+	large := make([]byte, 4*bytes)
+	awaitPercent(t, func(got uint64) bool { return got == percent })
+	runtime.KeepAlive(large)
+	awaitPercent(t, func(got uint64) bool { return got > percent })
+}
+
+func awaitPercent(t *testing.T, wanted func(uint64) bool) {
+	t.Helper()
+	sample := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); runtime.GC() {
+		if metrics.Read(sample); wanted(sample[0].Value.Uint64()) {
+			return
+		}
+	}
+	t.Fatalf("the percentage stays at %d", sample[0].Value.Uint64())
+}
