@@ -51,12 +51,14 @@ func (s *session) post(change func()) {
 func (a *Agent) sendUntilClosed(ctx context.Context, s *session) {
 	quiet := time.NewTimer(0)
 	defer quiet.Stop()
+	var pacer wire.Pacer
 	for {
 		frame, heartbeat := a.nextFrame(s)
 		if frame == nil {
 			quiet.Reset(heartbeat)
 			select {
 			case <-s.wake:
+				pacer.Wait()
 				continue
 			case <-quiet.C:
 				frame = new(wire.FromAgent)

@@ -11,15 +11,19 @@ import (
 )
 
 const (
-	// Votes gather while maxBallots entries are on their way to disk, so batches
-	// grow with the load. One that reaches ballotBytes or ballotVotes goes anyway.
-	maxBallots  = 3
+	// Votes gather while an entry is on its way to disk, so batches grow with the load.
+	// They wait for it no longer than ballotPatience, unless maxBallots are on their way.
+	ballotPatience = 10 * time.Millisecond
+	maxBallots     = 3
+	// A ballot that reaches ballotBytes or ballotVotes goes anyway.
 	ballotBytes = 512 << 10
 	ballotVotes = 2048
 	// maxUncommittedBytes is how far the leader runs ahead of its log before it stops reading from gateways.
 	maxUncommittedBytes = 32 << 20
 	// voteBytes is about the size of a vote without its value.
 	voteBytes = 80
+	// A value up to tinyValueBytes costs less to log again than to look up.
+	tinyValueBytes = 128
 )
 
 // A ballot gathers votes for one log entry.
@@ -51,6 +55,8 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 	case vote == nil:
 		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
 		return
+	case answer.Value != nil && len(answer.Value) <= tinyValueBytes && vote.Failure == nil:
+		vote.Value = &schema.Tail{Data: answer.Value}
 	case !r.ledger.NeedsValue(vote):
 	case answer.Value == nil:
 		r.askForValue(s, block)
@@ -107,7 +113,11 @@ func (r *reign) proposeParts(job uint64, key, value []byte) *schema.Tail {
 }
 
 func (r *reign) proposeVotes() {
-	if len(r.ballot.votes) > 0 && r.ballot.underWay < maxBallots {
+	b := &r.ballot
+	if len(b.votes) == 0 || b.underWay >= maxBallots {
+		return
+	}
+	if b.underWay == 0 || r.config.Uptime()-b.opened >= ballotPatience {
 		r.proposeBallot()
 	}
 }
@@ -115,7 +125,7 @@ func (r *reign) proposeVotes() {
 func (r *reign) proposeBallot() {
 	b := &r.ballot
 	votes, bytes, opened := b.votes, b.bytes, b.opened
-	b.votes, b.bytes = nil, 0
+	b.votes, b.bytes = make([]*schema.Vote, 0, len(votes)), 0
 	b.underWay++
 	b.uncommittedBytes += bytes
 	r.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}}, func(outcome pool.Outcome) {

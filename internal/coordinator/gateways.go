@@ -83,6 +83,7 @@ var errLinkClosed = errors.New("the coordinator closed it")
 func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link *Link, wake <-chan struct{}) error {
 	heartbeat := time.NewTicker(wire.LinkHeartbeat / 2)
 	defer heartbeat.Stop()
+	var pacer wire.Pacer
 	for {
 		select {
 		case <-ctx.Done():
@@ -90,6 +91,7 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 		case <-wake:
 		case <-heartbeat.C:
 		}
+		pacer.Wait()
 		var frame *wire.ToGateway
 		var closed bool
 		c.locked(func() { frame, closed = link.Take(), link.Closed() })

@@ -9,7 +9,7 @@ import (
 )
 
 // A Link is one gateway's connection. What the core has to say gathers in one
-// frame until the caller takes it, so frames grow with the load and wait for no timer.
+// frame until the caller takes it, so frames grow with the load.
 type Link struct {
 	wake    func()
 	pending *wire.ToGateway

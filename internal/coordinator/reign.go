@@ -53,6 +53,7 @@ func (r *reign) tick() {
 		r.start()
 	}
 	r.dispatcher.Tick(now)
+	r.proposeVotes()
 	if now-r.lastSweep >= sweepInterval {
 		r.lastSweep = now
 		r.Propose(&schema.Command{Op: &schema.Command_Sweep{Sweep: true}}, nil)

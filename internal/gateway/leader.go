@@ -110,17 +110,16 @@ func (g *Gateway) releaseValueBytes(reserved int64) {
 	}
 }
 
-// feed sends whatever has queued up while the last write ran. So an event waits
-// for no timer, and batches grow with the load.
+// feed sends whatever has queued up since the last write, so batches grow with the load.
 func (g *Gateway) feed(ld *leader) {
 	var events []queued
 	var buffer []byte
+	var pacer wire.Pacer
 	for following := true; following; {
 		clear(events)
+		g.awaitEvents(ld)
+		pacer.Wait()
 		g.mu.Lock()
-		for len(ld.queue) == 0 && g.leader == ld {
-			ld.filled.Wait()
-		}
 		following = g.leader == ld
 		events, ld.queue, ld.queuedBytes = ld.queue, events[:0], 0
 		ld.drained.Broadcast()
@@ -139,6 +138,15 @@ func (g *Gateway) feed(ld *leader) {
 		if cap(buffer) > 4*batchBytes {
 			buffer = nil
 		}
+	}
+}
+
+// awaitEvents also returns once the gateway follows another leader.
+func (g *Gateway) awaitEvents(ld *leader) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for len(ld.queue) == 0 && g.leader == ld {
+		ld.filled.Wait()
 	}
 }
 
