@@ -193,7 +193,7 @@ func (p *pipe) ack(l *wire.Lease, outcome wire.Ack_Outcome) {
 
 // heard merges the frames that the agent has sent since the last call.
 func (p *pipe) heard() *wire.FromAgent {
-	synctest.Wait()
+	p.w.pass(wire.FrameGap)
 	all := new(wire.FromAgent)
 	for len(p.up) > 0 {
 		frame := <-p.up

@@ -58,7 +58,7 @@ func (a *Agent) sendUntilClosed(ctx context.Context, s *session) {
 			quiet.Reset(heartbeat)
 			select {
 			case <-s.wake:
-				pacer.Wait()
+				pacer.Wait(ctx)
 				continue
 			case <-quiet.C:
 				frame = new(wire.FromAgent)

@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// Votes gather while an entry is on its way to disk, so batches grow with the load.
-	// They wait for it no longer than ballotPatience, unless maxBallots are on their way.
-	ballotPatience = 10 * time.Millisecond
-	maxBallots     = 3
+	// An entry costs three disks a sync, so votes gather until ballotGap after
+	// the last one, or until they are worthVotes. They also gather while maxBallots
+	// entries are on their way, so batches grow with the load.
+	ballotGap  = 5 * time.Millisecond
+	worthVotes = 512
+	maxBallots = 3
 	// A ballot that reaches ballotBytes or ballotVotes goes anyway.
 	ballotBytes = 512 << 10
 	ballotVotes = 2048
@@ -28,9 +30,9 @@ const (
 
 // A ballot gathers votes for one log entry.
 type ballot struct {
-	votes  []*schema.Vote
-	bytes  int
-	opened time.Duration
+	votes       []*schema.Vote
+	bytes       int
+	opened, due time.Duration
 
 	underWay         int // entries
 	uncommittedBytes int
@@ -117,7 +119,7 @@ func (r *reign) proposeVotes() {
 	if len(b.votes) == 0 || b.underWay >= maxBallots {
 		return
 	}
-	if b.underWay == 0 || r.config.Uptime()-b.opened >= ballotPatience {
+	if len(b.votes) >= worthVotes || r.config.Uptime() >= b.due {
 		r.proposeBallot()
 	}
 }
@@ -125,7 +127,7 @@ func (r *reign) proposeVotes() {
 func (r *reign) proposeBallot() {
 	b := &r.ballot
 	votes, bytes, opened := b.votes, b.bytes, b.opened
-	b.votes, b.bytes = make([]*schema.Vote, 0, len(votes)), 0
+	b.votes, b.bytes, b.due = make([]*schema.Vote, 0, len(votes)), 0, r.config.Uptime()+ballotGap
 	b.underWay++
 	b.uncommittedBytes += bytes
 	r.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}}, func(outcome pool.Outcome) {

@@ -92,7 +92,7 @@ func TestAcknowledgesOnlyWhatIsCommitted(t *testing.T) {
 	}
 	for range 2 {
 		r.reply(1, answer)
-		r.commit()
+		r.tick()
 	}
 	r.wantAcks(done, done)
 	r.wantRuns(1)

@@ -91,7 +91,7 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 		case <-wake:
 		case <-heartbeat.C:
 		}
-		pacer.Wait()
+		pacer.Wait(ctx)
 		var frame *wire.ToGateway
 		var closed bool
 		c.locked(func() { frame, closed = link.Take(), link.Closed() })

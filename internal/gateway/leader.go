@@ -118,7 +118,7 @@ func (g *Gateway) feed(ld *leader) {
 	for following := true; following; {
 		clear(events)
 		g.awaitEvents(ld)
-		pacer.Wait()
+		pacer.Wait(ld.ctx)
 		g.mu.Lock()
 		following = g.leader == ld
 		events, ld.queue, ld.queuedBytes = ld.queue, events[:0], 0

@@ -48,7 +48,7 @@ type page struct {
 	folded          bool
 
 	unsaved bool
-	changed []packedSpan // the starts of blocks, since the last checkpoint
+	changed []packedSpan // blocks, since the last checkpoint
 	patches uint64       // in the store
 }
 

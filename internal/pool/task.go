@@ -8,10 +8,12 @@ import (
 
 // A task is a block that needs runs.
 type task struct {
-	work   *work
-	span   reduce.Block
-	place  int // in work.tasks, or -1 once it is dropped
-	leases []*lease
+	work *work
+	span reduce.Block
+	// measured is its work according to its first voter, or zero.
+	measured float64
+	place    int // in work.tasks, or -1 once it is dropped
+	leases   []*lease
 
 	// From the ledger's last tally. firstIndex is zero while no vote stands.
 	firstIndex uint64
@@ -25,8 +27,6 @@ type task struct {
 	// looks counts the agents that draws have looked at since its first vote. Each could have been a plotter.
 	looks int
 
-	// measured is its work according to its first voter, or zero.
-	measured          float64
 	trouble           *trouble
 	waiting, pressing bool
 
