@@ -3,6 +3,7 @@ package atomicfile
 
 import (
 	"bufio"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -11,8 +12,11 @@ import (
 	"syscall"
 )
 
+const ownersRights = 0o700
+
 // Write puts data at path, and returns once it is on disk. Readers, other writers and a power
-// cut see the old contents or the new, and nobody can read the new before it has its mode.
+// cut see the old contents or the new. The file has at most mode: the umask
+// applies, and others get no right that the old file denied them.
 func Write(path string, data []byte, mode os.FileMode) error {
 	_, err := Stream(path, mode, func(w io.Writer) error {
 		_, err := w.Write(data)
@@ -26,11 +30,14 @@ func Stream(path string, mode os.FileMode, write func(io.Writer) error) (int64, 
 	// A rename would put a plain file in place of a device or a pipe.
 	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
 		return 0, fmt.Errorf("cannot write %s: it is not a plain file", path)
+	} else if err == nil {
+		mode &= old.Mode() | ownersRights
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	draft := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"-"+rand.Text()[:10])
+	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return 0, fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
 	}
@@ -40,7 +47,7 @@ func Stream(path string, mode os.FileMode, write func(io.Writer) error) (int64, 
 	if err := write(buffered); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(buffered.Flush(), file.Chmod(mode), file.Sync()); err != nil {
+	if err := errors.Join(buffered.Flush(), file.Sync()); err != nil {
 		return 0, err
 	}
 	size, err := file.Seek(0, io.SeekCurrent)
