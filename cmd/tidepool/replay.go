@@ -23,6 +23,7 @@ type replayCommand struct {
 	part        string
 	record      string
 	merge, pool bool
+	group       string
 }
 
 func newReplayCommand() *cobra.Command {
@@ -49,6 +50,7 @@ If it is stopped, the same command goes on from where it was.`,
 	cmd.Flags().StringVar(&r.record, "record", "", "keep the replay's progress in this `file` (default: in your cache folder)")
 	cmd.Flags().BoolVar(&r.merge, "merge", false, "join the parts whose records follow FILE")
 	cmd.Flags().BoolVar(&r.pool, "pool", false, "replay on the pool that "+client.ConfigVariable+" names")
+	cmd.Flags().StringVar(&r.group, "group", "", "with --pool, show the inputs only to this group of machines")
 	cmd.MarkFlagsMutuallyExclusive("part", "merge", "pool")
 	cmd.MarkFlagsMutuallyExclusive("record", "merge", "pool")
 	return cmd
@@ -69,7 +71,7 @@ func (r *replayCommand) run(cmd *cobra.Command, args []string) error {
 		how, err = "by the machines that wrote the records", replay.Merge(export, args[1:])
 	case r.pool:
 		var job client.Job
-		job, err = replayOnPool(cmd, export, r.local.timeout)
+		job, err = replayOnPool(cmd, export, r.local.timeout, r.group)
 		how, runs = "by the pool, as job "+job.ID, job.Runs
 	default:
 		runs, err = r.runShare(cmd, export, export.Subtrees)

@@ -20,12 +20,12 @@ import (
 const poolReplayTimeout = 7 * 24 * time.Hour
 
 // replayOnPool submits an export's contract as a new job, and compares every subtree of the two.
-func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Duration) (client.Job, error) {
+func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Duration, group string) (client.Job, error) {
 	file, err := replay.Job(export)
 	if err != nil {
 		return client.Job{}, err
 	}
-	file.Timeout = cmp.Or(timeout, poolReplayTimeout)
+	file.Timeout, file.Group = cmp.Or(timeout, poolReplayTimeout), group
 	pool, err := connect()
 	if err != nil {
 		return client.Job{}, err
