@@ -8,6 +8,8 @@ import (
 const (
 	// samplesPerTry bounds the agents that a draw samples for each one that it may try.
 	samplesPerTry = 8
+	// maxPassedOver keeps a fleet in which nobody is ready from being searched whole for every task.
+	maxPassedOver = 64
 	// A job whose tasks find nobody tries again after retryInterval seconds, and
 	// stops for that long after maxFailedDraws in a row.
 	retryInterval  = 0.1
@@ -125,16 +127,18 @@ func (d *Dispatcher) look(t *task) int {
 	return t.looks
 }
 
-// anyEligible searches all agents, for when few may run a task. It starts at a random one.
+// anyEligible searches the agents from a random one, for when a draw has found nobody.
+// Where many are eligible but none is ready, it soon settles for any that has room.
 func (d *Dispatcher) anyEligible(t *task) (fallback *agent) {
 	candidates := t.work.roster.agents
-	if len(candidates) == 0 {
-		return nil
-	}
-	first := d.random.IntN(len(candidates))
-	for i := range candidates {
-		switch a := candidates[(first+i)%len(candidates)]; {
-		case a.swamped() || !d.eligible(a, t):
+	first := d.random.IntN(max(len(candidates), 1))
+	for i, passed := 0, 0; i < len(candidates) && passed < maxPassedOver; i++ {
+		a := candidates[(first+i)%len(candidates)]
+		if !d.eligible(a, t) {
+			continue
+		}
+		switch passed++; {
+		case a.swamped():
 		case d.preferred(a, t) && !math.IsInf(d.wait(a, false), 1):
 			return a
 		case fallback == nil:
