@@ -74,9 +74,7 @@ func (a *admissions) begin(ctx context.Context, key admissionKey) *admission {
 	work := &admission{done: make(chan struct{})}
 	a.recent[key] = work
 	go func() {
-		a.slots <- struct{}{}
 		work.admitted, work.err = a.admit(ctx, key)
-		<-a.slots
 		close(work.done)
 		time.AfterFunc(admissionMemory, func() { a.forget(key, work) })
 	}()
@@ -91,20 +89,31 @@ func (a *admissions) forget(key admissionKey, work *admission) {
 	}
 }
 
-func (a *admissions) admit(ctx context.Context, key admissionKey) (contract.Hash, error) {
-	blob, err := a.node.OpenBlob(ctx, key.submitted)
+// rewrite holds a slot, which is for work: no admission waits behind the commit of another.
+func (a *admissions) rewrite(ctx context.Context, kernel contract.Hash) ([]byte, error) {
+	a.slots <- struct{}{}
+	defer func() { <-a.slots }()
+	blob, err := a.node.OpenBlob(ctx, kernel)
 	if err != nil {
-		return contract.Hash{}, err
+		return nil, err
 	}
 	submitted, err := io.ReadAll(blob)
 	if err != nil {
-		return contract.Hash{}, fmt.Errorf("reading the kernel: %w", err)
+		return nil, fmt.Errorf("reading the kernel: %w", err)
 	}
 	module, err := sandbox.Admit(submitted)
 	if err != nil {
-		return contract.Hash{}, invalid("kernel: %v", err)
+		return nil, invalid("kernel: %v", err)
 	} else if len(module) > contract.MaxKernelBytes {
-		return contract.Hash{}, invalid("kernel: once admitted, it passes the limit of %d MiB", contract.MaxKernelBytes>>20)
+		return nil, invalid("kernel: once admitted, it passes the limit of %d MiB", contract.MaxKernelBytes>>20)
+	}
+	return module, nil
+}
+
+func (a *admissions) admit(ctx context.Context, key admissionKey) (contract.Hash, error) {
+	module, err := a.rewrite(ctx, key.submitted)
+	if err != nil {
+		return contract.Hash{}, err
 	}
 	hash, stored := contract.HashOf(module), false
 	err = a.node.Read(ctx, func(l *pool.Ledger, _ *pool.Dispatcher) error {
