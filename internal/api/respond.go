@@ -31,6 +31,10 @@ func (s *server) refusalFor(err error) *client.Error {
 		status = http.StatusServiceUnavailable
 	case errors.Is(err, replica.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		status = http.StatusBadGateway
+	case errors.Is(err, replica.ErrDamaged), errors.Is(err, replica.ErrNoStore):
+		// This coordinator gives up its disk and its lead, so the next try meets a sound one.
+		s.Logger.Error("a request met a damaged disk", "error", err)
+		return refuse(http.StatusBadGateway, "the leader found its disk damaged, and has stopped serving it")
 	case errors.Is(err, pool.ErrHalted):
 		status = http.StatusLocked
 	case errors.Is(err, pool.ErrNoSuchJob):
