@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -71,20 +72,24 @@ func damageFile(random *rand.Rand, s *server) (path, how string, err error) {
 		return "", "", fmt.Errorf("%s has no files to damage", s.Name)
 	}
 	path = pick(random, paths)
-	bytes, err := os.ReadFile(path)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return "", "", err
 	}
-	at := random.IntN(max(len(bytes), 1))
+	defer file.Close()
+	size, _ := file.Seek(0, io.SeekEnd)
+	at, sector := random.Int64N(max(size, 1)), make([]byte, damageBytes)
+	read, _ := file.ReadAt(sector, at)
 	switch way := random.IntN(3); {
-	case way == 0 || len(bytes) == 0:
+	case way == 0 || read == 0:
 		return path, "deleted", os.Remove(path)
 	case way == 1:
-		bytes[at] ^= 1 << random.IntN(8)
+		sector[0] ^= 1 << random.IntN(8)
 		how = "flipped a bit"
 	default:
-		clear(bytes[at:min(at+damageBytes, len(bytes))])
+		clear(sector)
 		how = "zeroed a sector"
 	}
-	return path, fmt.Sprintf("%s at %d of %d in", how, at, len(bytes)), os.WriteFile(path, bytes, 0o600)
+	_, err = file.WriteAt(sector[:read], at)
+	return path, fmt.Sprintf("%s at %d of %d in", how, at, size), err
 }

@@ -33,7 +33,8 @@ var kinds = []kind{
 	{"pause", oneCoordinator, pause},
 	{"empty-disk", oneCoordinator, loseDisk},
 	{"earlier-copy", oneCoordinator, func(s *strike) error { return goBack(s, restoreCopy) }},
-	{"damaged-file", oneCoordinator, damage},
+	{"damaged-file", oneCoordinator, damageAtRest},
+	{"damaged-in-use", oneCoordinator, damageInUse},
 	{"cut-off", oneCoordinator, func(s *strike) error { return s.obstruct(s.both(s.servers())...) }},
 	{"cut-from-peers", oneCoordinator, func(s *strike) error { return s.obstruct(s.both(s.coordinators())...) }},
 	{"cut-one-way", oneCoordinator, func(s *strike) error { return s.obstruct(pick(s.random, s.both(s.servers()))) }},
@@ -107,13 +108,29 @@ func goBack(s *strike, restore func(*server, string) error) error {
 	return restore(victim, copied)
 }
 
-// damage holds its victim until the file is gone or must have been read, since until then the disk counts as lost.
-func damage(s *strike) error {
-	victim := s.victims[0]
-	victim.kill()
+func damageAtRest(s *strike) error {
+	s.victims.each((*server).kill)
 	s.hold()
+	return damage(s, func() {})
+}
+
+// damageInUse lets a coordinator serve from a damaged disk. A restart then makes it look.
+func damageInUse(s *strike) error {
+	s.victims.each((*server).pause) // or the chosen file might be gone before it is opened
+	return damage(s, func() {
+		s.victims.each((*server).resume)
+		s.Leader = false // it goes on leading, so there is no fail-over to time
+		s.hold()
+		s.victims.each((*server).kill)
+	})
+}
+
+// damage holds its victim until the file is gone or must have been read, since until then the disk counts as lost.
+func damage(s *strike, beforeStart func()) error {
+	victim := s.victims[0]
 	path, how, err := damageFile(s.random, victim)
 	s.Detail = how + " " + path
+	beforeStart()
 	damaged, _ := os.Stat(path)
 	victim.start()
 	for began := time.Now(); time.Since(began) < scrubTime && sleep(s.striking, probeEvery); {
