@@ -23,7 +23,7 @@ func newExportCommand() *cobra.Command {
 	var path string
 	var disputed bool
 	cmd := poolCommand("export JOB", "Write the one file from which a regulator can replay a sealed job",
-		"tidepool export 5f0c2a9be1d4773a -o study.tidepool",
+		"tidepool export 5f0c2a9be1d4773a -o study.zip",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			job, err := pool.Status(cmd.Context(), args[0])
 			if err != nil {

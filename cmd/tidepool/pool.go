@@ -6,12 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/atomicfile"
-	"github.com/tidepool-compute/tidepool/internal/cli"
 )
 
 func newPoolCommand() *cobra.Command {
@@ -21,12 +18,12 @@ func newPoolCommand() *cobra.Command {
 				return show(cmd, writePool)(pool.Pool(cmd.Context()))
 			}),
 		poolCommand("add-coordinator NAME ADDRESS", "Admit a coordinator, which votes once it has caught up",
-			"tidepool pool add-coordinator c4 c4.example.org:7400",
+			"tidepool pool add-coordinator c4 10.0.0.4:7401",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				return show(cmd, writePool)(pool.AddCoordinator(cmd.Context(), client.NewCoordinator{Name: args[0], Address: args[1]}))
 			}),
 		poolCommand("replace-coordinator OLD NEW ADDRESS", "Admit a coordinator, and drop an old one once it has caught up",
-			"tidepool pool replace-coordinator c2 c4 c4.example.org:7400",
+			"tidepool pool replace-coordinator c2 c4 10.0.0.4:7401",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				cmd.PrintErrf("%s leaves once %s has started and caught up\n", args[0], args[1])
 				return show(cmd, writePool)(pool.ReplaceCoordinator(cmd.Context(), args[0], client.NewCoordinator{Name: args[1], Address: args[2]}))
@@ -83,51 +80,4 @@ func writeLoads(w io.Writer, list client.LoadList) {
 	writeRows(w, "JOB ANALYST STATE DONE SHARDS RUNS SUBMITTED", list.Jobs, func(j client.Load) []any {
 		return []any{j.ID, j.Analyst, j.State, count(j.Screened), count(j.Shards), count(j.Runs), when(j.Submitted)}
 	})
-}
-
-func newBackupCommand() *cobra.Command {
-	return poolCommand("backup FILE", "Save a consistent copy of all that the pool stores, while it runs", "tidepool backup pool.backup",
-		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			size, err := atomicfile.Stream(args[0], 0o600, func(w io.Writer) error { return pool.Backup(cmd.Context(), w) })
-			if err != nil {
-				return err
-			}
-			return cli.Print(cmd, map[string]any{"file": args[0], "bytes": size}, func(w io.Writer) {
-				fmt.Fprintf(w, "wrote %s (%s). It holds every analyst's data: keep it safe.\n", args[0], humanize.IBytes(uint64(size)))
-			})
-		})
-}
-
-func newDoctorCommand() *cobra.Command {
-	return poolCommand("doctor", "Check the pool, and say what to do about each fault", "tidepool doctor",
-		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-			diagnosis, err := pool.Diagnose(cmd.Context())
-			if err := show(cmd, writeDiagnosis)(diagnosis, err); err != nil {
-				return err
-			}
-			for _, finding := range diagnosis.Findings {
-				if finding.Severity == client.Problem {
-					return cli.AfterResult(fmt.Errorf("the pool has a problem: %s", finding.Subject))
-				}
-			}
-			return nil
-		})
-}
-
-func writeDiagnosis(w io.Writer, diagnosis client.Diagnosis) {
-	writeRows(w, "STATE CHECK FINDING", diagnosis.Findings, func(f client.Finding) []any { return []any{f.Severity, f.Subject, f.Message} })
-}
-
-func newAuditLogCommand() *cobra.Command {
-	var limit int
-	cmd := poolCommand("audit-log", "Print who did what, oldest first", "tidepool audit-log --last 10000 | grep banned",
-		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-			return show(cmd, func(w io.Writer, log client.AuditLog) {
-				writeRows(w, "TIME ACTOR ACTION", log.Entries, func(e client.AuditEntry) []any {
-					return []any{e.Time.Format(time.RFC3339), e.Actor, e.Action}
-				})
-			})(pool.AuditLog(cmd.Context(), limit))
-		})
-	cmd.Flags().IntVar(&limit, "last", 100, "how many of the latest entries")
-	return cmd
 }

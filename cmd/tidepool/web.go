@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/pem"
 	"fmt"
 	"io"
 	"net"
@@ -44,16 +43,4 @@ func newWebCommand() *cobra.Command {
 		})
 	cmd.Flags().Uint16Var(&port, "port", 0, "the loopback port (default: a free one)")
 	return cmd
-}
-
-func newCACommand() *cobra.Command {
-	return poolCommand("ca", "Print the pool's CA certificate, for curl, Python or a browser", "tidepool ca > ca.pem",
-		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-			authority, err := pool.Authority(cmd.Context())
-			if err != nil {
-				return err
-			}
-			text := string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Raw}))
-			return cli.Print(cmd, map[string]string{"certificate": text}, func(w io.Writer) { fmt.Fprint(w, text) })
-		})
 }
