@@ -36,7 +36,6 @@ type agent struct {
 	loadedJobs    [4]uint64
 	lastProbation blockRef
 	restUntil     float64
-	releases      int // in a row
 	isHungry      bool
 	isAway        bool
 	// exposed is set once a hunt has shown it to repeat another's lie, which needs no second hunt.

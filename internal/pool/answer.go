@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -19,7 +20,7 @@ type Answer struct {
 }
 
 const (
-	// An agent that gives a lease back rests for releaseRest seconds, doubled each time in a row.
+	// An agent that gives a lease back rests from that job for releaseRest seconds, doubled each time in a row.
 	releaseRest, maxReleaseDoublings = 0.25, 10
 	// One that is wrong again on probation rests for probationRest seconds.
 	probationRest = 600
@@ -109,7 +110,7 @@ func (d *Dispatcher) take(l *lease) {
 	a := l.agent
 	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
 	l.state, l.startedAt, l.late = uncounted, d.now, false
-	a.releases = 0
+	delete(l.task.work.rests, a.ID)
 	d.startNext(a, true)
 }
 
@@ -167,11 +168,23 @@ func (d *Dispatcher) Release(now time.Duration, id WorkerID, job uint64, span re
 	if l == nil {
 		return
 	}
-	a.restUntil = d.now + releaseRest*float64(int(1)<<min(a.releases, maxReleaseDoublings))
-	a.releases++
+	w := l.task.work
+	inARow := w.rests[id].releases
+	w.rests[id] = rest{until: d.now + releaseRest*float64(int(1)<<min(inARow, maxReleaseDoublings)), releases: inARow + 1}
 	l.task.troubled().released = append(l.task.troubled().released, id)
 	d.drop(l)
-	d.reassign(a.owed)
+	d.reassign(slices.DeleteFunc(slices.Clone(a.owed), func(owed *lease) bool { return owed.task.work != w }))
+}
+
+// A rest keeps an agent from one job, and no other: a job that no machine can load must not stop the pool.
+type rest struct {
+	until    float64
+	releases int // in a row
+}
+
+// mayTake reports whether the agent can be given some of the job now.
+func (d *Dispatcher) mayTake(a *agent, w *work) bool {
+	return a.mayRun(w) && d.now >= w.rests[a.ID].until
 }
 
 // drop ends a lease that its agent did not see through, which costs it standing.

@@ -150,7 +150,7 @@ func (d *Dispatcher) anyEligible(t *task) (fallback *agent) {
 
 // eligible reports whether the agent's vote on the task would count.
 func (d *Dispatcher) eligible(a *agent, t *task) bool {
-	if !d.available(a) || !a.mayVote() || !a.mayRun(t.work) {
+	if !d.available(a) || !a.mayVote() || !d.mayTake(a, t.work) {
 		return false
 	}
 	return !slices.Contains(t.barred, a.Owner) && !slices.Contains(t.voided, a.ID) && !t.trouble.bars(a) &&

@@ -69,7 +69,7 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 	d.sortAnalysts()
 	for _, analyst := range d.analysts {
 		for _, w := range analyst.work {
-			if !w.hasFreshWork() || !a.mayRun(w) {
+			if !w.hasFreshWork() || !d.mayTake(a, w) {
 				continue
 			}
 			if level, fits := d.levelFor(a, w); fits {
@@ -134,7 +134,7 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 		return nil
 	}
 	for _, w := range d.work {
-		if w.uncut.shards == 0 || !a.mayRun(w) || a.lastProbation == (blockRef{w.job, w.known}) {
+		if w.uncut.shards == 0 || !d.mayTake(a, w) || a.lastProbation == (blockRef{w.job, w.known}) {
 			continue
 		}
 		a.lastProbation = blockRef{w.job, w.known}

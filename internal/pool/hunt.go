@@ -122,7 +122,7 @@ func (d *Dispatcher) patience(h *hunt, span reduce.Block, speed float64) float64
 
 // probe gives an agent a side task, if it can.
 func (d *Dispatcher) probe(h *hunt, a *agent, span reduce.Block, drawn draw) *task {
-	if !d.available(a) || !a.mayRun(h.work) || a.hasLease(h.work.id, span) {
+	if !d.available(a) || !d.mayTake(a, h.work) || a.hasLease(h.work.id, span) {
 		return nil
 	}
 	t := h.work.list(&task{span: span, side: true, hunt: h, pressing: h.stage == narrowing || drawn == notDrawn})

@@ -88,12 +88,15 @@ func (d *Dispatcher) Waiting(job uint64) string {
 			needed = max(needed, len(t.barred)+t.missing+t.trouble.abstainers())
 		}
 	}
-	owners, tooSmall := map[uint32]bool{}, 0
+	const unableAfter = 3 // leases given back in a row
+	owners, tooSmall, unable := map[uint32]bool{}, 0, 0
 	for _, a := range d.attached(j.Order.Group) {
 		switch {
 		case len(owners) >= needed:
 			return ""
 		case !a.mayVote() || a.Capacity.Slots == 0:
+		case w.rests[a.ID].releases >= unableAfter:
+			unable++
 		case a.mayRun(w):
 			owners[a.Owner] = true
 		default:
@@ -109,6 +112,9 @@ func (d *Dispatcher) Waiting(job uint64) string {
 	}
 	if tooSmall > 0 {
 		why += fmt.Sprintf("; %d more agents lack the memory or disk for it", tooSmall)
+	}
+	if unable > 0 {
+		why += fmt.Sprintf("; %d more agents keep giving its work back, and their logs say why", unable)
 	}
 	return why
 }

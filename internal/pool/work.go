@@ -29,6 +29,7 @@ type work struct {
 	// waiting holds tasks for which nobody could be drawn. No draw is tried before retryAt.
 	waiting []*task
 	retryAt float64
+	rests   map[WorkerID]rest
 
 	// The answers so far, and the sum of their times for a shard, until the ledger has a mean.
 	guesses      int
@@ -65,6 +66,7 @@ func (d *Dispatcher) follow(j *Job) {
 
 func (d *Dispatcher) addWork(j *Job) *work {
 	w := &work{id: j.ID(), job: j, contract: j.Contract, byStart: map[uint64]*task{}, uncut: findUncut(j), lastCut: d.now, roster: d.roster(j.Order.Group)}
+	w.rests = map[WorkerID]rest{}
 	w.diskBytes = d.ledger.Blob(j.Contract.Kernel).GetSize()
 	for _, input := range j.Contract.Inputs {
 		w.diskBytes += input.Size
