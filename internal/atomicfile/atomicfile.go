@@ -65,7 +65,7 @@ func Rename(from, to string) error {
 	// Windows, some network file systems and folders that may only be written to cannot be synced, and the rename stands.
 	folder, err := os.Open(filepath.Dir(to))
 	if err != nil {
-		return nil //nolint:nilerr // as above
+		return nil
 	}
 	defer folder.Close()
 	if err := folder.Sync(); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {

@@ -36,16 +36,7 @@ func TestAJobThatNoMachineCanRunHoldsUpNoOther(t *testing.T) {
 		for r.ledger.Job(sound).Accepted < shards && r.now < time.Hour {
 			r.wait(time.Second)
 			for _, w := range r.ledger.Workers() {
-				r.job = unrunnable
-				for _, lease := range slices.Clone(r.holds[w.ID]) {
-					if lease.Job == unrunnable {
-						r.release(w.ID, lease.Span)
-					}
-				}
-				r.issued[w.ID] = slices.DeleteFunc(r.issued[w.ID], func(l Lease) bool { return l.Job == unrunnable })
-				if leases := r.holds[w.ID]; len(leases) > 0 && leases[0].Job == sound {
-					r.answer(w.ID, leases[0].Span, "right", 1)
-				}
+				r.runAllBut(w.ID, unrunnable)
 			}
 		}
 		if why := r.dispatcher.Waiting(unrunnable); besideUnrunnable && !strings.Contains(why, "10 more agents keep giving its work back") {
@@ -55,5 +46,19 @@ func TestAJobThatNoMachineCanRunHoldsUpNoOther(t *testing.T) {
 	}
 	if alone, beside := finishes(false), finishes(true); beside > 2*alone {
 		t.Errorf("a job takes %v alone, and %v beside one that nobody can run", alone, beside)
+	}
+}
+
+// runAllBut gives back a worker's leases of one job, and answers its next of any other.
+func (r *rig) runAllBut(id WorkerID, job uint64) {
+	r.job = job
+	for _, lease := range slices.Clone(r.holds[id]) {
+		if lease.Job == job {
+			r.release(id, lease.Span)
+		}
+	}
+	r.issued[id] = slices.DeleteFunc(r.issued[id], func(l Lease) bool { return l.Job == job })
+	if leases := r.holds[id]; len(leases) > 0 && leases[0].Job != job {
+		r.answer(id, leases[0].Span, "right", 1)
 	}
 }
