@@ -74,6 +74,9 @@ func (f *faultsCommand) addLoadFlags(cmd *cobra.Command) {
 }
 
 func (f *faultsCommand) strike(cmd *cobra.Command, _ []string) (err error) {
+	if err := f.options.Validate(); err != nil {
+		return err
+	}
 	temporary := f.options.Dir == ""
 	if temporary {
 		f.options.Dir, err = os.MkdirTemp("", "tidelab-faults-")

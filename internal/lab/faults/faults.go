@@ -54,7 +54,7 @@ func Volunteers(agents int, seed uint64) fleet.Profile {
 
 // Run starts a pool on this machine, and records its clients while faults strike it.
 func Run(ctx context.Context, options Options, record *history.Recorder) error {
-	if err := options.validate(); err != nil {
+	if err := options.Validate(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -99,7 +99,8 @@ func observe(ctx context.Context, analyst, operator client.Config, options Optio
 	return nil
 }
 
-func (o Options) validate() error {
+// Validate says why [Run] would refuse the options.
+func (o Options) Validate() error {
 	switch {
 	case !canStrike:
 		return errors.New("only Linux can strike faults: elsewhere, record a pool whose faults come from outside")
