@@ -14,10 +14,10 @@ import (
 
 const defaultNodeConfig = "/etc/tidepool"
 
-// How much garbage may gather between collections. A gateway's heap is mostly
-// its connections, and it has cores to spare, so it collects sooner.
+// How much garbage may gather between collections. With 40,000 agents, this keeps
+// a coordinator under 2 GiB, and a gateway near 64 KiB a connection.
 const (
-	coordinatorGarbageBytes, coordinatorGarbagePercent = 128 << 20, 100
+	coordinatorGarbageBytes, coordinatorGarbagePercent = 256 << 20, 40
 	gatewayGarbageBytes, gatewayGarbagePercent         = 64 << 20, 50
 )
 

@@ -148,9 +148,11 @@ func (r *reign) proposeBallot() {
 }
 
 func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome pool.Outcome) {
+	blocks := make([]wire.Block, len(votes))
 	for i, vote := range votes {
-		s := r.sessionOf(pool.WorkerID(vote.Worker))
-		switch block := (&wire.Block{Job: vote.Job, Start: vote.Start, Level: vote.Level}); {
+		s, block := r.sessionOf(pool.WorkerID(vote.Worker)), &blocks[i]
+		block.Job, block.Start, block.Level = vote.Job, vote.Start, vote.Level
+		switch {
 		case s == nil:
 		case outcome.Err != nil:
 			s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
