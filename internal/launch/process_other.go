@@ -10,3 +10,5 @@ import (
 func endWithParent() *syscall.SysProcAttr { return nil }
 
 func wake(*os.Process) {}
+
+func holdForks() (release func()) { return func() {} }

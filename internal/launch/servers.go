@@ -79,6 +79,7 @@ func LoopbackHosts(names ...string) ([]node.Host, error) {
 }
 
 func freeAddress(taken map[string]bool) (address string, err error) {
+	defer holdForks()()
 	for range portAttempts {
 		address = fmt.Sprint("127.0.0.1:", firstPort+rand.N(lastPort-firstPort))
 		var listener net.Listener
