@@ -64,6 +64,7 @@ type Dispatcher struct {
 	droppedBy  []uint32
 	huntBudget float64 // seconds of work
 	sweepNext  int
+	samples    float64 // that draws have taken lately
 	sweepDebt  float64
 
 	expiredShards, lateAnswers uint64
@@ -142,6 +143,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	}
 	elapsed := d.now - d.lastTick
 	d.lastTick = d.now
+	d.samples = max(min(d.samples, maxSamplesAtOnce)-elapsed*samplesPerSecond, 0)
 	d.fundHunts(elapsed)
 	d.expireAway()
 	d.weighAnalysts()

@@ -10,6 +10,12 @@ const (
 	samplesPerTry = 8
 	// maxPassedOver keeps a fleet in which nobody is ready from being searched whole for every task.
 	maxPassedOver = 64
+	// When the whole fleet is late, every draw searches in vain, and the searching makes
+	// it later still. So past this many samples a second, and this many at once, draws
+	// are hurried: they take the first agent that will do. Rescues stop at half of that.
+	samplesPerSecond, maxSamplesAtOnce = 400_000, 60_000
+	// A rescue that finds nobody will be tried again and again, so it counts as this many samples more.
+	vainRescueSamples = 200
 	// A job whose tasks find nobody tries again after retryInterval seconds, and
 	// stops for that long after maxFailedDraws in a row.
 	retryInterval  = 0.1
@@ -98,12 +104,16 @@ func (d *Dispatcher) draw(t *task) (best pick) {
 	tries := 0
 	for range samplesPerTry * d.tuning.DrawTries {
 		a := candidates[d.random.IntN(len(candidates))]
+		d.samples++
 		if d.random.Float64()*fullChance > a.capacity() || !d.eligible(a, t) {
 			continue
 		}
 		look := d.look(t)
 		if a.swamped() || !d.preferred(a, t) {
 			continue
+		}
+		if d.hurried() {
+			return pick{a, look, math.Inf(1)}
 		}
 		wait := d.wait(a, urgent)
 		if math.IsInf(wait, 1) {
@@ -118,6 +128,8 @@ func (d *Dispatcher) draw(t *task) (best pick) {
 	}
 	return best
 }
+
+func (d *Dispatcher) hurried() bool { return d.samples >= maxSamplesAtOnce }
 
 // look counts an agent that could be picked to confirm the task. No draw can look at more than there are.
 func (d *Dispatcher) look(t *task) int {

@@ -95,12 +95,13 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 		finish = math.Inf(1)
 	}
 	worthwhile := worthMoving*finish - d.tuning.Latency.Seconds()/2
-	if t.seconds() > 0 && (finish <= d.allowed(t) || d.atBest(t) > worthwhile) {
+	if d.samples > maxSamplesAtOnce/2 || t.seconds() > 0 && (finish <= d.allowed(t) || d.atBest(t) > worthwhile) {
 		return false
 	}
 
 	other := d.draw(t)
 	if other.agent == nil || other.finish > worthwhile || t.seconds() == 0 && len(other.agent.held) >= other.agent.Capacity.Slots {
+		d.samples += vainRescueSamples
 		return false
 	}
 	if moved = !l.running(); moved {
