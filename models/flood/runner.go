@@ -134,7 +134,10 @@ func (p Pool) wait(ctx context.Context, job *Job) error {
 	if err != nil {
 		return fmt.Errorf("%w; job %s stays on the pool, and running the study again picks it up", err, job.Result.ID)
 	}
-	if err := result.Err(); err != nil {
+	if err = result.Err(); result.Dispute != nil {
+		err = fmt.Errorf("job %s is DISPUTED, so results from it may be wrong; run the study again to compute it afresh", result.ID)
+	}
+	if err != nil {
 		return errors.Join(err, os.Remove(job.note(poolNote))) // the next run starts afresh
 	}
 	job.Result = result

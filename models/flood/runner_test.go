@@ -1,0 +1,69 @@
+package flood
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// disputingPool seals every job at once, under its submission key, and disputes the first.
+func disputingPool(t *testing.T) *client.Client {
+	var first sync.Once
+	var disputed string
+	answer := func(w http.ResponseWriter, id string) {
+		first.Do(func() { disputed = id })
+		job := client.Job{ID: id, State: client.Sealed}
+		if id == disputed {
+			job.Dispute = &client.Dispute{Shards: 1}
+		}
+		_ = json.NewEncoder(w).Encode(job)
+	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("POST "+client.Prefix+"/jobs", func(w http.ResponseWriter, r *http.Request) {
+		var options client.SubmitOptions
+		_ = json.NewDecoder(r.Body).Decode(&options)
+		answer(w, options.Key)
+	})
+	for _, path := range []string{"", "/outputs"} {
+		routes.HandleFunc("GET "+client.Prefix+"/jobs/{job}"+path, func(w http.ResponseWriter, r *http.Request) { answer(w, r.PathValue("job")) })
+	}
+
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	identity, err := authority.NewIdentity(pki.Gateway, "g")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewUnstartedServer(routes)
+	server.Listener = tls.NewListener(server.Listener, identity.PublicTLS())
+	server.Start()
+	t.Cleanup(server.Close)
+	pool, err := client.New(client.Config{Gateways: []string{server.Listener.Addr().String()}, CAPin: string(authority.Pin()), Token: "token"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pool
+}
+
+func TestADisputedJobFailsTheStudyAndIsNotReused(t *testing.T) {
+	t.Parallel()
+	runner := Pool{Client: disputingPool(t)}
+	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 1}}}
+	if err := runner.Run(t.Context(), []*Job{job}); err == nil || !strings.Contains(err.Error(), "DISPUTED") {
+		t.Fatalf("got %v", err)
+	}
+	if err := runner.Run(t.Context(), []*Job{job}); err != nil || job.Result.Dispute != nil {
+		t.Fatalf("the next run gave %+v, %v", job.Result, err)
+	}
+}
