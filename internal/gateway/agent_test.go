@@ -2,13 +2,19 @@ package gateway_test
 
 import (
 	"bytes"
+	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 func TestALeaseGoesOutAndItsAnswerComesBack(t *testing.T) {
@@ -115,6 +121,33 @@ func TestLargeValuesPassOnlyWhenAskedFor(t *testing.T) {
 	l.grant(unasked, large, 0)
 	go unasked.answer(large.answer(0))
 	wantProto(t, l.event(), &wire.Event{Session: unasked.session, Detach: true})
+}
+
+func TestSlowValuesHoldOnlyTheMemoryThatTheyFill(t *testing.T) {
+	const agents, valueBytes, sentBytes = 40, 400 << 10, 300 << 10
+	r, _, l := withLeader(t)
+	j := newJob(1, 1)
+	j.contract.Outputs = []contract.Output{{Name: "rows", Type: contract.F64, Length: 1, Reduce: contract.Concat}}
+	j.Contract, j.value = j.contract.Encode(), must(reduce.Leaf(j.contract, 0, [][]byte{make([]byte, valueBytes)})).Encode()
+	frame := must((&wire.FromAgent{Answers: []*wire.Answer{j.answer(0)}}).MarshalVT())
+
+	var stalled []io.WriteCloser
+	for range agents {
+		a := r.join(l)
+		l.deliver(a, &wire.ToAgent{Acks: []*wire.Ack{{Block: j.lease(0).Block, Outcome: wire.Ack_OUTCOME_SEND_VALUE}}}, j.Job)
+		a.next()
+		w := must(a.conn.Writer(t.Context(), websocket.MessageBinary))
+		must(w.Write(frame[:sentBytes]))
+		stalled = append(stalled, w)
+	}
+	for _, w := range slices.Backward(stalled) {
+		go func() {
+			_, _ = w.Write(frame[sentBytes:])
+			_ = w.Close()
+		}()
+		wantProto(t, l.event().Answers[0], j.answer(0))
+	}
+	eventually(t, "all memory for values was given back", r.gateway.ValueMemoryIsFree)
 }
 
 func TestMalformedFramesEndTheSession(t *testing.T) {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -42,9 +40,9 @@ var buffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 
 // A frameLimit says how far a frame may grow.
 type frameLimit struct {
-	// free bytes are the session's own. The extra ones are reserved from shared, all at once.
+	// free bytes are the session's own. The extra ones are reserved from shared, as they come.
 	free, extra int
-	shared      *semaphore.Weighted
+	shared      budget
 }
 
 // readFrame reads the next frame into a borrowed buffer and hands it to decode.
@@ -79,28 +77,31 @@ func (s *session) readFrame(limit func() frameLimit, decode func([]byte) error) 
 }
 
 func (s *session) readLarge(body io.Reader, data []byte, l frameLimit, decode func([]byte) error) (reserved int64, err error) {
-	s.pulse.noteDeaf()
-	if err := l.shared.Acquire(s.ctx, int64(l.extra)); err != nil {
-		return 0, err
-	}
-	s.pulse.noteHeard()
+	c := claim{budget: l.shared, limit: int64(l.extra)}
+	defer func() { c.settle(reserved) }()
 	began := uptime()
 	keepsUp := func(size int) bool {
 		return uptime()-began < slowStart+time.Duration(size/minBytesPerSecond)*time.Second
 	}
-	data, whole, err := s.readUpTo(body, data, l.free+l.extra, keepsUp)
-	switch {
-	case err == nil && whole:
-		err = decode(data)
-	case err == nil:
-		err = violation(fmt.Sprintf("a frame is longer than %d bytes", l.free+l.extra))
+	for whole := false; !whole; {
+		if c.held == c.limit {
+			return 0, violation(fmt.Sprintf("a frame is longer than %d bytes", l.free+l.extra))
+		}
+		s.pulse.noteDeaf()
+		asked := uptime()
+		if err := c.grow(s.ctx); err != nil {
+			return 0, err
+		}
+		began += uptime() - asked // the wait was not the sender's
+		s.pulse.noteHeard()
+		if data, whole, err = s.readUpTo(body, data, l.free+int(c.held), keepsUp); err != nil {
+			return 0, err
+		}
 	}
-	// The limit may be far more than came, as with an output of any number of rows.
-	if err == nil {
-		reserved = int64(min(len(data), l.extra))
+	if err := decode(data); err != nil {
+		return 0, err
 	}
-	l.shared.Release(int64(l.extra) - reserved)
-	return reserved, err
+	return min(int64(len(data)), c.held), nil
 }
 
 // readUpTo appends to data until the frame ends or passes limit. Memory grows

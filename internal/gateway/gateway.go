@@ -64,8 +64,8 @@ type Gateway struct {
 
 	connections *semaphore.Weighted // agents, whether or not they have proved a key
 	requests    *semaphore.Weighted // API requests under way
-	helloBytes  *semaphore.Weighted
-	valueBytes  *semaphore.Weighted
+	helloBytes  budget
+	valueBytes  budget
 
 	heard atomic.Int64 // uptime of the last frame from any coordinator
 
@@ -92,8 +92,8 @@ func New(config Config) (*Gateway, error) {
 		upstream:    newUpstream(config.Identity),
 		connections: semaphore.NewWeighted(int64(cmp.Or(config.MaxAgents, DefaultMaxAgents))),
 		requests:    semaphore.NewWeighted(maxRequests),
-		helloBytes:  semaphore.NewWeighted(helloMemoryBytes),
-		valueBytes:  semaphore.NewWeighted(valueMemoryBytes),
+		helloBytes:  newBudget(helloMemoryBytes, wire.MaxFrameBytes),
+		valueBytes:  newBudget(valueMemoryBytes, maxValueBytes),
 		dialers:     map[string]context.CancelFunc{},
 		links:       map[string]*link{},
 		elected:     make(chan struct{}),
