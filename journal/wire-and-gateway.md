@@ -40,7 +40,8 @@ the cure. Batching gains 9%, and gathering 6%. The profile is flat: system calls
 and checking a value is 11%. So the target of 100,000 answers a second takes 5 to 9 such cores, not a few. The full run needs about
 20,000 a second in all, and gateways add up, so we stopped there. Batches stay, as they also cut the leader's turns at its lock.
 
-With no timer in the batch, a lone agent's round trip through the gateway was 176 µs at the median.
+With no timer in the batch, a lone agent's round trip through the gateway was 176 µs at the median. A busy sender has since been given a gap
+between frames, which mattered far more in a whole pool: see [throughput.md](throughput.md).
 
 ## Choices that were reasoned, not measured
 
