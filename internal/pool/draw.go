@@ -167,7 +167,12 @@ func (d *Dispatcher) eligible(a *agent, t *task) bool {
 	}
 	return !slices.Contains(t.barred, a.Owner) && !slices.Contains(t.voided, a.ID) && !t.trouble.bars(a) &&
 		!slices.ContainsFunc(t.leases, func(l *lease) bool { return l.agent.Owner == a.Owner }) &&
-		!((t.side || t.work.hasSideTasks()) && a.hasLease(t.work.id, t.span))
+		!a.holdsTwinOf(t)
+}
+
+// holdsTwinOf reports whether the agent has the task's block under another task. One of the two would be a side task.
+func (a *agent) holdsTwinOf(t *task) bool {
+	return (t.side || t.work.hasSideTasks()) && a.hasLease(t.work.id, t.span)
 }
 
 // preferred reports whether drawing the agent would waste no run.
