@@ -64,7 +64,15 @@ func (j *job) acknowledged(op Op) *Call {
 	return nil
 }
 
-func (j *job) last() sighting { return j.sightings[len(j.sightings)-1] }
+// last returns the last view of the job as ended, or else the last of all. A slow call may bring an old view late.
+func (j *job) last() sighting {
+	for _, s := range slices.Backward(j.sightings) {
+		if s.State.Ended() {
+			return s
+		}
+	}
+	return j.sightings[len(j.sightings)-1]
+}
 
 type checker struct {
 	*History

@@ -1,0 +1,54 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator runs the real rules and recovery code, but not the HTTP API, the client, the gateways' processes or Pebble,
+and it was written beside the code that it tests. `tidelab faults` takes its checks from the promises and the docs alone.
+
+## Choices
+
+| Question | Options | Chosen |
+|---|---|---|
+| How to check | A search for a linearization (porcupine), or rules on real-time order | Rules. Progress is one rising number and a job ends once, so a sweep is exact, and names the two replies that disagree. The search was not built. |
+| How to tell that a key made two jobs | Labels, or contracts | Each order's seed is its key, so any list shows a twin, or a job whose submission was "refused". |
+| How to cut a network | Namespaces and netfilter, or relays | Relays need no root. Nodes learn addresses from the pool, so all dial one relay for each coordinator, and it asks the kernel which child holds the calling socket. It holds bytes and never drops them, so old messages arrive after a cut. |
+| Liars | Those of the main run, or ones that never agree | Never agree. With shared bugs a wrong result has a small honest chance, and a failed run could be argued away. |
+
+## What it found
+
+1. **The leader crashed** within a minute of the first run, on a nil contract. A sealed job was deleted while a caught liar's block of it
+   was out for a recheck. That takes a liar, a sealed job and a prompt deletion, and no fault at all. `delete-during-recheck.txt` holds it now.
+2. **A leader with a damaged file failed a request for good.** It found the checksum wrong, served nothing and handed over, as designed.
+   But the request that met the damage got a 500 with a server's path in it, which no client retries. It showed once in 48 faults, when files
+   were first damaged under a running coordinator. It is now a 502. In 130 more faults one request met damage, and none failed.
+3. **A slow tail, not mended.** After the last outage of the run with five coordinators, one job's last shard waited 36 s on an idle fleet.
+   No promise sets a limit on that. The cause is not known.
+
+No run of the product lost a job, sealed a wrong result or showed progress falling.
+
+## Where the checker was weak
+
+- Three outages in a row held three calls, and no `status` or `submit`. Analysts were inside `wait`, and each poller was stuck in a call
+  that had begun before the fault. Pollers now start a new call each half second, and other analysts send tiny jobs. An outage holds about 45 calls.
+- A node "crashed" of a hang-up, just as the shell that had started the run exited and while the node was probably stopped. Nodes now have process groups of their own.
+- Runs a shard are higher in jobs whose leader was struck (2.40 against 2.23), which looks like finished work being run again.
+  But long jobs are struck more, and meet more liars. So it was measured alone: 60 honest agents, 100 ms shards, jobs of 10,000, twice in turn.
+
+  | During the job | Runs beyond two a shard | Wall time |
+  |---|---|---|
+  | nothing | 6, 1 | 33.7 s, 33.7 s |
+  | the leader is killed 7 times | 3, 3 | 33.5 s, 33.6 s |
+  | the leader is paused 7 times, for 2 s | 3, 1 | 34.0 s, 33.8 s |
+
+## Planted bugs
+
+The simulator's bugs, built into real processes with an overlay. Each run had 40 agents and one minute of the faults named.
+
+| Bug | `--only` | First violation |
+|---|---|---|
+| A stale status | `cut-from-peers,no-majority,pause` | promise 5 at 9.9 s: an answer without a majority |
+| A late answer counted twice | `kill,pause` | promise 3 at 2.2 s: more shards done than the job has |
+| A vote from an empty disk | `forgotten-write` | promise 2 at 23 s: a receipt halted the pool |
+| A vote from an earlier copy | `forgotten-write` | promise 4 at 5.9 s: 627 accepted, and then 34 |
+| A value only on the leader | `kill` | no job ever ended |
+| An acknowledgement before fsync | | not tried: a killed process loses no unsynced write |
