@@ -12,11 +12,11 @@ import (
 // stallsHeartbeat makes a silent agent's leases expire after 4.5 s: three heartbeats, and the grace for reconnecting.
 const stallsHeartbeat = 500 * time.Millisecond
 
-// Stalls runs one job on a calm pool, and on one whose agents often stall for longer than their leases last.
+// Stalls runs one job on a calm pool, and on one whose agents are often cut off for longer than their leases last.
 func Stalls() Scenario {
 	s := undisturbed(day("stalls", 400_000, 10_000, time.Second))
 	s.Fleet.StallPerHour, s.Fleet.StallFor = 120, fleet.Duration{Duration: 6 * time.Second}
-	s.study = studyStalls
+	s.Fleet.StallNetworkOnly, s.study = true, studyStalls
 	return s
 }
 

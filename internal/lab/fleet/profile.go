@@ -39,6 +39,8 @@ type Profile struct {
 	LeavePerHour float64  `toml:"leave_per_hour"`
 	StallPerHour float64  `toml:"stall_per_hour"`
 	StallFor     Duration `toml:"stall_for"`
+	// StallNetworkOnly lets a stalled agent go on computing, so that its answers come late.
+	StallNetworkOnly bool `toml:"stall_network_only,omitempty"`
 
 	Exodus []Exodus `toml:"exodus,omitempty"`
 	Liars  []Liars  `toml:"liars,omitempty"`

@@ -26,6 +26,7 @@ type standIn struct {
 	vanish context.CancelFunc
 	agent  *agent.Agent
 	clock  clock
+	steady clock // never frozen
 	pace   pace  // only the one slot touches it
 	liar   *liar // nil if it is honest
 	worker atomic.Uint32
@@ -121,10 +122,14 @@ func (in *standIn) noteLink(link agent.Link) {
 // Run implements [agent.Runner]. The kernel runs at once, and then the stand-in
 // sleeps for the rest of the time that its seat would take.
 func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, error) {
-	if err := in.clock.thaw(ctx); err != nil {
+	working := &in.clock
+	if in.fleet.config.Profile.StallNetworkOnly {
+		working = &in.steady
+	}
+	if err := working.thaw(ctx); err != nil {
 		return sandbox.Result{}, err
 	}
-	called := in.clock.now()
+	called := working.now()
 	result, err := in.fleet.kernels.Run(ctx, shard)
 	hurry := false
 	if err == nil && in.liar != nil {
@@ -132,11 +137,11 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	}
 
 	if profile := &in.fleet.config.Profile; profile.ShardTime.Duration > 0 {
-		takes := in.clock.now().Sub(called)
+		takes := working.now().Sub(called)
 		if !hurry {
 			takes = max(takes, time.Duration(float64(profile.ShardTime.Duration)*profile.cost(shard.Index)/in.seat.speed))
 		}
-		if err := in.pace.wait(ctx, &in.clock, called, takes); err != nil {
+		if err := in.pace.wait(ctx, working, called, takes); err != nil {
 			return sandbox.Result{}, err
 		}
 	}
