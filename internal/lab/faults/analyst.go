@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -34,7 +35,7 @@ type analyst struct {
 
 // work orders jobs until enough is closed, and sees the last one to its end.
 func (a *analyst) work(ctx context.Context, enough <-chan struct{}) error {
-	for sleep(ctx, between(a.random, 0, a.rest)) {
+	for wait.For(ctx, between(a.random, 0, a.rest)) {
 		select {
 		case <-enough:
 			return nil
@@ -84,7 +85,7 @@ func (a *analyst) place(ctx context.Context, order history.Order, call history.C
 		reply = insist(ctx, attempt)
 	}
 	if reply.Outcome != history.OK {
-		sleep(ctx, time.Second)
+		wait.For(ctx, time.Second)
 		return "", false
 	}
 	return reply.Views[0].Job, true
@@ -95,7 +96,7 @@ func (a *analyst) follow(ctx context.Context, id, kind string) history.View {
 	a.load.board.add(id)
 	defer a.load.board.remove(id)
 	if kind == cancelled {
-		sleep(ctx, between(a.random, 0, cancelWithin))
+		wait.For(ctx, between(a.random, 0, cancelWithin))
 		insist(ctx, func() history.Call { return a.about(ctx, history.Cancel, id, a.pool.Cancel) })
 	}
 	end := a.wait(ctx, id)

@@ -17,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -190,7 +191,7 @@ func (c *cluster) awaitBack(ctx context.Context, nodes servers) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryPatience)
 	defer cancel()
 	for steady := 0; steady < steadyProbes; steady++ {
-		if !sleep(ctx, probeEvery) {
+		if !wait.For(ctx, probeEvery) {
 			return fmt.Errorf("%v did not get back to work within %v: see %s", nodes.names(), recoveryPatience, filepath.Join(c.dir, launch.LogDir))
 		}
 		members := c.members(ctx)

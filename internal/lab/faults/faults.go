@@ -17,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // Options describe a run.
@@ -74,7 +75,7 @@ func Run(ctx context.Context, options Options, record *history.Recorder) error {
 // Record only records the clients of a pool that runs elsewhere, and whose faults come from outside.
 // It needs the operator's config only to invite a fleet.
 func Record(ctx context.Context, analyst, operator client.Config, options Options, record *history.Recorder) error {
-	return observe(ctx, analyst, operator, options, record, func() { sleep(ctx, options.Duration) })
+	return observe(ctx, analyst, operator, options, record, func() { wait.For(ctx, options.Duration) })
 }
 
 func observe(ctx context.Context, analyst, operator client.Config, options Options, record *history.Recorder, during func()) error {

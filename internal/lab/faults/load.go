@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -52,7 +53,7 @@ func runLoad(ctx context.Context, config client.Config, options Options, record 
 		return err
 	}
 	watching.Go(func() {
-		for sleep(ctx, listEvery) {
+		for wait.For(ctx, listEvery) {
 			lister.list(ctx)
 		}
 	})
@@ -104,7 +105,7 @@ func (l *load) newWitness(name string, gateways []string) (witness, error) {
 func (l *load) watch(ctx context.Context, w witness, random *rand.Rand) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
-	for sleep(ctx, pollEvery) {
+	for wait.For(ctx, pollEvery) {
 		id, ok := l.board.draw(random)
 		if !ok {
 			continue
@@ -118,7 +119,7 @@ func (l *load) watch(ctx context.Context, w witness, random *rand.Rand) {
 			defer answered()
 			w.about(ctx, op, id, method)
 		})
-		sleep(waiting, pollPatience)
+		wait.For(waiting, pollPatience)
 	}
 }
 

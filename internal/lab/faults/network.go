@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -55,7 +57,7 @@ func (n *network) await(ctx context.Context, from, to string, sent time.Time) bo
 	for {
 		cut, delay, lifted := n.path(from, to)
 		if !cut {
-			return delay == 0 || sleep(ctx, time.Until(sent.Add(delay)))
+			return delay == 0 || wait.For(ctx, time.Until(sent.Add(delay)))
 		}
 		select {
 		case <-lifted:

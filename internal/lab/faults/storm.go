@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ func runStorm(ctx context.Context, c *cluster, options Options) {
 			return !slices.Contains(reaches, k.reach) || len(options.Only) > 0 && !slices.Contains(options.Only, k.name)
 		})
 		lanes.Go(func() {
-			for faults := (deck[kind]{cards: cards}); len(cards) > 0 && sleep(striking, between(random, 0, rest)); {
+			for faults := (deck[kind]{cards: cards}); len(cards) > 0 && wait.For(striking, between(random, 0, rest)); {
 				if err := s.strike(random, faults.draw(random)); err != nil && ctx.Err() == nil {
 					c.record.Troublef("%v", err)
 					stop()
@@ -168,7 +169,7 @@ func (s *strike) struck() {
 	}
 }
 
-func (s *strike) idle(least, most time.Duration) { sleep(s.ctx, between(s.random, least, most)) }
+func (s *strike) idle(least, most time.Duration) { wait.For(s.ctx, between(s.random, least, most)) }
 
 // hold lets a fault last.
 func (s *strike) hold() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // A reach is how much of a pool a kind of fault needs to itself.
@@ -133,7 +134,7 @@ func damage(s *strike, beforeStart func()) error {
 	beforeStart()
 	damaged, _ := os.Stat(path)
 	victim.start()
-	for began := time.Now(); time.Since(began) < scrubTime && sleep(s.striking, probeEvery); {
+	for began := time.Now(); time.Since(began) < scrubTime && wait.For(s.striking, probeEvery); {
 		if file, err := os.Stat(path); err != nil || !os.SameFile(file, damaged) || !file.ModTime().Equal(damaged.ModTime()) {
 			break
 		}
@@ -174,7 +175,7 @@ func replace(s *strike) error {
 			s.victims = servers{recruit}
 			return s.retire(old)
 		}
-		if !sleep(ctx, probeEvery) {
+		if !wait.For(ctx, probeEvery) {
 			return fmt.Errorf("replacing %s with %s: %w", old.Name, recruit.Name, err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // retryPause keeps a client that is refused at once from filling the history.
@@ -88,7 +89,7 @@ func (w witness) list(ctx context.Context) history.Call {
 func insist(ctx context.Context, attempt func() history.Call) history.Call {
 	for {
 		call := attempt()
-		if call.Outcome != history.Refused && call.Outcome != history.Unknown || !sleep(ctx, retryPause) {
+		if call.Outcome != history.Refused && call.Outcome != history.Unknown || !wait.For(ctx, retryPause) {
 			return call
 		}
 	}
@@ -117,13 +118,4 @@ func outcomeOf(op history.Op, err error) history.Outcome {
 		return history.Unknown
 	}
 	return history.Other
-}
-
-// sleep reports whether ctx has outlasted it.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
