@@ -77,6 +77,10 @@ On the machine where NATS made 57,700 and etcd 22,900, with 600,000 shards:
 
 The benchmark uses 64 × 16. That allows 4,096 answers in flight, as many as the peers get, on four times their connections.
 
+On another, busier machine, the default 1,500,000 shards gave 88,000, 85,000 and 87,000, beside 45,400 for NATS and 18,600 for
+etcd. That is 1.9 times, where the shorter runs gave 2.5 to 2.7. The leader took 19 µs of CPU a vote there, against 11. We have not
+separated the machine's part in that from the larger job's.
+
 ## Wrong guesses
 
 - **The collector.** It is prominent in every profile, yet giving it room gained 5%, and four times that room nothing more. Package

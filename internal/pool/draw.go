@@ -165,9 +165,6 @@ func (d *Dispatcher) eligible(a *agent, t *task) bool {
 	if !d.available(a) || !a.mayVote() || !d.mayTake(a, t.work) {
 		return false
 	}
-	if (t.side || t.work.hasSideTasks()) && a.hasLease(t.work.id, t.span) {
-		return false // otherwise only t's own leases can be for its span
-	}
 	return !slices.Contains(t.barred, a.Owner) && !slices.Contains(t.voided, a.ID) && !t.trouble.bars(a) &&
 		!slices.ContainsFunc(t.leases, func(l *lease) bool { return l.agent.Owner == a.Owner }) &&
 		!a.holdsTwinOf(t)
