@@ -149,6 +149,11 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 	if t == nil && w.uncut.claim(reported.Span) {
 		t = d.addTask(w, reported.Span)
 	}
+	if t == nil && len(w.backlog.spans) > 0 {
+		if t = d.reopen(w, reported.Span); t != nil {
+			defer d.supply(t) // even if this lease is of no use
+		}
+	}
 	if t == nil || !t.counts(drawn) {
 		return false
 	}

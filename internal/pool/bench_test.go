@@ -11,13 +11,16 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
+const largestJob = 2_000_000
+
+const ballotVotes, checkpointEvery, voteTime = 256, 400, 5 * time.Microsecond
+
 // BenchmarkVotes measures all that the rules do for a vote on a single shard:
 // its lease, its answer, its count, and its share of ticks, folds and checkpoints.
 func BenchmarkVotes(b *testing.B) {
 	for _, fleet := range []struct{ agents, slots int }{{256, 8}, {40_000, 1}} {
 		b.Run(fmt.Sprintf("%dx%d", fleet.agents, fleet.slots), func(b *testing.B) {
-			const ballotVotes, checkpointEvery, voteTime = 256, 400, 5 * time.Microsecond
-			m := newMill(b, fleet.agents, fleet.slots)
+			m := newMill(b, fleet.agents, fleet.slots, largestJob, schema.Assurance_ASSURANCE_STANDARD)
 			b.ReportAllocs()
 			b.ResetTimer()
 			for ballot := 0; ballot*ballotVotes < b.N; ballot++ {
@@ -36,6 +39,38 @@ func BenchmarkVotes(b *testing.B) {
 	}
 }
 
+// BenchmarkSeal measures how long the rules hold a leader when the largest job is
+// sealed after screening, at worst: in blocks of one shard.
+func BenchmarkSeal(b *testing.B) {
+	for range b.N {
+		m := newMill(b, 40_000, 1, largestJob, schema.Assurance_ASSURANCE_SCREENING)
+		m.voteWhile(func(j *Job) bool { return j.Screened < j.Contract.Shards })
+		m.longest = 0
+		command, began := &schema.Command{Op: &schema.Command_Seal{Seal: 1}}, time.Now()
+		outcome := m.ledger.Apply(m.ledger.pool.Applied+1, command, discard{})
+		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/apply")
+		began = time.Now()
+		m.dispatcher.Observe(m.now, command, outcome)
+		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/observe")
+		m.voteWhile(func(j *Job) bool { return j.Unsettled() > 0 })
+		b.ReportMetric(m.longest.Seconds()*1000, "ms/longest-call")
+	}
+}
+
+func (m *mill) voteWhile(unfinished func(*Job) bool) {
+	for ballot := 0; unfinished(m.ledger.Job(1)); ballot++ {
+		m.now += ballotVotes * voteTime
+		m.vote(ballotVotes)
+		if ballot%16 == 0 {
+			m.timed(func() { m.dispatcher.Tick(m.now) })
+		}
+		if ballot%checkpointEvery == 0 {
+			m.timed(m.fold)
+			m.timed(func() { m.ledger.Checkpoint(discard{}) })
+		}
+	}
+}
+
 // A mill is a fleet that answers its leases in the order that they were sent.
 type mill struct {
 	*rig
@@ -48,7 +83,7 @@ type milled struct {
 	lease  Lease
 }
 
-func newMill(b *testing.B, agents, slots int) *mill {
+func newMill(b testing.TB, agents, slots int, shards uint64, assurance schema.Assurance) *mill {
 	m := &mill{rig: newRig(b, DefaultRules())}
 	m.tuning.BlockShards, m.tuning.BlockSeconds = 1, 0
 	m.dispatcher = NewDispatcher(m.ledger, m.tuning, [32]byte{}, m)
@@ -58,10 +93,11 @@ func newMill(b *testing.B, agents, slots int) *mill {
 	m.ledger.Checkpoint(discard{})
 	m.dispatcher.Start(0)
 	c := contract.Contract{
-		Kernel: testKernel, Shards: 2_000_000, MemoryBytes: contract.PageBytes,
+		Kernel: testKernel, Shards: shards, MemoryBytes: contract.PageBytes,
 		Outputs: []contract.Output{{Name: "loss", Type: contract.I64, Length: 8, Reduce: contract.Sum}},
 	}
-	m.must(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: &schema.Order{Id: 1, Contract: c.Encode(), SubmittedKernel: testKernel[:]}}}})
+	order := &schema.Order{Id: 1, Contract: c.Encode(), SubmittedKernel: testKernel[:], Assurance: assurance}
+	m.must(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
 	return m
 }
 

@@ -75,7 +75,7 @@ func (d *Dispatcher) checkWork(w *work) error {
 	return nil
 }
 
-// checkCuts checks that each shard is in exactly one gap, task or settled block.
+// checkCuts checks that each shard is in exactly one gap, task, settled block or block of the backlog.
 func (d *Dispatcher) checkCuts(w *work) error {
 	gaps, uncut := slices.Concat(w.uncut.gaps...), w.uncut.shards
 	for _, g := range gaps {
@@ -86,7 +86,7 @@ func (d *Dispatcher) checkCuts(w *work) error {
 	}
 	for _, p := range w.job.pages {
 		for _, b := range p.blocks() {
-			if b.Settled {
+			if b.Settled || w.taskAt(spanOf(b)) == nil && slices.Contains(w.backlog.spans, pack(spanOf(b))) {
 				gaps = append(gaps, wholeGap(spanOf(b)))
 			}
 		}

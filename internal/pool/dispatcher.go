@@ -149,6 +149,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.weighAnalysts()
 	for _, w := range slices.Clone(d.work) {
 		d.retryWaiting(w)
+		d.admitBacklog(w)
 		d.advanceHunts(w)
 		d.giveUpIfHopeless(w)
 		if w.job.sealed() && len(w.tasks) == 0 {

@@ -29,6 +29,7 @@ type task struct {
 
 	trouble           *trouble
 	waiting, pressing bool
+	fromBacklog       bool
 
 	// A side task is one lease, for a hunt or a probation, on shards that need no more votes.
 	side bool
@@ -119,6 +120,9 @@ func (w *work) removeTask(t *task) {
 	t.setRunsOwed(0)
 	if !t.side {
 		delete(w.byStart, t.span.Start)
+	}
+	if t.fromBacklog {
+		w.backlog.open--
 	}
 	if w.hopeless == t {
 		w.hopeless = nil

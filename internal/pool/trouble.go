@@ -81,7 +81,7 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 // giveUpIfHopeless fails a job once every shard before a hopeless one is settled.
 func (d *Dispatcher) giveUpIfHopeless(w *work) {
 	t := w.hopeless
-	if t == nil || w.givenUp || w.uncut.shards > 0 && w.hasFreshWork() ||
+	if t == nil || w.givenUp || w.uncut.shards > 0 && w.hasFreshWork() || w.backlog.startsBefore(t.span.Start) ||
 		slices.ContainsFunc(w.tasks, func(other *task) bool { return !other.side && other.span.Start < t.span.Start }) {
 		return
 	}

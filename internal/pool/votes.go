@@ -120,13 +120,7 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	l.noteVote(p, added)
 }
 
-// reviewWhere has the job's blocks that match counted again.
-func (l *Ledger) reviewWhere(j *Job, match func(*block) bool) {
-	for _, p := range j.pages {
-		l.reviewInPage(p, match)
-	}
-}
-
+// reviewInPage has the page's blocks that match counted again.
 func (l *Ledger) reviewInPage(p *page, match func(*block) bool) {
 	for _, b := range p.blocks() {
 		if match(b) {

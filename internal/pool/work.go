@@ -26,6 +26,9 @@ type work struct {
 	// runsOwed is the shard runs that its tasks still need.
 	runsOwed int64
 
+	backlog   backlog
+	screening bool // as the job was when the backlog was found
+
 	// waiting holds tasks for which nobody could be drawn. No draw is tried before retryAt.
 	waiting []*task
 	retryAt float64
@@ -58,6 +61,10 @@ func (d *Dispatcher) follow(j *Job) {
 	case wanted && w == nil:
 		d.supplyAll(d.addWork(j))
 	case wanted:
+		if w.screening && !j.screening() {
+			d.findUnsettled(w)
+			d.supplyAll(w)
+		}
 		w.analyst.sortWork()
 	case w != nil:
 		d.retire(w)
@@ -74,16 +81,7 @@ func (d *Dispatcher) addWork(j *Job) *work {
 	d.work = append(d.work, w)
 	d.workByID[w.id] = w
 	d.enlist(w)
-	for _, p := range j.pages {
-		if p.settled == p.span.Size() {
-			continue
-		}
-		for _, b := range p.blocks() {
-			if !b.Settled {
-				d.recount(d.addTask(w, spanOf(b)), b)
-			}
-		}
-	}
+	d.findUnsettled(w)
 	return w
 }
 
@@ -122,6 +120,10 @@ func (d *Dispatcher) runsPerShard(w *work) int64 {
 	return trustedQuorum
 }
 
+func (d *Dispatcher) runsLeft(w *work) int64 {
+	return int64(w.uncut.shards)*d.runsPerShard(w) + int64(w.backlog.shards) + w.runsOwed
+}
+
 // capacity returns the work a second that the job can count on.
 func (d *Dispatcher) capacity(w *work) float64 {
 	return w.roster.census.capacity * w.analyst.fraction
@@ -139,7 +141,7 @@ func (d *Dispatcher) horizon(w *work) float64 {
 	case cost == 0 || capacity == 0:
 		return math.Inf(1)
 	}
-	return float64(int64(w.uncut.shards)*d.runsPerShard(w)+w.runsOwed) * cost / capacity
+	return float64(d.runsLeft(w)) * cost / capacity
 }
 
 // urgent reports whether a task should go ahead of other leases: because it is
@@ -152,8 +154,7 @@ func (d *Dispatcher) urgentWork(w *work) bool {
 	if !d.shared() || w.job.sealed() || d.capacity(w) == 0 {
 		return false
 	}
-	runs := int64(w.uncut.shards)*d.runsPerShard(w) + w.runsOwed
-	return float64(runs)*w.roster.census.medianSpeed/d.capacity(w) < d.tuning.UrgentHorizon
+	return float64(d.runsLeft(w))*w.roster.census.medianSpeed/d.capacity(w) < d.tuning.UrgentHorizon
 }
 
 // hasHeadStart reports whether the job's last uncut shards go ahead of confirmations.
