@@ -67,7 +67,9 @@ func (l *Ledger) countVote(v *schema.Vote) {
 		l.thaw(j.pageOf(span.Start))
 	}
 	b, free := j.lookup(span)
-	earlier, newRun := voteBy(b, w), v.Awaited
+	earlier := voteBy(b, w)
+	// A new leader awaits every answer that has had no Ack, even one that is in the log.
+	newRun := v.Awaited && (v.Probe || earlier == nil || v.Drawn > earlier.Drawn)
 	switch {
 	case v.Probe || w.Banned || b.GetInherited() || b == nil && !free:
 	case w.Probation > 0:
@@ -75,8 +77,6 @@ func (l *Ledger) countVote(v *schema.Vote) {
 			l.serveProbation(w, span, placeOf(b, v) == int(b.Winner)-1)
 		}
 	case earlier != nil:
-		// A new leader awaits every answer that has had no Ack, even one that is in the log.
-		newRun = newRun && v.Drawn > earlier.Drawn
 		// A committed vote is final. But one that came too early to confirm
 		// does so once its worker has been drawn, and has run the block again.
 		if placeOf(b, v) == int(earlier.Answer) && v.Drawn > earlier.Drawn {

@@ -118,8 +118,7 @@ func (a *analyst) checkApplied(ledger *pool.Ledger, index uint64) {
 	if j == nil {
 		return
 	}
-	// A caught liar is set the same block again and again, so its repeats pass for runs.
-	if j.Accepted > a.confirmed || j.Runs > a.runs && a.f.agents[0].lies == 0 {
+	if j.Accepted > a.confirmed || j.Runs > a.runs {
 		s.violate("promise 3: at entry %d, %s's job counts %d shards and %d runs, but agents have confirmed %d and run %d",
 			index, a.name, j.Accepted, j.Runs, a.confirmed, a.runs)
 	}
