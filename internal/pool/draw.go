@@ -45,7 +45,10 @@ func (d *Dispatcher) drawFor(t *task) (done bool) {
 		}
 		picked := d.draw(t)
 		if picked.agent == nil {
-			if picked.agent = d.anyEligible(t); picked.agent == nil {
+			if picked.agent = d.anyEligible(t, d.eligible); picked.agent == nil && len(t.backers) > 0 {
+				picked.agent = d.anyEligible(t, d.wouldCount)
+			}
+			if picked.agent == nil {
 				t.work.retryAt = d.now + retryInterval
 				return false
 			}
@@ -141,12 +144,12 @@ func (d *Dispatcher) look(t *task) int {
 
 // anyEligible searches the agents from a random one, for when a draw has found nobody.
 // Where many are eligible but none is ready, it soon settles for any that has room.
-func (d *Dispatcher) anyEligible(t *task) (fallback *agent) {
+func (d *Dispatcher) anyEligible(t *task, eligible func(*agent, *task) bool) (fallback *agent) {
 	candidates := t.work.roster.agents
 	first := d.random.IntN(max(len(candidates), 1))
 	for i, passed := 0, 0; i < len(candidates) && passed < maxPassedOver; i++ {
 		a := candidates[(first+i)%len(candidates)]
-		if !d.eligible(a, t) {
+		if !eligible(a, t) {
 			continue
 		}
 		switch passed++; {
@@ -160,8 +163,13 @@ func (d *Dispatcher) anyEligible(t *task) (fallback *agent) {
 	return fallback
 }
 
-// eligible reports whether the agent's vote on the task would count.
+// eligible reports whether the agent may be drawn for the task, other than as a last resort.
 func (d *Dispatcher) eligible(a *agent, t *task) bool {
+	return d.wouldCount(a, t) && !slices.Contains(t.backers, a.Owner)
+}
+
+// wouldCount reports whether the agent's vote on the task would count.
+func (d *Dispatcher) wouldCount(a *agent, t *task) bool {
 	if !d.available(a) || !a.mayVote() || !d.mayTake(a, t.work) {
 		return false
 	}

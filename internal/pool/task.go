@@ -23,6 +23,8 @@ type task struct {
 	// barred are the owners who have had their say, and voided the workers whose votes no longer stand.
 	barred []uint32
 	voided []WorkerID
+	// backers are owners who have had their say, but may take a last look if nobody else can.
+	backers []uint32
 
 	// looks counts the agents that draws have looked at since its first vote. Each could have been a plotter.
 	looks int
@@ -196,7 +198,7 @@ func (d *Dispatcher) yield(w *work, span reduce.Block) {
 func (d *Dispatcher) recount(t *task, b *block) {
 	tally := d.ledger.tally(t.work.job, b)
 	t.firstIndex, t.missing, t.chances = tally.first.GetIndex(), tally.missing, tally.chances
-	t.barred, t.voided = t.barred[:0], t.voided[:0]
+	t.barred, t.voided, t.backers = t.barred[:0], t.voided[:0], t.backers[:0]
 	// A failure may end the job, and save all its other runs. A quarrel has a liar in it, who is still voting.
 	t.pressing = tally.contested || tally.first != nil && b.Answers[tally.first.Answer].Failure != nil
 	if tally.first == nil {
@@ -211,6 +213,8 @@ func (d *Dispatcher) recount(t *task, b *block) {
 			t.voided = append(t.voided, voter.ID)
 		case v == tally.first || v.Answer != tally.first.Answer || confirms(v, tally.first) && !tally.lacksOnlyALook:
 			t.barred = append(t.barred, voter.Owner)
+		case confirms(v, tally.first):
+			t.backers = append(t.backers, voter.Owner)
 		}
 		if mean := t.seconds(); t.measured == 0 && v.Seconds > 0 && mean > 0 {
 			t.measured = max(mean/maxCostSurprise, min(float64(v.Seconds)*voter.Speed(), mean*maxCostSurprise))
