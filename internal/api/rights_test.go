@@ -101,11 +101,11 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	job := p.analyst.finish(kernels.Job{Shards: 8, Input: secret})
 	job = must(p.analyst.AttachReport(ctx, job.ID, []byte("<p>report")))
 
-	// each asks about the job, and about one that never existed, on every analyst's route that takes a job.
+	// each asks about the job, and about one that never existed, on every route that takes a job.
 	each := func(check func(route api.Route, known, unknown reply)) {
 		const unknown = "0123456789abcdef"
 		for _, route := range api.Routes() {
-			if route.Analysts && strings.Contains(route.Path, "{job}") {
+			if strings.Contains(route.Path, "{job}") {
 				ask := func(id string) reply {
 					got := other.send(route.Method, wildcard.ReplaceAllString(route.Path, id), "{}")
 					got.body = strings.ReplaceAll(got.body, id, "ID")
@@ -117,7 +117,8 @@ func TestAnAnalystCannotReadOrChangeAnothersJobUnlessItIsShared(t *testing.T) {
 	}
 	hidden := func() {
 		each(func(route api.Route, known, unknown reply) {
-			if known.StatusCode != http.StatusNotFound || known.body != unknown.body {
+			want := map[bool]int{true: http.StatusNotFound, false: http.StatusForbidden}[route.Analysts]
+			if known.StatusCode != want || unknown.StatusCode != want || known.body != unknown.body {
 				t.Errorf("%+v tells that the job exists: %d %s", route, known.StatusCode, known.body)
 			}
 		})

@@ -26,6 +26,9 @@ type Shares struct {
 	// Least and Most are the work that an analyst got done, against an equal share.
 	Least float64 `json:"least"`
 	Most  float64 `json:"most"`
+	// LeastTime and MostTime are the same for the fleet's time, which includes confirmations, copies and hunts.
+	LeastTime float64 `json:"least_time"`
+	MostTime  float64 `json:"most_time"`
 	// Busy is the share of the fleet's time that went to runs.
 	Busy float64 `json:"busy"`
 	// The small jobs' times are in median shard times.
@@ -95,28 +98,34 @@ func (c Crowd) medianShardTime() time.Duration {
 
 // usage is the work that has been done, in shard times on a machine of speed 1.
 type usage struct {
-	all   float64
-	fresh map[string]float64 // by analyst
+	all          float64
+	fresh, spent map[string]float64 // by analyst
 }
 
 func (s *Sim) usage() usage {
-	u := usage{fresh: map[string]float64{}}
+	u := usage{fresh: map[string]float64{}, spent: map[string]float64{}}
 	for _, j := range s.jobs {
 		u.all += float64(j.Computed) * j.Cost
+		u.spent[j.Analyst] += float64(j.Computed) * j.Cost
 		u.fresh[j.Analyst] += float64(j.fresh) * j.Cost
 	}
 	return u
 }
 
 func (c Crowd) compare(before, after usage, possible float64) (shares Shares) {
+	shares.Busy = (after.all - before.all) / possible
+	shares.Least, shares.Most = c.spread(before.fresh, after.fresh)
+	shares.LeastTime, shares.MostTime = c.spread(before.spent, after.spent)
+	return shares
+}
+
+func (c Crowd) spread(before, after map[string]float64) (least, most float64) {
 	got, total := make([]float64, c.Analysts), 0.0
 	for i := range got {
 		name := fmt.Sprint("analyst", i)
-		got[i] = after.fresh[name] - before.fresh[name]
+		got[i] = after[name] - before[name]
 		total += got[i]
 	}
-	shares.Busy = (after.all - before.all) / possible
 	equal := total / float64(c.Analysts)
-	shares.Least, shares.Most = slices.Min(got)/equal, slices.Max(got)/equal
-	return shares
+	return slices.Min(got) / equal, slices.Max(got) / equal
 }

@@ -151,7 +151,7 @@ func TestPlottersWinOnlyByChance(t *testing.T) {
 func TestAnalystsGetEqualShares(t *testing.T) {
 	t.Parallel()
 	shares, err := Crowd{Run: small(400), Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: pool.DefaultTuning()}.Watch(1)
-	if err != nil || shares.Least < 0.9 || shares.Most > 1.1 || shares.Busy < 0.9 || shares.SmallP99 > 10 {
+	if err != nil || min(shares.Least, shares.LeastTime) < 0.9 || max(shares.Most, shares.MostTime) > 1.1 || shares.Busy < 0.9 || shares.SmallP99 > 10 {
 		t.Errorf("%+v, %v", shares, err)
 	}
 }
