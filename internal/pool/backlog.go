@@ -32,7 +32,6 @@ func (q *backlog) startsBefore(shard uint64) bool {
 
 // findUnsettled gives each unsettled block a task, or a place in the backlog.
 func (d *Dispatcher) findUnsettled(w *work) {
-	w.screening = w.job.screening()
 	w.backlog.spans, w.backlog.shards = nil, 0
 	for _, p := range w.job.pages {
 		if p.settled == p.span.Size() {

@@ -79,6 +79,7 @@ func (l *Ledger) raiseAssurance(j *Job) error {
 	for _, p := range j.pages {
 		l.unsettleScreened(p)
 	}
+	l.outcome.raised = j.ID()
 	l.announce(j)
 	return nil
 }

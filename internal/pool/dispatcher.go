@@ -102,6 +102,10 @@ func (d *Dispatcher) Start(now time.Duration) {
 // Observe tells the dispatcher about a command that the ledger has just applied.
 func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome Outcome) {
 	d.now = now.Seconds()
+	if w := d.workByID[outcome.raised]; w != nil {
+		d.findUnsettled(w)
+		d.supplyAll(w)
+	}
 	for _, j := range outcome.Changed {
 		d.follow(j)
 	}

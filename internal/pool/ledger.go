@@ -47,6 +47,7 @@ type Outcome struct {
 	// For the dispatcher.
 	reviewed []blockRef
 	caught   []catch
+	raised   uint64 // the job whose assurance was raised, or zero
 }
 
 // A Ledger is the replicated state of a pool. What its methods return belongs

@@ -26,8 +26,7 @@ type work struct {
 	// runsOwed is the shard runs that its tasks still need.
 	runsOwed int64
 
-	backlog   backlog
-	screening bool // as the job was when the backlog was found
+	backlog backlog
 
 	// waiting holds tasks for which nobody could be drawn. No draw is tried before retryAt.
 	waiting []*task
@@ -61,10 +60,6 @@ func (d *Dispatcher) follow(j *Job) {
 	case wanted && w == nil:
 		d.supplyAll(d.addWork(j))
 	case wanted:
-		if w.screening && !j.screening() {
-			d.findUnsettled(w)
-			d.supplyAll(w)
-		}
 		w.analyst.sortWork()
 	case w != nil:
 		d.retire(w)
