@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -101,9 +100,7 @@ func TestAnOperatorDrainsAndReplacesACoordinatorWhileAJobRuns(t *testing.T) {
 }
 
 func startSpareCoordinator(t *testing.T, p testPool, name string) (address string) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	address = listener.Addr().String()
-	listener.Close()
+	address = must(launch.LoopbackHosts(name))[0].Address
 	plan := must(node.LoadPlan(filepath.Join(p.Dir, launch.ConfigDir)))
 	if err := plan.Add([]node.Host{{Name: name, Address: address, Data: t.TempDir(), Monitor: "127.0.0.1:0"}}, nil); err != nil {
 		t.Fatal(err)

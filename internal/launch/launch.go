@@ -142,13 +142,15 @@ func (p *Pool) start(ctx context.Context) error {
 	if err := os.Remove(p.path(PoolFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	plan, err := p.plan()
+	_, err := os.Stat(p.path(ConfigDir))
+	isNew := errors.Is(err, os.ErrNotExist)
+	plan, err := p.plan(isNew)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the pool was not ready after %v", startTimeout))
 	defer cancel()
-	if err := p.startServers(ctx, plan); err != nil {
+	if err := p.startServers(ctx, plan, isNew); err != nil {
 		return err
 	}
 	operator, err := p.connect(plan)

@@ -3,14 +3,9 @@ package launch
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -26,17 +21,12 @@ const (
 	stragglerPatience = 10 * time.Second
 	pollEvery         = 20 * time.Millisecond
 	probeTimeout      = 2 * time.Second
-
-	// Ports lie below those that systems give to outgoing connections. So none is
-	// taken while its node is down, however many agents dial.
-	firstPort, lastPort = 10240, 32767
-	portAttempts        = 1000
 )
 
 // plan returns the pool's plan, and makes one for a new pool.
-func (p *Pool) plan() (*node.Plan, error) {
+func (p *Pool) plan(isNew bool) (*node.Plan, error) {
 	dir := p.path(ConfigDir)
-	if _, err := os.Stat(dir); errors.Is(err, os.ErrNotExist) {
+	if isNew {
 		coordinators := cmp.Or(p.options.Coordinators, defaultCoordinators)
 		hosts, err := LoopbackHosts(slices.Concat(names("c", coordinators), names("g", cmp.Or(p.options.Gateways, defaultGateways)))...)
 		if err != nil {
@@ -53,6 +43,10 @@ func (p *Pool) plan() (*node.Plan, error) {
 	if cmp.Or(p.options.Coordinators, coordinators) != coordinators || cmp.Or(p.options.Gateways, gateways) != gateways {
 		return nil, fmt.Errorf("the pool in %s has --coordinators %d --gateways %d: resume it with those, or choose a new folder", p.Dir, coordinators, gateways)
 	}
+	for _, host := range slices.Concat(plan.Coordinators, plan.Gateways) {
+		// This process may hold them already, and a node says so itself if its port is in use.
+		_, _ = claim(host.Address), claim(host.Monitor)
+	}
 	return plan, nil
 }
 
@@ -63,35 +57,7 @@ func names(prefix string, count int) (all []string) {
 	return all
 }
 
-// LoopbackHosts gives each name free ports, and a data folder beside its plan's folder.
-func LoopbackHosts(names ...string) ([]node.Host, error) {
-	hosts, taken := make([]node.Host, len(names)), map[string]bool{}
-	for i, name := range names {
-		address, noAddress := freeAddress(taken)
-		monitor, noMonitor := freeAddress(taken)
-		if err := cmp.Or(noAddress, noMonitor); err != nil {
-			return nil, err
-		}
-		// From config/NAME, so that the pool's folder can be moved.
-		hosts[i] = node.Host{Name: name, Address: address, Monitor: monitor, Data: filepath.Join("..", "..", name)}
-	}
-	return hosts, nil
-}
-
-func freeAddress(taken map[string]bool) (address string, err error) {
-	defer holdForks()()
-	for range portAttempts {
-		address = fmt.Sprint("127.0.0.1:", firstPort+rand.N(lastPort-firstPort))
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", address); err == nil && listener.Close() == nil && !taken[address] {
-			taken[address] = true
-			return address, nil
-		}
-	}
-	return "", fmt.Errorf("found no free loopback port: %w", err)
-}
-
-func (p *Pool) startServers(ctx context.Context, plan *node.Plan) error {
+func (p *Pool) startServers(ctx context.Context, plan *node.Plan, isNew bool) error {
 	for _, role := range []string{Coordinator, Gateway} {
 		hosts := map[string][]node.Host{Coordinator: plan.Coordinators, Gateway: plan.Gateways}[role]
 		for _, host := range hosts {
@@ -100,6 +66,9 @@ func (p *Pool) startServers(ctx context.Context, plan *node.Plan) error {
 				return err
 			}
 		}
+	}
+	if isNew {
+		return p.awaitServers(ctx, 0) // founding takes every coordinator
 	}
 	return p.awaitServers(ctx, len(plan.Coordinators)/2)
 }
