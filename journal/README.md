@@ -40,3 +40,4 @@ An entry records what was known when it was written. [The docs](../README.md#doc
 | | [flood-sizes](flood-sizes.md) | Which floods does fast mode solve? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
+| | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
