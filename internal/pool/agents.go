@@ -158,7 +158,7 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 		return false
 	}
 	l := d.newLease(a, t, drawn)
-	l.state, l.look = held, d.look(t)
+	l.state, l.look, l.ticket = held, d.look(t), ticketID(reported.Ticket)
 	a.held = append(a.held, l)
 	d.startNext(a, false)
 	d.withdrawSurplus(t)

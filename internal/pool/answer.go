@@ -50,7 +50,8 @@ func (d *Dispatcher) Answer(now time.Duration, id WorkerID, answer Answer) *sche
 		}
 		return nil
 	case l != nil:
-		v.Awaited = true
+		// With an earlier lease's ticket, it may be an answer that was counted before.
+		v.Awaited = l.ticket == ticketID(answer.Lease.Ticket)
 		d.take(l)
 		d.hear(l, v)
 		d.fill(a)

@@ -30,7 +30,8 @@ type lease struct {
 	task   *task
 	agent  *agent
 	drawn  draw
-	look   int // its agent's place among those that its task's draws have looked at
+	ticket ticketID // of the last that it was sent with
+	look   int      // its agent's place among those that its task's draws have looked at
 	state  leaseState
 	urgent bool
 
@@ -112,6 +113,7 @@ func (d *Dispatcher) send(l *lease) {
 func (d *Dispatcher) transmit(l *lease) {
 	job, span := l.job, l.span
 	ticket := d.ledger.issueTicket(d.random, l.agent.ID, job, span, l.drawn)
+	l.ticket = ticketID(ticket)
 	d.out.Lease(l.agent.ID, Lease{Job: job, Span: span, Ticket: ticket, Urgent: l.urgent})
 }
 

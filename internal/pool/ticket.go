@@ -32,6 +32,9 @@ const (
 	ticketBytes = nonceBytes + 8 + 16
 )
 
+// A ticketID is a ticket's random start, which tells it from others for the same block.
+type ticketID [nonceBytes]byte
+
 // A draw says what a lease is for: the log index at which its worker was drawn
 // to confirm, or one of these.
 type draw uint64
