@@ -69,7 +69,7 @@ func (l *Ledger) countVote(v *schema.Vote) {
 	b, free := j.lookup(span)
 	earlier := voteBy(b, w)
 	// A new leader awaits every answer that has had no Ack, even one that is in the log.
-	newRun := v.Awaited && (v.Probe || earlier == nil || v.Drawn > earlier.Drawn)
+	newRun := v.Awaited && (v.Probe || earlier == nil)
 	switch {
 	case v.Probe || w.Banned || b.GetInherited() || b == nil && !free:
 	case w.Probation > 0:
@@ -80,7 +80,7 @@ func (l *Ledger) countVote(v *schema.Vote) {
 		// A committed vote is final. But one that came too early to confirm
 		// does so once its worker has been drawn, and has run the block again.
 		if placeOf(b, v) == int(earlier.Answer) && v.Drawn > earlier.Drawn {
-			earlier.Drawn, earlier.Looks = v.Drawn, v.Looks
+			earlier.Drawn, earlier.Looks, newRun = v.Drawn, v.Looks, v.Awaited
 		}
 	default:
 		l.record(j, b, w, v)
