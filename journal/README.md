@@ -32,6 +32,7 @@ An entry records what was known when it was written. [The docs](../README.md#doc
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
 | | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
 | | [throughput](throughput.md) | What limits durable votes a second? |
+| | [sealing-at-scale](sealing-at-scale.md) | Why did a job with all its votes wait 30 s? |
 | | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
 | | [receipts](receipts.md) | Who notices if all disks go back in time? |
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |

@@ -52,3 +52,9 @@ The simulator's bugs, built into real processes with an overlay. Each run had 40
 | A vote from an earlier copy | `forgotten-write` | promise 4 at 5.9 s: 627 accepted, and then 34 |
 | A value only on the leader | `kill` | no job ever ended |
 | An acknowledgement before fsync | | not tried: a killed process loses no unsynced write |
+
+## A count that 2,000 seeds did not show
+
+The simulator's bound on `runs` had been lifted for pools with a liar. Once it was restored and 2,000 seeds were clean, 100,000 still broke it 48 times.
+In 47, an old answer that was sent again passed for that of a new lease on the same block. In the other, a liar's second, different answer was counted each time it came.
+No result changed, but the first could also shorten a probation. A lease now knows its own ticket, and the same 100,000 seeds are clean.

@@ -3,7 +3,7 @@
 ## The problem
 
 We want the safety of three runs for the cost of two. Honest faults are the easy part: track records, rechecks and
-hunts left one wrong job in 3,827 (`docs/trust.md`). Plotters are not. A trusted plotter's lie is accepted if a friend
+hunts left one wrong job in 3,827 on 5,000 agents, and none in 4,000 on 40,000 (`docs/trust.md`). Plotters are not. A trusted plotter's lie is accepted if a friend
 is drawn to confirm it, and 80 of them can try 80 times. The aim is that they spoil at most 2% of the jobs that they attack.
 
 ## The curve
@@ -26,7 +26,7 @@ The command is `tidelab sim trust plotter --agents 4000 --share 0.02 --shards 12
 These jobs are so short that plotters get about a dozen gambles, so the measured column is below the bound and flat at
 the top. In jobs of 20,000 shards the best tactics spoiled 16 of 100 at nine chances, where the bound is 17. At the
 real odds they spoiled 7 of 303, where it is 5.7. So the bound is tight, and we chose by it: nine is the most that stays
-under 2%. Telling 1.9% from 2% by trial would take some 70,000 jobs.
+under 2%. Telling 1.9% from 2% by trial would take some 70,000 jobs. A later trial of 2,976 jobs, after more holes were closed, gave 41: 1.4%.
 
 With nine, the warm full run costs 2.02 to 2.06 runs a shard, and the cold one 2.2 to 3.0, as its luck goes.
 
