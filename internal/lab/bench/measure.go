@@ -124,11 +124,17 @@ func (r *Rig) complete(ctx context.Context, analyst *client.Client, job kernels.
 	return ended, cmp.Or(err, ended.Err())
 }
 
-// submit tries again while the pool is unavailable, as an analyst would. The key keeps it to one job.
+// submit's key keeps its retries to one job.
 func submit(ctx context.Context, analyst *client.Client, file *jobfile.Job) (client.Job, error) {
-	for key := rand.Text(); ; {
-		if job, err := analyst.Submit(ctx, file, client.SubmitOptions{Key: key}); !errors.Is(err, client.ErrUnavailable) {
-			return job, err
+	options := client.SubmitOptions{Key: rand.Text()}
+	return insist(func() (client.Job, error) { return analyst.Submit(ctx, file, options) })
+}
+
+// insist calls again while the pool is unavailable, as an analyst would.
+func insist[T any](call func() (T, error)) (T, error) {
+	for {
+		if answer, err := call(); !errors.Is(err, client.ErrUnavailable) {
+			return answer, err
 		}
 	}
 }

@@ -180,7 +180,7 @@ func (c *crowd) runsByAnalyst(ctx context.Context) ([]float64, error) {
 	var group errgroup.Group
 	for i := range runs {
 		group.Go(func() error {
-			page, err := c.analysts[i].Jobs(ctx, client.JobFilter{Limit: allJobs})
+			page, err := insist(func() (client.JobPage, error) { return c.analysts[i].Jobs(ctx, client.JobFilter{Limit: allJobs}) })
 			for _, job := range page.Jobs {
 				runs[i] += float64(job.Runs)
 			}
