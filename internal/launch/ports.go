@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// Ports lie below those that systems give to outgoing connections. So none is
-	// taken while its node is down, however many agents dial.
-	firstPort, lastPort = 10240, 32767
+	// Ports lie below those that systems give to outgoing connections, which start
+	// at 16384 on some. So none is taken while its node is down, however many agents dial.
+	firstPort, lastPort = 10240, 16384
 	portAttempts        = 1000
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/launch"
 )
 
-// By chance alone, 600 ports would all differ once in 3,000 runs.
+// By chance alone, 600 ports would never all differ.
 func TestPoolsThatHaveNotStartedYetShareNoPort(t *testing.T) {
 	seen := map[string]bool{}
 	for range 300 {
