@@ -58,3 +58,8 @@ The simulator's bugs, built into real processes with an overlay. Each run had 40
 The simulator's bound on `runs` had been lifted for pools with a liar. Once it was restored and 2,000 seeds were clean, 100,000 still broke it 48 times.
 In 47, an old answer that was sent again passed for that of a new lease on the same block. In the other, a liar's second, different answer was counted each time it came.
 No result changed, but the first could also shorten a probation. A lease now knows its own ticket, and the same 100,000 seeds are clean.
+
+## A port that was taken while its node was down
+
+A fault run on another machine ended with 261 violations, and those that we read were all of a gateway that exited as soon as it was restarted. A rerun showed why:
+that system gives outgoing connections the ports from 16384, and one of them had the gateway's. A local pool now takes its ports from below that.
