@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 const (
@@ -56,9 +57,6 @@ func (r *Result) compareLoad(calm, upset Run) {
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	wait.For(ctx, duration)
 	return context.Cause(ctx)
 }
