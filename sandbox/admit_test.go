@@ -39,6 +39,7 @@ func TestAdmitRefusesModulesByName(t *testing.T) {
 		{`(memory 1) (memory 1)` + start, "multiple memories"},
 		{`(memory 65536)` + start, "65536 pages of memory"},
 		{`(table 2000000 funcref)` + start, "2000000 entries in one table"},
+		{strings.Repeat(`(elem func`+strings.Repeat(" 0", 600_000)+`)`, 2) + start, "1200000 entries in its element segments"},
 		{`(table 1 externref)` + start, "externref"},
 		{`(tag)` + start, "exception handling"},
 		{`(global i32 (i32.add (i32.const 1) (i32.const 2)))` + start, "extended constant"},

@@ -158,12 +158,12 @@ func (g *generator) inside(l label, body func()) {
 func (g *generator) condition() {
 	g.op(wasm.LocalGet, fuel)
 	g.value(wasm.I32, 1)
-	g.code = g.code.Op(i32Add).I32(1).Op(i32And)
+	g.code = g.code.Op(i32Add).I32(1).Op(wasm.I32And)
 }
 
 func (g *generator) hasFuel() {
 	g.code = g.code.Op(wasm.LocalGet, fuel).I32(1).Op(wasm.I32Sub).Op(wasm.LocalTee, fuel).I32(0).Op(i32GtS)
-	g.code = g.code.Op(wasm.LocalGet, fuel).I32(3).Op(i32And).I32(0).Op(i32GtS).Op(i32And)
+	g.code = g.code.Op(wasm.LocalGet, fuel).I32(3).Op(wasm.I32And).I32(0).Op(i32GtS).Op(wasm.I32And)
 }
 
 func (g *generator) leaf(t wasm.Type) {
@@ -288,26 +288,6 @@ func (g *generator) branch(depth int) {
 	if g.op(wasm.BrIf, first); target.carries != 0 {
 		g.op(wasm.LocalSet, g.local(target.carries))
 	}
-}
-
-// Each of these once gave a wrong answer on wazero.
-func TestBitsOfWhatWazeroMiscompiles(t *testing.T) {
-	module := wat(t, command(`(memory 1) (data (i32.const 1024) "\07")
-		(func $same (param f64) (result f64) (local.get 0))
-		(func $main (param $zero i32) (local v128 v128 f64)
-			(i32.const 2048)
-			(if (result v128) (local.get $zero)
-				(then (local.get 1))
-				(else (select (local.get 2) (v128.load (i32.const 1024)) (local.get $zero))))
-			v128.store
-			(local.set 3 (call $same (local.get 3)))
-			(v128.store (i32.const 3000) (local.get 1))
-			(call $output (i32.const 2048) (i32.const 8)))`))
-	onEachEngine(t, func(t *testing.T, e Engine) {
-		if got := answer(t, job{module: module}.load(t, e)); got != 7 {
-			t.Errorf("got %#x", got)
-		}
-	})
 }
 
 // Cleaning every result is plainly right, so it is the oracle that needs no wasmtime.

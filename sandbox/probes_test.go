@@ -34,9 +34,8 @@ var operands = func() []byte {
 
 // The instructions that built modules need, beyond those that the rewriter names.
 const (
-	i32Add, i32And, i32Or, i32LtU, i32GtS = wasm.Op(0x6a), wasm.Op(0x71), wasm.Op(0x72), wasm.Op(0x49), wasm.Op(0x4a)
-	i64Or, i64ShrU                        = wasm.Op(0x84), wasm.Op(0x88)
-	noResult                              = 0x40
+	i32Add, i32LtU, i32GtS, i64ShrU = wasm.Op(0x6a), wasm.Op(0x49), wasm.Op(0x4a), wasm.Op(0x88)
+	noResult                        = 0x40
 )
 
 var loads, stores = map[wasm.Type]wasm.Op{wasm.I32: 0x28, wasm.I64: 0x29, wasm.F32: 0x2a, wasm.F64: 0x2b, wasm.V128: wasm.V128Const - 12},
@@ -92,9 +91,9 @@ func computations() []wasm.Op {
 func apply(c wasm.Code, op wasm.Op, lane byte) wasm.Code {
 	switch {
 	case op >= 0x6d && op <= wasm.I32RemU:
-		c = c.I32(1).Op(wasm.I32ShrU).I32(1).Op(i32Or)
+		c = c.I32(1).Op(wasm.I32ShrU).I32(1).Op(wasm.I32Or)
 	case op >= 0x7f && op <= wasm.I64RemU:
-		c = c.Op(wasm.I64Const, 1).Op(i64ShrU).Op(wasm.I64Const, 1).Op(i64Or)
+		c = c.Op(wasm.I64Const, 1).Op(i64ShrU).Op(wasm.I64Const, 1).Op(wasm.I64Or)
 	}
 	c = c.Op(op)
 	if lanes := op.Info().Lanes; lanes > 0 {

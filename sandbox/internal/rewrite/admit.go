@@ -54,6 +54,9 @@ func Admit(m *wasm.Module, mode NaNMode) error {
 	if err != nil {
 		return err
 	}
+	if err := checkElements(m); err != nil {
+		return err
+	}
 	// Guards are added to a copy, so that a body cannot be valid by naming one.
 	original := *m
 	original.Functions = slices.Clone(m.Functions)
@@ -114,6 +117,18 @@ func entryPoint(m *wasm.Module) (uint32, error) {
 		}
 	}
 	return 0, errors.New("is not a WASI command: it exports no function _start without parameters and results")
+}
+
+// checkElements bounds what an engine builds for each run, outside the memory limit.
+func checkElements(m *wasm.Module) error {
+	entries := 0
+	for _, segment := range m.Elements {
+		entries += len(segment.Functions)
+	}
+	if entries > wasm.MaxTableEntries {
+		return fmt.Errorf("has %d entries in its element segments, and the limit is %d", entries, wasm.MaxTableEntries)
+	}
+	return nil
 }
 
 func checkAndStraighten(m *wasm.Module, f *wasm.Function) (wasm.Body, error) {

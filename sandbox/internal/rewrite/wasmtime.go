@@ -22,24 +22,22 @@ func ForWasmtime(m *wasm.Module) error {
 			return err
 		}
 		var code wasm.Code
-		if uses(body, wasm.Call, wasm.CallIndirect) {
-			code = code.Bytes(poll...)
-		}
-		for _, in := range body.Instructions {
-			if code = code.Bytes(in.Raw...); in.Op == wasm.Loop {
+		for at, polls := range checkpoints(body) {
+			if polls {
 				code = code.Bytes(poll...)
 			}
+			code = code.Bytes(body.Instructions[at].Raw...)
 		}
 		m.Functions[i].Code = code
 	}
 	return nil
 }
 
-// pollBytes bounds what [ForWasmtime] adds to a body.
+// pollBytes bounds what [ForWasmtime] adds to a body once it is guarded, which may make a short one long.
 func pollBytes(body wasm.Body) int {
-	total := len(poll)
-	for _, in := range body.Instructions {
-		if in.Op == wasm.Loop {
+	total := shortBody * len(poll)
+	for _, polls := range checkpoints(body) {
+		if polls {
 			total += len(poll)
 		}
 	}

@@ -2,50 +2,33 @@ package rewrite
 
 import "github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 
-// StopExport is a global that [ForWazero] adds. Once the host sets it, the module soon traps.
-const StopExport = "tidepool_stop"
-
-const (
-	// paceSteps is how many calls and turns of loops may pass between visits to
-	// Go: about a millisecond's worth.
-	paceSteps = 1 << 16
-	// bulkStepShift counts 64 bytes or entries of a bulk instruction as one step.
-	bulkStepShift = 6
-)
-
 // ForWazero adapts an admitted module to wazero, without changing what it computes.
+// It adds a [pacer], and steps around these faults of wazero 1.12:
 //
-// Go cannot preempt wazero's machine code, so a long kernel would stall the
-// collector, and with it the whole process. wazero's own cure leaves the machine
-// code on every turn of every loop. Ours counts down, and leaves only at zero.
-//
-// It also steps around two faults in the compiler of wazero 1.12. On arm64 an
-// integer remainder may be wrong, unless it has a function to itself. On amd64 a
-// select of floats or vectors may read a stale register, so it becomes an if.
+//   - On arm64 an integer remainder may be wrong, unless it has a function to itself.
+//   - On amd64 a select of floats or vectors may read a stale register, so it becomes an if.
+//   - Some values are wrongly fused with their users, so they are hidden: see [mustHide].
+//   - An active data segment is not dropped once it is placed, so memory.init does not trap.
+//   - Each ref.func takes memory that is freed only with the instance, so it becomes a global.
 func ForWazero(m *wasm.Module, goarch string) error {
 	original := *m // so that no body can be valid by naming what is added here
-	p := addPacer(m)
-	remainders := map[wasm.Op]uint32{}
+	w := wazeroAdapter{m: m, pacer: addPacer(m), mendsSelect: goarch == "amd64", references: map[uint32]uint32{}}
 	if goarch == "arm64" {
-		remainders = addRemainders(m)
+		w.remainders = addRemainders(m)
 	}
 	for i := range original.Functions {
 		body, err := original.Check(&m.Functions[i])
 		if err != nil {
 			return err
 		}
-		e := newEditor(m, &m.Functions[i])
-		if uses(body, wasm.Call, wasm.CallIndirect) {
-			e.code = p.step(e.code)
-		}
-		for _, in := range body.Instructions {
-			switch helper, isRemainder := remainders[in.Op]; {
-			case isRemainder:
-				e.code = e.code.Op(wasm.Call, helper)
-			case goarch == "amd64" && (in.Op == wasm.Select || in.Op == wasm.SelectTyped) && wasm.Type(in.A).HoldsFloats():
-				e.selectByBranch(wasm.Type(in.A))
-			default:
-				p.emit(e, in)
+		e, steps := newEditor(m, &m.Functions[i]), stepsOf(body)
+		for at, paces := range checkpoints(body) {
+			if paces {
+				e.code = w.step(e.code, steps)
+			}
+			w.emit(e, body.Instructions[at])
+			if mustHide(body.Instructions[at:]) {
+				e.hide(body.Instructions[at].Op.Info().Results[0])
 			}
 		}
 		e.f.Code = e.code // wazero has no limit on its size
@@ -53,40 +36,71 @@ func ForWazero(m *wasm.Module, goarch string) error {
 	return nil
 }
 
-type pacer struct {
-	left  uint32 // global: steps before the next visit
-	visit uint32 // function
+type wazeroAdapter struct {
+	pacer
+	m           *wasm.Module
+	mendsSelect bool
+	remainders  map[wasm.Op]uint32 // the function that stands in for each
+	references  map[uint32]uint32  // the global that holds each function
 }
 
-func addPacer(m *wasm.Module) pacer {
-	p, stop := pacer{left: m.AddVariable(paceSteps)}, m.AddVariable(0)
-	m.Exports = append(m.Exports, wasm.Export{Name: StopExport, Kind: wasm.ExportGlobal, Index: stop})
-	// wazero runs memory.grow in Go, even by zero pages. An import would do as
-	// well, but would renumber every function.
-	c := wasm.Code{}.I32(0).Op(wasm.MemoryGrow, 0).Op(wasm.Drop)
-	c = c.Op(wasm.GlobalGet, stop).If().Op(wasm.Unreachable).Op(wasm.End)
-	p.visit = m.AddFunction(wasm.Signature{}, nil, c.I32(paceSteps).Op(wasm.GlobalSet, p.left).Op(wasm.End))
-	return p
-}
-
-func (p pacer) emit(e *editor, in wasm.Instruction) {
-	switch in.Op {
-	case wasm.Loop:
-		e.code = p.step(e.code.Bytes(in.Raw...))
-	case wasm.MemoryCopy, wasm.MemoryFill, wasm.MemoryInit, wasm.TableCopy, wasm.TableFill, wasm.TableInit:
-		// The next step notices if this one has used up the count.
-		length := e.local(wasm.I32)
-		c := e.code.Op(wasm.LocalTee, length).Bytes(in.Raw...)
-		c = c.Op(wasm.GlobalGet, p.left).Op(wasm.LocalGet, length).I32(bulkStepShift).Op(wasm.I32ShrU)
-		e.code = c.Op(wasm.I32Sub).Op(wasm.GlobalSet, p.left)
+func (w wazeroAdapter) emit(e *editor, in wasm.Instruction) {
+	if in.Op == wasm.MemoryInit && w.m.Data[in.A].Mode == wasm.Active {
+		e.code = e.code.Op(wasm.DataDrop, in.A)
+	}
+	switch helper, isRemainder := w.remainders[in.Op]; {
+	case isRemainder:
+		e.code = e.code.Op(wasm.Call, helper)
+	case w.mendsSelect && (in.Op == wasm.Select || in.Op == wasm.SelectTyped) && wasm.Type(in.A).HoldsFloats():
+		e.selectByBranch(wasm.Type(in.A))
+	case in.Op == wasm.RefFunc:
+		e.code = e.code.Op(wasm.GlobalGet, w.reference(in))
+	case isBulk(in.Op):
+		w.bulk(e, in)
 	default:
 		e.code = e.code.Bytes(in.Raw...)
 	}
 }
 
-func (p pacer) step(c wasm.Code) wasm.Code {
-	c = c.Op(wasm.GlobalGet, p.left).I32(1).Op(wasm.I32Sub).Op(wasm.GlobalSet, p.left)
-	return c.Op(wasm.GlobalGet, p.left).I32(0).Op(wasm.I32LtS).If().Op(wasm.Call, p.visit).Op(wasm.End)
+func (w wazeroAdapter) reference(refFunc wasm.Instruction) uint32 {
+	global, ok := w.references[refFunc.A]
+	if !ok {
+		global = uint32(len(w.m.Globals))
+		w.references[refFunc.A] = global
+		w.m.Globals = append(w.m.Globals, wasm.Global{Type: wasm.FuncRef, Init: refFunc})
+	}
+	return global
+}
+
+// mustHide reports whether wazero may go wrong if it sees where the result of code[0] came from.
+func mustHide(code []wasm.Instruction) bool {
+	// Locals and blocks can carry a value to any user, but most are used at once.
+	usedAtOnce := func() bool {
+		next := code[1].Op.Info()
+		return next != nil && len(next.Params) > 0
+	}
+	switch in := code[0]; in.Op {
+	case wasm.I32And, wasm.I64And:
+		// A branch on whether it is below or above zero becomes a test of bits, which
+		// forgets the operands' order, and on arm64 leaves the wrong carry.
+		return !usedAtOnce() || code[1].Op.OrdersIntegers()
+	case wasm.I32Const:
+		// On amd64, as an address that was checked before, it is extended by its sign: to outside the memory.
+		return int32(in.A) < 0 && !usedAtOnce()
+	case wasm.I32Load8S, wasm.I32Load16S:
+		// On arm64 it fills all 64 bits of a register, and i32.popcnt counts them.
+		return true
+	}
+	return false
+}
+
+// hide passes the integer on top of the stack through an instruction that wazero does not look behind.
+func (e *editor) hide(t wasm.Type) {
+	if t == wasm.I32 {
+		e.code = e.code.I32(0).Op(wasm.I32Or)
+	} else {
+		e.code = e.code.Op(wasm.I64Const, 0).Op(wasm.I64Or)
+	}
 }
 
 func (e *editor) selectByBranch(t wasm.Type) {

@@ -37,6 +37,8 @@ const (
 	GlobalSet    Op = 0x24
 	TableGet     Op = 0x25
 	TableSet     Op = 0x26
+	I32Load8S    Op = 0x2c
+	I32Load16S   Op = 0x2e
 	MemorySize   Op = 0x3f
 	MemoryGrow   Op = 0x40
 	I32Const     Op = 0x41
@@ -51,9 +53,13 @@ const (
 	I32Sub       Op = 0x6b
 	I32RemS      Op = 0x6f
 	I32RemU      Op = 0x70
+	I32And       Op = 0x71
+	I32Or        Op = 0x72
 	I32ShrU      Op = 0x76
 	I64RemS      Op = 0x81
 	I64RemU      Op = 0x82
+	I64And       Op = 0x83
+	I64Or        Op = 0x84
 	F32Copysign  Op = 0x98
 	F64Copysign  Op = 0xa6
 	RefNull      Op = 0xd0
@@ -77,6 +83,9 @@ const (
 	F64x2Eq       = vectorOps + 71
 	V128Bitselect = vectorOps + 82
 )
+
+// OrdersIntegers reports whether op is lt, gt, le or ge of i32 or i64.
+func (op Op) OrdersIntegers() bool { return op >= 0x48 && op <= 0x4f || op >= 0x53 && op <= 0x5a }
 
 // Shape is the way an instruction reads a value as floats. Zero means that it
 // takes the value as bits. Each shape is one bit, so that they can form sets.

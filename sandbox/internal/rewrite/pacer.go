@@ -1,0 +1,60 @@
+package rewrite
+
+import "github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+
+// StopExport is a global that [ForWazero] adds. Once the host sets it, the module soon traps.
+const StopExport = "tidepool_stop"
+
+const (
+	// paceSteps is how many steps may pass between visits to Go: about a millisecond's worth.
+	paceSteps = 1 << 16
+	// stepInstructions is how many instructions one step may stand for.
+	stepInstructions = 1024
+	// bulkStepShift counts 64 bytes or entries of a bulk instruction as one step.
+	bulkStepShift = 6
+)
+
+// A pacer makes a module visit Go now and then.
+//
+// Go cannot preempt wazero's machine code, so a long kernel would stall the
+// collector, and with it the whole process. wazero's own cure leaves the machine
+// code on every turn of every loop. Ours counts down, and leaves only at zero.
+type pacer struct {
+	left  uint32 // global: steps before the next visit
+	visit uint32 // function
+}
+
+func addPacer(m *wasm.Module) pacer {
+	p, stop := pacer{left: m.AddVariable(paceSteps)}, m.AddVariable(0)
+	m.Exports = append(m.Exports, wasm.Export{Name: StopExport, Kind: wasm.ExportGlobal, Index: stop})
+	// wazero runs memory.grow in Go, even by zero pages. An import would do as
+	// well, but would renumber every function.
+	c := wasm.Code{}.I32(0).Op(wasm.MemoryGrow, 0).Op(wasm.Drop)
+	c = c.Op(wasm.GlobalGet, stop).If().Op(wasm.Unreachable).Op(wasm.End)
+	p.visit = m.AddFunction(wasm.Signature{}, nil, c.I32(paceSteps).Op(wasm.GlobalSet, p.left).Op(wasm.End))
+	return p
+}
+
+// stepsOf returns what each checkpoint in body counts for: all that may have run since the last.
+func stepsOf(body wasm.Body) int32 {
+	instructions := len(body.Instructions)
+	for _, in := range body.Instructions {
+		if in.Op == wasm.Call || in.Op == wasm.CallIndirect {
+			instructions += shortBody
+		}
+	}
+	return int32(1 + instructions/stepInstructions)
+}
+
+func (p pacer) step(c wasm.Code, steps int32) wasm.Code {
+	c = c.Op(wasm.GlobalGet, p.left).I32(steps).Op(wasm.I32Sub).Op(wasm.GlobalSet, p.left)
+	return c.Op(wasm.GlobalGet, p.left).I32(0).Op(wasm.I32LtS).If().Op(wasm.Call, p.visit).Op(wasm.End)
+}
+
+// bulk counts an instruction by its length. A checkpoint follows it.
+func (p pacer) bulk(e *editor, in wasm.Instruction) {
+	length := e.local(wasm.I32)
+	c := e.code.Op(wasm.LocalTee, length).Bytes(in.Raw...)
+	c = c.Op(wasm.GlobalGet, p.left).Op(wasm.LocalGet, length).I32(bulkStepShift).Op(wasm.I32ShrU)
+	e.code = c.Op(wasm.I32Sub).Op(wasm.GlobalSet, p.left)
+}
