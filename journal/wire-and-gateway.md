@@ -58,3 +58,27 @@ between frames, which mattered far more in a whole pool: see [throughput.md](thr
 - **A late timer excuses the agent.** After a pause of the gateway, its timers fire before its readers run, and it would drop everyone.
 - **Agents stay while there is no leader,** so an election causes no storm of handshakes. They are sent away only after 30 s
   without any coordinator, since another gateway may then be better off.
+
+## Slow peers
+
+Large values shared 1 GiB, and a sender had to average 8 KiB/s from its frame's start. So a fast start was a licence to stall: 250 MiB
+bought almost nine hours, and four such senders stopped every other large value. The same reading found two more of the kind. An API
+answer had no write deadline, so 2,048 strangers who never read could close the API for good. And downloads outlived their session,
+so reconnecting gathered them without limit.
+
+An honest slow link cannot be told from a hostile one, so any rule that lets the first always finish lets the second hold something.
+The options were reasoned, not measured:
+
+| Option | Why not |
+|---|---|
+| Stop a fast start from earning credit | Kept, but not enough: 8 KiB/s is cheap, and 50 MiB of it lasts nearly two hours. |
+| Raise the least speed | It shuts out slow volunteers even when there is room. |
+| Spool frames to disk | It only moves the limit, and costs an open file for each sender. |
+| Drop the slowest whenever memory is short | In a crowd of equally slow honest senders, each is dropped in turn and none finishes. |
+| **Slow frames yield only while another waits, and a quarter of the memory is a lane where they may finish** | A hostile sender can keep that lane, which matters only while memory is short. |
+
+A waiting frame asks afresh each second, at the cost of its place in the queue. Otherwise frames that asked for their whole limit
+during a shortage would block the queue long after it.
+
+**A wrong belief.** The WebSocket library's `Read` fills the whole slice before it returns, so reads of 16 KiB hid three quarters of a
+slow frame's heartbeats. It also reports a connection's end in mid-frame as the frame's end. That is harmless here: a frame cut short is unreadable, or says less.

@@ -20,14 +20,11 @@ const (
 	challengeBytes = 32
 	// helloTimeout is how long a stranger may hold a connection.
 	helloTimeout = 15 * time.Second
-	// fullRetryAfter sends an agent to try the other gateways first.
-	fullRetryAfter = "5"
 )
 
 func (g *Gateway) serveAgent(w http.ResponseWriter, r *http.Request) {
 	if !g.connections.TryAcquire(1) {
 		g.metrics.turnedAway.Inc()
-		w.Header().Set("Retry-After", fullRetryAfter)
 		http.Error(w, "this gateway has all the agents that it can take", http.StatusServiceUnavailable)
 		return
 	}
@@ -76,7 +73,7 @@ func (g *Gateway) greet(s *session) error {
 	var hello *wire.Hello
 	reserved, err := s.readFrame(
 		func() frameLimit {
-			return frameLimit{free: smallFrameBytes, extra: wire.MaxFrameBytes - smallFrameBytes, shared: g.helloBytes}
+			return frameLimit{free: smallFrameBytes, extra: wire.MaxFrameBytes - smallFrameBytes, shared: g.limits.helloBytes, stall: helloTimeout}
 		},
 		func(data []byte) (err error) {
 			hello, err = decodeHello(data, challenge)
@@ -85,7 +82,7 @@ func (g *Gateway) greet(s *session) error {
 	if err != nil {
 		return err
 	}
-	g.helloBytes.Release(reserved)
+	reserved.release()
 	if hello.Protocol < wire.OldestProtocol {
 		s.refuse(wire.Refusal_REASON_TOO_OLD, fmt.Sprintf(
 			"this agent speaks protocol %d, and the pool needs %d or later: install a newer Tidepool", hello.Protocol, wire.OldestProtocol))
@@ -104,7 +101,7 @@ func (g *Gateway) readEvent(s *session) error {
 		func() frameLimit {
 			g.mu.Lock()
 			defer g.mu.Unlock()
-			return frameLimit{free: wire.MaxFrameBytes, extra: s.largeBytes, shared: g.valueBytes}
+			return frameLimit{free: wire.MaxFrameBytes, extra: s.largeBytes, shared: g.limits.valueBytes, stall: g.limits.readStall}
 		},
 		func(data []byte) (err error) {
 			size = len(data)
@@ -163,7 +160,7 @@ func (g *Gateway) checkValue(s *session, answer *wire.Answer) (sound bool) {
 
 // pass hands an event to the leader, waiting while the leader is behind. It
 // returns how long the agent must pause for having sent too much.
-func (g *Gateway) pass(s *session, event *wire.Event, reserved int64, cost int) (debt time.Duration) {
+func (g *Gateway) pass(s *session, event *wire.Event, reserved reservation, cost int) (debt time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for !isEmpty(event) && g.leader != nil && g.leader.queuedBytes > maxQueuedBytes {
@@ -184,7 +181,7 @@ func (g *Gateway) pass(s *session, event *wire.Event, reserved int64, cost int) 
 		event.Answers = nil
 	}
 	if isEmpty(event) {
-		g.releaseValueBytes(reserved)
+		reserved.release()
 	} else {
 		g.metrics.answers.Add(float64(len(event.Answers)))
 		event.Session = s.id

@@ -115,7 +115,7 @@ func TestLargeValuesPassOnlyWhenAskedFor(t *testing.T) {
 	askFor(a, large)
 	go a.answer(answerWith(large.lease(0), bytes.Repeat(large.value, 4)))
 	wantProto(t, l.event(), &wire.Event{Session: a.session, Detach: true})
-	eventually(t, "all memory for values was given back", r.gateway.ValueMemoryIsFree)
+	eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(1 << 30) })
 
 	unasked := r.join(l)
 	l.grant(unasked, large, 0)
@@ -147,7 +147,7 @@ func TestSlowValuesHoldOnlyTheMemoryThatTheyFill(t *testing.T) {
 		}()
 		wantProto(t, l.event().Answers[0], j.answer(0))
 	}
-	eventually(t, "all memory for values was given back", r.gateway.ValueMemoryIsFree)
+	eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(1 << 30) })
 }
 
 func TestMalformedFramesEndTheSession(t *testing.T) {

@@ -14,12 +14,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-const (
-	// maxDownloads bounds the files and sockets that one session keeps open.
-	maxDownloads = 8
-	// maxStall ends a download or an upload that has stopped moving.
-	maxStall = 30 * time.Second
-)
+// maxDownloads bounds the files and sockets that one session keeps open.
+const maxDownloads = 8
 
 func (g *Gateway) serveBlob(w http.ResponseWriter, r *http.Request) {
 	hash, err := contract.ParseHash(r.PathValue("hash"))
@@ -34,21 +30,22 @@ func (g *Gateway) serveBlob(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer g.endDownload(s)
+	e, r := g.newExchange(w, r)
+	defer e.finish()
+	// Or an agent could gather downloads without limit, by connecting again and again.
+	defer context.AfterFunc(s.ctx, e.abort)()
 
 	file, err := g.cache.open(r.Context(), hash)
 	if err != nil {
 		w.Header().Set("Retry-After", "1")
-		http.Error(w, "the gateway cannot get this blob now", http.StatusServiceUnavailable)
+		http.Error(e, "the gateway cannot get this blob now", http.StatusServiceUnavailable)
 		return
 	}
 	defer file.Close()
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Cache-Control", "private")
 	w.Header().Set("ETag", `"`+hash.String()+`"`)
-	response := http.NewResponseController(w)
-	http.ServeContent(w, r, "", time.Time{}, stallGuard{file, response})
-	_ = response.Flush()
-	_ = response.SetWriteDeadline(time.Time{})
+	http.ServeContent(e, r, "", time.Time{}, file)
 }
 
 // beginDownload admits a live session that has been leased a running job that
@@ -76,17 +73,6 @@ func (g *Gateway) endDownload(s *session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s.downloads--
-}
-
-// A stallGuard moves a response's deadline on with each piece that is read for it.
-type stallGuard struct {
-	io.ReadSeeker
-	response *http.ResponseController
-}
-
-func (s stallGuard) Read(p []byte) (int, error) {
-	_ = s.response.SetWriteDeadline(time.Now().Add(maxStall))
-	return s.ReadSeeker.Read(p)
 }
 
 func (g *Gateway) prefetch(j *job) {

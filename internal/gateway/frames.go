@@ -16,16 +16,8 @@ const (
 	smallFrameBytes = wire.InlineValueBytes + 4<<10
 	// maxValueBytes leaves room in a link's frame for the rest of a batch.
 	maxValueBytes = wire.MaxLinkFrameBytes - 4*batchBytes
-	// valueMemoryBytes bounds the large values that are on their way through.
-	valueMemoryBytes = 1 << 30
-	// helloMemoryBytes bounds the long Hellos of strangers.
-	helloMemoryBytes = 64 << 20
-
 	// A frame that arrives slowly counts as a heartbeat for each progressBytes.
 	progressBytes = 4 << 10
-	// A sender that holds something shared must keep up minBytesPerSecond, after slowStart.
-	minBytesPerSecond = 8 << 10
-	slowStart         = 10 * time.Second
 )
 
 // A violation is something that no honest agent sends.
@@ -42,89 +34,92 @@ var buffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 type frameLimit struct {
 	// free bytes are the session's own. The extra ones are reserved from shared, as they come.
 	free, extra int
-	shared      budget
+	shared      *budget
+	// stall is how far behind its pace a sender of extra bytes may fall.
+	stall time.Duration
 }
 
 // readFrame reads the next frame into a borrowed buffer and hands it to decode.
 // It asks for the limit only if the frame is not small. On success the caller
-// must release what was reserved.
-func (s *session) readFrame(limit func() frameLimit, decode func([]byte) error) (reserved int64, err error) {
+// must release the reservation.
+func (s *session) readFrame(limit func() frameLimit, decode func([]byte) error) (reservation, error) {
 	_, body, err := s.conn.Reader(context.Background())
 	if err != nil {
-		return 0, err
+		return reservation{}, err
 	}
 	buffer := buffers.Get().(*frameBuffer)
 	defer buffers.Put(buffer)
-	data, whole, err := s.readUpTo(body, buffer[:0], smallFrameBytes, nil)
+	data, whole, err := s.readUpTo(body, buffer[:0], smallFrameBytes)
+	var reserved reservation
+	if err == nil && !whole {
+		data, reserved, err = s.readRest(body, data, limit())
+	}
+	if err == nil {
+		err = decode(data)
+	}
 	if err != nil {
-		return 0, err
+		reserved.release()
+		return reservation{}, err
 	}
-	if whole {
-		return 0, decode(data)
-	}
-
-	l := limit()
-	if data, whole, err = s.readUpTo(body, data, l.free, nil); err != nil {
-		return 0, err
-	}
-	if whole {
-		return 0, decode(data)
-	}
-	if l.extra == 0 {
-		return 0, violation(fmt.Sprintf("a frame is longer than %d bytes", l.free))
-	}
-	return s.readLarge(body, data, l, decode)
+	return reserved, nil
 }
 
-func (s *session) readLarge(body io.Reader, data []byte, l frameLimit, decode func([]byte) error) (reserved int64, err error) {
-	c := claim{budget: l.shared, limit: int64(l.extra)}
-	defer func() { c.settle(reserved) }()
-	began := uptime()
-	keepsUp := func(size int) bool {
-		return uptime()-began < slowStart+time.Duration(size/minBytesPerSecond)*time.Second
+func (s *session) readRest(body io.Reader, data []byte, l frameLimit) (_ []byte, reserved reservation, err error) {
+	data, whole, err := s.readUpTo(body, data, l.free)
+	if whole || err != nil {
+		return data, reservation{}, err
 	}
-	for whole := false; !whole; {
-		if c.held == c.limit {
-			return 0, violation(fmt.Sprintf("a frame is longer than %d bytes", l.free+l.extra))
+	c := l.shared.claim(int64(l.extra), func() { s.close(endStuck) })
+	body = &pacedReader{Reader: body, stall: l.stall}
+	for !whole && err == nil {
+		if c.room == c.limit {
+			err = violation(fmt.Sprintf("a frame is longer than %d bytes", l.free+l.extra))
+			break
 		}
 		s.pulse.noteDeaf()
-		asked := uptime()
-		if err := c.grow(s.ctx); err != nil {
-			return 0, err
-		}
-		began += uptime() - asked // the wait was not the sender's
+		err = c.grow(s.ctx)
 		s.pulse.noteHeard()
-		if data, whole, err = s.readUpTo(body, data, l.free+int(c.held), keepsUp); err != nil {
-			return 0, err
+		if err == nil {
+			data, whole, err = s.readUpTo(body, data, l.free+int(c.room))
 		}
 	}
-	if err := decode(data); err != nil {
-		return 0, err
-	}
-	return min(int64(len(data)), c.held), nil
+	return data, c.settle(int64(len(data))), err
 }
 
 // readUpTo appends to data until the frame ends or passes limit. Memory grows
 // with the bytes that come, never with what a header claims.
-func (s *session) readUpTo(body io.Reader, data []byte, limit int, keepsUp func(size int) bool) (_ []byte, whole bool, err error) {
+func (s *session) readUpTo(body io.Reader, data []byte, limit int) (_ []byte, whole bool, err error) {
 	for len(data) <= limit {
 		if len(data) == cap(data) {
 			data = slices.Grow(data, min(len(data), limit+1-len(data)))
 		}
-		n, err := body.Read(data[len(data):min(cap(data), limit+1, len(data)+4*progressBytes)])
+		// The library's Read returns only once the slice is full, so a longer one would hide slow progress.
+		n, err := body.Read(data[len(data):min(cap(data), limit+1, len(data)+progressBytes)])
 		progressed := (len(data)+n)/progressBytes > len(data)/progressBytes
 		data = data[:len(data)+n]
 		switch {
-		case err == io.EOF: // a wrapped EOF is the connection's, in mid-frame
+		case err == io.EOF: // or the connection's: a frame that it cuts short is unreadable, or only says less
 			s.pulse.noteHeard()
 			return data, len(data) <= limit, nil
 		case err != nil:
 			return nil, false, err
-		case progressed && keepsUp != nil && !keepsUp(len(data)):
-			return nil, false, endStuck
 		case progressed:
 			s.pulse.noteHeard()
 		}
 	}
 	return data, false, nil
+}
+
+// A pacedReader fails once its sender has fallen too far behind, so that even the slow lane turns over.
+type pacedReader struct {
+	io.Reader
+	pace  pace
+	stall time.Duration
+}
+
+func (r *pacedReader) Read(p []byte) (int, error) {
+	if r.pace.behind(uptime()) > r.stall {
+		return 0, endStuck
+	}
+	return r.pace.time(func() (int, error) { return r.Reader.Read(p) })
 }

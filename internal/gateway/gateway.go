@@ -63,9 +63,8 @@ type Gateway struct {
 	upstream *http.Transport
 
 	connections *semaphore.Weighted // agents, whether or not they have proved a key
-	requests    *semaphore.Weighted // API requests under way
-	helloBytes  budget
-	valueBytes  budget
+	requests    places
+	limits      limits
 
 	heard atomic.Int64 // uptime of the last frame from any coordinator
 
@@ -91,9 +90,8 @@ func New(config Config) (*Gateway, error) {
 		log:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		upstream:    newUpstream(config.Identity),
 		connections: semaphore.NewWeighted(int64(cmp.Or(config.MaxAgents, DefaultMaxAgents))),
-		requests:    semaphore.NewWeighted(maxRequests),
-		helloBytes:  newBudget(helloMemoryBytes, wire.MaxFrameBytes),
-		valueBytes:  newBudget(valueMemoryBytes, maxValueBytes),
+		requests:    places{taken: map[*exchange]struct{}{}},
+		limits:      newLimits(),
 		dialers:     map[string]context.CancelFunc{},
 		links:       map[string]*link{},
 		elected:     make(chan struct{}),
@@ -112,6 +110,7 @@ func New(config Config) (*Gateway, error) {
 }
 
 // Handler returns all that the gateway serves. It needs HTTP/1.1, for WebSockets.
+// Its server should have read and write time-outs: transfers that keep moving extend them.
 func (g *Gateway) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+wire.AgentPath, g.serveAgent)

@@ -16,15 +16,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-// ValueMemoryIsFree lets the tests outside the package look for a leaked reservation.
-func (g *Gateway) ValueMemoryIsFree() bool {
-	free := g.valueBytes.TryAcquire(valueMemoryBytes)
-	if free {
-		g.valueBytes.Release(valueMemoryBytes)
-	}
-	return free
-}
-
 func TestTheCacheStaysWithinItsBoundAndMendsItself(t *testing.T) {
 	const blobBytes, limit = 1000, 3500
 	blobs, hashes := map[contract.Hash][]byte{}, []contract.Hash{}

@@ -39,8 +39,8 @@ type queued struct {
 	// event is nil for the mark that ends the report.
 	event *wire.Event
 	bytes int
-	// reserved bytes of Gateway.valueBytes are released once the event has left.
-	reserved int64
+	// reserved is released once the event has left.
+	reserved reservation
 }
 
 // chooseLeader follows the coordinator that leads in the highest term. The caller holds g.mu.
@@ -85,29 +85,23 @@ func (g *Gateway) follow(l *link) {
 	g.leader = ld
 	// Oldest first, so that of two connections with one key the leader takes the later for the newer.
 	for _, id := range slices.Sorted(maps.Keys(g.sessions)) {
-		g.report(g.sessions[id].attachEvent(), 0)
+		g.report(g.sessions[id].attachEvent(), reservation{})
 	}
 	ld.queue = append(ld.queue, queued{})
 	go g.feed(ld)
 }
 
 // report queues an event for the leader, if there is one. The caller holds g.mu.
-func (g *Gateway) report(event *wire.Event, reserved int64) {
+func (g *Gateway) report(event *wire.Event, reserved reservation) {
 	ld := g.leader
 	if ld == nil {
-		g.releaseValueBytes(reserved)
+		reserved.release()
 		return
 	}
 	size := event.SizeVT()
 	ld.queue = append(ld.queue, queued{event, size, reserved})
 	ld.queuedBytes += size
 	ld.filled.Signal()
-}
-
-func (g *Gateway) releaseValueBytes(reserved int64) {
-	if reserved > 0 {
-		g.valueBytes.Release(reserved)
-	}
 }
 
 // feed sends whatever has queued up since the last write, so batches grow with the load.
@@ -126,13 +120,15 @@ func (g *Gateway) feed(ld *leader) {
 		g.mu.Unlock()
 
 		for rest := events; len(rest) > 0; {
-			frame, taken, reserved := nextBatch(ld.term, rest)
+			frame, taken := nextBatch(ld.term, rest)
 			if ld.ctx.Err() == nil {
 				buffer = marshal(buffer, frame)
 				ld.link.write(buffer)
 				g.metrics.batches.Inc()
 			}
-			g.releaseValueBytes(reserved)
+			for _, sent := range rest[:taken] {
+				sent.reserved.release()
+			}
 			rest = rest[taken:]
 		}
 		if cap(buffer) > 4*batchBytes {
@@ -150,7 +146,7 @@ func (g *Gateway) awaitEvents(ld *leader) {
 	}
 }
 
-func nextBatch(term uint64, events []queued) (frame *wire.FromGateway, taken int, reserved int64) {
+func nextBatch(term uint64, events []queued) (frame *wire.FromGateway, taken int) {
 	frame = &wire.FromGateway{Term: term}
 	for size := 0; taken < len(events) && size < batchBytes; taken++ {
 		next := events[taken]
@@ -159,9 +155,9 @@ func nextBatch(term uint64, events []queued) (frame *wire.FromGateway, taken int
 			continue
 		}
 		frame.Events = append(frame.Events, next.event)
-		size, reserved = size+next.bytes, reserved+next.reserved
+		size += next.bytes
 	}
-	return frame, taken, reserved
+	return frame, taken
 }
 
 type message interface {

@@ -108,7 +108,7 @@ func TestRequestsReachTheLeaderMarkedAsPublic(t *testing.T) {
 
 func TestAStalledUploadIsEndedButASlowAnswerIsNot(t *testing.T) {
 	t.Parallel()
-	r, c, _ := withLeader(t)
+	r, c, _ := withLimits(t, func(g *gateway.Gateway) { g.SetStalls(2*time.Second, time.Second) })
 	stalled := make(chan error, 1)
 	c.HandleFunc("/api/stalled", func(_ http.ResponseWriter, request *http.Request) {
 		_, err := io.Copy(io.Discard, request.Body)

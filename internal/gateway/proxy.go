@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"encoding/json"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -30,8 +29,6 @@ const (
 	leaderPatience = 1500 * time.Millisecond
 	// quietPoll is how often a waiting request looks at its leader's silence.
 	quietPoll = 200 * time.Millisecond
-	// maxRequests bounds the sockets that API requests take from a coordinator. Most are long polls.
-	maxRequests = 2048
 )
 
 func newUpstream(identity *pki.Identity) *http.Transport {
@@ -49,16 +46,18 @@ func newUpstream(identity *pki.Identity) *http.Transport {
 // serveAPI passes a request on to the leader, which checks its token. It never
 // tries twice: only the client knows whether that is safe.
 func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
-	if !g.requests.TryAcquire(1) {
-		g.refuseRequest(w, false, "the gateway has too many requests under way")
+	e, r := g.newExchange(w, r)
+	defer e.finish()
+	if !g.requests.take(e, g.limits.requests) {
+		g.refuseRequest(e, false, "the gateway has too many requests under way")
 		return
 	}
-	defer g.requests.Release(1)
+	defer g.requests.leave(e)
 	patience, cancel := context.WithTimeout(r.Context(), leaderPatience)
 	defer cancel()
 	ld := g.awaitLeader(patience)
 	if ld == nil {
-		g.refuseRequest(w, false, "the pool has no leader: a majority of its coordinators is down or cut off")
+		g.refuseRequest(e, false, "the pool has no leader: a majority of its coordinators is down or cut off")
 		return
 	}
 
@@ -79,47 +78,15 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
 			reason := "the pool lost its leader"
-			if connected.Load() && r.Method != http.MethodGet {
+			if e.stalled.Load() {
+				reason = "the request's body stopped coming"
+			} else if connected.Load() && r.Method != http.MethodGet {
 				reason += " while the request was under way, so it may or may not take effect"
 			}
 			g.refuseRequest(w, connected.Load(), reason)
 		},
 	}
-	r = r.WithContext(ctx)
-	if r.ContentLength != 0 {
-		r.Body = &pacedBody{ReadCloser: r.Body, response: http.NewResponseController(w), credit: slowStart}
-	}
-	proxy.ServeHTTP(w, r)
-}
-
-// A pacedBody fails if its sender is slower than minBytesPerSecond. Otherwise a
-// stranger could keep all of maxRequests waiting, at no cost. Time that the
-// leader takes to read does not count.
-type pacedBody struct {
-	io.ReadCloser
-	response *http.ResponseController
-	credit   time.Duration
-	// ended keeps a late Read from setting a deadline on the connection's next request.
-	ended atomic.Bool
-}
-
-func (b *pacedBody) Read(p []byte) (int, error) {
-	if b.ended.Load() {
-		return b.ReadCloser.Read(p)
-	}
-	began := time.Now()
-	_ = b.response.SetReadDeadline(began.Add(b.credit)) // the server lifts it at the body's end
-	n, err := b.ReadCloser.Read(p)
-	b.credit = min(b.credit-time.Since(began)+time.Duration(n)*time.Second/minBytesPerSecond, maxStall)
-	if err != nil {
-		b.ended.Store(true)
-	}
-	return n, err
-}
-
-func (b *pacedBody) Close() error {
-	b.ended.Store(true)
-	return b.ReadCloser.Close()
+	proxy.ServeHTTP(e, r.WithContext(ctx))
 }
 
 // abortWithout ends a request, such as a long poll, when its leader is deposed or falls quiet.

@@ -83,6 +83,8 @@ type rig struct {
 	gateway   *gateway.Gateway
 	address   string
 	http      *http.Client
+	// shrink, if set, changes the gateway's limits before it starts.
+	shrink func(*gateway.Gateway)
 }
 
 func newRig(t testing.TB) *rig { return newRigOf(t, must(pki.NewAuthority())) }
@@ -103,6 +105,9 @@ func (r *rig) start(config gateway.Config, coordinators ...*coordinator) {
 		config.Coordinators = append(config.Coordinators, c.address)
 	}
 	r.gateway = must(gateway.New(config))
+	if r.shrink != nil {
+		r.shrink(r.gateway)
+	}
 	r.address = serveTLS(r.t, listen(), config.Identity.PublicTLS(), r.gateway.Handler())
 	var running sync.WaitGroup
 	running.Go(func() { r.gateway.Run(r.t.Context()) })
@@ -110,8 +115,11 @@ func (r *rig) start(config gateway.Config, coordinators ...*coordinator) {
 }
 
 // withLeader returns a rig whose only coordinator leads.
-func withLeader(t testing.TB) (*rig, *coordinator, *link) {
+func withLeader(t testing.TB) (*rig, *coordinator, *link) { return withLimits(t, nil) }
+
+func withLimits(t testing.TB, shrink func(*gateway.Gateway)) (*rig, *coordinator, *link) {
 	r := newRig(t)
+	r.shrink = shrink
 	c := r.newCoordinator("c1")
 	r.start(gateway.Config{}, c)
 	l := receive(t, c.links)

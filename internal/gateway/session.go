@@ -103,7 +103,7 @@ func (g *Gateway) attach(s *session, hello *wire.Hello) {
 		s.hold(lease)
 	}
 	g.sessions[s.id] = s
-	g.report(s.attachEvent(), 0)
+	g.report(s.attachEvent(), reservation{})
 }
 
 func (g *Gateway) detach(s *session) {
@@ -114,7 +114,7 @@ func (g *Gateway) detach(s *session) {
 	for _, j := range s.jobs {
 		delete(j.told, s)
 	}
-	g.report(&wire.Event{Session: s.id, Detach: true}, 0)
+	g.report(&wire.Event{Session: s.id, Detach: true}, reservation{})
 }
 
 // deliver notes what a frame from the leader changes, completes it, and sends

@@ -4,15 +4,22 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"net/http"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
-// agentsShareOfFiles leaves the rest for links, downloads and analysts.
-const agentsShareOfFiles = 0.9
+const (
+	// agentsShareOfFiles leaves the rest for links, downloads and analysts.
+	agentsShareOfFiles = 0.9
+	// strangerTimeout ends a request whose body never comes, or whose answer is never read.
+	// The gateway extends it for transfers that keep moving.
+	strangerTimeout = time.Minute
+)
 
 func (s *server) startGateway() error {
 	identity, err := pki.LoadIdentity(s.config.dir)
@@ -45,7 +52,8 @@ func (s *server) startGateway() error {
 
 	mux := s.healthMux()
 	mux.Handle("/", g.Handler())
-	if err := s.serve("gateway", s.config.Gateway.Listen, identity.PublicTLS(), mux); err != nil {
+	web := &http.Server{Handler: mux, ReadTimeout: strangerTimeout, WriteTimeout: strangerTimeout}
+	if err := s.serve("gateway", s.config.Gateway.Listen, identity.PublicTLS(), web); err != nil {
 		return err
 	}
 	s.parts.Go(func() error { g.Run(s.ctx); return nil })

@@ -81,7 +81,7 @@ func (s *server) start() error {
 	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET "+ProfilePath, pprof.Index)
 	mux.HandleFunc("GET "+ProfilePath+"profile", pprof.Profile)
-	return s.serve("monitor", s.config.Monitor, nil, mux)
+	return s.serve("monitor", s.config.Monitor, nil, &http.Server{Handler: mux})
 }
 
 func (s *server) healthMux() *http.ServeMux {
@@ -100,7 +100,7 @@ func (s *server) healthMux() *http.ServeMux {
 }
 
 // serve listens now, and serves HTTP/1.1 from when the node has started until it stops.
-func (s *server) serve(what, address string, tlsConfig *tls.Config, handler http.Handler) error {
+func (s *server) serve(what, address string, tlsConfig *tls.Config, web *http.Server) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return fmt.Errorf("the %s cannot listen: %w", what, err)
@@ -109,14 +109,9 @@ func (s *server) serve(what, address string, tlsConfig *tls.Config, handler http
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	s.log.Info("listening", "as", what, "address", listener.Addr().String())
-	web := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		BaseContext:       func(net.Listener) context.Context { return s.ctx },
-		ErrorLog:          slog.NewLogLogger(errorFilter{s.log.Handler()}, slog.LevelError),
-	}
+	web.ReadHeaderTimeout, web.IdleTimeout, web.MaxHeaderBytes = headerTimeout, idleTimeout, maxHeaderBytes
+	web.BaseContext = func(net.Listener) context.Context { return s.ctx }
+	web.ErrorLog = slog.NewLogLogger(errorFilter{s.log.Handler()}, slog.LevelError)
 	// Every client retries, so there is nothing to gain by waiting for one.
 	context.AfterFunc(s.ctx, func() { web.Close() })
 	s.parts.Go(func() error {

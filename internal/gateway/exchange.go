@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// An exchange is an HTTP request and its response, which ends if its peer stops
+// sending or reading. A server's own time-outs would also end those that are only long.
+type exchange struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	limits  *limits
+	in, out pace
+	stalled atomic.Bool // the request's body did
+
+	mu sync.Mutex
+	// over keeps a late call from setting a deadline after an abort, or on the connection's next request.
+	over bool
+}
+
+// newExchange returns the writer and the request to use in place of w and r. The caller must call finish.
+func (g *Gateway) newExchange(w http.ResponseWriter, r *http.Request) (*exchange, *http.Request) {
+	e := &exchange{ResponseWriter: w, control: http.NewResponseController(w), limits: &g.limits}
+	if r.ContentLength != 0 {
+		r = r.WithContext(r.Context()) // a copy: the server looks at the type of its own body
+		r.Body = &exchangeBody{ReadCloser: r.Body, exchange: e}
+	}
+	return e, r
+}
+
+func (e *exchange) allow(setDeadline func(time.Time) error, wait time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.over {
+		_ = setDeadline(time.Now().Add(wait)) // fails only if the connection has
+	}
+}
+
+func (e *exchange) Write(p []byte) (int, error) {
+	e.allow(e.control.SetWriteDeadline, e.limits.writeStall)
+	return e.out.time(func() (int, error) { return e.ResponseWriter.Write(p) })
+}
+
+// FlushError is what [http.ResponseController] calls.
+func (e *exchange) FlushError() error {
+	e.allow(e.control.SetWriteDeadline, e.limits.writeStall)
+	_, err := e.out.time(func() (int, error) { return 0, e.control.Flush() })
+	return err
+}
+
+func (e *exchange) behind(now time.Duration) time.Duration {
+	return max(e.in.behind(now), e.out.behind(now))
+}
+
+// abort fails the reads and writes that are under way, and all later ones.
+func (e *exchange) abort() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.over {
+		_, _ = e.control.SetReadDeadline(time.Now()), e.control.SetWriteDeadline(time.Now())
+	}
+	e.over = true
+}
+
+// finish leaves the server time to send what it has buffered.
+func (e *exchange) finish() {
+	e.allow(e.control.SetWriteDeadline, e.limits.writeStall)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.over = true
+}
+
+type exchangeBody struct {
+	io.ReadCloser
+	exchange *exchange
+	// ended is set once the server has lifted the read deadline, as it does at the body's end.
+	ended atomic.Bool
+}
+
+func (b *exchangeBody) Read(p []byte) (int, error) {
+	e := b.exchange
+	if !b.ended.Load() {
+		e.allow(e.control.SetReadDeadline, e.limits.readStall)
+	}
+	n, err := e.in.time(func() (int, error) { return b.ReadCloser.Read(p) })
+	if err != nil {
+		b.ended.Store(true)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		e.stalled.Store(true)
+	}
+	return n, err
+}
+
+func (b *exchangeBody) Close() error {
+	b.ended.Store(true)
+	return b.ReadCloser.Close()
+}
