@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 )
 
@@ -66,7 +67,7 @@ func (b browser) shows(wants ...string) {
 	b.t.Helper()
 	for _, want := range wants {
 		b.t.Logf("waiting for %q", want)
-		eventually(b.t, func() bool { return strings.Contains(b.evaluate("document.body.innerText"), want) })
+		pooltest.Eventually(b.t, "the page said "+want, func() bool { return strings.Contains(b.evaluate("document.body.innerText"), want) })
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 func (p testPool) withRole(role string) (node launch.Node) {
-	eventually(p.t, func() bool {
+	pooltest.Eventually(p.t, "a coordinator had the role", func() bool {
 		state, _ := p.operator.Pool(p.t.Context())
 		at := slices.IndexFunc(state.Coordinators, func(c client.Coordinator) bool { return c.Role == role && c.Reachable })
 		if at >= 0 {
@@ -74,7 +74,7 @@ func TestWithoutAMajoritySubmitAndStatusRefuseAndWaitWaits(t *testing.T) {
 	first := p.withRole("follower")
 	kill(t, first)
 	var second launch.Node
-	eventually(t, func() bool { second = p.withRole("follower"); return second.Name != first.Name })
+	pooltest.Eventually(t, "another follower was found", func() bool { second = p.withRole("follower"); return second.Name != first.Name })
 	kill(t, second)
 
 	// The old leader still runs, and must not answer from its own state.

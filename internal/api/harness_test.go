@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -108,7 +107,7 @@ func (u user) finish(job kernels.Job) client.Job {
 // await returns the job once it meets a condition.
 func (u user) await(id string, condition func(client.Job) bool) (job client.Job) {
 	u.t.Helper()
-	eventually(u.t, func() bool {
+	pooltest.Eventually(u.t, "the job met the condition", func() bool {
 		job, _ = u.Status(u.t.Context(), id)
 		return condition(job)
 	})
@@ -145,16 +144,6 @@ func decode[T any](t *testing.T, text string) (value T) {
 		t.Fatalf("%.300q is not one JSON object: %v", text, err)
 	}
 	return value
-}
-
-// eventually has a limit only so that a broken test ends.
-func eventually(t *testing.T, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(3 * time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the condition never held")
-		}
-	}
 }
 
 func contains(t *testing.T, text string, wants ...string) {

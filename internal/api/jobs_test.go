@@ -121,7 +121,7 @@ func TestProvisionalOutputsAreThoseOfTheFirstShards(t *testing.T) {
 	job := p.analyst.submit(spec)
 	p.analyst.refused("no outputs yet", "outputs", job.ID, "-o", filepath.Join(dir, "early.csv"))
 	p.join(paced(4, 50*time.Millisecond), "")
-	eventually(t, func() bool { return p.analyst.job("outputs", job.ID).ProvisionalShards > 0 })
+	pooltest.Eventually(t, "there were provisional outputs", func() bool { return p.analyst.job("outputs", job.ID).ProvisionalShards > 0 })
 	p.analyst.run("outputs", job.ID, "-o", filepath.Join(dir, "first.json"))
 	job = decode[client.Job](t, string(must(os.ReadFile(filepath.Join(dir, "first.json")))))
 	spec.Shards = job.ProvisionalShards

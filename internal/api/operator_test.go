@@ -65,7 +65,7 @@ func TestAnOperatorInvitesExplainsAndBansWorkers(t *testing.T) {
 	}
 
 	p.operator.run("worker", "ban", "2")
-	eventually(t, func() bool { return must(p.operator.Fleet(t.Context())).Connected == 3 })
+	pooltest.Eventually(t, "all agents connected", func() bool { return must(p.operator.Fleet(t.Context())).Connected == 3 })
 	contains(t, p.operator.run("worker", "explain", "2"), "an operator banned it", "not connected")
 	contains(t, p.operator.run("worker", "unban", "2"), "novice")
 	p.operator.refused("no worker", "worker", "ban", "5")

@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/api"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 )
 
 var wildcard = regexp.MustCompile(`\{\w+\}`)
@@ -41,7 +42,7 @@ func TestEveryRouteRefusesMissingWrongRevokedAndWrongRoleCredentials(t *testing.
 		path := wildcard.ReplaceAllString(route.Path, "1")
 		expect := func(status int, u user, headers ...string) {
 			var got reply
-			eventually(t, func() bool {
+			pooltest.Eventually(t, "the pool took the request", func() bool {
 				got = u.send(route.Method, path, "{}", headers...)
 				return got.StatusCode != http.StatusTooManyRequests
 			})

@@ -107,7 +107,7 @@ func TestThePoolItselfChecksASubmission(t *testing.T) {
 		"":                                                      "not the JSON",
 	} {
 		var got reply
-		eventually(t, func() bool {
+		pooltest.Eventually(t, "the pool took the request", func() bool {
 			got = p.analyst.send(http.MethodPost, "/jobs", body)
 			return got.StatusCode != http.StatusTooManyRequests
 		})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -115,7 +116,7 @@ func TestLargeValuesPassOnlyWhenAskedFor(t *testing.T) {
 	askFor(a, large)
 	go a.answer(answerWith(large.lease(0), bytes.Repeat(large.value, 4)))
 	wantProto(t, l.event(), &wire.Event{Session: a.session, Detach: true})
-	eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(1 << 30) })
+	pooltest.Eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(1 << 30) })
 
 	unasked := r.join(l)
 	l.grant(unasked, large, 0)
@@ -147,7 +148,7 @@ func TestSlowValuesHoldOnlyTheMemoryThatTheyFill(t *testing.T) {
 		}()
 		wantProto(t, l.event().Answers[0], j.answer(0))
 	}
-	eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(1 << 30) })
+	pooltest.Eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(1 << 30) })
 }
 
 func TestMalformedFramesEndTheSession(t *testing.T) {
@@ -258,7 +259,7 @@ func TestASlowLeaderSlowsAgentsAndLosesNothing(t *testing.T) {
 	}
 
 	const limit = 32 << 20
-	eventually(t, "the queue filled", func() bool { return r.metric("queued_bytes") > limit })
+	pooltest.Eventually(t, "the queue filled", func() bool { return r.metric("queued_bytes") > limit })
 	if queued := r.metric("queued_bytes"); queued > limit+agents*wire.MaxFrameBytes {
 		t.Errorf("%.0f bytes are queued", queued)
 	}
@@ -278,5 +279,5 @@ func TestAFullGatewayTurnsAgentsAway(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 	_ = first.conn.CloseNow()
-	eventually(t, "the place was freed", func() bool { return r.get(wire.AgentPath).status != http.StatusServiceUnavailable })
+	pooltest.Eventually(t, "the place was freed", func() bool { return r.get(wire.AgentPath).status != http.StatusServiceUnavailable })
 }

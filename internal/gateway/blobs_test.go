@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -104,5 +105,5 @@ func TestADamagedBlobIsNeverServed(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 	mended.Store(true)
-	eventually(t, "the blob came", func() bool { return r.getKernel(j, a.token).body == string(j.kernel) })
+	pooltest.Eventually(t, "the blob came", func() bool { return r.getKernel(j, a.token).body == string(j.kernel) })
 }

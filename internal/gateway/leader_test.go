@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -60,7 +61,7 @@ func TestAgentsStayWhileThereIsNoLeader(t *testing.T) {
 	l = receive(t, c.links)
 	during := r.dial()
 	during.send(&wire.FromAgent{Hello: during.hello()})
-	eventually(t, "both are attached", func() bool { return r.metric("agents") == 2 })
+	pooltest.Eventually(t, "both are attached", func() bool { return r.metric("agents") == 2 })
 
 	report := l.lead(2)
 	if len(report) != 2 || report[0].Session != before.session || string(report[1].Attach.Invitation) != "secret" {
@@ -85,7 +86,7 @@ func TestCoordinatorsAreLearntAndRemembered(t *testing.T) {
 	alias := strings.Replace(c1.address, "127.0.0.1", "localhost", 1)
 	receive(t, c1.links).lead(1, alias, c2.address)
 	receive(t, c2.links)
-	eventually(t, "all are remembered", func() bool { return len(r.gateway.Coordinators()) == 3 })
+	pooltest.Eventually(t, "all are remembered", func() bool { return len(r.gateway.Coordinators()) == 3 })
 	if len(c1.links) > 0 {
 		t.Error("the gateway linked to one coordinator under two addresses")
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -77,7 +78,7 @@ func TestAgentsThatFillTheMemoryAndThenTrickleStopNoOther(t *testing.T) {
 		// At 10 kB/s, which is fast enough to be kept, the rest would take over a minute.
 		go hog.trickle(make([]byte, 4_000_000), 3_000_000, 100)
 	}
-	eventually(t, "the memory ran out", func() bool { return r.metric("agents") < float64(len(agents)) })
+	pooltest.Eventually(t, "the memory ran out", func() bool { return r.metric("agents") < float64(len(agents)) })
 	for _, a := range honest { // several, since a busy machine can make any one slow
 		go a.answer(j.answer(0))
 	}
@@ -86,7 +87,7 @@ func TestAgentsThatFillTheMemoryAndThenTrickleStopNoOther(t *testing.T) {
 	for _, a := range agents {
 		_ = a.conn.CloseNow()
 	}
-	eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(valueMemory) })
+	pooltest.Eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(valueMemory) })
 }
 
 func TestASlowLinkIsKeptWhileThereIsRoomAndInACrowd(t *testing.T) {
@@ -153,7 +154,7 @@ func TestAStalledRequestGivesItsPlaceToANewOne(t *testing.T) {
 			c.HandleFunc("/api/quick", func(http.ResponseWriter, *http.Request) {})
 			r.sendRaw(request)
 			receive(t, began)
-			eventually(t, "another request was served", func() bool { return r.get("/api/quick").status == http.StatusOK })
+			pooltest.Eventually(t, "another request was served", func() bool { return r.get("/api/quick").status == http.StatusOK })
 			receive(t, ended)
 		})
 	}
@@ -194,5 +195,5 @@ func TestADownloadEndsWithItsSession(t *testing.T) {
 	must(conn.Read(make([]byte, 1)))
 	downloads := r.gateway.DownloadsOf(a.session)
 	_ = a.conn.CloseNow()
-	eventually(t, "the download ended", func() bool { return downloads() == 0 })
+	pooltest.Eventually(t, "the download ended", func() bool { return downloads() == 0 })
 }

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
@@ -21,15 +20,6 @@ import (
 )
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
-
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("it never happened that %s", what)
-		}
-	}
-}
 
 func alive(n launch.Node) bool { return syscall.Kill(n.PID, 0) == nil }
 
@@ -45,7 +35,7 @@ func up(t *testing.T, dir string, flags ...string) (nodes []launch.Node, stop fu
 	}
 	t.Cleanup(func() { _ = command.Wait() })
 	var pool launch.Pool
-	eventually(t, "pool.json appeared", func() bool {
+	pooltest.Eventually(t, "pool.json appeared", func() bool {
 		text, err := os.ReadFile(poolFile)
 		return err == nil && !slices.Equal(text, stale) && json.Unmarshal(text, &pool) == nil
 	})
@@ -85,7 +75,7 @@ func TestAPoolSurvivesRestartsOfEachKindOfNodeAndResumes(t *testing.T) {
 	var restarted []*os.Process
 	for _, n := range []launch.Node{nodes[0], nodes[3], nodes[4]} {
 		_ = syscall.Kill(n.PID, syscall.SIGKILL)
-		eventually(t, n.Name+" ended", func() bool { return !alive(n) })
+		pooltest.Eventually(t, n.Name+" ended", func() bool { return !alive(n) })
 		os.RemoveAll(n.Data)
 		restarted = append(restarted, pooltest.Restart(t, n))
 	}
@@ -103,7 +93,7 @@ func TestAPoolSurvivesRestartsOfEachKindOfNodeAndResumes(t *testing.T) {
 	}
 	for _, process := range restarted {
 		_ = process.Signal(syscall.SIGTERM)
-		eventually(t, "a restarted node ended", func() bool { return process.Signal(syscall.Signal(0)) != nil })
+		pooltest.Eventually(t, "a restarted node ended", func() bool { return process.Signal(syscall.Signal(0)) != nil })
 	}
 
 	config, _ := os.ReadFile(filepath.Join(dir, launch.AnalystFile))

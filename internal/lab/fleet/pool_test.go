@@ -28,9 +28,6 @@ import (
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
 
-// patience only turns a hang into a failure with the job's own reason.
-const patience = 3 * time.Minute
-
 // site is a real pool, and an invitation to it.
 type site struct {
 	*launch.Pool
@@ -79,7 +76,7 @@ func (s *site) submit(t *testing.T, path string) string {
 
 func (s *site) wantSealed(t *testing.T, id string, want contract.Hash) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), pooltest.Patience)
 	defer cancel()
 	var last client.Job
 	job, err := s.analyst.Wait(ctx, id, func(job client.Job) { last = job })
@@ -112,15 +109,6 @@ func hashFrom(t *testing.T, args ...string) contract.Hash {
 		t.Fatalf("tidepool %v: %+v", args, result)
 	}
 	return job.ResultHash
-}
-
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for began := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > patience {
-			t.Fatal("gave up waiting until", what)
-		}
-	}
 }
 
 func millis(n time.Duration) fleet.Duration { return fleet.Duration{Duration: n * time.Millisecond} }
@@ -176,7 +164,7 @@ func TestJobWaitsForAThirdOwnerAndSaysSo(t *testing.T) {
 	id := s.submit(t, path)
 	for agents := range int64(2) {
 		s.startFleet(t, fleet.Config{Profile: fleet.Profile{Agents: 1, Seed: agents}})
-		eventually(t, "the job says that it has too few owners", func() bool {
+		pooltest.Eventually(t, "the job says that it has too few owners", func() bool {
 			job, err := s.analyst.Status(t.Context(), id)
 			if err != nil || job.Accepted > 0 {
 				t.Fatalf("with %d agents: %+v, %v", agents+1, job, err)
