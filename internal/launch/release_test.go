@@ -1,0 +1,138 @@
+//go:build unix
+
+package launch_test
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+// What release 0.1.0 said of the pool in testdata. It computed the second hash with `tidepool run`.
+const (
+	storedKey                      = "95ab4c2783b80bd59b0efa265c85ce24f72d96c963eb2e72b6722c599a33d7ce"
+	sealedJob, sealedHash          = "1bbe3f7093c726de", "120644ee9e7736dfededfee3440e5d4c98b18e2908f0a4d95310ef113a065fdf"
+	unfinishedJob, unfinishedHash  = "3fad274d02834a6a", "b77fb8c86b4b6bf095e2d455f4739869b2ecffd6cb0e5e08a37523ea15d51611"
+	acceptedAtBackup, acceptedLast = 56, 63
+)
+
+var storedAgents = []string{"ann", "bob", "cy"}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestThePoolOfRelease010Resumes(t *testing.T) {
+	t.Parallel()
+	dir := unpack(t, "testdata/release-0.1.0.zip")
+	finishStoredJobs(t, dir, acceptedLast)
+}
+
+func TestTheBackupOfRelease010Restores(t *testing.T) {
+	t.Parallel()
+	dir := unpack(t, "testdata/release-0.1.0.zip")
+	os.RemoveAll(filepath.Join(dir, "pool", "c1"))
+	if result := pooltest.Run(t, "", "restore", filepath.Join(dir, "pool.backup"), "--config", filepath.Join(dir, "pool", launch.ConfigDir, "c1")); result.Code != 0 {
+		t.Fatal(result.Stderr)
+	}
+	finishStoredJobs(t, dir, acceptedAtBackup)
+}
+
+func TestTheAgentsOfRelease010KeepTheirAnswersTermsAndRecord(t *testing.T) {
+	t.Parallel()
+	dir := unpack(t, "testdata/release-0.1.0.zip")
+	home := volunteer.Home(filepath.Join(dir, "ann"))
+	before := must(home.Status())
+	os.Remove(filepath.Join(string(home), "status.json")) // so that all of the next comes from the agent
+	startAgent(t, dir, "ann")
+	var status volunteer.Status
+	pooltest.Eventually(t, "the agent reported", func() bool { status = must(home.Status()); return status.Slots > 0 })
+	if before.Owner != "ann" || before.Worker == 0 || status.Undelivered != 2 || status.Slots != 1 || status.DiskBytes != 1<<30 {
+		t.Errorf("the status went from %+v to %+v", before, status)
+	}
+
+	invite := must(pki.ParseInvite(string(must(os.ReadFile(filepath.Join(dir, "invitation"))))))
+	if config := must(client.LoadConfig(filepath.Join(dir, "pool", launch.AnalystFile))); string(invite.CAPin) != config.CAPin || len(invite.Gateways) != 1 {
+		t.Errorf("the invitation reads as %+v", invite)
+	}
+}
+
+// unpack returns a folder with the archive's files, whose settings name free ports.
+func unpack(t *testing.T, path string) (dir string) {
+	archive := must(zip.OpenReader(path))
+	defer archive.Close()
+	dir = t.TempDir()
+	if err := os.CopyFS(dir, archive); err != nil {
+		t.Fatal(err)
+	}
+	plan := must(node.LoadPlan(filepath.Join(dir, "pool", launch.ConfigDir)))
+	var moves []string
+	for _, old := range slices.Concat(plan.Coordinators, plan.Gateways) {
+		free := must(launch.LoopbackHosts(old.Name))[0]
+		moves = append(moves, old.Address, free.Address, old.Monitor, free.Monitor)
+	}
+	for _, file := range archive.File {
+		if kind := filepath.Ext(file.Name); kind == ".toml" || kind == ".json" {
+			text := strings.NewReplacer(moves...).Replace(string(must(fs.ReadFile(archive, file.Name))))
+			if err := os.WriteFile(filepath.Join(dir, file.Name), []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	return dir
+}
+
+func startAgent(t *testing.T, dir, name string) {
+	pooltest.Restart(t, launch.Node{
+		Argv: []string{pooltest.Program(t, "tidepool"), "agent", "--dir", filepath.Join(dir, name)},
+		Log:  filepath.Join(dir, name+".log"),
+	})
+}
+
+func finishStoredJobs(t *testing.T, dir string, accepted uint64) {
+	poolDir := filepath.Join(dir, "pool")
+	stored := must(client.LoadConfig(filepath.Join(poolDir, launch.AnalystFile)))
+	pool := pooltest.Start(t, launch.Options{Dir: poolDir})
+	if pool.Analyst.Token != stored.Token {
+		t.Error("the analyst's token no longer works")
+	}
+	if job := jobOf(t, poolDir, "status", unfinishedJob); job.State.Ended() || job.Accepted < accepted {
+		t.Fatalf("the unfinished job is %+v, and had %d shards", job, accepted)
+	}
+	if job := jobOf(t, poolDir, "status", sealedJob); job.State != client.Sealed || !slices.Equal(job.Labels, []string{"levee"}) {
+		t.Errorf("the sealed job is %+v", job)
+	}
+
+	jobOf(t, poolDir, "job", "resume", unfinishedJob)
+	for _, name := range storedAgents {
+		startAgent(t, dir, name)
+	}
+	pooltest.Eventually(t, "the job ended", func() bool { return jobOf(t, poolDir, "status", unfinishedJob).State.Ended() })
+	for id, want := range map[string]string{sealedJob: sealedHash, unfinishedJob: unfinishedHash} {
+		export := filepath.Join(dir, id+".zip")
+		exported := jobOf(t, poolDir, "export", id, "-o", export)
+		replayed := jobOf(t, poolDir, "replay", export, "--pool-key", storedKey, "--record", export+".record")
+		if exported.ResultHash.String() != want || replayed.ResultHash.String() != want {
+			t.Errorf("job %s has the hash %v and replays to %v, want %s", id, exported.ResultHash, replayed.ResultHash, want)
+		}
+	}
+	fleet := must(pooltest.Client(t, pool.Operator).Fleet(t.Context()))
+	if fleet.Enrolled != len(storedAgents) || fleet.Standings[client.Caught] > 0 {
+		t.Errorf("the fleet is %s", must(json.Marshal(fleet)))
+	}
+}
