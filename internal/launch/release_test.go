@@ -61,7 +61,7 @@ func TestTheAgentsOfRelease010KeepTheirAnswersTermsAndRecord(t *testing.T) {
 	os.Remove(filepath.Join(string(home), "status.json")) // so that all of the next comes from the agent
 	startAgent(t, dir, "ann")
 	var status volunteer.Status
-	pooltest.Eventually(t, "the agent reported", func() bool { status = must(home.Status()); return status.Slots > 0 })
+	pooltest.Eventually(t, "the agent had read its spool", func() bool { status = must(home.Status()); return status.Undelivered > 0 })
 	if before.Owner != "ann" || before.Worker == 0 || status.Undelivered != 2 || status.Slots != 1 || status.DiskBytes != 1<<30 {
 		t.Errorf("the status went from %+v to %+v", before, status)
 	}
