@@ -30,21 +30,21 @@ type archive struct {
 	files   []*zip.File
 	byName  map[string]*zip.File
 	comment string
-	raw     *io.SectionReader
+	medium  *medium
 }
 
 func openArchive(r io.ReaderAt, size int64) (*archive, error) {
-	metered := &meteredReader{r, maxDirectoryBytes}
-	reader, err := zip.NewReader(metered, size)
+	from := &medium{file: io.NewSectionReader(r, 0, size), left: maxDirectoryBytes}
+	reader, err := zip.NewReader(from, size)
 	switch {
 	case errors.Is(err, errHugeDirectory):
 		return nil, &PartError{wholeArchive, err}
 	case err != nil && !errors.Is(err, zip.ErrInsecurePath):
-		return nil, refuse(wholeArchive, "is truncated, or is not an export (%w)", err)
+		return nil, from.refuse(wholeArchive, "is truncated, or is not an export (%w)", err)
 	}
-	metered.left = math.MaxInt64
+	from.left = math.MaxInt64
 
-	a := &archive{byName: map[string]*zip.File{}, comment: reader.Comment, raw: io.NewSectionReader(r, 0, size)}
+	a := &archive{byName: map[string]*zip.File{}, comment: reader.Comment, medium: from}
 	room := freeBytes + maxInflation*uint64(size)
 	for _, file := range reader.File {
 		if file.Name == inputsFolder && file.UncompressedSize64 == 0 {
@@ -101,7 +101,7 @@ func (a *archive) use(name string, limit uint64, read func(body io.Reader, size 
 		err = zip.ErrChecksum
 	}
 	if err != nil {
-		return refuse(name, "was altered: %w", err)
+		return a.medium.refuse(name, "was altered: %w", err)
 	}
 	return nil
 }
@@ -130,15 +130,28 @@ func (a *archive) loadSmall(name string, limit uint64) (data []byte, err error) 
 	return data, err
 }
 
-// meteredReader keeps the ZIP reader from loading a directory of any size.
-type meteredReader struct {
-	io.ReaderAt
-	left int64
+// A medium is the file as the ZIP reader sees it.
+type medium struct {
+	file   *io.SectionReader
+	left   int64 // keeps the ZIP reader from loading a directory of any size
+	failed error
 }
 
-func (m *meteredReader) ReadAt(p []byte, offset int64) (int, error) {
+func (m *medium) ReadAt(p []byte, offset int64) (int, error) {
 	if m.left -= int64(len(p)); m.left < 0 {
 		return 0, errHugeDirectory
 	}
-	return m.ReaderAt.ReadAt(p, offset)
+	n, err := m.file.ReadAt(p, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		m.failed = err
+	}
+	return n, err
+}
+
+// refuse blames a part only if the file could be read: a failing disk is no forgery.
+func (m *medium) refuse(part, format string, args ...any) error {
+	if m.failed != nil {
+		return fmt.Errorf("%s could not be read: %w", part, m.failed)
+	}
+	return refuse(part, format, args...)
 }

@@ -104,6 +104,35 @@ func TestAnyChangeToTheFileIsRefused(t *testing.T) {
 	}
 }
 
+// A failingDisk fails every read after the first few.
+type failingDisk struct {
+	io.ReaderAt
+	reads int
+}
+
+var errDisk = errors.New("input/output error")
+
+func (d *failingDisk) ReadAt(p []byte, offset int64) (int, error) {
+	if d.reads--; d.reads < 0 {
+		return 0, errDisk
+	}
+	return d.ReaderAt.ReadAt(p, offset)
+}
+
+func TestAFailingDiskIsNotCalledAnAlteration(t *testing.T) {
+	archive := sampleJob().Export(t, exporttest.Key)
+	for reads := 0; ; reads++ {
+		disk := &failingDisk{bytes.NewReader(archive), reads}
+		_, err := bundle.Read(disk, int64(len(archive)), nil)
+		if disk.reads >= 0 && err == nil {
+			return
+		}
+		if !errors.Is(err, errDisk) || errors.As(err, new(*bundle.PartError)) {
+			t.Fatalf("after %d reads: got %v", reads, err)
+		}
+	}
+}
+
 // Go's reader takes a CRC-32 of zero to mean that there is none.
 func TestAZeroCRCIsRefusedLikeAnyWrongOne(t *testing.T) {
 	archive := sampleJob().Export(t, exporttest.Key)

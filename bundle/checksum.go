@@ -53,20 +53,20 @@ func (z *checksummedZIP) Close() error {
 
 // checkContainer comes last, so that an altered part is refused by its own name.
 func (a *archive) checkContainer() error {
-	size := a.raw.Size()
+	size := a.medium.file.Size()
 	end := make([]byte, 4)
-	if _, err := a.raw.ReadAt(end, size-endRecordBytes-int64(len(a.comment))); err != nil || string(end) != "PK\x05\x06" {
-		return refuse(wholeArchive, "was altered: bytes follow its end")
+	if _, err := a.medium.ReadAt(end, size-endRecordBytes-int64(len(a.comment))); err != nil || string(end) != "PK\x05\x06" {
+		return a.medium.refuse(wholeArchive, "was altered: bytes follow its end")
 	}
 	if a.comment == "" {
 		return nil
 	}
 	want, err := contract.ParseHash(a.comment)
 	if err == nil {
-		err = copyChecked(io.Discard, io.NewSectionReader(a.raw, 0, size-checksumBytes), want)
+		err = copyChecked(io.Discard, io.NewSectionReader(a.medium, 0, size-checksumBytes), want)
 	}
 	if err != nil {
-		return refuse(wholeArchive, "was altered: its parts are sound, but its own checksum is not")
+		return a.medium.refuse(wholeArchive, "was altered: its parts are sound, but its own checksum is not")
 	}
 	return nil
 }

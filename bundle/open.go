@@ -54,7 +54,7 @@ func readFile(file *os.File, pinned PublicKey) (*Export, error) {
 	return Read(file, info.Size(), pinned)
 }
 
-// Read checks every part of an export, or returns a [*PartError]. It holds a
+// Read checks every part of an export, or returns a [*PartError] or r's own error. It holds a
 // few subtree values in memory, and no kernel or input.
 //
 // Unless pinned is nil, the export must be signed by that key. With nil, it may
