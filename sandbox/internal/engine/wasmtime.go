@@ -6,9 +6,7 @@ package engine
 import "C"
 
 import (
-	"errors"
 	"runtime/cgo"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -25,37 +23,18 @@ import (
 // HasWasmtime reports whether this build includes wasmtime.
 const HasWasmtime = true
 
-// The engine and its WASI live as long as the process.
-var (
-	wasmtimeEngine = sync.OnceValue(func() *C.wasm_engine_t { return C.tidepool_engine_new() })
-	wasmtimeLinker = sync.OnceValues(newLinker)
-)
+// maxCopiedBytes is the largest module of which each machine gets its own copy.
+//
+// Every instance counts dozens of references to its engine, its module and its imports.
+// With one copy, all cores queue for those counters, and that takes longer than a short
+// shard. A larger kernel, such as any in Go, is too slow to start for that to show.
+const maxCopiedBytes = 512 << 10
 
-func newLinker() (*C.wasmtime_linker_t, error) {
-	linker := C.wasmtime_linker_new(wasmtimeEngine())
-	for index, call := range wasi.Calls {
-		err := C.tidepool_define(linker, cString(wasi.ModuleName), cString(call.Name), cString(call.Params),
-			C.bool(call.Returns()), C.uintptr_t(index))
-		if err != nil {
-			return nil, takeError(err)
-		}
-	}
-	return linker, nil
+type wasmtimeKernel struct {
+	// It has one or the other.
+	shared *machineCode
+	image  []byte
 }
-
-// cString is valid for the length of one call.
-func cString(s string) *C.char { return (*C.char)(unsafe.Pointer(unsafe.StringData(s + "\x00"))) }
-
-//nolint:gocritic // it objects to code that cgo generates
-func takeError(err *C.wasmtime_error_t) error {
-	defer C.wasmtime_error_delete(err)
-	var message C.wasm_byte_vec_t
-	C.wasmtime_error_message(err, &message)
-	defer C.wasm_byte_vec_delete(&message)
-	return errors.New(C.GoStringN(message.data, C.int(message.size)))
-}
-
-type wasmtimeKernel struct{ linked *C.wasmtime_instance_pre_t }
 
 // Wasmtime compiles an admitted module, which it changes.
 func Wasmtime(m *wasm.Module) (Kernel, error) {
@@ -63,25 +42,30 @@ func Wasmtime(m *wasm.Module) (Kernel, error) {
 		return nil, err
 	}
 	binary := m.Encode()
-	linker, err := wasmtimeLinker()
+	code, err := compile(binary)
 	if err != nil {
 		return nil, err
 	}
-	var linked *C.wasmtime_instance_pre_t
-	//nolint:gocritic // it objects to code that cgo generates
-	if err := C.tidepool_compile(wasmtimeEngine(), linker, (*C.uint8_t)(&binary[0]), C.size_t(len(binary)), &linked); err != nil {
-		return nil, takeError(err)
+	if len(binary) > maxCopiedBytes {
+		return wasmtimeKernel{shared: code}, nil
 	}
-	return wasmtimeKernel{linked}, nil
+	defer code.close()
+	image, err := code.image()
+	return wasmtimeKernel{image: image}, err
 }
 
-func (k wasmtimeKernel) Close() { C.wasmtime_instance_pre_delete(k.linked) }
+func (k wasmtimeKernel) Close() {
+	if k.shared != nil {
+		k.shared.close()
+	}
+}
 
 type wasmtimeMachine struct {
 	machine
-	kernel wasmtimeKernel
-	handle cgo.Handle
-	stop   *uint32 // the word that the kernel polls
+	code     *machineCode
+	ownsCode bool
+	handle   cgo.Handle
+	stop     *uint32 // the word that the kernel polls
 }
 
 func (k wasmtimeKernel) NewMachine(system *wasi.System, pages uint32) (Machine, error) {
@@ -89,12 +73,16 @@ func (k wasmtimeKernel) NewMachine(system *wasi.System, pages uint32) (Machine, 
 	if err != nil {
 		return nil, err
 	}
+	code := k.shared
 	stop, err := memory.Tail(C.STOP_BYTES)
+	if err == nil && code == nil {
+		code, err = fromImage(k.image)
+	}
 	if err != nil {
 		memory.Release()
 		return nil, err
 	}
-	m := &wasmtimeMachine{machine: machine{system: system, memory: memory, pages: pages}, kernel: k}
+	m := &wasmtimeMachine{machine: machine{system: system, memory: memory, pages: pages}, code: code, ownsCode: code != k.shared}
 	m.stop = (*uint32)(unsafe.Pointer(&stop[0]))
 	m.handle = cgo.NewHandle(&m.machine)
 	return m, nil
@@ -108,7 +96,7 @@ func (m *wasmtimeMachine) Run() (rewrite.Status, error) {
 		memory: (*C.uint8_t)(unsafe.SliceData(memory)),
 		size:   C.size_t(len(memory)),
 	}
-	outcome := C.tidepool_run(wasmtimeEngine(), m.kernel.linked, lent, C.int32_t(m.pages))
+	outcome := C.tidepool_run(m.code.engine, m.code.linked, lent, C.int32_t(m.pages))
 	status := rewrite.Status(outcome.status)
 	switch {
 	case outcome.trap != nil:
@@ -150,6 +138,9 @@ func (m *wasmtimeMachine) Stop() {
 func (m *wasmtimeMachine) Close() {
 	m.handle.Delete()
 	m.memory.Release()
+	if m.ownsCode {
+		m.code.close()
+	}
 }
 
 func machineOf(handle C.uintptr_t) *machine { return cgo.Handle(handle).Value().(*machine) }

@@ -35,7 +35,7 @@ __attribute__((constructor)) static void widen_thread_stacks(void) {
 #endif
 #endif
 
-// The engine and the linker are shared, so their callbacks find the run here.
+// An engine may serve many threads, so its callbacks find the run here.
 static _Thread_local machine *running;
 
 static uint8_t *get_memory(void *env, size_t *size, size_t *capacity) {
@@ -99,16 +99,6 @@ wasmtime_error_t *tidepool_define(wasmtime_linker_t *linker, const char *module,
   wasmtime_error_t *error = wasmtime_linker_define_func_unchecked(linker, module, strlen(module), name, strlen(name),
                                                                   type, call_host, (void *)index, NULL);
   wasm_functype_delete(type);
-  return error;
-}
-
-wasmtime_error_t *tidepool_compile(wasm_engine_t *engine, wasmtime_linker_t *linker, const uint8_t *binary,
-                                   size_t size, wasmtime_instance_pre_t **kernel) {
-  wasmtime_module_t *module;
-  wasmtime_error_t *error = wasmtime_module_new(engine, binary, size, &module);
-  if (error) return error;
-  error = wasmtime_linker_instantiate_pre(linker, module, kernel);
-  wasmtime_module_delete(module);
   return error;
 }
 

@@ -26,6 +26,4 @@ typedef struct {
 wasm_engine_t *tidepool_engine_new(void);
 wasmtime_error_t *tidepool_define(wasmtime_linker_t *, const char *module, const char *name, const char *params,
                                   bool returns, uintptr_t index);
-wasmtime_error_t *tidepool_compile(wasm_engine_t *, wasmtime_linker_t *, const uint8_t *binary, size_t size,
-                                   wasmtime_instance_pre_t **kernel);
 outcome tidepool_run(wasm_engine_t *, wasmtime_instance_pre_t *, machine, int32_t pages);

@@ -1,0 +1,91 @@
+//go:build cgo
+
+package engine
+
+// #include "wasmtime_glue.h"
+import "C"
+
+import (
+	"errors"
+	"unsafe"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
+)
+
+// A machineCode is a compiled module, linked to WASI in an engine of its own.
+type machineCode struct {
+	engine *C.wasm_engine_t
+	module *C.wasmtime_module_t
+	linked *C.wasmtime_instance_pre_t
+}
+
+//nolint:gocritic // it objects to code that cgo generates
+func compile(binary []byte) (*machineCode, error) {
+	c := &machineCode{engine: C.tidepool_engine_new()}
+	return c.link(C.wasmtime_module_new(c.engine, (*C.uint8_t)(&binary[0]), C.size_t(len(binary)), &c.module))
+}
+
+// fromImage trusts its argument, which must come from [machineCode.image].
+//
+//nolint:gocritic // it objects to code that cgo generates
+func fromImage(image []byte) (*machineCode, error) {
+	c := &machineCode{engine: C.tidepool_engine_new()}
+	return c.link(C.wasmtime_module_deserialize(c.engine, (*C.uint8_t)(&image[0]), C.size_t(len(image)), &c.module))
+}
+
+// link finishes c unless making its module failed, and otherwise closes it.
+//
+//nolint:gocritic // it objects to code that cgo generates
+func (c *machineCode) link(err *C.wasmtime_error_t) (*machineCode, error) {
+	linker := C.wasmtime_linker_new(c.engine)
+	defer C.wasmtime_linker_delete(linker)
+	for index, call := range wasi.Calls {
+		if err == nil {
+			err = C.tidepool_define(linker, cString(wasi.ModuleName), cString(call.Name), cString(call.Params),
+				C.bool(call.Returns()), C.uintptr_t(index))
+		}
+	}
+	if err == nil {
+		err = C.wasmtime_linker_instantiate_pre(linker, c.module, &c.linked)
+	}
+	if err != nil {
+		c.close()
+		return nil, takeError(err)
+	}
+	return c, nil
+}
+
+//nolint:gocritic // it objects to code that cgo generates
+func (c *machineCode) image() ([]byte, error) {
+	var image C.wasm_byte_vec_t
+	if err := C.wasmtime_module_serialize(c.module, &image); err != nil {
+		return nil, takeError(err)
+	}
+	return takeBytes(&image), nil
+}
+
+func (c *machineCode) close() {
+	if c.linked != nil {
+		C.wasmtime_instance_pre_delete(c.linked)
+	}
+	if c.module != nil {
+		C.wasmtime_module_delete(c.module)
+	}
+	C.wasm_engine_delete(c.engine)
+}
+
+// cString is valid for the length of one call.
+func cString(s string) *C.char { return (*C.char)(unsafe.Pointer(unsafe.StringData(s + "\x00"))) }
+
+//nolint:gocritic // it objects to code that cgo generates
+func takeError(err *C.wasmtime_error_t) error {
+	defer C.wasmtime_error_delete(err)
+	var message C.wasm_byte_vec_t
+	C.wasmtime_error_message(err, &message)
+	return errors.New(string(takeBytes(&message)))
+}
+
+func takeBytes(vector *C.wasm_byte_vec_t) []byte {
+	defer C.wasm_byte_vec_delete(vector)
+	return C.GoBytes(unsafe.Pointer(vector.data), C.int(vector.size))
+}
