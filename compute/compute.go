@@ -50,7 +50,7 @@ func ShardWithLog(ctx context.Context, p *sandbox.Program, c *contract.Contract,
 	if err := (reduce.Block{Start: shard}).Validate(c); err != nil {
 		return nil, nil, fmt.Errorf("there is no shard %d: the job has shards 0 to %d", shard, c.Shards-1)
 	}
-	result, err := run(ctx, p, shard, timeout)
+	result, err := run(ctx, p, shard, sandbox.RunOptions{Timeout: timeout})
 	if err != nil {
 		return nil, result.Log, err
 	}
@@ -61,28 +61,13 @@ func ShardWithLog(ctx context.Context, p *sandbox.Program, c *contract.Contract,
 	return leaf, result.Log, nil
 }
 
-// Next runs the folder's next shard and adds it, which allocates less than [Shard].
-// It has the same errors, and [reduce.ErrOverflow].
-func Next(ctx context.Context, p *sandbox.Program, folder *reduce.Folder, timeout time.Duration) error {
-	shard := folder.Next()
-	result, err := run(ctx, p, shard, timeout)
-	if err != nil {
-		return err
-	}
-	err = folder.AddShard(result.Outputs)
-	if err != nil && !errors.Is(err, reduce.ErrOverflow) {
-		return &Failure{shard, err.Error(), result.Log}
-	}
-	return err
-}
-
-func run(ctx context.Context, p *sandbox.Program, shard uint64, timeout time.Duration) (sandbox.Result, error) {
-	result, err := p.Run(ctx, shard, sandbox.RunOptions{Timeout: timeout})
+func run(ctx context.Context, p *sandbox.Program, shard uint64, opts sandbox.RunOptions) (sandbox.Result, error) {
+	result, err := p.Run(ctx, shard, opts)
 	if failure, ok := errors.AsType[*sandbox.Failure](err); ok {
 		return sandbox.Result{Log: failure.Log}, &Failure{shard, failure.Reason, failure.Log}
 	}
 	if errors.Is(err, sandbox.ErrTimeout) {
-		return result, &Timeout{shard, timeout, result.Log}
+		return result, &Timeout{shard, opts.Timeout, result.Log}
 	}
 	return result, err
 }

@@ -3,8 +3,10 @@ package compute
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -27,6 +29,8 @@ type Runner struct {
 	Cores int
 	// Progress, if set, is told how many shards of the current call have run. Calls do not overlap.
 	Progress func(shards uint64)
+
+	spent sync.Pool // of *sandbox.Result, which have been folded
 }
 
 // Load compiles an admitted kernel. The caller closes the runner.
@@ -78,9 +82,29 @@ func (r *Runner) Blocks(ctx context.Context, blocks []reduce.Block, done func(in
 		c:        r.Contract,
 		cores:    min(cmp.Or(r.Cores, math.MaxInt), runtime.GOMAXPROCS(0)),
 		progress: r.Progress,
-		addShard: func(ctx context.Context, folder *reduce.Folder) error { return Next(ctx, r.Program, folder, r.Timeout) },
+		addShard: r.addShard,
 	}
 	ballast := make([]byte, s.cores*ballastBytesPerCore)
 	defer runtime.KeepAlive(ballast)
 	return s.run(ctx, blocks, done)
+}
+
+// addShard runs the folder's next shard and adds it, with next to no allocation.
+// It has the errors of [Shard], and [reduce.ErrOverflow].
+func (r *Runner) addShard(ctx context.Context, folder *reduce.Folder) error {
+	last, ok := r.spent.Get().(*sandbox.Result)
+	if !ok {
+		last = new(sandbox.Result)
+	}
+	defer r.spent.Put(last)
+	shard := folder.Next()
+	result, err := run(ctx, r.Program, shard, sandbox.RunOptions{Timeout: r.Timeout, Reuse: last.Outputs})
+	if *last = result; err != nil {
+		return err
+	}
+	err = folder.AddShard(result.Outputs)
+	if err != nil && !errors.Is(err, reduce.ErrOverflow) {
+		return &Failure{shard, err.Error(), result.Log}
+	}
+	return err
 }

@@ -67,11 +67,14 @@ func Load(e Engine, c *contract.Contract, admitted []byte, inputs map[string][]b
 // Those runs, and any later ones, return [ErrHost].
 func (p *Program) Close() { p.close() }
 
-// RunOptions holds what may stop a run, but never changes its answer.
+// RunOptions holds what may stop a run or speed it up, but never changes its answer.
 type RunOptions struct {
 	// Timeout bounds the kernel's running time, if it is not zero. Time in which
 	// the machine sleeps or the process is stopped or throttled does not count.
 	Timeout time.Duration
+	// Reuse is the Outputs of an earlier run, which the caller no longer needs and this
+	// run may overwrite. It spares Go's collector, which otherwise slows short shards.
+	Reuse [][]byte
 }
 
 // Result is what a shard wrote. The caller owns it.
@@ -109,7 +112,7 @@ func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Resul
 }
 
 func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOptions) (Result, error) {
-	s.system.Start(shard)
+	s.system.Start(shard, opts.Reuse...)
 	defer s.system.Finish()
 
 	s.watch(ctx, opts.Timeout)
@@ -117,7 +120,7 @@ func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOpti
 	if stopped := s.unwatch(); stopped != nil && err != nil {
 		return Result{Log: s.system.Log()}, stopped
 	}
-	return p.conclude(s.system, status, err)
+	return p.conclude(s.system, status, err, opts.Reuse[:0])
 }
 
 func (p *Program) pages() uint32 { return uint32(p.contract.MemoryBytes / contract.PageBytes) }
@@ -137,8 +140,7 @@ func (p *Program) fill(s *slot) (err error) {
 }
 
 // conclude decides whether the end of a run is the shard's answer or the host's fault.
-func (p *Program) conclude(system *wasi.System, status rewrite.Status, runErr error) (Result, error) {
-	result := Result{Outputs: make([][]byte, len(p.contract.Outputs)), Log: system.Log()}
+func (p *Program) conclude(system *wasi.System, status rewrite.Status, runErr error, outputs [][]byte) (Result, error) {
 	reason, ended := system.Ended()
 	switch trap, trapped := errors.AsType[engine.Trap](runErr); {
 	case status == rewrite.HostShort:
@@ -150,19 +152,19 @@ func (p *Program) conclude(system *wasi.System, status rewrite.Status, runErr er
 	case runErr != nil && !ended:
 		return Result{}, hostError(runErr)
 	}
-	for i, output := range p.contract.Outputs {
-		var ok bool
-		if result.Outputs[i], ok = system.Output(output.Name); !ok && reason == "" {
+	for _, output := range p.contract.Outputs {
+		data, ok := system.Output(output.Name)
+		if outputs = append(outputs, data); !ok && reason == "" {
 			reason = "did not write /out/" + output.Name
 		}
 	}
 	if reason == "" {
-		return result, nil
+		return Result{Outputs: outputs, Log: system.Log()}, nil
 	}
 	if status == rewrite.MemoryRefused {
 		reason += ", after it reached the memory limit of " + formatPages(p.pages())
 	}
-	return Result{}, &Failure{Reason: reason, Log: result.Log}
+	return Result{}, &Failure{Reason: reason, Log: system.Log()}
 }
 
 func formatPages(pages uint32) string {

@@ -96,6 +96,29 @@ func TestNothingCarriesOver(t *testing.T) {
 	}
 }
 
+func TestAReusedOutputShowsNothingOfWhatItHeld(t *testing.T) {
+	// It leaves a hole, which must be zeros.
+	module := wat(t, `(module
+		(import "wasi_snapshot_preview1" "path_open" (func $open (param i32 i32 i32 i32 i32 i64 i64 i32 i32) (result i32)))
+		(import "wasi_snapshot_preview1" "fd_filestat_set_size" (func $resize (param i32 i64) (result i32)))
+		(memory 1) (data (i32.const 0) "a")
+		(func (export "_start")
+			(drop (call $open (i32.const 4) (i32.const 0) (i32.const 0) (i32.const 1) (i32.const 1) (i64.const 64) (i64.const 0) (i32.const 0) (i32.const 8)))
+			(drop (call $resize (i32.load (i32.const 8)) (i64.const 16)))))`)
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		p, old := job{module: module}.load(t, e), bytes.Repeat([]byte{0xff}, 100)
+		result, err := p.Run(t.Context(), 0, RunOptions{Reuse: [][]byte{old, []byte("of no output")}})
+		if err != nil || len(result.Outputs) != 1 || !bytes.Equal(result.Outputs[0], make([]byte, 16)) || &result.Outputs[0][0] != &old[0] {
+			t.Fatalf("got %x, %v: want zeros in the old memory", result.Outputs, err)
+		}
+		// The caller owns it again.
+		old[0] = 1
+		if output(t, p, 0); old[0] != 1 {
+			t.Error("a later run wrote over the result")
+		}
+	})
+}
+
 func TestMemoryStopsAtTheLimit(t *testing.T) {
 	// It grows a page at a time, near the limit, and uses the last byte.
 	const fill = `(func $main (param i32)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+
+	"github.com/tidepool-compute/tidepool/contract"
 )
 
 // A kind is a file type, as WASI numbers them.
@@ -67,6 +69,19 @@ func (s *System) resize(file *node, size uint64) {
 	} else if file.data = file.data[:size]; size < uint64(cap(file.data))/2 {
 		file.data = append([]byte(nil), file.data...) // so that the limit bounds real memory too
 	}
+}
+
+func (s *System) create(name string) (file *node) {
+	i := slices.IndexFunc(s.contract.Outputs, func(o contract.Output) bool { return o.Name == name })
+	if i >= 0 && s.outputs[i].inode == 0 {
+		file = &s.outputs[i]
+	} else {
+		file = new(node)
+	}
+	s.inodes++
+	file.kind, file.inode, file.writable = regularFile, s.inodes, true
+	s.link(file, name)
+	return file
 }
 
 func (s *System) link(file *node, name string) {
@@ -137,9 +152,7 @@ func (s *System) pathOpen(folder *descriptor, a *Args) Errno {
 	case !folder.node.writable && (n == nil || changes):
 		return errReadOnly
 	case n == nil:
-		s.inodes++
-		n = &node{kind: regularFile, inode: s.inodes, writable: true}
-		s.link(n, name)
+		n = s.create(name)
 	case flags&truncate != 0:
 		s.resize(n, 0)
 	}

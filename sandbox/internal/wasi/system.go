@@ -40,20 +40,22 @@ type System struct {
 	contract *contract.Contract
 	args     [][]byte
 	in       *node
-	jobSeed  []byte // as its variable
+	environ  [][]byte
+	// out, and a node for the first file of each output's name, serve every shard. A
+	// shard that allocated them would make Go's collector the limit on short ones.
+	out     *node
+	outputs []node
 
 	shardState
 }
 
-// shardState is all that a kernel can change, so that one assignment resets it.
+// shardState is all that a kernel can change besides its files, so that one assignment resets it.
 type shardState struct {
 	memory      []byte // during a call
-	environ     [][]byte
 	seed        [32]byte
 	now         uint64 // nanoseconds
 	randomBytes uint64 // drawn so far
 	descriptors []descriptor
-	out         *node
 	outBytes    uint64
 	inodes      uint64
 	log         []byte
@@ -72,34 +74,38 @@ func New(c *contract.Contract, inputs map[string][]byte) *System {
 		s.in.entries = append(s.in.entries, file)
 	}
 	seed := c.JobSeed()
-	s.jobSeed = hex.AppendEncode([]byte("TIDEPOOL_JOB_SEED="), seed[:])
+	s.environ = [][]byte{nil, hex.AppendEncode([]byte("TIDEPOOL_JOB_SEED="), seed[:]), nil}
+	s.out, s.outputs = new(node), make([]node, len(c.Outputs))
 	return s
 }
 
-// Start prepares for a shard.
-func (s *System) Start(shard uint64) {
-	seed, out := s.contract.ShardSeed(shard), &node{name: "/out", kind: directory, inode: outInode, writable: true}
+// Start prepares for a shard. It may write each output over the same element of reuse.
+func (s *System) Start(shard uint64, reuse ...[]byte) {
+	s.Finish()
+	for i := range min(len(reuse), len(s.outputs)) {
+		s.outputs[i].data = reuse[i][:0]
+	}
+	seed := s.contract.ShardSeed(shard)
+	s.environ[0] = strconv.AppendUint(append(s.environ[0][:0], "TIDEPOOL_SHARD="...), shard, 10)
+	s.environ[2] = hex.AppendEncode(append(s.environ[2][:0], "TIDEPOOL_SEED="...), seed[:])
 	s.shardState = shardState{
-		environ: [][]byte{
-			strconv.AppendUint([]byte("TIDEPOOL_SHARD="), shard, 10),
-			s.jobSeed,
-			hex.AppendEncode([]byte("TIDEPOOL_SEED="), seed[:]),
-		},
 		seed:   seed,
-		out:    out,
 		inodes: outInode + uint64(len(s.in.entries)),
 		descriptors: append(s.descriptors[:0],
 			descriptor{node: console, readable: true},
 			descriptor{node: console, writable: true},
 			descriptor{node: console, writable: true},
 			descriptor{node: s.in, preopened: true},
-			descriptor{node: out, preopened: true}),
+			descriptor{node: s.out, preopened: true}),
 	}
 }
 
 // Finish lets go of the shard's files, so that an idle system holds none.
 func (s *System) Finish() {
 	clear(s.descriptors)
+	clear(s.outputs)
+	clear(s.out.entries)
+	*s.out = node{name: "/out", kind: directory, inode: outInode, writable: true, entries: s.out.entries[:0]}
 	s.shardState = shardState{descriptors: s.descriptors[:0]}
 }
 
