@@ -13,6 +13,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -80,6 +81,20 @@ func New(spec Spec) (*Job, error) {
 		}
 	}
 	return job, nil
+}
+
+// Runner compiles the job for this machine, with its timeout. The caller closes it.
+func (j *Job) Runner(engine sandbox.Engine) (*compute.Runner, error) {
+	inputs, err := j.Inputs()
+	if err != nil {
+		return nil, err
+	}
+	runner, err := compute.Load(engine, j.Contract, j.Admitted, inputs)
+	if err != nil {
+		return nil, err
+	}
+	runner.Timeout = j.Timeout
+	return runner, nil
 }
 
 // Outline returns the contract without its hashes and sizes.

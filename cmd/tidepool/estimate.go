@@ -50,18 +50,14 @@ func newEstimateCommand() *cobra.Command {
 
 // timeShards returns the mean time of shards drawn from the whole job, since the first may be unlike the rest.
 func timeShards(ctx context.Context, file *jobfile.Job) (time.Duration, error) {
-	inputs, err := file.Inputs()
+	runner, err := file.Runner(sandbox.DefaultEngine)
 	if err != nil {
 		return 0, err
 	}
-	program, err := sandbox.Load(sandbox.DefaultEngine, file.Contract, file.Admitted, inputs)
-	if err != nil {
-		return 0, err
-	}
-	defer program.Close()
+	defer runner.Close()
 	began, shards := time.Now(), 0
 	for ; shards < sampleShards && time.Since(began) < sampleTime; shards++ {
-		if _, err := compute.Shard(ctx, program, file.Contract, rand.N(file.Contract.Shards), file.Timeout); err != nil {
+		if _, err := compute.Shard(ctx, runner.Program, file.Contract, rand.N(file.Contract.Shards), file.Timeout); err != nil {
 			return 0, err
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -70,16 +69,11 @@ func (j *Job) rememberedRoot() *reduce.Value {
 }
 
 func (l Local) compute(ctx context.Context, job *Job) (*reduce.Value, error) {
-	inputs, err := job.File.Inputs()
-	if err != nil {
-		return nil, err
-	}
-	runner, err := compute.Load(sandbox.DefaultEngine, job.File.Contract, job.File.Admitted, inputs)
+	runner, err := job.File.Runner(sandbox.DefaultEngine)
 	if err != nil {
 		return nil, err
 	}
 	defer runner.Close()
-	runner.Timeout = job.File.Timeout
 	runner.Progress = func(done uint64) { l.Progress.tell(job, done, "") }
 	l.Progress.tell(job, 0, "")
 	root, err := runner.Job(ctx)
