@@ -47,12 +47,10 @@ func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	transport := pki.NewTransport(pki.ClientTLS(pki.Pin(config.CAPin)), nil)
+	transport.IdleConnTimeout = idleTimeout
 	c := &Client{config: config, http: &http.Client{
-		Transport: &http.Transport{
-			Proxy:           http.ProxyFromEnvironment,
-			TLSClientConfig: pki.ClientTLS(pki.Pin(config.CAPin)),
-			IdleConnTimeout: idleTimeout,
-		},
+		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	if saved, err := os.ReadFile(config.ReceiptPath); err == nil && isWord(string(saved)) {

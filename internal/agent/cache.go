@@ -137,7 +137,9 @@ func (c *cache) extend(ctx context.Context, source BlobSource, hash contract.Has
 	stalled := time.AfterFunc(fetchPatience, cancel)
 	defer stalled.Stop()
 	body, size, err := source.FetchBlob(ctx, hash, offset)
-	if err != nil {
+	if errors.Is(err, errNoResume) {
+		return 0, errors.Join(err, part.Truncate(0))
+	} else if err != nil {
 		return 0, err
 	}
 	defer body.Close()

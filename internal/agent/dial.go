@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,10 +9,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/coder/websocket"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -20,6 +23,8 @@ const maxFrameToAgentBytes = 64 * contract.MaxEncodedBytes
 
 // ErrNoBlob means that the pool will not supply a blob, as after its job has ended.
 var ErrNoBlob = errors.New("the pool does not offer it")
+
+var errNoResume = errors.New("the download cannot be resumed")
 
 // Dialer reaches gateways, which are named as host:port. [Network] is the real one.
 type Dialer interface {
@@ -38,26 +43,41 @@ type Conn interface {
 // Network dials gateways over HTTPS. Many agents may share one.
 type Network struct{ client *http.Client }
 
-// NewTransport returns a transport that uses the proxy in HTTPS_PROXY, if there
-// is one. The proxy gets the gateway's name, so the agent needs no DNS.
-func NewTransport(tlsConfig *tls.Config) *http.Transport {
-	return &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: tlsConfig, DisableKeepAlives: true}
-}
+// NewTransport is [pki.NewTransport] with the proxy in HTTPS_PROXY.
+func NewTransport(tlsConfig *tls.Config) *http.Transport { return pki.NewTransport(tlsConfig, nil) }
 
-// NewNetwork returns a dialer that uses transport.
-func NewNetwork(transport http.RoundTripper) *Network {
-	return &Network{&http.Client{Transport: transport}}
+// NewNetwork returns a dialer that takes over transport.
+func NewNetwork(transport *http.Transport) *Network {
+	transport.DisableKeepAlives = true // downloads are rare, and an idle connection takes a gateway's memory
+	// A reverse proxy's redirect could take the invitation and the token out of TLS.
+	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Network{&http.Client{Transport: transport, CheckRedirect: noRedirects}}
 }
 
 // Dial implements [Dialer].
 func (n *Network) Dial(ctx context.Context, gateway string) (Conn, error) {
 	options := &websocket.DialOptions{HTTPClient: n.client}
-	socket, _, err := websocket.Dial(ctx, "wss://"+gateway+wire.AgentPath, options) //nolint:bodyclose // the socket owns it
+	socket, response, err := websocket.Dial(ctx, "wss://"+gateway+wire.AgentPath, options) //nolint:bodyclose // Dial owns it
+	if err != nil && response != nil && response.StatusCode != http.StatusSwitchingProtocols {
+		return nil, refusedUpgrade(gateway, response)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach gateway %s: %w", gateway, withoutRequest(err))
 	}
 	socket.SetReadLimit(maxFrameToAgentBytes)
 	return socketConn{socket}, nil
+}
+
+// refusedUpgrade gives the gateway's own words, which the library's error leaves out.
+func refusedUpgrade(gateway string, response *http.Response) error {
+	if response.StatusCode == http.StatusUpgradeRequired {
+		return fmt.Errorf("a proxy on the way to gateway %s does not pass WebSockets", gateway)
+	}
+	if !strings.HasPrefix(response.Header.Get("Content-Type"), "text/plain") {
+		return fmt.Errorf("gateway %s answered %s", gateway, response.Status)
+	}
+	why, _ := io.ReadAll(response.Body) // the library has kept its first kilobyte
+	return fmt.Errorf("gateway %s answered %s: %.200q", gateway, response.Status, bytes.TrimSpace(why))
 }
 
 // withoutRequest drops the layers that only repeat which request failed.
@@ -92,6 +112,10 @@ func (n *Network) Fetch(ctx context.Context, gateway, token string, hash contrac
 	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden {
 		return nil, 0, ErrNoBlob
 	}
+	// A proxy may ignore Range, and a partial file may be longer than its blob.
+	if offset > 0 && (response.StatusCode == http.StatusOK || response.StatusCode == http.StatusRequestedRangeNotSatisfiable) {
+		return nil, 0, errNoResume
+	}
 	return nil, 0, fmt.Errorf("gateway %s answered %s", gateway, response.Status)
 }
 
@@ -115,22 +139,3 @@ func (c socketConn) Receive() (*wire.ToAgent, error) {
 }
 
 func (c socketConn) Close() { _ = c.socket.CloseNow() }
-
-// FetchBlob implements [BlobSource] with the agent's gateway, waiting until it has one.
-func (a *Agent) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	for {
-		a.mu.Lock()
-		s, welcomed := a.session, a.welcomed
-		if s != nil && !s.welcomedAt.IsZero() {
-			token := s.blobToken
-			a.mu.Unlock()
-			return a.config.Dialer.Fetch(ctx, s.gateway, token, hash, offset)
-		}
-		a.mu.Unlock()
-		select {
-		case <-welcomed:
-		case <-ctx.Done():
-			return nil, 0, ctx.Err()
-		}
-	}
-}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"io"
 	"runtime"
 	"slices"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -157,4 +159,23 @@ func (a *Agent) endSession() {
 		a.welcomed = make(chan struct{})
 	}
 	a.session = nil
+}
+
+// FetchBlob implements [BlobSource] with the agent's gateway, waiting until it has one.
+func (a *Agent) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	for {
+		a.mu.Lock()
+		s, welcomed := a.session, a.welcomed
+		if s != nil && !s.welcomedAt.IsZero() {
+			token := s.blobToken
+			a.mu.Unlock()
+			return a.config.Dialer.Fetch(ctx, s.gateway, token, hash, offset)
+		}
+		a.mu.Unlock()
+		select {
+		case <-welcomed:
+		case <-ctx.Done():
+			return nil, 0, ctx.Err()
+		}
+	}
 }

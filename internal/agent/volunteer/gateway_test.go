@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -124,6 +125,23 @@ func TestJoiningTrustsOnlyThePinnedPool(t *testing.T) {
 	}
 	if _, err := home.Join(t.Context(), wrong, asTheyAre); err == nil || !strings.Contains(err.Error(), "another pool") {
 		t.Fatalf("joining a second pool gave %v", err)
+	}
+}
+
+func TestAFolderWithItsOwnersSpoolOrCacheIsRefused(t *testing.T) {
+	t.Parallel()
+	_, identity := newGatewayIdentity()
+	invite := fakeGateway(t, identity, welcome)
+	for _, name := range []string{spoolDir, cacheDir} {
+		home := Home(t.TempDir())
+		mail := filepath.Join(home.path(name), "mail")
+		if err := os.MkdirAll(mail, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		err := home.Run(t.Context(), Options{Invite: &invite, Logger: slog.New(slog.DiscardHandler)})
+		if _, lost := os.Stat(mail); err == nil || !strings.Contains(err.Error(), "a folder of its own") || lost != nil {
+			t.Errorf("%s: got %v, and %v", name, err, lost)
+		}
 	}
 }
 

@@ -82,6 +82,20 @@ func (h Home) running() bool {
 	return err == nil && !free
 }
 
+// foreignFolder returns a spool or cache, such as /var/spool, that no agent made. An agent deletes files in both.
+func (h Home) foreignFolder() string {
+	var status Status
+	if h.loadJSON(statusFile, &status) == nil && status.Version > 0 && status.State != "" {
+		return ""
+	}
+	for _, name := range []string{spoolDir, cacheDir} {
+		if files, _ := os.ReadDir(h.path(name)); len(files) > 0 {
+			return h.path(name)
+		}
+	}
+	return ""
+}
+
 // Leave stops the agent, deletes the worker's key and every other file that
 // the agent made, and returns its last status.
 func (h Home) Leave(ctx context.Context) (Status, error) {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"strings"
 
@@ -54,6 +53,8 @@ func (h Home) membership() (m membership, err error) {
 func (h Home) accept(invite pki.Invite) (m membership, fresh bool, err error) {
 	m, err = h.membership()
 	switch fresh = errors.Is(err, ErrNotJoined); {
+	case fresh && h.foreignFolder() != "":
+		return m, false, fmt.Errorf("the agent would delete what is in %s: give --dir a folder of its own", h.foreignFolder())
 	case fresh, err == nil && m.CAPin != invite.CAPin && m.Invitation != nil && h.lastStatus().Owner == "": // or it never got in
 		m = membership{Version: formatVersion, KeySeed: make([]byte, ed25519.SeedSize), CAPin: invite.CAPin}
 		_, _ = rand.Read(m.KeySeed) // never fails
@@ -68,10 +69,6 @@ func (h Home) accept(invite pki.Invite) (m membership, fresh bool, err error) {
 
 // config returns an agent's identity and its way to the pool.
 func (m membership) config(proxy Proxy) agent.Config {
-	transport := agent.NewTransport(pki.ClientTLS(m.CAPin))
-	if proxy.url != nil {
-		transport.Proxy = http.ProxyURL(proxy.url)
-	}
 	host, _ := os.Hostname() // only a label
 	return agent.Config{
 		Key:        ed25519.NewKeyFromSeed(m.KeySeed),
@@ -79,7 +76,7 @@ func (m membership) config(proxy Proxy) agent.Config {
 		Name:       strings.ToValidUTF8(host[:min(len(host), wire.MaxLabelBytes)], ""),
 		Version:    agent.Version(),
 		Gateways:   m.Gateways,
-		Dialer:     agent.NewNetwork(transport),
+		Dialer:     agent.NewNetwork(pki.NewTransport(pki.ClientTLS(m.CAPin), proxy.url)),
 	}
 }
 

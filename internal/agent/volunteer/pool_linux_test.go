@@ -189,6 +189,28 @@ func (p *officeProxy) cut() {
 	}
 }
 
+func TestAProxyThatSpeaksTLSIsCheckedAsABrowserWould(t *testing.T) {
+	v := newVillage(t, 0)
+	invite := must(pki.ParseInvite(v.invite("office").Word))
+	server := httptest.NewTLSServer(&officeProxy{gateway: invite.Gateways[0]})
+	t.Cleanup(server.Close)
+	invite.Gateways = []string{officeGateway}
+	roots := filepath.Join(t.TempDir(), "roots.pem")
+	if err := pki.WriteCertificate(roots, server.Certificate()); err != nil {
+		t.Fatal(err)
+	}
+	start := func(invite pki.Invite, env ...string) Home {
+		home := Home(t.TempDir())
+		v.start(home, append(env, "HTTPS_PROXY="+server.URL), "agent", "--invitation", invite.String())
+		return home
+	}
+	awaitStatus(t, start(invite), Offline, "unknown authority")
+	awaitStatus(t, start(invite, "SSL_CERT_FILE="+roots), Waiting, "")
+	other, _ := newGatewayIdentity()
+	invite.CAPin = other.Pin()
+	awaitStatus(t, start(invite, "SSL_CERT_FILE="+roots), Offline, "not from this pool's authority")
+}
+
 func TestAgentBehindAProxyReturnsFromSleepDeathAndOutage(t *testing.T) {
 	v, home := newVillage(t, 2), Home(t.TempDir())
 	invite := must(pki.ParseInvite(v.invite("office").Word))
