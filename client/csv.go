@@ -10,30 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/reduce"
 )
-
-// NoOutputs says why a job has no outputs.
-func (j Job) NoOutputs() error {
-	if err := j.Err(); err != nil {
-		return err
-	}
-	return fmt.Errorf("job %s has no outputs yet: its first shard has not finished", j.ID)
-}
-
-// KeepOutput drops all outputs but one.
-func (j *Job) KeepOutput(name string) error {
-	table, ok := j.Outputs[name]
-	switch {
-	case j.Outputs == nil:
-		return j.NoOutputs()
-	case !ok:
-		return fmt.Errorf("job %s has no output %.80q, only %s", j.ID, name, strings.Join(slices.Sorted(maps.Keys(j.Outputs)), ", "))
-	}
-	j.Outputs = reduce.Outputs{name: table}
-	return nil
-}
 
 // WriteCSV writes a line for each job. Names and labels stay text in a spreadsheet.
 func (p JobPage) WriteCSV(w io.Writer) error {
@@ -44,7 +21,7 @@ func (p JobPage) WriteCSV(w io.Writer) error {
 			result = j.ResultHash.String()
 		}
 		rows = append(rows, []string{
-			j.ID, inert(j.Name), inert(strings.Join(j.Labels, ", ")), j.Analyst, string(j.State), strconv.FormatBool(j.Dispute != nil),
+			j.ID, TextCell(j.Name), TextCell(strings.Join(j.Labels, ", ")), j.Analyst, string(j.State), strconv.FormatBool(j.Dispute != nil),
 			fmt.Sprint(j.Shards), fmt.Sprint(j.Progress()), fmt.Sprint(j.Runs), j.Submitted.Format(time.RFC3339), j.ContractHash.String(), result,
 		})
 	}
@@ -55,7 +32,8 @@ func (p JobPage) WriteCSV(w io.Writer) error {
 // a cell, and after a semicolon, at which some locales split the line instead.
 var formulaStart = regexp.MustCompile(`(^|;)([\s"]*[-=+@＝＋－＠])`)
 
-func inert(text string) string { return formulaStart.ReplaceAllString(text, "$1'$2") }
+// TextCell returns someone's text as a CSV cell that no spreadsheet will run.
+func TextCell(text string) string { return formulaStart.ReplaceAllString(text, "$1'$2") }
 
 // WriteCSV writes the job's outputs with one value a line, under the header
 // output,row,column,value. Rows and columns count from 0. Outputs of any shape

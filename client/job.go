@@ -2,6 +2,9 @@ package client
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -115,6 +118,27 @@ func (j Job) Err() error {
 		return fmt.Errorf("the job failed: %s", j.Failure)
 	}
 	return fmt.Errorf("the job failed at shard %d: %s", *j.FailedShard, j.Failure)
+}
+
+// NoOutputs says why a job has no outputs.
+func (j Job) NoOutputs() error {
+	if err := j.Err(); err != nil {
+		return err
+	}
+	return fmt.Errorf("job %s has no outputs yet: its first shard has not finished", j.ID)
+}
+
+// KeepOutput drops all outputs but one.
+func (j *Job) KeepOutput(name string) error {
+	table, ok := j.Outputs[name]
+	switch {
+	case j.Outputs == nil:
+		return j.NoOutputs()
+	case !ok:
+		return fmt.Errorf("job %s has no output %.80q, only %s", j.ID, name, strings.Join(slices.Sorted(maps.Keys(j.Outputs)), ", "))
+	}
+	j.Outputs = reduce.Outputs{name: table}
+	return nil
 }
 
 // JobPage is some of the jobs that an account may see, newest first.

@@ -140,6 +140,11 @@ func (c *Client) Drain(ctx context.Context, name string) (Pool, error) {
 	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators" + segment(name) + "/drain"})
 }
 
+// RevokeGateway shuts a gateway out for good. It must be asked through another gateway.
+func (c *Client) RevokeGateway(ctx context.Context, name string) (Pool, error) {
+	return call[Pool](ctx, c, request{method: http.MethodDelete, path: "/gateways" + segment(name)})
+}
+
 // Backup writes a consistent copy of all that the pool stores. After an error, what was written is incomplete.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	return c.download(ctx, "/backup", w)

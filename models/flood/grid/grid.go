@@ -97,6 +97,9 @@ var headerKeys = map[string]bool{
 
 // parseValue also takes the decimal comma that GIS programs write in many locales.
 func parseValue(text string) (float64, error) {
+	if text == "-nan" { // as C prints it
+		return math.NaN(), nil
+	}
 	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
 	if err != nil || math.IsInf(value, 0) {
 		return 0, fmt.Errorf("%.40q is not a number", text)
@@ -105,8 +108,10 @@ func parseValue(text string) (float64, error) {
 }
 
 func fromHeader(header map[string]float64) (*Grid, error) {
-	if _, ok := header["dx"]; ok {
-		return nil, fmt.Errorf("cells of %v by %v are not square; resample with gdalwarp -tr", header["dx"], header["dy"])
+	if width, ok := header["dx"]; ok && width != header["dy"] {
+		return nil, fmt.Errorf("cells of %v by %v are not square; resample with gdalwarp -tr", width, header["dy"])
+	} else if ok {
+		header["cellsize"] = width
 	}
 	for _, axis := range []string{"x", "y"} {
 		if centre, ok := header[axis+"llcenter"]; ok {

@@ -15,6 +15,7 @@ func TestGridsAsProgramsWriteThem(t *testing.T) {
 		"plain":          header + "NODATA_value -1\n1.5 2\n-1 4\n",
 		"default marker": header + "1.5 2 -9999 4",
 		"centres":        "NCOLS\t2\r\nNROWS 2\r\nXLLCENTER 105\r\nYLLCENTER 205\r\nCELLSIZE 10,0\r\n\r\n 1,5 2\r\n nan 4\r\n",
+		"dx and dy":      strings.Replace(header, "cellsize", "dx 10\ndy", 1) + "NODATA_value nan\n1.5 2\n-nan 4\n",
 		"GDAL's float":   header + "NODATA_value -3.4028234663852885981e+38\n1.5 2\n-3.402823466e+38 4\n",
 	} {
 		if g, err := Parse("g", []byte(text)); err != nil || fmt.Sprint(g) != want {

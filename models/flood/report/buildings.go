@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/models/flood/table"
 )
 
 // buildingLoss is one building's results.
@@ -35,7 +35,7 @@ func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scen
 	rows := [][]string{{"id", "occtype", "x_" + unit, "y_" + unit, "value", "average_annual_loss", "annual_chance_of_loss", "change_from_baseline"}}
 	for i, b := range results.Study.Buildings {
 		loss := lossOf(results, scenario, i)
-		row := []string{table.SafeText(loss.ID), table.SafeText(loss.Occupancy)}
+		row := []string{client.TextCell(loss.ID), client.TextCell(loss.Occupancy)}
 		for _, number := range []float64{b.X, b.Y, loss.Value, loss.Loss, loss.Chance, loss.Change} {
 			row = append(row, strconv.FormatFloat(number, 'f', -1, 64))
 		}

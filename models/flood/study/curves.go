@@ -2,6 +2,7 @@ package study
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -70,6 +71,10 @@ func (l *loader) readPoints(c *columns) []damage.Point {
 	}
 	if c.err != nil {
 		return nil
+	}
+	// A spreadsheet holds 45% as 0.45.
+	if len(modes) > 0 && slices.Max(modes) > 0 && slices.Max(modes) <= 1 {
+		c.fail(fmt.Errorf("%s: no damage_pct is over 1, so they look like fractions; write 45 for 45%%", c.Name()))
 	}
 	points := make([]damage.Point, c.Len())
 	for row, mode := range modes {

@@ -3,8 +3,6 @@ package study
 import (
 	"errors"
 	"fmt"
-	"math"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -13,8 +11,6 @@ import (
 )
 
 const (
-	// minPeaks is the shortest record that Bulletin 17C would fit.
-	minPeaks = 10
 	// maxSkew is where Wilson and Hilferty's approximation stops being close.
 	maxSkew = 2
 	// maxFlow, in cubic metres a second, is several times the Amazon in flood.
@@ -96,42 +92,4 @@ func (l *loader) gauge() (sim.Gauge, error) {
 		return gauge, checkBounds(bound{"the spread of the flows (log_sd or scale)", *given[1], 1e-9, 1e9})
 	}
 	return gauge, fmt.Errorf("flows: %s takes either peaks or all of %s, and nothing else", f.Distribution, keys)
-}
-
-// columnWidth is a cell of the line that follows the names in a USGS file.
-var columnWidth = regexp.MustCompile(`^\d+[sn]$`)
-
-// readPeaks reads a USGS file of annual peaks. It leaves out years without a
-// flow, and historic peaks, which were noted only for being large.
-func (l *loader) readPeaks() ([]float64, error) {
-	const flow, code, site, historic = "peak_va", "peak_cd", "site_no", "7"
-	t, err := l.folder.table("flows.peaks", l.file.Flows.Peaks, flow)
-	if err != nil {
-		return nil, err
-	}
-	c := &columns{Table: t}
-	flows, codes := c.texts(flow), make([]string, t.Len())
-	if t.Has(code) {
-		codes = c.texts(code)
-	}
-	if c.err != nil {
-		return nil, c.err
-	}
-	t.Keep(func(row int) bool {
-		return flows[row] != "" && !columnWidth.MatchString(flows[row]) && !strings.Contains(codes[row], historic)
-	})
-	if sites, err := t.Texts(site); err == nil {
-		if row := slices.IndexFunc(sites, func(s string) bool { return s != sites[0] }); row >= 0 {
-			return nil, t.Errorf(row, "site %q follows site %q; a study has one gauge", sites[row], sites[0])
-		}
-	}
-	peaks := c.numbers(flow, 0, math.Floor(maxFlow/cfs.SI))
-	if row := slices.Index(peaks, 0); row >= 0 {
-		c.fail(t.Errorf(row, "a year with no flow needs a conditional fit; make it elsewhere and give its parameters"))
-	}
-	slices.Sort(peaks)
-	if len(peaks) < minPeaks || peaks[0] == peaks[len(peaks)-1] {
-		c.fail(fmt.Errorf("%s: %d usable peaks; a fit needs at least %d, not all equal", t.Name(), len(peaks), minPeaks))
-	}
-	return peaks, c.err
 }

@@ -68,6 +68,11 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		"2 usable peaks":                                                           peaks("peak_va\n8s\n100\n200\n"),
 		`p.rdb row 3: site "2" follows site "1"`:                                   peaks("site_no\tpeak_va\n1\t100\n2\t200\n"),
 		"p.rdb row 3: a year with no flow":                                         peaks("peak_va\n100\n0\n"),
+		`p.rdb row 4: "Mean" looks like a summary`:                                 peaks("year,peak_va\n2001,100\n2002,200\nMean,150\n"),
+		"p.rdb row 13: peak_va is the sum of the rows above":                       peaks("year,peak_va\n" + strings.Repeat("2001,100\n", 10) + "2002,200\n,1200\n"),
+		`p.rdb row 4: the peak of "2001-03-01" repeats row 2`:                      peaks("peak_dt,peak_va\n2001-03-01,100\npeak_dt,peak_va\n2001-03-01,100\n"),
+		"they look like fractions":                                                 setting("curves.csv", "c.csv").Append("c.csv", "occtype,part,depth_m,damage_pct\nHOME,structure,0,0\nHOME,structure,1,0.45\n"),
+		"save the file as UTF-8":                                                   edit("buildings.csv", "\n101,", "\nM\xfcller,"),
 		"it changes nothing":                                                       scenario(""),
 		"its name becomes a folder":                                                scenario("").Replace("study.toml", "'x'", "'../x'"),
 		"the name is taken":                                                        scenario("").Replace("study.toml", "'x'", "'Baseline'"),
@@ -192,9 +197,15 @@ func TestFitsOfUSGSRecords(t *testing.T) {
 }
 
 func FuzzLoad(f *testing.F) {
-	files := []string{"study.toml", "buildings.csv", "curves.csv", "occupancy.csv", "terrain.asc"}
+	files := []string{"study.toml", "buildings.csv", "curves.csv", "occupancy.csv", "terrain.asc", "terrain.prj", "peaks.rdb", "levee.csv"}
 	site := func() brook.Site {
-		return brook.New().Append("study.toml", "[[scenario]]\nname='x'\nflow_factor=[1,2,3]\nraise_floors=1\n[[scenario.levee]]\nline=[[1,1],[500,500]]\nraise=1")
+		return brook.New().Append("terrain.prj", `PROJCS["x",PROJECTION["z"],UNIT["Meter",1]]`).Append("levee.csv", "x,y,name\n150,150,a\n").
+			Append("peaks.rdb", "site_no\tpeak_dt\tpeak_va\tpeak_cd\n15s\t10d\t8s\t33s\n"+strings.Repeat("1\t\t5000\t\n1\t\t7000\t6\n", 5)).
+			Replace("study.toml", parameters, "peaks = 'peaks.rdb'").
+			Append("study.toml", "[[scenario]]\nname='x'\nflow_factor=[1,2,3]\nraise_floors=1\n[[scenario.levee]]\nline=[[1,1],[500,500]]\nraise=1\n[[scenario.levee]]\ncells='levee.csv'\nwhere={name='a'}\nraise=1")
+	}
+	if _, err := Load(site().Write(f), nil); err != nil {
+		f.Fatal(err)
 	}
 	for i, file := range files {
 		f.Add(uint8(i), site()[file])

@@ -1,5 +1,4 @@
-// Package table reads tables as people save them, and writes ones that
-// spreadsheets open safely.
+// Package table reads tables as people save them.
 package table
 
 import (
@@ -11,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const (
@@ -145,8 +146,23 @@ func (t *Table) Texts(column string) ([]string, error) {
 		if at < len(row) {
 			cells[i] = row[at]
 		}
+		// Names that differ only in such letters would read alike.
+		if strings.ContainsRune(cells[i], unicode.ReplacementChar) {
+			return nil, t.Errorf(i, "%s %q has letters of another encoding; save the file as UTF-8", column, cells[i])
+		}
 	}
 	return cells, nil
+}
+
+// RefuseSummaries finds a row that a spreadsheet's user has added below the data, which would pass for one more record.
+func (t *Table) RefuseSummaries() error {
+	words := []string{"total", "totals", "subtotal", "grandtotal", "sum", "mean", "average", "median", "min", "minimum", "max", "maximum"}
+	for i, row := range t.rows {
+		if slices.Contains(words, plain(row[0])) {
+			return t.Errorf(i, "%q looks like a summary of other rows; delete it", row[0])
+		}
+	}
+	return nil
 }
 
 // Keep drops the rows for which keep is false.
@@ -170,7 +186,12 @@ func (t *Table) Matches(where map[string]string) ([]bool, error) {
 			return nil, err
 		}
 		for i, cell := range cells {
-			matches[i] = matches[i] && strings.EqualFold(cell, want)
+			// Programs that hold all numbers as floats write 1 as 1.0.
+			same := strings.EqualFold(cell, want) || cell == want+".0"
+			if !same && want != "" && strings.EqualFold(strings.TrimRight(norm.NFKC.String(cell), ".,;:"), want) {
+				return nil, t.Errorf(i, "%s %q is nearly %q; correct it, so that it is clear whether it is chosen", column, cell, want)
+			}
+			matches[i] = matches[i] && same
 		}
 	}
 	if !slices.Contains(matches, true) {

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -78,6 +79,25 @@ func TestErrorsNameTheRow(t *testing.T) {
 		if _, err := values(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v; want %s", text, err, want)
 		}
+	}
+}
+
+func TestAFilterTakesOtherSpellingsAndRefusesNearMisses(t *testing.T) {
+	for cell, want := range map[string]string{
+		"res": "[true true]", "RES1": "[true false]",
+		"RES.": `row 3: kind "RES." is nearly "RES"`, "ＲＥＳ": `row 3: kind "ＲＥＳ" is nearly "RES"`,
+	} {
+		parsed, err := Parse("t.csv", []byte("kind\nRES\n"+cell), "kind")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := fmt.Sprint(parsed.Matches(map[string]string{"kind": "RES"})); !strings.Contains(got, want) {
+			t.Errorf("%q: %s; want %s", cell, got, want)
+		}
+	}
+	parsed, _ := Parse("t.csv", []byte("basement\n1\n1.0\n10\n"), "basement")
+	if got, err := parsed.Matches(map[string]string{"basement": "1"}); !slices.Equal(got, []bool{true, true, false}) {
+		t.Errorf("%v, %v", got, err)
 	}
 }
 
