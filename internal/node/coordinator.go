@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/api"
@@ -110,22 +109,4 @@ func untilRevoked(c *coordinator.Coordinator, next http.Handler) http.Handler {
 		}()
 		next.ServeHTTP(w, r.WithContext(ctx))
 	})
-}
-
-// Restore fills a stopped coordinator's empty data folder from a backup file,
-// or from a surviving data folder. The pool's other coordinators, as its
-// settings list them, must start empty.
-func Restore(config *Config, from string) error {
-	if config.Coordinator == nil {
-		return fmt.Errorf("%s is not set up as a coordinator", config.Name)
-	}
-	if info, err := os.Stat(from); err == nil && info.IsDir() {
-		return replica.Salvage(config.replica(nil), from, coordinator.RestoreEntry())
-	}
-	backup, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer backup.Close()
-	return replica.Restore(config.replica(nil), backup, coordinator.RestoreEntry())
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -90,4 +91,25 @@ func TestSettingsAreReadAsEditorsSaveThem(t *testing.T) {
 			t.Errorf("%q for %q: got %v, want %q", edit.new, edit.old, err, edit.want)
 		}
 	}
+}
+
+func FuzzHostsAndSettings(f *testing.F) {
+	f.Add("c1=[::1]:7401")
+	f.Add("format = 1\nname = 'c1'\ndata = 'd'\n[coordinators]\nc1 = 'a:1'\n[gateway]\nlisten = ':1'")
+	f.Fuzz(func(t *testing.T, text string) {
+		if host, err := ParseHost(text); err == nil {
+			for _, address := range []string{host.listen(), host.monitor()} {
+				if _, _, err := net.SplitHostPort(address); err != nil || filepath.Base(host.Name) != host.Name {
+					t.Errorf("%+v gives %q: %v", host, address, err)
+				}
+			}
+		}
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, ConfigFile), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if config, err := LoadConfig(dir); err == nil && (!filepath.IsAbs(config.Data) || len(config.Coordinators) == 0) {
+			t.Errorf("let through %+v", config)
+		}
+	})
 }

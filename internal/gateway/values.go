@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// checkValues leaves in event only values that match their hash and contract.
+// An answer whose value does not becomes a released lease: it may come from a
+// flipped bit, and the agent would send it for ever if it were refused.
+func (g *Gateway) checkValues(s *session, event *wire.Event) {
+	sound := event.Answers[:0]
+	for _, answer := range event.Answers {
+		if g.checkValue(s, answer) {
+			sound = append(sound, answer)
+			continue
+		}
+		g.metrics.badValues.Inc()
+		event.Released = append(event.Released, answer.Lease.Block)
+		s.send(&wire.ToAgent{Acks: []*wire.Ack{{Block: answer.Lease.Block, Outcome: wire.Ack_OUTCOME_DONE}}})
+	}
+	event.Answers = sound
+}
+
+// checkValue strips a value that it cannot check or did not ask for. The leader asks again if it wants it.
+func (g *Gateway) checkValue(s *session, answer *wire.Answer) (sound bool) {
+	if answer.Kind != wire.Answer_KIND_VALUE || answer.Value == nil {
+		return true
+	}
+	key := answer.Lease.Block.Key()
+	g.mu.Lock()
+	j, asked := g.jobs[key.Job], s.asked[key]
+	g.mu.Unlock()
+	if j == nil || len(answer.Value) > wire.InlineValueBytes && !asked {
+		answer.Value = nil
+		return true
+	}
+	block := blockOf(key)
+	return block.End() <= j.contract.Shards &&
+		contract.HashOf(answer.Value) == contract.Hash(answer.Hash) &&
+		reduce.Check(j.contract, block, answer.Value) == nil
+}
