@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -56,7 +57,7 @@ func newAccountAddCommand() *cobra.Command {
 func tokenCommand(use, short, example string, issue func(cmd *cobra.Command, pool *client.Client, name string) (client.Account, error)) *cobra.Command {
 	var path string
 	cmd := poolCommand(use, short, example, func(cmd *cobra.Command, pool *client.Client, args []string) error {
-		if err := checkReplaceable(cmd.Context(), path, args[0]); err != nil {
+		if err := checkReplaceable(cmd.Context(), pool.Config(), path, args[0]); err != nil {
 			return err
 		}
 		account, err := issue(cmd, pool, args[0])
@@ -78,13 +79,16 @@ func tokenCommand(use, short, example string, issue func(cmd *cobra.Command, poo
 }
 
 // checkReplaceable keeps a slip of the hand from overwriting the only copy of another account's token.
-func checkReplaceable(ctx context.Context, path, name string) error {
+func checkReplaceable(ctx context.Context, ours client.Config, path, name string) error {
 	if _, err := os.Stat(path); err != nil {
 		return nil // there is nothing to overwrite
 	}
 	config, err := client.LoadConfig(path)
 	if err != nil {
 		return fmt.Errorf("%s exists, and is not a config file: choose another", path)
+	}
+	if config.CAPin != ours.CAPin && !slices.Equal(config.Gateways, ours.Gateways) {
+		return fmt.Errorf("%s may hold another pool's token: choose another file", path)
 	}
 	holder, err := client.New(config)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -15,23 +16,31 @@ import (
 )
 
 func newAgentCommand() *cobra.Command {
-	var word string
+	var word, wordFile string
 	var slots uint16
 	cmd := &cobra.Command{
 		Use:   "agent",
 		Short: "Run this machine's agent in the foreground, or control it",
-		Long: "Run this machine's agent in the foreground, or control it.\n\n" +
-			"After tidepool join it keeps to the terms given there. With only --invitation it\n" +
-			"takes the machine to be dedicated, and uses every core at all times.",
-		Example: "  tidepool agent status\n  tidepool agent --dir /var/lib/tidepool-agent --invitation INVITATION",
+		Long: "With no command, run the agent here, on the terms given to tidepool join.\n" +
+			"With only an invitation, it uses every core at all times.",
+		Example: "  tidepool agent status\n  tidepool agent --dir /var/lib/tidepool-agent --invitation-file invitation",
 		Args:    cobra.NoArgs,
 	}
 	home := homeFlag(cmd)
 	cmd.Flags().StringVar(&word, "invitation", "", "join with this invitation first")
+	cmd.Flags().StringVar(&wordFile, "invitation-file", "", "or with the one in this `file`, which ps does not show")
+	cmd.MarkFlagsMutuallyExclusive("invitation", "invitation-file")
 	cmd.Flags().Uint16Var(&slots, "slots", 0, "shards to run at once, whatever the settings say")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options := volunteer.Options{Slots: int(slots), Logger: agentLogger(cmd)}
-		if word != "" {
+		if wordFile != "" {
+			text, err := os.ReadFile(wordFile)
+			if err != nil {
+				return err
+			}
+			word = string(text)
+		}
+		if word != "" || wordFile != "" {
 			invite, err := pki.ParseInvite(word)
 			if err != nil {
 				return err

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -63,25 +61,4 @@ func show[T any](cmd *cobra.Command, text func(io.Writer, T)) func(T, error) err
 		}
 		return cli.Print(cmd, result, func(w io.Writer) { text(w, result) })
 	}
-}
-
-// writeRows writes a table with aligned columns.
-func writeRows[T any](w io.Writer, header string, items []T, cells func(T) []any) {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, strings.ReplaceAll(header, " ", "\t"))
-	for _, item := range items {
-		var row []string
-		for _, cell := range cells(item) {
-			row = append(row, cli.Line(fmt.Sprint(cell)))
-		}
-		fmt.Fprintln(table, strings.Join(row, "\t"))
-	}
-	table.Flush()
-}
-
-func when(t time.Time) string {
-	if t.IsZero() {
-		return "never"
-	}
-	return t.Local().Format("2006-01-02 15:04")
 }

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -15,7 +13,6 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
-	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/replay"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -53,34 +50,6 @@ Given a job file (*.toml), it shows the contract. Given two files of either kind
 	}
 	pin.register(cmd)
 	return cmd
-}
-
-// A jobSource is a job file or an export.
-type jobSource struct {
-	contract *contract.Contract
-	file     *jobfile.Job
-	export   *bundle.Export
-}
-
-func openJobSource(path string, pinned bundle.PublicKey) (jobSource, error) {
-	if strings.EqualFold(filepath.Ext(path), ".toml") {
-		file, err := jobfile.Load(path)
-		if err != nil {
-			return jobSource{}, err
-		}
-		return jobSource{contract: file.Contract, file: file}, nil
-	}
-	export, err := bundle.Open(path, pinned)
-	if err != nil {
-		return jobSource{}, err
-	}
-	return jobSource{contract: export.Contract, export: export}, nil
-}
-
-func (s jobSource) close() {
-	if s.export != nil {
-		s.export.Close()
-	}
 }
 
 func printExport(cmd *cobra.Command, export *bundle.Export, signed provenance) error {

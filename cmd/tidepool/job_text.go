@@ -6,9 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -39,13 +37,6 @@ func printJob(cmd *cobra.Command, job client.Job) error {
 
 func warnOfDispute(cmd *cobra.Command, job client.Job) {
 	cmd.PrintErrf("warning: job %s is DISPUTED: %v\n", job.ID, job.Dispute)
-}
-
-// writeField writes one line of a record, unless it has no value.
-func writeField(w io.Writer, name, value string) {
-	if value != "" {
-		fmt.Fprintf(w, "%-14s %s\n", name, cli.Line(value))
-	}
 }
 
 func writeJob(w io.Writer, job client.Job) {
@@ -110,10 +101,5 @@ func writeTable(w io.Writer, name string, table reduce.Table) {
 	}
 }
 
-func count[T int | uint64](n T) string { return humanize.Comma(int64(n)) }
-
-// roughly rounds a forecast up to whole seconds.
-func roughly(seconds float64) time.Duration {
-	const century = 100 * 365 * 24 * 3600 // a Duration holds less than three
-	return time.Duration(min(seconds, century)+1) * time.Second
-}
+// showJob prints a job after a change. Unlike printJob, it succeeds whatever the job's state.
+func showJob(cmd *cobra.Command) func(client.Job, error) error { return show(cmd, writeJob) }

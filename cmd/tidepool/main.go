@@ -14,9 +14,10 @@ import (
 func main() { os.Exit(cli.Main(newRoot())) }
 
 func newRoot() *cobra.Command {
+	cobra.EnableCommandSorting = false // they are added in the order of use
 	root := &cobra.Command{
 		Use:     "tidepool",
-		Short:   "Run seeded simulations on untrusted machines, and seal a result that anyone can reproduce",
+		Short:   "Run simulations on untrusted machines, and seal a result that anyone can replay",
 		Example: "  tidepool demo",
 		Version: agent.Version(),
 	}
@@ -29,10 +30,13 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand())
 
-	addGroup(root, "Running a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand(), newRestoreCommand())
+	addGroup(root, "Hosting a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand(), newRestoreCommand())
 
-	addGroup(root, "Managing a pool", newDoctorCommand(), newAccountCommand(), newInviteCommand(), newWorkerCommand(), newFleetCommand(),
+	addGroup(root, "Managing one", newDoctorCommand(), newAccountCommand(), newInviteCommand(), newWorkerCommand(), newFleetCommand(),
 		newPoolCommand(), newBackupCommand(), newAuditLogCommand())
+
+	addGroup(root, "Your shell")
+	root.SetCompletionCommandGroupID("Your shell")
 	return root
 }
 

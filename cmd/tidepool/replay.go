@@ -50,7 +50,7 @@ If it is stopped, the same command goes on from where it was.`,
 	cmd.Flags().StringVar(&r.record, "record", "", "keep the replay's progress in this `file` (default: in your cache folder)")
 	cmd.Flags().BoolVar(&r.merge, "merge", false, "join the parts whose records follow FILE")
 	cmd.Flags().BoolVar(&r.pool, "pool", false, "replay on the pool that "+client.ConfigVariable+" names")
-	cmd.Flags().StringVar(&r.group, "group", "", "with --pool, show the inputs only to this group of machines")
+	cmd.Flags().StringVar(&r.group, "group", "", "with --pool, show the inputs only to this group (default: the job's, if the pool has it)")
 	cmd.MarkFlagsMutuallyExclusive("part", "merge", "pool")
 	cmd.MarkFlagsMutuallyExclusive("record", "merge", "pool")
 	return cmd

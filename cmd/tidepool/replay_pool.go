@@ -3,8 +3,10 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"time"
 
@@ -25,17 +27,31 @@ func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Durati
 	if err != nil {
 		return client.Job{}, err
 	}
-	file.Timeout, file.Group = cmp.Or(timeout, poolReplayTimeout), group
 	pool, err := connect()
 	if err != nil {
 		return client.Job{}, err
 	}
 	defer pool.Close()
+	if !cmd.Flags().Changed("group") {
+		if group, err = groupOfSealedJob(cmd.Context(), pool, export); err != nil {
+			return client.Job{}, err
+		}
+	}
+	file.Timeout, file.Group = cmp.Or(timeout, poolReplayTimeout), group
 	job, err := runOnPool(cmd, pool, file)
 	if err != nil {
 		return client.Job{}, err
 	}
 	return job, compareWithPool(cmd, pool, export, job.ID)
+}
+
+// groupOfSealedJob keeps a confidential job from being shown to every volunteer. An export does not name its group, but its pool may still know.
+func groupOfSealedJob(ctx context.Context, pool *client.Client, export *bundle.Export) (string, error) {
+	job, err := pool.Status(ctx, export.Seal.Job)
+	if refused, ok := errors.AsType[*client.Error](err); ok && refused.Status == http.StatusNotFound {
+		return "", nil
+	}
+	return job.Group, err
 }
 
 func runOnPool(cmd *cobra.Command, pool *client.Client, file *jobfile.Job) (client.Job, error) {

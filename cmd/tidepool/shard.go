@@ -57,13 +57,6 @@ func newShardCommand() *cobra.Command {
 	return cmd
 }
 
-func (f *localFlags) load(source jobSource) (*compute.Runner, error) {
-	if source.export != nil {
-		return f.loadExport(source.export)
-	}
-	return f.loadJob(source.file)
-}
-
 func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64) error {
 	c := runner.Contract
 	leaf, log, runErr := compute.ShardWithLog(cmd.Context(), runner.Program, c, shard, runner.Timeout)

@@ -81,8 +81,3 @@ func newSealCommand() *cobra.Command {
 			return showJob(cmd)(pool.Seal(cmd.Context(), args[0]))
 		})
 }
-
-// showJob prints a job after a change. Unlike printJob, it succeeds whatever the job's state.
-func showJob(cmd *cobra.Command) func(client.Job, error) error {
-	return show(cmd, writeJob)
-}

@@ -4,10 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -72,25 +69,4 @@ func newWorkerListCommand() *cobra.Command {
 	flags.IntVar(&filter.Limit, "limit", 50, "the most workers on a page")
 	flags.StringVar(&filter.After, "after", "", "go on where an earlier page ended")
 	return cmd
-}
-
-func newFleetCommand() *cobra.Command {
-	return poolCommand("fleet", "Show the fleet's size, standing, platforms and agent versions", "tidepool fleet",
-		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-			return show(cmd, func(w io.Writer, fleet client.Fleet) {
-				writeField(w, "workers", fmt.Sprintf("%s of %s connected, from %s owners", count(fleet.Connected), count(fleet.Enrolled), count(fleet.Owners)))
-				writeField(w, "slots", fmt.Sprintf("%s of %s busy", count(fleet.Busy), count(fleet.Slots)))
-				writeField(w, "standing", tally(fleet.Standings))
-				writeField(w, "versions", tally(fleet.Versions))
-				writeField(w, "platforms", tally(fleet.Platforms))
-			})(pool.Fleet(cmd.Context()))
-		})
-}
-
-func tally[K ~string](counts map[K]int) string {
-	var parts []string
-	for _, key := range slices.Sorted(maps.Keys(counts)) {
-		parts = append(parts, fmt.Sprintf("%s: %s", key, count(counts[key])))
-	}
-	return strings.Join(parts, ", ")
 }

@@ -156,6 +156,15 @@ func TestAConfidentialJobWaitsForItsGroup(t *testing.T) {
 	if job = p.analyst.job("wait", job.ID); job.State != client.Sealed {
 		t.Errorf("got %+v", job)
 	}
+	sealed, local := filepath.Join(t.TempDir(), "sealed.zip"), filepath.Join(t.TempDir(), "local.zip")
+	p.analyst.run("export", job.ID, "-o", sealed)
+	p.analyst.run("run", path, "-o", local)
+	for export, group := range map[string]string{sealed: "insurer", local: ""} {
+		p.analyst.run("replay", export, "--pool")
+		if newest := must(p.analyst.Jobs(t.Context(), client.JobFilter{Label: "replay"})).Jobs[0]; newest.Group != group {
+			t.Errorf("the replay of %s ran in group %q", export, newest.Group)
+		}
+	}
 	estimate := decode[client.Estimate](t, p.analyst.run("estimate", path, "--shard-time", "1h", "--json"))
 	if estimate.CoreHours < 100 || estimate.CoreHours > 150 || estimate.Seconds < estimate.CoreHours*3600/estimate.Slots {
 		t.Errorf("got %+v", estimate)

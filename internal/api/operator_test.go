@@ -24,6 +24,11 @@ func TestAnOperatorManagesAccounts(t *testing.T) {
 	p.operator.refused("no account", "account", "revoke", "hydrolgy")
 	p.operator.refused("last operator", "account", "revoke", "operator")
 	p.operator.refused("lock you out", "account", "token", "operator")
+	elsewhere, elsewherePath := client.Config{Gateways: []string{"elsewhere.invalid:7400"}, CAPin: "web-pki", Token: "only-copy"}, filepath.Join(t.TempDir(), "hydrology.toml")
+	if err := elsewhere.Save(elsewherePath); err != nil {
+		t.Fatal(err)
+	}
+	p.operator.refused("another pool's token", "account", "token", "hydrology", "-o", elsewherePath)
 	p.operator.refused("another account's token", "account", "token", "hydrology", "-o", p.operator.path)
 	p.operator.refused("not a plain file", "backup", t.TempDir())
 	p.operator.run("account", "share", "hydrology", "2.5")

@@ -29,6 +29,7 @@ func Main(root *cobra.Command) int {
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON object on standard output")
 	requireCommands(root)
+	shortenHelp(root)
 
 	err := root.ExecuteContext(ctx)
 	if err == nil {

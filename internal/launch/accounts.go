@@ -105,7 +105,12 @@ func (p *Pool) startAgents(ctx context.Context, operator *client.Client) error {
 	servers := len(p.processes)
 	for i, word := range words {
 		name := agentName(i)
-		if err := p.spawn(Node{Role: Agent, Name: name}, Agent, "--dir", p.path(name), "--slots", "1", "--invitation", word); err != nil {
+		// Every user of this machine can read an argument, and could enrol with it and read jobs' inputs.
+		wordFile := p.path(ConfigDir, name+".invitation")
+		if err := os.WriteFile(wordFile, []byte(word), 0o600); err != nil {
+			return err
+		}
+		if err := p.spawn(Node{Role: Agent, Name: name}, Agent, "--dir", p.path(name), "--slots", "1", "--invitation-file", wordFile); err != nil {
 			return err
 		}
 	}

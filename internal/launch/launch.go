@@ -182,7 +182,7 @@ func (p *Pool) publish() error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(p.path(PoolFile), append(text, '\n'), 0o600) // an agent's argv has its invitation
+	return atomicfile.Write(p.path(PoolFile), append(text, '\n'), 0o600)
 }
 
 // Stop ends the processes that Start started, and returns once they are gone.

@@ -17,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
@@ -62,6 +63,9 @@ func TestAPoolSurvivesRestartsOfEachKindOfNodeAndResumes(t *testing.T) {
 	var names []string
 	for _, n := range nodes {
 		names = append(names, n.Role+" "+n.Name)
+		if _, err := pki.ParseInvite(n.Argv[len(n.Argv)-1]); err == nil {
+			t.Errorf("every user can read the invitation of %s", n.Name)
+		}
 	}
 	if got := strings.Join(names, ", "); got != "coordinator c1, coordinator c2, coordinator c3, gateway g1, agent a1, agent a2, agent a3" {
 		t.Fatalf("the nodes are %s", got)

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+)
+
+// poolKeyFlag pins the key that must have signed an export.
+type poolKeyFlag struct{ key bundle.PublicKey }
+
+func (f *poolKeyFlag) register(cmd *cobra.Command) {
+	cmd.Flags().TextVar(&f.key, "pool-key", f.key, "refuse an export that this `key` did not sign")
+}
+
+// A provenance says who vouches for an export.
+type provenance struct {
+	// Signature is "pinned", "unpinned" or "unsigned".
+	Signature string           `json:"signature"`
+	PoolKey   bundle.PublicKey `json:"pool_key,omitempty"`
+	SealedAt  time.Time        `json:"sealed_at"`
+}
+
+func (f *poolKeyFlag) provenance(export *bundle.Export) provenance {
+	p := provenance{"unpinned", export.Seal.PoolKey, export.Seal.SealedAt}
+	if p.PoolKey == nil {
+		p.Signature = "unsigned"
+	} else if f.key != nil {
+		p.Signature = "pinned"
+	}
+	return p
+}
+
+func (p provenance) write(w io.Writer) {
+	writeField(w, "sealed at", p.SealedAt.Format(time.RFC3339))
+	writeField(w, "pool key", p.PoolKey.String())
+	writeField(w, "signature", map[string]string{
+		"pinned":   "good, and by the key that you gave",
+		"unpinned": "good, but anyone can make a key: only --pool-key shows which pool sealed this, and when",
+		"unsigned": "NONE: no pool vouches for this file or its time",
+	}[p.Signature])
+}
