@@ -63,8 +63,8 @@ const (
 	// A leader that hands over waits this long for its proposals to finish.
 	drainTicks = second / 4
 
-	checkpointTicks = second
-	flushTicks      = 10 * second
+	checkpointTicks     = second
+	checkpointsPerFlush = 10
 )
 
 const (

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
@@ -22,7 +21,7 @@ type runner struct {
 	at      checkpoint // what a checkpoint taken now would say
 
 	checkpointed, flushed uint64 // indexes
-	unflushedBytes        int
+	appliedBytes          int    // of entries, since the load
 }
 
 // load replaces the store and the machine's memory. The store may be nil.
@@ -54,11 +53,12 @@ func (n *Node) queueApply(m *pb.Message) {
 	proposals := n.office.takeCommitted(entries)
 	n.addTask(func() {
 		n.runner.at.KnownIn = term
+		flushRound := n.runner.flushRound()
 		changes := n.runner.applyAll(entries, proposals)
 		if n.runner.sound {
 			n.do(func() { n.finishApply(owner, n.runner.at, changes, m.GetResponses()) })
 		}
-		if len(changes) > 0 || n.runner.unflushedBytes >= n.cfg.Sizes.Flush {
+		if len(changes) > 0 || n.runner.flushRound() != flushRound {
 			n.runner.flush()
 		}
 	})
@@ -77,7 +77,7 @@ func (r *runner) applyAll(entries []*pb.Entry, proposals []proposal) (changes []
 			result = r.apply(at.Index, e.GetData())
 		}
 		r.at.Applied = at
-		r.unflushedBytes += len(e.GetData())
+		r.appliedBytes += len(e.GetData())
 		if len(proposals) > 0 && proposals[0].index == at.Index {
 			if r.sound {
 				proposals[0].done(result, nil)
@@ -134,73 +134,4 @@ func (n *Node) finishApply(owner *raft.RawNode, at checkpoint, changes []*pb.Con
 		n.changedRoster()
 	}
 	n.govern()
-}
-
-func (r *runner) periodicCheckpoint(flush bool) func() {
-	if flush {
-		return r.flush
-	}
-	return r.checkpoint
-}
-
-func (r *runner) checkpoint() {
-	if r.sound && r.checkpointed != r.at.Applied.Index {
-		batch := r.store.NewBatch()
-		r.machine.Checkpoint(machineWriter{batch})
-		r.check(r.at.writeTo(batch))
-		r.checkpointed = r.at.Applied.Index
-	}
-}
-
-// flush takes a checkpoint, and has the chore lane make it durable and compact the log.
-func (r *runner) flush() {
-	r.checkpoint()
-	if !r.sound {
-		return
-	}
-	n, store, index, needed := r.n, r.store, r.checkpointed, r.flushed != r.checkpointed
-	r.unflushedBytes = 0
-	n.do(func() {
-		if n.flushing {
-			return
-		}
-		n.flushing, r.flushed = true, index
-		n.addChore(func() (err error) {
-			held := store.acquire()
-			if held {
-				defer store.release()
-			}
-			if held && needed {
-				err = store.Flush()
-			}
-			usage, unknown := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
-			n.do(func() {
-				n.flushing = false
-				if held && err == nil && n.raft != nil && store.number == n.state.Store {
-					n.compact(index, unknown != nil || usage.AvailBytes > spareBytes)
-				}
-			})
-			return err
-		})
-	})
-}
-
-// compact drops flushed entries, but for those that a member may soon need.
-func (n *Node) compact(flushed uint64, roomy bool) {
-	index := min(flushed, n.log.IndexKeeping(n.cfg.Sizes.Keep))
-	if n.leads() && roomy {
-		oldest := n.log.IndexKeeping(n.cfg.Sizes.Hold)
-		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			has := progress.Next - 1
-			if progress.State == tracker.StateReplicate {
-				has = progress.Match
-			}
-			if p := n.peerWithID(id); n.heardLately(p) && p.stamp.ID == id && has >= oldest {
-				index = min(index, has)
-			}
-		})
-	}
-	if first, _ := n.log.FirstIndex(); index >= first {
-		n.addWrite(write{compact: index})
-	}
 }

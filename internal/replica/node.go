@@ -144,9 +144,7 @@ func (n *Node) Tick() {
 		if n.raft == nil {
 			return
 		}
-		if n.now%checkpointTicks == 0 {
-			n.addTask(n.runner.periodicCheckpoint(n.now%flushTicks == 0))
-		}
+		n.tickStore()
 		if n.leads() {
 			n.tickOffice()
 		} else if n.vetted {

@@ -31,18 +31,23 @@ func pebbleOptions(cfg Config) *pebble.Options {
 		blobBytes = 1 << 10
 		// Each block is one system call, and values are read in order.
 		blockBytes = 32 << 10
+		// Each file is synced, and the log's syncs wait behind those.
+		fileBytes = 16 << 20
 	)
 	options := &pebble.Options{
 		FS:                 cfg.FS,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		CacheSize:          cacheBytes,
-		// The node flushes first, so a table fills only while a flush is slow.
-		MemTableSize:                uint64(max(cfg.Sizes.Flush, 1<<20)),
+		// There is room for keys and checkpoints too, so that the node flushes first, in its turn.
+		MemTableSize:                uint64(max(cfg.Sizes.Flush*5/4, 1<<20)),
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100, // a stall costs more than slower reads
 		MaxOpenFiles:                1000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/4)) },
+	}
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = max(fileBytes, int64(2<<20)<<level) // the second is Pebble's own
 	}
 	options.Levels[0].BlockSize = blockBytes // the other levels follow
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// A flush slows the log's syncs. All members apply the same entries, so they
+// would flush together: each shifts its flushes by its seat's share of the period.
+func (r Roster) turnOf(name string, period int) int {
+	return period * max(r.find(name), 0) / max(len(r.Seats), 1)
+}
+
+// flushRound goes up when enough has been applied for another flush.
+func (r *runner) flushRound() int {
+	period := r.n.cfg.Sizes.Flush
+	return (r.appliedBytes + r.at.Roster.turnOf(r.n.cfg.Name, period)) / period
+}
+
+// tickStore takes the checkpoints and flushes that are due by time.
+func (n *Node) tickStore() {
+	if n.now%checkpointTicks != 0 {
+		return
+	}
+	if int(n.now/checkpointTicks%checkpointsPerFlush) == n.applied.Roster.turnOf(n.cfg.Name, checkpointsPerFlush) {
+		n.addTask(n.runner.flush)
+	} else {
+		n.addTask(n.runner.checkpoint)
+	}
+}
+
+func (r *runner) checkpoint() {
+	if r.sound && r.checkpointed != r.at.Applied.Index {
+		batch := r.store.NewBatch()
+		r.machine.Checkpoint(machineWriter{batch})
+		r.check(r.at.writeTo(batch))
+		r.checkpointed = r.at.Applied.Index
+	}
+}
+
+// flush takes a checkpoint, and has the chore lane make it durable and compact the log.
+func (r *runner) flush() {
+	r.checkpoint()
+	if !r.sound {
+		return
+	}
+	n, store, index, needed := r.n, r.store, r.checkpointed, r.flushed != r.checkpointed
+	n.do(func() {
+		if n.flushing {
+			return
+		}
+		n.flushing, r.flushed = true, index
+		n.addChore(func() (err error) {
+			held := store.acquire()
+			if held {
+				defer store.release()
+			}
+			if held && needed {
+				err = store.Flush()
+			}
+			usage, unknown := n.cfg.FS.GetDiskUsage(n.cfg.Dir)
+			n.do(func() {
+				n.flushing = false
+				if held && err == nil && n.raft != nil && store.number == n.state.Store {
+					n.compact(index, unknown != nil || usage.AvailBytes > spareBytes)
+				}
+			})
+			return err
+		})
+	})
+}
+
+// compact drops flushed entries, but for those that a member may soon need.
+func (n *Node) compact(flushed uint64, roomy bool) {
+	index := min(flushed, n.log.IndexKeeping(n.cfg.Sizes.Keep))
+	if n.leads() && roomy {
+		oldest := n.log.IndexKeeping(n.cfg.Sizes.Hold)
+		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			has := progress.Next - 1
+			if progress.State == tracker.StateReplicate {
+				has = progress.Match
+			}
+			if p := n.peerWithID(id); n.heardLately(p) && p.stamp.ID == id && has >= oldest {
+				index = min(index, has)
+			}
+		})
+	}
+	if first, _ := n.log.FirstIndex(); index >= first {
+		n.addWrite(write{compact: index})
+	}
+}
