@@ -31,6 +31,7 @@ type generator struct {
 	makers   map[wasm.Type][]wasm.Op
 	identity map[wasm.Type]uint32 // a function from the type to itself
 	global   map[wasm.Type]uint32
+	reverse  uint32 // a function of many values, which is also the table's only entry
 }
 
 type label struct {
@@ -58,6 +59,7 @@ func generate(t testing.TB, seed uint64) []byte {
 		g.global[t] = uint32(len(g.Globals))
 		g.Globals = append(g.Globals, wasm.Global{Type: t, Mutable: true, Init: wasm.Instruction{Raw: g.constant(t)}})
 	}
+	g.addReverse()
 	for range functionsPerModule {
 		entries := g.body(locals)
 		function := g.AddFunction(wasm.Signature{Params: []wasm.Type{wasm.I32}}, locals, g.code.Op(wasm.End))
@@ -234,7 +236,9 @@ func (g *generator) statement(depth int) {
 			g.statement(depth - 1)
 		}
 	}
-	switch t, choice := g.anyType(), g.IntN(14); {
+	switch t, choice := g.anyType(), g.IntN(15); {
+	case choice == 14:
+		g.interruption()
 	case choice == 0 && depth > 0:
 		g.op(wasm.Block, noResult)
 		g.inside(label{}, some)
