@@ -214,7 +214,7 @@ var endless = command(`(memory 100)
 			(loop (memory.fill (i32.const 0) (i32.const 1) (i32.const 6000000)) (br 0)))
 		(call $answer (i64.const 7)))`)
 
-// With no loop and no recursion that goes on, each of these would still take many minutes.
+// With no loop and no recursion that goes on, each of these would still take half a minute or far more.
 func TestTimeoutStopsStraightCode(t *testing.T) {
 	const fill = "(memory.fill (i32.const 0) (i32.const 1) (i32.const 100000000))"
 	const slow = "(f64.store (i32.const 512) (f64.sqrt (f64.load (i32.const 512))))"
@@ -224,7 +224,7 @@ func TestTimeoutStopsStraightCode(t *testing.T) {
 	}
 	for name, fields := range map[string]string{
 		"bulk instructions": `(func $fill` + strings.Repeat(fill, 25) + `) (func $main (param i32)` + strings.Repeat("(call $fill)", 10000) + `)`,
-		"long leaves":       `(func $leaf` + strings.Repeat(slow, 2000) + `(br 0))` + recursive(strings.Repeat("(call $leaf)", 100)),
+		"long leaves":       `(func $leaf` + strings.Repeat(slow, 2000) + `(br 0))` + recursive(strings.Repeat("(call $leaf)", 50)),
 		"long returns":      `(func $leaf` + strings.Repeat(slow, 18) + `)` + recursive(strings.Repeat("(call $leaf)", 20000)+"return"),
 	} {
 		module := wat(t, command(`(memory 1600)`+fields))

@@ -8,7 +8,6 @@
 package rewrite
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -167,11 +166,7 @@ func (g guards) rewrite(m *wasm.Module, f *wasm.Function, body wasm.Body, mode N
 		}
 	}
 	f.Code = e.code
-	// A group of locals takes at most four bytes.
-	if size := len(f.Code) + pollBytes(body) + 4*(1+len(f.Locals)); size > wasm.MaxBodyBytes {
-		return fmt.Errorf("has %d bytes in one function once it is guarded, and the limit is %d", size, wasm.MaxBodyBytes)
-	}
-	return nil
+	return checkBodySize(m, f)
 }
 
 // declareExportedFunctions keeps them valid targets of ref.func once their exports are gone.
@@ -183,31 +178,4 @@ func declareExportedFunctions(m *wasm.Module) {
 		}
 	}
 	m.Elements = append(m.Elements, declared)
-}
-
-// maxDataGap is about as many zeros as can be copied in the time that an engine
-// needs to start on another segment.
-const maxDataGap = 256
-
-// joinData joins neighbouring data segments. Go's linker makes tens of
-// thousands, which would be placed one by one for every shard.
-func joinData(m *wasm.Module) {
-	// No instruction names a segment, so the passive ones have no use.
-	m.Data = slices.DeleteFunc(m.Data, func(d wasm.Data) bool { return d.Mode != wasm.Active })
-	sorted := slices.SortedStableFunc(slices.Values(m.Data), func(a, b wasm.Data) int { return cmp.Compare(a.Offset, b.Offset) })
-	var joined []wasm.Data
-	var end uint32
-	for i, segment := range sorted {
-		switch {
-		case segment.Offset < end:
-			return // they overlap, so their order matters
-		case i > 0 && segment.Offset-end <= maxDataGap:
-			last := &joined[len(joined)-1]
-			last.Bytes = append(append(last.Bytes, make([]byte, segment.Offset-end)...), segment.Bytes...)
-		default:
-			joined = append(joined, segment)
-		}
-		end = segment.Offset + uint32(len(segment.Bytes))
-	}
-	m.Data = joined
 }

@@ -6,9 +6,20 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
-// shortBody is the most instructions that a function may have and return unchecked.
-// A full stack of such functions, calling nothing but others, ends in about a second.
-const shortBody = 128
+// The most [work] that a function may do and return unchecked, if it calls none and if it
+// calls any. A full stack of such callers ends in a second or two.
+const shortLeaf, shortCaller = 256, 1 << 14
+
+// work bounds the instructions that one pass through body runs, with those of leaves that return unchecked.
+func work(body wasm.Body) int {
+	instructions := len(body.Instructions)
+	for _, in := range body.Instructions {
+		if in.Op == wasm.Call || in.Op == wasm.CallIndirect {
+			instructions += shortLeaf
+		}
+	}
+	return instructions
+}
 
 // checkpoints returns, for each instruction, whether a kernel must look just before it
 // to see if it was told to stop. Between two looks it then does a bounded amount of work.
@@ -16,13 +27,17 @@ const shortBody = 128
 // instructions, or of calls to a long function, or of returns into one.
 func checkpoints(body wasm.Body) []bool {
 	before := make([]bool, len(body.Instructions))
-	before[0] = uses(body, wasm.Call, wasm.CallIndirect)
+	short := shortLeaf
+	if uses(body, wasm.Call, wasm.CallIndirect) {
+		before[0], short = true, shortCaller
+	}
+	long := work(body) > short
 	var depth uint32
 	for i, in := range body.Instructions {
 		if in.Op == wasm.Loop || isBulk(in.Op) {
 			before[i+1] = true
 		}
-		if len(body.Instructions) > shortBody && returns(in, depth) {
+		if long && returns(in, depth) {
 			before[i] = true
 		}
 		depth = nest(depth, in)

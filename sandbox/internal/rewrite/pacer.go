@@ -9,7 +9,7 @@ const (
 	// paceSteps is how many steps may pass between visits to Go: about a millisecond's worth.
 	paceSteps = 1 << 16
 	// stepInstructions is how many instructions one step may stand for.
-	stepInstructions = 1024
+	stepInstructions = 2048
 	// bulkStepShift counts 64 bytes or entries of a bulk instruction as one step.
 	bulkStepShift = 6
 )
@@ -36,15 +36,7 @@ func addPacer(m *wasm.Module) pacer {
 }
 
 // stepsOf returns what each checkpoint in body counts for: all that may have run since the last.
-func stepsOf(body wasm.Body) int32 {
-	instructions := len(body.Instructions)
-	for _, in := range body.Instructions {
-		if in.Op == wasm.Call || in.Op == wasm.CallIndirect {
-			instructions += shortBody
-		}
-	}
-	return int32(1 + instructions/stepInstructions)
-}
+func stepsOf(body wasm.Body) int32 { return int32(1 + work(body)/stepInstructions) }
 
 func (p pacer) step(c wasm.Code, steps int32) wasm.Code {
 	c = c.Op(wasm.GlobalGet, p.left).I32(steps).Op(wasm.I32Sub).Op(wasm.GlobalSet, p.left)

@@ -1,6 +1,10 @@
 package rewrite
 
-import "github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+import (
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+)
 
 // poll traps if the first word of the second memory is not zero. The load is
 // atomic, so that no compiler can move it out of a loop.
@@ -33,13 +37,23 @@ func ForWasmtime(m *wasm.Module) error {
 	return nil
 }
 
-// pollBytes bounds what [ForWasmtime] adds to a body once it is guarded, which may make a short one long.
-func pollBytes(body wasm.Body) int {
-	total := shortBody * len(poll)
+// checkBodySize refuses a guarded function that would be too large once [ForWasmtime] has added to it.
+func checkBodySize(m *wasm.Module, f *wasm.Function) error {
+	size := len(f.Code) + 4*(1+len(f.Locals)) // a group of locals takes at most four bytes
+	if size+len(f.Code)*len(poll) <= wasm.MaxBodyBytes {
+		return nil // even with a poll before every byte
+	}
+	body, err := m.Check(f)
+	if err != nil {
+		return err
+	}
 	for _, polls := range checkpoints(body) {
 		if polls {
-			total += len(poll)
+			size += len(poll)
 		}
 	}
-	return total
+	if size > wasm.MaxBodyBytes {
+		return fmt.Errorf("has %d bytes in one function once it is guarded, and the limit is %d", size, wasm.MaxBodyBytes)
+	}
+	return nil
 }
