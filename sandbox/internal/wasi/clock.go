@@ -1,10 +1,6 @@
 package wasi
 
-import (
-	"crypto/sha256"
-	"encoding/binary"
-	"math"
-)
+import "math"
 
 const (
 	// tick is how far each reading moves the clock, in nanoseconds, so that a
@@ -63,18 +59,4 @@ func (s *System) pollOneoff(a *Args) Errno {
 		}
 	}
 	return s.put32(a.u32(3), ready)
-}
-
-// randomGet goes on with the stream whose nth block is
-//
-//	SHA-256("tidepool/1/random/" ‖ shard seed ‖ n as 8 big-endian bytes)
-func (s *System) randomGet(a *Args) Errno {
-	var buffer [64]byte
-	prefix := append(append(buffer[:0], "tidepool/1/random/"...), s.seed[:]...)
-	for rest := s.at(a.u32(0), a.u32(1)); len(rest) > 0; {
-		block := sha256.Sum256(binary.BigEndian.AppendUint64(prefix, s.randomBytes/sha256.Size))
-		n := copy(rest, block[s.randomBytes%sha256.Size:])
-		rest, s.randomBytes = rest[n:], s.randomBytes+uint64(n)
-	}
-	return success
 }

@@ -8,7 +8,6 @@ package wasi
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strconv"
@@ -31,9 +30,6 @@ const (
 	// LogBytes is how much of the end of the log is kept.
 	LogBytes = 16 << 10
 )
-
-// OutOfBounds is the failure of a kernel that names memory it does not have.
-const OutOfBounds = "trapped: out-of-bounds memory access"
 
 // System serves one shard at a time. [System.Start] forgets the last.
 type System struct {
@@ -152,56 +148,4 @@ func (s *System) appendLog(text []byte) {
 		s.log = append(s.log[:0], tail(s.log)...)
 	}
 	s.log = append(s.log, tail(text)...)
-}
-
-// at returns part of the kernel's memory.
-func (s *System) at(pointer, size uint32) []byte {
-	end := uint64(pointer) + uint64(size)
-	if end > uint64(len(s.memory)) {
-		fail(OutOfBounds)
-	}
-	return s.memory[pointer:end:end]
-}
-
-var le = binary.LittleEndian
-
-func (s *System) put32(pointer, value uint32) Errno {
-	le.PutUint32(s.at(pointer, 4), value)
-	return success
-}
-
-// put64 stores consecutive values. Every record of WASI can be written this way.
-func (s *System) put64(pointer uint32, values ...uint64) Errno {
-	record := s.at(pointer, uint32(8*len(values)))
-	for i, value := range values {
-		le.PutUint64(record[8*i:], value)
-	}
-	return success
-}
-
-func (s *System) putSizes(list [][]byte, a *Args) Errno {
-	size := len(list)
-	for _, text := range list {
-		size += len(text)
-	}
-	s.put32(a.u32(0), uint32(len(list)))
-	return s.put32(a.u32(1), uint32(size))
-}
-
-func (s *System) putStrings(list [][]byte, a *Args) Errno {
-	pointers, next := a.u32(0), a.u32(1)
-	for i, text := range list {
-		s.put32(pointers+4*uint32(i), next)
-		place := s.at(next, uint32(len(text))+1)
-		place[copy(place, text)] = 0
-		next += uint32(len(place))
-	}
-	return success
-}
-
-func (s *System) procExit(a *Args) Errno {
-	if code := a.u32(0); code != 0 {
-		fail("exited with code %d", code)
-	}
-	panic(ending(""))
 }
