@@ -23,12 +23,12 @@ import (
 // HasWasmtime reports whether this build includes wasmtime.
 const HasWasmtime = true
 
-// maxCopiedBytes is the largest module of which each machine gets its own copy.
+// maxCopiedBytes is the largest compiled module of which each machine gets its own copy.
 //
 // Every instance counts dozens of references to its engine, its module and its imports.
 // With one copy, all cores queue for those counters, and that takes longer than a short
 // shard. A larger kernel, such as any in Go, is too slow to start for that to show.
-const maxCopiedBytes = 512 << 10
+const maxCopiedBytes = 2 << 20
 
 type wasmtimeKernel struct {
 	// It has one or the other.
@@ -46,12 +46,13 @@ func Wasmtime(m *wasm.Module) (Kernel, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(binary) > maxCopiedBytes {
-		return wasmtimeKernel{shared: code}, nil
+	if len(binary) <= maxCopiedBytes { // or its image is larger too, and not worth making
+		if image, err := code.image(); err == nil && len(image) <= maxCopiedBytes {
+			code.close()
+			return wasmtimeKernel{image: image}, nil
+		}
 	}
-	defer code.close()
-	image, err := code.image()
-	return wasmtimeKernel{image: image}, err
+	return wasmtimeKernel{shared: code}, nil
 }
 
 func (k wasmtimeKernel) Close() {
