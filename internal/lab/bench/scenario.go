@@ -30,6 +30,8 @@ type Scenario struct {
 
 	// study, if set, runs the scenario: one that measures more than its steps' jobs.
 	study func(context.Context, Scenario, Setup) (Result, error)
+	// asClients says that the study touches no node, and so can watch a pool elsewhere.
+	asClients bool
 }
 
 // Step is one job of a scenario.
@@ -81,7 +83,7 @@ func (s Scenario) Run(ctx context.Context, setup Setup) (Result, error) {
 	if s.study == nil {
 		return s.onRig(ctx, setup, nil)
 	}
-	if setup.AnalystFile != "" || setup.FleetElsewhere {
+	if !s.asClients && (setup.AnalystFile != "" || setup.FleetElsewhere) {
 		return Result{}, errPoolElsewhere
 	}
 	if setup.JobFile != "" {

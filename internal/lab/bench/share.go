@@ -35,7 +35,11 @@ func Share() Scenario {
 	s := Full()
 	s.Name, s.Steps = "share", []Step{{Name: "cold"}}
 	s.Job.Shards = 300_000
+	s.asClients = true
 	s.study = func(ctx context.Context, s Scenario, setup Setup) (Result, error) {
+		if setup.AnalystFile != "" && setup.OperatorFile == "" {
+			return Result{}, errors.New("adding analysts to a pool elsewhere needs an operator's config")
+		}
 		return s.onRig(ctx, setup, func(r *Rig, result *Result) error {
 			return (&crowd{scenario: s, rig: r}).watch(ctx, result)
 		})
@@ -127,37 +131,60 @@ func (c *crowd) measure(ctx context.Context, result *Result) error {
 	if err := sleep(ctx, settleFor*profile.ShardTime.Duration); err != nil {
 		return err
 	}
-	before, err := c.runsByAnalyst(ctx)
-	if err != nil {
+	var times []time.Duration
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.compareShares(ctx, result) })
+	group.Go(func() (err error) {
+		times, err = c.visit(ctx)
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	began, shardsBefore := time.Now(), c.rig.FleetReport().Shards
-	times, err := c.visit(ctx)
-	if err != nil {
-		return err
-	}
-	busy := float64(c.rig.FleetReport().Shards-shardsBefore) * float64(profile.ShardTime.Duration) / float64(time.Since(began)) / profile.SpeedAfter(-1)
-	got, err := c.runsByAnalyst(ctx)
-	if err != nil {
-		return err
-	}
-	equal := 0.0
-	for i := range got {
-		got[i] -= before[i]
-		equal += got[i] / crowdAnalysts
-	}
-	result.note("share of the fleet's time spent on runs", busy)
-	result.note("least runs for an analyst ÷ an equal share", slices.Min(got)/equal)
-	result.note("most runs for an analyst ÷ an equal share", slices.Max(got)/equal)
-
 	// Costs have a mean of 1 and a long tail, so the median shard is shorter than the shard time.
 	median := float64(profile.ShardTime.Duration) * math.Exp(-profile.CostSigma*profile.CostSigma/2)
 	slices.Sort(times)
-	for _, percent := range []int{50, 99, 100} {
+	for _, percent := range []int{50, 90, 99, 100} {
 		result.note(fmt.Sprintf("median shard times to seal a small job, p%d", percent), float64(times[(len(times)*percent-1)/100])/median)
 	}
 	return nil
 }
+
+// compareShares watches the analysts for as long as visitors come.
+func (c *crowd) compareShares(ctx context.Context, result *Result) error {
+	const looks = 10
+	profile, began := c.scenario.Fleet, time.Now()
+	before, err := c.tally(ctx)
+	after, fewestLeft := before, math.Inf(1)
+	for look := 0; look < looks && err == nil; look++ {
+		if err = sleep(ctx, visitors*c.visitorGap()/looks); err == nil {
+			after, err = c.tally(ctx)
+			fewestLeft = min(fewestLeft, slices.Min(after.left[:]))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	runs := result.noteShares("runs", before.runs, after.runs)
+	result.noteShares("accepted shards", before.accepted, after.accepted)
+	result.note("fewest shards that an analyst ever had left", fewestLeft)
+	result.note("share of the fleet's time spent on their runs", runs*float64(profile.ShardTime.Duration)/float64(time.Since(began))/profile.SpeedAfter(-1))
+	return nil
+}
+
+// noteShares returns what all the analysts got between two tallies.
+func (r *Result) noteShares(what string, before, after byAnalyst) (total float64) {
+	got := after[:]
+	for i := range got {
+		got[i] -= before[i]
+		total += got[i]
+	}
+	r.note(fmt.Sprintf("least %s for an analyst ÷ an equal share", what), slices.Min(got)*crowdAnalysts/total)
+	r.note(fmt.Sprintf("most %s for an analyst ÷ an equal share", what), slices.Max(got)*crowdAnalysts/total)
+	return total
+}
+
+func (c *crowd) visitorGap() time.Duration { return c.scenario.Fleet.ShardTime.Duration / 2 }
 
 // visit returns how long each visitor's job took.
 func (c *crowd) visit(ctx context.Context) ([]time.Duration, error) {
@@ -165,7 +192,7 @@ func (c *crowd) visit(ctx context.Context) ([]time.Duration, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	for i, visitor := range c.analysts[crowdAnalysts:] {
 		group.Go(func() (err error) {
-			if err = sleep(ctx, time.Duration(i)*c.scenario.Fleet.ShardTime.Duration/2); err == nil {
+			if err = sleep(ctx, time.Duration(i)*c.visitorGap()); err == nil {
 				times[i], err = c.run(ctx, visitor, c.scenario.job(fmt.Sprint("small-", i), uint64(c.scenario.Fleet.Agents/agentsPerSmallShard)))
 			}
 			return err
@@ -174,18 +201,25 @@ func (c *crowd) visit(ctx context.Context) ([]time.Duration, error) {
 	return times, group.Wait()
 }
 
-func (c *crowd) runsByAnalyst(ctx context.Context) ([]float64, error) {
+type byAnalyst [crowdAnalysts]float64
+
+// A tally sums up each analyst's jobs so far, in shards.
+type tally struct{ runs, accepted, left byAnalyst }
+
+func (c *crowd) tally(ctx context.Context) (t tally, err error) {
 	const allJobs = 1000 // far more than an analyst gets through
-	runs := make([]float64, crowdAnalysts)
 	var group errgroup.Group
-	for i := range runs {
+	for i, analyst := range c.analysts[:crowdAnalysts] {
 		group.Go(func() error {
-			page, err := insist(func() (client.JobPage, error) { return c.analysts[i].Jobs(ctx, client.JobFilter{Limit: allJobs}) })
+			page, err := insist(func() (client.JobPage, error) { return analyst.Jobs(ctx, client.JobFilter{Limit: allJobs}) })
 			for _, job := range page.Jobs {
-				runs[i] += float64(job.Runs)
+				t.runs[i] += float64(job.Runs)
+				t.accepted[i] += float64(job.Accepted)
+				t.left[i] += float64(job.Shards - job.Accepted)
 			}
 			return err
 		})
 	}
-	return runs, group.Wait()
+	err = group.Wait()
+	return t, err
 }
