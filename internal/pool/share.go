@@ -9,7 +9,8 @@ import (
 type analyst struct {
 	name string
 	work []*work // in the order of compareWork
-	// served is the work leased for it, divided by its share.
+	// served is the work leased for it, each block's divided by its fraction when that block was cut.
+	// So what it began on an idle pool is not held against it once others have come.
 	served  float64
 	share   float64
 	lastCut float64
@@ -26,8 +27,7 @@ func (l *lease) charge(seconds float64) {
 	if l.task.side {
 		return
 	}
-	analyst := l.task.work.analyst
-	analyst.served += (seconds - l.charged) / analyst.share
+	l.task.work.analyst.served += (seconds - l.charged) / l.task.fraction
 	l.charged = seconds
 }
 
@@ -73,7 +73,6 @@ func (d *Dispatcher) weighAnalysts() {
 	total, burst := 0.0, burstShare*d.everyone.census.capacity*d.lastCost
 	for _, a := range d.analysts {
 		a.share = shareOf(d.ledger.Account(a.name))
-		a.served = max(a.served, d.servedUpTo-burst/a.share) // time without work earns no more than one burst
 		if a.hasFreshWork() {
 			total += a.share
 		}
@@ -84,6 +83,7 @@ func (d *Dispatcher) weighAnalysts() {
 		} else {
 			a.fraction = a.share / (total + a.share)
 		}
+		a.served = max(a.served, d.servedUpTo-burst/a.fraction) // time without work earns no more than one burst
 	}
 	d.urgentShards = 0
 	for _, w := range d.work {

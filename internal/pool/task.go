@@ -12,7 +12,8 @@ type task struct {
 	span reduce.Block
 	// measured is its work according to its first voter, or zero.
 	measured float64
-	place    int // in work.tasks, or -1 once it is dropped
+	fraction float64 // its analyst's, when it was cut
+	place    int     // in work.tasks, or -1 once it is dropped
 	leases   []*lease
 
 	// From the ledger's last tally. firstIndex is zero while no vote stands.
@@ -99,7 +100,7 @@ func (w *work) list(t *task) *task {
 }
 
 func (d *Dispatcher) addTask(w *work, span reduce.Block) *task {
-	t := w.list(&task{span: span, missing: 1})
+	t := w.list(&task{span: span, missing: 1, fraction: w.analyst.fraction})
 	w.byStart[span.Start] = t
 	t.setRunsOwed(d.runsPerShard(w))
 	return t

@@ -61,12 +61,10 @@ func (c Crowd) Watch(seed int64) (Shares, error) {
 		shards := max(1, c.Shards/uint64(1+random.IntN(zipfRanks)))
 		s.Submit(Order{Analyst: analyst, Shards: shards, Cost: math.Exp(random.Float64() - 0.5)}).OnEnd = func() { submit(analyst) }
 	}
-	// The fleet waits for them all, or the first to submit would have it to itself.
-	for seat := range s.seats {
-		s.Suffer(seat, Pause, shardTime)
-	}
+	// They come one after another, so the first has the idle fleet to itself.
 	for i := range c.Analysts * jobsAtOnce {
 		submit(fmt.Sprint("analyst", i%c.Analysts))
+		s.Run(shardTime / time.Duration(c.Analysts))
 	}
 	s.Run(settleFor * shardTime)
 
