@@ -59,7 +59,6 @@ type Dispatcher struct {
 	// How far the analysts who get fresh work have been served, and the cost of a shard of the
 	// last such work. A shard of unknown cost is charged as much, until it has run for longer.
 	servedUpTo, lastCost float64
-	urgentShards         uint64 // uncut, in all urgent jobs
 
 	droppedBy  []uint32
 	huntBudget float64 // seconds of work

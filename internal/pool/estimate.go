@@ -18,8 +18,6 @@ const (
 	extraSlack = 2.5
 	// valuePatience is how many seconds an answer may take to be counted, with its value.
 	valuePatience = 10
-	// A job's last shards go to the fastest slotsPerLastShard times as many slots, so that they need not wait long for one.
-	slotsPerLastShard = 3
 )
 
 func (a *agent) capacity() float64 { return a.speed * float64(a.Capacity.Slots) }
@@ -89,7 +87,7 @@ func (d *Dispatcher) wait(a *agent, urgent bool) float64 {
 	seconds := 0.0
 	for _, l := range a.held {
 		switch {
-		case !urgent || l.urgent:
+		case !urgent || l.urgent || l.running() && l.span.Size() == 1:
 			seconds += d.remaining(l)
 		case l.running():
 			seconds += min(d.remaining(l), l.task.work.shardSeconds()/a.speed)
@@ -120,6 +118,6 @@ func (d *Dispatcher) atBest(t *task) float64 {
 // fastEnough returns the speed of the agents that get a job's last shards. The fewer are left, the faster.
 func (d *Dispatcher) fastEnough(w *work) float64 {
 	census := &w.roster.census
-	needed := slotsPerLastShard * float64(max(w.uncut.shards, d.urgentShards)) / float64(max(census.slots, 1))
-	return quantile(census.speeds, max(d.tuning.FastQuantile, min(1-needed, outlierQuantile)))
+	needed := float64(w.urgentAhead+w.uncut.shards) / float64(max(census.slots, 1))
+	return quantile(census.speeds, max(d.tuning.FastQuantile, min(1-needed, d.tuning.FastestQuantile)))
 }

@@ -85,10 +85,12 @@ func (d *Dispatcher) weighAnalysts() {
 		}
 		a.served = max(a.served, d.servedUpTo-burst/a.fraction) // time without work earns no more than one burst
 	}
-	d.urgentShards = 0
-	for _, w := range d.work {
-		if d.urgentWork(w) {
-			d.urgentShards += w.uncut.shards
+	var urgentShards uint64
+	for _, a := range d.analysts {
+		for _, w := range a.work {
+			if w.urgentAhead = urgentShards; d.urgentWork(w) {
+				urgentShards += w.uncut.shards
+			}
 		}
 	}
 }

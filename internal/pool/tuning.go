@@ -19,8 +19,8 @@ type Tuning struct {
 	HeadStart float64
 	// A job within UrgentHorizon shard times of its end goes ahead of other jobs.
 	UrgentHorizon float64
-	// At least FastQuantile of the agents are slower than those that get a job's last work.
-	FastQuantile float64
+	// From FastQuantile to FastestQuantile of the agents are slower than those that get a job's last work.
+	FastQuantile, FastestQuantile float64
 
 	// A lease should end TailMargin shard times before its job's horizon, which counts
 	// runs in progress as whole. But it always has TailFloor shard times, and as long
@@ -51,23 +51,24 @@ type Tuning struct {
 // DefaultTuning is the tuning of every real pool.
 func DefaultTuning() Tuning {
 	return Tuning{
-		BlockShards:    4,
-		BlockSeconds:   1,
-		FirstVoteShare: 1.0 / 6,
-		HeadStart:      5,
-		UrgentHorizon:  8,
-		FastQuantile:   0.75,
-		TailMargin:     0.5,
-		TailFloor:      1.5,
-		TopQuantile:    0.95,
-		DrawLoad:       0.8,
-		DrawTries:      8,
-		TrustedShare:   0.8,
-		KnownSlack:     1.3,
-		UnknownSlack:   2.5,
-		Latency:        40 * time.Millisecond,
-		ReconnectGrace: 3 * time.Second,
-		HuntShare:      0.02,
+		BlockShards:     4,
+		BlockSeconds:    1,
+		FirstVoteShare:  1.0 / 6,
+		HeadStart:       5,
+		UrgentHorizon:   8,
+		FastQuantile:    0.75,
+		FastestQuantile: 0.98,
+		TailMargin:      0.5,
+		TailFloor:       1.5,
+		TopQuantile:     0.95,
+		DrawLoad:        0.8,
+		DrawTries:       8,
+		TrustedShare:    0.8,
+		KnownSlack:      1.3,
+		UnknownSlack:    2.5,
+		Latency:         40 * time.Millisecond,
+		ReconnectGrace:  3 * time.Second,
+		HuntShare:       0.02,
 	}
 }
 

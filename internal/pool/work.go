@@ -25,6 +25,8 @@ type work struct {
 	byStart map[uint64]*task // leaves out side tasks
 	// runsOwed is the shard runs that its tasks still need.
 	runsOwed int64
+	// urgentAhead is the uncut shards of the urgent jobs that come before it in the fair share.
+	urgentAhead uint64
 
 	backlog backlog
 
