@@ -45,8 +45,8 @@ func TestEveryCallOfTheScriptSucceeds(t *testing.T) {
 	scenario := Calls()
 	scenario.Fleet.Agents, scenario.Fleet.ShardTime.Duration, scenario.Job.Shards = 8, 20*time.Millisecond, 200
 	_, times, err := scenario.timeCalls(t.Context(), programs(t))
-	if err != nil || len(times) != len(script) {
-		t.Fatalf("%d of %d calls were timed: %v", len(times), len(script), err)
+	if err != nil || len(times) != len(script)+1 {
+		t.Fatalf("%d of %d calls were timed: %v", len(times), len(script)+1, err)
 	}
 }
 

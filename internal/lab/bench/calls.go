@@ -61,7 +61,7 @@ func writeCalls(table io.Writer, calls []Call) {
 // Calls times commands and API requests on a pool with 40,000 agents and 10,000 jobs, and on one a thousandth its size.
 func Calls() Scenario {
 	s := undisturbed(Full())
-	s.Name, s.study, s.Steps = "calls", studyCalls, []Step{{Name: "cold"}}
+	s.Name, s.study = "calls", studyCalls
 	s.Job.Shards, s.Fleet.ShardTime.Duration = 200_000, 500*time.Millisecond
 	return s
 }
@@ -81,12 +81,21 @@ func studyCalls(ctx context.Context, large Scenario, setup Setup) (Result, error
 	for i, line := range script {
 		result.Calls = append(result.Calls, Call{line.call, onSmall[i], onLarge[i]})
 	}
+	result.Calls = append(result.Calls, Call{"PATCH /jobs/$JOB, under overload", onSmall[len(script)], onLarge[len(script)]})
 	return result, nil
 }
 
-// timeCalls returns the times of each line of the script.
+// timeCalls returns the times of each line of the script, and last those of a change to a job that runs flat out.
 func (s Scenario) timeCalls(ctx context.Context, setup Setup) (result Result, times []Times, err error) {
 	seconds := make([][]float64, len(script))
+	// The first job offers a large pool more votes than it can take, and a change must not wait behind them all.
+	var changes []float64
+	s.Steps = []Step{{Name: "cold", During: func(r *Rig, job client.Job) error {
+		began := time.Now()
+		_, err := r.Analyst.Change(ctx, job.ID, client.Change{Name: new(fmt.Sprint(len(changes)))})
+		changes = append(changes, time.Since(began).Seconds())
+		return err
+	}}}
 	result, err = s.onRig(ctx, setup, func(r *Rig, result *Result) error {
 		if err := s.fill(ctx, r); err != nil {
 			return err
@@ -110,9 +119,9 @@ func (s Scenario) timeCalls(ctx context.Context, setup Setup) (result Result, ti
 	if err != nil {
 		return Result{}, nil, err
 	}
-	for _, rounds := range seconds {
+	for _, rounds := range append(seconds, changes) {
 		slices.Sort(rounds)
-		times = append(times, Times{rounds[callRounds/2], rounds[callRounds-1]})
+		times = append(times, Times{rounds[len(rounds)/2], rounds[len(rounds)-1]})
 	}
 	return result, times, nil
 }
