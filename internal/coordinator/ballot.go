@@ -20,8 +20,6 @@ const (
 	// A ballot that reaches ballotBytes or ballotVotes goes anyway.
 	ballotBytes = 512 << 10
 	ballotVotes = 2048
-	// maxUncommittedBytes is how far the leader runs ahead of its log before it stops reading from gateways.
-	maxUncommittedBytes = 32 << 20
 	// voteBytes is about the size of a vote without its value.
 	voteBytes = 80
 	// A value up to tinyValueBytes costs less to log again than to look up.
@@ -33,14 +31,7 @@ type ballot struct {
 	votes       []*schema.Vote
 	bytes       int
 	opened, due time.Duration
-
-	underWay         int // entries
-	uncommittedBytes int
-}
-
-// Congested reports whether the caller should hold back gateways' frames until proposals have finished.
-func (c *Core) Congested() bool {
-	return c.reign != nil && c.reign.ballot.uncommittedBytes > maxUncommittedBytes
+	underWay    int // entries
 }
 
 func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
@@ -105,10 +96,7 @@ func (r *reign) proposeParts(job uint64, key, value []byte) *schema.Tail {
 	var number uint32
 	for ; len(value) >= pool.PartBytes; number++ {
 		part := &schema.Part{Job: job, Key: key, Number: number, Data: value[:pool.PartBytes]}
-		r.ballot.uncommittedBytes += pool.PartBytes
-		r.Propose(&schema.Command{Op: &schema.Command_Part{Part: part}}, func(pool.Outcome) {
-			r.ballot.uncommittedBytes -= pool.PartBytes
-		})
+		r.Propose(&schema.Command{Op: &schema.Command_Part{Part: part}}, nil)
 		value = value[pool.PartBytes:]
 	}
 	return &schema.Tail{Number: number, Data: value}
@@ -126,13 +114,11 @@ func (r *reign) proposeVotes() {
 
 func (r *reign) proposeBallot() {
 	b := &r.ballot
-	votes, bytes, opened := b.votes, b.bytes, b.opened
+	votes, opened := b.votes, b.opened
 	b.votes, b.bytes, b.due = make([]*schema.Vote, 0, len(votes)), 0, r.config.Uptime()+ballotGap
 	b.underWay++
-	b.uncommittedBytes += bytes
 	r.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}}, func(outcome pool.Outcome) {
 		b.underWay--
-		b.uncommittedBytes -= bytes
 		if r.over() {
 			return // agents send their answers again to the next leader
 		}

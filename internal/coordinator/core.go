@@ -70,6 +70,8 @@ type Core struct {
 	lastTerm uint64
 	members  []string
 	ticks    int
+
+	uncommittedBytes int
 }
 
 const (
@@ -77,6 +79,9 @@ const (
 	TickInterval = 10 * time.Millisecond
 	// memberTicks is how often gateways may hear of a change in the coordinators.
 	memberTicks = 100
+	// maxUncommittedBytes is how far the leader runs ahead of its log. An analyst's
+	// command waits behind as much, so the rest of an overload must wait in the gateways.
+	maxUncommittedBytes = 4 << 20
 )
 
 // NewCore returns a core with an empty ledger.
@@ -214,12 +219,19 @@ func memberAddresses(status replica.Status) []string {
 // Propose dates a command and puts it in the log. done, which may be nil, gets
 // its outcome, whose Err may also be one of package replica's.
 func (c *Core) Propose(command *schema.Command, done func(pool.Outcome)) {
-	c.log.Propose(encodeCommand(command, c.config.Date()), func(result any, err error) {
+	entry := encodeCommand(command, c.config.Date())
+	bytes := len(entry)
+	c.uncommittedBytes += bytes
+	c.log.Propose(entry, func(result any, err error) {
+		c.uncommittedBytes -= bytes
 		if done != nil {
 			done(outcomeOf(result, err))
 		}
 	})
 }
+
+// Congested reports whether the caller should hold back gateways' frames until proposals have finished.
+func (c *Core) Congested() bool { return c.reign != nil && c.uncommittedBytes > maxUncommittedBytes }
 
 func outcomeOf(result any, err error) pool.Outcome {
 	if err != nil {

@@ -68,14 +68,28 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 		if err := frame.UnmarshalVTUnsafe(bytes.Clone(buffer.Bytes())); err != nil {
 			return err
 		}
+		c.receive(link, frame)
+		silence.Reset(wire.LinkSilence)
+	}
+}
+
+// eventsAtOnce take a millisecond or two. An overloaded gateway's frame has tens of thousands.
+const eventsAtOnce = 256
+
+// receive hands the core a frame in parts, so that commits and requests get their turns between them.
+func (c *Coordinator) receive(link *Link, frame *wire.FromGateway) {
+	take := func(part *wire.FromGateway) {
 		c.locked(func() {
 			for c.core.Congested() && !link.Closed() {
 				c.relieved.Wait()
 			}
-			c.core.Receive(link, frame)
+			c.core.Receive(link, part)
 		})
-		silence.Reset(wire.LinkSilence)
 	}
+	for ; len(frame.Events) > eventsAtOnce; frame.Events = frame.Events[eventsAtOnce:] {
+		take(&wire.FromGateway{Term: frame.Term, Events: frame.Events[:eventsAtOnce]})
+	}
+	take(frame)
 }
 
 var errLinkClosed = errors.New("the coordinator closed it")

@@ -35,6 +35,9 @@ func CheckBooks(l *Ledger, d *Dispatcher) error {
 func (l *Ledger) checkJob(j *Job) error {
 	var settled, accepted uint64
 	for _, p := range j.pages {
+		if j.foldable[p.number] != (!p.folded && p.valued == p.span.Size()) {
+			return fmt.Errorf("page %d is marked foldable=%v, against its blocks", p.number, j.foldable[p.number])
+		}
 		for _, b := range p.blocks() {
 			if !b.Inherited && b.Settled != l.tally(j, b).settled {
 				return fmt.Errorf("%v is marked settled=%v, against its votes", spanOf(b), b.Settled)

@@ -27,7 +27,7 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) error {
 		if !j.Running() || int(fold.Page) >= len(j.pages) {
 			return ErrStale
 		}
-		if p := j.pages[fold.Page]; p.foldable() && p.version == fold.Version {
+		if p := j.pages[fold.Page]; j.foldable[p.number] && p.version == fold.Version {
 			l.thaw(p)
 			p.setFolded(true)
 			p.encode() // now, so that a checkpoint has little left to do
@@ -36,8 +36,6 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) error {
 	}
 	return nil
 }
-
-func (p *page) foldable() bool { return !p.folded && p.valued == p.span.Size() }
 
 // complete reports whether every block has its votes, and every page its value.
 func (j *Job) complete() bool {
@@ -103,7 +101,7 @@ func (l *Ledger) dropVotes(j *Job) {
 	if j.VotesDropped {
 		return
 	}
-	j.VotesDropped, j.pages, j.lowestFailure = true, nil, nil
+	j.VotesDropped, j.pages, j.foldable, j.lowestFailure = true, nil, nil, nil
 	l.remembered = slices.DeleteFunc(l.remembered, func(other *Job) bool { return other == j })
 	l.unsaved.forgotten = append(l.unsaved.forgotten, j)
 	l.announce(j)

@@ -28,21 +28,22 @@ type FoldPlan struct {
 
 // FoldPlans returns up to limit pages of a running job that are ready to be folded.
 func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
+	if !j.Running() {
+		return nil
+	}
 	var plans []FoldPlan
 	var inherited []Piece
-	if parent := l.Job(j.Order.Extends); parent != nil && j.Running() {
-		inherited = parent.KeptPieces()
-	}
-	for _, p := range j.pages {
-		if !j.Running() || len(plans) == limit {
-			break
-		}
-		if !p.foldable() {
+	for number, foldable := range j.foldable {
+		if !foldable {
 			continue
 		}
+		p := j.pages[number]
 		plan := FoldPlan{Page: p.number, Version: p.version, Span: p.span}
 		for _, b := range p.blocks() {
 			if b.Inherited {
+				if inherited == nil {
+					inherited = l.Job(j.Order.Extends).KeptPieces()
+				}
 				at, _ := slices.BinarySearchFunc(inherited, b.Start, func(piece Piece, start uint64) int {
 					return cmp.Compare(piece.Span.Start, start)
 				})
@@ -52,7 +53,9 @@ func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
 				plan.Pieces = append(plan.Pieces, Piece{Span: spanOf(b), Key: j.ValueKey(b.Start, hash), Hash: hash})
 			}
 		}
-		plans = append(plans, plan)
+		if plans = append(plans, plan); len(plans) == limit {
+			break
+		}
 	}
 	return plans
 }

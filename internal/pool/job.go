@@ -22,6 +22,8 @@ type Job struct {
 	blocks  int
 	settled uint64 // shards in blocks that are settled now
 	folded  int    // pages
+	// foldable has a flag for each page, so that finding the few that are reads no others.
+	foldable []bool
 	// lowestFailure is the first block that is settled on a failure.
 	lowestFailure *block
 
@@ -77,6 +79,7 @@ func newJob(r *schema.Job) (*Job, error) {
 		for number, span := range reduce.Kept(j.Contract) {
 			j.pages = append(j.pages, &page{job: j, number: number, span: span, record: &schema.Page{}})
 		}
+		j.foldable = make([]bool, len(j.pages))
 	}
 	return j, nil
 }

@@ -192,8 +192,11 @@ func (p *page) count(b *block, sign int64) {
 	}
 	if hasValue(b) {
 		p.valued += shards
+		p.markFoldable()
 	}
 }
+
+func (p *page) markFoldable() { p.job.foldable[p.number] = !p.folded && p.valued == p.span.Size() }
 
 func (p *page) setFolded(folded bool) {
 	switch {
@@ -203,6 +206,7 @@ func (p *page) setFolded(folded bool) {
 		p.job.folded--
 	}
 	p.folded, p.record.Folded = folded, folded
+	p.markFoldable()
 }
 
 // outdate notes that an answer beneath the page has changed.
