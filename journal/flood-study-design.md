@@ -46,3 +46,19 @@ against $41.5, and the 1,000-year $83.8 against $96.1. Placing more sizes at suc
 The map of a made-up 30 km valley showed buildings at its far end with no loss: the flood had not yet arrived. Running
 on until 95% of the flow leaves raised its average annual loss from $175 to $204 million. That is now the
 default, and a study that sets `duration_hours`, as Muncie does, gets exactly that.
+
+## Files that were misread in silence
+
+Some 400 resaved and retyped forms of the job file, the study file, the grid and five tables gave no crash, and one kind of silent fault: a building whose class was
+`RES.` was left out of a scenario for `RES`. Reading the code for the same kind found four more, which those forms missed because other columns happened to refuse them first,
+or because nobody had typed them.
+
+| Input | What happened | Now | Option that lost |
+|---|---|---|---|
+| A near miss of a `where` | left out | refused, with its row | Ignoring punctuation would make `-1` match `1`. |
+| A total or mean below the peaks | one more peak | refused | Refusing such rows in every table: a curve may be called `Average`. |
+| Two overlapping downloads of peaks | counted twice | refused | |
+| Percents saved as fractions | losses a hundred times too low | refused if none passes 1 | Scaling them would be a guess. |
+| Accents in a Windows code page | all became one letter, so two names could merge | refused, in the columns that are read | Guessing the code page |
+
+An id saved as `17.0` draws as 17 does, but is reported as it was written.

@@ -77,6 +77,9 @@ The options were reasoned, not measured:
 | Drop the slowest whenever memory is short | In a crowd of equally slow honest senders, each is dropped in turn and none finishes. |
 | **Slow frames yield only while another waits, and a quarter of the memory is a lane where they may finish** | A hostile sender can keep that lane, which matters only while memory is short. |
 
+At the real limits, on one machine, 16 scripted agents each sent 70 MiB and then 10 KiB/s. Six seconds later another sent a value of 1.2 MB.
+Before, it had not passed after 30 s, when the trial ended. Now it passes after 6.6 s, three of the 16 are dropped, and the next two values take 7 and 13 ms.
+
 A waiting frame asks afresh each second, at the cost of its place in the queue. Otherwise frames that asked for their whole limit
 during a shortage would block the queue long after it.
 
