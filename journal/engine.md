@@ -42,6 +42,8 @@ revoking the memory: a fault inside `memory.copy` would be in the host's code.
 wazero's machine code cannot be preempted, so it stalls Go's collector. Its own cure cost 2.7 times on the solver in
 the starting design's trials. Ours counts loops and calls down from 65,536, and then enters Go by `memory.grow 0`.
 
+Both poll at the same places. reading-the-engines.md says why loops and calls were not enough.
+
 ## Time-outs
 
 A thread's own clock would need a system call in every shard, and different code on three systems. Instead one
@@ -58,4 +60,4 @@ modules agreed.
 
 The starting design's trials found a wrong integer remainder on arm64. We move remainders into functions there, as
 they advised. I could not make the fault appear again with that turned off, in 300 generated modules or real kernels,
-so that cure has no test that fails without it.
+so that cure has no test that fails without it. reading-the-engines.md has five more faults.

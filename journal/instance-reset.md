@@ -37,10 +37,29 @@ Measured through `Program.Run`, alternately:
 | With more callers than slots, each freed slot waited for a sleeping goroutine, and the queue never drained | Any caller takes a free slot; a waiter is handed one only after it has been first for 200 µs | 2,000 callers: 41,000 to 55,000 shards/s | 337,000 to 615,000 |
 | Go's linker makes 28,000 data segments, placed one by one | Admission joins them | 1.5 ms a shard | 1.1 to 1.4 ms |
 
-With a heap of a few MiB, Go's collector is now the limit: `GOGC=2000` took shards of 682 sums on 32 threads from about
-115,000 a second to between 220,000 and 400,000.
-
 My first joining did nothing, because it assumed that the segments were in order. Without guard regions (before Linux
 6.13, and on other systems) a kernel that grows its memory stays near 3,500 shards a second for one process, which
 matters only for shards under 10 ms on 32 cores. Emulators accept advice that they ignore, so the probe for guard
 regions checks that a page really comes back zero.
+
+## Short shards on many cores
+
+Near-empty shards gained little from 32 cores. I had blamed Go's collector, since `GOGC=2000` doubled the rate of shards of 682 sums.
+That was half of it. A profile of near-empty shards put over half their time in wasmtime's reference counts: every instance takes and drops dozens,
+on its engine, its module and its imports, and all cores queued for the same cache lines.
+
+`tidepool run`, one run each, on a 32-core machine (AMD EPYC) of which other work left about 18 cores. Seconds of wall and processor time:
+
+| Way | 4,000,000 near-empty shards | 2,000,000 of 682 sums |
+|---|---|---|
+| before | 2.12, 34.8 | 2.21, 25.8 |
+| a shard's files and variables are used again | 1.91, 33.3 | 1.11, 19.5 |
+| **and each slot has its own engine and copy of the code** | **0.80, 13.7** | **0.76, 13.0** |
+| the same on one core | 11.5, 11.5 | 11.1, 11.1 |
+
+Copies cost about 1 ms and 100 KiB a core for a kernel in C. Only those that compile to 2 MiB or less are copied. An empty Go kernel is larger, and takes
+0.3 ms to start, which hides the counters.
+
+A kernel that grows its memory, as `malloc` does, gains nothing: it stays near 270,000 shards a second, 6 times its rate on one core.
+Fencing the pages again must interrupt every other core, to clear its cache of addresses. Bounds checks in code would need no fences, but slow
+every long shard, or need a second compilation. I left it, since it shows only in shards of under 0.1 ms.

@@ -28,9 +28,7 @@ that for each local is too coarse, because LLVM and Go both reuse a local for un
 assignment through the branches, and works back from each use that sees bits. A sum that a loop builds is cleaned once,
 after the loop. Vectors add one case: a result in f32 lanes that is next read as f64 lanes is being seen as bits.
 
-The graph stops at calls, so float arguments and results are cleaned. That and the depth counter are why a program of
-nothing but tiny recursive calls takes 1.5 times plain wasmtime's time, and misses our aim of 1.1. A summary for each
-function would win back about half. I left it, because compilers inline such calls in real models.
+The graph stops at calls, so float arguments and results are cleaned. See "Code that does nothing but call" for the cost.
 
 ## Depth
 
@@ -39,6 +37,35 @@ keeps what is left in a local and hands it on before each call, so no exit needs
 
 I took that bound to be firm. It is not: an optimiser can keep common subexpressions alive across a call, and a kernel
 written to do so overflowed wasmtime's 7.5 MiB inside the limit. Such a shard now runs again on wazero, whose stack grows.
+
+## Code that does nothing but call
+
+A program of tiny recursive calls misses our aim of 1.1 times plain wasmtime's time: it takes 1.46 on a Xeon, and 1.75 on an EPYC.
+I had blamed the depth counter. To find out I wrote the benchmark's one function in each of these ways, and took the best of nine runs on the EPYC:
+
+| Depth | Poll | NaNs cleaned | ÷ plain |
+|---|---|---|---|
+| **in a global** | **on entry** | **arguments and results** | **1.75** |
+| | | arguments and results | 1.54 |
+| in a global | | | 1.21 |
+| in a parameter | | | 1.13 |
+| | on entry | | 1.10 |
+| in a global | only on the path that calls | arguments and results | 1.69 |
+| in a parameter | only on the path that calls | each value once | 1.64 |
+| in a global | on entry | results, as a summary of the callee would allow | 1.41 |
+| in a global | on entry | | 1.27 |
+| in a parameter | on entry | | 1.23 |
+| in a parameter | merged with the depth's comparison | | 1.20 |
+| in a parameter, only on the path that calls (which moves the limit) | the same | | 1.14 |
+
+Cleaning by `select`, by vector instructions or by another branch gave 1.71 to 2.10. Three forms that move the cleaning out of line, behind a
+backward branch, gave 1.48, 1.56 and 1.85, which says more about one processor than about the idea. Dropping the counter from functions that are on no
+cycle, or checking once for a chain of them, cannot help here: this function calls itself.
+
+So the cleaning costs most, and no design reaches 1.1 even with none. The best that keeps the limit exact needs a summary of every function and a changed
+calling convention, for 1.2. As part of admission it would change the contract of every stored job file, so extending a job, `replay --pool` and
+a client of another release would all stop matching. As part of loading it would put a large unproven step between the contract and its bits.
+Compilers inline such calls in real models: a Go kernel that sorts, hashes and calls `math` takes 0.96. I changed nothing.
 
 ## How we know it is right
 
