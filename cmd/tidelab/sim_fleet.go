@@ -110,7 +110,7 @@ func newSimShareCommand() *cobra.Command {
 			if crowd.Run, err = flags.run(args[0]); err != nil {
 				return err
 			}
-			s, err := crowd.Watch(flags.seed)
+			s, err := crowd.Watch(cmd.Context(), flags.seed)
 			if err != nil {
 				return err
 			}

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// A lease of unknown cost is overdue after blindPatience seconds, and each copy
+	// A lease of unknown cost is overdue within maxBlindPatience seconds, and each copy
 	// of it blindBackOff times later, so that a shard of hours gets only a few.
-	blindPatience, blindBackOff = 30, 8
+	minBlindPatience, maxBlindPatience, blindBackOff = 2, 30, 8
 	// An overdue lease is expected to need overdueFactor times as long again as it is overdue.
 	overdueFactor = 8
 	// A lease that has outrun its estimate, but is not overdue, is expected to need this share of it again.
@@ -35,7 +35,7 @@ func (d *Dispatcher) overdueBy(l *lease) float64 {
 	patience, backOff := l.agent.expects(t)*d.tuning.KnownSlack, 2.0
 	switch {
 	case patience == 0:
-		patience, backOff = blindPatience, blindBackOff
+		patience, backOff = t.work.blindPatience(), blindBackOff
 	case t.measured == 0:
 		patience = l.agent.expects(t) * d.tuning.UnknownSlack
 	}
@@ -46,6 +46,15 @@ func (d *Dispatcher) overdueBy(l *lease) float64 {
 		}
 	}
 	return d.now - l.startedAt - extraSlack*l.extra - patience - d.tuning.Latency.Seconds()
+}
+
+// blindPatience goes by whatever times the job has had, though they are too few for a mean.
+func (w *work) blindPatience() float64 {
+	seconds := max(w.job.ShardSeconds, w.guessSeconds/float64(max(w.guesses, 1)))
+	if seconds == 0 {
+		return maxBlindPatience
+	}
+	return max(minBlindPatience, min(seconds*maxCostSurprise, maxBlindPatience))
 }
 
 // remaining returns how much longer a held lease should keep its slot.

@@ -1,6 +1,8 @@
 package fleetsim
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -48,12 +50,12 @@ const (
 )
 
 // Watch runs the crowd.
-func (c Crowd) Watch(seed int64) (Shares, error) {
+func (c Crowd) Watch(ctx context.Context, seed int64) (Shares, error) {
 	if c.Analysts < 1 || c.SmallShards < 1 || c.ShardTimes < 1 {
 		return Shares{}, errNothingToDo
 	}
 	config := NewConfig(c.Fleet)
-	config.Fleet.Seed, config.Warm, config.Tuning = seed, true, c.Tuning
+	config.Fleet.Seed, config.Warm, config.Tuning, config.Cancelled = seed, true, c.Tuning, ctx.Err
 	s, shardTime := New(config), c.Fleet.ShardTime.Duration
 	random := rand.New(rand.NewPCG(uint64(seed), 2))
 	var submit func(analyst string)
@@ -79,7 +81,7 @@ func (c Crowd) Watch(seed int64) (Shares, error) {
 	var times []float64
 	for _, j := range small {
 		if !s.Finish(j) {
-			return shares, stuck(seed)
+			return shares, cmp.Or(ctx.Err(), stuck(seed))
 		}
 		times = append(times, float64(j.Took())/float64(c.medianShardTime()))
 		shares.SmallRuns += j.RunsPerShard() / float64(len(small))

@@ -30,6 +30,8 @@ type Config struct {
 	Delays Delays
 	// Durable keeps checkpoints, so that a new leader loads its ledger from them.
 	Durable bool
+	// Cancelled, if set, stops time once it returns an error.
+	Cancelled func() error
 }
 
 // Delays are the times that the world around the rules takes.
@@ -137,12 +139,14 @@ func (s *Sim) every(period time.Duration, act func()) {
 // RunUntil lets time pass until done says so, and reports whether it did within a limit.
 func (s *Sim) RunUntil(limit time.Duration, done func() bool) bool {
 	for end := s.now + limit; !done(); s.step() {
-		if s.now >= end {
+		if s.now >= end || s.cancelled() {
 			return false
 		}
 	}
 	return true
 }
+
+func (s *Sim) cancelled() bool { return s.config.Cancelled != nil && s.config.Cancelled() != nil }
 
 // Run lets a time pass.
 func (s *Sim) Run(duration time.Duration) { s.RunUntil(duration, func() bool { return false }) }

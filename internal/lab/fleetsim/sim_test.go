@@ -1,6 +1,8 @@
 package fleetsim
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -91,6 +93,15 @@ func TestStretchOfASmallFleet(t *testing.T) {
 	}
 }
 
+func TestACancelledSimulationStops(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := Crowd{Run: small(50), Analysts: 2, SmallShards: 1, ShardTimes: 1, Tuning: pool.DefaultTuning()}.Watch(ctx, 1)
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 func TestUpsetsCostLittle(t *testing.T) {
 	t.Parallel()
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
@@ -150,7 +161,7 @@ func TestPlottersWinOnlyByChance(t *testing.T) {
 
 func TestAnalystsGetEqualShares(t *testing.T) {
 	t.Parallel()
-	shares, err := Crowd{Run: small(400), Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: pool.DefaultTuning()}.Watch(1)
+	shares, err := Crowd{Run: small(400), Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: pool.DefaultTuning()}.Watch(t.Context(), 1)
 	if err != nil || min(shares.Least, shares.LeastTime) < 0.9 || max(shares.Most, shares.MostTime) > 1.1 || shares.Busy < 0.9 || shares.SmallP99 > 10 {
 		t.Errorf("%+v, %v", shares, err)
 	}

@@ -94,7 +94,7 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 	}
 	err := forSeeds(ctx, firstSeed, seeds, func(seed int64) error {
 		config := NewConfig(r.Fleet)
-		config.Fleet.Seed, config.Tuning = seed, r.Tuning
+		config.Fleet.Seed, config.Tuning, config.Cancelled = seed, r.Tuning, ctx.Err
 		order := Order{Shards: r.Shards, Assurance: r.Policy.apply(&config)}
 		s := New(config)
 		for lap, upset := range []Upset{"", r.Upset, ""}[:len(names)] {
@@ -146,7 +146,7 @@ func (s *Sim) time(order Order, upset Upset) timing {
 		s.beginLongStalls()
 	}
 	s.After(t.Ideal, func() { s.befall(upset) })
-	for !t.Done() && s.now < s.deadline(t.Job) {
+	for !t.Done() && s.now < s.deadline(t.Job) && !s.cancelled() {
 		began, before, capacity := s.now, s.messageCount, s.Capacity()
 		s.RunUntil(shardTime, t.Done)
 		t.stretch += float64(s.now-began) * capacity / work

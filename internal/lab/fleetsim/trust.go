@@ -1,6 +1,7 @@
 package fleetsim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -101,7 +102,7 @@ func (t Trial) Repeat(ctx context.Context, firstSeed int64, jobs int, progress f
 	var mu sync.Mutex
 	var total Risk
 	err := forSeeds(ctx, firstSeed, jobs, func(seed int64) error {
-		one, err := t.run(seed)
+		one, err := t.run(ctx, seed)
 		if err != nil {
 			return err
 		}
@@ -120,7 +121,7 @@ func (r *Risk) add(one Risk) {
 	r.Wrong, r.Lied, r.Caught, r.Framed = r.Wrong+one.Wrong, r.Lied+one.Lied, r.Caught+one.Caught, r.Framed+one.Framed
 }
 
-func (t Trial) run(seed int64) (risk Risk, err error) {
+func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 	profile := Full().Fleet
 	up := upFor * profile.ShardTime.Duration
 	liars := fleet.Liars{Kind: t.Kind, Share: t.Share, Rate: flakeRate}
@@ -135,6 +136,7 @@ func (t Trial) run(seed int64) (risk Risk, err error) {
 	}
 
 	config := NewConfig(profile)
+	config.Cancelled = ctx.Err
 	config.Warm, config.Tactics, config.Rules, config.Tuning = true, t.Tactics, t.Rules, t.Tuning
 	assurance := t.Policy.apply(&config)
 	s := New(config)
@@ -165,8 +167,6 @@ func forSeeds(ctx context.Context, first int64, count int, simulate func(seed in
 	for seed := first; seed < first+int64(count) && running.Err() == nil; seed++ {
 		group.Go(func() error { return simulate(seed) })
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	err := group.Wait()
+	return cmp.Or(ctx.Err(), err)
 }
