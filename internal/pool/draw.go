@@ -8,6 +8,8 @@ import (
 const (
 	// samplesPerTry bounds the agents that a draw samples for each one that it may try.
 	samplesPerTry = 8
+	// A shard that has proved long gets longShardTries times the tries, to find a fast agent.
+	longShardTries = 4
 	// maxPassedOver keeps a fleet in which nobody is ready from being searched whole for every task.
 	maxPassedOver = 64
 	// When the whole fleet is late, every draw searches in vain, and the searching makes
@@ -101,11 +103,15 @@ func (d *Dispatcher) draw(t *task) (best pick) {
 		return best
 	}
 	allowed, urgent, fullChance := d.allowed(t), d.urgent(t), t.work.roster.census.fullChance(t.chances > 0)
+	seconds, maxTries := t.seconds(), d.tuning.DrawTries
 	if t.firstIndex == 0 && len(t.leases) > 0 {
 		allowed = 0 // a second try at a first vote is pressing, and its looks cost nothing
+		if longer := d.likelySeconds(t); seconds > 0 && longer > seconds {
+			seconds, maxTries = longer, maxTries*longShardTries
+		}
 	}
-	tries := 0
-	for range samplesPerTry * d.tuning.DrawTries {
+	tries, soonest := 0, math.Inf(1)
+	for range samplesPerTry * maxTries {
 		a := candidates[d.random.IntN(len(candidates))]
 		d.samples++
 		if d.random.Float64()*fullChance > a.capacity() || !d.eligible(a, t) {
@@ -122,10 +128,10 @@ func (d *Dispatcher) draw(t *task) (best pick) {
 		if math.IsInf(wait, 1) {
 			continue
 		}
-		if finish := wait + a.expects(t); best.agent == nil || finish < best.finish {
-			best = pick{a, look, finish}
+		if finish := wait + seconds/a.speed; finish < soonest {
+			best, soonest = pick{a, look, wait + a.expects(t)}, finish
 		}
-		if tries++; best.finish <= allowed || tries == d.tuning.DrawTries {
+		if tries++; soonest <= allowed || tries == maxTries {
 			break
 		}
 	}

@@ -69,6 +69,16 @@ func (d *Dispatcher) remaining(l *lease) float64 {
 	return max(l.startedAt+l.extra+expected-d.now, lastStretch*expected)
 }
 
+// likelySeconds returns the work that a task's unfinished runs suggest: somewhat more than they have done.
+func (d *Dispatcher) likelySeconds(t *task) (seconds float64) {
+	for _, l := range t.leases {
+		if l.running() {
+			seconds = max(seconds, (1+lastStretch)*(d.now-l.startedAt-l.extra)*l.agent.speed)
+		}
+	}
+	return seconds
+}
+
 // stalled reports whether the agent has stopped answering: all its slots hold overdue leases.
 func (d *Dispatcher) stalled(a *agent) bool {
 	overdue := 0
