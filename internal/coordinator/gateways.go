@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -58,8 +60,11 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 		if err != nil {
 			return err
 		}
-		buffer.Reset()
-		if _, err := buffer.ReadFrom(body); err != nil {
+		// A frame with a large value may take longer than a link may be silent.
+		for buffer.Reset(); err == nil; silence.Reset(wire.LinkSilence) {
+			_, err = io.CopyN(&buffer, body, pool.PartBytes)
+		}
+		if !errors.Is(err, io.EOF) {
 			return err
 		}
 		silence.Stop()
