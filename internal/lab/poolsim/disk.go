@@ -1,6 +1,7 @@
 package poolsim
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -196,9 +197,12 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	if err := f.d.change(); err != nil {
 		return 0, err
 	}
+	// Bytes that are written again unchanged stay durable.
+	if !bytes.HasPrefix(f.node.data[offset:], data) {
+		f.node.synced = min(f.node.synced, int(offset))
+	}
 	over := copy(f.node.data[offset:], data)
 	f.node.data = append(f.node.data, data[over:]...)
-	f.node.synced = min(f.node.synced, int(offset))
 	return len(data), nil
 }
 

@@ -3,9 +3,11 @@ package wal
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -87,22 +89,36 @@ func (l *Log) replay(numbers []uint64) (Found, error) {
 			return Found{}, damaged(l.path(headers[i].Number), "only %d of its %d bytes can be read", bytes, next.PreviousBytes)
 		}
 	}
-	var found Found
-	if found.State, err = l.replaySegment(newest, maxSegmentBytes); err != nil {
+	end, err := l.replaySegment(newest, maxSegmentBytes)
+	if err != nil {
 		return Found{}, err
 	}
 	identity, err := l.identity(path)
 	if err != nil {
 		return Found{}, err
 	}
-	found.Copied = identity != newest.Identity
+	return Found{State: end.state, Copied: identity != newest.Identity}, l.makeDurable(path, end)
+}
 
-	// A killed process leaves its last batch readable, but perhaps not durable.
+// A tail is how a segment ends.
+type tail struct {
+	state []byte
+	// unproven is a last batch, at offset, that no frame shows to have been synced.
+	unproven []byte
+	offset   int
+}
+
+// makeDurable is for a process that ended with its last batch readable, but perhaps
+// not on disk. If its sync had failed, Linux would not write it again unasked.
+func (l *Log) makeDurable(path string, end tail) error {
 	file, err := l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return Found{}, err
+		return err
 	}
-	return found, errors.Join(file.SyncData(), file.Close(), SyncDir(l.fs, l.dir))
+	if len(end.unproven) > 0 {
+		_, err = file.WriteAt(end.unproven, int64(end.offset))
+	}
+	return errors.Join(err, file.SyncData(), file.Close(), SyncDir(l.fs, l.dir))
 }
 
 func (l *Log) headerOf(number uint64) (header, error) {
@@ -128,28 +144,37 @@ func (l *Log) readFile(path string, limit uint64) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, min(uint64(info.Size()), limit))
-	_, err = io.ReadFull(file, data)
+	if _, err = io.ReadFull(file, data); Unreadable(err) {
+		return nil, damaged(path, "%v", syscall.EIO)
+	}
 	return data, err
 }
 
-// replaySegment indexes a segment's whole batches, and returns the last state.
-func (l *Log) replaySegment(h header, limit uint64) ([]byte, error) {
+// Unreadable reports that the disk could not read what it stores. That is damage, and a failed write is not.
+func Unreadable(err error) bool {
+	failed, ok := errors.AsType[*fs.PathError](err)
+	return ok && failed.Op == "read" && errors.Is(err, syscall.EIO)
+}
+
+// replaySegment indexes a segment's whole batches.
+func (l *Log) replaySegment(h header, limit uint64) (tail, error) {
 	path := l.path(h.Number)
 	data, err := l.readFile(path, max(limit, headerBytes))
 	if err != nil {
-		return nil, err
+		return tail{}, err
 	}
 	s := &segment{number: h.Number, salt: h.salt()}
 	l.segments = append(l.segments, s)
 
 	var state []byte
 	var batch []placed
-	offset := headerBytes
+	offset, proven := headerBytes, 0
 	for {
-		body, _, ok := readFrame(data[offset:], offset, s.salt)
+		body, synced, ok := readFrame(data[offset:], offset, s.salt)
 		if !ok {
 			break
 		}
+		proven = synced
 		size := frameHead + len(body)
 		if entry, ok := readEntry(body); ok {
 			batch = append(batch, placed{entry.GetIndex(), slot{entry.GetTerm(), s, uint32(offset), uint32(size), nil}})
@@ -157,14 +182,14 @@ func (l *Log) replaySegment(h header, limit uint64) ([]byte, error) {
 			l.replayBatch(batch)
 			state, batch, s.bytes = body[1:], batch[:0], offset+size
 		} else if body[0] == kindContinued {
-			return nil, damaged(l.path(h.Number+1), "it is missing")
+			return tail{}, damaged(l.path(h.Number+1), "it is missing")
 		}
 		offset += size
 	}
 	if state == nil || wasSynced(data, offset, s.salt) {
-		return nil, damaged(path, "wrong checksum at byte %d", offset)
+		return tail{}, damaged(path, "wrong checksum at byte %d", offset)
 	}
-	return slices.Clone(state), nil
+	return tail{slices.Clone(state), data[min(proven, s.bytes):s.bytes], proven}, nil
 }
 
 type placed struct {
