@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 )
 
@@ -62,14 +63,20 @@ func Rename(from, to string) error {
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	// Windows, some network file systems and folders that may only be written to cannot be synced, and the rename stands.
 	folder, err := os.Open(filepath.Dir(to))
-	if err != nil {
+	if err == nil {
+		defer folder.Close()
+		err = folder.Sync()
+	}
+	if CannotSyncDir(err) {
 		return nil
 	}
-	defer folder.Close()
-	if err := folder.Sync(); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
-		return err
-	}
-	return nil
+	return err
+}
+
+// CannotSyncDir tells a folder that is never synced from a sync that failed. That is one on
+// Windows, on some network or read-only file systems, or that the user may not read.
+func CannotSyncDir(err error) bool {
+	return runtime.GOOS == "windows" || errors.Is(err, os.ErrPermission) || errors.Is(err, errors.ErrUnsupported) ||
+		errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EBADF)
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
@@ -83,7 +84,22 @@ func (c Config) lockDir() (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s (is another coordinator using it?): %w", c.Dir, err)
 	}
-	return lock, wal.SyncDir(c.FS, c.FS.PathDir(c.Dir))
+	if err := c.syncParents(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+// syncParents makes the way to the folder durable. Any part of it may be new,
+// also from a start that was killed, except one that this user may not read.
+func (c Config) syncParents() error {
+	for dir := c.FS.PathJoin(c.Dir); dir != c.FS.PathDir(dir); {
+		dir = c.FS.PathDir(dir)
+		if err := wal.SyncDir(c.FS, dir); err != nil && !atomicfile.CannotSyncDir(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h *Host) openStore(dir string, create bool) (Store, error) {
