@@ -158,6 +158,49 @@ func TestSlowDiskHandsOver(t *testing.T) {
 	g.converge()
 }
 
+// Linux reports a failed sync as a bare EIO. That is no damage: what was stored before is sound.
+func TestFailedSyncStopsAndNamesTheFile(t *testing.T) {
+	t.Parallel()
+	for _, files := range []string{"/log/", ".sst"} {
+		t.Run(files, func(t *testing.T) {
+			g, failed, disk := startFailingGroup(t, func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, files) {
+					return syscall.EIO
+				}
+				return nil
+			})
+			id := failed.id()
+			g.eventually("it stops", func() bool {
+				g.write(1, 20_000)
+				return failed.host().ctx.Err() != nil || strings.Contains(failed.host().Status().Why, "damaged")
+			})
+			if err := failed.stop(); !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), files) {
+				t.Errorf("got %v", err)
+			}
+			disk.on.Store(false)
+			g.start(failed)
+			if g.converge(); failed.id() != id {
+				t.Error("it gave up its disk")
+			}
+		})
+	}
+}
+
+func TestNewFolderSurvivesAPowerCut(t *testing.T) {
+	t.Parallel()
+	for _, dir := range []string{"/var/lib/tidepool/data", "/data/"} {
+		g, disk := newGroup(t, 1, nil), vfs.NewCrashableMem()
+		m := g.members[0]
+		m.cfg.FS, m.cfg.Dir = disk, dir
+		g.start(m)
+		g.write(1, 100)
+		m.cfg.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+		g.stop(m)
+		g.start(m)
+		g.converge()
+	}
+}
+
 func TestFailingDiskStopsAndNamesTheFile(t *testing.T) {
 	t.Parallel()
 	for _, files := range []string{"/log/", ".sst"} {

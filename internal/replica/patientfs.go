@@ -42,28 +42,28 @@ func (fs *patientFS) retry(attempt func() error) error {
 	}
 }
 
-func (fs *patientFS) open(open func() (vfs.File, error)) (vfs.File, error) {
+func (fs *patientFS) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
 	if err := fs.retry(func() (err error) { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return patientFile{file, fs}, nil
+	return patientFile{file, fs, name}, nil
 }
 
 func (fs *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.open(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	return fs.open(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
 func (fs *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.open(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+	return fs.open(name, func() (vfs.File, error) { return fs.FS.Open(name, options...) })
 }
 
 func (fs *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.open(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+	return fs.open(name, func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (fs *patientFS) OpenDir(name string) (vfs.File, error) {
-	return fs.open(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+	return fs.open(name, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
 func (fs *patientFS) List(dir string) (names []string, err error) {
@@ -79,11 +79,16 @@ func (fs *patientFS) MkdirAll(dir string, mode os.FileMode) error {
 	return fs.retry(func() error { return fs.FS.MkdirAll(dir, mode) })
 }
 
+func (fs *patientFS) RemoveAll(dir string) error {
+	return fs.retry(func() error { return fs.FS.RemoveAll(dir) })
+}
+
 func (fs *patientFS) Unwrap() vfs.FS { return fs.FS }
 
 type patientFile struct {
 	vfs.File
-	fs *patientFS
+	fs   *patientFS
+	name string
 }
 
 func (f patientFile) Write(data []byte) (written int, err error) {
@@ -98,4 +103,19 @@ func (f patientFile) Write(data []byte) (written int, err error) {
 func (f patientFile) WriteAt(data []byte, offset int64) (written int, err error) {
 	err = f.fs.retry(func() (err error) { written, err = f.File.WriteAt(data, offset); return err })
 	return written, err
+}
+
+// SyncData names the file, which Linux's error does not.
+func (f patientFile) SyncData() error { return f.named(f.File.SyncData()) }
+
+func (f patientFile) SyncTo(length int64) (whole bool, err error) {
+	whole, err = f.File.SyncTo(length)
+	return whole, f.named(err)
+}
+
+func (f patientFile) named(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return &os.PathError{Op: "sync", Path: f.name, Err: errno}
+	}
+	return err
 }

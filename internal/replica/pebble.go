@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 // A pebbleStore has no write-ahead log of its own: the Raft log is that. So a
@@ -34,13 +36,15 @@ func pebbleOptions(cfg Config) *pebble.Options {
 		// Each file is synced, and the log's syncs wait behind those.
 		fileBytes = 16 << 20
 	)
+	// There is room for keys and checkpoints too, so that the node flushes first, in its turn.
+	tableBytes := max(cfg.Sizes.Flush*5/4, 1<<20)
 	options := &pebble.Options{
 		FS:                 cfg.FS,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
-		CacheSize:          cacheBytes,
-		// There is room for keys and checkpoints too, so that the node flushes first, in its turn.
-		MemTableSize:                uint64(max(cfg.Sizes.Flush*5/4, 1<<20)),
+		// Pebble takes two memory tables out of this: one in use, and a spare.
+		CacheSize:                   int64(cacheBytes + 2*tableBytes),
+		MemTableSize:                uint64(tableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100, // a stall costs more than slower reads
 		MaxOpenFiles:                1000,
@@ -78,39 +82,74 @@ func openPebble(cfg Config, dir string, create bool, failed func(error)) (Store,
 	options.ErrorIfNotExists, options.ErrorIfExists = !create, create
 	options.Logger = pebbleLogger{fail}
 	options.EventListener = &pebble.EventListener{
-		BackgroundError: fail,
-		DataCorruption:  func(pebble.DataCorruptionInfo) {}, // the reader or BackgroundError reports it
+		BackgroundError: func(err error) {
+			const retryPause = 50 * time.Millisecond // Pebble has none, and would spin until it is closed
+			fail(err)
+			time.Sleep(retryPause)
+		},
+		DataCorruption: func(pebble.DataCorruptionInfo) {}, // the reader or BackgroundError reports it
 	}
-	opened := make(chan error, 1)
+	// Opening may end in Fatalf, and then never returns.
+	opened, abandoned := make(chan error), make(chan struct{})
 	go func() {
-		db, err := pebble.Open(dir, options)
-		s.db, s.pebbleReader = db, pebbleReader{db, dir}
-		opened <- err
+		err := s.open(dir, options)
+		select {
+		case opened <- err:
+		case <-abandoned:
+			if err == nil {
+				s.Close()
+			}
+		}
 	}()
 	select {
 	case <-s.stuck:
+		close(abandoned)
 		return nil, s.err
 	case err := <-opened:
 		if err == nil {
 			return s, nil
+		} else if create {
+			return nil, fmt.Errorf("making %s: %w", dir, err)
 		}
-		if errno, ok := errors.AsType[syscall.Errno](err); create || ok && errno != syscall.ENOENT && errno != syscall.EIO {
-			return nil, fmt.Errorf("opening %s: %w", dir, err)
-		}
-		return nil, damagedFile(dir, err)
+		return nil, openingError(dir, err)
 	}
 }
 
-// pebbleError names the file, and marks wrong or unreadable data as damage.
-func pebbleError(dir string, err error) error {
-	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
-		return damagedFile(info.Path, info.Details)
-	} else if pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) {
-		return damagedFile(dir, err)
-	} else if err != nil {
-		return fmt.Errorf("%s: %w", dir, err)
+func (s *pebbleStore) open(dir string, options *pebble.Options) (err error) {
+	if fs := guard(options, dir); options.ErrorIfNotExists {
+		err = fs.findBlobs(options)
+	} else {
+		err = fs.MkdirAll(dir, 0o700) // Pebble would let all users read it
 	}
-	return nil
+	if err == nil {
+		s.db, err = pebble.Open(dir, options)
+		s.pebbleReader = pebbleReader{s.db, dir}
+	}
+	return err
+}
+
+// openingError takes any failure for damage, unless the system has refused something.
+func openingError(dir string, err error) error {
+	if errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if errno, refused := errors.AsType[syscall.Errno](err); refused && errno != syscall.ENOENT && !wal.Unreadable(err) {
+		return fmt.Errorf("opening %s: %w", dir, err)
+	}
+	return damagedFile(dir, err)
+}
+
+// pebbleError names the file, and marks wrong data as damage.
+func pebbleError(dir string, err error) error {
+	switch info := pebble.ExtractDataCorruptionInfo(err); {
+	case err == nil || errors.Is(err, ErrDamaged):
+		return err
+	case info != nil:
+		return damagedFile(info.Path, info.Details)
+	case pebble.IsCorruptionError(err):
+		return damagedFile(dir, err)
+	}
+	return fmt.Errorf("%s: %w", dir, err)
 }
 
 func damagedFile(path string, err error) error {
@@ -138,9 +177,14 @@ func (s *pebbleStore) Flush() error {
 	}
 	select {
 	case <-done:
-		return nil
+	case <-s.stuck:
+	}
+	// Pebble tries a failed flush again, and a second sync proves nothing.
+	select {
 	case <-s.stuck:
 		return s.err
+	default:
+		return nil
 	}
 }
 
@@ -184,8 +228,12 @@ func (r pebbleReader) Get(key []byte) ([]byte, error) {
 	} else if err != nil {
 		return nil, pebbleError(r.dir, err)
 	}
-	defer closer.Close()
-	return bytes.Clone(value), nil
+	value = bytes.Clone(value)
+	// Only closing tells that a blob file could not be read.
+	if err := closer.Close(); err != nil {
+		return nil, pebbleError(r.dir, err)
+	}
+	return value, nil
 }
 
 func (r pebbleReader) Scan(prefix []byte, visit func(key, value []byte) error) error {

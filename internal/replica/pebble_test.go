@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func openTestStore(dir string, sizes Sizes, create bool) (Store, error) {
+	return openPebble(Config{FS: vfs.Default, Sizes: sizes}, dir, create, func(error) {})
+}
+
+// storeValues writes and flushes values, both small ones and those that go to blob files.
+func storeValues(t testing.TB, store Store, count int) (values [][]byte) {
+	for number := range uint64(count) {
+		value := numbered(number, []int{100, 5000}[number%2])
+		batch := store.NewBatch()
+		batch.Set(entryKey(value), value)
+		must(t, batch.Commit())
+		values = append(values, value)
+	}
+	must(t, store.Flush())
+	return values
+}
+
+var harms = map[string]func(path string, data []byte) error{
+	"deleted":   func(path string, _ []byte) error { return os.Remove(path) },
+	"emptied":   func(path string, _ []byte) error { return os.Truncate(path, 0) },
+	"cut short": func(path string, data []byte) error { return os.Truncate(path, int64(len(data)/2)) },
+	"flipped early": func(path string, data []byte) error {
+		data[len(data)/8] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	},
+	"flipped late": func(path string, data []byte) error {
+		data[len(data)-20] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	},
+}
+
+func harmFile(t *testing.T, dir, pattern string, harm func(string, []byte) error) {
+	paths, err := filepath.Glob(filepath.Join(dir, pattern))
+	must(t, err)
+	path := slices.Max(paths) // an older one may be on its way out
+	data, err := os.ReadFile(path)
+	must(t, errors.Join(err, harm(path, data)))
+}
+
+func getByScan(r Reader, key []byte) (found []byte, err error) {
+	err = r.Scan(key, func(_, value []byte) error { found = slices.Clone(value); return nil })
+	return found, err
+}
+
+func checkValueOrDamage(t *testing.T, store Store, values [][]byte) {
+	for _, read := range []func(Reader, []byte) ([]byte, error){Reader.Get, getByScan} {
+		for _, want := range values {
+			if got, err := read(store, entryKey(want)); !errors.Is(err, ErrDamaged) && (err != nil || !bytes.Equal(got, want)) {
+				t.Fatalf("got %d of %d bytes, and the error %v", len(got), len(want), err)
+			}
+		}
+	}
+}
+
+func TestEveryReadGivesTheValueOrReportsDamage(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"*.sst", "*.blob"} {
+		for name, harm := range harms {
+			t.Run(pattern+" "+name, func(t *testing.T) {
+				dir := t.TempDir()
+				store, err := openTestStore(dir, smallSizes, true)
+				must(t, err)
+				values := storeValues(t, store, 40)
+				harmFile(t, dir, pattern, harm)
+				checkValueOrDamage(t, store, values)
+				must(t, store.Close())
+				if store, err = openTestStore(dir, smallSizes, false); !errors.Is(err, ErrDamaged) {
+					must(t, err)
+					checkValueOrDamage(t, store, values)
+					must(t, store.Close())
+				}
+			})
+		}
+	}
+}
+
+// openTuned opens a new store with another policy for its blob files.
+func openTuned(t *testing.T, dir string, tune func(*pebble.Options, *pebble.ValueSeparationPolicy)) *pebbleStore {
+	options := pebbleOptions(Config{FS: vfs.Default, Sizes: smallSizes})
+	policy := options.Experimental.ValueSeparationPolicy()
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
+	options.Logger, options.EventListener = pebbleLogger{func(err error) { t.Error(err) }}, new(pebble.EventListener)
+	tune(options, &policy)
+	store := new(pebbleStore)
+	must(t, store.open(dir, options))
+	t.Cleanup(func() { must(t, store.Close()) })
+	return store
+}
+
+func compactAll(t *testing.T, store *pebbleStore) error {
+	return pebbleError(store.dir, store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+}
+
+// Pebble rewrites a blob file of which much is deleted, in a goroutine of its own.
+func TestRewriteReportsADamagedBlobFile(t *testing.T) {
+	t.Parallel()
+	for name, harm := range harms {
+		t.Run(name, func(t *testing.T) {
+			dir, ended := t.TempDir(), make(chan error, 1)
+			store := openTuned(t, dir, func(options *pebble.Options, policy *pebble.ValueSeparationPolicy) {
+				policy.RewriteMinimumAge = 0
+				options.EventListener.BlobFileRewriteEnd = func(info pebble.BlobFileRewriteInfo) {
+					select {
+					case ended <- info.Err:
+					default:
+					}
+				}
+			})
+			values := storeValues(t, store, 320)
+			deleteHalf := func() error {
+				for _, value := range values[:len(values)/2] {
+					must(t, store.db.Delete(entryKey(value), pebble.NoSync))
+				}
+				values = values[len(values)/2:]
+				must(t, compactAll(t, store))
+				return <-ended
+			}
+			must(t, deleteHalf())
+			must(t, deleteHalf()) // a rewritten file has another kind of index
+			harmFile(t, dir, "*.blob", harm)
+			if err := deleteHalf(); !errors.Is(err, ErrDamaged) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+// A compaction reads the values too, if its tables point into too many blob files.
+func TestCompactionReportsADamagedBlobFile(t *testing.T) {
+	t.Parallel()
+	for name, harm := range harms {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			store := openTuned(t, dir, func(options *pebble.Options, policy *pebble.ValueSeparationPolicy) {
+				options.DisableAutomaticCompactions, policy.MaxBlobReferenceDepth = true, 1
+			})
+			storeValues(t, store, 40)
+			harmFile(t, dir, "*.blob", harm)
+			storeValues(t, store, 2)
+			if err := compactAll(t, store); !errors.Is(err, ErrDamaged) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+// Pebble takes its memory tables out of the cache's size.
+func TestCacheHasRoomBesideFullMemoryTables(t *testing.T) {
+	t.Parallel()
+	store, err := openTestStore(t.TempDir(), defaultSizes, true)
+	must(t, err)
+	defer store.Close()
+	key := entryKey(storeValues(t, store, 60_000)[0])
+	_, err = store.Get(key)
+	if must(t, err); store.(*pebbleStore).db.Metrics().BlockCache.Size == 0 {
+		t.Error("a read left nothing in the cache")
+	}
+}
+
+// It holds the pool's secret, and an operator may have made the folder above it.
+func TestStoreIsPrivate(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "store")
+	store, err := openTestStore(dir, smallSizes, true)
+	must(t, err)
+	defer store.Close()
+	if info, err := os.Stat(dir); err != nil || info.Mode().Perm() != 0o700 {
+		t.Errorf("got %v, %v", info.Mode(), err)
+	}
+}
