@@ -12,6 +12,8 @@ type election struct {
 	heardAt int64
 	ledTerm uint64 // the last term with a known leader
 	standAt int64
+	// pledgedUntil is when the lost leader may be followed again, or 0 if no candidate has asked since.
+	pledgedUntil int64
 }
 
 func (n *Node) leads() bool { return n.raft != nil && n.election.leader == n.state.ID }
@@ -20,7 +22,7 @@ func (n *Node) tickElection() {
 	switch e := &n.election; {
 	case e.leader != raft.None:
 		if n.now-e.heardAt >= silenceTicks {
-			n.forgetLeader()
+			n.forgetLeader("it is silent")
 		}
 	case n.now >= e.standAt:
 		n.standLater()
@@ -29,21 +31,41 @@ func (n *Node) tickElection() {
 	}
 }
 
+// pledge stays away from a lost leader for as long as a candidate needs. If that
+// leader's late messages won this member back between the candidate's two rounds,
+// the group would be split over two terms until the leader had heard of it.
+func (n *Node) pledge() {
+	if e := &n.election; e.leader == raft.None && e.pledgedUntil == 0 {
+		e.pledgedUntil = n.now + 2*turnTicks
+	}
+}
+
+// hearLeader reports whether to take a leader's message of that term.
+func (n *Node) hearLeader(term uint64) bool {
+	e := &n.election
+	if term == e.ledTerm && n.now < e.pledgedUntil {
+		return false
+	}
+	e.heardAt, e.pledgedUntil = n.now, 0
+	return true
+}
+
 // Lost says that the connections from a peer have closed, as when it is killed.
 func (n *Node) Lost(name string) {
-	n.do(func() { n.suspect(n.peerNamed(name)) })
+	n.do(func() { n.suspect(n.peerNamed(name), "its connections have closed") })
 }
 
 // suspect starts an election early. That is harmless if the leader is well: the
 // others refuse to vote while they hear it.
-func (n *Node) suspect(p *peer) {
+func (n *Node) suspect(p *peer, why string) {
 	if p != nil && n.raft != nil && n.election.leader != raft.None && p.stamp.ID == n.election.leader {
-		n.forgetLeader()
+		n.forgetLeader(why)
 	}
 }
 
-func (n *Node) forgetLeader() {
+func (n *Node) forgetLeader(why string) {
 	lost := n.election.leader
+	n.cfg.Logger.Info("lost the leader", "leader", n.newest.seatOf(lost).Name, "because", why)
 	_ = n.raft.ForgetLeader() // it cannot fail
 	n.election.leader = raft.None
 	n.standInTurn(lost)

@@ -33,7 +33,8 @@ func (r *runner) checkpoint() {
 	if r.sound && r.checkpointed != r.at.Applied.Index {
 		batch := r.store.NewBatch()
 		r.machine.Checkpoint(machineWriter{batch})
-		r.check(r.at.writeTo(batch))
+		r.at.writeTo(batch)
+		r.check(r.commit(batch))
 		r.checkpointed = r.at.Applied.Index
 	}
 }

@@ -94,10 +94,16 @@ func (r *runner) apply(index uint64, entry []byte) any {
 	batch := r.store.NewBatch()
 	r.n.applying.Lock()
 	result := r.machine.Apply(index, entry, machineWriter{batch})
-	err := batch.Commit()
+	err := r.commit(batch)
 	r.n.applying.Unlock()
 	r.check(err)
 	return result
+}
+
+func (r *runner) commit(batch Batch) error {
+	r.n.storing.Store(true)
+	defer r.n.storing.Store(false)
+	return batch.Commit()
 }
 
 func (r *runner) applyChange(at wal.Position, data []byte) *pb.ConfChangeV2 {
@@ -129,7 +135,7 @@ func (n *Node) finishApply(owner *raft.RawNode, at checkpoint, changes []*pb.Con
 		changes = nil
 	}
 	n.respond(responses)
-	n.office.stalledTicks = 0
+	n.office.stalledTicks, n.office.storingTicks = 0, 0
 	if len(changes) > 0 {
 		n.changedRoster()
 	}

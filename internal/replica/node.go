@@ -49,7 +49,8 @@ type Node struct {
 	// applying is held until an entry's writes are committed, so that the machine's
 	// memory is never ahead of what readers find.
 	applying sync.RWMutex
-	runner   runner // belongs to the machine lane
+	storing  atomic.Bool // the machine lane waits for the store
+	runner   runner      // belongs to the machine lane
 
 	mu      sync.Mutex
 	now     int64 // ticks since boot
@@ -73,6 +74,7 @@ type Node struct {
 
 	// Raft, which runs only while the disk is fit.
 	raft         *raft.RawNode
+	storage      storage
 	applied      checkpoint
 	lastIndex    uint64
 	dispatched   uint64 // the last index handed to the machine lane

@@ -124,7 +124,7 @@ func (n *Node) stepHello(m Message) {
 		n.greet(p)
 	}
 	if resigned {
-		n.suspect(p)
+		n.suspect(p, "it has stepped down")
 	}
 	n.recover()
 	n.govern()

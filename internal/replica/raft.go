@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 func (n *Node) startRaft() {
@@ -20,10 +17,11 @@ func (n *Node) startRaft() {
 	}
 	n.lastIndex, _ = n.log.LastIndex()
 	n.election = election{ledTerm: n.state.Term}
+	n.storage = storage{Log: n.log, n: n}
 	var err error
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        n.state.ID,
-		Storage:                   storage{n.log, n},
+		Storage:                   &n.storage,
 		Applied:                   n.applied.Applied.Index,
 		ElectionTick:              int(quorumTicks),
 		HeartbeatTick:             heartbeatTicks,
@@ -54,23 +52,35 @@ func (n *Node) stepRaft(envelope Message) {
 	if !n.accepts(envelope) || m.GetType() == pb.MsgApp && len(n.writes) >= maxQueuedWrites {
 		return
 	}
-	if m.GetTerm() >= n.state.Term {
-		switch m.GetType() {
-		case pb.MsgApp:
-			if n.contradicts(m) {
-				n.fail(fmt.Errorf("leader %s has lost entries that %s has applied: a majority of disks went back in time", envelope.From, n.cfg.Dir))
-				return
-			}
-			n.election.heardAt = n.now
-		case pb.MsgHeartbeat, pb.MsgSnap:
-			if m.GetCommit() > n.lastIndex {
-				n.foundOld(envelope.From)
-				return
-			}
-			n.election.heardAt = n.now
-		}
+	if m.GetTerm() >= n.state.Term && !n.heed(envelope.From, m) {
+		return
+	}
+	if m.GetType() == pb.MsgAppResp {
+		n.storage.ration()
+		defer n.storage.endRation()
 	}
 	_ = n.raft.Step(m) // it refuses only a message from a stranger
+}
+
+// heed looks at a message that is not from an earlier term, and reports whether Raft may have it.
+func (n *Node) heed(from string, m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgPreVote:
+		n.pledge()
+	case pb.MsgApp:
+		if n.contradicts(m) {
+			n.fail(fmt.Errorf("leader %s has lost entries that %s has applied: a majority of disks went back in time", from, n.cfg.Dir))
+			return false
+		}
+		return n.hearLeader(m.GetTerm())
+	case pb.MsgHeartbeat, pb.MsgSnap:
+		if m.GetCommit() > n.lastIndex {
+			n.foundOld(from)
+			return false
+		}
+		return n.hearLeader(m.GetTerm())
+	}
+	return true
 }
 
 func (n *Node) accepts(m Message) bool {
@@ -133,30 +143,6 @@ func (n *Node) respond(responses []*pb.Message) {
 		}
 	}
 }
-
-// storage is Raft's view of the disk. Raft calls it under the node's lock.
-type storage struct {
-	*wal.Log
-	n *Node
-}
-
-// A readFailure is thrown through Raft, whose storage has no way to fail.
-type readFailure struct{ err error }
-
-func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
-	entries, err := s.Log.Entries(lo, hi, maxBytes)
-	if errors.Is(err, ErrDamaged) {
-		panic(readFailure{err})
-	}
-	return entries, err
-}
-
-func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return s.n.state.hardState(), s.n.applied.Roster.confState(), nil
-}
-
-// Snapshot only promises one. The machine lane makes it, perhaps at a later index.
-func (s storage) Snapshot() (*pb.Snapshot, error) { return s.n.applied.snapshot(), nil }
 
 func (c checkpoint) snapshot() *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{

@@ -186,7 +186,9 @@ func (c Config) fillStore(store Store, at checkpoint, fill func(Store) error) er
 	if err := fill(store); err != nil {
 		return err
 	}
-	if err := at.writeTo(store.NewBatch()); err != nil {
+	batch := store.NewBatch()
+	at.writeTo(batch)
+	if err := batch.Commit(); err != nil {
 		return err
 	}
 	if err := store.Flush(); err != nil {

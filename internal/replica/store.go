@@ -70,10 +70,9 @@ func decodeCheckpoint(data []byte) (c checkpoint, err error) {
 	return c, nil
 }
 
-func (c checkpoint) writeTo(batch Batch) error {
+func (c checkpoint) writeTo(batch Writer) {
 	c.Version = checkpointVersion
 	batch.Set(checkpointKey, mustJSON(c))
-	return batch.Commit()
 }
 
 // A sharedStore is closed by its last user, so that a snapshot can replace it under readers.

@@ -27,6 +27,7 @@ var faults = []fault{
 	{"isolation", (*sim).isolate},
 	{"random partition", (*sim).partition},
 	{"lossy network", (*sim).storm},
+	{"lagging link", (*sim).lagLink},
 	{"empty disk", func(s *sim, m *member) bool { return s.forget(m, newDisk(&s.world)) }},
 	{"earlier disk", func(s *sim, m *member) bool { return s.forget(m, m.earlier) }},
 	{"copy taken", (*sim).takeCopy},
@@ -137,6 +138,12 @@ func (s *sim) partition(*member) bool {
 func (s *sim) storm(*member) bool {
 	s.net.storms++
 	s.after(s.outage(), func() { s.net.storms-- })
+	return true
+}
+
+func (s *sim) lagLink(m *member) bool {
+	m.lag = s.upTo(time.Second)
+	s.after(s.outage(), func() { m.lag = 0 })
 	return true
 }
 

@@ -30,6 +30,7 @@ type member struct {
 
 	syncTime     time.Duration // at most
 	stalledUntil time.Duration // as when the disk is full
+	lag          time.Duration // of each message to or from a peer
 }
 
 func (m *member) address() string { return m.name + ":1" }

@@ -48,9 +48,9 @@ func (s *sim) send(from *process, address string, m replica.Message) {
 			})
 		}
 	}
-	s.after(s.delay(), deliver)
+	s.after(s.delay()+from.lag+to.lag, deliver)
 	if stormy && s.chance(0.05) {
-		s.after(s.delay(), deliver)
+		s.after(s.delay()+from.lag+to.lag, deliver)
 	}
 }
 

@@ -32,7 +32,7 @@ var plantedBugs = []plantedBug{
 		{"replica/boot.go", "n.state.Doubt = max(n.state.Doubt, doubtCopied)", ""},
 	}},
 	{"a stale status", "promise [45]", []edit{
-		{"replica/office.go", "n.office.readsWaiting = append(n.office.readsWaiting, done)", "n.addTask(func() { done(nil) })"},
+		{"replica/reads.go", "n.office.readsWaiting = append(n.office.readsWaiting, done)", "n.addTask(func() { done(nil) })"},
 	}},
 	{"a late answer counted twice", "promise 3", []edit{
 		{"pool/votes.go", "if !b.Accepted && t.hasQuorum() {", "if t.hasQuorum() {"},

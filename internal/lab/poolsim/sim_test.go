@@ -79,6 +79,43 @@ func TestFailOverAcrossACountry(t *testing.T) {
 	}
 }
 
+// A leader whose messages come about as late as the others give up on it once split them over two terms.
+func TestFailOverFromALaggingLeader(t *testing.T) {
+	for _, lag := range []time.Duration{550 * time.Millisecond, 700 * time.Millisecond} {
+		var pauses []time.Duration
+		for seed := range uint64(100) {
+			s := newSim(seed, Options{LogOnly: true})
+			violation := s.catch(func() {
+				for _, m := range s.members {
+					m.start()
+				}
+				s.runFor(3*time.Second + s.upTo(time.Second))
+				s.leader().lag = lag
+				pauses = append(pauses, s.longestPause(8*time.Second))
+			})
+			if violation != nil {
+				t.Fatalf("seed %d: %s", seed, violation.What)
+			}
+		}
+		slices.Sort(pauses)
+		t.Logf("%v each way: writes pause for %v in the median, and %v at worst", lag, pauses[len(pauses)/2], slices.Max(pauses))
+		if slices.Max(pauses) > 2500*time.Millisecond {
+			t.Error("that is over 2.5 s")
+		}
+	}
+}
+
+// longestPause runs for the span, and times the gaps between acknowledged writes.
+func (s *sim) longestPause(span time.Duration) (longest time.Duration) {
+	for end, last, written := s.now+span, s.now, s.counts["write"]; s.now < end; {
+		s.runFor(5 * time.Millisecond)
+		if longest = max(longest, s.now-last); s.counts["write"] != written {
+			last, written = s.now, s.counts["write"]
+		}
+	}
+	return longest
+}
+
 // B goes back to an image of its disk while A, the only witness, is down. No
 // protocol can notice that. But when A returns, the pool must stop, not diverge in silence.
 func TestUnseenRollbackStopsThePool(t *testing.T) {

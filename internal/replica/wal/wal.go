@@ -114,6 +114,13 @@ func (l *Log) Holds(p Position) bool {
 	return err == nil && term == p.Term
 }
 
+// Cached reports whether that entry is in memory, and so all later ones.
+func (l *Log) Cached(index uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return index > l.base.Index && index <= l.last() && l.slot(index).cached != nil
+}
+
 // Entries is as in [raft.Storage]. It checks whatever it reads from disk.
 func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	l.mu.Lock()

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// holdsGroupBack finds a leader whose heartbeats flow while its work does not, and says why.
+func (n *Node) holdsGroupBack() (why string) {
+	const slowWeight, slowLimit, storeLimit = 4, 4 * second, 2 * second
+	// A machine that is only busy would be as busy on the next leader.
+	const hungLimit = 15 * second
+	o := &n.office
+	// Only what the followers have committed without it shows that they are faster.
+	if stored, _ := n.log.LastIndex(); n.writeDue != idle && n.now > n.writeDue && n.state.Commit > stored {
+		o.slowDisk += slowWeight
+	} else {
+		o.slowDisk = max(o.slowDisk-1, 0)
+	}
+	if o.serving && n.dispatched > n.applied.Applied.Index {
+		o.stalledTicks++
+		if n.storing.Load() {
+			o.storingTicks++
+		}
+	}
+	switch {
+	case o.slowDisk >= slowLimit:
+		return "this coordinator's disk is slow or full"
+	case o.storingTicks >= storeLimit:
+		return "this coordinator's store has stalled"
+	case o.stalledTicks >= hungLimit:
+		return "this coordinator has stopped applying its log"
+	}
+	return ""
+}
+
+// HandOver asks the best-placed voter to lead, once proposals have drained. It
+// reports false if this member does not lead, or no other could.
+func (n *Node) HandOver() (started bool) {
+	n.do(func() { started = n.leads() && (n.office.successor != raft.None || n.handOver()) })
+	return started
+}
+
+func (n *Node) handOver() bool {
+	o := &n.office
+	if o.successor != raft.None {
+		return false
+	}
+	var furthest uint64
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		seat := n.applied.Roster.seatOf(id)
+		if seat.Voter == id && progress.Match > furthest && n.keepsUp(id, progress) {
+			o.successor, furthest = id, progress.Match
+		}
+	})
+	o.drainUntil = n.now + drainTicks
+	return o.successor != raft.None
+}
+
+// keepsUp reports that another member is present, and has nearly the whole log.
+func (n *Node) keepsUp(id uint64, progress tracker.Progress) bool {
+	p := n.peerWithID(id)
+	return n.fellow(p, Fit) && p.stamp.ID == id && progress.Match >= max(n.office.recentCommit, n.applied.Roster.At.Index)
+}
