@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -27,12 +28,11 @@ func Decode(text []byte, into any) error {
 		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if broken, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, column := broken.Position()
 		reason := strings.TrimPrefix(broken.Error(), "toml: ")
-		if strings.HasPrefix(reason, "cannot decode") || strings.HasPrefix(reason, "cannot store") {
-			return fmt.Errorf("line %d: this key takes another kind of value", line) // the library would name our Go types
+		if mismatch.MatchString(reason) {
+			return kindError(broken, reason, reflect.TypeOf(into))
 		}
-		return fmt.Errorf("line %d, column %d: %s", line, column, reason)
+		return syntaxError(broken, reason, text)
 	}
 	return err
 }
