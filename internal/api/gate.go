@@ -53,6 +53,7 @@ func (s *server) admit(c *call) error {
 	case err != nil:
 		return err
 	case account == nil:
+		s.limits.forget(tokenHash)
 		return errBadToken
 	case hasToken:
 		s.limits.know(tokenHash)

@@ -60,6 +60,13 @@ func (l *limits) know(token contract.Hash) {
 	}
 }
 
+// forget puts a token that has been revoked back under its address's limit.
+func (l *limits) forget(token contract.Hash) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.tokens, token)
+}
+
 // addressOf returns the address that the gateway saw.
 func addressOf(r *http.Request) string {
 	if forwarded := r.Header.Get("X-Forwarded-For"); forwarded != "" {
