@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"net/http"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -98,7 +97,7 @@ func (s *server) checkAnalysts(names []string) error {
 	return s.node.Peek(func(l *pool.Ledger, _ *pool.Dispatcher) error {
 		for _, name := range names {
 			if account := l.Account(name); account == nil || account.Role != schema.Role_ROLE_ANALYST {
-				return refuse(http.StatusBadRequest, "there is no analyst %.80q", name)
+				return invalid("there is no analyst %.80q", name)
 			}
 		}
 		return nil

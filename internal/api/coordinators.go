@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -29,13 +28,6 @@ func viewCoordinators(status replica.Status) (coordinators []client.Coordinator)
 		}
 	}
 	return coordinators
-}
-
-// note adds a line to the audit log for what is no command of the ledger. It
-// comes before the deed, which may end this node's leadership.
-func (s *server) note(c *call, format string, args ...any) error {
-	_, err := s.node.Do(c.Context(), &schema.Command{Actor: c.account.Name, Op: &schema.Command_Note{Note: fmt.Sprintf(format, args...)}})
-	return err
 }
 
 // changeMembers records a request, carries it out, and answers with the coordinators as they then are.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -22,12 +22,6 @@ var states = map[schema.State]client.State{
 	schema.State_STATE_SCREENED:  client.Screened,
 	schema.State_STATE_FAILED:    client.Failed,
 	schema.State_STATE_CANCELLED: client.Cancelled,
-}
-
-var assurances = map[schema.Assurance]string{
-	schema.Assurance_ASSURANCE_STANDARD:  "standard",
-	schema.Assurance_ASSURANCE_STRICT:    "strict",
-	schema.Assurance_ASSURANCE_SCREENING: "screening",
 }
 
 func mayRead(analyst string, j *pool.Job) bool {
@@ -95,7 +89,7 @@ func viewJob(j *pool.Job, d *pool.Dispatcher) client.Job {
 		ID: pool.JobName(j.ID()), Name: j.Settings.Name, State: stateOf(j),
 		Shards: j.Contract.Shards, Accepted: j.Accepted, Screened: j.Screened, Runs: j.Runs,
 		ContractHash: contract.HashOf(j.Order.Contract),
-		Analyst:      j.Order.Analyst, Assurance: assurances[j.Order.Assurance], Group: j.Order.Group,
+		Analyst:      j.Order.Analyst, Assurance: coordinator.AssuranceName(j.Order.Assurance), Group: j.Order.Group,
 		Labels: slices.Clone(j.Settings.Labels), SharedWith: slices.Clone(j.Settings.SharedWith),
 		Priority: j.Settings.Priority, HasReport: len(j.Settings.Report) > 0,
 		Submitted: timeOf(j.Submitted), Ended: timeOf(j.Ended),
@@ -163,47 +157,4 @@ func (s *server) getJob(c *call) (any, error) {
 func (s *server) getContract(c *call) (any, error) {
 	job, err := s.namedJob(c)
 	return job.contract, err
-}
-
-func (s *server) listJobs(c *call) (any, error) {
-	after, size, err := c.paging()
-	if err != nil {
-		return nil, err
-	}
-	state, label := client.State(c.parameter("state")), c.parameter("label")
-	if !slices.Contains([]client.State{"", client.Running, client.Paused, client.Sealed, client.Screened, client.Failed, client.Cancelled}, state) {
-		return nil, invalid("state is %.40q, but must be running, paused, sealed, screened, failed or cancelled", state)
-	}
-	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) {
-		older, err := jobsBefore(l, c.account.Name, after)
-		list := client.JobPage{Jobs: []client.Job{}}
-		for _, j := range slices.Backward(older) {
-			if !mayRead(c.account.Name, j) || state != "" && stateOf(j) != state || label != "" && !slices.Contains(j.Settings.Labels, label) {
-				continue
-			}
-			if len(list.Jobs) == size {
-				list.Next = list.Jobs[size-1].ID
-				break
-			}
-			job := viewJob(j, d)
-			job.Log = ""
-			list.Jobs = append(list.Jobs, job)
-		}
-		return list, err
-	})
-}
-
-// jobsBefore returns the jobs submitted before the one with a name, or all if the name is empty.
-// A page ends at a job's name, since a serial number would tell how busy other analysts are.
-func jobsBefore(l *pool.Ledger, analyst, name string) ([]*pool.Job, error) {
-	if name == "" {
-		return l.Jobs(), nil
-	}
-	id, _ := pool.ParseJobName(name)
-	last := l.Job(id)
-	if last == nil || last.Order.Analyst != analyst && !mayRead(analyst, last) {
-		return nil, invalid("after is %.40q, which is none of your jobs: start from the first page", name)
-	}
-	at, _ := slices.BinarySearchFunc(l.Jobs(), last.Serial, func(j *pool.Job, serial uint64) int { return cmp.Compare(j.Serial, serial) })
-	return l.Jobs()[:at], nil
 }

@@ -15,9 +15,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// maxAuditEntries is years of a busy pool's log, and about 100 MB.
-const maxAuditEntries = 1_000_000
-
 // A shorter heartbeat would flood gateways, and a longer one let NATs drop idle agents.
 const (
 	minHeartbeat = 20 * time.Millisecond
@@ -69,17 +66,4 @@ func (s *server) raiseEpoch(c *call) (any, error) {
 	secret := make([]byte, pool.SecretBytes)
 	rand.Read(secret)
 	return s.commandPool(c, &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: secret}})
-}
-
-func (s *server) getAuditLog(c *call) (any, error) {
-	limit, err := c.number("limit", maxAuditEntries)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := s.node.AuditLog(c.Context(), cmp.Or(int(limit), defaultPageSize))
-	log := client.AuditLog{Entries: make([]client.AuditEntry, len(entries))}
-	for i, entry := range entries {
-		log.Entries[i] = client.AuditEntry{Time: timeOf(entry.Time), Actor: entry.Actor, Action: entry.Action}
-	}
-	return log, err
 }

@@ -8,7 +8,6 @@ package api
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -79,10 +78,4 @@ func (s *server) handler(route route) http.Handler {
 			writeJSON(w, http.StatusOK, answer)
 		}
 	})
-}
-
-func writeJSON(w http.ResponseWriter, status int, body any) {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body) // it fails only if the client has gone
 }

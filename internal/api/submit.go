@@ -87,8 +87,8 @@ func orderFor(submission client.Submission) (*schema.Order, error) {
 }
 
 func parseAssurance(name string) (schema.Assurance, error) {
-	for assurance, known := range assurances {
-		if cmp.Or(name, jobfile.DefaultAssurance) == known {
+	for number := range schema.Assurance_name {
+		if assurance := schema.Assurance(number); coordinator.AssuranceName(assurance) == cmp.Or(name, jobfile.DefaultAssurance) {
 			return assurance, nil
 		}
 	}
