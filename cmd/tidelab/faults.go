@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -74,7 +75,7 @@ func (f *faultsCommand) addLoadFlags(cmd *cobra.Command) {
 }
 
 func (f *faultsCommand) strike(cmd *cobra.Command, _ []string) (err error) {
-	if err := f.options.Validate(); err != nil {
+	if err := cmp.Or(f.options.Validate(), f.settleLoad(cmd)); err != nil {
 		return err
 	}
 	temporary := f.options.Dir == ""
@@ -113,22 +114,30 @@ func (f *faultsCommand) record(cmd *cobra.Command, _ []string) error {
 	default:
 		f.agents = 0
 	}
+	if err := f.settleLoad(cmd); err != nil {
+		return err
+	}
 	return f.run(cmd, func(record *history.Recorder) error {
 		return faults.Record(cmd.Context(), analyst, operator, f.options, record)
 	})
 }
 
-// run records a history, and then checks the file.
-func (f *faultsCommand) run(cmd *cobra.Command, observe func(*history.Recorder) error) (err error) {
-	if f.options.Analysts < 1 {
-		return fmt.Errorf("a run needs an analyst, not %d", f.options.Analysts)
-	}
+// settleLoad completes the options from the load's flags, so that a bad one is refused before anything is built or started.
+func (f *faultsCommand) settleLoad(cmd *cobra.Command) (err error) {
 	f.options.Log, f.options.Fleet = cmd.ErrOrStderr(), faults.Volunteers(f.agents, f.options.Seed)
-	if f.profile != "" {
-		if f.options.Fleet, err = fleet.Load(f.profile); err != nil {
-			return err
-		}
+	switch {
+	case f.options.Analysts < 1:
+		return fmt.Errorf("a run needs an analyst, not %d", f.options.Analysts)
+	case f.profile != "":
+		f.options.Fleet, err = fleet.Load(f.profile)
+	case f.agents != 0:
+		err = f.options.Fleet.Validate()
 	}
+	return err
+}
+
+// run records a history, and then checks the file.
+func (f *faultsCommand) run(cmd *cobra.Command, observe func(*history.Recorder) error) error {
 	record, err := history.Create(f.history)
 	if err != nil {
 		return err
