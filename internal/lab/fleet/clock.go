@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // clock is one stand-in's time, which stands still while it is frozen.
@@ -29,14 +31,9 @@ func (c *clock) now() time.Time {
 func (c *clock) sleepUntil(ctx context.Context, due time.Time) error {
 	for {
 		c.mu.Lock()
-		wait := time.Until(later(due.Add(c.lost), c.frozenUntil))
+		left := time.Until(later(due.Add(c.lost), c.frozenUntil))
 		c.mu.Unlock()
-		if wait <= 0 {
-			return ctx.Err()
-		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		if left <= 0 || !wait.For(ctx, left) {
 			return ctx.Err()
 		}
 	}
