@@ -44,3 +44,40 @@ Their time is set by their longest shard, which runs twice in a row. On 10,000 a
 | **95%** | **5.6** | **7.4** |
 
 It costs more looks, and so a third run on a few blocks: 2.05 runs a shard against 2.04.
+
+## On a real pool
+
+The simulator gave 0.99 to 1.01, and a real pool 0.23 to 1.57. We blamed the leader's lock, and then the benchmark, which did not
+check that analysts had work waiting. Both guesses were wrong. With the servers on machines of their own, 59 analysts were within
+a tenth of equal, and one had 0.08.
+
+That one had been the first to submit. It had the idle fleet to itself for a moment, and took 80,000 first votes. The clock followed it,
+so those cost nothing. But their confirmations were drawn, and charged, after 59 others had come: at a sixtieth of the fleet, a debt of
+some 200 s. The simulator had a line that made the fleet wait until everyone had submitted, "or the first would have it to itself".
+We had met the fault, and had mended the test.
+
+| Option | Verdict |
+|---|---|
+| Charge confirmations in advance | A job's cost is not known at its start, so the correction would still come late. Not built. |
+| Work cut with no rival is free | Analysts who come 10 ms apart are rivals, and the first few still split the fleet. Not built. |
+| Forgive debt past a limit | Needs a limit, and rewards shards that are dearer than they seem. Not built. |
+| **Charge each block at the fraction that its analyst had when it was cut** | A meter then counts seconds of entitlement. One field, and no new number to tune. |
+
+| Least and most of an equal share, 40,000 agents | Before | After |
+|---|---|---|
+| Simulated, with analysts arriving in turn | 0.81, 1.02 | 0.99, 1.01 |
+| Real, on 16 machines | 0.08, 1.10 | 0.96, 1.04 |
+
+Listing each run of the slowest small jobs' last shards showed two more faults. Their first votes went to agents of speed 1.3 to 1.7, since the
+speed asked for fell with the shards of *all* urgent jobs, though the meters put a visitor ahead of those. And a draw took a running
+shard to need at most the job's mean, even when it was known to be long.
+
+| Simulated small jobs, three seeds, in median shard times | Median | p99 |
+|---|---|---|
+| Before | 7.0, 6.7, 6.7 | 10.4, 10.6, 8.8 |
+| Wait for a known shard by its own cost | 6.8, 7.0, 6.8 | 9.4, 10.1, 9.3 |
+| Count only the urgent jobs ahead | 6.6, 6.4, 6.4 | 10.9, 8.4, 10.8 |
+| **Both, and ask for up to the fastest 2%, not 5%** | **6.2, 6.2, 6.3** | **9.6, 8.7, 8.5** |
+| And copies to fast agents (see [the-tail](the-tail.md)) | 6.3, 6.1, 6.3 | 9.5, 10.0, 8.9 |
+
+The p99 of 100 jobs is the second worst, and is noisy. The worst jobs now are those in which a liar is caught, and its votes are cast again.

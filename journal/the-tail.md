@@ -54,3 +54,29 @@ three warm jobs were wrong. All of the above is the price of matching it with a 
 Of 2.124, runs are 2.018, and stalls and a busy machine's delays about 0.02. The rest is some four shard times: the
 start, sealing, the last machine to vanish, and slow agents who cannot finish anything in time. A liar caught in the
 last moments costs about 0.1, because its large blocks from mid-job must be run again.
+
+## The screening tail
+
+The first real run at `screening` on 40,000 agents took 1.31, with 19 s from 99% to the end. A screened block has one vote, so nobody
+knows that a shard is long until it is overdue. Its copy was then drawn as if for a shard of the mean cost, and went to any idle
+agent: speeds of 0.9 to 1.6, for shards of five to nine times the mean.
+
+| Full run at `screening`, simulated | Stretch, with liars | With none |
+|---|---|---|
+| Before | 1.27, 1.24, 1.30, 1.26, 1.27, 1.31 | |
+| **Draw the copy for the work that its original has already done, with four times the tries** | 1.26, 1.23, 1.24, 1.26, 1.27, 1.26 | 1.236 |
+| And expect a run of unknown cost to need half its time again | 1.25, 1.22, 1.27, 1.25, 1.25, 1.25 | 1.231 |
+| And copy after 1.5 times the mean, not 2.5 | | 1.228 |
+| And keep slow agents from first votes sooner | | 1.255 |
+
+The last column is a mean of five seeds. The third and fourth rows gain too little for their extra rules. Seeds with liars also gave 1.38 to 1.45,
+under several of these: a hunt found a shared bug in the last seconds, and its machines' blocks were run again. The real run fell to 1.25.
+
+A new pool's first screening job cannot reach 1.3. Each agent must first have ten blocks confirmed at three votes, which with the spot
+checks is 1.2 runs a shard at the very least, and the tail adds 0.17.
+
+## Too few times for a mean
+
+A fault run once showed a last shard that waited 36 s after an outage. A job with under eight timed shards has no mean cost, and a lease of
+unknown cost was overdue only after 30 s. Usually the leader's own rough times fill that gap, but a new leader has none. Such a lease is
+now overdue after 16 times whatever the job has shown. We did not have that run's state, so this is a cause that fits, not a proven one.
