@@ -108,7 +108,7 @@ func (d *Dispatcher) Attach(now time.Duration, w *Worker, presence Presence, hel
 		}
 	}
 	d.reconcile(a, held)
-	d.fill(a)
+	d.fit(a)
 }
 
 // reconcile squares the leases that an agent reports with those on record.
@@ -125,8 +125,8 @@ func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 	for _, l := range a.held {
 		l.timed = false
 		if !slices.ContainsFunc(reported, func(r Lease) bool { return l.isFor(r.Job, r.Span) }) {
-			if l.running() {
-				l.startedAt = d.now
+			if l.running() && !l.restarted {
+				l.startedAt, l.restarted = d.now, true
 			}
 			d.transmit(l)
 		}
@@ -221,7 +221,12 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id WorkerID, capacity Capaci
 	for _, r := range d.rostersOf(a) {
 		r.census.stale++
 	}
-	if capacity.Slots == 0 {
+	d.fit(a)
+}
+
+// fit squares an agent's leases with its slots. With none, a lease would never start, and so never be overdue.
+func (d *Dispatcher) fit(a *agent) {
+	if a.Capacity.Slots == 0 {
 		d.reassign(slices.Concat(a.owed, a.held))
 	}
 	d.startNext(a, false)

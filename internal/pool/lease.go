@@ -43,6 +43,9 @@ type lease struct {
 	extra float64
 	// seconds is how long it took, if it was timed.
 	seconds float32
+	// restarted is set once its agent has lost it, and got its full time anew. That
+	// happens only once, or an agent could keep it for ever by reconnecting.
+	restarted bool
 	// late is set once another lease has been drawn to take its place.
 	late    bool
 	charged float64 // to its analyst's share

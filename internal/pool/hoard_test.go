@@ -1,0 +1,58 @@
+package pool
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// hoard has "hog" take both shards of a job, and then do its trick every
+// second, while three others answer all that they get.
+func hoard(t *testing.T, trick func(r *rig, hog WorkerID)) {
+	r := newRig(t, DefaultRules())
+	hog := r.enrol("hog", "", true).ID
+	others := []WorkerID{r.enrol("ann", "", true).ID, r.enrol("bob", "", true).ID, r.enrol("cy", "", true).ID}
+	if err := r.submit(2); err != nil {
+		t.Fatal(err)
+	}
+	j := r.ledger.Job(r.job)
+	j.TimedShards, j.ShardSeconds = minTimings, 1
+	r.lead()
+	r.connection("attach", hog)
+	r.dispatcher.Start(r.now)
+	if len(r.holds[hog]) != 2 {
+		t.Fatalf("hog holds %v", r.holds[hog])
+	}
+	for _, id := range others {
+		r.connection("attach", id)
+	}
+	for range 3600 {
+		trick(r, hog)
+		r.wait(time.Second)
+		for _, id := range others {
+			if leases := r.holds[id]; len(leases) > 0 {
+				r.answer(id, leases[0].Span, "right", 1)
+			}
+		}
+		if j.Unsettled() == 0 {
+			return
+		}
+	}
+	t.Fatalf("after an hour, %d shards of a second each are unsettled, and status says %q", j.Unsettled(), r.dispatcher.Waiting(r.job))
+}
+
+func TestAnAgentThatKeepsForgettingItsLeasesHoldsUpNoJob(t *testing.T) {
+	hoard(t, func(r *rig, hog WorkerID) {
+		r.connection("forget", hog)
+		r.connection("attach", hog)
+	})
+}
+
+func TestAnAgentThatReturnsWithNoSlotsHoldsUpNoJob(t *testing.T) {
+	hoard(t, func(r *rig, hog WorkerID) {
+		if r.now == 0 {
+			r.dispatcher.Attach(r.now, r.ledger.Worker(hog), Presence{}, slices.Clone(r.holds[hog]))
+			r.answer(hog, r.issued[hog][0].Span, "right", 1)
+		}
+	})
+}
