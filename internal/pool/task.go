@@ -171,6 +171,7 @@ func (d *Dispatcher) reconsider(ref blockRef) {
 			t = d.addTask(w, ref.span)
 		}
 		d.recount(t, b)
+		d.noteIfHopeless(t)
 		d.withdrawSurplus(t)
 		d.supply(t)
 	}

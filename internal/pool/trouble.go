@@ -59,11 +59,17 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 	if trouble := t.troubled(); !t.side && !slices.Contains(trouble.abstained, a.Owner) {
 		trouble.abstained, trouble.failure = append(trouble.abstained, a.Owner), failure
 		trouble.fastOne = trouble.fastOne || a.speed >= t.work.roster.census.medianSpeed
-		if w := t.work; d.isHopeless(t) && w.job.Running() && (w.hopeless == nil || t.span.Start < w.hopeless.span.Start) {
-			w.hopeless = t
-		}
+		d.noteIfHopeless(t)
 	}
 	d.drop(l)
+}
+
+// noteIfHopeless follows each try at a task, since the last may be a vote that nobody is left to confirm.
+func (d *Dispatcher) noteIfHopeless(t *task) {
+	w := t.work
+	if t.trouble.abstainers() > 0 && w.job.Running() && (w.hopeless == nil || t.span.Start < w.hopeless.span.Start) && d.isHopeless(t) {
+		w.hopeless = t
+	}
 }
 
 func (d *Dispatcher) isHopeless(t *task) bool {
