@@ -71,7 +71,7 @@ func checkTrust(fleet client.Fleet) client.Finding {
 
 func checkJobs(l *pool.Ledger, d *pool.Dispatcher) client.Finding {
 	running := 0
-	for _, j := range l.Jobs() {
+	for _, j := range l.OpenJobs() {
 		if stateOf(j) != client.Running {
 			continue
 		}

@@ -46,7 +46,7 @@ func (s *server) getEstimate(c *call) (any, error) {
 func fairShare(l *pool.Ledger, analyst *schema.Account) float64 {
 	own := cmp.Or(analyst.Share, 1)
 	total, counted := own, map[string]bool{analyst.Name: true}
-	for _, j := range l.Jobs() {
+	for _, j := range l.OpenJobs() {
 		if name := j.Order.Analyst; stateOf(j) == client.Running && !counted[name] {
 			total += cmp.Or(l.Account(name).GetShare(), 1)
 			counted[name] = true

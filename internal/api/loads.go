@@ -9,7 +9,7 @@ import (
 func (s *server) listLoads(*call) (any, error) {
 	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (any, error) {
 		list := client.LoadList{Jobs: []client.Load{}}
-		for _, j := range l.Jobs() {
+		for _, j := range l.OpenJobs() {
 			if j.Running() {
 				list.Jobs = append(list.Jobs, client.Load{
 					ID: pool.JobName(j.ID()), Analyst: j.Order.Analyst, State: stateOf(j),

@@ -170,8 +170,8 @@ func checkRoom(l *pool.Ledger, order *schema.Order) error {
 		return nil
 	}
 	open := 0
-	for _, j := range l.Jobs() {
-		if (j.Running() || j.State == schema.State_STATE_SCREENED) && j.Order.Analyst == order.Analyst {
+	for _, j := range l.OpenJobs() {
+		if j.Order.Analyst == order.Analyst {
 			open++
 		}
 	}

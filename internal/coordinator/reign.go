@@ -39,7 +39,7 @@ func newReign(c *Core) *reign {
 	now := c.config.Uptime()
 	r := &reign{Core: c, term: c.log.Status().Term, began: now, lastSweep: now}
 	r.dispatcher = pool.NewDispatcher(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
-	for _, j := range c.ledger.Jobs() {
+	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j)
 	}
 	return r

@@ -15,7 +15,7 @@ func (r *rig) checkBooks() {
 
 // CheckBooks works out afresh all that the ledger and the dispatcher keep as they go. d may be nil.
 func CheckBooks(l *Ledger, d *Dispatcher) error {
-	var errs []error
+	errs := []error{l.checkLists()}
 	for _, j := range l.remembered {
 		errs = append(errs, l.checkJob(j))
 	}
@@ -30,6 +30,22 @@ func CheckBooks(l *Ledger, d *Dispatcher) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+func (l *Ledger) checkLists() error {
+	var open []*Job
+	recheckBlocks := 0
+	for _, j := range l.jobs {
+		if j.keepsValues() {
+			open = append(open, j)
+		} else if j.sealed() && !j.VotesDropped {
+			recheckBlocks += j.blocks + len(j.pages)
+		}
+	}
+	if !slices.Equal(open, l.open) || recheckBlocks != l.recheckBlocks {
+		return fmt.Errorf("the ledger counts %d open jobs and %d blocks to recheck, but has %d and %d", len(l.open), l.recheckBlocks, len(open), recheckBlocks)
+	}
+	return nil
 }
 
 func (l *Ledger) checkJob(j *Job) error {

@@ -111,6 +111,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 	}
 	for _, j := range l.remembered {
 		j.findLowestFailure()
+		l.weighIfSealed(j)
 	}
 	return l, nil
 }

@@ -51,8 +51,8 @@ func (l *Ledger) delete(j *Job) error {
 	if j.Running() {
 		return refuse("job %s is running: cancel it first", JobName(j.ID()))
 	}
-	for _, other := range l.remembered {
-		if other.Order.Extends == j.ID() && other.keepsValues() {
+	for _, other := range l.open {
+		if other.Order.Extends == j.ID() {
 			return refuse("job %s extends job %s, and is not sealed yet", JobName(other.ID()), JobName(j.ID()))
 		}
 	}

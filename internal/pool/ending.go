@@ -79,6 +79,7 @@ func (l *Ledger) end(j *Job, state schema.State) {
 	j.State, j.Ended, j.Settings.Paused = state, l.time, false
 	l.announce(j)
 	if !j.keepsValues() {
+		l.open = unlist(l.open, j)
 		l.store.DeletePrefix(numberKey(valueKind, j.Serial))
 	}
 	if !j.mayHaveResult() {
@@ -87,13 +88,16 @@ func (l *Ledger) end(j *Job, state schema.State) {
 		l.dropVotes(j)
 	}
 
-	room := l.rules.RecheckBlocks
-	for _, old := range slices.Backward(slices.Clone(l.remembered)) {
-		if old.sealed() {
-			if room -= old.blocks + len(old.pages); room < 0 {
-				l.dropVotes(old)
-			}
-		}
+	l.weighIfSealed(j)
+	for l.recheckBlocks > l.rules.RecheckBlocks {
+		l.dropVotes(l.remembered[slices.IndexFunc(l.remembered, (*Job).sealed)])
+	}
+}
+
+func (l *Ledger) weighIfSealed(j *Job) {
+	if j.sealed() {
+		j.recheckBlocks = j.blocks + len(j.pages)
+		l.recheckBlocks += j.recheckBlocks
 	}
 }
 
@@ -102,7 +106,7 @@ func (l *Ledger) dropVotes(j *Job) {
 		return
 	}
 	j.VotesDropped, j.pages, j.foldable, j.lowestFailure = true, nil, nil, nil
-	l.remembered = slices.DeleteFunc(l.remembered, func(other *Job) bool { return other == j })
+	l.remembered, l.recheckBlocks = unlist(l.remembered, j), l.recheckBlocks-j.recheckBlocks
 	l.unsaved.forgotten = append(l.unsaved.forgotten, j)
 	l.announce(j)
 }

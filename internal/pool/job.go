@@ -22,6 +22,8 @@ type Job struct {
 	blocks  int
 	settled uint64 // shards in blocks that are settled now
 	folded  int    // pages
+	// recheckBlocks is what a sealed job takes of [Rules.RecheckBlocks].
+	recheckBlocks int
 	// foldable has a flag for each page, so that finding the few that are reads no others.
 	foldable []bool
 	// lowestFailure is the first block that is settled on a failure.
@@ -66,6 +68,9 @@ func (l *Ledger) JobByKey(analyst, key string) *Job { return l.jobsByKey[submiss
 // Jobs returns all jobs, deleted ones too, in order of submission.
 func (l *Ledger) Jobs() []*Job { return l.jobs }
 
+// OpenJobs returns the jobs that are running, paused or screened, in order of submission.
+func (l *Ledger) OpenJobs() []*Job { return l.open }
+
 func newJob(r *schema.Job) (*Job, error) {
 	j := &Job{Job: r}
 	if r.State == schema.State_STATE_DELETED {
@@ -93,6 +98,17 @@ func (l *Ledger) indexJob(j *Job) {
 	if !j.VotesDropped {
 		l.remembered = append(l.remembered, j)
 	}
+	if j.keepsValues() {
+		l.open = append(l.open, j)
+	}
+}
+
+// unlist takes a job out of a list that is in order of submission, if it is there.
+func unlist(jobs []*Job, j *Job) []*Job {
+	if at, found := slices.BinarySearchFunc(jobs, j.Serial, compareSerial); found {
+		return slices.Delete(jobs, at, at+1)
+	}
+	return jobs
 }
 
 func compareSerial(j *Job, serial uint64) int { return cmp.Compare(j.Serial, serial) }

@@ -73,6 +73,9 @@ type Ledger struct {
 	jobsByID   map[uint64]*Job
 	jobsByKey  map[submissionKey]*Job
 	remembered []*Job // those that still have their votes, in the same order
+	open       []*Job // those that are running or screened, in the same order
+	// recheckBlocks adds up that of every remembered job.
+	recheckBlocks int
 
 	unsaved unsaved
 
