@@ -159,6 +159,11 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 	}
 	l := d.newLease(a, t, drawn)
 	l.state, l.look, l.ticket = held, d.look(t), ticketID(reported.Ticket)
+	if l.reclaimed = slices.Contains(t.claimants, a.ID); l.reclaimed {
+		l.late = true
+	} else {
+		t.claimants = append(t.claimants, a.ID)
+	}
 	a.held = append(a.held, l)
 	d.startNext(a, false)
 	d.withdrawSurplus(t)

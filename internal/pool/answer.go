@@ -110,7 +110,7 @@ func (d *Dispatcher) take(l *lease) {
 	}
 	a := l.agent
 	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
-	l.state, l.startedAt, l.late = uncounted, d.now, false
+	l.state, l.startedAt, l.late = uncounted, d.now, l.reclaimed
 	delete(l.task.work.rests, a.ID)
 	d.startNext(a, true)
 }

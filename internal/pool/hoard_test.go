@@ -28,13 +28,7 @@ func hoard(t *testing.T, trick func(r *rig, hog WorkerID)) {
 	}
 	for range 3600 {
 		trick(r, hog)
-		r.wait(time.Second)
-		for _, id := range others {
-			if leases := r.holds[id]; len(leases) > 0 {
-				r.answer(id, leases[0].Span, "right", 1)
-			}
-		}
-		if j.Unsettled() == 0 {
+		if r.workASecond(others) {
 			return
 		}
 	}
@@ -55,4 +49,46 @@ func TestAnAgentThatReturnsWithNoSlotsHoldsUpNoJob(t *testing.T) {
 			r.answer(hog, r.issued[hog][0].Span, "right", 1)
 		}
 	})
+}
+
+// Each of two friends lets go of a lease and claims it back, while the other's lease makes a draw seem needless.
+func TestAgentsThatKeepClaimingALeaseBackHoldUpNoJob(t *testing.T) {
+	r := newRig(t, DefaultRules())
+	friends := []*Worker{r.enrol("eve", "", true), r.enrol("mal", "", true)}
+	others := []WorkerID{r.enrol("ann", "", true).ID, r.enrol("bob", "", true).ID, r.enrol("cy", "", true).ID}
+	if err := r.submit(1); err != nil {
+		t.Fatal(err)
+	}
+	r.lead()
+	r.connection("attach", friends[0].ID)
+	r.dispatcher.Start(r.now)
+	r.connection("attach", friends[1].ID)
+	r.connection("pause", friends[0].ID)
+	r.holds[friends[0].ID] = slices.Clone(r.issued[friends[0].ID])
+	r.connection("attach", friends[0].ID)
+	for _, id := range others {
+		r.connection("attach", id)
+	}
+	for range 3600 {
+		for _, friend := range friends {
+			r.connection("pause", friend.ID)
+			r.holds[friend.ID] = slices.Clone(r.issued[friend.ID][:1])
+			r.connection("attach", friend.ID)
+		}
+		if r.workASecond(others) {
+			return
+		}
+	}
+	t.Fatalf("after an hour the shard is unsettled, and status says %q", r.dispatcher.Waiting(r.job))
+}
+
+// workASecond has each of some workers answer a lease, and reports whether the job is settled.
+func (r *rig) workASecond(workers []WorkerID) bool {
+	r.wait(time.Second)
+	for _, id := range workers {
+		if leases := r.holds[id]; len(leases) > 0 {
+			r.answer(id, leases[0].Span, "right", 1)
+		}
+	}
+	return r.ledger.Job(r.job).Unsettled() == 0
 }

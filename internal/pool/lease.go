@@ -46,6 +46,9 @@ type lease struct {
 	// restarted is set once its agent has lost it, and got its full time anew. That
 	// happens only once, or an agent could keep it for ever by reconnecting.
 	restarted bool
+	// reclaimed is set if its agent had claimed the task back before. Such a lease may answer, but is always
+	// late: otherwise two agents could keep a task from all others, by letting go and claiming it in turn.
+	reclaimed bool
 	// late is set once another lease has been drawn to take its place.
 	late    bool
 	charged float64 // to its analyst's share

@@ -27,6 +27,8 @@ type task struct {
 	// backers are owners who have had their say, but may take a last look if nobody else can.
 	backers []uint32
 
+	// claimants are the workers whose leases of it were adopted.
+	claimants []WorkerID
 	// looks counts the agents that draws have looked at since its first vote. Each could have been a plotter.
 	looks int
 
