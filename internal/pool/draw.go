@@ -68,7 +68,7 @@ func (d *Dispatcher) retryWaiting(w *work) {
 	for tries, failures := len(w.waiting), 0; tries > 0 && failures < maxFailedDraws; tries-- {
 		t := w.waiting[0]
 		w.waiting, t.waiting, w.retryAt = w.waiting[1:], false, 0
-		t.trouble.forgetReleases()
+		t.relent()
 		d.supply(t)
 		if !t.waiting {
 			failures = 0

@@ -49,9 +49,10 @@ func (d *Dispatcher) overdueBy(l *lease) float64 {
 }
 
 // blindPatience goes by whatever times the job has had, though they are too few for a mean.
+// With none, silence on many blocks shows that they are long, but on a few it shows nothing.
 func (w *work) blindPatience() float64 {
 	seconds := max(w.job.ShardSeconds, w.guessSeconds/float64(max(w.guesses, 1)))
-	if seconds == 0 {
+	if seconds == 0 && len(w.tasks) >= minTimings {
 		return maxBlindPatience
 	}
 	return max(minBlindPatience, min(seconds*maxCostSurprise, maxBlindPatience))
@@ -62,6 +63,9 @@ func (d *Dispatcher) remaining(l *lease) float64 {
 	expected := l.agent.expects(l.task)
 	if !l.running() {
 		return expected
+	}
+	if expected == 0 {
+		return d.now - l.startedAt // as long again, or other jobs' leases would wait behind it without end
 	}
 	if overdue := d.overdueBy(l); overdue > 0 {
 		return expected + overdueFactor*overdue

@@ -22,7 +22,7 @@ func (d *Dispatcher) sweepPeriod() float64 {
 		if cost := w.shardTime(); cost > 0 {
 			period = min(period, max(cost/sweepsPerShard, d.horizon(w)/sweepsPerHorizon))
 		} else {
-			period = min(period, retryInterval)
+			period = min(period, max(retryInterval, (d.now-w.lastCut)/sweepsPerShard))
 		}
 	}
 	return max(period, minSweepPeriod, float64(len(d.everyone.agents))/maxVisitsPerSecond)

@@ -19,6 +19,9 @@ type trouble struct {
 	abstained []uint32
 	failure   *schema.Failure
 	fastOne   bool
+	// excused are those of them who may try once more. That is offered only once.
+	excused     []uint32
+	haveExcused bool
 }
 
 func (t *task) troubled() *trouble {
@@ -36,13 +39,19 @@ func (t *trouble) abstainers() int {
 }
 
 func (t *trouble) bars(a *agent) bool {
-	return t != nil && (slices.Contains(t.released, a.ID) || slices.Contains(t.abstained, a.Owner))
+	return t != nil && (slices.Contains(t.released, a.ID) || slices.Contains(t.abstained, a.Owner) && !slices.Contains(t.excused, a.Owner))
 }
 
-// forgetReleases lets those who gave the task back have it again, for when nobody else can.
-func (t *trouble) forgetReleases() {
-	if t != nil {
-		t.released = nil
+// relent is for when nobody else can take the task. Those who gave it back may have it again.
+// So may those who abstained, once no run is left to wait for: one crash must not stop a small pool.
+func (t *task) relent() {
+	trouble := t.trouble
+	if trouble == nil {
+		return
+	}
+	trouble.released = nil
+	if len(trouble.abstained) > 0 && len(t.leases) == 0 && !trouble.haveExcused && t != t.work.hopeless {
+		trouble.excused, trouble.haveExcused = slices.Clone(trouble.abstained), true
 	}
 }
 
@@ -56,7 +65,9 @@ func (t *trouble) wantedAtOnce() int {
 
 func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 	t, a := l.task, l.agent
-	if trouble := t.troubled(); !t.side && !slices.Contains(trouble.abstained, a.Owner) {
+	trouble := t.troubled()
+	trouble.excused = slices.DeleteFunc(trouble.excused, func(owner uint32) bool { return owner == a.Owner })
+	if !t.side && !slices.Contains(trouble.abstained, a.Owner) {
 		trouble.abstained, trouble.failure = append(trouble.abstained, a.Owner), failure
 		trouble.fastOne = trouble.fastOne || a.speed >= t.work.roster.census.medianSpeed
 		d.noteIfHopeless(t)
