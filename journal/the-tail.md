@@ -79,4 +79,8 @@ checks is 1.2 runs a shard at the very least, and the tail adds 0.17.
 
 A fault run once showed a last shard that waited 36 s after an outage. A job with under eight timed shards has no mean cost, and a lease of
 unknown cost was overdue only after 30 s. Usually the leader's own rough times fill that gap, but a new leader has none. Such a lease is
-now overdue after 16 times whatever the job has shown. We did not have that run's state, so this is a cause that fits, not a proven one.
+now overdue after 16 times whatever the job has shown.
+
+An independent check then saw such stalls in 16 of 273 watches of a healed pool, and two more forms. A job of one shard has no times at all: it is now
+copied after 2 s, while a job of eight or more blocks still waits 30 s, since that many silences mean long shards. And a lease of unknown cost
+was expected to need no time, so *other* jobs' leases stayed queued behind it, and draws took its agent for idle. It is now expected to need as long again as it has run.

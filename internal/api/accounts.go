@@ -22,7 +22,7 @@ var accountName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
 func viewAccount(account *schema.Account) client.Account {
 	view := client.Account{Name: account.Name, Role: client.Operator, Revoked: len(account.TokenHash) == 0, Created: timeOf(account.Created)}
 	if account.Role == schema.Role_ROLE_ANALYST {
-		view.Role, view.Share = client.Analyst, cmp.Or(account.Share, 1)
+		view.Role, view.Share = client.Analyst, pool.ShareOf(account)
 	}
 	return view
 }

@@ -55,8 +55,8 @@ func checkCoordinators(coordinators []client.Coordinator) client.Finding {
 }
 
 func checkFleet(fleet client.Fleet) client.Finding {
-	if fleet.Owners < fullRuns {
-		return finding(client.Warning, "fleet", "a quorum may need %d owners, and %d have agents at work: invite more", fullRuns, fleet.Owners)
+	if fleet.Owners < pool.FullQuorum {
+		return finding(client.Warning, "fleet", "a quorum may need %d owners, and %d have agents at work: invite more", pool.FullQuorum, fleet.Owners)
 	}
 	return finding(client.Fine, "fleet", "%d of %d workers are connected, from %d owners", fleet.Connected, fleet.Enrolled, fleet.Owners)
 }

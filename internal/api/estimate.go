@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -10,13 +9,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// The runs that a shard takes by the trust rules.
-const (
-	// fullRuns are needed at strict assurance, and from novices at any.
-	fullRuns     = 3
-	trustedRuns  = 2
-	screenedRuns = 1.1 // one, and spot checks
-)
+// screenedRuns are what a shard takes at screening: one, and spot checks.
+const screenedRuns = 1.1
 
 // maxShardSeconds, a year, is longer than any volunteer's machine stays up.
 const maxShardSeconds = 365 * 24 * 3600
@@ -44,11 +38,11 @@ func (s *server) getEstimate(c *call) (any, error) {
 
 // fairShare returns the part of the fleet that an analyst would get beside those who have work now.
 func fairShare(l *pool.Ledger, analyst *schema.Account) float64 {
-	own := cmp.Or(analyst.Share, 1)
+	own := pool.ShareOf(analyst)
 	total, counted := own, map[string]bool{analyst.Name: true}
 	for _, j := range l.OpenJobs() {
 		if name := j.Order.Analyst; stateOf(j) == client.Running && !counted[name] {
-			total += cmp.Or(l.Account(name).GetShare(), 1)
+			total += pool.ShareOf(l.Account(name))
 			counted[name] = true
 		}
 	}
@@ -57,23 +51,23 @@ func fairShare(l *pool.Ledger, analyst *schema.Account) float64 {
 
 // forecast completes an estimate that has its shards and their time.
 func forecast(job client.Estimate, assurance schema.Assurance, fleet pool.Fleet, share float64) client.Estimate {
-	shards, runs := float64(job.Shards), float64(trustedRuns)
+	shards, runs := float64(job.Shards), float64(pool.TrustedQuorum)
 	switch assurance {
 	case schema.Assurance_ASSURANCE_STRICT:
-		runs = fullRuns
+		runs = pool.FullQuorum
 	case schema.Assurance_ASSURANCE_SCREENING:
 		runs = screenedRuns
 	}
 	// Novices start on single shards, each run in full, until they are trusted.
 	novices := fleet.Standings[pool.Novice]
-	training := min(shards, float64(novices)*float64(pool.DefaultRules().TrustStreak)/fullRuns)
-	job.RunsPerShard = (training*fullRuns + (shards-training)*runs) / shards
+	training := min(shards, float64(novices)*float64(pool.DefaultRules().TrustStreak)/pool.FullQuorum)
+	job.RunsPerShard = (training*pool.FullQuorum + (shards-training)*runs) / shards
 
 	work := shards * job.ShardSeconds * job.RunsPerShard
 	job.CoreHours, job.Slots = work/3600, share*fleet.Capacity
-	owners := fullRuns
-	if novices == 0 && fleet.Agents > 0 && runs < fullRuns {
-		owners = trustedRuns
+	owners := pool.FullQuorum
+	if novices == 0 && fleet.Agents > 0 && runs < pool.FullQuorum {
+		owners = pool.TrustedQuorum
 	}
 	if fleet.Owners < owners {
 		job.Waiting = fmt.Sprintf("it needs agents of %d different owners, and has %d", owners, fleet.Owners)

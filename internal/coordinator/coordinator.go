@@ -165,12 +165,12 @@ func (c *Coordinator) Peek(visit func(*pool.Ledger, *pool.Dispatcher) error) err
 }
 
 // Changed returns a channel that is closed when the job's state or settings next
-// change, or this coordinator stops leading. Get it before reading the job.
+// change, or this coordinator stops leading. Get it before reading the job. It is nil if the job has ended for good.
 func (c *Coordinator) Changed(job uint64) <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.core.ledger.Job(job) == nil {
-		return nil // no reader finds this job, and ids are not to be had for the asking
+	if j := c.core.ledger.Job(job); j == nil || !j.Open() {
+		return nil // nobody waits for this job, and nothing would ever forget its channel
 	}
 	if c.watchers[job] == nil {
 		c.watchers[job] = make(chan struct{})

@@ -2,10 +2,8 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -84,21 +82,4 @@ func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Sour
 	}
 	source.Subtree = func(index int, _ reduce.Block) ([]byte, error) { return ReadValue(c.host.Store(), pieces[index].Key) }
 	return source, err
-}
-
-// AuditLog returns the last limit entries of the audit log, oldest first.
-func (c *Coordinator) AuditLog(ctx context.Context, limit int) ([]*schema.AuditEntry, error) {
-	if limit < 1 {
-		return nil, errors.New("the limit must be at least 1")
-	}
-	if err := c.Read(ctx, func(*pool.Ledger, *pool.Dispatcher) error { return nil }); err != nil {
-		return nil, err
-	}
-	var entries []*schema.AuditEntry
-	err := c.host.Store().Scan(pool.AuditPrefix(), func(_, value []byte) error {
-		entry := new(schema.AuditEntry)
-		entries = append(entries[max(0, len(entries)+1-limit):], entry)
-		return entry.UnmarshalVT(value)
-	})
-	return slices.Clip(entries), err
 }

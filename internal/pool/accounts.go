@@ -31,7 +31,8 @@ func (l *Ledger) Invitations() []*schema.Invitation {
 	})
 }
 
-func shareOf(account *schema.Account) float64 { return cmp.Or(account.GetShare(), 1) }
+// ShareOf returns an account's weight in the fair share.
+func ShareOf(account *schema.Account) float64 { return cmp.Or(account.GetShare(), 1) }
 
 func canOperate(account *schema.Account) bool {
 	return account.GetRole() == schema.Role_ROLE_OPERATOR && len(account.GetTokenHash()) > 0

@@ -60,5 +60,5 @@ func describeAccount(account *schema.Account) string {
 	if account.Role == schema.Role_ROLE_OPERATOR {
 		role = "operator"
 	}
-	return fmt.Sprintf("set account %q: %s, share %g", account.Name, role, shareOf(account))
+	return fmt.Sprintf("set account %q: %s, share %g", account.Name, role, ShareOf(account))
 }

@@ -36,7 +36,7 @@ func (l *Ledger) checkLists() error {
 	var open []*Job
 	recheckBlocks := 0
 	for _, j := range l.jobs {
-		if j.keepsValues() {
+		if j.Open() {
 			open = append(open, j)
 		} else if j.sealed() && !j.VotesDropped {
 			recheckBlocks += j.blocks + len(j.pages)

@@ -68,8 +68,8 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	slices.Sort(capacities)
 	c.trustedShare = float64(trusted) / float64(max(len(speeds), 1))
 	c.speeds, c.medianSpeed = speeds, quantile(speeds, 0.5)
-	c.trustedCap = drawCap(capacities, (1-1.0/trustedQuorum)/d.tuning.DrawLoad)
-	c.fullCap = drawCap(capacities, (1-1.0/fullQuorum)/d.tuning.DrawLoad)
+	c.trustedCap = drawCap(capacities, (1-1.0/TrustedQuorum)/d.tuning.DrawLoad)
+	c.fullCap = drawCap(capacities, (1-1.0/FullQuorum)/d.tuning.DrawLoad)
 	r.census = c
 }
 

@@ -15,7 +15,7 @@ func (l *Ledger) storeTail(key []byte, tail *schema.Tail) {
 }
 
 func (l *Ledger) storePart(j *Job, part *schema.Part) error {
-	if !j.keepsValues() {
+	if !j.Open() {
 		return ErrStale
 	}
 	l.store.Set(PartKey(part.Key, part.Number), part.Data)
@@ -78,7 +78,7 @@ func (l *Ledger) fail(j *Job, failure *schema.Failure) error {
 func (l *Ledger) end(j *Job, state schema.State) {
 	j.State, j.Ended, j.Settings.Paused = state, l.time, false
 	l.announce(j)
-	if !j.keepsValues() {
+	if !j.Open() {
 		l.open = unlist(l.open, j)
 		l.store.DeletePrefix(numberKey(valueKind, j.Serial))
 	}

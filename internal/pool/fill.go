@@ -90,7 +90,7 @@ func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
 
 	share := d.tuning.FirstVoteShare
 	if w.job.screening() {
-		share *= trustedQuorum // few of its first votes are followed by another
+		share *= TrustedQuorum // few of its first votes are followed by another
 	}
 	// The longer that nobody has fitted, the slower an agent will do.
 	allowed := max(horizon*share, cost/d.fastEnough(w)) + d.now - w.lastCut

@@ -104,6 +104,3 @@ func (j *Job) Unsettled() uint64 {
 	}
 	return j.Contract.Shards - j.settled
 }
-
-// QuorumRaised reports whether so many trusted workers were caught in the job that it now takes a full quorum.
-func (l *Ledger) QuorumRaised(j *Job) bool { return len(j.LostGambles) >= l.rules.GambleLimit }

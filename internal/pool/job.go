@@ -54,10 +54,10 @@ func (j *Job) Running() bool { return j.State == schema.State_STATE_RUNNING }
 
 func (j *Job) sealed() bool { return j.State == schema.State_STATE_SEALED }
 
-// keepsValues reports whether the job's blocks may still be folded.
-func (j *Job) keepsValues() bool { return j.Running() || j.State == schema.State_STATE_SCREENED }
+// Open reports whether the job is running or screened, and so keeps its blocks' values for folding.
+func (j *Job) Open() bool { return j.Running() || j.State == schema.State_STATE_SCREENED }
 
-func (j *Job) mayHaveResult() bool { return j.keepsValues() || j.sealed() }
+func (j *Job) mayHaveResult() bool { return j.Open() || j.sealed() }
 
 // Job returns the job with an id, or nil. A deleted job keeps only its id, analyst, key and what it extended.
 func (l *Ledger) Job(id uint64) *Job { return l.jobsByID[id] }
@@ -98,7 +98,7 @@ func (l *Ledger) indexJob(j *Job) {
 	if !j.VotesDropped {
 		l.remembered = append(l.remembered, j)
 	}
-	if j.keepsValues() {
+	if j.Open() {
 		l.open = append(l.open, j)
 	}
 }

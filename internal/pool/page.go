@@ -156,9 +156,9 @@ type roomyBlock struct {
 	block
 	answer      schema.PageAnswer
 	hash        contract.Hash
-	votes       [trustedQuorum]vote
+	votes       [TrustedQuorum]vote
 	answerSpace [1]*schema.PageAnswer
-	voteSpace   [trustedQuorum]*vote
+	voteSpace   [TrustedQuorum]*vote
 }
 
 // cut adds a block at a free span of a thawed page.

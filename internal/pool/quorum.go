@@ -73,12 +73,12 @@ func (l *Ledger) tallyAnswer(j *Job, b *block, first *vote) tally {
 	}
 
 	t := tally{first: first, contested: len(dissenters) > 0}
-	quorum := fullQuorum
+	quorum := FullQuorum
 	switch {
 	case trustedBacker:
-		quorum = trustedQuorum
+		quorum = TrustedQuorum
 	case chances > 0 && len(backers) == 1:
-		quorum, t.chances = trustedQuorum, chances
+		quorum, t.chances = TrustedQuorum, chances
 	}
 	t.missing = max(0, quorum+len(dissenters)-len(backers))
 	if t.missing == 0 && lastDraw < lastDissent {
@@ -102,6 +102,9 @@ func (l *Ledger) chancesLeft(j *Job, first *vote) int {
 	spent, _ := slices.BinarySearch(j.LostGambles, first.Index+1)
 	return l.rules.GambleLimit - spent
 }
+
+// QuorumRaised reports whether so many trusted workers were caught in the job that it now takes a full quorum.
+func (l *Ledger) QuorumRaised(j *Job) bool { return len(j.LostGambles) >= l.rules.GambleLimit }
 
 func looksOf(v *vote) int { return max(int(v.Looks), 1) }
 

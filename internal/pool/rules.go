@@ -31,11 +31,13 @@ func DefaultRules() Rules {
 	}
 }
 
+// TrustedQuorum matching votes suffice from trusted workers, and FullQuorum from any.
 const (
-	// trustedQuorum matching votes suffice from trusted workers, and fullQuorum from any.
-	trustedQuorum = 2
-	fullQuorum    = 3
+	TrustedQuorum = 2
+	FullQuorum    = 3
+)
 
+const (
 	maxOwnerPenalty       = 10
 	maxProbationDoublings = 10
 )

@@ -35,7 +35,7 @@ func (d *Dispatcher) enlist(w *work) {
 	name := w.job.Order.Analyst
 	a := d.accounts[name]
 	if a == nil {
-		a = &analyst{name: name, share: shareOf(d.ledger.Account(name))}
+		a = &analyst{name: name, share: ShareOf(d.ledger.Account(name))}
 		d.accounts[name] = a
 	}
 	if len(a.work) == 0 {
@@ -72,7 +72,7 @@ func (d *Dispatcher) weighAnalysts() {
 	d.advanceClock()
 	total, burst := 0.0, burstShare*d.everyone.census.capacity*d.lastCost
 	for _, a := range d.analysts {
-		a.share = shareOf(d.ledger.Account(a.name))
+		a.share = ShareOf(d.ledger.Account(a.name))
 		if a.hasFreshWork() {
 			total += a.share
 		}

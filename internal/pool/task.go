@@ -41,7 +41,7 @@ type task struct {
 	hunt *hunt
 
 	// Room for the usual task's leases and lists, so that all lie together in memory.
-	ownLeases   [trustedQuorum]lease
+	ownLeases   [TrustedQuorum]lease
 	leaseSpace  [2]*lease
 	barredSpace [2]uint32
 }

@@ -92,7 +92,7 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 		return a != nil && (a.attached || a.isAway) && a.mayVote() && a.mayRun(t.work) &&
 			!slices.Contains(trouble.abstained, a.Owner) && !slices.Contains(t.barred, a.Owner)
 	}
-	return len(trouble.abstained) >= fullQuorum && !slices.ContainsFunc(d.agents, untried)
+	return len(trouble.abstained) >= FullQuorum && !slices.ContainsFunc(d.agents, untried)
 }
 
 // giveUpIfHopeless fails a job once every shard before a hopeless one is settled.

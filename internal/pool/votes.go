@@ -51,7 +51,7 @@ func voteBy(b *block, w *Worker) *vote {
 // its value is on a majority of disks.
 func (l *Ledger) NeedsValue(v *schema.Vote) bool {
 	j, w := l.Job(v.Job), l.Worker(WorkerID(v.Worker))
-	if j == nil || !j.keepsValues() || v.Failure != nil || v.Probe || !w.mayVote() {
+	if j == nil || !j.Open() || v.Failure != nil || v.Probe || !w.mayVote() {
 		return false
 	}
 	b, free := j.lookup(voteSpan(v))
@@ -106,7 +106,7 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		answer = len(b.Answers)
 		added := extend(&b.Answers)
 		added.Hash, added.Failure = append(added.Hash, v.Hash...), v.Failure.CloneVT()
-		if v.Failure == nil && j.keepsValues() {
+		if v.Failure == nil && j.Open() {
 			l.storeTail(j.ValueKey(v.Start, contract.Hash(v.Hash)), v.Value)
 			j.ValueBytes += uint64(v.Value.Number)*PartBytes + uint64(len(v.Value.Data))
 			j.ValueShards += voteSpan(v).Size()

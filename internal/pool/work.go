@@ -110,11 +110,11 @@ func (w *work) shardTime() float64 { return w.shardSeconds() / w.roster.census.m
 func (d *Dispatcher) runsPerShard(w *work) int64 {
 	switch {
 	case w.job.strict() || d.ledger.QuorumRaised(w.job) && !w.job.screening() || w.roster.census.trustedShare < 0.5:
-		return fullQuorum
+		return FullQuorum
 	case w.job.screening():
 		return 1
 	}
-	return trustedQuorum
+	return TrustedQuorum
 }
 
 func (d *Dispatcher) runsLeft(w *work) int64 {

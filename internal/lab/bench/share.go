@@ -25,9 +25,9 @@ const (
 	// A job of rank k has 1/k of the largest one's shards, up to zipfRanks.
 	zipfRanks = 100
 	// settleFor shard times pass before anything is measured.
-	settleFor = 10
+	settleFor = 15
 	// Visitors come two to a shard time, each with one small job: 1,000 shards for 40,000 agents.
-	visitors, agentsPerSmallShard = 100, 40
+	visitors, agentsPerSmallShard = 200, 40
 )
 
 // Share has 60 analysts keep 40,000 agents busy, while visitors each submit a small job.
@@ -152,7 +152,7 @@ func (c *crowd) measure(ctx context.Context, result *Result) error {
 
 // compareShares watches the analysts for as long as visitors come.
 func (c *crowd) compareShares(ctx context.Context, result *Result) error {
-	const looks = 10
+	const looks = 20
 	profile, began := c.scenario.Fleet, time.Now()
 	before, err := c.tally(ctx)
 	after, fewestLeft := before, math.Inf(1)
