@@ -9,10 +9,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
-func (c Config) openLog() (*wal.Log, wal.Found, error) {
-	return wal.Open(c.FS, c.FS.PathJoin(c.Dir, "log"), wal.Limits{SegmentBytes: c.Sizes.Segment, CacheBytes: c.Sizes.Cache})
-}
-
 // boot finds out what the folder holds. Nothing else runs yet.
 func (n *Node) boot() error {
 	for _, name := range slices.Sorted(maps.Keys(n.cfg.Peers)) {
@@ -89,20 +85,6 @@ func (n *Node) bootStore() error {
 	}
 	n.adopt(store, at)
 	return nil
-}
-
-func readCheckpoint(store Reader, log *wal.Log) (checkpoint, error) {
-	data, err := store.Get(checkpointKey)
-	if errors.Is(err, ErrNotFound) {
-		return checkpoint{}, fmt.Errorf("it is %w: it has no checkpoint", ErrDamaged)
-	} else if err != nil {
-		return checkpoint{}, err
-	}
-	at, err := decodeCheckpoint(data)
-	if err == nil && !log.Holds(at.Applied) {
-		err = fmt.Errorf("it or the log is %w: the log lacks its entry %d", ErrDamaged, at.Applied.Index)
-	}
-	return at, err
 }
 
 // adopt hands a store, or none, to the machine.

@@ -9,12 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func (n *Node) locked(read func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	read()
-}
-
 // A busyLedger takes a lock to apply, as the coordinator does.
 type busyLedger struct {
 	ledger

@@ -294,9 +294,14 @@ func (g *group) checkStore(m *member) {
 	}
 }
 
-func (m *member) id() uint64 {
+func (m *member) id() (id uint64) {
 	n := m.host().node
+	n.locked(func() { id = n.state.ID })
+	return id
+}
+
+func (n *Node) locked(read func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.state.ID
+	read()
 }

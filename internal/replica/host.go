@@ -9,9 +9,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/internal/atomicfile"
-	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 // A Host runs a [Node] on a real disk, clock and network. It is a [Log], and the
@@ -74,32 +71,6 @@ func newRand() *rand.Rand {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	return rand.New(rand.NewChaCha8(seed))
-}
-
-func (c Config) lockDir() (io.Closer, error) {
-	if err := c.FS.MkdirAll(c.Dir, 0o700); err != nil {
-		return nil, err
-	}
-	lock, err := c.FS.Lock(c.FS.PathJoin(c.Dir, "LOCK"))
-	if err != nil {
-		return nil, fmt.Errorf("cannot lock %s (is another coordinator using it?): %w", c.Dir, err)
-	}
-	if err := c.syncParents(); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return lock, nil
-}
-
-// syncParents makes the way to the folder durable. Any part of it may be new,
-// also from a start that was killed, except one that this user may not read.
-func (c Config) syncParents() error {
-	for dir := c.FS.PathJoin(c.Dir); dir != c.FS.PathDir(dir); {
-		dir = c.FS.PathDir(dir)
-		if err := wal.SyncDir(c.FS, dir); err != nil && !atomicfile.CannotSyncDir(err) {
-			return err
-		}
-	}
-	return nil
 }
 
 func (h *Host) openStore(dir string, create bool) (Store, error) {

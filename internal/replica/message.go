@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -97,4 +100,23 @@ func decodeMessage(data []byte) (m Message, err error) {
 		return m, proto.Unmarshal(rest, m.Raft)
 	}
 	return m, fmt.Errorf("a peer's message is of unknown kind %d", data[0])
+}
+
+func appendSized(data []byte, m Message) ([]byte, error) {
+	start := len(data)
+	data, err := m.appendTo(append(data, 0, 0, 0, 0))
+	if err != nil {
+		return nil, err
+	}
+	binary.LittleEndian.PutUint32(data[start:], uint32(len(data)-start-4))
+	return data, nil
+}
+
+func readMessage(r io.Reader, buffer *bytes.Buffer) (Message, error) {
+	const maxMessageBytes = 4 * (messageBytes + MaxEntryBytes)
+	data, err := readSized(r, buffer, maxMessageBytes)
+	if err != nil {
+		return Message{}, err
+	}
+	return decodeMessage(data)
 }

@@ -4,7 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // AddMember is [Node.AddMember], on the leader. Start the new coordinator with
@@ -36,9 +37,7 @@ func (h *Host) TransferLeadership(ctx context.Context) error {
 		return fmt.Errorf("%w: no other coordinator is ready to lead", ErrRefused)
 	}
 	for h.Status().Role == Leader {
-		select {
-		case <-time.After(TickInterval):
-		case <-ctx.Done():
+		if !wait.For(ctx, TickInterval) {
 			return ctx.Err()
 		}
 	}
@@ -72,35 +71,5 @@ func (h *Host) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-}
-
-// scrub reads the whole store now and then, so that damage to data which nobody
-// reads is mended while the peers' copies are still good.
-func (h *Host) scrub() {
-	const (
-		firstAfter = time.Minute
-		interval   = 24 * time.Hour
-		// About 20 MB/s, which the log does not notice.
-		stepBytes, stepPause = 2 << 20, 100 * time.Millisecond
-	)
-	sleep := func(d time.Duration) error {
-		select {
-		case <-time.After(d):
-			return nil
-		case <-h.ctx.Done():
-			return errStopped
-		}
-	}
-	for wait := firstAfter; sleep(wait) == nil; wait = interval {
-		bytes := 0
-		// The reader itself reports damage to the node.
-		_ = h.Store().Scan(nil, func(key, value []byte) error {
-			if bytes += len(key) + len(value); bytes < stepBytes {
-				return nil
-			}
-			bytes = 0
-			return sleep(stepPause)
-		})
 	}
 }

@@ -144,12 +144,6 @@ func (n *Node) respond(responses []*pb.Message) {
 	}
 }
 
-func (c checkpoint) snapshot() *pb.Snapshot {
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
-		Index: new(c.Applied.Index), Term: new(c.Applied.Term), ConfState: c.Roster.confState(),
-	}}
-}
-
 // The node logs what operators need, by name. Of Raft's log only the panics are left.
 var raftLogger = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
 

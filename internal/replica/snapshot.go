@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -92,25 +91,6 @@ func (n *Node) queueSnapshot(m *pb.Message) {
 			s.Finish(err)
 		}
 	})
-}
-
-func appendSized(data []byte, m Message) ([]byte, error) {
-	start := len(data)
-	data, err := m.appendTo(append(data, 0, 0, 0, 0))
-	if err != nil {
-		return nil, err
-	}
-	binary.LittleEndian.PutUint32(data[start:], uint32(len(data)-start-4))
-	return data, nil
-}
-
-func readMessage(r io.Reader, buffer *bytes.Buffer) (Message, error) {
-	const maxMessageBytes = 4 * (messageBytes + MaxEntryBytes)
-	data, err := readSized(r, buffer, maxMessageBytes)
-	if err != nil {
-		return Message{}, err
-	}
-	return decodeMessage(data)
 }
 
 // A receivedSnapshot is a peer's store, built beside this member's own.

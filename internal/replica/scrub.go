@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+// scrub reads the whole store now and then, so that damage to data which nobody
+// reads is mended while the peers' copies are still good.
+func (h *Host) scrub() {
+	const (
+		firstAfter = time.Minute
+		interval   = 24 * time.Hour
+		// About 20 MB/s, which the log does not notice.
+		stepBytes, stepPause = 2 << 20, 100 * time.Millisecond
+	)
+	for pause := firstAfter; wait.For(h.ctx, pause); pause = interval {
+		bytes := 0
+		// The reader itself reports damage to the node.
+		_ = h.Store().Scan(nil, func(key, value []byte) error {
+			if bytes += len(key) + len(value); bytes < stepBytes {
+				return nil
+			}
+			bytes = 0
+			wait.For(h.ctx, stepPause)
+			return h.ctx.Err()
+		})
+	}
+}
