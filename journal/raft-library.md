@@ -42,3 +42,30 @@ made a follower believe in it again. Real hosts had the same race, since entries
   for a voter that is gone. Members therefore tell each other their newest committed membership, with the term in which they learnt it. The term matters:
   a member that advanced its commit index alone could tell a deposed leader that their logs agree. We found both by reasoning, not by a failing seed.
 - **Raft never looks below its commit index.** After a rollback that nobody saw, a returning member would diverge in silence. The node compares, and stops.
+
+## Changes of leader that nobody wanted
+
+One run with 40,000 agents changed its leader unasked. We do not know why. Reading found two possible causes, and members now log their reason.
+
+- **A busy machine counted as a stalled store.** Two seconds in one step under the coordinator's lock made the leader hand over, to one that would take the same step.
+  Now only time in the store counts, and any other stall has 15 s.
+- **Raft reads the log under the lock that heartbeats need.** On a straggler's first acknowledgement it read all that may be in flight: 32 MiB, or 0.5 s at 64 MB/s.
+  It now gets two messages' worth from the disk for each acknowledgement.
+
+## A leader that lags
+
+Work once took 4.8 s to resume when the leader's traffic was only delayed. In the simulator, a lag just over the followers' patience was the worst.
+The leader's late messages won a follower back between the candidate's PreVote and its vote. The candidate was then a term ahead, and nobody could win until the news had
+been to the old leader and back. A follower that has been asked now ignores the lost leader for 240 ms.
+
+| Lag each way | Longest pause in writes over 100 seeds: before | After | Seeds with a new leader, after |
+|---|---|---|---|
+| 200 ms | 0.70 s | 0.70 s | 0 |
+| 400 ms | 1.73 s | 1.73 s | 20 |
+| 500 ms | 2.11 s | 2.11 s | 45 |
+| 550 ms | 3.33 s | 2.36 s | 77 |
+| 600 ms | 3.60 s | 1.84 s | 96 |
+| 700 ms | 3.35 s | 1.63 s | 100 |
+
+`go test ./internal/lab/poolsim -run Lagging -v` runs two of these. Below 0.5 s the leader mostly stays, and everything is slow. It could measure its round trip and hand over.
+We did not build that: a link that the leader's own entries fill looks the same, and the leadership would then go round and round under load.

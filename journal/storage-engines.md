@@ -43,3 +43,39 @@ Pebble marks blob files as experimental, so `go test ./internal/replica` cuts th
 
 Pebble ends the process if it cannot write its manifest, and a log cannot go on after a failed write. We considered closing and reopening everything, and
 pausing below a reserve, which a small disk never has. The simplest was a file system whose writes wait for room. A full disk is then a slow disk, which is handled anyway.
+
+## The slowest commits
+
+`-bench Commit` had a p99 of 40 to 60 ms at 100 MB/s, with a median of 1.5. We logged every slow call to the file system beside every slow proposal.
+All 925 proposals of over 20 ms fell within a flush, and only 9 met one slow sync of the log. The three members apply the same entries, so they flushed together,
+each into 64 files with a sync for each. Three runs of each option in turn, on 4 cores and one disk, at a load of about 25:
+
+| Option | p99, ms | Worst, ms |
+|---|---|---|
+| As it was | 53, 56, 59 | 81, 75, 119 |
+| Files of 16 MiB, not 2 | 17, 16, 20 | 30, 29, 38 |
+| A pause of 1 ms after each 512 KiB of a flush | 23, 15, 11 | 48, 33, 20 |
+| Members flush in turn | 91, 7.0, 4.6 | 168, 23, 8 |
+| **Larger files, in turn** | **5.3, 5.6, 5.3** | **11, 12, 15** |
+| and the pause | 6.0, 12, 5.4 | 12, 57, 22 |
+
+The build that was kept, against the old one in turn, with `-benchtime 12000x` (`Throughput`: `3000x`), at a load of 30 to 50:
+
+| | Before | After |
+|---|---|---|
+| 100 MB/s: p99, ms | 46, 61, 61 | 11, 5.7, 5.6 |
+| 20 MB/s: p99, ms | 8.6, 9.3, 12.7 | 6.8, 6.1, 4.7 |
+| `Throughput`, MB/s | 248, 162, 227 | 217, 308, 326 |
+
+Some of the gain from taking turns comes from the members' sharing one disk. Separate disks were not measured.
+
+`tidelab bench steady` writes far less. With 2,600 agents (12,900 blocks a second, all that 4 cores carry) for three minutes, 125 proposals took over 20 ms before, and 53 after,
+in one run each. Of those 53, 34 met the checkpoint. It holds up the machine's lane for about 10 ms of CPU each second: 7 for the ledger to encode 2.5 MB of pages, and 3 in the store.
+
+| Also tried | Result |
+|---|---|
+| A checkpoint every 0.1 s, 1 s or 10 s | 7, 10 and 35 ms of CPU each. The acknowledgement's p99 was 94, 47 and 86 ms, in one short run each. It stays at 1 s. |
+| Cutting a segment down by 2 MiB at a time before deleting it, on a disk mounted with `discard` | In a trial outside the product, a sync waited 1 to 2 ms in place of 3 to 4. Too little to keep. |
+| Writing over an old segment | In that trial a sync took 0.15 ms in place of 0.29. Old frames would pass their checksums, so it needs a new format. |
+
+We had suspected deletions and the making of segments first. Neither mattered much.
