@@ -79,3 +79,6 @@ in one run each. Of those 53, 34 met the checkpoint. It holds up the machine's l
 | Writing over an old segment | In that trial a sync took 0.15 ms in place of 0.29. Old frames would pass their checksums, so it needs a new format. |
 
 We had suspected deletions and the making of segments first. Neither mattered much.
+
+The larger files have one price. Five seconds after 574 MiB of values were deleted from an idle store, 47 MiB were left, where 9 had been.
+With room in the block cache, reading those values one by one took 4.5 to 5.0 µs each, where it had taken 15.4 to 15.7.
