@@ -14,6 +14,7 @@ An entry records what was known when it was written. [The docs](../README.md#doc
 | | [admission-on-the-server](admission-on-the-server.md) | Who may be trusted to rewrite a kernel? |
 | The sandbox | [engine](engine.md) | Which engines, and how is a kernel stopped? |
 | | [instance-reset](instance-reset.md) | How does each shard get a fresh state in microseconds? |
+| | [reading-the-engines](reading-the-engines.md) | What did reading wazero and wasmtime turn up? |
 | | [go-dispatch-loops](go-dispatch-loops.md) | Why were Go kernels slow? |
 | Replay | [export-archive](export-archive.md) | What file will still open in years? |
 | | [audit-sampling](audit-sampling.md) | What can 1% of a replay show? |
@@ -32,6 +33,7 @@ An entry records what was known when it was written. [The docs](../README.md#doc
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
 | | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
 | | [throughput](throughput.md) | What limits durable votes a second? |
+| | [overload](overload.md) | Why did a command time out on a pool that kept working? |
 | | [sealing-at-scale](sealing-at-scale.md) | Why did a job with all its votes wait 30 s? |
 | | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
 | | [receipts](receipts.md) | Who notices if all disks go back in time? |
