@@ -31,6 +31,7 @@ An entry records what was known when it was written. [The docs](../README.md#doc
 | | [fair-share](fair-share.md) | Whose job gets the next free slot? |
 | Coordinators | [raft-library](raft-library.md) | Which Raft, and how is it driven? |
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
+| | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
 | | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
 | | [throughput](throughput.md) | What limits durable votes a second? |
 | | [overload](overload.md) | Why did a command time out on a pool that kept working? |

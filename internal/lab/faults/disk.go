@@ -63,7 +63,7 @@ func filesIn(dir string) (names []string, err error) {
 // damageFile deletes one of a coordinator's files, flips a bit of it or zeroes a sector.
 func damageFile(random *rand.Rand, s *server) (path, how string, err error) {
 	var paths []string
-	for _, pattern := range shuffled(random, []string{"log/*.log", "log/*", "store-*/*.sst", "store-*/MANIFEST-*"}) {
+	for _, pattern := range shuffled(random, []string{"log/*.log", "log/*", "store-*/*.sst", "store-*/*.blob", "store-*/MANIFEST-*"}) {
 		if paths, _ = filepath.Glob(filepath.Join(s.Data, pattern)); len(paths) > 0 {
 			break
 		}

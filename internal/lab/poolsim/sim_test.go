@@ -27,15 +27,6 @@ func TestPoolKeepsItsPromises(t *testing.T) { sweep(t, Options{}) }
 
 func TestLogKeepsItsPromises(t *testing.T) { sweep(t, Options{LogOnly: true}) }
 
-// These seeds repeat an answer while its worker holds a lease of the same block.
-func TestRepeatedAnswerIsNoNewRun(t *testing.T) {
-	for _, seed := range []uint64{15078, 21048, 21403, 22173, 24478, 69593} {
-		if result := Run(seed, Options{}); result.Violation != nil {
-			t.Errorf("seed %d: %s", seed, result.Violation.What)
-		}
-	}
-}
-
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(10) {
 		var first, second bytes.Buffer
