@@ -35,3 +35,8 @@ $47.33 million. The 1,000-year loss is $95.84 million against $96.00 million, an
 
 The bend ignores how likely a flood is and what a building is worth, since the host must give the same contract on every
 platform and so uses no logarithm. A site with a second cliff far out in the tail would spend some floods there.
+
+## The demo
+
+It first had 16 even floods and no extra ones, to be quick, and printed a 500-year loss of $66.3 million where 32 and 16 give $42.3 million for the same years.
+16 and 8 give $39.9 million, and 10 and 6 miss the 1,000-year loss by 15%. It now has 12 and 6, and every loss that it prints is within 5%.

@@ -28,12 +28,12 @@ import (
 const (
 	// A new pool runs each shard three times, and the replay once more. At this
 	// size that is quick on two cores.
-	demoYears, demoSizes = 100_000, 16
+	demoYears, demoSizes = 100_000, 12
 	// A new pool needs three owners. More than twelve would add only start-up time.
 	fewestDemoAgents, mostDemoAgents = 3, 12
 )
 
-// demoResult has the hashes of the years job, whose contract names the flows job's result.
+// demoResult has the hashes of the years job, whose contract names the other jobs' results.
 type demoResult struct {
 	*flood.Results
 	Note       string        `json:"note"`
@@ -85,14 +85,17 @@ func (d *demo) say(format string, args ...any) {
 	d.cmd.PrintErrf("%5.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
+// withExtras adds the floods that a study places where the depths jump.
+func withExtras(sizes int) int { return sizes + sizes/2 }
+
 func (d *demo) run() error {
 	if err := muncie.Write(d.dir); err != nil {
 		return err
 	}
 	s, err := study.Load(filepath.Join(d.dir, muncie.StudyFile), func(f *study.File) {
 		d.result.Note = fmt.Sprintf("The demo solves %d flood sizes and simulates %s years; the full study has %d and %s. "+
-			"Its data is a teaching example, not Muncie's real risk.", demoSizes, count(demoYears), f.Flows.Sizes+f.Flows.Sizes/2, count(int(f.Years)))
-		f.Years, f.Flows.Sizes, f.Flows.ExtraSizes = demoYears, demoSizes, new(0)
+			"Its data is a teaching example, not Muncie's real risk.", withExtras(demoSizes), count(demoYears), withExtras(f.Flows.Sizes), count(int(f.Years)))
+		f.Years, f.Flows.Sizes = demoYears, demoSizes
 	})
 	if err != nil {
 		return err
@@ -113,7 +116,7 @@ func (d *demo) run() error {
 		}
 		d.result.ResultHash, d.result.ReplayHash = job.ResultHash, hash
 	}
-	d.say("both jobs replay to the hashes that the pool sealed")
+	d.say("every job replays to the hash that the pool sealed")
 	return nil
 }
 
@@ -143,7 +146,7 @@ func (d *demo) runOnPool(s *study.Study) (err error) {
 	}
 	defer pool.Close()
 
-	d.say("running the study: one job solves the floods, and the next simulates the years")
+	d.say("running the study: two jobs solve the floods, and a third simulates the years")
 	bars := &jobBars{out: d.cmd.ErrOrStderr()}
 	defer bars.close()
 	if d.result.Results, err = flood.Run(ctx, s, d.resultsDir(), flood.Pool{Client: pool, Progress: bars.set}); err != nil {

@@ -70,7 +70,7 @@ func TestDemo(t *testing.T) {
 		ResultHash contract.Hash `json:"result_hash"`
 		ReplayHash contract.Hash `json:"replay_hash"`
 	}](t, "", "demo")
-	if !demo.Sealed || demo.ResultHash == (contract.Hash{}) || demo.ResultHash != demo.ReplayHash || !strings.Contains(demo.Note, "16 flood sizes") {
+	if !demo.Sealed || demo.ResultHash == (contract.Hash{}) || demo.ResultHash != demo.ReplayHash || !strings.Contains(demo.Note, "18 flood sizes") {
 		t.Errorf("%+v", demo)
 	}
 	if loss := demo.Scenarios[0].AverageAnnualLoss; loss < 2.5e6 || loss > 4.5e6 {
