@@ -84,3 +84,8 @@ now overdue after 16 times whatever the job has shown.
 An independent check then saw such stalls in 16 of 273 watches of a healed pool, and two more forms. A job of one shard has no times at all: it is now
 copied after 2 s, while a job of eight or more blocks still waits 30 s, since that many silences mean long shards. And a lease of unknown cost
 was expected to need no time, so *other* jobs' leases stayed queued behind it, and draws took its agent for idle. It is now expected to need as long again as it has run.
+
+The check, run again, still saw 11 such stalls, nearly all on a busy pool. A copy of unknown cost went only to an idle agent, and on a busy pool the only idle
+agents are those that have gone. The simulator then showed it too, with 1,000 tiny jobs on 80 busy agents: 14 took over 15 s, and one 88 s. A job with under eight open blocks
+may now copy to busy agents, doubles its patience until that is 30 s, and ranks agents by speed. None then took 15 s. Keeping doubted agents from
+such jobs' first leases was also tried: over 40 seeds it moved small jobs' p99 from 9.76 to 9.79 shard times, and was dropped.

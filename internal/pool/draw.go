@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -103,10 +104,10 @@ func (d *Dispatcher) draw(t *task) (best pick) {
 		return best
 	}
 	allowed, urgent, fullChance := d.allowed(t), d.urgent(t), t.work.roster.census.fullChance(t.chances > 0)
-	seconds, maxTries := t.seconds(), d.tuning.DrawTries
+	seconds, maxTries := cmp.Or(t.seconds(), d.lastCost), d.tuning.DrawTries
 	if t.firstIndex == 0 && len(t.leases) > 0 {
 		allowed = 0 // a second try at a first vote is pressing, and its looks cost nothing
-		if longer := d.likelySeconds(t); seconds > 0 && longer > seconds {
+		if longer := d.likelySeconds(t); longer > seconds {
 			seconds, maxTries = longer, maxTries*longShardTries
 		}
 	}

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A lease of unknown cost is overdue within maxBlindPatience seconds, and each copy
-	// of it blindBackOff times later, so that a shard of hours gets only a few.
+	// A lease of unknown cost is overdue within maxBlindPatience seconds, and past that
+	// each copy of it blindBackOff times later, so that a shard of hours gets only a few.
 	minBlindPatience, maxBlindPatience, blindBackOff = 2, 30, 8
 	// An overdue lease is expected to need overdueFactor times as long again as it is overdue.
 	overdueFactor = 8
@@ -32,17 +32,21 @@ func (a *agent) hasLease(job uint64, span reduce.Block) bool {
 // overdueBy returns how long ago a running lease should have ended at the latest.
 func (d *Dispatcher) overdueBy(l *lease) float64 {
 	t := l.task
-	patience, backOff := l.agent.expects(t)*d.tuning.KnownSlack, 2.0
+	patience, blind := l.agent.expects(t)*d.tuning.KnownSlack, t.seconds() == 0
 	switch {
-	case patience == 0:
-		patience, backOff = t.work.blindPatience(), blindBackOff
+	case blind:
+		patience = t.work.blindPatience()
 	case t.measured == 0:
 		patience = l.agent.expects(t) * d.tuning.UnknownSlack
 	}
 	// Each lease that is late already lengthens it, since the shard may simply be a long one.
 	for _, other := range t.leases {
-		if other.late && other != l {
-			patience *= backOff
+		switch {
+		case !other.late || other == l:
+		case blind && patience >= maxBlindPatience:
+			patience *= blindBackOff
+		default:
+			patience *= 2
 		}
 	}
 	return d.now - l.startedAt - extraSlack*l.extra - patience - d.tuning.Latency.Seconds()
@@ -52,11 +56,14 @@ func (d *Dispatcher) overdueBy(l *lease) float64 {
 // With none, silence on many blocks shows that they are long, but on a few it shows nothing.
 func (w *work) blindPatience() float64 {
 	seconds := max(w.job.ShardSeconds, w.guessSeconds/float64(max(w.guesses, 1)))
-	if seconds == 0 && len(w.tasks) >= minTimings {
+	if seconds == 0 && !w.nearlyEmpty() {
 		return maxBlindPatience
 	}
 	return max(minBlindPatience, min(seconds*maxCostSurprise, maxBlindPatience))
 }
+
+// nearlyEmpty reports whether so few of the job's blocks are open that copies of them cost next to nothing.
+func (w *work) nearlyEmpty() bool { return len(w.tasks) < minTimings }
 
 // remaining returns how much longer a held lease should keep its slot.
 func (d *Dispatcher) remaining(l *lease) float64 {

@@ -88,7 +88,6 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 		return true
 	}
 	if t.seconds() == 0 {
-		// With no cost to go by, only an agent that has nothing to do is worth using.
 		if t.work.uncut.shards > 0 || !d.blindlyOverdue(l.agent) {
 			return false
 		}
@@ -100,7 +99,9 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	}
 
 	other := d.draw(t)
-	if other.agent == nil || other.finish > worthwhile || t.seconds() == 0 && len(other.agent.held) >= other.agent.Capacity.Slots {
+	// With no cost to go by, many copies are worth only agents that have nothing to do.
+	onlyIdle := t.seconds() == 0 && !t.work.nearlyEmpty()
+	if other.agent == nil || other.finish > worthwhile || onlyIdle && len(other.agent.held) >= other.agent.Capacity.Slots {
 		d.samples += vainRescueSamples
 		return false
 	}

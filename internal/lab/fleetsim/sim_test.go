@@ -102,6 +102,28 @@ func TestACancelledSimulationStops(t *testing.T) {
 	}
 }
 
+// On a busy pool the only idle agents are those that have gone, and a gateway takes half a minute to find that out.
+func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
+	t.Parallel()
+	run := small(80)
+	run.Fleet.LeavePerHour, run.Fleet.Liars = 15, nil
+	s := New(NewConfig(run.Fleet))
+	var keepBusy func()
+	keepBusy = func() { s.Submit(Order{Shards: 500}).OnEnd = keepBusy }
+	keepBusy()
+	keepBusy()
+	var tiny []*Job
+	for i := range uint64(1000) {
+		s.Run(300 * time.Millisecond)
+		tiny = append(tiny, s.Submit(Order{Analyst: "visitor", Shards: 1 + i%7, Assurance: schema.Assurance(i % 3)}))
+	}
+	for _, j := range tiny {
+		if !s.Finish(j) || j.Took() > 15*time.Second {
+			t.Errorf("job %d, of %d shards, took %v", j.ID, j.Shards, j.Took())
+		}
+	}
+}
+
 func TestUpsetsCostLittle(t *testing.T) {
 	t.Parallel()
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {

@@ -59,7 +59,12 @@ func checkOneRecord(t *table.Table) error {
 	if row := slices.IndexFunc(sites, func(s string) bool { return s != sites[0] }); row >= 0 {
 		return t.Errorf(row, "site %q follows site %q; a study has one gauge", sites[row], sites[0])
 	}
-	dates, _ := t.Texts("peak_dt")
+	var dates []string
+	for _, column := range []string{"peak_dt", "date", "water_year", "year"} {
+		if dates == nil {
+			dates, _ = t.Texts(column)
+		}
+	}
 	flows, _ := t.Texts("peak_va")
 	first := map[[2]string]int{}
 	for row, date := range dates {
