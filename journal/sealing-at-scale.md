@@ -42,3 +42,11 @@ and hurrying slow agents in mid-job, which would bias the draw that the risk fig
 
 In the cold run on 1,000 machines the leadership changed once with no fault, at 83% of the job. The quorum had risen in that job,
 and reopening blocks is one long step of the ledger, so that is our guess. We did not confirm it.
+
+Later, with every hold of the lock logged, the longest step took 0.7 s, and a leader is replaced only after 2 s. Six more jobs of this size had no such change.
+
+## Ten times the fleet
+
+400,000 simulated agents take 20 times the CPU time of 40,000, for 11 times the messages. We expected a quadratic step: ten times the catches, each decoding pages
+ten times as large. A profile at 160,000 showed none. Every function had kept its share, and the hottest lines were still first reads of a worker, a task or a block.
+So it is the caches, and the cure would be a layout with no pointers to follow. That was not built.

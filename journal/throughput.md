@@ -94,3 +94,16 @@ separated the machine's part in that from the larger job's.
 The mutex is still the limit, at about 6 µs a vote: a third each for taking answers and for drawing, and a quarter for counting.
 At 22,000 blocks a second the p99 of an acknowledgement was 51, 133, 51 and 56 ms in four short runs, against an aim of 50.
 The median was 12 to 14 ms. We have not found what makes the slow ones slow.
+
+## Five minutes, on quiet machines
+
+Slow acknowledgements had two causes. All members flushed their stores at the same moment, into many small files: see [storage-engines](storage-engines.md).
+And the ledger's checkpoint holds the lock for 7 to 14 ms each second. Checkpoints every 0.1 s and every 10 s were both worse, so that one stays.
+
+| `tidelab bench steady`, in turn on one host | p99 of an acknowledgement | With the leader killed |
+|---|---|---|
+| Before | 72, 43, 43 ms | 51, 66, 51 ms |
+| After | 47, 47, 47 ms | 47, 47, 47 ms |
+
+The first run before had a busy host, so the calm figures show no gain. Most of the earlier miss was the shared machine that it was measured on.
+The same goes for the peak rate: in turn with NATS, the pool made 2.25 to 2.3 times its records before, and 2.3 to 2.4 after.
