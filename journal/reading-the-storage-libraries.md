@@ -35,3 +35,9 @@ We found no mismatch that touches safety, in the order of storage messages and t
 snapshots or learners. What we found about elections is in [raft-library](raft-library.md#changes-of-leader-that-nobody-wanted).
 
 A leader applies only what its own disk has synced, even if both followers have it. So its slow sync is every client's.
+
+## A handover is only a request
+
+Raft gives up a transfer if the successor has not stood within an election time-out. The leader had resigned its office by then, and counted stalled ticks
+only while in office, so with a hung store it neither served nor tried again. A test failed once in this way on a loaded machine, and 72 reruns did not.
+Losing the first call to the successor shows it every time. Ticks are now counted for as long as Raft has the member as leader.

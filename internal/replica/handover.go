@@ -17,7 +17,8 @@ func (n *Node) holdsGroupBack() (why string) {
 	} else {
 		o.slowDisk = max(o.slowDisk-1, 0)
 	}
-	if o.serving && n.dispatched > n.applied.Applied.Index {
+	// Also while it does not serve: it cannot start to, after a failed handover or an election, until it has applied its log.
+	if n.dispatched > n.applied.Applied.Index {
 		o.stalledTicks++
 		if n.storing.Load() {
 			o.storingTicks++

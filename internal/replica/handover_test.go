@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A busyLedger takes a lock to apply, as the coordinator does.
@@ -43,13 +44,29 @@ func TestBusyMachineIsNoReasonToHandOver(t *testing.T) {
 	})
 }
 
-func TestStalledStoreHandsOver(t *testing.T) {
+func TestStalledStoreHandsOver(t *testing.T) { stallStore(t, 0) }
+
+func TestStalledStoreHandsOverAgainIfItsSuccessorDoesNotStand(t *testing.T) { stallStore(t, 1) }
+
+// stallStore loses the leader's first calls to a successor.
+func stallStore(t *testing.T, lostCalls int) {
 	healed := make(chan struct{})
 	g, stalled, _ := startFailingGroup(t, func(op errorfs.Op) error {
 		if strings.Contains(op.Path, storePrefix) {
 			<-healed
 		}
 		return nil
+	})
+	n := stalled.host().node
+	n.locked(func() {
+		send := n.env.Send
+		n.env.Send = func(address string, m Message) {
+			if m.Raft.GetType() == pb.MsgTimeoutNow && lostCalls > 0 {
+				lostCalls--
+				return
+			}
+			send(address, m)
+		}
 	})
 	for range 30 { // more than Pebble holds in memory
 		stalled.host().Propose(numbered(0, 400_000), nil)
