@@ -33,3 +33,26 @@ func TestOnlyALeasesOwnTicketShowsANewRun(t *testing.T) {
 		}
 	}
 }
+
+// A new leader has never sent the lease, so the ticket that its agent reports is the one to await.
+func TestANewLeaderAwaitsTheTicketThatAnAgentHolds(t *testing.T) {
+	r := newRig(t, DefaultRules())
+	if err := r.submit(1); err != nil {
+		t.Fatal(err)
+	}
+	id := r.enrol("ann", "", true).ID
+	for range 2 {
+		r.lead()
+		r.connection("attach", id)
+		r.dispatcher.Start(r.now)
+	}
+	if len(r.issued[id]) != 1 {
+		t.Fatalf("the only agent was leased its block %d times, want 1", len(r.issued[id]))
+	}
+
+	answer := answerOf("right")
+	answer.Lease = r.issued[id][0]
+	if v := r.dispatcher.Answer(r.now, id, answer); !v.GetAwaited() {
+		t.Errorf("the vote is %v, want an awaited one", v)
+	}
+}
