@@ -29,6 +29,12 @@ A panic in one of Pebble's goroutines cannot be recovered, and no later release 
 
 A write that fails during a rewrite may still panic. The coordinator would have stopped for it anyway.
 
+**The check was then heard by nobody.** We took it that a rewrite's error becomes a background error, as a compaction's does. Pebble gives it only to
+`BlobFileRewriteEnd`, and tries again at once. Our test listened to that event itself, so it passed. An independent fault run flipped a bit in a blob file, and saw the store
+use up 55,000 file numbers a second with no word in its log.
+The event now reaches the same handler, and the test hears errors only through the store's own listener. That run also showed other flips waiting 72 to 75 s
+for the first reading of the whole store, which began after a minute. It now begins after 10 s.
+
 ## Raft
 
 We found no mismatch that touches safety, in the order of storage messages and their responses, what must be synced, reads, changes of membership,

@@ -81,14 +81,7 @@ func openPebble(cfg Config, dir string, create bool, failed func(error)) (Store,
 	options := pebbleOptions(cfg)
 	options.ErrorIfNotExists, options.ErrorIfExists = !create, create
 	options.Logger = pebbleLogger{fail}
-	options.EventListener = &pebble.EventListener{
-		BackgroundError: func(err error) {
-			const retryPause = 50 * time.Millisecond // Pebble has none, and would spin until it is closed
-			fail(err)
-			time.Sleep(retryPause)
-		},
-		DataCorruption: func(pebble.DataCorruptionInfo) {}, // the reader or BackgroundError reports it
-	}
+	options.EventListener = failureListener(fail)
 	// Opening may end in Fatalf, and then never returns.
 	opened, abandoned := make(chan error), make(chan struct{})
 	go func() {
@@ -112,6 +105,25 @@ func openPebble(cfg Config, dir string, create bool, failed func(error)) (Store,
 			return nil, fmt.Errorf("making %s: %w", dir, err)
 		}
 		return nil, openingError(dir, err)
+	}
+}
+
+// failureListener tells fail of each error in Pebble's background work.
+func failureListener(fail func(error)) *pebble.EventListener {
+	report := func(err error) {
+		const retryPause = 50 * time.Millisecond // Pebble has none, and would spin until it is closed
+		fail(err)
+		time.Sleep(retryPause)
+	}
+	return &pebble.EventListener{
+		BackgroundError: report,
+		// A rewrite's error never becomes a background error.
+		BlobFileRewriteEnd: func(rewrite pebble.BlobFileRewriteInfo) {
+			if rewrite.Err != nil && !errors.Is(rewrite.Err, pebble.ErrCancelledCompaction) {
+				report(rewrite.Err)
+			}
+		},
+		DataCorruption: func(pebble.DataCorruptionInfo) {}, // the reader or the work that met it reports it
 	}
 }
 

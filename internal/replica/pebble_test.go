@@ -113,12 +113,17 @@ func TestRewriteReportsADamagedBlobFile(t *testing.T) {
 			dir, ended := t.TempDir(), make(chan error, 1)
 			store := openTuned(t, dir, func(options *pebble.Options, policy *pebble.ValueSeparationPolicy) {
 				policy.RewriteMinimumAge = 0
-				options.EventListener.BlobFileRewriteEnd = func(info pebble.BlobFileRewriteInfo) {
+				end := func(err error) {
 					select {
-					case ended <- info.Err:
+					case ended <- err:
 					default:
 					}
 				}
+				// An error counts only if the store's own listener passes it on.
+				options.EventListener = new(pebble.TeeEventListener(
+					*failureListener(end),
+					pebble.EventListener{BlobFileRewriteEnd: func(pebble.BlobFileRewriteInfo) { end(nil) }},
+				))
 			})
 			values := storeValues(t, store, 320)
 			deleteHalf := func() error {

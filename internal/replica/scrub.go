@@ -10,7 +10,7 @@ import (
 // reads is mended while the peers' copies are still good.
 func (h *Host) scrub() {
 	const (
-		firstAfter = time.Minute
+		firstAfter = 10 * time.Second // after catching up, as a rule
 		interval   = 24 * time.Hour
 		// About 20 MB/s, which the log does not notice.
 		stepBytes, stepPause = 2 << 20, 100 * time.Millisecond
