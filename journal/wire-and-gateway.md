@@ -85,3 +85,19 @@ during a shortage would block the queue long after it.
 
 **A wrong belief.** The WebSocket library's `Read` fills the whole slice before it returns, so reads of 16 KiB hid three quarters of a
 slow frame's heartbeats. It also reports a connection's end in mid-frame as the frame's end. That is harmless here: a frame cut short is unreadable, or says less.
+
+## A frozen gateway
+
+An independent fault run saw all progress stop while two of three gateways were paused. Restarts had gathered 102 of 104 agents on one of them,
+since an agent stayed wherever it had last been welcome. Alone, the stall lasted 30.2 s: three heartbeats. Our own fault runs set no limit on it.
+A rolling upgrade of two gateways gathers a fleet in the same way. The options were reasoned, and only the last was built:
+
+| Option | Why not |
+|---|---|
+| A shorter heartbeat | Ten times the idle traffic for 3 s, and a volunteer's every hiccup would cost its leases. An operator can still choose it. |
+| Leave a gateway that is slow to acknowledge | An overloaded or leaderless pool looks the same, and would get a storm of handshakes just then. |
+| The leader tells crowded gateways to shed agents | It needs new frames, and does not know which gateways each invitation names. |
+| **Each agent goes back to its first gateway, once `/readyz` there says yes** | A frozen gateway still holds its own share of the agents for 30 s. |
+
+Asking comes before leaving, as a gateway that is cut off accepts connections too. The wait between questions grows with the time away, so one that is
+gone for good, or ready but full, costs each agent a try in five minutes.

@@ -29,6 +29,8 @@ var errNoResume = errors.New("the download cannot be resumed")
 // Dialer reaches gateways, which are named as host:port. [Network] is the real one.
 type Dialer interface {
 	Dial(ctx context.Context, gateway string) (Conn, error)
+	// Ready reports whether a gateway answers, and has a leader.
+	Ready(ctx context.Context, gateway string) bool
 	// Fetch is [BlobSource.FetchBlob] from one gateway.
 	Fetch(ctx context.Context, gateway, token string, hash contract.Hash, offset int64) (io.ReadCloser, int64, error)
 }
@@ -86,6 +88,20 @@ func withoutRequest(err error) error {
 		return failed.Err
 	}
 	return err
+}
+
+// Ready implements [Dialer].
+func (n *Network) Ready(ctx context.Context, gateway string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+gateway+wire.ReadyPath, nil)
+	if err != nil {
+		return false
+	}
+	response, err := n.client.Do(request)
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }
 
 // Fetch implements [Dialer].

@@ -43,6 +43,8 @@ type world struct {
 	// outcome, if set, replaces a shard's result.
 	outcome func(shard uint64) (sandbox.Result, error)
 	down    bool
+	ready   string // the one gateway that says so
+	asked   int    // how often one was asked that
 	dialled []dial
 	ran     []uint64
 }
@@ -105,6 +107,13 @@ func (w *world) Dial(_ context.Context, gateway string) (Conn, error) {
 	}
 	w.dials <- p
 	return p, nil
+}
+
+func (w *world) Ready(_ context.Context, gateway string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.asked++
+	return gateway == w.ready
 }
 
 func (w *world) Fetch(context.Context, string, string, contract.Hash, int64) (io.ReadCloser, int64, error) {

@@ -41,16 +41,21 @@ func (r *Refusal) Lasting() bool {
 	}
 }
 
-// stayConnected tries the gateways in turn, from a random one, until ctx ends.
+// stayConnected tries the gateways in turn, from its home, until ctx ends.
 func (a *Agent) stayConnected(ctx context.Context) {
 	gateways := a.config.Gateways
 	order := rand.Perm(len(gateways)) // or a dead gateway's agents would all move to its neighbour
+	home := home{gateway: gateways[order[0]], leftAt: time.Now()}
 	var waits backoff
 	for attempt := 0; ; attempt++ {
 		gateway := gateways[order[attempt%len(order)]]
-		worked, err := a.converse(ctx, gateway)
+		worked, err := a.visit(ctx, gateway, &home)
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(err, errGoingHome) {
+			attempt, waits = -1, backoff{}
+			continue
 		}
 		a.config.OnLink(Link{Gateway: gateway, Err: err})
 		if !wait.For(ctx, waits.after(worked, err)) {

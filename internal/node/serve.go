@@ -16,12 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // Paths on a node's monitor address. A gateway serves the first two to everyone, for load balancers.
 const (
 	HealthPath  = "/healthz" // the process runs
-	ReadyPath   = "/readyz"  // it can do its job now
+	ReadyPath   = wire.ReadyPath
 	MetricsPath = "/metrics"
 	ProfilePath = "/debug/pprof/" // for go tool pprof
 )

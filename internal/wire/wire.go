@@ -19,6 +19,9 @@ const (
 	AgentBlobPath = "/agent/blobs/" // and the hash; takes Range
 )
 
+// ReadyPath answers 200 while a node can do its job.
+const ReadyPath = "/readyz"
+
 // Paths on a coordinator, for gateways.
 const (
 	LinkPath     = "/link"

@@ -27,6 +27,11 @@ func (in *standIn) Dial(ctx context.Context, gateway string) (agent.Conn, error)
 	return &conn{in: in, socket: socket}, nil
 }
 
+// Ready implements [agent.Dialer].
+func (in *standIn) Ready(ctx context.Context, gateway string) bool {
+	return in.clock.thaw(ctx) == nil && in.fleet.network.Ready(ctx, gateway)
+}
+
 // Fetch implements [agent.Dialer]. It does not freeze, since it fetches for the whole process.
 func (in *standIn) Fetch(ctx context.Context, gateway, token string, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
 	return in.fleet.network.Fetch(ctx, gateway, token, hash, offset)
