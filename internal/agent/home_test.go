@@ -36,6 +36,24 @@ func TestAnAgentGoesHomeWithItsWork(t *testing.T) {
 	})
 }
 
+func TestAnAgentLandsAtHomeWhenAllGatewaysComeBack(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		p := w.welcome()
+		for outage := time.Second; outage < time.Minute; outage += time.Second {
+			w.pass(provenAfter)
+			w.locked(func() { w.down, w.dialled = true, nil })
+			p.close()
+			w.pass(outage)
+			w.locked(func() { w.down = false })
+			home := p.gateway
+			if p = w.welcome(); p.gateway != home || len(w.dialled) > 50 {
+				w.Fatalf("after %v and %d dials it is at %s, not %s", outage, len(w.dialled), p.gateway, home)
+			}
+		}
+	})
+}
+
 func TestAHomeThatIsGoneIsSeldomAskedAndCostsNoConnection(t *testing.T) {
 	inBubble(t, func(w *world) {
 		home, _ := w.leaveHome()

@@ -58,6 +58,10 @@ func (a *Agent) stayConnected(ctx context.Context) {
 			continue
 		}
 		a.config.OnLink(Link{Gateway: gateway, Err: err})
+		// Each round starts at home, so a fleet lands there when its gateways come back together.
+		if roundGoesOn := (attempt+1)%len(order) != 0; roundGoesOn && errors.As(err, new(dialError)) {
+			continue
+		}
 		if !wait.For(ctx, waits.after(worked, err)) {
 			return
 		}

@@ -22,6 +22,11 @@ const (
 
 var errSilent = errors.New("the gateway went silent")
 
+// A dialError says that there was no connection at all.
+type dialError struct{ error }
+
+func (e dialError) Unwrap() error { return e.error }
+
 // session is one connection. Its reader owns the first group of fields, and the
 // agent's lock guards the rest.
 type session struct {
@@ -41,7 +46,7 @@ func (a *Agent) converse(ctx context.Context, gateway string) (worked time.Durat
 	conn, err := a.config.Dialer.Dial(dialCtx, gateway)
 	cancel()
 	if err != nil {
-		return 0, err
+		return 0, dialError{err}
 	}
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
