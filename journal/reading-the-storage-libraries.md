@@ -32,7 +32,7 @@ A write that fails during a rewrite may still panic. The coordinator would have 
 **The check was then heard by nobody.** We took it that a rewrite's error becomes a background error, as a compaction's does. Pebble gives it only to
 `BlobFileRewriteEnd`, and tries again at once. Our test listened to that event itself, so it passed. An independent fault run flipped a bit in a blob file, and saw the store
 use up 55,000 file numbers a second with no word in its log.
-The event now reaches the same handler, and the test hears errors only through the store's own listener. That run also showed other flips waiting 72 to 75 s
+The event now reaches the same handler, and the test requires the store's own listener to hear of it. That run also showed other flips waiting 72 to 75 s
 for the first reading of the whole store, which began after a minute. It now begins after 10 s.
 
 ## Raft

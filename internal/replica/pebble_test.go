@@ -105,24 +105,24 @@ func compactAll(t *testing.T, store *pebbleStore) error {
 	return pebbleError(store.dir, store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 }
 
+func offer(first chan<- error, err error) {
+	select {
+	case first <- err:
+	default:
+	}
+}
+
 // Pebble rewrites a blob file of which much is deleted, in a goroutine of its own.
 func TestRewriteReportsADamagedBlobFile(t *testing.T) {
 	t.Parallel()
 	for name, harm := range harms {
 		t.Run(name, func(t *testing.T) {
-			dir, ended := t.TempDir(), make(chan error, 1)
+			dir, ended, reported := t.TempDir(), make(chan error, 1), make(chan error, 1)
 			store := openTuned(t, dir, func(options *pebble.Options, policy *pebble.ValueSeparationPolicy) {
 				policy.RewriteMinimumAge = 0
-				end := func(err error) {
-					select {
-					case ended <- err:
-					default:
-					}
-				}
-				// An error counts only if the store's own listener passes it on.
 				options.EventListener = new(pebble.TeeEventListener(
-					*failureListener(end),
-					pebble.EventListener{BlobFileRewriteEnd: func(pebble.BlobFileRewriteInfo) { end(nil) }},
+					*failureListener(func(err error) { offer(reported, err) }),
+					pebble.EventListener{BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) { offer(ended, info.Err) }},
 				))
 			})
 			values := storeValues(t, store, 320)
@@ -139,6 +139,9 @@ func TestRewriteReportsADamagedBlobFile(t *testing.T) {
 			harmFile(t, dir, "*.blob", harm)
 			if err := deleteHalf(); !errors.Is(err, ErrDamaged) {
 				t.Errorf("got %v", err)
+			}
+			if len(reported) == 0 || !errors.Is(<-reported, ErrDamaged) {
+				t.Error("the store did not hear of it")
 			}
 		})
 	}
