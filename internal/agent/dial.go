@@ -24,7 +24,10 @@ const maxFrameToAgentBytes = 64 * contract.MaxEncodedBytes
 // ErrNoBlob means that the pool will not supply a blob, as after its job has ended.
 var ErrNoBlob = errors.New("the pool does not offer it")
 
-var errNoResume = errors.New("the download cannot be resumed")
+var (
+	errLost     = errors.New("the connection was lost")
+	errNoResume = errors.New("the download cannot be resumed")
+)
 
 // Dialer reaches gateways, which are named as host:port. [Network] is the real one.
 type Dialer interface {
@@ -148,7 +151,7 @@ func (c socketConn) Send(frame *wire.FromAgent) error {
 func (c socketConn) Receive() (*wire.ToAgent, error) {
 	_, encoded, err := c.socket.Read(context.Background())
 	if err != nil {
-		return nil, fmt.Errorf("the connection was lost: %w", err)
+		return nil, fmt.Errorf("%w: %w", errLost, err)
 	}
 	frame := new(wire.ToAgent)
 	return frame, frame.UnmarshalVT(encoded)

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -43,6 +42,7 @@ type world struct {
 	// outcome, if set, replaces a shard's result.
 	outcome func(shard uint64) (sandbox.Result, error)
 	down    bool
+	dead    string // one gateway that is down
 	ready   string // the one gateway that says so
 	asked   int    // how often one was asked that
 	dialled []dial
@@ -96,7 +96,7 @@ func (w *world) Dial(_ context.Context, gateway string) (Conn, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.dialled = append(w.dialled, dial{gateway, time.Now()})
-	if w.down {
+	if w.down || gateway == w.dead {
 		return nil, errors.New("connection refused")
 	}
 	p := &pipe{w: w, gateway: gateway, up: make(chan *wire.FromAgent, 1000), down: make(chan *wire.ToAgent), closed: make(chan struct{})}
@@ -168,6 +168,12 @@ type pipe struct {
 
 func (p *pipe) Close() { p.close() }
 
+// die closes the connection, and has its gateway refuse others.
+func (p *pipe) die() {
+	p.w.locked(func() { p.w.dead = p.gateway })
+	p.close()
+}
+
 func (p *pipe) Send(frame *wire.FromAgent) error {
 	p.up <- frame
 	return nil
@@ -178,7 +184,7 @@ func (p *pipe) Receive() (*wire.ToAgent, error) {
 	case frame := <-p.down:
 		return frame, nil
 	case <-p.closed:
-		return nil, net.ErrClosed
+		return nil, errLost
 	}
 }
 

@@ -25,7 +25,7 @@ type home struct {
 // visit is [Agent.converse], but away from home it ends with errGoingHome once the home is ready.
 func (a *Agent) visit(ctx context.Context, gateway string, h *home) (worked time.Duration, err error) {
 	if gateway == h.gateway {
-		if worked, err = a.converse(ctx, gateway); worked >= provenAfter {
+		if worked, err = a.converse(ctx, gateway); worked > 0 {
 			h.leftAt = time.Now()
 		}
 		return worked, err

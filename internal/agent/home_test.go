@@ -13,8 +13,10 @@ func (w *world) leaveHome() (home string, away *pipe) {
 	w.start()
 	first := w.welcome()
 	w.pass(time.Hour)
-	first.close()
-	return first.gateway, w.welcome()
+	first.die()
+	away = w.welcome()
+	w.locked(func() { w.dead = "" })
+	return first.gateway, away
 }
 
 func TestAnAgentGoesHomeWithItsWork(t *testing.T) {

@@ -62,6 +62,10 @@ func (a *Agent) stayConnected(ctx context.Context) {
 		if roundGoesOn := (attempt+1)%len(order) != 0; roundGoesOn && errors.As(err, new(dialError)) {
 			continue
 		}
+		// A gateway that only hung up may be back, and otherwise refuses at once.
+		if worked >= provenAfter && errors.Is(err, errLost) {
+			attempt--
+		}
 		if !wait.For(ctx, waits.after(worked, err)) {
 			return
 		}

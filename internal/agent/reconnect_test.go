@@ -29,7 +29,7 @@ func TestLostGatewayCostsAMomentAndNoWork(t *testing.T) {
 		first, l := w.welcome(), leaseOf(0, 3)
 		first.lease(l)
 		w.pass(provenAfter)
-		first.close()
+		first.die()
 		lost := time.Now()
 		second := w.welcome()
 		if away := time.Since(lost); away > firstRetry || second.gateway == first.gateway || len(second.hello.Held) != 1 {
@@ -37,6 +37,18 @@ func TestLostGatewayCostsAMomentAndNoWork(t *testing.T) {
 		}
 		w.pass(8*shardTime - provenAfter - time.Since(lost))
 		second.wantAnswers(l)
+	})
+}
+
+func TestAnAgentStaysWithAGatewayThatOnlyHungUp(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		first := w.welcome()
+		w.pass(provenAfter)
+		first.close()
+		if second := w.welcome(); second.gateway != first.gateway {
+			w.Fatalf("moved from %s to %s", first.gateway, second.gateway)
+		}
 	})
 }
 
@@ -70,7 +82,7 @@ func TestHeartbeatsAndSilence(t *testing.T) {
 			w.Fatalf("sent %d heartbeats, and dialled %d times", len(p.up), len(w.dials))
 		}
 		w.pass(time.Second + firstRetry)
-		if len(w.dials) != 1 {
+		if len(w.dials) != 1 || (<-w.dials).gateway == p.gateway {
 			w.Fatal("stayed with a silent gateway")
 		}
 	})
