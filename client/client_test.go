@@ -56,10 +56,17 @@ func answer(status int, body any) http.HandlerFunc {
 	}
 }
 
-// inTurn gives each request to the next handler, and all that remain to the last.
+// healthPath is asked whenever a long answer is slow.
+const healthPath = "/healthz"
+
+// inTurn gives each API request to the next handler, and all that remain to the last.
 func inTurn(handlers ...http.HandlerFunc) http.HandlerFunc {
 	var next atomic.Int64
-	return func(w http.ResponseWriter, r *http.Request) { handlers[min(int(next.Add(1)), len(handlers))-1](w, r) }
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != healthPath {
+			handlers[min(int(next.Add(1)), len(handlers))-1](w, r)
+		}
+	}
 }
 
 var (

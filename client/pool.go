@@ -147,7 +147,7 @@ func (c *Client) RevokeGateway(ctx context.Context, name string) (Pool, error) {
 
 // Backup writes a consistent copy of all that the pool stores. After an error, what was written is incomplete.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	return c.download(ctx, "/backup", w)
+	return c.download(ctx, "/backup", &download{to: w})
 }
 
 // AuditLog returns the last limit entries.

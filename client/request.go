@@ -30,7 +30,7 @@ type request struct {
 	upload *upload
 	// result receives the answer's JSON, and download its bytes.
 	result   any
-	download io.Writer
+	download *download
 	// bulk marks a request whose answer may be slow even from a healthy pool.
 	bulk bool
 	// once marks a request that must not be repeated if it may have had its effect.
@@ -55,17 +55,32 @@ type outcome struct {
 	uncertain bool
 	// busy means that the pool works and asks us to come back, so patience starts again.
 	busy bool
+	// aliveAt is the gateway's last sign of life, if it was watched and gave any.
+	aliveAt time.Time
 }
 
 // attempt sends r to one gateway, and gives up once no byte has moved for silence.
-func (c *Client) attempt(ctx context.Context, gateway string, r request, silence time.Duration) outcome {
+// A bulk request waits for longer, while the gateway shows that it is alive.
+func (c *Client) attempt(ctx context.Context, gateway string, r request, silence time.Duration) (got outcome) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	life := new(signsOfLife)
+	// An upload may fill a slow link, and no question would then be answered in time.
+	if r.bulk && r.upload == nil {
+		go c.watch(ctx, gateway, life, silence, cancel)
+		defer func() { got.aliveAt = life.last() }()
+	}
+	if r.bulk {
+		silence = bulkSilence
+	}
 	// Connecting gets only its share of patience, so that frozen gateways leave time for the last.
 	began, share := time.Now(), max(patience/time.Duration(len(c.config.Gateways)), leastSilence)
 	watchdog := time.AfterFunc(min(silence, share), func() { cancel(errSilent) })
 	defer watchdog.Stop()
-	moved := func() { watchdog.Reset(silence) }
+	moved := func() {
+		watchdog.Reset(silence)
+		life.note()
+	}
 
 	var connected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
@@ -89,8 +104,7 @@ func (c *Client) attempt(ctx context.Context, gateway string, r request, silence
 		return refusal(response.StatusCode, body)
 	}
 	if r.download != nil {
-		_, err := io.Copy(r.download, body)
-		return outcome{err: err, final: true}
+		return r.download.receive(body)
 	}
 	text, err := io.ReadAll(body)
 	if err != nil {
@@ -150,12 +164,15 @@ type watchedReader struct {
 	moved   func()
 	onTotal func(uint64)
 	total   uint64
+	broken  bool
 }
 
 func (r *watchedReader) Read(p []byte) (int, error) {
 	n, err := r.ReadCloser.Read(p)
 	r.total += uint64(n)
-	r.moved()
+	if r.broken = err != nil && !errors.Is(err, io.EOF); !r.broken {
+		r.moved()
+	}
 	if r.onTotal != nil {
 		r.onTotal(r.total)
 	}
@@ -168,15 +185,6 @@ func call[T any](ctx context.Context, c *Client, r request) (T, error) {
 	r.result = &result
 	err := c.do(ctx, r)
 	return result, err
-}
-
-// download copies the answer to w. A quick request goes first, to refuse as
-// soon as other calls do and to find a gateway that works.
-func (c *Client) download(ctx context.Context, path string, w io.Writer) error {
-	if _, err := c.Me(ctx); err != nil {
-		return err
-	}
-	return c.do(ctx, request{method: http.MethodGet, path: path, download: w, bulk: true})
 }
 
 // query encodes the pairs of names and values whose values are not zero.

@@ -24,6 +24,8 @@ const (
 	bulkSilence = 30 * time.Second
 	// busyPatience bounds the wait for a pool that answers, but asks us to come back.
 	busyPatience = 5 * time.Minute
+	// maxRenewals is how often a long answer may break off, and get its patience anew.
+	maxRenewals = 3
 	// retryPause is short against a fail-over, and long against a round trip.
 	retryPause = 100 * time.Millisecond
 )
@@ -59,15 +61,13 @@ type effort struct {
 	gateways, attempts int
 	// strangers counts the attempts that met a certificate which is not the pool's.
 	strangers int
+	renewals  int
 	failure   error
 	// uncertain means that the request changes the pool, and may have done so.
 	uncertain bool
 }
 
 func (e *effort) silence() time.Duration {
-	if e.bulk {
-		return bulkSilence
-	}
 	return min(quickSilence, max(time.Until(e.deadline), leastSilence))
 }
 
@@ -85,6 +85,12 @@ func (e *effort) record(gateway string, got outcome) {
 	brokeOff := e.upload != nil && got.uncertain && e.attempts == 1
 	if brokeOff || got.busy && time.Since(e.began) < busyPatience {
 		e.deadline = time.Now().Add(patience)
+	}
+	// So must a long answer. Its patience counts from when its gateway fell silent or hung up.
+	refused := errors.As(got.err, new(*Error))
+	if renewed := got.aliveAt.Add(patience); !refused && renewed.After(e.deadline) && e.renewals < maxRenewals {
+		e.deadline = renewed
+		e.renewals++
 	}
 }
 

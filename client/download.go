@@ -1,0 +1,61 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+)
+
+var errChanged = errors.New("the download broke off, and the pool now sends other bytes: start it again")
+
+// A download is an answer that goes to a writer, which cannot take anything back.
+type download struct {
+	to io.Writer
+	// sameEachTime lets a later attempt go on from where an earlier one broke off.
+	sameEachTime bool
+
+	written int64
+	sum     hash.Hash // of what was written
+}
+
+// download fetches path. A quick request goes first, to find a gateway that works.
+func (c *Client) download(ctx context.Context, path string, d *download) error {
+	if _, err := c.Me(ctx); err != nil {
+		return err
+	}
+	d.sum = sha256.New()
+	return c.do(ctx, request{method: http.MethodGet, path: path, download: d, bulk: true})
+}
+
+// receive writes the part of one attempt's answer that is new.
+func (d *download) receive(body *watchedReader) outcome {
+	err := d.skipWritten(body)
+	if err == nil {
+		var n int64
+		n, err = io.Copy(io.MultiWriter(d.to, d.sum), body)
+		d.written += n
+	}
+	switch {
+	case !body.broken:
+		return outcome{err: err, final: true}
+	case d.written > 0 && !d.sameEachTime:
+		return outcome{err: fmt.Errorf("%w: the download broke off: %w", ErrUnavailable, err), final: true}
+	}
+	return outcome{err: err, uncertain: true}
+}
+
+func (d *download) skipWritten(body io.Reader) error {
+	sum := sha256.New()
+	if _, err := io.Copy(sum, io.LimitReader(body, d.written)); err != nil {
+		return err
+	}
+	if !bytes.Equal(sum.Sum(nil), d.sum.Sum(nil)) {
+		return errChanged
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+)
+
+func randomFile(seed byte) []byte {
+	file := make([]byte, 300_000)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(file)
+	return file
+}
+
+// serving is a gateway that sends some bytes for each download, and then ends as it is told.
+func serving(some []byte, end http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == healthPath || strings.HasSuffix(r.URL.Path, "/me") {
+			running(w, r)
+			return
+		}
+		_, _ = w.Write(some)
+		_ = http.NewResponseController(w).Flush()
+		end(w, r)
+	}
+}
+
+func finish(http.ResponseWriter, *http.Request) {}
+
+// freezingAfter is a gateway that sends some bytes of a download, and then never answers anything.
+func freezingAfter(some []byte) http.HandlerFunc {
+	var froze atomic.Bool
+	serve := serving(some, func(w http.ResponseWriter, r *http.Request) {
+		froze.Store(true)
+		frozen(w, r)
+	})
+	return func(w http.ResponseWriter, r *http.Request) {
+		if froze.Load() {
+			frozen(w, r)
+		} else {
+			serve(w, r)
+		}
+	}
+}
+
+// export gives up before the silence that a slow answer is allowed has passed.
+func export(t *testing.T, handlers ...http.HandlerFunc) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+	defer cancel()
+	var file bytes.Buffer
+	err := must(client.New(gateways(t, handlers...))).Export(ctx, "1", &file)
+	return file.Bytes(), err
+}
+
+func TestAnExportGoesOnThroughOtherGateways(t *testing.T) {
+	t.Parallel()
+	file := randomFile(1)
+	got, err := export(t, freezingAfter(file[:100_000]), serving(file[:50_000], hangUp), serving(file[:200_000], hangUp), serving(file, finish))
+	if err != nil || !bytes.Equal(got, file) {
+		t.Fatalf("got %d bytes and %v", len(got), err)
+	}
+}
+
+func TestAnExportIsRefusedOnceEveryGatewayHasFrozen(t *testing.T) {
+	t.Parallel()
+	if _, err := export(t, freezingAfter(randomFile(1)), frozen, frozen); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestASlowAnswerFromALiveGatewayIsAwaited(t *testing.T) {
+	t.Parallel()
+	file := randomFile(1)
+	var downloads atomic.Int64
+	slow := func(w http.ResponseWriter, _ *http.Request) {
+		downloads.Add(1)
+		time.Sleep(5 * time.Second)
+		_, _ = w.Write(file[100:])
+	}
+	if got, err := export(t, serving(file[:100], slow)); err != nil || !bytes.Equal(got, file) || downloads.Load() != 1 {
+		t.Fatalf("got %d bytes and %v, in %d downloads", len(got), err, downloads.Load())
+	}
+}
+
+func TestAnExportIsNeverSplicedFromTwoFiles(t *testing.T) {
+	t.Parallel()
+	file := randomFile(1)
+	for _, other := range [][]byte{randomFile(2), file[:10]} {
+		got, err := export(t, serving(file[:100_000], hangUp), serving(other, finish))
+		if err == nil || !strings.Contains(err.Error(), "other bytes") || !bytes.HasPrefix(file, got) {
+			t.Errorf("got %d bytes and %v", len(got), err)
+		}
+	}
+}
+
+func TestABackupThatBreaksOffFails(t *testing.T) {
+	t.Parallel()
+	file := randomFile(1)
+	pool := must(client.New(gateways(t, serving(file[:100_000], hangUp), serving(file, finish))))
+	if err := pool.Backup(t.Context(), new(bytes.Buffer)); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+}
