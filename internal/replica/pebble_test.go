@@ -136,6 +136,9 @@ func TestRewriteReportsADamagedBlobFile(t *testing.T) {
 			}
 			must(t, deleteHalf())
 			must(t, deleteHalf()) // a rewritten file has another kind of index
+			if len(reported) > 0 {
+				t.Fatalf("a sound store heard of %v", <-reported)
+			}
 			harmFile(t, dir, "*.blob", harm)
 			if err := deleteHalf(); !errors.Is(err, ErrDamaged) {
 				t.Errorf("got %v", err)
