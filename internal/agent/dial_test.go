@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/coder/websocket"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -45,6 +48,22 @@ func TestARefusedConnectionNamesItsCause(t *testing.T) {
 		if _, _, err := f.FetchBlob(t.Context(), contract.Hash{}, 0); err == nil {
 			t.Errorf("%s: a blob came", want)
 		}
+	}
+}
+
+func TestAGatewayThatHangsUpIsALostConnection(t *testing.T) {
+	f := newFront(t, func(w http.ResponseWriter, r *http.Request) {
+		if socket, err := websocket.Accept(w, r, nil); err == nil {
+			_ = socket.CloseNow()
+		}
+	})
+	conn, err := f.Dial(t.Context(), f.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if _, err := conn.Receive(); !errors.Is(err, errLost) {
+		t.Errorf("got %v", err)
 	}
 }
 

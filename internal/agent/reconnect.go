@@ -47,26 +47,30 @@ func (a *Agent) stayConnected(ctx context.Context) {
 	order := rand.Perm(len(gateways)) // or a dead gateway's agents would all move to its neighbour
 	home := home{gateway: gateways[order[0]], leftAt: time.Now()}
 	var waits backoff
-	for attempt := 0; ; attempt++ {
-		gateway := gateways[order[attempt%len(order)]]
+	for next, unreached := 0, 0; ; {
+		gateway := gateways[order[next%len(order)]]
 		worked, err := a.visit(ctx, gateway, &home)
 		if ctx.Err() != nil {
 			return
 		}
 		if errors.Is(err, errGoingHome) {
-			attempt, waits = -1, backoff{}
+			next, unreached, waits = 0, 0, backoff{}
 			continue
 		}
 		a.config.OnLink(Link{Gateway: gateway, Err: err})
-		// Each round starts at home, so a fleet lands there when its gateways come back together.
-		if roundGoesOn := (attempt+1)%len(order) != 0; roundGoesOn && errors.As(err, new(dialError)) {
-			continue
+		switch {
+		case errors.As(err, new(dialError)):
+			if unreached++; unreached < len(order) {
+				next++
+				continue
+			}
+			next = 0 // so that a fleet lands at home when its gateways come back together
+		case worked >= provenAfter && errors.Is(err, errLost):
+			// One that only hung up may be back, and otherwise refuses at once.
+		default:
+			next++
 		}
-		// A gateway that only hung up may be back, and otherwise refuses at once.
-		if worked >= provenAfter && errors.Is(err, errLost) {
-			attempt--
-		}
-		if !wait.For(ctx, waits.after(worked, err)) {
+		if unreached = 0; !wait.For(ctx, waits.after(worked, err)) {
 			return
 		}
 	}

@@ -40,6 +40,21 @@ func TestLostGatewayCostsAMomentAndNoWork(t *testing.T) {
 	})
 }
 
+func TestEachGatewayInTurnIsLostInAMoment(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		p := w.welcome()
+		for range 10 {
+			w.pass(provenAfter)
+			p.die()
+			lost := time.Now()
+			if p = w.welcome(); time.Since(lost) > firstRetry {
+				w.Fatalf("reached %s after %v", p.gateway, time.Since(lost))
+			}
+		}
+	})
+}
+
 func TestAnAgentStaysWithAGatewayThatOnlyHungUp(t *testing.T) {
 	inBubble(t, func(w *world) {
 		w.start()
