@@ -23,11 +23,7 @@ type download struct {
 	sum     hash.Hash // of what was written
 }
 
-// download fetches path. A quick request goes first, to find a gateway that works.
 func (c *Client) download(ctx context.Context, path string, d *download) error {
-	if _, err := c.Me(ctx); err != nil {
-		return err
-	}
 	d.sum = sha256.New()
 	return c.do(ctx, request{method: http.MethodGet, path: path, download: d, bulk: true})
 }

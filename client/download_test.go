@@ -69,6 +69,29 @@ func TestAnExportGoesOnThroughOtherGateways(t *testing.T) {
 	}
 }
 
+func TestAnExportGoesOnForAsLongAsItGetsFurther(t *testing.T) {
+	t.Parallel()
+	file := randomFile(1)
+	var sent atomic.Int64
+	got, err := export(t, serving(nil, func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Second)
+		if size := int(sent.Add(30_000)); size < len(file) {
+			serving(file[:size], hangUp)(w, r)
+		}
+		_, _ = w.Write(file)
+	}))
+	if err != nil || !bytes.Equal(got, file) {
+		t.Fatalf("got %d bytes and %v", len(got), err)
+	}
+}
+
+func TestAnExportThatGetsNoFurtherIsRefused(t *testing.T) {
+	t.Parallel()
+	if _, err := export(t, serving(randomFile(1), hangUp)); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestAnExportIsRefusedOnceEveryGatewayHasFrozen(t *testing.T) {
 	t.Parallel()
 	if _, err := export(t, freezingAfter(randomFile(1)), frozen, frozen); !errors.Is(err, client.ErrUnavailable) {

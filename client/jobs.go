@@ -30,13 +30,6 @@ func (c *Client) Status(ctx context.Context, id string) (Job, error) {
 
 // Outputs returns the job with its outputs, which are provisional while it runs.
 func (c *Client) Outputs(ctx context.Context, id string) (Job, error) {
-	if _, err := c.Status(ctx, id); err != nil {
-		return Job{}, err
-	}
-	return c.outputs(ctx, id)
-}
-
-func (c *Client) outputs(ctx context.Context, id string) (Job, error) {
 	return c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + "/outputs", bulk: true})
 }
 
@@ -49,7 +42,7 @@ func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job
 	for {
 		job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + query("wait", pollSeconds)})
 		if err == nil && (job.State == Sealed || job.State == Screened) {
-			job, err = c.outputs(ctx, id)
+			job, err = c.Outputs(ctx, id)
 		}
 		refused, _ := errors.AsType[*Error](err)
 		switch {

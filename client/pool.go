@@ -152,8 +152,5 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 
 // AuditLog returns the last limit entries.
 func (c *Client) AuditLog(ctx context.Context, limit int) (AuditLog, error) {
-	if _, err := c.Me(ctx); err != nil {
-		return AuditLog{}, err
-	}
 	return call[AuditLog](ctx, c, request{method: http.MethodGet, path: "/audit" + query("limit", limit), bulk: true})
 }

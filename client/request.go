@@ -55,31 +55,36 @@ type outcome struct {
 	uncertain bool
 	// busy means that the pool works and asks us to come back, so patience starts again.
 	busy bool
-	// aliveAt is the gateway's last sign of life, if it was watched and gave any.
-	aliveAt time.Time
+	// flowedAt is when a long answer was last seen to be on its way.
+	flowedAt time.Time
 }
 
 // attempt sends r to one gateway, and gives up once no byte has moved for silence.
-// A bulk request waits for longer, while the gateway shows that it is alive.
-func (c *Client) attempt(ctx context.Context, gateway string, r request, silence time.Duration) (got outcome) {
+func (c *Client) attempt(ctx context.Context, gateway string, r request, silence time.Duration) outcome {
+	switch {
+	case !r.bulk:
+		return c.exchange(ctx, gateway, r, silence, func() {})
+	case r.upload != nil:
+		// It may fill a slow link, and no question beside it would then be answered in time.
+		return c.exchange(ctx, gateway, r, bulkSilence, func() {})
+	}
+	// A quick request goes first, to refuse as soon as other calls do.
+	if got := c.attempt(ctx, gateway, request{method: http.MethodGet, path: "/me"}, silence); !got.final {
+		return got
+	}
+	return c.watched(ctx, gateway, r)
+}
+
+func (c *Client) exchange(ctx context.Context, gateway string, r request, silence time.Duration, onMoved func()) outcome {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	life := new(signsOfLife)
-	// An upload may fill a slow link, and no question would then be answered in time.
-	if r.bulk && r.upload == nil {
-		go c.watch(ctx, gateway, life, silence, cancel)
-		defer func() { got.aliveAt = life.last() }()
-	}
-	if r.bulk {
-		silence = bulkSilence
-	}
 	// Connecting gets only its share of patience, so that frozen gateways leave time for the last.
 	began, share := time.Now(), max(patience/time.Duration(len(c.config.Gateways)), leastSilence)
 	watchdog := time.AfterFunc(min(silence, share), func() { cancel(errSilent) })
 	defer watchdog.Stop()
 	moved := func() {
 		watchdog.Reset(silence)
-		life.note()
+		onMoved()
 	}
 
 	var connected atomic.Bool

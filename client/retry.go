@@ -24,7 +24,9 @@ const (
 	bulkSilence = 30 * time.Second
 	// busyPatience bounds the wait for a pool that answers, but asks us to come back.
 	busyPatience = 5 * time.Minute
-	// maxRenewals is how often a long answer may break off, and get its patience anew.
+	// renewedPatience is shorter, since an answer flows until its leader knows that it has no majority.
+	renewedPatience = 3 * time.Second
+	// maxRenewals is how often in a row a long answer may break off with nothing new.
 	maxRenewals = 3
 	// retryPause is short against a fail-over, and long against a round trip.
 	retryPause = 100 * time.Millisecond
@@ -61,8 +63,10 @@ type effort struct {
 	gateways, attempts int
 	// strangers counts the attempts that met a certificate which is not the pool's.
 	strangers int
-	renewals  int
-	failure   error
+	// written is what the download had when renewals was last zero.
+	written  int64
+	renewals int
+	failure  error
 	// uncertain means that the request changes the pool, and may have done so.
 	uncertain bool
 }
@@ -86,11 +90,18 @@ func (e *effort) record(gateway string, got outcome) {
 	if brokeOff || got.busy && time.Since(e.began) < busyPatience {
 		e.deadline = time.Now().Add(patience)
 	}
-	// So must a long answer. Its patience counts from when its gateway fell silent or hung up.
-	refused := errors.As(got.err, new(*Error))
-	if renewed := got.aliveAt.Add(patience); !refused && renewed.After(e.deadline) && e.renewals < maxRenewals {
-		e.deadline = renewed
-		e.renewals++
+	if !got.flowedAt.IsZero() && !errors.As(got.err, new(*Error)) {
+		e.renew(got.flowedAt)
+	}
+}
+
+// renew gives a long answer that broke off time for another gateway, unless it keeps getting no further.
+func (e *effort) renew(flowedAt time.Time) {
+	if e.download != nil && e.download.written > e.written {
+		e.written, e.renewals = e.download.written, 0
+	}
+	if e.renewals++; e.renewals <= maxRenewals {
+		e.deadline = time.Now().Add(max(time.Until(flowedAt.Add(renewedPatience)), leastSilence))
 	}
 }
 

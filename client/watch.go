@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -10,43 +11,36 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
-// askAfter is how long a bulk request may be silent before its gateway is asked whether it lives.
+// askAfter is how long an answer may be silent before its gateway is asked whether it lives.
 const askAfter = 500 * time.Millisecond
 
-// signsOfLife keeps the time of a gateway's last one.
-type signsOfLife struct{ at atomic.Pointer[time.Time] }
-
-func (s *signsOfLife) note() { s.at.Store(new(time.Now())) }
-
-// last is zero if there has been none.
-func (s *signsOfLife) last() time.Time {
-	if at := s.at.Load(); at != nil {
-		return *at
-	}
-	return time.Time{}
+// watched waits for a long answer while its gateway lives, and so tells a slow one from a frozen one.
+func (c *Client) watched(ctx context.Context, gateway string, r request) outcome {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var movedAt, askedAt atomic.Pointer[time.Time]
+	askedAt.Store(new(time.Now()))
+	go func() {
+		for pause := askAfter; wait.For(ctx, pause); {
+			last := movedAt.Load()
+			if pause = askAfter; last != nil && time.Since(*last) < askAfter {
+				pause -= time.Since(*last)
+			} else if c.lives(ctx, gateway) {
+				askedAt.Store(new(time.Now()))
+			} else if movedAt.Load() == last {
+				cancel(errSilent)
+			}
+		}
+	}()
+	got := c.exchange(ctx, gateway, r, bulkSilence, func() { movedAt.Store(new(time.Now())) })
+	// Once bytes have come, only they count: a live gateway may have a frozen leader.
+	got.flowedAt = *cmp.Or(movedAt.Load(), askedAt.Load())
+	return got
 }
 
-// watch tells a frozen gateway from a slow answer, and cancels an attempt at the first.
-// Until its first sign of life, the gateway has only silence in which to reply.
-func (c *Client) watch(ctx context.Context, gateway string, life *signsOfLife, silence time.Duration, cancel context.CancelCauseFunc) {
-	for pause := askAfter; wait.For(ctx, pause); pause = askAfter - time.Since(life.last()) {
-		last := life.last()
-		if !last.IsZero() {
-			silence = quickSilence
-		}
-		switch {
-		case time.Since(last) < askAfter:
-		case !c.frozen(ctx, gateway, silence):
-			life.note()
-		case life.last().Equal(last):
-			cancel(errSilent)
-		}
-	}
-}
-
-// frozen reports whether a question gets nothing at all within silence. After any other failure a transfer ends by itself.
-func (c *Client) frozen(ctx context.Context, gateway string, silence time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, silence)
+// lives reports whether a gateway gives any answer in time.
+func (c *Client) lives(ctx context.Context, gateway string) bool {
+	ctx, cancel := context.WithTimeout(ctx, quickSilence)
 	defer cancel()
 	question, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+gateway+"/healthz", nil)
 	if err != nil {
@@ -54,9 +48,9 @@ func (c *Client) frozen(ctx context.Context, gateway string, silence time.Durati
 	}
 	response, err := c.http.Do(question)
 	if err != nil {
-		return ctx.Err() != nil
+		return false
 	}
-	_, _ = io.Copy(io.Discard, response.Body) // so that the connection is used again
-	response.Body.Close()
-	return false
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body) // so that the connection is used again
+	return err == nil
 }
