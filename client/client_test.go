@@ -143,9 +143,24 @@ func TestOnlyMissingFilesAreUploaded(t *testing.T) {
 		}
 	}
 	missing := answer(http.StatusConflict, client.Error{Message: "missing", Missing: []contract.Hash{input}})
-	config := gateways(t, inTurn(missing, hangUp, upload, running))
+	config := gateways(t, inTurn(missing, hangUp, running, upload, running))
 	if _, err := must(client.New(config)).Submit(t.Context(), jobFile(t), client.SubmitOptions{}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// An upload has no deadline, so only quick requests may find out whether the pool is back.
+func TestABrokenUploadIsNotRepeatedWithoutALeader(t *testing.T) {
+	t.Parallel()
+	missing := answer(http.StatusConflict, client.Error{Message: "missing", Missing: []contract.Hash{contract.HashOf([]byte("terrain"))}})
+	config := gateways(t, inTurn(missing, lostLeader, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			t.Errorf("got %s %s", r.Method, r.URL.Path)
+		}
+		noLeader(w, r)
+	}))
+	if _, err := must(client.New(config)).Submit(t.Context(), jobFile(t), client.SubmitOptions{}); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("got %v", err)
 	}
 }
 

@@ -55,26 +55,33 @@ type outcome struct {
 	uncertain bool
 	// busy means that the pool works and asks us to come back, so patience starts again.
 	busy bool
-	// flowedAt is when a long answer was last seen to be on its way.
-	flowedAt time.Time
+	// brokeOff means that a bulk transfer was under way.
+	brokeOff bool
 }
 
-// attempt sends r to one gateway, and gives up once no byte has moved for silence.
-func (c *Client) attempt(ctx context.Context, gateway string, r request, silence time.Duration) outcome {
-	switch {
-	case !r.bulk:
-		return c.exchange(ctx, gateway, r, silence, func() {})
-	case r.upload != nil:
+// attempt sends the effort's request to one gateway.
+func (c *Client) attempt(ctx context.Context, gateway string, e *effort) (got outcome) {
+	if !e.bulk {
+		return c.exchange(ctx, gateway, e.request, e.silence(), func() {})
+	}
+	// A quick request goes first, to refuse as soon as other calls do. An upload has just followed one.
+	if e.upload == nil || e.attempts > 0 {
+		if got = c.exchange(ctx, gateway, request{method: http.MethodGet, path: "/me"}, e.silence(), func() {}); !got.final {
+			got.uncertain = false
+			return got
+		}
+	}
+	if e.upload == nil {
+		got = c.watched(ctx, gateway, e.request)
+	} else {
 		// It may fill a slow link, and no question beside it would then be answered in time.
-		return c.exchange(ctx, gateway, r, bulkSilence, func() {})
+		got = c.exchange(ctx, gateway, e.request, bulkSilence, func() {})
 	}
-	// A quick request goes first, to refuse as soon as other calls do.
-	if got := c.attempt(ctx, gateway, request{method: http.MethodGet, path: "/me"}, silence); !got.final {
-		return got
-	}
-	return c.watched(ctx, gateway, r)
+	got.brokeOff = got.uncertain
+	return got
 }
 
+// exchange sends r once, and gives up when no byte has moved for silence.
 func (c *Client) exchange(ctx context.Context, gateway string, r request, silence time.Duration, onMoved func()) outcome {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -24,9 +24,9 @@ const (
 	bulkSilence = 30 * time.Second
 	// busyPatience bounds the wait for a pool that answers, but asks us to come back.
 	busyPatience = 5 * time.Minute
-	// renewedPatience is shorter, since an answer flows until its leader knows that it has no majority.
-	renewedPatience = 3 * time.Second
-	// maxRenewals is how often in a row a long answer may break off with nothing new.
+	// renewedPatience is what is left of five seconds after a gateway has given up on a frozen leader.
+	renewedPatience = 1400 * time.Millisecond
+	// maxRenewals is how often in a row a transfer may break off with nothing new.
 	maxRenewals = 3
 	// retryPause is short against a fail-over, and long against a round trip.
 	retryPause = 100 * time.Millisecond
@@ -38,7 +38,7 @@ func (c *Client) do(ctx context.Context, r request) error {
 	e := effort{request: r, gateways: len(c.config.Gateways), began: now, deadline: now.Add(patience)}
 	for {
 		gateway, started := c.gateway.Load(), time.Now()
-		got := c.attempt(ctx, c.config.Gateways[gateway], r, e.silence())
+		got := c.attempt(ctx, c.config.Gateways[gateway], &e)
 		if got.final {
 			return e.settle(got.err)
 		}
@@ -85,23 +85,21 @@ func (e *effort) record(gateway string, got outcome) {
 		e.failure = fmt.Errorf("gateway %s: %w", gateway, got.err)
 	}
 	e.uncertain = e.uncertain || got.uncertain && e.method != http.MethodGet
-	// A long upload outlasts patience, and must still ride out a fail-over.
-	brokeOff := e.upload != nil && got.uncertain && e.attempts == 1
-	if brokeOff || got.busy && time.Since(e.began) < busyPatience {
+	if got.busy && time.Since(e.began) < busyPatience {
 		e.deadline = time.Now().Add(patience)
 	}
-	if !got.flowedAt.IsZero() && !errors.As(got.err, new(*Error)) {
-		e.renew(got.flowedAt)
+	if got.brokeOff {
+		e.renew()
 	}
 }
 
-// renew gives a long answer that broke off time for another gateway, unless it keeps getting no further.
-func (e *effort) renew(flowedAt time.Time) {
+// renew lets a transfer that has outlasted patience ride out a fail-over, unless it keeps getting no further.
+func (e *effort) renew() {
 	if e.download != nil && e.download.written > e.written {
 		e.written, e.renewals = e.download.written, 0
 	}
-	if e.renewals++; e.renewals <= maxRenewals {
-		e.deadline = time.Now().Add(max(time.Until(flowedAt.Add(renewedPatience)), leastSilence))
+	if e.renewals++; e.renewals <= maxRenewals && time.Until(e.deadline) < renewedPatience {
+		e.deadline = time.Now().Add(renewedPatience)
 	}
 }
 

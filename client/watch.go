@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -18,24 +17,18 @@ const askAfter = 500 * time.Millisecond
 func (c *Client) watched(ctx context.Context, gateway string, r request) outcome {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var movedAt, askedAt atomic.Pointer[time.Time]
-	askedAt.Store(new(time.Now()))
+	var movedAt atomic.Pointer[time.Time]
 	go func() {
 		for pause := askAfter; wait.For(ctx, pause); {
 			last := movedAt.Load()
 			if pause = askAfter; last != nil && time.Since(*last) < askAfter {
 				pause -= time.Since(*last)
-			} else if c.lives(ctx, gateway) {
-				askedAt.Store(new(time.Now()))
-			} else if movedAt.Load() == last {
+			} else if !c.lives(ctx, gateway) && movedAt.Load() == last {
 				cancel(errSilent)
 			}
 		}
 	}()
-	got := c.exchange(ctx, gateway, r, bulkSilence, func() { movedAt.Store(new(time.Now())) })
-	// Once bytes have come, only they count: a live gateway may have a frozen leader.
-	got.flowedAt = *cmp.Or(movedAt.Load(), askedAt.Load())
-	return got
+	return c.exchange(ctx, gateway, r, bulkSilence, func() { movedAt.Store(new(time.Now())) })
 }
 
 // lives reports whether a gateway gives any answer in time.
