@@ -63,3 +63,19 @@ No result changed, but the first could also shorten a probation. A lease now kno
 
 A fault run on another machine ended with 261 violations, and those that we read were all of a gateway that exited as soon as it was restarted. A rerun showed why:
 that system gives outgoing connections the ports from 16384, and one of them had the gateway's. A local pool now takes its ports from below that.
+
+## Five seconds, for a transfer too
+
+A second harness, written from the docs alone, timed every call from the start of each outage. An export that had begun just before all gateways froze waited for them to wake.
+Long answers were allowed 30 s of silence, since a pool may have gigabytes to read, and one that broke off was never tried again. Our own runs time only calls that start within an outage.
+
+Now a quiet download asks its gateway for `/healthz`, and an export is fetched again, checked against the hash of what is already written. The hard part was how long to go on trying after a break:
+
+| Patience after a break | Slowest refusal, from the fault | Why |
+|---|---|---|
+| 3.6 s from the gateway's last sign of life | 7.8 s | A live gateway takes 3 s to give up on a frozen leader. |
+| 3 s from the last byte | 6.3 s | The gateway flushes its last bytes as it gives up. |
+| For uploads, 3.6 s from the break | 5.2 s | Their attempts have no deadline, and a gateway holds each for 1.5 s. |
+| **1.4 s from the break, with a quick request before each new attempt** | see [guarantees.md](../docs/guarantees.md) | A long transfer now rides out only a fail-over of up to 1.4 s. |
+
+An upload does not ask after its gateway: it may fill a slow link, and would then be cut off each time.

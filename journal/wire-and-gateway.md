@@ -101,3 +101,16 @@ A rolling upgrade of two gateways gathers a fleet in the same way. The options w
 
 Asking comes before leaving, as a gateway that is cut off accepts connections too. The wait between questions grows with the time away, so one that is
 gone for good, or ready but full, costs each agent a try in five minutes.
+
+**Going home made a restart of all gateways worse.** Agents landed anywhere, and three in four then moved again. `tidelab bench reconnect`, three runs of each in turn with the old code:
+
+| | Gateways' CPU in that job | KiB a connection | 99% are back | Runs a shard |
+|---|---|---|---|---|
+| Agents stay where they land (nine runs) | 94-120 s | 49-52 | 4.4-6.3 s | 2.13-2.20 |
+| They go home | 216-243 s | 69-77 | 7.5-18.6 s | 2.25-2.32 |
+| and try gateways in rounds that start at home | 191-201 s | 68-72 | 4.9-5.4 s | 2.24-2.27 |
+| **and first try again the one that hung up** | 138-154 s | 54-61 | 5.4-5.5 s | 2.17-2.25 |
+
+We had guessed that the waits between dials scattered them. But the gateways were back within the first wait, and the first dial skipped the one just lost.
+What is left is the price of an even spread. On 88 machines, with 40,000 agents, the flood job took no longer when a gateway was killed and came back.
+Before these changes that job had taken a stretch of 2.19 warm, and 2.72 cold with its leader killed twice and its runs a shard at 2.56.
