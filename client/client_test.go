@@ -137,15 +137,22 @@ func TestASubmissionKeepsOneKeyAndTellsItWhenItsOutcomeIsUnknown(t *testing.T) {
 func TestOnlyMissingFilesAreUploaded(t *testing.T) {
 	t.Parallel()
 	input := contract.HashOf([]byte("terrain"))
+	me := func(_ http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/me") {
+			t.Errorf("got %s %s after a broken upload", r.Method, r.URL.Path)
+		}
+	}
+	var uploads atomic.Int64
 	upload := func(_ http.ResponseWriter, r *http.Request) {
+		uploads.Add(1)
 		if body, _ := io.ReadAll(r.Body); !strings.HasSuffix(r.URL.Path, input.String()) || string(body) != "terrain" {
 			t.Errorf("%s got %.20q", r.URL.Path, body)
 		}
 	}
 	missing := answer(http.StatusConflict, client.Error{Message: "missing", Missing: []contract.Hash{input}})
-	config := gateways(t, inTurn(missing, hangUp, running, upload, running))
-	if _, err := must(client.New(config)).Submit(t.Context(), jobFile(t), client.SubmitOptions{}); err != nil {
-		t.Fatal(err)
+	config := gateways(t, inTurn(missing, hangUp, me, upload, running))
+	if _, err := must(client.New(config)).Submit(t.Context(), jobFile(t), client.SubmitOptions{}); err != nil || uploads.Load() != 1 {
+		t.Fatalf("got %v, after %d uploads", err, uploads.Load())
 	}
 }
 

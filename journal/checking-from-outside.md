@@ -76,6 +76,6 @@ Now a quiet download asks its gateway for `/healthz`, and an export is fetched a
 | 3.6 s from the gateway's last sign of life | 7.8 s | A live gateway takes 3 s to give up on a frozen leader. |
 | 3 s from the last byte | 6.3 s | The gateway flushes its last bytes as it gives up. |
 | For uploads, 3.6 s from the break | 5.2 s | Their attempts have no deadline, and a gateway holds each for 1.5 s. |
-| **1.4 s from the break, with a quick request before each new attempt** | see [guarantees.md](../docs/guarantees.md) | A long transfer now rides out only a fail-over of up to 1.4 s. |
+| **1.4 s from the break, with a quick request before each new attempt** | 4.5 s | A long transfer now rides out only a fail-over of up to 1.4 s. |
 
 An upload does not ask after its gateway: it may fill a slow link, and would then be cut off each time.
