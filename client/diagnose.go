@@ -27,7 +27,7 @@ func (c *Client) Diagnose(ctx context.Context) (Diagnosis, error) {
 
 func (c *Client) checkGateway(ctx context.Context, gateway string) Finding {
 	subject := "gateway " + gateway
-	got := c.exchange(ctx, gateway, request{method: http.MethodGet, path: "/me"}, quickSilence, func() {})
+	got := c.askLeader(ctx, gateway, quickSilence)
 	if got.err != nil {
 		return Finding{Problem, subject, got.err.Error()}
 	}

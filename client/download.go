@@ -20,11 +20,14 @@ type download struct {
 	sameEachTime bool
 
 	written int64
-	sum     hash.Hash // of what was written
+	sum     hash.Hash // of what was written, if sameEachTime
 }
 
 func (c *Client) download(ctx context.Context, path string, d *download) error {
 	d.sum = sha256.New()
+	if d.sameEachTime {
+		d.to = io.MultiWriter(d.to, d.sum)
+	}
 	return c.do(ctx, request{method: http.MethodGet, path: path, download: d, bulk: true})
 }
 
@@ -33,7 +36,7 @@ func (d *download) receive(body *watchedReader) outcome {
 	err := d.skipWritten(body)
 	if err == nil {
 		var n int64
-		n, err = io.Copy(io.MultiWriter(d.to, d.sum), body)
+		n, err = io.Copy(d.to, body)
 		d.written += n
 	}
 	switch {

@@ -31,6 +31,8 @@ type request struct {
 	// result receives the answer's JSON, and download its bytes.
 	result   any
 	download *download
+	// onMoved, if set, hears whenever bytes move.
+	onMoved func()
 	// bulk marks a request whose answer may be slow even from a healthy pool.
 	bulk bool
 	// once marks a request that must not be repeated if it may have had its effect.
@@ -55,34 +57,34 @@ type outcome struct {
 	uncertain bool
 	// busy means that the pool works and asks us to come back, so patience starts again.
 	busy bool
-	// brokeOff means that a bulk transfer was under way.
-	brokeOff bool
 }
 
 // attempt sends the effort's request to one gateway.
-func (c *Client) attempt(ctx context.Context, gateway string, e *effort) (got outcome) {
+func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome {
 	if !e.bulk {
-		return c.exchange(ctx, gateway, e.request, e.silence(), func() {})
+		return c.exchange(ctx, gateway, e.request, e.silence())
 	}
 	// A quick request goes first, to refuse as soon as other calls do. An upload has just followed one.
 	if e.upload == nil || e.attempts > 0 {
-		if got = c.exchange(ctx, gateway, request{method: http.MethodGet, path: "/me"}, e.silence(), func() {}); !got.final {
-			got.uncertain = false
+		if got := c.askLeader(ctx, gateway, e.silence()); !got.final {
+			got.uncertain = false // the bulk request has not been sent
 			return got
 		}
 	}
 	if e.upload == nil {
-		got = c.watched(ctx, gateway, e.request)
-	} else {
-		// It may fill a slow link, and no question beside it would then be answered in time.
-		got = c.exchange(ctx, gateway, e.request, bulkSilence, func() {})
+		return c.watched(ctx, gateway, e.request)
 	}
-	got.brokeOff = got.uncertain
-	return got
+	// It may fill a slow link, and no question beside it would then be answered in time.
+	return c.exchange(ctx, gateway, e.request, bulkSilence)
+}
+
+// askLeader makes the cheapest request that needs a gateway to reach the leader.
+func (c *Client) askLeader(ctx context.Context, gateway string, silence time.Duration) outcome {
+	return c.exchange(ctx, gateway, request{method: http.MethodGet, path: "/me"}, silence)
 }
 
 // exchange sends r once, and gives up when no byte has moved for silence.
-func (c *Client) exchange(ctx context.Context, gateway string, r request, silence time.Duration, onMoved func()) outcome {
+func (c *Client) exchange(ctx context.Context, gateway string, r request, silence time.Duration) outcome {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// Connecting gets only its share of patience, so that frozen gateways leave time for the last.
@@ -91,7 +93,9 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 	defer watchdog.Stop()
 	moved := func() {
 		watchdog.Reset(silence)
-		onMoved()
+		if r.onMoved != nil {
+			r.onMoved()
+		}
 	}
 
 	var connected atomic.Bool
@@ -182,9 +186,8 @@ type watchedReader struct {
 func (r *watchedReader) Read(p []byte) (int, error) {
 	n, err := r.ReadCloser.Read(p)
 	r.total += uint64(n)
-	if r.broken = err != nil && !errors.Is(err, io.EOF); !r.broken {
-		r.moved()
-	}
+	r.broken = err != nil && !errors.Is(err, io.EOF)
+	r.moved()
 	if r.onTotal != nil {
 		r.onTotal(r.total)
 	}

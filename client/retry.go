@@ -88,7 +88,7 @@ func (e *effort) record(gateway string, got outcome) {
 	if got.busy && time.Since(e.began) < busyPatience {
 		e.deadline = time.Now().Add(patience)
 	}
-	if got.brokeOff {
+	if e.bulk && got.uncertain {
 		e.renew()
 	}
 }

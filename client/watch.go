@@ -28,7 +28,8 @@ func (c *Client) watched(ctx context.Context, gateway string, r request) outcome
 			}
 		}
 	}()
-	return c.exchange(ctx, gateway, r, bulkSilence, func() { movedAt.Store(new(time.Now())) })
+	r.onMoved = func() { movedAt.Store(new(time.Now())) }
+	return c.exchange(ctx, gateway, r, bulkSilence)
 }
 
 // lives reports whether a gateway gives any answer in time.
