@@ -132,3 +132,24 @@ func TestABackupThatBreaksOffFails(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+// cancelling is a file whose first bytes end a call.
+type cancelling context.CancelFunc
+
+func (cancel cancelling) Write(p []byte) (int, error) {
+	time.AfterFunc(time.Millisecond, cancel)
+	return len(p), nil
+}
+
+// This gateway ends its answer cleanly once the client hangs up, and now and then that end arrives first.
+func TestAnExportThatWasGivenUpNeverSucceeds(t *testing.T) {
+	t.Parallel()
+	pool := must(client.New(gateways(t, serving([]byte("the start"), frozen))))
+	for range 100 {
+		ctx, cancel := context.WithCancel(t.Context())
+		err := pool.Export(ctx, "1", cancelling(cancel))
+		if cancel(); !errors.Is(err, context.Canceled) {
+			t.Fatalf("got %v", err)
+		}
+	}
+}

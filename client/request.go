@@ -115,7 +115,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		return outcome{err: err, uncertain: connected.Load()}
 	}
 	defer response.Body.Close()
-	body := &watchedReader{ReadCloser: response.Body, moved: moved}
+	body := &watchedReader{ReadCloser: response.Body, ctx: ctx, moved: moved}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return refusal(response.StatusCode, body)
 	}
@@ -145,7 +145,7 @@ func (c *Client) encode(ctx context.Context, gateway string, r request, moved fu
 		if err != nil {
 			return nil, err
 		}
-		body = &watchedReader{ReadCloser: file, moved: moved, onTotal: r.upload.onSent}
+		body = &watchedReader{ReadCloser: file, ctx: ctx, moved: moved, onTotal: r.upload.onSent}
 	}
 	message, err := http.NewRequestWithContext(ctx, r.method, "https://"+gateway+Prefix+r.path, body)
 	if err != nil {
@@ -177,6 +177,7 @@ func refusal(status int, body io.Reader) outcome {
 // watchedReader reports each read, so that a slow transfer is not taken for a dead one.
 type watchedReader struct {
 	io.ReadCloser
+	ctx     context.Context
 	moved   func()
 	onTotal func(uint64)
 	total   uint64
@@ -185,6 +186,10 @@ type watchedReader struct {
 
 func (r *watchedReader) Read(p []byte) (int, error) {
 	n, err := r.ReadCloser.Read(p)
+	// A server may end its answer because we hung up, and that end can still reach us.
+	if errors.Is(err, io.EOF) && r.ctx.Err() != nil {
+		err = context.Cause(r.ctx)
+	}
 	r.total += uint64(n)
 	r.broken = err != nil && !errors.Is(err, io.EOF)
 	r.moved()
