@@ -42,6 +42,8 @@ const (
 	// Another running agent has the same key.
 	Refusal_REASON_CLONE          Refusal_Reason = 4
 	Refusal_REASON_BROKE_PROTOCOL Refusal_Reason = 5
+	// An answer's MAC is wrong. The agent drops its vote key and its leases.
+	Refusal_REASON_UNPROVEN Refusal_Reason = 6
 )
 
 // Enum value maps for Refusal_Reason.
@@ -53,6 +55,7 @@ var (
 		3: "REASON_BANNED",
 		4: "REASON_CLONE",
 		5: "REASON_BROKE_PROTOCOL",
+		6: "REASON_UNPROVEN",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"REASON_BUSY":           0,
@@ -61,6 +64,7 @@ var (
 		"REASON_BANNED":         3,
 		"REASON_CLONE":          4,
 		"REASON_BROKE_PROTOCOL": 5,
+		"REASON_UNPROVEN":       6,
 	}
 )
 
@@ -88,7 +92,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{5, 0}
+	return file_agent_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Answer_Kind int32
@@ -148,7 +152,7 @@ func (x Answer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Kind.Descriptor instead.
 func (Answer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{9, 0}
+	return file_agent_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Ack_Outcome int32
@@ -200,7 +204,7 @@ func (x Ack_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ack_Outcome.Descriptor instead.
 func (Ack_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{10, 0}
+	return file_agent_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // An empty FromAgent is a heartbeat. Any frame counts as one.
@@ -211,7 +215,9 @@ type FromAgent struct {
 	Capacity *Capacity `protobuf:"bytes,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	Answers  []*Answer `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Leases that the agent gives back without an answer.
-	Released      []*Block `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
+	Released []*Block `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
+	// Sent for each started lease when the agent pauses, and as its report_every_ms asks.
+	Progress      []*Progress `protobuf:"bytes,5,rep,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +276,13 @@ func (x *FromAgent) GetAnswers() []*Answer {
 func (x *FromAgent) GetReleased() []*Block {
 	if x != nil {
 		return x.Released
+	}
+	return nil
+}
+
+func (x *FromAgent) GetProgress() []*Progress {
+	if x != nil {
+		return x.Progress
 	}
 	return nil
 }
@@ -387,6 +400,10 @@ type Hello struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The invitation's secret, until the first Welcome.
 	Invitation []byte `protobuf:"bytes,4,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	// Takes the place of the secret, which a gateway could use for keys of its own.
+	InvitationProof *InvitationProof `protobuf:"bytes,11,opt,name=invitation_proof,json=invitationProof,proto3" json:"invitation_proof,omitempty"`
+	// Set while the agent has no vote key. The Welcome then brings one.
+	KeyRequest *KeyRequest `protobuf:"bytes,12,opt,name=key_request,json=keyRequest,proto3" json:"key_request,omitempty"`
 	// Random for each start of the agent. It tells a clone from a reconnection.
 	Instance uint64 `protobuf:"fixed64,5,opt,name=instance,proto3" json:"instance,omitempty"`
 	// What the agent says of itself. None of it is trusted.
@@ -458,6 +475,20 @@ func (x *Hello) GetInvitation() []byte {
 	return nil
 }
 
+func (x *Hello) GetInvitationProof() *InvitationProof {
+	if x != nil {
+		return x.InvitationProof
+	}
+	return nil
+}
+
+func (x *Hello) GetKeyRequest() *KeyRequest {
+	if x != nil {
+		return x.KeyRequest
+	}
+	return nil
+}
+
 func (x *Hello) GetInstance() uint64 {
 	if x != nil {
 		return x.Instance
@@ -500,9 +531,117 @@ func (x *Hello) GetHeld() []*Lease {
 	return nil
 }
 
+// Shows that whoever holds Hello.public_key has an invitation, and is good for no other key.
+type InvitationProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of the hash of the invitation's secret.
+	Id            []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Mac           []byte `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InvitationProof) Reset() {
+	*x = InvitationProof{}
+	mi := &file_agent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvitationProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvitationProof) ProtoMessage() {}
+
+func (x *InvitationProof) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvitationProof.ProtoReflect.Descriptor instead.
+func (*InvitationProof) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InvitationProof) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *InvitationProof) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
+// A public key to encrypt the worker's vote key to, and the worker's signature of it.
+type KeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     []byte                 `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRequest) Reset() {
+	*x = KeyRequest{}
+	mi := &file_agent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRequest) ProtoMessage() {}
+
+func (x *KeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
+func (*KeyRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeyRequest) GetRecipient() []byte {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *KeyRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type Capacity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Shards that it runs at once. Zero while it is paused.
+	// Shards that it runs at once. Zero while it is paused: it then keeps its
+	// leases, and its running shards stand still until it resumes.
 	Slots uint32 `protobuf:"varint,1,opt,name=slots,proto3" json:"slots,omitempty"`
 	// The largest kernel memory limit, and the largest kernel with inputs, that it can take.
 	MemoryBytes   uint64 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
@@ -513,7 +652,7 @@ type Capacity struct {
 
 func (x *Capacity) Reset() {
 	*x = Capacity{}
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +664,7 @@ func (x *Capacity) String() string {
 func (*Capacity) ProtoMessage() {}
 
 func (x *Capacity) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[3]
+	mi := &file_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +677,7 @@ func (x *Capacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
 func (*Capacity) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{3}
+	return file_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Capacity) GetSlots() uint32 {
@@ -572,14 +711,18 @@ type Welcome struct {
 	// How often each side must send a frame. Three missed in a row are silence.
 	HeartbeatMs uint32 `protobuf:"varint,5,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	// Set by the gateway: the bearer token for GET /agent/blobs/HASH.
-	BlobToken     string `protobuf:"bytes,6,opt,name=blob_token,json=blobToken,proto3" json:"blob_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlobToken string `protobuf:"bytes,6,opt,name=blob_token,json=blobToken,proto3" json:"blob_token,omitempty"`
+	// Answers a KeyRequest. Only the agent can decrypt it.
+	VoteKey []byte `protobuf:"bytes,7,opt,name=vote_key,json=voteKey,proto3" json:"vote_key,omitempty"`
+	// Set by the gateway: how often it sends a frame while the agent knows of a job.
+	BusyHeartbeatMs uint32 `protobuf:"varint,8,opt,name=busy_heartbeat_ms,json=busyHeartbeatMs,proto3" json:"busy_heartbeat_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +734,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[4]
+	mi := &file_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +747,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{4}
+	return file_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Welcome) GetWorker() uint32 {
@@ -649,6 +792,20 @@ func (x *Welcome) GetBlobToken() string {
 	return ""
 }
 
+func (x *Welcome) GetVoteKey() []byte {
+	if x != nil {
+		return x.VoteKey
+	}
+	return nil
+}
+
+func (x *Welcome) GetBusyHeartbeatMs() uint32 {
+	if x != nil {
+		return x.BusyHeartbeatMs
+	}
+	return 0
+}
+
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=tidepool.wire.Refusal_Reason" json:"reason,omitempty"`
@@ -661,7 +818,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +830,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[5]
+	mi := &file_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +843,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{5}
+	return file_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -723,7 +880,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +892,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[6]
+	mi := &file_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +905,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{6}
+	return file_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Job) GetId() uint64 {
@@ -785,7 +942,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +954,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[7]
+	mi := &file_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +967,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{7}
+	return file_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Block) GetJob() uint64 {
@@ -834,20 +991,23 @@ func (x *Block) GetLevel() uint32 {
 	return 0
 }
 
-// Leases run in the order that they came, one to a slot.
+// Leases run in the order that they came. A lease's shards spread over all free
+// slots, and the next lease starts when it has none left to start.
 type Lease struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Block  *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	Ticket []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Goes ahead of all leases that are not, even running ones, between two shards.
-	Urgent        bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// Asks for a Progress this often while the lease runs. Zero is never.
+	ReportEveryMs uint32 `protobuf:"varint,4,opt,name=report_every_ms,json=reportEveryMs,proto3" json:"report_every_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1019,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[8]
+	mi := &file_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1032,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{8}
+	return file_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lease) GetBlock() *Block {
@@ -896,6 +1056,92 @@ func (x *Lease) GetUrgent() bool {
 	return false
 }
 
+func (x *Lease) GetReportEveryMs() uint32 {
+	if x != nil {
+		return x.ReportEveryMs
+	}
+	return 0
+}
+
+// How far a lease has come. Times leave out the agent's pauses.
+type Progress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Block          *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	FinishedShards uint64                 `protobuf:"varint,2,opt,name=finished_shards,json=finishedShards,proto3" json:"finished_shards,omitempty"`
+	RunningShards  uint32                 `protobuf:"varint,3,opt,name=running_shards,json=runningShards,proto3" json:"running_shards,omitempty"`
+	// The time that all its shards have run, finished or not.
+	RunSeconds float32 `protobuf:"fixed32,4,opt,name=run_seconds,json=runSeconds,proto3" json:"run_seconds,omitempty"`
+	// The longest that one of its unfinished shards has run.
+	LongestSeconds float32 `protobuf:"fixed32,5,opt,name=longest_seconds,json=longestSeconds,proto3" json:"longest_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_agent_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Progress) GetBlock() *Block {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *Progress) GetFinishedShards() uint64 {
+	if x != nil {
+		return x.FinishedShards
+	}
+	return 0
+}
+
+func (x *Progress) GetRunningShards() uint32 {
+	if x != nil {
+		return x.RunningShards
+	}
+	return 0
+}
+
+func (x *Progress) GetRunSeconds() float32 {
+	if x != nil {
+		return x.RunSeconds
+	}
+	return 0
+}
+
+func (x *Progress) GetLongestSeconds() float32 {
+	if x != nil {
+		return x.LongestSeconds
+	}
+	return 0
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -903,15 +1149,23 @@ type Answer struct {
 	Hash  []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	// A value of over InlineValueBytes is left out until an Ack asks for it. A
 	// gateway passes on only values that match their hash and their contract.
-	Value         []byte `protobuf:"bytes,4,opt,name=value,proto3,oneof" json:"value,omitempty"`
-	Shard         uint64 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	Value []byte `protobuf:"bytes,4,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	Shard uint64 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Proves to the leader that the worker gave this answer for this contract. See vote.go.
+	Mac []byte `protobuf:"bytes,6,opt,name=mac,proto3" json:"mac,omitempty"`
+	// With KIND_TIMED_OUT, the limit that the shard passed.
+	TimeoutMs uint64 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The time that the block's shards ran, in all. Zero if unknown.
+	RunSeconds float32 `protobuf:"fixed32,8,opt,name=run_seconds,json=runSeconds,proto3" json:"run_seconds,omitempty"`
+	// The hash of the contract that the agent ran. It is kept in the spool, and not sent.
+	ContractHash  []byte `protobuf:"bytes,9,opt,name=contract_hash,json=contractHash,proto3" json:"contract_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1177,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1190,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetLease() *Lease {
@@ -974,6 +1228,34 @@ func (x *Answer) GetShard() uint64 {
 	return 0
 }
 
+func (x *Answer) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
+func (x *Answer) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Answer) GetRunSeconds() float32 {
+	if x != nil {
+		return x.RunSeconds
+	}
+	return 0
+}
+
+func (x *Answer) GetContractHash() []byte {
+	if x != nil {
+		return x.ContractHash
+	}
+	return nil
+}
+
 type Ack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Block         *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
@@ -985,7 +1267,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1279,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1292,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{10}
+	return file_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ack) GetBlock() *Block {
@@ -1038,12 +1320,13 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\rtidepool.wire\"\xcf\x01\n" +
+	"\vagent.proto\x12\rtidepool.wire\"\x84\x02\n" +
 	"\tFromAgent\x12*\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.tidepool.wire.HelloR\x05hello\x123\n" +
 	"\bcapacity\x18\x02 \x01(\v2\x17.tidepool.wire.CapacityR\bcapacity\x12/\n" +
 	"\aanswers\x18\x03 \x03(\v2\x15.tidepool.wire.AnswerR\aanswers\x120\n" +
-	"\breleased\x18\x04 \x03(\v2\x14.tidepool.wire.BlockR\breleased\"\xdc\x02\n" +
+	"\breleased\x18\x04 \x03(\v2\x14.tidepool.wire.BlockR\breleased\x123\n" +
+	"\bprogress\x18\x05 \x03(\v2\x17.tidepool.wire.ProgressR\bprogress\"\xdc\x02\n" +
 	"\aToAgent\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x120\n" +
 	"\awelcome\x18\x02 \x01(\v2\x16.tidepool.wire.WelcomeR\awelcome\x120\n" +
@@ -1053,7 +1336,7 @@ const file_agent_proto_rawDesc = "" +
 	"\tcancelled\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\tcancelled\x12,\n" +
 	"\x06leases\x18\a \x03(\v2\x14.tidepool.wire.LeaseR\x06leases\x12\x1d\n" +
 	"\n" +
-	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xc5\x02\n" +
+	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xcc\x03\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
@@ -1061,19 +1344,29 @@ const file_agent_proto_rawDesc = "" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1e\n" +
 	"\n" +
 	"invitation\x18\x04 \x01(\fR\n" +
-	"invitation\x12\x1a\n" +
+	"invitation\x12I\n" +
+	"\x10invitation_proof\x18\v \x01(\v2\x1e.tidepool.wire.InvitationProofR\x0finvitationProof\x12:\n" +
+	"\vkey_request\x18\f \x01(\v2\x19.tidepool.wire.KeyRequestR\n" +
+	"keyRequest\x12\x1a\n" +
 	"\binstance\x18\x05 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12\x1a\n" +
 	"\bplatform\x18\b \x01(\tR\bplatform\x123\n" +
 	"\bcapacity\x18\t \x01(\v2\x17.tidepool.wire.CapacityR\bcapacity\x12(\n" +
 	"\x04held\x18\n" +
-	" \x03(\v2\x14.tidepool.wire.LeaseR\x04held\"b\n" +
+	" \x03(\v2\x14.tidepool.wire.LeaseR\x04held\"3\n" +
+	"\x0fInvitationProof\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
+	"\x03mac\x18\x02 \x01(\fR\x03mac\"H\n" +
+	"\n" +
+	"KeyRequest\x12\x1c\n" +
+	"\trecipient\x18\x01 \x01(\fR\trecipient\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"b\n" +
 	"\bCapacity\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\rR\x05slots\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\"\xc0\x01\n" +
+	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\"\x87\x02\n" +
 	"\aWelcome\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1a\n" +
@@ -1081,18 +1374,21 @@ const file_agent_proto_rawDesc = "" +
 	"\x10confirmed_shards\x18\x04 \x01(\x04R\x0fconfirmedShards\x12!\n" +
 	"\fheartbeat_ms\x18\x05 \x01(\rR\vheartbeatMs\x12\x1d\n" +
 	"\n" +
-	"blob_token\x18\x06 \x01(\tR\tblobToken\"\x88\x02\n" +
+	"blob_token\x18\x06 \x01(\tR\tblobToken\x12\x19\n" +
+	"\bvote_key\x18\a \x01(\fR\avoteKey\x12*\n" +
+	"\x11busy_heartbeat_ms\x18\b \x01(\rR\x0fbusyHeartbeatMs\"\x9d\x02\n" +
 	"\aRefusal\x125\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1d.tidepool.wire.Refusal.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x85\x01\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x9a\x01\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vREASON_BUSY\x10\x00\x12\x12\n" +
 	"\x0eREASON_TOO_OLD\x10\x01\x12\x16\n" +
 	"\x12REASON_NOT_INVITED\x10\x02\x12\x11\n" +
 	"\rREASON_BANNED\x10\x03\x12\x10\n" +
 	"\fREASON_CLONE\x10\x04\x12\x19\n" +
-	"\x15REASON_BROKE_PROTOCOL\x10\x05\"P\n" +
+	"\x15REASON_BROKE_PROTOCOL\x10\x05\x12\x13\n" +
+	"\x0fREASON_UNPROVEN\x10\x06\"P\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bcontract\x18\x02 \x01(\fR\bcontract\x12\x1d\n" +
@@ -1101,17 +1397,31 @@ const file_agent_proto_rawDesc = "" +
 	"\x05Block\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05level\x18\x03 \x01(\rR\x05level\"c\n" +
+	"\x05level\x18\x03 \x01(\rR\x05level\"\x8b\x01\n" +
 	"\x05Lease\x12*\n" +
 	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"\x9b\x02\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12&\n" +
+	"\x0freport_every_ms\x18\x04 \x01(\rR\rreportEveryMs\"\xd0\x01\n" +
+	"\bProgress\x12*\n" +
+	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x12'\n" +
+	"\x0ffinished_shards\x18\x02 \x01(\x04R\x0efinishedShards\x12%\n" +
+	"\x0erunning_shards\x18\x03 \x01(\rR\rrunningShards\x12\x1f\n" +
+	"\vrun_seconds\x18\x04 \x01(\x02R\n" +
+	"runSeconds\x12'\n" +
+	"\x0flongest_seconds\x18\x05 \x01(\x02R\x0elongestSeconds\"\x92\x03\n" +
 	"\x06Answer\x12*\n" +
 	"\x05lease\x18\x01 \x01(\v2\x14.tidepool.wire.LeaseR\x05lease\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.tidepool.wire.Answer.KindR\x04kind\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x19\n" +
 	"\x05value\x18\x04 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x14\n" +
-	"\x05shard\x18\x05 \x01(\x04R\x05shard\"f\n" +
+	"\x05shard\x18\x05 \x01(\x04R\x05shard\x12\x10\n" +
+	"\x03mac\x18\x06 \x01(\fR\x03mac\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\a \x01(\x04R\ttimeoutMs\x12\x1f\n" +
+	"\vrun_seconds\x18\b \x01(\x02R\n" +
+	"runSeconds\x12#\n" +
+	"\rcontract_hash\x18\t \x01(\fR\fcontractHash\"f\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_VALUE\x10\x00\x12\x15\n" +
@@ -1142,47 +1452,54 @@ func file_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_agent_proto_goTypes = []any{
-	(Refusal_Reason)(0), // 0: tidepool.wire.Refusal.Reason
-	(Answer_Kind)(0),    // 1: tidepool.wire.Answer.Kind
-	(Ack_Outcome)(0),    // 2: tidepool.wire.Ack.Outcome
-	(*FromAgent)(nil),   // 3: tidepool.wire.FromAgent
-	(*ToAgent)(nil),     // 4: tidepool.wire.ToAgent
-	(*Hello)(nil),       // 5: tidepool.wire.Hello
-	(*Capacity)(nil),    // 6: tidepool.wire.Capacity
-	(*Welcome)(nil),     // 7: tidepool.wire.Welcome
-	(*Refusal)(nil),     // 8: tidepool.wire.Refusal
-	(*Job)(nil),         // 9: tidepool.wire.Job
-	(*Block)(nil),       // 10: tidepool.wire.Block
-	(*Lease)(nil),       // 11: tidepool.wire.Lease
-	(*Answer)(nil),      // 12: tidepool.wire.Answer
-	(*Ack)(nil),         // 13: tidepool.wire.Ack
+	(Refusal_Reason)(0),     // 0: tidepool.wire.Refusal.Reason
+	(Answer_Kind)(0),        // 1: tidepool.wire.Answer.Kind
+	(Ack_Outcome)(0),        // 2: tidepool.wire.Ack.Outcome
+	(*FromAgent)(nil),       // 3: tidepool.wire.FromAgent
+	(*ToAgent)(nil),         // 4: tidepool.wire.ToAgent
+	(*Hello)(nil),           // 5: tidepool.wire.Hello
+	(*InvitationProof)(nil), // 6: tidepool.wire.InvitationProof
+	(*KeyRequest)(nil),      // 7: tidepool.wire.KeyRequest
+	(*Capacity)(nil),        // 8: tidepool.wire.Capacity
+	(*Welcome)(nil),         // 9: tidepool.wire.Welcome
+	(*Refusal)(nil),         // 10: tidepool.wire.Refusal
+	(*Job)(nil),             // 11: tidepool.wire.Job
+	(*Block)(nil),           // 12: tidepool.wire.Block
+	(*Lease)(nil),           // 13: tidepool.wire.Lease
+	(*Progress)(nil),        // 14: tidepool.wire.Progress
+	(*Answer)(nil),          // 15: tidepool.wire.Answer
+	(*Ack)(nil),             // 16: tidepool.wire.Ack
 }
 var file_agent_proto_depIdxs = []int32{
 	5,  // 0: tidepool.wire.FromAgent.hello:type_name -> tidepool.wire.Hello
-	6,  // 1: tidepool.wire.FromAgent.capacity:type_name -> tidepool.wire.Capacity
-	12, // 2: tidepool.wire.FromAgent.answers:type_name -> tidepool.wire.Answer
-	10, // 3: tidepool.wire.FromAgent.released:type_name -> tidepool.wire.Block
-	7,  // 4: tidepool.wire.ToAgent.welcome:type_name -> tidepool.wire.Welcome
-	8,  // 5: tidepool.wire.ToAgent.refusal:type_name -> tidepool.wire.Refusal
-	9,  // 6: tidepool.wire.ToAgent.jobs:type_name -> tidepool.wire.Job
-	13, // 7: tidepool.wire.ToAgent.acks:type_name -> tidepool.wire.Ack
-	10, // 8: tidepool.wire.ToAgent.cancelled:type_name -> tidepool.wire.Block
-	11, // 9: tidepool.wire.ToAgent.leases:type_name -> tidepool.wire.Lease
-	6,  // 10: tidepool.wire.Hello.capacity:type_name -> tidepool.wire.Capacity
-	11, // 11: tidepool.wire.Hello.held:type_name -> tidepool.wire.Lease
-	0,  // 12: tidepool.wire.Refusal.reason:type_name -> tidepool.wire.Refusal.Reason
-	10, // 13: tidepool.wire.Lease.block:type_name -> tidepool.wire.Block
-	11, // 14: tidepool.wire.Answer.lease:type_name -> tidepool.wire.Lease
-	1,  // 15: tidepool.wire.Answer.kind:type_name -> tidepool.wire.Answer.Kind
-	10, // 16: tidepool.wire.Ack.block:type_name -> tidepool.wire.Block
-	2,  // 17: tidepool.wire.Ack.outcome:type_name -> tidepool.wire.Ack.Outcome
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 1: tidepool.wire.FromAgent.capacity:type_name -> tidepool.wire.Capacity
+	15, // 2: tidepool.wire.FromAgent.answers:type_name -> tidepool.wire.Answer
+	12, // 3: tidepool.wire.FromAgent.released:type_name -> tidepool.wire.Block
+	14, // 4: tidepool.wire.FromAgent.progress:type_name -> tidepool.wire.Progress
+	9,  // 5: tidepool.wire.ToAgent.welcome:type_name -> tidepool.wire.Welcome
+	10, // 6: tidepool.wire.ToAgent.refusal:type_name -> tidepool.wire.Refusal
+	11, // 7: tidepool.wire.ToAgent.jobs:type_name -> tidepool.wire.Job
+	16, // 8: tidepool.wire.ToAgent.acks:type_name -> tidepool.wire.Ack
+	12, // 9: tidepool.wire.ToAgent.cancelled:type_name -> tidepool.wire.Block
+	13, // 10: tidepool.wire.ToAgent.leases:type_name -> tidepool.wire.Lease
+	6,  // 11: tidepool.wire.Hello.invitation_proof:type_name -> tidepool.wire.InvitationProof
+	7,  // 12: tidepool.wire.Hello.key_request:type_name -> tidepool.wire.KeyRequest
+	8,  // 13: tidepool.wire.Hello.capacity:type_name -> tidepool.wire.Capacity
+	13, // 14: tidepool.wire.Hello.held:type_name -> tidepool.wire.Lease
+	0,  // 15: tidepool.wire.Refusal.reason:type_name -> tidepool.wire.Refusal.Reason
+	12, // 16: tidepool.wire.Lease.block:type_name -> tidepool.wire.Block
+	12, // 17: tidepool.wire.Progress.block:type_name -> tidepool.wire.Block
+	13, // 18: tidepool.wire.Answer.lease:type_name -> tidepool.wire.Lease
+	1,  // 19: tidepool.wire.Answer.kind:type_name -> tidepool.wire.Answer.Kind
+	12, // 20: tidepool.wire.Ack.block:type_name -> tidepool.wire.Block
+	2,  // 21: tidepool.wire.Ack.outcome:type_name -> tidepool.wire.Ack.Outcome
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1190,14 +1507,14 @@ func file_agent_proto_init() {
 	if File_agent_proto != nil {
 		return
 	}
-	file_agent_proto_msgTypes[9].OneofWrappers = []any{}
+	file_agent_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

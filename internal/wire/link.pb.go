@@ -98,10 +98,11 @@ type Event struct {
 	// The agent has proved its key. held and capacity are as of now.
 	Attach *Hello `protobuf:"bytes,2,opt,name=attach,proto3" json:"attach,omitempty"`
 	// The connection closed, or was closed for silence.
-	Detach        bool      `protobuf:"varint,3,opt,name=detach,proto3" json:"detach,omitempty"`
-	Capacity      *Capacity `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Answers       []*Answer `protobuf:"bytes,5,rep,name=answers,proto3" json:"answers,omitempty"`
-	Released      []*Block  `protobuf:"bytes,6,rep,name=released,proto3" json:"released,omitempty"`
+	Detach        bool        `protobuf:"varint,3,opt,name=detach,proto3" json:"detach,omitempty"`
+	Capacity      *Capacity   `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Answers       []*Answer   `protobuf:"bytes,5,rep,name=answers,proto3" json:"answers,omitempty"`
+	Released      []*Block    `protobuf:"bytes,6,rep,name=released,proto3" json:"released,omitempty"`
+	Progress      []*Progress `protobuf:"bytes,7,rep,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +175,13 @@ func (x *Event) GetAnswers() []*Answer {
 func (x *Event) GetReleased() []*Block {
 	if x != nil {
 		return x.Released
+	}
+	return nil
+}
+
+func (x *Event) GetProgress() []*Progress {
+	if x != nil {
+		return x.Progress
 	}
 	return nil
 }
@@ -372,14 +380,15 @@ const file_link_proto_rawDesc = "" +
 	"\vFromGateway\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.tidepool.wire.EventR\x06events\x12\x1a\n" +
-	"\breported\x18\x03 \x01(\bR\breported\"\xff\x01\n" +
+	"\breported\x18\x03 \x01(\bR\breported\"\xb4\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12,\n" +
 	"\x06attach\x18\x02 \x01(\v2\x14.tidepool.wire.HelloR\x06attach\x12\x16\n" +
 	"\x06detach\x18\x03 \x01(\bR\x06detach\x123\n" +
 	"\bcapacity\x18\x04 \x01(\v2\x17.tidepool.wire.CapacityR\bcapacity\x12/\n" +
 	"\aanswers\x18\x05 \x03(\v2\x15.tidepool.wire.AnswerR\aanswers\x120\n" +
-	"\breleased\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\breleased\"\xc6\x01\n" +
+	"\breleased\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\breleased\x123\n" +
+	"\bprogress\x18\a \x03(\v2\x17.tidepool.wire.ProgressR\bprogress\"\xc6\x01\n" +
 	"\tToGateway\x129\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x19.tidepool.wire.LeadershipR\n" +
@@ -422,8 +431,9 @@ var file_link_proto_goTypes = []any{
 	(*Capacity)(nil),    // 6: tidepool.wire.Capacity
 	(*Answer)(nil),      // 7: tidepool.wire.Answer
 	(*Block)(nil),       // 8: tidepool.wire.Block
-	(*Job)(nil),         // 9: tidepool.wire.Job
-	(*ToAgent)(nil),     // 10: tidepool.wire.ToAgent
+	(*Progress)(nil),    // 9: tidepool.wire.Progress
+	(*Job)(nil),         // 10: tidepool.wire.Job
+	(*ToAgent)(nil),     // 11: tidepool.wire.ToAgent
 }
 var file_link_proto_depIdxs = []int32{
 	1,  // 0: tidepool.wire.FromGateway.events:type_name -> tidepool.wire.Event
@@ -431,15 +441,16 @@ var file_link_proto_depIdxs = []int32{
 	6,  // 2: tidepool.wire.Event.capacity:type_name -> tidepool.wire.Capacity
 	7,  // 3: tidepool.wire.Event.answers:type_name -> tidepool.wire.Answer
 	8,  // 4: tidepool.wire.Event.released:type_name -> tidepool.wire.Block
-	3,  // 5: tidepool.wire.ToGateway.leadership:type_name -> tidepool.wire.Leadership
-	9,  // 6: tidepool.wire.ToGateway.jobs:type_name -> tidepool.wire.Job
-	4,  // 7: tidepool.wire.ToGateway.deliveries:type_name -> tidepool.wire.Delivery
-	10, // 8: tidepool.wire.Delivery.frame:type_name -> tidepool.wire.ToAgent
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 5: tidepool.wire.Event.progress:type_name -> tidepool.wire.Progress
+	3,  // 6: tidepool.wire.ToGateway.leadership:type_name -> tidepool.wire.Leadership
+	10, // 7: tidepool.wire.ToGateway.jobs:type_name -> tidepool.wire.Job
+	4,  // 8: tidepool.wire.ToGateway.deliveries:type_name -> tidepool.wire.Delivery
+	11, // 9: tidepool.wire.Delivery.frame:type_name -> tidepool.wire.ToAgent
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
