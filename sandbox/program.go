@@ -72,6 +72,8 @@ type RunOptions struct {
 	// Timeout bounds the kernel's running time, if it is not zero. Time in which
 	// the machine sleeps or the process is stopped or throttled does not count.
 	Timeout time.Duration
+	// Gate, if not nil, suspends the run while it is closed.
+	Gate *Gate
 	// Reuse is the Outputs of an earlier run, which the caller no longer needs and this
 	// run may overwrite. It spares Go's collector, which otherwise slows short shards.
 	Reuse [][]byte
@@ -91,6 +93,9 @@ func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Resul
 	if p.firstPages > p.pages() {
 		return Result{}, &Failure{Reason: fmt.Sprintf("needs %s of memory to start, and the limit is %s",
 			formatPages(p.firstPages), formatPages(p.pages()))}
+	}
+	if err := opts.Gate.Wait(ctx); err != nil {
+		return Result{}, err
 	}
 	s, err := p.slots.acquire(ctx)
 	if err != nil {
@@ -115,7 +120,7 @@ func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOpti
 	s.system.Start(shard, opts.Reuse...)
 	defer s.system.Finish()
 
-	s.watch(ctx, opts.Timeout)
+	s.watch(ctx, opts)
 	status, err := s.machine.Run()
 	if stopped := s.unwatch(); stopped != nil && err != nil {
 		return Result{Log: s.system.Log()}, stopped

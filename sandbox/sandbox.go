@@ -35,6 +35,11 @@ func Engines() []Engine {
 	return []Engine{Wazero}
 }
 
+// Version names the engine with its release, such as "wasmtime-48". Machines that share it share its faults.
+func (e Engine) Version() string {
+	return string(e) + "-" + map[Engine]string{Wasmtime: engine.WasmtimeRelease, Wazero: engine.WazeroRelease}[e]
+}
+
 func (e Engine) compile(m *wasm.Module) (engine.Kernel, error) {
 	switch e {
 	case Wasmtime:

@@ -36,8 +36,9 @@ const patience = 200 * time.Microsecond
 // a short shard takes, and the queue would never drain. So a caller takes any free
 // slot, and only a waiter that has been first for a while is handed one.
 type slots struct {
-	all    []slot
-	closed atomic.Bool
+	all     []slot
+	closed  atomic.Bool
+	closing chan struct{} // closed with it, for the runs that are suspended
 	// recent offers the slot that this core used last, whose memory is still in its cache.
 	recent sync.Pool
 
@@ -53,7 +54,7 @@ type waiter struct {
 }
 
 func newSlots(n int) *slots {
-	s := &slots{all: make([]slot, n), queue: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
+	s := &slots{all: make([]slot, n), closing: make(chan struct{}), queue: make(chan struct{}, 1), freed: make(chan struct{}, 1)}
 	watchdog.add(s)
 	return s
 }
@@ -137,6 +138,7 @@ func (s *slots) release(used *slot) {
 // close waits until it has every slot. The watchdog stops the runs that hold one.
 func (s *slots) close() {
 	s.closed.Store(true)
+	close(s.closing)
 	for range s.all {
 		_, _ = s.take(context.Background())
 	}

@@ -20,24 +20,27 @@ type watched struct {
 	mu      sync.Mutex
 	ctx     context.Context // nil while nothing runs
 	timeout time.Duration
+	gate    *Gate
+	resumed chan struct{} // nil unless the run is suspended
 	ran     time.Duration
 	seen    bool // it was already running when the current period began
 	stopped error
 }
 
-func (w *watched) watch(ctx context.Context, timeout time.Duration) {
+func (w *watched) watch(ctx context.Context, opts RunOptions) {
 	w.mu.Lock()
-	w.ctx, w.timeout, w.ran, w.seen, w.stopped = ctx, timeout, 0, false, nil
+	w.ctx, w.timeout, w.gate, w.ran, w.seen, w.stopped = ctx, opts.Timeout, opts.Gate, 0, false, nil
 	w.mu.Unlock()
 	watchdog.wake()
 }
 
 // unwatch returns why the run was told to stop, if it was.
-func (w *watched) unwatch() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.ctx = nil
-	return w.stopped
+func (s *slot) unwatch() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.resume() // it may have ended before its next checkpoint
+	s.ctx = nil
+	return s.stopped
 }
 
 // A watcher stops the runs of all programs, so that a run needs no timer of its own.
@@ -100,7 +103,7 @@ func (w *watcher) visit(charge time.Duration) (running int) {
 	defer w.mu.Unlock()
 	for program := range w.programs {
 		for i := range program.all {
-			if s := &program.all[i]; s.busy.Load() && s.visit(charge, program.closed.Load()) {
+			if s := &program.all[i]; s.busy.Load() && s.visit(charge, program) {
 				running++
 			}
 		}
@@ -108,10 +111,10 @@ func (w *watcher) visit(charge time.Duration) (running int) {
 	return running
 }
 
-func (s *slot) visit(charge time.Duration, closed bool) (running bool) {
+func (s *slot) visit(charge time.Duration, program *slots) (running bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx == nil {
+	if s.ctx == nil || s.resumed != nil {
 		return false
 	}
 	if s.seen {
@@ -121,13 +124,49 @@ func (s *slot) visit(charge time.Duration, closed bool) (running bool) {
 	switch {
 	case s.ctx.Err() != nil:
 		s.stopped = s.ctx.Err()
-	case closed:
+	case program.closed.Load():
 		s.stopped = hostError(errClosed)
 	case s.timeout > 0 && s.ran >= s.timeout:
 		s.stopped = ErrTimeout
 	}
 	if s.stopped != nil {
 		s.machine.Stop()
+	} else if s.gate.IsClosed() {
+		s.suspend(program.closing)
 	}
 	return true
+}
+
+// suspend takes the run off the watchdog's rounds, until something calls for another look.
+func (s *slot) suspend(closing <-chan struct{}) {
+	closed, changed := s.gate.watch()
+	if !closed {
+		return
+	}
+	resumed, cancelled := make(chan struct{}), s.ctx.Done()
+	s.resumed, s.seen = resumed, false
+	s.machine.Suspend()
+	go func() {
+		select {
+		case <-resumed:
+			return
+		case <-changed:
+		case <-cancelled:
+		case <-closing:
+		}
+		s.mu.Lock()
+		if s.resumed == resumed {
+			s.resume()
+		}
+		s.mu.Unlock()
+		watchdog.wake()
+	}()
+}
+
+func (s *slot) resume() {
+	if s.resumed != nil {
+		s.machine.Resume()
+		close(s.resumed)
+		s.resumed = nil
+	}
 }

@@ -14,6 +14,12 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
+// The engines' releases, as in go.mod.
+const (
+	WasmtimeRelease = "44"
+	WazeroRelease   = "1.12"
+)
+
 // A Kernel is a compiled module. It may run on many machines at once.
 type Kernel interface {
 	// NewMachine returns a place to run it, with a memory limit of so many pages.
@@ -32,6 +38,9 @@ type Machine interface {
 	// Stop makes Run return soon. A run that is just starting may miss it, so
 	// call it until Run returns.
 	Stop()
+	// Suspend makes the run soon sleep, until Resume. Only Run may be called between the two.
+	Suspend()
+	Resume()
 	Close()
 }
 

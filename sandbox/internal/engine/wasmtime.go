@@ -63,10 +63,11 @@ func (k wasmtimeKernel) Close() {
 
 type wasmtimeMachine struct {
 	machine
-	code     *machineCode
-	ownsCode bool
-	handle   cgo.Handle
-	stop     *uint32 // the word that the kernel polls
+	code      *machineCode
+	ownsCode  bool
+	handle    cgo.Handle
+	polled    []byte // the stop memory
+	suspended *C.bool
 }
 
 func (k wasmtimeKernel) NewMachine(system *wasi.System, pages uint32) (Machine, error) {
@@ -84,18 +85,25 @@ func (k wasmtimeKernel) NewMachine(system *wasi.System, pages uint32) (Machine, 
 		return nil, err
 	}
 	m := &wasmtimeMachine{machine: machine{system: system, memory: memory, pages: pages}, code: code, ownsCode: code != k.shared}
-	m.stop = (*uint32)(unsafe.Pointer(&stop[0]))
+	m.polled, m.suspended = stop, new(C.bool)
 	m.handle = cgo.NewHandle(&m.machine)
 	return m, nil
 }
 
+func (m *wasmtimeMachine) stopWord() *uint32 { return (*uint32)(unsafe.Pointer(&m.polled[0])) }
+
+func (m *wasmtimeMachine) Reset(pages uint32) error {
+	atomic.StoreUint32(m.stopWord(), 0)
+	return m.machine.Reset(pages)
+}
+
 func (m *wasmtimeMachine) Run() (rewrite.Status, error) {
-	atomic.StoreUint32(m.stop, 0)
 	memory := m.memory.Bytes()
 	lent := C.machine{
-		handle: C.uintptr_t(m.handle),
-		memory: (*C.uint8_t)(unsafe.SliceData(memory)),
-		size:   C.size_t(len(memory)),
+		handle:    C.uintptr_t(m.handle),
+		memory:    (*C.uint8_t)(unsafe.SliceData(memory)),
+		size:      C.size_t(len(memory)),
+		suspended: m.suspended,
 	}
 	outcome := C.tidepool_run(m.code.engine, m.code.linked, lent, C.int32_t(m.pages))
 	status := rewrite.Status(outcome.status)
@@ -133,7 +141,20 @@ func takeTrap(trap *C.wasm_trap_t) error {
 
 func (m *wasmtimeMachine) Stop() {
 	m.stopped.Store(true)
-	atomic.StoreUint32(m.stop, 1)
+	atomic.StoreUint32(m.stopWord(), 1)
+}
+
+// Suspend is explained in wasmtime_suspend.c.
+func (m *wasmtimeMachine) Suspend() {
+	C.tidepool_set_suspended(m.suspended, true)
+	_ = linear.Hide(m.polled) // if that fails, the run goes on
+}
+
+func (m *wasmtimeMachine) Resume() {
+	if err := linear.Show(m.polled); err != nil {
+		panic(err) // the kernel could be neither run nor stopped
+	}
+	C.tidepool_set_suspended(m.suspended, false)
 }
 
 func (m *wasmtimeMachine) Close() {

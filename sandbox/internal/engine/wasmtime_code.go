@@ -7,6 +7,7 @@ import "C"
 
 import (
 	"errors"
+	"sync"
 	"unsafe"
 
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
@@ -19,9 +20,17 @@ type machineCode struct {
 	linked *C.wasmtime_instance_pre_t
 }
 
+// catchPolls comes after the first engine, so that its handler comes before wasmtime's.
+var catchPolls = sync.OnceFunc(func() { C.tidepool_catch_polls() })
+
+func newEngine() *C.wasm_engine_t {
+	defer catchPolls()
+	return C.tidepool_engine_new()
+}
+
 //nolint:gocritic // it objects to code that cgo generates
 func compile(binary []byte) (*machineCode, error) {
-	c := &machineCode{engine: C.tidepool_engine_new()}
+	c := &machineCode{engine: newEngine()}
 	return c.link(C.wasmtime_module_new(c.engine, (*C.uint8_t)(&binary[0]), C.size_t(len(binary)), &c.module))
 }
 
@@ -29,7 +38,7 @@ func compile(binary []byte) (*machineCode, error) {
 //
 //nolint:gocritic // it objects to code that cgo generates
 func fromImage(image []byte) (*machineCode, error) {
-	c := &machineCode{engine: C.tidepool_engine_new()}
+	c := &machineCode{engine: newEngine()}
 	return c.link(C.wasmtime_module_deserialize(c.engine, (*C.uint8_t)(&image[0]), C.size_t(len(image)), &c.module))
 }
 

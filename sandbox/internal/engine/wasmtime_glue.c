@@ -35,33 +35,32 @@ __attribute__((constructor)) static void widen_thread_stacks(void) {
 #endif
 #endif
 
-// An engine may serve many threads, so its callbacks find the run here.
-static _Thread_local machine *running;
+_Thread_local machine *tidepool_running;
 
 static uint8_t *get_memory(void *env, size_t *size, size_t *capacity) {
-  *size = running->size;
+  *size = tidepool_running->size;
   *capacity = ADDRESS_BYTES;
-  return running->memory;
+  return tidepool_running->memory;
 }
 
 static wasmtime_error_t *grow_memory(void *env, size_t size) {
-  if (!tidepoolGrow(running->handle, size)) return wasmtime_error_new("out of memory");
-  running->size = size;
+  if (!tidepoolGrow(tidepool_running->handle, size)) return wasmtime_error_new("out of memory");
+  tidepool_running->size = size;
   return NULL;
 }
 
 static uint8_t *get_stop_memory(void *env, size_t *size, size_t *capacity) {
   *size = *capacity = STOP_BYTES;
-  return running->memory + ADDRESS_BYTES + GUARD_BYTES;
+  return stop_word(tidepool_running);
 }
 
 static wasmtime_error_t *new_memory(void *env, const wasm_memorytype_t *type, size_t minimum, size_t maximum,
                                     size_t reserved, size_t guard, wasmtime_linear_memory_t *memory) {
-  if (minimum != (running->lent ? STOP_BYTES : running->size) || reserved > ADDRESS_BYTES || guard > GUARD_BYTES)
+  if (minimum != (tidepool_running->lent ? STOP_BYTES : tidepool_running->size) || reserved > ADDRESS_BYTES || guard > GUARD_BYTES)
     return wasmtime_error_new("wasmtime wants another memory than was prepared");
-  *memory = (wasmtime_linear_memory_t){.get_memory = running->lent ? get_stop_memory : get_memory,
+  *memory = (wasmtime_linear_memory_t){.get_memory = tidepool_running->lent ? get_stop_memory : get_memory,
                                        .grow_memory = grow_memory};
-  running->lent = true;
+  tidepool_running->lent = true;
   return NULL;
 }
 
@@ -72,6 +71,7 @@ wasm_engine_t *tidepool_engine_new(void) {
   wasmtime_config_async_stack_size_set(config, WANTED_STACK); // unused, but may not be smaller
   wasmtime_config_memory_reservation_set(config, ADDRESS_BYTES);
   wasmtime_config_memory_guard_size_set(config, GUARD_BYTES);
+  wasmtime_config_macos_use_mach_ports_set(config, false); // they would see a suspended poll before we do
   wasmtime_config_memory_may_move_set(config, false);
   wasmtime_config_memory_init_cow_set(config, false);
   wasmtime_config_host_memory_creator_set(config, &(wasmtime_memory_creator_t){.new_memory = new_memory});
@@ -81,7 +81,7 @@ wasm_engine_t *tidepool_engine_new(void) {
 static wasm_trap_t *call_host(void *index, wasmtime_caller_t *caller, wasmtime_val_raw_t *values, size_t count) {
   uint64_t args[MAX_PARAMS] = {0};
   for (size_t i = 0; i < count; i++) args[i] = values[i].i64;
-  int32_t result = tidepoolCall(running->handle, (uintptr_t)index, args);
+  int32_t result = tidepoolCall(tidepool_running->handle, (uintptr_t)index, args);
   if (result < 0) return wasmtime_trap_new("", 0);
   values[0].i32 = result;
   return NULL;
@@ -123,7 +123,7 @@ static void start(wasmtime_context_t *context, const wasmtime_instance_t *instan
 }
 
 outcome tidepool_run(wasm_engine_t *engine, wasmtime_instance_pre_t *kernel, machine m, int32_t pages) {
-  running = &m;
+  tidepool_running = &m;
   wasmtime_store_t *store = wasmtime_store_new(engine, NULL, NULL);
   wasmtime_context_t *context = wasmtime_store_context(store);
 
@@ -132,6 +132,6 @@ outcome tidepool_run(wasm_engine_t *engine, wasmtime_instance_pre_t *kernel, mac
   result.error = wasmtime_instance_pre_instantiate(kernel, context, &instance, &result.trap);
   if (!result.error && !result.trap) start(context, &instance, pages, &result);
   wasmtime_store_delete(store);
-  running = NULL;
+  tidepool_running = NULL;
   return result;
 }

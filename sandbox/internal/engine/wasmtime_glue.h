@@ -1,4 +1,5 @@
 // What wasmtime.go calls. A whole run is one call from Go to C.
+#pragma once
 #include "wasmtime_api.h"
 
 // A machine's addresses: every 32-bit one, a guard for the offsets that loads add,
@@ -15,7 +16,13 @@ typedef struct {
   uint8_t *memory;
   size_t size;
   bool lent; // the kernel's memory has been handed over, so the stop memory is next
+  bool *suspended;
 } machine;
+
+// An engine may serve many threads, so its callbacks find the run here.
+extern _Thread_local machine *tidepool_running;
+
+static inline uint8_t *stop_word(const machine *m) { return m->memory + ADDRESS_BYTES + GUARD_BYTES; }
 
 typedef struct {
   int32_t status;
@@ -26,4 +33,6 @@ typedef struct {
 wasm_engine_t *tidepool_engine_new(void);
 wasmtime_error_t *tidepool_define(wasmtime_linker_t *, const char *module, const char *name, const char *params,
                                   bool returns, uintptr_t index);
+void tidepool_catch_polls(void);
+void tidepool_set_suspended(bool *, bool);
 outcome tidepool_run(wasm_engine_t *, wasmtime_instance_pre_t *, machine, int32_t pages);

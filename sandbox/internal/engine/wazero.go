@@ -5,7 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -28,6 +28,7 @@ func Wazero(m *wasm.Module) (Kernel, error) {
 		return nil, err
 	}
 	ctx := experimental.WithCompilationWorkers(context.Background(), runtime.GOMAXPROCS(0))
+	ctx = experimental.WithFunctionListenerFactory(ctx, experimental.FunctionListenerFactoryFunc(listenToHeed))
 	k := &wazeroKernel{runtime: wazero.NewRuntime(ctx)}
 	err := k.defineWASI(ctx)
 	if err == nil {
@@ -38,6 +39,16 @@ func Wazero(m *wasm.Module) (Kernel, error) {
 		return nil, err
 	}
 	return k, nil
+}
+
+func listenToHeed(function api.FunctionDefinition) experimental.FunctionListener {
+	if !slices.Contains(function.ExportNames(), rewrite.HeedExport) {
+		return nil
+	}
+	return experimental.FunctionListenerFunc(
+		func(ctx context.Context, _ api.Module, _ api.FunctionDefinition, _ []uint64, _ experimental.StackIterator) {
+			ctx.Value(wazeroMachineKey{}).(*wazeroMachine).heed()
+		})
 }
 
 func (k *wazeroKernel) defineWASI(ctx context.Context) error {
@@ -77,7 +88,10 @@ type wazeroMachine struct {
 	// ctx is how wazero finds this machine in a host call, and its memory.
 	ctx  context.Context
 	args wasi.Args
-	stop atomic.Pointer[api.MutableGlobal] // of the instance that is running
+
+	mu      sync.Mutex
+	hail    api.MutableGlobal // of the instance that is running
+	resumed chan struct{}     // nil unless suspended
 }
 
 type wazeroMachineKey struct{}
@@ -118,17 +132,44 @@ func (m *wazeroMachine) Run() (rewrite.Status, error) {
 	defer instance.Close(m.ctx)
 
 	instance.ExportedGlobal(rewrite.PagesExport).(api.MutableGlobal).Set(uint64(m.pages))
-	m.stop.Store(new(instance.ExportedGlobal(rewrite.StopExport).(api.MutableGlobal)))
-	defer m.stop.Store(nil)
+	m.change(func() { m.hail = instance.ExportedGlobal(rewrite.HailExport).(api.MutableGlobal) })
+	defer m.change(func() { m.hail = nil })
 
 	err = instance.ExportedFunction(rewrite.StartExport).CallWithStack(m.ctx, nil)
 	return rewrite.Status(instance.ExportedGlobal(rewrite.StatusExport).Get()), wazeroError(err)
 }
 
-func (m *wazeroMachine) Stop() {
-	m.stopped.Store(true)
-	if stop := m.stop.Load(); stop != nil {
-		(*stop).Set(1)
+func (m *wazeroMachine) Stop() { m.change(func() { m.stopped.Store(true) }) }
+
+func (m *wazeroMachine) Suspend() { m.change(func() { m.resumed = make(chan struct{}) }) }
+
+func (m *wazeroMachine) Resume() {
+	m.change(func() {
+		close(m.resumed)
+		m.resumed = nil
+	})
+}
+
+// change edits the machine's state, and hails the kernel if that is now not to run.
+func (m *wazeroMachine) change(edit func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if edit(); m.hail != nil && (m.stopped.Load() || m.resumed != nil) {
+		m.hail.Set(1)
+	}
+}
+
+// heed runs on the kernel's goroutine, once it was hailed.
+func (m *wazeroMachine) heed() {
+	m.mu.Lock()
+	resumed := m.resumed
+	m.hail.Set(0)
+	m.mu.Unlock()
+	if resumed != nil {
+		<-resumed
+	}
+	if m.stopped.Load() {
+		panic(errUnwound)
 	}
 }
 

@@ -36,12 +36,18 @@ func Reserve(bytes uint64) (*Memory, error) {
 // Bytes returns the accessible part. It starts at the same address for life.
 func (m *Memory) Bytes() []byte { return m.reserved[:m.size] }
 
-// Tail makes the last bytes of the range accessible for life, and returns them.
+// Tail makes the last bytes of the range accessible, and returns them.
 // The caller sees to it that the memory never grows so far.
 func (m *Memory) Tail(size int) ([]byte, error) {
 	tail := m.reserved[len(m.reserved)-size:]
 	return tail, allow(tail)
 }
+
+// Hide makes a tail fault, until [Show]. It may lose its contents.
+func Hide(tail []byte) error { return discard(tail) }
+
+// Show undoes [Hide].
+func Show(tail []byte) error { return allow(tail) }
 
 // Grow makes the first size bytes accessible. New bytes are zero.
 func (m *Memory) Grow(size int) error {

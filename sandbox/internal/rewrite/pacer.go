@@ -2,8 +2,13 @@ package rewrite
 
 import "github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 
-// StopExport is a global that [ForWazero] adds. Once the host sets it, the module soon traps.
-const StopExport = "tidepool_stop"
+// The exports that [ForWazero] adds.
+const (
+	// HailExport is a global. While the host has set it, the module soon calls HeedExport.
+	HailExport = "tidepool_hail"
+	// HeedExport is an empty function, which the host listens to. There it can hold or unwind the kernel.
+	HeedExport = "tidepool_heed"
+)
 
 const (
 	// paceSteps is how many steps may pass between visits to Go: about a millisecond's worth.
@@ -25,12 +30,15 @@ type pacer struct {
 }
 
 func addPacer(m *wasm.Module) pacer {
-	p, stop := pacer{left: m.AddVariable(paceSteps)}, m.AddVariable(0)
-	m.Exports = append(m.Exports, wasm.Export{Name: StopExport, Kind: wasm.ExportGlobal, Index: stop})
+	p, hail := pacer{left: m.AddVariable(paceSteps)}, m.AddVariable(0)
+	heed := m.AddFunction(wasm.Signature{}, nil, wasm.Code{}.Op(wasm.End))
+	m.Exports = append(m.Exports,
+		wasm.Export{Name: HailExport, Kind: wasm.ExportGlobal, Index: hail},
+		wasm.Export{Name: HeedExport, Kind: wasm.ExportFunction, Index: heed})
 	// wazero runs memory.grow in Go, even by zero pages. An import would do as
 	// well, but would renumber every function.
 	c := wasm.Code{}.I32(0).Op(wasm.MemoryGrow, 0).Op(wasm.Drop)
-	c = c.Op(wasm.GlobalGet, stop).If().Op(wasm.Unreachable).Op(wasm.End)
+	c = c.Op(wasm.GlobalGet, hail).If().Op(wasm.Call, heed).Op(wasm.End)
 	p.visit = m.AddFunction(wasm.Signature{}, nil, c.I32(paceSteps).Op(wasm.GlobalSet, p.left).Op(wasm.End))
 	return p
 }
