@@ -216,7 +216,7 @@ type FromAgent struct {
 	Answers  []*Answer `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Leases that the agent gives back without an answer.
 	Released []*Block `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
-	// Sent for each started lease when the agent pauses, and as its report_every_ms asks.
+	// Sent for each started lease when the agent pauses, and after a Welcome.
 	Progress      []*Progress `protobuf:"bytes,5,rep,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -998,9 +998,7 @@ type Lease struct {
 	Block  *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	Ticket []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Goes ahead of all leases that are not, even running ones, between two shards.
-	Urgent bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// Asks for a Progress this often while the lease runs. Zero is never.
-	ReportEveryMs uint32 `protobuf:"varint,4,opt,name=report_every_ms,json=reportEveryMs,proto3" json:"report_every_ms,omitempty"`
+	Urgent        bool `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,14 +1054,7 @@ func (x *Lease) GetUrgent() bool {
 	return false
 }
 
-func (x *Lease) GetReportEveryMs() uint32 {
-	if x != nil {
-		return x.ReportEveryMs
-	}
-	return 0
-}
-
-// How far a lease has come. Times leave out the agent's pauses.
+// How far a lease has come. Times leave out pauses, downloads and compiling.
 type Progress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Block          *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
@@ -1073,8 +1064,10 @@ type Progress struct {
 	RunSeconds float32 `protobuf:"fixed32,4,opt,name=run_seconds,json=runSeconds,proto3" json:"run_seconds,omitempty"`
 	// The longest that one of its unfinished shards has run.
 	LongestSeconds float32 `protobuf:"fixed32,5,opt,name=longest_seconds,json=longestSeconds,proto3" json:"longest_seconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One of its shards waits for its kernel or its inputs.
+	Loading       bool `protobuf:"varint,6,opt,name=loading,proto3" json:"loading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1142,6 +1135,13 @@ func (x *Progress) GetLongestSeconds() float32 {
 	return 0
 }
 
+func (x *Progress) GetLoading() bool {
+	if x != nil {
+		return x.Loading
+	}
+	return false
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1155,8 +1155,9 @@ type Answer struct {
 	Mac []byte `protobuf:"bytes,6,opt,name=mac,proto3" json:"mac,omitempty"`
 	// With KIND_TIMED_OUT, the limit that the shard passed.
 	TimeoutMs uint64 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// The time that the block's shards ran, in all. Zero if unknown.
-	RunSeconds float32 `protobuf:"fixed32,8,opt,name=run_seconds,json=runSeconds,proto3" json:"run_seconds,omitempty"`
+	// The time that the block's shards ran, in all, and that of the longest, as in Progress.
+	RunSeconds     float32 `protobuf:"fixed32,8,opt,name=run_seconds,json=runSeconds,proto3" json:"run_seconds,omitempty"`
+	LongestSeconds float32 `protobuf:"fixed32,10,opt,name=longest_seconds,json=longestSeconds,proto3" json:"longest_seconds,omitempty"`
 	// The hash of the contract that the agent ran. It is kept in the spool, and not sent.
 	ContractHash  []byte `protobuf:"bytes,9,opt,name=contract_hash,json=contractHash,proto3" json:"contract_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1245,6 +1246,13 @@ func (x *Answer) GetTimeoutMs() uint64 {
 func (x *Answer) GetRunSeconds() float32 {
 	if x != nil {
 		return x.RunSeconds
+	}
+	return 0
+}
+
+func (x *Answer) GetLongestSeconds() float32 {
+	if x != nil {
+		return x.LongestSeconds
 	}
 	return 0
 }
@@ -1397,19 +1405,19 @@ const file_agent_proto_rawDesc = "" +
 	"\x05Block\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05level\x18\x03 \x01(\rR\x05level\"\x8b\x01\n" +
+	"\x05level\x18\x03 \x01(\rR\x05level\"c\n" +
 	"\x05Lease\x12*\n" +
 	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x12&\n" +
-	"\x0freport_every_ms\x18\x04 \x01(\rR\rreportEveryMs\"\xd0\x01\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\"\xea\x01\n" +
 	"\bProgress\x12*\n" +
 	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x12'\n" +
 	"\x0ffinished_shards\x18\x02 \x01(\x04R\x0efinishedShards\x12%\n" +
 	"\x0erunning_shards\x18\x03 \x01(\rR\rrunningShards\x12\x1f\n" +
 	"\vrun_seconds\x18\x04 \x01(\x02R\n" +
 	"runSeconds\x12'\n" +
-	"\x0flongest_seconds\x18\x05 \x01(\x02R\x0elongestSeconds\"\x92\x03\n" +
+	"\x0flongest_seconds\x18\x05 \x01(\x02R\x0elongestSeconds\x12\x18\n" +
+	"\aloading\x18\x06 \x01(\bR\aloading\"\xbb\x03\n" +
 	"\x06Answer\x12*\n" +
 	"\x05lease\x18\x01 \x01(\v2\x14.tidepool.wire.LeaseR\x05lease\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.tidepool.wire.Answer.KindR\x04kind\x12\x12\n" +
@@ -1420,7 +1428,9 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\a \x01(\x04R\ttimeoutMs\x12\x1f\n" +
 	"\vrun_seconds\x18\b \x01(\x02R\n" +
-	"runSeconds\x12#\n" +
+	"runSeconds\x12'\n" +
+	"\x0flongest_seconds\x18\n" +
+	" \x01(\x02R\x0elongestSeconds\x12#\n" +
 	"\rcontract_hash\x18\t \x01(\fR\fcontractHash\"f\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
