@@ -33,6 +33,8 @@ func (n *Node) boot() error {
 		switch {
 		case damage != nil:
 			n.condemn(damage)
+		case n.state.Doubt == doubtDiffered:
+			n.condemn(errDiffered)
 		case n.state.Doubt == doubtOld:
 			n.condemn(errOld)
 		case n.state.Doubt == doubtCopied:

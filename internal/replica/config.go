@@ -21,6 +21,8 @@ type Config struct {
 	// empty, they found a group. Otherwise it only says whom to ask first.
 	Peers map[string]string
 	Dir   string
+	// Version is the newest of the machine's rules that this program supports. The default is FirstVersion.
+	Version uint32
 	// FS holds Dir. The default is the real file system.
 	FS vfs.FS
 	// TLS is for dialling peers. Without it, they are dialled in the clear.
@@ -85,6 +87,7 @@ func (c Config) withDefaults() (Config, error) {
 	if c.Address == "" {
 		c.Address = c.Peers[c.Name]
 	}
+	c.Version = max(c.Version, FirstVersion)
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}

@@ -71,12 +71,13 @@ func (n *Node) forgetLeader(why string) {
 	n.standInTurn(lost)
 }
 
-// standInTurn avoids a split vote: members stand in the order of their names.
+// standInTurn avoids a split vote: members stand in the order of their names,
+// but one that would not serve stands last.
 func (n *Node) standInTurn(lost uint64) {
 	const noticeTicks = 2 // for the others to notice the loss too
 	n.election.standAt = n.now + noticeTicks
 	for _, s := range n.newest.Seats {
-		if s.Name < n.cfg.Name && s.Voter != lost && n.fellow(n.peerNamed(s.Name), Fit) {
+		if (s.Name < n.cfg.Name || n.differences > 0) && s.Voter != lost && n.fellow(n.peerNamed(s.Name), Fit) {
 			n.election.standAt += turnTicks
 		}
 	}

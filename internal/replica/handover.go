@@ -25,6 +25,8 @@ func (n *Node) holdsGroupBack() (why string) {
 		}
 	}
 	switch {
+	case n.differences > 0:
+		return "this coordinator's state has differed from the others'"
 	case o.slowDisk >= slowLimit:
 		return "this coordinator's disk is slow or full"
 	case o.storingTicks >= storeLimit:

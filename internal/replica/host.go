@@ -115,15 +115,20 @@ func (h *Host) Run(ctx context.Context) error {
 		case report := <-h.failures:
 			report()
 		case <-ctx.Done():
-			return h.Close()
+			return h.finish()
 		case <-h.ctx.Done():
-			closing := h.Close()
-			if err := context.Cause(h.ctx); !errors.Is(err, errStopped) {
-				return err
-			}
-			return closing
+			return h.finish()
 		}
 	}
+}
+
+// finish closes the host, and returns the failure that stopped it, even if its caller has asked it to stop since.
+func (h *Host) finish() error {
+	closing := h.Close()
+	if err := context.Cause(h.ctx); !errors.Is(err, errStopped) {
+		return err
+	}
+	return closing
 }
 
 func (h *Host) work(lane Lane) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -188,5 +189,20 @@ func TestSalvageFromTheLastDisk(t *testing.T) {
 	g.converge()
 	if got, members := last.ledger.count.Load(), last.host().Status().Members; got < count+2 || len(members) != 3 {
 		t.Errorf("%d entries became %d, with %+v", count, got, members)
+	}
+}
+
+func TestAFailureIsReportedThoughTheHostIsToldToStop(t *testing.T) {
+	t.Parallel()
+	failure := errors.New("the disk has failed")
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	for range 20 { // Run may notice either first
+		host, err := Open(Config{Name: "c1", Address: "127.0.0.1:1", Dir: t.TempDir()}, new(ledger))
+		must(t, err)
+		host.node.check(failure)
+		if err := host.Run(stopped); !errors.Is(err, failure) {
+			t.Fatalf("Run returned %v", err)
+		}
 	}
 }

@@ -20,8 +20,9 @@ type runner struct {
 	sound   bool       // the machine is loaded, and the store has had all its writes
 	at      checkpoint // what a checkpoint taken now would say
 
-	checkpointed, flushed uint64 // indexes
-	appliedBytes          int    // of entries, since the load
+	checkpointed, flushed uint64        // indexes
+	appliedBytes          int           // of entries, since the load
+	fingerprints          []Fingerprint // that the node has yet to hear of
 }
 
 // load replaces the store and the machine's memory. The store may be nil.
@@ -56,8 +57,12 @@ func (n *Node) queueApply(m *pb.Message) {
 		flushRound := n.runner.flushRound()
 		changes := n.runner.applyAll(entries, proposals)
 		if n.runner.sound {
-			n.do(func() { n.finishApply(owner, n.runner.at, changes, m.GetResponses()) })
+			n.do(func() {
+				n.finishApply(owner, n.runner.at, changes, m.GetResponses())
+				n.noteFingerprints(owner, n.runner.fingerprints)
+			})
 		}
+		n.runner.fingerprints = nil
 		if len(changes) > 0 || n.runner.flushRound() != flushRound {
 			n.runner.flush()
 		}
@@ -97,6 +102,12 @@ func (r *runner) apply(index uint64, entry []byte) any {
 	err := r.commit(batch)
 	r.n.applying.Unlock()
 	r.check(err)
+	switch result := result.(type) {
+	case NotUnderstood:
+		r.check(fmt.Errorf("cannot apply log entry %d: %w", index, result.Reason))
+	case Digest:
+		r.fingerprints = append(r.fingerprints, Fingerprint{index, result})
+	}
 	return result
 }
 

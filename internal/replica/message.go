@@ -48,6 +48,12 @@ type Hello struct {
 	Echo uint64 `json:"echo"`
 	// Seen is the sender's mark of the receiver.
 	Seen Mark `json:"seen"`
+	// Version is the sender's [Config.Version].
+	Version uint32 `json:"version,omitempty"`
+	// Fingerprints are the sender's latest.
+	Fingerprints []Fingerprint `json:"fingerprints,omitempty"`
+	// Differences is as in [Member].
+	Differences int `json:"differences,omitempty"`
 }
 
 // Bulk reports whether the message belongs to the stream of entries, behind

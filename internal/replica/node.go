@@ -65,6 +65,8 @@ type Node struct {
 	vetted         bool   // peers have had their chance to find it old
 	moving         bool   // it is being prepared for a group, so recovery waits
 	openStores     map[uint64]bool
+	fingerprints   []Fingerprint // the machine's latest, oldest first
+	differences    int           // times since boot that its state was not the majority's
 
 	// The peers.
 	peers      []*peer // by name

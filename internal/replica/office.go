@@ -81,7 +81,7 @@ func (n *Node) settled() bool {
 }
 
 func (n *Node) mayServe() bool {
-	return !n.office.serving && !n.applied.Roster.Restored && n.settled()
+	return !n.office.serving && !n.applied.Roster.Restored && n.differences == 0 && n.settled()
 }
 
 // startServing goes through the machine lane, so that Lead comes after the last Follow.

@@ -43,7 +43,7 @@ func (n *Node) startRaft() {
 
 func (n *Node) leaveRaft() {
 	n.leaveOffice()
-	n.raft, n.vetted, n.election = nil, false, election{}
+	n.raft, n.vetted, n.election, n.fingerprints = nil, false, election{}, nil
 }
 
 // stepRaft passes a peer's message to Raft, if both disks can be trusted.

@@ -57,6 +57,9 @@ func (n *Node) foundOld(witness string) {
 }
 
 func (n *Node) wantedID() uint64 {
+	if n.differences >= maxDifferences {
+		return 0
+	}
 	switch n.standing() {
 	case Fit:
 		return 0
@@ -75,7 +78,7 @@ func (n *Node) recover() {
 		return
 	}
 	for _, p := range n.peers {
-		if n.state.Doubt != doubtOld && n.stamp().behind(p.hello.Seen) {
+		if n.state.Doubt < doubtOld && n.stamp().behind(p.hello.Seen) {
 			n.foundOld(p.name)
 		}
 	}

@@ -64,7 +64,8 @@ type Machine interface {
 	Load(r Reader) error
 	// Apply is deterministic, and never reads the store. A reader that starts
 	// after Apply has begun finds all its writes. It may keep entry, but not
-	// change it.
+	// change it. Its result goes to the proposer, and two kinds also speak to
+	// the member itself: [NotUnderstood] and [Digest].
 	Apply(index uint64, entry []byte, w Writer) any
 	// Checkpoint writes the records changed since the last Checkpoint or Load.
 	// They are stored atomically with the index of the last applied entry.

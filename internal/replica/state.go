@@ -29,6 +29,7 @@ const (
 	noDoubt doubt = iota
 	doubtCopied
 	doubtOld
+	doubtDiffered
 )
 
 func (s state) hardState() *pb.HardState {

@@ -27,6 +27,12 @@ type Member struct {
 	Voter   bool   `json:"voter"`
 	// Reachable says that the reporting member has just heard from this disk.
 	Reachable bool `json:"reachable"`
+	// Version is the newest of the machine's rules that it supports, or zero while it is not heard.
+	Version uint32 `json:"version,omitempty"`
+	// Differences counts the times since its start that its state was not the majority's.
+	Differences int `json:"differences,omitempty"`
+	// Disagrees says that its state is not the reporting member's, and no majority has settled which is right.
+	Disagrees bool `json:"disagrees,omitempty"`
 }
 
 // Status is one member's own view, which may be stale.
@@ -54,6 +60,7 @@ func (n *Node) Status() Status {
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)
 		s.Members[i].Reachable = m.ID == n.state.ID && n.raft != nil || n.fellow(p, Fit) && p.stamp.ID == m.ID
+		n.describe(&s.Members[i])
 	}
 	leader := n.leaderPeer()
 	if leader != nil {
@@ -104,6 +111,8 @@ func (n *Node) whyOutside(leader *peer) string {
 		why = n.condemned.Error()
 	}
 	switch {
+	case n.differences >= maxDifferences:
+		return why
 	case leader != nil && leader.hello.Roster.find(n.cfg.Name) < 0:
 		return why + "; it is no member of the pool until an operator adds it"
 	case leader != nil:
