@@ -91,7 +91,7 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 				return fmt.Errorf("%w; or add --local to compute on this machine", err)
 			}
 			defer run.pool.Close()
-			run.runner = flood.Pool{Client: run.pool, Progress: bars.set}
+			run.runner = &flood.Pool{Client: run.pool, Progress: bars.set}
 		}
 		return action(cmd, run)
 	}

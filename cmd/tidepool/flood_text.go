@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"sync"
 	"text/tabwriter"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -52,17 +53,22 @@ func writeJobHash(w io.Writer, job flood.JobRecord) {
 	}
 }
 
-// jobBars shows a progress bar for whichever job is being computed.
+// jobBars shows the progress of one job at a time, and takes up another when that one is done.
 type jobBars struct {
 	out io.Writer
+	mu  sync.Mutex
 	job *flood.Job
 	bar *cli.Progress
 }
 
 func (b *jobBars) set(job *flood.Job, done uint64, waiting string) {
-	if job != b.job {
-		b.close()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.job == nil && done < job.File.Contract.Shards {
 		b.job, b.bar = job, cli.NewProgress(b.out, job.Label)
+	}
+	if b.job != job {
+		return
 	}
 	b.bar.Set(done, job.File.Contract.Shards, cli.Line(waiting))
 	if done == job.File.Contract.Shards {
@@ -71,7 +77,8 @@ func (b *jobBars) set(job *flood.Job, done uint64, waiting string) {
 }
 
 func (b *jobBars) close() {
-	if b.bar != nil {
+	if b.job != nil {
 		b.bar.Close()
+		b.job = nil
 	}
 }

@@ -9,10 +9,12 @@ package flood
 
 import (
 	"context"
-	"os"
-	"path/filepath"
-	"slices"
+	"fmt"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -25,63 +27,79 @@ type Plan struct {
 	Years []*Job
 }
 
-// Prepare writes the study's job folders under dir. In fast mode it must run the
-// flows jobs for that, since their results are inputs of the years jobs.
-func Prepare(ctx context.Context, s *study.Study, dir string, runner Runner) (*Plan, error) {
-	plan := &Plan{Flows: make([][]*Job, len(s.Scenarios))}
-	even := func(i int) (*Job, error) { return flowsJob(s, dir, &s.Scenarios[i], "-flows", s.Ladder) }
-	extra := func(i int) (*Job, error) {
-		flows := extraFlows(floodsOf(plan.Flows[i]), s.ExtraSizes)
-		return flowsJob(s, dir, &s.Scenarios[i], "-extra", sim.Ladder{Rungs: len(flows), Chosen: flows})
-	}
-	var rounds []func(int) (*Job, error)
-	if s.Mode == sim.Fast {
-		if rounds = append(rounds, even); s.ExtraSizes > 0 {
-			rounds = append(rounds, extra)
-		}
-	}
-	for _, round := range rounds {
-		if err := plan.solveFlows(ctx, runner, round); err != nil {
-			return nil, err
-		}
-	}
-	for i := range s.Scenarios {
-		job, err := yearsJob(s, &s.Scenarios[i], dir, floodsOf(plan.Flows[i]))
-		if err != nil {
-			return nil, err
-		}
-		plan.Years = append(plan.Years, job)
-	}
-	return plan, nil
-}
-
-// solveFlows adds a job to each scenario, and runs those that differ.
-func (p *Plan) solveFlows(ctx context.Context, runner Runner, jobOf func(scenario int) (*Job, error)) error {
-	var distinct []*Job
-	for i := range p.Flows {
-		job, err := jobOf(i)
-		if err != nil {
-			return err
-		}
-		same := slices.IndexFunc(distinct, func(other *Job) bool { return other.File.Contract.Hash() == job.File.Contract.Hash() })
-		if same < 0 {
-			same, distinct = len(distinct), append(distinct, job)
-		} else if err := os.RemoveAll(filepath.Dir(job.Path)); err != nil {
-			return err
-		}
-		p.Flows[i] = append(p.Flows[i], distinct[same])
-	}
-	return runner.Run(ctx, distinct)
-}
-
 // Run computes a study, keeping its job folders under dir.
 func Run(ctx context.Context, s *study.Study, dir string, runner Runner) (*Results, error) {
-	plan, err := Prepare(ctx, s, dir, runner)
+	plan, err := planner{s, dir, runner}.plan(ctx, true)
 	if err != nil {
 		return nil, err
 	}
-	if err := runner.Run(ctx, plan.Years); err != nil {
-		return nil, err
-	}
 	return summarise(s, plan), nil
+}
+
+// Prepare writes the study's job folders under dir. In fast mode it must run the
+// flows jobs for that, since their results are inputs of the years jobs.
+func Prepare(ctx context.Context, s *study.Study, dir string, runner Runner) (*Plan, error) {
+	return planner{s, dir, runner}.plan(ctx, false)
+}
+
+// A planner makes a study's jobs. They depend only on the study and on earlier jobs'
+// outputs, never on which job ended first, so a check can make them all again.
+type planner struct {
+	study  *study.Study
+	dir    string
+	runner Runner
+}
+
+// plan takes each scenario through its jobs at its own pace.
+func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
+	scenarios := p.study.Scenarios
+	plan := &Plan{Flows: make([][]*Job, len(scenarios)), Years: make([]*Job, len(scenarios))}
+	group, ctx := errgroup.WithContext(ctx)
+	bySite := map[contract.Hash]func() ([]*Job, error){}
+	for i := range scenarios {
+		scenario := &scenarios[i]
+		site := contract.HashOf(sim.Encode(&scenario.Site))
+		if bySite[site] == nil { // the first scenario on a site gives its floods their label
+			bySite[site] = sync.OnceValues(func() ([]*Job, error) { return p.solveFloods(ctx, scenario) })
+		}
+		floods := bySite[site]
+		group.Go(func() (err error) {
+			if plan.Flows[i], err = floods(); err != nil {
+				return err
+			}
+			if plan.Years[i], err = yearsJob(p.study, scenario, p.dir, floodsOf(plan.Flows[i])); err != nil || !runYears {
+				return err
+			}
+			return p.run(ctx, plan.Years[i])
+		})
+	}
+	return plan, group.Wait()
+}
+
+// solveFloods runs a scenario's flows jobs.
+func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) (jobs []*Job, err error) {
+	solve := func(suffix string, ladder sim.Ladder) error {
+		job, err := flowsJob(p.study, p.dir, scenario, suffix, ladder)
+		if err != nil {
+			return err
+		}
+		jobs = append(jobs, job)
+		return p.run(ctx, job)
+	}
+	if p.study.Mode != sim.Fast {
+		return nil, nil
+	}
+	if err = solve("-flows", p.study.Ladder); err != nil || p.study.ExtraSizes == 0 {
+		return jobs, err
+	}
+	flows := extraFlows(floodsOf(jobs), p.study.ExtraSizes)
+	err = solve("-extra", sim.Ladder{Rungs: len(flows), Chosen: flows})
+	return jobs, err
+}
+
+func (p planner) run(ctx context.Context, job *Job) error {
+	if err := p.runner.Run(ctx, job); err != nil {
+		return fmt.Errorf("%s: %w", job.Label, err)
+	}
+	return nil
 }

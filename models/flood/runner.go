@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -15,13 +18,14 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-// A Runner computes jobs and sets their results, or fails. Both runners leave a
-// note in a job's folder, so that an unchanged job is not computed twice.
+// A Runner computes a job and sets its result, or fails. It is given many at once. Local
+// and Pool leave a note in a job's folder, so that an unchanged job is not computed twice.
 type Runner interface {
-	Run(ctx context.Context, jobs []*Job) error
+	Run(ctx context.Context, job *Job) error
 }
 
 // Progress is told how many of a job's shards are done, and why it waits if it does.
+// Calls for different jobs may overlap.
 type Progress func(job *Job, done uint64, waiting string)
 
 func (p Progress) tell(job *Job, done uint64, waiting string) {
@@ -39,19 +43,19 @@ type Local struct{ Progress Progress }
 const localNote = "result.cache"
 
 // Run implements Runner.
-func (l Local) Run(ctx context.Context, jobs []*Job) error {
-	for _, job := range jobs {
-		root := job.rememberedRoot()
-		if root == nil {
-			var err error
-			if root, err = l.compute(ctx, job); err != nil {
-				return fmt.Errorf("%s: %w", job.Label, err)
-			}
+func (l Local) Run(ctx context.Context, job *Job) (err error) {
+	root := job.rememberedRoot()
+	if root == nil {
+		if root, err = l.compute(ctx, job); err != nil {
+			return err
 		}
-		job.Result = client.Computed(job.File.Name, job.File.Contract, root)
 	}
+	job.Result = client.Computed(job.File.Name, job.File.Contract, root)
 	return nil
 }
+
+// localTurns lets one job fill the cores that another's last shards leave idle. More would only take memory.
+var localTurns = semaphore.NewWeighted(2)
 
 // rememberedRoot returns nil unless the note is whole and of this contract, both
 // of which its hash shows.
@@ -69,6 +73,10 @@ func (j *Job) rememberedRoot() *reduce.Value {
 }
 
 func (l Local) compute(ctx context.Context, job *Job) (*reduce.Value, error) {
+	if err := localTurns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer localTurns.Release(1)
 	runner, err := job.File.Runner(sandbox.DefaultEngine)
 	if err != nil {
 		return nil, err
@@ -88,25 +96,25 @@ func (l Local) compute(ctx context.Context, job *Job) (*reduce.Value, error) {
 type Pool struct {
 	Client   *client.Client
 	Progress Progress
+
+	submitting sync.Mutex // so that a file that jobs share is uploaded once
 }
 
 // poolNote is the random part of a job's submission key. With it, a study that
 // was interrupted finds its jobs again.
 const poolNote = "submission.key"
 
-// Run implements Runner. It submits all jobs before it waits for the first.
-func (p Pool) Run(ctx context.Context, jobs []*Job) error {
-	for _, step := range []func(context.Context, *Job) error{p.submit, p.wait} {
-		for _, job := range jobs {
-			if err := step(ctx, job); err != nil {
-				return fmt.Errorf("%s: %w", job.Label, err)
-			}
-		}
+// Run implements Runner.
+func (p *Pool) Run(ctx context.Context, job *Job) error {
+	if err := p.submit(ctx, job); err != nil {
+		return err
 	}
-	return nil
+	return p.wait(ctx, job)
 }
 
-func (p Pool) submit(ctx context.Context, job *Job) error {
+func (p *Pool) submit(ctx context.Context, job *Job) error {
+	p.submitting.Lock()
+	defer p.submitting.Unlock()
 	random, err := os.ReadFile(job.note(poolNote))
 	if err != nil || len(random) == 0 {
 		random = []byte(rand.Text())
@@ -123,7 +131,7 @@ func (p Pool) submit(ctx context.Context, job *Job) error {
 	return err
 }
 
-func (p Pool) wait(ctx context.Context, job *Job) error {
+func (p *Pool) wait(ctx context.Context, job *Job) error {
 	result, err := p.Client.Wait(ctx, job.Result.ID, func(now client.Job) { p.Progress.tell(job, now.Progress(), now.Waiting) })
 	if err != nil {
 		return fmt.Errorf("%w; job %s stays on the pool, and running the study again picks it up", err, job.Result.ID)

@@ -58,12 +58,12 @@ func disputingPool(t *testing.T) *client.Client {
 
 func TestADisputedJobFailsTheStudyAndIsNotReused(t *testing.T) {
 	t.Parallel()
-	runner := Pool{Client: disputingPool(t)}
+	runner := &Pool{Client: disputingPool(t)}
 	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 1}}}
-	if err := runner.Run(t.Context(), []*Job{job}); err == nil || !strings.Contains(err.Error(), "DISPUTED") {
+	if err := runner.Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), "DISPUTED") {
 		t.Fatalf("got %v", err)
 	}
-	if err := runner.Run(t.Context(), []*Job{job}); err != nil || job.Result.Dispute != nil {
+	if err := runner.Run(t.Context(), job); err != nil || job.Result.Dispute != nil {
 		t.Fatalf("the next run gave %+v, %v", job.Result, err)
 	}
 }

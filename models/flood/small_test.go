@@ -24,7 +24,7 @@ func outputsOfEveryMode(t *testing.T) (outputs []byte) {
 		s := load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, 40 })
 		plan, err := Prepare(t.Context(), s, t.TempDir(), Local{})
 		if err == nil {
-			err = Local{}.Run(t.Context(), plan.Years)
+			err = Local{}.Run(t.Context(), plan.Years[0])
 		}
 		if err != nil {
 			t.Fatal(err)
