@@ -46,6 +46,9 @@ func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error)
 	if err := sandbox.SelfTest(engine); err != nil {
 		return nil, err
 	}
+	if err := CheckKernel(export); err != nil {
+		return nil, err
+	}
 	kernel, err := export.Kernel()
 	if err != nil {
 		return nil, err

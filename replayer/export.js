@@ -11,7 +11,8 @@ import { ARCHIVE, Archive } from "./zip.js";
  * @typedef {import("./contract.js").Contract} Contract
  * @typedef {import("./seal.js").Seal} Seal
  * @typedef {import("./contract.js").Span & {encoding: Buffer}} Subtree
- * @typedef {{seal: Seal, contract: Contract, kernel: Buffer, inputs: Buffer[], subtrees: Subtree[]}} Export
+ * @typedef {{seal: Seal, contract: Contract, kernel: Buffer, submitted: Buffer,
+ *   inputs: Buffer[], subtrees: Subtree[]}} Export
  */
 
 const README_HASH = "c098e2ba051ba606e2da664dbaecf9328f1a3a8c0fe3cfa33a12a7832e23dcd6";
@@ -49,7 +50,7 @@ function readParts(archive) {
   if (seal.poolKey !== "none") part("seal.sig", 64, (bytes) => checkSignature(seal.poolKey, statement, bytes));
   const contract = part("contract.bin", MAX_CONTRACT_BYTES, (bytes) => decodeContract(hashing(seal.contract)(bytes)));
   const kernel = part("kernel.wasm", MAX_KERNEL_BYTES, hashing(contract.kernel));
-  part("kernel-submitted.wasm", MAX_KERNEL_BYTES, hashing(seal.submittedKernel));
+  const submitted = part("kernel-submitted.wasm", MAX_KERNEL_BYTES, hashing(seal.submittedKernel));
   const inputs = contract.inputs.map(({ name, hash, size }) =>
     part(`inputs/${name}`, size, (bytes) => {
       demand(bytes.length === size, "its size is not the contract's");
@@ -62,7 +63,7 @@ function readParts(archive) {
 
   for (const name of unread) throw new Refusal(name, "it does not belong in this export");
   checking(ARCHIVE, () => archive.checkComment());
-  return { seal, contract, kernel, inputs, subtrees };
+  return { seal, contract, kernel, submitted, inputs, subtrees };
 }
 
 /** A check that passes on only bytes with this hash. @param {string} hash @returns {(bytes: Buffer) => Buffer} */

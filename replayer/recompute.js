@@ -1,19 +1,35 @@
 // spec.md: "Replaying".
 import { once } from "node:events";
 import { Worker } from "node:worker_threads";
-import { hexHash } from "./bytes.js";
+import { Refusal, hexHash } from "./bytes.js";
 import { RESOURCE_LIMITS, compile } from "./shard.js";
+import { SUBMITTED, compileSubmitted } from "./submitted.js";
 
 /** @typedef {import("./contract.js").Span & {reason: string}} Mismatch */
 
 /**
- * Computes the kept subtrees from their shards, and returns the first that is not as the export says.
+ * Returns the first kept subtree that is not as the export says. If there is none, it computes them all again with
+ * the kernel as submitted, and refuses that kernel unless it gives the same.
  * @param {import("./export.js").Export} claimed @param {number} threads
- * @param {(shards: number) => void} [onProgress] is told how many shards have matched so far
+ * @param {(shards: number) => void} [onProgress] is told how many shards have matched so far, with each kernel in turn
  * @returns {Promise<Mismatch | undefined>}
  */
-export async function findMismatch({ contract, kernel, inputs, subtrees }, threads, onProgress) {
-  const options = { workerData: { contract, module: compile(kernel), inputs }, resourceLimits: RESOURCE_LIMITS };
+export async function findMismatch(claimed, threads, onProgress) {
+  const mismatch = await recompute(claimed, compile(claimed.kernel), threads, onProgress);
+  if (mismatch) return mismatch;
+  const submitted = compileSubmitted(claimed.submitted, claimed.contract.memoryBytes);
+  const other = await recompute(claimed, submitted, threads, onProgress);
+  if (other) throw new Refusal(SUBMITTED, `it does not compute what kernel.wasm does, from shard ${other.start} on`);
+}
+
+/**
+ * Computes the kept subtrees from their shards, and returns the first that is not as the export says.
+ * @param {import("./export.js").Export} claimed @param {WebAssembly.Module} module @param {number} threads
+ * @param {(shards: number) => void} [onProgress]
+ * @returns {Promise<Mismatch | undefined>}
+ */
+async function recompute({ contract, inputs, subtrees }, module, threads, onProgress) {
+  const options = { workerData: { contract, module, inputs }, resourceLimits: RESOURCE_LIMITS };
   const script = new URL("worker.js", import.meta.url);
   const workers = Array.from({ length: Math.min(threads, subtrees.length) }, () => new Worker(script, options));
   /** @type {Mismatch[]} */

@@ -24,7 +24,8 @@ async function replay(path, poolKey, threads) {
   if (poolKey !== undefined && seal.poolKey !== poolKey.toLowerCase()) {
     throw new Refusal("seal.txt", `its pool key is ${seal.poolKey}, not the one given`);
   }
-  report(`Every part is sound. Sealed at ${seal.sealedAt}, with pool key ${seal.poolKey}.`);
+  const signed = `Sealed at ${seal.sealedAt}, with pool key ${seal.poolKey}.`;
+  report(`Every part has its hash. ${seal.poolKey === "none" ? "It is unsigned: no pool vouches for it." : signed}`);
 
   const mismatch = await findMismatch(claimed, threads, (shards) => {
     if (process.stderr.isTTY) process.stderr.write(`${shards} of ${contract.shards} shards\r`);
@@ -33,7 +34,7 @@ async function replay(path, poolKey, threads) {
     report(`Mismatch in shards ${mismatch.start} to ${mismatch.start + mismatch.size - 1}: ${mismatch.reason}`);
     return UNTRUE;
   }
-  report(`Match: all ${contract.shards} shards were run again, and give this result hash.`);
+  report(`Match: all ${contract.shards} shards were run again with both kernels, and give this result hash.`);
   console.log(seal.result);
   return MATCH;
 }

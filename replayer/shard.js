@@ -10,8 +10,9 @@ import { Failure } from "./tree.js";
 
 /**
  * @typedef {{contract: import("./contract.js").Contract, module: WebAssembly.Module, inputs: Uint8Array[]}} Program
- * @typedef {{memory: WebAssembly.Memory, _start: () => void, tidepool_pages: WebAssembly.Global,
- *   tidepool_status: WebAssembly.Global}} Exports
+ * @typedef {{memory: WebAssembly.Memory, _start: () => void, start?: () => void,
+ *   tidepool_pages?: WebAssembly.Global, tidepool_status?: WebAssembly.Global}} Exports
+ *   The two globals are those of the kernel as admitted, and `start` is that of the kernel as submitted.
  */
 
 /** V8's frames can be several times the 16 bytes a unit that their values need. Unused stack costs no memory. */
@@ -61,10 +62,11 @@ export function runShard({ contract, module, inputs }, shard) {
   try {
     kernel = /** @type {Exports} */ (new WebAssembly.Instance(module, { [WASI]: imports(calls) }).exports);
     if (kernel.memory.buffer.byteLength > contract.memoryBytes) throw new Failure("its memory starts past the limit");
-    kernel.tidepool_pages.value = contract.memoryBytes / PAGE_BYTES;
+    if (kernel.tidepool_pages) kernel.tidepool_pages.value = contract.memoryBytes / PAGE_BYTES;
+    kernel.start?.();
     kernel._start();
   } catch (error) {
-    const status = kernel?.tidepool_status.value;
+    const status = kernel?.tidepool_status?.value;
     if (status === STATUS_HOST_SHORT) throw new Error("this machine has too little memory for the kernel");
     if (status === STATUS_TOO_DEEP) throw new Failure("its calls went too deep");
     if (error instanceof WebAssembly.RuntimeError) throw new Failure(`it trapped: ${error.message}`);

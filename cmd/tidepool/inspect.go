@@ -14,7 +14,6 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/replay"
-	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 func newInspectCommand() *cobra.Command {
@@ -53,11 +52,9 @@ Given a job file (*.toml), it shows the contract. Given two files of either kind
 }
 
 func printExport(cmd *cobra.Command, export *bundle.Export, signed provenance) error {
-	submitted, err := export.SubmittedKernel()
-	if err != nil {
+	if err := replay.CheckKernel(export); err != nil {
 		return err
 	}
-	admitted, err := sandbox.Admit(submitted)
 	seal := export.Seal
 	result := struct {
 		Job          string             `json:"job"`
@@ -67,14 +64,13 @@ func printExport(cmd *cobra.Command, export *bundle.Export, signed provenance) e
 		ResultHash   contract.Hash      `json:"result_hash"`
 		Contract     *contract.Contract `json:"contract"`
 		Submitted    contract.Hash      `json:"submitted_kernel"`
-		// SameKernel can be false for an honest export, if another release admitted its kernel.
-		SameKernel bool          `json:"submitted_admits_to_kernel"`
-		Subtrees   int           `json:"subtrees"`
-		Parts      []bundle.Part `json:"parts"`
+		SameKernel   bool               `json:"submitted_admits_to_kernel"`
+		Subtrees     int                `json:"subtrees"`
+		Parts        []bundle.Part      `json:"parts"`
 		provenance
 	}{
 		seal.Job, seal.Name, seal.Assurance, seal.Contract, seal.Result, export.Contract, seal.Submitted,
-		err == nil && contract.HashOf(admitted) == export.Contract.Kernel, len(export.Subtrees), export.Parts(), signed,
+		true, len(export.Subtrees), export.Parts(), signed,
 	}
 	return cli.Print(cmd, result, func(w io.Writer) {
 		writeField(w, "job", seal.Job)
@@ -89,10 +85,7 @@ func printExport(cmd *cobra.Command, export *bundle.Export, signed provenance) e
 		fmt.Fprintln(w)
 		signed.write(w)
 		writeField(w, "hashes", fmt.Sprintf("all sound, and the %s subtrees fold to the result", count(result.Subtrees)))
-		writeField(w, "kernel", map[bool]string{
-			true:  "kernel.wasm is what this release makes of kernel-submitted.wasm",
-			false: "kernel.wasm is NOT what this release makes of kernel-submitted.wasm; only kernel.wasm decides the result",
-		}[result.SameKernel])
+		writeField(w, "kernel", "kernel.wasm is what this release makes of kernel-submitted.wasm")
 		writeField(w, "shards", "none were run: use `tidepool replay` or `tidepool audit`")
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -58,7 +59,7 @@ func writeJob(w io.Writer, job client.Job) {
 		writeField(w, "priority", fmt.Sprint(job.Priority))
 	}
 	writeField(w, "contract hash", job.ContractHash.String())
-	if job.State == client.Sealed {
+	if job.ResultHash != (contract.Hash{}) {
 		writeField(w, "result hash", job.ResultHash.String())
 	}
 	if job.ProvisionalShards > 0 {

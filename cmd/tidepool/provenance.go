@@ -9,6 +9,9 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 )
 
+// unsignedState is the state of a replayed job that no pool has sealed.
+const unsignedState = "unsigned"
+
 // poolKeyFlag pins the key that must have signed an export.
 type poolKeyFlag struct{ key bundle.PublicKey }
 
@@ -21,21 +24,28 @@ type provenance struct {
 	// Signature is "pinned", "unpinned" or "unsigned".
 	Signature string           `json:"signature"`
 	PoolKey   bundle.PublicKey `json:"pool_key,omitempty"`
-	SealedAt  time.Time        `json:"sealed_at"`
+	// An export has the first time if it is signed, and otherwise the second.
+	SealedAt  time.Time `json:"sealed_at,omitzero"`
+	WrittenAt time.Time `json:"written_at,omitzero"`
 }
 
 func (f *poolKeyFlag) provenance(export *bundle.Export) provenance {
-	p := provenance{"unpinned", export.Seal.PoolKey, export.Seal.SealedAt}
-	if p.PoolKey == nil {
-		p.Signature = "unsigned"
-	} else if f.key != nil {
+	if export.Seal.PoolKey == nil {
+		return provenance{Signature: "unsigned", WrittenAt: export.Seal.SealedAt}
+	}
+	p := provenance{Signature: "unpinned", PoolKey: export.Seal.PoolKey, SealedAt: export.Seal.SealedAt}
+	if f.key != nil {
 		p.Signature = "pinned"
 	}
 	return p
 }
 
 func (p provenance) write(w io.Writer) {
-	writeField(w, "sealed at", p.SealedAt.Format(time.RFC3339))
+	if p.PoolKey == nil {
+		writeField(w, "written at", p.WrittenAt.Format(time.RFC3339))
+	} else {
+		writeField(w, "sealed at", p.SealedAt.Format(time.RFC3339))
+	}
 	writeField(w, "pool key", p.PoolKey.String())
 	writeField(w, "signature", map[string]string{
 		"pinned":   "good, and by the key that you gave",

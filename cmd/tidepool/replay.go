@@ -68,7 +68,7 @@ func (r *replayCommand) run(cmd *cobra.Command, args []string) error {
 	case cmd.Flags().Changed("part"):
 		return r.runPart(cmd, export)
 	case r.merge:
-		how, err = "by the machines that wrote the records", replay.Merge(export, args[1:])
+		how, err = "by the machines that wrote the records", cmp.Or(replay.CheckKernel(export), replay.Merge(export, args[1:]))
 	case r.pool:
 		var job client.Job
 		job, err = replayOnPool(cmd, export, r.local.timeout, r.group)
@@ -94,6 +94,9 @@ func (r *replayCommand) print(cmd *cobra.Command, export *bundle.Export, runs ui
 		Recomputed string `json:"recomputed"`
 	}{client.Computed(export.Seal.Name, export.Contract, export.Root), r.pin.provenance(export), how}
 	result.ID, result.Runs = export.Seal.Job, runs
+	if export.Seal.PoolKey == nil {
+		result.State = unsignedState
+	}
 	return cli.Print(cmd, result, func(w io.Writer) {
 		writeJob(w, result.Job)
 		fmt.Fprintln(w)

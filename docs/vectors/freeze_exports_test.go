@@ -78,6 +78,9 @@ func exportVectors(t *testing.T) (vectors []exportVector) {
 	for _, broken := range brokenExports(t) {
 		save(broken.name, broken.archive, exportVector{Expect: "refuse", Part: broken.part})
 	}
+	// It differs in one letter of a name, and is a kernel all the same.
+	every.Submitted = bytes.Replace(every.Submitted, []byte("salt"), []byte("malt"), 1)
+	save("swapped-submitted-kernel", every.Export(t, exporttest.Key), exportVector{Expect: "refuse", Part: "kernel-submitted.wasm"})
 	return vectors
 }
 

@@ -63,7 +63,8 @@ const checks = {
     assert.equal(encodeValue(outputs, decode()).toString("hex"), v.root);
   },
   async exports(v) {
-    if (v.expect === "refuse") return assert.throws(() => openExport(vectorPath(v.file)), { part: v.part });
+    const replay = async () => findMismatch(openExport(vectorPath(v.file)), 1);
+    if (v.expect === "refuse") return assert.rejects(replay, { part: v.part });
     const claimed = openExport(vectorPath(v.file));
     const mismatch = await findMismatch(claimed, 3);
     if (v.expect === "mismatch") return assert.equal(mismatch?.start, v.first_shard);
@@ -85,6 +86,7 @@ test("the command prints a hash only for a match", () => {
     [[file, "--pool-key", key], 0, `${hash}\n`, /Match/],
     [[file, "--pool-key", "0".repeat(64)], 1, "", /not the one given/],
     [["match/unsigned.zip", "--pool-key", key], 1, "", /pool key is none/],
+    [["match/unsigned.zip"], 0, `${hash}\n`, /^(?![^]*Sealed).*unsigned/],
     [["mismatch/hidden-failure.zip"], 1, "", /shard 3 fails/],
     [["refuse/altered-inputs-salt.zip"], 1, "", /"inputs\/salt" is refused/],
     [["absent.zip"], 2, "", /No verdict/],
