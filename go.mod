@@ -3,7 +3,7 @@ module github.com/tidepool-compute/tidepool
 go 1.26.0
 
 require (
-	github.com/bytecodealliance/wasmtime-go/v44 v44.0.0
+	github.com/bytecodealliance/wasmtime-go/v48 v48.0.0
 	github.com/chromedp/chromedp v0.24.0
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/coder/websocket v1.8.15

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/bytecodealliance/wasmtime-go/v44"
+	"github.com/bytecodealliance/wasmtime-go/v48"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
@@ -25,6 +25,7 @@ var oracle = sync.OnceValue(func() *wasmtime.Engine {
 	config.SetCraneliftNanCanonicalization(true)
 	for _, enable := range []func(bool){
 		config.SetWasmRelaxedSIMD, config.SetWasmThreads, config.SetWasmMemory64, config.SetWasmMultiMemory, config.SetWasmTailCall,
+		config.SetWasmGC, config.SetWasmFunctionReferences, config.SetWasmExceptions,
 	} {
 		enable(false)
 	}

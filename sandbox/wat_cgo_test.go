@@ -5,7 +5,7 @@ package sandbox
 import (
 	"testing"
 
-	"github.com/bytecodealliance/wasmtime-go/v44"
+	"github.com/bytecodealliance/wasmtime-go/v48"
 )
 
 // wat assembles the text format, without validating it.

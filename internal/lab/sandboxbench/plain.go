@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/bytecodealliance/wasmtime-go/v44"
+	"github.com/bytecodealliance/wasmtime-go/v48"
 )
 
 // plainWasmtime runs the kernel as submitted, with wasmtime's defaults and its own WASI.
@@ -67,8 +67,8 @@ func (p plain) setWASI(store *wasmtime.Store) error {
 	wasi.SetEnv([]string{"TIDEPOOL_SHARD", "TIDEPOOL_JOB_SEED", "TIDEPOOL_SEED"},
 		[]string{"0", fmt.Sprintf("%x", p.Contract.JobSeed()), fmt.Sprintf("%x", p.Contract.ShardSeed(0))})
 	err := errors.Join(
-		wasi.PreopenDir(p.path("in"), "/in", wasmtime.DIR_READ, wasmtime.FILE_READ),
-		wasi.PreopenDir(p.path("out"), "/out", wasmtime.DIR_READ|wasmtime.DIR_WRITE, wasmtime.FILE_READ|wasmtime.FILE_WRITE))
+		wasi.PreopenDir(p.path("in"), "/in", false),
+		wasi.PreopenDir(p.path("out"), "/out", true))
 	store.SetWasi(wasi)
 	return err
 }

@@ -17,7 +17,7 @@ func TestDeclarationsMatchWasmtimesHeaders(t *testing.T) {
 		}
 		return strings.TrimSpace(string(text))
 	}
-	headers := filepath.Join(ask("list", "-f", "{{.Dir}}", "github.com/bytecodealliance/wasmtime-go/v44"), "build", "include")
+	headers := filepath.Join(ask("list", "-f", "{{.Dir}}", "github.com/bytecodealliance/wasmtime-go/v48"), "build", "include")
 	compile := exec.Command(ask("env", "CC"), "-fsyntax-only", "-I", headers, "-include", "wasmtime.h", "-x", "c", "wasmtime_api.h")
 	if text, err := compile.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, text)

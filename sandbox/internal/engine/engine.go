@@ -16,7 +16,7 @@ import (
 
 // The engines' releases, as in go.mod.
 const (
-	WasmtimeRelease = "44"
+	WasmtimeRelease = "48"
 	WazeroRelease   = "1.12"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	// It links the library. Its Go API is not used: that takes a global lock in
 	// each host call, and cannot lend wasmtime a memory.
-	_ "github.com/bytecodealliance/wasmtime-go/v44"
+	_ "github.com/bytecodealliance/wasmtime-go/v48"
 
 	"github.com/tidepool-compute/tidepool/sandbox/internal/linear"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"

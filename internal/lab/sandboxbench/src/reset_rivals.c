@@ -1,6 +1,6 @@
 // Rival ways to give each shard a fresh state, on wasmtime's C API alone.
 //
-//   W=$(go list -f '{{.Dir}}' github.com/bytecodealliance/wasmtime-go/v44)/build
+//   W=$(go list -f '{{.Dir}}' github.com/bytecodealliance/wasmtime-go/v48)/build
 //   cc -O2 -I $W/include reset_rivals.c -L $W/linux-x86_64 -lwasmtime -lm -pthread
 //   ./a.out mmap|pool|pool-resident|lent|reuse THREADS small|growing
 //
