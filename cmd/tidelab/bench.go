@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/bench"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -14,6 +15,8 @@ func newBenchCommand() *cobra.Command {
 	}
 	cmd.AddCommand(newScenarioCommand(bench.Quick(), "Measure the stretch of 100,000 shards on 2,000 agents, cold and warm"))
 	cmd.AddCommand(newScenarioCommand(bench.Full(), "Measure the stretch of 2,000,000 shards on 40,000 agents, cold and warm"))
+	cmd.AddCommand(newScenarioCommand(bench.Day(fleet.InOffices()), "Measure the full run on machines in offices, which pause and drift"))
+	cmd.AddCommand(newScenarioCommand(bench.Day(fleet.Field()), "Measure the offices run on machines with 2 to 8 slots"))
 	cmd.AddCommand(newBenchSandboxCommand())
 	cmd.AddCommand(newScenarioCommand(bench.Failover(bench.Quick()), "Measure what killing the leader and a gateway costs the quick run"))
 	cmd.AddCommand(newScenarioCommand(bench.Votes(), "Measure the most votes a second that the pool makes durable"))

@@ -15,6 +15,7 @@ import (
 func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	var setup bench.Setup
 	var profileFile string
+	var jobs int
 	cmd := &cobra.Command{
 		Use:   scenario.Name,
 		Short: short,
@@ -28,6 +29,9 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 				}
 				return cli.Print(cmd, map[string]string{"profile": profileFile}, func(w io.Writer) { fmt.Fprintln(w, "Wrote", profileFile) })
 			}
+			if jobs > 0 {
+				scenario.Steps = scenario.Steps[:min(jobs, len(scenario.Steps))]
+			}
 			setup.Progress = cmd.ErrOrStderr()
 			result, err := scenario.Run(cmd.Context(), setup)
 			if err != nil {
@@ -40,9 +44,10 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&scenario.Job.Assurance, "assurance", jobfile.DefaultAssurance, "screening, standard or strict")
 	flags.Uint64Var(&scenario.Job.Shards, "shards", scenario.Job.Shards, "shards in each job")
+	flags.IntVar(&jobs, "jobs", 0, "stop after this many jobs (default: run them all)")
 	flags.IntVar(&scenario.Job.Sums, "sums", scenario.Job.Sums, "sums that each shard writes")
 	flags.IntVar(&scenario.Fleet.Agents, "agents", scenario.Fleet.Agents, "agents in the fleet")
-	flags.IntVar(&scenario.Fleet.Slots, "slots", scenario.Fleet.Slots, "shards that an agent runs at once, if the fleet runs flat out")
+	flags.IntSliceVar(&scenario.Fleet.Slots, "slots", scenario.Fleet.Slots, "shards that an agent runs at once; each draws one of these")
 	flags.Int64Var(&scenario.Fleet.Seed, "seed", scenario.Fleet.Seed, "seed of the fleet and the jobs")
 	flags.IntVar(&setup.Coordinators, "coordinators", 3, "coordinators to start")
 	flags.IntVar(&setup.Gateways, "gateways", 0, "gateways to start (default: one for 10,000 agents, and at least 2)")

@@ -22,9 +22,9 @@ import (
 const fleetGarbageBytes, fleetGarbagePercent = 256 << 20, 300
 
 type fleetCommand struct {
-	dir, invitation, profile string
-	part                     fleet.Part
-	reportEvery              time.Duration
+	dir, operator, invitation, profile string
+	part                               fleet.Part
+	reportEvery                        time.Duration
 }
 
 func newFleetCommand() *cobra.Command {
@@ -35,17 +35,18 @@ func newFleetCommand() *cobra.Command {
 		Long: `Join a fleet of stand-in volunteers to a pool, until stopped. It prints a line that
 starts with "ready" once all have connected. docs/fleet.md describes the profile.`,
 		Example: `  tidelab fleet --dir pool --profile fleet.toml
-  tidelab fleet --invitation INVITATION --profile fleet.toml --part 2/4`,
+  tidelab fleet --operator operator.toml --profile fleet.toml --part 2/4`,
 		Args: cobra.NoArgs,
 		RunE: f.run,
 	}
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder of a pool that tidepool up runs on this machine")
-	cmd.Flags().StringVar(&f.invitation, "invitation", "", "join any pool, by an invitation that gives each machine its own owner")
+	cmd.Flags().StringVar(&f.operator, "operator", "", "join any pool, by its operator's config `file`")
+	cmd.Flags().StringVar(&f.invitation, "invitation", "", "join any pool, without offices, by an invitation that gives each machine its own owner")
 	cmd.Flags().StringVar(&f.profile, "profile", "", "the fleet `file`")
 	cmd.Flags().TextVar(&f.part, "part", f.part, "run only part `K/N` of the fleet, to spread it over N processes or machines")
 	cmd.Flags().DurationVar(&f.reportEvery, "report-every", 0, "print the fleet's figures this often, as lines of JSON")
-	cmd.MarkFlagsOneRequired("dir", "invitation")
-	cmd.MarkFlagsMutuallyExclusive("dir", "invitation")
+	cmd.MarkFlagsOneRequired("dir", "operator", "invitation")
+	cmd.MarkFlagsMutuallyExclusive("dir", "operator", "invitation")
 	_ = cmd.MarkFlagRequired("profile")
 	return cmd
 }
@@ -90,6 +91,9 @@ func (f *fleetCommand) start(cmd *cobra.Command) (runningFleet, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.dir != "" {
+		f.operator = filepath.Join(f.dir, launch.OperatorFile)
+	}
 	if profile.Agents > fleet.MaxAgentsInProcess && f.part.Count == 0 {
 		return f.startParts(cmd, profile)
 	}
@@ -97,7 +101,7 @@ func (f *fleetCommand) start(cmd *cobra.Command) (runningFleet, error) {
 	config := fleet.Config{Profile: profile, Part: f.part, OnTrouble: func(err error) {
 		complaints.Do(func() { cmd.PrintErrln("still connecting:", err) })
 	}}
-	if config.Invite, config.Salt, err = f.invite(cmd); err != nil {
+	if err := f.invite(cmd, &config); err != nil {
 		return nil, err
 	}
 	heap.Allow(fleetGarbageBytes, fleetGarbagePercent)
@@ -109,7 +113,7 @@ func (f *fleetCommand) startParts(cmd *cobra.Command, profile fleet.Profile) (ru
 	if err != nil {
 		return nil, err
 	}
-	pool := "--dir=" + f.dir
+	pool := "--operator=" + f.operator
 	if f.invitation != "" {
 		pool = "--invitation=" + f.invitation
 	}
@@ -123,17 +127,21 @@ func (f *fleetCommand) startParts(cmd *cobra.Command, profile fleet.Profile) (ru
 	return parts, err
 }
 
-// invite also returns the salt of the identities. It comes from the pool's
-// folder or from the invitation, whichever the user will give again.
-func (f *fleetCommand) invite(cmd *cobra.Command) (invite pki.Invite, salt []byte, err error) {
+// invite also sets the salt of the identities. It comes from the pool
+// or from the invitation, whichever the user will give again.
+func (f *fleetCommand) invite(cmd *cobra.Command, config *fleet.Config) (err error) {
 	if f.invitation != "" {
-		invite, err = pki.ParseInvite(f.invitation)
-		return invite, invite.Secret, err
+		config.Invite, err = pki.ParseInvite(f.invitation)
+		config.Salt = config.Invite.Secret
+		return err
 	}
-	operator, err := client.LoadConfig(filepath.Join(f.dir, launch.OperatorFile))
-	if err != nil {
-		return invite, nil, fmt.Errorf("%s holds no pool that tidepool up has started: %w", f.dir, err)
+	if config.Operator, err = client.LoadConfig(f.operator); err != nil {
+		if f.dir != "" {
+			return fmt.Errorf("%s holds no pool that tidepool up has started: %w", f.dir, err)
+		}
+		return err
 	}
-	invite, err = fleet.Invite(cmd.Context(), operator)
-	return invite, []byte(operator.CAPin), err
+	config.Salt = []byte(config.Operator.CAPin)
+	config.Invite, err = fleet.Invite(cmd.Context(), config.Operator)
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 )
 
@@ -21,7 +22,9 @@ func TestTheTwoRunsAreTheSameDay(t *testing.T) {
 }
 
 func TestSmallScenarioIsMeasuredAndChecked(t *testing.T) {
-	scenario := day("small", 500, 30, 20*time.Millisecond)
+	day := fleet.Field()
+	day.Fleet.Agents, day.Fleet.Offices.Count, day.Shards, day.SpeedUp, day.Jobs = 30, 5, 500, 1000, 2
+	scenario := Day(day)
 	scenario.Fleet.Liars = scenario.Fleet.Liars[:1]
 	result, err := scenario.Run(t.Context(), programs(t))
 	if err != nil {

@@ -32,7 +32,8 @@ type Run struct {
 	WallSeconds float64 `json:"wall_seconds"`
 	// TailSeconds are the last of them, from when 99% of the shards were done.
 	TailSeconds float64 `json:"tail_seconds"`
-	// IdealSeconds are what the fleet would need to run each shard once, perfectly balanced.
+	// IdealSeconds are what the fleet would need to run each shard once, perfectly
+	// balanced, on the capacity that its volunteers offered during the job.
 	IdealSeconds float64 `json:"ideal_seconds"`
 	// Tenths are the seconds until a tenth of the shards were done, two tenths, and so on.
 	Tenths []float64 `json:"tenths"`
@@ -69,7 +70,7 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 		return Run{}, err
 	}
 	job.Shards = file.Contract.Shards
-	run := Run{Name: step.Name, IdealSeconds: r.Profile.IdealTime(job.Shards).Seconds(), job: job}
+	run := Run{Name: step.Name, job: job}
 
 	usage, fleetBefore := r.watchUsage(), r.FleetReport()
 	defer usage()
@@ -94,8 +95,10 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 	waits := fleetAfter.Waits.Plus(-1, fleetBefore.Waits)
 	run.VotesPerSecond, run.ShardsPerSecond = float64(waits.Count())/run.WallSeconds, shards/run.WallSeconds
 	run.AckP50Seconds, run.AckP99Seconds = waits.Quantile(0.5).Seconds(), waits.Quantile(0.99).Seconds()
-	if run.IdealSeconds > 0 {
-		run.Stretch = run.WallSeconds / run.IdealSeconds
+	if work := r.Profile.Work(job.Shards); work > 0 {
+		began := run.began.Sub(r.readyAt)
+		run.Stretch = r.Profile.Offered(began, began+time.Duration(run.WallSeconds*float64(time.Second))) / work
+		run.IdealSeconds = run.WallSeconds / run.Stretch
 	}
 	return run, nil
 }

@@ -3,10 +3,13 @@ package bench
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
 
 // Result is a scenario's measurements.
@@ -16,9 +19,23 @@ type Result struct {
 	Agents   int    `json:"agents"`
 	Seed     int64  `json:"seed"`
 	Runs     []Run  `json:"runs"`
+	// WarmStretch is the median of the warm jobs, if there are several.
+	WarmStretch float64 `json:"warm_stretch,omitempty"`
 	// Figures are what a study found, beyond its runs.
 	Figures []Figure `json:"figures,omitempty"`
 	Calls   []Call   `json:"calls,omitempty"`
+}
+
+func (r *Result) findWarmStretch() {
+	var warm []float64
+	for _, run := range r.Runs {
+		if strings.HasPrefix(run.Name, fleet.Warm) {
+			warm = append(warm, run.Stretch)
+		}
+	}
+	if slices.Sort(warm); len(warm) > 1 {
+		r.WarmStretch = warm[len(warm)/2]
+	}
 }
 
 // Figure is a number, whose name gives its unit.
@@ -37,6 +54,9 @@ func (r Result) WriteText(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	defer table.Flush()
 	r.writeRuns(table)
+	if r.WarmStretch > 0 {
+		fmt.Fprintf(table, "warm stretch\t%.3f\n", r.WarmStretch)
+	}
 	if len(r.Figures)+len(r.Calls) > 0 {
 		fmt.Fprintln(table)
 	}

@@ -62,10 +62,11 @@ type Rig struct {
 	Analyst, Operator *client.Client
 	Profile           fleet.Profile
 
-	setup     Setup
-	temporary bool
-	fleet     fleet.Processes
-	readyAt   time.Time
+	setup        Setup
+	temporary    bool
+	operatorFile string
+	fleet        fleet.Processes
+	readyAt      time.Time
 	// restarting guards the pool's list of nodes, which is sampled while they restart.
 	restarting sync.Mutex
 }
@@ -119,6 +120,7 @@ func (r *Rig) startPool(ctx context.Context) (err error) {
 	}
 	if r.Analyst, err = connect(analystFile); err == nil && operatorFile != "" {
 		r.Operator, err = connect(operatorFile)
+		r.operatorFile = operatorFile
 	}
 	return err
 }
@@ -134,7 +136,7 @@ func connect(configFile string) (*client.Client, error) {
 
 func (r *Rig) startFleet(ctx context.Context) error {
 	if !r.setup.FleetElsewhere {
-		if err := r.spawnFleet(ctx); err != nil {
+		if err := r.spawnFleet(); err != nil {
 			return err
 		}
 	}
@@ -154,7 +156,7 @@ func (r *Rig) startFleet(ctx context.Context) error {
 	}
 }
 
-func (r *Rig) spawnFleet(ctx context.Context) (err error) {
+func (r *Rig) spawnFleet() (err error) {
 	if r.Operator == nil {
 		return errors.New("inviting a fleet to a pool elsewhere needs an operator's config")
 	}
@@ -163,11 +165,10 @@ func (r *Rig) spawnFleet(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	invite, err := fleet.Invite(ctx, r.Operator.Config())
-	if err = cmp.Or(err, r.Profile.Save(r.path("fleet.toml"))); err != nil {
+	if err := r.Profile.Save(r.path("fleet.toml")); err != nil {
 		return err
 	}
-	r.fleet, err = fleet.Spawn(r.setup.Tidelab, r.Profile.Agents, r.setup.Progress, "--profile", r.path("fleet.toml"), "--invitation", invite.String())
+	r.fleet, err = fleet.Spawn(r.setup.Tidelab, r.Profile.Agents, r.setup.Progress, "--profile", r.path("fleet.toml"), "--operator", r.operatorFile)
 	return err
 }
 

@@ -11,7 +11,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -45,31 +44,22 @@ type Step struct {
 	During func(*Rig, client.Job) error
 }
 
-// Quick is a real day at 300 times its speed, on a twentieth of the fleet.
-func Quick() Scenario { return day("quick", 100_000, 2_000, 200*time.Millisecond) }
+// Quick returns the scenario of [fleet.Quick].
+func Quick() Scenario { return Day(fleet.Quick()) }
 
-// Full is a real day at 30 times its speed.
-func Full() Scenario { return day("full", 2_000_000, 40_000, 2*time.Second) }
+// Full returns the scenario of [fleet.Full].
+func Full() Scenario { return Day(fleet.Full()) }
 
-// day speeds up a day on which shards take a minute, and each hour 2% of the
-// agents leave and 10% stall for two minutes. One agent in 500 lies.
-func day(name string, shards uint64, agents int, shardTime time.Duration) Scenario {
-	const liars, lieRate = 1.0 / 500, 0.01
-	speedUp := float64(time.Minute / shardTime)
-	return Scenario{
-		Name: name,
-		Fleet: fleet.Profile{
-			Agents: agents, Seed: 1, ShardTime: fleet.Duration{Duration: shardTime}, SpeedSigma: 0.5, CostSigma: 0.5,
-			LeavePerHour: 0.02 * speedUp, StallPerHour: 0.1 * speedUp, StallFor: fleet.Duration{Duration: 2 * shardTime},
-			Liars: []fleet.Liars{
-				{Kind: fleet.Flaky, Share: liars / 2, Rate: lieRate},
-				{Kind: fleet.SameBug, Share: liars / 4, Rate: lieRate},
-				{Kind: fleet.Always, Share: liars / 4},
-			},
-		},
-		Job:   kernels.Job{Shards: shards, Sums: kernels.MainRun, Top: true},
-		Steps: []Step{{Name: "cold"}, {Name: "warm"}},
+// Day measures the stretch of each of a run's jobs, on a new pool.
+func Day(run fleet.Run) Scenario {
+	s := Scenario{
+		Name: run.Name, Fleet: run.Fleet.SpedUp(run.SpeedUp),
+		Job: kernels.Job{Shards: run.Shards, Sums: kernels.MainRun, Top: true},
 	}
+	for _, name := range run.JobNames() {
+		s.Steps = append(s.Steps, Step{Name: name})
+	}
+	return s
 }
 
 // undisturbed returns a scenario whose agents neither leave, stall nor lie.
@@ -107,6 +97,7 @@ func (s Scenario) onRig(ctx context.Context, setup Setup, more func(*Rig, *Resul
 		}
 		result.Runs = append(result.Runs, run)
 	}
+	result.findWarmStretch()
 	if more != nil {
 		if err := more(rig, &result); err != nil {
 			return result, err

@@ -14,7 +14,8 @@ const stallsHeartbeat = 500 * time.Millisecond
 
 // Stalls runs one job on a calm pool, and on one whose agents are often cut off for longer than their leases last.
 func Stalls() Scenario {
-	s := undisturbed(day("stalls", 1_000_000, 10_000, time.Second))
+	s := undisturbed(Full())
+	s.Name, s.Job.Shards, s.Fleet.Agents, s.Fleet.ShardTime.Duration = "stalls", 1_000_000, 10_000, time.Second
 	s.Fleet.StallPerHour, s.Fleet.StallFor = 120, fleet.Duration{Duration: 6 * time.Second}
 	s.Fleet.StallNetworkOnly, s.study = true, studyStalls
 	return s

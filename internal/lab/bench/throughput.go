@@ -11,7 +11,7 @@ import (
 func Votes() Scenario {
 	return Scenario{
 		Name:     "votes",
-		Fleet:    fleet.Profile{Agents: 64, Slots: 16, Seed: 1},
+		Fleet:    fleet.Profile{Agents: 64, Slots: []int{16}, Seed: 1},
 		Job:      kernels.Job{Shards: 1_500_000, Sums: kernels.SmallValue},
 		MaxBlock: 1,
 		Steps:    []Step{{Name: "cold"}},

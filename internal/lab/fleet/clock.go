@@ -46,20 +46,32 @@ func (c *clock) thaw(ctx context.Context) error { return c.sleepUntil(ctx, time.
 const backToBack = 2 * time.Millisecond
 
 // pace keeps late timers from adding up: a shard that follows another starts when that was due.
-type pace struct{ lastDue, lastEnd time.Time }
+type pace struct {
+	mu               sync.Mutex
+	lastDue, lastEnd time.Time
+}
 
 // wait returns when a shard that was called for, and takes a time, is due.
 func (p *pace) wait(ctx context.Context, c *clock, called time.Time, takes time.Duration) error {
-	start := called
-	if called.Sub(p.lastEnd) < backToBack {
-		start = p.lastDue
-	}
-	if err := c.sleepUntil(ctx, start.Add(takes)); err != nil {
-		*p = pace{}
+	due := p.startOf(called).Add(takes)
+	if err := c.sleepUntil(ctx, due); err != nil {
 		return err
 	}
-	p.lastDue, p.lastEnd = start.Add(takes), c.now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lastDue, p.lastEnd = due, c.now()
 	return nil
+}
+
+// startOf makes up for each late timer only once, however many slots start a shard after it.
+func (p *pace) startOf(called time.Time) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if called.Sub(p.lastEnd) >= backToBack || called.Before(p.lastEnd) {
+		return called
+	}
+	p.lastEnd = time.Time{}
+	return p.lastDue
 }
 
 func later(a, b time.Time) time.Time {

@@ -22,7 +22,7 @@ func (in *standIn) Dial(ctx context.Context, gateway string) (agent.Conn, error)
 	}
 	in.fleet.connections.Add(1)
 	if tamper := in.fleet.config.Tamper; tamper != nil {
-		socket = tamper(in.seat.number, socket)
+		socket = tamper(in.seat.Number, socket)
 	}
 	return &conn{in: in, socket: socket}, nil
 }
@@ -50,6 +50,9 @@ func (c *conn) Send(frame *wire.FromAgent) error {
 	}
 	if c.in.liar != nil {
 		c.in.liar.noteSent(frame)
+	}
+	if frame.Hello != nil && (c.in.fleet.config.Profile.Platforms > 0 || c.in.seat.Platform > 0) {
+		frame.Hello.Platform = c.in.seat.PlatformName()
 	}
 	c.in.watch.start(frame.Answers)
 	return c.socket.Send(frame)

@@ -44,6 +44,8 @@ type Config struct {
 	Part    Part
 	// Invite must give each machine its own owner, and have uses to spare for newcomers.
 	Invite pki.Invite
+	// Operator is the client config that invites each office. A fleet without offices needs none.
+	Operator client.Config
 	// Salt and the profile's seed decide the identities that the fleet starts with.
 	Salt []byte
 	// Tamper, if set, wraps each connection of the agent in a seat.
@@ -62,6 +64,7 @@ type Fleet struct {
 	kernels  *agent.Kernels
 	network  *agent.Network
 	plot     *plot
+	secrets  [][]byte // of the invitations: the one for machines with their own owner, and then each office's
 
 	size    int
 	joining chan struct{}
@@ -78,13 +81,18 @@ type Fleet struct {
 
 // Invite makes an invitation for a fleet, with an operator's config.
 func Invite(ctx context.Context, operator client.Config) (pki.Invite, error) {
+	return invite(ctx, operator, client.NewInvitation{Owner: "stand-in", OwnerEach: true})
+}
+
+func invite(ctx context.Context, operator client.Config, request client.NewInvitation) (pki.Invite, error) {
 	const uses, valid = math.MaxInt32, 30 * 24 * time.Hour
 	pool, err := client.New(operator)
 	if err != nil {
 		return pki.Invite{}, err
 	}
 	defer pool.Close()
-	invitation, err := pool.Invite(ctx, client.NewInvitation{Owner: "stand-in", OwnerEach: true, MaxUses: uses, ValidSeconds: int64(valid.Seconds())})
+	request.MaxUses, request.ValidSeconds = uses, int64(valid.Seconds())
+	invitation, err := pool.Invite(ctx, request)
 	if err != nil {
 		return pki.Invite{}, fmt.Errorf("inviting the fleet: %w", err)
 	}
@@ -97,9 +105,12 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 		return nil, err
 	}
 	f := &Fleet{config: config, joining: make(chan struct{}, joiningAtOnce), ready: make(chan struct{}), liars: map[uint32]*Liar{}}
-	seats := slices.DeleteFunc(config.Profile.seats(), func(s seat) bool { return !config.Part.has(s) })
+	seats := slices.DeleteFunc(config.Profile.Seats(), func(s Seat) bool { return !config.Part.has(s) })
 	if len(seats) > MaxAgentsInProcess {
 		return nil, fmt.Errorf("one process can hold %d agents, not %d: split the fleet into more parts", MaxAgentsInProcess, len(seats))
+	}
+	if err := f.inviteOffices(ctx); err != nil {
+		return nil, err
 	}
 	if err := f.open(); err != nil {
 		return nil, err
@@ -122,6 +133,22 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 		f.Stop()
 		return nil, context.Cause(f.ctx)
 	}
+}
+
+// inviteOffices names each office's owner, so the invitations of a fleet's several parts lead to the same owners.
+func (f *Fleet) inviteOffices(ctx context.Context) error {
+	f.secrets = [][]byte{f.config.Invite.Secret}
+	for office := range f.config.Profile.Offices.Count {
+		if f.config.Operator.Token == "" {
+			return errors.New("a fleet with offices needs an operator's config, to invite each of them")
+		}
+		invitation, err := invite(ctx, f.config.Operator, client.NewInvitation{Owner: fmt.Sprint("office-", office+1)})
+		if err != nil {
+			return err
+		}
+		f.secrets = append(f.secrets, invitation.Secret)
+	}
+	return nil
 }
 
 func (f *Fleet) open() (err error) {
@@ -164,20 +191,20 @@ func (f *Fleet) noteWelcomed() {
 	}
 }
 
-// hasBeenReadyFor is true from the start for a time of zero.
-func (f *Fleet) hasBeenReadyFor(duration time.Duration) bool {
+// sinceReady is zero until the fleet is ready.
+func (f *Fleet) sinceReady() time.Duration {
 	select {
 	case <-f.ready:
-		return time.Since(f.readyAt) >= duration
+		return time.Since(f.readyAt)
 	default:
-		return duration == 0
+		return 0
 	}
 }
 
 // fill keeps an agent in a seat, until the fleet stops or the seat's exodus comes.
-func (f *Fleet) fill(s seat) {
-	fate := f.config.Profile.random(forFate, uint64(s.number))
-	seed := contract.HashOf(fmt.Appendf(nil, "tidelab/key/%x/%d/%d", f.config.Salt, f.config.Profile.Seed, s.number))
+func (f *Fleet) fill(s Seat) {
+	fate := f.config.Profile.random(forFate, uint64(s.Number))
+	seed := contract.HashOf(fmt.Appendf(nil, "tidelab/key/%x/%d/%d", f.config.Salt, f.config.Profile.Seed, s.Number))
 	key := ed25519.NewKeyFromSeed(seed[:])
 	for generation := 0; f.newStandIn(s, generation, key).live(fate); generation++ {
 		f.left.Add(1)

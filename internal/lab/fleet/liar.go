@@ -25,32 +25,34 @@ const (
 // liar is the dishonest part of a stand-in.
 type liar struct {
 	in      *standIn
-	flakes  *rand.Rand // only the slot touches it
-	plotter *plotter   // nil for the other kinds
+	plotter *plotter // nil for the other kinds
 
 	mu      sync.Mutex
+	flakes  *rand.Rand
 	spoiled map[wire.BlockKey]bool // blocks whose answer will be wrong, and has not been sent
 }
 
 func newLiar(in *standIn, generation int) *liar {
 	l := &liar{in: in, spoiled: map[wire.BlockKey]bool{}}
-	l.flakes = in.fleet.config.Profile.random(forFlakes, uint64(generation)<<32|uint64(in.seat.number))
-	if in.seat.kind() == Plotter {
+	l.flakes = in.fleet.config.Profile.random(forFlakes, uint64(generation)<<32|uint64(in.seat.Number))
+	if in.seat.Kind() == Plotter {
 		l.plotter = in.fleet.plot.recruit()
 		context.AfterFunc(in.ctx, l.plotter.leave)
 	}
 	return l
 }
 
-func (l *liar) awake() bool { return l.in.fleet.hasBeenReadyFor(l.in.seat.liars.After.Duration) }
+func (l *liar) awake() bool { return l.in.fleet.sinceReady() >= l.in.seat.Liars.After.Duration }
 
 // rework may falsify a shard's outputs. It reports whether to answer without the seat's delay.
 func (l *liar) rework(shard agent.Shard, outputs [][]byte) (hurry bool) {
 	if !l.awake() {
 		return false
 	}
-	group, key := l.in.seat.liars, wire.BlockKey{Job: shard.Job.ID, Start: shard.Block.Start, Level: uint32(shard.Block.Level)}
+	group, key := l.in.seat.Liars, wire.BlockKey{Job: shard.Job.ID, Start: shard.Block.Start, Level: uint32(shard.Block.Level)}
 	first := shard.Index == shard.Block.Start
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	var chosen twist
 	switch {
 	case group.Kind == Always:
@@ -65,9 +67,6 @@ func (l *liar) rework(shard agent.Shard, outputs [][]byte) (hurry bool) {
 			chosen = plotTwist
 		}
 	}
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	if first {
 		delete(l.spoiled, key) // from an earlier lease that was cancelled
 	}
@@ -84,7 +83,7 @@ func (l *liar) noteSent(frame *wire.FromAgent) {
 	for _, answer := range frame.Answers {
 		if key := answer.Lease.Block.Key(); l.spoiled[key] {
 			delete(l.spoiled, key)
-			l.in.fleet.noteLie(l.in.worker.Load(), l.in.seat.kind())
+			l.in.fleet.noteLie(l.in.worker.Load(), l.in.seat.Kind())
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -16,13 +17,15 @@ import (
 type purpose uint64
 
 const (
-	forSpeed purpose = iota + 1
+	forMachine purpose = iota + 1
 	forCost
 	forLiars
 	forExodus
 	forBug
 	forFate
 	forFlakes
+	forOffices
+	forRhythm
 )
 
 func (p Profile) random(use purpose, number uint64) *rand.Rand {
@@ -37,72 +40,145 @@ func scramble(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// speed belongs to the seat, so that churn leaves the fleet's total as it was.
-func (p Profile) speed(seat int) float64 {
-	return math.Exp(p.SpeedSigma * p.random(forSpeed, uint64(seat)).NormFloat64())
-}
-
-func (p Profile) cost(shard uint64) float64 {
-	return math.Exp(p.CostSigma*p.random(forCost, shard).NormFloat64() - p.CostSigma*p.CostSigma/2)
-}
-
-// IdealTime returns how long the whole fleet would take to run each shard once, perfectly balanced.
-func (p Profile) IdealTime(shards uint64) time.Duration {
-	cost := 0.0
-	for shard := range shards {
-		cost += p.cost(shard)
+// Cost returns the work in one of a job's shards, in shard times.
+func (p Profile) Cost(shard, shards uint64) float64 {
+	random := p.random(forCost, shard)
+	cost := math.Exp(p.CostSigma*random.NormFloat64() - p.CostSigma*p.CostSigma/2)
+	if index := p.CostPareto; index != 0 {
+		cost *= math.Exp(random.ExpFloat64()/index) * (index - 1) / index
 	}
-	return time.Duration(float64(p.ShardTime.Duration) * cost / p.SpeedAfter(-1))
+	if rise := p.CostRise; rise != 0 && rise != 1 {
+		cost *= math.Pow(rise, (float64(shard)+0.5)/float64(shards)) * math.Log(rise) / (rise - 1)
+	}
+	return cost
 }
 
-// SpeedAfter returns the fleet's total speed once it has been ready for a time.
+// Work returns the seconds that one slot of speed 1 would take to run each of a job's shards once.
+func (p Profile) Work(shards uint64) (seconds float64) {
+	for shard := range shards {
+		seconds += p.Cost(shard, shards)
+	}
+	return seconds * p.ShardTime.Seconds()
+}
+
+// Offered returns the work, in those seconds, that the volunteers offer between two times since
+// the fleet was ready. Their pauses and an exodus lower it. Stalls and churn do not.
+func (p Profile) Offered(from, to time.Duration) (seconds float64) {
+	for _, s := range p.Seats() {
+		until := to
+		if s.Exodus != nil {
+			until = min(to, s.Exodus.After.Duration)
+		}
+		seconds += float64(s.Slots) * p.Rhythm(s).Work(from, until)
+	}
+	return seconds
+}
+
+// IdealTime returns about how long the whole fleet would take to run each shard once, perfectly balanced.
+func (p Profile) IdealTime(shards uint64) time.Duration {
+	return time.Duration(p.Work(shards) / p.SpeedAfter(-1) * float64(time.Second))
+}
+
+// SpeedAfter returns how many slots of speed 1 would do as much, on average, as the seats that are left after a time.
 func (p Profile) SpeedAfter(ready time.Duration) (total float64) {
-	for _, s := range p.seats() {
-		if s.exodus == nil || s.exodus.After.Duration > ready {
-			total += s.speed
+	for _, s := range p.Seats() {
+		if s.Exodus == nil || s.Exodus.After.Duration > ready {
+			total += s.Speed * float64(s.Slots)
 		}
 	}
-	return total
+	return total * math.Exp(p.DriftSigma*p.DriftSigma/2) * (1 - p.pausedShare())
 }
 
-// A seat is a place in the fleet, which one agent after another may fill.
-type seat struct {
-	number int
-	speed  float64
-	liars  *Liars  // nil for an honest seat
-	exodus *Exodus // nil if it stays
+// A Seat is a place in the fleet, which one agent after another may fill. All
+// that describes a machine belongs to its seat, so churn leaves the fleet as it was.
+type Seat struct {
+	Number int
+	Speed  float64
+	Slots  int
+	// Office counts from 1, for the largest. It is zero for a machine with its own owner.
+	Office int
+	// Platform is the class of platform, from 0.
+	Platform int
+	Liars    *Liars  // nil for an honest seat
+	Exodus   *Exodus // nil if it stays
 }
 
-func (s seat) kind() Kind {
-	if s.liars == nil {
+// Kind is empty for an honest seat.
+func (s Seat) Kind() Kind {
+	if s.Liars == nil {
 		return ""
 	}
-	return s.liars.Kind
+	return s.Liars.Kind
 }
 
-func (p Profile) seats() []seat {
-	seats := make([]seat, p.Agents)
+// PlatformName returns the platform that the seat's agent reports.
+func (s Seat) PlatformName() string { return fmt.Sprint("stand-in/", s.Platform) }
+
+// Seats returns all of the fleet's seats.
+func (p Profile) Seats() []Seat {
+	seats, platforms := make([]Seat, p.Agents), max(p.Platforms, 1)
 	for i := range seats {
-		seats[i] = seat{number: i, speed: p.speed(i)}
-	}
-	deal := func(undealt *[]int, share float64) (dealt []int) {
-		count := min(p.headCount(share), len(*undealt))
-		dealt, *undealt = (*undealt)[:count], (*undealt)[count:]
-		return dealt
-	}
-	honest, staying := p.random(forLiars, 0).Perm(p.Agents), p.random(forExodus, 0).Perm(p.Agents)
-	for i := range p.Liars {
-		for _, number := range deal(&honest, p.Liars[i].Share) {
-			seats[number].liars = &p.Liars[i]
+		random := p.random(forMachine, uint64(i))
+		seats[i] = Seat{Number: i, Speed: math.Exp(p.SpeedSigma * random.NormFloat64()), Slots: 1, Platform: random.IntN(platforms)}
+		if len(p.Slots) > 0 {
+			seats[i].Slots = p.Slots[random.IntN(len(p.Slots))]
 		}
 	}
+	dealer := func(use purpose) func(count int) []int {
+		undealt := p.random(use, 0).Perm(p.Agents)
+		return func(count int) (dealt []int) {
+			count = min(count, len(undealt))
+			dealt, undealt = undealt[:count], undealt[count:]
+			return dealt
+		}
+	}
+
+	deal := dealer(forLiars)
+	for i, group := range p.Liars {
+		for _, number := range deal(p.headCount(group.Share)) {
+			if seats[number].Liars = &p.Liars[i]; group.OnePlatform {
+				seats[number].Platform = platforms + i
+			}
+		}
+	}
+	deal = dealer(forExodus)
 	inOrder := slices.SortedStableFunc(slices.Values(p.Exodus), func(a, b Exodus) int { return cmp.Compare(a.After.Duration, b.After.Duration) })
 	for i := range inOrder {
-		for _, number := range deal(&staying, inOrder[i].Share) {
-			seats[number].exodus = &inOrder[i]
+		for _, number := range deal(p.headCount(inOrder[i].Share)) {
+			seats[number].Exodus = &inOrder[i]
+		}
+	}
+	deal = dealer(forOffices)
+	for i, size := range p.Offices.sizes(p.Agents) {
+		for _, number := range deal(size) {
+			seats[number].Office = i + 1
 		}
 	}
 	return seats
+}
+
+// sizes returns each office's machines. The office of rank k has the largest one's ÷ k^exponent.
+func (o Offices) sizes(agents int) []int {
+	total := func(exponent float64) (sum float64) {
+		for rank := range o.Count {
+			sum += math.Pow(float64(rank+1), -exponent)
+		}
+		return sum
+	}
+	exponent := 1.0
+	if o.Largest > 0 {
+		const steps, steepest = 1 << 30, 64.0
+		step := sort.Search(steps, func(step int) bool { return o.Largest*total(steepest*float64(step)/steps) <= o.Share })
+		exponent = steepest * float64(step) / steps
+	}
+	// Rounding the running total keeps the sum right.
+	sizes, largest, exact, dealt := make([]int, o.Count), o.Share*float64(agents)/total(exponent), 0.0, 0
+	for rank := range sizes {
+		exact += largest * math.Pow(float64(rank+1), -exponent)
+		sizes[rank] = int(math.Round(exact)) - dealt
+		dealt += sizes[rank]
+	}
+	return sizes
 }
 
 // Part is one of the processes that share a fleet. The zero Part is the whole fleet.
@@ -122,9 +198,9 @@ func (p *Part) UnmarshalText(text []byte) error {
 }
 
 // has puts all plotters in the first part, where they can share what they see.
-func (p Part) has(s seat) bool {
-	if s.kind() == Plotter {
+func (p Part) has(s Seat) bool {
+	if s.Kind() == Plotter {
 		return p.Number <= 1
 	}
-	return p.Count == 0 || s.number%p.Count == p.Number-1
+	return p.Count == 0 || s.Number%p.Count == p.Number-1
 }

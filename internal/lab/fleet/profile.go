@@ -22,6 +22,12 @@ const (
 	maxSigma = 4
 	// maxPerHour is an event every millisecond.
 	maxPerHour = 3_600_000
+	// Each office needs an invitation.
+	maxOffices = 10_000
+	// Past these, costs are all but equal, or the first shards cost nothing.
+	maxCostPareto, maxCostRise = 100, 1_000_000
+	// roundingError allows for 0.07 × 100 being a little over 7.
+	roundingError = 1e-12
 )
 
 // Profile is a fleet file. Omitted numbers are zero.
@@ -30,20 +36,41 @@ type Profile struct {
 	Seed   int64 `toml:"seed"`
 	// A shard takes ShardTime × cost ÷ speed, or the kernel's own time if that is longer.
 	ShardTime Duration `toml:"shard_time"`
-	// Slots is one if it is zero. Only a fleet that runs flat out, and is honest, may have more.
-	Slots int `toml:"slots,omitempty"`
+	// Each agent draws one of Slots. With none it has one slot.
+	Slots []int `toml:"slots,omitempty"`
 	// Speeds are log-normal with median 1, and costs with mean 1.
 	SpeedSigma float64 `toml:"speed_sigma"`
 	CostSigma  float64 `toml:"cost_sigma"`
+	// Costs are also multiplied by a Pareto factor with the index CostPareto, and by
+	// one that grows CostRise times from a job's first shard to its last. Each has mean 1.
+	CostPareto float64 `toml:"cost_pareto,omitempty"`
+	CostRise   float64 `toml:"cost_rise,omitempty"`
 	// Rates for each agent. One that leaves goes silent, and a newcomer takes its seat.
 	LeavePerHour float64  `toml:"leave_per_hour"`
 	StallPerHour float64  `toml:"stall_per_hour"`
 	StallFor     Duration `toml:"stall_for"`
 	// StallNetworkOnly lets a stalled agent go on computing, so that its answers come late.
 	StallNetworkOnly bool `toml:"stall_network_only,omitempty"`
+	// A volunteer's own pauses come at this rate while its agent is not paused.
+	PausePerHour float64  `toml:"pause_per_hour,omitempty"`
+	PauseFor     Duration `toml:"pause_for,omitempty"`
+	// A speed is multiplied by a log-normal factor with median 1, which is drawn again every DriftEvery on average.
+	DriftSigma float64  `toml:"drift_sigma,omitempty"`
+	DriftEvery Duration `toml:"drift_every,omitempty"`
+	// Agents report one of this many classes of platform, or their machine's own if it is zero.
+	Platforms int `toml:"platforms,omitempty"`
 
-	Exodus []Exodus `toml:"exodus,omitempty"`
-	Liars  []Liars  `toml:"liars,omitempty"`
+	Offices Offices  `toml:"offices,omitempty"`
+	Exodus  []Exodus `toml:"exodus,omitempty"`
+	Liars   []Liars  `toml:"liars,omitempty"`
+}
+
+// Offices are owners with many machines. All other agents have their own.
+type Offices struct {
+	Count int `toml:"count"`
+	// Share of the agents are in all offices together, and Largest in the first. Sizes fall on a Zipf curve.
+	Share   float64 `toml:"share"`
+	Largest float64 `toml:"largest"`
 }
 
 // Exodus is a share of the agents that vanish together, and are not replaced.
@@ -59,6 +86,8 @@ type Liars struct {
 	// Rate is the share of shards that [Flaky] and [SameBug] get wrong.
 	Rate  float64  `toml:"rate"`
 	After Duration `toml:"after"`
+	// OnePlatform makes these liars exactly the machines of one more class of platform.
+	OnePlatform bool `toml:"one_platform,omitempty"`
 }
 
 // Kind is a way of giving well-formed wrong answers.
@@ -123,17 +152,27 @@ func (p Profile) Save(path string) error {
 func (p Profile) Validate() error {
 	errs := []error{
 		within("agents", float64(p.Agents), 1, maxAgents),
-		within("slots", float64(p.Slots), 0, wire.MaxSlots),
 		within("speed_sigma", p.SpeedSigma, 0, maxSigma),
 		within("cost_sigma", p.CostSigma, 0, maxSigma),
 		within("leave_per_hour", p.LeavePerHour, 0, maxPerHour),
 		within("stall_per_hour", p.StallPerHour, 0, maxPerHour),
+		within("pause_per_hour", p.PausePerHour, 0, maxPerHour),
+		within("drift_sigma", p.DriftSigma, 0, maxSigma),
+		within("cost_rise", p.CostRise, 0, maxCostRise),
+		within("platforms", float64(p.Platforms), 0, maxAgents),
+		p.Offices.validate(),
+	}
+	for _, slots := range p.Slots {
+		errs = append(errs, within("slots", float64(slots), 1, wire.MaxSlots))
+	}
+	if p.CostPareto != 0 && !(p.CostPareto > 1 && p.CostPareto <= maxCostPareto) {
+		errs = append(errs, fmt.Errorf("cost_pareto is %v, but must be over 1, for costs to have a mean, and at most %d", p.CostPareto, maxCostPareto))
+	}
+	if p.DriftSigma > 0 && p.DriftEvery.Duration < time.Millisecond {
+		errs = append(errs, errors.New("drift_sigma needs a drift_every of at least 1ms"))
 	}
 	for _, exodus := range p.Exodus {
 		errs = append(errs, within("exodus.share", exodus.Share, 0, 1))
-	}
-	if p.Slots > 1 && (p.ShardTime.Duration > 0 || len(p.Liars) > 0) {
-		errs = append(errs, errors.New("a fleet with several slots can have neither a shard_time nor liars"))
 	}
 	liars := 0
 	for _, group := range p.Liars {
@@ -149,6 +188,19 @@ func (p Profile) Validate() error {
 	return cmp.Or(errs...)
 }
 
+func (o Offices) validate() error {
+	err := cmp.Or(within("offices.count", float64(o.Count), 0, maxOffices), within("offices.share", o.Share, 0, 1), within("offices.largest", o.Largest, 0, 1))
+	switch even := o.Share / float64(o.Count); {
+	case err != nil || o.Share == 0:
+		return err
+	case o.Count == 0:
+		return errors.New("offices.share needs an offices.count")
+	case o.Largest != 0 && (o.Largest < even*(1-roundingError) || o.Largest > o.Share):
+		return fmt.Errorf("offices.largest is %v, but must be from %.3g, when all are equal, to offices.share", o.Largest, even)
+	}
+	return nil
+}
+
 func within(key string, value, least, most float64) error {
 	if least <= value && value <= most {
 		return nil
@@ -158,6 +210,5 @@ func within(key string, value, least, most float64) error {
 
 // headCount returns a share of the agents, rounded up.
 func (p Profile) headCount(share float64) int {
-	const roundingError = 1e-12 // 0.07 × 100 is a little over 7
 	return int(math.Ceil(share * float64(p.Agents) * (1 - roundingError)))
 }

@@ -21,13 +21,14 @@ const never = 100 * 365 * 24 * time.Hour
 // standIn is one volunteer. It is its agent's runner and dialer.
 type standIn struct {
 	fleet  *Fleet
-	seat   seat
+	seat   Seat
 	ctx    context.Context // ends when it vanishes
 	vanish context.CancelFunc
 	agent  *agent.Agent
 	clock  clock
 	steady clock // never frozen
-	pace   pace  // only the one slot touches it
+	pace   pace
+	rhythm *Rhythm
 	liar   *liar // nil if it is honest
 	worker atomic.Uint32
 	watch  stopwatch
@@ -35,19 +36,18 @@ type standIn struct {
 	joining bool // it holds a turn to join; only OnLink touches this
 }
 
-func (f *Fleet) newStandIn(s seat, generation int, key ed25519.PrivateKey) *standIn {
-	in := &standIn{fleet: f, seat: s, joining: generation == 0}
+func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *standIn {
+	in := &standIn{fleet: f, seat: s, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0}
 	in.ctx, in.vanish = context.WithCancel(f.ctx)
-	if s.liars != nil {
+	if s.Liars != nil {
 		in.liar = newLiar(in, generation)
 	}
-	slots := max(f.config.Profile.Slots, 1)
 	in.agent = agent.New(agent.Config{
 		Key:        key,
-		Invitation: f.config.Invite.Secret,
-		Name:       fmt.Sprintf("seat-%d.%d", s.number, generation),
+		Invitation: f.secrets[s.Office],
+		Name:       fmt.Sprintf("seat-%d.%d", s.Number, generation),
 		Version:    agent.Version(),
-		Capacity:   agent.Capacity{Slots: slots, MemoryBytes: uint64(slots) * contract.MaxMemoryBytes, DiskBytes: cacheBytes},
+		Capacity:   in.capacity(),
 		Gateways:   f.config.Invite.Gateways,
 		Dialer:     in,
 		Runner:     in,
@@ -56,7 +56,22 @@ func (f *Fleet) newStandIn(s seat, generation int, key ed25519.PrivateKey) *stan
 	return in
 }
 
-// live runs the agent and deals it its stalls. It reports whether the agent left, to be replaced.
+func (in *standIn) capacity() agent.Capacity {
+	return agent.Capacity{Slots: in.seat.Slots, MemoryBytes: uint64(in.seat.Slots) * contract.MaxMemoryBytes, DiskBytes: cacheBytes}
+}
+
+// setPaused does what a volunteer's agent does when its machine is busy, and when it no longer is.
+func (in *standIn) setPaused(paused bool) {
+	capacity := in.capacity()
+	if paused {
+		capacity.Slots = 0
+	}
+	if in.agent.SetCapacity(capacity); paused {
+		in.agent.Interrupt()
+	}
+}
+
+// live runs the agent and deals it its stalls and pauses. It reports whether the agent left, to be replaced.
 func (in *standIn) live(fate *rand.Rand) (replaced bool) {
 	f, profile := in.fleet, &in.fleet.config.Profile
 	defer in.agent.Interrupt() // its reader may be slow to notice
@@ -68,16 +83,23 @@ func (in *standIn) live(fate *rand.Rand) (replaced bool) {
 		return false
 	}
 	untilExodus := never
-	if in.seat.exodus != nil {
-		untilExodus = in.seat.exodus.After.Duration - time.Since(f.readyAt)
+	if in.seat.Exodus != nil {
+		untilExodus = in.seat.Exodus.After.Duration - time.Since(f.readyAt)
 	}
 	untilLeaving := gap(fate, profile.LeavePerHour)
 	end := time.After(min(untilExodus, untilLeaving))
+	stall, turn := time.NewTimer(gap(fate, profile.StallPerHour)), time.NewTimer(0)
 	for {
 		select {
-		case <-time.After(gap(fate, profile.StallPerHour)):
+		case <-stall.C:
 			f.stalls.Add(1)
 			in.clock.freeze(profile.StallFor.Duration)
+			stall.Reset(gap(fate, profile.StallPerHour))
+		case <-turn.C:
+			now := f.sinceReady()
+			paused, until := in.rhythm.Paused(now)
+			in.setPaused(paused)
+			turn.Reset(until - now)
 		case <-end:
 			return untilLeaving < untilExodus
 		case <-in.ctx.Done():
@@ -139,7 +161,8 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	if profile := &in.fleet.config.Profile; profile.ShardTime.Duration > 0 {
 		takes := working.now().Sub(called)
 		if !hurry {
-			takes = max(takes, time.Duration(float64(profile.ShardTime.Duration)*profile.cost(shard.Index)/in.seat.speed))
+			now, work := in.fleet.sinceReady(), profile.ShardTime.Seconds()*profile.Cost(shard.Index, shard.Job.Contract.Shards)
+			takes = max(takes, in.rhythm.Finish(now, work)-now)
 		}
 		if err := in.pace.wait(ctx, working, called, takes); err != nil {
 			return sandbox.Result{}, err

@@ -1,0 +1,92 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A Run is a fleet and the jobs that stretch is measured on. Real pools and the simulator share these.
+type Run struct {
+	Name string
+	// Fleet has the times of a real day. A measurement makes them SpeedUp times as short.
+	Fleet   Profile
+	SpeedUp float64
+	Shards  uint64
+	// Jobs are run one after another, on a new pool.
+	Jobs int
+}
+
+// Runs lists them all.
+func Runs() []Run { return []Run{Quick(), Full(), InOffices(), Field()} }
+
+// Full has shards of a minute, on machines with one slot and their own owner. Each
+// hour 2% of them leave and 10% stall for two minutes. One in 500 lies.
+func Full() Run {
+	const liars, lieRate = 1.0 / 500, 0.01
+	return Run{Name: "full", SpeedUp: 30, Shards: 2_000_000, Jobs: 2, Fleet: Profile{
+		Agents: 40_000, Seed: 1, ShardTime: Duration{time.Minute}, SpeedSigma: 0.5, CostSigma: 0.5,
+		LeavePerHour: 0.02, StallPerHour: 0.1, StallFor: Duration{2 * time.Minute},
+		Liars: []Liars{
+			{Kind: Flaky, Share: liars / 2, Rate: lieRate},
+			{Kind: SameBug, Share: liars / 4, Rate: lieRate},
+			{Kind: Always, Share: liars / 4},
+		},
+	}}
+}
+
+// Quick is a twentieth of [Full], ten times as fast.
+func Quick() Run {
+	r := Full()
+	r.Name, r.SpeedUp, r.Shards, r.Fleet.Agents = "quick", 300, 100_000, 2_000
+	return r
+}
+
+// InOffices is [Full] on machines of eight platforms, which pause and drift. Most belong to 40 offices.
+func InOffices() Run {
+	r := Full()
+	r.Name, r.Jobs = "offices", 5
+	r.Fleet.Offices, r.Fleet.Platforms = Offices{Count: 40, Share: 0.8, Largest: 0.2}, 8
+	r.Fleet.PausePerHour, r.Fleet.PauseFor = 4, Duration{2 * time.Minute}
+	r.Fleet.DriftSigma, r.Fleet.DriftEvery = 0.5, Duration{15 * time.Minute}
+	return r
+}
+
+// Field is [InOffices] on machines with several slots: the fleet as it really is.
+func Field() Run {
+	r := InOffices()
+	r.Name, r.SpeedUp, r.Fleet.Slots = "field", 6, []int{2, 4, 4, 8}
+	return r
+}
+
+// The name of a new pool's first job is Cold. Those of the jobs that give its warm stretch start with Warm.
+const Cold, Warm = "cold", "warm"
+
+// JobNames names the run's jobs. Of two, the second is warm. Of more, those from the third on are.
+func (r Run) JobNames() []string {
+	if r.Jobs <= 2 {
+		return []string{Cold, Warm}[:r.Jobs]
+	}
+	names := []string{Cold, "second"}
+	for len(names) < r.Jobs {
+		names = append(names, fmt.Sprint(Warm, "-", len(names)-1))
+	}
+	return names
+}
+
+// SpedUp returns the same fleet, with all its times shorter by a factor.
+func (p Profile) SpedUp(factor float64) Profile {
+	p.Exodus, p.Liars = slices.Clone(p.Exodus), slices.Clone(p.Liars)
+	times := []*Duration{&p.ShardTime, &p.StallFor, &p.PauseFor, &p.DriftEvery}
+	for i := range p.Exodus {
+		times = append(times, &p.Exodus[i].After)
+	}
+	for i := range p.Liars {
+		times = append(times, &p.Liars[i].After)
+	}
+	for _, t := range times {
+		t.Duration = time.Duration(float64(t.Duration) / factor)
+	}
+	p.LeavePerHour, p.StallPerHour, p.PausePerHour = p.LeavePerHour*factor, p.StallPerHour*factor, p.PausePerHour*factor
+	return p
+}
