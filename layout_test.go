@@ -26,6 +26,9 @@ func TestImportsPointOneWay(t *testing.T) {
 		"kernel":               {},
 		"client":               append([]string{"internal/pki"}, deciding...),
 		"models/flood":         append([]string{"client", "kernel"}, deciding...),
+		"internal/pool/quorum": {},
+		"internal/pool/draw":   {"reduce"},
+		"internal/pool/ledger": {"contract", "reduce", "internal/pool/schema", "internal/pool/quorum"},
 		"internal/pool":        {"contract", "reduce"},
 		"internal/replica":     {},
 		"internal/coordinator": {"contract", "reduce", "bundle", "internal/pool", "internal/replica", "internal/wire"},
@@ -102,6 +105,14 @@ func exposedBy(object types.Object) []types.Object {
 }
 
 func TestRulesArePure(t *testing.T) {
+	for _, rules := range load(t, packages.NeedImports|packages.NeedSyntax|packages.NeedTypes|packages.NeedTypesInfo, "./internal/pool/...") {
+		if !within(rules.PkgPath, "internal/pool/schema") {
+			checkPurity(t, rules)
+		}
+	}
+}
+
+func checkPurity(t *testing.T, rules *packages.Package) {
 	pure := []string{
 		"bytes", "cmp", "container/heap", "crypto/aes", "crypto/cipher", "crypto/sha256", "encoding/binary", "errors", "fmt",
 		"iter", "maps", "math", "math/bits", "math/rand/v2", "slices", "sort", "strconv", "strings", "time",
@@ -112,9 +123,8 @@ func TestRulesArePure(t *testing.T) {
 		"math/rand/v2": {"New", "NewChaCha8", "NewPCG"},
 		"time":         {"Unix"},
 	}
-	rules := load(t, packages.NeedImports|packages.NeedSyntax|packages.NeedTypes|packages.NeedTypesInfo, "./internal/pool")[0]
 	for path := range rules.Imports {
-		if !within(path, "contract", "reduce", "internal/pool/schema") && !slices.Contains(pure, path) {
+		if !within(path, "contract", "reduce", "internal/pool") && !slices.Contains(pure, path) {
 			t.Errorf("the rules import %s", path)
 		}
 	}

@@ -15,7 +15,7 @@ measured cost and speed, which only the leader knows, and a leader can die with 
 
 A lease names a range that the ledger has never heard of. The first vote to reach the log makes it a block. A later
 vote on a range that overlaps it, but is another size, is void. Two leaders can cut the same shards differently, and
-then the log decides: `yield` in `internal/pool/task.go` drops the loser's leases and puts its other shards back.
+then the log decides: `yield` in `internal/pool/dispatch/task.go` drops the loser's leases and puts its other shards back.
 
 The waste is small because a new leader hears which leases agents still hold before it cuts anything, and leaves the
 gaps between blocks until last. In the simulator a fail-over in mid-job changed the runs a shard from 2.018 to 2.017

@@ -11,7 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleetsim"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 )
 
 // simRunFlags choose a simulated fleet and its job.
@@ -54,7 +54,7 @@ func newSimStretchCommand() *cobra.Command {
 	var flags simRunFlags
 	var policy, upset string
 	var seeds int
-	race := fleetsim.Race{Tuning: pool.DefaultTuning()}
+	race := fleetsim.Race{Tuning: dispatch.DefaultTuning()}
 	cmd := &cobra.Command{
 		Use:     "stretch quick|full",
 		Short:   "Measure stretch on a simulated fleet: cold, warm and at screening",
@@ -101,7 +101,7 @@ func printLaps(w io.Writer, laps []fleetsim.Lap) {
 
 func newSimShareCommand() *cobra.Command {
 	var flags simRunFlags
-	crowd := fleetsim.Crowd{Tuning: pool.DefaultTuning()}
+	crowd := fleetsim.Crowd{Tuning: dispatch.DefaultTuning()}
 	cmd := &cobra.Command{
 		Use:     "share quick|full",
 		Short:   "Measure fair shares, and small jobs' times, on a busy simulated pool",

@@ -10,14 +10,15 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleetsim"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 func newSimTrustCommand() *cobra.Command {
 	var policy, tactics string
 	var jobs int
 	var seed int64
-	trial := fleetsim.Trial{Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning()}
+	trial := fleetsim.Trial{Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning()}
 	repertoire := fleetsim.Repertoire()
 	var names []string
 	for _, t := range repertoire {

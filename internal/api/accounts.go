@@ -9,7 +9,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -22,13 +23,13 @@ var accountName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
 func viewAccount(account *schema.Account) client.Account {
 	view := client.Account{Name: account.Name, Role: client.Operator, Revoked: len(account.TokenHash) == 0, Created: timeOf(account.Created)}
 	if account.Role == schema.Role_ROLE_ANALYST {
-		view.Role, view.Share = client.Analyst, pool.ShareOf(account)
+		view.Role, view.Share = client.Analyst, ledger.ShareOf(account)
 	}
 	return view
 }
 
 func (s *server) listAccounts(*call) (any, error) {
-	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (list client.AccountList, _ error) {
+	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (list client.AccountList, _ error) {
 		for _, account := range l.Accounts() {
 			list.Accounts = append(list.Accounts, viewAccount(account))
 		}
@@ -79,7 +80,7 @@ func newToken(account *schema.Account) string {
 }
 
 func (s *server) readAccount(name string) (*schema.Account, error) {
-	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (*schema.Account, error) {
+	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (*schema.Account, error) {
 		return l.Account(name).CloneVT(), nil
 	})
 }

@@ -11,7 +11,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -116,7 +117,7 @@ func (a *admissions) admit(ctx context.Context, key admissionKey) (contract.Hash
 		return contract.Hash{}, err
 	}
 	hash, stored := contract.HashOf(module), false
-	err = a.node.Read(ctx, func(l *pool.Ledger, _ *pool.Dispatcher) error {
+	err = a.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		blob := heldBlob(l, key.analyst, hash)
 		stored = blob != nil && blob.IdleSweeps == 0 // an idle one may soon be swept
 		return nil

@@ -12,7 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -37,8 +38,8 @@ type call struct {
 
 // read calls visit under the ledger's lock: copy and leave. The gate's
 // linearizable read came after the request arrived, so this needs no other.
-func read[T any](s *server, visit func(*pool.Ledger, *pool.Dispatcher) (T, error)) (result T, err error) {
-	err = s.node.Peek(func(l *pool.Ledger, d *pool.Dispatcher) (err error) {
+func read[T any](s *server, visit func(*ledger.Ledger, *dispatch.Dispatcher) (T, error)) (result T, err error) {
+	err = s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) (err error) {
 		result, err = visit(l, d)
 		return err
 	})
@@ -47,7 +48,7 @@ func read[T any](s *server, visit func(*pool.Ledger, *pool.Dispatcher) (T, error
 
 // do commits a command in the caller's name. It waits for the outcome even if
 // the caller has gone, so that the next edit starts from it.
-func (s *server) do(c *call, command *schema.Command) (pool.Outcome, error) {
+func (s *server) do(c *call, command *schema.Command) (ledger.Outcome, error) {
 	command.Actor = c.account.Name
 	outcome, err := s.node.Do(context.WithoutCancel(c.Context()), command)
 	c.changed = c.changed || err == nil

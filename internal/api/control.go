@@ -5,7 +5,8 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
@@ -94,7 +95,7 @@ func (s *server) checkAnalysts(names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	return s.node.Peek(func(l *pool.Ledger, _ *pool.Dispatcher) error {
+	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		for _, name := range names {
 			if account := l.Account(name); account == nil || account.Role != schema.Role_ROLE_ANALYST {
 				return invalid("there is no analyst %.80q", name)

@@ -5,7 +5,9 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -14,7 +16,7 @@ const manyCaught = 0.02
 
 func (s *server) getDiagnosis(*call) (any, error) {
 	coordinators := viewCoordinators(s.node.Replica().Status())
-	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) {
+	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		fleet := viewFleet(l, d)
 		return client.Diagnosis{Findings: []client.Finding{
 			checkHalt(l), checkCoordinators(coordinators), checkFleet(fleet), checkTrust(fleet), checkJobs(l, d), checkResults(l),
@@ -26,7 +28,7 @@ func finding(severity client.Severity, subject, format string, args ...any) clie
 	return client.Finding{Severity: severity, Subject: subject, Message: fmt.Sprintf(format, args...)}
 }
 
-func checkHalt(l *pool.Ledger) client.Finding {
+func checkHalt(l *ledger.Ledger) client.Finding {
 	if halted := l.Pool().Halted; halted != "" {
 		return finding(client.Problem, "ledger", "the pool has halted: %s", halted)
 	}
@@ -55,8 +57,8 @@ func checkCoordinators(coordinators []client.Coordinator) client.Finding {
 }
 
 func checkFleet(fleet client.Fleet) client.Finding {
-	if fleet.Owners < pool.FullQuorum {
-		return finding(client.Warning, "fleet", "a quorum may need %d owners, and %d have agents at work: invite more", pool.FullQuorum, fleet.Owners)
+	if fleet.Owners < quorum.Full {
+		return finding(client.Warning, "fleet", "a quorum may need %d owners, and %d have agents at work: invite more", quorum.Full, fleet.Owners)
 	}
 	return finding(client.Fine, "fleet", "%d of %d workers are connected, from %d owners", fleet.Connected, fleet.Enrolled, fleet.Owners)
 }
@@ -69,27 +71,27 @@ func checkTrust(fleet client.Fleet) client.Finding {
 	return finding(client.Fine, "trust", "%d trusted, %d caught, %d banned", fleet.Standings[client.Trusted], caught, fleet.Standings[client.Banned])
 }
 
-func checkJobs(l *pool.Ledger, d *pool.Dispatcher) client.Finding {
+func checkJobs(l *ledger.Ledger, d *dispatch.Dispatcher) client.Finding {
 	running := 0
 	for _, j := range l.OpenJobs() {
 		if stateOf(j) != client.Running {
 			continue
 		}
 		if why := d.Waiting(j.ID()); why != "" {
-			return finding(client.Warning, "jobs", "a job of %s waits: %s", j.Order.Analyst, why)
+			return finding(client.Warning, "jobs", "a job of %s waits: %s", j.Order().Analyst, why)
 		}
 		running++
 	}
 	return finding(client.Fine, "jobs", "%d running, and none waits", running)
 }
 
-func checkResults(l *pool.Ledger) client.Finding {
+func checkResults(l *ledger.Ledger) client.Finding {
 	sealed := 0
 	for _, j := range l.Jobs() {
-		if j.Dispute != nil {
-			return finding(client.Problem, "results", "job %s of %s is disputed: it should be submitted again, and then deleted", pool.JobName(j.ID()), j.Order.Analyst)
+		if j.Dispute() != nil {
+			return finding(client.Problem, "results", "job %s of %s is disputed: it should be submitted again, and then deleted", ledger.JobName(j.ID()), j.Order().Analyst)
 		}
-		if j.State == schema.State_STATE_SEALED {
+		if j.State() == schema.State_STATE_SEALED {
 			sealed++
 		}
 	}

@@ -5,7 +5,9 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -30,19 +32,19 @@ func (s *server) getEstimate(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) {
+	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		job := client.Estimate{Shards: uint64(shards), ShardSeconds: seconds}
 		return forecast(job, assurance, d.Fleet(c.parameter("group")), fairShare(l, c.account)), nil
 	})
 }
 
 // fairShare returns the part of the fleet that an analyst would get beside those who have work now.
-func fairShare(l *pool.Ledger, analyst *schema.Account) float64 {
-	own := pool.ShareOf(analyst)
+func fairShare(l *ledger.Ledger, analyst *schema.Account) float64 {
+	own := ledger.ShareOf(analyst)
 	total, counted := own, map[string]bool{analyst.Name: true}
 	for _, j := range l.OpenJobs() {
-		if name := j.Order.Analyst; stateOf(j) == client.Running && !counted[name] {
-			total += pool.ShareOf(l.Account(name))
+		if name := j.Order().Analyst; stateOf(j) == client.Running && !counted[name] {
+			total += ledger.ShareOf(l.Account(name))
 			counted[name] = true
 		}
 	}
@@ -50,24 +52,24 @@ func fairShare(l *pool.Ledger, analyst *schema.Account) float64 {
 }
 
 // forecast completes an estimate that has its shards and their time.
-func forecast(job client.Estimate, assurance schema.Assurance, fleet pool.Fleet, share float64) client.Estimate {
-	shards, runs := float64(job.Shards), float64(pool.TrustedQuorum)
+func forecast(job client.Estimate, assurance schema.Assurance, fleet dispatch.Fleet, share float64) client.Estimate {
+	shards, runs := float64(job.Shards), float64(quorum.Trusted)
 	switch assurance {
 	case schema.Assurance_ASSURANCE_STRICT:
-		runs = pool.FullQuorum
+		runs = quorum.Full
 	case schema.Assurance_ASSURANCE_SCREENING:
 		runs = screenedRuns
 	}
 	// Novices start on single shards, each run in full, until they are trusted.
-	novices := fleet.Standings[pool.Novice]
-	training := min(shards, float64(novices)*float64(pool.DefaultRules().TrustStreak)/pool.FullQuorum)
-	job.RunsPerShard = (training*pool.FullQuorum + (shards-training)*runs) / shards
+	novices := fleet.Standings[ledger.Novice]
+	training := min(shards, float64(novices)*float64(ledger.DefaultRules().TrustStreak)/quorum.Full)
+	job.RunsPerShard = (training*quorum.Full + (shards-training)*runs) / shards
 
 	work := shards * job.ShardSeconds * job.RunsPerShard
 	job.CoreHours, job.Slots = work/3600, share*fleet.Capacity
-	owners := pool.FullQuorum
-	if novices == 0 && fleet.Agents > 0 && runs < pool.FullQuorum {
-		owners = pool.TrustedQuorum
+	owners := quorum.Full
+	if novices == 0 && fleet.Agents > 0 && runs < quorum.Full {
+		owners = quorum.Trusted
 	}
 	if fleet.Owners < owners {
 		job.Waiting = fmt.Sprintf("it needs agents of %d different owners, and has %d", owners, fleet.Owners)

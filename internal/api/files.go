@@ -9,7 +9,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -46,7 +47,9 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 		return blob, refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads)
 	}
 	defer s.limits.endUpload(c.account.Name)
-	held, err := read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (uint64, error) { return l.HeldBytes(c.account.Name), nil })
+	held, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (uint64, error) {
+		return l.HeldBytes(c.account.Name), nil
+	})
 	if err != nil {
 		return blob, err
 	} else if held >= maxHeldBytes {

@@ -8,7 +8,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -35,7 +36,7 @@ func (s *server) admit(c *call) error {
 	shown, hasReceipt := parseReceipt(s.SigningKey, c.Header.Get(client.ReceiptHeader))
 	var halted, lost string
 	var account *schema.Account
-	err := s.node.Read(c.Context(), func(l *pool.Ledger, _ *pool.Dispatcher) error {
+	err := s.node.Read(c.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		if halted = l.Pool().Halted; hasReceipt && halted == "" {
 			lost = shown.lostBy(l)
 		}
@@ -70,7 +71,7 @@ func permit(account *schema.Account, allowed rights, halted string) error {
 		return refuse(http.StatusForbidden, "%s is an analyst, and this needs an operator's token", account.Name)
 	case halted != "" && allowed&operators == 0:
 		// What a halted pool knows of jobs may be less than it once promised.
-		return fmt.Errorf("%w: %s", pool.ErrHalted, halted)
+		return fmt.Errorf("%w: %s", ledger.ErrHalted, halted)
 	}
 	return nil
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pki"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -33,7 +34,7 @@ func viewInvitation(i *schema.Invitation) client.Invitation {
 }
 
 func (s *server) listInvitations(*call) (any, error) {
-	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (any, error) {
+	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (any, error) {
 		list := client.InvitationList{Invitations: []client.Invitation{}}
 		for _, invitation := range slices.Backward(l.Invitations()) {
 			list.Invitations = append(list.Invitations, viewInvitation(invitation))
@@ -83,7 +84,7 @@ func (s *server) putInvitation(c *call, invitation *schema.Invitation, word stri
 }
 
 func (s *server) revokeInvitation(c *call) (any, error) {
-	invitation, err := read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (*schema.Invitation, error) {
+	invitation, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (*schema.Invitation, error) {
 		for _, invitation := range l.Invitations() {
 			if invitationID(invitation) == c.PathValue("id") {
 				return invitation.CloneVT(), nil

@@ -9,7 +9,8 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -24,9 +25,9 @@ var states = map[schema.State]client.State{
 	schema.State_STATE_CANCELLED: client.Cancelled,
 }
 
-func mayRead(analyst string, j *pool.Job) bool {
-	return j != nil && j.State != schema.State_STATE_DELETED &&
-		(j.Order.Analyst == analyst || slices.Contains(j.Settings.SharedWith, analyst))
+func mayRead(analyst string, j *ledger.Job) bool {
+	return j != nil && j.State() != schema.State_STATE_DELETED &&
+		(j.Order().Analyst == analyst || slices.Contains(j.Settings().SharedWith, analyst))
 }
 
 // A snapshot is a copy of a job that outlives the ledger's lock.
@@ -40,13 +41,13 @@ type snapshot struct {
 
 // readJob returns a job that the caller may read. Another's job gets the same answer as one that never existed.
 func (s *server) readJob(c *call, name string) (snapshot, error) {
-	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (snapshot, error) {
-		id, err := pool.ParseJobName(name)
+	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (snapshot, error) {
+		id, err := ledger.ParseJobName(name)
 		j := l.Job(id)
 		if err != nil || !mayRead(c.account.Name, j) {
 			return snapshot{}, refuse(http.StatusNotFound, "there is no job %.40q: `tidepool job list` shows yours", name)
 		}
-		return snapshot{id, viewJob(j, d), receiptFor(l, j), j.CloneVT(), j.Contract}, nil
+		return snapshot{id, viewJob(j, d), receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
 	})
 }
 
@@ -70,29 +71,29 @@ func (s *server) withReceipt(job snapshot) client.Job {
 
 // answerJob returns a job as it is after a command that concerned it.
 func (s *server) answerJob(c *call, id uint64) (any, error) {
-	job, err := s.readJob(c, pool.JobName(id))
+	job, err := s.readJob(c, ledger.JobName(id))
 	if err != nil {
 		return nil, err
 	}
 	return s.withReceipt(job), nil
 }
 
-func stateOf(j *pool.Job) client.State {
-	if j.Settings.Paused {
+func stateOf(j *ledger.Job) client.State {
+	if j.Settings().Paused {
 		return client.Paused
 	}
-	return states[j.State]
+	return states[j.State()]
 }
 
-func viewJob(j *pool.Job, d *pool.Dispatcher) client.Job {
+func viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
 	job := client.Job{
-		ID: pool.JobName(j.ID()), Name: j.Settings.Name, State: stateOf(j),
-		Shards: j.Contract.Shards, Accepted: j.Accepted, Screened: j.Screened, Runs: j.Runs,
-		ContractHash: contract.HashOf(j.Order.Contract),
-		Analyst:      j.Order.Analyst, Assurance: coordinator.AssuranceName(j.Order.Assurance), Group: j.Order.Group,
-		Labels: slices.Clone(j.Settings.Labels), SharedWith: slices.Clone(j.Settings.SharedWith),
-		Priority: j.Settings.Priority, HasReport: len(j.Settings.Report) > 0,
-		Submitted: timeOf(j.Submitted), Ended: timeOf(j.Ended),
+		ID: ledger.JobName(j.ID()), Name: j.Settings().Name, State: stateOf(j),
+		Shards: j.Contract().Shards, Accepted: j.Accepted(), Screened: j.Screened(), Runs: j.Runs(),
+		ContractHash: contract.HashOf(j.Order().Contract),
+		Analyst:      j.Order().Analyst, Assurance: coordinator.AssuranceName(j.Order().Assurance), Group: j.Order().Group,
+		Labels: slices.Clone(j.Settings().Labels), SharedWith: slices.Clone(j.Settings().SharedWith),
+		Priority: j.Settings().Priority, HasReport: len(j.Settings().Report) > 0,
+		Submitted: timeOf(j.Submitted()), Ended: timeOf(j.Ended()),
 	}
 	switch job.State {
 	case client.Running:
@@ -103,18 +104,18 @@ func viewJob(j *pool.Job, d *pool.Dispatcher) client.Job {
 	case client.Paused:
 		job.Waiting = d.Waiting(j.ID())
 	case client.Sealed:
-		job.ResultHash = contract.Hash(j.Result.Hash)
+		job.ResultHash = contract.Hash(j.Result().Hash)
 	case client.Failed:
-		job.Failure, job.Log, _ = strings.Cut(string(j.Failure.Text), "\n")
-		if j.Failure.Shard != nil {
-			job.FailedShard = new(*j.Failure.Shard)
+		job.Failure, job.Log, _ = strings.Cut(string(j.Failure().Text), "\n")
+		if j.Failure().Shard != nil {
+			job.FailedShard = new(*j.Failure().Shard)
 		}
 	}
-	if j.Order.Extends != 0 {
-		job.Extends = pool.JobName(j.Order.Extends)
+	if j.Order().Extends != 0 {
+		job.Extends = ledger.JobName(j.Order().Extends)
 	}
-	if j.Dispute != nil {
-		job.Dispute = &client.Dispute{FirstShard: j.Dispute.Start, Shards: 1 << j.Dispute.Level, Found: timeOf(j.Dispute.Time)}
+	if j.Dispute() != nil {
+		job.Dispute = &client.Dispute{FirstShard: j.Dispute().Start, Shards: 1 << j.Dispute().Level, Found: timeOf(j.Dispute().Time)}
 	}
 	return job
 }
@@ -125,7 +126,7 @@ func (s *server) getJob(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, _ := pool.ParseJobName(c.PathValue("job"))
+	id, _ := ledger.ParseJobName(c.PathValue("job"))
 	timeout := time.After(time.Duration(seconds * float64(time.Second)))
 	for waiting := seconds > 0; ; {
 		// Asked for before the read, so that a change between the two is not missed.

@@ -5,7 +5,8 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 func (s *server) listJobs(c *call) (any, error) {
@@ -17,11 +18,11 @@ func (s *server) listJobs(c *call) (any, error) {
 	if !slices.Contains([]client.State{"", client.Running, client.Paused, client.Sealed, client.Screened, client.Failed, client.Cancelled}, state) {
 		return nil, invalid("state is %.40q, but must be running, paused, sealed, screened, failed or cancelled", state)
 	}
-	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) {
+	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		older, err := jobsBefore(l, c.account.Name, after)
 		list := client.JobPage{Jobs: []client.Job{}}
 		for _, j := range slices.Backward(older) {
-			if !mayRead(c.account.Name, j) || state != "" && stateOf(j) != state || label != "" && !slices.Contains(j.Settings.Labels, label) {
+			if !mayRead(c.account.Name, j) || state != "" && stateOf(j) != state || label != "" && !slices.Contains(j.Settings().Labels, label) {
 				continue
 			}
 			if len(list.Jobs) == size {
@@ -38,15 +39,15 @@ func (s *server) listJobs(c *call) (any, error) {
 
 // jobsBefore returns the jobs submitted before the one with a name, or all if the name is empty.
 // A page ends at a job's name, since a serial number would tell how busy other analysts are.
-func jobsBefore(l *pool.Ledger, analyst, name string) ([]*pool.Job, error) {
+func jobsBefore(l *ledger.Ledger, analyst, name string) ([]*ledger.Job, error) {
 	if name == "" {
 		return l.Jobs(), nil
 	}
-	id, _ := pool.ParseJobName(name)
+	id, _ := ledger.ParseJobName(name)
 	last := l.Job(id)
-	if last == nil || last.Order.Analyst != analyst && !mayRead(analyst, last) {
+	if last == nil || last.Order().Analyst != analyst && !mayRead(analyst, last) {
 		return nil, invalid("after is %.40q, which is none of your jobs: start from the first page", name)
 	}
-	at, _ := slices.BinarySearchFunc(l.Jobs(), last.Serial, func(j *pool.Job, serial uint64) int { return cmp.Compare(j.Serial, serial) })
+	at, _ := slices.BinarySearchFunc(l.Jobs(), last.Serial(), func(j *ledger.Job, serial uint64) int { return cmp.Compare(j.Serial(), serial) })
 	return l.Jobs()[:at], nil
 }

@@ -11,7 +11,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -29,13 +30,13 @@ func (s *server) readPool() (client.Pool, error) {
 		Coordinators: viewCoordinators(s.node.Replica().Status()),
 		Jobs:         map[client.State]int{},
 	}
-	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (client.Pool, error) {
+	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (client.Pool, error) {
 		record := l.Pool()
 		view.Epoch, view.Halted = record.Epoch, record.Halted
 		view.RevokedGateways = slices.Clone(record.RevokedGateways)
 		view.HeartbeatSeconds = cmp.Or(float64(record.HeartbeatMs)/1000, coordinator.DefaultHeartbeat.Seconds())
 		for _, j := range l.Jobs() {
-			if j.State != schema.State_STATE_DELETED {
+			if j.State() != schema.State_STATE_DELETED {
 				view.Jobs[stateOf(j)]++
 			}
 		}
@@ -63,7 +64,7 @@ func (s *server) setHeartbeat(c *call) (any, error) {
 }
 
 func (s *server) raiseEpoch(c *call) (any, error) {
-	secret := make([]byte, pool.SecretBytes)
+	secret := make([]byte, ledger.SecretBytes)
 	rand.Read(secret)
 	return s.commandPool(c, &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: secret}})
 }

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -24,8 +24,8 @@ type receipt struct {
 	Sealed             bool
 }
 
-func receiptFor(l *pool.Ledger, j *pool.Job) receipt {
-	return receipt{l.Pool().Epoch, j.ID(), j.Accepted, j.Screened, j.State == schema.State_STATE_SEALED}
+func receiptFor(l *ledger.Ledger, j *ledger.Job) receipt {
+	return receipt{l.Pool().Epoch, j.ID(), j.Accepted(), j.Screened(), j.State() == schema.State_STATE_SEALED}
 }
 
 func (r receipt) sign(key ed25519.PrivateKey) string {
@@ -48,19 +48,19 @@ func parseReceipt(key ed25519.PrivateKey, text string) (r receipt, ok bool) {
 }
 
 // lostBy says what the receipt promises that a current ledger lacks, if anything.
-func (r receipt) lostBy(l *pool.Ledger) string {
-	switch j, name := l.Job(r.Job), pool.JobName(r.Job); {
+func (r receipt) lostBy(l *ledger.Ledger) string {
+	switch j, name := l.Job(r.Job), ledger.JobName(r.Job); {
 	case r.Epoch < l.Pool().Epoch:
 		return "" // an operator has answered for what was lost before this epoch
 	case r.Epoch > l.Pool().Epoch:
 		return fmt.Sprintf("epoch %d, but the pool is in epoch %d", r.Epoch, l.Pool().Epoch)
 	case j == nil:
 		return fmt.Sprintf("job %s, which the pool does not have", name)
-	case j.State == schema.State_STATE_DELETED:
+	case j.State() == schema.State_STATE_DELETED:
 		return ""
-	case r.Accepted > j.Accepted || r.Screened > j.Screened:
-		return fmt.Sprintf("%d accepted and %d screened shards of job %s, but the pool has %d and %d", r.Accepted, r.Screened, name, j.Accepted, j.Screened)
-	case r.Sealed && j.State != schema.State_STATE_SEALED:
+	case r.Accepted > j.Accepted() || r.Screened > j.Screened():
+		return fmt.Sprintf("%d accepted and %d screened shards of job %s, but the pool has %d and %d", r.Accepted, r.Screened, name, j.Accepted(), j.Screened())
+	case r.Sealed && j.State() != schema.State_STATE_SEALED:
 		return fmt.Sprintf("the seal of job %s, which the pool does not have", name)
 	}
 	return ""

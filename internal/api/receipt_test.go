@@ -3,13 +3,15 @@ package api
 import (
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/binary"
 	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleetsim"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -22,11 +24,11 @@ func (nowhere) Delete([]byte)       {}
 func (nowhere) DeletePrefix([]byte) {}
 
 // ledgerWithJob returns a ledger in epoch 1000, with the account "operator" and job 7.
-func ledgerWithJob(t testing.TB) *pool.Ledger {
-	l, terms := pool.NewLedger(pool.DefaultRules()), kernels.Job{Shards: 100}.Contract()
+func ledgerWithJob(t testing.TB) *ledger.Ledger {
+	l, terms := ledger.New(ledger.DefaultRules()), kernels.Job{Shards: 100}.Contract()
 	operator := &schema.Account{Name: "operator", Role: schema.Role_ROLE_OPERATOR, TokenHash: make([]byte, 32)}
 	for i, command := range []*schema.Command{
-		{Time: 1000, Op: &schema.Command_Found{Found: &schema.Found{Secret: make([]byte, pool.SecretBytes), Operator: operator}}},
+		{Time: 1000, Op: &schema.Command_Found{Found: &schema.Found{Secret: make([]byte, ledger.SecretBytes), Operator: operator}}},
 		{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: terms.Kernel[:]}}},
 		{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: &schema.Order{Id: 7, Contract: terms.Encode(), SubmittedKernel: terms.Kernel[:]}}}},
 	} {
@@ -37,9 +39,21 @@ func ledgerWithJob(t testing.TB) *pool.Ledger {
 	return l
 }
 
+// withProgress returns the ledger as it would load if job 7 had come so far.
+func withProgress(t *testing.T, l *ledger.Ledger, accepted, screened uint64) *ledger.Ledger {
+	store, job := fleetsim.Store{}, l.Job(7).Snapshot()
+	l.Checkpoint(store)
+	job.Accepted, job.Screened = accepted, screened
+	store[string(binary.BigEndian.AppendUint64([]byte("j"), job.Serial))], _ = job.MarshalVT()
+	l, err := ledger.Load(ledger.DefaultRules(), store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
 func TestOnlyAReceiptForWhatThePoolLacksShowsARollback(t *testing.T) {
-	l := ledgerWithJob(t)
-	l.Job(7).Accepted, l.Job(7).Screened = 10, 20
+	l := withProgress(t, ledgerWithJob(t), 10, 20)
 	for r, lost := range map[receipt]bool{
 		receiptFor(l, l.Job(7)):             false,
 		{Epoch: 1000, Job: 7, Accepted: 9}:  false,

@@ -11,7 +11,7 @@ import (
 	"net/http"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -36,11 +36,11 @@ func (s *server) refusalFor(err error) *client.Error {
 		// This coordinator gives up its disk and its lead, so the next try meets a sound one.
 		s.Logger.Error("a request met a damaged disk", "error", err)
 		return refuse(http.StatusBadGateway, "the leader found its disk damaged, and has stopped serving it")
-	case errors.Is(err, pool.ErrHalted):
+	case errors.Is(err, ledger.ErrHalted):
 		status = http.StatusLocked
-	case errors.Is(err, pool.ErrNoSuchJob):
+	case errors.Is(err, ledger.ErrNoSuchJob):
 		status = http.StatusNotFound
-	case errors.As(err, new(pool.Refusal)), errors.Is(err, replica.ErrRefused):
+	case errors.As(err, new(ledger.Refusal)), errors.Is(err, replica.ErrRefused):
 		status = http.StatusConflict
 	default:
 		s.Logger.Error("a request failed", "error", err)

@@ -9,7 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -21,14 +22,14 @@ const (
 
 // session returns the cookie "expiry:MAC:name". The MAC covers the token's
 // hash, so a session ends with its token, and the pool stores no sessions.
-func session(l *pool.Ledger, account *schema.Account, expires int64) string {
+func session(l *ledger.Ledger, account *schema.Account, expires int64) string {
 	mac := hmac.New(sha256.New, l.Pool().Secret)
 	fmt.Fprintf(mac, "tidepool/1/session/%d/%x/%s", expires, account.TokenHash, account.Name)
 	return fmt.Sprintf("%d:%x:%s", expires, mac.Sum(nil), account.Name)
 }
 
 // sessionAccount returns whose cookie it is, or nil.
-func sessionAccount(l *pool.Ledger, cookie string, now time.Time) *schema.Account {
+func sessionAccount(l *ledger.Ledger, cookie string, now time.Time) *schema.Account {
 	fields := strings.SplitN(cookie, ":", 3)
 	expires, err := strconv.ParseInt(fields[0], 10, 64)
 	account := l.Account(fields[len(fields)-1])
@@ -45,7 +46,7 @@ func (c *call) setSession(value string, maxAge int) {
 }
 
 func (s *server) signIn(c *call) (any, error) {
-	return read(s, func(l *pool.Ledger, _ *pool.Dispatcher) (any, error) {
+	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (any, error) {
 		c.setSession(session(l, c.account, time.Now().Add(sessionLife).Unix()), int(sessionLife.Seconds()))
 		return viewAccount(c.account), nil
 	})

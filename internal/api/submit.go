@@ -9,7 +9,8 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
@@ -97,7 +98,7 @@ func parseAssurance(name string) (schema.Assurance, error) {
 
 // heldBlob returns a file only if the analyst has uploaded it. Otherwise a hash
 // would fetch another's data, or show that they have it.
-func heldBlob(l *pool.Ledger, analyst string, hash contract.Hash) *schema.Blob {
+func heldBlob(l *ledger.Ledger, analyst string, hash contract.Hash) *schema.Blob {
 	if blob := l.Blob(hash); slices.Contains(blob.GetHolders(), analyst) {
 		return blob
 	}
@@ -106,7 +107,7 @@ func heldBlob(l *pool.Ledger, analyst string, hash contract.Hash) *schema.Blob {
 
 // sizeFiles fills in the inputs' sizes, or refuses with the list of files to upload.
 func (s *server) sizeFiles(c *call, kernel contract.Hash, terms *contract.Contract) error {
-	return s.node.Peek(func(l *pool.Ledger, _ *pool.Dispatcher) error {
+	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		var missing []contract.Hash
 		sizeOf := func(hash contract.Hash) uint64 {
 			blob := heldBlob(l, c.account.Name, hash)
@@ -152,7 +153,7 @@ func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, 
 		return nil, err
 	}
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
-	if err := s.node.Peek(func(l *pool.Ledger, _ *pool.Dispatcher) error { return checkRoom(l, order) }); err != nil {
+	if err := s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { return checkRoom(l, order) }); err != nil {
 		return nil, err
 	}
 	outcome, err := s.do(c, &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order, Settings: settings}}})
@@ -162,16 +163,16 @@ func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, 
 	return s.answerJob(c, outcome.Job)
 }
 
-func checkRoom(l *pool.Ledger, order *schema.Order) error {
+func checkRoom(l *ledger.Ledger, order *schema.Order) error {
 	if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
-		if earlier.State == schema.State_STATE_DELETED {
-			return refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, pool.JobName(earlier.ID()))
+		if earlier.State() == schema.State_STATE_DELETED {
+			return refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, ledger.JobName(earlier.ID()))
 		}
 		return nil
 	}
 	open := 0
 	for _, j := range l.OpenJobs() {
-		if j.Order.Analyst == order.Analyst {
+		if j.Order().Analyst == order.Analyst {
 			open++
 		}
 	}

@@ -9,7 +9,8 @@ import (
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -17,10 +18,10 @@ import (
 const maxKinds = 50
 
 func (s *server) getFleet(*call) (any, error) {
-	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) { return viewFleet(l, d), nil })
+	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) { return viewFleet(l, d), nil })
 }
 
-func viewFleet(l *pool.Ledger, d *pool.Dispatcher) client.Fleet {
+func viewFleet(l *ledger.Ledger, d *dispatch.Dispatcher) client.Fleet {
 	attached := d.Fleet("")
 	fleet := client.Fleet{
 		Enrolled: len(l.Workers()), Connected: attached.Agents, Owners: attached.Owners, Slots: attached.Slots, Busy: attached.BusySlots,
@@ -45,26 +46,26 @@ func commonest(counts map[string]int) map[string]int {
 	return kept
 }
 
-func viewWorker(l *pool.Ledger, d *pool.Dispatcher, w *pool.Worker) client.Worker {
-	presence, _, connected := d.Presence(w.ID)
+func viewWorker(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) client.Worker {
+	presence, _, connected := d.Presence(w.ID())
 	worker := client.Worker{
-		ID: uint32(w.ID), Name: w.Name, Owner: w.OwnerName(), Group: w.Group, Joined: timeOf(w.Joined),
+		ID: uint32(w.ID()), Name: w.Name(), Owner: w.OwnerName(), Group: w.Group(), Joined: timeOf(w.Joined()),
 		Standing: client.Standing(l.Standing(w)), Why: explainStanding(l, w),
-		ConfirmedShards: w.ConfirmedShards, DroppedLeases: w.DroppedLeases, Speed: w.Speed(),
+		ConfirmedShards: w.ConfirmedShards(), DroppedLeases: w.DroppedLeases(), Speed: w.Speed(),
 		Connected: connected, Slots: presence.Capacity.Slots, Version: presence.Version, Platform: presence.Platform,
 	}
-	for _, v := range w.Verdicts {
-		worker.Verdicts = append(worker.Verdicts, client.Verdict{Job: pool.JobName(v.Job), FirstShard: v.Start, Shards: 1 << v.Level, Time: timeOf(v.Time)})
+	for _, v := range w.Verdicts() {
+		worker.Verdicts = append(worker.Verdicts, client.Verdict{Job: ledger.JobName(v.Job), FirstShard: v.Start, Shards: 1 << v.Level, Time: timeOf(v.Time)})
 	}
 	return worker
 }
 
-func explainStanding(l *pool.Ledger, w *pool.Worker) string {
+func explainStanding(l *ledger.Ledger, w *ledger.Worker) string {
 	switch l.Standing(w) {
-	case pool.Banned:
+	case ledger.Banned:
 		return "an operator banned it"
-	case pool.Caught:
-		return fmt.Sprintf("a quorum outvoted it, and it must get %d more known answers right before it votes again", w.Probation)
+	case ledger.Caught:
+		return fmt.Sprintf("a quorum outvoted it, and it must get %d more known answers right before it votes again", w.Probation())
 	}
 	why := fmt.Sprintf("%d blocks in a row were confirmed, and trust needs %d", max(w.CurrentStreak(), 0), l.StreakNeeded(w))
 	if w.OwnerCatches() > 0 {
@@ -82,11 +83,11 @@ func (s *server) listWorkers(c *call) (any, error) {
 	if err != nil {
 		return nil, invalid("after is %.40q, but must be a worker's id", after)
 	}
-	standing, owner := pool.Standing(c.parameter("standing")), c.parameter("owner")
-	if !slices.Contains([]pool.Standing{"", pool.Novice, pool.Trusted, pool.Caught, pool.Banned}, standing) {
+	standing, owner := ledger.Standing(c.parameter("standing")), c.parameter("owner")
+	if !slices.Contains([]ledger.Standing{"", ledger.Novice, ledger.Trusted, ledger.Caught, ledger.Banned}, standing) {
 		return nil, invalid("standing is %.40q, but must be novice, trusted, caught or banned", standing)
 	}
-	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (any, error) {
+	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		list := client.WorkerPage{Workers: []client.Worker{}}
 		for _, w := range l.Workers()[min(int(last), len(l.Workers())):] {
 			if standing != "" && l.Standing(w) != standing || owner != "" && w.OwnerName() != owner {
@@ -104,8 +105,8 @@ func (s *server) listWorkers(c *call) (any, error) {
 
 func (s *server) namedWorker(c *call) (client.Worker, error) {
 	id, err := strconv.ParseUint(c.PathValue("id"), 10, 32)
-	return read(s, func(l *pool.Ledger, d *pool.Dispatcher) (client.Worker, error) {
-		w := l.Worker(pool.WorkerID(id))
+	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (client.Worker, error) {
+		w := l.Worker(ledger.WorkerID(id))
 		if err != nil || w == nil {
 			return client.Worker{}, refuse(http.StatusNotFound, "there is no worker %.40q", c.PathValue("id"))
 		}

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -14,11 +15,11 @@ func (c *Coordinator) AuditLog(ctx context.Context, limit int) ([]*schema.AuditE
 	if limit < 1 {
 		return nil, errors.New("the limit must be at least 1")
 	}
-	if err := c.Read(ctx, func(*pool.Ledger, *pool.Dispatcher) error { return nil }); err != nil {
+	if err := c.Read(ctx, func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil }); err != nil {
 		return nil, err
 	}
 	var entries []*schema.AuditEntry
-	err := c.host.Store().Scan(pool.AuditPrefix(), func(_, value []byte) error {
+	err := c.host.Store().Scan(ledger.AuditPrefix(), func(_, value []byte) error {
 		entry := new(schema.AuditEntry)
 		entries = append(entries[max(0, len(entries)+1-limit):], entry)
 		return entry.UnmarshalVT(value)

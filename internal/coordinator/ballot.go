@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -42,7 +43,7 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 	}
 	var vote *schema.Vote
 	if said, wellFormed := poolAnswer(answer); wellFormed {
-		vote = r.dispatcher.Answer(now, s.worker.ID, said)
+		vote = r.dispatcher.Answer(now, s.worker.ID(), said)
 	}
 	switch {
 	case vote == nil:
@@ -56,7 +57,7 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 		return
 	default:
 		j := r.ledger.Job(vote.Job)
-		vote.Value = r.proposeParts(j.ID(), j.ValueKey(vote.Start, contract.Hash(vote.Hash)), answer.Value)
+		vote.Value = r.proposeParts(j.ID(), ledger.ValueKey(j.Serial(), vote.Start, contract.Hash(vote.Hash)), answer.Value)
 	}
 
 	b := &r.ballot
@@ -70,7 +71,7 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 	}
 }
 
-func poolAnswer(answer *wire.Answer) (said pool.Answer, wellFormed bool) {
+func poolAnswer(answer *wire.Answer) (said dispatch.Answer, wellFormed bool) {
 	said.Lease = poolLease(answer.Lease)
 	text := answer.Value[:min(len(answer.Value), wire.MaxFailureBytes)]
 	switch answer.Kind {
@@ -94,10 +95,10 @@ func poolAnswer(answer *wire.Answer) (said pool.Answer, wellFormed bool) {
 // that one. The log has no gaps, so whatever carries it commits only after the others.
 func (r *reign) proposeParts(job uint64, key, value []byte) *schema.Tail {
 	var number uint32
-	for ; len(value) >= pool.PartBytes; number++ {
-		part := &schema.Part{Job: job, Key: key, Number: number, Data: value[:pool.PartBytes]}
+	for ; len(value) >= ledger.PartBytes; number++ {
+		part := &schema.Part{Job: job, Key: key, Number: number, Data: value[:ledger.PartBytes]}
 		r.Propose(&schema.Command{Op: &schema.Command_Part{Part: part}}, nil)
-		value = value[pool.PartBytes:]
+		value = value[ledger.PartBytes:]
 	}
 	return &schema.Tail{Number: number, Data: value}
 }
@@ -117,7 +118,7 @@ func (r *reign) proposeBallot() {
 	votes, opened := b.votes, b.opened
 	b.votes, b.bytes, b.due = make([]*schema.Vote, 0, len(votes)), 0, r.config.Uptime()+ballotGap
 	b.underWay++
-	r.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}}, func(outcome pool.Outcome) {
+	r.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}}, func(outcome ledger.Outcome) {
 		b.underWay--
 		if r.over() {
 			return // agents send their answers again to the next leader
@@ -133,10 +134,10 @@ func (r *reign) proposeBallot() {
 	}
 }
 
-func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome pool.Outcome) {
+func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
 	blocks := make([]wire.Block, len(votes))
 	for i, vote := range votes {
-		s, block := r.sessionOf(pool.WorkerID(vote.Worker)), &blocks[i]
+		s, block := r.sessionOf(ledger.WorkerID(vote.Worker)), &blocks[i]
 		block.Job, block.Start, block.Level = vote.Job, vote.Start, vote.Level
 		switch {
 		case s == nil:

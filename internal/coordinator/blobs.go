@@ -10,7 +10,8 @@ import (
 	"io"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
@@ -27,8 +28,8 @@ func NewID() uint64 {
 
 // PutBlob stores all of r on a majority of disks, and makes holder one of its holders.
 func (c *Coordinator) PutBlob(ctx context.Context, holder string, r io.Reader) (hash contract.Hash, size uint64, err error) {
-	upload, hasher, buffer := NewID(), sha256.New(), make([]byte, pool.PartBytes+bytes.MinRead)
-	var underWay []<-chan pool.Outcome
+	upload, hasher, buffer := NewID(), sha256.New(), make([]byte, ledger.PartBytes+bytes.MinRead)
+	var underWay []<-chan ledger.Outcome
 	for {
 		// Not ReadFull, which cannot tell a short last chunk from a body that was cut off.
 		data, err := readChunk(r, buffer)
@@ -62,15 +63,15 @@ func (c *Coordinator) PutBlob(ctx context.Context, holder string, r io.Reader) (
 
 func readChunk(r io.Reader, buffer []byte) ([]byte, error) {
 	chunk := bytes.NewBuffer(buffer[:0])
-	_, err := chunk.ReadFrom(io.LimitReader(r, pool.PartBytes))
+	_, err := chunk.ReadFrom(io.LimitReader(r, ledger.PartBytes))
 	return chunk.Bytes(), err
 }
 
 // OpenBlob returns a kernel, input or report, or [replica.ErrNotFound].
 func (c *Coordinator) OpenBlob(ctx context.Context, hash contract.Hash) (io.ReadSeeker, error) {
 	var upload, size uint64
-	err := c.Read(ctx, func(ledger *pool.Ledger, _ *pool.Dispatcher) error {
-		blob := ledger.Blob(hash)
+	err := c.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		blob := l.Blob(hash)
 		if blob == nil {
 			return fmt.Errorf("blob %s: %w", hash, replica.ErrNotFound)
 		}
@@ -94,8 +95,8 @@ type chunkReader struct {
 func (r *chunkReader) ReadAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) {
 		at := offset + int64(n)
-		if start := at - at%pool.PartBytes; r.chunk == nil || start != r.start {
-			if r.chunk, err = r.store.Get(pool.ChunkKey(r.upload, uint64(start))); err != nil {
+		if start := at - at%ledger.PartBytes; r.chunk == nil || start != r.start {
+			if r.chunk, err = r.store.Get(ledger.ChunkKey(r.upload, uint64(start))); err != nil {
 				return n, err
 			}
 			r.start = start

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"testing"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -14,11 +14,11 @@ func TestCongestionLastsUntilProposalsEndEitherWay(t *testing.T) {
 		r.core.Lead()
 	}
 	for _, end := range []func(){r.commit, lose} {
-		for range maxUncommittedBytes / pool.PartBytes {
+		for range maxUncommittedBytes / ledger.PartBytes {
 			if r.core.Congested() {
 				t.Fatalf("congested by %d proposals", len(r.proposals))
 			}
-			r.core.Propose(&schema.Command{Op: &schema.Command_Part{Part: &schema.Part{Job: testJob, Data: make([]byte, pool.PartBytes)}}}, nil)
+			r.core.Propose(&schema.Command{Op: &schema.Command_Part{Part: &schema.Part{Job: testJob, Data: make([]byte, ledger.PartBytes)}}}, nil)
 		}
 		if !r.core.Congested() {
 			t.Fatal("not congested past the limit")

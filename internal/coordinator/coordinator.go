@@ -12,7 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
@@ -45,7 +46,7 @@ func Open(config Config) (*Coordinator, error) {
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
 	began := time.Now()
 	c.core = NewCore(CoreConfig{
-		Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(),
+		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
 		Folders: runtime.GOMAXPROCS(0), OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
@@ -117,28 +118,28 @@ func (c *Coordinator) follow() {
 
 // Do puts a command in the log, and waits for it to be applied. The error is the
 // rules' refusal, [replica.ErrNotLeader], or else leaves the outcome unknown.
-func (c *Coordinator) Do(ctx context.Context, command *schema.Command) (pool.Outcome, error) {
+func (c *Coordinator) Do(ctx context.Context, command *schema.Command) (ledger.Outcome, error) {
 	return awaitOutcome(ctx, c.propose(command))
 }
 
-func (c *Coordinator) propose(command *schema.Command) <-chan pool.Outcome {
-	done := make(chan pool.Outcome, 1)
+func (c *Coordinator) propose(command *schema.Command) <-chan ledger.Outcome {
+	done := make(chan ledger.Outcome, 1)
 	c.host.Propose(encodeCommand(command, time.Now()), func(result any, err error) { done <- outcomeOf(result, err) })
 	return done
 }
 
-func awaitOutcome(ctx context.Context, done <-chan pool.Outcome) (pool.Outcome, error) {
+func awaitOutcome(ctx context.Context, done <-chan ledger.Outcome) (ledger.Outcome, error) {
 	select {
 	case outcome := <-done:
 		return outcome, outcome.Err
 	case <-ctx.Done():
-		return pool.Outcome{}, replica.ErrUnknown
+		return ledger.Outcome{}, replica.ErrUnknown
 	}
 }
 
 // Read calls visit with a state that holds all that was committed before the
 // call. The whole coordinator waits for visit, so it must copy and leave.
-func (c *Coordinator) Read(ctx context.Context, visit func(*pool.Ledger, *pool.Dispatcher) error) error {
+func (c *Coordinator) Read(ctx context.Context, visit func(*ledger.Ledger, *dispatch.Dispatcher) error) error {
 	done := make(chan error, 1)
 	c.host.Read(func(err error) { done <- err })
 	select {
@@ -154,14 +155,14 @@ func (c *Coordinator) Read(ctx context.Context, visit func(*pool.Ledger, *pool.D
 
 // Peek is [Coordinator.Read] without asking the other coordinators, so a leader
 // that has been deposed unawares may show an old state.
-func (c *Coordinator) Peek(visit func(*pool.Ledger, *pool.Dispatcher) error) error {
+func (c *Coordinator) Peek(visit func(*ledger.Ledger, *dispatch.Dispatcher) error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ledger, dispatcher, err := c.core.Leader()
+	l, dispatcher, err := c.core.Leader()
 	if err != nil {
 		return err
 	}
-	return visit(ledger, dispatcher)
+	return visit(l, dispatcher)
 }
 
 // Changed returns a channel that is closed when the job's state or settings next
@@ -187,7 +188,7 @@ func (c *Coordinator) wakeWatchers(job uint64) {
 
 // RestoreEntry returns the first entry of a pool that is restored from a backup. It raises the epoch.
 func RestoreEntry() []byte {
-	secret := make([]byte, pool.SecretBytes)
+	secret := make([]byte, ledger.SecretBytes)
 	rand.Read(secret)
 	return encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, time.Now())
 }

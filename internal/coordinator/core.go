@@ -15,7 +15,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
@@ -31,8 +32,8 @@ type Log interface {
 
 // CoreConfig is all that a [Core] takes from the world.
 type CoreConfig struct {
-	Rules  pool.Rules
-	Tuning pool.Tuning
+	Rules  ledger.Rules
+	Tuning dispatch.Tuning
 	// OperatorTokenHash is used only to found the pool.
 	OperatorTokenHash contract.Hash
 	// SigningKey signs seals.
@@ -61,7 +62,7 @@ type CoreConfig struct {
 type Core struct {
 	config CoreConfig
 	log    Log
-	ledger *pool.Ledger
+	ledger *ledger.Ledger
 	links  []*Link
 	// leading is set from Lead to Follow. The reign starts once the pool is founded.
 	leading bool
@@ -87,7 +88,7 @@ const (
 // NewCore returns a core with an empty ledger.
 func NewCore(config CoreConfig) *Core {
 	config.Uptime = withoutLeaps(config.Uptime)
-	return &Core{config: config, ledger: pool.NewLedger(config.Rules)}
+	return &Core{config: config, ledger: ledger.New(config.Rules)}
 }
 
 // withoutLeaps leaves out time in which the core did not run, as when its machine
@@ -107,7 +108,7 @@ func (c *Core) SetLog(log Log) { c.log = log }
 
 // Leader returns the leader's state, or [replica.ErrNotLeader]. What it holds
 // is known to be current only after a [replica.Log.Read].
-func (c *Core) Leader() (*pool.Ledger, *pool.Dispatcher, error) {
+func (c *Core) Leader() (*ledger.Ledger, *dispatch.Dispatcher, error) {
 	if c.reign == nil {
 		return nil, nil, replica.ErrNotLeader
 	}
@@ -115,19 +116,19 @@ func (c *Core) Leader() (*pool.Ledger, *pool.Dispatcher, error) {
 }
 
 // Ledger returns this coordinator's copy of the ledger, which may be behind.
-func (c *Core) Ledger() *pool.Ledger { return c.ledger }
+func (c *Core) Ledger() *ledger.Ledger { return c.ledger }
 
 // Load implements [replica.Machine].
 func (c *Core) Load(store replica.Reader) error {
-	ledger, err := pool.Load(c.config.Rules, store)
+	l, err := ledger.Load(c.config.Rules, store)
 	if err == nil {
 		c.Follow()
-		c.ledger = ledger
+		c.ledger = l
 	}
 	return err
 }
 
-// Apply implements [replica.Machine]. Its result is a [pool.Outcome].
+// Apply implements [replica.Machine]. Its result is a [ledger.Outcome].
 func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
 	return c.apply(index, decodeCommand(index, entry), store)
 }
@@ -140,7 +141,7 @@ func decodeCommand(index uint64, entry []byte) *schema.Command {
 	return command
 }
 
-func (c *Core) apply(index uint64, command *schema.Command, store pool.Writer) pool.Outcome {
+func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) ledger.Outcome {
 	epoch := c.ledger.Pool().Epoch
 	outcome := c.ledger.Apply(index, command, store)
 	switch {
@@ -218,7 +219,7 @@ func memberAddresses(status replica.Status) []string {
 
 // Propose dates a command and puts it in the log. done, which may be nil, gets
 // its outcome, whose Err may also be one of package replica's.
-func (c *Core) Propose(command *schema.Command, done func(pool.Outcome)) {
+func (c *Core) Propose(command *schema.Command, done func(ledger.Outcome)) {
 	entry := encodeCommand(command, c.config.Date())
 	bytes := len(entry)
 	c.uncommittedBytes += bytes
@@ -233,11 +234,11 @@ func (c *Core) Propose(command *schema.Command, done func(pool.Outcome)) {
 // Congested reports whether the caller should hold back gateways' frames until proposals have finished.
 func (c *Core) Congested() bool { return c.reign != nil && c.uncommittedBytes > maxUncommittedBytes }
 
-func outcomeOf(result any, err error) pool.Outcome {
+func outcomeOf(result any, err error) ledger.Outcome {
 	if err != nil {
-		return pool.Outcome{Err: err}
+		return ledger.Outcome{Err: err}
 	}
-	return result.(pool.Outcome)
+	return result.(ledger.Outcome)
 }
 
 func encodeCommand(command *schema.Command, date time.Time) []byte {

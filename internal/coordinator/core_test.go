@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -21,7 +21,7 @@ const (
 
 func TestSealsValuesOfEverySize(t *testing.T) {
 	// Less than a part, exactly one, and several.
-	for _, columns := range []uint32{1, pool.PartBytes / 8, 600_000} {
+	for _, columns := range []uint32{1, ledger.PartBytes / 8, 600_000} {
 		r := newRig(t, 5, columns)
 		r.join(1, 2, 3)
 		r.work(1.5, 1, 2, 3)
@@ -37,7 +37,7 @@ func TestSealsValuesOfEverySize(t *testing.T) {
 		if got := root.Outputs()["sums"].Float(0, int(columns)-1); got != 7.5 {
 			t.Errorf("%d columns: the last sum is %v, want 7.5", columns, got)
 		}
-		seal, err := bundle.Verify(r.job().Result.Seal)
+		seal, err := bundle.Verify(r.job().Result().Seal)
 		if err != nil || seal.Result != reduce.ResultHash(r.contract, root) {
 			t.Errorf("%d columns: the seal has result %v, error %v", columns, seal.Result, err)
 		}
@@ -180,8 +180,8 @@ func TestOverflowFailsTheJobAndNamesNoShard(t *testing.T) {
 	r := newRig(t, 2, 1)
 	r.join(1, 2, 3)
 	r.work(math.MaxFloat64, 1, 2, 3)
-	if j := r.job(); j.State != schema.State_STATE_FAILED || j.Failure.Shard != nil || j.Result != nil {
-		t.Fatalf("the job is %v", j.Job)
+	if j := r.job(); j.State() != schema.State_STATE_FAILED || j.Failure().Shard != nil || j.Result() != nil {
+		t.Fatalf("the job is %v", j.Snapshot())
 	}
 }
 
@@ -191,11 +191,11 @@ func TestDamagedValueIsNeverSealed(t *testing.T) {
 	answer := r.answer(r.inbox(1).Leases[0], 1)
 	r.reply(1, answer)
 	r.commit()
-	r.store.Set(pool.PartKey(r.job().ValueKey(0, contract.Hash(answer.Hash)), 0), r.answer(answer.Lease, 2).Value)
+	r.store.Set(ledger.PartKey(ledger.ValueKey(r.job().Serial(), 0, contract.Hash(answer.Hash)), 0), r.answer(answer.Lease, 2).Value)
 
 	r.join(2, 3)
 	r.work(1, 2, 3)
-	if j := r.job(); !j.Running() || j.Accepted != 1 || r.damage == nil {
-		t.Fatalf("the job is %v with %d accepted, and the damage is %v", j.State, j.Accepted, r.damage)
+	if j := r.job(); !j.Running() || j.Accepted() != 1 || r.damage == nil {
+		t.Fatalf("the job is %v with %d accepted, and the damage is %v", j.State(), j.Accepted(), r.damage)
 	}
 }

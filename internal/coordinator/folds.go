@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
@@ -22,22 +22,22 @@ const (
 // folds is a chore's pages. Most of a large job's pages wait for one slow block
 // until its last seconds, so they are folded on all cores.
 type folds struct {
-	plans  []pool.FoldPlan
+	plans  []ledger.FoldPlan
 	values [][]byte // of the first plans
-	failed pool.FoldPlan
+	failed ledger.FoldPlan
 }
 
-func (r *reign) planFolds(s *sealer, plans []pool.FoldPlan) *Chore {
-	f, c, folders := &folds{plans: plans}, s.job.Contract, r.config.Folders
+func (r *reign) planFolds(s *sealer, plans []ledger.FoldPlan) *Chore {
+	f, c, folders := &folds{plans: plans}, s.job.Contract(), r.config.Folders
 	return &Chore{
 		run: func(store replica.Reader) error { return f.run(c, store, folders) },
-		propose: func(done func(pool.Outcome)) {
+		propose: func(done func(ledger.Outcome)) {
 			if len(f.values) < len(plans) || len(plans) == foldPages {
 				s.nextFold = 0 // there are more
 			}
 			f.propose(r, s.job, done)
 		},
-		basis: func() []pool.Piece { return []pool.Piece{{Span: f.failed.Span, Version: f.failed.Version}} },
+		basis: func() []ledger.Piece { return []ledger.Piece{{Span: f.failed.Span, Version: f.failed.Version}} },
 	}
 }
 
@@ -74,10 +74,10 @@ func (f *folds) run(c *contract.Contract, store replica.Reader, folders int) err
 }
 
 // propose calls done with the outcome of the last of its entries.
-func (f *folds) propose(r *reign, j *pool.Job, done func(pool.Outcome)) {
+func (f *folds) propose(r *reign, j *ledger.Job, done func(ledger.Outcome)) {
 	entry, bytes := &schema.Folds{Job: j.ID()}, 0
 	for i, value := range f.values {
-		if bytes >= pool.PartBytes {
+		if bytes >= ledger.PartBytes {
 			r.Propose(&schema.Command{Op: &schema.Command_Folds{Folds: entry}}, nil)
 			entry, bytes = &schema.Folds{Job: j.ID()}, 0
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -62,7 +62,7 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 		}
 		// A frame with a large value may take longer than a link may be silent.
 		for buffer.Reset(); err == nil; silence.Reset(wire.LinkSilence) {
-			_, err = io.CopyN(&buffer, body, pool.PartBytes)
+			_, err = io.CopyN(&buffer, body, ledger.PartBytes)
 		}
 		if !errors.Is(err, io.EOF) {
 			return err

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -93,13 +93,13 @@ func (c *Core) greet(l *Link) {
 	}
 }
 
-func (l *Link) announce(j *pool.Job) {
+func (l *Link) announce(j *ledger.Job) {
 	if l.announced[j.ID()] {
 		return
 	}
 	l.announced[j.ID()] = true
 	frame := l.frame()
-	frame.Jobs = append(frame.Jobs, &wire.Job{Id: j.ID(), Contract: j.Order.Contract, TimeoutMs: j.Order.TimeoutMs})
+	frame.Jobs = append(frame.Jobs, &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: j.Order().TimeoutMs})
 	// A gateway handles a frame's endings last.
 	frame.EndedJobs = slices.DeleteFunc(frame.EndedJobs, func(id uint64) bool { return id == j.ID() })
 }

@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -10,11 +10,11 @@ import (
 type machine struct{ c *Coordinator }
 
 func (m machine) Load(store replica.Reader) error {
-	ledger, err := pool.Load(m.c.core.config.Rules, store)
+	l, err := ledger.Load(m.c.core.config.Rules, store)
 	if err == nil {
 		m.c.locked(func() {
 			m.c.follow()
-			m.c.core.ledger = ledger
+			m.c.core.ledger = l
 		})
 	}
 	return err
@@ -23,7 +23,7 @@ func (m machine) Load(store replica.Reader) error {
 func (m machine) Apply(index uint64, entry []byte, store replica.Writer) any {
 	command := decodeCommand(index, entry)
 	var writes laterWrites
-	var outcome pool.Outcome
+	var outcome ledger.Outcome
 	m.c.locked(func() { outcome = m.c.core.apply(index, command, &writes) })
 	writes.writeTo(store)
 	return outcome

@@ -5,7 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 type metrics struct {
@@ -58,10 +59,10 @@ func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	collected := []prometheus.Metric{m.votes, m.voteWait}
 	m.c.locked(func() {
-		ledger, dispatcher, err := m.c.core.Leader()
+		l, dispatcher, err := m.c.core.Leader()
 		collected = append(collected, flag(leadingDesc, err == nil), flag(haltedDesc, m.c.core.ledger.Pool().Halted != ""))
 		if err == nil {
-			collected = append(collected, leaderMetrics(ledger, dispatcher)...)
+			collected = append(collected, leaderMetrics(l, dispatcher)...)
 		}
 	})
 	for _, metric := range collected {
@@ -69,16 +70,16 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-func leaderMetrics(ledger *pool.Ledger, dispatcher *pool.Dispatcher) []prometheus.Metric {
+func leaderMetrics(l *ledger.Ledger, dispatcher *dispatch.Dispatcher) []prometheus.Metric {
 	var running, waiting, disputed, unsettled int
-	for _, j := range ledger.Jobs() {
-		if j.Dispute != nil {
+	for _, j := range l.Jobs() {
+		if j.Dispute() != nil {
 			disputed++
 		}
 		if j.Running() {
 			running++
 			unsettled += int(j.Unsettled())
-			if !j.Settings.Paused && dispatcher.Waiting(j.ID()) != "" {
+			if !j.Settings().Paused && dispatcher.Waiting(j.ID()) != "" {
 				waiting++
 			}
 		}
@@ -91,7 +92,7 @@ func leaderMetrics(ledger *pool.Ledger, dispatcher *pool.Dispatcher) []prometheu
 		prometheus.MustNewConstMetric(expiredDesc, prometheus.CounterValue, float64(expired)),
 		prometheus.MustNewConstMetric(lateDesc, prometheus.CounterValue, float64(late)),
 	}
-	for _, standing := range []pool.Standing{pool.Novice, pool.Trusted, pool.Caught} {
+	for _, standing := range []ledger.Standing{ledger.Novice, ledger.Trusted, ledger.Caught} {
 		collected = append(collected, gauge(agentsDesc, fleet.Standings[standing], string(standing)))
 	}
 	return collected

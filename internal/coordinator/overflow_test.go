@@ -24,7 +24,7 @@ func (r *rig) workWith(number func(session uint64, block *wire.Block) float64, s
 func TestLoneLiarCannotFailAScreeningJobByOverflow(t *testing.T) {
 	const shards, liesFrom = 200, 180
 	r := newRig(t, shards, 1)
-	r.job().Order.Assurance, r.job().Order.MaxBlock = schema.Assurance_ASSURANCE_SCREENING, 1
+	r.job().Order().Assurance, r.job().Order().MaxBlock = schema.Assurance_ASSURANCE_SCREENING, 1
 	r.join(1, 2, 3, 4, 5)
 	r.workWith(func(session uint64, block *wire.Block) float64 {
 		if session == 1 && block.Start >= liesFrom {
@@ -32,15 +32,15 @@ func TestLoneLiarCannotFailAScreeningJobByOverflow(t *testing.T) {
 		}
 		return 1
 	}, 1, 2, 3, 4, 5)
-	if j := r.job(); j.State != schema.State_STATE_SEALED || len(r.core.Ledger().Worker(1).Verdicts) == 0 {
-		t.Fatalf("the job is %v, with the failure %q", j.State, j.Failure.GetText())
+	if j := r.job(); j.State() != schema.State_STATE_SEALED || len(r.core.Ledger().Worker(1).Verdicts()) == 0 {
+		t.Fatalf("the job is %v, with the failure %q", j.State(), j.Failure().GetText())
 	}
 }
 
 func TestOverflowOfVoidVotesWaitsForTheirRecheck(t *testing.T) {
 	r := newRig(t, 2, 1)
 	r.join(1, 2, 3)
-	for r.job().Accepted < 2 {
+	for r.job().Accepted() < 2 {
 		for session := uint64(1); session <= 3; session++ {
 			for _, lease := range r.inbox(session).Leases {
 				r.reply(session, r.answer(lease, math.MaxFloat64))
@@ -56,17 +56,17 @@ func TestOverflowOfVoidVotesWaitsForTheirRecheck(t *testing.T) {
 	r.work(0)
 	r.join(4, 5, 6)
 	r.work(1, 4, 5, 6)
-	if j := r.job(); j.State != schema.State_STATE_SEALED {
-		t.Fatalf("the job is %v, with the failure %q", j.State, j.Failure.GetText())
+	if j := r.job(); j.State() != schema.State_STATE_SEALED {
+		t.Fatalf("the job is %v, with the failure %q", j.State(), j.Failure().GetText())
 	}
 }
 
 func TestTrueOverflowFailsAScreeningJob(t *testing.T) {
 	r := newRig(t, 200, 1)
-	r.job().Order.Assurance, r.job().Order.MaxBlock = schema.Assurance_ASSURANCE_SCREENING, 1
+	r.job().Order().Assurance, r.job().Order().MaxBlock = schema.Assurance_ASSURANCE_SCREENING, 1
 	r.join(1, 2, 3)
 	r.work(math.MaxFloat64/150, 1, 2, 3)
-	if j := r.job(); j.State != schema.State_STATE_FAILED || j.Failure.Shard != nil {
-		t.Fatalf("the job is %v", j.Job)
+	if j := r.job(); j.State() != schema.State_STATE_FAILED || j.Failure().Shard != nil {
+		t.Fatalf("the job is %v", j.Snapshot())
 	}
 }

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -25,7 +26,7 @@ const (
 type reign struct {
 	*Core
 	term       uint64
-	dispatcher *pool.Dispatcher
+	dispatcher *dispatch.Dispatcher
 	began      time.Duration
 	started    bool
 	lastSweep  time.Duration
@@ -38,7 +39,7 @@ type reign struct {
 func newReign(c *Core) *reign {
 	now := c.config.Uptime()
 	r := &reign{Core: c, term: c.log.Status().Term, began: now, lastSweep: now}
-	r.dispatcher = pool.NewDispatcher(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
+	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j)
 	}
@@ -72,12 +73,12 @@ func (r *reign) start() {
 	r.dispatcher.Start(r.config.Uptime())
 }
 
-func (r *reign) observe(command *schema.Command, outcome pool.Outcome) {
+func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 	r.dispatcher.Observe(r.config.Uptime(), command, outcome)
 	for _, j := range outcome.Changed {
 		r.trackSealing(j)
 		for _, l := range r.links {
-			if j.Running() && !j.Settings.Paused {
+			if j.Running() && !j.Settings().Paused {
 				l.announce(j) // so that gateways fetch its blobs before agents ask
 			} else if !j.Running() && j.Unsettled() == 0 {
 				l.retire(j.ID())
@@ -108,14 +109,14 @@ func (r *reign) heartbeat() time.Duration {
 // An outbox turns the dispatcher's decisions into frames and proposals.
 type outbox struct{ *reign }
 
-func (o outbox) Lease(worker pool.WorkerID, lease pool.Lease) {
+func (o outbox) Lease(worker ledger.WorkerID, lease dispatch.Lease) {
 	s := o.sessionOf(worker)
 	s.link.announce(o.ledger.Job(lease.Job))
 	frame := s.frame()
 	frame.Leases = append(frame.Leases, &wire.Lease{Block: wireBlock(lease.Job, lease.Span), Ticket: lease.Ticket, Urgent: lease.Urgent})
 }
 
-func (o outbox) Cancel(worker pool.WorkerID, job uint64, span reduce.Block) {
+func (o outbox) Cancel(worker ledger.WorkerID, job uint64, span reduce.Block) {
 	s := o.sessionOf(worker)
 	// An agent handles a frame's cancellations before its leases.
 	if s.pending != nil && len(s.pending.Leases) > 0 {
@@ -138,9 +139,9 @@ func wireBlock(job uint64, span reduce.Block) *wire.Block {
 }
 
 // poolLease returns a lease whose level, if it was too large for a byte, is one that no ticket is good for.
-func poolLease(lease *wire.Lease) pool.Lease {
+func poolLease(lease *wire.Lease) dispatch.Lease {
 	block := lease.GetBlock()
-	return pool.Lease{Job: block.GetJob(), Span: poolSpan(block), Ticket: lease.GetTicket(), Urgent: lease.GetUrgent()}
+	return dispatch.Lease{Job: block.GetJob(), Span: poolSpan(block), Ticket: lease.GetTicket(), Urgent: lease.GetUrgent()}
 }
 
 func poolSpan(block *wire.Block) reduce.Block {

@@ -7,19 +7,20 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // ErrNoResult refuses to read what a job does not have.
-var ErrNoResult error = pool.Refusal("the job has no result")
+var ErrNoResult error = ledger.Refusal("the job has no result")
 
-func (c *Coordinator) readJob(ctx context.Context, id uint64, visit func(*pool.Job) error) error {
-	return c.Read(ctx, func(ledger *pool.Ledger, _ *pool.Dispatcher) error {
-		j := ledger.Job(id)
-		if j == nil || j.Contract == nil {
-			return pool.ErrNoSuchJob
+func (c *Coordinator) readJob(ctx context.Context, id uint64, visit func(*ledger.Job) error) error {
+	return c.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		j := l.Job(id)
+		if j == nil || j.Contract() == nil {
+			return ledger.ErrNoSuchJob
 		}
 		return visit(j)
 	})
@@ -30,11 +31,11 @@ func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error
 	var terms *contract.Contract
 	var key []byte
 	var hash contract.Hash
-	err := c.readJob(ctx, id, func(j *pool.Job) error {
-		if j.Result == nil {
+	err := c.readJob(ctx, id, func(j *ledger.Job) error {
+		if j.Result() == nil {
 			return ErrNoResult
 		}
-		terms, key, hash = j.Contract, j.RootKey(), contract.Hash(j.Result.Root)
+		terms, key, hash = j.Contract(), j.RootKey(), contract.Hash(j.Result().Root)
 		return nil
 	})
 	if err != nil {
@@ -45,7 +46,7 @@ func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error
 		return nil, err
 	}
 	if contract.HashOf(encoded) != hash {
-		return nil, fmt.Errorf("the stored outputs of job %s do not match their hash", pool.JobName(id))
+		return nil, fmt.Errorf("the stored outputs of job %s do not match their hash", ledger.JobName(id))
 	}
 	return reduce.DecodeRoot(terms, encoded)
 }
@@ -54,9 +55,9 @@ func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error
 // all done, and how many those are. With none, the value is nil.
 func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce.Value, shards uint64, err error) {
 	var terms *contract.Contract
-	var pieces []pool.Piece
-	err = c.readJob(ctx, id, func(j *pool.Job) error {
-		terms, pieces = j.Contract, j.KeptPieces()
+	var pieces []ledger.Piece
+	err = c.readJob(ctx, id, func(j *ledger.Job) error {
+		terms, pieces = j.Contract(), j.KeptPieces()
 		return nil
 	})
 	if err != nil || len(pieces) == 0 {
@@ -68,12 +69,12 @@ func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce
 
 // Export returns what [bundle.Write] needs to write a sealed job's export.
 func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Source, err error) {
-	var pieces []pool.Piece
-	err = c.readJob(ctx, id, func(j *pool.Job) error {
-		if j.State != schema.State_STATE_SEALED {
+	var pieces []ledger.Piece
+	err = c.readJob(ctx, id, func(j *ledger.Job) error {
+		if j.State() != schema.State_STATE_SEALED {
 			return ErrNoResult
 		}
-		source.Signed, source.Contract, pieces = j.Result.Seal, j.Contract, j.KeptPieces()
+		source.Signed, source.Contract, pieces = j.Result().Seal, j.Contract(), j.KeptPieces()
 		return nil
 	})
 	source.Blob = func(hash contract.Hash) (io.ReadCloser, error) {

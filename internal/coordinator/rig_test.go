@@ -13,7 +13,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -61,7 +62,7 @@ func (r *rig) Status() replica.Status { return replica.Status{Term: r.term} }
 func newRig(t *testing.T, shards uint64, columns uint32) *rig {
 	r := &rig{T: t, store: memoryStore{}, term: 1, heard: map[uint64][]*wire.ToAgent{}}
 	r.core = NewCore(CoreConfig{
-		Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(), SigningKey: ed25519.NewKeyFromSeed(make([]byte, 32)),
+		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(), SigningKey: ed25519.NewKeyFromSeed(make([]byte, 32)),
 		Uptime: func() time.Duration { return r.now }, Date: func() time.Time { return time.Unix(1e9, 0) },
 		Random: rand.NewChaCha8([32]byte{}), Logger: slog.New(slog.DiscardHandler), OnDamage: func(err error) { r.damage = err },
 	})
@@ -86,11 +87,11 @@ func newRig(t *testing.T, shards uint64, columns uint32) *rig {
 	return r
 }
 
-func (r *rig) job() *pool.Job { return r.core.Ledger().Job(testJob) }
+func (r *rig) job() *ledger.Job { return r.core.Ledger().Job(testJob) }
 
 func (r *rig) do(command *schema.Command) {
 	r.Helper()
-	r.core.Propose(command, func(outcome pool.Outcome) {
+	r.core.Propose(command, func(outcome ledger.Outcome) {
 		if outcome.Err != nil {
 			r.Fatalf("%v: %v", command, outcome.Err)
 		}
@@ -203,7 +204,7 @@ func (r *rig) wantAcks(want ...wire.Ack_Outcome) {
 
 func (r *rig) wantRuns(want uint64) {
 	r.Helper()
-	if got := r.job().Runs; got != want {
+	if got := r.job().Runs(); got != want {
 		r.Fatalf("the job has %d runs, want %d", got, want)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -23,7 +23,7 @@ const (
 // A sealer folds one running job as its blocks are settled: blocks into pages,
 // and the first pages towards the root. So little is left when the last vote comes.
 type sealer struct {
-	job *pool.Job
+	job *ledger.Job
 	// busy lasts from planning a chore until its proposal has finished.
 	busy               bool
 	nextFold, nextRoot time.Duration
@@ -41,20 +41,20 @@ type Chore struct {
 	sealer *sealer
 	run    func(replica.Reader) error
 	// propose puts what run found in the log, and calls done once that has finished.
-	propose func(done func(pool.Outcome))
+	propose func(done func(ledger.Outcome))
 	// basis returns the kept subtrees that run was folding when it failed.
-	basis func() []pool.Piece
+	basis func() []ledger.Piece
 	err   error
 }
 
 // Run does the chore. It touches nothing that the core does.
 func (c *Chore) Run(store replica.Reader) { c.err = c.run(store) }
 
-func (r *reign) trackSealing(j *pool.Job) {
+func (r *reign) trackSealing(j *ledger.Job) {
 	at := slices.IndexFunc(r.sealers, func(s *sealer) bool { return s.job == j })
 	switch {
 	case j.Running() && at < 0:
-		r.sealers = append(r.sealers, &sealer{job: j, root: reduce.NewFolder(j.Contract, 0)})
+		r.sealers = append(r.sealers, &sealer{job: j, root: reduce.NewFolder(j.Contract(), 0)})
 	case !j.Running() && at >= 0:
 		r.sealers = slices.Delete(r.sealers, at, at+1)
 	}
@@ -91,7 +91,7 @@ func (r *reign) planChore(s *sealer) *Chore {
 		s.nextRoot = now + rootInterval
 		if pieces := s.job.KeptPieces(); len(pieces) > len(s.versions) {
 			run := func(store replica.Reader) error { return s.foldRoot(store, pieces) }
-			return &Chore{run: run, basis: func() []pool.Piece { return pieces }}
+			return &Chore{run: run, basis: func() []ledger.Piece { return pieces }}
 		}
 	}
 	if now < s.nextFold && s.job.Unsettled() > 0 {
@@ -107,14 +107,14 @@ func (r *reign) planChore(s *sealer) *Chore {
 // FinishChore proposes what a chore has found.
 func (c *Core) FinishChore(chore *Chore) {
 	r, s := chore.reign, chore.sealer
-	done := func(pool.Outcome) { s.busy = false }
+	done := func(ledger.Outcome) { s.busy = false }
 	switch {
 	case r.over() || !s.job.Running():
 	case errors.Is(chore.err, reduce.ErrOverflow):
 		r.judgeOverflow(chore, done)
 	case chore.err != nil:
 		// The job stays busy, and so unsealed, until another leader tries with its own disk.
-		c.config.Logger.Error("cannot fold a job", "job", pool.JobName(s.job.ID()), "error", chore.err)
+		c.config.Logger.Error("cannot fold a job", "job", ledger.JobName(s.job.ID()), "error", chore.err)
 		if c.config.OnDamage != nil {
 			c.config.OnDamage(chore.err)
 		}
@@ -126,11 +126,11 @@ func (c *Core) FinishChore(chore *Chore) {
 }
 
 // judgeOverflow fails a job only for values that have their quorum, since a liar can make any sum overflow.
-func (r *reign) judgeOverflow(chore *Chore, done func(pool.Outcome)) {
+func (r *reign) judgeOverflow(chore *Chore, done func(ledger.Outcome)) {
 	s, j := chore.sealer, chore.sealer.job
 	s.forgetRoot()
 	switch {
-	case j.Order.Assurance == schema.Assurance_ASSURANCE_SCREENING:
+	case j.Order().Assurance == schema.Assurance_ASSURANCE_SCREENING:
 		r.Propose(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}}, done)
 	case j.Upholds(chore.basis()):
 		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(chore.err.Error() + "\n")}}
@@ -146,7 +146,7 @@ func (s *sealer) forgetRoot() {
 }
 
 // foldRoot brings root up to pieces. It starts again if a page that it holds has been overturned.
-func (s *sealer) foldRoot(store replica.Reader, pieces []pool.Piece) error {
+func (s *sealer) foldRoot(store replica.Reader, pieces []ledger.Piece) error {
 	for i, version := range s.versions {
 		if pieces[i].Version != version {
 			s.forgetRoot()
@@ -164,12 +164,12 @@ func (s *sealer) foldRoot(store replica.Reader, pieces []pool.Piece) error {
 }
 
 func (r *reign) planFinish(s *sealer, version uint64) *Chore {
-	j, c, pieces := s.job, s.job.Contract, s.job.KeptPieces()
-	assurance, key := j.Order.Assurance, r.config.SigningKey
+	j, c, pieces := s.job, s.job.Contract(), s.job.KeptPieces()
+	assurance, key := j.Order().Assurance, r.config.SigningKey
 	seal := bundle.Seal{
-		Job: pool.JobName(j.ID()), Name: j.Settings.Name, Assurance: AssuranceName(assurance),
+		Job: ledger.JobName(j.ID()), Name: j.Settings().Name, Assurance: AssuranceName(assurance),
 		SealedAt: r.config.Date().UTC().Truncate(time.Second),
-		Contract: c.Hash(), Submitted: contract.Hash(j.Order.SubmittedKernel),
+		Contract: c.Hash(), Submitted: contract.Hash(j.Order().SubmittedKernel),
 	}
 	var encoded []byte
 	result := new(schema.Result)
@@ -190,11 +190,11 @@ func (r *reign) planFinish(s *sealer, version uint64) *Chore {
 		}
 		return nil
 	}
-	propose := func(done func(pool.Outcome)) {
+	propose := func(done func(ledger.Outcome)) {
 		finish := &schema.Finish{Job: j.ID(), Version: version, Result: result, Root: r.proposeParts(j.ID(), j.RootKey(), encoded)}
 		r.Propose(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}, done)
 	}
-	return &Chore{run: run, propose: propose, basis: func() []pool.Piece { return pieces }}
+	return &Chore{run: run, propose: propose, basis: func() []ledger.Piece { return pieces }}
 }
 
 // AssuranceName returns an assurance as a job file spells it.

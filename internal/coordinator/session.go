@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -27,7 +28,7 @@ type session struct {
 	instance uint64
 	// hello is kept until the session has a worker.
 	hello   *wire.Hello
-	worker  *pool.Worker
+	worker  *ledger.Worker
 	pending *wire.ToAgent
 }
 
@@ -44,7 +45,7 @@ func (s *session) frame() *wire.ToAgent {
 	return s.pending
 }
 
-func (r *reign) sessionOf(worker pool.WorkerID) *session {
+func (r *reign) sessionOf(worker ledger.WorkerID) *session {
 	if int(worker) >= len(r.sessions) {
 		return nil
 	}
@@ -77,15 +78,15 @@ func (r *reign) hear(s *session, event *wire.Event) {
 		r.takeAnswer(now, s, answer)
 	}
 	if event.Capacity != nil {
-		r.dispatcher.SetCapacity(now, s.worker.ID, poolCapacity(event.Capacity))
+		r.dispatcher.SetCapacity(now, s.worker.ID(), poolCapacity(event.Capacity))
 	}
 	for _, block := range event.Released {
-		r.dispatcher.Release(now, s.worker.ID, block.GetJob(), poolSpan(block))
+		r.dispatcher.Release(now, s.worker.ID(), block.GetJob(), poolSpan(block))
 	}
 }
 
-func poolCapacity(capacity *wire.Capacity) pool.Capacity {
-	return pool.Capacity{
+func poolCapacity(capacity *wire.Capacity) dispatch.Capacity {
+	return dispatch.Capacity{
 		Slots: int(min(capacity.GetSlots(), wire.MaxSlots)), MemoryBytes: capacity.GetMemoryBytes(), DiskBytes: capacity.GetDiskBytes(),
 	}
 }
@@ -108,12 +109,12 @@ func (r *reign) admit(s *session) {
 		return
 	}
 	enrol := &schema.Enrol{PublicKey: s.hello.PublicKey, InvitationHash: invitation[:], Name: s.hello.Name}
-	r.Propose(&schema.Command{Op: &schema.Command_Enrol{Enrol: enrol}}, func(outcome pool.Outcome) {
+	r.Propose(&schema.Command{Op: &schema.Command_Enrol{Enrol: enrol}}, func(outcome ledger.Outcome) {
 		switch {
 		case r.over() || !s.open():
 		case outcome.Err == nil:
 			r.attach(s, r.ledger.Worker(outcome.Worker))
-		case errors.As(outcome.Err, new(pool.Refusal)):
+		case errors.As(outcome.Err, new(ledger.Refusal)):
 			r.refuse(s, wire.Refusal_REASON_NOT_INVITED, outcome.Err.Error())
 		default:
 			r.refuse(s, wire.Refusal_REASON_BUSY, outcome.Err.Error())
@@ -121,9 +122,9 @@ func (r *reign) admit(s *session) {
 	})
 }
 
-func (r *reign) attach(s *session, w *pool.Worker) {
-	switch old := r.sessionOf(w.ID); {
-	case w.Banned:
+func (r *reign) attach(s *session, w *ledger.Worker) {
+	switch old := r.sessionOf(w.ID()); {
+	case w.Banned():
 		r.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
 		return
 	case old != nil && old.instance != s.instance:
@@ -135,19 +136,19 @@ func (r *reign) attach(s *session, w *pool.Worker) {
 		r.refuse(old, wire.Refusal_REASON_BUSY, "this agent has connected again")
 	}
 
-	if missing := int(w.ID) + 1 - len(r.sessions); missing > 0 {
+	if missing := int(w.ID()) + 1 - len(r.sessions); missing > 0 {
 		r.sessions = append(r.sessions, make([]*session, missing)...)
 	}
 	hello := s.hello
-	r.sessions[w.ID], s.worker, s.hello = s, w, nil
+	r.sessions[w.ID()], s.worker, s.hello = s, w, nil
 	r.welcome(s)
 
-	held := make([]pool.Lease, len(hello.Held))
+	held := make([]dispatch.Lease, len(hello.Held))
 	for i, lease := range hello.Held {
 		held[i] = poolLease(lease)
 	}
 	// Copies, since these outlive the frame that they came in.
-	presence := pool.Presence{
+	presence := dispatch.Presence{
 		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: strings.Clone(hello.Version),
 	}
 	r.dispatcher.Attach(r.config.Uptime(), w, presence, held)
@@ -156,8 +157,8 @@ func (r *reign) attach(s *session, w *pool.Worker) {
 func (r *reign) welcome(s *session) {
 	w := s.worker
 	s.frame().Welcome = &wire.Welcome{
-		Worker: uint32(w.ID), Owner: w.OwnerName(), Standing: string(r.ledger.Standing(w)),
-		ConfirmedShards: w.ConfirmedShards, HeartbeatMs: uint32(r.heartbeat().Milliseconds()),
+		Worker: uint32(w.ID()), Owner: w.OwnerName(), Standing: string(r.ledger.Standing(w)),
+		ConfirmedShards: w.ConfirmedShards(), HeartbeatMs: uint32(r.heartbeat().Milliseconds()),
 	}
 }
 
@@ -170,7 +171,7 @@ func (r *reign) refuse(s *session, reason wire.Refusal_Reason, message string) {
 func (r *reign) detach(s *session) {
 	delete(s.link.sessions, s.id)
 	if s.worker != nil {
-		r.dispatcher.Detach(r.config.Uptime(), s.worker.ID)
-		r.sessions[s.worker.ID], s.worker = nil, nil
+		r.dispatcher.Detach(r.config.Uptime(), s.worker.ID())
+		r.sessions[s.worker.ID()], s.worker = nil, nil
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -15,7 +15,7 @@ import (
 func ReadValue(store replica.Reader, key []byte) ([]byte, error) {
 	var value []byte
 	for number := uint32(0); ; number++ {
-		part, err := store.Get(pool.PartKey(key, number))
+		part, err := store.Get(ledger.PartKey(key, number))
 		if err != nil {
 			return nil, fmt.Errorf("reading value %x: %w", key, err)
 		}
@@ -24,14 +24,14 @@ func ReadValue(store replica.Reader, key []byte) ([]byte, error) {
 		} else {
 			value = append(value, part...)
 		}
-		if len(part) < pool.PartBytes {
+		if len(part) < ledger.PartBytes {
 			return value, nil
 		}
 	}
 }
 
 // addPiece reads a piece's value into a folder, and returns its hash.
-func addPiece(folder *reduce.Folder, store replica.Reader, piece pool.Piece) (contract.Hash, error) {
+func addPiece(folder *reduce.Folder, store replica.Reader, piece ledger.Piece) (contract.Hash, error) {
 	encoded, err := ReadValue(store, piece.Key)
 	if err != nil {
 		return contract.Hash{}, err
@@ -40,7 +40,7 @@ func addPiece(folder *reduce.Folder, store replica.Reader, piece pool.Piece) (co
 }
 
 // addValue checks the hash where the ledger has one, so that only what was voted for is sealed.
-func addValue(folder *reduce.Folder, piece pool.Piece, encoded []byte) (contract.Hash, error) {
+func addValue(folder *reduce.Folder, piece ledger.Piece, encoded []byte) (contract.Hash, error) {
 	hash := contract.HashOf(encoded)
 	if piece.Hash != (contract.Hash{}) && hash != piece.Hash {
 		return hash, fmt.Errorf("the stored value of %v has hash %s, not %s", piece.Span, hash, piece.Hash)
@@ -48,7 +48,7 @@ func addValue(folder *reduce.Folder, piece pool.Piece, encoded []byte) (contract
 	return hash, folder.AddEncoded(piece.Span, encoded)
 }
 
-func foldPieces(c *contract.Contract, store replica.Reader, pieces []pool.Piece) (*reduce.Value, error) {
+func foldPieces(c *contract.Contract, store replica.Reader, pieces []ledger.Piece) (*reduce.Value, error) {
 	folder := reduce.NewFolder(c, pieces[0].Span.Start)
 	end := pieces[len(pieces)-1].Span.End()
 	for len(pieces) > 0 {
@@ -68,7 +68,7 @@ func foldPieces(c *contract.Contract, store replica.Reader, pieces []pool.Piece)
 // addNeighbours adds the first pieces in one pass over the store, if they lie
 // side by side in it. That costs a fraction of looking each one up. It leaves a
 // value of several parts, and all after it, to the caller.
-func addNeighbours(folder *reduce.Folder, store replica.Reader, pieces []pool.Piece, end uint64) (added int, err error) {
+func addNeighbours(folder *reduce.Folder, store replica.Reader, pieces []ledger.Piece, end uint64) (added int, err error) {
 	prefix := pieces[0].NeighbourPrefix(end)
 	if prefix == nil {
 		return 0, nil
@@ -77,7 +77,7 @@ func addNeighbours(folder *reduce.Folder, store replica.Reader, pieces []pool.Pi
 		if added == len(pieces) || !bytes.HasPrefix(key, pieces[added].Key) {
 			return nil // outvoted
 		}
-		if len(value) == pool.PartBytes {
+		if len(value) == ledger.PartBytes {
 			return errSeveralParts
 		}
 		added++

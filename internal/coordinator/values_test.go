@@ -7,20 +7,18 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // However a page was cut, whatever was outvoted beside its values, and whichever
 // of them have several parts, it folds to its shards in order.
 func TestFoldsPiecesOfEveryShape(t *testing.T) {
-	const shards, longRows = 1024, pool.PartBytes/8 + 1
+	const shards, longRows = 1024, ledger.PartBytes/8 + 1
 	c := &contract.Contract{Shards: shards, Outputs: []contract.Output{{Name: "rows", Type: contract.F64, Length: 1, Reduce: contract.Concat}}}
-	j := &pool.Job{Job: &schema.Job{Serial: 1}}
 	for seed := range uint64(20) {
 		random, store := rand.New(rand.NewPCG(seed, 0)), memoryStore{}
-		put := func(span reduce.Block, rows []float64) pool.Piece {
+		put := func(span reduce.Block, rows []float64) ledger.Piece {
 			folder := reduce.NewFolder(c, span.Start)
 			for file, _ := binary.Append(nil, binary.LittleEndian, rows); folder.Next() < span.End(); file = nil {
 				if err := folder.AddShard([][]byte{file}); err != nil {
@@ -29,15 +27,15 @@ func TestFoldsPiecesOfEveryShape(t *testing.T) {
 			}
 			value, _ := folder.Value()
 			encoded := value.Encode()
-			piece := pool.Piece{Span: span, Hash: contract.HashOf(encoded)}
-			piece.Key = j.ValueKey(span.Start, piece.Hash)
-			for number, part := range slices.Collect(slices.Chunk(encoded, pool.PartBytes)) {
-				store.Set(pool.PartKey(piece.Key, uint32(number)), part)
+			piece := ledger.Piece{Span: span, Hash: contract.HashOf(encoded)}
+			piece.Key = ledger.ValueKey(1, span.Start, piece.Hash)
+			for number, part := range slices.Collect(slices.Chunk(encoded, ledger.PartBytes)) {
+				store.Set(ledger.PartKey(piece.Key, uint32(number)), part)
 			}
 			return piece
 		}
 
-		var pieces []pool.Piece
+		var pieces []ledger.Piece
 		var want []float64
 		for start := uint64(0); start < shards; start = pieces[len(pieces)-1].Span.End() {
 			span, rows := reduce.Largest(start, shards, uint8(random.IntN(1+int(seed%10)))), []float64{float64(start)}

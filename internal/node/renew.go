@@ -13,7 +13,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pki"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -67,7 +68,7 @@ func (s *server) keepRenewed(identity *pki.Identity, renew func(context.Context)
 // stopped by revoking it, so only a leader that is sure of its ledger renews.
 func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		notLeading := c.Read(r.Context(), func(*pool.Ledger, *pool.Dispatcher) error { return nil })
+		notLeading := c.Read(r.Context(), func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil })
 		if peer := pki.PeerOf(r); peer.Role != pki.Gateway || c.GatewayRevoked(peer.Name) {
 			http.Error(w, peer.Name+" is revoked, or is not a gateway", http.StatusForbidden)
 			return

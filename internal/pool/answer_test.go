@@ -4,17 +4,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // An answer that is sent again may have been counted already, so it is no proof that a later lease was run.
 func TestOnlyALeasesOwnTicketShowsANewRun(t *testing.T) {
 	for _, ownTicket := range []bool{true, false} {
-		r := newRig(t, DefaultRules())
+		r := newRig(t, ledger.DefaultRules())
 		if err := r.submit(1); err != nil {
 			t.Fatal(err)
 		}
-		id := r.enrol("ann", "", true).ID
+		id := r.enrol("ann", "", true).ID()
 		r.lead()
 		r.connection("attach", id)
 		r.dispatcher.Start(r.now)
@@ -36,11 +37,11 @@ func TestOnlyALeasesOwnTicketShowsANewRun(t *testing.T) {
 
 // A new leader has never sent the lease, so the ticket that its agent reports is the one to await.
 func TestANewLeaderAwaitsTheTicketThatAnAgentHolds(t *testing.T) {
-	r := newRig(t, DefaultRules())
+	r := newRig(t, ledger.DefaultRules())
 	if err := r.submit(1); err != nil {
 		t.Fatal(err)
 	}
-	id := r.enrol("ann", "", true).ID
+	id := r.enrol("ann", "", true).ID()
 	for range 2 {
 		r.lead()
 		r.connection("attach", id)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -13,16 +14,16 @@ func TestSealingALargeJobDrawsForFewBlocksAtOnce(t *testing.T) {
 	for name, screened := range map[string]uint64{"screened": shards, "still running": shards / 2} {
 		t.Run(name, func(t *testing.T) {
 			m := newMill(t, agents, 1, shards, schema.Assurance_ASSURANCE_SCREENING)
-			m.voteWhile(func(j *Job) bool { return j.Screened < screened })
+			m.voteWhile(func(j *ledger.Job) bool { return j.Screened() < screened })
 			m.commit(&schema.Command{Op: &schema.Command_Seal{Seal: 1}})
-			m.voteWhile(func(j *Job) bool {
-				if tasks := len(m.dispatcher.workByID[1].tasks); tasks > shards/4 || m.now > time.Minute {
-					t.Fatalf("%d tasks for %d agents at %v, with %d shards accepted", tasks, agents, m.now, j.Accepted)
+			m.voteWhile(func(j *ledger.Job) bool {
+				if tasks := m.dispatcher.Effort().Tasks; tasks > shards/4 || m.now > time.Minute {
+					t.Fatalf("%d tasks for %d agents at %v, with %d shards accepted", tasks, agents, m.now, j.Accepted())
 				}
-				return j.Accepted < shards
+				return j.Accepted() < shards
 			})
-			if j := m.ledger.Job(1); j.Runs > 2*shards+copies || j.Unsettled() > 0 {
-				t.Errorf("%d runs, and %d shards unsettled", j.Runs, j.Unsettled())
+			if j := m.ledger.Job(1); j.Runs() > 2*shards+copies || j.Unsettled() > 0 {
+				t.Errorf("%d runs, and %d shards unsettled", j.Runs(), j.Unsettled())
 			}
 		})
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -44,20 +46,20 @@ func BenchmarkVotes(b *testing.B) {
 func BenchmarkSeal(b *testing.B) {
 	for range b.N {
 		m := newMill(b, 40_000, 1, largestJob, schema.Assurance_ASSURANCE_SCREENING)
-		m.voteWhile(func(j *Job) bool { return j.Screened < j.Contract.Shards })
+		m.voteWhile(func(j *ledger.Job) bool { return j.Screened() < j.Contract().Shards })
 		m.longest = 0
 		command, began := &schema.Command{Op: &schema.Command_Seal{Seal: 1}}, time.Now()
-		outcome := m.ledger.Apply(m.ledger.pool.Applied+1, command, discard{})
+		outcome := m.ledger.Apply(m.ledger.Pool().Applied+1, command, discard{})
 		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/apply")
 		began = time.Now()
 		m.dispatcher.Observe(m.now, command, outcome)
 		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/observe")
-		m.voteWhile(func(j *Job) bool { return j.Unsettled() > 0 })
+		m.voteWhile(func(j *ledger.Job) bool { return j.Unsettled() > 0 })
 		b.ReportMetric(m.longest.Seconds()*1000, "ms/longest-call")
 	}
 }
 
-func (m *mill) voteWhile(unfinished func(*Job) bool) {
+func (m *mill) voteWhile(unfinished func(*ledger.Job) bool) {
 	for ballot := 0; unfinished(m.ledger.Job(1)); ballot++ {
 		m.now += ballotVotes * voteTime
 		m.vote(ballotVotes)
@@ -79,16 +81,16 @@ type mill struct {
 }
 
 type milled struct {
-	worker WorkerID
-	lease  Lease
+	worker ledger.WorkerID
+	lease  dispatch.Lease
 }
 
 func newMill(b testing.TB, agents, slots int, shards uint64, assurance schema.Assurance) *mill {
-	m := &mill{rig: newRig(b, DefaultRules())}
+	m := &mill{rig: newRig(b, ledger.DefaultRules())}
 	m.tuning.BlockShards, m.tuning.BlockSeconds = 1, 0
-	m.dispatcher = NewDispatcher(m.ledger, m.tuning, [32]byte{}, m)
+	m.dispatcher = dispatch.New(m.ledger, m.tuning, [32]byte{}, m)
 	for i := range agents {
-		m.dispatcher.Attach(0, m.enrol(fmt.Sprint(i), "", true), Presence{Capacity: Capacity{Slots: slots, MemoryBytes: math.MaxUint32}}, nil)
+		m.dispatcher.Attach(0, m.enrol(fmt.Sprint(i), "", true), dispatch.Presence{Capacity: dispatch.Capacity{Slots: slots, MemoryBytes: math.MaxUint32}}, nil)
 	}
 	m.ledger.Checkpoint(discard{})
 	m.dispatcher.Start(0)
@@ -110,7 +112,7 @@ func (m *mill) timed(call func()) {
 func (m *mill) vote(count int) {
 	votes, value := make([]*schema.Vote, 0, count), &schema.Tail{}
 	for ; len(votes) < count && len(m.queue) > 0; m.queue = m.queue[1:] {
-		v := m.dispatcher.Answer(m.now, m.queue[0].worker, Answer{Lease: m.queue[0].lease})
+		v := m.dispatcher.Answer(m.now, m.queue[0].worker, dispatch.Answer{Lease: m.queue[0].lease})
 		if votes = append(votes, v); m.ledger.NeedsValue(v) {
 			v.Value = value
 		}
@@ -119,7 +121,7 @@ func (m *mill) vote(count int) {
 }
 
 func (m *mill) commit(command *schema.Command) {
-	m.dispatcher.Observe(m.now, command, m.ledger.Apply(m.ledger.pool.Applied+1, command, discard{}))
+	m.dispatcher.Observe(m.now, command, m.ledger.Apply(m.ledger.Pool().Applied+1, command, discard{}))
 }
 
 func (m *mill) fold() {
@@ -130,8 +132,10 @@ func (m *mill) fold() {
 	m.commit(&schema.Command{Op: &schema.Command_Folds{Folds: folds}})
 }
 
-func (m *mill) Lease(id WorkerID, lease Lease)        { m.queue = append(m.queue, milled{id, lease}) }
-func (m *mill) Cancel(WorkerID, uint64, reduce.Block) {}
+func (m *mill) Lease(id ledger.WorkerID, lease dispatch.Lease) {
+	m.queue = append(m.queue, milled{id, lease})
+}
+func (m *mill) Cancel(ledger.WorkerID, uint64, reduce.Block) {}
 
 type discard struct{}
 

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -50,12 +52,12 @@ func withoutPatches(t *testing.T, store map[string][]byte) map[string][]byte {
 		if err := errors.Join(earlier.UnmarshalVT(whole[name]), patch.UnmarshalVT(store[key])); err != nil {
 			t.Fatal(err)
 		}
-		byStart := map[uint64]*block{}
+		byStart := map[uint64]*schema.PageBlock{}
 		for _, b := range slices.Concat(earlier.Blocks, patch.Blocks) {
 			byStart[b.Start] = b
 		}
-		patch.Blocks = slices.SortedFunc(maps.Values(byStart), func(a, b *block) int { return cmp.Compare(a.Start, b.Start) })
-		whole[name] = marshal(patch)
+		patch.Blocks = slices.SortedFunc(maps.Values(byStart), func(a, b *schema.PageBlock) int { return cmp.Compare(a.Start, b.Start) })
+		whole[name], _ = patch.MarshalVT()
 	}
 	return whole
 }
@@ -71,7 +73,7 @@ type chaos struct {
 }
 
 func newChaos(t *testing.T, seed uint64) *chaos {
-	rules := Rules{TrustStreak: 2, GambleLimit: 3, SpotCheckEvery: 3, ProbationShards: 2, RecheckBlocks: 60}
+	rules := ledger.Rules{TrustStreak: 2, GambleLimit: 3, SpotCheckEvery: 3, ProbationShards: 2, RecheckBlocks: 60}
 	c := &chaos{rig: newRig(t, rules), follower: newRig(t, rules), random: rand.New(rand.NewPCG(seed, 0)), accepted: map[uint64]uint64{}}
 	c.mischief, c.tuning.HuntShare, c.tuning.FirstVoteShare = 0.3*c.random.Float64(), 1, 4
 	c.onApply = func(command *schema.Command) {
@@ -89,12 +91,12 @@ func newChaos(t *testing.T, seed uint64) *chaos {
 func (c *chaos) join(workers int) {
 	for range workers {
 		number := len(c.ids)
-		c.connection("attach", c.enrol(fmt.Sprint("worker", number), fmt.Sprint("owner", number-c.random.IntN(4)/3), false).ID)
+		c.connection("attach", c.enrol(fmt.Sprint("worker", number), fmt.Sprint("owner", number-c.random.IntN(4)/3), false).ID())
 	}
 }
 
 func (c *chaos) step() {
-	id := WorkerID(1 + c.random.IntN(len(c.ids)))
+	id := ledger.WorkerID(1 + c.random.IntN(len(c.ids)))
 	switch roll := c.random.IntN(100); {
 	case roll < 20:
 		c.commit()
@@ -111,8 +113,8 @@ func (c *chaos) step() {
 		c.letGo(id, lease.Job, lease.Span)
 		c.dispatcher.Release(c.now, id, lease.Job, lease.Span)
 	case roll < 46:
-		capacity := Capacity{Slots: c.random.IntN(4), MemoryBytes: c.random.Uint64N(1 << 20)}
-		c.dispatcher.Attach(c.now, c.ledger.Worker(id), Presence{Capacity: capacity}, []Lease{c.anyLease(id), c.anyLease(id)})
+		capacity := dispatch.Capacity{Slots: c.random.IntN(4), MemoryBytes: c.random.Uint64N(1 << 20)}
+		c.dispatcher.Attach(c.now, c.ledger.Worker(id), dispatch.Presence{Capacity: capacity}, []dispatch.Lease{c.anyLease(id), c.anyLease(id)})
 	case roll < 54:
 		c.send(id, c.anyLease(id))
 	case len(c.holds[id]) > 0:
@@ -120,10 +122,10 @@ func (c *chaos) step() {
 	}
 }
 
-func (c *chaos) operate(id WorkerID) {
-	job := 1 + c.random.Uint64N(uint64(len(c.ledger.jobs))+1)
+func (c *chaos) operate(id ledger.WorkerID) {
+	job := 1 + c.random.Uint64N(uint64(len(c.ledger.Jobs()))+1)
 	switch roll := c.random.IntN(20); {
-	case roll < 8 && len(c.dispatcher.work) < 2:
+	case roll < 8 && c.dispatcher.Effort().Jobs < 2:
 		_ = c.submit(1+c.random.Uint64N(60), []string{"standard", "strict", "screening", "extends"}[c.random.IntN(4)]) // an extension may be refused
 	case roll < 12:
 		c.finishAll()
@@ -148,9 +150,9 @@ func (c *chaos) operate(id WorkerID) {
 }
 
 // anyLease returns a lease that the worker has had, or another's, or one that has been tampered with.
-func (c *chaos) anyLease(id WorkerID) (lease Lease) {
+func (c *chaos) anyLease(id ledger.WorkerID) (lease dispatch.Lease) {
 	if c.random.IntN(8) == 0 {
-		id = WorkerID(1 + c.random.IntN(len(c.ids)))
+		id = ledger.WorkerID(1 + c.random.IntN(len(c.ids)))
 	}
 	if issued := c.issued[id]; len(issued) > 0 {
 		lease = issued[len(issued)-1-c.random.IntN(min(len(issued), 10))]
@@ -161,7 +163,7 @@ func (c *chaos) anyLease(id WorkerID) (lease Lease) {
 	return lease
 }
 
-func (c *chaos) send(id WorkerID, lease Lease) {
+func (c *chaos) send(id ledger.WorkerID, lease dispatch.Lease) {
 	answer := answerOf("right")
 	if c.random.Float64() < c.mischief {
 		answer = answerOf([]string{"wrong", "wrong", "worse", fmt.Sprint("fails=", lease.Span.Start+c.random.Uint64N(2))}[c.random.IntN(4)])
@@ -191,7 +193,7 @@ func (c *chaos) commit() {
 }
 
 func (c *chaos) finishAll() (running int) {
-	for _, j := range c.ledger.jobs {
+	for _, j := range c.ledger.Jobs() {
 		if c.job = j.ID(); j.Running() && c.finish() != nil {
 			running++
 		}
@@ -202,11 +204,11 @@ func (c *chaos) finishAll() (running int) {
 func (c *chaos) check() {
 	c.checkBooks()
 	c.sent = nil
-	for _, j := range c.ledger.jobs {
-		if j.Contract != nil && j.Accepted < c.accepted[j.ID()] {
+	for _, j := range c.ledger.Jobs() {
+		if j.Contract() != nil && j.Accepted() < c.accepted[j.ID()] {
 			c.t.Fatalf("job %d's progress fell", j.ID())
 		}
-		c.accepted[j.ID()] = j.Accepted
+		c.accepted[j.ID()] = j.Accepted()
 	}
 }
 
@@ -214,10 +216,10 @@ func (c *chaos) check() {
 func (c *chaos) heal() {
 	c.mischief = 0
 	c.join(2 * len(c.ids))
-	for _, w := range c.ledger.workers {
-		c.connection("attach", w.ID)
+	for _, w := range c.ledger.Workers() {
+		c.connection("attach", w.ID())
 	}
-	for _, j := range c.ledger.jobs {
+	for _, j := range c.ledger.Jobs() {
 		c.apply(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: j.ID(), Fields: []string{"paused"}}}})
 	}
 	for began := c.now; c.finishAll() > 0; c.check() {
@@ -225,9 +227,9 @@ func (c *chaos) heal() {
 			c.t.Fatal("a job does not end")
 		}
 		c.wait(time.Second)
-		for _, w := range c.ledger.workers {
-			if len(c.holds[w.ID]) > 0 {
-				c.send(w.ID, c.holds[w.ID][0])
+		for _, w := range c.ledger.Workers() {
+			if len(c.holds[w.ID()]) > 0 {
+				c.send(w.ID(), c.holds[w.ID()][0])
 			}
 		}
 		c.commit()

@@ -1,15 +1,19 @@
-// Package pool holds the rules of a pool, with no I/O, clocks, goroutines or
-// global randomness, so that a simulator can run them as they are.
+// Package pool is the home of a pool's rules. They have no I/O, clocks, goroutines
+// or global randomness, so a simulator can run them as they are.
 //
-// The rules come in two layers:
+// The rules come in four packages. Read them in this order:
 //
-//   - A [Ledger] is what must never be lost: jobs, votes and track records.
-//     Every coordinator has one, and changes it only by applying the commands of
-//     the replicated log. It alone decides what is accepted and who is caught.
-//   - A [Dispatcher] decides who runs what. Only the leader has one, and loses
+//   - quorum counts the votes of one block.
+//   - ledger is what must never be lost: jobs, votes and track records. Every
+//     coordinator has one, and changes it only by applying the commands of the
+//     replicated log. It alone decides what is accepted and who is caught.
+//   - draw picks at random who will check a vote, and counts how many it looked at.
+//   - dispatch decides who runs what. Only the leader has a dispatcher, and loses
 //     it with its leadership. It can waste time, but cannot change an answer.
 //
 // The leader tells its dispatcher what agents do, proposes the votes that it
 // gets back, applies each committed command to the ledger, and shows the
-// dispatcher the [Outcome]. Neither type is safe for concurrent use.
+// dispatcher the outcome. None of them is safe for concurrent use.
+//
+// This package itself holds only the tests that drive all four together.
 package pool

@@ -4,23 +4,26 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 func TestEndingAJobDoesNotCopyTheListOfSealedOnes(t *testing.T) {
 	const sealed, ended = 5000, 100
-	r := newRig(t, DefaultRules())
+	r := newRig(t, ledger.DefaultRules())
 	for range sealed + ended {
 		if err := r.submit(1); err != nil {
 			t.Fatal(err)
 		}
 	}
-	for _, j := range r.ledger.jobs[:sealed] {
-		r.ledger.end(j, schema.State_STATE_SEALED)
-	}
+	r.rewriteJobs(func(j *schema.Job) {
+		if j.Order.Id <= sealed {
+			j.State = schema.State_STATE_SEALED
+		}
+	})
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	for _, j := range r.ledger.jobs[sealed:] {
+	for _, j := range r.ledger.Jobs()[sealed:] {
 		r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: j.ID()}})
 	}
 	runtime.ReadMemStats(&after)

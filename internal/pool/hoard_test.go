@@ -4,19 +4,23 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // hoard has "hog" take both shards of a job, and then do its trick every
 // second, while three others answer all that they get.
-func hoard(t *testing.T, trick func(r *rig, hog WorkerID)) {
-	r := newRig(t, DefaultRules())
-	hog := r.enrol("hog", "", true).ID
-	others := []WorkerID{r.enrol("ann", "", true).ID, r.enrol("bob", "", true).ID, r.enrol("cy", "", true).ID}
+func hoard(t *testing.T, trick func(r *rig, hog ledger.WorkerID)) {
+	r := newRig(t, ledger.DefaultRules())
+	hog := r.enrol("hog", "", true).ID()
+	others := []ledger.WorkerID{r.enrol("ann", "", true).ID(), r.enrol("bob", "", true).ID(), r.enrol("cy", "", true).ID()}
 	if err := r.submit(2); err != nil {
 		t.Fatal(err)
 	}
+	r.rewriteJobs(func(j *schema.Job) { j.TimedShards, j.ShardSeconds = 8, 1 })
 	j := r.ledger.Job(r.job)
-	j.TimedShards, j.ShardSeconds = minTimings, 1
 	r.lead()
 	r.connection("attach", hog)
 	r.dispatcher.Start(r.now)
@@ -36,16 +40,16 @@ func hoard(t *testing.T, trick func(r *rig, hog WorkerID)) {
 }
 
 func TestAnAgentThatKeepsForgettingItsLeasesHoldsUpNoJob(t *testing.T) {
-	hoard(t, func(r *rig, hog WorkerID) {
+	hoard(t, func(r *rig, hog ledger.WorkerID) {
 		r.connection("forget", hog)
 		r.connection("attach", hog)
 	})
 }
 
 func TestAnAgentThatReturnsWithNoSlotsHoldsUpNoJob(t *testing.T) {
-	hoard(t, func(r *rig, hog WorkerID) {
+	hoard(t, func(r *rig, hog ledger.WorkerID) {
 		if r.now == 0 {
-			r.dispatcher.Attach(r.now, r.ledger.Worker(hog), Presence{}, slices.Clone(r.holds[hog]))
+			r.dispatcher.Attach(r.now, r.ledger.Worker(hog), dispatch.Presence{}, slices.Clone(r.holds[hog]))
 			r.answer(hog, r.issued[hog][0].Span, "right", 1)
 		}
 	})
@@ -53,27 +57,27 @@ func TestAnAgentThatReturnsWithNoSlotsHoldsUpNoJob(t *testing.T) {
 
 // Each of two friends lets go of a lease and claims it back, while the other's lease makes a draw seem needless.
 func TestAgentsThatKeepClaimingALeaseBackHoldUpNoJob(t *testing.T) {
-	r := newRig(t, DefaultRules())
-	friends := []*Worker{r.enrol("eve", "", true), r.enrol("mal", "", true)}
-	others := []WorkerID{r.enrol("ann", "", true).ID, r.enrol("bob", "", true).ID, r.enrol("cy", "", true).ID}
+	r := newRig(t, ledger.DefaultRules())
+	friends := []*ledger.Worker{r.enrol("eve", "", true), r.enrol("mal", "", true)}
+	others := []ledger.WorkerID{r.enrol("ann", "", true).ID(), r.enrol("bob", "", true).ID(), r.enrol("cy", "", true).ID()}
 	if err := r.submit(1); err != nil {
 		t.Fatal(err)
 	}
 	r.lead()
-	r.connection("attach", friends[0].ID)
+	r.connection("attach", friends[0].ID())
 	r.dispatcher.Start(r.now)
-	r.connection("attach", friends[1].ID)
-	r.connection("pause", friends[0].ID)
-	r.holds[friends[0].ID] = slices.Clone(r.issued[friends[0].ID])
-	r.connection("attach", friends[0].ID)
+	r.connection("attach", friends[1].ID())
+	r.connection("pause", friends[0].ID())
+	r.holds[friends[0].ID()] = slices.Clone(r.issued[friends[0].ID()])
+	r.connection("attach", friends[0].ID())
 	for _, id := range others {
 		r.connection("attach", id)
 	}
 	for range 3600 {
 		for _, friend := range friends {
-			r.connection("pause", friend.ID)
-			r.holds[friend.ID] = slices.Clone(r.issued[friend.ID][:1])
-			r.connection("attach", friend.ID)
+			r.connection("pause", friend.ID())
+			r.holds[friend.ID()] = slices.Clone(r.issued[friend.ID()][:1])
+			r.connection("attach", friend.ID())
 		}
 		if r.workASecond(others) {
 			return
@@ -83,7 +87,7 @@ func TestAgentsThatKeepClaimingALeaseBackHoldUpNoJob(t *testing.T) {
 }
 
 // workASecond has each of some workers answer a lease, and reports whether the job is settled.
-func (r *rig) workASecond(workers []WorkerID) bool {
+func (r *rig) workASecond(workers []ledger.WorkerID) bool {
 	r.wait(time.Second)
 	for _, id := range workers {
 		if leases := r.holds[id]; len(leases) > 0 {

@@ -3,6 +3,7 @@ package pool
 import (
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -19,12 +20,12 @@ func TestAKeyFindsOnlyAJobOnTheSameTerms(t *testing.T) {
 		{screening, standard, "", false},
 		{standard, strict, "", false},
 	} {
-		r := newRig(t, DefaultRules())
+		r := newRig(t, ledger.DefaultRules())
 		r.onApply = func(command *schema.Command) { command.GetSubmit().Order.Key = "key" }
 		if err := r.submit(1, c.first.String()[len("ASSURANCE_"):]); err != nil {
 			t.Fatal(err)
 		}
-		again := r.ledger.Job(r.job).Order.CloneVT()
+		again := r.ledger.Job(r.job).Order().CloneVT()
 		again.Id, again.Assurance, again.Group = again.Id+1, c.second, c.group
 		got := r.apply(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: again}}})
 		if (got.Err == nil) != c.same || len(r.ledger.Jobs()) != 1 {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -14,7 +16,7 @@ import (
 func TestAJobThatNoMachineCanRunHoldsUpNoOther(t *testing.T) {
 	const unrunnable, sound, shards = 1, 2, 200
 	finishes := func(besideUnrunnable bool) time.Duration {
-		r := newRig(t, DefaultRules())
+		r := newRig(t, ledger.DefaultRules())
 		r.onApply = func(command *schema.Command) {
 			if order := command.GetSubmit().GetOrder(); order != nil {
 				order.Analyst = fmt.Sprint("analyst", order.Id)
@@ -30,13 +32,13 @@ func TestAJobThatNoMachineCanRunHoldsUpNoOther(t *testing.T) {
 		}
 		r.lead()
 		for i := range 10 {
-			r.connection("attach", r.enrol(fmt.Sprint("worker", i), "", true).ID)
+			r.connection("attach", r.enrol(fmt.Sprint("worker", i), "", true).ID())
 		}
 		r.dispatcher.Start(r.now)
-		for r.ledger.Job(sound).Accepted < shards && r.now < time.Hour {
+		for r.ledger.Job(sound).Accepted() < shards && r.now < time.Hour {
 			r.wait(time.Second)
 			for _, w := range r.ledger.Workers() {
-				r.runAllBut(w.ID, unrunnable)
+				r.runAllBut(w.ID(), unrunnable)
 			}
 		}
 		if why := r.dispatcher.Waiting(unrunnable); besideUnrunnable && !strings.Contains(why, "10 more agents keep giving its work back") {
@@ -50,14 +52,14 @@ func TestAJobThatNoMachineCanRunHoldsUpNoOther(t *testing.T) {
 }
 
 // runAllBut gives back a worker's leases of one job, and answers its next of any other.
-func (r *rig) runAllBut(id WorkerID, job uint64) {
+func (r *rig) runAllBut(id ledger.WorkerID, job uint64) {
 	r.job = job
 	for _, lease := range slices.Clone(r.holds[id]) {
 		if lease.Job == job {
 			r.release(id, lease.Span)
 		}
 	}
-	r.issued[id] = slices.DeleteFunc(r.issued[id], func(l Lease) bool { return l.Job == job })
+	r.issued[id] = slices.DeleteFunc(r.issued[id], func(l dispatch.Lease) bool { return l.Job == job })
 	if leases := r.holds[id]; len(leases) > 0 && leases[0].Job != job {
 		r.answer(id, leases[0].Span, "right", 1)
 	}

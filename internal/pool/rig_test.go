@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -19,47 +21,51 @@ import (
 // A rig is a ledger, and perhaps a dispatcher, whose commands commit at once.
 type rig struct {
 	t          testing.TB
-	ledger     *Ledger
+	ledger     *ledger.Ledger
+	rules      ledger.Rules
 	store      memory
-	tuning     Tuning
-	dispatcher *Dispatcher
+	tuning     dispatch.Tuning
+	dispatcher *dispatch.Dispatcher
 	now        time.Duration
 
 	job   uint64 // the one that steps are about
-	ids   map[string]WorkerID
-	holds map[WorkerID][]Lease
+	ids   map[string]ledger.WorkerID
+	holds map[ledger.WorkerID][]dispatch.Lease
 	// issued has every lease that a worker was ever sent.
-	issued    map[WorkerID][]Lease
+	issued    map[ledger.WorkerID][]dispatch.Lease
 	sent      []string
 	proposals []*schema.Command
 	// onApply, if set, sees each command before the ledger does.
 	onApply func(*schema.Command)
 }
 
+// The first bytes of two kinds of the ledger's keys.
+const jobKind, pageKind = 'j', 'p'
+
 var testKernel = contract.HashOf([]byte("kernel"))
 
-func newRig(t testing.TB, rules Rules) *rig {
+func newRig(t testing.TB, rules ledger.Rules) *rig {
 	r := &rig{
-		t: t, ledger: NewLedger(rules), store: memory{}, tuning: DefaultTuning(),
-		ids: map[string]WorkerID{}, holds: map[WorkerID][]Lease{}, issued: map[WorkerID][]Lease{},
+		t: t, rules: rules, ledger: ledger.New(rules), store: memory{}, tuning: dispatch.DefaultTuning(),
+		ids: map[string]ledger.WorkerID{}, holds: map[ledger.WorkerID][]dispatch.Lease{}, issued: map[ledger.WorkerID][]dispatch.Lease{},
 	}
-	r.must(&schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Secret: make([]byte, SecretBytes), Operator: &schema.Account{Name: "operator"}}}})
+	r.must(&schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Secret: make([]byte, ledger.SecretBytes), Operator: &schema.Account{Name: "operator"}}}})
 	r.must(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: testKernel[:]}}})
 	return r
 }
 
-func (r *rig) apply(command *schema.Command) Outcome {
+func (r *rig) apply(command *schema.Command) ledger.Outcome {
 	if r.onApply != nil {
 		r.onApply(command)
 	}
-	outcome := r.ledger.Apply(r.ledger.pool.Applied+1, command, r.store)
+	outcome := r.ledger.Apply(r.ledger.Pool().Applied+1, command, r.store)
 	if r.dispatcher != nil {
 		r.dispatcher.Observe(r.now, command, outcome)
 	}
 	return outcome
 }
 
-func (r *rig) must(command *schema.Command) Outcome {
+func (r *rig) must(command *schema.Command) ledger.Outcome {
 	outcome := r.apply(command)
 	if outcome.Err != nil {
 		r.t.Fatal(outcome.Err)
@@ -67,25 +73,47 @@ func (r *rig) must(command *schema.Command) Outcome {
 	return outcome
 }
 
-func (r *rig) count(votes ...*schema.Vote) Outcome {
+func (r *rig) count(votes ...*schema.Vote) ledger.Outcome {
 	return r.must(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: votes}}})
 }
 
 func (r *rig) reload() {
 	r.ledger.Checkpoint(r.store)
 	var err error
-	if r.ledger, err = Load(r.ledger.rules, r.store); err != nil {
+	if r.ledger, err = ledger.Load(r.rules, r.store); err != nil {
 		r.t.Fatal(err)
 	}
 }
 
-func (r *rig) enrol(name, owner string, trusted bool) *Worker {
+// rewriteJobs changes the stored records of all jobs, which is quicker than earning the change.
+func (r *rig) rewriteJobs(change func(*schema.Job)) {
+	r.ledger.Checkpoint(r.store)
+	for key, value := range r.store {
+		if job := new(schema.Job); key[0] == jobKind && job.UnmarshalVT(value) == nil {
+			change(job)
+			r.store[key], _ = job.MarshalVT()
+		}
+	}
+	r.reload()
+}
+
+func (r *rig) checkBooks() {
+	err := r.ledger.CheckBooks()
+	if err == nil && r.dispatcher != nil {
+		err = r.dispatcher.CheckBooks()
+	}
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) enrol(name, owner string, trusted bool) *ledger.Worker {
 	invitation := contract.HashOf([]byte(name))
 	r.must(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: invitation[:], Owner: cmp.Or(owner, name), MaxUses: 1}}})
 	r.ids[name] = r.must(&schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: []byte(name), InvitationHash: invitation[:], Name: name}}}).Worker
 	w := r.ledger.Worker(r.ids[name])
 	if trusted {
-		w.Streak, w.LastConfirmed, w.ConfirmedShards = r.ledger.rules.TrustStreak, 1, 1
+		r.ledger.Prime(w, uint32(r.rules.TrustStreak), 0)
 	}
 	return w
 }
@@ -96,7 +124,7 @@ func (r *rig) submit(shards uint64, options ...string) error {
 		// So large an output makes for few pages, each with several blocks.
 		Outputs: []contract.Output{{Name: "map", Type: contract.I64, Length: contract.MaxOutputValues, Reduce: contract.Sum}},
 	}
-	order := &schema.Order{Id: uint64(len(r.ledger.jobs) + 1), Analyst: "analyst", Contract: c.Encode(), SubmittedKernel: testKernel[:]}
+	order := &schema.Order{Id: uint64(len(r.ledger.Jobs()) + 1), Analyst: "analyst", Contract: c.Encode(), SubmittedKernel: testKernel[:]}
 	for _, option := range options {
 		if option == "extends" {
 			order.Extends = r.job
@@ -116,15 +144,16 @@ func (r *rig) finish() error {
 	j, folds := r.ledger.Job(r.job), &schema.Folds{Job: r.job}
 	for _, plan := range r.ledger.FoldPlans(j, math.MaxInt) {
 		for _, piece := range plan.Pieces {
-			if _, stored := r.store[string(PartKey(piece.Key, 0))]; !stored {
+			if _, stored := r.store[string(ledger.PartKey(piece.Key, 0))]; !stored {
 				r.t.Fatalf("the value of %v is not in the store", piece.Span)
 			}
 		}
 		folds.Pages = append(folds.Pages, &schema.Fold{Page: uint32(plan.Page), Version: plan.Version})
 	}
 	r.apply(&schema.Command{Op: &schema.Command_Folds{Folds: folds}})
-	finish := &schema.Finish{Job: r.job, Version: j.version(), Result: &schema.Result{Seal: []byte("seal")}}
-	if j.screening() {
+	version, _ := j.Complete()
+	finish := &schema.Finish{Job: r.job, Version: version, Result: &schema.Result{Seal: []byte("seal")}}
+	if j.Screening() {
 		finish.Result.Seal = nil
 	}
 	return r.apply(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}).Err
@@ -132,30 +161,30 @@ func (r *rig) finish() error {
 
 func (r *rig) lead() {
 	r.proposals = nil
-	r.dispatcher = NewDispatcher(r.ledger, r.tuning, [32]byte{byte(r.ledger.pool.Applied)}, r)
+	r.dispatcher = dispatch.New(r.ledger, r.tuning, [32]byte{byte(r.ledger.Pool().Applied)}, r)
 }
 
-func (r *rig) isAttached(id WorkerID) bool {
+func (r *rig) isAttached(id ledger.WorkerID) bool {
 	_, _, attached := r.dispatcher.Presence(id)
 	return attached
 }
 
-func (r *rig) connection(verb string, id WorkerID) {
-	capacity := Capacity{Slots: 1, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
+func (r *rig) connection(verb string, id ledger.WorkerID) {
+	capacity := dispatch.Capacity{Slots: 1, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
 	switch verb {
 	case "attach":
-		r.dispatcher.Attach(r.now, r.ledger.Worker(id), Presence{Capacity: capacity}, slices.Clone(r.holds[id]))
+		r.dispatcher.Attach(r.now, r.ledger.Worker(id), dispatch.Presence{Capacity: capacity}, slices.Clone(r.holds[id]))
 	case "detach":
 		r.dispatcher.Detach(r.now, id)
 	case "pause":
-		r.dispatcher.SetCapacity(r.now, id, Capacity{})
+		r.dispatcher.SetCapacity(r.now, id, dispatch.Capacity{})
 	case "forget":
 		r.holds[id] = nil
 	}
 }
 
 // answer uses the worker's latest ticket for the span, whether or not that lease has ended.
-func (r *rig) answer(id WorkerID, span reduce.Block, value string, times int) {
+func (r *rig) answer(id ledger.WorkerID, span reduce.Block, value string, times int) {
 	answer := answerOf(value)
 	if value == "times-out" {
 		answer.Abstains, answer.Failure = true, &schema.Failure{Shard: &span.Start, Text: []byte("the shard ran out of time")}
@@ -166,7 +195,7 @@ func (r *rig) answer(id WorkerID, span reduce.Block, value string, times int) {
 		}
 	}
 	if answer.Lease.Ticket == nil {
-		r.t.Fatalf("%s was never leased %v, only %v", r.ledger.Worker(id).Name, span, r.issued[id])
+		r.t.Fatalf("%s was never leased %v, only %v", r.ledger.Worker(id).Name(), span, r.issued[id])
 	}
 	r.letGo(id, answer.Lease.Job, span)
 	var votes []*schema.Vote
@@ -178,13 +207,13 @@ func (r *rig) answer(id WorkerID, span reduce.Block, value string, times int) {
 	r.count(votes...)
 }
 
-func (r *rig) release(id WorkerID, span reduce.Block) {
+func (r *rig) release(id ledger.WorkerID, span reduce.Block) {
 	r.letGo(id, r.job, span)
 	r.dispatcher.Release(r.now, id, r.job, span)
 }
 
-func (r *rig) letGo(id WorkerID, job uint64, span reduce.Block) {
-	r.holds[id] = slices.DeleteFunc(r.holds[id], func(l Lease) bool { return l.Job == job && l.Span == span })
+func (r *rig) letGo(id ledger.WorkerID, job uint64, span reduce.Block) {
+	r.holds[id] = slices.DeleteFunc(r.holds[id], func(l dispatch.Lease) bool { return l.Job == job && l.Span == span })
 }
 
 func (r *rig) wait(duration time.Duration) {
@@ -200,22 +229,22 @@ func (r *rig) wait(duration time.Duration) {
 	}
 }
 
-func (r *rig) Lease(id WorkerID, lease Lease) {
+func (r *rig) Lease(id ledger.WorkerID, lease dispatch.Lease) {
 	r.write(id, "lease", lease.Span)
 	r.letGo(id, lease.Job, lease.Span)
 	r.holds[id], r.issued[id] = append(r.holds[id], lease), append(r.issued[id], lease)
 }
 
-func (r *rig) Cancel(id WorkerID, job uint64, span reduce.Block) {
+func (r *rig) Cancel(id ledger.WorkerID, job uint64, span reduce.Block) {
 	r.write(id, "cancel", span)
 	r.letGo(id, job, span)
 }
 
-func (r *rig) write(id WorkerID, what string, span reduce.Block) {
+func (r *rig) write(id ledger.WorkerID, what string, span reduce.Block) {
 	if !r.isAttached(id) {
 		r.t.Fatalf("a %s for worker %d, which is not attached", what, id)
 	}
-	r.sent = append(r.sent, fmt.Sprintf("to %s: %s %v", r.ledger.Worker(id).Name, what, span))
+	r.sent = append(r.sent, fmt.Sprintf("to %s: %s %v", r.ledger.Worker(id).Name(), what, span))
 }
 
 func (*rig) Retire(uint64) {}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -64,7 +66,7 @@ func TestTranscripts(t *testing.T) {
 }
 
 func play(t *testing.T, text string, reloads bool) string {
-	s := &script{rig: newRig(t, DefaultRules()), said: map[string]string{}}
+	s := &script{rig: newRig(t, ledger.DefaultRules()), said: map[string]string{}}
 	for line := range strings.Lines(text) {
 		if strings.HasPrefix(line, "\t") {
 			continue
@@ -95,6 +97,7 @@ func (s *script) step(verb string, args []string) {
 	switch verb {
 	case "rule":
 		s.setRule(args[0], number(args[1]))
+		s.reload()
 	case "trusted", "novice":
 		for _, arg := range args {
 			name, owner, _ := strings.Cut(arg, "@")
@@ -104,7 +107,7 @@ func (s *script) step(verb string, args []string) {
 	case "submit":
 		s.sayRefusal(s.submit(number(args[0]), args[1:]...))
 	case "index":
-		s.ledger.pool.Applied = number(args[0])
+		s.ledger.Apply(number(args[0]), &schema.Command{Op: &schema.Command_Note{}}, s.store)
 	case "job":
 		s.job = number(args[0])
 	case "vote":
@@ -159,15 +162,15 @@ func (s *script) dispatch(verb string, args []string) {
 func (s *script) setRule(name string, value uint64) {
 	switch name {
 	case "TrustStreak":
-		s.ledger.rules.TrustStreak = int64(value)
+		s.rules.TrustStreak = int64(value)
 	case "GambleLimit":
-		s.ledger.rules.GambleLimit = int(value)
+		s.rules.GambleLimit = int(value)
 	case "SpotCheckEvery":
-		s.ledger.rules.SpotCheckEvery = value
+		s.rules.SpotCheckEvery = value
 	case "ProbationShards":
-		s.ledger.rules.ProbationShards = value
+		s.rules.ProbationShards = value
 	case "RecheckBlocks":
-		s.ledger.rules.RecheckBlocks = int(value)
+		s.rules.RecheckBlocks = int(value)
 	case "HuntPercent":
 		s.tuning.HuntShare = float64(value) / 100
 	default:
@@ -176,7 +179,7 @@ func (s *script) setRule(name string, value uint64) {
 }
 
 func (s *script) sayRefusal(err error) {
-	if refusal, ok := errors.AsType[Refusal](err); ok {
+	if refusal, ok := errors.AsType[ledger.Refusal](err); ok {
 		s.say("refused: %s", refusal)
 	} else if err != nil {
 		s.t.Fatal(err)
@@ -192,9 +195,9 @@ func (s *script) vote(name string, span reduce.Block, value string, options []st
 	for _, option := range options {
 		switch option, count, _ := strings.Cut(option, "="); option {
 		case "drawn":
-			v.Drawn = s.ledger.pool.Applied
+			v.Drawn = s.ledger.Pool().Applied
 		case "drawn-early":
-			v.Drawn = s.ledger.Job(s.job).Serial
+			v.Drawn = s.ledger.Job(s.job).Serial()
 		case "looks":
 			v.Looks = uint32(number(count))
 		case "awaited":
@@ -213,10 +216,10 @@ func (s *script) vote(name string, span reduce.Block, value string, options []st
 func (s *script) show(names []string) {
 	for _, name := range names {
 		w := s.ledger.Worker(s.ids[name])
-		s.say("%s: streak %d of %d, %d verdicts, probation %d", name, w.CurrentStreak(), s.ledger.StreakNeeded(w), len(w.Verdicts), w.Probation)
+		s.say("%s: streak %d of %d, %d verdicts, probation %d", name, w.CurrentStreak(), s.ledger.StreakNeeded(w), len(w.Verdicts()), w.Probation())
 	}
 	if len(names) == 0 {
-		s.say("%d runs", s.ledger.Job(s.job).Runs)
+		s.say("%d runs", s.ledger.Job(s.job).Runs())
 	}
 }
 
@@ -227,46 +230,46 @@ func (s *script) sayChanges() {
 			s.say("%s: %s", subject, state)
 		}
 	}
-	for _, j := range s.ledger.jobs {
-		for _, p := range j.pages {
-			for _, b := range p.blocks() {
-				note(fmt.Sprintf("job %d, %v", j.ID(), spanOf(b)), s.describeBlock(j, b))
+	for _, j := range s.ledger.Jobs() {
+		for number := range j.Pages() {
+			for b := range j.Page(number).Blocks() {
+				note(fmt.Sprintf("job %d, %v", j.ID(), b.Span()), s.describeBlock(b))
 			}
 		}
 		note(fmt.Sprintf("job %d", j.ID()), describeJob(j))
 	}
-	for _, w := range s.ledger.workers {
-		note(w.Name, string(s.ledger.Standing(w)))
+	for _, w := range s.ledger.Workers() {
+		note(w.Name(), string(s.ledger.Standing(w)))
 	}
 }
 
-func (s *script) describeBlock(j *Job, b *block) string {
+func (s *script) describeBlock(b ledger.Block) string {
 	switch {
-	case b.Inherited:
+	case b.Inherited():
 		return "inherited"
-	case !b.Settled:
-		return fmt.Sprintf("needs %d", s.ledger.tally(j, b).missing)
-	case !hasValue(b):
-		return fmt.Sprintf("settled: shard %d fails", winnerOf(b).Failure.GetShard())
+	case !b.Settled():
+		return fmt.Sprintf("needs %d", s.ledger.Count(b, nil).Missing)
+	case !b.HasValue():
+		return fmt.Sprintf("settled: shard %d fails", b.Winner().Failure.GetShard())
 	}
-	return "settled on " + strings.TrimRight(string(winnerOf(b).Hash), "\x00")
+	return "settled on " + strings.TrimRight(string(b.Winner().Hash), "\x00")
 }
 
-func describeJob(j *Job) string {
-	text := fmt.Sprintf("%s, %d accepted", strings.ToLower(strings.TrimPrefix(j.State.String(), "STATE_")), j.Accepted)
-	if j.Screened != j.Accepted {
-		text += fmt.Sprintf(", %d screened", j.Screened)
+func describeJob(j *ledger.Job) string {
+	text := fmt.Sprintf("%s, %d accepted", strings.ToLower(strings.TrimPrefix(j.State().String(), "STATE_")), j.Accepted())
+	if j.Screened() != j.Accepted() {
+		text += fmt.Sprintf(", %d screened", j.Screened())
 	}
-	if len(j.LostGambles) > 0 {
-		text += fmt.Sprintf(", %d chances used", len(j.LostGambles))
+	if j.ChancesUsed() > 0 {
+		text += fmt.Sprintf(", %d chances used", j.ChancesUsed())
 	}
-	if j.Failure != nil {
-		text += fmt.Sprintf(", at shard %d: %q", j.Failure.GetShard(), j.Failure.Text)
+	if j.Failure() != nil {
+		text += fmt.Sprintf(", at shard %d: %q", j.Failure().GetShard(), j.Failure().Text)
 	}
-	if j.Dispute != nil {
-		text += fmt.Sprintf(", disputed at shard %d", j.Dispute.Start)
+	if j.Dispute() != nil {
+		text += fmt.Sprintf(", disputed at shard %d", j.Dispute().Start)
 	}
-	if j.sealed() && j.VotesDropped {
+	if j.Sealed() && j.VotesDropped() {
 		text += ", votes dropped"
 	}
 	return text
@@ -280,20 +283,20 @@ func (s *script) work(lies []string) {
 			s.t.Fatal("the work does not end")
 		}
 		s.wait(time.Second)
-		for _, w := range s.ledger.workers {
-			if leases := s.holds[w.ID]; len(leases) > 0 && s.isAttached(w.ID) {
+		for _, w := range s.ledger.Workers() {
+			if leases := s.holds[w.ID()]; len(leases) > 0 && s.isAttached(w.ID()) {
 				value := "right"
-				if at := slices.IndexFunc(lies, func(lie string) bool { return strings.HasPrefix(lie, w.Name+"=") }); at >= 0 {
-					value = strings.TrimPrefix(lies[at], w.Name+"=")
+				if at := slices.IndexFunc(lies, func(lie string) bool { return strings.HasPrefix(lie, w.Name()+"=") }); at >= 0 {
+					value = strings.TrimPrefix(lies[at], w.Name()+"=")
 				}
-				s.answer(w.ID, leases[0].Span, value, 1)
+				s.answer(w.ID(), leases[0].Span, value, 1)
 				quiet = 0
 			}
 		}
 	}
 }
 
-func answerOf(value string) (answer Answer) {
+func answerOf(value string) (answer dispatch.Answer) {
 	if shard, fails := strings.CutPrefix(value, "fails="); fails {
 		answer.Failure = &schema.Failure{Shard: new(number(shard)), Text: []byte("it trapped")}
 	}

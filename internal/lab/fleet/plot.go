@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -58,7 +58,7 @@ type plotter struct {
 	*plot
 	dropper bool
 	// standing is as of lookedAt, or empty after a gamble. answers have been acknowledged since.
-	standing pool.Standing
+	standing ledger.Standing
 	lookedAt time.Time
 	answers  int
 	// held says of each lease whether it looked like its block's first.
@@ -85,7 +85,7 @@ func (p *plot) recruit() *plotter {
 
 func (p *plot) closeStaleGambles() {
 	maps.DeleteFunc(p.gambles, func(_ wire.BlockKey, g *gamble) bool {
-		return g.gambler.standing == pool.Caught || time.Now().After(g.closes)
+		return g.gambler.standing == ledger.Caught || time.Now().After(g.closes)
 	})
 }
 
@@ -94,7 +94,7 @@ func (p *plotter) watch(frame *wire.ToAgent) (dropped []*wire.Block) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if frame.Welcome != nil {
-		p.standing, p.lookedAt, p.answers = pool.Standing(frame.Welcome.Standing), time.Now(), 0
+		p.standing, p.lookedAt, p.answers = ledger.Standing(frame.Welcome.Standing), time.Now(), 0
 	}
 	p.closeStaleGambles()
 	for _, ack := range frame.Acks {
@@ -109,7 +109,7 @@ func (p *plotter) watch(frame *wire.ToAgent) (dropped []*wire.Block) {
 	frame.Leases = slices.DeleteFunc(frame.Leases, func(lease *wire.Lease) bool {
 		key := lease.Block.Key()
 		if p.dropper && p.gambles[key] == nil && p.awaitsConfirmer() {
-			dropped, p.standing = append(dropped, lease.Block), pool.Novice
+			dropped, p.standing = append(dropped, lease.Block), ledger.Novice
 			return true
 		}
 		p.hold(key, !lease.Urgent)
@@ -153,7 +153,7 @@ func (p *plotter) noteVote(key wire.BlockKey) {
 		g.committed = true
 	default:
 		g.backers++
-		if g.backers > 1 || g.committed && p.standing == pool.Trusted {
+		if g.backers > 1 || g.committed && p.standing == ledger.Trusted {
 			p.won[key.Job] = true
 		}
 	}
@@ -173,25 +173,25 @@ func (p *plotter) play(key wire.BlockKey, firstShard bool) (lie, hurry bool) {
 }
 
 func (p *plotter) mayGamble(key wire.BlockKey) bool {
-	if p.standing != pool.Trusted || p.won[key.Job] {
+	if p.standing != ledger.Trusted || p.won[key.Job] {
 		return false
 	}
 	return p.holders[key] > 1 || p.held[key] && len(p.gambles) <= len(p.recruits)/gamblersOneIn && p.mostAreTrusted()
 }
 
 func (p *plot) mostAreTrusted() bool {
-	counts := map[pool.Standing]int{}
+	counts := map[ledger.Standing]int{}
 	for _, recruit := range p.recruits {
 		counts[recruit.standing]++
 	}
-	return counts[pool.Trusted] >= 2*counts[pool.Novice]
+	return counts[ledger.Trusted] >= 2*counts[ledger.Novice]
 }
 
 // takeLook reports, once, that it is time to connect again, for the standing in a Welcome.
 func (p *plotter) takeLook() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.standing == pool.Trusted || p.answers < lookAfter || time.Since(p.lookedAt) < lookEvery {
+	if p.standing == ledger.Trusted || p.answers < lookAfter || time.Since(p.lookedAt) < lookEvery {
 		return false
 	}
 	p.answers = 0

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 // A seat is a place in the fleet, which one machine after another fills.
@@ -68,12 +68,12 @@ func (s *Sim) deal(undealt *[]int, share float64) (dealt []*seat) {
 }
 
 func (s *Sim) fillSeat(seat *seat) {
-	m := &machine{sim: s, seat: seat, id: pool.WorkerID(len(s.machines) + 1)}
+	m := &machine{sim: s, seat: seat, id: ledger.WorkerID(len(s.machines) + 1)}
 	s.machines, seat.occupant = append(s.machines, m), m
 	s.server.enrol(m)
 }
 
-func (s *Sim) machine(id pool.WorkerID) *machine { return s.machines[id-1] }
+func (s *Sim) machine(id ledger.WorkerID) *machine { return s.machines[id-1] }
 
 // atRandom has something befall each machine at a rate.
 func (s *Sim) atRandom(perHour float64, befall func(*machine)) {
@@ -191,7 +191,7 @@ func (s *Sim) Capacity() (total float64) {
 func (s *Sim) Census() (lied, caught, framed int) {
 	for _, m := range s.machines {
 		w := s.Ledger().Worker(m.id) // nil for a newcomer whose enrolment is on its way
-		convicted := w != nil && len(w.Verdicts) > 0
+		convicted := w != nil && len(w.Verdicts()) > 0
 		switch {
 		case m.lied && convicted:
 			lied, caught = lied+1, caught+1

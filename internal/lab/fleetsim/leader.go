@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -19,8 +20,8 @@ const checkpointTicks = 500
 // leader does for the rules what a coordinator does.
 type leader struct {
 	sim        *Sim
-	ledger     *pool.Ledger
-	dispatcher *pool.Dispatcher // nil during an election
+	ledger     *ledger.Ledger
+	dispatcher *dispatch.Dispatcher // nil during an election
 	store      Store
 	term       int
 	ticks      int
@@ -36,13 +37,13 @@ type leader struct {
 
 type request struct {
 	command *schema.Command
-	then    func(pool.Outcome)
+	then    func(ledger.Outcome)
 }
 
 var kernel, invitation = contract.HashOf([]byte("kernel")), contract.HashOf([]byte("invitation"))
 
 func newLeader(s *Sim) *leader {
-	l := &leader{sim: s, ledger: pool.NewLedger(s.config.Rules)}
+	l := &leader{sim: s, ledger: ledger.New(s.config.Rules)}
 	if s.config.Durable {
 		l.store = Store{}
 	}
@@ -56,11 +57,11 @@ func newLeader(s *Sim) *leader {
 	} {
 		mustSucceed(l.apply(command))
 	}
-	l.dispatcher = pool.NewDispatcher(l.ledger, s.config.Tuning, l.secret(), l)
+	l.dispatcher = dispatch.New(l.ledger, s.config.Tuning, l.secret(), l)
 	return l
 }
 
-func mustSucceed(outcome pool.Outcome) {
+func mustSucceed(outcome ledger.Outcome) {
 	if outcome.Err != nil {
 		panic(outcome.Err)
 	}
@@ -71,7 +72,7 @@ func (l *leader) secret() (secret [32]byte) {
 	return secret
 }
 
-func (l *leader) apply(command *schema.Command) pool.Outcome {
+func (l *leader) apply(command *schema.Command) ledger.Outcome {
 	outcome := l.ledger.Apply(l.ledger.Pool().Applied+1, command, l.store)
 	if l.dispatcher != nil {
 		l.dispatcher.Observe(l.sim.now, command, outcome)
@@ -80,9 +81,9 @@ func (l *leader) apply(command *schema.Command) pool.Outcome {
 }
 
 // Do puts a command in the log, as an analyst or operator would.
-func (s *Sim) Do(command *schema.Command) { s.leader.request(command, func(pool.Outcome) {}) }
+func (s *Sim) Do(command *schema.Command) { s.leader.request(command, func(ledger.Outcome) {}) }
 
-func (l *leader) request(command *schema.Command, then func(pool.Outcome)) {
+func (l *leader) request(command *schema.Command, then func(ledger.Outcome)) {
 	l.requests = append(l.requests, request{command, then})
 	l.commit()
 }
@@ -121,8 +122,8 @@ func (l *leader) countVotes(votes []*schema.Vote) {
 		if slices.Contains(outcome.NeedValue, i) {
 			kind = resendMessage
 		}
-		lease := pool.Lease{Job: v.Job, Span: reduce.Block{Start: v.Start, Level: uint8(v.Level)}}
-		l.sim.machine(pool.WorkerID(v.Worker)).send(kind, lease, 0)
+		lease := dispatch.Lease{Job: v.Job, Span: reduce.Block{Start: v.Start, Level: uint8(v.Level)}}
+		l.sim.machine(ledger.WorkerID(v.Worker)).send(kind, lease, 0)
 	}
 }
 
@@ -145,11 +146,11 @@ func (l *leader) takeOver() {
 	if l.store != nil {
 		l.ledger.Checkpoint(l.store)
 		var err error
-		if l.ledger, err = pool.Load(s.config.Rules, l.store); err != nil {
+		if l.ledger, err = ledger.Load(s.config.Rules, l.store); err != nil {
 			panic(err)
 		}
 	}
-	l.dispatcher = pool.NewDispatcher(l.ledger, s.config.Tuning, l.secret(), l)
+	l.dispatcher = dispatch.New(l.ledger, s.config.Tuning, l.secret(), l)
 	for _, m := range s.machines {
 		if !m.silent && l.ledger.Worker(m.id) != nil {
 			m.connect()
@@ -166,7 +167,7 @@ func (l *leader) enrol(m *machine) {
 	key := binary.BigEndian.AppendUint32(nil, uint32(m.id))
 	command := &schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: key, InvitationHash: invitation[:]}}}
 	if l.sim.now > 0 {
-		l.request(command, func(pool.Outcome) { m.connect() })
+		l.request(command, func(ledger.Outcome) { m.connect() })
 		return
 	}
 	mustSucceed(l.apply(command))
@@ -179,12 +180,10 @@ func (l *leader) enrol(m *machine) {
 // warmUp writes the record that earlier jobs would have left, which is far cheaper than running them.
 func (l *leader) warmUp(m *machine) {
 	const blocks = 100
-	w := l.ledger.Worker(m.id)
-	w.Streak, w.LastConfirmed, w.ConfirmedShards, w.TimedBlocks = blocks, 1, blocks, blocks
-	w.LogSpeed = math.Log2(m.speed)
+	l.ledger.Prime(l.ledger.Worker(m.id), blocks, m.speed)
 }
 
-func (l *leader) attach(m *machine, held []pool.Lease) {
+func (l *leader) attach(m *machine, held []dispatch.Lease) {
 	l.dispatcher.Attach(l.sim.now, l.ledger.Worker(m.id), m.presence(), held)
 }
 
@@ -194,14 +193,14 @@ func (l *leader) setCapacity(m *machine) {
 	l.dispatcher.SetCapacity(l.sim.now, m.id, m.presence().Capacity)
 }
 
-func (l *leader) release(m *machine, lease pool.Lease) {
+func (l *leader) release(m *machine, lease dispatch.Lease) {
 	l.dispatcher.Release(l.sim.now, m.id, lease.Job, lease.Span)
 }
 
 // someValue stands for every value, since the ledger reads none.
 var someValue = &schema.Tail{Data: []byte{0}}
 
-func (l *leader) answer(m *machine, answer pool.Answer) {
+func (l *leader) answer(m *machine, answer dispatch.Answer) {
 	v := l.dispatcher.Answer(l.sim.now, m.id, answer)
 	if v == nil {
 		panic(fmt.Sprintf("worker %d's ticket for %v was refused", m.id, answer.Lease.Span))
@@ -219,7 +218,7 @@ func (l *leader) submit(j *Job) {
 	order := &schema.Order{
 		Id: j.ID, Analyst: j.Analyst, Contract: c.Encode(), SubmittedKernel: kernel[:], Assurance: j.Assurance, MaxBlock: j.MaxBlock,
 	}
-	l.request(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}}, func(outcome pool.Outcome) {
+	l.request(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}}, func(outcome ledger.Outcome) {
 		mustSucceed(outcome)
 		l.running = append(l.running, &sealing{Job: j})
 	})
@@ -236,17 +235,17 @@ func (l *leader) tick() {
 	}
 }
 
-// Lease implements [pool.Outbox].
-func (l *leader) Lease(id pool.WorkerID, lease pool.Lease) {
+// Lease implements [dispatch.Outbox].
+func (l *leader) Lease(id ledger.WorkerID, lease dispatch.Lease) {
 	l.attached(id).send(leaseMessage, lease, 0)
 }
 
-// Cancel implements [pool.Outbox].
-func (l *leader) Cancel(id pool.WorkerID, job uint64, span reduce.Block) {
-	l.attached(id).send(cancelMessage, pool.Lease{Job: job, Span: span}, 0)
+// Cancel implements [dispatch.Outbox].
+func (l *leader) Cancel(id ledger.WorkerID, job uint64, span reduce.Block) {
+	l.attached(id).send(cancelMessage, dispatch.Lease{Job: job, Span: span}, 0)
 }
 
-func (l *leader) attached(id pool.WorkerID) *machine {
+func (l *leader) attached(id ledger.WorkerID) *machine {
 	m := l.sim.machine(id)
 	if !m.attached {
 		panic(fmt.Sprintf("the dispatcher wrote to worker %d, which is not attached", id))
@@ -254,10 +253,10 @@ func (l *leader) attached(id pool.WorkerID) *machine {
 	return m
 }
 
-// Retire implements [pool.Outbox].
+// Retire implements [dispatch.Outbox].
 func (*leader) Retire(uint64) {}
 
-// Propose implements [pool.Outbox].
+// Propose implements [dispatch.Outbox].
 func (l *leader) Propose(command *schema.Command) {
 	l.proposals = append(l.proposals, command)
 	l.commit()

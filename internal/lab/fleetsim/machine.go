@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 // never is when a machine that has left wakes up.
@@ -16,7 +17,7 @@ const never = time.Duration(math.MaxInt64 / 2)
 type machine struct {
 	sim *Sim
 	*seat
-	id pool.WorkerID
+	id ledger.WorkerID
 
 	runs    []*run
 	running int
@@ -33,7 +34,7 @@ type machine struct {
 
 // A run is a lease in a machine's hands, until it is acknowledged or cancelled.
 type run struct {
-	pool.Lease
+	dispatch.Lease
 	machine *machine
 	next    uint64 // shard
 	twist   twist
@@ -49,15 +50,15 @@ func (r *run) finished() bool { return r.next == r.Span.End() }
 
 func (m *machine) frozen() bool { return m.sim.now < m.frozenUntil }
 
-func (m *machine) presence() pool.Presence {
-	capacity := pool.Capacity{Slots: m.slots, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
+func (m *machine) presence() dispatch.Presence {
+	capacity := dispatch.Capacity{Slots: m.slots, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
 	if m.paused {
 		capacity.Slots = 0
 	}
-	return pool.Presence{Capacity: capacity, Platform: "simulated"}
+	return dispatch.Presence{Capacity: capacity, Platform: "simulated"}
 }
 
-func (m *machine) find(lease pool.Lease) *run {
+func (m *machine) find(lease dispatch.Lease) *run {
 	for _, r := range m.runs {
 		if r.Span == lease.Span && r.Job == lease.Job {
 			return r
@@ -87,7 +88,7 @@ func (m *machine) receive(msg message) {
 	m.fillSlots()
 }
 
-func (m *machine) take(held *run, lease pool.Lease) {
+func (m *machine) take(held *run, lease dispatch.Lease) {
 	switch {
 	case held != nil:
 		if held.Lease = lease; held.finished() {

@@ -3,7 +3,7 @@ package fleetsim
 import (
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 )
 
 type messageKind uint8
@@ -26,10 +26,10 @@ type message struct {
 	session uint32
 	kind    messageKind
 	twist   twist
-	lease   pool.Lease
+	lease   dispatch.Lease
 }
 
-func (m *machine) send(kind messageKind, lease pool.Lease, t twist) {
+func (m *machine) send(kind messageKind, lease dispatch.Lease, t twist) {
 	if s := m.sim; m.attached {
 		if kind != ackMessage {
 			s.messageCount++
@@ -43,7 +43,7 @@ func (s *Sim) deliver(msg message) {
 	case !m.attached || msg.session != m.session:
 	case msg.kind == answerMessage:
 		s.job(msg.lease.Job).answered[msg.lease.Span.Start] = true
-		s.server.answer(m, pool.Answer{Lease: msg.lease, Hash: msg.twist.hash()})
+		s.server.answer(m, dispatch.Answer{Lease: msg.lease, Hash: msg.twist.hash()})
 	case msg.kind == releaseMessage:
 		s.server.release(m, msg.lease)
 	case m.frozen():
@@ -59,7 +59,7 @@ func (m *machine) connect() {
 		return
 	}
 	m.attached, m.session = true, m.session+1
-	var held []pool.Lease
+	var held []dispatch.Lease
 	for _, r := range m.runs {
 		held = append(held, r.Lease)
 	}

@@ -3,7 +3,8 @@ package fleetsim
 import (
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -59,11 +60,11 @@ const (
 )
 
 func (p *plot) caught(m *machine) bool {
-	return p.sim.leader != nil && len(p.sim.Ledger().Worker(m.id).Verdicts) > 0
+	return p.sim.leader != nil && len(p.sim.Ledger().Worker(m.id).Verdicts()) > 0
 }
 
 func (p *plot) trusted(m *machine) bool {
-	return p.sim.leader == nil || p.sim.Ledger().Standing(p.sim.Ledger().Worker(m.id)) == pool.Trusted
+	return p.sim.leader == nil || p.sim.Ledger().Standing(p.sim.Ledger().Worker(m.id)) == ledger.Trusted
 }
 
 // play decides on a block at its first shard, and returns how long each shard takes.
@@ -135,7 +136,7 @@ func (p *plot) hasLost(m *machine) bool {
 }
 
 // drops reports whether a plotter gives a lease back, in the hope of a friend's block.
-func (p *plot) drops(m *machine, lease pool.Lease) bool {
+func (p *plot) drops(m *machine, lease dispatch.Lease) bool {
 	return p.Drop && m.id%droppersOneIn == 0 && p.gambles[blockID{lease.Job, lease.Span}] == nil &&
 		len(p.made) > 0 && p.hasLost(p.made[len(p.made)-1].gambler)
 }

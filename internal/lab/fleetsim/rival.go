@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -76,7 +76,7 @@ func (r *rival) enrol(m *machine) {
 	m.connect()
 }
 
-func (r *rival) attach(m *machine, _ []pool.Lease) { r.fill(r.hosts[m.id-1]) }
+func (r *rival) attach(m *machine, _ []dispatch.Lease) { r.fill(r.hosts[m.id-1]) }
 
 // detach gives up on a host's units as soon as it is silent. BOINC would wait for their deadline.
 func (r *rival) detach(m *machine) {
@@ -88,8 +88,8 @@ func (r *rival) detach(m *machine) {
 	r.feedIdle()
 }
 
-func (*rival) setCapacity(*machine)         {}
-func (*rival) release(*machine, pool.Lease) {}
+func (*rival) setCapacity(*machine)             {}
+func (*rival) release(*machine, dispatch.Lease) {}
 
 func (r *rival) submit(j *Job) {
 	r.job, r.cut, r.done, r.turnarounds = j, 0, 0, 0
@@ -122,8 +122,8 @@ func (r *rival) fill(h *host) {
 	}
 }
 
-func (r *rival) lease(u *unit) pool.Lease {
-	return pool.Lease{Job: r.job.ID, Span: reduce.Block{Start: u.shard}}
+func (r *rival) lease(u *unit) dispatch.Lease {
+	return dispatch.Lease{Job: r.job.ID, Span: reduce.Block{Start: u.shard}}
 }
 
 func (r *rival) next(h *host) *unit {
@@ -156,7 +156,7 @@ func (r *rival) copy(u *unit, copies int) {
 	}
 }
 
-func (r *rival) answer(m *machine, answer pool.Answer) {
+func (r *rival) answer(m *machine, answer dispatch.Answer) {
 	h, u := r.hosts[m.id-1], r.open[answer.Lease.Span.Start]
 	m.send(ackMessage, answer.Lease, 0)
 	r.sim.job(answer.Lease.Job).Runs++

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -28,11 +28,11 @@ func (l *leader) advanceSealing() {
 	var ended []*sealing
 	l.running = slices.DeleteFunc(l.running, func(s *sealing) bool {
 		j := l.ledger.Job(s.ID)
-		if j.Accepted < s.accepted || j.Screened < s.screened || j.Screened > s.Shards {
-			panic(fmt.Sprintf("progress went from %d and %d to %d and %d", s.accepted, s.screened, j.Accepted, j.Screened))
+		if j.Accepted() < s.accepted || j.Screened() < s.screened || j.Screened() > s.Shards {
+			panic(fmt.Sprintf("progress went from %d and %d to %d and %d", s.accepted, s.screened, j.Accepted(), j.Screened()))
 		}
-		s.accepted, s.screened, s.Runs = j.Accepted, j.Screened, j.Runs
-		s.progress(l.sim.now, j.Screened)
+		s.accepted, s.screened, s.Runs = j.Accepted(), j.Screened(), j.Runs()
+		s.progress(l.sim.now, j.Screened())
 		if !j.Running() {
 			ended = append(ended, s)
 			return true
@@ -48,12 +48,12 @@ func (l *leader) advanceSealing() {
 	}
 }
 
-func (l *leader) advance(s *sealing, j *pool.Job) {
+func (l *leader) advance(s *sealing, j *ledger.Job) {
 	version, complete := j.Complete()
 	switch {
 	case complete && !l.dispatcher.Hunting(s.ID):
 		result := &schema.Result{}
-		if j.Order.Assurance != schema.Assurance_ASSURANCE_SCREENING {
+		if j.Order().Assurance != schema.Assurance_ASSURANCE_SCREENING {
 			result.Seal = []byte("seal")
 		}
 		finish := &schema.Finish{Job: s.ID, Version: version, Result: result, Root: someValue}
@@ -73,11 +73,11 @@ func (l *leader) advance(s *sealing, j *pool.Job) {
 
 func (l *leader) proposeFor(s *sealing, after time.Duration, command *schema.Command) {
 	s.busy = true
-	l.afterInTerm(after, func() { l.request(command, func(pool.Outcome) { s.busy = false }) })
+	l.afterInTerm(after, func() { l.request(command, func(ledger.Outcome) { s.busy = false }) })
 }
 
 // fold checks that each of a page's shards enters it once, and notes whether all their values are right.
-func (s *sealing) fold(plan pool.FoldPlan) {
+func (s *sealing) fold(plan ledger.FoldPlan) {
 	delete(s.wrongPages, plan.Page)
 	next, right := plan.Span.Start, twist(0).hash()
 	for _, piece := range plan.Pieces {
@@ -97,7 +97,7 @@ func (s *sealing) fold(plan pool.FoldPlan) {
 func (s *Sim) Seal(j *Job) {
 	l := s.leader
 	j.Ended = 0
-	l.request(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID}}, func(outcome pool.Outcome) {
+	l.request(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID}}, func(outcome ledger.Outcome) {
 		mustSucceed(outcome)
 		l.running = append(l.running, &sealing{Job: j})
 	})

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 )
 
 // A Crowd is many analysts on one warm pool. Each keeps work waiting, in jobs
@@ -20,7 +20,7 @@ type Crowd struct {
 	SmallShards uint64
 	// ShardTimes is how long it is watched.
 	ShardTimes int
-	Tuning     pool.Tuning
+	Tuning     dispatch.Tuning
 }
 
 // Shares is how a crowd fared.

@@ -1,6 +1,6 @@
 // Package fleetsim runs the pool's own rules against a simulated fleet.
 //
-// A [Sim] drives a real [pool.Ledger] and [pool.Dispatcher]. What it makes up is
+// A [Sim] drives a real [ledger.Ledger] and [dispatch.Dispatcher]. What it makes up is
 // the world around them: the clock, the network, the log, and machines that
 // compute nothing but take as long, and fail and lie as often, as their fleet
 // file says. One seed gives one run, exactly.
@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 // Config is a fleet, and the pool that it joins.
@@ -25,8 +26,8 @@ type Config struct {
 
 	// Rival, if set, runs the fleet in place of Tidepool's rules.
 	Rival  Rival
-	Rules  pool.Rules
-	Tuning pool.Tuning
+	Rules  ledger.Rules
+	Tuning dispatch.Tuning
 	Delays Delays
 	// Durable keeps checkpoints, so that a new leader loads its ledger from them.
 	Durable bool
@@ -54,7 +55,7 @@ type Delays struct {
 // NewConfig returns a cold pool with the product's rules, on a network like a busy loopback.
 func NewConfig(profile fleet.Profile) Config {
 	return Config{
-		Fleet: profile, Tactics: Repertoire()[0], Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(),
+		Fleet: profile, Tactics: Repertoire()[0], Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 		Delays: Delays{
 			RoundTrip: 4 * time.Millisecond, Commit: 8 * time.Millisecond, Seal: 50 * time.Millisecond,
 			Load: 20 * time.Millisecond, Jitter: time.Millisecond, Silence: 30 * time.Second, Election: time.Second,
@@ -66,11 +67,11 @@ func NewConfig(profile fleet.Profile) Config {
 // A server is the other end of the machines' connections: Tidepool's leader, or a rival.
 type server interface {
 	enrol(m *machine)
-	attach(m *machine, held []pool.Lease)
+	attach(m *machine, held []dispatch.Lease)
 	detach(m *machine)
 	setCapacity(m *machine)
-	answer(m *machine, answer pool.Answer)
-	release(m *machine, lease pool.Lease)
+	answer(m *machine, answer dispatch.Answer)
+	release(m *machine, lease dispatch.Lease)
 	submit(j *Job)
 	tick()
 }
@@ -117,10 +118,10 @@ func New(config Config) *Sim {
 func (s *Sim) Now() time.Duration { return s.now }
 
 // Ledger returns the leader's ledger.
-func (s *Sim) Ledger() *pool.Ledger { return s.leader.ledger }
+func (s *Sim) Ledger() *ledger.Ledger { return s.leader.ledger }
 
 // Dispatcher returns the leader's dispatcher, or nil during an election.
-func (s *Sim) Dispatcher() *pool.Dispatcher { return s.leader.dispatcher }
+func (s *Sim) Dispatcher() *dispatch.Dispatcher { return s.leader.dispatcher }
 
 // After calls act once a time has passed.
 func (s *Sim) After(delay time.Duration, act func()) {

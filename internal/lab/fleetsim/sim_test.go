@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -80,7 +81,7 @@ func FuzzSmallHonestPool(f *testing.F) {
 
 func TestStretchOfASmallFleet(t *testing.T) {
 	t.Parallel()
-	race := Race{Run: small(200), Policy: Standard, Tuning: pool.DefaultTuning()}
+	race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning()}
 	race.Fleet.Liars = nil // rounded up, they would be too many
 	laps, err := race.Repeat(t.Context(), 1, 3)
 	if err != nil {
@@ -96,7 +97,7 @@ func TestStretchOfASmallFleet(t *testing.T) {
 func TestACancelledSimulationStops(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := Crowd{Run: small(50), Analysts: 2, SmallShards: 1, ShardTimes: 1, Tuning: pool.DefaultTuning()}.Watch(ctx, 1)
+	_, err := Crowd{Run: small(50), Analysts: 2, SmallShards: 1, ShardTimes: 1, Tuning: dispatch.DefaultTuning()}.Watch(ctx, 1)
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("it ended with %v", err)
 	}
@@ -127,7 +128,7 @@ func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
 func TestUpsetsCostLittle(t *testing.T) {
 	t.Parallel()
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
-		race := Race{Run: small(200), Policy: Standard, Tuning: pool.DefaultTuning(), Upset: upset}
+		race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset}
 		laps, err := race.Repeat(t.Context(), 1, 1)
 		if err != nil {
 			t.Fatal(err)
@@ -141,7 +142,7 @@ func TestUpsetsCostLittle(t *testing.T) {
 func trialOf(policy Policy, kind fleet.Kind, share float64) Trial {
 	return Trial{
 		Policy: policy, Agents: 200, Shards: 2000, Kind: kind, Share: share,
-		Tactics: Repertoire()[0], Rules: pool.DefaultRules(), Tuning: pool.DefaultTuning(),
+		Tactics: Repertoire()[0], Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 	}
 }
 
@@ -183,7 +184,7 @@ func TestPlottersWinOnlyByChance(t *testing.T) {
 
 func TestAnalystsGetEqualShares(t *testing.T) {
 	t.Parallel()
-	shares, err := Crowd{Run: small(400), Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: pool.DefaultTuning()}.Watch(t.Context(), 1)
+	shares, err := Crowd{Run: small(400), Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: dispatch.DefaultTuning()}.Watch(t.Context(), 1)
 	if err != nil || min(shares.Least, shares.LeastTime) < 0.9 || max(shares.Most, shares.MostTime) > 1.1 || shares.Busy < 0.9 || shares.SmallP99 > 10 {
 		t.Errorf("%+v, %v", shares, err)
 	}

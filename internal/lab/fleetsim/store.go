@@ -10,22 +10,22 @@ import (
 // Store is a ledger's store in memory. A nil one forgets all that it is given.
 type Store map[string][]byte
 
-// Set implements [pool.Writer].
+// Set implements [ledger.Writer].
 func (s Store) Set(key, value []byte) {
 	if s != nil {
 		s[string(key)] = bytes.Clone(value)
 	}
 }
 
-// Delete implements [pool.Writer].
+// Delete implements [ledger.Writer].
 func (s Store) Delete(key []byte) { delete(s, string(key)) }
 
-// DeletePrefix implements [pool.Writer].
+// DeletePrefix implements [ledger.Writer].
 func (s Store) DeletePrefix(prefix []byte) {
 	maps.DeleteFunc(s, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
 }
 
-// Scan implements [pool.Reader].
+// Scan implements [ledger.Reader].
 func (s Store) Scan(prefix []byte, visit func(key, value []byte) error) error {
 	var keys []string
 	for key := range s {

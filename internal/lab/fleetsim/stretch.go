@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -14,7 +14,7 @@ import (
 type Race struct {
 	Run
 	Policy Policy
-	Tuning pool.Tuning
+	Tuning dispatch.Tuning
 	// Upset, if set, befalls the pool when half of the warm job is done.
 	Upset Upset
 }

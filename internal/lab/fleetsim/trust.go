@@ -12,7 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -53,7 +54,7 @@ func (p Policy) apply(config *Config) schema.Assurance {
 func Repertoire() []Tactics {
 	// A hundredth of a shard time puts each gamble in a log entry of its own.
 	const fast, tail, gap = 4, 0.9, 0.01
-	chances := pool.DefaultRules().GambleLimit
+	chances := ledger.DefaultRules().GambleLimit
 	return []Tactics{
 		{Name: "plain", Speed: 1, Slots: 1, Gap: gap, Open: chances},
 		{Name: "fast", Speed: fast, Slots: 2, Gap: gap, Open: chances},
@@ -74,8 +75,8 @@ type Trial struct {
 	Kind    fleet.Kind
 	Share   float64 // of the agents that lie
 	Tactics Tactics
-	Rules   pool.Rules
-	Tuning  pool.Tuning
+	Rules   ledger.Rules
+	Tuning  dispatch.Tuning
 }
 
 // Risk is what came of many trials.

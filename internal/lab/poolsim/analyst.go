@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -65,7 +65,7 @@ func (a *analyst) submit(p *process) {
 	} {
 		p.core().Propose(command, nil)
 	}
-	p.core().Propose(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}}, func(outcome pool.Outcome) {
+	p.core().Propose(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}}, func(outcome ledger.Outcome) {
 		if outcome.Err != nil {
 			return
 		}
@@ -84,26 +84,26 @@ func (a *analyst) askStatus(p *process) {
 			if err != nil {
 				return
 			}
-			ledger, dispatcher, err := p.core().Leader()
+			l, dispatcher, err := p.core().Leader()
 			if err != nil {
 				return
 			}
-			j := ledger.Job(a.id)
+			j := l.Job(a.id)
 			if j == nil {
 				s.violate("promise 2: %s does not know %s's job", p.name, a.name)
 			}
-			if j.Accepted < atLeast || hadEnded && j.State != schema.State_STATE_SEALED {
-				s.violate("promise 4: %s's job went back from %d to %d shards", a.name, atLeast, j.Accepted)
+			if j.Accepted() < atLeast || hadEnded && j.State() != schema.State_STATE_SEALED {
+				s.violate("promise 4: %s's job went back from %d to %d shards", a.name, atLeast, j.Accepted())
 			}
 			s.count("status")
-			a.accepted = max(a.accepted, j.Accepted)
+			a.accepted = max(a.accepted, j.Accepted())
 			if s.healed {
-				a.lastStatus = fmt.Sprintf("%d of %d shards, %d unsettled; %s", j.Accepted, a.contract.Shards, j.Unsettled(), dispatcher.Waiting(a.id))
+				a.lastStatus = fmt.Sprintf("%d of %d shards, %d unsettled; %s", j.Accepted(), a.contract.Shards, j.Unsettled(), dispatcher.Waiting(a.id))
 			}
-			if j.State == schema.State_STATE_SCREENED {
+			if j.State() == schema.State_STATE_SCREENED {
 				p.core().Propose(&schema.Command{Op: &schema.Command_Seal{Seal: a.id}}, nil)
 			}
-			if j.State == schema.State_STATE_SEALED && !a.sawEnd {
+			if j.State() == schema.State_STATE_SEALED && !a.sawEnd {
 				s.count("job sealed")
 				s.note("%s's job is sealed", a.name)
 				a.sawEnd = true
@@ -113,22 +113,22 @@ func (a *analyst) askStatus(p *process) {
 }
 
 // checkApplied looks at the job after every entry, on every coordinator.
-func (a *analyst) checkApplied(ledger *pool.Ledger, index uint64) {
-	s, j := a.f.s, ledger.JobByKey(a.name, "the one job")
+func (a *analyst) checkApplied(l *ledger.Ledger, index uint64) {
+	s, j := a.f.s, l.JobByKey(a.name, "the one job")
 	if j == nil {
 		return
 	}
-	if j.Accepted > a.confirmed || j.Runs > a.runs {
+	if j.Accepted() > a.confirmed || j.Runs() > a.runs {
 		s.violate("promise 3: at entry %d, %s's job counts %d shards and %d runs, but agents have confirmed %d and run %d",
-			index, a.name, j.Accepted, j.Runs, a.confirmed, a.runs)
+			index, a.name, j.Accepted(), j.Runs(), a.confirmed, a.runs)
 	}
-	if j.Running() || j.State == schema.State_STATE_SCREENED { // which promises nothing
+	if j.Running() || j.State() == schema.State_STATE_SCREENED { // which promises nothing
 		return
 	}
-	if j.State != schema.State_STATE_SEALED || !bytes.Equal(j.Result.Hash, a.want[:]) {
-		s.violate("promise 1: %s's job is %v with hash %x, and its replay has %s", a.name, j.State, j.Result.GetHash(), a.want)
+	if j.State() != schema.State_STATE_SEALED || !bytes.Equal(j.Result().Hash, a.want[:]) {
+		s.violate("promise 1: %s's job is %v with hash %x, and its replay has %s", a.name, j.State(), j.Result().GetHash(), a.want)
 	}
-	if j.Accepted != a.contract.Shards {
-		s.violate("promise 3: %s's job was sealed with %d of %d shards accepted", a.name, j.Accepted, a.contract.Shards)
+	if j.Accepted() != a.contract.Shards {
+		s.violate("promise 3: %s's job was sealed with %d of %d shards accepted", a.name, j.Accepted(), a.contract.Shards)
 	}
 }

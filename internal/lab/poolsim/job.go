@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -44,7 +44,7 @@ func newJob(s *sim, number int) job {
 	if s.chance(wideShare) {
 		s.count("job with values of several parts")
 		j.contract.Shards = 1 + s.rand.Uint64N(2)
-		j.contract.Outputs[1].Length = pool.PartBytes/contract.ValueBytes + 1
+		j.contract.Outputs[1].Length = ledger.PartBytes/contract.ValueBytes + 1
 	}
 	folder := reduce.NewFolder(j.contract, 0)
 	j.want = reduce.ResultHash(j.contract, j.fold(folder, j.contract.Shards, 0))
@@ -89,13 +89,13 @@ func (f *fullPool) analystOf(job uint64) *analyst {
 
 // checkStored requires all that an export of the job needs.
 func (a *analyst) checkStored(p *process) {
-	ledger, store := p.core().Ledger(), p.node.Store()
-	j, blob := ledger.Job(a.id), ledger.Blob(a.contract.Kernel)
+	l, store := p.core().Ledger(), p.node.Store()
+	j, blob := l.Job(a.id), l.Blob(a.contract.Kernel)
 	if j == nil || j.Running() || blob == nil {
 		a.s.violate("promise 2: %s has lost %s's sealed job or its kernel", p.name, a.name)
 	}
-	first, _ := store.Get(pool.ChunkKey(blob.Upload, 0))
-	second, _ := store.Get(pool.ChunkKey(blob.Upload, uint64(len(first))))
+	first, _ := store.Get(ledger.ChunkKey(blob.Upload, 0))
+	second, _ := store.Get(ledger.ChunkKey(blob.Upload, uint64(len(first))))
 	if !bytes.Equal(append(first, second...), a.kernel) {
 		a.s.violate("promise 2: %s has lost the bytes of %s's kernel", p.name, a.name)
 	}

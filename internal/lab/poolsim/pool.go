@@ -10,14 +10,15 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/pool"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // A fullPool is the real workload: coordinators' cores, with gateways, agents and analysts.
 type fullPool struct {
 	s        *sim
-	rules    pool.Rules
+	rules    ledger.Rules
 	gateways []*gateway
 	agents   []*agent
 	analysts []*analyst
@@ -29,7 +30,7 @@ type fullPool struct {
 
 func newFullPool(s *sim) *fullPool {
 	w := &s.world
-	f := &fullPool{s: s, rules: pool.DefaultRules(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), inline: s.chance(0.7)}
+	f := &fullPool{s: s, rules: ledger.DefaultRules(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), inline: s.chance(0.7)}
 	f.rules.TrustStreak = pick[int64](w, 2, f.rules.TrustStreak)
 	for range 1 + s.rand.IntN(2) {
 		f.gateways = append(f.gateways, newGateway(f))
@@ -80,8 +81,8 @@ func (f *fullPool) unfinished() string {
 }
 
 func (f *fullPool) verify(p *process) {
-	ledger := p.core().Ledger()
-	if jobs := len(ledger.Jobs()); jobs != len(f.analysts) {
+	l := p.core().Ledger()
+	if jobs := len(l.Jobs()); jobs != len(f.analysts) {
 		f.s.violate("promise 2: %s has %d jobs for %d submissions", p.name, jobs, len(f.analysts))
 	}
 	for _, a := range f.analysts {
@@ -105,7 +106,7 @@ func (f *fullPool) boot(p *process) app {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], s.rand.Uint64())
 	core := coordinator.NewCore(coordinator.CoreConfig{
-		Rules: f.rules, Tuning: pool.DefaultTuning(), SigningKey: signingKey(),
+		Rules: f.rules, Tuning: dispatch.DefaultTuning(), SigningKey: signingKey(),
 		Uptime: func() time.Duration { return s.now - began + p.uptimeJumps },
 		Date:   func() time.Time { return time.Unix(1<<31, 0).Add(s.now + p.dateError) },
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),

@@ -1,0 +1,196 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// An Answer is what an agent says came of a lease.
+type Answer struct {
+	Lease Lease
+	// Hash is that of the block's value, unless Failure is set.
+	Hash    contract.Hash
+	Failure *schema.Failure
+	// Abstains says that the agent could not finish the shard in Failure. That is no vote.
+	Abstains bool
+}
+
+const (
+	// An agent that gives a lease back rests from that job for releaseRest seconds, doubled each time in a row.
+	releaseRest, maxReleaseDoublings = 0.25, 10
+	// One that is wrong again on probation rests for probationRest seconds.
+	probationRest = 600
+)
+
+// Answer takes an attached worker's answer, and returns the vote to put in the
+// log, or nil if there is none. The caller adds the value if [ledger.Ledger.NeedsValue]
+// says so. It may get the value first, and give the same answer again.
+func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer) *schema.Vote {
+	d.now = now.Seconds()
+	a, job, span := d.agent(id), answer.Lease.Job, answer.Lease.Span
+	drawn, valid := d.openTicket(id, answer.Lease)
+	if !valid || !answer.fits(span) {
+		return nil
+	}
+	v := answer.vote(id)
+	if v.Probe = drawn == draw.Probe; !v.Probe {
+		v.Drawn = uint64(drawn)
+	}
+
+	d.believe(a)
+	l := find(a.held, job, span)
+	switch {
+	case answer.Abstains:
+		if l != nil {
+			d.abstain(l, answer.Failure)
+		}
+		return nil
+	case l != nil:
+		// With an earlier lease's ticket, it may be an answer that was counted before.
+		v.Awaited = l.ticket == draw.TicketID(answer.Lease.Ticket)
+		d.take(l)
+		d.hear(l, v)
+		d.fill(a)
+	default:
+		l = find(a.uncounted, job, span)
+	}
+	if l != nil {
+		v.Seconds = l.seconds
+	} else {
+		d.lateAnswers++
+	}
+	v.Looks = uint32(d.looksFor(v, l))
+	return v
+}
+
+// looksFor returns a vote's count of looks. l is its lease, unless that has ended.
+func (d *Dispatcher) looksFor(v *schema.Vote, l *lease) int {
+	if l == nil {
+		if w := d.workByID[v.Job]; w != nil && w.taskAt(ledger.SpanOf(v)) != nil {
+			return w.taskAt(ledger.SpanOf(v)).looks.Count()
+		}
+		return 0
+	}
+	if t := l.task; l.look != t.looks.Count() && !d.ledger.Leads(t.work.job.Block(t.span), v) {
+		return t.looks.Count()
+	}
+	return l.look
+}
+
+func (a Answer) vote(worker ledger.WorkerID) *schema.Vote {
+	v := &struct { // one allocation
+		schema.Vote
+		hash contract.Hash
+	}{hash: a.Hash}
+	v.Worker, v.Job, v.Start, v.Level = uint32(worker), a.Lease.Job, a.Lease.Span.Start, uint32(a.Lease.Span.Level)
+	if v.Failure = a.Failure; v.Failure == nil {
+		v.Hash = v.hash[:]
+	}
+	return &v.Vote
+}
+
+func (a Answer) fits(span reduce.Block) bool {
+	if a.Failure == nil || a.Failure.Shard == nil {
+		return !a.Abstains
+	}
+	return span.Start <= *a.Failure.Shard && *a.Failure.Shard < span.End()
+}
+
+// take moves an answered lease out of its slot.
+func (d *Dispatcher) take(l *lease) {
+	if l.running() {
+		d.clock(l)
+	}
+	a := l.agent
+	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
+	l.state, l.startedAt, l.late = uncounted, d.now, l.reclaimed
+	delete(l.task.work.rests, a.ID())
+	d.startNext(a, true)
+}
+
+// clock learns from how long a lease has taken.
+func (d *Dispatcher) clock(l *lease) {
+	t, w, seconds := l.task, l.task.work, d.now-l.startedAt
+	expected, spent := t.seconds(), max(seconds-l.extra, seconds/4)*l.agent.speed
+	if expected > 0 {
+		spent = min(spent, expected*maxCostSurprise)
+	}
+	l.charge(spent)
+	if l.timed {
+		l.seconds = float32(seconds)
+	} else if t.measured == 0 && expected > 0 && spent > 2*expected {
+		t.measured = spent // a rough time still shows a long shard
+	}
+	if w.job.TimedShards() < minTimings && !t.side {
+		w.guesses++
+		w.guessSeconds += spent / float64(t.span.Size())
+	}
+}
+
+// hear looks at the answer to a side task.
+func (d *Dispatcher) hear(l *lease, v *schema.Vote) {
+	switch t := l.task; {
+	case t.hunt != nil:
+		d.hearProbe(t.hunt, l, v)
+	case t.side && !l.agent.MayVote():
+		if !t.work.job.Block(t.span).WonBy(v) {
+			l.agent.restUntil = d.now + probationRest
+		}
+	}
+}
+
+// closeLease ends the lease behind a vote that the ledger has applied, and reports whether there was one.
+func (d *Dispatcher) closeLease(a *agent, v *schema.Vote) bool {
+	l := find(a.uncounted, v.Job, ledger.SpanOf(v))
+	if l == nil {
+		return false
+	}
+	if d.end(l); v.Probe {
+		d.supply(l.task) // no review follows a probe, and its ticket may have answered a later lease of the block
+	}
+	return true
+}
+
+// Release says that an attached worker gives a lease back without an answer.
+func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, span reduce.Block) {
+	d.now = now.Seconds()
+	a := d.agent(id)
+	l := find(a.held, job, span)
+	if l == nil {
+		l = find(a.uncounted, job, span)
+	}
+	if l == nil {
+		return
+	}
+	w := l.task.work
+	inARow := w.rests[id].releases
+	w.rests[id] = rest{until: d.now + releaseRest*float64(int(1)<<min(inARow, maxReleaseDoublings)), releases: inARow + 1}
+	l.task.troubled().released = append(l.task.troubled().released, id)
+	d.drop(l)
+	d.reassign(slices.DeleteFunc(slices.Clone(a.owed), func(owed *lease) bool { return owed.task.work != w }))
+}
+
+// A rest keeps an agent from one job, and no other: a job that no machine can load must not stop the pool.
+type rest struct {
+	until    float64
+	releases int // in a row
+}
+
+// mayTake reports whether the agent can be given some of the job now.
+func (d *Dispatcher) mayTake(a *agent, w *work) bool {
+	return a.mayRun(w) && d.now >= w.rests[a.ID()].until
+}
+
+// drop ends a lease that its agent did not see through, which costs it standing.
+func (d *Dispatcher) drop(l *lease) {
+	d.droppedBy = append(d.droppedBy, uint32(l.agent.ID()))
+	d.end(l)
+	d.supply(l.task)
+	d.fill(l.agent)
+}

@@ -1,0 +1,88 @@
+package dispatch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// CheckBooks works out afresh all that the dispatcher keeps as it goes, for tests and simulators.
+func (d *Dispatcher) CheckBooks() error {
+	var errs []error
+	for _, w := range d.work {
+		errs = append(errs, d.checkWork(w), d.checkCuts(w))
+	}
+	for _, a := range d.agents {
+		if a != nil {
+			errs = append(errs, d.checkAgent(a))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (d *Dispatcher) checkWork(w *work) error {
+	var runsOwed int64
+	for place, t := range w.tasks {
+		runsOwed += t.runsOwed
+		if t.place != place || !t.side && w.byStart[t.span.Start] != t {
+			return fmt.Errorf("the task for %v is misfiled", t.span)
+		}
+		if d.started && !t.side && !t.waiting && t.lacking() > 0 {
+			return fmt.Errorf("%v lacks leases, and nothing will draw them", t.span)
+		}
+		for _, l := range t.leases {
+			if a := l.agent; l.task != t || l.state == ended || !slices.Contains([][]*lease{a.owed, a.held, a.uncounted}[l.state], l) {
+				return fmt.Errorf("worker %d does not list its lease of %v", a.ID(), t.span)
+			}
+		}
+	}
+	if runsOwed != w.runsOwed {
+		return fmt.Errorf("job %d counts %d runs owed, but has %d", w.id, w.runsOwed, runsOwed)
+	}
+	return nil
+}
+
+// checkCuts checks that each shard is in exactly one gap, task, settled block or block of the backlog.
+func (d *Dispatcher) checkCuts(w *work) error {
+	gaps, uncut := slices.Concat(w.uncut.gaps...), w.uncut.shards
+	for _, g := range gaps {
+		uncut -= g.end - g.start
+	}
+	for _, t := range w.byStart {
+		gaps = append(gaps, wholeGap(t.span))
+	}
+	for number := range w.job.Pages() {
+		for b := range w.job.Page(number).Blocks() {
+			if b.Settled() || w.taskAt(b.Span()) == nil && slices.Contains(w.backlog.spans, b.Span()) {
+				gaps = append(gaps, wholeGap(b.Span()))
+			}
+		}
+	}
+	slices.SortFunc(gaps, func(a, b gap) int { return cmp.Compare(a.start, b.start) })
+	var next uint64
+	for _, g := range gaps {
+		if g.start != next {
+			break
+		}
+		next = g.end
+	}
+	if next != w.job.Contract().Shards || uncut != 0 {
+		return fmt.Errorf("job %d is miscut at shard %d: %v", w.id, next, gaps)
+	}
+	return nil
+}
+
+func (d *Dispatcher) checkAgent(a *agent) error {
+	if a.attached != slices.Contains(d.everyone.agents, a) || !a.attached && len(a.owed) > 0 {
+		return fmt.Errorf("worker %d is misfiled", a.ID())
+	}
+	leases := slices.Concat(a.owed, a.held, a.uncounted)
+	for _, l := range leases {
+		t := l.task
+		if t.place < 0 || !slices.Contains(t.leases, l) || d.workByID[t.work.id] != t.work || find(leases, t.work.id, t.span) != l {
+			return fmt.Errorf("worker %d has a stray or second lease of %v", a.ID(), t.span)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,267 @@
+package dispatch
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A hunt looks for machines that share a caught worker's bug, before two of them
+// meet on a block. It first has the liar and others run parts of the block, to
+// find the smallest range that shows the lie. It sends that range to a sample of
+// the fleet, and to all if one of them repeats the lie.
+//
+// A hunt convicts nobody. Whoever repeats the lie is leased the whole block, and
+// the ledger weighs that answer as it does any dissent.
+type hunt struct {
+	work  *work
+	liar  *agent
+	block reduce.Block
+	stage huntStage
+
+	// span is the smallest range so far on which the liar answered lie.
+	span reduce.Block
+	lie  []byte
+	// While narrowing: the parts of span that may yet show the lie.
+	parts map[reduce.Block]*part
+
+	// While sampling or sweeping: the agents that the stage has yet to consider, and its probes' count.
+	unasked      []*agent
+	asked, heard int
+	probed       map[ledger.WorkerID]bool
+	repeated     bool
+	suspects     []*agent // have repeated the lie, and await their lease of the block
+
+	probes   []*task // for parts, and for suspects
+	deadline float64
+}
+
+// A part holds the answers so far for a part of a hunt's range.
+type part struct{ liars, others []byte }
+
+type huntStage uint8
+
+const (
+	narrowing huntStage = iota
+	sampling
+	sweeping
+	over
+)
+
+const (
+	// A range is narrowed to one of 2^narrowLevels parts at a time. Each goes to
+	// the liar and to partWitnesses others, in case one has gone.
+	narrowLevels, partWitnesses = 4, 2
+	// One in huntSample workers gets the range, but at least minHuntSample of them: that
+	// finds a bug that one in 500 shares six times in seven, whatever the fleet's size.
+	huntSample, minHuntSample = 40, 1000
+	// A long job spends up to sampleCredit of its credit on a larger sample, since each
+	// machine that a hunt misses may use up one of the job's chances.
+	sampleCredit = 0.125
+	// Workers on the liar's platform, if it is rare, are samePlatformBoost times as likely to get it.
+	samePlatformBoost = 4
+	// A stage has told all that it will once huntQuorum of its probes are answered,
+	// or after huntPatience times their expected time.
+	huntQuorum, huntPatience = 0.9, 3
+	// The budget saves up for at most huntSavings seconds.
+	huntSavings = 24 * 3600
+)
+
+func (d *Dispatcher) fundHunts(elapsed float64) {
+	rate := d.tuning.HuntShare * d.everyone.census.capacity
+	d.huntBudget = min(d.huntBudget+rate*elapsed, rate*huntSavings)
+}
+
+// huntCredit returns what the job's remaining time will add to the budget.
+func (d *Dispatcher) huntCredit(w *work) float64 {
+	return d.tuning.HuntShare * w.roster.census.capacity * min(d.horizon(w), huntSavings)
+}
+
+func (d *Dispatcher) startHunt(c ledger.Catch) {
+	w, liar := d.workByID[c.Job.ID()], d.agent(c.Worker.ID())
+	// A machine that has never been right cannot earn the trust that would make its like dangerous.
+	if w == nil || !c.Job.Running() || liar == nil || liar.exposed || liar.ConfirmedShards() == 0 || d.tuning.HuntShare == 0 {
+		return
+	}
+	lie := c.Job.Block(c.Span).AnswerOf(c.Worker)
+	h := &hunt{work: w, liar: liar, block: c.Span, span: c.Span, lie: lie.Hash, probed: map[ledger.WorkerID]bool{}}
+	w.hunts = append(w.hunts, h)
+	d.narrow(h)
+}
+
+// narrow has the liar and others run each part of the hunt's range.
+func (d *Dispatcher) narrow(h *hunt) {
+	d.endProbes(h)
+	h.parts = map[reduce.Block]*part{}
+	level := h.span.Level - min(h.span.Level, narrowLevels)
+	for start := h.span.Start; start < h.span.End(); start += 1 << level {
+		span := reduce.Block{Start: start, Level: level}
+		h.parts[span] = &part{}
+		if !h.track(d.probe(h, h.liar, span, draw.Probe)) {
+			d.widen(h)
+			return
+		}
+		for range partWitnesses {
+			if other := d.choose(&task{work: h.work, span: span, side: true, chances: 1, barred: []uint32{h.liar.Owner()}}).agent; other != nil {
+				h.track(d.probe(h, other, span, draw.Probe))
+			}
+		}
+	}
+	h.deadline = d.now + d.patience(h, h.span, min(h.liar.Speed(), h.work.roster.census.medianSpeed))
+}
+
+func (d *Dispatcher) patience(h *hunt, span reduce.Block, speed float64) float64 {
+	const steps = 4 // each of them a round trip and a commit
+	return huntPatience*float64(span.Size())*h.work.shardSeconds()/speed + steps*d.tuning.Latency.Seconds()
+}
+
+// probe gives an agent a side task, if it can.
+func (d *Dispatcher) probe(h *hunt, a *agent, span reduce.Block, drawn draw.Purpose) *task {
+	if !d.available(a) || !d.mayTake(a, h.work) || a.hasLease(h.work.id, span) {
+		return nil
+	}
+	t := h.work.list(&task{span: span, side: true, hunt: h, pressing: h.stage == narrowing || drawn == draw.NotDrawn})
+	d.huntBudget -= t.seconds()
+	l := d.newLease(a, t, drawn)
+	l.urgent = t.pressing
+	a.owed = slices.Insert(a.owed, 0, l)
+	d.fill(a)
+	return t
+}
+
+func (h *hunt) track(probe *task) bool {
+	if probe != nil {
+		h.probes = append(h.probes, probe)
+	}
+	return probe != nil
+}
+
+func (d *Dispatcher) endProbes(h *hunt) {
+	for _, t := range h.probes {
+		if len(t.leases) > 0 && t.leases[0].state != uncounted {
+			d.dropTask(t)
+		}
+	}
+	h.probes = nil
+}
+
+func (d *Dispatcher) hearProbe(h *hunt, l *lease, v *schema.Vote) {
+	switch {
+	case !v.Probe:
+	case h.stage == narrowing:
+		d.hearPart(h, l, v)
+	case l.task.span == h.span && l.agent != h.liar:
+		if h.heard++; bytes.Equal(v.Hash, h.lie) {
+			h.repeated, l.agent.exposed = true, true
+			h.suspects = append(h.suspects, l.agent)
+			h.deadline = max(h.deadline, d.now+d.patience(h, h.block, l.agent.Speed()))
+		}
+	}
+}
+
+func (d *Dispatcher) hearPart(h *hunt, l *lease, v *schema.Vote) {
+	span := l.task.span
+	p, answer := h.parts[span], append([]byte{}, v.Hash...) // empty for a failure
+	switch {
+	case p == nil:
+		return
+	case l.agent == h.liar:
+		p.liars = answer
+	default:
+		p.others = answer
+	}
+
+	switch {
+	case p.liars == nil || p.others == nil:
+	case bytes.Equal(p.liars, p.others):
+		// A lie that its own teller does not repeat was a passing fault, which no other machine shares.
+		if delete(h.parts, span); len(h.parts) == 0 {
+			h.stage = over
+			d.endProbes(h)
+		}
+	case span.Level > 0:
+		h.span, h.lie = span, p.liars
+		d.narrow(h)
+	default:
+		h.span, h.lie = span, p.liars
+		d.widen(h)
+	}
+}
+
+// widen moves a hunt to its next stage, which probes more of the fleet.
+func (d *Dispatcher) widen(h *hunt) {
+	if h.stage == narrowing {
+		d.endProbes(h)
+	}
+	if h.stage++; h.liar.exposed && h.stage == sampling {
+		h.stage = over
+		return
+	}
+	agents := h.work.roster.agents
+	first := d.random.IntN(max(len(agents), 1))
+	h.unasked = slices.Concat(agents[first:], agents[:first])
+}
+
+// askMore sends out some more of a stage's probes, as far as the budget goes.
+func (d *Dispatcher) askMore(h *hunt) {
+	w := h.work
+	credit := d.huntCredit(w)
+	for sent := 0; len(h.unasked) > 0 && sent < leasesPerCall; h.unasked = h.unasked[1:] {
+		if d.huntBudget+credit <= 0 {
+			h.unasked = nil
+			return
+		}
+		a := h.unasked[0]
+		if (h.stage == sweeping || d.sampled(h, a)) && a.MayVote() && !h.probed[a.ID()] && d.probe(h, a, h.span, draw.Probe) != nil {
+			h.probed[a.ID()], h.asked, sent = true, h.asked+1, sent+1
+			h.deadline = d.now + d.patience(h, h.span, w.roster.census.medianSpeed/2)
+		}
+	}
+}
+
+func (d *Dispatcher) sampled(h *hunt, a *agent) bool {
+	agents := len(h.work.roster.agents)
+	affordable := sampleCredit * d.huntCredit(h.work) / (float64(h.span.Size()) * cmp.Or(h.work.shardSeconds(), math.MaxFloat32))
+	chance := max(1.0/huntSample, max(minHuntSample, affordable)/float64(agents))
+	if a.Platform == h.liar.Platform && h.work.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
+		chance *= samePlatformBoost
+	}
+	return d.random.Float64() < chance
+}
+
+func (d *Dispatcher) advanceHunts(w *work) {
+	for _, h := range w.hunts {
+		// A suspect's probe may be on the very block, so this waits until that is counted.
+		h.suspects = slices.DeleteFunc(h.suspects, func(a *agent) bool {
+			return !a.attached || !a.MayVote() || h.track(d.probe(h, a, h.block, draw.NotDrawn))
+		})
+		h.probes = slices.DeleteFunc(h.probes, func(t *task) bool { return t.place < 0 })
+		switch {
+		case h.stage == sampling && h.repeated, h.stage == narrowing && (len(h.probes) == 0 || d.now > h.deadline):
+			d.widen(h)
+		case h.stage != over:
+			d.askMore(h)
+		}
+	}
+	w.hunts = slices.DeleteFunc(w.hunts, func(h *hunt) bool {
+		return h.stage == over || h.heard >= h.asked && !h.busy()
+	})
+}
+
+// busy reports whether the hunt may yet void some votes.
+func (h *hunt) busy() bool {
+	return h.stage == narrowing || h.stage != over && (h.stage == sampling && h.repeated ||
+		len(h.unasked)+len(h.suspects)+len(h.probes) > 0 || float64(h.heard) < huntQuorum*float64(h.asked))
+}
+
+// Hunting reports whether a job should wait to be sealed, because a hunt may yet void some of its votes.
+func (d *Dispatcher) Hunting(job uint64) bool {
+	w := d.workByID[job]
+	return w != nil && slices.ContainsFunc(w.hunts, func(h *hunt) bool { return h.busy() && (d.now <= h.deadline || len(h.unasked) > 0) })
+}

@@ -1,0 +1,139 @@
+package dispatch
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// Fleet sums up the agents that are attached to the leader.
+type Fleet struct {
+	Agents, Owners   int
+	Slots, BusySlots int
+	// Capacity is how many slots of speed 1 would do as much.
+	Capacity  float64
+	Standings map[ledger.Standing]int
+	Versions  map[string]int
+	Platforms map[string]int
+}
+
+// Fleet returns the figures for a group's agents, or for all if group is empty.
+func (d *Dispatcher) Fleet(group string) Fleet {
+	fleet := Fleet{Standings: map[ledger.Standing]int{}, Versions: map[string]int{}, Platforms: map[string]int{}}
+	owners := make([]bool, d.ledger.Owners())
+	for _, a := range d.attached(group) {
+		fleet.Agents++
+		fleet.Slots += a.Capacity.Slots
+		fleet.BusySlots += min(len(a.held), a.Capacity.Slots)
+		fleet.Standings[d.ledger.Standing(a.Worker)]++
+		fleet.Versions[a.Version]++
+		fleet.Platforms[a.Platform]++
+		if a.MayVote() && a.Capacity.Slots > 0 {
+			fleet.Capacity += a.capacity()
+			if !owners[a.Owner()] {
+				owners[a.Owner()] = true
+				fleet.Owners++
+			}
+		}
+	}
+	return fleet
+}
+
+// attached adds no roster, so that questions about unknown groups leave nothing behind.
+func (d *Dispatcher) attached(group string) []*agent {
+	if r := d.rosters[group]; r != nil {
+		return r.agents
+	}
+	return nil
+}
+
+// Presence returns what a worker said of itself and how many leases it holds, if it is attached.
+func (d *Dispatcher) Presence(id ledger.WorkerID) (presence Presence, leases int, attached bool) {
+	if a := d.agent(id); a != nil && a.attached {
+		return a.Presence, len(a.held), true
+	}
+	return Presence{}, 0, false
+}
+
+// Losses returns how many shards' leases have expired, and how many answers
+// came after their lease had ended, since this leader began.
+func (d *Dispatcher) Losses() (expiredShards, lateAnswers uint64) {
+	return d.expiredShards, d.lateAnswers
+}
+
+// TimeLeft estimates how long a running job will still take, if it can.
+func (d *Dispatcher) TimeLeft(job uint64) (time.Duration, bool) {
+	w := d.workByID[job]
+	if w == nil || !w.job.Running() || d.horizon(w) > math.MaxInt64/float64(time.Second) {
+		return 0, false
+	}
+	return time.Duration(max(d.horizon(w), w.shardTime()) * float64(time.Second)), true
+}
+
+// Waiting says in words what a running job waits for, or nothing if it is getting on.
+func (d *Dispatcher) Waiting(job uint64) string {
+	j, w := d.ledger.Job(job), d.workByID[job]
+	switch {
+	case j == nil || !j.Running():
+		return ""
+	case j.Settings().Paused:
+		return "it is paused"
+	case w == nil || !d.started:
+		return ""
+	}
+
+	needed := int(d.runsPerShard(w))
+	for _, t := range w.waiting[:min(len(w.waiting), maxFailedDraws)] {
+		if t.place >= 0 {
+			needed = max(needed, len(t.barred)+t.missing+t.trouble.abstainers())
+		}
+	}
+	const unableAfter = 3 // leases given back in a row
+	owners, tooSmall, unable := map[uint32]bool{}, 0, 0
+	for _, a := range d.attached(j.Order().Group) {
+		switch {
+		case len(owners) >= needed:
+			return ""
+		case !a.MayVote() || a.Capacity.Slots == 0:
+		case w.rests[a.ID()].releases >= unableAfter:
+			unable++
+		case a.mayRun(w):
+			owners[a.Owner()] = true
+		default:
+			tooSmall++
+		}
+	}
+	if len(owners) >= needed {
+		return ""
+	}
+	why := fmt.Sprintf("it needs agents of %d different owners, and has %d", needed, len(owners))
+	if j.Order().Group != "" {
+		why += fmt.Sprintf(" in group %q", j.Order().Group)
+	}
+	if tooSmall > 0 {
+		why += fmt.Sprintf("; %d more agents lack the memory or disk for it", tooSmall)
+	}
+	if unable > 0 {
+		why += fmt.Sprintf("; %d more agents keep giving its work back, and their logs say why", unable)
+	}
+	return why
+}
+
+// Effort is how much a dispatcher has in hand.
+type Effort struct {
+	// Jobs need runs, and Tasks are their blocks that do.
+	Jobs, Tasks int
+	// Samples is how many agents its draws have sampled since it began.
+	Samples uint64
+}
+
+// Effort returns how much the dispatcher has in hand.
+func (d *Dispatcher) Effort() Effort {
+	effort := Effort{Jobs: len(d.work), Samples: d.samplesInAll}
+	for _, w := range d.work {
+		effort.Tasks += len(w.tasks)
+	}
+	return effort
+}

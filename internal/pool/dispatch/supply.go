@@ -1,0 +1,218 @@
+package dispatch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+const (
+	// samplesPerTry bounds the agents that a draw samples for each one that it may try.
+	samplesPerTry = 8
+	// A shard that has proved long gets longShardTries times the tries, to find a fast agent.
+	longShardTries = 4
+	// maxPassedOver keeps a fleet in which nobody is ready from being searched whole for every task.
+	maxPassedOver = 64
+	// When the whole fleet is late, every draw searches in vain, and the searching makes
+	// it later still. So past this many samples a second, and this many at once, draws
+	// are hurried: they take the first agent that will do. Rescues stop at half of that.
+	samplesPerSecond, maxSamplesAtOnce = 400_000, 60_000
+	// A rescue that finds nobody will be tried again and again, so it counts as this many samples more.
+	vainRescueSamples = 200
+	// A job whose tasks find nobody tries again after retryInterval seconds, and
+	// stops for that long after maxFailedDraws in a row.
+	retryInterval  = 0.1
+	maxFailedDraws = 8
+)
+
+func (d *Dispatcher) supplyAll(w *work) {
+	for _, t := range slices.Clone(w.tasks) {
+		d.supply(t)
+	}
+}
+
+// supply draws agents for a task until it has as many leases as it needs votes.
+func (d *Dispatcher) supply(t *task) {
+	if !d.started || t.waiting {
+		return
+	}
+	if !d.drawFor(t) {
+		t.waiting, t.work.waiting = true, append(t.work.waiting, t)
+	}
+}
+
+func (d *Dispatcher) drawFor(t *task) (done bool) {
+	for t.place >= 0 && !t.side && t.lacking() > 0 {
+		if d.now < t.work.retryAt || t.span.Start >= t.work.failsAt() {
+			return false
+		}
+		picked := d.choose(t)
+		if picked.agent == nil {
+			if picked.agent = d.anyEligible(t, d.eligible); picked.agent == nil && len(t.backers) > 0 {
+				picked.agent = d.anyEligible(t, d.wouldCount)
+			}
+			if picked.agent == nil {
+				t.work.retryAt = d.now + retryInterval
+				return false
+			}
+			picked.look = d.look(t)
+		}
+		d.owe(picked, t)
+	}
+	return true
+}
+
+func (d *Dispatcher) retryWaiting(w *work) {
+	if d.now < w.retryAt {
+		return
+	}
+	for tries, failures := len(w.waiting), 0; tries > 0 && failures < maxFailedDraws; tries-- {
+		t := w.waiting[0]
+		w.waiting, t.waiting, w.retryAt = w.waiting[1:], false, 0
+		t.readmit()
+		d.supply(t)
+		if !t.waiting {
+			failures = 0
+		} else if t.span.Start < w.failsAt() {
+			failures++
+		}
+	}
+}
+
+// drawOf returns what a lease that is drawn for the task now is good for.
+func (d *Dispatcher) drawOf(t *task) draw.Purpose {
+	if t.firstIndex == 0 {
+		return draw.NotDrawn
+	}
+	return draw.Purpose(d.ledger.Pool().Applied)
+}
+
+// A pick is an agent that a draw has found, at which of its task's looks, and in how many seconds it should finish.
+type pick struct {
+	agent  *agent
+	look   int
+	finish float64
+}
+
+// choose picks an agent for a task at random, from busy and idle ones alike. For
+// most of a job the first that it looks at is picked. Near the end it passes
+// over those that would finish too late, which favours the idle and the fast. So
+// the ledger is told of every look, and counts each as a chance for plotters.
+func (d *Dispatcher) choose(t *task) (best pick) {
+	allowed, urgent := d.allowed(t), d.urgent(t)
+	seconds, maxTries := cmp.Or(t.seconds(), d.lastCost), d.tuning.DrawTries
+	if t.firstIndex == 0 && len(t.leases) > 0 {
+		allowed = 0 // a second try at a first vote is pressing, and its looks cost nothing
+		if longer := d.likelySeconds(t); longer > seconds {
+			seconds, maxTries = longer, maxTries*longShardTries
+		}
+	}
+	tries, soonest := 0, math.Inf(1)
+	for a, look := range d.urn(t).Sample(samplesPerTry * maxTries) {
+		if a.swamped() || !d.preferred(a, t) {
+			continue
+		}
+		if d.hurried() {
+			return pick{a, look, math.Inf(1)}
+		}
+		wait := d.wait(a, urgent)
+		if math.IsInf(wait, 1) {
+			continue
+		}
+		if finish := wait + seconds/a.speed; finish < soonest {
+			best, soonest = pick{a, look, wait + a.expects(t)}, finish
+		}
+		if tries++; soonest <= allowed || tries == maxTries {
+			break
+		}
+	}
+	return best
+}
+
+func (d *Dispatcher) hurried() bool { return d.samples >= maxSamplesAtOnce }
+
+// urn holds the agents that may be drawn for a task.
+func (d *Dispatcher) urn(t *task) draw.Urn[*agent] {
+	fullChance := t.work.roster.census.fullChance(t.chances > 0)
+	return draw.Urn[*agent]{
+		Agents: t.work.roster.agents, Random: d.random, Looks: t.countedLooks(),
+		Weight: func(a *agent) float64 {
+			d.samples++
+			d.samplesInAll++
+			return a.capacity() / fullChance
+		},
+		Eligible: func(a *agent) bool { return d.eligible(a, t) },
+	}
+}
+
+// look counts an agent that has come to the task other than by a sample.
+func (d *Dispatcher) look(t *task) int {
+	t.countedLooks().Add(len(t.work.roster.agents))
+	return t.looks.Count()
+}
+
+// countedLooks returns nil while the task has no vote to confirm.
+func (t *task) countedLooks() *draw.Looks {
+	if t.firstIndex == 0 {
+		return nil
+	}
+	return &t.looks
+}
+
+// anyEligible searches the agents from a random one, for when a draw has found nobody.
+// Where many are eligible but none is ready, it soon settles for any that has room.
+func (d *Dispatcher) anyEligible(t *task, eligible func(*agent, *task) bool) (fallback *agent) {
+	candidates := t.work.roster.agents
+	first := d.random.IntN(max(len(candidates), 1))
+	for i, passed := 0, 0; i < len(candidates) && passed < maxPassedOver; i++ {
+		a := candidates[(first+i)%len(candidates)]
+		if !eligible(a, t) {
+			continue
+		}
+		switch passed++; {
+		case a.swamped():
+		case d.preferred(a, t) && !math.IsInf(d.wait(a, false), 1):
+			return a
+		case fallback == nil:
+			fallback = a
+		}
+	}
+	return fallback
+}
+
+// eligible reports whether the agent may be drawn for the task, other than as a last resort.
+func (d *Dispatcher) eligible(a *agent, t *task) bool {
+	return d.wouldCount(a, t) && !slices.Contains(t.backers, a.Owner())
+}
+
+// wouldCount reports whether the agent's vote on the task would count.
+func (d *Dispatcher) wouldCount(a *agent, t *task) bool {
+	if !d.available(a) || !a.MayVote() || !d.mayTake(a, t.work) {
+		return false
+	}
+	return !slices.Contains(t.barred, a.Owner()) && !slices.Contains(t.voided, a.ID()) && !t.trouble.bars(a) &&
+		!slices.ContainsFunc(t.leases, func(l *lease) bool { return l.agent.Owner() == a.Owner() }) &&
+		!a.holdsTwinOf(t)
+}
+
+// holdsTwinOf reports whether the agent has the task's block under another task. One of the two would be a side task.
+func (a *agent) holdsTwinOf(t *task) bool {
+	return (t.side || t.work.hasSideTasks()) && a.hasLease(t.work.id, t.span)
+}
+
+// preferred reports whether drawing the agent would waste no run.
+func (d *Dispatcher) preferred(a *agent, t *task) bool {
+	if t.trouble.wantedAtOnce() > 0 && a.speed < t.work.roster.census.medianSpeed {
+		return false
+	}
+	return t.chances == 0 || !d.mostlyTrusted(t.work) || d.ledger.Standing(a.Worker) == ledger.Trusted
+}
+
+func (d *Dispatcher) mostlyTrusted(w *work) bool {
+	return w.roster.census.trustedShare >= d.tuning.TrustedShare
+}
+
+func (a *agent) swamped() bool { return len(a.owed) >= owedPerSlot*a.Capacity.Slots }

@@ -1,0 +1,239 @@
+package dispatch
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A task is a block that needs runs.
+type task struct {
+	work *work
+	span reduce.Block
+	// measured is its work according to its first voter, or zero.
+	measured float64
+	fraction float64 // its analyst's, when it was cut
+	place    int     // in work.tasks, or -1 once it is dropped
+	leases   []*lease
+
+	// From the ledger's last tally. firstIndex is zero while no vote stands.
+	firstIndex uint64
+	missing    int
+	chances    int
+	runsOwed   int64
+	// barred are the owners who have had their say, and voided the workers whose votes no longer stand.
+	barred []uint32
+	voided []ledger.WorkerID
+	// backers are owners who have had their say, but may take a last look if nobody else can.
+	backers []uint32
+
+	// claimants are the workers whose leases of it were adopted.
+	claimants []ledger.WorkerID
+	// looks counts the agents that draws have looked at since its first vote. Each could have been a plotter.
+	looks draw.Looks
+
+	trouble           *trouble
+	waiting, pressing bool
+	fromBacklog       bool
+
+	// A side task is one lease, for a hunt or a probation, on shards that need no more votes.
+	side bool
+	hunt *hunt
+
+	// Room for the usual task's leases and lists, so that all lie together in memory.
+	ownLeases   [quorum.Trusted]lease
+	leaseSpace  [2]*lease
+	barredSpace [2]uint32
+}
+
+// blankLease returns a lease that has never been used.
+func (t *task) blankLease() *lease {
+	for i := range t.ownLeases {
+		if l := &t.ownLeases[i]; l.task == nil {
+			return l
+		}
+	}
+	return new(lease)
+}
+
+// maxCostSurprise bounds how far one unconfirmed time can move a task's expected cost.
+const maxCostSurprise = 16
+
+// seconds returns the task's expected work, or zero if nothing is known.
+func (t *task) seconds() float64 {
+	if t.measured > 0 {
+		return t.measured
+	}
+	return float64(t.span.Size()) * t.work.shardSeconds()
+}
+
+// counts reports whether an answer to a lease with this draw would bring the task nearer to its end.
+func (t *task) counts(drawn draw.Purpose) bool { return uint64(drawn) >= t.firstIndex }
+
+// lacking returns how many more leases the task should have.
+func (t *task) lacking() int {
+	missing, leased, outOfChances := t.missing, 0, t.chances > 0
+	for _, l := range t.leases {
+		if !l.late && t.counts(l.drawn) {
+			leased++
+			outOfChances = outOfChances && l.look > t.chances
+		}
+	}
+	if outOfChances && leased > 0 {
+		missing++ // none of them can make a quorum of two
+	}
+	return max(missing, t.trouble.wantedAtOnce()) - leased
+}
+
+func (w *work) taskAt(span reduce.Block) *task {
+	if t := w.byStart[span.Start]; t != nil && t.span == span {
+		return t
+	}
+	return nil
+}
+
+// hasSideTasks reports whether two of the job's tasks may have the same span.
+func (w *work) hasSideTasks() bool { return len(w.tasks) > len(w.byStart) }
+
+func (w *work) list(t *task) *task {
+	t.work, t.place, t.leases, t.barred = w, len(w.tasks), t.leaseSpace[:0], t.barredSpace[:0]
+	w.tasks = append(w.tasks, t)
+	return t
+}
+
+func (d *Dispatcher) addTask(w *work, span reduce.Block) *task {
+	t := w.list(&task{span: span, missing: 1, fraction: w.analyst.fraction})
+	w.byStart[span.Start] = t
+	t.setRunsOwed(d.runsPerShard(w))
+	return t
+}
+
+func (t *task) setRunsOwed(runs int64) {
+	runs *= int64(t.span.Size())
+	t.work.runsOwed += runs - t.runsOwed
+	t.runsOwed = runs
+}
+
+func (w *work) removeTask(t *task) {
+	if t.place < 0 {
+		return
+	}
+	last := w.tasks[len(w.tasks)-1]
+	w.tasks[t.place], last.place = last, t.place
+	w.tasks[len(w.tasks)-1] = nil
+	w.tasks, t.place = w.tasks[:len(w.tasks)-1], -1
+	t.setRunsOwed(0)
+	if !t.side {
+		delete(w.byStart, t.span.Start)
+	}
+	if t.fromBacklog {
+		w.backlog.open--
+	}
+	if w.hopeless == t {
+		w.hopeless = nil
+	}
+}
+
+func (d *Dispatcher) dropTask(t *task) {
+	t.work.removeTask(t)
+	for len(t.leases) > 0 {
+		d.withdraw(t.leases[0])
+	}
+}
+
+// reconsider brings the dispatcher up to date with a block that the ledger has counted again.
+func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
+	w := d.workByID[ref.Job.ID()]
+	if w == nil {
+		d.follow(ref.Job)
+		return
+	}
+	if ref.Job.VotesDropped() {
+		d.retire(w)
+		return
+	}
+	b := ref.Job.Block(ref.Span)
+	t := w.taskAt(ref.Span)
+	if t == nil && b.Exists() {
+		d.yield(w, ref.Span)
+	}
+	switch {
+	case !b.Exists() && t != nil:
+		d.supply(t)
+	case !b.Exists():
+	case b.Settled():
+		if t != nil {
+			d.dropTask(t)
+		}
+		if b.Accepted() && b.HasValue() {
+			w.known = ref.Span
+		}
+	default:
+		if t == nil {
+			t = d.addTask(w, ref.Span)
+		}
+		d.recount(t, b)
+		d.noteIfHopeless(t)
+		d.withdrawSurplus(t)
+		d.supply(t)
+	}
+}
+
+// yield makes way for a block that this leader did not cut: an answer to an
+// earlier leader's lease reached the log first, and the log decides.
+func (d *Dispatcher) yield(w *work, span reduce.Block) {
+	page := w.job.PageOf(span.Start)
+	giveWay := func(start uint64) {
+		if t := w.byStart[start]; t != nil && t.span.End() > span.Start {
+			d.dropTask(t)
+			w.uncut.putBack(t.span)
+		}
+	}
+	for level := span.Level + 1; level <= page.Span().Level; level++ {
+		giveWay(span.Start >> level << level)
+	}
+	for start := span.Start; start < span.End(); start++ {
+		giveWay(start)
+	}
+	w.uncut.remove(page.Number(), span)
+}
+
+// recount copies what the ledger says of an unsettled block into its task.
+func (d *Dispatcher) recount(t *task, b ledger.Block) {
+	var space [quorum.Full]ledger.Voter
+	count := d.ledger.Count(b, space[:])
+	t.firstIndex, t.missing, t.chances = count.FirstIndex, count.Missing, count.Chances
+	t.barred, t.voided, t.backers = t.barred[:0], t.voided[:0], t.backers[:0]
+	// A failure may end the job, and save all its other runs. A quarrel has a liar in it, who is still voting.
+	t.pressing = count.Contested || count.Failing
+	if count.FirstIndex == 0 {
+		t.setRunsOwed(d.runsPerShard(t.work))
+	} else {
+		t.setRunsOwed(int64(count.Missing))
+	}
+	for _, v := range count.Voters {
+		switch v.Role {
+		case quorum.Voided:
+			t.voided = append(t.voided, v.Worker.ID())
+		case quorum.Counted:
+			t.barred = append(t.barred, v.Worker.Owner())
+		case quorum.Reserve:
+			t.backers = append(t.backers, v.Worker.Owner())
+		}
+		if mean := t.seconds(); t.measured == 0 && v.Seconds > 0 && mean > 0 {
+			t.measured = max(mean/maxCostSurprise, min(v.Seconds*v.Worker.Speed(), mean*maxCostSurprise))
+		}
+	}
+}
+
+// withdrawSurplus ends the task's leases whose answers could not count, and unsent ones that it does not need.
+func (d *Dispatcher) withdrawSurplus(t *task) {
+	for _, l := range slices.Backward(t.leases) {
+		if l.state != uncounted && !t.counts(l.drawn) || l.state == owed && t.lacking() < 0 {
+			d.withdraw(l)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A shard is given up on once giveUpOwners have run out of time on it or died
+// of it, a fast machine among them. A smaller pool needs all its owners, and at
+// least a full quorum: neither a liar nor a slow laptop may end a job.
+const giveUpOwners = 5
+
+// trouble is what has gone wrong with a task, other than votes. A nil one is empty.
+type trouble struct {
+	released []ledger.WorkerID
+	// The owners who abstained, and the last one's reason.
+	abstained []uint32
+	failure   *schema.Failure
+	fastOne   bool
+	// excused are those of them who may try once more. That is offered only once.
+	excused     []uint32
+	haveExcused bool
+}
+
+func (t *task) troubled() *trouble {
+	if t.trouble == nil {
+		t.trouble = &trouble{}
+	}
+	return t.trouble
+}
+
+func (t *trouble) abstainers() int {
+	if t == nil {
+		return 0
+	}
+	return len(t.abstained)
+}
+
+func (t *trouble) bars(a *agent) bool {
+	return t != nil && (slices.Contains(t.released, a.ID()) || slices.Contains(t.abstained, a.Owner()) && !slices.Contains(t.excused, a.Owner()))
+}
+
+// readmit is for when nobody else can take the task. Those who gave it back may have it again.
+// So may those who abstained, once no run is left to wait for: one crash must not stop a small pool.
+func (t *task) readmit() {
+	trouble := t.trouble
+	if trouble == nil {
+		return
+	}
+	trouble.released = nil
+	if len(trouble.abstained) > 0 && len(t.leases) == 0 && !trouble.haveExcused && t != t.work.hopeless {
+		trouble.excused, trouble.haveExcused = slices.Clone(trouble.abstained), true
+	}
+}
+
+// wantedAtOnce returns how many should try the task together, so that five time-outs do not come one after another.
+func (t *trouble) wantedAtOnce() int {
+	if t.abstainers() == 0 {
+		return 0
+	}
+	return max(1, min(len(t.abstained)+1, giveUpOwners-len(t.abstained)))
+}
+
+func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
+	t, a := l.task, l.agent
+	trouble := t.troubled()
+	trouble.excused = slices.DeleteFunc(trouble.excused, func(owner uint32) bool { return owner == a.Owner() })
+	if !t.side && !slices.Contains(trouble.abstained, a.Owner()) {
+		trouble.abstained, trouble.failure = append(trouble.abstained, a.Owner()), failure
+		trouble.fastOne = trouble.fastOne || a.speed >= t.work.roster.census.medianSpeed
+		d.noteIfHopeless(t)
+	}
+	d.drop(l)
+}
+
+// noteIfHopeless follows each try at a task, since the last may be a vote that nobody is left to confirm.
+func (d *Dispatcher) noteIfHopeless(t *task) {
+	w := t.work
+	if t.trouble.abstainers() > 0 && w.job.Running() && (w.hopeless == nil || t.span.Start < w.hopeless.span.Start) && d.isHopeless(t) {
+		w.hopeless = t
+	}
+}
+
+func (d *Dispatcher) isHopeless(t *task) bool {
+	trouble := t.trouble
+	if len(trouble.abstained) >= giveUpOwners && trouble.fastOne {
+		return true
+	}
+	untried := func(a *agent) bool {
+		return a != nil && (a.attached || a.isAway) && a.MayVote() && a.mayRun(t.work) &&
+			!slices.Contains(trouble.abstained, a.Owner()) && !slices.Contains(t.barred, a.Owner())
+	}
+	return len(trouble.abstained) >= quorum.Full && !slices.ContainsFunc(d.agents, untried)
+}
+
+// giveUpIfHopeless fails a job once every shard before a hopeless one is settled.
+func (d *Dispatcher) giveUpIfHopeless(w *work) {
+	t := w.hopeless
+	if t == nil || w.givenUp || w.uncut.shards > 0 && w.hasFreshWork() || w.backlog.startsBefore(t.span.Start) ||
+		slices.ContainsFunc(w.tasks, func(other *task) bool { return !other.side && other.span.Start < t.span.Start }) {
+		return
+	}
+	w.givenUp = true
+	text := fmt.Sprintf("%s, on the machines of %d owners\n", t.trouble.failure.Text, len(t.trouble.abstained))
+	failure := &schema.Failure{Shard: t.trouble.failure.Shard, Text: []byte(text)}
+	d.out.Propose(&schema.Command{Op: &schema.Command_Fail{Fail: &schema.Fail{Job: w.id, Failure: failure}}})
+}

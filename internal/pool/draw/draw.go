@@ -1,0 +1,68 @@
+// Package draw picks at random who will check a vote. It is part of the pool's
+// safety: a lie is accepted only if a friend of the liar is drawn to confirm it.
+//
+// A fair draw is slow, since it gives work to the slow and the busy. But whatever
+// a dispatcher prefers (speed, idleness, data at hand), plotters can be. So the draw
+// lets its caller be as choosy as it likes, and counts every agent that it shows
+// it. Each such look could have been a plotter, and the ledger takes a quorum of
+// two only from an agent that was found within the looks that the job can afford.
+// The risk is then at most those looks times the plotters' share of the draw,
+// however the dispatcher is tuned.
+//
+// The caller must:
+//
+//  1. Draw confirmers only once the vote that they check is committed.
+//  2. Keep one [Looks] for each block, and take its confirmers only from an [Urn].
+//  3. Put the agent's look in its vote, and the log index of the draw in its ticket.
+//  4. Keep the source of randomness secret.
+package draw
+
+import (
+	"iter"
+	"math/rand/v2"
+)
+
+// Looks counts the agents that a block's draws have looked at since its first vote.
+type Looks struct{ count int }
+
+// Count returns how many there have been.
+func (l *Looks) Count() int { return l.count }
+
+// Add counts one more among some agents, and returns the new count. No draw can look
+// at more than there are, less the first voter. A nil Looks counts nothing: it is for
+// draws that confirm no vote.
+func (l *Looks) Add(among int) int {
+	if l == nil {
+		return 0
+	}
+	if l.count < max(among-1, 1) {
+		l.count++
+	}
+	return l.count
+}
+
+// An Urn holds the agents that one draw is from.
+type Urn[Agent any] struct {
+	Agents []Agent
+	Random *rand.Rand
+	// Weight returns an agent's chance, from 0 up to a full chance at 1 or more. Since
+	// nobody has more than a full chance, a plotter gains little by being large.
+	Weight func(Agent) float64
+	// Eligible reports whether an agent's vote would count. Those that it rejects are
+	// not looks, so it must hold no preference: that belongs in the loop over the draw.
+	Eligible func(Agent) bool
+	Looks    *Looks
+}
+
+// Sample takes so many samples, with replacement, and yields each eligible agent that
+// they find with the number of its look. The caller stops when it has one that it likes.
+func (u Urn[Agent]) Sample(samples int) iter.Seq2[Agent, int] {
+	return func(yield func(Agent, int) bool) {
+		for i := 0; i < samples && len(u.Agents) > 0; i++ {
+			a := u.Agents[u.Random.IntN(len(u.Agents))]
+			if u.Random.Float64() <= u.Weight(a) && u.Eligible(a) && !yield(a, u.Looks.Add(len(u.Agents))) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package draw
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A ticket lets any leader count an answer, with no log entry for the lease:
+//
+//	12 random bytes ‖ AES-GCM(8 bytes of purpose)
+//
+// under the pool's secret, with the worker and the block as associated data. So
+// it is good for that worker and block alone, and hides what the lease is for.
+const (
+	nonceBytes  = 12
+	ticketBytes = nonceBytes + 8 + 16
+)
+
+// A TicketID is a ticket's random start, which tells it from others for the same block.
+type TicketID [nonceBytes]byte
+
+// A Purpose says what a lease is for: the log index at which its worker was drawn
+// to confirm, or one of the two constants.
+type Purpose uint64
+
+const (
+	// NotDrawn marks a lease whose answer can confirm no other.
+	NotDrawn Purpose = 0
+	// Probe marks a step of a hunt, whose answer is no vote.
+	Probe Purpose = 1<<64 - 1
+)
+
+// Tickets issues and opens the tickets of one secret.
+type Tickets struct {
+	cipher cipher.AEAD
+	// Room to work in, since a cipher's arguments would otherwise each be allocated.
+	subject [21]byte
+	text    [8]byte
+}
+
+// NewTickets takes the pool's secret, which is an AES key.
+func NewTickets(secret []byte) *Tickets {
+	block, err := aes.NewCipher(secret)
+	if err != nil {
+		panic(err) // the ledger takes no other secret
+	}
+	gcm, _ := cipher.NewGCM(block) // fails only on another block size
+	return &Tickets{cipher: gcm}
+}
+
+func (t *Tickets) subjectOf(worker uint32, job uint64, span reduce.Block) []byte {
+	subject := binary.BigEndian.AppendUint32(t.subject[:0], worker)
+	subject = binary.BigEndian.AppendUint64(subject, job)
+	return append(binary.BigEndian.AppendUint64(subject, span.Start), span.Level)
+}
+
+// Issue returns a new ticket.
+func (t *Tickets) Issue(random *rand.Rand, worker uint32, job uint64, span reduce.Block, purpose Purpose) []byte {
+	ticket := binary.BigEndian.AppendUint64(make([]byte, 0, ticketBytes), random.Uint64())
+	ticket = binary.BigEndian.AppendUint32(ticket, random.Uint32())
+	text := binary.BigEndian.AppendUint64(ticket[nonceBytes:], uint64(purpose))
+	return t.cipher.Seal(ticket, ticket, text, t.subjectOf(worker, job, span))
+}
+
+// Open returns a ticket's purpose, if it was issued to that worker for that block.
+func (t *Tickets) Open(ticket []byte, worker uint32, job uint64, span reduce.Block) (Purpose, bool) {
+	if len(ticket) != ticketBytes {
+		return NotDrawn, false
+	}
+	text, err := t.cipher.Open(t.text[:0], ticket[:nonceBytes], ticket[nonceBytes:], t.subjectOf(worker, job, span))
+	if err != nil {
+		return NotDrawn, false
+	}
+	return Purpose(binary.BigEndian.Uint64(text)), true
+}

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// audit records who did what, for commands that an account asked for.
+func (l *Ledger) audit(command *schema.Command) {
+	if action := l.describe(command); action != "" {
+		l.store.Set(auditKey(l.index), marshal(&schema.AuditEntry{Time: l.time, Actor: command.Actor, Action: action}))
+	}
+}
+
+func (l *Ledger) describe(command *schema.Command) string {
+	switch op := command.Op.(type) {
+	case *schema.Command_Submit:
+		return "submitted job " + JobName(l.outcome.Job)
+	case *schema.Command_Configure:
+		return fmt.Sprintf("changed %s of job %s", strings.Join(op.Configure.Fields, ", "), JobName(op.Configure.Job))
+	case *schema.Command_Cancel:
+		return "cancelled job " + JobName(op.Cancel)
+	case *schema.Command_Delete:
+		return "deleted job " + JobName(op.Delete)
+	case *schema.Command_Seal:
+		return "asked to seal job " + JobName(op.Seal)
+	case *schema.Command_PutAccount:
+		return describeAccount(op.PutAccount)
+	case *schema.Command_PutInvitation:
+		if op.PutInvitation.Revoked {
+			return fmt.Sprintf("revoked an invitation for %q", op.PutInvitation.Owner)
+		}
+		return fmt.Sprintf("invited %q", op.PutInvitation.Owner)
+	case *schema.Command_Ban:
+		if op.Ban.Banned {
+			return fmt.Sprintf("banned worker %d", op.Ban.Worker)
+		}
+		return fmt.Sprintf("lifted the ban on worker %d", op.Ban.Worker)
+	case *schema.Command_NewEpoch:
+		return fmt.Sprintf("raised the epoch to %d", l.pool.Epoch)
+	case *schema.Command_Halt:
+		return "halted the pool: " + op.Halt
+	case *schema.Command_RevokeGateway:
+		return "revoked gateway " + op.RevokeGateway
+	case *schema.Command_HeartbeatMs:
+		return fmt.Sprintf("set the heartbeat to %d ms", op.HeartbeatMs)
+	case *schema.Command_Note:
+		return op.Note
+	}
+	return ""
+}
+
+func describeAccount(account *schema.Account) string {
+	if len(account.TokenHash) == 0 {
+		return fmt.Sprintf("revoked account %q", account.Name)
+	}
+	role := "analyst"
+	if account.Role == schema.Role_ROLE_OPERATOR {
+		role = "operator"
+	}
+	return fmt.Sprintf("set account %q: %s, share %g", account.Name, role, ShareOf(account))
+}

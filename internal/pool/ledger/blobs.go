@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// maxIdleSweeps is how many sweeps an unused blob or a stalled upload survives.
+// Counting sweeps, not dates, keeps a clock that jumps from deleting anything early.
+const maxIdleSweeps = 6
+
+// Blob returns the kernel, input or report with a hash, or nil.
+func (l *Ledger) Blob(hash contract.Hash) *schema.Blob { return l.blobs[hash] }
+
+// storeChunk keeps chunks under their upload, not under a hash that nobody has
+// checked yet, so that no upload can overwrite another's bytes.
+func (l *Ledger) storeChunk(chunk *schema.Chunk) error {
+	upload := l.uploads[chunk.Upload]
+	if chunk.Offset != upload.GetSize() {
+		return refuse("the upload was interrupted: send it again")
+	}
+	upload = &schema.Upload{Id: chunk.Upload, Size: chunk.Offset + uint64(len(chunk.Data))}
+	l.uploads[upload.Id] = upload
+	l.save(numberKey(uploadKind, upload.Id), upload)
+	l.store.Set(ChunkKey(chunk.Upload, chunk.Offset), chunk.Data)
+	return nil
+}
+
+func (l *Ledger) addBlob(holder string, added *schema.Blob) error {
+	if !isHash(added.Hash) || l.uploads[added.Upload].GetSize() != added.Size {
+		return refuse("the upload was interrupted: send it again")
+	}
+	l.endUpload(added.Upload)
+	blob := l.blobs[contract.Hash(added.Hash)]
+	if blob == nil {
+		blob = &schema.Blob{Hash: added.Hash, Size: added.Size, Upload: added.Upload}
+		l.indexBlob(blob)
+	} else {
+		l.deleteChunks(added.Upload)
+	}
+	if !slices.Contains(blob.Holders, holder) {
+		blob.Holders = append(blob.Holders, holder)
+	}
+	blob.IdleSweeps = 0
+	l.save(nameKey(blobKind, blob.Hash), blob)
+	return nil
+}
+
+func (l *Ledger) indexBlob(blob *schema.Blob) { l.blobs[contract.Hash(blob.Hash)] = blob }
+
+func (l *Ledger) endUpload(id uint64) {
+	delete(l.uploads, id)
+	l.save(numberKey(uploadKind, id), nil)
+}
+
+func (l *Ledger) deleteChunks(upload uint64) { l.store.DeletePrefix(numberKey(chunkKind, upload)) }
+
+func (l *Ledger) sweep() {
+	for _, id := range slices.Sorted(maps.Keys(l.uploads)) {
+		upload := l.uploads[id]
+		upload.IdleSweeps++
+		l.save(numberKey(uploadKind, id), upload)
+		if upload.IdleSweeps > maxIdleSweeps {
+			l.endUpload(id)
+			l.deleteChunks(id)
+		}
+	}
+
+	used := map[contract.Hash]bool{}
+	for _, j := range l.jobs {
+		for _, hash := range j.blobsInUse() {
+			used[hash] = true
+		}
+	}
+	var unused []uint64
+	for hash, blob := range l.blobs {
+		switch {
+		case used[hash] && blob.IdleSweeps == 0:
+		case used[hash]:
+			blob.IdleSweeps = 0
+			l.save(nameKey(blobKind, blob.Hash), blob)
+		case blob.IdleSweeps < maxIdleSweeps:
+			blob.IdleSweeps++
+			l.save(nameKey(blobKind, blob.Hash), blob)
+		default:
+			unused = append(unused, blob.Upload)
+			delete(l.blobs, hash)
+			l.save(nameKey(blobKind, blob.Hash), nil)
+		}
+	}
+	slices.Sort(unused) // so that a simulation repeats exactly
+	for _, upload := range unused {
+		l.deleteChunks(upload)
+	}
+}
+
+// blobsInUse returns the blobs that the job needs to run, or to be exported.
+func (j *Job) blobsInUse() []contract.Hash {
+	var hashes []contract.Hash
+	if report := j.record.Settings.GetReport(); isHash(report) {
+		hashes = append(hashes, contract.Hash(report))
+	}
+	if !j.mayHaveResult() {
+		return hashes
+	}
+	hashes = append(hashes, j.contract.Kernel, contract.Hash(j.record.Order.SubmittedKernel))
+	for _, input := range j.contract.Inputs {
+		hashes = append(hashes, input.Hash)
+	}
+	return hashes
+}
+
+// HeldBytes returns the size of the blobs that an analyst has uploaded, and that are still stored.
+func (l *Ledger) HeldBytes(analyst string) (total uint64) {
+	for _, blob := range l.blobs {
+		if slices.Contains(blob.Holders, analyst) {
+			total += blob.Size
+		}
+	}
+	return total
+}

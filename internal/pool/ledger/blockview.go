@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"iter"
+	"math"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A Page is a view of one of a job's kept subtrees. No block is larger than its page.
+type Page struct{ page *page }
+
+// Pages returns how many pages the job has, or zero once its votes are dropped.
+func (j *Job) Pages() int { return len(j.pages) }
+
+// Page returns the job's page with a number.
+func (j *Job) Page(number int) Page { return Page{j.pages[number]} }
+
+// PageOf returns the page that holds a shard.
+func (j *Job) PageOf(shard uint64) Page { return Page{j.pageOf(shard)} }
+
+// Number returns the page's place in [reduce.Kept].
+func (p Page) Number() int { return p.page.number }
+
+// Span returns the page's shards.
+func (p Page) Span() reduce.Block { return p.page.span }
+
+// Settled reports whether every shard of the page is in a settled block.
+func (p Page) Settled() bool { return p.page.settled == p.page.span.Size() }
+
+// Blocks returns the page's blocks in order.
+func (p Page) Blocks() iter.Seq[Block] {
+	return func(yield func(Block) bool) {
+		for _, b := range p.page.blocks() {
+			if !yield(Block{p.page.job, b}) {
+				return
+			}
+		}
+	}
+}
+
+// FailsAt returns where the first block that is settled on a failure starts, or the largest number if none is.
+func (j *Job) FailsAt() uint64 {
+	if j.lowestFailure == nil {
+		return math.MaxUint64
+	}
+	return j.lowestFailure.Start
+}
+
+// A Block is a view of a range of shards and its votes. It is good until the next command is applied.
+type Block struct {
+	job    *Job
+	record *block
+}
+
+// Block returns the job's block at a span. If no vote has made it, it has no votes and is not settled.
+func (j *Job) Block(span reduce.Block) Block {
+	b, _ := j.lookup(span)
+	return Block{j, b}
+}
+
+// Exists reports whether the log has cut the block.
+func (b Block) Exists() bool { return b.record != nil }
+
+// Span returns the shards of a block that exists.
+func (b Block) Span() reduce.Block { return spanOf(b.record) }
+
+// Settled reports whether the block needs no more votes, as things stand.
+func (b Block) Settled() bool { return b.record.GetSettled() }
+
+// Accepted reports whether the block has ever had a quorum for a value.
+func (b Block) Accepted() bool { return b.record.GetAccepted() }
+
+// Screened reports whether the block has ever been settled on a value.
+func (b Block) Screened() bool { return b.record.GetScreened() }
+
+// Inherited reports whether the block came from the job that this one extends.
+func (b Block) Inherited() bool { return b.record.GetInherited() }
+
+// HasValue reports whether the answer that last settled the block is a value, and not a failure.
+func (b Block) HasValue() bool { return b.Exists() && hasValue(b.record) }
+
+// Winner returns the answer that last settled the block, or nil.
+func (b Block) Winner() *schema.PageAnswer {
+	if !b.Exists() {
+		return nil
+	}
+	return winnerOf(b.record)
+}
+
+// WonBy reports whether a vote gives the answer that last settled the block.
+func (b Block) WonBy(v *schema.Vote) bool { return placeOf(b.record, v) == int(b.record.GetWinner())-1 }
+
+// AnswerOf returns what a worker voted for, or nil.
+func (b Block) AnswerOf(w *Worker) *schema.PageAnswer {
+	if v := voteBy(b.record, w); v != nil {
+		return b.record.Answers[v.Answer]
+	}
+	return nil
+}
+
+// Leads reports whether a vote gives the answer that is nearest to a quorum on its block.
+func (l *Ledger) Leads(b Block, v *schema.Vote) bool {
+	t := l.tally(b.job, b.record)
+	return t.First >= 0 && placeOf(b.record, v) == int(b.record.Votes[t.First].Answer)
+}
+
+// A Count says what a block still needs, and from whom.
+type Count struct {
+	quorum.Tally
+	// FirstIndex is where the leading answer's first vote is in the log, or zero if no vote stands.
+	FirstIndex uint64
+	// Failing says that the leading answer is a failure.
+	Failing bool
+	Voters  []Voter
+}
+
+// A Voter is a worker who has voted on a block.
+type Voter struct {
+	Worker *Worker
+	Role   quorum.Role
+	// Seconds is how long it took, or zero if that is not known.
+	Seconds float64
+}
+
+// Count counts a block's votes. It puts the voters in space, if they fit.
+func (l *Ledger) Count(b Block, space []Voter) Count {
+	var voteSpace [quorum.Full]quorum.Vote
+	votes := l.appendVotes(voteSpace[:0], b.job, b.record)
+	c := Count{Tally: quorum.Count(votes), Voters: space[:0]}
+	for place, v := range b.record.GetVotes() {
+		c.Voters = append(c.Voters, Voter{l.voter(v), c.RoleOf(votes, place), float64(v.Seconds)})
+		if place == c.First {
+			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil
+		}
+	}
+	return c
+}

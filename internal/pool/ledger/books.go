@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// CheckBooks works out afresh all that the ledger keeps as it goes, for tests and simulators.
+func (l *Ledger) CheckBooks() error {
+	errs := []error{l.checkLists()}
+	for _, j := range l.remembered {
+		errs = append(errs, l.checkJob(j))
+	}
+	return errors.Join(errs...)
+}
+
+func (l *Ledger) checkLists() error {
+	var open []*Job
+	recheckBlocks := 0
+	for _, j := range l.jobs {
+		if j.Open() {
+			open = append(open, j)
+		} else if j.Sealed() && !j.VotesDropped() {
+			recheckBlocks += j.blocks + len(j.pages)
+		}
+	}
+	if !slices.Equal(open, l.open) || recheckBlocks != l.recheckBlocks {
+		return fmt.Errorf("the ledger counts %d open jobs and %d blocks to recheck, but has %d and %d", len(l.open), l.recheckBlocks, len(open), recheckBlocks)
+	}
+	return nil
+}
+
+func (l *Ledger) checkJob(j *Job) error {
+	var settled, accepted uint64
+	for _, p := range j.pages {
+		if j.foldable[p.number] != (!p.folded && p.valued == p.span.Size()) {
+			return fmt.Errorf("page %d is marked foldable=%v, against its blocks", p.number, j.foldable[p.number])
+		}
+		for _, b := range p.blocks() {
+			if !b.Inherited && b.Settled != l.tally(j, b).settled {
+				return fmt.Errorf("%v is marked settled=%v, against its votes", spanOf(b), b.Settled)
+			}
+			if b.Settled {
+				settled += spanOf(b).Size()
+			}
+			if b.Accepted {
+				accepted += spanOf(b).Size()
+			}
+		}
+	}
+	if settled != j.settled || accepted != j.Accepted() {
+		return fmt.Errorf("job %d counts %d settled and %d accepted, but has %d and %d", j.ID(), j.settled, j.Accepted(), settled, accepted)
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A Reader reads what [Ledger.Checkpoint] wrote.
+type Reader interface {
+	// Scan visits the keys with the prefix in ascending order. The slices are valid only during the visit.
+	Scan(prefix []byte, visit func(key, value []byte) error) error
+}
+
+type record interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+func marshal(r record) []byte {
+	data, err := r.MarshalVT()
+	if err != nil {
+		panic(err) // marshalling into a buffer of its own size cannot fail
+	}
+	return data
+}
+
+// unsaved is what has changed since the last checkpoint, so that a checkpoint
+// costs as much as the changes, however large the ledger is.
+type unsaved struct {
+	records map[string]record // nil deletes
+	// Every vote changes one of each of these, so they have flags in place of map entries.
+	jobs    []*Job
+	pages   []*page
+	workers []*Worker
+	// Jobs whose pages are to be deleted.
+	forgotten []*Job
+}
+
+func (l *Ledger) save(key []byte, r record) { l.unsaved.records[string(key)] = r }
+
+func (l *Ledger) saveJob(j *Job) {
+	if !j.unsaved {
+		j.unsaved, l.unsaved.jobs = true, append(l.unsaved.jobs, j)
+	}
+}
+
+func (l *Ledger) savePage(p *page) {
+	if !p.unsaved {
+		p.unsaved, l.unsaved.pages = true, append(l.unsaved.pages, p)
+	}
+}
+
+func (l *Ledger) saveWorker(w *Worker) {
+	if !w.unsaved {
+		w.unsaved, l.unsaved.workers = true, append(l.unsaved.workers, w)
+	}
+}
+
+// Checkpoint writes the records that have changed since the last one.
+func (l *Ledger) Checkpoint(store Writer) {
+	store.Set([]byte{poolKind}, marshal(l.pool))
+	for _, key := range slices.Sorted(maps.Keys(l.unsaved.records)) {
+		if r := l.unsaved.records[key]; r != nil {
+			store.Set([]byte(key), marshal(r))
+		} else {
+			store.Delete([]byte(key))
+		}
+	}
+	for _, w := range l.unsaved.workers {
+		store.Set(numberKey(workerKind, uint64(w.id)), marshal(w.record))
+		w.unsaved = false
+	}
+	for _, j := range l.unsaved.jobs {
+		store.Set(numberKey(jobKind, j.record.Serial), marshal(j.record))
+		j.unsaved = false
+	}
+	for _, p := range l.unsaved.pages {
+		if !p.job.record.VotesDropped {
+			p.checkpoint(store)
+		}
+		p.unsaved = false
+	}
+	for _, j := range l.unsaved.forgotten {
+		store.DeletePrefix(numberKey(pageKind, j.record.Serial))
+	}
+	l.unsaved = unsaved{records: map[string]record{}}
+}
+
+// Load returns the ledger as it was at the store's last checkpoint.
+func Load(rules Rules, store Reader) (*Ledger, error) {
+	l := New(rules)
+	// In this order: each kind refers only to earlier ones.
+	loaders := []func(Reader) error{
+		loader(poolKind, l.loadPool),
+		loader(accountKind, infallible(l.indexAccount)),
+		loader(invitationKind, infallible(l.indexInvitation)),
+		loader(ownerKind, infallible(l.indexOwner)),
+		loader(workerKind, infallible(l.indexWorker)),
+		loader(blobKind, infallible(l.indexBlob)),
+		loader(uploadKind, infallible(func(u *schema.Upload) { l.uploads[u.Id] = u })),
+		loader(jobKind, l.loadJob),
+		l.loadPages,
+	}
+	for _, load := range loaders {
+		if err := load(store); err != nil {
+			return nil, err
+		}
+	}
+	for _, j := range l.remembered {
+		j.findLowestFailure()
+		l.weighIfSealed(j)
+	}
+	return l, nil
+}
+
+func loader[R any, P interface {
+	*R
+	record
+}](kind byte, add func(key []byte, r P) error,
+) func(Reader) error {
+	return func(store Reader) error {
+		return store.Scan([]byte{kind}, func(key, value []byte) error {
+			r := P(new(R))
+			err := r.UnmarshalVT(value)
+			if err == nil {
+				err = add(key, r)
+			}
+			if err != nil {
+				return fmt.Errorf("ledger record %q: %w", key, err)
+			}
+			return nil
+		})
+	}
+}
+
+func infallible[R any](add func(*R)) func([]byte, *R) error {
+	return func(_ []byte, r *R) error {
+		add(r)
+		return nil
+	}
+}
+
+func (l *Ledger) loadPool(_ []byte, r *schema.Pool) error {
+	if r.Format > schema.Format {
+		return fmt.Errorf("it has format %d, and this program reads up to %d: upgrade the program", r.Format, schema.Format)
+	}
+	l.pool = r
+	if !l.Founded() {
+		return nil
+	}
+	return l.useSecret(r.Secret)
+}
+
+func (l *Ledger) loadJob(_ []byte, r *schema.Job) error {
+	j, err := newJob(r)
+	if err == nil {
+		l.indexJob(j)
+	}
+	return err
+}

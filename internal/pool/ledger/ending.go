@@ -1,0 +1,161 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// ErrStale refuses a fold or a finish that was worked out before an answer changed.
+var ErrStale error = Refusal("the job's answers have changed")
+
+func (l *Ledger) storeTail(key []byte, tail *schema.Tail) {
+	l.store.Set(PartKey(key, tail.GetNumber()), tail.GetData())
+}
+
+func (l *Ledger) storePart(j *Job, part *schema.Part) error {
+	if !j.Open() {
+		return ErrStale
+	}
+	l.store.Set(PartKey(part.Key, part.Number), part.Data)
+	return nil
+}
+
+func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) error {
+	for _, fold := range folds.Pages {
+		if !j.Running() || int(fold.Page) >= len(j.pages) {
+			return ErrStale
+		}
+		if p := j.pages[fold.Page]; j.foldable[p.number] && p.version == fold.Version {
+			l.thaw(p)
+			p.setFolded(true)
+			p.encode() // now, so that a checkpoint has little left to do
+			l.storeTail(j.KeptKey(p.number), fold.Value)
+		}
+	}
+	return nil
+}
+
+// complete reports whether every block has its votes, and every page its value.
+func (j *Job) complete() bool {
+	return j.Running() && j.settled == j.contract.Shards && j.folded == len(j.pages)
+}
+
+// version changes whenever any of the job's answers does.
+func (j *Job) version() uint64 {
+	var sum uint64
+	for _, p := range j.pages {
+		sum += p.version
+	}
+	return sum
+}
+
+func (l *Ledger) finish(j *Job, finish *schema.Finish) error {
+	if !j.complete() || j.version() != finish.Version || j.Screening() != (len(finish.Result.GetSeal()) == 0) {
+		return ErrStale
+	}
+	l.storeTail(j.RootKey(), finish.Root)
+	j.record.Result = finish.Result.CloneVT()
+	if j.Screening() {
+		l.end(j, schema.State_STATE_SCREENED)
+	} else {
+		l.end(j, schema.State_STATE_SEALED)
+	}
+	return nil
+}
+
+func (l *Ledger) fail(j *Job, failure *schema.Failure) error {
+	if !j.Running() {
+		return ErrStale
+	}
+	j.record.Failure = failure.CloneVT()
+	l.end(j, schema.State_STATE_FAILED)
+	return nil
+}
+
+// end moves a job to a final state, and lets go of what that state does not need.
+func (l *Ledger) end(j *Job, state schema.State) {
+	j.record.State, j.record.Ended, j.record.Settings.Paused = state, l.time, false
+	l.announce(j)
+	if !j.Open() {
+		l.open = unlist(l.open, j)
+		l.store.DeletePrefix(numberKey(valueKind, j.record.Serial))
+	}
+	if !j.mayHaveResult() {
+		l.store.DeletePrefix(numberKey(keptKind, j.record.Serial))
+		l.store.DeletePrefix(j.RootKey())
+		l.dropVotes(j)
+	}
+
+	l.weighIfSealed(j)
+	for l.recheckBlocks > l.rules.RecheckBlocks {
+		l.dropVotes(l.remembered[slices.IndexFunc(l.remembered, (*Job).Sealed)])
+	}
+}
+
+func (l *Ledger) weighIfSealed(j *Job) {
+	if j.Sealed() {
+		j.recheckBlocks = j.blocks + len(j.pages)
+		l.recheckBlocks += j.recheckBlocks
+	}
+}
+
+func (l *Ledger) dropVotes(j *Job) {
+	if j.record.VotesDropped {
+		return
+	}
+	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure = true, nil, nil, nil
+	l.remembered, l.recheckBlocks = unlist(l.remembered, j), l.recheckBlocks-j.recheckBlocks
+	l.unsaved.forgotten = append(l.unsaved.forgotten, j)
+	l.announce(j)
+}
+
+func settledOnFailure(b *block) bool { return b.Settled && !hasValue(b) }
+
+// noteFailure keeps lowestFailure right after a review of b.
+func (j *Job) noteFailure(b *block) {
+	switch {
+	case settledOnFailure(b) && (j.lowestFailure == nil || b.Start < j.lowestFailure.Start):
+		j.lowestFailure = b
+	case !settledOnFailure(b) && j.lowestFailure != nil && b.Start == j.lowestFailure.Start:
+		j.findLowestFailure()
+	}
+}
+
+func (j *Job) findLowestFailure() {
+	j.lowestFailure = nil
+	for _, p := range j.pages {
+		if p.folded {
+			continue
+		}
+		if at := slices.IndexFunc(p.blocks(), settledOnFailure); at >= 0 {
+			j.lowestFailure = p.blocks()[at]
+			return
+		}
+	}
+}
+
+// failIfDecided fails a job once all the shards below a failing one are settled.
+// It then names the lowest failing shard, whatever order the answers came in.
+func (l *Ledger) failIfDecided(j *Job) {
+	if j.lowestFailure == nil || !j.Running() {
+		return
+	}
+	last := j.pageOf(j.lowestFailure.Start)
+	if slices.ContainsFunc(j.pages[:last.number], func(p *page) bool { return p.settled < p.span.Size() }) {
+		return
+	}
+	next := last.span.Start
+	for _, b := range last.blocks() {
+		if b.Start != next || !b.Settled {
+			return
+		}
+		if !hasValue(b) {
+			j.record.Failure = &schema.Failure{Shard: winnerOf(b).Failure.Shard, Text: bytes.Clone(winnerOf(b).Failure.Text)}
+			l.end(j, schema.State_STATE_FAILED)
+			return
+		}
+		next = spanOf(b).End()
+	}
+}

@@ -1,0 +1,106 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A Piece is a subtree whose value is in the store.
+type Piece struct {
+	Span reduce.Block
+	Key  []byte
+	// A block has the hash that was voted for, and a running job's kept subtree has its page's version.
+	Hash    contract.Hash
+	Version uint64
+}
+
+// A FoldPlan lists the values that make up one kept subtree. The ledger never
+// reads values, so the leader folds them and proposes the result.
+type FoldPlan struct {
+	Page    int
+	Version uint64
+	Span    reduce.Block
+	Pieces  []Piece
+}
+
+// FoldPlans returns up to limit pages of a running job that are ready to be folded.
+func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
+	if !j.Running() {
+		return nil
+	}
+	var plans []FoldPlan
+	var inherited []Piece
+	for number, foldable := range j.foldable {
+		if !foldable {
+			continue
+		}
+		p := j.pages[number]
+		plan := FoldPlan{Page: p.number, Version: p.version, Span: p.span}
+		for _, b := range p.blocks() {
+			if b.Inherited {
+				if inherited == nil {
+					inherited = l.Job(j.record.Order.Extends).KeptPieces()
+				}
+				at, _ := slices.BinarySearchFunc(inherited, b.Start, func(piece Piece, start uint64) int {
+					return cmp.Compare(piece.Span.Start, start)
+				})
+				plan.Pieces = append(plan.Pieces, inherited[at])
+			} else {
+				hash := contract.Hash(winnerOf(b).Hash)
+				plan.Pieces = append(plan.Pieces, Piece{Span: spanOf(b), Key: ValueKey(j.record.Serial, b.Start, hash), Hash: hash})
+			}
+		}
+		if plans = append(plans, plan); len(plans) == limit {
+			break
+		}
+	}
+	return plans
+}
+
+// KeptPieces returns the job's first kept subtrees, as far as they are all
+// folded. For a job that has a result, that is all of them.
+func (j *Job) KeptPieces() []Piece {
+	if !j.mayHaveResult() {
+		return nil
+	}
+	var pieces []Piece
+	for number, span := range reduce.Kept(j.contract) {
+		piece := Piece{Span: span, Key: j.KeptKey(number)}
+		if j.Running() {
+			if !j.pages[number].folded {
+				break
+			}
+			piece.Version = j.pages[number].version
+		}
+		pieces = append(pieces, piece)
+	}
+	return pieces
+}
+
+// Upholds reports whether some kept subtrees of a running job are still as they
+// were, and every shard up to their end is settled.
+func (j *Job) Upholds(pieces []Piece) bool {
+	last := j.pageOf(pieces[len(pieces)-1].Span.Start)
+	return !slices.ContainsFunc(pieces, func(piece Piece) bool { return j.pageOf(piece.Span.Start).version != piece.Version }) &&
+		!slices.ContainsFunc(j.pages[:last.number+1], func(p *page) bool { return p.settled < p.span.Size() })
+}
+
+// Complete reports whether a running job has all its votes and folds, and the
+// version that a Finish must carry.
+func (j *Job) Complete() (version uint64, complete bool) {
+	if !j.complete() {
+		return 0, false
+	}
+	return j.version(), true
+}
+
+// Unsettled returns how many of the job's shards still lack votes, rechecks included.
+func (j *Job) Unsettled() uint64 {
+	if j.record.VotesDropped {
+		return 0
+	}
+	return j.contract.Shards - j.settled
+}

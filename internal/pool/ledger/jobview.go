@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// What other packages may read of a job. They change none of it: only a command can.
+
+// Contract returns nil once the job is deleted. A contract never changes, so callers may keep it.
+func (j *Job) Contract() *contract.Contract { return j.contract }
+
+// Order returns what the analyst asked for.
+func (j *Job) Order() *schema.Order { return j.record.Order }
+
+// Settings returns what the analyst can still change.
+func (j *Job) Settings() *schema.Settings { return j.record.Settings }
+
+// Serial returns the log index of the job's submission.
+func (j *Job) Serial() uint64 { return j.record.Serial }
+
+// State returns whether the job is running, or how it ended.
+func (j *Job) State() schema.State { return j.record.State }
+
+// Submitted returns when the job was submitted, in Unix seconds.
+func (j *Job) Submitted() int64 { return j.record.Submitted }
+
+// Ended returns when the job ended, in Unix seconds, or zero.
+func (j *Job) Ended() int64 { return j.record.Ended }
+
+// Accepted returns how many shards have reached a quorum. It never falls.
+func (j *Job) Accepted() uint64 { return j.record.Accepted }
+
+// Screened returns how many shards have met the job's assurance. It never falls.
+func (j *Job) Screened() uint64 { return j.record.Screened }
+
+// Runs returns how many shard runs agents have reported.
+func (j *Job) Runs() uint64 { return j.record.Runs }
+
+// Result returns nil until the job is screened or sealed.
+func (j *Job) Result() *schema.Result { return j.record.Result }
+
+// Failure returns why the job failed, or nil.
+func (j *Job) Failure() *schema.Failure { return j.record.Failure }
+
+// Dispute returns the block on which the sealed result was contradicted, or nil.
+func (j *Job) Dispute() *schema.Verdict { return j.record.Dispute }
+
+// ChancesUsed returns how many of its chances at a quorum of two the job has lost.
+func (j *Job) ChancesUsed() int { return len(j.record.LostGambles) }
+
+// ShardSeconds returns the mean time of a confirmed shard on a worker of speed 1.
+func (j *Job) ShardSeconds() float64 { return j.record.ShardSeconds }
+
+// TimedShards returns how many shards' times are behind that mean.
+func (j *Job) TimedShards() uint64 { return j.record.TimedShards }
+
+// ValueBytes returns the size of the values that were stored for the job.
+func (j *Job) ValueBytes() uint64 { return j.record.ValueBytes }
+
+// ValueShards returns how many shards those values cover.
+func (j *Job) ValueShards() uint64 { return j.record.ValueShards }
+
+// VotesDropped reports whether the job's votes are forgotten, so that it can no longer be rechecked.
+func (j *Job) VotesDropped() bool { return j.record.VotesDropped }
+
+// Snapshot returns a copy of the job's record, which the caller may keep.
+func (j *Job) Snapshot() *schema.Job { return j.record.CloneVT() }

@@ -1,0 +1,261 @@
+// Package ledger is the replicated state of a pool: its jobs, votes, track records
+// and accounts. It alone decides what is accepted and who is caught.
+//
+// Every coordinator has a [Ledger], and changes it only by [Ledger.Apply], which takes
+// the commands of the log in order. So all of them hold the same. The records are
+// private: others read them through [Job], [Worker], [Page] and [Block], and learn what
+// has changed from each command's [Outcome].
+package ledger
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A Writer takes the ledger's changes to its store. It copies its arguments.
+type Writer interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeletePrefix(prefix []byte)
+}
+
+// A Refusal says why the rules turned a command down. Nothing was changed.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func refuse(format string, args ...any) error { return Refusal(fmt.Sprintf(format, args...)) }
+
+var (
+	// ErrNoSuchJob refuses a command for a job that never existed, or was deleted.
+	ErrNoSuchJob error = Refusal("there is no such job")
+	// ErrHalted refuses work while the pool is stopped.
+	ErrHalted = errors.New("the pool has halted")
+)
+
+// An Outcome is what came of one command.
+type Outcome struct {
+	Err error
+	// Job is the job that a submission made, or had made before.
+	Job uint64
+	// Worker is the worker that an enrolment made, or had made before.
+	Worker WorkerID
+	// NeedValue lists, by their places in the command, the votes that were not
+	// counted because they must come with their value.
+	NeedValue []int
+	// Changed lists the jobs whose state or settings changed.
+	Changed []*Job
+	// Reviewed lists the blocks that were counted again, and so may need more votes or none.
+	Reviewed []BlockRef
+	// Caught lists the verdicts that were given.
+	Caught []Catch
+	// Raised is the job whose assurance was raised, or zero.
+	Raised uint64
+}
+
+// A BlockRef names a block without keeping its page in memory.
+type BlockRef struct {
+	Job  *Job
+	Span reduce.Block
+}
+
+// A Catch is a worker that has just been outvoted on a block.
+type Catch struct {
+	Worker *Worker
+	BlockRef
+}
+
+// A Ledger is the replicated state of a pool. What its methods return belongs
+// to it: callers read, and copy what they keep.
+type Ledger struct {
+	rules  Rules
+	pool   *schema.Pool
+	secret cipher.Block
+
+	accounts    map[string]*schema.Account
+	tokens      map[contract.Hash]*schema.Account
+	invitations map[contract.Hash]*schema.Invitation
+	owners      []*schema.Owner
+	ownerIDs    map[string]uint32
+	workers     []*Worker
+	workerIDs   map[string]WorkerID // by public key
+	blobs       map[contract.Hash]*schema.Blob
+	uploads     map[uint64]*schema.Upload
+
+	jobs       []*Job // in order of submission
+	jobsByID   map[uint64]*Job
+	jobsByKey  map[submissionKey]*Job
+	remembered []*Job // those that still have their votes, in the same order
+	open       []*Job // those that are running or screened, in the same order
+	// recheckBlocks adds up that of every remembered job.
+	recheckBlocks int
+
+	unsaved unsaved
+
+	// The command being applied.
+	index    uint64
+	time     int64
+	store    Writer
+	outcome  Outcome
+	toReview []BlockRef
+}
+
+// New returns the ledger of a pool that has not been founded.
+func New(rules Rules) *Ledger {
+	return &Ledger{
+		rules:       rules,
+		pool:        &schema.Pool{},
+		accounts:    map[string]*schema.Account{},
+		tokens:      map[contract.Hash]*schema.Account{},
+		invitations: map[contract.Hash]*schema.Invitation{},
+		ownerIDs:    map[string]uint32{},
+		workerIDs:   map[string]WorkerID{},
+		blobs:       map[contract.Hash]*schema.Blob{},
+		uploads:     map[uint64]*schema.Upload{},
+		jobsByID:    map[uint64]*Job{},
+		jobsByKey:   map[submissionKey]*Job{},
+		unsaved:     unsaved{records: map[string]record{}},
+	}
+}
+
+// Pool returns the pool's own record.
+func (l *Ledger) Pool() *schema.Pool { return l.pool }
+
+// Founded reports whether the pool has started.
+func (l *Ledger) Founded() bool { return l.pool.Format != 0 }
+
+// Apply carries out the command at a log index. It writes values, chunks and
+// audit entries to store at once, and all else at the next [Ledger.Checkpoint].
+// It keeps parts of the command, but never a value's or a chunk's bytes.
+func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) Outcome {
+	l.index, l.time, l.store, l.outcome = index, command.Time, store, Outcome{}
+	l.pool.Applied = index
+	err := l.carryOut(command)
+	l.finishReviews()
+	if err == nil && command.Actor != "" {
+		l.audit(command)
+	}
+	l.outcome.Err = err
+	return l.outcome
+}
+
+func (l *Ledger) carryOut(command *schema.Command) error {
+	switch op := command.Op.(type) {
+	case *schema.Command_Found:
+		return l.found(op.Found)
+	case *schema.Command_NewEpoch:
+		return l.raiseEpoch(op.NewEpoch)
+	case *schema.Command_Halt:
+		l.pool.Halted = op.Halt
+	case *schema.Command_RevokeGateway:
+		if !slices.Contains(l.pool.RevokedGateways, op.RevokeGateway) {
+			l.pool.RevokedGateways = append(l.pool.RevokedGateways, op.RevokeGateway)
+		}
+	case *schema.Command_HeartbeatMs:
+		l.pool.HeartbeatMs = op.HeartbeatMs
+	case *schema.Command_PutAccount:
+		return l.putAccount(op.PutAccount)
+	case *schema.Command_PutInvitation:
+		return l.putInvitation(op.PutInvitation)
+	case *schema.Command_Note:
+	default:
+		if l.pool.Halted != "" {
+			return fmt.Errorf("%w: %s", ErrHalted, l.pool.Halted)
+		}
+		return l.carryOutWork(command)
+	}
+	return nil
+}
+
+func (l *Ledger) carryOutWork(command *schema.Command) error {
+	switch op := command.Op.(type) {
+	case *schema.Command_Votes:
+		l.countVotes(op.Votes)
+		return nil
+	case *schema.Command_Part:
+		return l.withJob(op.Part.Job, func(j *Job) error { return l.storePart(j, op.Part) })
+	case *schema.Command_Folds:
+		return l.withJob(op.Folds.Job, func(j *Job) error { return l.storeFolds(j, op.Folds) })
+	case *schema.Command_Finish:
+		return l.withJob(op.Finish.Job, func(j *Job) error { return l.finish(j, op.Finish) })
+	case *schema.Command_Fail:
+		return l.withJob(op.Fail.Job, func(j *Job) error { return l.fail(j, op.Fail.Failure) })
+	case *schema.Command_Chunk:
+		return l.storeChunk(op.Chunk)
+	case *schema.Command_AddBlob:
+		return l.addBlob(command.Actor, op.AddBlob)
+	case *schema.Command_Sweep:
+		l.sweep()
+		return nil
+	case *schema.Command_Submit:
+		return l.submit(op.Submit)
+	case *schema.Command_Configure:
+		return l.withJob(op.Configure.Job, func(j *Job) error { return l.configure(j, op.Configure) })
+	case *schema.Command_Cancel:
+		return l.withJob(op.Cancel, l.cancel)
+	case *schema.Command_Delete:
+		return l.withJob(op.Delete, l.delete)
+	case *schema.Command_Seal:
+		return l.withJob(op.Seal, l.raiseAssurance)
+	case *schema.Command_Enrol:
+		return l.enrol(op.Enrol)
+	case *schema.Command_Ban:
+		return l.ban(op.Ban)
+	}
+	return refuse("unknown command %T", command.Op)
+}
+
+func (l *Ledger) withJob(id uint64, change func(*Job) error) error {
+	j := l.Job(id)
+	if j == nil || j.record.State == schema.State_STATE_DELETED {
+		return ErrNoSuchJob
+	}
+	return change(j)
+}
+
+// announce saves a job, and tells the caller of Apply that it has changed.
+func (l *Ledger) announce(j *Job) {
+	l.saveJob(j)
+	if !slices.Contains(l.outcome.Changed, j) {
+		l.outcome.Changed = append(l.outcome.Changed, j)
+	}
+}
+
+func (l *Ledger) found(found *schema.Found) error {
+	if l.Founded() {
+		return nil
+	}
+	if err := l.raiseEpoch(found.Secret); err != nil {
+		return err
+	}
+	l.pool.Format = schema.Format
+	return l.putAccount(found.Operator)
+}
+
+func (l *Ledger) raiseEpoch(secret []byte) error {
+	if err := l.useSecret(secret); err != nil {
+		return err
+	}
+	l.pool.Secret, l.pool.Halted = secret, ""
+	// With the date in it, restoring one backup twice gives two epochs.
+	l.pool.Epoch = max(l.pool.Epoch+1, uint64(max(l.time, 0)))
+	return nil
+}
+
+// SecretBytes is the size of the pool's secret.
+const SecretBytes = 32
+
+func (l *Ledger) useSecret(secret []byte) error {
+	if len(secret) != SecretBytes {
+		return refuse("the pool's secret must have %d bytes", SecretBytes)
+	}
+	l.secret, _ = aes.NewCipher(secret) // fails only on a key of another size
+	return nil
+}

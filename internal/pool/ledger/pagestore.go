@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A page is stored as a record of all its blocks, and then patches that each
+// hold the blocks changed between two checkpoints. A few slow blocks keep
+// hundreds of pages open, and those must not be written whole every second.
+
+// maxPatches bounds what a load has to merge for one page.
+const maxPatches = 64
+
+// key names the page's whole record if patch is zero.
+func (p *page) key(patch uint64) []byte {
+	return numberKey(pageKind, p.job.record.Serial, uint64(p.number), patch)
+}
+
+func (l *Ledger) saveBlock(p *page, b *block) {
+	p.changed = append(p.changed, pack(spanOf(b)))
+	l.savePage(p)
+}
+
+func (p *page) checkpoint(store Writer) {
+	changed := slices.Compact(slices.Sorted(slices.Values(p.changed)))
+	p.changed = nil
+	if p.done() || p.patches == maxPatches {
+		store.Set(p.key(0), p.encode())
+		for ; p.patches > 0; p.patches-- {
+			store.Delete(p.key(p.patches))
+		}
+		return
+	}
+	patch := &schema.Page{Folded: p.folded, Version: p.version, Blocks: make([]*block, len(changed))}
+	for i, span := range changed {
+		at, _ := slices.BinarySearch(p.spans, span)
+		patch.Blocks[i] = p.record.Blocks[at]
+	}
+	p.patches++
+	store.Set(p.key(p.patches), marshal(patch))
+}
+
+// loadPages merges each page's records, which come in order. It restores one
+// page before it reads the next, so that few are ever thawed at once.
+func (l *Ledger) loadPages(store Reader) error {
+	var p *page
+	var merged *schema.Page
+	finish := func() {
+		if p != nil {
+			l.restore(p, merged)
+			if p.done() {
+				p.encode()
+			}
+		}
+	}
+	err := loader(pageKind, func(key []byte, r *schema.Page) error {
+		serial, number := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:])
+		next := l.page(pageRef(serial*reduce.MaxKept + number))
+		switch next {
+		case nil:
+			return fmt.Errorf("no job has page %d", number)
+		case p:
+			r.Blocks = mergeBlocks(merged.Blocks, r.Blocks)
+		default:
+			finish()
+		}
+		p, merged, next.patches = next, r, binary.BigEndian.Uint64(key[17:])
+		return nil
+	})(store)
+	if err == nil {
+		finish()
+	}
+	return err
+}
+
+// mergeBlocks joins two lists that are in order. Of two with one start, it keeps the newer.
+func mergeBlocks(older, newer []*block) []*block {
+	merged := make([]*block, 0, len(older)+len(newer))
+	for _, b := range newer {
+		for ; len(older) > 0 && older[0].Start <= b.Start; older = older[1:] {
+			if older[0].Start < b.Start {
+				merged = append(merged, older[0])
+			}
+		}
+		merged = append(merged, b)
+	}
+	return append(merged, older...)
+}

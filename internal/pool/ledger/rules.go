@@ -1,0 +1,37 @@
+package ledger
+
+// Rules are the numbers of the trust rules. All coordinators must use the same:
+// only a simulator that compares policies departs from [DefaultRules].
+type Rules struct {
+	// TrustStreak confirmed blocks in a row make a worker trusted. Each standing
+	// verdict against its owner adds as many again, up to maxOwnerPenalty times.
+	TrustStreak int64
+	// GambleLimit is how many chances a job gives plotters at a quorum of two. A
+	// chance is one agent that a draw looks at, to confirm a trusted worker's lie.
+	// Once they are used up, later first votes need a full quorum.
+	GambleLimit int
+	// A screening job sends one in SpotCheckEvery of trusted workers' blocks to a quorum.
+	SpotCheckEvery uint64
+	// ProbationShards is how many known answers in a row a caught worker must get
+	// right to vote again. It doubles with each further verdict.
+	ProbationShards uint64
+	// RecheckBlocks bounds the blocks of sealed jobs whose votes are remembered,
+	// at about 100 bytes each. The oldest jobs' votes go first.
+	RecheckBlocks int
+}
+
+// DefaultRules are the rules of every real pool.
+func DefaultRules() Rules {
+	return Rules{
+		TrustStreak:     10,
+		GambleLimit:     9,
+		SpotCheckEvery:  16,
+		ProbationShards: 500,
+		RecheckBlocks:   3_000_000,
+	}
+}
+
+const (
+	maxOwnerPenalty       = 10
+	maxProbationDoublings = 10
+)

@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// Standing is how far a worker's votes are believed.
+type Standing string
+
+// The standings.
+const (
+	Novice  Standing = "novice"
+	Trusted Standing = "trusted"
+	Caught  Standing = "caught"
+	Banned  Standing = "banned"
+)
+
+// Standing returns the worker's standing now.
+func (l *Ledger) Standing(w *Worker) Standing {
+	switch {
+	case w.record.Banned:
+		return Banned
+	case w.record.Probation > 0:
+		return Caught
+	case w.CurrentStreak() >= l.StreakNeeded(w):
+		return Trusted
+	}
+	return Novice
+}
+
+// StreakNeeded returns how many confirmed blocks in a row make the worker trusted.
+func (l *Ledger) StreakNeeded(w *Worker) int64 {
+	return l.rules.TrustStreak * int64(1+min(w.owner.Catches, maxOwnerPenalty))
+}
+
+// CurrentStreak returns its confirmed blocks in a row since any worker of its owner was last caught.
+func (w *Worker) CurrentStreak() int64 {
+	if w.record.LastConfirmed <= w.owner.LastCatch {
+		return 0
+	}
+	return w.record.Streak
+}
+
+// MayVote reports whether the worker is neither banned nor on probation.
+func (w *Worker) MayVote() bool { return !w.record.Banned && w.record.Probation == 0 }
+
+// voidThrough returns the last log index at which the worker's votes are void.
+func (w *Worker) voidThrough() uint64 {
+	if len(w.record.Verdicts) == 0 {
+		return w.record.BannedAt
+	}
+	return max(w.record.BannedAt, w.record.Verdicts[len(w.record.Verdicts)-1].Index)
+}
+
+// judge rewards and convicts the voters of a block that has a quorum.
+func (l *Ledger) judge(j *Job, b *block) {
+	span := spanOf(b)
+	l.chargeGambles(j, b) // first, since a verdict must not turn the next vote into a gamble
+	for _, v := range b.Votes {
+		switch w, right := l.voter(v), isRight(b, v); {
+		case right && !l.stands(v):
+			l.acquit(w, j, span)
+		case right && !v.Judged:
+			v.Judged = true
+			l.credit(w, span)
+		case !right && l.stands(v):
+			l.convict(w, j, span)
+		}
+	}
+}
+
+func isRight(b *block, v *vote) bool { return v.Answer == b.Winner-1 }
+
+func (l *Ledger) credit(w *Worker, span reduce.Block) {
+	w.record.Streak, w.record.LastConfirmed = w.CurrentStreak()+1, l.index
+	w.record.ConfirmedShards += span.Size()
+	l.saveWorker(w)
+}
+
+// noteDrop makes a worker a novice until another of its blocks is confirmed.
+// That is nothing to a laptop that gives its leases back, but novices are seldom
+// drawn to confirm, so nobody can leaf through leases for a friend's block.
+func (l *Ledger) noteDrop(w *Worker) {
+	w.record.Streak = max(0, min(w.record.Streak, l.StreakNeeded(w))-1)
+	w.record.DroppedLeases++
+	l.saveWorker(w)
+}
+
+func (l *Ledger) convict(w *Worker, j *Job, span reduce.Block) {
+	w.record.Verdicts = append(w.record.Verdicts, &schema.Verdict{
+		Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: l.index, Time: l.time,
+	})
+	w.record.Streak, w.record.Probation = 0, l.fullProbation(w)
+	w.owner.Catches++
+	w.owner.LastCatch = l.index
+	l.saveWorker(w)
+	l.saveOwner(w.record.Owner)
+	l.reviewVotesOf(w)
+	l.outcome.Caught = append(l.outcome.Caught, Catch{w, BlockRef{j, span}})
+}
+
+// acquit lifts the verdict, if any, that a worker got on a block where it has proved right.
+func (l *Ledger) acquit(w *Worker, j *Job, span reduce.Block) {
+	at := slices.IndexFunc(w.record.Verdicts, func(v *schema.Verdict) bool { return v.Job == j.ID() && v.Start == span.Start })
+	if at < 0 {
+		return
+	}
+	if at == len(w.record.Verdicts)-1 {
+		w.record.Probation = 0
+	}
+	w.record.Verdicts = slices.Delete(w.record.Verdicts, at, at+1)
+	w.owner.Catches--
+	l.saveWorker(w)
+	l.saveOwner(w.record.Owner)
+	l.reviewVotesOf(w)
+}
+
+func (l *Ledger) fullProbation(w *Worker) uint64 {
+	return l.rules.ProbationShards << min(len(w.record.Verdicts)-1, maxProbationDoublings)
+}
+
+// serveProbation counts a caught worker's answer on a block whose answer is known.
+func (l *Ledger) serveProbation(w *Worker, span reduce.Block, right bool) {
+	if right {
+		w.record.Probation -= min(w.record.Probation, span.Size())
+	} else {
+		w.record.Probation = l.fullProbation(w)
+	}
+	l.saveWorker(w)
+}
+
+// reviewVotesOf has every remembered block that the worker voted on counted again.
+func (l *Ledger) reviewVotesOf(w *Worker) {
+	slices.Sort(w.votedIn)
+	w.votedIn = slices.Compact(w.votedIn)
+	for _, ref := range w.votedIn {
+		if p := l.page(ref); p != nil {
+			l.thaw(p)
+			l.reviewInPage(p, func(b *block) bool { return voteBy(b, w) != nil })
+		}
+	}
+}
+
+// chargeGambles uses up a job's chances for each trusted worker's wrong vote that
+// no standing vote came before. A void one counts too, or a gambler who sees
+// that it has lost could get itself caught elsewhere first, and lose for free.
+func (l *Ledger) chargeGambles(j *Job, b *block) {
+	for _, v := range b.Votes {
+		if !isRight(b, v) && v.Trusted && !v.Judged && !j.Sealed() && !j.Strict() {
+			v.Judged = true
+			honest := b.Votes[slices.IndexFunc(b.Votes, func(v *vote) bool { return isRight(b, v) })]
+			l.spendChances(j, v.Index, looksOf(honest))
+		}
+		if l.stands(v) {
+			return
+		}
+	}
+}
+
+func (l *Ledger) spendChances(j *Job, index uint64, chances int) {
+	limit := l.rules.GambleLimit
+	at, _ := slices.BinarySearch(j.record.LostGambles, index+1)
+	if at >= limit {
+		return
+	}
+	j.record.LostGambles = slices.Insert(j.record.LostGambles, at, slices.Repeat([]uint64{index}, min(chances, limit))...)
+	j.record.LostGambles = j.record.LostGambles[:min(len(j.record.LostGambles), limit)]
+	l.saveJob(j)
+	for _, p := range j.pages {
+		if p.lastVote >= index {
+			l.reviewInPage(p, func(b *block) bool { return !b.Settled || !l.tally(j, b).settled })
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+func (l *Ledger) countVotes(votes *schema.Votes) {
+	for _, id := range votes.DroppedBy {
+		l.noteDrop(l.Worker(WorkerID(id)))
+	}
+	l.outcome.Reviewed = make([]BlockRef, 0, len(votes.Votes))
+	for i, v := range votes.Votes {
+		if v.Value == nil && l.NeedsValue(v) {
+			l.outcome.NeedValue = append(l.outcome.NeedValue, i)
+			continue
+		}
+		l.countVote(v)
+		l.finishReviews()
+	}
+}
+
+// SpanOf returns the shards that a vote is on.
+func SpanOf(v *schema.Vote) reduce.Block {
+	return reduce.Block{Start: v.Start, Level: uint8(v.Level)}
+}
+
+// placeOf returns where the vote's answer is among the block's, or -1.
+func placeOf(b *block, v *schema.Vote) int {
+	return slices.IndexFunc(b.GetAnswers(), func(a *schema.PageAnswer) bool {
+		if a.Failure == nil || v.Failure == nil {
+			return a.Failure == v.Failure && bytes.Equal(a.Hash, v.Hash)
+		}
+		// Engines word a failure differently, so only the shard is voted on.
+		return (a.Failure.Shard == nil) == (v.Failure.Shard == nil) && a.Failure.GetShard() == v.Failure.GetShard()
+	})
+}
+
+func voteBy(b *block, w *Worker) *vote {
+	if at := slices.IndexFunc(b.GetVotes(), func(v *vote) bool { return WorkerID(v.Worker) == w.id }); at >= 0 {
+		return b.Votes[at]
+	}
+	return nil
+}
+
+// NeedsValue reports whether a vote would bring a new value. Such a vote counts
+// only with the value beside it in the log, so no block can be accepted before
+// its value is on a majority of disks.
+func (l *Ledger) NeedsValue(v *schema.Vote) bool {
+	j, w := l.Job(v.Job), l.Worker(WorkerID(v.Worker))
+	if j == nil || !j.Open() || v.Failure != nil || v.Probe || !w.MayVote() {
+		return false
+	}
+	b, free := j.lookup(SpanOf(v))
+	return free || b != nil && !b.Inherited && voteBy(b, w) == nil && placeOf(b, v) < 0
+}
+
+func (l *Ledger) countVote(v *schema.Vote) {
+	j, w, span := l.Job(v.Job), l.Worker(WorkerID(v.Worker)), SpanOf(v)
+	if j == nil || j.record.VotesDropped {
+		return
+	}
+	if span.Validate(j.contract) == nil {
+		l.thaw(j.pageOf(span.Start))
+	}
+	b, free := j.lookup(span)
+	earlier := voteBy(b, w)
+	// A new leader awaits every answer that has had no Ack, even one that is in the log.
+	newRun := v.Awaited && (v.Probe || earlier == nil)
+	switch {
+	case v.Probe || w.record.Banned || b.GetInherited() || b == nil && !free:
+	case w.record.Probation > 0:
+		if v.Awaited && b.GetSettled() && b.Accepted && earlier == nil {
+			l.serveProbation(w, span, placeOf(b, v) == int(b.Winner)-1)
+		}
+	case earlier != nil:
+		// A committed vote is final. But one that came too early to confirm
+		// does so once its worker has been drawn, and has run the block again.
+		if placeOf(b, v) == int(earlier.Answer) && v.Drawn > earlier.Drawn {
+			earlier.Drawn, earlier.Looks, newRun = v.Drawn, v.Looks, v.Awaited
+		}
+	default:
+		l.record(j, b, w, v)
+		newRun = true
+	}
+	if newRun {
+		j.record.Runs += span.Size()
+		l.saveJob(j)
+	}
+	if !v.Probe {
+		l.toReview = append(l.toReview, BlockRef{j, span})
+	}
+}
+
+// record adds a worker's first vote on a block. b is nil if it is also the block's first.
+func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
+	p := j.pageOf(v.Start)
+	if b == nil {
+		b = p.cut(SpanOf(v))
+	}
+	answer := placeOf(b, v)
+	if answer < 0 {
+		answer = len(b.Answers)
+		added := extend(&b.Answers)
+		added.Hash, added.Failure = append(added.Hash, v.Hash...), v.Failure.CloneVT()
+		if v.Failure == nil && j.Open() {
+			l.storeTail(ValueKey(j.record.Serial, v.Start, contract.Hash(v.Hash)), v.Value)
+			j.record.ValueBytes += uint64(v.Value.Number)*PartBytes + uint64(len(v.Value.Data))
+			j.record.ValueShards += SpanOf(v).Size()
+		}
+	}
+	added := extend(&b.Votes)
+	*added = vote{
+		Worker: v.Worker, Answer: uint32(answer), Index: l.index, Drawn: v.Drawn,
+		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Looks: v.Looks,
+	}
+	l.noteVote(p, added)
+}
+
+// reviewInPage has the page's blocks that match counted again.
+func (l *Ledger) reviewInPage(p *page, match func(*block) bool) {
+	for _, b := range p.blocks() {
+		if match(b) {
+			l.toReview = append(l.toReview, BlockRef{p.job, spanOf(b)})
+		}
+	}
+}
+
+// finishReviews counts blocks again until nothing changes. One review can lead
+// to others: a verdict voids votes, and a void dissent can settle a block.
+func (l *Ledger) finishReviews() {
+	for i := 0; i < len(l.toReview); i++ {
+		if ref := l.toReview[i]; !ref.Job.record.VotesDropped {
+			l.review(ref.Job, ref.Span)
+			l.outcome.Reviewed = append(l.outcome.Reviewed, ref)
+		}
+	}
+	for _, ref := range l.toReview {
+		l.failIfDecided(ref.Job)
+	}
+	l.toReview = l.toReview[:0]
+}
+
+func (l *Ledger) review(j *Job, span reduce.Block) {
+	p := j.pageOf(span.Start)
+	l.thaw(p)
+	b, _ := j.lookup(span)
+	if b == nil || b.Inherited {
+		return
+	}
+	l.saveBlock(p, b)
+	t := l.tally(j, b)
+	p.count(b, -1)
+	b.Settled = t.settled
+	if t.settled && b.Winner != b.Votes[t.First].Answer+1 {
+		l.changeWinner(p, b, b.Votes[t.First].Answer)
+	}
+	p.count(b, +1)
+	j.noteFailure(b)
+	if t.settled && hasValue(b) {
+		l.reportProgress(j, b, t)
+	}
+	if t.Reached() {
+		l.judge(j, b)
+	}
+}
+
+func (l *Ledger) changeWinner(p *page, b *block, answer uint32) {
+	b.Winner = answer + 1
+	if p.job.Sealed() {
+		l.dispute(p.job, &schema.Verdict{Job: p.job.ID(), Start: b.Start, Level: b.Level, Index: l.index, Time: l.time})
+	} else {
+		p.outdate()
+	}
+}
+
+// reportProgress counts each block once, so progress never falls, not even when a block is reopened.
+func (l *Ledger) reportProgress(j *Job, b *block, t tally) {
+	if !b.Screened {
+		b.Screened = true
+		j.record.Screened += spanOf(b).Size()
+	}
+	if !b.Accepted && t.Reached() {
+		b.Accepted = true
+		j.record.Accepted += spanOf(b).Size()
+		l.measure(j, b)
+	}
+	l.saveJob(j)
+}
+
+// dispute marks a sealed job, and those built on it. Their results stay as they were.
+func (l *Ledger) dispute(j *Job, verdict *schema.Verdict) {
+	if j.record.Dispute != nil {
+		return
+	}
+	if j.record.State != schema.State_STATE_DELETED {
+		j.record.Dispute = verdict
+		l.announce(j)
+	}
+	for _, other := range l.jobs {
+		if other.record.Order.Extends == j.ID() {
+			l.dispute(other, verdict)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A WorkerID numbers the workers from 1, in the order that they joined.
+type WorkerID uint32
+
+// A Worker is one identity, and its track record.
+type Worker struct {
+	record *schema.Worker
+	id     WorkerID
+
+	owner   *schema.Owner
+	votedIn []pageRef
+	unsaved bool
+}
+
+// OwnerName returns the name of whoever answers for the worker.
+func (w *Worker) OwnerName() string { return w.owner.Name }
+
+// OwnerCatches returns the standing verdicts against all its owner's workers.
+func (w *Worker) OwnerCatches() uint32 { return w.owner.Catches }
+
+// Worker returns the worker with an id, or nil.
+func (l *Ledger) Worker(id WorkerID) *Worker {
+	if id == 0 || int(id) > len(l.workers) {
+		return nil
+	}
+	return l.workers[id-1]
+}
+
+// WorkerByKey returns the worker with a public key, or nil.
+func (l *Ledger) WorkerByKey(key []byte) *Worker { return l.Worker(l.workerIDs[string(key)]) }
+
+// Workers returns all workers, by id.
+func (l *Ledger) Workers() []*Worker { return l.workers }
+
+// Owners returns how many owners have ever had a worker.
+func (l *Ledger) Owners() int { return len(l.owners) }
+
+// Prime gives a worker the record that so many confirmed blocks at a speed would have left.
+// It goes round the log, so it is only for simulators and tests, to which it saves a first job.
+func (l *Ledger) Prime(w *Worker, blocks uint32, speed float64) {
+	r := w.record
+	r.Streak, r.LastConfirmed, r.ConfirmedShards = int64(blocks), 1, uint64(blocks)
+	if speed > 0 {
+		r.LogSpeed, r.TimedBlocks = math.Log2(speed), blocks
+	}
+	l.saveWorker(w)
+}
+
+func (l *Ledger) enrol(enrol *schema.Enrol) error {
+	if w := l.WorkerByKey(enrol.PublicKey); w != nil {
+		l.outcome.Worker = w.id
+		return nil
+	}
+	if !isHash(enrol.InvitationHash) {
+		return refuse("an invitation is needed to join")
+	}
+	hash := contract.Hash(enrol.InvitationHash)
+	if err := l.CheckInvitation(hash, l.time); err != nil {
+		return err
+	}
+	invitation := l.invitations[hash]
+	invitation.Uses++
+	l.save(nameKey(invitationKind, invitation.Hash), invitation)
+
+	owner := invitation.Owner
+	if invitation.OwnerEach {
+		owner = fmt.Sprintf("%s#%d", owner, len(l.workers)+1)
+	}
+	l.indexWorker(&schema.Worker{
+		PublicKey: enrol.PublicKey, Owner: l.ownerID(owner), Name: enrol.Name, Group: invitation.Group, Joined: l.time,
+	})
+	w := l.workers[len(l.workers)-1]
+	l.saveWorker(w)
+	l.outcome.Worker = w.id
+	return nil
+}
+
+func (l *Ledger) indexWorker(r *schema.Worker) {
+	w := &Worker{record: r, id: WorkerID(len(l.workers) + 1), owner: l.owners[r.Owner]}
+	l.workers = append(l.workers, w)
+	l.workerIDs[string(r.PublicKey)] = w.id
+}
+
+// ownerID adds the owner if it is new.
+func (l *Ledger) ownerID(name string) uint32 {
+	if _, known := l.ownerIDs[name]; !known {
+		l.indexOwner(&schema.Owner{Name: name})
+		l.saveOwner(l.ownerIDs[name])
+	}
+	return l.ownerIDs[name]
+}
+
+func (l *Ledger) indexOwner(owner *schema.Owner) {
+	l.ownerIDs[owner.Name] = uint32(len(l.owners))
+	l.owners = append(l.owners, owner)
+}
+
+func (l *Ledger) saveOwner(id uint32) { l.save(numberKey(ownerKind, uint64(id)), l.owners[id]) }
+
+// ban also voids the worker's votes, for good: an operator bans whom they do not believe.
+func (l *Ledger) ban(ban *schema.Ban) error {
+	w := l.Worker(WorkerID(ban.Worker))
+	if w == nil {
+		return refuse("there is no worker %d", ban.Worker)
+	}
+	w.record.Banned = ban.Banned
+	l.saveWorker(w)
+	if ban.Banned {
+		w.record.BannedAt, w.record.Streak = l.index, 0
+		l.reviewVotesOf(w)
+	}
+	l.outcome.Worker = w.id
+	return nil
+}
