@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // Config is all that an agent needs.
@@ -66,6 +67,7 @@ type Link struct {
 
 // Work is what an agent holds now, and what it has done since it started.
 type Work struct {
+	// Running counts shards, and the others count leases.
 	Running, Queued, Undelivered int
 	Shards                       uint64
 	// Busy is the time that those shards took.
@@ -86,12 +88,13 @@ type Agent struct {
 	session  *session      // nil until a connection has said Hello
 	welcomed chan struct{} // closed while the session has had a Welcome
 
-	leases        map[wire.BlockKey]*lease // every lease held, answered or not
-	unfinished    []*lease                 // in the order that they came
-	running       int
-	runningMemory uint64
-	shardsRun     uint64
-	busy          time.Duration
+	leases      map[wire.BlockKey]*lease // every lease held, answered or not
+	unfinished  []*lease                 // in the order that they came
+	leasesTaken uint64
+	runs        []*run
+	gate        sandbox.Gate // closed while there are no slots
+	shardsRun   uint64
+	busy        time.Duration
 }
 
 // New returns an agent that does nothing until it is run.
@@ -119,13 +122,20 @@ func (a *Agent) Run(ctx context.Context) {
 	a.stayConnected(ctx)
 }
 
-// SetCapacity changes what the agent offers. Shards that are running finish.
-// With no slots, the leases that are left go back to the pool.
+// SetCapacity changes what the agent offers. With fewer slots, the shards that are
+// running finish. With none the agent is paused: they stand still where they are,
+// and it keeps its leases until it resumes or the pool cancels them.
 func (a *Agent) SetCapacity(capacity Capacity) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if capacity == a.capacity {
 		return
+	}
+	switch paused := a.capacity.Slots == 0; {
+	case !paused && capacity.Slots == 0:
+		a.suspend()
+	case paused && capacity.Slots > 0:
+		a.wake()
 	}
 	a.capacity = capacity
 	a.session.sendCapacity(capacity.frame())
@@ -136,16 +146,22 @@ func (a *Agent) SetCapacity(capacity Capacity) {
 func (a *Agent) Interrupt() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.releaseUnfinished(func(*lease) bool { return true })
+	a.releaseUnfinished()
 }
 
 // Work returns the agent's figures.
 func (a *Agent) Work() Work {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	queued := 0
+	for _, l := range a.unfinished {
+		if l.results == nil {
+			queued++
+		}
+	}
 	return Work{
-		Running:     a.running,
-		Queued:      max(len(a.unfinished)-a.running, 0),
+		Running:     len(a.runs),
+		Queued:      queued,
 		Undelivered: len(a.leases) - len(a.unfinished),
 		Shards:      a.shardsRun,
 		Busy:        a.busy,
@@ -156,7 +172,7 @@ func (a *Agent) Work() Work {
 func (a *Agent) stop() {
 	a.mu.Lock()
 	a.stopped = true
-	a.releaseUnfinished(func(*lease) bool { return true })
+	a.releaseUnfinished()
 	a.mu.Unlock()
 	a.slots.Wait()
 }

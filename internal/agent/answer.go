@@ -2,30 +2,12 @@ package agent
 
 import (
 	"errors"
-	"sync"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
-
-// folder is a [reduce.Folder] that can serve another block of the same contract.
-// A fresh one for each lease was most of a fleet's garbage.
-type folder struct {
-	*reduce.Folder
-	contract contract.Hash
-}
-
-var spareFolders sync.Pool
-
-func newFolder(job *Job, start uint64) *folder {
-	if spare, ok := spareFolders.Get().(*folder); ok && spare.contract == job.ContractHash {
-		spare.Reset(start)
-		return spare
-	}
-	return &folder{reduce.NewFolder(job.Contract, start), job.ContractHash}
-}
 
 // fold adds the result of a block's next shard, and returns the block's answer once it is known.
 func fold(folder *reduce.Folder, block reduce.Block, result sandbox.Result) *wire.Answer {

@@ -37,6 +37,8 @@ type world struct {
 	agent *Agent
 	stop  func()
 	dials chan *pipe
+	// takes, if set, replaces shardTime.
+	takes func(ctx context.Context, shard uint64) time.Duration
 
 	mu sync.Mutex
 	// outcome, if set, replaces a shard's result.
@@ -76,8 +78,15 @@ func (w *world) start(adjust ...func(*Config)) {
 }
 
 func (w *world) Run(ctx context.Context, shard Shard) (sandbox.Result, error) {
-	if !wait.For(ctx, shardTime) {
-		return sandbox.Result{}, ctx.Err()
+	const steps = 10
+	takes := shardTime
+	if w.takes != nil {
+		takes = w.takes(ctx, shard.Index)
+	}
+	for range steps {
+		if shard.Gate.Wait(ctx) != nil || !wait.For(ctx, takes/steps) {
+			return sandbox.Result{}, ctx.Err()
+		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -213,6 +222,7 @@ func (p *pipe) heard() *wire.FromAgent {
 	for len(p.up) > 0 {
 		frame := <-p.up
 		all.Answers, all.Released = append(all.Answers, frame.Answers...), append(all.Released, frame.Released...)
+		all.Progress = append(all.Progress, frame.Progress...)
 		if frame.Capacity != nil {
 			all.Capacity = frame.Capacity
 		}

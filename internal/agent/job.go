@@ -26,6 +26,8 @@ type Shard struct {
 	Index uint64
 	// Blobs supplies the job's kernel and inputs.
 	Blobs BlobSource
+	// Gate is closed while the agent is paused.
+	Gate *sandbox.Gate
 }
 
 // BlobSource downloads kernels and inputs.

@@ -101,13 +101,14 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 		return sandbox.Result{}, err
 	}
 	defer k.release(p)
-	return p.Run(ctx, shard.Index, sandbox.RunOptions{Timeout: shard.Job.Timeout})
+	return p.Run(ctx, shard.Index, sandbox.RunOptions{Timeout: shard.Job.Timeout, Gate: shard.Gate})
 }
 
 func (k *Kernels) acquire(ctx context.Context, shard Shard) (*program, error) {
 	if p := k.use(shard.Job); p != nil {
 		return p, nil
 	}
+	defer Loading(ctx)()
 	select {
 	case k.loading <- struct{}{}:
 		defer func() { <-k.loading }()

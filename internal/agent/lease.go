@@ -18,16 +18,18 @@ type lease struct {
 	key   wire.BlockKey
 	job   *Job // nil for an answer from before a restart
 
-	ctx    context.Context // ends with the lease, and stops its shard
+	ctx    context.Context // ends with the lease, and stops its shards
 	cancel context.CancelFunc
 	// suspect marks a lease that was running when the agent last died.
 	suspect bool
-	running bool
-	booked  uint64    // the memory that its running shard may use
-	began   time.Time // when that shard began
-	folder  *folder   // from its first shard to its last; only its slot touches it
+	order   uint64 // in which leases came
 
-	answer *wire.Answer // without the lease, which may yet be replaced
+	results         *results // nil until its first shard starts
+	next            uint64   // the first shard that has not started
+	finished        uint64
+	ranFor, longest time.Duration // of the finished shards
+
+	answer *wire.Answer // its lease may yet be replaced
 	// renewed is set until the pool has been sent the answer under its latest ticket.
 	renewed bool
 }
@@ -36,9 +38,16 @@ func (l *lease) block() reduce.Block {
 	return reduce.Block{Start: l.key.Start, Level: uint8(min(l.key.Level, math.MaxUint8))}
 }
 
+func (l *lease) canStartShard() bool {
+	return l.next < l.block().End() && (l.results == nil || l.results.earlyBytes.Load() < maxEarlyBytes)
+}
+
 // answerFrame returns the answer under the latest ticket. A large value goes only on request.
 func (l *lease) answerFrame(withValue bool) *wire.Answer {
-	frame := &wire.Answer{Lease: l.grant, Kind: l.answer.Kind, Hash: l.answer.Hash, Shard: l.answer.Shard}
+	frame := &wire.Answer{
+		Lease: l.grant, Kind: l.answer.Kind, Hash: l.answer.Hash, Shard: l.answer.Shard,
+		TimeoutMs: l.answer.TimeoutMs, RunSeconds: l.answer.RunSeconds, LongestSeconds: l.answer.LongestSeconds,
+	}
 	if withValue || len(l.answer.Value) <= wire.InlineValueBytes {
 		frame.Value = l.answer.Value
 	}
@@ -56,7 +65,8 @@ func (a *Agent) take(grant *wire.Lease, job *Job) *lease {
 		}
 		return held
 	}
-	l := &lease{grant: grant, key: key, job: job}
+	a.leasesTaken++
+	l := &lease{grant: grant, key: key, job: job, order: a.leasesTaken, next: key.Start}
 	if job == nil || a.stopped || len(a.leases) >= wire.MaxHeld || l.block().Validate(job.Contract) != nil {
 		a.session.sendRelease(grant.GetBlock())
 		return nil
@@ -72,13 +82,14 @@ func (a *Agent) holds(l *lease) bool { return a.leases[l.key] == l }
 // finish gives a lease its answer, and sends it.
 func (a *Agent) finish(l *lease, answer *wire.Answer) {
 	a.dequeue(l)
-	spareFolders.Put(l.folder)
-	l.answer, l.folder = answer, nil
-	a.warnOfSpool(a.config.Spool.saveAnswer(l.answerFrame(true)))
+	answer.Lease, answer.ContractHash = l.grant, l.job.ContractHash[:]
+	answer.RunSeconds, answer.LongestSeconds = seconds(l.ranFor), seconds(l.longest)
+	l.answer = answer
+	a.warnOfSpool(a.config.Spool.saveAnswer(answer))
 	a.session.sendAnswer(l)
 }
 
-// forget ends a lease, stopping its shard if one is running.
+// forget ends a lease, and stops its running shards.
 func (a *Agent) forget(l *lease) {
 	if l.answer == nil {
 		a.dequeue(l)
@@ -98,11 +109,9 @@ func (a *Agent) release(l *lease) {
 	a.session.sendRelease(l.grant.Block)
 }
 
-func (a *Agent) releaseUnfinished(which func(*lease) bool) {
+func (a *Agent) releaseUnfinished() {
 	for _, l := range slices.Backward(a.unfinished) {
-		if which(l) {
-			a.release(l)
-		}
+		a.release(l)
 	}
 }
 

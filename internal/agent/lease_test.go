@@ -224,24 +224,3 @@ func TestImpossibleLeasesGoBack(t *testing.T) {
 		p.wantReleased(leases...)
 	})
 }
-
-func TestSteppingBackFinishesTheShardAndPausingDoesNot(t *testing.T) {
-	inBubble(t, func(w *world) {
-		w.start()
-		p, running, queued := w.welcome(), leaseOf(0, 0), leaseOf(1, 0)
-		p.lease(running, queued)
-		w.agent.SetCapacity(Capacity{})
-		if heard := p.heard(); heard.Capacity == nil || heard.Capacity.Slots != 0 || len(heard.Released) != 1 {
-			w.Fatalf("heard %v", heard)
-		}
-		w.pass(shardTime)
-		p.wantAnswers(running)
-
-		w.agent.SetCapacity(Capacity{Slots: 1})
-		p.lease(queued)
-		w.agent.Interrupt()
-		p.wantReleased(queued)
-		w.pass(time.Minute)
-		w.wantRan(0)
-	})
-}

@@ -17,6 +17,7 @@ type outbox struct {
 	wake      chan struct{}
 	heartbeat time.Duration
 	capacity  *wire.Capacity
+	progress  bool
 	released  []*wire.Block
 	answers   []*lease
 	values    []*lease // answers whose value was asked for
@@ -27,6 +28,8 @@ func newOutbox() outbox { return outbox{wake: make(chan struct{}, 1)} }
 func (s *session) sendCapacity(capacity *wire.Capacity) {
 	s.post(func() { s.capacity = capacity })
 }
+
+func (s *session) sendProgress() { s.post(func() { s.progress = true }) }
 
 func (s *session) sendRelease(block *wire.Block) {
 	s.post(func() { s.released = append(s.released, block) })
@@ -83,8 +86,12 @@ func (a *Agent) nextFrame(s *session) (_ *wire.FromAgent, heartbeat time.Duratio
 			answers, size, l.renewed = append(answers, answer), size+answer.SizeVT(), false
 		}
 	}
-	if len(answers) > 0 || len(s.released) > 0 || s.capacity != nil {
-		frame := &wire.FromAgent{Capacity: s.capacity, Answers: answers, Released: s.released}
+	var progress []*wire.Progress
+	if s.progress {
+		progress, s.progress = a.progress(), false
+	}
+	if len(answers) > 0 || len(s.released) > 0 || s.capacity != nil || len(progress) > 0 {
+		frame := &wire.FromAgent{Capacity: s.capacity, Answers: answers, Released: s.released, Progress: progress}
 		s.capacity, s.released = nil, nil
 		return frame, s.heartbeat
 	}

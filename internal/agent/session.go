@@ -129,6 +129,7 @@ func (a *Agent) welcome(ctx context.Context, s *session, welcome *wire.Welcome) 
 		go a.sendUntilClosed(ctx, s)
 	}
 	s.answers = nil
+	s.sendProgress()
 	for _, l := range a.leases {
 		if l.answer != nil {
 			s.sendAnswer(l)

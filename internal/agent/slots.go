@@ -1,55 +1,93 @@
 package agent
 
 import (
-	"errors"
+	"context"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
-	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // restAfterShortage keeps a machine that is short of memory or disk from taking
 // and returning leases as fast as the pool can offer them.
 const restAfterShortage = time.Second
 
-// fillSlots starts a slot for each lease that can run now. It needs the lock held.
+// A run is one shard in one slot. The agent's lock guards it.
+type run struct {
+	lease  *lease
+	shard  uint64
+	booked uint64 // the memory that it may use
+	// watch stands still while the agent is paused, and while the run waits for data.
+	watch   stopwatch
+	loading int
+}
+
+// fillSlots starts a slot for each shard that can run now. It needs the lock held.
 // A slot is a goroutine that lives only while it has work.
 func (a *Agent) fillSlots() {
-	for l := a.claim(); l != nil; l = a.claim() {
-		a.slots.Go(func() { a.runSlot(l) })
+	for r := a.claim(); r != nil; r = a.claim() {
+		a.slots.Go(func() { a.runSlot(r) })
 	}
 }
 
-// claim picks the lease whose shard runs next, and books a slot for it.
-func (a *Agent) claim() *lease {
-	if a.capacity.Slots == 0 {
-		a.releaseUnfinished(func(l *lease) bool { return !l.running })
-	}
-	l := a.firstInLine()
-	if l == nil || a.running >= a.capacity.Slots {
+// claim picks the shard that runs next, and books a slot for it.
+func (a *Agent) claim() *run {
+	if len(a.runs) >= a.capacity.Slots {
 		return nil
 	}
-	if a.running > 0 && a.runningMemory+a.memoryFor(l) > a.capacity.MemoryBytes {
+	l := a.nextToRun()
+	if l == nil {
 		return nil
 	}
-	l.running, l.booked, l.began = true, a.memoryFor(l), time.Now()
-	a.running++
-	a.runningMemory += l.booked
+	r := &run{lease: l, shard: l.next, booked: a.memoryFor(l), watch: startStopwatch()}
 	a.prepare(l)
-	return l
+	l.next++
+	a.runs = append(a.runs, r)
+	return r
 }
 
-func (a *Agent) firstInLine() (first *lease) {
-	for _, l := range a.unfinished {
-		switch {
-		case l.running:
-		case l.grant.Urgent:
+// nextToRun returns the first lease in line that has a shard to start and the memory for it.
+//
+// A lease that must wait for memory does not keep the slots idle: later ones pass it,
+// but only into memory that it will not need. So it starts as soon as the shards that
+// were ahead of it end, however many small ones come behind.
+func (a *Agent) nextToRun() *lease {
+	var booked uint64
+	for _, r := range a.runs {
+		booked += r.booked
+	}
+	var waiting *lease
+	for l := range a.inLine {
+		need := a.memoryFor(l)
+		switch fits := len(a.runs) == 0 || booked+need <= a.capacity.MemoryBytes; {
+		case fits && (waiting == nil || a.bookedBehind(waiting)+need+a.memoryFor(waiting) <= a.capacity.MemoryBytes):
 			return l
-		case first == nil:
-			first = l
+		case waiting == nil:
+			waiting = l
 		}
 	}
-	return first
+	return nil
+}
+
+// inLine yields the leases that have a shard to start: the urgent ones, and then the others.
+func (a *Agent) inLine(yield func(*lease) bool) {
+	for _, urgent := range []bool{true, false} {
+		for _, l := range a.unfinished {
+			if l.grant.Urgent == urgent && l.canStartShard() && !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+// bookedBehind returns the memory of the running shards whose leases are later in line than l.
+func (a *Agent) bookedBehind(l *lease) (booked uint64) {
+	for _, r := range a.runs {
+		if other := r.lease; l.grant.Urgent && !other.grant.Urgent || l.grant.Urgent == other.grant.Urgent && l.order < other.order {
+			booked += r.booked
+		}
+	}
+	return booked
 }
 
 // memoryFor gives a suspect all memory, so that it runs alone and a second
@@ -65,13 +103,13 @@ func (a *Agent) memoryFor(l *lease) uint64 {
 // the lease again, since the cause was most likely a kill or a power cut, and
 // after a second death name the shard to the pool.
 func (a *Agent) prepare(l *lease) {
-	fresh := l.folder == nil
+	fresh := l.results == nil
 	if fresh {
-		l.folder = newFolder(l.job, l.key.Start)
+		l.results = newResults(l.job, l.block())
 	}
 	switch {
 	case l.suspect:
-		crashed := &wire.Answer{Lease: l.grant, Kind: wire.Answer_KIND_CRASHED, Shard: l.folder.Next()}
+		crashed := &wire.Answer{Lease: l.grant, Kind: wire.Answer_KIND_CRASHED, Shard: l.next, ContractHash: l.job.ContractHash[:]}
 		a.warnOfSpool(a.config.Spool.saveAnswer(crashed))
 	case fresh:
 		a.warnOfSpool(a.config.Spool.saveStarted(l.job, l.grant))
@@ -79,51 +117,43 @@ func (a *Agent) prepare(l *lease) {
 }
 
 // runSlot runs one shard after another, choosing afresh each time.
-func (a *Agent) runSlot(l *lease) {
-	for l != nil {
-		answer, err := a.runShard(l)
-		if err != nil && l.ctx.Err() == nil {
-			a.config.Logger.Warn("giving a lease back", "block", l.block(), "error", err)
-			a.mu.Lock()
-			if a.holds(l) {
-				a.release(l)
-			}
-			a.mu.Unlock()
+func (a *Agent) runSlot(r *run) {
+	for r != nil {
+		l := r.lease
+		ctx := context.WithValue(l.ctx, loadingKey{}, func(change int) { a.noteLoading(r, change) })
+		result, err := a.config.Runner.Run(ctx, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Gate: &a.gate})
+		answer, err := l.results.add(r.shard, result, err)
+		if err != nil && a.giveUp(l, err) {
 			time.Sleep(restAfterShortage)
 		}
-		l = a.nextAfter(l, answer, err == nil)
+		r = a.nextAfter(r, answer, err == nil)
 	}
 }
 
-// runShard runs the lease's next shard, and returns the lease's answer once it has one.
-func (a *Agent) runShard(l *lease) (*wire.Answer, error) {
-	index := l.folder.Next()
-	result, err := a.config.Runner.Run(l.ctx, Shard{Job: l.job, Block: l.block(), Index: index, Blobs: a})
-	if failure, ok := errors.AsType[*sandbox.Failure](err); ok {
-		return failureAnswer(index, failure.Reason, failure.Log), nil
+// giveUp releases a lease that this machine cannot run, unless it has ended anyway.
+func (a *Agent) giveUp(l *lease, why error) (released bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if l.ctx.Err() != nil {
+		return false
 	}
-	if errors.Is(err, sandbox.ErrTimeout) {
-		return &wire.Answer{Kind: wire.Answer_KIND_TIMED_OUT, Shard: index}, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return fold(l.folder.Folder, l.block(), result), nil
+	a.config.Logger.Warn("giving a lease back", "block", l.block(), "error", why)
+	a.release(l)
+	return true
 }
 
 // nextAfter frees the slot of a shard that has ended, and claims the next in one step.
-func (a *Agent) nextAfter(l *lease, answer *wire.Answer, ran bool) *lease {
+func (a *Agent) nextAfter(r *run, answer *wire.Answer, ran bool) *run {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	l.running = false
-	a.running--
-	a.runningMemory -= l.booked
-	if ran {
+	a.runs = slices.DeleteFunc(a.runs, func(other *run) bool { return other == r })
+	if l, took := r.lease, r.watch.elapsed(); ran {
 		a.shardsRun++
-		a.busy += time.Since(l.began)
+		a.busy += took
+		l.finished, l.ranFor, l.longest = l.finished+1, l.ranFor+took, max(l.longest, took)
 	}
-	if answer != nil && a.holds(l) {
-		a.finish(l, answer)
+	if answer != nil && a.holds(r.lease) {
+		a.finish(r.lease, answer)
 	}
 	next := a.claim()
 	a.fillSlots() // a large shard may have made room for several

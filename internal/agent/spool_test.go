@@ -62,7 +62,7 @@ func TestLeaseRunsAgainAfterOneDeath(t *testing.T) {
 func TestSecondDeathNamesTheShardAndNoBystander(t *testing.T) {
 	inBubble(t, func(w *world) {
 		dir, killer, bystander := w.TempDir(), leaseOf(0, 2), leaseOf(4, 2)
-		w.startIn(dir, 2)
+		w.startIn(dir, 8) // so that both blocks are running
 		w.welcome().lease(killer, bystander)
 		dir = w.die(dir)
 

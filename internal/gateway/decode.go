@@ -16,9 +16,9 @@ import (
 // may take as well formed. They copy field by field, so nothing unknown rides along.
 
 const (
-	// maxFields is an answer and a release for all that an agent can hold. Two
+	// maxFields is an answer, a release and a report of progress for all that an agent can hold. Two
 	// bytes decode to a whole struct, so fields are counted before they are decoded.
-	maxFields = 2*wire.MaxHeld + 16
+	maxFields = 3*wire.MaxHeld + 16
 	// Tickets and secrets are opaque here. Real ones are far shorter.
 	maxTicketBytes = 256
 	maxSecretBytes = 64
@@ -111,7 +111,7 @@ func decodeEvent(data []byte) (*wire.Event, error) {
 	if frame.Hello != nil {
 		return nil, violation("a second Hello")
 	}
-	event := &wire.Event{Answers: frame.Answers, Released: frame.Released}
+	event := &wire.Event{Answers: frame.Answers, Released: frame.Released, Progress: frame.Progress}
 	if frame.Capacity != nil {
 		event.Capacity = cleanCapacity(frame.Capacity)
 	}
@@ -125,7 +125,29 @@ func decodeEvent(data []byte) (*wire.Event, error) {
 			return nil, err
 		}
 	}
+	for i, progress := range event.Progress {
+		if event.Progress[i], err = cleanProgress(progress); err != nil {
+			return nil, err
+		}
+	}
 	return event, nil
+}
+
+func cleanProgress(p *wire.Progress) (*wire.Progress, error) {
+	block, err := cleanBlock(p.GetBlock())
+	return &wire.Progress{
+		Block: block, FinishedShards: min(p.FinishedShards, 1<<block.GetLevel()), RunningShards: min(p.RunningShards, wire.MaxSlots),
+		RunSeconds: cleanSeconds(p.RunSeconds), LongestSeconds: cleanSeconds(p.LongestSeconds), Loading: p.Loading,
+	}, err
+}
+
+// cleanSeconds returns zero, which means unknown, for what no clock shows.
+func cleanSeconds(seconds float32) float32 {
+	const century = 3e9
+	if seconds > 0 && seconds < century {
+		return seconds
+	}
+	return 0
 }
 
 // cleanLabel returns short text that is safe in a terminal and a log.
@@ -163,7 +185,7 @@ func cleanAnswer(a *wire.Answer) (*wire.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	answer := &wire.Answer{Lease: lease, Kind: a.Kind}
+	answer := &wire.Answer{Lease: lease, Kind: a.Kind, RunSeconds: cleanSeconds(a.RunSeconds), LongestSeconds: cleanSeconds(a.LongestSeconds)}
 	switch a.Kind {
 	case wire.Answer_KIND_VALUE:
 		if len(a.Hash) != len(contract.Hash{}) {
@@ -176,7 +198,7 @@ func cleanAnswer(a *wire.Answer) (*wire.Answer, error) {
 		}
 		answer.Shard, answer.Value = a.Shard, a.Value
 	case wire.Answer_KIND_TIMED_OUT, wire.Answer_KIND_CRASHED:
-		answer.Shard = a.Shard
+		answer.Shard, answer.TimeoutMs = a.Shard, a.TimeoutMs
 	default:
 		return nil, violation("an answer is of an unknown kind")
 	}

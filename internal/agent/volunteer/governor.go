@@ -33,8 +33,6 @@ type decision struct {
 	capacity agent.Capacity
 	// resting says why there are no slots.
 	resting string
-	// atOnce stops the running shards, which otherwise finish.
-	atOnce bool
 }
 
 // governor applies a volunteer's terms to the readings of their machine.
@@ -57,13 +55,13 @@ func (g *governor) decide(s Settings, now time.Time) decision {
 	}}
 	switch {
 	case s.Paused:
-		d.resting, d.atOnce = "paused until you run tidepool agent resume", true
+		d.resting = "paused until you run tidepool agent resume"
 	case !s.Hours.Include(now):
-		d.resting, d.atOnce = "outside the hours "+s.Hours.String(), true
+		d.resting = "outside the hours " + s.Hours.String()
 	case s.MainsOnly && g.machine.batteryErr != nil:
 		d.resting = fmt.Sprintf("cannot tell whether this machine is on battery (%v); to work anyway, run tidepool agent set --mains-only=false", g.machine.batteryErr)
 	case s.MainsOnly && g.machine.onBattery:
-		d.resting, d.atOnce = "on battery", true
+		d.resting = "on battery"
 	case s.BusyPercent > 0 && g.machine.loadErr != nil:
 		d.resting = fmt.Sprintf("cannot tell whether this machine is busy (%v); to work anyway, run tidepool agent set --busy-percent 0", g.machine.loadErr)
 	case s.BusyPercent > 0 && slices.Max(g.recent[:]) > float64(s.BusyPercent):

@@ -176,9 +176,6 @@ func (d *daemon) review() {
 	d.options.Logger.Info("the offer has changed", "slots", next.capacity.Slots, "resting", next.resting)
 	d.decision = next
 	d.agent.SetCapacity(next.capacity)
-	if next.atOnce {
-		d.agent.Interrupt()
-	}
 	d.kernels.SetCacheBytes(next.capacity.DiskBytes)
 }
 

@@ -69,14 +69,13 @@ func TestGovernor(t *testing.T) {
 		machine  reading
 		slots    int
 		resting  string
-		atOnce   bool
 	}{
 		{settings: "", machine: reading{cores: 8, onBattery: true, othersPercent: 100, loadErr: blind}, slots: 8},
 		{settings: considerate, machine: reading{cores: 8, othersPercent: 20}, slots: 2},
 		{settings: considerate + "hours = '22-7'", slots: 2},
-		{settings: considerate + "hours = '7-22'", resting: "outside the hours", atOnce: true},
-		{settings: considerate + "paused = true", resting: "paused", atOnce: true},
-		{settings: considerate, machine: reading{onBattery: true}, resting: "on battery", atOnce: true},
+		{settings: considerate + "hours = '7-22'", resting: "outside the hours"},
+		{settings: considerate + "paused = true", resting: "paused"},
+		{settings: considerate, machine: reading{onBattery: true}, resting: "on battery"},
 		{settings: considerate, machine: reading{othersPercent: 30}, resting: "other programs"},
 		// Silence from a sensor is not idleness.
 		{settings: considerate, machine: reading{loadErr: blind}, resting: "cannot tell whether this machine is busy"},
@@ -85,7 +84,7 @@ func TestGovernor(t *testing.T) {
 		var g governor
 		g.observe(test.machine)
 		d := g.decide(settingsOf(t, test.settings), time.Date(2030, 1, 1, 3, 0, 0, 0, time.UTC))
-		if d.capacity.Slots != test.slots || !strings.HasPrefix(d.resting, test.resting) || d.atOnce != test.atOnce {
+		if d.capacity.Slots != test.slots || !strings.HasPrefix(d.resting, test.resting) {
 			t.Errorf("%q on %+v gave %+v", test.settings, test.machine, d)
 		}
 	}

@@ -1,0 +1,88 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// A stopwatch runs while nothing holds it. Holds nest.
+type stopwatch struct {
+	before time.Duration
+	since  time.Time
+	holds  int
+}
+
+func startStopwatch() stopwatch { return stopwatch{since: time.Now()} }
+
+// hold adds a hold, or with -1 takes one away.
+func (w *stopwatch) hold(change int) {
+	w.before, w.since = w.elapsed(), time.Now()
+	w.holds += change
+}
+
+func (w *stopwatch) elapsed() time.Duration {
+	if w.holds > 0 {
+		return w.before
+	}
+	return w.before + time.Since(w.since)
+}
+
+type loadingKey struct{}
+
+// Loading tells the agent that the shard which was given ctx is waiting for its kernel
+// or its inputs, until done is called. The pool does not take that time for slowness.
+func Loading(ctx context.Context) (done func()) {
+	note, ok := ctx.Value(loadingKey{}).(func(change int))
+	if !ok {
+		return func() {}
+	}
+	note(+1)
+	return func() { note(-1) }
+}
+
+func (a *Agent) noteLoading(r *run, change int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r.loading += change
+	r.watch.hold(change)
+}
+
+// suspend stops the running shards where they are. It needs the lock held, as all below do.
+func (a *Agent) suspend() {
+	a.gate.Close()
+	for _, r := range a.runs {
+		r.watch.hold(+1)
+	}
+	a.session.sendProgress()
+}
+
+func (a *Agent) wake() {
+	for _, r := range a.runs {
+		r.watch.hold(-1)
+	}
+	a.gate.Open()
+}
+
+// progress says how far each started lease has come, so that the pool can weigh waiting against a copy.
+func (a *Agent) progress() (all []*wire.Progress) {
+	for _, l := range a.unfinished {
+		if l.results == nil {
+			continue
+		}
+		p := &wire.Progress{Block: l.grant.Block, FinishedShards: l.finished, RunSeconds: seconds(l.ranFor)}
+		for _, r := range a.runs {
+			if r.lease == l {
+				ran := seconds(r.watch.elapsed())
+				p.RunningShards++
+				p.RunSeconds += ran
+				p.LongestSeconds, p.Loading = max(p.LongestSeconds, ran), p.Loading || r.loading > 0
+			}
+		}
+		all = append(all, p)
+	}
+	return all
+}
+
+func seconds(d time.Duration) float32 { return float32(d.Seconds()) }

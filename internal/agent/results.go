@@ -1,0 +1,114 @@
+package agent
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+const (
+	// maxEarlyBytes bounds what piles up behind one slow shard. Past it, the block starts no more.
+	maxEarlyBytes = 64 << 20
+	// endingBytes is about what an ending takes beside its outputs.
+	endingBytes = 256
+)
+
+// results gathers a block's shards from several slots, and folds them in shard
+// order. So the answer, and the lowest failing shard, do not depend on which ended first.
+type results struct {
+	job        *Job
+	block      reduce.Block
+	earlyBytes atomic.Int64
+
+	mu     sync.Mutex
+	folder *folder           // nil once the block has its answer
+	early  map[uint64]ending // shards that ended before a lower one
+}
+
+// An ending is a shard's result, or the answer that it forces on its block.
+type ending struct {
+	result sandbox.Result
+	answer *wire.Answer
+}
+
+func (e ending) bytes() int64 {
+	size := endingBytes + len(e.result.Log)
+	for _, output := range e.result.Outputs {
+		size += len(output)
+	}
+	return int64(size)
+}
+
+func newResults(job *Job, block reduce.Block) *results {
+	return &results{job: job, block: block, folder: newFolder(job, block.Start)}
+}
+
+// add takes what a [Runner] returned, and returns the block's answer once, when it is known.
+// An error is this machine's fault, and says nothing of the shard.
+func (r *results) add(shard uint64, result sandbox.Result, err error) (*wire.Answer, error) {
+	end := ending{result: result}
+	if failure, ok := errors.AsType[*sandbox.Failure](err); ok {
+		end.answer = failureAnswer(shard, failure.Reason, failure.Log)
+	} else if errors.Is(err, sandbox.ErrTimeout) {
+		end.answer = &wire.Answer{Kind: wire.Answer_KIND_TIMED_OUT, Shard: shard, TimeoutMs: r.job.frame.GetTimeoutMs()}
+	} else if err != nil {
+		return nil, err
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.folder == nil:
+		return nil, nil
+	case shard != r.folder.Next():
+		if r.early == nil {
+			r.early = map[uint64]ending{}
+		}
+		r.early[shard] = end
+		r.earlyBytes.Add(end.bytes())
+		return nil, nil
+	}
+	return r.foldFrom(end), nil
+}
+
+// foldFrom folds the shard that is due, and those that were waiting for it.
+func (r *results) foldFrom(end ending) *wire.Answer {
+	for {
+		if end.answer == nil {
+			end.answer = fold(r.folder.Folder, r.block, end.result)
+		}
+		if end.answer != nil {
+			spareFolders.Put(r.folder)
+			r.folder, r.early = nil, nil
+			return end.answer
+		}
+		var ended bool
+		if end, ended = r.early[r.folder.Next()]; !ended {
+			return nil
+		}
+		delete(r.early, r.folder.Next())
+		r.earlyBytes.Add(-end.bytes())
+	}
+}
+
+// folder is a [reduce.Folder] that can serve another block of the same contract.
+// A fresh one for each lease was most of a fleet's garbage.
+type folder struct {
+	*reduce.Folder
+	contract contract.Hash
+}
+
+var spareFolders sync.Pool
+
+func newFolder(job *Job, start uint64) *folder {
+	if spare, ok := spareFolders.Get().(*folder); ok && spare.contract == job.ContractHash {
+		spare.Reset(start)
+		return spare
+	}
+	return &folder{reduce.NewFolder(job.Contract, start), job.ContractHash}
+}
