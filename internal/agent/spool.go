@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -75,13 +76,19 @@ func (s *Spool) path(key wire.BlockKey) string {
 	return filepath.Join(s.dir, fmt.Sprintf("%016x-%d-%d", key.Job, key.Start, key.Level))
 }
 
-// load returns what the spool holds, and deletes the files that it cannot read.
+// spoolName matches what [Spool.path] makes. The folder may be a link to one that has other files.
+var spoolName = regexp.MustCompile(`^[0-9a-f]{16}-[0-9]+-[0-9]+$`)
+
+// load returns what the spool holds, and deletes those of its own files that it cannot read.
 func (s *Spool) load() (started []startedLease, answers []*wire.Answer, err error) {
 	if s == nil {
 		return nil, nil, nil
 	}
 	entries, err := os.ReadDir(s.dir)
 	for _, entry := range entries {
+		if !entry.Type().IsRegular() || !spoolName.MatchString(entry.Name()) {
+			continue
+		}
 		path := filepath.Join(s.dir, entry.Name())
 		file, _ := os.ReadFile(path) // an unreadable file is a damaged one
 		if answer := readAnswer(file); answer != nil {
@@ -89,7 +96,7 @@ func (s *Spool) load() (started []startedLease, answers []*wire.Answer, err erro
 		} else if lease, ok := readStarted(file); ok {
 			started = append(started, lease)
 		} else {
-			err = errors.Join(err, os.RemoveAll(path))
+			err = errors.Join(err, os.Remove(path))
 		}
 	}
 	return started, answers, err

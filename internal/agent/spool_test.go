@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -103,6 +105,22 @@ func TestDamagedFileIsDroppedAndNeverSent(t *testing.T) {
 			if left, _ := os.ReadDir(filepath.Dir(path)); len(started)+len(answers)+len(left) > 0 || err != nil {
 				t.Fatalf("damage at byte %d: loaded %v and %v, left %v, error %v", i, started, answers, left, err)
 			}
+		}
+	}
+}
+
+func TestASpoolThatLinksElsewhereDeletesNothingThere(t *testing.T) {
+	documents, link := t.TempDir(), filepath.Join(t.TempDir(), "spool")
+	own := fstest.MapFS{"thesis.txt": {Data: []byte("words")}, "photos/1.jpg": {}, "0000000000000007-0-0/notes": {}}
+	if err := errors.Join(os.CopyFS(documents, own), os.Symlink(documents, link)); err != nil {
+		t.Skip(err)
+	}
+	if _, _, err := (&Spool{link}).load(); err != nil {
+		t.Fatal(err)
+	}
+	for name := range own {
+		if _, err := os.Stat(filepath.Join(documents, name)); err != nil {
+			t.Error(err)
 		}
 	}
 }

@@ -72,7 +72,7 @@ var welcome = &wire.ToAgent{Welcome: &wire.Welcome{Worker: 1, Owner: "owner", He
 
 func runMember(t *testing.T, invite pki.Invite) Home {
 	home := Home(t.TempDir())
-	if _, _, err := home.accept(invite); err != nil {
+	if _, _, err := home.accept(invite); errors.Join(err, home.saveSettings(Settings{})) != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -158,5 +158,22 @@ func TestBrokenSettingsStopWorkUntilMended(t *testing.T) {
 			t.Fatal(err)
 		}
 		awaitStatus(t, home, edit.state, "")
+	}
+}
+
+func TestLostSettingsStopWorkUntilGivenAgain(t *testing.T) {
+	t.Parallel()
+	_, identity := newGatewayIdentity()
+	home := runMember(t, fakeGateway(t, identity, welcome))
+	for _, lose := range []func(path string) error{os.Remove, func(path string) error { return os.Truncate(path, 0) }} {
+		awaitStatus(t, home, Waiting, "")
+		if err := lose(home.path(settingsFile)); err != nil {
+			t.Fatal(err)
+		}
+		awaitStatus(t, home, Resting, "missing or empty")
+		terms := must(home.ChangeSettings(func(s *Settings) error { s.MainsOnly, s.BusyPercent = false, 0; return nil }))
+		if terms.Cores != Considerate().Cores {
+			t.Fatalf("it works %v", terms)
+		}
 	}
 }

@@ -124,11 +124,10 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 
 func (h Home) termsOfJoining(invite pki.Invite, change func(*Settings) error) (Settings, error) {
 	settings, err := h.settings()
-	if err != nil {
+	if errors.Is(err, errNoSettings) {
+		err = nil
+	} else if err != nil {
 		return Settings{}, err
-	}
-	if settings.Version == 0 {
-		settings = Considerate()
 	}
 	if settings.Proxy.url == nil {
 		settings.Proxy, err = proxyFromEnvironment(invite.Gateways[0])

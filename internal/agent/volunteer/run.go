@@ -89,7 +89,7 @@ func (d *daemon) open() (err error) {
 	if err != nil {
 		return err
 	}
-	settings, err := d.home.settings()
+	settings, err := d.startingSettings()
 	if err != nil {
 		return err
 	}
@@ -115,6 +115,18 @@ func (d *daemon) open() (err error) {
 	config.OnLink = func(link agent.Link) { d.links <- link }
 	d.agent = agent.New(config)
 	return err
+}
+
+// startingSettings gives a machine that is started with an invitation, and has no terms, those of a dedicated one.
+func (d *daemon) startingSettings() (Settings, error) {
+	settings, err := d.home.settings()
+	switch {
+	case !errors.Is(err, errNoSettings):
+		return settings, err
+	case d.options.Invite != nil:
+		return Settings{}, d.home.saveSettings(Settings{})
+	}
+	return settings, nil // it rests, and its status says why
 }
 
 func (d *daemon) run(ctx context.Context) {

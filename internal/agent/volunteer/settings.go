@@ -76,11 +76,14 @@ func (s Settings) validate() error {
 	return nil
 }
 
-// settings returns the terms that were saved, or the zero value if none were.
+// errNoSettings makes an agent rest. Any terms that it guessed could be ones that its volunteer had refused.
+var errNoSettings = errors.New("is missing or empty: run tidepool agent set, to give your terms again")
+
+// settings returns the terms that were saved. With errNoSettings it returns [Considerate] ones.
 func (h Home) settings() (Settings, error) {
 	content, err := os.ReadFile(h.path(settingsFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return Settings{}, nil
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 {
+		return Considerate(), fmt.Errorf("%s %w", h.path(settingsFile), errNoSettings)
 	} else if err != nil {
 		return Settings{}, err
 	}
@@ -104,7 +107,7 @@ func (h Home) ChangeSettings(change func(*Settings) error) (Settings, error) {
 		return Settings{}, err
 	}
 	settings, err := h.settings()
-	if err == nil {
+	if err == nil || errors.Is(err, errNoSettings) {
 		err = change(&settings)
 	}
 	if err != nil {
