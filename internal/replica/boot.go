@@ -11,6 +11,9 @@ import (
 
 // boot finds out what the folder holds. Nothing else runs yet.
 func (n *Node) boot() error {
+	if n.cfg.restoring() {
+		return fmt.Errorf("a restore into %s did not finish: run the restore again, or empty the folder", n.cfg.Dir)
+	}
 	for _, name := range slices.Sorted(maps.Keys(n.cfg.Peers)) {
 		n.meet(name, n.cfg.Peers[name])
 	}

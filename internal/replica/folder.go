@@ -37,8 +37,10 @@ func (c Config) syncParents() error {
 	return nil
 }
 
+func (c Config) logDir() string { return c.FS.PathJoin(c.Dir, "log") }
+
 func (c Config) openLog() (*wal.Log, wal.Found, error) {
-	return wal.Open(c.FS, c.FS.PathJoin(c.Dir, "log"), wal.Limits{SegmentBytes: c.Sizes.Segment, CacheBytes: c.Sizes.Cache})
+	return wal.Open(c.FS, c.logDir(), wal.Limits{SegmentBytes: c.Sizes.Segment, CacheBytes: c.Sizes.Cache})
 }
 
 const storePrefix = "store-"

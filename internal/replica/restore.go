@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
@@ -32,7 +33,7 @@ func Salvage(cfg Config, survivor string, first []byte) error {
 	}
 	old := cfg
 	old.Dir = survivor
-	if stores, _ := old.storeNumbers(); len(stores) == 0 {
+	if stores, _ := old.storeNumbers(); len(stores) == 0 || old.restoring() {
 		return fmt.Errorf("%s is not the data folder of a coordinator", survivor)
 	}
 	lock, err := old.lockDir()
@@ -86,7 +87,7 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 	if err != nil {
 		return fmt.Errorf("cannot read the backup: %w", err)
 	}
-	if stores, _ := c.storeNumbers(); len(stores) > 0 {
+	if stores, _ := c.storeNumbers(); len(stores) > 0 && !c.restoring() {
 		return c.errNotEmpty()
 	}
 	lock, err := c.lockDir()
@@ -94,6 +95,9 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 		return err
 	}
 	defer lock.Close()
+	if err := c.clearUnfinishedRestore(); err != nil {
+		return err
+	}
 	log, found, err := c.openLog()
 	if err != nil {
 		return err
@@ -101,6 +105,9 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 	defer log.Close()
 	if s, _, _ := decodeState(found.State); s.Group != 0 || found.Damage != nil {
 		return c.errNotEmpty()
+	}
+	if err := c.markRestoring(); err != nil {
+		return err
 	}
 
 	random := newRand()
@@ -112,9 +119,47 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 	}
 	at.Roster = c.restoredRoster(at.Applied, s.ID)
 	if err := c.restoreStore(s.Store, at, chunks); err != nil {
-		return errors.Join(fmt.Errorf("cannot restore the backup: %w", err), c.FS.RemoveAll(c.storeDir(s.Store)))
+		return errors.Join(fmt.Errorf("cannot restore the backup: %w", err), c.clearUnfinishedRestore())
 	}
-	return restoreLog(log, s, at.Applied, entries)
+	if err := restoreLog(log, s, at.Applied, entries); err != nil {
+		return err
+	}
+	return c.unmarkRestoring()
+}
+
+// restoringFile is in a folder from before a restore's first record until after its
+// last. No coordinator starts there meanwhile, so the next restore may delete what it finds.
+const restoringFile = "RESTORING"
+
+func (c Config) restoring() bool {
+	_, err := c.FS.Stat(c.FS.PathJoin(c.Dir, restoringFile))
+	return err == nil
+}
+
+func (c Config) markRestoring() error {
+	file, err := c.FS.Create(c.FS.PathJoin(c.Dir, restoringFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), wal.SyncDir(c.FS, c.Dir))
+}
+
+func (c Config) unmarkRestoring() error {
+	return errors.Join(c.FS.Remove(c.FS.PathJoin(c.Dir, restoringFile)), wal.SyncDir(c.FS, c.Dir))
+}
+
+func (c Config) clearUnfinishedRestore() error {
+	if !c.restoring() {
+		return nil
+	}
+	stores, err := c.storeNumbers()
+	for _, number := range stores {
+		err = errors.Join(err, c.FS.RemoveAll(c.storeDir(number)))
+	}
+	if err := errors.Join(err, c.FS.RemoveAll(c.logDir()), wal.SyncDir(c.FS, c.Dir)); err != nil {
+		return err
+	}
+	return c.unmarkRestoring()
 }
 
 func (c Config) errNotEmpty() error {
@@ -122,10 +167,7 @@ func (c Config) errNotEmpty() error {
 }
 
 func restoreLog(log *wal.Log, s state, base wal.Position, data [][]byte) error {
-	// Until the entries are in, the folder must not pass for a member.
-	unfinished := s
-	unfinished.Doubt = doubtOld
-	if err := log.Reset(base, encodeState(unfinished, nil)); err != nil {
+	if err := log.Reset(base, encodeState(s, nil)); err != nil {
 		return err
 	}
 	entries := make([]*pb.Entry, len(data))

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"bytes"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
+	g := startGroup(t, 1)
+	m := g.members[0]
+	var backup bytes.Buffer
+	must(t, g.onLeader(func(h *Host) error { return h.Backup(t.Context(), &backup) }))
+	g.stop(m)
+	restore := func(fs vfs.FS) error {
+		m.cfg.FS, m.cfg.Dir = fs, "/data"
+		return Restore(m.cfg, bytes.NewReader(backup.Bytes()), numbered(1000, 16))
+	}
+	g.acknowledged[1000] = 16
+
+	var mu sync.Mutex
+	var killed []*vfs.MemFS
+	disk := vfs.NewCrashableMem()
+	must(t, restore(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if mu.Lock(); op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			killed = append(killed, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newRand()}))
+		}
+		mu.Unlock()
+		return nil
+	}))))
+
+	// After its last writes the restore is whole, and a second must not undo it.
+	for i, left := range killed {
+		if i == len(killed)/2 {
+			m.cfg.FS = left
+			if _, err := Open(m.cfg, new(ledger)); err == nil || !strings.Contains(err.Error(), "run the restore again") {
+				t.Errorf("a coordinator on half a restore: %v", err)
+			}
+		}
+		if err := restore(left); err != nil && i < len(killed)-2 {
+			t.Fatalf("after write %d of %d: %v", i, len(killed), err)
+		}
+		if i%10 == 0 || i >= len(killed)-2 {
+			g.start(m)
+			g.converge()
+			delete(g.acknowledged, g.next) // the next disk is restored afresh
+			g.stop(m)
+		}
+	}
+}
