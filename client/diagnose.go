@@ -18,7 +18,7 @@ func (c *Client) Diagnose(ctx context.Context) (Diagnosis, error) {
 	inner, err := call[Diagnosis](ctx, c, request{method: http.MethodGet, path: "/diagnosis"})
 	checks.Wait()
 	if errors.Is(err, ErrUnavailable) {
-		inner.Findings = []Finding{{Problem, "coordinators", "no leader answers: see that a majority is running, and read their logs"}}
+		inner.Findings = []Finding{{Problem, "coordinators", "no leader answers through any gateway: see what the gateways say above, that a majority of the coordinators is running, and their logs"}}
 	} else if err != nil {
 		return Diagnosis{}, err
 	}

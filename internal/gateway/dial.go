@@ -16,6 +16,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -51,21 +52,49 @@ func (g *Gateway) dialAll(learnt []string) {
 }
 
 // Learnt addresses are kept on disk, so that a gateway still finds its pool
-// after every coordinator in its configuration has been replaced.
-func (g *Gateway) coordinatorsFile() string { return filepath.Join(g.config.Dir, "coordinators.v1") }
+// after every coordinator in its configuration has been replaced. They are kept
+// twice, since the cache may be emptied and the settings may be read-only.
+func (g *Gateway) coordinatorsFiles() (paths []string) {
+	for _, dir := range []string{g.config.Dir, g.config.SettingsDir} {
+		if dir != "" {
+			paths = append(paths, filepath.Join(dir, "coordinators.v1"))
+		}
+	}
+	return paths
+}
 
-func (g *Gateway) rememberedCoordinators() []string {
-	text, _ := os.ReadFile(g.coordinatorsFile()) // only a hint
+func readAddresses(path string) []string {
+	text, _ := os.ReadFile(path) // only a hint
 	return strings.Fields(string(text))
 }
 
+func (g *Gateway) rememberedCoordinators() (addresses []string) {
+	for _, path := range g.coordinatorsFiles() {
+		addresses = append(addresses, readAddresses(path)...)
+	}
+	return addresses
+}
+
 func (g *Gateway) rememberCoordinators(addresses []string) {
-	if slices.Equal(addresses, g.rememberedCoordinators()) {
-		return
+	for _, path := range g.coordinatorsFiles() {
+		if slices.Equal(addresses, readAddresses(path)) {
+			continue
+		}
+		if err := atomicfile.Write(path, []byte(strings.Join(addresses, "\n")+"\n"), 0o600); err != nil {
+			g.log.Warn("cannot remember the coordinators' addresses", "error", err)
+		}
 	}
-	if err := os.WriteFile(g.coordinatorsFile(), []byte(strings.Join(addresses, "\n")+"\n"), 0o600); err != nil {
-		g.log.Warn("cannot remember the coordinators' addresses", "error", err)
+}
+
+// whyNoLeader tells a gateway that is lost from a pool that is down, as far as it can.
+func (g *Gateway) whyNoLeader() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.links) == 0 {
+		return "the gateway finds no leader, as it reaches none of the coordinators that it knows of: they are down or cut off, " +
+			"or were all replaced while it was away, and then its node.toml needs the new ones"
 	}
+	return "the pool has no leader: a majority of its coordinators is down or cut off"
 }
 
 // keepLink dials one address again and again until ctx ends.

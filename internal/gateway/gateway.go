@@ -45,6 +45,8 @@ type Config struct {
 	Coordinators []string
 	// Dir holds the cache. It may be emptied at any time.
 	Dir string
+	// SettingsDir, if set, outlives Dir. The gateway keeps there too what it learns of the coordinators.
+	SettingsDir string
 	// CutOffAfter is how long the gateway keeps its agents while it hears from no
 	// coordinator at all. It and the limits are zero for their defaults.
 	CutOffAfter time.Duration

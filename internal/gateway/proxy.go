@@ -57,7 +57,7 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	ld := g.awaitLeader(patience)
 	if ld == nil {
-		g.refuseRequest(e, false, "the pool has no leader: a majority of its coordinators is down or cut off")
+		g.refuseRequest(e, false, g.whyNoLeader())
 		return
 	}
 

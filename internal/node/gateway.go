@@ -31,6 +31,7 @@ func (s *server) startGateway() error {
 		Identity:     identity,
 		Coordinators: slices.Collect(maps.Values(s.config.Coordinators)),
 		Dir:          dir,
+		SettingsDir:  s.config.dir,
 		CacheBytes:   s.config.Gateway.CacheMiB << 20,
 		MaxAgents:    cmp.Or(s.config.Gateway.MaxAgents, int(min(gateway.DefaultMaxAgents, agentsShareOfFiles*float64(maxOpenFiles())))),
 		Logger:       s.log,
