@@ -6,6 +6,7 @@ package engine
 import "C"
 
 import (
+	"runtime"
 	"runtime/cgo"
 	"sync/atomic"
 	"unsafe"
@@ -38,7 +39,7 @@ type wasmtimeKernel struct {
 
 // Wasmtime compiles an admitted module, which it changes.
 func Wasmtime(m *wasm.Module) (Kernel, error) {
-	if err := rewrite.ForWasmtime(m); err != nil {
+	if err := rewrite.ForWasmtime(m, runtime.GOARCH); err != nil {
 		return nil, err
 	}
 	binary := m.Encode()

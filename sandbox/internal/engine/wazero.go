@@ -97,23 +97,26 @@ type wazeroMachine struct {
 type wazeroMachineKey struct{}
 
 func (k *wazeroKernel) NewMachine(system *wasi.System, pages uint32) (Machine, error) {
-	// There are no guard pages, since wazero checks bounds in code.
-	memory, err := linear.Reserve(uint64(pages) * wasm.PageBytes)
+	// wazero checks bounds in code. Should it omit a check, no address and offset reach past these.
+	memory, err := linear.Reserve(2 << 32)
 	if err != nil {
 		return nil, err
 	}
 	m := &wazeroMachine{machine: machine{system: system, memory: memory, pages: pages}, kernel: k}
-	m.ctx = experimental.WithMemoryAllocator(context.WithValue(context.Background(), wazeroMachineKey{}, m), lentMemory{memory})
+	m.ctx = experimental.WithMemoryAllocator(context.WithValue(context.Background(), wazeroMachineKey{}, m), lentMemory{memory, pages})
 	return m, nil
 }
 
 // lentMemory lets wazero use a memory that outlives the instance.
-type lentMemory struct{ *linear.Memory }
+type lentMemory struct {
+	*linear.Memory
+	pages uint32 // the limit, which only a forged module would pass
+}
 
 func (l lentMemory) Allocate(_, _ uint64) experimental.LinearMemory { return l }
 
 func (l lentMemory) Reallocate(size uint64) []byte {
-	if l.Grow(int(size)) != nil {
+	if size > uint64(l.pages)*wasm.PageBytes || l.Grow(int(size)) != nil {
 		return nil
 	}
 	return slices.Clip(l.Bytes())

@@ -14,11 +14,15 @@ const (
 	// maxFencedBytes bounds the page tables that fences keep alive. A kernel
 	// that uses more runs too long for the lock to matter.
 	maxFencedBytes = 64 << 20
+	// guardBytes lie before each memory, and always fault. They are as far as an
+	// engine can miss by extending an address's sign, which both have done.
+	guardBytes = 2 << 30
 )
 
 // Memory is a range of addresses. Its first bytes can be read and written, and
 // touching any other faults: wasmtime checks bounds that way.
 type Memory struct {
+	guarded  []byte // the guard, then reserved
 	reserved []byte
 	size     int // accessible
 	allowed  int // by the protection; from size to here, fences make the faults
@@ -26,11 +30,11 @@ type Memory struct {
 
 // Reserve sets aside addresses, but no memory yet.
 func Reserve(bytes uint64) (*Memory, error) {
-	reserved, err := reserve(int(bytes))
+	guarded, err := reserve(int(guardBytes + bytes))
 	if err != nil {
-		return nil, fmt.Errorf("reserving %d MiB of addresses: %w", bytes>>20, err)
+		return nil, fmt.Errorf("reserving %d MiB of addresses: %w", (guardBytes+bytes)>>20, err)
 	}
-	return &Memory{reserved: reserved}, nil
+	return &Memory{guarded: guarded, reserved: guarded[guardBytes:]}, nil
 }
 
 // Bytes returns the accessible part. It starts at the same address for life.
@@ -96,6 +100,6 @@ func (m *Memory) shrink(size int) error {
 
 // Release gives the addresses back.
 func (m *Memory) Release() {
-	_ = release(m.reserved) // fails only for a range that was never reserved
+	_ = release(m.guarded) // fails only for a range that was never reserved
 	*m = Memory{}
 }

@@ -10,8 +10,27 @@ import (
 func faults(m *Memory, at int) (faulted bool) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { faulted = recover() != nil }()
-	m.reserved[at] = 1
+	m.guarded[guardBytes+at] = 1
 	return false
+}
+
+func TestNoMemoryLiesJustBeforeAnother(t *testing.T) {
+	const size = 1 << 16
+	for range 4 {
+		m, err := Reserve(size)
+		if err == nil {
+			err = m.Grow(size)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer m.Release()
+		for _, at := range []int{-1, -size, -1 << 31} {
+			if !faults(m, at) {
+				t.Errorf("the byte at %d can be written", at)
+			}
+		}
+	}
 }
 
 func TestOnlyZerosAndNothingBeyondTheSize(t *testing.T) {

@@ -328,7 +328,7 @@ func (d *decoder) body() struct{} {
 	list(&r, math.MaxUint16, "groups of locals", func() struct{} {
 		count := r.u32()
 		d.locals += uint64(count)
-		checkLimit(uint64(params+len(f.Locals))+uint64(count), maxLocals, "locals in one function")
+		checkLimit(uint64(params+len(f.Locals))+uint64(count), MaxLocals, "locals in one function")
 		f.Locals = append(f.Locals, slices.Repeat([]Type{r.valueType()}, int(count))...)
 		return struct{}{}
 	})

@@ -20,6 +20,8 @@ const (
 	MaxTableEntries = 1 << 20
 	// MaxBodyBytes is the limit of both V8 and wasmtime for one function.
 	MaxBodyBytes = 7_654_321
+	// MaxLocals is their limit too.
+	MaxLocals = 50_000
 
 	maxItems         = 250_000 // types, functions, globals or exports; engines allow 1,000,000
 	maxSegments      = 100_000 // data or element segments, as in V8 and wasmtime
@@ -27,7 +29,6 @@ const (
 	maxTables        = 8       // compilers use one
 	maxParams        = 1000    // as in V8 and wasmtime
 	maxResults       = 32      // also a block's parameters; keeps validation linear
-	maxLocals        = 50_000  // in one function, as in V8 and wasmtime
 	maxModuleLocals  = 1 << 24 // four bytes can declare 50,000
 	maxOperands      = 50_000  // on one function's stack
 	maxBranchTargets = 65_520  // as in V8
