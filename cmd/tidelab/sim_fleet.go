@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,26 +19,52 @@ import (
 
 // simRunFlags choose a simulated fleet and its job.
 type simRunFlags struct {
-	profile string
-	shards  uint64
-	seed    int64
+	profile               string
+	agents, jobs          int
+	shards                uint64
+	seed                  int64
+	speedUp               float64
+	shardTime, pauseEvery time.Duration
+	pareto, rise          float64
+}
+
+func simRunNames() (names []string) {
+	for _, day := range fleet.Runs() {
+		names = append(names, day.Name)
+	}
+	return names
 }
 
 func (f *simRunFlags) add(cmd *cobra.Command) {
-	cmd.Args, cmd.ValidArgs = cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs), []string{"quick", "full"}
-	cmd.Flags().StringVar(&f.profile, "profile", "", "a fleet file, in place of the run's own fleet")
-	cmd.Flags().Uint64Var(&f.shards, "shards", 0, "the job's shards, in place of the run's own")
-	cmd.Flags().Int64Var(&f.seed, "seed", 1, "the first seed")
+	cmd.Args, cmd.ValidArgs = cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs), simRunNames()
+	cmd.Use += " " + strings.Join(cmd.ValidArgs, "|")
+	flags := cmd.Flags()
+	flags.StringVar(&f.profile, "profile", "", "a fleet file, in place of the run's own fleet; it is not sped up")
+	flags.IntVar(&f.agents, "agents", 0, "the fleet's size; the job's changes with it")
+	flags.Uint64Var(&f.shards, "shards", 0, "the job's shards, in place of the run's own")
+	flags.Int64Var(&f.seed, "seed", 1, "the first seed")
+	flags.Float64Var(&f.speedUp, "speed-up", 0, "how many times faster than a real day (default: the run's own)")
+	flags.DurationVar(&f.shardTime, "shard-time", 0, "a shard's mean time on a real day")
+	flags.DurationVar(&f.pauseEvery, "pause-every", 0, "the mean time between a machine's pauses on a real day")
+	flags.Float64Var(&f.pareto, "cost-pareto", 0, "give costs a Pareto distribution with this index")
+	flags.Float64Var(&f.rise, "cost-rise", 0, "make costs rise this many times from the first shard to the last")
 }
 
 func (f *simRunFlags) run(name string) (run fleetsim.Run, err error) {
-	if run = fleetsim.Quick(); name == "full" {
-		run = fleetsim.Full()
+	day := fleet.Runs()[slices.Index(simRunNames(), name)]
+	p := &day.Fleet
+	if f.agents > 0 {
+		day.Shards, p.Agents = day.Shards*uint64(f.agents)/uint64(p.Agents), f.agents
 	}
-	if f.shards != 0 {
-		run.Shards = f.shards
+	if f.pauseEvery > 0 {
+		p.PausePerHour, p.PauseFor = 1/f.pauseEvery.Hours(), fleet.InOffices().Fleet.PauseFor
 	}
-	if f.profile != "" {
+	if f.pareto != 0 {
+		p.CostPareto, p.CostSigma = f.pareto, 0
+	}
+	p.ShardTime.Duration, p.CostRise = cmp.Or(f.shardTime, p.ShardTime.Duration), f.rise
+	day.Shards, day.SpeedUp, day.Jobs = cmp.Or(f.shards, day.Shards), cmp.Or(f.speedUp, day.SpeedUp), cmp.Or(max(f.jobs, 0), day.Jobs)
+	if run = fleetsim.RunOf(day); f.profile != "" {
 		if run.Fleet, err = fleet.Load(f.profile); err != nil {
 			return run, err
 		}
@@ -56,9 +85,9 @@ func newSimStretchCommand() *cobra.Command {
 	var seeds int
 	race := fleetsim.Race{Tuning: dispatch.DefaultTuning()}
 	cmd := &cobra.Command{
-		Use:     "stretch quick|full",
-		Short:   "Measure stretch on a simulated fleet: cold, warm and at screening",
-		Example: "  tidelab sim stretch quick --seeds 20\n  tidelab sim stretch full --upset exodus",
+		Use:     "stretch",
+		Short:   "Measure stretch on a simulated fleet, cold and warm",
+		Example: "  tidelab sim stretch quick --seeds 20\n  tidelab sim stretch field --upset fail-over",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if race.Run, err = flags.run(args[0]); err != nil {
 				return err
@@ -68,9 +97,6 @@ func newSimStretchCommand() *cobra.Command {
 			}
 			if race.Upset, err = oneOf("upset", upset, "", fleetsim.LeaderDies, fleetsim.ManyVanish, fleetsim.LongStalls); err != nil {
 				return err
-			}
-			if cmd.Flags().Changed("block-shards") {
-				race.Tuning.BlockSeconds = 0 // or short shards would still make larger blocks
 			}
 			laps, err := race.Repeat(cmd.Context(), flags.seed, seeds)
 			if err != nil {
@@ -82,9 +108,9 @@ func newSimStretchCommand() *cobra.Command {
 	flags.add(cmd)
 	cmd.Flags().IntVar(&seeds, "seeds", 5, "how many fleets to try")
 	cmd.Flags().StringVar(&policy, "policy", "standard", "an assurance, or a rival's rule: fixed-2, fixed-3 or boinc")
-	cmd.Flags().StringVar(&upset, "upset", "", "a fault in the warm job: fail-over, exodus or long-stalls")
-	cmd.Flags().Uint64Var(&race.Tuning.BlockShards, "block-shards", race.Tuning.BlockShards, "the most shards in a block")
-	cmd.Flags().Float64Var(&race.Tuning.HeadStart, "head-start", race.Tuning.HeadStart, "the last first votes' lead, in shard times")
+	cmd.Flags().StringVar(&upset, "upset", "", "a fault in each warm job: fail-over, exodus or long-stalls")
+	cmd.Flags().IntVar(&flags.jobs, "jobs", 0, "how many jobs each fleet runs, in place of the run's own")
+	cmd.Flags().BoolVar(&race.Screening, "screening", false, "end with one more job, at screening")
 	return cmd
 }
 
@@ -103,7 +129,7 @@ func newSimShareCommand() *cobra.Command {
 	var flags simRunFlags
 	crowd := fleetsim.Crowd{Tuning: dispatch.DefaultTuning()}
 	cmd := &cobra.Command{
-		Use:     "share quick|full",
+		Use:     "share",
 		Short:   "Measure fair shares, and small jobs' times, on a busy simulated pool",
 		Example: "  tidelab sim share full",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {

@@ -1,7 +1,7 @@
 package fleetsim
 
 import (
-	"math"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -10,44 +10,32 @@ import (
 
 // A seat is a place in the fleet, which one machine after another fills.
 type seat struct {
-	speed    float64
-	slots    int
-	liars    *fleet.Liars // nil for an honest seat
-	occupant *machine     // nil after an exodus
+	fleet.Seat
+	rhythm   *fleet.Rhythm
+	occupant *machine // nil after an exodus
+	// emptyFrom is when its exodus came.
+	emptyFrom time.Duration
 }
 
-func (s *seat) plots() bool { return s.liars != nil && s.liars.Kind == fleet.Plotter }
+func (s *seat) plots() bool { return s.Kind() == fleet.Plotter }
 
 // everRight is false for a machine that has no way to earn trust.
-func (s *seat) everRight() bool {
-	return s.liars == nil || s.liars.Kind != fleet.Always || s.liars.After.Duration > 0
-}
+func (s *seat) everRight() bool { return s.Kind() != fleet.Always || s.Liars.After.Duration > 0 }
 
 func (s *Sim) seatFleet() {
 	profile := &s.config.Fleet
 	s.seats = make([]seat, profile.Agents)
-	for i := range s.seats {
-		s.seats[i] = seat{speed: math.Exp(profile.SpeedSigma * s.random.NormFloat64()), slots: 1}
-		if s.config.Slots != nil {
-			s.seats[i].slots = s.config.Slots(i)
+	for i, planned := range profile.Seats() {
+		seat := &s.seats[i]
+		if seat.Seat, seat.emptyFrom = planned, never; seat.plots() {
+			seat.Speed, seat.Slots = seat.Speed*s.plot.Speed, s.plot.Slots
 		}
-	}
-	honest := s.random.Perm(profile.Agents)
-	for i := range profile.Liars {
-		for _, seat := range s.deal(&honest, profile.Liars[i].Share) {
-			if seat.liars = &profile.Liars[i]; seat.plots() {
-				seat.speed, seat.slots = seat.speed*s.plot.Speed, s.plot.Slots
-			}
+		seat.rhythm = profile.Rhythm(seat.Seat)
+		s.fillSeat(seat)
+		s.followPauses(seat)
+		if seat.Exodus != nil {
+			s.After(seat.Exodus.After.Duration, func() { s.vacate(seat) })
 		}
-	}
-	for i := range s.seats {
-		s.fillSeat(&s.seats[i])
-	}
-
-	staying := s.random.Perm(profile.Agents)
-	for _, exodus := range profile.Exodus {
-		leaving := s.deal(&staying, exodus.Share)
-		s.After(exodus.After.Duration, func() { vanish(leaving) })
 	}
 	s.atRandom(profile.LeavePerHour, func(m *machine) {
 		m.freeze(never)
@@ -56,19 +44,24 @@ func (s *Sim) seatFleet() {
 	s.atRandom(profile.StallPerHour, func(m *machine) { m.freeze(profile.StallFor.Duration) })
 }
 
-// deal takes a share of the fleet, rounded up, from the undealt seats.
-func (s *Sim) deal(undealt *[]int, share float64) (dealt []*seat) {
-	const roundingError = 1e-12
-	count := min(int(math.Ceil(share*float64(len(s.seats))*(1-roundingError))), len(*undealt))
-	for _, number := range (*undealt)[:count] {
-		dealt = append(dealt, &s.seats[number])
+// followPauses has whoever is in the seat pause and resume, as its rhythm says.
+func (s *Sim) followPauses(seat *seat) {
+	if s.config.Fleet.PausePerHour == 0 {
+		return
 	}
-	*undealt = (*undealt)[count:]
-	return dealt
+	var turn func()
+	turn = func() {
+		if paused, until := seat.rhythm.Paused(s.now); seat.occupant != nil {
+			seat.occupant.setPaused(paused)
+			s.After(until-s.now, turn)
+		}
+	}
+	turn()
 }
 
 func (s *Sim) fillSeat(seat *seat) {
 	m := &machine{sim: s, seat: seat, id: ledger.WorkerID(len(s.machines) + 1)}
+	m.paused, _ = seat.rhythm.Paused(s.now)
 	s.machines, seat.occupant = append(s.machines, m), m
 	s.server.enrol(m)
 }
@@ -118,6 +111,7 @@ func (m *machine) wake(session uint32) {
 	}
 	m.silent = false
 	m.connect()
+	m.setPaused(m.paused)
 	for _, msg := range m.inbox {
 		m.receive(msg)
 	}
@@ -170,20 +164,27 @@ func (s *Sim) Suffer(seat int, mishap Mishap, duration time.Duration) {
 	}
 }
 
+// setPaused gives back every lease that has no answer, as a volunteer's agent does.
 func (m *machine) setPaused(paused bool) {
-	if m.paused = paused; m.attached {
+	if m.paused = paused; m.frozen() {
+		return
+	}
+	if m.attached {
 		m.sim.server.setCapacity(m)
+	}
+	for _, r := range slices.Backward(m.runs) {
+		if paused && !r.finished() {
+			m.release(r)
+		}
 	}
 }
 
-// Capacity returns how many slots of speed 1 would do as much as the fleet does now.
-func (s *Sim) Capacity() (total float64) {
+// offered returns the seconds of work that the volunteers offered between two times.
+func (s *Sim) offered(from, to time.Duration) (seconds float64) {
 	for _, seat := range s.seats {
-		if seat.occupant != nil {
-			total += seat.speed * float64(seat.slots)
-		}
+		seconds += float64(seat.Slots) * s.config.Fleet.Rhythm(seat.Seat).Work(from, min(to, seat.emptyFrom))
 	}
-	return total
+	return seconds
 }
 
 // Census counts the machines that have given a wrong answer, those of them
@@ -204,11 +205,9 @@ func (s *Sim) Census() (lied, caught, framed int) {
 	return lied, caught, framed
 }
 
-func vanish(seats []*seat) {
-	for _, seat := range seats {
-		if seat.occupant != nil {
-			seat.occupant.freeze(never)
-			seat.occupant = nil
-		}
+func (s *Sim) vacate(seat *seat) {
+	if seat.occupant != nil {
+		seat.occupant.freeze(never)
+		seat.occupant, seat.emptyFrom = nil, s.now
 	}
 }

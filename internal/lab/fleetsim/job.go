@@ -2,7 +2,6 @@ package fleetsim
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -23,7 +22,7 @@ type Order struct {
 type Job struct {
 	Order
 	ID uint64
-	// Ideal is the time that the fleet needs to run each shard once, perfectly balanced.
+	// Ideal is about the time that the fleet needs to run each shard once, perfectly balanced.
 	Ideal time.Duration
 	// Nearly is when 99% of the shards were done.
 	Submitted, Nearly, Ended time.Duration
@@ -36,7 +35,10 @@ type Job struct {
 	// OnEnd, if set, is called when the job has its result.
 	OnEnd func()
 
-	costs []float32
+	sim *Sim
+	// The work in each shard, in all of them, and in the longest.
+	seconds       []float32
+	work, longest float64
 	// What plotters know: the blocks that have had an answer, by their starts, and how far leases have come.
 	answered []bool
 	frontier uint64
@@ -49,14 +51,15 @@ func (s *Sim) Submit(order Order) *Job {
 	order.Analyst, order.Cost = cmp.Or(order.Analyst, "analyst"), cmp.Or(order.Cost, 1)
 	j := &Job{
 		Order: order, ID: uint64(len(s.jobs) + 1), Submitted: s.now,
-		costs: make([]float32, order.Shards), answered: make([]bool, order.Shards), wrongPages: map[int]bool{},
+		sim: s, seconds: make([]float32, order.Shards), answered: make([]bool, order.Shards), wrongPages: map[int]bool{},
 	}
-	total, sigma := 0.0, s.config.Fleet.CostSigma
-	for i := range j.costs {
-		cost := order.Cost * math.Exp(sigma*s.random.NormFloat64()-sigma*sigma/2)
-		j.costs[i], total = float32(cost), total+cost
+	profile := s.config.Fleet
+	profile.Seed = s.random.Int64() // so that each job has its own costs
+	for shard := range j.Shards {
+		seconds := order.Cost * profile.Cost(shard, j.Shards) * profile.ShardTime.Seconds()
+		j.seconds[shard], j.work, j.longest = float32(seconds), j.work+seconds, max(j.longest, seconds)
 	}
-	j.Ideal = scale(s.config.Fleet.ShardTime.Duration, total/s.Capacity())
+	j.Ideal = scale(time.Second, j.work/s.capacity)
 	s.jobs = append(s.jobs, j)
 	s.server.submit(j)
 	return j
@@ -67,7 +70,7 @@ func (s *Sim) Finish(j *Job) bool { return s.RunUntil(s.deadline(j)-s.now, j.Don
 
 func (s *Sim) deadline(j *Job) time.Duration {
 	const patience = 100
-	return j.Submitted + patience*(j.Ideal+10*s.config.Fleet.ShardTime.Duration+time.Second)
+	return j.Submitted + patience*(j.Ideal+10*s.config.Fleet.ShardTime.Duration+scale(time.Second, 1+j.longest))
 }
 
 func (s *Sim) job(id uint64) *Job { return s.jobs[id-1] }
@@ -78,8 +81,8 @@ func (j *Job) Done() bool { return j.Ended != 0 }
 // Took returns the time from submission to result.
 func (j *Job) Took() time.Duration { return j.Ended - j.Submitted }
 
-// Stretch returns how many times its ideal time the job took.
-func (j *Job) Stretch() float64 { return float64(j.Took()) / float64(j.Ideal) }
+// Stretch returns the work that the volunteers offered while the job ran, over the work in its shards.
+func (j *Job) Stretch() float64 { return j.sim.offered(j.Submitted, j.Ended) / j.work }
 
 // RunsPerShard returns the job's cost.
 func (j *Job) RunsPerShard() float64 { return float64(j.Runs) / float64(j.Shards) }

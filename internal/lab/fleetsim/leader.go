@@ -40,7 +40,13 @@ type request struct {
 	then    func(ledger.Outcome)
 }
 
-var kernel, invitation = contract.HashOf([]byte("kernel")), contract.HashOf([]byte("invitation"))
+var kernel = contract.HashOf([]byte("kernel"))
+
+// invitationOf returns the hash of an office's invitation. Office 0 is all who have their own owner.
+func invitationOf(office int) []byte {
+	hash := contract.HashOf(fmt.Append(nil, "invitation ", office))
+	return hash[:]
+}
 
 func newLeader(s *Sim) *leader {
 	l := &leader{sim: s, ledger: ledger.New(s.config.Rules)}
@@ -51,11 +57,12 @@ func newLeader(s *Sim) *leader {
 	for _, command := range []*schema.Command{
 		{Op: &schema.Command_Found{Found: &schema.Found{Secret: secret[:], Operator: &schema.Account{Name: "operator"}}}},
 		{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: kernel[:]}}},
-		{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{
-			Hash: invitation[:], Owner: "volunteer", OwnerEach: true, MaxUses: math.MaxUint32,
-		}}},
 	} {
 		mustSucceed(l.apply(command))
+	}
+	for office := range s.config.Fleet.Offices.Count + 1 {
+		invitation := &schema.Invitation{Hash: invitationOf(office), Owner: fmt.Sprint("office-", office), OwnerEach: office == 0, MaxUses: math.MaxUint32}
+		mustSucceed(l.apply(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: invitation}}))
 	}
 	l.dispatcher = dispatch.New(l.ledger, s.config.Tuning, l.secret(), l)
 	return l
@@ -165,7 +172,7 @@ func (l *leader) takeOver() {
 
 func (l *leader) enrol(m *machine) {
 	key := binary.BigEndian.AppendUint32(nil, uint32(m.id))
-	command := &schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: key, InvitationHash: invitation[:]}}}
+	command := &schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: key, InvitationHash: invitationOf(m.Office)}}}
 	if l.sim.now > 0 {
 		l.request(command, func(ledger.Outcome) { m.connect() })
 		return
@@ -180,7 +187,7 @@ func (l *leader) enrol(m *machine) {
 // warmUp writes the record that earlier jobs would have left, which is far cheaper than running them.
 func (l *leader) warmUp(m *machine) {
 	const blocks = 100
-	l.ledger.Prime(l.ledger.Worker(m.id), blocks, m.speed)
+	l.ledger.Prime(l.ledger.Worker(m.id), blocks, m.Speed)
 }
 
 func (l *leader) attach(m *machine, held []dispatch.Lease) {

@@ -19,7 +19,7 @@ func (t twist) hash() (hash contract.Hash) {
 
 // lie may twist the shard that a liar is about to run, and returns how long it takes over it.
 func (m *machine) lie(r *run, takes time.Duration) time.Duration {
-	s, liars := m.sim, m.liars
+	s, liars := m.sim, m.Liars
 	if s.now < liars.After.Duration {
 		return takes
 	}

@@ -51,11 +51,11 @@ func (r *run) finished() bool { return r.next == r.Span.End() }
 func (m *machine) frozen() bool { return m.sim.now < m.frozenUntil }
 
 func (m *machine) presence() dispatch.Presence {
-	capacity := dispatch.Capacity{Slots: m.slots, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
+	capacity := dispatch.Capacity{Slots: m.Slots, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
 	if m.paused {
 		capacity.Slots = 0
 	}
-	return dispatch.Presence{Capacity: capacity, Platform: "simulated"}
+	return dispatch.Presence{Capacity: capacity, Platform: m.PlatformName()}
 }
 
 func (m *machine) find(lease dispatch.Lease) *run {
@@ -123,7 +123,7 @@ func (m *machine) release(r *run) {
 }
 
 func (m *machine) fillSlots() {
-	for m.running < m.slots {
+	for m.running < m.Slots {
 		r := m.firstInLine()
 		switch {
 		case r == nil:
@@ -151,8 +151,8 @@ func (m *machine) firstInLine() (first *run) {
 
 func (m *machine) startShard(r *run) {
 	s := m.sim
-	takes := scale(s.config.Fleet.ShardTime.Duration, float64(s.job(r.Job).costs[r.next])/m.speed)
-	if m.liars != nil {
+	takes := m.rhythm.Finish(s.now, float64(s.job(r.Job).seconds[r.next])) - s.now
+	if m.Liars != nil {
 		takes = m.lie(r, takes)
 	}
 	if !slices.Contains(m.loaded, r.Job) {

@@ -82,7 +82,7 @@ func (p *plot) play(r *run, takes time.Duration) time.Duration {
 	case r.first && p.mayGamble(m):
 		r.twist = plotTwist
 		p.gamble(m, id)
-		return scale(takes, p.Linger*m.speed*float64(r.Span.Size()))
+		return scale(takes, p.Linger*m.Speed*float64(r.Span.Size()))
 	case !r.first && p.Dodge && p.hasLost(m):
 		r.twist = plotTwist + twist(m.id)
 	}

@@ -108,7 +108,7 @@ func (r *rival) feedIdle() {
 func (r *rival) hasWork() bool { return r.unsent.peek() != nil || r.job != nil && r.cut < r.job.Shards }
 
 func (r *rival) fill(h *host) {
-	for h.attached && len(h.held) < 2*h.slots {
+	for h.attached && len(h.held) < 2*h.Slots {
 		u := r.next(h)
 		if u == nil {
 			if !h.idle {

@@ -3,37 +3,29 @@ package fleetsim
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
 
-// A Run is a fleet and the size of its job.
+// A Run is a fleet and its jobs.
 type Run struct {
 	Fleet  fleet.Profile
 	Shards uint64
+	// Jobs are the names of those that a [Race] runs.
+	Jobs []string
 }
 
-// Full and Quick return the two runs that stretch is measured on. Both are a real day, sped up.
-func Full() Run { return spedUp(40_000, 2*time.Second) }
-
-// Quick is a twentieth of [Full], ten times as fast.
-func Quick() Run { return spedUp(2_000, 200*time.Millisecond) }
-
-func spedUp(agents int, shardTime time.Duration) Run {
-	const shardsPerAgent = 50
-	speedUp := float64(time.Minute) / float64(shardTime)
-	return Run{Shards: shardsPerAgent * uint64(agents), Fleet: fleet.Profile{
-		Agents: agents, ShardTime: fleet.Duration{Duration: shardTime}, SpeedSigma: 0.5, CostSigma: 0.5,
-		LeavePerHour: 0.02 * speedUp, StallPerHour: 0.1 * speedUp, StallFor: fleet.Duration{Duration: 2 * shardTime},
-		Liars: []fleet.Liars{
-			{Kind: fleet.Flaky, Share: 0.001, Rate: 0.01},
-			{Kind: fleet.SameBug, Share: 0.0005, Rate: 0.01},
-			{Kind: fleet.Always, Share: 0.0005},
-		},
-	}}
+// RunOf speeds a day up as a real benchmark would.
+func RunOf(day fleet.Run) Run {
+	return Run{Fleet: day.Fleet.SpedUp(day.SpeedUp), Shards: day.Shards, Jobs: day.JobNames()}
 }
+
+// Full returns the run of [fleet.Full].
+func Full() Run { return RunOf(fleet.Full()) }
+
+// Quick returns the run of [fleet.Quick].
+func Quick() Run { return RunOf(fleet.Quick()) }
 
 // Validate returns an error if the run cannot be simulated.
 func (r Run) Validate() error {

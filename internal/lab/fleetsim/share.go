@@ -76,7 +76,7 @@ func (c Crowd) Watch(ctx context.Context, seed int64) (Shares, error) {
 		small = append(small, s.Submit(Order{Analyst: fmt.Sprint("visitor", len(small)), Shards: c.SmallShards}))
 		s.Run(shardTime / 2)
 	}
-	shares := c.compare(before, s.usage(), s.Capacity()*float64(s.now-began)/float64(shardTime))
+	shares := c.compare(before, s.usage(), s.offered(began, s.now)/shardTime.Seconds())
 
 	var times []float64
 	for _, j := range small {

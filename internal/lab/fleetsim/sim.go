@@ -18,8 +18,6 @@ import (
 // Config is a fleet, and the pool that it joins.
 type Config struct {
 	Fleet fleet.Profile
-	// Slots gives each seat's slots. If it is nil, each has one.
-	Slots func(seat int) int
 	// Warm starts every machine trusted and measured, but for those that have never been right.
 	Warm    bool
 	Tactics Tactics
@@ -88,6 +86,8 @@ type Sim struct {
 	// Messages all take half a round trip, so they arrive in the order that they were sent.
 	messages queue[message]
 
+	// capacity is how many slots of speed 1 would do as much as the fleet does at first, on average.
+	capacity float64
 	seats    []seat
 	machines []*machine // by worker id, from 1
 	jobs     []*Job     // by id, from 1
@@ -99,6 +99,7 @@ type Sim struct {
 // New returns a pool whose fleet has just connected.
 func New(config Config) *Sim {
 	s := &Sim{config: config, random: rand.New(rand.NewPCG(uint64(config.Fleet.Seed), 0))}
+	s.capacity = config.Fleet.SpeedAfter(-1)
 	s.plot = plot{sim: s, Tactics: config.Tactics, gambles: map[blockID]*gamble{}}
 	if config.Rival != "" {
 		s.server = newRival(s)

@@ -51,7 +51,7 @@ func FuzzSmallHonestPool(f *testing.F) {
 		profile.LeavePerHour, profile.StallPerHour, profile.StallFor.Duration = 60, 200, time.Duration(random.IntN(8000))*time.Millisecond
 		config := NewConfig(profile)
 		config.Durable, config.Delays.Silence = true, 3*time.Second
-		config.Slots = func(int) int { return 1 << random.IntN(4) }
+		config.Fleet.Slots = []int{1, 2, 4, 8}
 		s := New(config)
 		s.every(time.Second, func() {
 			s.Suffer(random.IntN(profile.Agents), Mishap(random.IntN(int(Mishaps))), s.exponential(2*time.Second))
@@ -81,7 +81,7 @@ func FuzzSmallHonestPool(f *testing.F) {
 
 func TestStretchOfASmallFleet(t *testing.T) {
 	t.Parallel()
-	race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning()}
+	race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Screening: true}
 	race.Fleet.Liars = nil // rounded up, they would be too many
 	laps, err := race.Repeat(t.Context(), 1, 3)
 	if err != nil {

@@ -1,21 +1,26 @@
 package fleetsim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// A Race measures stretch: a new pool runs one job cold, one warm, and one at screening.
+// A Race measures stretch: a new pool runs one job after another.
 type Race struct {
 	Run
 	Policy Policy
 	Tuning dispatch.Tuning
-	// Upset, if set, befalls the pool when half of the warm job is done.
+	// Screening adds a last job, at that assurance.
+	Screening bool
+	// Upset, if set, befalls the pool when half of each warm job is done.
 	Upset Upset
 }
 
@@ -41,7 +46,7 @@ const (
 // Lap is one of a race's jobs, over many seeds.
 type Lap struct {
 	Job string `json:"job"`
-	// Stretch is against the capacity that the fleet had from moment to moment.
+	// Stretch is against the capacity that the volunteers offered from moment to moment.
 	Stretch      Spread `json:"stretch"`
 	Seconds      Spread `json:"seconds"`
 	RunsPerShard Spread `json:"runs_per_shard"`
@@ -84,37 +89,58 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 	if _, own := assurances[r.Policy]; !own && r.Upset == LeaderDies {
 		return nil, errors.New("a rival has no leader to lose")
 	}
-	names := []string{"cold", "warm", "screening"}
-	if r.Policy != Standard || r.Upset != "" {
-		names = names[:2]
+	names := slices.Clone(r.Jobs)
+	if r.Screening {
+		names = append(names, string(Screening))
 	}
-	timings := make([][]timing, len(names))
-	for i := range timings {
-		timings[i] = make([]timing, max(seeds, 0))
-	}
+	timings := make([][]timing, max(seeds, 0)) // by seed, and then by job
 	err := forSeeds(ctx, firstSeed, seeds, func(seed int64) error {
 		config := NewConfig(r.Fleet)
 		config.Fleet.Seed, config.Tuning, config.Cancelled = seed, r.Tuning, ctx.Err
 		order := Order{Shards: r.Shards, Assurance: r.Policy.apply(&config)}
 		s := New(config)
-		for lap, upset := range []Upset{"", r.Upset, ""}[:len(names)] {
-			if names[lap] == "screening" {
+		for _, name := range names {
+			var upset Upset
+			if strings.HasPrefix(name, fleet.Warm) {
+				upset = r.Upset
+			} else if name == string(Screening) {
 				order.Assurance = schema.Assurance_ASSURANCE_SCREENING
 			}
-			if timings[lap][seed-firstSeed] = s.time(order, upset); !timings[lap][seed-firstSeed].Done() {
+			t := s.time(order, upset)
+			if !t.Done() {
 				return stuck(seed)
 			}
+			timings[seed-firstSeed] = append(timings[seed-firstSeed], t)
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	laps := make([]Lap, len(names))
-	for i, name := range names {
-		laps[i] = lapOf(name, timings[i])
+	return lapsOf(names, timings), nil
+}
+
+// lapsOf returns a lap for each job. If several are warm, one more has each seed's median of those.
+func lapsOf(names []string, timings [][]timing) (laps []Lap) {
+	var warmJobs []int
+	for job, name := range names {
+		var seeds []timing
+		for _, jobs := range timings {
+			seeds = append(seeds, jobs[job])
+		}
+		if laps = append(laps, lapOf(name, seeds)); strings.HasPrefix(name, fleet.Warm) {
+			warmJobs = append(warmJobs, job)
+		}
 	}
-	return laps, nil
+	if len(warmJobs) < 2 {
+		return laps
+	}
+	var medians []timing
+	for _, jobs := range timings {
+		slices.SortFunc(warmJobs, func(a, b int) int { return cmp.Compare(jobs[a].stretch, jobs[b].stretch) })
+		medians = append(medians, jobs[warmJobs[len(warmJobs)/2]])
+	}
+	return append(laps, lapOf(fleet.Warm, medians))
 }
 
 func lapOf(name string, timings []timing) Lap {
@@ -140,18 +166,17 @@ func lapOf(name string, timings []timing) Lap {
 // time runs a job, and watches the pool one shard time after another.
 func (s *Sim) time(order Order, upset Upset) timing {
 	t := timing{Job: s.Submit(order)}
-	work, shardTime := float64(t.Ideal)*s.Capacity(), s.config.Fleet.ShardTime.Duration
 	expired, late := s.losses()
 	if upset == LongStalls {
 		s.beginLongStalls()
 	}
 	s.After(t.Ideal, func() { s.befall(upset) })
 	for !t.Done() && s.now < s.deadline(t.Job) && !s.cancelled() {
-		began, before, capacity := s.now, s.messageCount, s.Capacity()
-		s.RunUntil(shardTime, t.Done)
-		t.stretch += float64(s.now-began) * capacity / work
+		before := s.messageCount
+		s.RunUntil(s.config.Fleet.ShardTime.Duration, t.Done)
 		t.messages, t.peak = t.messages+s.messageCount-before, max(t.peak, s.messageCount-before)
 	}
+	t.stretch = t.Stretch()
 	if upset != LeaderDies { // a new leader counts afresh
 		t.expired, t.late = s.losses()
 		t.expired, t.late = t.expired-expired, t.late-late
@@ -171,8 +196,9 @@ func (s *Sim) befall(upset Upset) {
 	case LeaderDies:
 		s.FailOver()
 	case ManyVanish:
-		everyone := s.random.Perm(len(s.seats))
-		vanish(s.deal(&everyone, vanishingShare))
+		for _, number := range s.random.Perm(len(s.seats))[:int(vanishingShare*float64(len(s.seats)))] {
+			s.vacate(&s.seats[number])
+		}
 	}
 }
 

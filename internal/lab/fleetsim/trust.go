@@ -132,7 +132,7 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 	}
 	profile.Agents, profile.Seed, profile.Liars = t.Agents, seed, []fleet.Liars{liars}
 
-	if err := (Run{profile, t.Shards}).Validate(); err != nil {
+	if err := (Run{Fleet: profile, Shards: t.Shards}).Validate(); err != nil {
 		return risk, err
 	}
 
