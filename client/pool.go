@@ -17,6 +17,8 @@ type Pool struct {
 	// Halted says why the pool has stopped, if it has.
 	Halted           string  `json:"halted,omitempty"`
 	HeartbeatSeconds float64 `json:"heartbeat_seconds"`
+	// Rules is the version of the rules in force. The pool raises it once every coordinator has been upgraded.
+	Rules uint32 `json:"rules"`
 	// Key is the public key that signs exports and receipts, in hex.
 	Key          string        `json:"key"`
 	Coordinators []Coordinator `json:"coordinators"`
@@ -33,6 +35,8 @@ type Coordinator struct {
 	// Role is "leader", "follower", or "learner" while it catches up.
 	Role      string `json:"role"`
 	Reachable bool   `json:"reachable"`
+	// Rules is the newest version of the rules that its program supports, or zero while the leader does not hear it.
+	Rules uint32 `json:"rules,omitempty"`
 }
 
 // NewCoordinator describes a coordinator to add.

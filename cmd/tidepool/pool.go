@@ -67,6 +67,7 @@ func writePool(w io.Writer, pool client.Pool) {
 	writeField(w, "HALTED", pool.Halted)
 	writeField(w, "key", pool.Key)
 	writeField(w, "epoch", fmt.Sprint(pool.Epoch))
+	writeField(w, "rules", fmt.Sprint("version ", max(pool.Rules, 1)))
 	writeField(w, "heartbeat", fmt.Sprintf("%gs", pool.HeartbeatSeconds))
 	writeField(w, "revoked", strings.Join(pool.RevokedGateways, ", "))
 	writeField(w, "jobs", tally(pool.Jobs))

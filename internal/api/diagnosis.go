@@ -15,11 +15,13 @@ import (
 const manyCaught = 0.02
 
 func (s *server) getDiagnosis(*call) (any, error) {
-	coordinators := viewCoordinators(s.node.Replica().Status())
+	status := s.node.Replica().Status()
+	coordinators := viewCoordinators(status)
 	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		fleet := viewFleet(l, d)
 		return client.Diagnosis{Findings: []client.Finding{
-			checkHalt(l), checkCoordinators(coordinators), checkFleet(fleet), checkTrust(fleet), checkJobs(l, d), checkResults(l),
+			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(l, status),
+			checkFleet(fleet), checkTrust(fleet), checkJobs(l, d), checkResults(l),
 		}}, nil
 	})
 }

@@ -32,7 +32,7 @@ func (s *server) readPool() (client.Pool, error) {
 	}
 	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (client.Pool, error) {
 		record := l.Pool()
-		view.Epoch, view.Halted = record.Epoch, record.Halted
+		view.Epoch, view.Halted, view.Rules = record.Epoch, record.Halted, record.Rules
 		view.RevokedGateways = slices.Clone(record.RevokedGateways)
 		view.HeartbeatSeconds = cmp.Or(float64(record.HeartbeatMs)/1000, coordinator.DefaultHeartbeat.Seconds())
 		for _, j := range l.Jobs() {

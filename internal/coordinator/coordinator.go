@@ -51,6 +51,7 @@ func Open(config Config) (*Coordinator, error) {
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
 		Folders: runtime.GOMAXPROCS(0), OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
 	})
+	config.Replica.Version = schema.Version
 	var err error
 	if c.host, err = replica.Open(config.Replica, machine{c}); err != nil {
 		return nil, err
@@ -124,7 +125,14 @@ func (c *Coordinator) Do(ctx context.Context, command *schema.Command) (ledger.O
 
 func (c *Coordinator) propose(command *schema.Command) <-chan ledger.Outcome {
 	done := make(chan ledger.Outcome, 1)
-	c.host.Propose(encodeCommand(command, time.Now()), func(result any, err error) { done <- outcomeOf(result, err) })
+	entry := encodeCommand(command, time.Now())
+	c.locked(func() {
+		if err := c.core.mayLog(entry); err != nil {
+			done <- ledger.Outcome{Err: err}
+			return
+		}
+		c.host.Propose(entry, func(result any, err error) { done <- outcomeOf(result, err) })
+	})
 	return done
 }
 

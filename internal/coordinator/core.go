@@ -8,7 +8,6 @@ package coordinator
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -73,6 +72,8 @@ type Core struct {
 	ticks    int
 
 	uncommittedBytes int
+	// refusals answer, at the next tick, the proposals that never reached the log.
+	refusals []func()
 }
 
 const (
@@ -128,25 +129,23 @@ func (c *Core) Load(store replica.Reader) error {
 	return err
 }
 
-// Apply implements [replica.Machine]. Its result is a [ledger.Outcome].
+// Apply implements [replica.Machine]. Its result is a [ledger.Outcome], or one of those that speak to the replica.
 func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
-	return c.apply(index, decodeCommand(index, entry), store)
-}
-
-func decodeCommand(index uint64, entry []byte) *schema.Command {
-	command := new(schema.Command)
-	if err := command.UnmarshalVTUnsafe(entry); err != nil {
-		panic(fmt.Errorf("log entry %d passed its checksum, but is no command: %w", index, err))
+	command, err := decodeCommand(entry)
+	if err != nil {
+		return replica.NotUnderstood{Reason: err}
 	}
-	return command
+	return c.apply(index, command, store)
 }
 
-func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) ledger.Outcome {
-	epoch := c.ledger.Pool().Epoch
+func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) any {
+	epoch, version := c.ledger.Pool().Epoch, c.ledger.RulesVersion()
 	outcome := c.ledger.Apply(index, command, store)
 	switch {
 	case c.leading && c.ledger.Pool().Epoch != epoch:
 		c.beginReign() // the old secret's tickets are void
+	case c.leading && c.ledger.RulesVersion() != version:
+		c.beginReign()
 	case c.reign != nil:
 		c.reign.observe(command, outcome)
 	}
@@ -165,17 +164,27 @@ func (c *Core) Checkpoint(store replica.Writer) { c.ledger.Checkpoint(store) }
 func (c *Core) Lead() {
 	c.leading = true
 	if c.ledger.Founded() {
-		c.beginReign()
+		if !c.raiseRules() {
+			c.beginReign()
+		}
 		return
 	}
 	operator := &schema.Account{Name: FirstOperator, Role: schema.Role_ROLE_OPERATOR, TokenHash: c.config.OperatorTokenHash[:]}
 	secret := c.randomBytes()
-	c.Propose(&schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Secret: secret[:], Operator: operator}}}, nil)
+	found := &schema.Found{Secret: secret[:], Operator: operator}
+	if c.log.Status().AllSupport(schema.Version) {
+		found.Rules = schema.Version
+	}
+	c.append(encodeCommand(&schema.Command{Op: &schema.Command_Found{Found: found}}, c.config.Date()), nil)
 }
 
 // Follow implements [replica.Machine].
 func (c *Core) Follow() {
 	c.leading = false
+	c.endReign()
+}
+
+func (c *Core) endReign() {
 	if c.reign != nil {
 		c.reign = nil
 		c.announceLeadership()
@@ -202,7 +211,11 @@ func (c *Core) Tick() {
 				l.frame().Leadership = c.leadership()
 			}
 		}
+		if c.reign != nil {
+			c.raiseRules()
+		}
 	}
+	c.tellRefusals()
 	if c.reign != nil {
 		c.reign.tick()
 	}
@@ -221,6 +234,14 @@ func memberAddresses(status replica.Status) []string {
 // its outcome, whose Err may also be one of package replica's.
 func (c *Core) Propose(command *schema.Command, done func(ledger.Outcome)) {
 	entry := encodeCommand(command, c.config.Date())
+	if err := c.mayLog(entry); err != nil {
+		c.refuseLater(err, done)
+		return
+	}
+	c.append(entry, done)
+}
+
+func (c *Core) append(entry []byte, done func(ledger.Outcome)) {
 	bytes := len(entry)
 	c.uncommittedBytes += bytes
 	c.log.Propose(entry, func(result any, err error) {
@@ -239,15 +260,6 @@ func outcomeOf(result any, err error) ledger.Outcome {
 		return ledger.Outcome{Err: err}
 	}
 	return result.(ledger.Outcome)
-}
-
-func encodeCommand(command *schema.Command, date time.Time) []byte {
-	command.Time = date.Unix()
-	entry, err := command.MarshalVT()
-	if err != nil {
-		panic(err) // marshalling into a buffer of its own size cannot fail
-	}
-	return entry
 }
 
 func (c *Core) randomBytes() (random [32]byte) {

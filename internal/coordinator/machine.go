@@ -21,12 +21,15 @@ func (m machine) Load(store replica.Reader) error {
 }
 
 func (m machine) Apply(index uint64, entry []byte, store replica.Writer) any {
-	command := decodeCommand(index, entry)
+	command, err := decodeCommand(entry)
+	if err != nil {
+		return replica.NotUnderstood{Reason: err}
+	}
 	var writes laterWrites
-	var outcome ledger.Outcome
-	m.c.locked(func() { outcome = m.c.core.apply(index, command, &writes) })
+	var result any
+	m.c.locked(func() { result = m.c.core.apply(index, command, &writes) })
 	writes.writeTo(store)
-	return outcome
+	return result
 }
 
 func (m machine) Checkpoint(store replica.Writer) {

@@ -49,7 +49,7 @@ func newRig(t testing.TB, rules ledger.Rules) *rig {
 		t: t, rules: rules, ledger: ledger.New(rules), store: memory{}, tuning: dispatch.DefaultTuning(),
 		ids: map[string]ledger.WorkerID{}, holds: map[ledger.WorkerID][]dispatch.Lease{}, issued: map[ledger.WorkerID][]dispatch.Lease{},
 	}
-	r.must(&schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Secret: make([]byte, ledger.SecretBytes), Operator: &schema.Account{Name: "operator"}}}})
+	r.must(&schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Rules: schema.Version, Secret: make([]byte, ledger.SecretBytes), Operator: &schema.Account{Name: "operator"}}}})
 	r.must(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: testKernel[:]}}})
 	return r
 }

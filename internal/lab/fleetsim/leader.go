@@ -55,7 +55,7 @@ func newLeader(s *Sim) *leader {
 	}
 	secret := l.secret()
 	for _, command := range []*schema.Command{
-		{Op: &schema.Command_Found{Found: &schema.Found{Secret: secret[:], Operator: &schema.Account{Name: "operator"}}}},
+		{Op: &schema.Command_Found{Found: &schema.Found{Rules: schema.Version, Secret: secret[:], Operator: &schema.Account{Name: "operator"}}}},
 		{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: kernel[:]}}},
 	} {
 		mustSucceed(l.apply(command))

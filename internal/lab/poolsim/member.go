@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -86,7 +87,7 @@ func (m *member) start() {
 	p.watch = &watch{p: p, heardFrom: map[string]time.Duration{}}
 	m.process = p
 	s.note("%s starts", m.name)
-	config := replica.Config{Name: m.name, Address: m.address(), Peers: maps.Clone(s.peers), Dir: dataDir, FS: m.disk, Sizes: s.sizes}
+	config := replica.Config{Name: m.name, Address: m.address(), Peers: maps.Clone(s.peers), Dir: dataDir, FS: m.disk, Sizes: s.sizes, Version: schema.Version}
 	if s.trace != nil {
 		config.Logger = s.logger(m.name)
 	}

@@ -40,6 +40,8 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return fmt.Sprintf("lifted the ban on worker %d", op.Ban.Worker)
 	case *schema.Command_NewEpoch:
 		return fmt.Sprintf("raised the epoch to %d", l.pool.Epoch)
+	case *schema.Command_RaiseRules:
+		return fmt.Sprintf("raised the rules to version %d", op.RaiseRules)
 	case *schema.Command_Halt:
 		return "halted the pool: " + op.Halt
 	case *schema.Command_RevokeGateway:

@@ -144,8 +144,8 @@ func infallible[R any](add func(*R)) func([]byte, *R) error {
 }
 
 func (l *Ledger) loadPool(_ []byte, r *schema.Pool) error {
-	if r.Format > schema.Format {
-		return fmt.Errorf("it has format %d, and this program reads up to %d: upgrade the program", r.Format, schema.Format)
+	if r.Rules > schema.Version {
+		return fmt.Errorf("the pool runs version %d of the rules, and this program knows up to %d: upgrade the program", r.Rules, schema.Version)
 	}
 	l.pool = r
 	if !l.Founded() {

@@ -129,7 +129,7 @@ func New(rules Rules) *Ledger {
 func (l *Ledger) Pool() *schema.Pool { return l.pool }
 
 // Founded reports whether the pool has started.
-func (l *Ledger) Founded() bool { return l.pool.Format != 0 }
+func (l *Ledger) Founded() bool { return l.pool.Rules != 0 }
 
 // Apply carries out the command at a log index. It writes values, chunks and
 // audit entries to store at once, and all else at the next [Ledger.Checkpoint].
@@ -164,7 +164,9 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		return l.putAccount(op.PutAccount)
 	case *schema.Command_PutInvitation:
 		return l.putInvitation(op.PutInvitation)
-	case *schema.Command_Note:
+	case *schema.Command_RaiseRules:
+		l.raiseRules(op.RaiseRules)
+	case *schema.Command_Note, *schema.Command_Compare:
 	default:
 		if l.pool.Halted != "" {
 			return fmt.Errorf("%w: %s", ErrHalted, l.pool.Halted)
@@ -209,7 +211,7 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 	case *schema.Command_Ban:
 		return l.ban(op.Ban)
 	}
-	return refuse("unknown command %T", command.Op)
+	panic(fmt.Sprintf("the ledger has no rule for the command %T", command.Op)) // schema.CheckCommand let it pass
 }
 
 func (l *Ledger) withJob(id uint64, change func(*Job) error) error {
@@ -235,7 +237,7 @@ func (l *Ledger) found(found *schema.Found) error {
 	if err := l.raiseEpoch(found.Secret); err != nil {
 		return err
 	}
-	l.pool.Format = schema.Format
+	l.pool.Rules = max(found.Rules, 1)
 	return l.putAccount(found.Operator)
 }
 

@@ -54,6 +54,8 @@ type Command struct {
 	//	*Command_Sweep
 	//	*Command_Note
 	//	*Command_RevokeGateway
+	//	*Command_RaiseRules
+	//	*Command_Compare
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -317,6 +319,24 @@ func (x *Command) GetRevokeGateway() string {
 	return ""
 }
 
+func (x *Command) GetRaiseRules() uint32 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_RaiseRules); ok {
+			return x.RaiseRules
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetCompare() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Compare); ok {
+			return x.Compare
+		}
+	}
+	return 0
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -421,6 +441,16 @@ type Command_RevokeGateway struct {
 	RevokeGateway string `protobuf:"bytes,40,opt,name=revoke_gateway,json=revokeGateway,proto3,oneof"`
 }
 
+type Command_RaiseRules struct {
+	// Starts a version of the rules. It is proposed only once every coordinator supports it.
+	RaiseRules uint32 `protobuf:"varint,41,opt,name=raise_rules,json=raiseRules,proto3,oneof"`
+}
+
+type Command_Compare struct {
+	// Has every coordinator digest its state. The number picks which records.
+	Compare uint64 `protobuf:"varint,42,opt,name=compare,proto3,oneof"`
+}
+
 func (*Command_Votes) isCommand_Op() {}
 
 func (*Command_Part) isCommand_Op() {}
@@ -466,6 +496,10 @@ func (*Command_Sweep) isCommand_Op() {}
 func (*Command_Note) isCommand_Op() {}
 
 func (*Command_RevokeGateway) isCommand_Op() {}
+
+func (*Command_RaiseRules) isCommand_Op() {}
+
+func (*Command_Compare) isCommand_Op() {}
 
 type Votes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1305,9 +1339,11 @@ func (x *Ban) GetBanned() bool {
 
 // Starts a pool. It does nothing to one that has started.
 type Found struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	Operator      *Account               `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Secret   []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	Operator *Account               `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The version of the rules. Zero means 1.
+	Rules         uint32 `protobuf:"varint,3,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1356,11 +1392,18 @@ func (x *Found) GetOperator() *Account {
 	return nil
 }
 
+func (x *Found) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x81\b\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc0\b\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -1388,7 +1431,10 @@ const file_command_proto_rawDesc = "" +
 	"\fheartbeat_ms\x18\" \x01(\rH\x00R\vheartbeatMs\x12\x16\n" +
 	"\x05sweep\x18# \x01(\bH\x00R\x05sweep\x12\x14\n" +
 	"\x04note\x18$ \x01(\tH\x00R\x04note\x12'\n" +
-	"\x0erevoke_gateway\x18( \x01(\tH\x00R\rrevokeGatewayB\x04\n" +
+	"\x0erevoke_gateway\x18( \x01(\tH\x00R\rrevokeGateway\x12!\n" +
+	"\vraise_rules\x18) \x01(\rH\x00R\n" +
+	"raiseRules\x12\x1a\n" +
+	"\acompare\x18* \x01(\x04H\x00R\acompareB\x04\n" +
 	"\x02op\"S\n" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
@@ -1449,10 +1495,11 @@ const file_command_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\"5\n" +
 	"\x03Ban\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
-	"\x06banned\x18\x02 \x01(\bR\x06banned\"U\n" +
+	"\x06banned\x18\x02 \x01(\bR\x06banned\"k\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
-	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperatorB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
+	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\x12\x14\n" +
+	"\x05rules\x18\x03 \x01(\rR\x05rulesB;Z9github.com/tidepool-compute/tidepool/internal/pool/schemab\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -1555,6 +1602,8 @@ func file_command_proto_init() {
 		(*Command_Sweep)(nil),
 		(*Command_Note)(nil),
 		(*Command_RevokeGateway)(nil),
+		(*Command_RaiseRules)(nil),
+		(*Command_Compare)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

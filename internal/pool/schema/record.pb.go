@@ -180,8 +180,9 @@ func (State) EnumDescriptor() ([]byte, []int) {
 }
 
 type Pool struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the rules in force. Zero until the pool is founded.
+	Rules uint32 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
 	// Raised by a restore, so that older receipts are not taken for a rollback.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Encrypts tickets and picks spot checks.
@@ -227,9 +228,9 @@ func (*Pool) Descriptor() ([]byte, []int) {
 	return file_record_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Pool) GetFormat() uint32 {
+func (x *Pool) GetRules() uint32 {
 	if x != nil {
-		return x.Format
+		return x.Rules
 	}
 	return 0
 }
@@ -1806,9 +1807,9 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xcc\x01\n" +
-	"\x04Pool\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xca\x01\n" +
+	"\x04Pool\x12\x14\n" +
+	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06halted\x18\x04 \x01(\tR\x06halted\x12!\n" +

@@ -27,7 +27,7 @@ func (m *Pool) CloneVT() *Pool {
 		return (*Pool)(nil)
 	}
 	r := new(Pool)
-	r.Format = m.Format
+	r.Rules = m.Rules
 	r.Epoch = m.Epoch
 	r.Halted = m.Halted
 	r.HeartbeatMs = m.HeartbeatMs
@@ -593,8 +593,8 @@ func (m *Pool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Format != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format))
+	if m.Rules != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rules))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1921,8 +1921,8 @@ func (m *Pool) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Format != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Format))
+	if m.Rules != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rules))
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
@@ -2534,9 +2534,9 @@ func (m *Pool) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Format", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
 			}
-			m.Format = 0
+			m.Rules = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2546,7 +2546,7 @@ func (m *Pool) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Format |= uint32(b&0x7F) << shift
+				m.Rules |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6227,9 +6227,9 @@ func (m *Pool) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Format", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
 			}
-			m.Format = 0
+			m.Rules = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6239,7 +6239,7 @@ func (m *Pool) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Format |= uint32(b&0x7F) << shift
+				m.Rules |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,6 +4,6 @@ package schema
 
 //go:generate protoc --go_out=. --go_opt=paths=source_relative --go-vtproto_out=. --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone record.proto command.proto
 
-// Format is the version of the commands and records. A coordinator refuses a
-// ledger of a later one.
-const Format = 1
+// Version is the newest version of the rules, and so of the commands and records,
+// that this program knows. A coordinator refuses a ledger of a later one.
+const Version = 2

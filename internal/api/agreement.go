@@ -1,0 +1,50 @@
+package api
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// checkRules shows how far an upgrade has come.
+func checkRules(l *ledger.Ledger, coordinators []client.Coordinator) client.Finding {
+	newest := uint32(schema.Version)
+	for _, c := range coordinators {
+		newest = max(newest, c.Rules)
+	}
+	var behind []string
+	for _, c := range coordinators {
+		if c.Rules < newest {
+			behind = append(behind, c.Name)
+		}
+	}
+	switch version := l.RulesVersion(); {
+	case version == newest:
+		return finding(client.Fine, "rules", "version %d is in force", version)
+	case len(behind) == 0:
+		return finding(client.Warning, "rules", "version %d is in force, and version %d is about to start", version, newest)
+	default:
+		return finding(client.Warning, "rules", "version %d is in force: version %d starts once every coordinator is up and upgraded, so upgrade or start %s",
+			version, newest, strings.Join(behind, ", "))
+	}
+}
+
+// checkStates reports a coordinator whose digest was not the others'.
+func checkStates(l *ledger.Ledger, status replica.Status) client.Finding {
+	if at := slices.IndexFunc(status.Members, func(m replica.Member) bool { return m.Differences > 0 }); at >= 0 {
+		return finding(client.Problem, "state", "the state of %s differed from the others', so it serves no clients: "+
+			"read its log, check its program and its memory, and restart it", status.Members[at].Name)
+	}
+	if at := slices.IndexFunc(status.Members, func(m replica.Member) bool { return m.Disagrees }); at >= 0 {
+		return finding(client.Problem, "state", "the states of %s and %s differ, and no majority shows which is right: start every coordinator",
+			status.Name, status.Members[at].Name)
+	}
+	if l.RulesVersion() < 2 {
+		return finding(client.Fine, "state", "the coordinators compare their states from version 2 of the rules")
+	}
+	return finding(client.Fine, "state", "no coordinator's state has been found to differ")
+}

@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// poolActor stands in the audit log for what the pool does by itself.
+const poolActor = "pool"
+
+// raiseRules starts this program's version of the rules, if every coordinator supports it.
+//
+// The reign ends first, and another begins once the raise is applied. So nothing that was
+// worked out under the old rules follows the raise in the log, and a dispatcher sees one
+// version all its life. To gateways and agents it is one more change of leader.
+func (c *Core) raiseRules() (proposed bool) {
+	if c.ledger.RulesVersion() >= schema.Version || !c.log.Status().AllSupport(schema.Version) {
+		return false
+	}
+	c.config.Logger.Info("every coordinator supports newer rules: starting them", "version", schema.Version)
+	c.endReign()
+	c.append(encodeCommand(&schema.Command{Actor: poolActor, Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}}, c.config.Date()), nil)
+	return true
+}
+
+// mayLog keeps out of the log what the rules in force lack, since some coordinator may not know it.
+func (c *Core) mayLog(entry []byte) error {
+	version := c.ledger.RulesVersion()
+	if c.reign == nil {
+		return replica.ErrNotLeader
+	}
+	if version == schema.Version {
+		return nil
+	}
+	if unknown := schema.CheckCommand(entry, version); unknown != nil {
+		return ledger.Refusal(fmt.Sprintf("this needs newer rules than the pool's version %d (%v): an operator must finish upgrading the coordinators", version, unknown))
+	}
+	return nil
+}
+
+// refuseLater keeps the log's promise that no proposal is done before Propose returns.
+func (c *Core) refuseLater(err error, done func(ledger.Outcome)) {
+	c.config.Logger.Warn("a command was not logged", "error", err)
+	if done != nil {
+		c.refusals = append(c.refusals, func() { done(ledger.Outcome{Err: err}) })
+	}
+}
+
+func (c *Core) tellRefusals() {
+	due := c.refusals
+	c.refusals = nil
+	for _, tell := range due {
+		tell()
+	}
+}

@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// A mixedLog is a rig's log, with one more coordinator.
+type mixedLog struct {
+	*rig
+	other uint32 // the version that it supports
+}
+
+func (l *mixedLog) Status() replica.Status {
+	return replica.Status{Term: l.term, Members: []replica.Member{{Name: "c2", Version: l.other}}}
+}
+
+func TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem(t *testing.T) {
+	r := newRig(t, 1, 1)
+	if got := r.core.Ledger().RulesVersion(); got != schema.Version {
+		t.Fatalf("a new pool has version %d", got)
+	}
+	log := &mixedLog{r, 1}
+	r.core = NewCore(r.core.config)
+	r.core.SetLog(log)
+	r.core.Lead()
+	propose := func(command *schema.Command) (err error) {
+		r.core.Propose(command, func(outcome ledger.Outcome) { err = outcome.Err })
+		r.tick()
+		return err
+	}
+	old := &schema.Command{Op: &schema.Command_Note{Note: "of version 1"}}
+	newer := &schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Rules: 1}}} // a field that version 1 lacks
+
+	for _, log.other = range []uint32{1, 0} {
+		for range 3 * memberTicks {
+			r.tick()
+		}
+		if err := propose(newer); !errors.As(err, new(ledger.Refusal)) || r.core.Ledger().RulesVersion() != 1 || propose(old) != nil {
+			t.Fatalf("beside version %d the rules are at %d, and a newer command gave %v", log.other, r.core.Ledger().RulesVersion(), err)
+		}
+	}
+
+	log.other = schema.Version
+	for range memberTicks {
+		r.core.Tick()
+	}
+	if err := propose(old); !errors.Is(err, replica.ErrNotLeader) {
+		t.Errorf("a command behind the raise gave %v", err)
+	}
+	if err := propose(newer); err != nil || r.core.Ledger().RulesVersion() != schema.Version {
+		t.Errorf("the rules are at %d, and a newer command gave %v", r.core.Ledger().RulesVersion(), err)
+	}
+}
+
+func TestAnEntryWithAnythingUnknownIsNotApplied(t *testing.T) {
+	unknownField := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
+	vote := new(schema.Vote)
+	vote.ProtoReflect().SetUnknown(unknownField)
+	encode := func(command *schema.Command) []byte { return encodeCommand(command, time.Unix(1, 0)) }
+	for want, entry := range map[string][]byte{
+		"field 999 of Command": unknownField,
+		"field 999 of Vote":    encode(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{Votes: []*schema.Vote{vote}}}}),
+		"value 99 of Role":     encode(&schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "ana", Role: 99}}}),
+		"starts version 99":    encode(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: 99}}),
+		"holds no command":     encode(&schema.Command{}),
+		"is no command":        {0xff},
+	} {
+		r := newRig(t, 1, 1)
+		result, _ := r.core.Apply(r.index+1, entry, r.store).(replica.NotUnderstood)
+		if result.Reason == nil || !strings.Contains(result.Reason.Error(), want) || r.core.Ledger().Pool().Applied != r.index {
+			t.Errorf("got %v at index %d, want %q at %d", result.Reason, r.core.Ledger().Pool().Applied, want, r.index)
+		}
+	}
+}
+
+func FuzzEntry(f *testing.F) {
+	f.Add(encodeCommand(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: 2}}, time.Unix(1, 0)))
+	f.Add(encodeCommand(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: &schema.Order{Assurance: 1}}}}, time.Unix(1, 0)))
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		if command, err := decodeCommand(entry); err == nil {
+			if _, err := decodeCommand(encodeCommand(command, time.Unix(1, 0))); err != nil {
+				t.Errorf("%v was understood only once: %v", command, err)
+			}
+		}
+	})
+}

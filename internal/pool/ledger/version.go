@@ -1,0 +1,22 @@
+package ledger
+
+// RulesVersion returns the version of the rules in force, or zero before the founding.
+//
+// The version is part of the replicated state, and changes only at a logged command.
+// So every coordinator counts each entry by the same rules, whichever program it runs
+// and whenever it reads the entry. Whatever changes what Apply does, or what the log
+// may hold, must go under a new version. The old behaviour stays only as long as a
+// rolling upgrade from the last release needs it.
+func (l *Ledger) RulesVersion() uint32 { return l.pool.Rules }
+
+func (l *Ledger) raiseRules(version uint32) {
+	if l.pool.Rules == 1 && version >= 2 {
+		l.pool.Rules = 2
+		l.migrateTo2()
+	}
+}
+
+// migrateTo2 brings the records of version 1 into the shape that version 2 expects.
+// It runs once, inside Apply. A pool that is founded at version 2 never runs it.
+func (l *Ledger) migrateTo2() {
+}
