@@ -79,10 +79,15 @@ type Agent struct {
 	config   Config
 	instance uint64
 	slots    sync.WaitGroup
+	// earlySilences counts the connections in a row that soon went silent. Each doubles
+	// the agent's patience, since it is then more likely its own link that is slow.
+	// Only the goroutine that connects touches it.
+	earlySilences int
 
 	mu       sync.Mutex
 	capacity Capacity
 	enrolled bool
+	voteKey  *wire.VoteKey // nil until a Welcome brings it
 	stopped  bool
 
 	session  *session      // nil until a connection has said Hello

@@ -82,7 +82,7 @@ func (a *Agent) nextFrame(s *session) (_ *wire.FromAgent, heartbeat time.Duratio
 	var answers []*wire.Answer
 	for size := 0; len(s.answers) > 0 && size < batchBytes; s.answers = s.answers[1:] {
 		if l := s.answers[0]; a.holds(l) {
-			answer := l.answerFrame(false)
+			answer := a.signedAnswer(l, false)
 			answers, size, l.renewed = append(answers, answer), size+answer.SizeVT(), false
 		}
 	}
@@ -98,7 +98,7 @@ func (a *Agent) nextFrame(s *session) (_ *wire.FromAgent, heartbeat time.Duratio
 	for len(s.values) > 0 {
 		l := s.values[0]
 		if s.values = s.values[1:]; a.holds(l) {
-			return &wire.FromAgent{Answers: []*wire.Answer{l.answerFrame(true)}}, s.heartbeat
+			return &wire.FromAgent{Answers: []*wire.Answer{a.signedAnswer(l, true)}}, s.heartbeat
 		}
 	}
 	s.answers, s.values = nil, nil // lets go of the leases that the old arrays point to

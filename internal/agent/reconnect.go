@@ -20,6 +20,8 @@ const (
 	// provenAfter is how long a connection must work before the wait starts over.
 	// A gateway that welcomes agents and then drops them is still failing.
 	provenAfter = 2 * time.Second
+	// A connection that goes silent within steadyAfter counts among the early silences.
+	steadyAfter, maxEarlySilences = 20 * time.Second, 4
 )
 
 // Refusal is the pool's reason for turning an agent away.
@@ -58,6 +60,11 @@ func (a *Agent) stayConnected(ctx context.Context) {
 			continue
 		}
 		a.config.OnLink(Link{Gateway: gateway, Err: err})
+		if worked >= steadyAfter<<a.earlySilences {
+			a.earlySilences = 0
+		} else if worked > 0 && errors.Is(err, errSilent) {
+			a.earlySilences = min(a.earlySilences+1, maxEarlySilences)
+		}
 		switch {
 		case errors.As(err, new(dialError)):
 			if unreached++; unreached < len(order) {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"testing"
 	"time"
@@ -12,12 +13,12 @@ import (
 func TestHelloProvesTheKeyAndShowsTheInvitationOnlyUntilWelcomed(t *testing.T) {
 	inBubble(t, func(w *world) {
 		w.start()
-		first := w.welcome()
-		if h := first.hello; !ed25519.Verify(h.PublicKey, wire.ChallengeText([]byte("challenge")), h.Signature) || string(h.Invitation) != "secret" {
+		first, secretHash := w.welcome(), sha256.Sum256([]byte("secret"))
+		if h := first.hello; !ed25519.Verify(h.PublicKey, wire.ChallengeText([]byte("challenge")), h.Signature) || !h.InvitationProof.Admits(secretHash[:], h.PublicKey) {
 			w.Fatalf("the first Hello is %v", h)
 		}
 		first.close()
-		if h := w.challenge().hello; h.Invitation != nil || h.Instance != first.hello.Instance {
+		if h := w.challenge().hello; h.InvitationProof != nil || h.Instance != first.hello.Instance {
 			w.Fatalf("the second Hello is %v", h)
 		}
 	})
@@ -63,6 +64,48 @@ func TestAnAgentStaysWithAGatewayThatOnlyHungUp(t *testing.T) {
 		first.close()
 		if second := w.welcome(); second.gateway != first.gateway {
 			w.Fatalf("moved from %s to %s", first.gateway, second.gateway)
+		}
+	})
+}
+
+// silenceUntilNext has a gateway promise a heartbeat each second, and freeze after a time. It returns how long the agent stayed.
+func (w *world) silenceUntilNext(p *pipe, after time.Duration) (next *pipe, stayed time.Duration) {
+	p.tell(&wire.ToAgent{
+		Welcome: &wire.Welcome{HeartbeatMs: uint32(heartbeat.Milliseconds()), BusyHeartbeatMs: 1000},
+		Jobs:    []*wire.Job{{Id: testJob, Contract: testContract.Encode()}},
+	})
+	for range after / time.Second {
+		w.pass(time.Second)
+		p.tell(new(wire.ToAgent))
+	}
+	froze := time.Now()
+	next = w.challenge()
+	return next, time.Since(froze)
+}
+
+func TestAnAgentWithAJobSoonLeavesAFrozenGateway(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		p := w.challenge()
+		for range 3 {
+			next, stayed := w.silenceUntilNext(p, time.Minute)
+			if stayed < 3*time.Second || stayed > 3*time.Second+firstRetry || next.gateway == p.gateway {
+				w.Fatalf("moved from %s to %s after %v", p.gateway, next.gateway, stayed)
+			}
+			p = next
+		}
+	})
+}
+
+func TestAnAgentOnALinkThatKeepsGoingSilentGrowsPatient(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start()
+		p, stayed := w.challenge(), time.Duration(0)
+		for range 1 + maxEarlySilences {
+			p, stayed = w.silenceUntilNext(p, time.Second)
+		}
+		if stayed < 30*time.Second {
+			w.Fatalf("it still leaves after %v", stayed)
 		}
 	})
 }

@@ -33,11 +33,19 @@ type session struct {
 	conn       Conn
 	gateway    string
 	jobs       map[uint64]*Job
-	silence    time.Duration
 	welcomedAt time.Time
+	// The gateway may be silent this long, and for busySilence, if set, while the agent has a job.
+	silence, busySilence time.Duration
 
 	blobToken string
 	outbox
+}
+
+func (s *session) patience() time.Duration {
+	if len(s.jobs) > 0 && s.busySilence > 0 {
+		return min(s.silence, s.busySilence)
+	}
+	return s.silence
 }
 
 // converse holds one connection until it ends, and returns how long it worked.
@@ -60,7 +68,7 @@ func (a *Agent) converse(ctx context.Context, gateway string) (worked time.Durat
 		if err := a.receive(ctx, s); err != nil {
 			hangUp(err)
 		}
-		watchdog.Reset(s.silence)
+		watchdog.Reset(s.patience())
 	}
 	if !s.welcomedAt.IsZero() {
 		worked = time.Since(s.welcomedAt)
@@ -78,9 +86,15 @@ func (a *Agent) receive(ctx context.Context, s *session) error {
 		return s.conn.Send(&wire.FromAgent{Hello: a.hello(s, frame.Challenge)})
 	}
 	if frame.Welcome != nil {
+		if err := a.takeVoteKey(frame.Welcome.VoteKey); err != nil {
+			return err
+		}
 		a.welcome(ctx, s, frame.Welcome)
 	}
 	if r := frame.Refusal; r != nil {
+		if r.Reason == wire.Refusal_REASON_UNPROVEN {
+			a.distrustGateway()
+		}
 		return &Refusal{r.Reason, r.Message, time.Duration(r.RetryAfterMs) * time.Millisecond}
 	}
 	for _, encoded := range frame.Jobs {
@@ -106,8 +120,11 @@ func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.session = s // from here on, changes to what the Hello says wait in its outbox
-	if !a.enrolled {
-		hello.Invitation = a.config.Invitation
+	if !a.enrolled && a.config.Invitation != nil {
+		hello.InvitationProof = wire.ProveInvitation(a.config.Invitation, hello.PublicKey)
+	}
+	if a.voteKey == nil {
+		hello.KeyRequest = wire.RequestVoteKey(a.config.Key)
 	}
 	hello.Capacity = a.capacity.frame()
 	for _, l := range a.leases {
@@ -120,6 +137,9 @@ func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 func (a *Agent) welcome(ctx context.Context, s *session, welcome *wire.Welcome) {
 	heartbeat := max(time.Duration(welcome.HeartbeatMs)*time.Millisecond, shortestHeartbeat)
 	s.silence = wire.MissedHeartbeats * heartbeat
+	if len(a.config.Gateways) > 1 { // or there is nowhere better to go
+		s.busySilence = wire.MissedHeartbeats * time.Duration(welcome.BusyHeartbeatMs) * time.Millisecond << a.earlySilences
+	}
 
 	a.mu.Lock()
 	a.enrolled, a.session, s.blobToken, s.heartbeat = true, s, welcome.BlobToken, heartbeat

@@ -85,7 +85,7 @@ func TestSecondDeathNamesTheShardAndNoBystander(t *testing.T) {
 func TestDamagedFileIsDroppedAndNeverSent(t *testing.T) {
 	spool, l := &Spool{t.TempDir()}, leaseOf(0, 1)
 	answer := answerOf(wire.Answer_KIND_VALUE, valueOf(l))
-	answer.Lease = l
+	answer.Lease, answer.ContractHash = l, answer.Hash
 	if err := spool.saveAnswer(answer); err != nil {
 		t.Fatal(err)
 	}

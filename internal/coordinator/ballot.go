@@ -41,20 +41,31 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 		s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
 		return
 	}
+	if !r.proves(s, answer) {
+		return
+	}
+	if answer.Kind == wire.Answer_KIND_TIMED_OUT && answer.TimeoutMs < r.ledger.Job(block.Job).Order().TimeoutMs {
+		// The agent was told a shorter limit than the job has, so this says nothing of the shard.
+		r.dispatcher.Release(now, s.worker.ID(), block.Job, poolSpan(block))
+		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
+		return
+	}
 	var vote *schema.Vote
 	if said, wellFormed := poolAnswer(answer); wellFormed {
 		vote = r.dispatcher.Answer(now, s.worker.ID(), said)
 	}
-	switch {
+	switch tiny := answer.Kind == wire.Answer_KIND_VALUE && answer.Value != nil && len(answer.Value) <= tinyValueBytes; {
 	case vote == nil:
 		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
 		return
-	case answer.Value != nil && len(answer.Value) <= tinyValueBytes && vote.Failure == nil:
-		vote.Value = &schema.Tail{Data: answer.Value}
-	case !r.ledger.NeedsValue(vote):
+	case !tiny && !r.ledger.NeedsValue(vote):
 	case answer.Value == nil:
 		r.askForValue(s, block)
 		return
+	case !r.provesValue(s, answer):
+		return
+	case tiny:
+		vote.Value = &schema.Tail{Data: answer.Value}
 	default:
 		j := r.ledger.Job(vote.Job)
 		vote.Value = r.proposeParts(j.ID(), ledger.ValueKey(j.Serial(), vote.Start, contract.Hash(vote.Hash)), answer.Value)

@@ -160,7 +160,7 @@ func TestRefusalsAtTheDoor(t *testing.T) {
 	r.join(1)
 	r.do(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: 1, Banned: true}}})
 	stranger, old := hello(3, 1), hello(4, 1)
-	stranger.Invitation, old.Protocol = []byte("guess"), wire.OldestProtocol-1
+	stranger.InvitationProof, old.Protocol = wire.ProveInvitation([]byte("guess"), stranger.PublicKey), wire.OldestProtocol-1
 	for session, hello := range map[uint64]*wire.Hello{2: hello(1, 1), 3: stranger, 4: old} {
 		r.send(&wire.Event{Session: session, Attach: hello})
 	}

@@ -39,6 +39,7 @@ type rig struct {
 	proposals []heldProposal
 	// heard is what each session has been sent, and not yet looked at.
 	heard  map[uint64][]*wire.ToAgent
+	keys   map[uint64]*wire.VoteKey
 	damage error
 }
 
@@ -60,7 +61,7 @@ func (r *rig) Status() replica.Status { return replica.Status{Term: r.term} }
 
 // newRig returns a pool with a job whose shards each write a row of columns f64 sums.
 func newRig(t *testing.T, shards uint64, columns uint32) *rig {
-	r := &rig{T: t, store: memoryStore{}, term: 1, heard: map[uint64][]*wire.ToAgent{}}
+	r := &rig{T: t, store: memoryStore{}, term: 1, heard: map[uint64][]*wire.ToAgent{}, keys: map[uint64]*wire.VoteKey{}}
 	r.core = NewCore(CoreConfig{
 		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(), SigningKey: ed25519.NewKeyFromSeed(make([]byte, 32)),
 		Uptime: func() time.Duration { return r.now }, Date: func() time.Time { return time.Unix(1e9, 0) },
@@ -129,13 +130,17 @@ func (r *rig) tick() {
 }
 
 func (r *rig) send(event *wire.Event) {
+	if event.Attach != nil {
+		r.keys[event.Session] = wire.DeriveVoteKey(r.core.Ledger().Pool().Secret, event.Attach.PublicKey)
+	}
 	r.core.Receive(r.link, &wire.FromGateway{Term: r.term, Events: []*wire.Event{event}})
 }
 
 // hello returns the greeting of one run of the agent with a key.
 func hello(key byte, instance uint64, held ...*wire.Lease) *wire.Hello {
+	public := bytes.Repeat([]byte{key}, 32)
 	return &wire.Hello{
-		Protocol: wire.Protocol, PublicKey: bytes.Repeat([]byte{key}, 32), Invitation: testInvitation, Instance: instance,
+		Protocol: wire.Protocol, PublicKey: public, InvitationProof: wire.ProveInvitation(testInvitation, public), Instance: instance,
 		Capacity: &wire.Capacity{Slots: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}, Held: held,
 	}
 }
@@ -176,7 +181,7 @@ func (r *rig) answer(lease *wire.Lease, number float64) *wire.Answer {
 }
 
 func (r *rig) reply(session uint64, answer *wire.Answer) {
-	r.send(&wire.Event{Session: session, Answers: []*wire.Answer{answer}})
+	r.send(&wire.Event{Session: session, Answers: []*wire.Answer{r.keys[session].Sign(r.contract.Hash(), answer)}})
 }
 
 // work has the sessions answer every lease with a number, until the job ends or ten seconds pass.

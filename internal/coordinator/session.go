@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -29,6 +28,7 @@ type session struct {
 	// hello is kept until the session has a worker.
 	hello   *wire.Hello
 	worker  *ledger.Worker
+	voteKey *wire.VoteKey
 	pending *wire.ToAgent
 }
 
@@ -75,7 +75,9 @@ func (r *reign) handle(l *Link, event *wire.Event) {
 func (r *reign) hear(s *session, event *wire.Event) {
 	now := r.config.Uptime()
 	for _, answer := range event.Answers {
-		r.takeAnswer(now, s, answer)
+		if r.takeAnswer(now, s, answer); !s.open() {
+			return
+		}
 	}
 	if event.Capacity != nil {
 		r.dispatcher.SetCapacity(now, s.worker.ID(), poolCapacity(event.Capacity))
@@ -97,18 +99,18 @@ func (r *reign) admit(s *session) {
 			fmt.Sprintf("this agent speaks protocol %d, and the pool needs %d: upgrade it", s.hello.Protocol, wire.OldestProtocol))
 		return
 	}
-	if w := r.ledger.WorkerByKey(s.hello.PublicKey); w != nil {
+	w, invitation := r.ledger.WorkerByKey(s.hello.PublicKey), r.invitationOf(s.hello)
+	if w != nil {
 		r.attach(s, w)
 		return
 	}
 
 	// Strangers are turned away here, so that they cannot fill the log.
-	invitation := contract.HashOf(s.hello.Invitation)
-	if err := r.ledger.CheckInvitation(invitation, r.config.Date().Unix()); err != nil {
+	if err := ledger.CheckInvitation(invitation, r.config.Date().Unix()); err != nil {
 		r.refuse(s, wire.Refusal_REASON_NOT_INVITED, err.Error())
 		return
 	}
-	enrol := &schema.Enrol{PublicKey: s.hello.PublicKey, InvitationHash: invitation[:], Name: s.hello.Name}
+	enrol := &schema.Enrol{PublicKey: s.hello.PublicKey, InvitationHash: invitation.Hash, Name: s.hello.Name}
 	r.Propose(&schema.Command{Op: &schema.Command_Enrol{Enrol: enrol}}, func(outcome ledger.Outcome) {
 		switch {
 		case r.over() || !s.open():
@@ -123,7 +125,16 @@ func (r *reign) admit(s *session) {
 }
 
 func (r *reign) attach(s *session, w *ledger.Worker) {
+	s.voteKey = wire.DeriveVoteKey(r.ledger.Pool().Secret, s.hello.PublicKey)
+	var encryptedKey []byte
+	var err error
+	if request := s.hello.KeyRequest; request != nil {
+		encryptedKey, err = s.voteKey.Encrypt(s.hello.PublicKey, request)
+	}
 	switch old := r.sessionOf(w.ID()); {
+	case err != nil:
+		r.refuse(s, wire.Refusal_REASON_UNPROVEN, err.Error())
+		return
 	case w.Banned():
 		r.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
 		return
@@ -142,6 +153,7 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 	hello := s.hello
 	r.sessions[w.ID()], s.worker, s.hello = s, w, nil
 	r.welcome(s)
+	s.frame().Welcome.VoteKey = encryptedKey
 
 	held := make([]dispatch.Lease, len(hello.Held))
 	for i, lease := range hello.Held {
@@ -155,9 +167,10 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 }
 
 func (r *reign) welcome(s *session) {
-	w := s.worker
-	s.frame().Welcome = &wire.Welcome{
-		Worker: uint32(w.ID()), Owner: w.OwnerName(), Standing: string(r.ledger.Standing(w)),
+	w, frame := s.worker, s.frame()
+	frame.Welcome = &wire.Welcome{
+		VoteKey: frame.Welcome.GetVoteKey(), // that of one which is yet to be sent
+		Worker:  uint32(w.ID()), Owner: w.OwnerName(), Standing: string(r.ledger.Standing(w)),
 		ConfirmedShards: w.ConfirmedShards(), HeartbeatMs: uint32(r.heartbeat().Milliseconds()),
 	}
 }

@@ -19,9 +19,9 @@ const (
 	// maxFields is an answer, a release and a report of progress for all that an agent can hold. Two
 	// bytes decode to a whole struct, so fields are counted before they are decoded.
 	maxFields = 3*wire.MaxHeld + 16
-	// Tickets and secrets are opaque here. Real ones are far shorter.
+	// Tickets and proofs are opaque here. Real ones are far shorter.
 	maxTicketBytes = 256
-	maxSecretBytes = 64
+	maxProofBytes  = 256
 	// maxLevel is the whole of the largest job.
 	maxLevel = 30
 )
@@ -76,8 +76,8 @@ func decodeHello(data, challenge []byte) (*wire.Hello, error) {
 		return &wire.Hello{Protocol: raw.Protocol}, nil
 	case len(raw.PublicKey) != ed25519.PublicKeySize || !ed25519.Verify(raw.PublicKey, wire.ChallengeText(challenge), raw.Signature):
 		return nil, violation("the signature does not prove the key")
-	case len(raw.Invitation) > maxSecretBytes:
-		return nil, violation("the invitation is too long")
+	case raw.InvitationProof.SizeVT() > maxProofBytes || raw.KeyRequest.SizeVT() > maxProofBytes:
+		return nil, violation("a proof is too long")
 	case len(raw.Held) > wire.MaxHeld:
 		return nil, violation(fmt.Sprintf("an agent holds at most %d leases", wire.MaxHeld))
 	}
@@ -97,7 +97,7 @@ func decodeHello(data, challenge []byte) (*wire.Hello, error) {
 // copyHello leaves out the signature and the leases.
 func copyHello(h *wire.Hello) *wire.Hello {
 	return &wire.Hello{
-		Protocol: h.Protocol, PublicKey: h.PublicKey, Invitation: h.Invitation, Instance: h.Instance,
+		Protocol: h.Protocol, PublicKey: h.PublicKey, InvitationProof: h.InvitationProof, KeyRequest: h.KeyRequest, Instance: h.Instance,
 		Name: h.Name, Version: h.Version, Platform: h.Platform, Capacity: h.Capacity,
 	}
 }
@@ -185,7 +185,10 @@ func cleanAnswer(a *wire.Answer) (*wire.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	answer := &wire.Answer{Lease: lease, Kind: a.Kind, RunSeconds: cleanSeconds(a.RunSeconds), LongestSeconds: cleanSeconds(a.LongestSeconds)}
+	if len(a.Mac) > maxProofBytes {
+		return nil, violation("a proof is too long")
+	}
+	answer := &wire.Answer{Lease: lease, Kind: a.Kind, Mac: a.Mac, RunSeconds: cleanSeconds(a.RunSeconds), LongestSeconds: cleanSeconds(a.LongestSeconds)}
 	switch a.Kind {
 	case wire.Answer_KIND_VALUE:
 		if len(a.Hash) != len(contract.Hash{}) {

@@ -70,6 +70,7 @@ func (g *Gateway) tell(s *session, id uint64, frame *wire.ToAgent) {
 		return
 	}
 	s.jobs[id], j.told[s] = j, struct{}{}
+	s.pulse.setBusy(true)
 	frame.Jobs = append(frame.Jobs, j.message)
 }
 
@@ -83,6 +84,7 @@ func (g *Gateway) endJob(id uint64) {
 	ended := &wire.ToAgent{EndedJobs: []uint64{id}}
 	for s := range j.told {
 		delete(s.jobs, id)
+		s.pulse.setBusy(len(s.jobs) > 0)
 		maps.DeleteFunc(s.held, func(block wire.BlockKey, _ heldLease) bool { return block.Job == id })
 		maps.DeleteFunc(s.asked, func(block wire.BlockKey, _ bool) bool { return block.Job == id })
 		s.send(ended)

@@ -34,7 +34,7 @@ func TestANewLeaderHearsOfEveryLiveLease(t *testing.T) {
 	// The first still thinks that it leads.
 	report := second.lead(2)
 	want := a.hello()
-	want.Signature, want.Invitation, want.Capacity.Slots, want.Held = nil, nil, 5, []*wire.Lease{j.lease(9), j.lease(4)}
+	want.Signature, want.InvitationProof, want.Capacity.Slots, want.Held = nil, nil, 5, []*wire.Lease{j.lease(9), j.lease(4)}
 	wantProto(t, &wire.FromGateway{Events: report}, &wire.FromGateway{Events: []*wire.Event{{Session: a.session, Attach: want}}})
 
 	// The agent will send this answer again after the Welcome, so it is not counted twice.
@@ -64,7 +64,7 @@ func TestAgentsStayWhileThereIsNoLeader(t *testing.T) {
 	pooltest.Eventually(t, "both are attached", func() bool { return r.metric("agents") == 2 })
 
 	report := l.lead(2)
-	if len(report) != 2 || report[0].Session != before.session || string(report[1].Attach.Invitation) != "secret" {
+	if len(report) != 2 || report[0].Session != before.session || string(report[1].Attach.InvitationProof.GetMac()) != "secret" {
 		t.Errorf("the report is %v", report)
 	}
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// waitingHeartbeat is the gateway's own pace until a Welcome sets one.
 	waitingHeartbeat = time.Second
+	// busyHeartbeat is its pace while the agent has a job, so that an agent soon leaves a gateway that has frozen.
+	busyHeartbeat = time.Second
 	// paceGrace lets an agent learn of a new pace before it is held to it.
 	paceGrace = 2 * time.Second
 )
@@ -24,6 +26,7 @@ type pulse struct {
 	due, sent, heard, excusedUntil time.Duration
 	// deaf is set while it is the gateway that does not read.
 	deaf bool
+	busy bool
 }
 
 func (s *session) startPulse() {
@@ -63,7 +66,11 @@ func (p *pulse) advance(now time.Duration) (beat, silent bool) {
 	if p.interval == 0 || p.deaf || now-p.due > interval/2 {
 		p.excusedUntil = max(p.excusedUntil, now+interval)
 	}
-	if now >= p.sent+interval {
+	gap := interval
+	if p.busy {
+		gap = min(interval, busyHeartbeat)
+	}
+	if now >= p.sent+gap {
 		beat, p.sent = true, now
 	}
 	deadline := max(p.heard+wire.MissedHeartbeats*interval, p.excusedUntil)
@@ -71,7 +78,7 @@ func (p *pulse) advance(now time.Duration) (beat, silent bool) {
 		p.due = now + interval
 		return false, true
 	}
-	p.due = min(p.sent+interval, deadline)
+	p.due = min(p.sent+gap, deadline)
 	return beat, false
 }
 
@@ -82,8 +89,23 @@ func (p *pulse) setInterval(interval time.Duration) {
 		return
 	}
 	now := uptime()
-	p.interval, p.due, p.excusedUntil = interval, now+interval, now+paceGrace+interval
-	p.timer.Reset(interval)
+	p.interval, p.excusedUntil = interval, now+paceGrace+interval
+	p.lookSoon(now)
+}
+
+func (p *pulse) setBusy(busy bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if busy && !p.busy {
+		p.lookSoon(uptime())
+	}
+	p.busy = busy
+}
+
+func (p *pulse) lookSoon(now time.Duration) {
+	wait := min(p.interval, busyHeartbeat)
+	p.due = now + wait
+	p.timer.Reset(wait)
 }
 
 func (p *pulse) noteSent() {

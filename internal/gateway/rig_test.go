@@ -248,7 +248,7 @@ func (r *rig) dial() *agent {
 func (a *agent) hello() *wire.Hello {
 	return &wire.Hello{
 		Protocol: wire.Protocol, PublicKey: a.key.Public().(ed25519.PublicKey), Capacity: &wire.Capacity{Slots: 1},
-		Signature: ed25519.Sign(a.key, wire.ChallengeText(a.challenge)), Invitation: []byte("secret"),
+		Signature: ed25519.Sign(a.key, wire.ChallengeText(a.challenge)), InvitationProof: &wire.InvitationProof{Mac: []byte("secret")},
 	}
 }
 

@@ -151,9 +151,13 @@ func (g *Gateway) welcome(s *session, welcome *wire.Welcome) {
 		s.token = rand.Text()
 		g.byToken[s.token] = s
 		s.hello = copyHello(s.hello)
-		s.hello.Invitation = nil
+		s.hello.InvitationProof = nil
 	}
-	welcome.BlobToken = s.token
+	if welcome.VoteKey != nil { // so the next leader need not encrypt it again
+		s.hello = copyHello(s.hello)
+		s.hello.KeyRequest = nil
+	}
+	welcome.BlobToken, welcome.BusyHeartbeatMs = s.token, uint32(busyHeartbeat.Milliseconds())
 	s.welcomedBy = g.leader
 	s.allowance.grant(tokensPerLease * len(s.held))
 	s.pulse.setInterval(time.Duration(welcome.HeartbeatMs) * time.Millisecond)

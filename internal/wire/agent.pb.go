@@ -398,9 +398,7 @@ type Hello struct {
 	// The worker's Ed25519 key, and its signature over ChallengeText(challenge).
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The invitation's secret, until the first Welcome.
-	Invitation []byte `protobuf:"bytes,4,opt,name=invitation,proto3" json:"invitation,omitempty"`
-	// Takes the place of the secret, which a gateway could use for keys of its own.
+	// Sent until the first Welcome. The secret itself would let a gateway enrol keys of its own.
 	InvitationProof *InvitationProof `protobuf:"bytes,11,opt,name=invitation_proof,json=invitationProof,proto3" json:"invitation_proof,omitempty"`
 	// Set while the agent has no vote key. The Welcome then brings one.
 	KeyRequest *KeyRequest `protobuf:"bytes,12,opt,name=key_request,json=keyRequest,proto3" json:"key_request,omitempty"`
@@ -464,13 +462,6 @@ func (x *Hello) GetPublicKey() []byte {
 func (x *Hello) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
-	}
-	return nil
-}
-
-func (x *Hello) GetInvitation() []byte {
-	if x != nil {
-		return x.Invitation
 	}
 	return nil
 }
@@ -1151,7 +1142,7 @@ type Answer struct {
 	// gateway passes on only values that match their hash and their contract.
 	Value []byte `protobuf:"bytes,4,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	Shard uint64 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Proves to the leader that the worker gave this answer for this contract. See vote.go.
+	// Proves to the leader that the worker gave this answer for this contract. See proof.go.
 	Mac []byte `protobuf:"bytes,6,opt,name=mac,proto3" json:"mac,omitempty"`
 	// With KIND_TIMED_OUT, the limit that the shard passed.
 	TimeoutMs uint64 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -1344,15 +1335,12 @@ const file_agent_proto_rawDesc = "" +
 	"\tcancelled\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\tcancelled\x12,\n" +
 	"\x06leases\x18\a \x03(\v2\x14.tidepool.wire.LeaseR\x06leases\x12\x1d\n" +
 	"\n" +
-	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xcc\x03\n" +
+	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xb2\x03\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1e\n" +
-	"\n" +
-	"invitation\x18\x04 \x01(\fR\n" +
-	"invitation\x12I\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12I\n" +
 	"\x10invitation_proof\x18\v \x01(\v2\x1e.tidepool.wire.InvitationProofR\x0finvitationProof\x12:\n" +
 	"\vkey_request\x18\f \x01(\v2\x19.tidepool.wire.KeyRequestR\n" +
 	"keyRequest\x12\x1a\n" +
@@ -1362,7 +1350,7 @@ const file_agent_proto_rawDesc = "" +
 	"\bplatform\x18\b \x01(\tR\bplatform\x123\n" +
 	"\bcapacity\x18\t \x01(\v2\x17.tidepool.wire.CapacityR\bcapacity\x12(\n" +
 	"\x04held\x18\n" +
-	" \x03(\v2\x14.tidepool.wire.LeaseR\x04held\"3\n" +
+	" \x03(\v2\x14.tidepool.wire.LeaseR\x04heldJ\x04\b\x04\x10\x05\"3\n" +
 	"\x0fInvitationProof\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"H\n" +

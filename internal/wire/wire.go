@@ -9,8 +9,8 @@ import "time"
 // Protocol is the version that this build speaks. A pool turns away agents
 // below OldestProtocol, and tells them to upgrade.
 const (
-	Protocol       = 1
-	OldestProtocol = 1
+	Protocol       = 2
+	OldestProtocol = 2
 )
 
 // Paths on a gateway.

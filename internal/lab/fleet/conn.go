@@ -22,7 +22,7 @@ func (in *standIn) Dial(ctx context.Context, gateway string) (agent.Conn, error)
 	}
 	in.fleet.connections.Add(1)
 	if tamper := in.fleet.config.Tamper; tamper != nil {
-		socket = tamper(in.seat.Number, socket)
+		socket = tamper(in.key, socket)
 	}
 	return &conn{in: in, socket: socket}, nil
 }

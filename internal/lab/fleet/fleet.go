@@ -48,8 +48,8 @@ type Config struct {
 	Operator client.Config
 	// Salt and the profile's seed decide the identities that the fleet starts with.
 	Salt []byte
-	// Tamper, if set, wraps each connection of the agent in a seat.
-	Tamper func(seat int, conn agent.Conn) agent.Conn
+	// Tamper, if set, wraps each connection of the agent with a key.
+	Tamper func(key ed25519.PrivateKey, conn agent.Conn) agent.Conn
 	// OnTrouble, if set, hears why agents cannot connect while the fleet starts.
 	OnTrouble func(error)
 }

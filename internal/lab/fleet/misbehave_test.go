@@ -3,6 +3,8 @@ package fleet_test
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +32,36 @@ type rogue struct {
 	agent.Conn
 	vice
 	acts *atomic.Int64
+
+	identity ed25519.PrivateKey
+	*credentials
+}
+
+// credentials let a rogue sign whatever it likes. They outlast its connections.
+type credentials struct {
+	sync.Mutex
+	key       *wire.VoteKey
+	contracts map[uint64]contract.Hash
+}
+
+func (r rogue) learn(frame *wire.ToAgent) {
+	r.Lock()
+	defer r.Unlock()
+	if key, err := wire.DecryptVoteKey(r.identity, frame.Welcome.GetVoteKey()); err == nil {
+		r.key = key
+	}
+	for _, job := range frame.Jobs {
+		r.contracts[job.Id] = contract.HashOf(job.Contract)
+	}
+}
+
+func (r rogue) sendSigned(frame *wire.FromAgent) error {
+	r.Lock()
+	for _, answer := range frame.Answers {
+		r.key.Sign(r.contracts[answer.Lease.Block.Job], answer)
+	}
+	r.Unlock()
+	return r.Conn.Send(frame)
 }
 
 func (r rogue) Send(frame *wire.FromAgent) error {
@@ -44,9 +76,10 @@ func (r rogue) Receive() (*wire.ToAgent, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.learn(frame)
 	for _, lease := range frame.Leases {
 		r.acts.Add(1)
-		go r.onLease(r.Conn.Send, lease)
+		go r.onLease(r.sendSigned, lease)
 	}
 	frame.Leases = nil
 	return frame, nil
@@ -91,6 +124,9 @@ func voting(hashed, value []byte, times int) func(func(*wire.FromAgent) error, *
 
 func claiming(kind wire.Answer_Kind) func(func(*wire.FromAgent) error, *wire.Lease) {
 	return answering(func(l *wire.Lease) []*wire.Answer {
+		if kind == wire.Answer_KIND_TIMED_OUT || kind == wire.Answer_KIND_CRASHED {
+			return []*wire.Answer{{Lease: l, Kind: kind, Shard: l.Block.Start, TimeoutMs: math.MaxInt64}}
+		}
 		return []*wire.Answer{{Lease: l, Kind: kind, Shard: l.Block.Start, Value: []byte("trapped\n")}}
 	})
 }
@@ -139,7 +175,7 @@ func TestMisbehavingAgentsChangeNothingAndStopNothing(t *testing.T) {
 	s, stolen := newSite(t, 0), make(chan *wire.Lease)
 	s.startFleet(t, fleet.Config{
 		Profile: fleet.Profile{Agents: honestAgents, ShardTime: millis(5)},
-		Tamper:  func(_ int, conn agent.Conn) agent.Conn { return spy{conn, stolen} },
+		Tamper:  func(_ ed25519.PrivateKey, conn agent.Conn) agent.Conn { return spy{conn, stolen} },
 	})
 	path := writeJob(t, kernels.Job{Shards: 200, Sums: kernels.SmallValue})
 	want := hashFrom(t, "run", path)
@@ -147,10 +183,14 @@ func TestMisbehavingAgentsChangeNothingAndStopNothing(t *testing.T) {
 	for name, v := range vices(stolen) {
 		t.Run(name, func(t *testing.T) {
 			var acts atomic.Int64
+			var known sync.Map
 			s.startFleet(t, fleet.Config{
 				Profile: fleet.Profile{Agents: v.agents},
 				Salt:    []byte(name),
-				Tamper:  func(_ int, conn agent.Conn) agent.Conn { return rogue{conn, v, &acts} },
+				Tamper: func(key ed25519.PrivateKey, conn agent.Conn) agent.Conn {
+					own, _ := known.LoadOrStore(string(key), &credentials{contracts: map[uint64]contract.Hash{}})
+					return rogue{conn, v, &acts, key, own.(*credentials)}
+				},
 			})
 			if s.wantSealed(t, s.submit(t, path), want); acts.Load() == 0 {
 				t.Error("the rogues were never leased a block")

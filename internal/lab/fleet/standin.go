@@ -22,6 +22,7 @@ const never = 100 * 365 * 24 * time.Hour
 type standIn struct {
 	fleet  *Fleet
 	seat   Seat
+	key    ed25519.PrivateKey
 	ctx    context.Context // ends when it vanishes
 	vanish context.CancelFunc
 	agent  *agent.Agent
@@ -37,7 +38,7 @@ type standIn struct {
 }
 
 func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *standIn {
-	in := &standIn{fleet: f, seat: s, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0}
+	in := &standIn{fleet: f, seat: s, key: key, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0}
 	in.ctx, in.vanish = context.WithCancel(f.ctx)
 	if s.Liars != nil {
 		in.liar = newLiar(in, generation)

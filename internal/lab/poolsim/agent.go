@@ -22,6 +22,7 @@ type agent struct {
 
 	session *session
 	inbox   pipe
+	voteKey *wire.VoteKey
 	// leases are queued or running, in order. answers await their final Ack.
 	leases  []*wire.Lease
 	running bool
@@ -59,11 +60,16 @@ func (a *agent) after(delay time.Duration, step func()) {
 	})
 }
 
-func (a *agent) hello() *wire.Hello {
+func (a *agent) publicKey() []byte {
 	key := make([]byte, ed25519.PublicKeySize)
 	key[0] = byte(a.number)
+	return key
+}
+
+func (a *agent) hello() *wire.Hello {
+	key := a.publicKey()
 	hello := &wire.Hello{
-		Protocol: wire.Protocol, PublicKey: key, Invitation: invitation, Instance: a.instance,
+		Protocol: wire.Protocol, PublicKey: key, InvitationProof: wire.ProveInvitation(invitation, key), Instance: a.instance,
 		Capacity: &wire.Capacity{Slots: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}, Held: slices.Clone(a.leases),
 	}
 	for _, answer := range a.answers {
@@ -173,14 +179,14 @@ func (a *agent) finish(lease *wire.Lease, span reduce.Block) {
 	value := job.compute(span, skew).Encode()
 	job.noteRun(a, span)
 	hash := contract.HashOf(value)
-	answer := &wire.Answer{Lease: lease, Hash: hash[:], Value: value}
+	answer := a.voteKey.Sign(job.contract.Hash(), &wire.Answer{Lease: lease, Hash: hash[:], Value: value})
 	a.leases, a.answers = a.leases[1:], append(a.answers, answer)
 	a.send(answer, a.f.inline)
 }
 
 func (a *agent) send(answer *wire.Answer, withValue bool) {
 	if !withValue {
-		answer = &wire.Answer{Lease: answer.Lease, Hash: answer.Hash}
+		answer = &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Mac: answer.Mac}
 	}
 	if a.session != nil {
 		a.session.send(&wire.Event{Answers: []*wire.Answer{answer}})

@@ -97,6 +97,10 @@ func (l *link) read(frame *wire.ToGateway) {
 	for _, delivery := range frame.Deliveries {
 		at := slices.IndexFunc(g.sessions, func(s *session) bool { return s.id == delivery.Session })
 		if g.leader == l && at >= 0 {
+			if a := g.sessions[at].agent; delivery.Frame.Welcome != nil {
+				// Asking for it would take most of a seed's time, and randomness that is not the seed's.
+				a.voteKey = wire.DeriveVoteKey(l.p.core().Ledger().Pool().Secret, a.publicKey())
+			}
 			g.sessions[at].agent.receive(g.sessions[at], delivery.Frame)
 		}
 	}

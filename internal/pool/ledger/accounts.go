@@ -21,8 +21,24 @@ func (l *Ledger) Accounts() []*schema.Account {
 	return slices.SortedFunc(maps.Values(l.accounts), func(a, b *schema.Account) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// Invitation returns the invitation whose secret has a hash, or nil.
-func (l *Ledger) Invitation(hash contract.Hash) *schema.Invitation { return l.invitations[hash] }
+// An invitationID is the start of the hash of an invitation's secret.
+type invitationID [8]byte
+
+// InvitationByID returns the invitation whose hash starts with the 8 bytes of id, or nil.
+func (l *Ledger) InvitationByID(id []byte) *schema.Invitation {
+	if len(id) != len(invitationID{}) {
+		return nil
+	}
+	return l.invitations[invitationID(id)]
+}
+
+// invitation returns the invitation whose secret has a hash, or nil.
+func (l *Ledger) invitation(hash []byte) *schema.Invitation {
+	if found := l.invitations[invitationID(hash)]; bytes.Equal(found.GetHash(), hash) {
+		return found
+	}
+	return nil
+}
 
 // Invitations returns all invitations, oldest first.
 func (l *Ledger) Invitations() []*schema.Invitation {
@@ -69,7 +85,7 @@ func (l *Ledger) putInvitation(invitation *schema.Invitation) error {
 	if invitation.Owner == "" || !isHash(invitation.Hash) {
 		return refuse("an invitation needs an owner, and a secret's hash")
 	}
-	old := l.invitations[contract.Hash(invitation.Hash)]
+	old := l.invitation(invitation.Hash)
 	invitation.Uses, invitation.Created = old.GetUses(), cmp.Or(old.GetCreated(), l.time)
 	l.indexInvitation(invitation)
 	l.save(nameKey(invitationKind, invitation.Hash), invitation)
@@ -77,12 +93,12 @@ func (l *Ledger) putInvitation(invitation *schema.Invitation) error {
 }
 
 func (l *Ledger) indexInvitation(invitation *schema.Invitation) {
-	l.invitations[contract.Hash(invitation.Hash)] = invitation
+	l.invitations[invitationID(invitation.Hash)] = invitation
 }
 
-// CheckInvitation returns why the invitation with a hash admits nobody at a Unix time, or nil.
-func (l *Ledger) CheckInvitation(hash contract.Hash, time int64) error {
-	switch invitation := l.invitations[hash]; {
+// CheckInvitation returns why an invitation, which may be nil, admits nobody at a Unix time, or nil.
+func CheckInvitation(invitation *schema.Invitation, time int64) error {
+	switch {
 	case invitation == nil:
 		return refuse("this pool does not know the invitation")
 	case invitation.Revoked:

@@ -13,8 +13,9 @@ import (
 
 // A Job is one submission, and how far it has come.
 type Job struct {
-	record   *schema.Job
-	contract *contract.Contract
+	record       *schema.Job
+	contract     *contract.Contract
+	contractHash contract.Hash
 
 	// The rest is empty once VotesDropped.
 	pages   []*page
@@ -80,6 +81,7 @@ func newJob(r *schema.Job) (*Job, error) {
 		return j, nil
 	}
 	var err error
+	j.contractHash = contract.HashOf(r.Order.GetContract())
 	if j.contract, err = contract.Decode(r.Order.GetContract()); err != nil {
 		return nil, err
 	}

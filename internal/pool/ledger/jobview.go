@@ -10,6 +10,9 @@ import (
 // Contract returns nil once the job is deleted. A contract never changes, so callers may keep it.
 func (j *Job) Contract() *contract.Contract { return j.contract }
 
+// ContractHash returns the hash of [Job.Contract].
+func (j *Job) ContractHash() contract.Hash { return j.contractHash }
+
 // Order returns what the analyst asked for.
 func (j *Job) Order() *schema.Order { return j.record.Order }
 

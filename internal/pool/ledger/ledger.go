@@ -81,7 +81,7 @@ type Ledger struct {
 
 	accounts    map[string]*schema.Account
 	tokens      map[contract.Hash]*schema.Account
-	invitations map[contract.Hash]*schema.Invitation
+	invitations map[invitationID]*schema.Invitation
 	owners      []*schema.Owner
 	ownerIDs    map[string]uint32
 	workers     []*Worker
@@ -114,7 +114,7 @@ func New(rules Rules) *Ledger {
 		pool:        &schema.Pool{},
 		accounts:    map[string]*schema.Account{},
 		tokens:      map[contract.Hash]*schema.Account{},
-		invitations: map[contract.Hash]*schema.Invitation{},
+		invitations: map[invitationID]*schema.Invitation{},
 		ownerIDs:    map[string]uint32{},
 		workerIDs:   map[string]WorkerID{},
 		blobs:       map[contract.Hash]*schema.Blob{},

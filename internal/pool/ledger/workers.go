@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -63,11 +62,10 @@ func (l *Ledger) enrol(enrol *schema.Enrol) error {
 	if !isHash(enrol.InvitationHash) {
 		return refuse("an invitation is needed to join")
 	}
-	hash := contract.Hash(enrol.InvitationHash)
-	if err := l.CheckInvitation(hash, l.time); err != nil {
+	invitation := l.invitation(enrol.InvitationHash)
+	if err := CheckInvitation(invitation, l.time); err != nil {
 		return err
 	}
-	invitation := l.invitations[hash]
 	invitation.Uses++
 	l.save(nameKey(invitationKind, invitation.Hash), invitation)
 
