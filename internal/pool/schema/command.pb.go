@@ -36,6 +36,9 @@ type Command struct {
 	//	*Command_Folds
 	//	*Command_Finish
 	//	*Command_Fail
+	//	*Command_Merges
+	//	*Command_Lose
+	//	*Command_ObjectFloor
 	//	*Command_Chunk
 	//	*Command_AddBlob
 	//	*Command_Submit
@@ -155,6 +158,33 @@ func (x *Command) GetFail() *Fail {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetMerges() *Merges {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Merges); ok {
+			return x.Merges
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLose() *Lose {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Lose); ok {
+			return x.Lose
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetObjectFloor() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ObjectFloor); ok {
+			return x.ObjectFloor
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetChunk() *Chunk {
@@ -361,6 +391,20 @@ type Command_Fail struct {
 	Fail *Fail `protobuf:"bytes,7,opt,name=fail,proto3,oneof"`
 }
 
+type Command_Merges struct {
+	Merges *Merges `protobuf:"bytes,50,opt,name=merges,proto3,oneof"`
+}
+
+type Command_Lose struct {
+	// Says that no coordinator has a running job's value, so that it is computed again.
+	Lose *Lose `protobuf:"bytes,51,opt,name=lose,proto3,oneof"`
+}
+
+type Command_ObjectFloor struct {
+	// Raises the pool's object_floor.
+	ObjectFloor uint64 `protobuf:"varint,52,opt,name=object_floor,json=objectFloor,proto3,oneof"`
+}
+
 type Command_Chunk struct {
 	Chunk *Chunk `protobuf:"bytes,10,opt,name=chunk,proto3,oneof"`
 }
@@ -460,6 +504,12 @@ func (*Command_Folds) isCommand_Op() {}
 func (*Command_Finish) isCommand_Op() {}
 
 func (*Command_Fail) isCommand_Op() {}
+
+func (*Command_Merges) isCommand_Op() {}
+
+func (*Command_Lose) isCommand_Op() {}
+
+func (*Command_ObjectFloor) isCommand_Op() {}
 
 func (*Command_Chunk) isCommand_Op() {}
 
@@ -576,7 +626,11 @@ type Vote struct {
 	Probe bool `protobuf:"varint,11,opt,name=probe,proto3" json:"probe,omitempty"`
 	// How many agents the draws for the block had looked at: by the time that this
 	// worker was picked if it backs the leading answer, and otherwise in all.
-	Looks         uint32 `protobuf:"varint,12,opt,name=looks,proto3" json:"looks,omitempty"`
+	Looks uint32 `protobuf:"varint,12,opt,name=looks,proto3" json:"looks,omitempty"`
+	// Takes the place of value for a large one. It is on a majority of disks.
+	Object *Object `protobuf:"bytes,20,opt,name=object,proto3" json:"object,omitempty"`
+	// The vote counts even if its value is nowhere yet. Its block does not settle until it is.
+	ValueLater    bool `protobuf:"varint,21,opt,name=value_later,json=valueLater,proto3" json:"value_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +747,20 @@ func (x *Vote) GetLooks() uint32 {
 		return x.Looks
 	}
 	return 0
+}
+
+func (x *Vote) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Vote) GetValueLater() bool {
+	if x != nil {
+		return x.ValueLater
+	}
+	return false
 }
 
 // The last part of a value. The earlier ones went ahead of it, each in a Part.
@@ -929,6 +997,173 @@ func (x *Fold) GetValue() *Tail {
 	return nil
 }
 
+// Replaces the values of neighbouring blocks with those of their subtrees.
+type Merges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The job's count when these were planned.
+	Overturns     uint64   `protobuf:"varint,2,opt,name=overturns,proto3" json:"overturns,omitempty"`
+	Merges        []*Merge `protobuf:"bytes,3,rep,name=merges,proto3" json:"merges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merges) Reset() {
+	*x = Merges{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merges) ProtoMessage() {}
+
+func (x *Merges) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merges.ProtoReflect.Descriptor instead.
+func (*Merges) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Merges) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Merges) GetOverturns() uint64 {
+	if x != nil {
+		return x.Overturns
+	}
+	return 0
+}
+
+func (x *Merges) GetMerges() []*Merge {
+	if x != nil {
+		return x.Merges
+	}
+	return nil
+}
+
+type Merge struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subtree *Subtree               `protobuf:"bytes,1,opt,name=subtree,proto3" json:"subtree,omitempty"`
+	// The size of those of its pieces that are in the coordinators' store.
+	LoggedBytes   uint64 `protobuf:"varint,2,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Merge) GetSubtree() *Subtree {
+	if x != nil {
+		return x.Subtree
+	}
+	return nil
+}
+
+func (x *Merge) GetLoggedBytes() uint64 {
+	if x != nil {
+		return x.LoggedBytes
+	}
+	return 0
+}
+
+type Lose struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Pieces        []*Subtree             `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lose) Reset() {
+	*x = Lose{}
+	mi := &file_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lose) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lose) ProtoMessage() {}
+
+func (x *Lose) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lose.ProtoReflect.Descriptor instead.
+func (*Lose) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Lose) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Lose) GetPieces() []*Subtree {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
 // Ends a job whose pages are all folded.
 type Finish struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -943,7 +1178,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1190,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1203,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -1010,7 +1245,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1257,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1270,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -1063,7 +1298,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1310,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1323,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -1122,7 +1357,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1369,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1382,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -1176,7 +1411,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1423,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1436,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -1236,7 +1471,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1483,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1496,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -1295,7 +1530,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1542,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1555,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -1350,7 +1585,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1597,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1610,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -1403,7 +1638,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc0\b\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc5\t\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -1411,7 +1646,10 @@ const file_command_proto_rawDesc = "" +
 	"\x04part\x18\x04 \x01(\v2\x15.tidepool.schema.PartH\x00R\x04part\x12.\n" +
 	"\x05folds\x18\x05 \x01(\v2\x16.tidepool.schema.FoldsH\x00R\x05folds\x121\n" +
 	"\x06finish\x18\x06 \x01(\v2\x17.tidepool.schema.FinishH\x00R\x06finish\x12+\n" +
-	"\x04fail\x18\a \x01(\v2\x15.tidepool.schema.FailH\x00R\x04fail\x12.\n" +
+	"\x04fail\x18\a \x01(\v2\x15.tidepool.schema.FailH\x00R\x04fail\x121\n" +
+	"\x06merges\x182 \x01(\v2\x17.tidepool.schema.MergesH\x00R\x06merges\x12+\n" +
+	"\x04lose\x183 \x01(\v2\x15.tidepool.schema.LoseH\x00R\x04lose\x12#\n" +
+	"\fobject_floor\x184 \x01(\x04H\x00R\vobjectFloor\x12.\n" +
 	"\x05chunk\x18\n" +
 	" \x01(\v2\x16.tidepool.schema.ChunkH\x00R\x05chunk\x122\n" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x121\n" +
@@ -1439,7 +1677,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xc7\x02\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\x99\x03\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -1453,7 +1691,10 @@ const file_command_proto_rawDesc = "" +
 	"\aawaited\x18\n" +
 	" \x01(\bR\aawaited\x12\x14\n" +
 	"\x05probe\x18\v \x01(\bR\x05probe\x12\x14\n" +
-	"\x05looks\x18\f \x01(\rR\x05looks\"2\n" +
+	"\x05looks\x18\f \x01(\rR\x05looks\x12/\n" +
+	"\x06object\x18\x14 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x1f\n" +
+	"\vvalue_later\x18\x15 \x01(\bR\n" +
+	"valueLater\"2\n" +
 	"\x04Tail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +
@@ -1468,7 +1709,17 @@ const file_command_proto_rawDesc = "" +
 	"\x04Fold\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
-	"\x05value\x18\x03 \x01(\v2\x15.tidepool.schema.TailR\x05value\"\x90\x01\n" +
+	"\x05value\x18\x03 \x01(\v2\x15.tidepool.schema.TailR\x05value\"h\n" +
+	"\x06Merges\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x1c\n" +
+	"\toverturns\x18\x02 \x01(\x04R\toverturns\x12.\n" +
+	"\x06merges\x18\x03 \x03(\v2\x16.tidepool.schema.MergeR\x06merges\"^\n" +
+	"\x05Merge\x122\n" +
+	"\asubtree\x18\x01 \x01(\v2\x18.tidepool.schema.SubtreeR\asubtree\x12!\n" +
+	"\flogged_bytes\x18\x02 \x01(\x04R\vloggedBytes\"J\n" +
+	"\x04Lose\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x120\n" +
+	"\x06pieces\x18\x02 \x03(\v2\x18.tidepool.schema.SubtreeR\x06pieces\"\x90\x01\n" +
 	"\x06Finish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
@@ -1513,7 +1764,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),    // 0: tidepool.schema.Command
 	(*Votes)(nil),      // 1: tidepool.schema.Votes
@@ -1522,54 +1773,65 @@ var file_command_proto_goTypes = []any{
 	(*Part)(nil),       // 4: tidepool.schema.Part
 	(*Folds)(nil),      // 5: tidepool.schema.Folds
 	(*Fold)(nil),       // 6: tidepool.schema.Fold
-	(*Finish)(nil),     // 7: tidepool.schema.Finish
-	(*Fail)(nil),       // 8: tidepool.schema.Fail
-	(*Chunk)(nil),      // 9: tidepool.schema.Chunk
-	(*Submit)(nil),     // 10: tidepool.schema.Submit
-	(*Configure)(nil),  // 11: tidepool.schema.Configure
-	(*Enrol)(nil),      // 12: tidepool.schema.Enrol
-	(*Ban)(nil),        // 13: tidepool.schema.Ban
-	(*Found)(nil),      // 14: tidepool.schema.Found
-	(*Blob)(nil),       // 15: tidepool.schema.Blob
-	(*Account)(nil),    // 16: tidepool.schema.Account
-	(*Invitation)(nil), // 17: tidepool.schema.Invitation
-	(*Failure)(nil),    // 18: tidepool.schema.Failure
-	(*Result)(nil),     // 19: tidepool.schema.Result
-	(*Order)(nil),      // 20: tidepool.schema.Order
-	(*Settings)(nil),   // 21: tidepool.schema.Settings
+	(*Merges)(nil),     // 7: tidepool.schema.Merges
+	(*Merge)(nil),      // 8: tidepool.schema.Merge
+	(*Lose)(nil),       // 9: tidepool.schema.Lose
+	(*Finish)(nil),     // 10: tidepool.schema.Finish
+	(*Fail)(nil),       // 11: tidepool.schema.Fail
+	(*Chunk)(nil),      // 12: tidepool.schema.Chunk
+	(*Submit)(nil),     // 13: tidepool.schema.Submit
+	(*Configure)(nil),  // 14: tidepool.schema.Configure
+	(*Enrol)(nil),      // 15: tidepool.schema.Enrol
+	(*Ban)(nil),        // 16: tidepool.schema.Ban
+	(*Found)(nil),      // 17: tidepool.schema.Found
+	(*Blob)(nil),       // 18: tidepool.schema.Blob
+	(*Account)(nil),    // 19: tidepool.schema.Account
+	(*Invitation)(nil), // 20: tidepool.schema.Invitation
+	(*Failure)(nil),    // 21: tidepool.schema.Failure
+	(*Object)(nil),     // 22: tidepool.schema.Object
+	(*Subtree)(nil),    // 23: tidepool.schema.Subtree
+	(*Result)(nil),     // 24: tidepool.schema.Result
+	(*Order)(nil),      // 25: tidepool.schema.Order
+	(*Settings)(nil),   // 26: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
 	4,  // 1: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
 	5,  // 2: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	7,  // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	8,  // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	9,  // 5: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	15, // 6: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	10, // 7: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	11, // 8: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	12, // 9: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	16, // 10: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	17, // 11: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	13, // 12: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	14, // 13: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	2,  // 14: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	18, // 15: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	3,  // 16: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	6,  // 17: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	3,  // 18: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	19, // 19: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	3,  // 20: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	18, // 21: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	20, // 22: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	21, // 23: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	21, // 24: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	16, // 25: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	10, // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	11, // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	7,  // 5: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	9,  // 6: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	12, // 7: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	18, // 8: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	13, // 9: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	14, // 10: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	15, // 11: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	19, // 12: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	20, // 13: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	16, // 14: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	17, // 15: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	2,  // 16: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	21, // 17: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	3,  // 18: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	22, // 19: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	6,  // 20: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	3,  // 21: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	8,  // 22: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	23, // 23: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	23, // 24: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	24, // 25: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	3,  // 26: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	21, // 27: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	25, // 28: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	26, // 29: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	26, // 30: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	19, // 31: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1584,6 +1846,9 @@ func file_command_proto_init() {
 		(*Command_Folds)(nil),
 		(*Command_Finish)(nil),
 		(*Command_Fail)(nil),
+		(*Command_Merges)(nil),
+		(*Command_Lose)(nil),
+		(*Command_ObjectFloor)(nil),
 		(*Command_Chunk)(nil),
 		(*Command_AddBlob)(nil),
 		(*Command_Submit)(nil),
@@ -1611,7 +1876,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

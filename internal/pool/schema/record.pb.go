@@ -194,8 +194,10 @@ type Pool struct {
 	Applied uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Gateways whose keys no longer count, by name.
 	RevokedGateways []string `protobuf:"bytes,12,rep,name=revoked_gateways,json=revokedGateways,proto3" json:"revoked_gateways,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No new object may have a lower stamp.
+	ObjectFloor   uint64 `protobuf:"varint,20,opt,name=object_floor,json=objectFloor,proto3" json:"object_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pool) Reset() {
@@ -277,6 +279,13 @@ func (x *Pool) GetRevokedGateways() []string {
 	return nil
 }
 
+func (x *Pool) GetObjectFloor() uint64 {
+	if x != nil {
+		return x.ObjectFloor
+	}
+	return 0
+}
+
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -284,8 +293,10 @@ type Account struct {
 	// SHA-256 of the token. Empty once revoked.
 	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	// An analyst's weight in the fair share. Zero means 1.
-	Share         float64 `protobuf:"fixed64,4,opt,name=share,proto3" json:"share,omitempty"`
-	Created       int64   `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
+	Share   float64 `protobuf:"fixed64,4,opt,name=share,proto3" json:"share,omitempty"`
+	Created int64   `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
+	// The most that an analyst may store. Zero is the pool's default.
+	QuotaBytes    uint64 `protobuf:"varint,20,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +362,13 @@ func (x *Account) GetShare() float64 {
 func (x *Account) GetCreated() int64 {
 	if x != nil {
 		return x.Created
+	}
+	return 0
+}
+
+func (x *Account) GetQuotaBytes() uint64 {
+	if x != nil {
+		return x.QuotaBytes
 	}
 	return 0
 }
@@ -845,6 +863,128 @@ func (x *Blob) GetIdleSweeps() uint32 {
 	return 0
 }
 
+// Bytes that are kept outside the log. Package objects explains the stamp.
+type Object struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Stamp         uint64                 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Object) Reset() {
+	*x = Object{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Object) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Object) ProtoMessage() {}
+
+func (x *Object) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Object.ProtoReflect.Descriptor instead.
+func (*Object) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Object) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Object) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Object) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+// The value of several blocks of a job, merged and packed.
+type Subtree struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	Object        *Object                `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subtree) Reset() {
+	*x = Subtree{}
+	mi := &file_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subtree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subtree) ProtoMessage() {}
+
+func (x *Subtree) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
+func (*Subtree) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Subtree) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Subtree) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Subtree) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
 type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -856,7 +996,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1008,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1021,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -930,7 +1070,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1082,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1095,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1045,7 +1185,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1197,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1210,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settings) GetName() string {
@@ -1142,14 +1282,22 @@ type Job struct {
 	ValueBytes  uint64 `protobuf:"varint,16,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	ValueShards uint64 `protobuf:"varint,17,opt,name=value_shards,json=valueShards,proto3" json:"value_shards,omitempty"`
 	// Its votes have been dropped, so it can no longer be rechecked.
-	VotesDropped  bool `protobuf:"varint,18,opt,name=votes_dropped,json=votesDropped,proto3" json:"votes_dropped,omitempty"`
+	VotesDropped bool `protobuf:"varint,18,opt,name=votes_dropped,json=votesDropped,proto3" json:"votes_dropped,omitempty"`
+	// Some of its values are objects, so it folds by merging, and drops what it has merged.
+	Bulky bool `protobuf:"varint,30,opt,name=bulky,proto3" json:"bulky,omitempty"`
+	// The part of value_bytes that never was in the log, or has been dropped from the store.
+	UnloggedBytes uint64 `protobuf:"varint,31,opt,name=unlogged_bytes,json=unloggedBytes,proto3" json:"unlogged_bytes,omitempty"`
+	// The size of the kept subtrees and the root that went through the log.
+	KeptBytes uint64 `protobuf:"varint,32,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// Counts the blocks whose winner has been replaced, so that a stale merge is refused.
+	Overturns     uint64 `protobuf:"varint,33,opt,name=overturns,proto3" json:"overturns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1309,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1322,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -1303,6 +1451,34 @@ func (x *Job) GetVotesDropped() bool {
 	return false
 }
 
+func (x *Job) GetBulky() bool {
+	if x != nil {
+		return x.Bulky
+	}
+	return false
+}
+
+func (x *Job) GetUnloggedBytes() uint64 {
+	if x != nil {
+		return x.UnloggedBytes
+	}
+	return 0
+}
+
+func (x *Job) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *Job) GetOverturns() uint64 {
+	if x != nil {
+		return x.Overturns
+	}
+	return 0
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the root's encoded value.
@@ -1316,7 +1492,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1504,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1517,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -1376,7 +1552,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1564,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1577,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -1432,7 +1608,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1620,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1633,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Page) GetFolded() bool {
@@ -1499,7 +1675,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1687,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1700,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -1591,16 +1767,20 @@ func (x *PageBlock) GetInherited() bool {
 }
 
 type PageAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Failure *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Its value is not in the coordinators' store: it has not come, has been merged, or is the object.
+	Unlogged bool `protobuf:"varint,3,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
+	// Its value, packed. It means nothing once the job has ended.
+	Object        *Object `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1792,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1805,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -1638,6 +1818,20 @@ func (x *PageAnswer) GetHash() []byte {
 func (x *PageAnswer) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *PageAnswer) GetUnlogged() bool {
+	if x != nil {
+		return x.Unlogged
+	}
+	return false
+}
+
+func (x *PageAnswer) GetObject() *Object {
+	if x != nil {
+		return x.Object
 	}
 	return nil
 }
@@ -1659,7 +1853,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1865,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1878,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -1754,7 +1948,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1960,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1973,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -1807,7 +2001,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xca\x01\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xed\x01\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1815,14 +2009,17 @@ const file_record_proto_rawDesc = "" +
 	"\x06halted\x18\x04 \x01(\tR\x06halted\x12!\n" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12)\n" +
-	"\x10revoked_gateways\x18\f \x03(\tR\x0frevokedGateways\"\x97\x01\n" +
+	"\x10revoked_gateways\x18\f \x03(\tR\x0frevokedGateways\x12!\n" +
+	"\fobject_floor\x18\x14 \x01(\x04R\vobjectFloor\"\xb8\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x14\n" +
 	"\x05share\x18\x04 \x01(\x01R\x05share\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\x03R\acreated\"\xe8\x01\n" +
+	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x1f\n" +
+	"\vquota_bytes\x18\x14 \x01(\x04R\n" +
+	"quotaBytes\"\xe8\x01\n" +
 	"\n" +
 	"Invitation\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
@@ -1870,7 +2067,15 @@ const file_record_proto_rawDesc = "" +
 	"\x06upload\x18\x03 \x01(\x06R\x06upload\x12\x18\n" +
 	"\aholders\x18\x04 \x03(\tR\aholders\x12\x1f\n" +
 	"\vidle_sweeps\x18\x05 \x01(\rR\n" +
-	"idleSweeps\"M\n" +
+	"idleSweeps\"F\n" +
+	"\x06Object\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\"f\n" +
+	"\aSubtree\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x12/\n" +
+	"\x06object\x18\x03 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"M\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
@@ -1896,7 +2101,7 @@ const file_record_proto_rawDesc = "" +
 	"sharedWith\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x16\n" +
-	"\x06report\x18\x06 \x01(\fR\x06report\"\x9d\x05\n" +
+	"\x06report\x18\x06 \x01(\fR\x06report\"\x97\x06\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -1917,7 +2122,12 @@ const file_record_proto_rawDesc = "" +
 	"\vvalue_bytes\x18\x10 \x01(\x04R\n" +
 	"valueBytes\x12!\n" +
 	"\fvalue_shards\x18\x11 \x01(\x04R\vvalueShards\x12#\n" +
-	"\rvotes_dropped\x18\x12 \x01(\bR\fvotesDropped\"D\n" +
+	"\rvotes_dropped\x18\x12 \x01(\bR\fvotesDropped\x12\x14\n" +
+	"\x05bulky\x18\x1e \x01(\bR\x05bulky\x12%\n" +
+	"\x0eunlogged_bytes\x18\x1f \x01(\x04R\runloggedBytes\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18  \x01(\x04R\tkeptBytes\x12\x1c\n" +
+	"\toverturns\x18! \x01(\x04R\toverturns\"D\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -1939,11 +2149,13 @@ const file_record_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\bR\asettled\x12\x1a\n" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
-	"\tinherited\x18\t \x01(\bR\tinherited\"T\n" +
+	"\tinherited\x18\t \x01(\bR\tinherited\"\xa1\x01\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +
-	"\afailure\x18\x02 \x01(\v2\x18.tidepool.schema.FailureR\afailure\"\xc8\x01\n" +
+	"\afailure\x18\x02 \x01(\v2\x18.tidepool.schema.FailureR\afailure\x12\x1a\n" +
+	"\bunlogged\x18\x03 \x01(\bR\bunlogged\x12/\n" +
+	"\x06object\x18\x04 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"\xc8\x01\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -1986,7 +2198,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_record_proto_goTypes = []any{
 	(Role)(0),          // 0: tidepool.schema.Role
 	(Assurance)(0),     // 1: tidepool.schema.Assurance
@@ -1998,37 +2210,41 @@ var file_record_proto_goTypes = []any{
 	(*Worker)(nil),     // 7: tidepool.schema.Worker
 	(*Verdict)(nil),    // 8: tidepool.schema.Verdict
 	(*Blob)(nil),       // 9: tidepool.schema.Blob
-	(*Upload)(nil),     // 10: tidepool.schema.Upload
-	(*Order)(nil),      // 11: tidepool.schema.Order
-	(*Settings)(nil),   // 12: tidepool.schema.Settings
-	(*Job)(nil),        // 13: tidepool.schema.Job
-	(*Result)(nil),     // 14: tidepool.schema.Result
-	(*Failure)(nil),    // 15: tidepool.schema.Failure
-	(*Page)(nil),       // 16: tidepool.schema.Page
-	(*PageBlock)(nil),  // 17: tidepool.schema.PageBlock
-	(*PageAnswer)(nil), // 18: tidepool.schema.PageAnswer
-	(*PageVote)(nil),   // 19: tidepool.schema.PageVote
-	(*AuditEntry)(nil), // 20: tidepool.schema.AuditEntry
+	(*Object)(nil),     // 10: tidepool.schema.Object
+	(*Subtree)(nil),    // 11: tidepool.schema.Subtree
+	(*Upload)(nil),     // 12: tidepool.schema.Upload
+	(*Order)(nil),      // 13: tidepool.schema.Order
+	(*Settings)(nil),   // 14: tidepool.schema.Settings
+	(*Job)(nil),        // 15: tidepool.schema.Job
+	(*Result)(nil),     // 16: tidepool.schema.Result
+	(*Failure)(nil),    // 17: tidepool.schema.Failure
+	(*Page)(nil),       // 18: tidepool.schema.Page
+	(*PageBlock)(nil),  // 19: tidepool.schema.PageBlock
+	(*PageAnswer)(nil), // 20: tidepool.schema.PageAnswer
+	(*PageVote)(nil),   // 21: tidepool.schema.PageVote
+	(*AuditEntry)(nil), // 22: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
 	8,  // 1: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	1,  // 2: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	11, // 3: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	12, // 4: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 5: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	14, // 6: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	15, // 7: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	8,  // 8: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	17, // 9: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	18, // 10: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	19, // 11: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	15, // 12: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 2: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 3: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	13, // 4: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	14, // 5: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 6: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	16, // 7: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	17, // 8: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	8,  // 9: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	19, // 10: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	20, // 11: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	21, // 12: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	17, // 13: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	10, // 14: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2036,14 +2252,14 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[12].OneofWrappers = []any{}
+	file_record_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
