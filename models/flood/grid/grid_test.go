@@ -26,13 +26,15 @@ func TestGridsAsProgramsWriteThem(t *testing.T) {
 
 func TestBrokenGrids(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                      "no cells",
-		"x,y,z\n1,2,3\n":        "line 1: expected an ESRI ASCII grid",
-		header + "1 2\n3\n":     "3 values, but its header promises 2 × 2",
-		header + "1 2\n3 x":     `line 7: "x" is not a number`,
-		header + "dx 1\n1":      "not square",
-		header + "ncols 1e9\n1": "more than the limit",
-		header + "nrows 1.5\n1": "no grid has",
+		"":                  "no cells",
+		"x,y,z\n1,2,3\n":    "line 1: expected an ESRI ASCII grid",
+		header + "1 2\n3\n": "3 values, but its header promises 2 × 2",
+		header + "1 2\n3 x": `line 7: "x" is not a number`,
+		header + "dx 1\n1":  "not square",
+		strings.Replace(header, "2", "1e9", 1) + "1": "more than the limit",
+		strings.Replace(header, "2", "1.5", 1) + "1": "no grid has",
+		header + "cellsize 5\n1":                     "gives cellsize twice",
+		header + "xllcenter 5\n1":                    "both xllcorner and xllcenter",
 	} {
 		if _, err := Parse("g", []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v; want %s", text, err, want)

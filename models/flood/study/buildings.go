@@ -62,7 +62,7 @@ func (l *loader) identify(c *columns) error {
 		}
 		number := idNumber(id)
 		if first, repeated := rows[number]; repeated {
-			return c.Errorf(row, "%s %q repeats %q of row %d; each building needs its own, in a column id", column, id, l.Buildings[first].ID, c.Line(first))
+			return c.Errorf(row, "%s %q repeats %q of %s; each building needs its own, in a column id", column, id, l.Buildings[first].ID, c.Place(first))
 		}
 		rows[number] = row
 		l.Buildings[row].ID, l.baseline.Portfolio.Buildings[row].ID = id, number

@@ -69,7 +69,7 @@ func checkOneRecord(t *table.Table) error {
 	first := map[[2]string]int{}
 	for row, date := range dates {
 		if earlier, repeated := first[[2]string{date, flows[row]}]; repeated && date != "" {
-			return t.Errorf(row, "the peak of %q repeats row %d, and would count twice", date, t.Line(earlier))
+			return t.Errorf(row, "the peak of %q repeats %s, and would count twice", date, t.Place(earlier))
 		}
 		first[[2]string{date, flows[row]}] = row
 	}

@@ -88,11 +88,14 @@ func (s style) parse(text string) (float64, bool) {
 // decimalStyle finds out what 1,234 and 1.234 mean: from the column's other
 // cells, or else from the rest of the table.
 func (t *Table) decimalStyle(cells []string) (s style, known bool) {
-	if s, known = evidentStyle(cells); known {
+	if s, known = evidentStyle(cells); known || t.features && !slices.ContainsFunc(cells, hasComma) {
 		return s, true
 	}
 	if !slices.ContainsFunc(cells, func(cell string) bool { return strings.ContainsAny(cell, ".,") }) {
 		return pointStyle, true
+	}
+	if t.features { // where a number has a comma, it was typed as a text
+		return pointStyle, false
 	}
 	for _, row := range t.rows {
 		if s, known = evidentStyle(row); known {
@@ -101,6 +104,8 @@ func (t *Table) decimalStyle(cells []string) (s style, known bool) {
 	}
 	return pointStyle, t.separator == ','
 }
+
+func hasComma(cell string) bool { return strings.Contains(cell, ",") }
 
 // evidentStyle returns the style of the first cell that fits only one.
 func evidentStyle(cells []string) (s style, known bool) {

@@ -28,6 +28,19 @@ type Table struct {
 	header    []string
 	rows      [][]string
 	lines     []int
+	features  bool // the rows are a GIS layer's
+}
+
+// OfFeatures returns the table of a GIS layer, whose numbers have decimal points.
+func OfFeatures(name string, header []string, rows [][]string) *Table {
+	t := &Table{name: name, separator: ',', header: header, rows: rows, lines: make([]int, len(rows)), features: true}
+	for i, row := range rows {
+		t.lines[i] = i + 1
+		for j := range row {
+			row[j] = strings.TrimSpace(row[j])
+		}
+	}
+	return t
 }
 
 // Parse reads text that is separated by commas, semicolons, tabs or bars. The
@@ -110,12 +123,17 @@ func plain(name string) string {
 // Len returns the number of rows.
 func (t *Table) Len() int { return len(t.rows) }
 
-// Line returns a row's number as an editor or a spreadsheet shows it.
-func (t *Table) Line(row int) int { return t.lines[row] }
+// Place names a row as an editor, a spreadsheet or a GIS counts it.
+func (t *Table) Place(row int) string {
+	if t.features {
+		return fmt.Sprint("feature ", t.lines[row])
+	}
+	return fmt.Sprint("row ", t.lines[row])
+}
 
 // Errorf returns an error that names the file and the row.
 func (t *Table) Errorf(row int, format string, args ...any) error {
-	return fmt.Errorf("%s row %d: %w", t.name, t.lines[row], fmt.Errorf(format, args...))
+	return fmt.Errorf("%s %s: %w", t.name, t.Place(row), fmt.Errorf(format, args...))
 }
 
 // Name returns what errors call the table.
@@ -177,7 +195,7 @@ func (t *Table) Keep(keep func(row int) bool) {
 	t.rows, t.lines = rows, lines
 }
 
-// Matches reports which rows have all the given values, in any case.
+// Matches reports which rows have all the given values, in any case. An id must match exactly.
 func (t *Table) Matches(where map[string]string) ([]bool, error) {
 	matches := slices.Repeat([]bool{true}, len(t.rows))
 	for column, want := range where {
@@ -185,10 +203,11 @@ func (t *Table) Matches(where map[string]string) ([]bool, error) {
 		if err != nil {
 			return nil, err
 		}
+		isID := plain(column) == "id" || plain(column) == "fdid"
 		for i, cell := range cells {
 			// Programs that hold all numbers as floats write 1 as 1.0.
-			same := strings.EqualFold(cell, want) || cell == want+".0"
-			if !same && want != "" && strings.EqualFold(strings.TrimRight(norm.NFKC.String(cell), ".,;:"), want) {
+			same := cell == want || !isID && (strings.EqualFold(cell, want) || cell == want+".0")
+			if !same && !isID && want != "" && strings.EqualFold(strings.TrimRight(norm.NFKC.String(cell), ".,;:"), want) {
 				return nil, t.Errorf(i, "%s %q is nearly %q; correct it, so that it is clear whether it is chosen", column, cell, want)
 			}
 			matches[i] = matches[i] && same

@@ -1,0 +1,149 @@
+// Package crs reads coordinate reference systems, and moves points between them.
+//
+// It works from a system's parameters, since many grids carry no code. It knows the
+// transverse Mercator, Lambert conformal conic, Albers and Mercator projections. It
+// shifts no datums: it takes those that lie within about 2 m of WGS 84 to be the same,
+// and refuses to mix any others. Its results have the same bits on every processor.
+package crs
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+)
+
+// System is a coordinate reference system. Its x is east or longitude, and its y north
+// or latitude, as in every GIS file.
+type System struct {
+	Name string
+	Code int    // EPSG's, or 0
+	WKT  string // empty if it has none
+
+	Geographic bool
+	Unit       Unit // of a projected system's x and y
+	Height     Unit // zero if the system does not say
+
+	Method     string     // of a projected system, as its source names it
+	projection projection // nil if the method is not one of ours
+	datum      datum
+}
+
+// Unit is a unit of length.
+type Unit struct {
+	Name   string
+	Metres float64
+}
+
+// WGS84 is longitude and latitude, as GPS and GeoJSON give them.
+var WGS84 = &System{Name: "WGS 84", Code: 4326, Geographic: true, datum: datum{name: "WGS 84", ellipsoid: ellipsoid{6378137, 1 / 298.257223563}}}
+
+type datum struct {
+	name string
+	ellipsoid
+	// shifted is true if the source gives a shift to WGS 84 of some metres, or has another prime meridian or angle.
+	shifted bool
+}
+
+// oldDatumsOnNewEllipsoids lie tens of metres from WGS 84, although they share its shape.
+var oldDatumsOnNewEllipsoids = regexp.MustCompile(`(?i)greek|ggrs|israel`)
+
+func (d datum) isModern() bool {
+	return d.radius == WGS84.datum.radius && math.Abs(d.flattening-WGS84.datum.flattening) < 1e-9 &&
+		!d.shifted && !oldDatumsOnNewEllipsoids.MatchString(d.name)
+}
+
+// A Transform moves a point from one system to another. It gives NaN where there is no such point.
+type Transform func(x, y float64) (float64, float64)
+
+// To returns the transform into another system, or says why there is none.
+func (s *System) To(other *System) (Transform, error) {
+	if s.SamePlane(other) {
+		return func(x, y float64) (float64, float64) { return x, y }, nil
+	}
+	for _, system := range []*System{s, other} {
+		if !system.Geographic && system.projection == nil {
+			return nil, fmt.Errorf("%s has the projection %s, which Tidepool does not compute", system.Name, system.Method)
+		}
+	}
+	for _, system := range []*System{s, other} {
+		if !system.datum.isModern() && !s.datum.sameAs(other.datum) {
+			return nil, fmt.Errorf("%s has the datum %s, which Tidepool does not shift", system.Name, system.datum.name)
+		}
+	}
+	return func(x, y float64) (float64, float64) { return other.fromDegrees(s.toDegrees(x, y)) }, nil
+}
+
+func (d datum) sameAs(other datum) bool {
+	return d.ellipsoid == other.ellipsoid && plain(d.name) == plain(other.name) && !d.shifted && !other.shifted
+}
+
+// SamePlane reports whether two systems are known to give every point the same x and y.
+func (s *System) SamePlane(other *System) bool {
+	if s.Code != 0 && s.Code == other.Code || s.WKT != "" && s.WKT == other.WKT {
+		return true
+	}
+	known := s.Geographic || s.projection != nil
+	return known && s.Geographic == other.Geographic && s.projection == other.projection && s.Unit.Metres == other.Unit.Metres &&
+		(s.datum.sameAs(other.datum) || s.datum.isModern() && other.datum.isModern())
+}
+
+// Contradicts reports whether two systems surely disagree on where a point of the first lies.
+func (s *System) Contradicts(other *System, x, y float64) bool {
+	if s.Geographic != other.Geographic || math.Abs(s.Unit.Metres-other.Unit.Metres) > 1e-5 {
+		return true
+	}
+	if s.projection == nil || other.projection == nil {
+		return false
+	}
+	const slackMetres = 10
+	x2, y2 := other.fromDegrees(s.toDegrees(x, y))
+	return max(math.Abs(x2-x), math.Abs(y2-y))*s.Unit.Metres > slackMetres
+}
+
+func (s *System) fromDegrees(longitude, latitude float64) (x, y float64) {
+	switch {
+	case !(math.Abs(longitude) <= 360 && math.Abs(latitude) <= 90):
+		return math.NaN(), math.NaN()
+	case s.Geographic:
+		return longitude, latitude
+	}
+	x, y = s.projection.forward(radians(longitude), radians(latitude))
+	return x / s.Unit.Metres, y / s.Unit.Metres
+}
+
+func (s *System) toDegrees(x, y float64) (longitude, latitude float64) {
+	if s.Geographic {
+		return x, y
+	}
+	longitude, latitude = invert(s.projection, float64(x*s.Unit.Metres), float64(y*s.Unit.Metres))
+	return longitude / degree, latitude / degree
+}
+
+// trueToScale names the methods, beside ours, that national grids use. They are made
+// to keep distances within a part in a thousand.
+var trueToScale = regexp.MustCompile(`stereographic|hotine|obliquemercator|skew|krovak|cassini|newzealand|polyconic|lambertazimuthal|transversemercator|lambertcon|^$`)
+
+// Scale returns how many metres of the map a metre of ground takes at a point, eastward and northward.
+func (s *System) Scale(x, y float64) (east, north float64, err error) {
+	if s.projection == nil {
+		if !trueToScale.MatchString(plain(s.Method)) {
+			return 0, 0, fmt.Errorf("the projection %s does not keep distances", s.Method)
+		}
+		return 1, 1, nil
+	}
+	longitude, latitude := invert(s.projection, float64(x*s.Unit.Metres), float64(y*s.Unit.Metres))
+	if math.IsNaN(longitude) {
+		return 0, 0, errors.New("it lies nowhere on Earth in " + s.Name)
+	}
+	d := slopesAt(s.projection, longitude, latitude)
+	perLongitude, perLatitude := s.datum.metresPerRadian(latitude)
+	return hypot(d.xByLongitude, d.yByLongitude) / perLongitude, hypot(d.xByLatitude, d.yByLatitude) / perLatitude, nil
+}
+
+// InUnit returns the system with its x and y in another unit.
+func (s *System) InUnit(unit Unit) *System {
+	changed := *s
+	changed.Unit, changed.Code, changed.WKT = unit, 0, ""
+	return &changed
+}

@@ -1,0 +1,109 @@
+package crs
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"testing"
+)
+
+func named(t *testing.T, name string) *System {
+	t.Helper()
+	s, err := Named(name)
+	if err != nil || s == nil {
+		t.Fatalf("%s: %v", name, err)
+	}
+	return s
+}
+
+func referenceLines(t testing.TB) (lines [][]string) {
+	text, err := os.ReadFile("testdata/points.tsv")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, line := range strings.Split(strings.TrimSpace(string(text)), "\n")[1:] {
+		lines = append(lines, strings.Split(line, "\t"))
+	}
+	return lines
+}
+
+func TestEveryDialectProjectsAsPROJDoes(t *testing.T) {
+	for _, fields := range referenceLines(t) {
+		var longitude, latitude, wantX, wantY float64
+		if _, err := fmt.Sscan(strings.Join(fields[1:5], " "), &longitude, &latitude, &wantX, &wantY); err != nil {
+			t.Fatal(err)
+		}
+		coded := named(t, "EPSG:"+fields[0])
+		for _, wkt := range []string{coded.WKT, fields[5], fields[6]} {
+			s, err := Parse(wkt)
+			if err != nil || s.projection == nil {
+				t.Fatalf("%v: %s", err, wkt)
+			}
+			x, y := s.fromDegrees(longitude, latitude)
+			backLongitude, backLatitude := s.toDegrees(x, y)
+			if !(math.Hypot(x-wantX, y-wantY) < 0.001 && math.Hypot(backLongitude-longitude, backLatitude-latitude) < 1e-9) || s.Contradicts(coded, x, y) {
+				t.Errorf("got (%.4f, %.4f) and back (%v, %v); want %v: %s", x, y, backLongitude, backLatitude, fields[:5], wkt)
+			}
+		}
+	}
+}
+
+func TestRefusalsNameTheProjectionOrDatum(t *testing.T) {
+	for code, want := range map[string]string{
+		"EPSG:28992": "Oblique_Stereographic", "EPSG:3035": "Lambert_Azimuthal_Equal_Area", "EPSG:2053": "South_Orientated",
+		"EPSG:27700": "Great_Britain_1936", "EPSG:26715": "Datum_1927", "EPSG:2100": "Greek", "EPSG:4807": "Paris",
+	} {
+		s := named(t, code)
+		if _, err := WGS84.To(s); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %s", code, err, want)
+		}
+		if _, err := s.To(named(t, code)); err != nil {
+			t.Errorf("%s to itself: %v", code, err)
+		}
+	}
+}
+
+func TestScale(t *testing.T) {
+	for code, want := range map[string]float64{"EPSG:3857": 1.304, "EPSG:26916": 0.9996, "EPSG:2965": 1} {
+		s := named(t, code)
+		if east, north, err := s.Scale(s.fromDegrees(-86.9, 40)); err != nil || math.Abs(east/want-1) > 0.001 || math.Abs(north/want-1) > 0.005 {
+			t.Errorf("%s: %v by %v, %v", code, east, north, err)
+		}
+	}
+	if _, _, err := named(t, "EPSG:4087").Scale(0, 0); err == nil {
+		t.Error("an equirectangular map is taken to keep distances")
+	}
+}
+
+func TestUnitOfHeights(t *testing.T) {
+	feet := named(t, "EPSG:2965").WKT
+	for _, text := range []string{
+		feet + `,VERTCS["NAVD_1988",VDATUM["x"],PARAMETER["Direction",1.0],UNIT["Meter",1.0]]`,
+		`COMPD_CS["x",` + feet + `,VERT_CS["y",VERT_DATUM["z",2005],UNIT["metre",1],AXIS["Up",UP]]]`,
+		`COMPOUNDCRS["x",` + feet + `,VERTCRS["y",CS[vertical,1],AXIS["h",up,LENGTHUNIT["metre",1]]]]`,
+		"Projection STATEPLANE\nFipszone 1301\nUnits FEET\nZunits METERS\nParameters\n",
+	} {
+		if s, err := Parse(text); err != nil || s.Height.Metres != 1 || math.Abs(s.Unit.Metres-0.3048) > 1e-6 {
+			t.Errorf("got %+v, %v from %s", s, err, text)
+		}
+	}
+	if s := named(t, "EPSG:26916+6360"); math.Abs(s.Height.Metres-0.3048) > 1e-6 {
+		t.Errorf("got %+v", s.Height)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, fields := range referenceLines(f) {
+		f.Add(fields[5])
+		f.Add(fields[6])
+	}
+	f.Fuzz(func(_ *testing.T, text string) {
+		if s, err := Parse(text); err == nil {
+			_, _, _ = s.Scale(1000, 1000)
+			if move, err := s.To(WGS84); err == nil {
+				move(1000, 1000)
+			}
+		}
+	})
+}

@@ -1,0 +1,162 @@
+package crs
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Parse reads a .prj file: Well-Known Text in OGC's two editions or ESRI's dialect, or ArcInfo's keywords.
+func Parse(text string) (*System, error) {
+	if text = strings.TrimSpace(text); arcInfoLine("projection", text) != "" {
+		return parseArcInfo(text)
+	}
+	root, err := parseWKT(text)
+	if err != nil {
+		return nil, err
+	}
+	s := &System{WKT: text}
+	if s.Height, err = heightUnit(root.find("VERT_CS", "VERTCS", "VERTCRS")); err != nil {
+		return nil, err
+	}
+	plane := cmp.Or(root.find("PROJCS", "PROJCRS"), root.find("GEOGCS", "GEOGCRS", "GEODCRS"), root.find("LOCAL_CS", "ENGCRS"))
+	if plane == nil && s.Height == (Unit{}) {
+		return nil, errors.New("it holds no projected or geographic coordinate system")
+	} else if plane == nil {
+		return s, nil
+	}
+	s.Name, s.datum = plane.text(0), datumOf(plane)
+	if id := plane.child("AUTHORITY", "ID"); strings.EqualFold(id.text(0), "EPSG") && id.number(1) > 0 && id.number(1) < 1e6 {
+		s.Code = int(id.number(1))
+	}
+	if s.Geographic = strings.HasPrefix(plane.keyword, "GEO"); s.Geographic {
+		return s, nil
+	}
+	if s.Unit = unitOf(plane); !(s.Unit.Metres > 0) {
+		return nil, fmt.Errorf("%s has no unit of length", s.Name)
+	}
+	s.Method = plane.find("PROJECTION", "METHOD").text(0)
+	s.projection = s.projectionOf(plane)
+	return s, nil
+}
+
+func unitOf(system *node) Unit {
+	unit := cmp.Or(system.child("UNIT", "LENGTHUNIT"), system.child("AXIS").child("UNIT", "LENGTHUNIT"))
+	return Unit{unit.text(0), unit.number(1)}
+}
+
+func heightUnit(vertical *node) (Unit, error) {
+	downward := slices.ContainsFunc(vertical.all("PARAMETER"), func(p *node) bool { return plain(p.text(0)) == "direction" && p.number(1) < 0 })
+	if downward || strings.EqualFold(vertical.child("AXIS").text(1), "down") {
+		return Unit{}, fmt.Errorf("%s measures depths downward, not heights", vertical.text(0))
+	}
+	return unitOf(vertical), nil
+}
+
+func datumOf(plane *node) datum {
+	shape := plane.find("SPHEROID", "ELLIPSOID")
+	d := datum{name: plane.find("DATUM", "ENSEMBLE").text(0)}
+	if d.radius = float64(shape.number(1) * cmp.Or(unitOf(shape).Metres, 1)); shape.number(2) > 1 {
+		d.flattening = 1 / shape.number(2)
+	}
+	const modernShiftMetres = 3
+	shift := plane.find("TOWGS84")
+	angle := cmp.Or(plane.find("GEOGCS").child("UNIT"), plane.find("ANGLEUNIT")).number(1)
+	d.shifted = max(math.Abs(shift.number(0)), math.Abs(shift.number(1)), math.Abs(shift.number(2))) > modernShiftMetres ||
+		plane.find("PRIMEM").number(1) != 0 || math.Abs(cmp.Or(angle, degree)-degree) > 1e-9
+	return d
+}
+
+// parametersOf reads a projection's parameters. It fails on one that it does not know, which might matter.
+func (s *System) parametersOf(plane *node) (p parameters, parallels int, ok bool) {
+	p = parameters{ellipsoid: s.datum.ellipsoid, scale: 1}
+	angle := cmp.Or(plane.find("GEOGCS").child("UNIT").number(1), degree)
+	for _, parameter := range cmp.Or(plane.child("CONVERSION"), plane).all("PARAMETER") {
+		in := func(usual float64) float64 {
+			unit := cmp.Or(parameter.child("ANGLEUNIT", "LENGTHUNIT", "SCALEUNIT", "UNIT").number(1), usual)
+			if math.Abs(unit-degree) < 1e-12 { // which each dialect rounds in its own way
+				unit = degree
+			}
+			return float64(parameter.number(1) * unit)
+		}
+		switch plain(parameter.text(0)) {
+		case "centralmeridian", "longitudeofcenter", "longitudeoforigin", "longitudeofnaturalorigin", "longitudeoffalseorigin":
+			p.longitude = in(angle)
+		case "latitudeoforigin", "latitudeofcenter", "latitudeofnaturalorigin", "latitudeoffalseorigin":
+			p.latitude = in(angle)
+		case "standardparallel1", "latitudeof1ststandardparallel":
+			p.parallel1, parallels = in(angle), parallels+1
+		case "standardparallel2", "latitudeof2ndstandardparallel":
+			p.parallel2, parallels = in(angle), parallels+1
+		case "scalefactor", "scalefactoratnaturalorigin":
+			p.scale = in(1)
+		case "falseeasting", "eastingatfalseorigin":
+			p.easting = in(s.Unit.Metres)
+		case "falsenorthing", "northingatfalseorigin":
+			p.northing = in(s.Unit.Metres)
+		default:
+			if plain(parameter.text(0)) != "auxiliaryspheretype" || parameter.number(1) != 0 {
+				return p, 0, false
+			}
+		}
+	}
+	return p, parallels, p.radius > 0 && p.scale > 0
+}
+
+// webMercator is how WKT 1 shows that a Mercator treats the ellipsoid as a sphere: only by its name, or an extension.
+var webMercator = regexp.MustCompile(`(?i)(pseudo|web|google|visuali[sz]ation)\W?_?(maps )?mercator|\+a=6378137 \+b=6378137`)
+
+func (s *System) projectionOf(plane *node) projection {
+	p, parallels, ok := s.parametersOf(plane)
+	backward := slices.ContainsFunc(plane.all("AXIS"), func(axis *node) bool { return plain(axis.text(1)) == "west" || plain(axis.text(1)) == "south" })
+	if !ok || backward {
+		return nil
+	}
+	if parallels == 0 {
+		p.parallel1 = p.latitude
+	}
+	if parallels < 2 {
+		p.parallel2 = p.parallel1
+	}
+	switch method := plain(s.Method); method {
+	case "transversemercator", "gausskruger":
+		return newTransverseMercator(p)
+	case "lambertconformalconic", "lambertconformalconic1sp", "lambertconformalconic2sp", "lambertconicconformal1sp", "lambertconicconformal2sp":
+		return newLambert(p)
+	case "albers", "albersconicequalarea", "albersequalarea":
+		return newAlbers(p)
+	case "mercator", "mercator1sp", "mercator2sp", "mercatorvarianta", "mercatorvariantb", "mercatorauxiliarysphere", "popularvisualisationpseudomercator":
+		if method == "mercatorauxiliarysphere" || webMercator.MatchString(s.WKT) {
+			p.flattening = 0
+		}
+		return mercator{p}
+	}
+	return nil
+}
+
+func arcInfoLine(keyword, text string) string {
+	for line := range strings.Lines(text) {
+		if words := strings.Fields(line); len(words) > 1 && strings.EqualFold(words[0], keyword) && !strings.ContainsAny(line, "[(") {
+			return strings.ToUpper(words[1])
+		}
+	}
+	return ""
+}
+
+// parseArcInfo reads only the units of the format that ArcGIS writes beside an ASCII grid.
+func parseArcInfo(text string) (*System, error) {
+	units := map[string]Unit{"METERS": {"metre", 1}, "FEET": {"US survey foot", 1200. / 3937}, "3.280839895013123": {"foot", 0.3048}}
+	method := arcInfoLine("projection", text)
+	s := &System{Name: method, Geographic: method == "GEOGRAPHIC", Unit: units[arcInfoLine("units", text)], Height: units[arcInfoLine("zunits", text)]}
+	if !s.Geographic && s.Unit == (Unit{}) {
+		return nil, errors.New("its Units are neither FEET nor METERS")
+	}
+	if !slices.Contains([]string{"UTM", "STATEPLANE", "TRANSVERSE", "LAMBERT", "ALBERS"}, method) {
+		s.Method = method
+	}
+	return s, nil
+}

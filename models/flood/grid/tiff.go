@@ -1,0 +1,128 @@
+package grid
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
+)
+
+// maxSide is a continent in cells of five metres.
+const maxSide = 1_000_000
+
+const (
+	translate = "gdal_translate -co COMPRESS=DEFLATE"
+	warp      = "gdalwarp -co COMPRESS=DEFLATE"
+)
+
+// OpenTIFF opens a GeoTIFF of one band, whose rows run from north to south. It refuses
+// whatever it could misread. The raster reads from r for as long as it is used.
+func OpenTIFF(r io.ReaderAt, size int64) (*Raster, error) {
+	d := firstDirectory(r, size)
+	raster := &Raster{Columns: d.integer(tagColumns, 0), Rows: d.integer(tagRows, 0)}
+	if d.err != nil {
+		return nil, d.err
+	}
+	if min(raster.Columns, raster.Rows) < 1 || max(raster.Columns, raster.Rows) > maxSide {
+		return nil, fmt.Errorf("it has %d × %d cells, and the limit is %d a side", raster.Columns, raster.Rows, maxSide)
+	}
+	keys, cells := d.geoKeys(), &tiffCells{tiffFile: d.tiffFile, raster: raster}
+	for _, step := range []func() error{
+		d.checkImage,
+		func() error { return d.place(raster, keys) },
+		func() error { return cells.describe(d) },
+		func() error { return d.readMetadata(cells) },
+		func() error { return keys.describe(raster) },
+	} {
+		if err := step(); d.err != nil || err != nil {
+			return nil, cmp.Or(d.err, err)
+		}
+	}
+	raster.readBlock = cells.readBlock
+	return raster, nil
+}
+
+func (d directory) checkImage() error {
+	const palette, maskBit, mostImages = 3, 4, 64
+	switch bands := d.integer(tagBands, 1); {
+	case bands != 1:
+		return &ConvertError{fmt.Sprintf("it has %d bands, and which to read is unclear (-b chooses one)", bands), translate + " -b 1"}
+	case d.integer(tagPhotometric, 1) == palette:
+		return errors.New("it is a picture with a palette of colours, not a grid of values")
+	case d.integer(tagOrientation, 1) != 1 || d.integer(tagFillOrder, 1) != 1:
+		return &ConvertError{"its rows or bits are in an unusual order", translate}
+	}
+	for image, i := d, 0; image.next != 0 && i < mostImages; i++ {
+		if image = d.directoryAt(image.next); image.integer(tagSubfileType, 0)&maskBit != 0 {
+			return &ConvertError{"it marks missing data with a mask", warp + " -ot Float32 -dstnodata -9999"}
+		}
+	}
+	return nil
+}
+
+// place reads where the cells lie.
+func (d directory) place(r *Raster, keys geoKeys) error {
+	scale, tie, matrix := d.doubles(tagPixelScale), d.doubles(tagTiepoints), d.doubles(tagTransformation)
+	switch {
+	case len(matrix) == 16 && (matrix[1] != 0 || matrix[4] != 0):
+		return &ConvertError{"the grid is rotated", warp}
+	case len(matrix) == 16:
+		r.cellWidth, r.cellHeight, r.West, r.North = matrix[0], -matrix[5], matrix[3], matrix[7]
+	case len(scale) >= 2 && len(tie) == 6:
+		r.cellWidth, r.cellHeight = scale[0], scale[1]
+		r.West, r.North = tie[3]-float64(tie[0]*scale[0]), tie[4]+float64(tie[1]*scale[1])
+	case len(tie) > 6:
+		return &ConvertError{"it is placed by control points", warp}
+	default:
+		return &ConvertError{"it does not say where it lies, unless in a world file beside it", translate}
+	}
+	if r.cellWidth < 0 || r.cellHeight < 0 {
+		return &ConvertError{"its rows run northward, or its columns westward", warp}
+	}
+	if keys.codes[keyRasterType] == pixelIsPoint {
+		r.West, r.North = r.West-float64(r.cellWidth/2), r.North+float64(r.cellHeight/2)
+	}
+	r.East, r.South = r.West+float64(float64(r.Columns)*r.cellWidth), r.North-float64(float64(r.Rows)*r.cellHeight)
+	if !(r.East > r.West && r.North > r.South) || math.IsInf(r.East-r.West+r.North-r.South, 0) {
+		return errDamagedTIFF
+	}
+	return nil
+}
+
+// readMetadata reads what GDAL records of the values: their scale, offset and unit.
+func (d directory) readMetadata(cells *tiffCells) (err error) {
+	var metadata struct {
+		Items []struct {
+			Role  string `xml:"role,attr"`
+			Value string `xml:",chardata"`
+		} `xml:"Item"`
+	}
+	if text := d.text(tagGDALMetadata); text != "" && xml.Unmarshal([]byte(text), &metadata) != nil {
+		return errDamagedTIFF
+	}
+	for _, item := range metadata.Items {
+		switch value := strings.ToLower(strings.TrimSpace(item.Value)); {
+		case item.Role == "scale":
+			cells.scale, err = parseValue(value)
+		case item.Role == "offset":
+			cells.offset, err = parseValue(value)
+		case item.Role != "unittype":
+		case slices.Contains([]string{"m", "metre", "meter", "metres", "meters"}, value):
+			cells.raster.HeightUnit = linearUnits[metre]
+		case slices.Contains([]string{"ft", "foot", "feet", "us survey foot", "ftus", "foot_us"}, value):
+			cells.raster.HeightUnit = linearUnits[foot]
+		case value == "cm" || value == "mm":
+			cells.raster.HeightUnit = crs.Unit{Name: value, Metres: map[string]float64{"cm": 0.01, "mm": 0.001}[value]}
+		}
+		if err != nil {
+			return fmt.Errorf("its %s: %w", item.Role, err)
+		}
+	}
+	return nil
+}

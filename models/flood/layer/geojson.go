@@ -1,0 +1,177 @@
+package layer
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
+	"github.com/tidepool-compute/tidepool/models/flood/table"
+)
+
+// maxColumns is SQLite's usual limit, and so a GeoPackage's.
+const maxColumns = 2000
+
+var errNoCollection = errors.New("it is not a GeoJSON FeatureCollection")
+
+// ReadGeoJSON reads a FeatureCollection, one feature at a time. Errors start with name.
+func ReadGeoJSON(name string, r io.Reader) (*Layer, error) {
+	c := collection{Layer: Layer{System: crs.WGS84}, decoder: json.NewDecoder(r), columns: map[string]int{IDColumn: 0}, header: []string{IDColumn}}
+	if err := c.read(); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	c.Table = table.OfFeatures(name, c.header, c.rows)
+	return &c.Layer, nil
+}
+
+type collection struct {
+	Layer
+	decoder *json.Decoder
+	columns map[string]int
+	header  []string
+	rows    [][]string
+}
+
+func (c *collection) expect(delimiter json.Delim) error {
+	if token, err := c.decoder.Token(); err != nil || token != delimiter {
+		return errNoCollection
+	}
+	return nil
+}
+
+func (c *collection) read() error {
+	err, hasFeatures := c.expect('{'), false
+	for err == nil && c.decoder.More() {
+		var member json.Token
+		switch member, err = c.decoder.Token(); member {
+		case nil:
+		case "features":
+			hasFeatures, err = true, c.readFeatures()
+		case "crs":
+			err = c.readSystem()
+		case "links":
+			var links []struct{ Rel string }
+			err = c.decoder.Decode(&links)
+			c.Partial = slices.Contains(links, struct{ Rel string }{"next"})
+		default:
+			err = c.decoder.Decode(new(json.RawMessage))
+		}
+	}
+	if err == nil && (!hasFeatures || c.expect('}') != nil || c.decoder.More()) {
+		return errNoCollection
+	}
+	return err
+}
+
+// readSystem reads the member of GeoJSON's 2008 edition that GIS programs still write.
+func (c *collection) readSystem() (err error) {
+	var member *struct{ Properties struct{ Name string } }
+	if err := c.decoder.Decode(&member); err != nil || member == nil {
+		c.System = nil
+		return err
+	}
+	if c.System, err = crs.Named(member.Properties.Name); err == nil && c.System == nil {
+		return fmt.Errorf("its coordinate system %.80q has no EPSG code", member.Properties.Name)
+	}
+	return err
+}
+
+func (c *collection) readFeatures() error {
+	if err := c.expect('['); err != nil {
+		return err
+	}
+	for c.decoder.More() {
+		if err := c.readFeature(); err != nil {
+			return fmt.Errorf("feature %d: %w", len(c.rows)+1, err)
+		}
+	}
+	return c.expect(']')
+}
+
+func (c *collection) readFeature() error {
+	var feature struct {
+		ID         cell
+		Geometry   *geometry
+		Properties map[string]cell
+	}
+	if err := c.decoder.Decode(&feature); err != nil {
+		return err
+	}
+	at, err := feature.Geometry.point()
+	if err != nil {
+		return err
+	}
+	for key := range feature.Properties {
+		if _, known := c.columns[key]; !known {
+			c.addColumns(slices.Sorted(maps.Keys(feature.Properties)))
+		}
+	}
+	if len(c.header) > maxColumns {
+		return fmt.Errorf("the features have more than %d properties", maxColumns)
+	}
+	row := make([]string, len(c.header))
+	row[0] = string(feature.ID)
+	for key, value := range feature.Properties {
+		row[c.columns[key]] = string(value)
+	}
+	c.rows, c.X, c.Y = append(c.rows, row), append(c.X, at.x), append(c.Y, at.y)
+	return nil
+}
+
+func (c *collection) addColumns(names []string) {
+	for _, name := range names {
+		if _, known := c.columns[name]; !known {
+			c.columns[name], c.header = len(c.header), append(c.header, name)
+		}
+	}
+}
+
+// A cell is any JSON value as text. A number keeps its spelling, and null is empty.
+type cell string
+
+func (c *cell) UnmarshalJSON(data []byte) error {
+	switch {
+	case data[0] == '"' && bytes.ContainsRune(data, '\\'):
+		return json.Unmarshal(data, (*string)(c))
+	case data[0] == '"':
+		*c = cell(data[1 : len(data)-1])
+	case string(data) != "null":
+		*c = cell(data)
+	}
+	return nil
+}
+
+type geometry struct {
+	Type        string
+	Coordinates json.RawMessage
+}
+
+func (g *geometry) point() (point, error) {
+	if g == nil {
+		return nowhere, nil
+	}
+	// Every kind is read as a MultiPolygon, by wrapping it in the lists that it lacks.
+	lacks, ok := map[string]int{"Point": 3, "MultiPoint": 2, "Polygon": 1, "MultiPolygon": 0}[g.Type]
+	var lists [][][][]float64
+	wrapped := slices.Concat([]byte("[[[")[:lacks], g.Coordinates, []byte("]]]")[:lacks])
+	if !ok || json.Unmarshal(wrapped, &lists) != nil || lacks == 2 && len(lists[0][0]) != 1 {
+		return nowhere, errGeometry
+	}
+	polygons := make([]polygon, len(lists))
+	for i, rings := range lists {
+		polygons[i] = make(polygon, len(rings))
+		for j, ring := range rings {
+			for _, position := range ring {
+				if len(position) < 2 {
+					return nowhere, errGeometry
+				}
+				polygons[i][j] = append(polygons[i][j], point{position[0], position[1]})
+			}
+		}
+	}
+	return centroid(polygons), nil
+}

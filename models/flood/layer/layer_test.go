@@ -1,0 +1,86 @@
+package layer
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// GDAL 3.13 wrote shapes.gpkg from shapes.geojson, and added a layer with one line.
+const geoJSONFile, geoPackageFile = "testdata/shapes.geojson", "testdata/shapes.gpkg"
+
+func fileBytes(t testing.TB, path string) []byte {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+func TestBothFormatsGiveTheSameLayer(t *testing.T) {
+	oddPath := filepath.Join(t.TempDir(), "50% #1.gpkg")
+	if err := os.WriteFile(oddPath, fileBytes(t, geoPackageFile), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for format, read := range map[string]func() (*Layer, error){
+		"GeoJSON":    func() (*Layer, error) { return ReadGeoJSON("f", bytes.NewReader(fileBytes(t, geoJSONFile))) },
+		"GeoPackage": func() (*Layer, error) { return ReadGeoPackage("f", oddPath, "shapes") },
+	} {
+		l, err := read()
+		if err != nil {
+			t.Fatalf("%s: %v", format, err)
+		}
+		names, _ := l.Texts("name")
+		values, _ := l.SparseNumbers("value")
+		const want = "26916 [007 Müller yard wings lost] [1.234 NaN 3 NaN 5] [500001 500003 3 6.5 NaN] [4.400002e+06 4.400004e+06 2 1 NaN]"
+		if got := fmt.Sprint(l.System.Code, names, values, l.X, l.Y); got != want {
+			t.Errorf("%s:\n got %s\nwant %s", format, got, want)
+		}
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	inCollection := func(geometry string) string { return `{"features": [{"geometry": ` + geometry + `}]}` }
+	for text, want := range map[string]string{
+		`[1]`: "not a GeoJSON", `{"type": "Feature"}`: "not a GeoJSON", `{"features": []`: "not a GeoJSON", `{"features": []} {}`: "not a GeoJSON",
+		`{"features": [], "crs": {"properties": {"name": "mine"}}}`:          "has no EPSG code",
+		inCollection(`{"type": "LineString", "coordinates": [[0,0],[1,1]]}`): "feature 1: its geometry is neither",
+		inCollection(`{"type": "MultiPoint", "coordinates": [[0,0],[1,1]]}`): "feature 1: its geometry is neither",
+		inCollection(`{"type": "Point", "coordinates": [0]}`):                "feature 1: its geometry is neither",
+	} {
+		if _, err := ReadGeoJSON("f", strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %s", text, err, want)
+		}
+	}
+	for layerName, want := range map[string]string{"": `["roads" "shapes"]; name one`, "shape": "name one", "roads": "feature 1: its geometry is neither"} {
+		if _, err := ReadGeoPackage("f", geoPackageFile, layerName); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("layer %q: got %v, want %s", layerName, err, want)
+		}
+	}
+}
+
+func FuzzGeoJSON(f *testing.F) {
+	f.Add(fileBytes(f, geoJSONFile))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if l, err := ReadGeoJSON("f", bytes.NewReader(data)); err == nil && (len(l.X) != l.Len() || len(l.Y) != l.Len()) {
+			t.Errorf("%d rows have %d points", l.Len(), len(l.X))
+		}
+	})
+}
+
+func FuzzGeometry(f *testing.F) {
+	corner := strings.Repeat("000000000000f03f", 2)
+	for _, wkb := range []string{"0101000000" + corner, "01060000000100000001030000000100000002000000" + corner + corner} {
+		blob, _ := hex.DecodeString("4750000100000000" + wkb)
+		if at, err := pointOfBlob(blob); err != nil || at != (point{1, 1}) {
+			f.Fatalf("got %v, %v", at, err)
+		}
+		f.Add(blob)
+	}
+	f.Fuzz(func(_ *testing.T, blob []byte) { _, _ = pointOfBlob(blob) })
+}
