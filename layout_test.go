@@ -30,8 +30,9 @@ func TestImportsPointOneWay(t *testing.T) {
 		"internal/pool/draw":   {"reduce"},
 		"internal/pool/ledger": {"contract", "reduce", "internal/pool/schema", "internal/pool/quorum"},
 		"internal/pool":        {"contract", "reduce"},
+		"internal/objects":     {"contract"},
 		"internal/replica":     {},
-		"internal/coordinator": {"contract", "reduce", "bundle", "internal/pool", "internal/replica", "internal/wire"},
+		"internal/coordinator": {"contract", "reduce", "bundle", "internal/objects", "internal/pool", "internal/replica", "internal/wire"},
 		"internal/gateway":     {"contract", "reduce", "internal/pki", "internal/wire"},
 		"internal/agent":       append([]string{"internal/pki", "internal/wire"}, deciding...),
 	}

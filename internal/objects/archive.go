@@ -1,0 +1,71 @@
+package objects
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+)
+
+// An archive is a backup's objects: each is a heading and its bytes. An empty line ends it.
+
+// heading is the name and its CRC-32, since the hash does not cover the stamp.
+func heading(name Name) string {
+	return fmt.Sprintf("%s %08x\n", name, crc32.ChecksumIEEE([]byte(name.String())))
+}
+
+// WriteArchive writes the objects to w. It leaves out those that are lost, since
+// a pool that has lost one needs a backup of the rest all the more.
+func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names []Name) error {
+	for _, name := range names {
+		data, err := s.Get(ctx, name)
+		if errors.Is(err, ErrNotFound) {
+			s.Logger.Error("a backup lacks an object that is lost", "object", name)
+			continue
+		}
+		if err == nil {
+			_, err = io.WriteString(w, heading(name))
+		}
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := fmt.Fprintln(w)
+	return err
+}
+
+// ReadArchive checks each of an archive's objects, and passes it on.
+func ReadArchive(r *bufio.Reader, take func(Name, []byte) error) error {
+	for {
+		line, err := r.ReadSlice('\n')
+		if err != nil {
+			return fmt.Errorf("it is cut short: %w", err)
+		} else if len(line) == 1 {
+			return nil
+		}
+		text, _, _ := strings.Cut(string(line), " ")
+		name, err := ParseName(text)
+		if err != nil || heading(name) != string(line) {
+			return fmt.Errorf("%.120q is not the heading of an object", line)
+		}
+		// Memory grows with what arrives, not with what the name claims.
+		data, err := io.ReadAll(io.LimitReader(r, int64(name.Size)))
+		if err != nil {
+			return err
+		} else if uint64(len(data)) < name.Size {
+			return errors.New("it is cut short")
+		}
+		if err := name.Check(data); err != nil {
+			return err
+		}
+		if err := take(name, data); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package objects
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// BucketConfig says where an S3-compatible bucket is. Nothing is taken from the
+// environment, or asked of any other address.
+type BucketConfig struct {
+	URL       string `toml:"url" comment:"The server, the bucket and an optional prefix, as in https://s3.example.org/bucket/prefix."`
+	Region    string `toml:"region" comment:"Empty is us-east-1."`
+	AccessKey string `toml:"access_key"`
+	SecretKey string `toml:"secret_key"`
+}
+
+// A Bucket is a shelf that all coordinators share. It is safe for concurrent use.
+//
+// Each epoch of a pool has a prefix of its own, and deletes only there. So a copy
+// that is restored from a backup cannot harm the pool that it was taken from.
+type Bucket struct {
+	client         *minio.Client
+	bucket, prefix string
+	epoch          atomic.Uint64
+}
+
+// OpenBucket checks the settings, but does not call the server.
+func OpenBucket(config BucketConfig) (*Bucket, error) {
+	at, err := url.Parse(config.URL)
+	if err != nil || at.Scheme != "https" && at.Scheme != "http" || strings.Trim(at.Path, "/") == "" {
+		return nil, fmt.Errorf("the bucket's url %.200q is not of the form https://host/bucket/prefix", config.URL)
+	}
+	if config.AccessKey == "" || config.SecretKey == "" {
+		return nil, errors.New("the bucket needs an access_key and a secret_key")
+	}
+	b := new(Bucket)
+	b.bucket, b.prefix, _ = strings.Cut(strings.Trim(at.Path, "/"), "/")
+	const idleConnections, tries = 256, 3
+	transport, err := minio.DefaultTransport(at.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = idleConnections
+	b.client, err = minio.New(at.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
+		Secure: at.Scheme == "https", Region: cmp.Or(config.Region, "us-east-1"), Transport: transport, MaxRetries: tries,
+	})
+	return b, err
+}
+
+func (b *Bucket) folder() string {
+	return path.Join(b.prefix, strconv.FormatUint(b.epoch.Load(), 10)) + "/"
+}
+
+// Write implements [Shelf].
+func (b *Bucket) Write(ctx context.Context, name Name, data []byte) error {
+	// The server checks the MD5, so it cannot acknowledge other bytes.
+	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
+	_, err := b.client.PutObject(ctx, b.bucket, b.folder()+name.String(), bytes.NewReader(data), int64(len(data)), options)
+	return b.explain(err)
+}
+
+// Read implements [Source].
+func (b *Bucket) Read(ctx context.Context, name Name, part Range) ([]byte, error) {
+	return b.read(ctx, b.folder(), name, part)
+}
+
+func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if part.Length > 0 && part != name.Whole() {
+		if err := options.SetRange(int64(part.Offset), int64(part.Offset+part.Length-1)); err != nil {
+			return nil, err
+		}
+	}
+	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, folder+name.String(), options)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, fmt.Errorf("%s: %w", name, ErrNotFound)
+	} else if err != nil {
+		return nil, b.explain(err)
+	}
+	defer body.Close()
+	if info.Size < int64(part.Length) {
+		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
+	}
+	data := make([]byte, part.Length)
+	_, err = io.ReadFull(body, data)
+	return data, b.explain(err)
+}
+
+// Delete implements [Shelf].
+func (b *Bucket) Delete(ctx context.Context, name Name) error {
+	return b.explain(b.client.RemoveObject(ctx, b.bucket, b.folder()+name.String(), minio.RemoveObjectOptions{}))
+}
+
+// List implements [Shelf].
+func (b *Bucket) List(ctx context.Context) ([]Name, error) {
+	keys, err := b.keys(ctx, b.folder())
+	var names []Name
+	for _, key := range keys {
+		if name, err := ParseName(path.Base(key)); err == nil {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// keys returns the objects and folders that lie directly in a folder.
+func (b *Bucket) keys(ctx context.Context, folder string) (keys []string, err error) {
+	for entry := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: folder}) {
+		if entry.Err != nil {
+			return nil, b.explain(entry.Err)
+		}
+		keys = append(keys, entry.Key)
+	}
+	return keys, ctx.Err()
+}
+
+func (b *Bucket) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("bucket %s at %s: %w", b.bucket, b.client.EndpointURL().Host, err)
+}
+
+// otherEpochs is where a restored pool finds what it had before.
+type otherEpochs struct{ *Bucket }
+
+func (b otherEpochs) Read(ctx context.Context, name Name, part Range) ([]byte, error) {
+	folders, err := b.keys(ctx, strings.TrimPrefix(b.prefix+"/", "/"))
+	if err != nil {
+		return nil, err
+	}
+	for _, folder := range folders {
+		if folder == b.folder() || !strings.HasSuffix(folder, "/") {
+			continue
+		}
+		if data, err := b.read(ctx, folder, name, part); !lacks(err) {
+			return data, err
+		}
+	}
+	return nil, fmt.Errorf("%s: %w", name, ErrNotFound)
+}

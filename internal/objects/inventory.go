@@ -1,0 +1,213 @@
+package objects
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+type set map[Name]struct{}
+
+func (s set) has(name Name) bool { _, ok := s[name]; return ok }
+func (s set) add(name Name)      { s[name] = struct{}{} }
+func (s set) sorted() []Name     { return slices.SortedFunc(maps.Keys(s), compareNames) }
+
+// An Inventory compares the objects that a ledger wants with those on a shelf.
+// It does no I/O, and is safe for concurrent use.
+type Inventory struct {
+	mu           sync.Mutex
+	wanted, held set
+	// The two differences, kept up to date so that a large idle store costs nothing.
+	missing, unwanted set
+	// lost are those of the missing that no other holder has either.
+	lost      set
+	heldBytes uint64
+	floor     uint64
+	pins      map[*Pin]bool
+}
+
+// NewInventory returns one that wants and holds nothing.
+func NewInventory() *Inventory {
+	return &Inventory{wanted: set{}, held: set{}, missing: set{}, unwanted: set{}, lost: set{}, pins: map[*Pin]bool{}}
+}
+
+// A Change is what one command did to the ledger's objects.
+type Change struct {
+	Added, Dropped []Name
+	Floor          uint64
+}
+
+// Follow takes in a change. All of it shows at once, so that no floor is seen without the objects that came before it.
+func (v *Inventory) Follow(change Change) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.follow(change)
+}
+
+// Replace takes in a ledger that was loaded afresh.
+func (v *Inventory) Replace(wanted []Name, floor uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.follow(Change{Dropped: slices.Collect(maps.Keys(v.wanted))})
+	v.follow(Change{Added: wanted, Floor: floor})
+}
+
+func (v *Inventory) follow(change Change) {
+	v.floor = change.Floor
+	for _, name := range change.Added {
+		v.wanted.add(name)
+		v.compare(name)
+		for pin := range v.pins {
+			if pin.open {
+				pin.names.add(name)
+			}
+		}
+	}
+	for _, name := range change.Dropped {
+		delete(v.wanted, name)
+		v.compare(name)
+	}
+}
+
+func (v *Inventory) compare(name Name) {
+	delete(v.missing, name)
+	delete(v.unwanted, name)
+	delete(v.lost, name)
+	switch wanted, held := v.wanted.has(name), v.held.has(name); {
+	case wanted && !held:
+		v.missing.add(name)
+	case held && !wanted:
+		v.unwanted.add(name)
+	}
+}
+
+// SetHeld notes that the shelf has the objects, or that it has no sound copy of them.
+func (v *Inventory) SetHeld(held bool, names ...Name) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, name := range names {
+		switch {
+		case held == v.held.has(name):
+			continue
+		case held:
+			v.held.add(name)
+			v.heldBytes += name.Size
+		default:
+			delete(v.held, name)
+			v.heldBytes -= name.Size
+		}
+		v.compare(name)
+	}
+}
+
+// SetLost notes that a missing object cannot be had from anywhere.
+func (v *Inventory) SetLost(name Name) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.missing.has(name) {
+		v.lost.add(name)
+	}
+}
+
+// Held returns what the shelf has, oldest first.
+func (v *Inventory) Held() []Name {
+	v.mu.Lock()
+	names := slices.Collect(maps.Keys(v.held))
+	v.mu.Unlock()
+	slices.SortFunc(names, compareNames)
+	return names
+}
+
+// Missing returns up to limit objects that the shelf should get. Lost ones are left out unless asked for.
+func (v *Inventory) Missing(limit int, lostToo bool) []Name {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var names []Name
+	for name := range v.missing {
+		if len(names) == limit {
+			break
+		} else if lostToo || !v.lost.has(name) {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, compareNames)
+	return names
+}
+
+func (v *Inventory) isMissing(name Name) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.missing.has(name)
+}
+
+// Dead returns the objects on the shelf that no ledger will ever want again.
+func (v *Inventory) Dead() []Name {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(v.unwanted.sorted(), func(name Name) bool {
+		for pin := range v.pins {
+			if pin.names.has(name) {
+				return true
+			}
+		}
+		return name.Stamp >= v.floor
+	})
+}
+
+// Counts sums up an inventory.
+type Counts struct {
+	HeldBytes uint64 `json:"held_bytes"`
+	// Missing objects are still to be fetched. Lost ones were not found anywhere.
+	Missing int `json:"missing"`
+	Lost    int `json:"lost"`
+}
+
+// Counts returns how things stand now.
+func (v *Inventory) Counts() Counts {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return Counts{HeldBytes: v.heldBytes, Missing: len(v.missing) - len(v.lost), Lost: len(v.lost)}
+}
+
+// A Pin keeps objects on the shelf for a reader, after the ledger has dropped them.
+type Pin struct {
+	inventory *Inventory
+	names     set
+	open      bool
+}
+
+// Pin pins some objects that are wanted now.
+func (v *Inventory) Pin(names []Name) *Pin {
+	pin := &Pin{inventory: v, names: set{}}
+	for _, name := range names {
+		pin.names.add(name)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.pins[pin] = true
+	return pin
+}
+
+// PinAll pins all that is wanted at any moment until [Pin.Names] is called.
+func (v *Inventory) PinAll() *Pin {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	pin := &Pin{inventory: v, names: maps.Clone(v.wanted), open: true}
+	v.pins[pin] = true
+	return pin
+}
+
+// Names returns what is pinned, oldest first. No more is added after that.
+func (p *Pin) Names() []Name {
+	p.inventory.mu.Lock()
+	p.open = false
+	p.inventory.mu.Unlock()
+	return p.names.sorted()
+}
+
+// Release lets the objects go.
+func (p *Pin) Release() {
+	p.inventory.mu.Lock()
+	defer p.inventory.mu.Unlock()
+	delete(p.inventory.pins, p)
+}

@@ -1,0 +1,176 @@
+package objects
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// PathPrefix is where a [Store] expects to be mounted. Let only coordinators in.
+//
+//	PUT NAME                      stores the body, and answers once it is durable
+//	GET NAME?offset=0&length=100  reads from this coordinator's own shelf
+//	GET report                    is its [Report], in JSON
+const PathPrefix = "/objects/1/"
+
+const reportName = "report"
+
+// The errors that callers branch on. A plain 404 comes from a program that has no objects yet.
+var statuses = map[int]error{http.StatusGone: ErrNotFound, http.StatusInsufficientStorage: ErrFull}
+
+// ServeHTTP answers another coordinator.
+func (s *Store) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.routes.ServeHTTP(w, r) }
+
+func (s *Store) newRoutes() *http.ServeMux {
+	routes := http.NewServeMux()
+	routes.Handle("PUT "+PathPrefix+"{name}", objectHandler(s.servePut))
+	routes.Handle("GET "+PathPrefix+"{name}", objectHandler(s.serveGet))
+	routes.HandleFunc("GET "+PathPrefix+reportName, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(s.Report()) // the peer asks again
+	})
+	return routes
+}
+
+type objectHandler func(*http.Request, Name) ([]byte, error)
+
+func (serve objectHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var answer []byte
+	name, err := ParseName(r.PathValue("name"))
+	if err == nil {
+		answer, err = serve(r, name)
+	}
+	if err == nil {
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
+		_, _ = w.Write(answer) // the peer counts the bytes
+		return
+	}
+	status := http.StatusInternalServerError
+	for code, known := range statuses {
+		if errors.Is(err, known) {
+			status = code
+		}
+	}
+	http.Error(w, err.Error(), status)
+}
+
+func (s *Store) servePut(r *http.Request, name Name) ([]byte, error) {
+	data := make([]byte, name.Size)
+	if _, err := io.ReadFull(r.Body, data); err != nil {
+		return nil, err
+	}
+	if err := name.Check(data); err != nil {
+		return nil, err
+	}
+	return nil, s.keep(r.Context(), name, data)
+}
+
+const rangeQuery = "offset=%d&length=%d"
+
+func (s *Store) serveGet(r *http.Request, name Name) ([]byte, error) {
+	var part Range
+	if _, err := fmt.Sscanf(r.URL.RawQuery, rangeQuery, &part.Offset, &part.Length); err != nil || !part.within(name) {
+		return nil, fmt.Errorf("%.80q is no range of %s", r.URL.RawQuery, name)
+	}
+	data, err := s.readHome(r.Context(), name, part)
+	if s.Bucket != nil && lacks(err) {
+		data, err = s.Folder.Read(r.Context(), name, part)
+	}
+	if lacks(err) {
+		err = ErrNotFound
+	}
+	return data, err
+}
+
+// A peer is another coordinator's shelf.
+type peer struct {
+	Member
+	client *http.Client
+	base   string
+}
+
+// newPeerClient speaks HTTP/1.1, since one HTTP/2 connection would carry all objects on one core.
+func newPeerClient(config *tls.Config) *http.Client {
+	const dialPatience, idleConnections, bufferBytes = 2 * time.Second, 64, 64 << 10
+	if config != nil {
+		config = config.Clone()
+		config.NextProtos = []string{"http/1.1"}
+	}
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: config, DialContext: (&net.Dialer{Timeout: dialPatience}).DialContext, TLSHandshakeTimeout: dialPatience,
+		MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute / 2, WriteBufferSize: bufferBytes, DisableCompression: true,
+	}}
+}
+
+func (s *Store) peer(member Member) peer {
+	scheme := "https://"
+	if s.TLS == nil {
+		scheme = "http://"
+	}
+	return peer{member, s.client, scheme + member.Address + PathPrefix}
+}
+
+// peers returns the other coordinators, those that are known to answer first.
+func (s *Store) peers() []Source {
+	var peers []Source
+	members := s.Group().Members
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, member := range members {
+		if _, answers := s.reports[member.Name]; answers && member.Name != s.Name {
+			peers = slices.Insert(peers, 0, Source(s.peer(member)))
+		} else if member.Name != s.Name {
+			peers = append(peers, s.peer(member))
+		}
+	}
+	return peers
+}
+
+func (p peer) call(ctx context.Context, method, path string, body []byte, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, p.base+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header["Idempotency-Key"] = nil // lets it be sent again if an idle connection proves dead
+	response, err := p.client.Do(request)
+	if err != nil {
+		return fmt.Errorf("%s: %w", p.Name, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return read(response.Body)
+	}
+	const maxReasonBytes = 500
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes))
+	if known := statuses[response.StatusCode]; known != nil {
+		return fmt.Errorf("%s: %w", p.Name, known)
+	}
+	return fmt.Errorf("%s answered %s: %s", p.Name, response.Status, bytes.TrimSpace(reason))
+}
+
+func (p peer) write(ctx context.Context, name Name, data []byte) error {
+	return p.call(ctx, http.MethodPut, name.String(), data, func(io.Reader) error { return nil })
+}
+
+func (p peer) Read(ctx context.Context, name Name, part Range) (data []byte, err error) {
+	err = p.call(ctx, http.MethodGet, fmt.Sprintf("%s?"+rangeQuery, name, part.Offset, part.Length), nil, func(body io.Reader) error {
+		data = make([]byte, part.Length)
+		_, err := io.ReadFull(body, data)
+		return err
+	})
+	return data, err
+}
+
+func (p peer) report(ctx context.Context) (report Report, err error) {
+	err = p.call(ctx, http.MethodGet, reportName, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&report) })
+	return report, err
+}

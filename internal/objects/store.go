@@ -1,0 +1,248 @@
+package objects
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Member is one coordinator.
+type Member struct {
+	Name, Address string
+	Voter         bool
+}
+
+// A Group is the coordinators, as one of them sees them now.
+type Group struct {
+	Members []Member
+	// Leading says that this one leads.
+	Leading bool
+}
+
+// Config describes one coordinator's part in the store.
+type Config struct {
+	Name   string
+	Folder *Folder
+	// Bucket, if set, takes the place of all the coordinators' folders.
+	Bucket    *Bucket
+	Inventory *Inventory
+	Group     func() Group
+	// TLS is for dialling the others. Without it, they are dialled in the clear.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// A Store is one coordinator's way to the pool's objects. It is safe for
+// concurrent use, and is the [http.Handler] for the other coordinators.
+type Store struct {
+	Config
+	home   Shelf
+	client *http.Client
+	routes *http.ServeMux
+	// lateBytes are on their way to a minority, after their puts have returned.
+	lateBytes atomic.Int64
+
+	mu      sync.Mutex
+	trouble error // of the last write to home
+	reports map[string]Report
+}
+
+const (
+	// transferPatience, and a second for each slowestBytes, is how long one copy may take.
+	transferPatience = 10 * time.Second
+	slowestBytes     = 1 << 20
+	// maxLateBytes bounds the memory that a slow coordinator costs the leader. It fetches the rest itself.
+	maxLateBytes = 128 << 20
+)
+
+func patienceFor(bytes uint64) time.Duration {
+	return transferPatience + time.Duration(bytes/slowestBytes)*time.Second
+}
+
+// Open returns the store. It mends and deletes once it is [Store.Run].
+func Open(ctx context.Context, config Config) (*Store, error) {
+	s := &Store{Config: config, home: config.Folder, client: newPeerClient(config.TLS), reports: map[string]Report{}}
+	s.routes = s.newRoutes()
+	if s.Bucket != nil {
+		s.home = s.Bucket
+		return s, nil
+	}
+	return s, s.survey(ctx)
+}
+
+// SetEpoch tells the store the ledger's epoch, before any object of that epoch is used.
+func (s *Store) SetEpoch(epoch uint64) {
+	if s.Bucket != nil && s.Bucket.epoch.Swap(epoch) != epoch {
+		s.Inventory.SetHeld(false, s.Inventory.Held()...)
+	}
+}
+
+// Complete reports whether this coordinator has every object that it should, and can get.
+func (s *Store) Complete() bool { return s.Bucket != nil || s.Inventory.Counts().Missing == 0 }
+
+// A Majority counts the answers of the voting coordinators to one write.
+type Majority struct {
+	Voters          int
+	stored, refused int
+}
+
+// Count adds a voter's answer, and reports whether that decides the matter, and how.
+func (m *Majority) Count(stored bool) (decided, safe bool) {
+	if stored {
+		m.stored++
+	} else {
+		m.refused++
+	}
+	safe = 2*m.stored > m.Voters
+	return safe || 2*m.refused >= m.Voters, safe
+}
+
+// Put returns once the object is on a majority of the voters' disks, or in the
+// bucket. It is sent to all coordinators, and the caller must not change data.
+func (s *Store) Put(ctx context.Context, name Name, data []byte) error {
+	writing, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceFor(name.Size))
+	if s.Bucket != nil {
+		defer stop()
+		return s.keep(writing, name, data)
+	}
+
+	var writers sync.WaitGroup
+	var majority Majority
+	members := s.Group().Members
+	answers := make(chan error, len(members))
+	for _, member := range members {
+		if member.Voter {
+			majority.Voters++
+		}
+		writers.Go(func() {
+			if err := s.writeTo(writing, member, name, data); member.Voter {
+				answers <- err
+			}
+		})
+	}
+	defer func() { go s.finishLate(&writers, int64(name.Size), stop) }()
+
+	var failures error
+	for range majority.Voters {
+		select {
+		case err := <-answers:
+			failures = errors.Join(failures, err)
+			if decided, safe := majority.Count(err == nil); safe {
+				return nil
+			} else if decided {
+				return failures
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return errors.New("no coordinator votes")
+}
+
+func (s *Store) writeTo(ctx context.Context, member Member, name Name, data []byte) error {
+	if member.Name == s.Name {
+		return s.keep(ctx, name, data)
+	}
+	return s.peer(member).write(ctx, name, data)
+}
+
+func (s *Store) finishLate(writers *sync.WaitGroup, bytes int64, stop func()) {
+	if s.lateBytes.Add(bytes) > maxLateBytes {
+		stop()
+	}
+	writers.Wait()
+	s.lateBytes.Add(-bytes)
+	stop()
+}
+
+// keep puts an object that has been checked on this coordinator's own shelf.
+func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
+	err := s.home.Write(ctx, name, data)
+	if err == nil {
+		s.Inventory.SetHeld(true, name)
+	}
+	s.noteTrouble(err)
+	return err
+}
+
+func (s *Store) noteTrouble(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil && s.trouble == nil {
+		s.Logger.Warn("cannot store objects", "error", err)
+	}
+	s.trouble = err
+}
+
+// Get returns an object from any holder, checked against its hash. The error is
+// [ErrNotFound] only if most of those who should hold it have said that they do not.
+func (s *Store) Get(ctx context.Context, name Name) ([]byte, error) {
+	return s.Read(ctx, name, name.Whole())
+}
+
+// Read is [Store.Get] for a part of an object, which it cannot check. A caller
+// that finds a part wrong calls Get, which also has the bad copy replaced.
+func (s *Store) Read(ctx context.Context, name Name, part Range) ([]byte, error) {
+	if !part.within(name) {
+		return nil, fmt.Errorf("%s has no %d bytes at %d", name, part.Length, part.Offset)
+	}
+	data, err := s.readHome(ctx, name, part)
+	if err == nil {
+		return data, nil
+	}
+	return s.readOthers(ctx, name, part, err)
+}
+
+func readPart(ctx context.Context, from Source, name Name, part Range) ([]byte, error) {
+	ctx, stop := context.WithTimeout(ctx, patienceFor(part.Length))
+	defer stop()
+	if part == name.Whole() {
+		return ReadChecked(ctx, from, name)
+	}
+	return from.Read(ctx, name, part)
+}
+
+func (s *Store) readHome(ctx context.Context, name Name, part Range) ([]byte, error) {
+	data, err := readPart(ctx, s.home, name, part)
+	if errors.Is(err, ErrDamaged) {
+		s.Logger.Warn("an object is damaged, and will be fetched again", "error", err)
+		_ = s.home.Delete(ctx, name) // a sound copy would replace it anyway
+	}
+	if lacks(err) {
+		s.Inventory.SetHeld(false, name)
+	}
+	return data, err
+}
+
+// readOthers tries every place but this coordinator's own shelf, which failed with homeErr.
+func (s *Store) readOthers(ctx context.Context, name Name, part Range, homeErr error) ([]byte, error) {
+	sources := s.peers()
+	mayFail := len(sources) / 2 // a minority
+	if s.Bucket != nil {
+		// From before the pool was restored, or given its bucket.
+		sources, mayFail = append([]Source{s.Folder, otherEpochs{s.Bucket}}, sources...), 0
+	}
+	var failures []error
+	if !lacks(homeErr) {
+		failures = append(failures, homeErr)
+	}
+	for _, source := range sources {
+		data, err := readPart(ctx, source, name, part)
+		if err == nil {
+			return data, nil
+		} else if !lacks(err) {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) > mayFail || ctx.Err() != nil {
+		return nil, cmp.Or(ctx.Err(), errors.Join(failures...))
+	}
+	return nil, fmt.Errorf("%s: %w", name, ErrNotFound)
+}

@@ -1,0 +1,141 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+const (
+	// roundPause is the time between two rounds of deleting, of fetching, and of asking for reports.
+	roundPause = 250 * time.Millisecond
+	// A round fetches up to roundObjects, transfersAtOnce at a time.
+	roundObjects    = 4096
+	transfersAtOnce = 8
+	// lostRetry is how often objects that nobody had are looked for again.
+	lostRetry = 30 * time.Second
+	// surveyInterval is how often the shelf is listed, to find what was taken from it.
+	surveyInterval = 10 * time.Minute
+)
+
+// Run keeps this coordinator's shelf as the ledger wants it, until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	for _, round := range []func(context.Context){s.gatherReports, s.deleteDead, (&mender{Store: s}).round} {
+		loops.Go(func() {
+			for ok := true; ok; ok = wait.For(ctx, roundPause) {
+				round(ctx)
+			}
+		})
+	}
+	if s.Bucket == nil {
+		s.scrub(ctx)
+	}
+	loops.Wait()
+	s.client.CloseIdleConnections()
+}
+
+// inCharge reports whether this coordinator looks after its shelf. A bucket needs only one of them.
+func (s *Store) inCharge() bool { return s.Bucket == nil || s.Group().Leading }
+
+// survey makes the inventory agree with the shelf.
+func (s *Store) survey(ctx context.Context) error {
+	before := s.Inventory.Held() // what is written during the listing may not be in it
+	listed, err := s.home.List(ctx)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(listed, compareNames)
+	s.Inventory.SetHeld(true, listed...)
+	s.Inventory.SetHeld(false, slices.DeleteFunc(before, func(name Name) bool {
+		_, found := slices.BinarySearchFunc(listed, name, compareNames)
+		return found
+	})...)
+	return nil
+}
+
+func each(names []Name, do func(Name)) {
+	var transfers errgroup.Group
+	transfers.SetLimit(transfersAtOnce)
+	for _, name := range names {
+		transfers.Go(func() error { do(name); return nil })
+	}
+	_ = transfers.Wait() // none fails
+}
+
+func (s *Store) deleteDead(ctx context.Context) {
+	if !s.inCharge() {
+		return
+	}
+	each(s.Inventory.Dead(), func(name Name) {
+		if s.home.Delete(ctx, name) == nil {
+			s.Inventory.SetHeld(false, name)
+		}
+	})
+}
+
+// A mender fetches what the shelf is missing.
+type mender struct {
+	*Store
+	surveyed, soughtLost time.Time
+}
+
+func (m *mender) round(ctx context.Context) {
+	if !m.inCharge() {
+		m.surveyed = time.Time{} // another is changing the bucket
+		return
+	}
+	if time.Since(m.surveyed) > surveyInterval {
+		err := m.survey(ctx)
+		if m.noteTrouble(err); err != nil {
+			return
+		}
+		m.surveyed = time.Now()
+	}
+	lostToo := time.Since(m.soughtLost) > lostRetry
+	if lostToo {
+		m.soughtLost = time.Now()
+	}
+	missing := m.Inventory.Missing(roundObjects, lostToo)
+	// The log often outruns the slowest copy of a put, so give that a moment to arrive.
+	if len(missing) > 0 && wait.For(ctx, roundPause) {
+		each(missing, func(name Name) { m.fetch(ctx, name) })
+	}
+}
+
+func (s *Store) fetch(ctx context.Context, name Name) {
+	if !s.Inventory.isMissing(name) {
+		return
+	}
+	if space, err := s.Folder.Space(); s.Bucket == nil && err == nil && space.Room() < name.Size {
+		return
+	}
+	data, err := s.readOthers(ctx, name, name.Whole(), ErrNotFound)
+	if errors.Is(err, ErrNotFound) {
+		s.Inventory.SetLost(name)
+	} else if err == nil {
+		_ = s.keep(ctx, name, data) // it stays missing, and the report says why
+	}
+}
+
+// scrub reads every object now and then, so that damage is mended while the others' copies are good.
+func (s *Store) scrub(ctx context.Context) {
+	const (
+		firstAfter, interval = 10 * time.Second, 24 * time.Hour
+		bytesPerSecond       = 20 << 20
+	)
+	for pause := firstAfter; wait.For(ctx, pause); pause = interval {
+		for _, name := range s.Inventory.Held() {
+			data, _ := s.readHome(ctx, name, name.Whole()) // which deals with damage
+			if !wait.For(ctx, time.Duration(len(data))*time.Second/bytesPerSecond) {
+				return
+			}
+		}
+	}
+}
