@@ -56,7 +56,7 @@ func Largest(start, end uint64, maxLevel uint8) Block {
 // fewer than [MaxKept] when values are large. Each lies inside one kept subtree
 // of any longer job with the same outputs, so a job can be extended.
 func Kept(c *contract.Contract) []Block {
-	level := keptLevel(c)
+	level := KeptLevel(c, c.Shards)
 	blocks := make([]Block, 0, c.Shards>>level+uint64(level))
 	for start := uint64(0); start < c.Shards; {
 		block := Largest(start, c.Shards, level)
@@ -66,7 +66,8 @@ func Kept(c *contract.Contract) []Block {
 	return blocks
 }
 
-func keptLevel(c *contract.Contract) uint8 {
+// KeptLevel returns the level of the equal-sized kept subtrees of a job with c's outputs and so many shards.
+func KeptLevel(c *contract.Contract, shards uint64) uint8 {
 	values := uint64(0)
 	for _, output := range c.Outputs {
 		values += uint64(output.Length) * uint64(max(output.Keep, 1))
@@ -74,7 +75,7 @@ func keptLevel(c *contract.Contract) uint8 {
 	limit := min(MaxKept-maxEdge, keptValues/values)
 	level := uint8(0)
 	// The edge is left out of the test, so that the level never falls as a job grows.
-	for c.Shards>>level > limit {
+	for shards>>level > limit {
 		level++
 	}
 	return level

@@ -136,5 +136,8 @@ func (l *Ledger) Count(b Block, space []Voter) Count {
 			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil
 		}
 	}
+	if c.Reached() && !b.job.stored(b.record, int(votes[c.First].Answer)) {
+		c.Missing, c.Voters = 1, c.Voters[:0] // only the value is missing, and anybody may bring it
+	}
 	return c
 }

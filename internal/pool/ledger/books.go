@@ -3,12 +3,13 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
 // CheckBooks works out afresh all that the ledger keeps as it goes, for tests and simulators.
 func (l *Ledger) CheckBooks() error {
-	errs := []error{l.checkLists()}
+	errs := []error{l.checkLists(), l.checkObjects()}
 	for _, j := range l.remembered {
 		errs = append(errs, l.checkJob(j))
 	}
@@ -51,6 +52,42 @@ func (l *Ledger) checkJob(j *Job) error {
 	}
 	if settled != j.settled || accepted != j.Accepted() {
 		return fmt.Errorf("job %d counts %d settled and %d accepted, but has %d and %d", j.ID(), j.settled, j.Accepted(), settled, accepted)
+	}
+	return nil
+}
+
+// checkObjects counts again the references of jobs' values, and looks at every subtree.
+func (l *Ledger) checkObjects() error {
+	references := map[ObjectName]int{}
+	for _, j := range l.jobs {
+		var bytes, next uint64
+		values := map[ObjectName]int{}
+		for _, s := range j.subtrees {
+			if s.Start < next {
+				return fmt.Errorf("the subtree of %v overlaps the one before it", subtreeSpan(s))
+			}
+			references[NameOf(s.Object)]++
+			bytes, next = bytes+s.Object.Size, subtreeSpan(s).End()
+		}
+		for _, p := range j.pages {
+			for _, b := range p.blocks() {
+				for _, answer := range b.Answers {
+					if answer.Object != nil && j.Open() {
+						references[NameOf(answer.Object)]++
+						values[NameOf(answer.Object)]++
+						bytes += answer.Object.Size
+					}
+				}
+			}
+		}
+		if bytes != j.objectBytes || !maps.Equal(values, j.values) {
+			return fmt.Errorf("job %d counts %d bytes of objects, but has %d", j.ID(), j.objectBytes, bytes)
+		}
+	}
+	for name, count := range references {
+		if l.objects[name] < count {
+			return fmt.Errorf("object %s has %d references, but a count of %d", name.Hash, count, l.objects[name])
+		}
 	}
 	return nil
 }

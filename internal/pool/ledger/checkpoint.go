@@ -102,6 +102,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		loader(blobKind, infallible(l.indexBlob)),
 		loader(uploadKind, infallible(func(u *schema.Upload) { l.uploads[u.Id] = u })),
 		loader(jobKind, l.loadJob),
+		loader(subtreeKind, l.loadSubtree),
 		l.loadPages,
 	}
 	for _, load := range loaders {

@@ -14,6 +14,15 @@ func (l *Ledger) storeTail(key []byte, tail *schema.Tail) {
 	l.store.Set(PartKey(key, tail.GetNumber()), tail.GetData())
 }
 
+// keepTail stores a part of the job's result.
+func (l *Ledger) keepTail(j *Job, key []byte, tail *schema.Tail) {
+	l.storeTail(key, tail)
+	if l.RulesVersion() >= 2 {
+		j.record.KeptBytes += tailBytes(tail)
+		l.saveJob(j)
+	}
+}
+
 func (l *Ledger) storePart(j *Job, part *schema.Part) error {
 	if !j.Open() {
 		return ErrStale
@@ -31,7 +40,7 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) error {
 			l.thaw(p)
 			p.setFolded(true)
 			p.encode() // now, so that a checkpoint has little left to do
-			l.storeTail(j.KeptKey(p.number), fold.Value)
+			l.keepTail(j, j.KeptKey(p.number), fold.Value)
 		}
 	}
 	return nil
@@ -55,7 +64,7 @@ func (l *Ledger) finish(j *Job, finish *schema.Finish) error {
 	if !j.complete() || j.version() != finish.Version || j.Screening() != (len(finish.Result.GetSeal()) == 0) {
 		return ErrStale
 	}
-	l.storeTail(j.RootKey(), finish.Root)
+	l.keepTail(j, j.RootKey(), finish.Root)
 	j.record.Result = finish.Result.CloneVT()
 	if j.Screening() {
 		l.end(j, schema.State_STATE_SCREENED)
@@ -80,11 +89,12 @@ func (l *Ledger) end(j *Job, state schema.State) {
 	l.announce(j)
 	if !j.Open() {
 		l.open = unlist(l.open, j)
-		l.store.DeletePrefix(numberKey(valueKind, j.record.Serial))
+		l.dropValues(j)
 	}
 	if !j.mayHaveResult() {
 		l.store.DeletePrefix(numberKey(keptKind, j.record.Serial))
 		l.store.DeletePrefix(j.RootKey())
+		l.dropSubtrees(j, 0, len(j.subtrees))
 		l.dropVotes(j)
 	}
 

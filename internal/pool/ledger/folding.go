@@ -1,17 +1,18 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A Piece is a subtree whose value is in the store.
+// A Piece is a subtree whose value is kept: under Key in the coordinators' store, or else packed in Object.
 type Piece struct {
-	Span reduce.Block
-	Key  []byte
+	Span   reduce.Block
+	Key    []byte
+	Object *schema.Object
 	// A block has the hash that was voted for, and a running job's kept subtree has its page's version.
 	Hash    contract.Hash
 	Version uint64
@@ -27,8 +28,9 @@ type FoldPlan struct {
 }
 
 // FoldPlans returns up to limit pages of a running job that are ready to be folded.
+// That is for jobs whose values are all small, and stay until the job ends.
 func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
-	if !j.Running() {
+	if !j.Running() || j.Bulky() {
 		return nil
 	}
 	var plans []FoldPlan
@@ -40,18 +42,10 @@ func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
 		p := j.pages[number]
 		plan := FoldPlan{Page: p.number, Version: p.version, Span: p.span}
 		for _, b := range p.blocks() {
-			if b.Inherited {
-				if inherited == nil {
-					inherited = l.Job(j.record.Order.Extends).KeptPieces()
-				}
-				at, _ := slices.BinarySearchFunc(inherited, b.Start, func(piece Piece, start uint64) int {
-					return cmp.Compare(piece.Span.Start, start)
-				})
-				plan.Pieces = append(plan.Pieces, inherited[at])
-			} else {
-				hash := contract.Hash(winnerOf(b).Hash)
-				plan.Pieces = append(plan.Pieces, Piece{Span: spanOf(b), Key: ValueKey(j.record.Serial, b.Start, hash), Hash: hash})
+			if b.Inherited && inherited == nil {
+				inherited = l.inheritedBy(j)
 			}
+			plan.Pieces = append(plan.Pieces, j.pieceOf(b, inherited))
 		}
 		if plans = append(plans, plan); len(plans) == limit {
 			break
@@ -69,6 +63,9 @@ func (j *Job) KeptPieces() []Piece {
 	var pieces []Piece
 	for number, span := range reduce.Kept(j.contract) {
 		piece := Piece{Span: span, Key: j.KeptKey(number)}
+		if s := j.subtreeOver(span); s != nil {
+			piece = Piece{Span: span, Object: s.Object}
+		}
 		if j.Running() {
 			if !j.pages[number].folded {
 				break

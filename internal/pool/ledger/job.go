@@ -17,6 +17,11 @@ type Job struct {
 	contract     *contract.Contract
 	contractHash contract.Hash
 
+	subtrees []*subtree // in order
+	// values has the objects of an open job's blocks, and objectBytes the size of those and of its subtrees.
+	values      map[ObjectName]int
+	objectBytes uint64
+
 	// The rest is empty once VotesDropped.
 	pages   []*page
 	blocks  int
@@ -178,6 +183,7 @@ func (l *Ledger) inherit(j, parent *Job) error {
 		p.count(b, +1)
 		l.saveBlock(p, b)
 	}
+	j.record.Bulky = parent.Bulky()
 	j.record.Accepted, j.record.Screened = parent.contract.Shards, parent.contract.Shards
 	j.record.ShardSeconds, j.record.TimedShards = parent.record.ShardSeconds, parent.record.TimedShards
 	return nil

@@ -58,6 +58,8 @@ type Outcome struct {
 	Caught []Catch
 	// Raised is the job whose assurance was raised, or zero.
 	Raised uint64
+	// Objects lists those that the ledger has come to hold, or has let go of.
+	Objects []ObjectName
 }
 
 // A BlockRef names a block without keeping its page in memory.
@@ -88,6 +90,7 @@ type Ledger struct {
 	workerIDs   map[string]WorkerID // by public key
 	blobs       map[contract.Hash]*schema.Blob
 	uploads     map[uint64]*schema.Upload
+	objects     map[ObjectName]int // how many records refer to each
 
 	jobs       []*Job // in order of submission
 	jobsByID   map[uint64]*Job
@@ -119,6 +122,7 @@ func New(rules Rules) *Ledger {
 		workerIDs:   map[string]WorkerID{},
 		blobs:       map[contract.Hash]*schema.Blob{},
 		uploads:     map[uint64]*schema.Upload{},
+		objects:     map[ObjectName]int{},
 		jobsByID:    map[uint64]*Job{},
 		jobsByKey:   map[submissionKey]*Job{},
 		unsaved:     unsaved{records: map[string]record{}},
@@ -185,6 +189,13 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.withJob(op.Part.Job, func(j *Job) error { return l.storePart(j, op.Part) })
 	case *schema.Command_Folds:
 		return l.withJob(op.Folds.Job, func(j *Job) error { return l.storeFolds(j, op.Folds) })
+	case *schema.Command_Merges:
+		return l.withJob(op.Merges.Job, func(j *Job) error { return l.storeMerges(j, op.Merges) })
+	case *schema.Command_Lose:
+		return l.withJob(op.Lose.Job, func(j *Job) error { return l.lose(j, op.Lose) })
+	case *schema.Command_ObjectFloor:
+		l.pool.ObjectFloor = max(l.pool.ObjectFloor, op.ObjectFloor)
+		return nil
 	case *schema.Command_Finish:
 		return l.withJob(op.Finish.Job, func(j *Job) error { return l.finish(j, op.Finish) })
 	case *schema.Command_Fail:

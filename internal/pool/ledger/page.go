@@ -253,5 +253,10 @@ func (l *Ledger) restore(p *page, r *schema.Page) {
 		for _, v := range b.Votes {
 			l.noteVote(p, v)
 		}
+		for _, answer := range b.Answers {
+			if answer.Object != nil && p.job.Open() {
+				l.holdValue(p.job, answer.Object)
+			}
+		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 // A tally is the count of a block's votes, and what it means for the block's job.
 type tally struct {
 	quorum.Tally
-	// settled says that the leading answer meets the job's assurance.
-	settled bool
+	// decided says that the leading answer meets the job's assurance, and settled that its value is safe too.
+	decided, settled bool
 }
 
 // stands reports whether a vote counts. Catching or banning a worker voids all that it had cast.
@@ -33,7 +33,8 @@ func (l *Ledger) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vot
 func (l *Ledger) tally(j *Job, b *block) tally {
 	var space [quorum.Full]quorum.Vote
 	t := quorum.Count(l.appendVotes(space[:0], j, b))
-	return tally{t, t.Reached() || l.runsAlone(j, b, t)}
+	decided := t.Reached() || l.runsAlone(j, b, t)
+	return tally{t, decided, decided && j.stored(b, int(b.Votes[t.First].Answer))}
 }
 
 // runsAlone reports whether a screening job takes the block's first vote on trust.

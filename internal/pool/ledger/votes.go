@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -15,7 +14,7 @@ func (l *Ledger) countVotes(votes *schema.Votes) {
 	}
 	l.outcome.Reviewed = make([]BlockRef, 0, len(votes.Votes))
 	for i, v := range votes.Votes {
-		if v.Value == nil && l.NeedsValue(v) {
+		if l.lacksValue(v) {
 			l.outcome.NeedValue = append(l.outcome.NeedValue, i)
 			continue
 		}
@@ -47,18 +46,6 @@ func voteBy(b *block, w *Worker) *vote {
 	return nil
 }
 
-// NeedsValue reports whether a vote would bring a new value. Such a vote counts
-// only with the value beside it in the log, so no block can be accepted before
-// its value is on a majority of disks.
-func (l *Ledger) NeedsValue(v *schema.Vote) bool {
-	j, w := l.Job(v.Job), l.Worker(WorkerID(v.Worker))
-	if j == nil || !j.Open() || v.Failure != nil || v.Probe || !w.MayVote() {
-		return false
-	}
-	b, free := j.lookup(SpanOf(v))
-	return free || b != nil && !b.Inherited && voteBy(b, w) == nil && placeOf(b, v) < 0
-}
-
 func (l *Ledger) countVote(v *schema.Vote) {
 	j, w, span := l.Job(v.Job), l.Worker(WorkerID(v.Worker)), SpanOf(v)
 	if j == nil || j.record.VotesDropped {
@@ -82,6 +69,9 @@ func (l *Ledger) countVote(v *schema.Vote) {
 		// does so once its worker has been drawn, and has run the block again.
 		if placeOf(b, v) == int(earlier.Answer) && v.Drawn > earlier.Drawn {
 			earlier.Drawn, earlier.Looks, newRun = v.Drawn, v.Looks, v.Awaited
+		}
+		if answer := placeOf(b, v); answer >= 0 && !j.stored(b, answer) {
+			l.keepValue(j, b.Answers[answer], v)
 		}
 	default:
 		l.record(j, b, w, v)
@@ -108,10 +98,10 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		added := extend(&b.Answers)
 		added.Hash, added.Failure = append(added.Hash, v.Hash...), v.Failure.CloneVT()
 		if v.Failure == nil && j.Open() {
-			l.storeTail(ValueKey(j.record.Serial, v.Start, contract.Hash(v.Hash)), v.Value)
-			j.record.ValueBytes += uint64(v.Value.Number)*PartBytes + uint64(len(v.Value.Data))
-			j.record.ValueShards += SpanOf(v).Size()
+			l.keepValue(j, added, v)
 		}
+	} else if !j.stored(b, answer) {
+		l.keepValue(j, b.Answers[answer], v)
 	}
 	added := extend(&b.Votes)
 	*added = vote{
@@ -156,7 +146,7 @@ func (l *Ledger) review(j *Job, span reduce.Block) {
 	t := l.tally(j, b)
 	p.count(b, -1)
 	b.Settled = t.settled
-	if t.settled && b.Winner != b.Votes[t.First].Answer+1 {
+	if t.decided && b.Winner != b.Votes[t.First].Answer+1 {
 		l.changeWinner(p, b, b.Votes[t.First].Answer)
 	}
 	p.count(b, +1)
@@ -170,6 +160,9 @@ func (l *Ledger) review(j *Job, span reduce.Block) {
 }
 
 func (l *Ledger) changeWinner(p *page, b *block, answer uint32) {
+	if b.Winner != 0 && p.job.Open() {
+		l.overturn(p, b)
+	}
 	b.Winner = answer + 1
 	if p.job.Sealed() {
 		l.dispute(p.job, &schema.Verdict{Job: p.job.ID(), Start: b.Start, Level: b.Level, Index: l.index, Time: l.time})

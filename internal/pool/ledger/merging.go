@@ -1,0 +1,202 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const (
+	// Each merge writes one more value, so it waits for worthPieces of them or worthBytes, unless room is short.
+	worthPieces = 4
+	worthBytes  = 16 << 20
+	// A merge is one goroutine's work, so it stops growing at mostPieces or mostBytes.
+	mostPieces = 1024
+	mostBytes  = 32 << 20
+)
+
+// A MergePlan lists settled neighbours whose values make up a subtree.
+type MergePlan struct {
+	Span   reduce.Block
+	Pieces []Piece
+}
+
+// Overturns returns the count that a [schema.Merges] must carry.
+func (j *Job) Overturns() uint64 { return j.record.Overturns }
+
+// MergePlans returns up to limit merges that are due in a running job, lowest first.
+// If eager, any two siblings are worth merging.
+//
+// No merge is larger than a kept subtree of the shortest job that it could belong
+// to: one that ends where the merge does, or where the settled first shards do. So
+// the job can always be cut short to those shards, and still be exported.
+func (l *Ledger) MergePlans(j *Job, limit int, eager bool) []MergePlan {
+	if !j.Running() {
+		return nil
+	}
+	var plans []MergePlan
+	m := merger{job: j, prefix: j.SettledPrefix(), eager: eager}
+	inherited := l.inheritedBy(j)
+	for _, p := range j.pages {
+		if p.settled == 0 || p.folded && (!eager || j.subtreeOver(p.span) != nil) {
+			continue
+		}
+		m.page, m.pieces, m.groups = p, nil, m.groups[:0]
+		for piece := range p.settledPieces(inherited) {
+			m.add(piece)
+		}
+		for _, g := range m.groups {
+			if m.worthMerging(g) {
+				plans = append(plans, MergePlan{g.span, m.pieces[g.first:][:g.count]})
+			}
+		}
+		if len(plans) >= limit {
+			return plans[:limit]
+		}
+	}
+	return plans
+}
+
+// A merger groups a page's pieces into the largest subtrees that they fill.
+type merger struct {
+	job    *Job
+	page   *page
+	prefix uint64
+	eager  bool
+	pieces []Piece
+	groups []group
+}
+
+type group struct {
+	span         reduce.Block
+	first, count int // in pieces
+	bytes        uint64
+}
+
+func (m *merger) add(piece Piece) {
+	g := group{span: piece.Span, first: len(m.pieces), count: 1, bytes: piece.Object.GetSize()}
+	m.pieces = append(m.pieces, piece)
+	for last := len(m.groups) - 1; last >= 0 && m.mayJoin(m.groups[last], g); last-- {
+		left := m.groups[last]
+		left.span.Level++
+		g, m.groups = group{left.span, left.first, left.count + g.count, left.bytes + g.bytes}, m.groups[:last]
+	}
+	m.groups = append(m.groups, g)
+}
+
+func (m *merger) mayJoin(left, right group) bool {
+	if left.span.Level != right.span.Level || left.span.End() != right.span.Start || left.span.Start%(2*left.span.Size()) != 0 {
+		return false
+	}
+	tooMuch := left.count+right.count > mostPieces || left.bytes+right.bytes > mostBytes
+	if tooMuch && (m.worthMerging(left) || m.worthMerging(right)) {
+		return false
+	}
+	return left.span.Level < reduce.KeptLevel(m.job.contract, max(right.span.End(), m.prefix))
+}
+
+func (m *merger) worthMerging(g group) bool {
+	return g.span == m.page.span && !m.page.folded || g.count >= worthPieces || g.count > 1 && (m.eager || g.bytes >= worthBytes)
+}
+
+// inheritedBy returns the kept subtrees of the job that j extends, if any.
+func (l *Ledger) inheritedBy(j *Job) []Piece {
+	if parent := l.Job(j.record.Order.Extends); parent != nil {
+		return parent.KeptPieces()
+	}
+	return nil
+}
+
+// pieceOf returns the value of a block that a value has won, and that is in no subtree.
+func (j *Job) pieceOf(b *block, inherited []Piece) Piece {
+	if b.Inherited {
+		at, _ := slices.BinarySearchFunc(inherited, b.Start, func(piece Piece, start uint64) int { return cmp.Compare(piece.Span.Start, start) })
+		return inherited[at]
+	}
+	winner := winnerOf(b)
+	if winner.Object != nil {
+		return Piece{Span: spanOf(b), Object: winner.Object}
+	}
+	hash := contract.Hash(winner.Hash)
+	return Piece{Span: spanOf(b), Key: ValueKey(j.record.Serial, b.Start, hash), Hash: hash}
+}
+
+// settledPieces returns the page's subtrees, and the values of its other settled blocks, in order.
+func (p *page) settledPieces(inherited []Piece) iter.Seq[Piece] {
+	return func(yield func(Piece) bool) {
+		j, next := p.job, p.span.Start
+		// between passes on the blocks up to end. It reads none where subtrees touch, as most do.
+		var blocks []*block
+		between := func(end uint64) bool {
+			if next < end && blocks == nil {
+				blocks = p.blocks()
+			}
+			for blocks = blocksFrom(blocks, next); len(blocks) > 0 && blocks[0].Start < end; blocks = blocks[1:] {
+				if b := blocks[0]; b.Settled && hasValue(b) && !yield(j.pieceOf(b, inherited)) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, s := range j.subtrees[j.subtreesFrom(p.span.Start):j.subtreesFrom(p.span.End())] {
+			if !between(s.Start) || !yield(Piece{Span: subtreeSpan(s), Object: s.Object}) {
+				return
+			}
+			next = subtreeSpan(s).End()
+		}
+		between(p.span.End())
+	}
+}
+
+// SettledPrefix returns how many of an open job's first shards are all settled on values.
+func (j *Job) SettledPrefix() uint64 {
+	for _, p := range j.pages {
+		if p.settled == p.span.Size() && p.valued == p.span.Size() {
+			continue
+		}
+		next := p.span.Start
+		for _, b := range p.blocks() {
+			if b.Start != next || !b.Settled || !hasValue(b) {
+				break
+			}
+			next = spanOf(b).End()
+		}
+		return next
+	}
+	return j.contract.Shards
+}
+
+// Frontier returns where an open job's last block ends.
+func (j *Job) Frontier() uint64 {
+	for _, p := range slices.Backward(j.pages) {
+		if blocks := p.blocks(); len(blocks) > 0 {
+			return spanOf(blocks[len(blocks)-1]).End()
+		}
+	}
+	return 0
+}
+
+// FirstPieces returns the values of as many of a job's first shards as are all done.
+func (l *Ledger) FirstPieces(j *Job) []Piece {
+	pieces := j.KeptPieces()
+	if !j.Running() || !j.Bulky() {
+		return pieces
+	}
+	inherited := l.inheritedBy(j)
+	for _, p := range j.pages[len(pieces):] {
+		next := p.span.Start
+		for piece := range p.settledPieces(inherited) {
+			if piece.Span.Start != next {
+				return pieces
+			}
+			pieces, next = append(pieces, piece), piece.Span.End()
+		}
+		if next < p.span.End() {
+			break
+		}
+	}
+	return pieces
+}

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A subtree is the merged value of neighbouring blocks, whose own values are
+// dropped. The blocks keep their hashes and votes, which is all that a recheck
+// needs. A job's subtrees do not overlap, and one that spans a whole page is
+// that page's kept subtree.
+type subtree = schema.Subtree
+
+func subtreeSpan(s *subtree) reduce.Block { return reduce.Block{Start: s.Start, Level: uint8(s.Level)} }
+
+// subtreesFrom returns the place of the first subtree that ends after a shard.
+func (j *Job) subtreesFrom(shard uint64) int {
+	at, _ := slices.BinarySearchFunc(j.subtrees, shard, func(s *subtree, shard uint64) int {
+		return cmp.Compare(subtreeSpan(s).End()-1, shard)
+	})
+	return at
+}
+
+// subtreeOver returns the subtree that holds all of a span, or nil.
+func (j *Job) subtreeOver(span reduce.Block) *subtree {
+	if at := j.subtreesFrom(span.End() - 1); at < len(j.subtrees) && j.subtrees[at].Start <= span.Start {
+		return j.subtrees[at]
+	}
+	return nil
+}
+
+func (j *Job) subtreeKey(s *subtree) []byte { return numberKey(subtreeKind, j.record.Serial, s.Start) }
+
+func (l *Ledger) indexSubtree(j *Job, s *subtree) {
+	j.subtrees = slices.Insert(j.subtrees, j.subtreesFrom(s.Start), s)
+	j.objectBytes += s.Object.Size
+	l.holdObject(s.Object)
+}
+
+func (l *Ledger) loadSubtree(key []byte, s *subtree) error {
+	serial := binary.BigEndian.Uint64(key[1:])
+	at, found := slices.BinarySearchFunc(l.jobs, serial, compareSerial)
+	if !found {
+		return fmt.Errorf("no job has serial %d", serial)
+	}
+	l.indexSubtree(l.jobs[at], s)
+	return nil
+}
+
+// dropSubtrees lets go of those from one place in the job's list up to another.
+func (l *Ledger) dropSubtrees(j *Job, from, to int) {
+	for _, s := range j.subtrees[from:to] {
+		j.objectBytes -= s.Object.Size
+		l.releaseObject(s.Object)
+		l.save(j.subtreeKey(s), nil)
+	}
+	j.subtrees = slices.Delete(j.subtrees, from, to)
+}
+
+// blocksFrom returns those of some blocks that start at a shard or later.
+func blocksFrom(blocks []*block, shard uint64) []*block {
+	at, _ := slices.BinarySearchFunc(blocks, shard, func(b *block, shard uint64) int { return cmp.Compare(b.Start, shard) })
+	return blocks[at:]
+}
+
+// blocksIn returns the blocks of a page that start in a span.
+func (p *page) blocksIn(span reduce.Block) []*block {
+	blocks := blocksFrom(p.blocks(), span.Start)
+	return blocks[:len(blocks)-len(blocksFrom(blocks, span.End()))]
+}
+
+func (l *Ledger) storeMerges(j *Job, merges *schema.Merges) error {
+	if !j.Running() || merges.Overturns != j.record.Overturns {
+		return ErrStale
+	}
+	for _, merge := range merges.Merges {
+		if s := merge.Subtree; l.admits(s.GetObject()) && j.mayMerge(subtreeSpan(s)) {
+			l.merge(j, s.CloneVT())
+			j.record.UnloggedBytes += merge.LoggedBytes
+		}
+	}
+	return nil
+}
+
+// mayMerge reports whether a span is made of whole blocks that values have won, and is not merged yet.
+func (j *Job) mayMerge(span reduce.Block) bool {
+	if span.Validate(j.contract) != nil || j.subtreeOver(span) != nil {
+		return false
+	}
+	next := span.Start
+	for _, b := range j.pageOf(span.Start).blocksIn(span) {
+		if b.Start != next || !hasValue(b) {
+			return false
+		}
+		next = spanOf(b).End()
+	}
+	return next == span.End()
+}
+
+func (l *Ledger) merge(j *Job, s *subtree) {
+	span := subtreeSpan(s)
+	l.holdObject(s.Object) // it may be one of those that are dropped
+	l.dropSubtrees(j, j.subtreesFrom(span.Start), j.subtreesFrom(span.End()))
+	l.indexSubtree(j, s)
+	l.releaseObject(s.Object)
+	l.save(j.subtreeKey(s), s)
+	j.record.Bulky = true
+	l.saveJob(j)
+
+	p := j.pageOf(span.Start)
+	l.thaw(p)
+	for _, b := range p.blocksIn(span) {
+		if !b.Settled || slices.ContainsFunc(b.Answers, hasOwnValue) {
+			for _, answer := range b.Answers {
+				l.dropValue(j, b, answer)
+			}
+			l.toReview = append(l.toReview, BlockRef{j, spanOf(b)})
+		}
+	}
+	if span == p.span {
+		if p.folded {
+			l.store.DeletePrefix(j.KeptKey(p.number))
+		}
+		p.setFolded(true)
+	}
+}
+
+func hasOwnValue(a *schema.PageAnswer) bool {
+	return a.Failure == nil && (!a.Unlogged || a.Object != nil)
+}
+
+// unmerge drops the subtree over a span, if there is one. Its blocks then lack their values.
+func (l *Ledger) unmerge(p *page, span reduce.Block) {
+	j := p.job
+	s := j.subtreeOver(span)
+	if s == nil {
+		return
+	}
+	at := j.subtreesFrom(s.Start)
+	l.dropSubtrees(j, at, at+1)
+	l.thaw(p)
+	p.outdate()
+	for _, b := range p.blocksIn(subtreeSpan(s)) {
+		l.toReview = append(l.toReview, BlockRef{j, spanOf(b)})
+	}
+}
+
+// overturn notes that a block of an open job has a new winner.
+func (l *Ledger) overturn(p *page, b *block) {
+	l.unmerge(p, spanOf(b))
+	if l.RulesVersion() >= 2 {
+		p.job.record.Overturns++
+		l.saveJob(p.job)
+	}
+}
+
+// lose forgets values that no coordinator has any more, so that their shards are run again.
+func (l *Ledger) lose(j *Job, lost *schema.Lose) error {
+	if !j.Running() {
+		return ErrStale
+	}
+	for _, piece := range lost.Pieces {
+		span := subtreeSpan(piece)
+		if span.Validate(j.contract) != nil || piece.Object == nil {
+			continue
+		}
+		p := j.pageOf(span.Start)
+		if s := j.subtreeOver(span); s != nil && NameOf(s.Object) == NameOf(piece.Object) {
+			l.unmerge(p, span)
+		}
+		l.thaw(p)
+		b, _ := j.lookup(span)
+		for _, answer := range b.GetAnswers() {
+			if answer.Object != nil && NameOf(answer.Object) == NameOf(piece.Object) {
+				l.dropValue(j, b, answer)
+				l.toReview = append(l.toReview, BlockRef{j, span})
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// Votes are on hashes. A block settles only once the value behind the winning
+// hash is on a majority of disks too, in one of three places:
+//
+//   - A small value comes in the log, beside a vote.
+//   - A large one is an object, which the leader puts before it logs the vote.
+//   - Either may since have been merged into a subtree, and dropped.
+//
+// Which vote brings the value is the leader's choice, and safety does not rest on
+// it. A block that has its votes and no value stays unsettled, and asks for one
+// more run from anybody: the hash is known, so that run needs no trust. The same
+// rule mends a subtree that is dropped because one of its blocks was overturned,
+// and a value that every disk has lost.
+
+// stored reports whether the value of one of a block's answers is kept, or is not needed.
+func (j *Job) stored(b *block, answer int) bool {
+	a := b.Answers[answer]
+	return !a.Unlogged || a.Object != nil || !j.Open() || answer == int(b.Winner)-1 && j.subtreeOver(spanOf(b)) != nil
+}
+
+// NeedsValue reports whether a vote is for a value that is not kept. Such a vote
+// counts only if it brings the value, or says that it will come later.
+func (l *Ledger) NeedsValue(v *schema.Vote) bool {
+	j, w := l.Job(v.Job), l.Worker(WorkerID(v.Worker))
+	if j == nil || !j.Open() || v.Failure != nil || v.Probe || !w.MayVote() {
+		return false
+	}
+	b, free := j.lookup(SpanOf(v))
+	if b == nil || b.Inherited {
+		return free
+	}
+	if answer := placeOf(b, v); answer >= 0 {
+		return !j.stored(b, answer)
+	}
+	return voteBy(b, w) == nil
+}
+
+// ValueCanWait reports whether a vote that needs a value is unlikely to settle its
+// block. Then a large value is better left to the vote that does, as it may never be wanted.
+func (l *Ledger) ValueCanWait(v *schema.Vote) bool {
+	j := l.Job(v.Job)
+	b, _ := j.lookup(SpanOf(v))
+	return b.GetSettled() || !j.Screening() && placeOf(b, v) < 0
+}
+
+// lacksValue reports whether a vote must be sent again, with its value.
+func (l *Ledger) lacksValue(v *schema.Vote) bool {
+	return v.Value == nil && !v.ValueLater && !l.admits(v.Object) && l.NeedsValue(v)
+}
+
+// keepValue stores what a vote has brought for an answer that has no value yet.
+func (l *Ledger) keepValue(j *Job, answer *schema.PageAnswer, v *schema.Vote) {
+	var bytes uint64
+	switch {
+	case v.Value != nil:
+		l.storeTail(ValueKey(j.record.Serial, v.Start, contract.Hash(v.Hash)), v.Value)
+		answer.Unlogged, bytes = false, tailBytes(v.Value)
+	case l.admits(v.Object):
+		answer.Unlogged, answer.Object, bytes = true, v.Object.CloneVT(), v.Object.Size
+		l.holdValue(j, answer.Object)
+		j.record.Bulky = true
+		j.record.UnloggedBytes += bytes
+	default:
+		answer.Unlogged, j.record.Bulky = true, true
+		return
+	}
+	j.record.ValueBytes += bytes
+	j.record.ValueShards += SpanOf(v).Size()
+	l.saveJob(j)
+}
+
+func tailBytes(tail *schema.Tail) uint64 {
+	return uint64(tail.GetNumber())*PartBytes + uint64(len(tail.GetData()))
+}
+
+// holdValue lists a block's object under its job too, so that ending the job reads no pages.
+func (l *Ledger) holdValue(j *Job, object *schema.Object) {
+	if j.values == nil {
+		j.values = map[ObjectName]int{}
+	}
+	j.values[NameOf(object)]++
+	j.objectBytes += object.Size
+	l.holdObject(object)
+}
+
+// dropValue lets go of an answer's own value, wherever it is.
+func (l *Ledger) dropValue(j *Job, b *block, answer *schema.PageAnswer) {
+	switch {
+	case answer.Failure != nil:
+		return
+	case answer.Object != nil:
+		name := NameOf(answer.Object)
+		if j.values[name]--; j.values[name] == 0 {
+			delete(j.values, name)
+		}
+		j.objectBytes -= name.Size
+		l.releaseObject(answer.Object)
+	case !answer.Unlogged:
+		l.store.Delete(PartKey(ValueKey(j.record.Serial, b.Start, contract.Hash(answer.Hash)), 0)) // any other parts go with the job
+	}
+	answer.Unlogged, answer.Object = true, nil
+}
+
+// dropValues lets go of the values of all blocks of a job that has ended.
+func (l *Ledger) dropValues(j *Job) {
+	l.store.DeletePrefix(numberKey(valueKind, j.record.Serial))
+	for name, references := range j.values {
+		j.objectBytes -= name.Size * uint64(references)
+		l.releaseName(name, references)
+	}
+	j.values = nil
+}
+
+// Bulky reports whether the job folds by [Ledger.MergePlans], and not by [Ledger.FoldPlans].
+func (j *Job) Bulky() bool { return j.record.Bulky }
+
+// ObjectBytes returns the size of the job's values that are objects now.
+func (j *Job) ObjectBytes() uint64 { return j.objectBytes }
+
+// StoredBytes returns the size of all values that are kept for the job now, in objects or not.
+func (j *Job) StoredBytes() uint64 {
+	bytes := j.objectBytes
+	if j.Open() {
+		bytes += j.record.ValueBytes - min(j.record.UnloggedBytes, j.record.ValueBytes)
+	}
+	if j.mayHaveResult() {
+		bytes += j.record.KeptBytes
+	}
+	return bytes
+}
