@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_Folds
 	//	*Command_Finish
 	//	*Command_Fail
+	//	*Command_Close
 	//	*Command_Merges
 	//	*Command_Lose
 	//	*Command_ObjectFloor
@@ -50,6 +51,7 @@ type Command struct {
 	//	*Command_PutAccount
 	//	*Command_PutInvitation
 	//	*Command_Ban
+	//	*Command_Vouch
 	//	*Command_Found
 	//	*Command_NewEpoch
 	//	*Command_Halt
@@ -155,6 +157,15 @@ func (x *Command) GetFail() *Fail {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Fail); ok {
 			return x.Fail
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClose() *Close {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Close); ok {
+			return x.Close
 		}
 	}
 	return nil
@@ -286,6 +297,15 @@ func (x *Command) GetBan() *Ban {
 	return nil
 }
 
+func (x *Command) GetVouch() *Vouch {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Vouch); ok {
+			return x.Vouch
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFound() *Found {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Found); ok {
@@ -391,6 +411,10 @@ type Command_Fail struct {
 	Fail *Fail `protobuf:"bytes,7,opt,name=fail,proto3,oneof"`
 }
 
+type Command_Close struct {
+	Close *Close `protobuf:"bytes,56,opt,name=close,proto3,oneof"`
+}
+
 type Command_Merges struct {
 	Merges *Merges `protobuf:"bytes,50,opt,name=merges,proto3,oneof"`
 }
@@ -452,6 +476,10 @@ type Command_Ban struct {
 	Ban *Ban `protobuf:"bytes,23,opt,name=ban,proto3,oneof"`
 }
 
+type Command_Vouch struct {
+	Vouch *Vouch `protobuf:"bytes,55,opt,name=vouch,proto3,oneof"`
+}
+
 type Command_Found struct {
 	Found *Found `protobuf:"bytes,30,opt,name=found,proto3,oneof"`
 }
@@ -505,6 +533,8 @@ func (*Command_Finish) isCommand_Op() {}
 
 func (*Command_Fail) isCommand_Op() {}
 
+func (*Command_Close) isCommand_Op() {}
+
 func (*Command_Merges) isCommand_Op() {}
 
 func (*Command_Lose) isCommand_Op() {}
@@ -532,6 +562,8 @@ func (*Command_PutAccount) isCommand_Op() {}
 func (*Command_PutInvitation) isCommand_Op() {}
 
 func (*Command_Ban) isCommand_Op() {}
+
+func (*Command_Vouch) isCommand_Op() {}
 
 func (*Command_Found) isCommand_Op() {}
 
@@ -626,11 +658,18 @@ type Vote struct {
 	Probe bool `protobuf:"varint,11,opt,name=probe,proto3" json:"probe,omitempty"`
 	// How many agents the draws for the block had looked at: by the time that this
 	// worker was picked if it backs the leading answer, and otherwise in all.
+	// In a job that has an allowance, it is what those looks cost.
 	Looks uint32 `protobuf:"varint,12,opt,name=looks,proto3" json:"looks,omitempty"`
 	// Takes the place of value for a large one. It is on a majority of disks.
 	Object *Object `protobuf:"bytes,20,opt,name=object,proto3" json:"object,omitempty"`
 	// The vote counts even if its value is nowhere yet. Its block does not settle until it is.
-	ValueLater    bool `protobuf:"varint,21,opt,name=value_later,json=valueLater,proto3" json:"value_later,omitempty"`
+	ValueLater bool `protobuf:"varint,21,opt,name=value_later,json=valueLater,proto3" json:"value_later,omitempty"`
+	// What the leader saw as it took the answer. Package quorum explains these three.
+	Class         uint32 `protobuf:"fixed32,25,opt,name=class,proto3" json:"class,omitempty"`
+	Dominant      bool   `protobuf:"varint,26,opt,name=dominant,proto3" json:"dominant,omitempty"`
+	ArbiterAtHand bool   `protobuf:"varint,27,opt,name=arbiter_at_hand,json=arbiterAtHand,proto3" json:"arbiter_at_hand,omitempty"`
+	// The job's allowance, which its first vote sets.
+	Allowance     *uint32 `protobuf:"varint,28,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +800,34 @@ func (x *Vote) GetValueLater() bool {
 		return x.ValueLater
 	}
 	return false
+}
+
+func (x *Vote) GetClass() uint32 {
+	if x != nil {
+		return x.Class
+	}
+	return 0
+}
+
+func (x *Vote) GetDominant() bool {
+	if x != nil {
+		return x.Dominant
+	}
+	return false
+}
+
+func (x *Vote) GetArbiterAtHand() bool {
+	if x != nil {
+		return x.ArbiterAtHand
+	}
+	return false
+}
+
+func (x *Vote) GetAllowance() uint32 {
+	if x != nil && x.Allowance != nil {
+		return *x.Allowance
+	}
+	return 0
 }
 
 // The last part of a value. The earlier ones went ahead of it, each in a Part.
@@ -1572,6 +1639,128 @@ func (x *Ban) GetBanned() bool {
 	return false
 }
 
+type Vouch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Vouched       bool                   `protobuf:"varint,2,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Vouch) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Vouch) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+// Says that every owner who could vote on a block has done so.
+type Close struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Start uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Level uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
+	// The log index at which the leader saw that. A later vote makes it stale.
+	Seen          uint64 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Close) Reset() {
+	*x = Close{}
+	mi := &file_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Close) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Close) ProtoMessage() {}
+
+func (x *Close) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Close.ProtoReflect.Descriptor instead.
+func (*Close) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Close) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Close) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Close) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Close) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
 // Starts a pool. It does nothing to one that has started.
 type Found struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1585,7 +1774,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1786,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1799,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -1638,7 +1827,8 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc5\t\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xa5\n" +
+	"\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -1646,7 +1836,8 @@ const file_command_proto_rawDesc = "" +
 	"\x04part\x18\x04 \x01(\v2\x15.tidepool.schema.PartH\x00R\x04part\x12.\n" +
 	"\x05folds\x18\x05 \x01(\v2\x16.tidepool.schema.FoldsH\x00R\x05folds\x121\n" +
 	"\x06finish\x18\x06 \x01(\v2\x17.tidepool.schema.FinishH\x00R\x06finish\x12+\n" +
-	"\x04fail\x18\a \x01(\v2\x15.tidepool.schema.FailH\x00R\x04fail\x121\n" +
+	"\x04fail\x18\a \x01(\v2\x15.tidepool.schema.FailH\x00R\x04fail\x12.\n" +
+	"\x05close\x188 \x01(\v2\x16.tidepool.schema.CloseH\x00R\x05close\x121\n" +
 	"\x06merges\x182 \x01(\v2\x17.tidepool.schema.MergesH\x00R\x06merges\x12+\n" +
 	"\x04lose\x183 \x01(\v2\x15.tidepool.schema.LoseH\x00R\x04lose\x12#\n" +
 	"\fobject_floor\x184 \x01(\x04H\x00R\vobjectFloor\x12.\n" +
@@ -1663,6 +1854,7 @@ const file_command_proto_rawDesc = "" +
 	"putAccount\x12D\n" +
 	"\x0eput_invitation\x18\x16 \x01(\v2\x1b.tidepool.schema.InvitationH\x00R\rputInvitation\x12(\n" +
 	"\x03ban\x18\x17 \x01(\v2\x14.tidepool.schema.BanH\x00R\x03ban\x12.\n" +
+	"\x05vouch\x187 \x01(\v2\x16.tidepool.schema.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05found\x18\x1e \x01(\v2\x16.tidepool.schema.FoundH\x00R\x05found\x12\x1d\n" +
 	"\tnew_epoch\x18\x1f \x01(\fH\x00R\bnewEpoch\x12\x14\n" +
 	"\x04halt\x18  \x01(\tH\x00R\x04halt\x12#\n" +
@@ -1677,7 +1869,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\x99\x03\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xa4\x04\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -1694,7 +1886,13 @@ const file_command_proto_rawDesc = "" +
 	"\x05looks\x18\f \x01(\rR\x05looks\x12/\n" +
 	"\x06object\x18\x14 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x1f\n" +
 	"\vvalue_later\x18\x15 \x01(\bR\n" +
-	"valueLater\"2\n" +
+	"valueLater\x12\x14\n" +
+	"\x05class\x18\x19 \x01(\aR\x05class\x12\x1a\n" +
+	"\bdominant\x18\x1a \x01(\bR\bdominant\x12&\n" +
+	"\x0farbiter_at_hand\x18\x1b \x01(\bR\rarbiterAtHand\x12!\n" +
+	"\tallowance\x18\x1c \x01(\rH\x00R\tallowance\x88\x01\x01B\f\n" +
+	"\n" +
+	"_allowance\"2\n" +
 	"\x04Tail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +
@@ -1746,7 +1944,15 @@ const file_command_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\"5\n" +
 	"\x03Ban\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
-	"\x06banned\x18\x02 \x01(\bR\x06banned\"k\n" +
+	"\x06banned\x18\x02 \x01(\bR\x06banned\"9\n" +
+	"\x05Vouch\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
+	"\avouched\x18\x02 \x01(\bR\avouched\"Y\n" +
+	"\x05Close\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
+	"\x05level\x18\x03 \x01(\rR\x05level\x12\x12\n" +
+	"\x04seen\x18\x04 \x01(\x04R\x04seen\"k\n" +
 	"\x05Found\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x124\n" +
 	"\boperator\x18\x02 \x01(\v2\x18.tidepool.schema.AccountR\boperator\x12\x14\n" +
@@ -1764,7 +1970,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),    // 0: tidepool.schema.Command
 	(*Votes)(nil),      // 1: tidepool.schema.Votes
@@ -1783,16 +1989,18 @@ var file_command_proto_goTypes = []any{
 	(*Configure)(nil),  // 14: tidepool.schema.Configure
 	(*Enrol)(nil),      // 15: tidepool.schema.Enrol
 	(*Ban)(nil),        // 16: tidepool.schema.Ban
-	(*Found)(nil),      // 17: tidepool.schema.Found
-	(*Blob)(nil),       // 18: tidepool.schema.Blob
-	(*Account)(nil),    // 19: tidepool.schema.Account
-	(*Invitation)(nil), // 20: tidepool.schema.Invitation
-	(*Failure)(nil),    // 21: tidepool.schema.Failure
-	(*Object)(nil),     // 22: tidepool.schema.Object
-	(*Subtree)(nil),    // 23: tidepool.schema.Subtree
-	(*Result)(nil),     // 24: tidepool.schema.Result
-	(*Order)(nil),      // 25: tidepool.schema.Order
-	(*Settings)(nil),   // 26: tidepool.schema.Settings
+	(*Vouch)(nil),      // 17: tidepool.schema.Vouch
+	(*Close)(nil),      // 18: tidepool.schema.Close
+	(*Found)(nil),      // 19: tidepool.schema.Found
+	(*Blob)(nil),       // 20: tidepool.schema.Blob
+	(*Account)(nil),    // 21: tidepool.schema.Account
+	(*Invitation)(nil), // 22: tidepool.schema.Invitation
+	(*Failure)(nil),    // 23: tidepool.schema.Failure
+	(*Object)(nil),     // 24: tidepool.schema.Object
+	(*Subtree)(nil),    // 25: tidepool.schema.Subtree
+	(*Result)(nil),     // 26: tidepool.schema.Result
+	(*Order)(nil),      // 27: tidepool.schema.Order
+	(*Settings)(nil),   // 28: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
@@ -1800,38 +2008,40 @@ var file_command_proto_depIdxs = []int32{
 	5,  // 2: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
 	10, // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
 	11, // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	7,  // 5: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	9,  // 6: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	12, // 7: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	18, // 8: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	13, // 9: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	14, // 10: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	15, // 11: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	19, // 12: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	20, // 13: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	16, // 14: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	17, // 15: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	2,  // 16: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	21, // 17: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	3,  // 18: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	22, // 19: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	6,  // 20: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	3,  // 21: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	8,  // 22: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	23, // 23: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	23, // 24: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	24, // 25: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	3,  // 26: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	21, // 27: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	25, // 28: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	26, // 29: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	26, // 30: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	19, // 31: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 5: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	7,  // 6: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	9,  // 7: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	12, // 8: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	20, // 9: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	13, // 10: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	14, // 11: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	15, // 12: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	21, // 13: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	22, // 14: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	16, // 15: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	17, // 16: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	19, // 17: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	2,  // 18: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	23, // 19: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	3,  // 20: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	24, // 21: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	6,  // 22: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	3,  // 23: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	8,  // 24: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	25, // 25: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	25, // 26: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	26, // 27: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	3,  // 28: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	23, // 29: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	27, // 30: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	28, // 31: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	28, // 32: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	21, // 33: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1846,6 +2056,7 @@ func file_command_proto_init() {
 		(*Command_Folds)(nil),
 		(*Command_Finish)(nil),
 		(*Command_Fail)(nil),
+		(*Command_Close)(nil),
 		(*Command_Merges)(nil),
 		(*Command_Lose)(nil),
 		(*Command_ObjectFloor)(nil),
@@ -1860,6 +2071,7 @@ func file_command_proto_init() {
 		(*Command_PutAccount)(nil),
 		(*Command_PutInvitation)(nil),
 		(*Command_Ban)(nil),
+		(*Command_Vouch)(nil),
 		(*Command_Found)(nil),
 		(*Command_NewEpoch)(nil),
 		(*Command_Halt)(nil),
@@ -1870,13 +2082,14 @@ func file_command_proto_init() {
 		(*Command_RaiseRules)(nil),
 		(*Command_Compare)(nil),
 	}
+	file_command_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

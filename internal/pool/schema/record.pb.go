@@ -195,9 +195,12 @@ type Pool struct {
 	// Gateways whose keys no longer count, by name.
 	RevokedGateways []string `protobuf:"bytes,12,rep,name=revoked_gateways,json=revokedGateways,proto3" json:"revoked_gateways,omitempty"`
 	// No new object may have a lower stamp.
-	ObjectFloor   uint64 `protobuf:"varint,20,opt,name=object_floor,json=objectFloor,proto3" json:"object_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ObjectFloor uint64 `protobuf:"varint,20,opt,name=object_floor,json=objectFloor,proto3" json:"object_floor,omitempty"`
+	// The whole fleet's recent catches and confirmed blocks, which give its rate.
+	Catches         uint64 `protobuf:"varint,25,opt,name=catches,proto3" json:"catches,omitempty"`
+	ConfirmedBlocks uint64 `protobuf:"varint,26,opt,name=confirmed_blocks,json=confirmedBlocks,proto3" json:"confirmed_blocks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Pool) Reset() {
@@ -282,6 +285,20 @@ func (x *Pool) GetRevokedGateways() []string {
 func (x *Pool) GetObjectFloor() uint64 {
 	if x != nil {
 		return x.ObjectFloor
+	}
+	return 0
+}
+
+func (x *Pool) GetCatches() uint64 {
+	if x != nil {
+		return x.Catches
+	}
+	return 0
+}
+
+func (x *Pool) GetConfirmedBlocks() uint64 {
+	if x != nil {
+		return x.ConfirmedBlocks
 	}
 	return 0
 }
@@ -385,9 +402,11 @@ type Invitation struct {
 	MaxUses uint64 `protobuf:"varint,5,opt,name=max_uses,json=maxUses,proto3" json:"max_uses,omitempty"`
 	Uses    uint64 `protobuf:"varint,6,opt,name=uses,proto3" json:"uses,omitempty"`
 	// Zero is never.
-	Expires       int64 `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"`
-	Revoked       bool  `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	Created       int64 `protobuf:"varint,9,opt,name=created,proto3" json:"created,omitempty"`
+	Expires int64 `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"`
+	Revoked bool  `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Created int64 `protobuf:"varint,9,opt,name=created,proto3" json:"created,omitempty"`
+	// The operator vouches for the machines that join.
+	Vouched       bool `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,12 +504,22 @@ func (x *Invitation) GetCreated() int64 {
 	return 0
 }
 
+func (x *Invitation) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
 type Owner struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Standing verdicts on its workers, and the log index of the last catch.
-	Catches       uint32 `protobuf:"varint,2,opt,name=catches,proto3" json:"catches,omitempty"`
-	LastCatch     uint64 `protobuf:"varint,3,opt,name=last_catch,json=lastCatch,proto3" json:"last_catch,omitempty"`
+	Catches   uint32 `protobuf:"varint,2,opt,name=catches,proto3" json:"catches,omitempty"`
+	LastCatch uint64 `protobuf:"varint,3,opt,name=last_catch,json=lastCatch,proto3" json:"last_catch,omitempty"`
+	// What its catches have cost, less what its confirmed blocks have paid.
+	Debt          int64  `protobuf:"zigzag64,25,opt,name=debt,proto3" json:"debt,omitempty"`
+	Workers       uint32 `protobuf:"varint,26,opt,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +575,20 @@ func (x *Owner) GetLastCatch() uint64 {
 	return 0
 }
 
+func (x *Owner) GetDebt() int64 {
+	if x != nil {
+		return x.Debt
+	}
+	return 0
+}
+
+func (x *Owner) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
 type Worker struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -567,6 +610,7 @@ type Worker struct {
 	TimedBlocks uint32  `protobuf:"varint,14,opt,name=timed_blocks,json=timedBlocks,proto3" json:"timed_blocks,omitempty"`
 	// Its votes up to this log index are void, because it was banned then.
 	BannedAt      uint64 `protobuf:"varint,15,opt,name=banned_at,json=bannedAt,proto3" json:"banned_at,omitempty"`
+	Vouched       bool   `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +748,13 @@ func (x *Worker) GetBannedAt() uint64 {
 		return x.BannedAt
 	}
 	return 0
+}
+
+func (x *Worker) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
 }
 
 // A worker was outvoted on a block.
@@ -1063,7 +1114,9 @@ type Order struct {
 	// The most shards in a block. Zero leaves it to the pool.
 	MaxBlock uint64 `protobuf:"varint,9,opt,name=max_block,json=maxBlock,proto3" json:"max_block,omitempty"`
 	// A sealed job with the same contract but fewer shards, whose work is reused.
-	Extends       uint64 `protobuf:"fixed64,10,opt,name=extends,proto3" json:"extends,omitempty"`
+	Extends uint64 `protobuf:"fixed64,10,opt,name=extends,proto3" json:"extends,omitempty"`
+	// Every block needs a vouched machine's vote.
+	Vouched       bool `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1219,13 @@ func (x *Order) GetExtends() uint64 {
 		return x.Extends
 	}
 	return 0
+}
+
+func (x *Order) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
 }
 
 // What an analyst can change afterwards.
@@ -1273,7 +1333,7 @@ type Job struct {
 	// A recheck after sealing gave another answer for this block.
 	Dispute *Verdict `protobuf:"bytes,12,opt,name=dispute,proto3" json:"dispute,omitempty"`
 	// The log indexes of the first votes that trusted workers were caught on, in order,
-	// each once for every agent that the draws for its block had looked at.
+	// each once for every unit of the looks that its block had had.
 	LostGambles []uint64 `protobuf:"varint,13,rep,packed,name=lost_gambles,json=lostGambles,proto3" json:"lost_gambles,omitempty"`
 	// A running mean of a confirmed shard's time on a worker of speed 1, and the shards behind it.
 	ShardSeconds float64 `protobuf:"fixed64,14,opt,name=shard_seconds,json=shardSeconds,proto3" json:"shard_seconds,omitempty"`
@@ -1290,9 +1350,13 @@ type Job struct {
 	// The size of the kept subtrees and the root that went through the log.
 	KeptBytes uint64 `protobuf:"varint,32,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	// Counts the blocks whose winner has been replaced, so that a stale merge is refused.
-	Overturns     uint64 `protobuf:"varint,33,opt,name=overturns,proto3" json:"overturns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Overturns uint64 `protobuf:"varint,33,opt,name=overturns,proto3" json:"overturns,omitempty"`
+	// Its chances, in twentieths of a fair look. Without one it counts whole looks, up to a fixed limit.
+	Allowance *uint32 `protobuf:"varint,50,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
+	// The shards that were accepted on the votes of a single class of machine.
+	OneClassShards uint64 `protobuf:"varint,51,opt,name=one_class_shards,json=oneClassShards,proto3" json:"one_class_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1475,6 +1539,20 @@ func (x *Job) GetKeptBytes() uint64 {
 func (x *Job) GetOverturns() uint64 {
 	if x != nil {
 		return x.Overturns
+	}
+	return 0
+}
+
+func (x *Job) GetAllowance() uint32 {
+	if x != nil && x.Allowance != nil {
+		return *x.Allowance
+	}
+	return 0
+}
+
+func (x *Job) GetOneClassShards() uint64 {
+	if x != nil {
+		return x.OneClassShards
 	}
 	return 0
 }
@@ -1664,11 +1742,12 @@ type PageBlock struct {
 	Answers []*PageAnswer          `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
 	Votes   []*PageVote            `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
 	// One more than the place in answers of the one that last won, or zero.
-	Winner        uint32 `protobuf:"varint,5,opt,name=winner,proto3" json:"winner,omitempty"`
-	Settled       bool   `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
-	Accepted      bool   `protobuf:"varint,7,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Screened      bool   `protobuf:"varint,8,opt,name=screened,proto3" json:"screened,omitempty"`
-	Inherited     bool   `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Winner        uint32   `protobuf:"varint,5,opt,name=winner,proto3" json:"winner,omitempty"`
+	Settled       bool     `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	Accepted      bool     `protobuf:"varint,7,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Screened      bool     `protobuf:"varint,8,opt,name=screened,proto3" json:"screened,omitempty"`
+	Inherited     bool     `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Closing       *Closing `protobuf:"bytes,25,opt,name=closing,proto3" json:"closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1766,6 +1845,74 @@ func (x *PageBlock) GetInherited() bool {
 	return false
 }
 
+func (x *PageBlock) GetClosing() *Closing {
+	if x != nil {
+		return x.Closing
+	}
+	return nil
+}
+
+// A block's answer won with so many backers, when no other owner could vote.
+type Closing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answer        uint32                 `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	Backers       uint32                 `protobuf:"varint,2,opt,name=backers,proto3" json:"backers,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closing) Reset() {
+	*x = Closing{}
+	mi := &file_record_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closing) ProtoMessage() {}
+
+func (x *Closing) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closing.ProtoReflect.Descriptor instead.
+func (*Closing) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Closing) GetAnswer() uint32 {
+	if x != nil {
+		return x.Answer
+	}
+	return 0
+}
+
+func (x *Closing) GetBackers() uint32 {
+	if x != nil {
+		return x.Backers
+	}
+	return 0
+}
+
+func (x *Closing) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type PageAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -1780,7 +1927,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1939,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1952,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -1844,16 +1991,21 @@ type PageVote struct {
 	Drawn   uint64                 `protobuf:"varint,4,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	Trusted bool                   `protobuf:"varint,5,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// It has been credited to its worker, or charged to the job as a lost gamble.
-	Judged        bool    `protobuf:"varint,6,opt,name=judged,proto3" json:"judged,omitempty"`
-	Seconds       float32 `protobuf:"fixed32,7,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	Looks         uint32  `protobuf:"varint,8,opt,name=looks,proto3" json:"looks,omitempty"`
+	Judged  bool    `protobuf:"varint,6,opt,name=judged,proto3" json:"judged,omitempty"`
+	Seconds float32 `protobuf:"fixed32,7,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Looks   uint32  `protobuf:"varint,8,opt,name=looks,proto3" json:"looks,omitempty"`
+	// Package quorum explains these. A vote from before classes were counted has class zero.
+	Class         uint32 `protobuf:"fixed32,9,opt,name=class,proto3" json:"class,omitempty"`
+	Dominant      bool   `protobuf:"varint,10,opt,name=dominant,proto3" json:"dominant,omitempty"`
+	Vouched       bool   `protobuf:"varint,11,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	ArbiterAtHand bool   `protobuf:"varint,12,opt,name=arbiter_at_hand,json=arbiterAtHand,proto3" json:"arbiter_at_hand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2017,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2030,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -1937,6 +2089,34 @@ func (x *PageVote) GetLooks() uint32 {
 	return 0
 }
 
+func (x *PageVote) GetClass() uint32 {
+	if x != nil {
+		return x.Class
+	}
+	return 0
+}
+
+func (x *PageVote) GetDominant() bool {
+	if x != nil {
+		return x.Dominant
+	}
+	return false
+}
+
+func (x *PageVote) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+func (x *PageVote) GetArbiterAtHand() bool {
+	if x != nil {
+		return x.ArbiterAtHand
+	}
+	return false
+}
+
 type AuditEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -1948,7 +2128,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2140,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2153,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -2001,7 +2181,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xed\x01\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xb2\x02\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2010,7 +2190,9 @@ const file_record_proto_rawDesc = "" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12)\n" +
 	"\x10revoked_gateways\x18\f \x03(\tR\x0frevokedGateways\x12!\n" +
-	"\fobject_floor\x18\x14 \x01(\x04R\vobjectFloor\"\xb8\x01\n" +
+	"\fobject_floor\x18\x14 \x01(\x04R\vobjectFloor\x12\x18\n" +
+	"\acatches\x18\x19 \x01(\x04R\acatches\x12)\n" +
+	"\x10confirmed_blocks\x18\x1a \x01(\x04R\x0fconfirmedBlocks\"\xb8\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
@@ -2019,7 +2201,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05share\x18\x04 \x01(\x01R\x05share\x12\x18\n" +
 	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x1f\n" +
 	"\vquota_bytes\x18\x14 \x01(\x04R\n" +
-	"quotaBytes\"\xe8\x01\n" +
+	"quotaBytes\"\x82\x02\n" +
 	"\n" +
 	"Invitation\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
@@ -2031,12 +2213,15 @@ const file_record_proto_rawDesc = "" +
 	"\x04uses\x18\x06 \x01(\x04R\x04uses\x12\x18\n" +
 	"\aexpires\x18\a \x01(\x03R\aexpires\x12\x18\n" +
 	"\arevoked\x18\b \x01(\bR\arevoked\x12\x18\n" +
-	"\acreated\x18\t \x01(\x03R\acreated\"T\n" +
+	"\acreated\x18\t \x01(\x03R\acreated\x12\x18\n" +
+	"\avouched\x18\x19 \x01(\bR\avouched\"\x82\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acatches\x18\x02 \x01(\rR\acatches\x12\x1d\n" +
 	"\n" +
-	"last_catch\x18\x03 \x01(\x04R\tlastCatch\"\xd9\x03\n" +
+	"last_catch\x18\x03 \x01(\x04R\tlastCatch\x12\x12\n" +
+	"\x04debt\x18\x19 \x01(\x12R\x04debt\x12\x18\n" +
+	"\aworkers\x18\x1a \x01(\rR\aworkers\"\xf3\x03\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -2054,7 +2239,8 @@ const file_record_proto_rawDesc = "" +
 	"\tprobation\x18\f \x01(\x04R\tprobation\x12\x1b\n" +
 	"\tlog_speed\x18\r \x01(\x01R\blogSpeed\x12!\n" +
 	"\ftimed_blocks\x18\x0e \x01(\rR\vtimedBlocks\x12\x1b\n" +
-	"\tbanned_at\x18\x0f \x01(\x04R\bbannedAt\"q\n" +
+	"\tbanned_at\x18\x0f \x01(\x04R\bbannedAt\x12\x18\n" +
+	"\avouched\x18\x19 \x01(\bR\avouched\"q\n" +
 	"\aVerdict\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
@@ -2080,7 +2266,7 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vidle_sweeps\x18\x03 \x01(\rR\n" +
-	"idleSweeps\"\xb0\x02\n" +
+	"idleSweeps\"\xca\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12\x10\n" +
@@ -2093,7 +2279,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05group\x18\b \x01(\tR\x05group\x12\x1b\n" +
 	"\tmax_block\x18\t \x01(\x04R\bmaxBlock\x12\x18\n" +
 	"\aextends\x18\n" +
-	" \x01(\x06R\aextends\"\xa3\x01\n" +
+	" \x01(\x06R\aextends\x12\x18\n" +
+	"\avouched\x18\x19 \x01(\bR\avouched\"\xa3\x01\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1f\n" +
@@ -2101,7 +2288,7 @@ const file_record_proto_rawDesc = "" +
 	"sharedWith\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x16\n" +
-	"\x06report\x18\x06 \x01(\fR\x06report\"\x97\x06\n" +
+	"\x06report\x18\x06 \x01(\fR\x06report\"\xf2\x06\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -2127,7 +2314,11 @@ const file_record_proto_rawDesc = "" +
 	"\x0eunlogged_bytes\x18\x1f \x01(\x04R\runloggedBytes\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18  \x01(\x04R\tkeptBytes\x12\x1c\n" +
-	"\toverturns\x18! \x01(\x04R\toverturns\"D\n" +
+	"\toverturns\x18! \x01(\x04R\toverturns\x12!\n" +
+	"\tallowance\x182 \x01(\rH\x00R\tallowance\x88\x01\x01\x12(\n" +
+	"\x10one_class_shards\x183 \x01(\x04R\x0eoneClassShardsB\f\n" +
+	"\n" +
+	"_allowance\"D\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -2139,7 +2330,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Page\x12\x16\n" +
 	"\x06folded\x18\x01 \x01(\bR\x06folded\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\"\xa7\x02\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x1a.tidepool.schema.PageBlockR\x06blocks\"\xdb\x02\n" +
 	"\tPageBlock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x125\n" +
@@ -2149,13 +2340,18 @@ const file_record_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\bR\asettled\x12\x1a\n" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
-	"\tinherited\x18\t \x01(\bR\tinherited\"\xa1\x01\n" +
+	"\tinherited\x18\t \x01(\bR\tinherited\x122\n" +
+	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"Q\n" +
+	"\aClosing\x12\x16\n" +
+	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
+	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa1\x01\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +
 	"\afailure\x18\x02 \x01(\v2\x18.tidepool.schema.FailureR\afailure\x12\x1a\n" +
 	"\bunlogged\x18\x03 \x01(\bR\bunlogged\x12/\n" +
-	"\x06object\x18\x04 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"\xc8\x01\n" +
+	"\x06object\x18\x04 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"\xbc\x02\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -2164,7 +2360,12 @@ const file_record_proto_rawDesc = "" +
 	"\atrusted\x18\x05 \x01(\bR\atrusted\x12\x16\n" +
 	"\x06judged\x18\x06 \x01(\bR\x06judged\x12\x18\n" +
 	"\aseconds\x18\a \x01(\x02R\aseconds\x12\x14\n" +
-	"\x05looks\x18\b \x01(\rR\x05looks\"N\n" +
+	"\x05looks\x18\b \x01(\rR\x05looks\x12\x14\n" +
+	"\x05class\x18\t \x01(\aR\x05class\x12\x1a\n" +
+	"\bdominant\x18\n" +
+	" \x01(\bR\bdominant\x12\x18\n" +
+	"\avouched\x18\v \x01(\bR\avouched\x12&\n" +
+	"\x0farbiter_at_hand\x18\f \x01(\bR\rarbiterAtHand\"N\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
@@ -2198,7 +2399,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_record_proto_goTypes = []any{
 	(Role)(0),          // 0: tidepool.schema.Role
 	(Assurance)(0),     // 1: tidepool.schema.Assurance
@@ -2220,9 +2421,10 @@ var file_record_proto_goTypes = []any{
 	(*Failure)(nil),    // 17: tidepool.schema.Failure
 	(*Page)(nil),       // 18: tidepool.schema.Page
 	(*PageBlock)(nil),  // 19: tidepool.schema.PageBlock
-	(*PageAnswer)(nil), // 20: tidepool.schema.PageAnswer
-	(*PageVote)(nil),   // 21: tidepool.schema.PageVote
-	(*AuditEntry)(nil), // 22: tidepool.schema.AuditEntry
+	(*Closing)(nil),    // 20: tidepool.schema.Closing
+	(*PageAnswer)(nil), // 21: tidepool.schema.PageAnswer
+	(*PageVote)(nil),   // 22: tidepool.schema.PageVote
+	(*AuditEntry)(nil), // 23: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
@@ -2236,15 +2438,16 @@ var file_record_proto_depIdxs = []int32{
 	17, // 8: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
 	8,  // 9: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
 	19, // 10: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	20, // 11: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	21, // 12: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	17, // 13: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	10, // 14: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	21, // 11: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	22, // 12: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	20, // 13: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	17, // 14: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	10, // 15: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2252,6 +2455,7 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
+	file_record_proto_msgTypes[12].OneofWrappers = []any{}
 	file_record_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2259,7 +2463,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
