@@ -15,7 +15,7 @@ import (
 const module = "github.com/tidepool-compute/tidepool/"
 
 // deciding is all that a replay needs.
-var deciding = []string{"contract", "reduce", "sandbox", "compute", "jobfile", "bundle", "replay"}
+var deciding = []string{"contract", "inputs", "reduce", "sandbox", "compute", "jobfile", "bundle", "replay"}
 
 // plumbing knows nothing of Tidepool, so any package may import it.
 var plumbing = []string{"internal/atomicfile", "internal/tomltext", "internal/wait"}
@@ -32,8 +32,8 @@ func TestImportsPointOneWay(t *testing.T) {
 		"internal/pool":        {"contract", "reduce"},
 		"internal/objects":     {"contract"},
 		"internal/replica":     {},
-		"internal/coordinator": {"contract", "reduce", "bundle", "internal/objects", "internal/pool", "internal/replica", "internal/wire"},
-		"internal/gateway":     {"contract", "reduce", "internal/pki", "internal/wire"},
+		"internal/coordinator": {"contract", "inputs", "reduce", "bundle", "internal/objects", "internal/pool", "internal/replica", "internal/wire"},
+		"internal/gateway":     {"contract", "inputs", "reduce", "internal/pki", "internal/wire"},
 		"internal/agent":       append([]string{"internal/pki", "internal/wire"}, deciding...),
 	}
 	for i, name := range deciding {

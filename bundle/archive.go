@@ -8,15 +8,16 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"math"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 )
 
 const (
-	// maxDirectoryBytes is twice what an export with the most inputs needs.
-	maxDirectoryBytes = 1 << 20
+	// The directory may have freeDirectoryBytes, and entryBytes for each input file that it lists, which
+	// allows for the longest path. That many entries fit maxDirectoryBytes with room to spare.
+	freeDirectoryBytes, entryBytes, maxDirectoryBytes = 1 << 20, 512, inputs.MaxEntries * entryBytes
 	// An archive that a tool has repacked may unpack to maxInflation times its
 	// size, plus freeBytes. That admits text grids, and stops bombs.
 	maxInflation = 20
@@ -34,7 +35,7 @@ type archive struct {
 }
 
 func openArchive(r io.ReaderAt, size int64) (*archive, error) {
-	from := &medium{file: io.NewSectionReader(r, 0, size), left: maxDirectoryBytes}
+	from := &medium{file: io.NewSectionReader(r, 0, size), left: freeDirectoryBytes}
 	reader, err := zip.NewReader(from, size)
 	switch {
 	case errors.Is(err, errHugeDirectory):
@@ -42,12 +43,12 @@ func openArchive(r io.ReaderAt, size int64) (*archive, error) {
 	case err != nil && !errors.Is(err, zip.ErrInsecurePath):
 		return nil, from.refuse(wholeArchive, "is truncated, or is not an export (%w)", err)
 	}
-	from.left = math.MaxInt64
+	from.listed = true
 
 	a := &archive{byName: map[string]*zip.File{}, comment: reader.Comment, medium: from}
 	room := freeBytes + maxInflation*uint64(size)
 	for _, file := range reader.File {
-		if file.Name == inputsFolder && file.UncompressedSize64 == 0 {
+		if isInputFolder(file.Name) && file.UncompressedSize64 == 0 {
 			continue // tools add an entry for a folder
 		}
 		if err := a.admit(file, room); err != nil {
@@ -58,9 +59,17 @@ func openArchive(r io.ReaderAt, size int64) (*archive, error) {
 	return a, nil
 }
 
+func isInputFolder(name string) bool {
+	return name == indexesFolder || strings.HasPrefix(name, inputsFolder) && strings.HasSuffix(name, "/") && isPlainPath(name)
+}
+
+func isPlainPath(name string) bool {
+	return fs.ValidPath(strings.TrimSuffix(name, "/")) && !strings.ContainsAny(name, `\:`)
+}
+
 func (a *archive) admit(file *zip.File, room uint64) error {
 	switch {
-	case !fs.ValidPath(strings.TrimSuffix(file.Name, "/")) || strings.ContainsAny(file.Name, `\:`):
+	case !isPlainPath(file.Name):
 		return errors.New("is a path that leaves the archive")
 	case !file.Mode().IsRegular():
 		return errors.New("is a link or a folder, not a plain file")
@@ -121,6 +130,20 @@ func (a *archive) load(name string, limit uint64, want contract.Hash) ([]byte, e
 	return data.Bytes(), err
 }
 
+// readerAt returns a part's bytes, unchecked. It unpacks a compressed one into memory.
+func (a *archive) readerAt(name string) (io.ReaderAt, error) {
+	file := a.byName[name]
+	if file.Method != zip.Store {
+		data := make([]byte, file.UncompressedSize64)
+		return bytes.NewReader(data), a.use(name, file.UncompressedSize64, func(body io.Reader, _ uint64) error {
+			_, err := io.ReadFull(body, data)
+			return err
+		})
+	}
+	start, err := file.DataOffset()
+	return io.NewSectionReader(a.medium.file, start, int64(file.UncompressedSize64)), err
+}
+
 // loadSmall returns a part for which no hash is known.
 func (a *archive) loadSmall(name string, limit uint64) (data []byte, err error) {
 	err = a.use(name, limit, func(body io.Reader, _ uint64) (err error) {
@@ -132,16 +155,22 @@ func (a *archive) loadSmall(name string, limit uint64) (data []byte, err error) 
 
 // A medium is the file as the ZIP reader sees it.
 type medium struct {
-	file   *io.SectionReader
-	left   int64 // keeps the ZIP reader from loading a directory of any size
-	failed error
+	file *io.SectionReader
+	// Until the directory is listed, these keep the ZIP reader from loading one of any size.
+	read, left int64
+	listed     bool
+	failed     error
 }
 
 func (m *medium) ReadAt(p []byte, offset int64) (int, error) {
-	if m.left -= int64(len(p)); m.left < 0 {
-		return 0, errHugeDirectory
-	}
 	n, err := m.file.ReadAt(p, offset)
+	if !m.listed {
+		m.read += int64(n)
+		m.left += int64(entryBytes*bytes.Count(p[:n], []byte(inputsFolder)) - n)
+		if m.left < 0 || m.read > maxDirectoryBytes {
+			return 0, errHugeDirectory
+		}
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		m.failed = err
 	}

@@ -26,6 +26,7 @@ const (
 	kernelPart    = "kernel.wasm"
 	submittedPart = "kernel-submitted.wasm"
 	inputsFolder  = "inputs/"
+	indexesFolder = "indexes/"
 	subtreesPart  = "subtrees.bin"
 	outputsPart   = "outputs.json"
 

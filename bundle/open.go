@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -21,6 +22,7 @@ type Export struct {
 	// Root is the fold of the subtrees. Its result hash is the seal's.
 	Root *reduce.Value
 
+	indexes []*inputs.Index
 	archive *archive
 	file    *os.File // nil unless opened by path
 }
@@ -55,7 +57,7 @@ func readFile(file *os.File, pinned PublicKey) (*Export, error) {
 }
 
 // Read checks every part of an export, or returns a [*PartError] or r's own error. It holds a
-// few subtree values in memory, and no kernel or input.
+// few subtree values and the inputs' indexes in memory, and no kernel or input.
 //
 // Unless pinned is nil, the export must be signed by that key. With nil, it may
 // be signed by anyone, or say that it is unsigned.
@@ -136,19 +138,15 @@ func (e *Export) checkFiles() error {
 		{kernelPart, contract.MaxKernelBytes, e.Contract.Kernel},
 		{submittedPart, contract.MaxKernelBytes, e.Seal.Submitted},
 	}
-	for _, input := range e.Contract.Inputs {
-		name := inputsFolder + input.Name
-		if file := e.archive.byName[name]; file != nil && file.UncompressedSize64 != input.Size {
-			return refuse(name, "was altered: it has %d bytes, not %d", file.UncompressedSize64, input.Size)
-		}
-		parts = append(parts, hashedPart{name, input.Size, input.Hash})
-	}
 	known := map[string]bool{sealPart: true, signaturePart: true, contractPart: true, subtreesPart: true, outputsPart: true}
 	for _, part := range parts {
 		if err := e.archive.check(part.name, part.limit, part.hash); err != nil {
 			return err
 		}
 		known[part.name] = true
+	}
+	if err := e.checkInputs(known); err != nil {
+		return err
 	}
 	for _, file := range e.archive.files {
 		if !known[file.Name] {
@@ -184,17 +182,4 @@ func (e *Export) Kernel() ([]byte, error) {
 // SubmittedKernel returns the kernel as it was before admission.
 func (e *Export) SubmittedKernel() ([]byte, error) {
 	return e.archive.load(submittedPart, contract.MaxKernelBytes, e.Seal.Submitted)
-}
-
-// Inputs returns every input by name.
-func (e *Export) Inputs() (map[string][]byte, error) {
-	inputs := make(map[string][]byte, len(e.Contract.Inputs))
-	for _, input := range e.Contract.Inputs {
-		data, err := e.archive.load(inputsFolder+input.Name, input.Size, input.Hash)
-		if err != nil {
-			return nil, err
-		}
-		inputs[input.Name] = data
-	}
-	return inputs, nil
 }

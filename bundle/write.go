@@ -10,6 +10,7 @@ import (
 	"io"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -18,8 +19,10 @@ type Source struct {
 	// Signed is what [Sign] returned.
 	Signed   []byte
 	Contract *contract.Contract
-	// Blob opens a kernel, as submitted or as admitted, or an input.
+	// Blob opens a kernel, as submitted or as admitted, a whole input, or an index.
 	Blob func(contract.Hash) (io.ReadCloser, error)
+	// Chunk returns a chunk of an input that is not whole.
+	Chunk func(input int, chunk inputs.Chunk) ([]byte, error)
 	// Subtree returns the encoded value of reduce.Kept(Contract)[index]. It is called once for each, in order.
 	Subtree func(index int, block reduce.Block) ([]byte, error)
 }
@@ -43,9 +46,7 @@ func Write(w io.Writer, source Source) error {
 	out.part(contractPart, func(w io.Writer) error { return copyChecked(w, bytes.NewReader(c.Encode()), seal.Contract) })
 	out.blob(kernelPart, c.Kernel)
 	out.blob(submittedPart, seal.Submitted)
-	for _, input := range c.Inputs {
-		out.blob(inputsFolder+input.Name, input.Hash)
-	}
+	out.inputs()
 	out.part(subtreesPart, out.subtrees)
 	out.part(outputsPart, func(w io.Writer) error { return writeOutputs(w, c, out.root) })
 	if out.err != nil {

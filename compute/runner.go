@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -34,8 +35,8 @@ type Runner struct {
 }
 
 // Load compiles an admitted kernel. The caller closes the runner.
-func Load(engine sandbox.Engine, c *contract.Contract, admitted []byte, inputs map[string][]byte) (*Runner, error) {
-	program, err := sandbox.Load(engine, c, admitted, inputs)
+func Load(engine sandbox.Engine, c *contract.Contract, admitted []byte, set inputs.Set) (*Runner, error) {
+	program, err := sandbox.Load(engine, c, admitted, set)
 	if err != nil {
 		return nil, err
 	}

@@ -19,12 +19,26 @@ type Contract struct {
 	Outputs []Output `json:"outputs"`
 }
 
-// Input is a file that every shard can read as /in/NAME.
+// Input is a file or a folder that every shard can read as /in/NAME.
 type Input struct {
 	Name string `json:"name"`
-	Hash Hash   `json:"hash"`
+	// Hash is that of its bytes if it is whole, and otherwise that of its index.
+	Hash Hash `json:"hash"`
+	// Size counts all of a folder's files.
 	Size uint64 `json:"size"`
+	Kind Kind   `json:"kind,omitempty"`
 }
+
+// Kind says what an input is, and how its hash covers it.
+type Kind string
+
+// The kinds. A whole file must be fetched whole to be checked. The others have
+// an index of their chunks' hashes, which package inputs reads.
+const (
+	Whole   Kind = ""
+	Chunked Kind = "chunked"
+	Folder  Kind = "folder"
+)
 
 // Output is a file that every shard writes as /out/NAME, in rows of Length values.
 type Output struct {

@@ -40,6 +40,9 @@ func (c *Contract) Fields() map[string]string {
 	}
 	for _, input := range c.Inputs {
 		fields["inputs."+input.Name] = fmt.Sprintf("%v (%d bytes)", input.Hash, input.Size)
+		if input.Kind != Whole {
+			fields["inputs."+input.Name] += " " + string(input.Kind)
+		}
 	}
 	for _, o := range c.Outputs {
 		reducer := string(o.Reduce)

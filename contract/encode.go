@@ -5,42 +5,57 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
-// magic starts every encoding. Its number is the version of the whole answer:
-// this layout, the seeds, the sandbox and the tree.
-const magic = "tidepool/1/contract/"
+// A magic starts every encoding. Its number is the version of the whole answer: this layout,
+// the seeds, the sandbox and the tree. Version 2 adds only the kind of each input.
+const magic1, magic2 = "tidepool/1/contract/", "tidepool/2/contract/"
+
+// Version returns 1 if every input is whole, and otherwise 2.
+func (c *Contract) Version() int {
+	if slices.ContainsFunc(c.Inputs, func(input Input) bool { return input.Kind != Whole }) {
+		return 2
+	}
+	return 1
+}
 
 // Encode returns the contract's only encoding. Every number is 8 big-endian
 // bytes, and a text is its length in bytes followed by those bytes.
 //
 //	magic, kernel hash, seed, shards, memory bytes,
 //	count, { argument },
-//	count, { name, hash, size },
+//	count, { name, hash, size, and in version 2 kind },
 //	count, { name, type, length, reduce, keep }
 func (c *Contract) Encode() []byte {
-	e := encoder(magic)
-	e.hash(c.Kernel)
-	e.text(c.Seed)
-	e.number(c.Shards)
-	e.number(c.MemoryBytes)
-	e.number(uint64(len(c.Args)))
+	e, hasKinds := Encoder(magic1), c.Version() == 2
+	if hasKinds {
+		e = Encoder(magic2)
+	}
+	e.Hash(c.Kernel)
+	e.Text(c.Seed)
+	e.Number(c.Shards)
+	e.Number(c.MemoryBytes)
+	e.Number(uint64(len(c.Args)))
 	for _, arg := range c.Args {
-		e.text(arg)
+		e.Text(arg)
 	}
-	e.number(uint64(len(c.Inputs)))
+	e.Number(uint64(len(c.Inputs)))
 	for _, input := range c.Inputs {
-		e.text(input.Name)
-		e.hash(input.Hash)
-		e.number(input.Size)
+		e.Text(input.Name)
+		e.Hash(input.Hash)
+		e.Number(input.Size)
+		if hasKinds {
+			e.Text(string(input.Kind))
+		}
 	}
-	e.number(uint64(len(c.Outputs)))
+	e.Number(uint64(len(c.Outputs)))
 	for _, output := range c.Outputs {
-		e.text(output.Name)
-		e.text(string(output.Type))
-		e.number(uint64(output.Length))
-		e.text(string(output.Reduce))
-		e.number(uint64(output.Keep))
+		e.Text(output.Name)
+		e.Text(string(output.Type))
+		e.Number(uint64(output.Length))
+		e.Text(string(output.Reduce))
+		e.Number(uint64(output.Keep))
 	}
 	return e
 }
@@ -50,28 +65,32 @@ func Decode(encoded []byte) (*Contract, error) {
 	if len(encoded) > MaxEncodedBytes {
 		return nil, fmt.Errorf("the contract has %d bytes, over the limit of %d", len(encoded), MaxEncodedBytes)
 	}
-	body, ok := bytes.CutPrefix(encoded, []byte(magic))
-	if !ok {
-		return nil, fmt.Errorf("not a version 1 contract: it starts with %.20q", encoded)
+	hasKinds := bytes.HasPrefix(encoded, []byte(magic2))
+	if !hasKinds && !bytes.HasPrefix(encoded, []byte(magic1)) {
+		return nil, fmt.Errorf("not a version 1 or 2 contract: it starts with %.20q", encoded)
 	}
-	d := decoder{rest: body}
-	c := &Contract{Kernel: d.hash(), Seed: d.text(), Shards: d.number(), MemoryBytes: d.number()}
-	for n := d.number(); n > 0 && !d.short; n-- {
-		c.Args = append(c.Args, d.text())
+	d := Decoder{Rest: encoded[len(magic1):]}
+	c := &Contract{Kernel: d.Hash(), Seed: d.Text(), Shards: d.Number(), MemoryBytes: d.Number()}
+	for n := d.Number(); n > 0 && !d.Short; n-- {
+		c.Args = append(c.Args, d.Text())
 	}
-	for n := d.number(); n > 0 && !d.short; n-- {
-		c.Inputs = append(c.Inputs, Input{Name: d.text(), Hash: d.hash(), Size: d.number()})
+	for n := d.Number(); n > 0 && !d.Short; n-- {
+		input := Input{Name: d.Text(), Hash: d.Hash(), Size: d.Number()}
+		if hasKinds {
+			input.Kind = Kind(d.Text())
+		}
+		c.Inputs = append(c.Inputs, input)
 	}
-	for n := d.number(); n > 0 && !d.short; n-- {
+	for n := d.Number(); n > 0 && !d.Short; n-- {
 		c.Outputs = append(c.Outputs, Output{
-			Name: d.text(), Type: Type(d.text()), Length: uint32(d.number()), Reduce: Reducer(d.text()), Keep: uint32(d.number()),
+			Name: d.Text(), Type: Type(d.Text()), Length: uint32(d.Number()), Reduce: Reducer(d.Text()), Keep: uint32(d.Number()),
 		})
 	}
-	if d.short {
+	if d.Short {
 		return nil, errors.New("the contract is cut short")
 	}
 	if !bytes.Equal(c.Encode(), encoded) {
-		return nil, errors.New("the contract has bytes after its end, or a number out of range")
+		return nil, errors.New("the contract has bytes after its end, a number out of range, or the wrong version for its inputs")
 	}
 	if err := c.Validate(); err != nil {
 		return nil, err
@@ -79,41 +98,49 @@ func Decode(encoded []byte) (*Contract, error) {
 	return c, nil
 }
 
-type encoder []byte
+// An Encoder appends values as a contract encodes them.
+type Encoder []byte
 
-func (e *encoder) number(n uint64) { *e = binary.BigEndian.AppendUint64(*e, n) }
-func (e *encoder) hash(h Hash)     { *e = append(*e, h[:]...) }
+// Number appends 8 big-endian bytes.
+func (e *Encoder) Number(n uint64) { *e = binary.BigEndian.AppendUint64(*e, n) }
 
-func (e *encoder) text(s string) {
-	e.number(uint64(len(s)))
+// Hash appends 32 bytes.
+func (e *Encoder) Hash(h Hash) { *e = append(*e, h[:]...) }
+
+// Text appends a length, and those bytes.
+func (e *Encoder) Text(s string) {
+	e.Number(uint64(len(s)))
 	*e = append(*e, s...)
 }
 
-// A decoder returns zeros once it has run short, so callers check only at the end.
-type decoder struct {
-	rest  []byte
-	short bool
+// A Decoder reads what an [Encoder] wrote. It returns zeros once it has run short, so callers check only at the end.
+type Decoder struct {
+	Rest  []byte
+	Short bool
 }
 
-func (d *decoder) take(n uint64) []byte {
-	if n > uint64(len(d.rest)) {
-		d.rest, d.short = nil, true
+func (d *Decoder) take(n uint64) []byte {
+	if n > uint64(len(d.Rest)) {
+		d.Rest, d.Short = nil, true
 		return nil
 	}
-	taken := d.rest[:n]
-	d.rest = d.rest[n:]
+	taken := d.Rest[:n]
+	d.Rest = d.Rest[n:]
 	return taken
 }
 
-func (d *decoder) number() uint64 {
+// Number reads a number.
+func (d *Decoder) Number() uint64 {
 	var raw [8]byte
 	copy(raw[:], d.take(8))
 	return binary.BigEndian.Uint64(raw[:])
 }
 
-func (d *decoder) hash() (h Hash) {
+// Hash reads a hash.
+func (d *Decoder) Hash() (h Hash) {
 	copy(h[:], d.take(uint64(len(h))))
 	return h
 }
 
-func (d *decoder) text() string { return string(d.take(d.number())) }
+// Text reads a text.
+func (d *Decoder) Text() string { return string(d.take(d.Number())) }

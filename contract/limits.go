@@ -20,8 +20,10 @@ const (
 
 	// MaxKernelBytes is many times a large Go program, and bounds compile time.
 	MaxKernelBytes = 64 << 20
-	// MaxInputBytes bounds all inputs together, which every agent must fetch.
-	MaxInputBytes = 4 << 30
+	// MaxWholeInputBytes bounds the whole inputs together, which an agent may have to fetch.
+	MaxWholeInputBytes = 4 << 30
+	// MaxInputBytes bounds all inputs together, so that their indexes stay within their own limit.
+	MaxInputBytes = 256 << 30
 
 	// MaxOutputValues bounds length × keep over all outputs, so that one
 	// subtree's value fits in memory many times. Eight 1,000 × 1,000 maps fit.

@@ -44,13 +44,20 @@ func (c *Contract) validateInputs() error {
 	if len(c.Inputs) > MaxInputs {
 		return fmt.Errorf("there are %d inputs, over the limit of %d", len(c.Inputs), MaxInputs)
 	}
-	previous, room := "", uint64(MaxInputBytes)
+	previous, room, wholeRoom := "", uint64(MaxInputBytes), uint64(MaxWholeInputBytes)
 	for _, input := range c.Inputs {
 		if err := validateName(input.Name, previous); err != nil {
 			return fmt.Errorf("input %.220q: %w", input.Name, err)
 		}
-		if input.Size > room {
+		switch {
+		case input.Kind != Whole && input.Kind != Chunked && input.Kind != Folder:
+			return fmt.Errorf("input %q is of the unknown kind %.40q", input.Name, input.Kind)
+		case input.Kind == Whole && input.Size > wholeRoom:
+			return fmt.Errorf("input %q takes the whole inputs past their limit of %d GiB", input.Name, MaxWholeInputBytes>>30)
+		case input.Size > room:
 			return fmt.Errorf("input %q takes the inputs past their limit of %d GiB", input.Name, MaxInputBytes>>30)
+		case input.Kind == Whole:
+			wholeRoom -= input.Size
 		}
 		previous, room = input.Name, room-input.Size
 	}

@@ -1,8 +1,6 @@
 package jobfile
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"os"
@@ -10,99 +8,73 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 )
 
-// OpenInput opens the input with the given name.
-func (j *Job) OpenInput(name string) (io.ReadCloser, error) {
-	if data, ok := j.inputData[name]; ok {
-		return io.NopCloser(bytes.NewReader(data)), nil
-	}
-	return openFile(j.InputPaths[name], contract.MaxInputBytes)
-}
-
-// OpenBlob opens the kernel, as submitted or as admitted, or the input that has the given hash.
-func (j *Job) OpenBlob(hash contract.Hash) (io.ReadCloser, error) {
-	for _, input := range j.Contract.Inputs {
+// Blob returns the bytes that have a hash: the kernel as submitted or as admitted, a whole input, or an input's index.
+func (j *Job) Blob(hash contract.Hash) (*inputs.Content, error) {
+	for i, input := range j.Contract.Inputs {
 		if input.Hash == hash {
-			return j.OpenInput(input.Name)
+			return j.Local.Blob(i), nil
 		}
 	}
 	switch hash {
 	case j.Contract.Kernel:
-		return io.NopCloser(bytes.NewReader(j.Admitted)), nil
+		return inputs.FromBytes(j.Admitted), nil
 	case contract.HashOf(j.Submitted):
-		return io.NopCloser(bytes.NewReader(j.Submitted)), nil
+		return inputs.FromBytes(j.Submitted), nil
 	}
 	return nil, fmt.Errorf("the job has no file with the hash %v", hash)
 }
 
-// Inputs returns every input by name, and fails if one is no longer what the contract says.
-func (j *Job) Inputs() (map[string][]byte, error) {
-	inputs := make(map[string][]byte, len(j.Contract.Inputs))
-	for _, input := range j.Contract.Inputs {
-		data, ok := j.inputData[input.Name]
-		if !ok {
-			var err error
-			if data, err = readFile(j.InputPaths[input.Name], contract.MaxInputBytes); err != nil {
-				return nil, fmt.Errorf("input %q: %w", input.Name, err)
-			}
-		}
-		if contract.HashOf(data) != input.Hash {
-			return nil, fmt.Errorf("input %q changed while it was being read", input.Name)
-		}
-		inputs[input.Name] = data
+// OpenBlob opens what [Job.Blob] returns.
+func (j *Job) OpenBlob(hash contract.Hash) (io.ReadCloser, error) {
+	content, err := j.Blob(hash)
+	if err != nil {
+		return nil, err
 	}
-	return inputs, nil
+	return io.NopCloser(content.Open()), nil
 }
 
-func (j *Job) hashInputs() error {
-	for i := range j.Contract.Inputs {
-		input := &j.Contract.Inputs[i]
-		if err := j.hashInput(input); err != nil {
+// Chunk returns one of an input's chunks, unchecked.
+func (j *Job) Chunk(input int, chunk inputs.Chunk) ([]byte, error) {
+	data := make([]byte, chunk.Size)
+	return data, j.Local.Contents[input].Read(data, chunk.Offset)
+}
+
+// Inputs returns every input by name, and fails if one is a folder, or no longer what the contract says.
+func (j *Job) Inputs() (map[string][]byte, error) { return j.Local.Load() }
+
+// describeInputs finds every input before it reads any, so that a mistake does not cost minutes.
+func (j *Job) describeInputs(spec Spec) (err error) {
+	contents := make([]*inputs.Content, len(j.Contract.Inputs))
+	for i, input := range j.Contract.Inputs {
+		if data, ok := spec.Inputs[input.Name]; ok {
+			contents[i] = inputs.FromBytes(data)
+		} else if contents[i], err = inputs.FromPath(spec.InputPaths[input.Name]); err != nil {
 			return fmt.Errorf("input %q: %w", input.Name, err)
 		}
+		j.Contract.Inputs[i] = contents[i].Outline(input.Name, true)
 	}
-	return nil
-}
-
-func (j *Job) hashInput(input *contract.Input) error {
-	body, err := j.OpenInput(input.Name)
-	if err != nil {
+	if err := j.Contract.Validate(); err != nil {
 		return err
 	}
-	defer body.Close()
-	hasher := sha256.New()
-	size, err := io.Copy(hasher, body)
-	input.Hash, input.Size = contract.Hash(hasher.Sum(nil)), uint64(size)
+	j.Local, err = inputs.Describe(j.Contract.Inputs, contents)
 	return err
 }
 
-func openFile(path string, limit uint64) (io.ReadCloser, error) {
-	if err := checkFile(path, limit); err != nil {
-		return nil, err
-	}
-	return os.Open(path)
-}
-
+// readFile refuses what would take for ever to read: a pipe, a device or a huge file.
 func readFile(path string, limit uint64) ([]byte, error) {
-	if err := checkFile(path, limit); err != nil {
-		return nil, err
-	}
-	return os.ReadFile(path)
-}
-
-// checkFile refuses what would take for ever to read: a pipe, a device or a huge file.
-func checkFile(path string, limit uint64) error {
 	info, err := os.Stat(path)
 	switch {
 	case os.IsNotExist(err):
-		return fmt.Errorf("there is no file %q", path)
+		return nil, fmt.Errorf("there is no file %q", path)
 	case err != nil:
-		return err
+		return nil, err
 	case !info.Mode().IsRegular():
-		return fmt.Errorf("%q is not a plain file", path)
+		return nil, fmt.Errorf("%q is not a plain file", path)
 	case uint64(info.Size()) > limit:
-		return fmt.Errorf("%q has %d bytes, over the limit of %s", path, info.Size(), humanize.IBytes(limit))
+		return nil, fmt.Errorf("%q has %d bytes, over the limit of %s", path, info.Size(), humanize.IBytes(limit))
 	}
-	return nil
+	return os.ReadFile(path)
 }

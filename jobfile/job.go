@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -40,9 +41,11 @@ type Spec struct {
 	Seed        string
 	Shards      uint64
 	MemoryBytes uint64
-	// Each input is either in memory or in a file.
+	// Each input is either in memory, or a file or folder at a path.
 	Inputs     map[string][]byte
 	InputPaths map[string]string
+	// WholeInputs cuts no file into chunks, as in a version 1 contract.
+	WholeInputs bool
 	// Outputs may come in any order.
 	Outputs []contract.Output
 }
@@ -57,9 +60,9 @@ type Job struct {
 
 	Contract            *contract.Contract
 	Submitted, Admitted []byte
-	// InputPaths has only the inputs that are files. [Job.OpenInput] reads any.
+	// InputPaths has only the inputs that are files or folders. Local reads any.
 	InputPaths map[string]string
-	inputData  map[string][]byte
+	Local      *inputs.Local
 }
 
 // New checks a spec, hashes its inputs and admits its kernel.
@@ -71,11 +74,11 @@ func New(spec Spec) (*Job, error) {
 		Group:      spec.Group,
 		Submitted:  spec.Kernel,
 		InputPaths: spec.InputPaths,
-		inputData:  spec.Inputs,
 		Contract:   spec.Outline(),
 	}
 	// The outline is checked first, since hashing and admission can take seconds.
-	for _, step := range []func() error{job.checkLabels, job.Contract.Validate, job.hashInputs, job.admit, job.Contract.Validate} {
+	describeInputs := func() error { return job.describeInputs(spec) }
+	for _, step := range []func() error{job.checkLabels, job.Contract.Validate, describeInputs, job.admit, job.Contract.Validate} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -85,11 +88,7 @@ func New(spec Spec) (*Job, error) {
 
 // Runner compiles the job for this machine, with its timeout. The caller closes it.
 func (j *Job) Runner(engine sandbox.Engine) (*compute.Runner, error) {
-	inputs, err := j.Inputs()
-	if err != nil {
-		return nil, err
-	}
-	runner, err := compute.Load(engine, j.Contract, j.Admitted, inputs)
+	runner, err := compute.Load(engine, j.Contract, j.Admitted, j.Local.Set())
 	if err != nil {
 		return nil, err
 	}

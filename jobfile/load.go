@@ -50,7 +50,7 @@ func parse(text []byte, dir string) (spec Spec, kernelPath string, err error) {
 		return Spec{}, "", err
 	}
 	top := table{values: values, err: &err}
-	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "inputs", "limits", "outputs")
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "inputs", "whole_inputs", "limits", "outputs")
 	top.require("kernel", "seed", "shards", "outputs")
 	limits := top.table("limits")
 	limits.allow("memory")
@@ -64,6 +64,7 @@ func parse(text []byte, dir string) (spec Spec, kernelPath string, err error) {
 		Shards:      top.count("shards", contract.MaxShards),
 		MemoryBytes: readMemory(limits),
 		InputPaths:  readInputs(top.table("inputs"), dir),
+		WholeInputs: top.flag("whole_inputs"),
 		Outputs:     readOutputs(top.table("outputs")),
 	}
 	kernelPath = resolve(dir, top.text("kernel"))

@@ -110,3 +110,11 @@ func (t table) count(key string, limit int64) uint64 {
 	}
 	return uint64(count)
 }
+
+func (t table) flag(key string) bool {
+	value, ok := t.values[key].(bool)
+	if !ok {
+		t.refuse(key, "true or false")
+	}
+	return value
+}

@@ -5,22 +5,21 @@ import (
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
-// Job returns the export as a job to submit to another pool.
-func Job(export *bundle.Export) (*jobfile.Job, error) {
+// Job returns the export as a job to submit to another pool. It reads its inputs from the export, which must stay open.
+func Job(export *bundle.Export) (job *jobfile.Job, err error) {
 	if err := CheckKernel(export); err != nil {
 		return nil, err
 	}
-	kernel, err := export.SubmittedKernel()
-	if err != nil {
+	job = &jobfile.Job{
+		Name: "replay of " + export.Seal.Result.String()[:12], Assurance: jobfile.DefaultAssurance,
+		Timeout: jobfile.DefaultTimeout, Contract: export.Contract,
+	}
+	if job.Submitted, err = export.SubmittedKernel(); err != nil {
 		return nil, err
 	}
-	inputs, err := export.Inputs()
-	if err != nil {
+	if job.Admitted, err = export.Kernel(); err != nil {
 		return nil, err
 	}
-	c := export.Contract
-	return jobfile.New(jobfile.Spec{
-		Name: "replay of " + export.Seal.Result.String()[:12], Kernel: kernel, Inputs: inputs,
-		Args: c.Args, Seed: c.Seed, Shards: c.Shards, MemoryBytes: c.MemoryBytes, Outputs: c.Outputs,
-	})
+	job.Local, err = export.LocalInputs()
+	return job, err
 }

@@ -41,6 +41,7 @@ func (m *Mismatch) Error() string {
 }
 
 // Load compiles the export's kernel as admitted, which is the one that the contract names.
+// The runner reads its inputs from the export, which must stay open.
 func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error) {
 	// A faulty machine must not accuse an honest pool.
 	if err := sandbox.SelfTest(engine); err != nil {
@@ -53,11 +54,11 @@ func Load(export *bundle.Export, engine sandbox.Engine) (*compute.Runner, error)
 	if err != nil {
 		return nil, err
 	}
-	inputs, err := export.Inputs()
+	local, err := export.LocalInputs()
 	if err != nil {
 		return nil, err
 	}
-	return compute.Load(engine, export.Contract, kernel, inputs)
+	return compute.Load(engine, export.Contract, kernel, local.Set())
 }
 
 // File replays the export at path on all cores, and returns its result hash if every subtree matches.

@@ -121,8 +121,6 @@ func TestLoadRefusesWhatTheContractDoesNotName(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	withInput := selfTestContract(admitted)
-	withInput.Inputs = []contract.Input{{Name: "terrain", Size: 3}}
 	for want, c := range map[string]struct {
 		engine   Engine
 		contract *contract.Contract
@@ -130,7 +128,6 @@ func TestLoadRefusesWhatTheContractDoesNotName(t *testing.T) {
 	}{
 		"the contract names":             {DefaultEngine, selfTestContract(admitted), selfTestKernel},
 		"has not been through admission": {DefaultEngine, selfTestContract(selfTestKernel), selfTestKernel},
-		"input terrain has 0 bytes":      {DefaultEngine, withInput, admitted},
 		`no engine "v8"`:                 {"v8", selfTestContract(admitted), admitted},
 	} {
 		if _, err := Load(c.engine, c.contract, c.module, nil); err == nil || !strings.Contains(err.Error(), want) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
 )
 
@@ -66,7 +67,7 @@ func (j job) load(t testing.TB, e Engine) *Program {
 	if j.input != nil {
 		c.Inputs = []contract.Input{{Name: "data", Hash: contract.HashOf(j.input), Size: uint64(len(j.input))}}
 	}
-	p, err := Load(e, c, admitted, map[string][]byte{"data": j.input})
+	p, err := Load(e, c, admitted, inputs.Memory(c, map[string][]byte{"data": j.input}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/wasi"
@@ -23,7 +25,8 @@ var errClosed = errors.New("the program is closed")
 // concurrent use: it runs a shard on each core, and further calls wait their turn.
 type Program struct {
 	contract   *contract.Contract
-	inputs     map[string][]byte
+	inputs     inputs.Set
+	in         *wasi.In
 	kernel     engine.Kernel
 	firstPages uint32
 	slots      *slots
@@ -31,16 +34,14 @@ type Program struct {
 	close      func()
 }
 
-// Load compiles the admitted kernel of c. inputs holds the bytes of each of c's
-// inputs; the caller has checked their hashes, and keeps every argument unchanged until Close.
-func Load(e Engine, c *contract.Contract, admitted []byte, inputs map[string][]byte) (*Program, error) {
+// Load compiles the admitted kernel of c. set holds c's inputs, and may be nil if it
+// has none. The caller keeps every argument unchanged until Close.
+func Load(e Engine, c *contract.Contract, admitted []byte, set inputs.Set) (*Program, error) {
 	if hash := contract.HashOf(admitted); hash != c.Kernel {
 		return nil, fmt.Errorf("the kernel's hash is %v, but the contract names %v", hash, c.Kernel)
 	}
-	for _, input := range c.Inputs {
-		if size := uint64(len(inputs[input.Name])); size != input.Size {
-			return nil, fmt.Errorf("input %s has %d bytes, but the contract says %d", input.Name, size, input.Size)
-		}
+	if set == nil {
+		set = inputs.Memory(c, nil)
 	}
 	m, err := decode(admitted)
 	if err == nil {
@@ -49,12 +50,12 @@ func Load(e Engine, c *contract.Contract, admitted []byte, inputs map[string][]b
 	if err != nil {
 		return nil, fmt.Errorf("the kernel %w", err)
 	}
-	p := &Program{contract: c, inputs: inputs, firstPages: m.Memory.Min}
+	p := &Program{contract: c, inputs: set, in: wasi.NewIn(c, set), firstPages: m.Memory.Min}
 	if p.kernel, err = e.compile(m); err != nil {
 		return nil, fmt.Errorf("compiling the kernel: %w", err)
 	}
 	p.slots = newSlots(max(minSlots, runtime.GOMAXPROCS(0)))
-	p.spare.load = func() (*Program, error) { return Load(Wazero, c, admitted, inputs) }
+	p.spare.load = func() (*Program, error) { return Load(Wazero, c, admitted, set) }
 	p.close = sync.OnceFunc(func() {
 		p.spare.close()
 		p.slots.close()
@@ -119,11 +120,16 @@ func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Resul
 func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOptions) (Result, error) {
 	s.system.Start(shard, opts.Reuse...)
 	defer s.system.Finish()
+	s.reader.start(ctx)
+	defer s.reader.finish()
 
 	s.watch(ctx, opts)
 	status, err := s.machine.Run()
 	if stopped := s.unwatch(); stopped != nil && err != nil {
 		return Result{Log: s.system.Log()}, stopped
+	}
+	if err := s.system.Unread(); err != nil {
+		return Result{}, cmp.Or(ctx.Err(), hostError(err))
 	}
 	return p.conclude(s.system, status, err, opts.Reuse[:0])
 }
@@ -134,7 +140,8 @@ func (p *Program) fill(s *slot) (err error) {
 	if s.machine != nil {
 		return nil
 	}
-	s.system = wasi.New(p.contract, p.inputs)
+	s.reader = shardReader{Reader: p.inputs.NewReader(), watched: &s.watched}
+	s.system = wasi.New(p.contract, p.in, s.reader.read)
 	if s.machine, err = p.kernel.NewMachine(s.system, p.pages()); err == nil {
 		err = s.machine.Reset(p.firstPages)
 	}

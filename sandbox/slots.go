@@ -15,6 +15,7 @@ type slot struct {
 	busy    atomic.Bool
 	machine engine.Machine
 	system  *wasi.System
+	reader  shardReader
 	watched
 
 	_ [128]byte // keeps neighbours, which other cores use, off its cache lines

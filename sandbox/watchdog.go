@@ -24,6 +24,7 @@ type watched struct {
 	resumed chan struct{} // nil unless the run is suspended
 	ran     time.Duration
 	seen    bool // it was already running when the current period began
+	waiting bool // for the network, which is not running time
 	stopped error
 }
 
@@ -117,10 +118,10 @@ func (s *slot) visit(charge time.Duration, program *slots) (running bool) {
 	if s.ctx == nil || s.resumed != nil {
 		return false
 	}
-	if s.seen {
+	if s.seen && !s.waiting {
 		s.ran += charge
 	}
-	s.seen = true
+	s.seen = !s.waiting
 	switch {
 	case s.ctx.Err() != nil:
 		s.stopped = s.ctx.Err()

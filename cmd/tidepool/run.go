@@ -76,6 +76,7 @@ func runAndExport(ctx context.Context, w io.Writer, runner *compute.Runner, job 
 		Signed:   bundle.Sign(nil, seal),
 		Contract: job.Contract,
 		Blob:     job.OpenBlob,
+		Chunk:    job.Chunk,
 		Subtree:  func(i int, _ reduce.Block) ([]byte, error) { return values[i], nil },
 	})
 }

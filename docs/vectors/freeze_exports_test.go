@@ -44,7 +44,7 @@ func runJob(t *testing.T, mode string, shards uint64) exporttest.Job {
 		}
 	}
 	job := must(jobfile.New(spec))
-	runner := must(compute.Load(sandbox.DefaultEngine, job.Contract, job.Admitted, spec.Inputs))
+	runner := must(compute.Load(sandbox.DefaultEngine, job.Contract, job.Admitted, job.Local.Set()))
 	defer runner.Close()
 	return exporttest.Job{Contract: job.Contract, Submitted: job.Submitted, Admitted: job.Admitted, Inputs: spec.Inputs, Values: keptValues(t, runner)}
 }

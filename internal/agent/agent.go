@@ -35,6 +35,8 @@ type Config struct {
 	Gateways []string
 	Dialer   Dialer
 	Runner   Runner
+	// Office, unless it is nil, is asked for kernels and inputs before the gateway is.
+	Office *OfficeCache
 	// Spool keeps leases and answers through a restart. Nil keeps nothing.
 	Spool *Spool
 

@@ -1,207 +1,267 @@
 package agent
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/edsrzf/mmap-go"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
-const (
-	// partSuffix marks a download that has not finished, and can be resumed.
-	partSuffix = ".part"
-	// fetchAttempts in a row that bring no bytes end a download. Their waits outlast a fail-over.
-	fetchAttempts = 6
-	// A download that brings less than fetchStepBytes in fetchPatience starts again where it is.
-	fetchStepBytes = 64 << 10
-	fetchPatience  = 30 * time.Second
-)
+// partSuffix marks a download that has not finished, and can be resumed.
+const partSuffix = ".part"
 
 var errCacheFull = errors.New("the disk cap leaves no room")
 
-// blob is a checked file, mapped read-only, so that all shards share its pages.
-type blob struct {
-	hash  contract.Hash
-	bytes []byte
-}
-
-// cache keeps blobs in files named by their hashes, within a limit. It knows
-// nothing but the folder and which blobs are open. One goroutine uses it at a time.
+// A cache keeps kernels, indexes and chunks in files named by their hashes, for all jobs
+// alike. Past its limit it drops those that were used longest ago. It touches no file
+// with another kind of name. It syncs nothing, so whoever reads a file must check it.
 type cache struct {
-	dir        string
-	limitBytes func() uint64
-	// makeRoom closes blobs that are open but idle, and reports whether there were any.
-	makeRoom func() bool
+	dir string
 
-	mu   sync.Mutex // guards only open, since any goroutine may close a blob
-	open map[contract.Hash]int
+	mu           sync.Mutex
+	limit, bytes uint64
+	files        map[contract.Hash]*cached
+	byUse        list.List // of *cached, oldest first
 }
 
-// get returns a blob of at most maxBytes, downloading it if need be. It checks
-// the hash every time, because a rotten file would make its volunteer a liar.
-func (c *cache) get(ctx context.Context, source BlobSource, hash contract.Hash, maxBytes uint64) (blob, error) {
-	if b, err := c.mapChecked(hash); err == nil {
-		return b, nil
+type cached struct {
+	hash contract.Hash
+	// size counts the bytes that a download has yet to bring.
+	size     uint64
+	complete bool
+	// stamped is set once this process has marked the file as used, for the next one's order.
+	stamped bool
+	// busy is not nil while one goroutine downloads the file. It is closed when that ends.
+	busy  chan struct{}
+	place *list.Element
+}
+
+func openCache(dir string, limit uint64) (*cache, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
 	}
-	if err := c.download(ctx, source, hash, maxBytes); err != nil {
-		return blob{}, fmt.Errorf("fetching %.12s: %w", hash, err)
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
 	}
-	return c.mapChecked(hash)
+	var found []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
+			found = append(found, info)
+		}
+	}
+	slices.SortFunc(found, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	c := &cache{dir: dir, files: map[contract.Hash]*cached{}}
+	for _, info := range found {
+		name, partial := strings.CutSuffix(info.Name(), partSuffix)
+		if hash, err := contract.ParseHash(name); err == nil {
+			f := c.use(hash)
+			f.complete = f.complete || !partial
+			c.resize(f, f.size+uint64(info.Size()))
+		}
+	}
+	c.setLimit(limit)
+	return c, nil
 }
 
 func (c *cache) path(hash contract.Hash) string { return filepath.Join(c.dir, hash.String()) }
 
-func (c *cache) mapChecked(hash contract.Hash) (blob, error) {
-	if hash == contract.HashOf(nil) {
-		return blob{hash: hash}, nil // an empty file cannot be mapped
+func (c *cache) setLimit(limit uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limit = limit
+	c.evict()
+}
+
+// open returns a file of at most maxBytes, downloading it if need be. Only
+// callers that want the same file wait for each other.
+func (c *cache) open(ctx context.Context, from origin, hash contract.Hash, maxBytes uint64) (*os.File, error) {
+	if file := c.openComplete(hash); file != nil {
+		return file, nil
+	}
+	defer waitingForData(ctx)()
+	for {
+		f, busy := c.claim(hash)
+		if f != nil {
+			return c.fill(ctx, from, f, maxBytes)
+		}
+		if busy != nil {
+			select {
+			case <-busy:
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		if file := c.openComplete(hash); file != nil {
+			return file, nil
+		}
+	}
+}
+
+// prefetch downloads a file, unless it is here or on its way. If that fails, its reader will try again.
+func (c *cache) prefetch(ctx context.Context, from origin, hash contract.Hash, maxBytes uint64) {
+	if f, _ := c.claim(hash); f != nil {
+		if file, err := c.fill(ctx, from, f, maxBytes); err == nil {
+			file.Close()
+		}
+	}
+}
+
+func (c *cache) has(hash contract.Hash) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.files[hash] != nil && c.files[hash].complete
+}
+
+// load returns all of a file, checked. A rotten one would make its volunteer a liar.
+func (c *cache) load(ctx context.Context, from origin, hash contract.Hash, maxBytes uint64) ([]byte, error) {
+	for range 2 {
+		file, err := c.open(ctx, from, hash, maxBytes)
+		if err != nil {
+			return nil, err
+		}
+		data, err := readAll(file, maxBytes)
+		if file.Close(); err == nil && contract.HashOf(data) == hash {
+			return data, nil
+		}
+		c.discard(hash)
+	}
+	return nil, fmt.Errorf("the disk does not keep %.12s as it was written", hash)
+}
+
+func readAll(file *os.File, maxBytes uint64) ([]byte, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, min(uint64(info.Size()), maxBytes))
+	_, err = file.ReadAt(data, 0)
+	return data, err
+}
+
+func (c *cache) openComplete(hash contract.Hash) *os.File {
+	c.mu.Lock()
+	f := c.files[hash]
+	complete, stamped := f != nil && f.complete, false
+	if complete {
+		c.byUse.MoveToBack(f.place)
+		stamped, f.stamped = f.stamped, true
+	}
+	c.mu.Unlock()
+	if !complete {
+		return nil
 	}
 	file, err := os.Open(c.path(hash))
 	if err != nil {
-		return blob{}, err
+		c.discard(hash)
+		return nil
 	}
-	mapped, err := mmap.Map(file, mmap.RDONLY, 0)
-	file.Close()
-	if err == nil && contract.HashOf(mapped) != hash {
-		err = errors.Join(fmt.Errorf("%.12s does not match its hash", hash), mapped.Unmap())
+	if !stamped {
+		_ = os.Chtimes(file.Name(), time.Time{}, time.Now())
 	}
-	if err != nil {
-		return blob{}, errors.Join(err, os.Remove(c.path(hash)))
-	}
-	_ = os.Chtimes(c.path(hash), time.Time{}, time.Now()) // only orders evictions
+	return file
+}
+
+// claim gives the caller a file to fill, or the end of another's download to wait for. A complete file gives neither.
+func (c *cache) claim(hash contract.Hash) (_ *cached, busy <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.open[hash]++
-	return blob{hash, mapped}, nil
+	f := c.use(hash)
+	if f.complete || f.busy != nil {
+		return nil, f.busy
+	}
+	f.busy = make(chan struct{})
+	return f, nil
 }
 
-func (c *cache) close(b blob) {
-	if len(b.bytes) == 0 {
-		return
+// fill downloads a claimed file, and opens it before anything can evict it.
+func (c *cache) fill(ctx context.Context, from origin, f *cached, maxBytes uint64) (file *os.File, err error) {
+	d := download{path: c.path(f.hash) + partSuffix, hash: f.hash, maxBytes: maxBytes, reserve: func(size uint64) error { return c.reserve(f, size) }}
+	if err = d.run(ctx, from); err == nil {
+		err = os.Rename(d.path, c.path(f.hash))
 	}
-	_ = (*mmap.MMap)(&b.bytes).Unmap()
+	if err == nil {
+		file, err = os.Open(c.path(f.hash))
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.open[b.hash]--; c.open[b.hash] == 0 {
-		delete(c.open, b.hash)
+	close(f.busy)
+	if f.busy, f.complete, f.stamped = nil, err == nil, true; err == nil {
+		return file, nil
 	}
+	if f.size == 0 {
+		c.remove(f)
+	}
+	return nil, fmt.Errorf("fetching %.12s: %w", f.hash, err)
 }
 
-func (c *cache) download(ctx context.Context, source BlobSource, hash contract.Hash, maxBytes uint64) error {
-	var waits backoff
-	for failures := 1; ; failures++ {
-		gained, err := c.extend(ctx, source, hash, maxBytes)
-		if err == nil {
-			return os.Rename(c.path(hash)+partSuffix, c.path(hash))
-		}
-		if gained > 0 {
-			failures, waits = 0, backoff{}
-		}
-		_, onDisk := errors.AsType[*fs.PathError](err)
-		if onDisk || failures == fetchAttempts || errors.Is(err, ErrNoBlob) || errors.Is(err, errCacheFull) {
-			return err
-		}
-		if !wait.For(ctx, waits.after(0, err)) {
-			return ctx.Err()
-		}
-	}
-}
-
-// extend adds what one request brings to a blob's partial file.
-func (c *cache) extend(ctx context.Context, source BlobSource, hash contract.Hash, maxBytes uint64) (gained int64, err error) {
-	part, err := os.OpenFile(c.path(hash)+partSuffix, os.O_CREATE|os.O_WRONLY, 0o600)
-	if err != nil {
-		return 0, err
-	}
-	defer part.Close()
-	had, err := part.Seek(0, io.SeekEnd)
-	if err != nil {
-		return 0, err
-	}
-	// The last byte is fetched again, since a server refuses an empty range.
-	offset := max(had-1, 0)
-
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stalled := time.AfterFunc(fetchPatience, cancel)
-	defer stalled.Stop()
-	body, size, err := source.FetchBlob(ctx, hash, offset)
-	if errors.Is(err, errNoResume) {
-		return 0, errors.Join(err, part.Truncate(0))
-	} else if err != nil {
-		return 0, err
-	}
-	defer body.Close()
-	if uint64(size) > maxBytes {
-		return 0, fmt.Errorf("it has %d bytes, but may have %d", size, maxBytes)
-	}
-	if err := c.reserve(uint64(max(size-had, 0)), part.Name()); err != nil {
-		return 0, err
-	}
-	for writer := io.NewOffsetWriter(part, offset); offset < size && err == nil; {
-		var copied int64
-		copied, err = io.CopyN(writer, body, min(size-offset, fetchStepBytes))
-		offset += copied
-		stalled.Reset(fetchPatience)
-	}
-	return offset - had, err
-}
-
-// reserve frees room for more bytes, keeping the file at spare.
-func (c *cache) reserve(more uint64, spare string) error {
-	for {
-		err := c.evict(more, spare)
-		if !errors.Is(err, errCacheFull) || !c.makeRoom() {
-			return err
-		}
-	}
-}
-
-// evict deletes the files that were used longest ago, until more bytes fit.
-func (c *cache) evict(more uint64, spare string) error {
-	entries, err := os.ReadDir(c.dir)
-	if err != nil {
-		return err
-	}
-	var unused []fs.FileInfo
-	needed, limit := more, c.limitBytes()
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		}
-		needed += uint64(info.Size())
-		if !c.isOpen(info.Name()) && info.Name() != filepath.Base(spare) {
-			unused = append(unused, info)
-		}
-	}
-	slices.SortFunc(unused, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
-	for ; needed > limit && len(unused) > 0; unused = unused[1:] {
-		if err := os.Remove(filepath.Join(c.dir, unused[0].Name())); err != nil {
-			return err
-		}
-		needed -= uint64(unused[0].Size())
-	}
-	if needed > limit {
-		return fmt.Errorf("%w: %s of %s are needed", errCacheFull, humanize.IBytes(needed), humanize.IBytes(limit))
-	}
-	return nil
-}
-
-func (c *cache) isOpen(name string) bool {
-	hash, err := contract.ParseHash(name)
+// reserve makes room for all of a file that is being downloaded.
+func (c *cache) reserve(f *cached, size uint64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return err == nil && c.open[hash] > 0
+	if before := f.size; size <= c.limit {
+		if c.resize(f, size); c.evict() {
+			return nil
+		}
+		c.resize(f, before)
+	}
+	return fmt.Errorf("%w for %s more: it is %s", errCacheFull, humanize.IBytes(size), humanize.IBytes(c.limit))
+}
+
+// discard forgets a file that is not what its name says.
+func (c *cache) discard(hash contract.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := c.files[hash]; f != nil && f.complete && !c.remove(f) {
+		f.complete = false // a download will replace it
+	}
+}
+
+// The methods below need c.mu.
+
+func (c *cache) use(hash contract.Hash) *cached {
+	f := c.files[hash]
+	if f == nil {
+		f = &cached{hash: hash}
+		f.place, c.files[hash] = c.byUse.PushBack(f), f
+	}
+	c.byUse.MoveToBack(f.place)
+	return f
+}
+
+func (c *cache) resize(f *cached, size uint64) { c.bytes, f.size = c.bytes-f.size+size, size }
+
+// evict reports whether the cache is now within its limit.
+func (c *cache) evict() bool {
+	for next := c.byUse.Front(); next != nil && c.bytes > c.limit; {
+		f := next.Value.(*cached)
+		if next = next.Next(); f.busy == nil {
+			c.remove(f)
+		}
+	}
+	return c.bytes <= c.limit
+}
+
+// remove fails on Windows while the file is open.
+func (c *cache) remove(f *cached) bool {
+	for _, name := range []string{c.path(f.hash), c.path(f.hash) + partSuffix} {
+		if err := os.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false
+		}
+	}
+	c.resize(f, 0)
+	c.byUse.Remove(f.place)
+	delete(c.files, f.hash)
+	return true
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -20,6 +21,13 @@ import (
 
 // maxFrameToAgentBytes holds the contracts of many jobs of the largest size.
 const maxFrameToAgentBytes = 64 * contract.MaxEncodedBytes
+
+const (
+	// idleConnection carries a connection from one chunk to the next. Kept longer, it would only take a gateway's memory.
+	idleConnection = 3 * time.Second
+	// maxIdleConnections allows for the downloads of ten jobs.
+	maxIdleConnections = 10 * requestsPerJob
+)
 
 // ErrNoBlob means that the pool will not supply a blob, as after its job has ended.
 var ErrNoBlob = errors.New("the pool does not offer it")
@@ -52,11 +60,13 @@ type Network struct{ client *http.Client }
 func NewTransport(tlsConfig *tls.Config) *http.Transport { return pki.NewTransport(tlsConfig, nil) }
 
 // NewNetwork returns a dialer that takes over transport.
-func NewNetwork(transport *http.Transport) *Network {
-	transport.DisableKeepAlives = true // downloads are rare, and an idle connection takes a gateway's memory
+func NewNetwork(transport *http.Transport) *Network { return &Network{newClient(transport)} }
+
+func newClient(transport *http.Transport) *http.Client {
+	transport.IdleConnTimeout, transport.MaxIdleConnsPerHost, transport.MaxIdleConns = idleConnection, maxIdleConnections, 0
 	// A reverse proxy's redirect could take the invitation and the token out of TLS.
 	noRedirects := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Network{&http.Client{Transport: transport, CheckRedirect: noRedirects}}
+	return &http.Client{Transport: transport, CheckRedirect: noRedirects}
 }
 
 // Dial implements [Dialer].
@@ -109,18 +119,25 @@ func (n *Network) Ready(ctx context.Context, gateway string) bool {
 
 // Fetch implements [Dialer].
 func (n *Network) Fetch(ctx context.Context, gateway, token string, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+gateway+wire.AgentBlobPath+hash.String(), nil)
+	return get(ctx, n.client, "https://"+gateway+wire.AgentBlobPath+hash.String(), token, offset)
+}
+
+// get returns a file's bytes from offset on, and the size of all of it.
+func get(ctx context.Context, client *http.Client, address, token string, offset int64) (io.ReadCloser, int64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return nil, 0, err
 	}
-	request.Header.Set("Authorization", "Bearer "+token)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	request.Header.Set("Accept-Encoding", "identity") // sizes and offsets count the blob's own bytes
 	wanted := http.StatusOK
 	if offset > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 		wanted = http.StatusPartialContent
 	}
-	response, err := n.client.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, 0, withoutRequest(err)
 	}
@@ -135,7 +152,7 @@ func (n *Network) Fetch(ctx context.Context, gateway, token string, hash contrac
 	if offset > 0 && (response.StatusCode == http.StatusOK || response.StatusCode == http.StatusRequestedRangeNotSatisfiable) {
 		return nil, 0, errNoResume
 	}
-	return nil, 0, fmt.Errorf("gateway %s answered %s", gateway, response.Status)
+	return nil, 0, fmt.Errorf("%s answered %s", request.Host, response.Status)
 }
 
 type socketConn struct{ socket *websocket.Conn }

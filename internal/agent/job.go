@@ -26,11 +26,13 @@ type Shard struct {
 	Index uint64
 	// Blobs supplies the job's kernel and inputs.
 	Blobs BlobSource
+	// Office, unless it is nil, is asked for them first.
+	Office *OfficeCache
 	// Gate is closed while the agent is paused.
 	Gate *sandbox.Gate
 }
 
-// BlobSource downloads kernels and inputs.
+// BlobSource downloads kernels, whole inputs, indexes and chunks.
 type BlobSource interface {
 	// FetchBlob returns a blob's bytes from offset on, and the size of all of it.
 	FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (body io.ReadCloser, size int64, err error)

@@ -3,10 +3,8 @@ package agent
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -34,18 +32,17 @@ type KernelsConfig struct {
 // Kernels is the real [Runner]. It fetches and compiles a job's kernel once,
 // and runs its shards in the sandbox. Many agents may share one.
 type Kernels struct {
-	config     KernelsConfig
-	cache      cache
-	cacheBytes atomic.Uint64
-	loading    chan struct{} // held by the one goroutine that uses the cache
+	config KernelsConfig
+	cache  *cache
 
 	mu       sync.Mutex
 	programs map[contract.Hash]*program
+	// loading has a channel for each program that is being loaded, which is closed when that ends.
+	loading map[contract.Hash]chan struct{}
 }
 
 type program struct {
 	*sandbox.Program
-	blobs     []blob
 	users     int
 	idleSince time.Time
 	expiry    *time.Timer
@@ -65,37 +62,24 @@ func OpenKernels(config KernelsConfig) (*Kernels, error) {
 	if err := SelfTest(config.Engine); err != nil {
 		return nil, err
 	}
-	k := &Kernels{config: config, loading: make(chan struct{}, 1), programs: make(map[contract.Hash]*program)}
-	k.cacheBytes.Store(config.CacheBytes)
-	k.cache = cache{
-		dir:        config.CacheDir,
-		limitBytes: k.cacheBytes.Load,
-		makeRoom:   func() bool { return k.closeIdle(0, 0) },
-		open:       make(map[contract.Hash]int),
+	cache, err := openCache(config.CacheDir, config.CacheBytes)
+	if err != nil {
+		return nil, err
 	}
+	k := &Kernels{config: config, cache: cache, programs: map[contract.Hash]*program{}, loading: map[contract.Hash]chan struct{}{}}
 	time.AfterFunc(startUp, k.expire)
-	return k, os.MkdirAll(config.CacheDir, 0o700)
+	return k, nil
 }
 
-// SetCacheBytes changes the cache's limit. If a download is under way, or
-// running shards need more, the cache shrinks at the next download.
-func (k *Kernels) SetCacheBytes(limit uint64) {
-	if k.cacheBytes.Swap(limit) <= limit {
-		return
-	}
-	select {
-	case k.loading <- struct{}{}:
-		_ = k.cache.reserve(0, "")
-		<-k.loading
-	default:
-	}
-}
+// SetCacheBytes changes the cache's limit.
+func (k *Kernels) SetCacheBytes(limit uint64) { k.cache.setLimit(limit) }
 
 // Close frees the compiled kernels. Call it once no shard runs.
 func (k *Kernels) Close() { k.closeIdle(0, 0) }
 
 // Run implements [Runner].
 func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) {
+	ctx = fetchingFor(ctx, shard)
 	p, err := k.acquire(ctx, shard)
 	if err != nil {
 		return sandbox.Result{}, err
@@ -104,40 +88,49 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 	return p.Run(ctx, shard.Index, sandbox.RunOptions{Timeout: shard.Job.Timeout, Gate: shard.Gate})
 }
 
+// acquire loads a job's program once for all its shards. Other jobs do not wait for that.
 func (k *Kernels) acquire(ctx context.Context, shard Shard) (*program, error) {
-	if p := k.use(shard.Job); p != nil {
-		return p, nil
+	hash := shard.Job.ContractHash
+	for {
+		k.mu.Lock()
+		p, loading := k.programs[hash], k.loading[hash]
+		if p != nil {
+			p.users++
+		} else if loading == nil {
+			k.loading[hash] = make(chan struct{})
+		}
+		k.mu.Unlock()
+		if p != nil {
+			return p, nil
+		}
+		if loading == nil {
+			return k.add(ctx, shard.Job)
+		}
+		done := Loading(ctx)
+		select {
+		case <-loading:
+		case <-ctx.Done():
+		}
+		if done(); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 	}
+}
+
+func (k *Kernels) add(ctx context.Context, job *Job) (*program, error) {
 	defer Loading(ctx)()
-	select {
-	case k.loading <- struct{}{}:
-		defer func() { <-k.loading }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if p := k.use(shard.Job); p != nil { // loaded while we waited
-		return p, nil
-	}
 	k.closeIdle(k.config.MaxIdle, 0)
-	p, err := k.load(ctx, shard.Job.Contract, shard.Blobs)
+	p, err := k.load(ctx, job.Contract)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	close(k.loading[job.ContractHash])
+	delete(k.loading, job.ContractHash)
 	if err != nil {
 		return nil, err
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
 	p.users, p.expiry = 1, time.AfterFunc(programLinger, k.expire)
-	k.programs[shard.Job.ContractHash] = p
+	k.programs[job.ContractHash] = p
 	return p, nil
-}
-
-func (k *Kernels) use(job *Job) *program {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	p := k.programs[job.ContractHash]
-	if p != nil {
-		p.users++
-	}
-	return p
 }
 
 func (k *Kernels) release(p *program) {
@@ -149,36 +142,13 @@ func (k *Kernels) release(p *program) {
 	}
 }
 
-func (k *Kernels) load(ctx context.Context, c *contract.Contract, source BlobSource) (_ *program, err error) {
-	p := new(program)
-	defer func() {
-		if err != nil {
-			k.closeBlobs(p)
-		}
-	}()
-	inputs := make(map[string][]byte, len(c.Inputs))
-	for _, input := range c.Inputs {
-		b, err := k.cache.get(ctx, source, input.Hash, input.Size)
-		if err != nil {
-			return nil, fmt.Errorf("input %s: %w", input.Name, err)
-		}
-		p.blobs, inputs[input.Name] = append(p.blobs, b), b.bytes
-	}
-	kernel, err := k.cache.get(ctx, source, c.Kernel, contract.MaxKernelBytes)
+func (k *Kernels) load(ctx context.Context, c *contract.Contract) (*program, error) {
+	kernel, set, err := newJobFiles(k.cache).open(ctx, c)
 	if err != nil {
-		return nil, fmt.Errorf("kernel: %w", err)
-	}
-	p.blobs = append(p.blobs, kernel)
-	if p.Program, err = sandbox.Load(k.config.Engine, c, kernel.bytes, inputs); err != nil {
 		return nil, err
 	}
-	return p, nil
-}
-
-func (k *Kernels) closeBlobs(p *program) {
-	for _, b := range p.blobs {
-		k.cache.close(b)
-	}
+	loaded, err := sandbox.Load(k.config.Engine, c, kernel, set)
+	return &program{Program: loaded}, err
 }
 
 // expire closes the programs that have lingered, and shrinks the process once none is left.
@@ -193,8 +163,8 @@ func (k *Kernels) expire() {
 }
 
 // closeIdle closes the programs that have been idle for at least age, but for
-// the keep newest of them. It reports whether it closed any.
-func (k *Kernels) closeIdle(keep int, age time.Duration) bool {
+// the keep newest of them.
+func (k *Kernels) closeIdle(keep int, age time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	var idle []contract.Hash
@@ -209,7 +179,5 @@ func (k *Kernels) closeIdle(keep int, age time.Duration) bool {
 		delete(k.programs, hash)
 		p.expiry.Stop()
 		p.Close()
-		k.closeBlobs(p)
 	}
-	return len(idle) > keep
 }

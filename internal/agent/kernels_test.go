@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"reflect"
 	"sync"
 	"testing"
@@ -22,7 +23,9 @@ type shelf struct {
 	blobs map[contract.Hash][]byte
 	// breakAfter, if set, ends each response early.
 	breakAfter int
-	sent       int
+
+	mu   sync.Mutex
+	sent int
 }
 
 func (s *shelf) FetchBlob(_ context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
@@ -30,10 +33,15 @@ func (s *shelf) FetchBlob(_ context.Context, hash contract.Hash, offset int64) (
 	if !ok {
 		return nil, 0, ErrNoBlob
 	}
+	if offset >= int64(len(whole)) {
+		return nil, 0, errNoResume
+	}
 	part := whole[offset:]
 	if s.breakAfter > 0 {
 		part = part[:min(len(part), s.breakAfter)]
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.sent += len(part)
 	return io.NopCloser(io.MultiReader(bytes.NewReader(part), iotest.ErrReader(io.ErrUnexpectedEOF))), int64(len(whole)), nil
 }
@@ -107,11 +115,17 @@ func TestEmptyInput(t *testing.T) {
 
 func TestRottenCacheIsFetchedAgain(t *testing.T) {
 	job, source := jobWithInput(1)
-	k := openKernels(t, t.TempDir(), 1<<20)
-	if err := os.WriteFile(k.cache.path(contract.HashOf(job.Input)), make([]byte, inputBytes), 0o600); err != nil {
-		t.Fatal(err)
+	for _, suffix := range []string{"", partSuffix} {
+		for _, size := range []int{0, 5, inputBytes, 2 * inputBytes} {
+			dir := t.TempDir()
+			for hash := range source.blobs {
+				if err := os.WriteFile(filepath.Join(dir, hash.String()+suffix), bytes.Repeat([]byte{1}, size), 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			wantRightResult(t, openKernels(t, dir, 1<<20), job, source)
+		}
 	}
-	wantRightResult(t, k, job, source)
 }
 
 func TestWrongDownloadIsNeverRunOrKept(t *testing.T) {
@@ -126,18 +140,18 @@ func TestWrongDownloadIsNeverRunOrKept(t *testing.T) {
 	wantRightResult(t, k, job, source)
 }
 
-func TestDiskAndOpenFilesLevelOffOverManyJobs(t *testing.T) {
+func TestDiskLevelsOffOverManyJobs(t *testing.T) {
 	const limit = 3.5 * inputBytes
 	dir := t.TempDir()
 	k := openKernels(t, dir, limit)
 	for number := range 30 {
 		job, source := jobWithInput(number)
 		wantRightResult(t, k, job, source)
-		if used := diskUse(t, dir); used > limit || len(k.cache.open) > 4 {
-			t.Fatalf("after job %d: %d bytes on disk, and %d blobs open", number, used, len(k.cache.open))
+		if used := diskUse(t, dir); used > limit {
+			t.Fatalf("after job %d: %d bytes on disk", number, used)
 		}
 	}
-	if k.SetCacheBytes(inputBytes); diskUse(t, dir) > inputBytes {
+	if k.SetCacheBytes(inputBytes - 1); diskUse(t, dir) >= inputBytes {
 		t.Errorf("%d bytes stay under a lower cap", diskUse(t, dir))
 	}
 	job, source := jobWithInput(100)

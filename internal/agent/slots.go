@@ -121,7 +121,7 @@ func (a *Agent) runSlot(r *run) {
 	for r != nil {
 		l := r.lease
 		ctx := context.WithValue(l.ctx, loadingKey{}, func(change int) { a.noteLoading(r, change) })
-		result, err := a.config.Runner.Run(ctx, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Gate: &a.gate})
+		result, err := a.config.Runner.Run(ctx, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: &a.gate})
 		answer, err := l.results.add(r.shard, result, err)
 		if err != nil && a.giveUp(l, err) {
 			time.Sleep(restAfterShortage)

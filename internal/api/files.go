@@ -18,7 +18,7 @@ const (
 	// maxReportBytes is ten times a report with detailed maps.
 	maxReportBytes = 64 << 20
 	// maxHeldBytes keeps one analyst from filling every coordinator's disk. It holds 16 of the largest jobs.
-	maxHeldBytes = 16 * contract.MaxInputBytes
+	maxHeldBytes = 16 * contract.MaxWholeInputBytes
 )
 
 // reportPolicy gives an analyst's HTML an origin of its own, no scripts, and no way to load or send anything.
@@ -30,7 +30,7 @@ func (s *server) putBlob(c *call) (any, error) {
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
-	blob, err := s.upload(c, contract.MaxInputBytes)
+	blob, err := s.upload(c, contract.MaxWholeInputBytes)
 	if err == nil && blob.Hash != want {
 		return nil, invalid("the file's hash is %v, not %v: did it change while it was sent?", blob.Hash, want)
 	}

@@ -112,6 +112,6 @@ func (g *Gateway) fetchBlob(hash contract.Hash, file *os.File, makeRoom func(siz
 	}
 	g.metrics.blobFetches.Inc()
 	makeRoom(max(response.ContentLength, 0))
-	_, err = io.Copy(file, io.LimitReader(response.Body, contract.MaxInputBytes))
+	_, err = io.Copy(file, io.LimitReader(response.Body, contract.MaxWholeInputBytes))
 	return err
 }

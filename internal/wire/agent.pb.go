@@ -864,7 +864,9 @@ type Job struct {
 	// The canonical encoding.
 	Contract []byte `protobuf:"bytes,2,opt,name=contract,proto3" json:"contract,omitempty"`
 	// A shard's running time. Zero is no limit.
-	TimeoutMs     uint64 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint64 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Names and decrypts the job's files in an HTTP cache. See CacheSecret.
+	CacheSecret   []byte `protobuf:"bytes,30,opt,name=cache_secret,json=cacheSecret,proto3" json:"cache_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +920,13 @@ func (x *Job) GetTimeoutMs() uint64 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *Job) GetCacheSecret() []byte {
+	if x != nil {
+		return x.CacheSecret
+	}
+	return nil
 }
 
 // The 2^level shards from start. An agent holds at most one lease on a block:
@@ -1384,12 +1393,13 @@ const file_agent_proto_rawDesc = "" +
 	"\rREASON_BANNED\x10\x03\x12\x10\n" +
 	"\fREASON_CLONE\x10\x04\x12\x19\n" +
 	"\x15REASON_BROKE_PROTOCOL\x10\x05\x12\x13\n" +
-	"\x0fREASON_UNPROVEN\x10\x06\"P\n" +
+	"\x0fREASON_UNPROVEN\x10\x06\"s\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bcontract\x18\x02 \x01(\fR\bcontract\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\x04R\ttimeoutMs\"E\n" +
+	"timeout_ms\x18\x03 \x01(\x04R\ttimeoutMs\x12!\n" +
+	"\fcache_secret\x18\x1e \x01(\fR\vcacheSecret\"E\n" +
 	"\x05Block\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +

@@ -11,13 +11,14 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-func runLocally(ctx context.Context, c *contract.Contract, kernel []byte, inputs map[string][]byte) (history.Answer, error) {
-	runner, err := compute.Load(sandbox.DefaultEngine, c, kernel, inputs)
+func runLocally(ctx context.Context, c *contract.Contract, kernel []byte, files map[string][]byte) (history.Answer, error) {
+	runner, err := compute.Load(sandbox.DefaultEngine, c, kernel, inputs.Memory(c, files))
 	if err != nil {
 		return history.Answer{}, err
 	}
@@ -65,10 +66,10 @@ func rerun(ctx context.Context, file []byte) (sealed, result contract.Hash, err 
 		return sealed, result, err
 	}
 	kernel, noKernel := export.Kernel()
-	inputs, noInputs := export.Inputs()
+	files, noInputs := export.Inputs()
 	if err := errors.Join(noKernel, noInputs); err != nil {
 		return sealed, result, err
 	}
-	answer, err := runLocally(ctx, export.Contract, kernel, inputs)
+	answer, err := runLocally(ctx, export.Contract, kernel, files)
 	return export.Seal.Result, answer.Result, err
 }

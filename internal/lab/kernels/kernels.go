@@ -15,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -82,7 +83,9 @@ func (j Job) Contract() *contract.Contract {
 	}
 	if j.Input != nil {
 		c.Args = append(c.Args, "read="+inputName)
-		c.Inputs = []contract.Input{{Name: inputName, Hash: contract.HashOf(j.Input), Size: uint64(len(j.Input))}}
+		content := inputs.FromBytes(j.Input)
+		c.Inputs = []contract.Input{content.Outline(inputName, true)}
+		_, _ = inputs.Describe(c.Inputs, []*inputs.Content{content}) // memory cannot fail to be read
 	}
 	fault := func(name string, shards []uint64) {
 		for _, shard := range shards {
@@ -96,7 +99,7 @@ func (j Job) Contract() *contract.Contract {
 	return c
 }
 
-// Inputs returns the job's inputs by name, as [sandbox.Load] takes them.
+// Inputs returns the job's inputs by name.
 func (j Job) Inputs() map[string][]byte {
 	if j.Input == nil {
 		return nil
@@ -106,7 +109,7 @@ func (j Job) Inputs() map[string][]byte {
 
 // Load compiles the job for the default engine.
 func (j Job) Load() (*sandbox.Program, error) {
-	return sandbox.Load(sandbox.DefaultEngine, j.Contract(), Admitted(), j.Inputs())
+	return sandbox.Load(sandbox.DefaultEngine, j.Contract(), Admitted(), inputs.Memory(j.Contract(), j.Inputs()))
 }
 
 // Write puts the kernel, the input and job.toml in dir, and returns the job file's path.

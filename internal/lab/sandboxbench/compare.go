@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -92,7 +93,7 @@ func compare(ctx context.Context, w workload, rounds int) ([]Timing, error) {
 
 func sandboxed(engine sandbox.Engine) func(workload, string) (runner, func(), error) {
 	return func(w workload, _ string) (runner, func(), error) {
-		p, err := sandbox.Load(engine, w.Contract, w.Admitted, w.Inputs)
+		p, err := sandbox.Load(engine, w.Contract, w.Admitted, inputs.Memory(w.Contract, w.Inputs))
 		if err != nil {
 			return nil, nil, err
 		}

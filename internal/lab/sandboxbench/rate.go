@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -18,7 +19,7 @@ type Rate struct {
 
 // measureRates runs shards of w on the default engine, for a while with each number of callers.
 func measureRates(ctx context.Context, w workload, callers []int, while time.Duration) ([]Rate, error) {
-	p, err := sandbox.Load(sandbox.DefaultEngine, w.Contract, w.Admitted, w.Inputs)
+	p, err := sandbox.Load(sandbox.DefaultEngine, w.Contract, w.Admitted, inputs.Memory(w.Contract, w.Inputs))
 	if err != nil {
 		return nil, err
 	}

@@ -80,7 +80,7 @@ func (s *System) fdFilestatGet(d *descriptor, a *Args) Errno { return s.putFiles
 
 func (s *System) putFilestat(pointer uint32, n *node) Errno {
 	const device, links, timestamp = 0, 1, 0
-	return s.put64(pointer, device, n.inode, uint64(n.kind), links, uint64(len(n.data)), timestamp, timestamp, timestamp)
+	return s.put64(pointer, device, n.inode, uint64(n.kind), links, n.size(), timestamp, timestamp, timestamp)
 }
 
 func (s *System) fdPrestatGet(d *descriptor, a *Args) Errno {
@@ -140,7 +140,7 @@ func (s *System) fdPread(d *descriptor, a *Args) Errno {
 
 func (s *System) read(d *descriptor, position *uint64, a *Args, result uint32) Errno {
 	return s.transfer(d.readable, a, result, func(buffer []byte) int {
-		n := copy(buffer, d.node.data[min(*position, uint64(len(d.node.data))):])
+		n := s.readAt(d.node, buffer, *position)
 		*position += uint64(n)
 		return n
 	})
@@ -174,7 +174,7 @@ func (s *System) write(file *node, position *uint64, buffer []byte) int {
 }
 
 func (s *System) fdSeek(d *descriptor, a *Args) Errno {
-	origins := [...]uint64{0, d.position, uint64(len(d.node.data))}
+	origins := [...]uint64{0, d.position, d.node.size()}
 	if a.u32(2) >= uint32(len(origins)) {
 		return errInvalid
 	}

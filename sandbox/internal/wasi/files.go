@@ -23,19 +23,22 @@ const inInode, outInode = 1, 2
 // maxPathBytes is what real file systems allow for a name.
 const maxPathBytes = 255
 
-// A node is a file or one of the two folders, which hold only files.
+// A node is a file or a folder. Only /in has folders inside it.
 type node struct {
 	name     string
 	kind     kind
 	inode    uint64
 	writable bool    // /out and its files; other nodes outlive the shard, and never change
-	data     []byte  // of a file
+	data     []byte  // of a file in /out
+	extent           // of a file in /in
 	entries  []*node // of a folder, sorted by name
 	holders  int     // of a writable file: its name and its descriptors
 }
 
 // console is standard input, output and error.
 var console = &node{kind: characterDevice}
+
+func (n *node) size() uint64 { return uint64(len(n.data)) + n.length }
 
 func (n *node) find(name string) (index int, found bool) {
 	return slices.BinarySearchFunc(n.entries, name, func(entry *node, name string) int {
@@ -107,13 +110,23 @@ func (s *System) resolve(folder *node, pointer, size uint32) (found *node, name 
 	if len(path) > maxPathBytes {
 		return nil, "", errTooLong
 	}
-	for bytes.HasPrefix(path, []byte("./")) {
-		path = path[2:]
+	for {
+		first, rest, nested := bytes.Cut(path, []byte("/"))
+		if !nested {
+			break
+		}
+		if path = rest; string(first) != "." {
+			index, ok := folder.find(string(first))
+			if !ok || folder.entries[index].kind != directory {
+				return nil, "", errNoEntry
+			}
+			folder = folder.entries[index]
+		}
 	}
 	switch name = string(path); {
 	case name == "" || name == ".":
 		return folder, name, success
-	case name == ".." || strings.ContainsAny(name, "/\x00"):
+	case name == ".." || strings.Contains(name, "\x00"):
 		return nil, "", errNoEntry
 	}
 	if index, ok := folder.find(name); ok {
@@ -135,6 +148,7 @@ func (s *System) pathOpen(folder *descriptor, a *Args) Errno {
 	const create, mustBeFolder, exclusive, truncate = 1, 2, 4, 8
 	flags, rights := a.u32(4), a[5]
 	n, name, errno := s.resolve(folder.node, a.u32(2), a.u32(3))
+	isFolder := n != nil && n.kind == directory
 	changes := rights&rightWrite != 0 || flags&truncate != 0
 	switch {
 	case errno != success:
@@ -143,9 +157,9 @@ func (s *System) pathOpen(folder *descriptor, a *Args) Errno {
 		return errNoEntry
 	case n != nil && flags&create != 0 && flags&exclusive != 0:
 		return errExists
-	case n == folder.node && changes && flags&mustBeFolder == 0:
+	case isFolder && changes && flags&mustBeFolder == 0:
 		return errIsDir
-	case n == folder.node:
+	case isFolder:
 		return s.put32(a.u32(8), s.open(descriptor{node: n}))
 	case flags&mustBeFolder != 0:
 		return errNotDir
@@ -174,7 +188,7 @@ func (s *System) removable(folder *node, pointer, size uint32) (*node, Errno) {
 	switch {
 	case errno != success:
 		return nil, errno
-	case n == folder:
+	case n.kind == directory:
 		return nil, errIsDir
 	case !n.writable:
 		return nil, errReadOnly

@@ -33,10 +33,11 @@ const (
 
 // System serves one shard at a time. [System.Start] forgets the last.
 type System struct {
-	contract *contract.Contract
-	args     [][]byte
-	in       *node
-	environ  [][]byte
+	contract  *contract.Contract
+	args      [][]byte
+	in        *In
+	readInput ReadFunc
+	environ   [][]byte
 	// out, and a node for the first file of each output's name, serve every shard. A
 	// shard that allocated them would make Go's collector the limit on short ones.
 	out     *node
@@ -57,17 +58,14 @@ type shardState struct {
 	log         []byte
 	ended       bool
 	failure     string
+	unread      error
 }
 
-// New returns a system for c's shards. It never writes to inputs.
-func New(c *contract.Contract, inputs map[string][]byte) *System {
-	s := &System{contract: c, args: [][]byte{[]byte("kernel")}, in: &node{name: "/in", kind: directory, inode: inInode}}
+// New returns a system for c's shards.
+func New(c *contract.Contract, in *In, read ReadFunc) *System {
+	s := &System{contract: c, args: [][]byte{[]byte("kernel")}, in: in, readInput: read}
 	for _, arg := range c.Args {
 		s.args = append(s.args, []byte(arg))
-	}
-	for i, input := range c.Inputs {
-		file := &node{name: input.Name, kind: regularFile, inode: outInode + 1 + uint64(i), data: inputs[input.Name]}
-		s.in.entries = append(s.in.entries, file)
 	}
 	seed := c.JobSeed()
 	s.environ = [][]byte{nil, hex.AppendEncode([]byte("TIDEPOOL_JOB_SEED="), seed[:]), nil}
@@ -86,12 +84,12 @@ func (s *System) Start(shard uint64, reuse ...[]byte) {
 	s.environ[2] = hex.AppendEncode(append(s.environ[2][:0], "TIDEPOOL_SEED="...), seed[:])
 	s.shardState = shardState{
 		seed:   seed,
-		inodes: outInode + uint64(len(s.in.entries)),
+		inodes: s.in.lastInode,
 		descriptors: append(s.descriptors[:0],
 			descriptor{node: console, readable: true},
 			descriptor{node: console, writable: true},
 			descriptor{node: console, writable: true},
-			descriptor{node: s.in, preopened: true},
+			descriptor{node: s.in.root, preopened: true},
 			descriptor{node: s.out, preopened: true}),
 	}
 }
@@ -118,6 +116,8 @@ func (s *System) Call(index int, memory []byte, args *Args) (errno Errno, goOn b
 		case nil:
 		case ending:
 			s.ended, s.failure = true, string(r)
+		case unread:
+			s.ended, s.unread = true, r.error
 		default:
 			panic(r)
 		}
@@ -128,6 +128,9 @@ func (s *System) Call(index int, memory []byte, args *Args) (errno Errno, goOn b
 
 // Ended reports whether a call ended the kernel, and if that was a failure, why.
 func (s *System) Ended() (failure string, ended bool) { return s.failure, s.ended }
+
+// Unread returns the error of the read that ended the kernel, if one did. Then the shard has no answer.
+func (s *System) Unread() error { return s.unread }
 
 // Output hands over the file /out/name.
 func (s *System) Output(name string) (data []byte, ok bool) {

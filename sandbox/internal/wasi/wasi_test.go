@@ -25,9 +25,14 @@ type guest struct {
 	memory []byte
 }
 
+func readAlphabet(_ int, p []byte, offset uint64) error {
+	copy(p, "abcdefghijklmnopqrstuvwxyz"[offset:])
+	return nil
+}
+
 func newGuest(t *testing.T) guest {
-	c := &contract.Contract{Seed: "1", Args: []string{"é", ""}, Inputs: []contract.Input{{Name: "a"}, {Name: "b"}}}
-	g := guest{t, New(c, map[string][]byte{"a": []byte("abcdef")}), make([]byte, 1<<16)}
+	c := &contract.Contract{Seed: "1", Args: []string{"é", ""}, Inputs: []contract.Input{{Name: "a", Size: 6}, {Name: "b"}}}
+	g := guest{t, New(c, NewIn(c, nil), readAlphabet), make([]byte, 1<<16)}
 	g.Start(5)
 	return g
 }
@@ -288,7 +293,7 @@ func TestRandomCalls(t *testing.T) {
 				size += uint64(len(n.data))
 			}
 		}
-		if size != g.outBytes || len(g.in.entries) != 2 || string(g.in.entries[0].data) != "abcdef" || len(console.data) > 0 {
+		if size != g.outBytes || len(g.in.root.entries) != 2 || g.in.root.entries[0].size() != 6 || len(console.data) > 0 {
 			t.Fatalf("call %d broke the file system", i)
 		}
 	}

@@ -1,0 +1,196 @@
+package bundle
+
+import (
+	"archive/zip"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+)
+
+// maxInflatedBytes bounds the compressed inputs of a repacked archive, which must be held in memory to be read in parts.
+const maxInflatedBytes = contract.MaxWholeInputBytes
+
+// copyBytes is large enough that system calls cost little beside hashing.
+const copyBytes = 256 << 10
+
+// partsOf lists the files that hold an input, whose bytes are theirs joined.
+func partsOf(input contract.Input, index *inputs.Index) []Part {
+	if input.Kind != contract.Folder {
+		return []Part{{inputsFolder + input.Name, input.Size}}
+	}
+	parts := make([]Part, len(index.Files))
+	for i, file := range index.Files {
+		parts[i] = Part{inputsFolder + input.Name + "/" + file.Path, file.Size}
+	}
+	return parts
+}
+
+// inputs writes each input's index, if it has one, and its files.
+func (w *writer) inputs() {
+	c := w.source.Contract
+	indexes, err := inputs.LoadIndexes(c.Inputs, func(input contract.Input) ([]byte, error) {
+		blob, err := w.source.Blob(input.Hash)
+		if err != nil {
+			return nil, err
+		}
+		defer blob.Close()
+		return io.ReadAll(io.LimitReader(blob, inputs.MaxIndexBytes+1))
+	})
+	if err != nil && w.err == nil {
+		w.err = fmt.Errorf("exporting the inputs: %w", err)
+	}
+	for i, index := range indexes {
+		input := c.Inputs[i]
+		if input.Kind == contract.Whole {
+			w.blob(inputsFolder+input.Name, input.Hash)
+			continue
+		}
+		w.bytes(indexesFolder+input.Name, index.Encode())
+		joined := &chunkReader{source: w.source, input: i, chunks: index.Chunks}
+		for _, part := range partsOf(input, index) {
+			w.part(part.Name, func(body io.Writer) error { return joined.copyTo(body, part.Size) })
+		}
+	}
+}
+
+// A chunkReader reads an input's chunks in order, and checks each.
+type chunkReader struct {
+	source Source
+	input  int
+	chunks []inputs.Chunk
+	unread []byte
+}
+
+func (r *chunkReader) copyTo(w io.Writer, size uint64) (err error) {
+	for size > 0 {
+		if len(r.unread) == 0 {
+			if r.unread, err = r.source.Chunk(r.input, r.chunks[0]); err != nil {
+				return err
+			}
+			if uint64(len(r.unread)) != r.chunks[0].Size || contract.HashOf(r.unread) != r.chunks[0].Hash {
+				return errors.New("a chunk does not have its hash")
+			}
+			r.chunks = r.chunks[1:]
+		}
+		n := min(size, uint64(len(r.unread)))
+		if _, err := w.Write(r.unread[:n]); err != nil {
+			return err
+		}
+		r.unread, size = r.unread[n:], size-n
+	}
+	return nil
+}
+
+// checkInputs checks every index and input, and adds their parts to known.
+func (e *Export) checkInputs(known map[string]bool) (err error) {
+	e.indexes, err = inputs.LoadIndexes(e.Contract.Inputs, func(input contract.Input) ([]byte, error) {
+		known[indexesFolder+input.Name] = true
+		return e.archive.load(indexesFolder+input.Name, inputs.MaxIndexBytes, input.Hash)
+	})
+	if invalid, ok := errors.AsType[*inputs.IndexError](err); ok {
+		return refuse(indexesFolder+invalid.Input, "is invalid: %w", invalid.Err)
+	} else if err != nil {
+		return err
+	}
+	buffer := make([]byte, copyBytes)
+	for i, input := range e.Contract.Inputs {
+		checker := &chunkChecker{chunks: e.indexes[i].Chunks, hasher: sha256.New()}
+		for _, part := range partsOf(input, e.indexes[i]) {
+			known[part.Name] = true
+			if file := e.archive.byName[part.Name]; file != nil && file.UncompressedSize64 != part.Size {
+				return refuse(part.Name, "was altered: it has %d bytes, not %d", file.UncompressedSize64, part.Size)
+			}
+			err := e.archive.use(part.Name, part.Size, func(body io.Reader, _ uint64) error {
+				if _, err := io.CopyBuffer(checker, body, buffer); err != nil {
+					return err
+				}
+				return checker.endChunk() // an empty input that is whole has a hash too
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// A chunkChecker is written an input's bytes, and fails at the end of the first chunk that is wrong.
+type chunkChecker struct {
+	chunks  []inputs.Chunk
+	hasher  hash.Hash
+	written uint64
+}
+
+func (c *chunkChecker) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0; {
+		n := min(uint64(len(rest)), c.chunks[0].End()-c.written)
+		c.hasher.Write(rest[:n])
+		c.written, rest = c.written+n, rest[n:]
+		if err := c.endChunk(); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+// endChunk checks the current chunk, if all of it has been written.
+func (c *chunkChecker) endChunk() error {
+	if len(c.chunks) == 0 || c.written < c.chunks[0].End() {
+		return nil
+	}
+	chunk, got := c.chunks[0], contract.Hash(c.hasher.Sum(nil))
+	if got != chunk.Hash {
+		return fmt.Errorf("the hash of the input's bytes from %d to %d is %.12s…, not %.12s…", chunk.Offset, chunk.End(), got, chunk.Hash)
+	}
+	c.chunks = c.chunks[1:]
+	c.hasher.Reset()
+	return nil
+}
+
+// LocalInputs returns the inputs, to be read in place for as long as the export is open.
+func (e *Export) LocalInputs() (*inputs.Local, error) {
+	local := &inputs.Local{Inputs: e.Contract.Inputs, Indexes: e.indexes}
+	room := uint64(maxInflatedBytes)
+	for i, input := range e.Contract.Inputs {
+		var files []io.ReaderAt
+		for _, part := range partsOf(input, e.indexes[i]) {
+			if e.archive.byName[part.Name].Method != zip.Store {
+				if part.Size > room {
+					return nil, fmt.Errorf("over %d GiB of the inputs are compressed: pack the archive again with no compression, as by zip -0", maxInflatedBytes>>30)
+				}
+				room -= part.Size
+			}
+			file, err := e.archive.readerAt(part.Name)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, file)
+		}
+		read := func(file int, p []byte, offset int64) error {
+			if n, err := files[file].ReadAt(p, offset); n < len(p) {
+				return err
+			}
+			return nil
+		}
+		content := inputs.NewFile(input.Size, read)
+		if input.Kind == contract.Folder {
+			content = inputs.NewFolder(e.indexes[i].Files, read)
+		}
+		local.Contents = append(local.Contents, content)
+	}
+	return local, nil
+}
+
+// Inputs returns every input by name, in memory. It refuses a folder.
+func (e *Export) Inputs() (map[string][]byte, error) {
+	local, err := e.LocalInputs()
+	if err != nil {
+		return nil, err
+	}
+	return local.Load()
+}

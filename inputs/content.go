@@ -1,0 +1,160 @@
+package inputs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sort"
+)
+
+// clutter is what file browsers leave in folders. With it, two copies of a folder would make two contracts.
+var clutter = []string{".DS_Store", "Thumbs.db", "desktop.ini"}
+
+// Content is one input's bytes on this machine. Nobody has checked them. It is safe for concurrent use.
+type Content struct {
+	folder bool
+	files  []File // a lone file has no path
+	starts []uint64
+	size   uint64
+	read   ReadFunc
+}
+
+// A ReadFunc fills p from one of a content's files.
+type ReadFunc func(file int, p []byte, offset int64) error
+
+// NewFile returns the content of a single file.
+func NewFile(size uint64, read ReadFunc) *Content {
+	return &Content{files: []File{{Size: size}}, starts: []uint64{0}, size: size, read: read}
+}
+
+// NewFolder returns the files, joined end to end.
+func NewFolder(files []File, read ReadFunc) *Content {
+	c := &Content{folder: true, files: files, starts: make([]uint64, len(files)), read: read}
+	for i, file := range files {
+		c.starts[i], c.size = c.size, c.size+file.Size
+	}
+	return c
+}
+
+// FromBytes returns data as a single file.
+func FromBytes(data []byte) *Content {
+	return NewFile(uint64(len(data)), func(_ int, p []byte, offset int64) error {
+		copy(p, data[offset:])
+		return nil
+	})
+}
+
+// FromPath returns a file, or a folder with all files in and below it. It follows links.
+func FromPath(root string) (*Content, error) {
+	info, err := statInput(root)
+	if err != nil {
+		return nil, err
+	}
+	if !info.IsDir() {
+		return NewFile(uint64(info.Size()), func(_ int, p []byte, offset int64) error { return readFile(root, p, offset) }), nil
+	}
+	w := walk{root: root}
+	if err := w.visit(""); err != nil {
+		return nil, err
+	}
+	if len(w.files) == 0 {
+		return nil, fmt.Errorf("the folder %q holds no file", root)
+	}
+	return NewFolder(w.files, func(file int, p []byte, offset int64) error {
+		return readFile(filepath.Join(root, w.files[file].Path), p, offset)
+	}), nil
+}
+
+// Size returns the size of all files together.
+func (c *Content) Size() uint64 { return c.size }
+
+// Read fills p with the bytes from offset on, which must all be inside the content.
+func (c *Content) Read(p []byte, offset uint64) error {
+	for i := sort.Search(len(c.starts), func(i int) bool { return c.starts[i] > offset }) - 1; len(p) > 0; i++ {
+		within := offset - c.starts[i]
+		if n := min(uint64(len(p)), c.files[i].Size-within); n > 0 {
+			if err := c.read(i, p[:n], int64(within)); err != nil {
+				return err
+			}
+			p, offset = p[n:], offset+n
+		}
+	}
+	return nil
+}
+
+// Open returns a reader of all the bytes.
+func (c *Content) Open() io.Reader { return io.NewSectionReader(readerAt{c}, 0, int64(c.size)) }
+
+type readerAt struct{ *Content }
+
+func (r readerAt) ReadAt(p []byte, offset int64) (int, error) {
+	if err := r.Read(p, uint64(offset)); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// readFile keeps no file open, since a folder has more of them than a process may hold.
+func readFile(name string, p []byte, offset int64) error {
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err = file.ReadAt(p, offset); errors.Is(err, io.EOF) {
+		return fmt.Errorf("%q changed while it was being read", name)
+	}
+	return err
+}
+
+// statInput refuses what would take for ever to read: a pipe or a device.
+func statInput(name string) (os.FileInfo, error) {
+	info, err := os.Stat(name)
+	switch {
+	case os.IsNotExist(err):
+		return nil, fmt.Errorf("there is no file or folder %q", name)
+	case err == nil && !info.IsDir() && !info.Mode().IsRegular():
+		return nil, fmt.Errorf("%q is not a plain file or a folder", name)
+	}
+	return info, err
+}
+
+// A walk lists a folder's files in the order of [ComparePaths]. Its limits also end a loop of links.
+type walk struct {
+	root    string
+	files   []File
+	entries int
+}
+
+func (w *walk) visit(folder string) error {
+	entries, err := os.ReadDir(filepath.Join(w.root, folder))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if slices.Contains(clutter, entry.Name()) {
+			continue
+		}
+		name := path.Join(folder, entry.Name())
+		info, err := statInput(filepath.Join(w.root, name))
+		switch w.entries++; {
+		case err != nil:
+		case w.entries > MaxEntries:
+			err = errTooManyEntries
+		case len(name) > MaxPathBytes:
+			err = fmt.Errorf("the path %q has over %d bytes", name, MaxPathBytes)
+		case info.IsDir():
+			err = w.visit(name)
+		default:
+			w.files = append(w.files, File{name, uint64(info.Size())})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

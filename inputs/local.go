@@ -1,0 +1,108 @@
+package inputs
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// MaxWholeBytes is the largest file that [Describe] leaves whole. A job with no larger
+// input, and no folder, has a version 1 contract. Like the cut, this may never change.
+const MaxWholeBytes = 4 << 20
+
+// Local is a job's inputs on this machine, each list in the contract's order. It is a [Source].
+type Local struct {
+	Inputs   []contract.Input
+	Indexes  []*Index
+	Contents []*Content
+}
+
+// Outline returns an input's entry in a contract, but for its hash. With whole, no file is cut.
+func (c *Content) Outline(name string, whole bool) contract.Input {
+	input := contract.Input{Name: name, Size: c.size}
+	if c.folder {
+		input.Kind = contract.Folder
+	} else if c.size > MaxWholeBytes && !whole {
+		input.Kind = contract.Chunked
+	}
+	return input
+}
+
+// Describe reads the contents, and fills in the hash of each of their outlines.
+func Describe(inputs []contract.Input, contents []*Content) (*Local, error) {
+	encoded, left := map[string][]byte{}, room{entries: MaxEntries}
+	for i, content := range contents {
+		input := &inputs[i]
+		var err error
+		if input.Kind == contract.Whole {
+			input.Hash, err = content.hash()
+		} else {
+			encoded[input.Name], err = content.index(*input, &left)
+			input.Hash = contract.HashOf(encoded[input.Name])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("input %q: %w", input.Name, err)
+		}
+	}
+	indexes, err := LoadIndexes(inputs, func(input contract.Input) ([]byte, error) { return encoded[input.Name], nil })
+	return &Local{inputs, indexes, contents}, err
+}
+
+func (c *Content) hash() (contract.Hash, error) {
+	hasher := sha256.New()
+	_, err := io.CopyBuffer(hasher, c.Open(), make([]byte, min(c.size+1, MaxChunkBytes)))
+	return contract.Hash(hasher.Sum(nil)), err
+}
+
+// index checks the paths first, since cutting can take minutes.
+func (c *Content) index(input contract.Input, left *room) (encoded []byte, err error) {
+	var x Index
+	if c.folder {
+		if err := checkFiles(input, c.files, left); err != nil {
+			return nil, err
+		}
+		x.Files = c.files
+	}
+	x.Chunks, err = c.Cut()
+	return x.Encode(), err
+}
+
+// Set returns the inputs as shards read them.
+func (l *Local) Set() Set { return NewSet(l.Inputs, l.Indexes, l) }
+
+// Blob returns the bytes that have an input's hash: the input if it is whole, and otherwise its index.
+func (l *Local) Blob(input int) *Content {
+	if l.Inputs[input].Kind == contract.Whole {
+		return l.Contents[input]
+	}
+	return FromBytes(l.Indexes[input].Encode())
+}
+
+// Load returns every input by name, checked. It refuses a folder.
+func (l *Local) Load() (map[string][]byte, error) {
+	loaded, reader := make(map[string][]byte, len(l.Inputs)), l.Set().NewReader()
+	for i, input := range l.Inputs {
+		if input.Kind == contract.Folder {
+			return nil, fmt.Errorf("input %q is a folder, which cannot be loaded as one file", input.Name)
+		}
+		loaded[input.Name] = make([]byte, input.Size)
+		if err := reader.ReadAt(context.Background(), i, loaded[input.Name], 0); err != nil {
+			return nil, err
+		}
+	}
+	return loaded, nil
+}
+
+// ReadChunk implements [Source].
+func (l *Local) ReadChunk(_ context.Context, input int, chunk Chunk, p []byte, within uint64) error {
+	return l.Contents[input].Read(p, chunk.Offset+within)
+}
+
+// Expect implements [Source]. The operating system reads ahead by itself.
+func (*Local) Expect(context.Context, []Chunk) {}
+
+// Discard implements [Source]. There is no other copy to try.
+func (*Local) Discard(Chunk) {}

@@ -1,0 +1,168 @@
+package agent
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+const (
+	// fetchAttempts in a row that get no further end a download. Their waits outlast a fail-over.
+	fetchAttempts = 6
+	// A request that brings less than fetchStepBytes in fetchPatience is made again from where it is.
+	fetchStepBytes = 16 << 10
+	fetchPatience  = 30 * time.Second
+)
+
+var errWrongHash = errors.New("what came does not match its hash")
+
+// An origin is where one job's files come from. Neither source is trusted.
+type origin struct {
+	gateway BlobSource
+	// office, unless it is nil, is tried first.
+	office *OfficeCache
+	secret []byte
+	// turns has a token for each of the job's requests that is under way. Each job has its own,
+	// so that none waits behind another's, and they share a slow link about equally.
+	turns chan struct{}
+}
+
+// A download fills a partial file, from wherever an earlier one left off.
+type download struct {
+	path     string
+	hash     contract.Hash
+	maxBytes uint64
+	reserve  func(size uint64) error
+	// furthest is the most bytes that the file has had.
+	furthest int64
+}
+
+// run returns nil once the file has its hash.
+func (d *download) run(ctx context.Context, from origin) error {
+	select {
+	case from.turns <- struct{}{}:
+		defer func() { <-from.turns }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if len(from.secret) > 0 && from.office.usable() {
+		began := time.Now()
+		err := d.from(ctx, from.office.source(from.secret), 1)
+		if ctx.Err() != nil || isLocal(err) {
+			return err
+		}
+		if from.office.judge(err, time.Since(began)); err == nil {
+			return nil
+		}
+	}
+	d.furthest = 0
+	err := d.from(ctx, from.gateway, fetchAttempts)
+	if errors.Is(err, errWrongHash) { // the first part may have come from elsewhere, or rotted
+		d.furthest = 0
+		err = d.from(ctx, from.gateway, fetchAttempts)
+	}
+	return err
+}
+
+// isLocal reports whether err is this machine's, so that no other source would help.
+func isLocal(err error) bool {
+	_, onDisk := errors.AsType[*fs.PathError](err)
+	return onDisk || errors.Is(err, errCacheFull)
+}
+
+// from asks one source until so many requests in a row have got no further.
+func (d *download) from(ctx context.Context, source BlobSource, attempts int) error {
+	var waits backoff
+	for failures := 1; ; failures++ {
+		before := d.furthest
+		err := d.request(ctx, source)
+		if err == nil {
+			return d.check()
+		}
+		if d.furthest > before {
+			failures, waits = 0, backoff{}
+		}
+		if failures == attempts || isLocal(err) || errors.Is(err, ErrNoBlob) {
+			return err
+		}
+		if !wait.For(ctx, waits.after(0, err)) {
+			return ctx.Err()
+		}
+	}
+}
+
+// request adds what one request brings to the file.
+func (d *download) request(ctx context.Context, source BlobSource) error {
+	part, err := os.OpenFile(d.path, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer part.Close()
+	had, err := part.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	// The last byte is fetched again, since a server refuses an empty range.
+	offset := max(had-1, 0)
+	d.furthest = max(d.furthest, had)
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(fetchPatience, cancel)
+	defer stalled.Stop()
+	body, size, err := source.FetchBlob(ctx, d.hash, offset)
+	if errors.Is(err, errNoResume) {
+		if err = part.Truncate(0); err == nil {
+			offset = 0
+			body, size, err = source.FetchBlob(ctx, d.hash, 0)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if uint64(size) > d.maxBytes {
+		return fmt.Errorf("it has %d bytes, but may have %d", size, d.maxBytes)
+	}
+	if err := d.reserve(uint64(size)); err != nil {
+		return err
+	}
+	writer, buffer := io.NewOffsetWriter(part, offset), make([]byte, fetchStepBytes)
+	for offset < size {
+		n, broken := io.ReadFull(body, buffer[:min(size-offset, fetchStepBytes)])
+		if _, err := writer.Write(buffer[:n]); err != nil {
+			return err
+		}
+		offset += int64(n)
+		if d.furthest = max(d.furthest, offset); broken != nil {
+			return broken
+		}
+		stalled.Reset(fetchPatience)
+	}
+	return nil
+}
+
+// check empties the file unless it has its hash.
+func (d *download) check() error {
+	part, err := os.Open(d.path)
+	if err != nil {
+		return err
+	}
+	defer part.Close()
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, part); err != nil {
+		return err
+	}
+	if contract.Hash(hasher.Sum(nil)) != d.hash {
+		return errors.Join(errWrongHash, os.Truncate(d.path, 0))
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+)
+
+const (
+	// requestsPerJob is under the gateway's limit, and readersAhead leaves two of them to shards that are waiting.
+	requestsPerJob, readersAhead = 6, 4
+	// maxExpected bounds the chunks that wait to be read ahead.
+	maxExpected = 1024
+)
+
+// jobFiles gets one job's kernel, indexes and chunks through the cache. It is an [inputs.Source].
+type jobFiles struct {
+	cache *cache
+	turns chan struct{}
+
+	mu       sync.Mutex
+	expected []expectedChunk
+	readers  int
+}
+
+type expectedChunk struct {
+	inputs.Chunk
+	ctx context.Context // of the shard that will read it
+}
+
+func newJobFiles(c *cache) *jobFiles {
+	return &jobFiles{cache: c, turns: make(chan struct{}, requestsPerJob)}
+}
+
+type shardKey struct{}
+
+// fetchingFor returns a context under which files are fetched as the shard's agent would. A
+// program cannot keep that, since it outlives its job, and agents may share it.
+func fetchingFor(ctx context.Context, shard Shard) context.Context {
+	return context.WithValue(ctx, shardKey{}, shard)
+}
+
+func (f *jobFiles) origin(ctx context.Context) origin {
+	shard := ctx.Value(shardKey{}).(Shard)
+	return origin{gateway: shard.Blobs, office: shard.Office, secret: shard.Job.frame.GetCacheSecret(), turns: f.turns}
+}
+
+// waitingForData stops the shard's clocks, the agent's and the sandbox's, until done is called.
+func waitingForData(ctx context.Context) (done func()) {
+	loaded := Loading(ctx)
+	inputs.SetWaiting(ctx, true)
+	return func() {
+		inputs.SetWaiting(ctx, false)
+		loaded()
+	}
+}
+
+// open fetches the kernel and the indexes. It leaves every input until a shard reads it.
+func (f *jobFiles) open(ctx context.Context, c *contract.Contract) (kernel []byte, set inputs.Set, err error) {
+	if kernel, err = f.cache.load(ctx, f.origin(ctx), c.Kernel, contract.MaxKernelBytes); err != nil {
+		return nil, nil, fmt.Errorf("kernel: %w", err)
+	}
+	indexes, err := inputs.LoadIndexes(c.Inputs, func(input contract.Input) ([]byte, error) {
+		return f.cache.load(ctx, f.origin(ctx), input.Hash, inputs.MaxIndexBytes)
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("inputs: %w", err)
+	}
+	return kernel, inputs.NewSet(c.Inputs, indexes, f), nil
+}
+
+func (f *jobFiles) ReadChunk(ctx context.Context, _ int, chunk inputs.Chunk, p []byte, within uint64) error {
+	file, err := f.cache.open(ctx, f.origin(ctx), chunk.Hash, chunk.Size)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	n, err := file.ReadAt(p, int64(within))
+	if errors.Is(err, io.EOF) { // a power cut left it short: the set's check finds that, and discards it
+		clear(p[n:])
+		return nil
+	} else if err != nil {
+		f.Discard(chunk)
+	}
+	return err
+}
+
+func (f *jobFiles) Discard(chunk inputs.Chunk) { f.cache.discard(chunk.Hash) }
+
+func (f *jobFiles) Expect(ctx context.Context, chunks []inputs.Chunk) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, chunk := range chunks {
+		if len(f.expected) < maxExpected && !f.cache.has(chunk.Hash) {
+			f.expected = append(f.expected, expectedChunk{chunk, ctx})
+		}
+	}
+	for ; f.readers < min(readersAhead, len(f.expected)); f.readers++ {
+		go f.readAhead()
+	}
+}
+
+func (f *jobFiles) readAhead() {
+	for {
+		f.mu.Lock()
+		if len(f.expected) == 0 {
+			f.expected = nil
+			f.readers--
+			f.mu.Unlock()
+			return
+		}
+		next := f.expected[0]
+		f.expected = f.expected[1:]
+		f.mu.Unlock()
+		if next.ctx.Err() == nil {
+			f.cache.prefetch(next.ctx, f.origin(next.ctx), next.Hash, next.Size)
+		}
+	}
+}

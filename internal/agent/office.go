@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"context"
+	"crypto/cipher"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+const (
+	// officeDialPatience is short, since a laptop that has left its office never gets an answer.
+	officeDialPatience = 3 * time.Second
+	// After a failure, the cache is left alone for restFactor times as long as that took, and
+	// for at least twice as long as last time. So a dead cache costs a small share of the time.
+	restFactor                            = 10
+	shortestOfficeRest, longestOfficeRest = time.Second, 10 * time.Minute
+)
+
+// OfficeCache is an ordinary HTTP cache in front of the gateways, which the agent asks
+// first. It sees only ciphertext, and what it sends is checked. Many agents may share one.
+type OfficeCache struct {
+	url    string
+	client *http.Client
+	log    *slog.Logger
+
+	mu       sync.Mutex
+	failedAt time.Time
+	rest     time.Duration
+}
+
+// NewOfficeCache returns the cache at a URL such as "http://cache.example.org:8080", or nil for none.
+func NewOfficeCache(url string, log *slog.Logger) *OfficeCache {
+	if url == "" {
+		return nil
+	}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: officeDialPatience}).DialContext}
+	return &OfficeCache{url: strings.TrimSuffix(url, "/"), client: newClient(transport), log: log}
+}
+
+func (o *OfficeCache) usable() bool {
+	if o == nil {
+		return false
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return time.Since(o.failedAt) >= o.rest
+}
+
+// judge notes how a download from the cache ended, and how long it took.
+func (o *OfficeCache) judge(err error, took time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case time.Since(o.failedAt) < o.rest: // it began before the last failure
+	case err == nil:
+		o.rest = 0
+	default:
+		o.failedAt, o.rest = time.Now(), min(max(2*o.rest, restFactor*took, shortestOfficeRest), longestOfficeRest)
+		o.log.Warn("fetching from the gateway instead of the cache", "cache", o.url, "for", o.rest.Round(time.Second), "error", err)
+	}
+}
+
+func (o *OfficeCache) source(secret []byte) BlobSource { return officeSource{o, secret} }
+
+type officeSource struct {
+	*OfficeCache
+	secret wire.CacheSecret
+}
+
+func (s officeSource) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	body, size, err := get(ctx, s.client, s.url+wire.CachePath+s.secret.Name(hash).String(), "", offset)
+	if err != nil {
+		return nil, 0, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{cipher.StreamReader{S: s.secret.Stream(hash, offset), R: body}, body}, size, nil
+}
