@@ -16,6 +16,10 @@ groups:
         expr: max(tidepool_halted) == 1
         labels: {severity: critical}
         annotations: {summary: "A client's receipt shows that the pool was rolled back. See `tidepool doctor`."}
+      - alert: TidepoolStateDiffers
+        expr: max(tidepool_state_differences) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A coordinator's state differed from the others'. See `tidepool doctor`."}
       - alert: TidepoolResultDisputed
         expr: tidepool_disputed_jobs > 0
         labels: {severity: critical}

@@ -79,7 +79,7 @@ type Core struct {
 const (
 	// TickInterval is how often a Core wants to be ticked.
 	TickInterval = 10 * time.Millisecond
-	// memberTicks is how often gateways may hear of a change in the coordinators.
+	// memberTicks is how often gateways may hear of a change in the coordinators, and those compare their states.
 	memberTicks = 100
 	// maxUncommittedBytes is how far the leader runs ahead of its log. An analyst's
 	// command waits behind as much, so the rest of an overload must wait in the gateways.
@@ -154,6 +154,9 @@ func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer)
 			c.config.OnChange(j.ID())
 		}
 	}
+	if compare, asked := command.Op.(*schema.Command_Compare); asked {
+		return replica.Digest(c.ledger.Digest(compare.Compare))
+	}
 	return outcome
 }
 
@@ -211,8 +214,8 @@ func (c *Core) Tick() {
 				l.frame().Leadership = c.leadership()
 			}
 		}
-		if c.reign != nil {
-			c.raiseRules()
+		if c.reign != nil && !c.raiseRules() {
+			c.reign.compareStates()
 		}
 	}
 	c.tellRefusals()

@@ -20,8 +20,10 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	leadingDesc = describe("coordinator_leading", "1 on the coordinator that leads.")
-	haltedDesc  = describe("halted", "1 if the pool has stopped because it was rolled back.")
+	leadingDesc  = describe("coordinator_leading", "1 on the coordinator that leads.")
+	haltedDesc   = describe("halted", "1 if the pool has stopped because it was rolled back.")
+	rulesDesc    = describe("rules_version", "The version of the rules in force.")
+	differedDesc = describe("state_differences", "Coordinators whose state has differed from the others', as far as this one knows.")
 	// Only the leader reports these.
 	agentsDesc    = describe("agents", "Connected agents.", "standing")
 	slotsDesc     = describe("slots", "Shards that the connected agents can run at once.")
@@ -57,10 +59,17 @@ func (m *metrics) observeVotes(count int, waited time.Duration) {
 func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	collected := []prometheus.Metric{m.votes, m.voteWait}
+	differed := map[string]bool{}
+	for _, member := range m.c.host.Status().Members {
+		if member.Differences > 0 || member.Disagrees {
+			differed[member.Name] = true
+		}
+	}
+	collected := []prometheus.Metric{m.votes, m.voteWait, gauge(differedDesc, len(differed))}
 	m.c.locked(func() {
 		l, dispatcher, err := m.c.core.Leader()
 		collected = append(collected, flag(leadingDesc, err == nil), flag(haltedDesc, m.c.core.ledger.Pool().Halted != ""))
+		collected = append(collected, gauge(rulesDesc, int(m.c.core.ledger.RulesVersion())))
 		if err == nil {
 			collected = append(collected, leaderMetrics(l, dispatcher)...)
 		}

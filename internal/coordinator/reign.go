@@ -30,6 +30,7 @@ type reign struct {
 	began      time.Duration
 	started    bool
 	lastSweep  time.Duration
+	comparison comparison
 
 	sessions []*session // attached, by worker id
 	ballot   ballot

@@ -19,7 +19,7 @@ import (
 
 // FuzzAgents has agents do anything that the wire allows, in any order. The
 // books must balance after every step, progress must not fall, and a follower
-// that keeps loading its checkpoints must store the same bytes as the leader.
+// that keeps loading its checkpoints must have the leader's digests, and store the same bytes.
 // Once the agents behave, every job must end.
 func FuzzAgents(f *testing.F) {
 	for seed := range uint64(100) {
@@ -30,6 +30,9 @@ func FuzzAgents(f *testing.F) {
 		for range 600 {
 			c.step()
 			c.check()
+			if round := c.ledger.Pool().Applied; c.ledger.Digest(round) != c.follower.ledger.Digest(round) {
+				t.Fatal("the follower's digest differs")
+			}
 		}
 		c.heal()
 		c.ledger.Checkpoint(c.store)

@@ -76,7 +76,7 @@ func Run(seed uint64, options Options) Result {
 func newSim(seed uint64, options Options) *sim {
 	s := &sim{
 		world:     world{rand: rand.New(rand.NewPCG(seed, 0)), trace: options.Trace, counts: map[string]int{}},
-		history:   history{digests: map[uint64]uint32{}},
+		history:   newHistory(),
 		byAddress: map[string]*member{},
 		peers:     map[string]string{},
 	}

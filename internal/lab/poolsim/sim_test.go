@@ -135,10 +135,11 @@ func TestUnseenRollbackStopsThePool(t *testing.T) {
 		b.disk = image
 		b.start()
 		// The simulator's own checks would end the run at the first lost write.
-		s.history = history{digests: map[uint64]uint32{}}
+		s.history = newHistory()
 		s.runFor(2900 * time.Millisecond)
 		for range 10_000 {
 			clear(s.history.digests)
+			clear(s.history.states)
 			s.runFor(time.Millisecond)
 		}
 	})

@@ -15,8 +15,14 @@ import (
 // A history is what all coordinators have done with the log, seen from outside.
 type history struct {
 	// digests covers, for each index, that entry and all before it.
-	digests      map[uint64]uint32
+	digests map[uint64]uint32
+	// states has the ledger's digest at each entry that asked for one.
+	states       map[uint64]replica.Digest
 	acknowledged uint64 // the highest index
+}
+
+func newHistory() history {
+	return history{digests: map[uint64]uint32{}, states: map[uint64]replica.Digest{}}
 }
 
 // A watch stands between a node and its machine, and checks what each promises the other.
@@ -56,7 +62,14 @@ func (w *watch) Apply(index uint64, entry []byte, store replica.Writer) any {
 		s.violate("promise 2: %s applied another history up to entry %d than was applied before", w.p.name, index)
 	}
 	s.history.digests[index] = w.digest
-	return w.p.app.Apply(index, entry, store)
+	result := w.p.app.Apply(index, entry, store)
+	if state, compared := result.(replica.Digest); compared {
+		if other, known := s.history.states[index]; known && other != state {
+			s.violate("promise 2: %s has another state at entry %d than a coordinator had before", w.p.name, index)
+		}
+		s.history.states[index] = state
+	}
+	return result
 }
 
 func (w *watch) Checkpoint(store replica.Writer) {

@@ -17,9 +17,9 @@ type layout struct {
 
 type field struct {
 	protoreflect.FieldDescriptor
-	message *layout
-	enum    protoreflect.EnumDescriptor
-	double  bool
+	message  *layout
+	enum     protoreflect.EnumDescriptor
+	floating bool
 	// first says that version 1 of the rules had the field.
 	first bool
 }
@@ -43,7 +43,7 @@ func layoutOf(message protoreflect.MessageDescriptor) *layout {
 	layouts[l.name] = l
 	for i := range message.Fields().Len() {
 		d := message.Fields().Get(i)
-		f := &field{FieldDescriptor: d, enum: d.Enum(), double: d.Kind() == protoreflect.DoubleKind}
+		f := &field{FieldDescriptor: d, enum: d.Enum(), floating: d.Kind() == protoreflect.DoubleKind || d.Kind() == protoreflect.FloatKind}
 		f.first = slices.Contains(firstVersion[l.name], int32(d.Number()))
 		if d.Message() != nil {
 			f.message = layoutOf(d.Message())

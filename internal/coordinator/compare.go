@@ -1,0 +1,27 @@
+package coordinator
+
+import "github.com/tidepool-compute/tidepool/internal/pool/schema"
+
+// A comparison is what a leader knows of the last time that it had the coordinators digest their ledgers.
+type comparison struct {
+	round uint64
+	// index is that of the command, once it is applied.
+	index    uint64
+	underWay bool
+}
+
+// compareStates has every coordinator digest its ledger at one entry of the log, unless
+// nothing has happened since the last time. The replicas then compare the digests.
+func (r *reign) compareStates() {
+	last, applied := &r.comparison, r.ledger.Pool().Applied
+	if len(r.members) < 2 || r.ledger.RulesVersion() < 2 || last.underWay || last.index == applied {
+		return
+	}
+	if last.round++; last.index == 0 {
+		last.round = applied // so that leaders who last a short time do not all sample the same records
+	}
+	last.underWay = true
+	r.log.Propose(encodeCommand(&schema.Command{Op: &schema.Command_Compare{Compare: last.round}}, r.config.Date()), func(any, error) {
+		last.index, last.underWay = r.ledger.Pool().Applied, false
+	})
+}

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// One digest takes at most so many records of each small kind, open jobs, and pages
+// of open and of sealed jobs. That is a few milliseconds, however large the pool is.
+const (
+	digestRecords     = 1024
+	digestOpenJobs    = 16
+	digestOpenPages   = 16
+	digestSealedPages = 4
+)
+
+// Digest sums up a sample of the ledger's records, so that coordinators can tell
+// whether they hold the same. It depends on nothing but the records and the round,
+// so it is the same after a restart or a snapshot, and on every processor.
+//
+// A large list is sampled at a stride, from a place that the round picks. So each digest
+// has records from all over it, and rounds in a row come to every record. A difference in
+// the rules soon touches many, and an open job's counts are in nearly every digest.
+func (l *Ledger) Digest(round uint64) uint64 {
+	d := &digest{round: round, sum: uint64(len(l.workers) + len(l.jobs))}
+	d.add(0, l.pool)
+	for _, account := range l.accounts {
+		d.add(0, account)
+	}
+	for _, upload := range l.uploads {
+		d.add(0, upload)
+	}
+	addSome(d, l.invitations)
+	addSome(d, l.blobs)
+	for id, owner := range sample(l.owners, digestRecords, round) {
+		d.add(id, owner)
+	}
+	for id, w := range sample(l.workers, digestRecords, round) {
+		d.add(id, w.record)
+	}
+	for _, j := range sample(l.jobs, digestRecords, round) {
+		d.add(0, j.record)
+	}
+	d.addJobs(l.open, digestOpenJobs, digestOpenPages)
+	d.addJobs(l.remembered, digestSealedPages, digestSealedPages)
+	return d.sum
+}
+
+// A digest adds up the hashes of records, so their order does not matter.
+type digest struct {
+	round, sum uint64
+	buffer     []byte
+}
+
+type storedMessage interface {
+	record
+	proto.Message
+}
+
+// add takes a record, and its place if the record does not name itself.
+func (d *digest) add(place int, r storedMessage) { d.addEncoded(uint64(place), r, marshal(r)) }
+
+func (d *digest) addEncoded(place uint64, kind proto.Message, encoded []byte) {
+	d.buffer = schema.AppendCanonical(binary.BigEndian.AppendUint64(d.buffer[:0], place), kind, encoded)
+	hash := sha256.Sum256(d.buffer)
+	d.sum += binary.BigEndian.Uint64(hash[:])
+}
+
+// addJobs takes a sample of jobs, and shares so many pages out among them.
+func (d *digest) addJobs(jobs []*Job, most, pages int) {
+	lap := d.round / stride(len(jobs), most)
+	for _, j := range sample(jobs, most, d.round) {
+		d.add(0, j.record)
+		for _, p := range sample(j.pages, pages/min(len(jobs), most), lap) {
+			encoded := p.frozen
+			if p.record != nil {
+				encoded = marshal(p.record)
+			}
+			d.addEncoded(j.Serial(), p.record, encoded)
+		}
+	}
+}
+
+type namedByHash interface {
+	storedMessage
+	GetHash() []byte
+}
+
+func addSome[Key comparable, R namedByHash](d *digest, records map[Key]R) {
+	step := stride(len(records), digestRecords)
+	for _, r := range records {
+		if binary.BigEndian.Uint64(r.GetHash())%step == d.round%step {
+			d.add(0, r)
+		}
+	}
+}
+
+func stride(length, most int) uint64 { return uint64(max(1, (length+most-1)/most)) }
+
+func sample[T any](list []T, most int, round uint64) iter.Seq2[int, T] {
+	return func(yield func(int, T) bool) {
+		step := stride(len(list), most)
+		for i := int(round % step); i < len(list) && yield(i, list[i]); i += int(step) {
+		}
+	}
+}
