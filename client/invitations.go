@@ -23,6 +23,8 @@ type NewInvitation struct {
 	// The client fills in its own if they are empty.
 	Gateways []string `json:"gateways"`
 	CAPin    string   `json:"ca_pin"`
+	// Cache is the URL of an HTTP cache in front of the gateways, which the machines ask first for kernels and inputs.
+	Cache string `json:"cache,omitempty"`
 }
 
 // Invitation lets machines join the pool.

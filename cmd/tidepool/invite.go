@@ -48,6 +48,7 @@ func newInviteCreateCommand() *cobra.Command {
 	flags.BoolVar(&terms.OwnerEach, "owner-each", false, "count each machine as its own owner, so that they can confirm each other")
 	flags.StringSliceVar(&terms.Gateways, "gateway", nil, "the host:port addresses that they dial (default: yours)")
 	flags.StringVar(&terms.CAPin, "ca-pin", "", `whom they trust there: "web-pki" behind a reverse proxy (default: your pin)`)
+	flags.StringVar(&terms.Cache, "cache", "", "the `URL` of an HTTP cache in their office, from which they fetch inputs")
 	return cmd
 }
 

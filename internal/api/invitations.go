@@ -53,6 +53,9 @@ func checkInvitation(terms client.NewInvitation, invite pki.Invite) error {
 	if err := invite.CAPin.Validate(); err != nil {
 		return invalid("ca_pin: %v", err)
 	}
+	if err := pki.CheckCacheURL(terms.Cache); err != nil && terms.Cache != "" {
+		return invalid("%v", err)
+	}
 	if _, err := pki.ParseInvite(invite.String()); err != nil {
 		return invalid("gateways must list addresses of the form host:port")
 	}
@@ -64,7 +67,7 @@ func (s *server) addInvitation(c *call) (any, error) {
 	if err := c.decode(&terms); err != nil {
 		return nil, err
 	}
-	invite := pki.Invite{Gateways: terms.Gateways, CAPin: pki.Pin(terms.CAPin), Secret: pki.NewSecret()}
+	invite := pki.Invite{Gateways: terms.Gateways, CAPin: pki.Pin(terms.CAPin), Secret: pki.NewSecret(), Cache: terms.Cache}
 	if err := checkInvitation(terms, invite); err != nil {
 		return nil, err
 	}

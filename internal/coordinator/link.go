@@ -11,6 +11,7 @@ import (
 // A Link is one gateway's connection. What the core has to say gathers in one
 // frame until the caller takes it, so frames grow with the load.
 type Link struct {
+	core    *Core
 	wake    func()
 	pending *wire.ToGateway
 	spoken  []*session // those with a delivery in pending
@@ -25,7 +26,7 @@ type Link struct {
 // OpenLink adds a gateway. wake is called whenever there comes to be something
 // to [Link.Take], or the link is closed. It must not call back.
 func (c *Core) OpenLink(wake func()) *Link {
-	l := &Link{wake: wake}
+	l := &Link{core: c, wake: wake}
 	c.links = append(c.links, l)
 	c.greet(l)
 	return l
@@ -99,7 +100,10 @@ func (l *Link) announce(j *ledger.Job) {
 	}
 	l.announced[j.ID()] = true
 	frame := l.frame()
-	frame.Jobs = append(frame.Jobs, &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: j.Order().TimeoutMs})
+	frame.Jobs = append(frame.Jobs, &wire.Job{
+		Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: j.Order().TimeoutMs,
+		CacheSecret: wire.DeriveCacheSecret(l.core.ledger.Pool().Secret, j.Order().Group),
+	})
 	// A gateway handles a frame's endings last.
 	frame.EndedJobs = slices.DeleteFunc(frame.EndedJobs, func(id uint64) bool { return id == j.ID() })
 }

@@ -10,12 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-// maxDownloads bounds the files and sockets that one session keeps open.
-const maxDownloads = 8
+// These bound the files and sockets that one session keeps open. A job's downloads leave room for other jobs'.
+const maxDownloads, maxDownloadsOfJob = 32, 8
 
 func (g *Gateway) serveBlob(w http.ResponseWriter, r *http.Request) {
 	hash, err := contract.ParseHash(r.PathValue("hash"))
@@ -24,12 +26,12 @@ func (g *Gateway) serveBlob(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	s, status := g.beginDownload(token, hash)
+	s, files, status := g.beginDownload(token, hash)
 	if s == nil {
 		http.Error(w, http.StatusText(status), status)
 		return
 	}
-	defer g.endDownload(s)
+	defer g.endDownload(s, files)
 	e, r := g.newExchange(w, r)
 	defer e.finish()
 	// Or an agent could gather downloads without limit, by connecting again and again.
@@ -37,51 +39,65 @@ func (g *Gateway) serveBlob(w http.ResponseWriter, r *http.Request) {
 
 	file, err := g.cache.open(r.Context(), hash)
 	if err != nil {
-		w.Header().Set("Retry-After", "1")
-		http.Error(e, "the gateway cannot get this blob now", http.StatusServiceUnavailable)
+		refuseBlob(e, "the gateway cannot get this blob now")
 		return
 	}
 	defer file.Close()
-	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Cache-Control", "private")
-	w.Header().Set("ETag", `"`+hash.String()+`"`)
-	http.ServeContent(e, r, "", time.Time{}, file)
+	g.sendBlob(e, r, hash, file)
+}
+
+func refuseBlob(w http.ResponseWriter, why string) {
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, why, http.StatusServiceUnavailable)
+}
+
+func (g *Gateway) sendBlob(e *exchange, r *http.Request, name contract.Hash, content io.ReadSeeker) {
+	e.Header().Set("Content-Type", "application/octet-stream")
+	e.Header().Set("ETag", `"`+name.String()+`"`)
+	http.ServeContent(e, r, "", time.Time{}, countedReader{content, g.metrics.blobBytes})
+}
+
+type countedReader struct {
+	io.ReadSeeker
+	bytes prometheus.Counter
+}
+
+func (r countedReader) Read(p []byte) (int, error) {
+	n, err := r.ReadSeeker.Read(p)
+	r.bytes.Add(float64(n))
+	return n, err
 }
 
 // beginDownload admits a live session that has been leased a running job that
 // names the blob. The lease itself may be gone: agents fetch once for a job.
-func (g *Gateway) beginDownload(token string, hash contract.Hash) (_ *session, refusal int) {
+func (g *Gateway) beginDownload(token string, hash contract.Hash) (_ *session, _ *listing, refusal int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.byToken[token]
 	if s == nil {
-		return nil, http.StatusUnauthorized
+		return nil, nil, http.StatusUnauthorized
 	}
-	if s.downloads >= maxDownloads {
-		return nil, http.StatusTooManyRequests
-	}
+	refusal = http.StatusNotFound
 	for _, j := range s.jobs {
-		if j.names(hash) {
+		switch _, found, sure := j.files.find(j.files.secret.Name(hash)); {
+		case found && s.downloads < maxDownloads && j.files.downloads[s] < maxDownloadsOfJob:
 			s.downloads++
-			return s, 0
+			j.files.downloads[s]++
+			return s, j.files, 0
+		case found || !sure:
+			refusal = http.StatusTooManyRequests
 		}
 	}
-	return nil, http.StatusNotFound
+	return nil, nil, refusal
 }
 
-func (g *Gateway) endDownload(s *session) {
+func (g *Gateway) endDownload(s *session, files *listing) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s.downloads--
-}
-
-func (g *Gateway) prefetch(j *job) {
-	for _, hash := range j.blobs() {
-		file, err := g.cache.open(g.ctx, hash)
-		if err != nil {
-			return // an agent's request tries again
-		}
-		file.Close()
+	if files.downloads[s]--; files.downloads[s] == 0 {
+		delete(files.downloads, s)
 	}
 }
 

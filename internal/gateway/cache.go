@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -29,12 +30,14 @@ type cache struct {
 
 	mu      sync.Mutex
 	entries map[contract.Hash]*entry
+	byUse   list.List // of hashes, oldest first
 	bytes   int64
 }
 
 type entry struct {
-	size          int64
-	used, checked time.Time
+	size    int64
+	checked time.Time
+	place   *list.Element
 	// filling is set while one goroutine checks or fetches the file for all who want it.
 	filling *filling
 }
@@ -56,7 +59,7 @@ func openCache(dir string, maxBytes int64, fetch fetchFunc) (*cache, error) {
 	for _, file := range files {
 		hash, notOurs := contract.ParseHash(file.Name())
 		if info, err := file.Info(); notOurs == nil && err == nil {
-			c.entries[hash] = &entry{size: info.Size(), used: info.ModTime()}
+			c.entries[hash] = &entry{size: info.Size(), place: c.byUse.PushBack(hash)}
 			c.bytes += info.Size()
 		}
 	}
@@ -89,10 +92,10 @@ func (c *cache) tryOpen(hash contract.Hash) (*os.File, *filling) {
 	defer c.mu.Unlock()
 	e := c.entries[hash]
 	if e == nil {
-		e = new(entry)
+		e = &entry{place: c.byUse.PushBack(hash)}
 		c.entries[hash] = e
 	}
-	e.used = time.Now()
+	c.byUse.MoveToBack(e.place)
 	if e.filling == nil && time.Since(e.checked) < recheckAfter {
 		if file, err := os.Open(c.path(hash)); err == nil {
 			return file, nil
@@ -169,22 +172,16 @@ func (c *cache) resize(e *entry, size int64) {
 func (c *cache) remove(hash contract.Hash) {
 	_ = os.Remove(c.path(hash)) // whoever has it open reads on
 	c.bytes -= c.entries[hash].size
+	c.byUse.Remove(c.entries[hash].place)
 	delete(c.entries, hash)
 }
 
 func (c *cache) evict() {
-	for c.bytes > c.maxBytes {
-		var oldest *entry
-		var victim contract.Hash
-		for hash, e := range c.entries {
-			if e.filling == nil && (oldest == nil || e.used.Before(oldest.used)) {
-				oldest, victim = e, hash
-			}
+	for next := c.byUse.Front(); next != nil && c.bytes > c.maxBytes; {
+		hash := next.Value.(contract.Hash)
+		if next = next.Next(); c.entries[hash].filling == nil {
+			c.remove(hash)
 		}
-		if oldest == nil {
-			return
-		}
-		c.remove(victim)
 	}
 }
 

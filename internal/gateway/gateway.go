@@ -25,12 +25,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 const (
-	// DefaultCacheBytes holds the inputs of four of the largest jobs.
+	// DefaultCacheBytes holds what the shards of many jobs are reading.
 	DefaultCacheBytes = 16 << 30
 	// DefaultMaxAgents is about 2 GiB of connections.
 	DefaultMaxAgents = 50_000
@@ -64,9 +65,9 @@ type Gateway struct {
 	// upstream carries API requests and blobs. Links have connections of their own.
 	upstream *http.Transport
 
-	connections *semaphore.Weighted // agents, whether or not they have proved a key
-	requests    places
-	limits      limits
+	connections               *semaphore.Weighted // agents, whether or not they have proved a key
+	requests, cachedDownloads places
+	limits                    limits
 
 	heard atomic.Int64 // uptime of the last frame from any coordinator
 
@@ -83,23 +84,26 @@ type Gateway struct {
 	byToken     map[string]*session
 	lastSession uint64
 	jobs        map[uint64]*job
+	listings    map[contract.Hash]*listing
 }
 
 // New prepares a gateway and its cache.
 func New(config Config) (*Gateway, error) {
 	g := &Gateway{
-		config:      config,
-		log:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		upstream:    newUpstream(config.Identity),
-		connections: semaphore.NewWeighted(int64(cmp.Or(config.MaxAgents, DefaultMaxAgents))),
-		requests:    places{taken: map[*exchange]struct{}{}},
-		limits:      newLimits(),
-		dialers:     map[string]context.CancelFunc{},
-		links:       map[string]*link{},
-		elected:     make(chan struct{}),
-		sessions:    map[uint64]*session{},
-		byToken:     map[string]*session{},
-		jobs:        map[uint64]*job{},
+		config:          config,
+		log:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		upstream:        newUpstream(config.Identity),
+		connections:     semaphore.NewWeighted(int64(cmp.Or(config.MaxAgents, DefaultMaxAgents))),
+		requests:        places{taken: map[*exchange]struct{}{}},
+		cachedDownloads: places{taken: map[*exchange]struct{}{}},
+		limits:          newLimits(),
+		dialers:         map[string]context.CancelFunc{},
+		links:           map[string]*link{},
+		elected:         make(chan struct{}),
+		sessions:        map[uint64]*session{},
+		byToken:         map[string]*session{},
+		jobs:            map[uint64]*job{},
+		listings:        map[contract.Hash]*listing{},
 	}
 	var err error
 	g.cache, err = openCache(filepath.Join(config.Dir, "blobs"), cmp.Or(config.CacheBytes, DefaultCacheBytes), g.fetchBlob)
@@ -117,6 +121,7 @@ func (g *Gateway) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+wire.AgentPath, g.serveAgent)
 	mux.HandleFunc("GET "+wire.AgentBlobPath+"{hash}", g.serveBlob)
+	mux.HandleFunc("GET "+wire.CachePath+"{name}", g.serveCached)
 	mux.Handle("/agent/", http.NotFoundHandler())
 	mux.HandleFunc("/", g.serveAPI)
 	return mux

@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"bytes"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -19,19 +19,10 @@ type job struct {
 
 	// Guarded by Gateway.mu.
 	message   *wire.Job
+	files     *listing
 	announcer *leader
 	told      map[*session]struct{}
 }
-
-func (j *job) blobs() []contract.Hash {
-	hashes := []contract.Hash{j.contract.Kernel}
-	for _, input := range j.contract.Inputs {
-		hashes = append(hashes, input.Hash)
-	}
-	return hashes
-}
-
-func (j *job) names(blob contract.Hash) bool { return slices.Contains(j.blobs(), blob) }
 
 func (g *Gateway) decodeJobs(messages []*wire.Job) (jobs []*job) {
 	for _, message := range messages {
@@ -51,11 +42,15 @@ func (g *Gateway) announceJob(fresh *job) {
 	if j == nil {
 		j = fresh
 		g.jobs[j.message.Id] = j
-		// The first agents will ask within a round trip.
-		go g.prefetch(j)
+		j.files = g.holdListing(j.contract, j.message.CacheSecret)
 	}
 	j.announcer = g.leader
-	if j.message.TimeoutMs != fresh.message.TimeoutMs {
+	newSecret := !bytes.Equal(j.message.CacheSecret, fresh.message.CacheSecret)
+	if newSecret {
+		g.dropListing(j.files)
+		j.files = g.holdListing(j.contract, fresh.message.CacheSecret)
+	}
+	if newSecret || j.message.TimeoutMs != fresh.message.TimeoutMs {
 		j.message = fresh.message
 		for s := range j.told {
 			s.send(&wire.ToAgent{Jobs: []*wire.Job{j.message}})
@@ -81,6 +76,7 @@ func (g *Gateway) endJob(id uint64) {
 		return
 	}
 	delete(g.jobs, id)
+	g.dropListing(j.files)
 	ended := &wire.ToAgent{EndedJobs: []uint64{id}}
 	for s := range j.told {
 		delete(s.jobs, id)

@@ -11,7 +11,7 @@ type metrics struct {
 	answers, batches, badValues       prometheus.Counter
 	violations, throttled, turnedAway prometheus.Counter
 	leaderChanges, refusedRequests    prometheus.Counter
-	blobFetches                       prometheus.Counter
+	blobFetches, blobBytes            prometheus.Counter
 	endings                           *prometheus.CounterVec
 }
 
@@ -52,7 +52,8 @@ func newMetrics(g *Gateway) *metrics {
 		turnedAway:      counter("turned_away", "Agents turned away because the gateway was full."),
 		leaderChanges:   counter("leader_changes", "Times that the gateway began to follow a leader."),
 		refusedRequests: counter("refused_requests", "API requests that the gateway could not pass on."),
-		blobFetches:     counter("blob_fetches", "Kernels and inputs fetched from the leader."),
+		blobFetches:     counter("blob_fetches", "Kernels, inputs and chunks fetched from the leader."),
+		blobBytes:       counter("blob_bytes", "Bytes of kernels and inputs sent to agents and their caches."),
 		endings: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sessions_ended_total", Help: "Agents' connections that ended, by cause.",
 		}, []string{"cause"}),

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net"
+	"net/url"
 	"strings"
 )
 
@@ -30,6 +31,8 @@ type Invite struct {
 	CAPin    Pin
 	// Secret proves the invitation. The pool stores only its hash.
 	Secret []byte
+	// Cache, unless it is empty, is the URL of an HTTP cache in front of the gateways.
+	Cache string
 }
 
 // NewSecret returns a random secret for an [Invite].
@@ -41,7 +44,7 @@ func NewSecret() []byte {
 
 // String returns the invitation as one word: the prefix, then in base 32
 //
-//	pin ‖ secret ‖ each gateway ‖ CRC-32 of all before it
+//	pin ‖ secret ‖ each gateway ‖ the cache, if any ‖ CRC-32 of all before it
 //
 // Each field follows its length as a varint. The pin is raw, and empty for [WebPKI].
 func (i Invite) String() string {
@@ -52,6 +55,9 @@ func (i Invite) String() string {
 	body := appendField(appendField(nil, pin), i.Secret)
 	for _, gateway := range i.Gateways {
 		body = appendField(body, []byte(gateway))
+	}
+	if i.Cache != "" {
+		body = appendField(body, []byte(i.Cache))
 	}
 	return invitePrefix + inviteEncoding.EncodeToString(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
 }
@@ -75,6 +81,12 @@ func ParseInvite(word string) (Invite, error) {
 	if len(fields[0]) > 0 {
 		invite.CAPin = Pin(hex.EncodeToString(fields[0]))
 	}
+	if last := string(fields[len(fields)-1]); len(fields) > 2 && strings.Contains(last, "/") {
+		if err := CheckCacheURL(last); err != nil {
+			return Invite{}, fmt.Errorf("the invitation's %w", err)
+		}
+		invite.Cache, fields = last, fields[:len(fields)-1]
+	}
 	if len(fields) == 2 {
 		return Invite{}, errors.New("the invitation names no gateway: ask for a new one")
 	}
@@ -85,6 +97,19 @@ func ParseInvite(word string) (Invite, error) {
 		invite.Gateways = append(invite.Gateways, string(gateway))
 	}
 	return invite, invite.CAPin.Validate()
+}
+
+// maxCacheURLBytes keeps an invitation short enough to paste.
+const maxCacheURLBytes = 200
+
+// CheckCacheURL refuses what cannot be the address of a cache.
+func CheckCacheURL(text string) error {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || u.User != nil ||
+		strings.ContainsAny(text, "?# ") || len(text) > maxCacheURLBytes {
+		return fmt.Errorf("cache is %.80q, but must be a URL such as http://cache.example.org:8080", text)
+	}
+	return nil
 }
 
 // checkedFields returns nil for a damaged word.

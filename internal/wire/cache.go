@@ -46,3 +46,8 @@ func (s CacheSecret) derive(purpose string, hash [sha256.Size]byte) []byte {
 	mac.Write(append([]byte(purpose), hash[:]...))
 	return mac.Sum(nil)
 }
+
+// DeriveCacheSecret returns the secret of a group's jobs. The empty group is the whole fleet.
+func DeriveCacheSecret(poolSecret []byte, group string) CacheSecret {
+	return CacheSecret(poolSecret).derive("tidepool/1/cache-secret/", sha256.Sum256([]byte(group)))
+}

@@ -25,6 +25,7 @@ type membership struct {
 	KeySeed  []byte   `json:"key"`
 	Gateways []string `json:"gateways"`
 	CAPin    pki.Pin  `json:"ca_pin"`
+	Cache    string   `json:"cache,omitempty"`
 	// Invitation is kept only until the pool knows the key.
 	Invitation []byte `json:"invitation,omitempty"`
 }
@@ -63,7 +64,7 @@ func (h Home) accept(invite pki.Invite) (m membership, fresh bool, err error) {
 	case m.CAPin != invite.CAPin:
 		return m, false, fmt.Errorf("%s belongs to another pool: run tidepool leave first, or choose another --dir", h)
 	}
-	m.Gateways, m.Invitation = invite.Gateways, invite.Secret
+	m.Gateways, m.Cache, m.Invitation = invite.Gateways, invite.Cache, invite.Secret
 	return m, fresh, h.saveJSON(membershipFile, m)
 }
 

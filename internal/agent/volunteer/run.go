@@ -112,6 +112,7 @@ func (d *daemon) open() (err error) {
 		MaxIdle:    idleKernels,
 	})
 	config.Runner, config.Capacity, config.Logger = d.kernels, d.decision.capacity, d.options.Logger
+	config.Office = agent.NewOfficeCache(d.membership.Cache, d.options.Logger)
 	config.OnLink = func(link agent.Link) { d.links <- link }
 	d.agent = agent.New(config)
 	return err

@@ -1,0 +1,56 @@
+package gateway_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+func TestCachesGetCiphertextAndOnlyByTheJobsSecret(t *testing.T) {
+	r, c, l := withLeader(t)
+	const chunk = "the heights of a confidential valley"
+	hash, secret := contract.HashOf([]byte(chunk)), wire.DeriveCacheSecret([]byte("pool"), "group")
+	index := (&inputs.Index{Chunks: []inputs.Chunk{{Hash: hash, Size: uint64(len(chunk))}}}).Encode()
+	j, old := newJob(1, 1), newJob(2, 1)
+	j.contract.Inputs = []contract.Input{{Name: "dem", Hash: contract.HashOf(index), Size: uint64(len(chunk)), Kind: contract.Chunked}}
+	j.Contract, j.CacheSecret = j.contract.Encode(), secret
+	for _, blob := range [][]byte{j.kernel, old.kernel, index, []byte(chunk), []byte("another's")} {
+		c.HandleFunc(wire.LinkBlobPath+contract.HashOf(blob).String(), func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(blob) })
+	}
+	a := r.join(l)
+	l.grant(a, j, 0)
+	l.grant(a, old, 0)
+
+	path := wire.CachePath + secret.Name(hash).String()
+	for offset, headers := range map[int][]string{0: nil, 19: {"Range", "bytes=19-"}} {
+		got := []byte(r.get(path, headers...).body)
+		if string(got) == chunk[offset:] {
+			t.Error("the chunk came in the clear")
+		}
+		if secret.Stream(hash, int64(offset)).XORKeyStream(got, got); string(got) != chunk[offset:] {
+			t.Errorf("from %d: got %q", offset, got)
+		}
+	}
+	if got := r.get(wire.AgentBlobPath+hash.String(), "Authorization", "Bearer "+a.token); got.body != chunk {
+		t.Errorf("the agent itself got %v", got)
+	}
+
+	for why, name := range map[string]wire.CacheName{
+		"its hash":               wire.CacheName(hash),
+		"another group's secret": wire.DeriveCacheSecret([]byte("pool"), "").Name(hash),
+		"a file of no such job":  secret.Name(contract.HashOf([]byte("another's"))),
+		"a job with no secret":   wire.CacheSecret(nil).Name(old.contract.Kernel),
+	} {
+		if got := r.get(wire.CachePath + name.String()); got.status != http.StatusNotFound {
+			t.Errorf("%s: got %v", why, got)
+		}
+	}
+	l.send(&wire.ToGateway{EndedJobs: []uint64{j.Id}})
+	a.next()
+	if got := r.get(path); got.status != http.StatusNotFound {
+		t.Errorf("after the job ended: got %v", got)
+	}
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/wait"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// listingRetry is the pause after a listing's indexes could not be fetched.
+const listingRetry = 500 * time.Millisecond
+
+// A listing is all that a job's agents may fetch: its kernel, whole inputs, indexes and
+// chunks. Jobs with the same files and secret share one, since it can be large.
+type listing struct {
+	key    contract.Hash
+	secret wire.CacheSecret
+	// named has what the contract itself names. chunks may be read once listed is closed.
+	named, chunks map[wire.CacheName]contract.Hash
+	listed        chan struct{}
+
+	drop context.CancelFunc
+
+	// Guarded by Gateway.mu.
+	jobs      int
+	downloads map[*session]int
+}
+
+// blobsOf returns the files that a contract names.
+func blobsOf(c *contract.Contract) []contract.Hash {
+	hashes := []contract.Hash{c.Kernel}
+	for _, input := range c.Inputs {
+		hashes = append(hashes, input.Hash)
+	}
+	return hashes
+}
+
+// holdListing returns a job's listing, until dropListing. The caller holds g.mu.
+func (g *Gateway) holdListing(c *contract.Contract, secret wire.CacheSecret) *listing {
+	files := contract.Contract{Kernel: c.Kernel, Inputs: c.Inputs}
+	key := contract.HashOf(append(files.Encode(), secret...))
+	l := g.listings[key]
+	if l == nil {
+		ctx, drop := context.WithCancel(g.ctx)
+		l = &listing{
+			key: key, secret: secret, named: map[wire.CacheName]contract.Hash{},
+			listed: make(chan struct{}), drop: drop, downloads: map[*session]int{},
+		}
+		for _, hash := range blobsOf(c) {
+			l.named[secret.Name(hash)] = hash
+		}
+		g.listings[key] = l
+		go g.listChunks(ctx, l, c)
+		go g.prefetch(ctx, c) // the first agents will ask within a round trip
+	}
+	l.jobs++
+	return l
+}
+
+func (g *Gateway) dropListing(l *listing) {
+	if l.jobs--; l.jobs == 0 {
+		l.drop()
+		delete(g.listings, l.key)
+	}
+}
+
+// prefetch leaves chunks until they are asked for: a job may have more than the cache holds, and read few.
+func (g *Gateway) prefetch(ctx context.Context, c *contract.Contract) {
+	for _, hash := range blobsOf(c) {
+		file, err := g.cache.open(ctx, hash)
+		if err != nil {
+			return // an agent's request tries again
+		}
+		file.Close()
+	}
+}
+
+func (g *Gateway) listChunks(ctx context.Context, l *listing, c *contract.Contract) {
+	defer close(l.listed)
+	load := func(input contract.Input) ([]byte, error) {
+		file, err := g.cache.open(ctx, input.Hash)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return io.ReadAll(io.LimitReader(file, inputs.MaxIndexBytes+1))
+	}
+	indexes, err := inputs.LoadIndexes(c.Inputs, load)
+	for err != nil && wait.For(ctx, listingRetry) {
+		indexes, err = inputs.LoadIndexes(c.Inputs, load)
+	}
+	l.chunks = map[wire.CacheName]contract.Hash{}
+	for _, index := range indexes {
+		for _, chunk := range index.Chunks {
+			l.chunks[l.secret.Name(chunk.Hash)] = chunk.Hash
+		}
+	}
+}
+
+// find returns the file with a name. If there is none, sure says whether there may yet be.
+func (l *listing) find(name wire.CacheName) (hash contract.Hash, found, sure bool) {
+	if hash, found = l.named[name]; found {
+		return hash, true, true
+	}
+	select {
+	case <-l.listed:
+		hash, found = l.chunks[name]
+		return hash, found, true
+	default:
+		return hash, false, false
+	}
+}
