@@ -28,7 +28,7 @@ func TestImportsPointOneWay(t *testing.T) {
 		"models/flood":         append([]string{"client", "kernel"}, deciding...),
 		"internal/pool/quorum": {},
 		"internal/pool/draw":   {"reduce"},
-		"internal/pool/ledger": {"contract", "reduce", "internal/pool/schema", "internal/pool/quorum"},
+		"internal/pool/ledger": {"contract", "reduce", "internal/pool/schema", "internal/pool/quorum", "internal/pool/draw"},
 		"internal/pool":        {"contract", "reduce"},
 		"internal/objects":     {"contract"},
 		"internal/replica":     {},

@@ -66,7 +66,9 @@ func TestTranscripts(t *testing.T) {
 }
 
 func play(t *testing.T, text string, reloads bool) string {
-	s := &script{rig: newRig(t, ledger.DefaultRules()), said: map[string]string{}}
+	rules := ledger.DefaultRules()
+	rules.GambleLimit = 9 // or jobs this small would have no chances
+	s := &script{rig: newRig(t, rules), said: map[string]string{}}
 	for line := range strings.Lines(text) {
 		if strings.HasPrefix(line, "\t") {
 			continue

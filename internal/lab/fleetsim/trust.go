@@ -54,7 +54,7 @@ func (p Policy) apply(config *Config) schema.Assurance {
 func Repertoire() []Tactics {
 	// A hundredth of a shard time puts each gamble in a log entry of its own.
 	const fast, tail, gap = 4, 0.9, 0.01
-	chances := ledger.DefaultRules().GambleLimit
+	const chances = 9
 	return []Tactics{
 		{Name: "plain", Speed: 1, Slots: 1, Gap: gap, Open: chances},
 		{Name: "fast", Speed: fast, Slots: 2, Gap: gap, Open: chances},

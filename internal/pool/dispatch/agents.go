@@ -27,6 +27,8 @@ type Presence struct {
 type agent struct {
 	*ledger.Worker
 	Presence
+	offer      offer
+	isArbiter  bool
 	attached   bool
 	detachedAt float64
 	places     [2]int // in the roster of all agents, and in its group's
@@ -110,6 +112,7 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 			r.add(a)
 		}
 	}
+	d.noteOffer(a)
 	d.reconcile(a, held)
 	d.fit(a)
 }
@@ -183,6 +186,7 @@ func (d *Dispatcher) Detach(now time.Duration, id ledger.WorkerID) {
 		return
 	}
 	a.attached, a.detachedAt = false, d.now
+	d.noteOffer(a)
 	for _, r := range d.rostersOf(a) {
 		r.remove(a)
 	}
@@ -226,6 +230,7 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity
 	d.now = now.Seconds()
 	a := d.agent(id)
 	a.Capacity = capacity
+	d.noteOffer(a)
 	for _, r := range d.rostersOf(a) {
 		r.census.stale++
 	}

@@ -66,6 +66,7 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 		d.lateAnswers++
 	}
 	v.Looks = uint32(d.looksFor(v, l))
+	d.attest(v, a)
 	return v
 }
 
@@ -73,12 +74,12 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 func (d *Dispatcher) looksFor(v *schema.Vote, l *lease) int {
 	if l == nil {
 		if w := d.workByID[v.Job]; w != nil && w.taskAt(ledger.SpanOf(v)) != nil {
-			return w.taskAt(ledger.SpanOf(v)).looks.Count()
+			return w.taskAt(ledger.SpanOf(v)).looks.Total()
 		}
 		return 0
 	}
-	if t := l.task; l.look != t.looks.Count() && !d.ledger.Leads(t.work.job.Block(t.span), v) {
-		return t.looks.Count()
+	if t := l.task; l.look != t.looks.Total() && !d.ledger.Leads(t.work.job.Block(t.span), v) {
+		return t.looks.Total()
 	}
 	return l.look
 }
@@ -187,7 +188,7 @@ func (d *Dispatcher) mayTake(a *agent, w *work) bool {
 	return a.mayRun(w) && d.now >= w.rests[a.ID()].until
 }
 
-// drop ends a lease that its agent did not see through, which costs it standing.
+// drop ends a lease that its agent did not see through.
 func (d *Dispatcher) drop(l *lease) {
 	d.droppedBy = append(d.droppedBy, uint32(l.agent.ID()))
 	d.end(l)

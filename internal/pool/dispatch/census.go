@@ -4,9 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
 
 const (
@@ -25,18 +23,9 @@ type census struct {
 	trustedShare float64
 	medianSpeed  float64
 	speeds       []float64 // sorted
-	// The capacity from which an agent has its full chance in a draw, at a quorum of two and at a full one.
-	trustedCap, fullCap float64
 
 	takenAt float64
 	stale   int // agents that have changed since
-}
-
-func (c *census) fullChance(atTrustedQuorum bool) float64 {
-	if atTrustedQuorum {
-		return c.trustedCap
-	}
-	return c.fullCap
 }
 
 func (d *Dispatcher) refreshCensus() {
@@ -51,7 +40,7 @@ func (d *Dispatcher) refreshCensus() {
 func (d *Dispatcher) takeCensus(r *roster) {
 	c := census{takenAt: d.now, platforms: map[string]int{}}
 	stride := 1 + len(r.agents)/censusSample
-	var speeds, capacities []float64
+	var speeds []float64
 	trusted := 0
 	for i := 0; i < len(r.agents); i += stride {
 		a := r.agents[i]
@@ -64,14 +53,11 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		if d.ledger.Standing(a.Worker) == ledger.Trusted {
 			trusted++
 		}
-		speeds, capacities = append(speeds, a.speed), append(capacities, a.capacity())
+		speeds = append(speeds, a.speed)
 	}
 	slices.Sort(speeds)
-	slices.Sort(capacities)
 	c.trustedShare = float64(trusted) / float64(max(len(speeds), 1))
 	c.speeds, c.medianSpeed = speeds, quantile(speeds, 0.5)
-	c.trustedCap = draw.Cap(capacities, (1-1.0/quorum.Trusted)/d.tuning.DrawLoad)
-	c.fullCap = draw.Cap(capacities, (1-1.0/quorum.Full)/d.tuning.DrawLoad)
 	r.census = c
 }
 

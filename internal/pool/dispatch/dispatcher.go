@@ -50,8 +50,8 @@ type Dispatcher struct {
 	epoch   uint64
 
 	// Times are in seconds.
-	now, lastTick float64
-	started       bool
+	now, lastTick, ledSince float64
+	started                 bool
 
 	agents   []*agent           // by worker id
 	rosters  map[string]*roster // of attached agents, by group; "" has them all
@@ -59,6 +59,9 @@ type Dispatcher struct {
 	hungry   []*agent           // had room when there was nothing for them
 	toFeed   int                // how many of them have yet to be offered new work
 	everyone *roster
+	arbiters []*agent // those that are vouched for
+	// offerChanges counts the times that an agent has come, gone or changed its capacity.
+	offerChanges int
 
 	work     []*work // in order of submission
 	workByID map[uint64]*work
@@ -94,7 +97,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 // Start lets the dispatcher give out work. Until then it only learns which
 // leases agents still hold from earlier leaders, so that it repeats none.
 func (d *Dispatcher) Start(now time.Duration) {
-	d.now, d.lastTick, d.started = now.Seconds(), now.Seconds(), true
+	d.now, d.lastTick, d.ledSince, d.started = now.Seconds(), now.Seconds(), now.Seconds(), true
 	for _, r := range d.rosters {
 		d.takeCensus(r)
 	}
@@ -126,6 +129,9 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	}
 	if command.GetBan().GetBanned() && outcome.Err == nil {
 		d.dismiss(d.agent(outcome.Worker))
+	}
+	if command.GetVouch() != nil {
+		d.noteVouched(d.agent(outcome.Worker))
 	}
 	for _, c := range outcome.Caught {
 		d.dismiss(d.agent(c.Worker.ID()))

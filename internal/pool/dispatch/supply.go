@@ -51,11 +51,12 @@ func (d *Dispatcher) drawFor(t *task) (done bool) {
 		}
 		picked := d.choose(t)
 		if picked.agent == nil {
-			if picked.agent = d.anyEligible(t, d.eligible); picked.agent == nil && len(t.backers) > 0 {
-				picked.agent = d.anyEligible(t, d.wouldCount)
+			if picked.agent = d.anyEligible(t, d.urn(t)); picked.agent == nil {
+				picked.agent = d.anyEligible(t, draw.Urn[*agent]{Agents: t.work.roster.agents, Eligible: func(a *agent) bool { return d.lastResort(a, t) }})
 			}
 			if picked.agent == nil {
 				t.work.retryAt = d.now + retryInterval
+				d.closeIfAllHeard(t)
 				return false
 			}
 			picked.look = d.look(t)
@@ -134,42 +135,14 @@ func (d *Dispatcher) choose(t *task) (best pick) {
 
 func (d *Dispatcher) hurried() bool { return d.samples >= maxSamplesAtOnce }
 
-// urn holds the agents that may be drawn for a task.
-func (d *Dispatcher) urn(t *task) draw.Urn[*agent] {
-	fullChance := t.work.roster.census.fullChance(t.chances > 0)
-	return draw.Urn[*agent]{
-		Agents: t.work.roster.agents, Random: d.random, Looks: t.countedLooks(),
-		Weight: func(a *agent) float64 {
-			d.samples++
-			d.samplesInAll++
-			return a.capacity() / fullChance
-		},
-		Eligible: func(a *agent) bool { return d.eligible(a, t) },
-	}
-}
-
-// look counts an agent that has come to the task other than by a sample.
-func (d *Dispatcher) look(t *task) int {
-	t.countedLooks().Add(len(t.work.roster.agents))
-	return t.looks.Count()
-}
-
-// countedLooks returns nil while the task has no vote to confirm.
-func (t *task) countedLooks() *draw.Looks {
-	if t.firstIndex == 0 {
-		return nil
-	}
-	return &t.looks
-}
-
 // anyEligible searches the agents from a random one, for when a draw has found nobody.
 // Where many are eligible but none is ready, it soon settles for any that has room.
-func (d *Dispatcher) anyEligible(t *task, eligible func(*agent, *task) bool) (fallback *agent) {
-	candidates := t.work.roster.agents
+func (d *Dispatcher) anyEligible(t *task, urn draw.Urn[*agent]) (fallback *agent) {
+	candidates := urn.Agents
 	first := d.random.IntN(max(len(candidates), 1))
 	for i, passed := 0, 0; i < len(candidates) && passed < maxPassedOver; i++ {
 		a := candidates[(first+i)%len(candidates)]
-		if !eligible(a, t) {
+		if !urn.Eligible(a) {
 			continue
 		}
 		switch passed++; {
@@ -181,21 +154,6 @@ func (d *Dispatcher) anyEligible(t *task, eligible func(*agent, *task) bool) (fa
 		}
 	}
 	return fallback
-}
-
-// eligible reports whether the agent may be drawn for the task, other than as a last resort.
-func (d *Dispatcher) eligible(a *agent, t *task) bool {
-	return d.wouldCount(a, t) && !slices.Contains(t.backers, a.Owner())
-}
-
-// wouldCount reports whether the agent's vote on the task would count.
-func (d *Dispatcher) wouldCount(a *agent, t *task) bool {
-	if !d.available(a) || !a.MayVote() || !d.mayTake(a, t.work) {
-		return false
-	}
-	return !slices.Contains(t.barred, a.Owner()) && !slices.Contains(t.voided, a.ID()) && !t.trouble.bars(a) &&
-		!slices.ContainsFunc(t.leases, func(l *lease) bool { return l.agent.Owner() == a.Owner() }) &&
-		!a.holdsTwinOf(t)
 }
 
 // holdsTwinOf reports whether the agent has the task's block under another task. One of the two would be a side task.

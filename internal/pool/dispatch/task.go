@@ -22,6 +22,7 @@ type task struct {
 	// From the ledger's last tally. firstIndex is zero while no vote stands.
 	firstIndex uint64
 	missing    int
+	need       need
 	chances    int
 	runsOwed   int64
 	// barred are the owners who have had their say, and voided the workers whose votes no longer stand.
@@ -178,6 +179,7 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 		d.recount(t, b)
 		d.noteIfHopeless(t)
 		d.withdrawSurplus(t)
+		d.closeIfAllHeard(t)
 		d.supply(t)
 	}
 }
@@ -206,9 +208,10 @@ func (d *Dispatcher) recount(t *task, b ledger.Block) {
 	var space [quorum.Full]ledger.Voter
 	count := d.ledger.Count(b, space[:])
 	t.firstIndex, t.missing, t.chances = count.FirstIndex, count.Missing, count.Chances
+	t.need = needOf(&count)
 	t.barred, t.voided, t.backers = t.barred[:0], t.voided[:0], t.backers[:0]
 	// A failure may end the job, and save all its other runs. A quarrel has a liar in it, who is still voting.
-	t.pressing = count.Contested || count.Failing
+	t.pressing = count.Contested() || count.Failing
 	if count.FirstIndex == 0 {
 		t.setRunsOwed(d.runsPerShard(t.work))
 	} else {

@@ -19,6 +19,7 @@ type work struct {
 	contract  *contract.Contract // the job drops its own when it is deleted, before its leases end
 	analyst   *analyst
 	roster    *roster // of the agents that may see it
+	survey    survey
 	diskBytes uint64
 
 	uncut   uncut

@@ -19,11 +19,16 @@ func Cap(sorted []float64, share float64) float64 {
 	for _, capacity := range sorted {
 		wanted += share * min(capacity, largest)
 	}
-	for i, capacity := range sorted {
-		if even := wanted / float64(len(sorted)-i); even <= capacity {
-			return min(even, largest)
+	return min(waterLevel(sorted, wanted), largest)
+}
+
+// waterLevel returns the limit under which some sorted values add up to a sum, or the last if they cannot.
+func waterLevel(sorted []float64, sum float64) float64 {
+	for i, value := range sorted {
+		if even := sum / float64(len(sorted)-i); even <= value {
+			return even
 		}
-		wanted -= capacity
+		sum -= value
 	}
-	return largest
+	return sorted[len(sorted)-1]
 }

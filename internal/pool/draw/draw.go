@@ -6,8 +6,8 @@
 // lets its caller be as choosy as it likes, and counts every agent that it shows
 // it. Each such look could have been a plotter, and the ledger takes a quorum of
 // two only from an agent that was found within the looks that the job can afford.
-// The risk is then at most those looks times the plotters' share of the draw,
-// however the dispatcher is tuned.
+// The risk is then at most the job's [Allowance] times the plotters' share of the
+// agents, however the dispatcher is tuned. [Odds] has the weights, and what a look costs.
 //
 // The caller must:
 //
@@ -22,24 +22,11 @@ import (
 	"math/rand/v2"
 )
 
-// Looks counts the agents that a block's draws have looked at since its first vote.
-type Looks struct{ count int }
+// Looks adds up the prices of the agents that a block's draws have looked at since its first vote.
+type Looks struct{ agents, total int }
 
-// Count returns how many there have been.
-func (l *Looks) Count() int { return l.count }
-
-// Add counts one more among some agents, and returns the new count. No draw can look
-// at more than there are, less the first voter. A nil Looks counts nothing: it is for
-// draws that confirm no vote.
-func (l *Looks) Add(among int) int {
-	if l == nil {
-		return 0
-	}
-	if l.count < max(among-1, 1) {
-		l.count++
-	}
-	return l.count
-}
+// Total returns what they have cost.
+func (l *Looks) Total() int { return l.total }
 
 // An Urn holds the agents that one draw is from.
 type Urn[Agent any] struct {
@@ -51,16 +38,31 @@ type Urn[Agent any] struct {
 	// Eligible reports whether an agent's vote would count. Those that it rejects are
 	// not looks, so it must hold no preference: that belongs in the loop over the draw.
 	Eligible func(Agent) bool
-	Looks    *Looks
+	// Looks is nil if the draw confirms no vote. Each look adds Price to it.
+	Looks *Looks
+	Price int
+}
+
+// Look counts one look, and returns the total. It is for an agent that came to the block other
+// than by a sample. No draw can look at more agents than there are, less the first voter.
+func (u Urn[Agent]) Look() int {
+	l := u.Looks
+	if l == nil {
+		return 0
+	}
+	if l.agents < max(len(u.Agents)-1, 1) {
+		l.agents, l.total = l.agents+1, l.total+u.Price
+	}
+	return l.total
 }
 
 // Sample takes so many samples, with replacement, and yields each eligible agent that
-// they find with the number of its look. The caller stops when it has one that it likes.
+// they find with the total of the looks up to it. The caller stops when it has one that it likes.
 func (u Urn[Agent]) Sample(samples int) iter.Seq2[Agent, int] {
 	return func(yield func(Agent, int) bool) {
 		for i := 0; i < samples && len(u.Agents) > 0; i++ {
 			a := u.Agents[u.Random.IntN(len(u.Agents))]
-			if u.Random.Float64() <= u.Weight(a) && u.Eligible(a) && !yield(a, u.Looks.Add(len(u.Agents))) {
+			if u.Random.Float64() <= u.Weight(a) && u.Eligible(a) && !yield(a, u.Look()) {
 				return
 			}
 		}

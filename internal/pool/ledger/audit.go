@@ -32,12 +32,20 @@ func (l *Ledger) describe(command *schema.Command) string {
 		if op.PutInvitation.Revoked {
 			return fmt.Sprintf("revoked an invitation for %q", op.PutInvitation.Owner)
 		}
+		if op.PutInvitation.Vouched {
+			return fmt.Sprintf("invited %q, and vouched for its machines", op.PutInvitation.Owner)
+		}
 		return fmt.Sprintf("invited %q", op.PutInvitation.Owner)
 	case *schema.Command_Ban:
 		if op.Ban.Banned {
 			return fmt.Sprintf("banned worker %d", op.Ban.Worker)
 		}
 		return fmt.Sprintf("lifted the ban on worker %d", op.Ban.Worker)
+	case *schema.Command_Vouch:
+		if op.Vouch.Vouched {
+			return fmt.Sprintf("vouched for worker %d", op.Vouch.Worker)
+		}
+		return fmt.Sprintf("stopped vouching for worker %d", op.Vouch.Worker)
 	case *schema.Command_NewEpoch:
 		return fmt.Sprintf("raised the epoch to %d", l.pool.Epoch)
 	case *schema.Command_RaiseRules:

@@ -112,6 +112,8 @@ type Count struct {
 	quorum.Tally
 	// FirstIndex is where the leading answer's first vote is in the log, or zero if no vote stands.
 	FirstIndex uint64
+	// FirstClass is the class of that vote's machine.
+	FirstClass uint32
 	// Failing says that the leading answer is a failure.
 	Failing bool
 	Voters  []Voter
@@ -129,15 +131,15 @@ type Voter struct {
 func (l *Ledger) Count(b Block, space []Voter) Count {
 	var voteSpace [quorum.Full]quorum.Vote
 	votes := l.appendVotes(voteSpace[:0], b.job, b.record)
-	c := Count{Tally: quorum.Count(votes), Voters: space[:0]}
+	c := Count{Tally: quorum.Count(votes, termsOf(b.job, b.record)), Voters: space[:0]}
 	for place, v := range b.record.GetVotes() {
 		c.Voters = append(c.Voters, Voter{l.voter(v), c.RoleOf(votes, place), float64(v.Seconds)})
 		if place == c.First {
-			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil
+			c.FirstIndex, c.FirstClass, c.Failing = v.Index, v.Class, b.record.Answers[v.Answer].Failure != nil
 		}
 	}
 	if c.Reached() && !b.job.stored(b.record, int(votes[c.First].Answer)) {
-		c.Missing, c.Voters = 1, c.Voters[:0] // only the value is missing, and anybody may bring it
+		c.Missing, c.MissingOwners, c.Closable, c.Voters = 1, 1, false, c.Voters[:0] // only the value is missing, and anybody may bring it
 	}
 	return c
 }

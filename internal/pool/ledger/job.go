@@ -135,6 +135,9 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	if order.GetId() == 0 || l.Job(order.Id) != nil || !isHash(order.SubmittedKernel) {
 		return refuse("a job needs a new id, and the hash of its kernel as submitted")
 	}
+	if order.Vouched && order.Assurance == schema.Assurance_ASSURANCE_SCREENING {
+		return refuse("a screening job cannot ask for vouched votes: most of its blocks get only one vote")
+	}
 	settings := cmp.Or(submit.Settings, &schema.Settings{})
 	j, err := newJob(&schema.Job{Order: order, Settings: settings, Serial: l.index, Submitted: l.time})
 	if err != nil {
@@ -158,7 +161,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 
 // fulfils reports whether an earlier order gives all that a later one asks. A screening job may have been raised since.
 func fulfils(earlier, later *schema.Order) bool {
-	return slices.Equal(earlier.Contract, later.Contract) && earlier.Group == later.Group &&
+	return slices.Equal(earlier.Contract, later.Contract) && earlier.Group == later.Group && (earlier.Vouched || !later.Vouched) &&
 		(earlier.Assurance == later.Assurance || later.Assurance == schema.Assurance_ASSURANCE_SCREENING)
 }
 
@@ -175,6 +178,8 @@ func (l *Ledger) inherit(j, parent *Job) error {
 		return refuse("an extension may differ from job %s only in its shards", name)
 	case j.Strict() && !parent.Strict():
 		return refuse("job %s was not run at strict assurance, so its extension cannot be", name)
+	case j.record.Order.Vouched && !parent.record.Order.Vouched:
+		return refuse("job %s did not ask for vouched votes, so its extension cannot", name)
 	}
 	for _, span := range reduce.Kept(parent.contract) {
 		p := j.pageOf(span.Start)

@@ -50,7 +50,7 @@ func (j *Job) Failure() *schema.Failure { return j.record.Failure }
 func (j *Job) Dispute() *schema.Verdict { return j.record.Dispute }
 
 // ChancesUsed returns how many of its chances at a quorum of two the job has lost.
-func (j *Job) ChancesUsed() int { return len(j.record.LostGambles) }
+func (j *Job) ChancesUsed() int { return len(j.record.LostGambles) / j.leastLook() }
 
 // ShardSeconds returns the mean time of a confirmed shard on a worker of speed 1.
 func (j *Job) ShardSeconds() float64 { return j.record.ShardSeconds }
@@ -69,3 +69,6 @@ func (j *Job) VotesDropped() bool { return j.record.VotesDropped }
 
 // Snapshot returns a copy of the job's record, which the caller may keep.
 func (j *Job) Snapshot() *schema.Job { return j.record.CloneVT() }
+
+// OneClassShards returns how many shards were accepted on the votes of a single class of machine.
+func (j *Job) OneClassShards() uint64 { return j.record.OneClassShards }

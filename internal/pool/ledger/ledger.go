@@ -221,6 +221,10 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.enrol(op.Enrol)
 	case *schema.Command_Ban:
 		return l.ban(op.Ban)
+	case *schema.Command_Vouch:
+		return l.vouch(op.Vouch)
+	case *schema.Command_Close:
+		return l.withJob(op.Close.Job, func(j *Job) error { return l.closeVote(j, op.Close) })
 	}
 	panic(fmt.Sprintf("the ledger has no rule for the command %T", command.Op)) // schema.CheckCommand let it pass
 }

@@ -3,12 +3,10 @@ package ledger
 // Rules are the numbers of the trust rules. All coordinators must use the same:
 // only a simulator that compares policies departs from [DefaultRules].
 type Rules struct {
-	// TrustStreak confirmed blocks in a row make a worker trusted. Each standing
-	// verdict against its owner adds as many again, up to maxOwnerPenalty times.
+	// TrustStreak confirmed blocks in a row make a worker trusted. Each catch that its
+	// owner has yet to pay off adds as many again, up to maxOwnerPenalty times.
 	TrustStreak int64
-	// GambleLimit is how many chances a job gives plotters at a quorum of two. A
-	// chance is one agent that a draw looks at, to confirm a trusted worker's lie.
-	// Once they are used up, later first votes need a full quorum.
+	// GambleLimit, if set, gives every job so many looks at a quorum of two, in place of its own allowance.
 	GambleLimit int
 	// A screening job sends one in SpotCheckEvery of trusted workers' blocks to a quorum.
 	SpotCheckEvery uint64
@@ -24,7 +22,6 @@ type Rules struct {
 func DefaultRules() Rules {
 	return Rules{
 		TrustStreak:     10,
-		GambleLimit:     9,
 		SpotCheckEvery:  16,
 		ProbationShards: 500,
 		RecheckBlocks:   3_000_000,

@@ -2,9 +2,10 @@ package ledger
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A tally is the count of a block's votes, and what it means for the block's job.
@@ -24,43 +25,36 @@ func (l *Ledger) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vot
 	for _, v := range b.GetVotes() {
 		votes = append(votes, quorum.Vote{
 			Answer: v.Answer, Owner: l.voter(v).Owner(), Void: !l.stands(v), Trusted: v.Trusted,
-			Index: v.Index, Drawn: v.Drawn, Looks: int(v.Looks), Chances: l.chancesLeft(j, v),
+			Index: v.Index, Drawn: v.Drawn, Looks: j.looksOf(v), Chances: l.chancesLeft(j, v),
+			Class: v.Class, Dominant: v.Dominant || v.Class == 0, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand,
 		})
 	}
 	return votes
 }
 
+func termsOf(j *Job, b *block) quorum.Terms {
+	terms := quorum.Terms{Strict: j.Strict(), Vouched: j.record.Order.Vouched}
+	if c := b.GetClosing(); c != nil {
+		terms.Closing = quorum.Closing{Answer: c.Answer, Backers: int(c.Backers), Index: c.Index}
+	}
+	return terms
+}
+
 func (l *Ledger) tally(j *Job, b *block) tally {
 	var space [quorum.Full]quorum.Vote
-	t := quorum.Count(l.appendVotes(space[:0], j, b))
+	t := quorum.Count(l.appendVotes(space[:0], j, b), termsOf(j, b))
 	decided := t.Reached() || l.runsAlone(j, b, t)
 	return tally{t, decided, decided && j.stored(b, int(b.Votes[t.First].Answer))}
 }
 
 // runsAlone reports whether a screening job takes the block's first vote on trust.
 func (l *Ledger) runsAlone(j *Job, b *block, t quorum.Tally) bool {
-	if !j.Screening() || t.First < 0 || t.Contested {
+	if !j.Screening() || t.First < 0 || t.Contested() {
 		return false
 	}
 	first := b.Votes[t.First]
 	return first.Trusted && b.Answers[first.Answer].Failure == nil && !l.spotChecked(j, b)
 }
-
-// chancesLeft returns how many agents may be looked at to confirm a first vote
-// at a quorum of two. It goes by when gambles were made, not by when they were
-// found out, so gambling all at once gains nothing.
-func (l *Ledger) chancesLeft(j *Job, first *vote) int {
-	if !first.Trusted || j.Strict() {
-		return 0
-	}
-	spent, _ := slices.BinarySearch(j.record.LostGambles, first.Index+1)
-	return l.rules.GambleLimit - spent
-}
-
-// QuorumRaised reports whether so many trusted workers were caught in the job that it now takes a full quorum.
-func (l *Ledger) QuorumRaised(j *Job) bool { return len(j.record.LostGambles) >= l.rules.GambleLimit }
-
-func looksOf(v *vote) int { return max(int(v.Looks), 1) }
 
 // spotChecked picks blocks by the pool's secret, so no worker can tell which.
 func (l *Ledger) spotChecked(j *Job, b *block) bool {
@@ -69,4 +63,22 @@ func (l *Ledger) spotChecked(j *Job, b *block) bool {
 	binary.BigEndian.PutUint64(text[8:], b.Start)
 	l.secret.Encrypt(text[:], text[:])
 	return binary.BigEndian.Uint64(text[:])%l.rules.SpotCheckEvery == 0
+}
+
+// closeVote lets a block's leading answer win, since the leader has found nobody else who could vote.
+func (l *Ledger) closeVote(j *Job, request *schema.Close) error {
+	span := reduce.Block{Start: request.Start, Level: uint8(request.Level)}
+	b, _ := j.lookup(span)
+	if b == nil || b.Inherited || b.Votes[len(b.Votes)-1].Index > request.Seen {
+		return ErrStale
+	}
+	t := l.tally(j, b)
+	if !t.Closable || t.Reached() {
+		return ErrStale
+	}
+	l.thaw(j.pageOf(span.Start))
+	b, _ = j.lookup(span)
+	b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: l.index}
+	l.toReview = append(l.toReview, BlockRef{j, span})
+	return nil
 }

@@ -33,10 +33,10 @@ func (l *Ledger) Standing(w *Worker) Standing {
 
 // StreakNeeded returns how many confirmed blocks in a row make the worker trusted.
 func (l *Ledger) StreakNeeded(w *Worker) int64 {
-	return l.rules.TrustStreak * int64(1+min(w.owner.Catches, maxOwnerPenalty))
+	return l.rules.TrustStreak * (1 + l.OwnerPenalty(w))
 }
 
-// CurrentStreak returns its confirmed blocks in a row since any worker of its owner was last caught.
+// CurrentStreak returns its confirmed blocks in a row since a catch last left its owner in debt.
 func (w *Worker) CurrentStreak() int64 {
 	if w.record.LastConfirmed <= w.owner.LastCatch {
 		return 0
@@ -77,14 +77,16 @@ func isRight(b *block, v *vote) bool { return v.Answer == b.Winner-1 }
 func (l *Ledger) credit(w *Worker, span reduce.Block) {
 	w.record.Streak, w.record.LastConfirmed = w.CurrentStreak()+1, l.index
 	w.record.ConfirmedShards += span.Size()
+	l.creditOwner(w, 1)
 	l.saveWorker(w)
 }
 
-// noteDrop makes a worker a novice until another of its blocks is confirmed.
-// That is nothing to a laptop that gives its leases back, but novices are seldom
-// drawn to confirm, so nobody can leaf through leases for a friend's block.
+// noteDrop counts a lease that came back without an answer. That costs no standing: nobody can
+// leaf through leases for a friend's block, since an agent's chance in a draw does not depend on it.
 func (l *Ledger) noteDrop(w *Worker) {
-	w.record.Streak = max(0, min(w.record.Streak, l.StreakNeeded(w))-1)
+	if l.RulesVersion() < 2 {
+		w.record.Streak = max(0, min(w.record.Streak, l.StreakNeeded(w))-1)
+	}
 	w.record.DroppedLeases++
 	l.saveWorker(w)
 }
@@ -94,10 +96,8 @@ func (l *Ledger) convict(w *Worker, j *Job, span reduce.Block) {
 		Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: l.index, Time: l.time,
 	})
 	w.record.Streak, w.record.Probation = 0, l.fullProbation(w)
-	w.owner.Catches++
-	w.owner.LastCatch = l.index
+	l.chargeOwner(w)
 	l.saveWorker(w)
-	l.saveOwner(w.record.Owner)
 	l.reviewVotesOf(w)
 	l.outcome.Caught = append(l.outcome.Caught, Catch{w, BlockRef{j, span}})
 }
@@ -112,9 +112,8 @@ func (l *Ledger) acquit(w *Worker, j *Job, span reduce.Block) {
 		w.record.Probation = 0
 	}
 	w.record.Verdicts = slices.Delete(w.record.Verdicts, at, at+1)
-	w.owner.Catches--
+	l.refundOwner(w)
 	l.saveWorker(w)
-	l.saveOwner(w.record.Owner)
 	l.reviewVotesOf(w)
 }
 
@@ -140,38 +139,6 @@ func (l *Ledger) reviewVotesOf(w *Worker) {
 		if p := l.page(ref); p != nil {
 			l.thaw(p)
 			l.reviewInPage(p, func(b *block) bool { return voteBy(b, w) != nil })
-		}
-	}
-}
-
-// chargeGambles uses up a job's chances for each trusted worker's wrong vote that
-// no standing vote came before. A void one counts too, or a gambler who sees
-// that it has lost could get itself caught elsewhere first, and lose for free.
-func (l *Ledger) chargeGambles(j *Job, b *block) {
-	for _, v := range b.Votes {
-		if !isRight(b, v) && v.Trusted && !v.Judged && !j.Sealed() && !j.Strict() {
-			v.Judged = true
-			honest := b.Votes[slices.IndexFunc(b.Votes, func(v *vote) bool { return isRight(b, v) })]
-			l.spendChances(j, v.Index, looksOf(honest))
-		}
-		if l.stands(v) {
-			return
-		}
-	}
-}
-
-func (l *Ledger) spendChances(j *Job, index uint64, chances int) {
-	limit := l.rules.GambleLimit
-	at, _ := slices.BinarySearch(j.record.LostGambles, index+1)
-	if at >= limit {
-		return
-	}
-	j.record.LostGambles = slices.Insert(j.record.LostGambles, at, slices.Repeat([]uint64{index}, min(chances, limit))...)
-	j.record.LostGambles = j.record.LostGambles[:min(len(j.record.LostGambles), limit)]
-	l.saveJob(j)
-	for _, p := range j.pages {
-		if p.lastVote >= index {
-			l.reviewInPage(p, func(b *block) bool { return !b.Settled || !l.tally(j, b).settled })
 		}
 	}
 }

@@ -19,4 +19,5 @@ func (l *Ledger) raiseRules(version uint32) {
 // migrateTo2 brings the records of version 1 into the shape that version 2 expects.
 // It runs once, inside Apply. A pool that is founded at version 2 never runs it.
 func (l *Ledger) migrateTo2() {
+	l.migrateOwners()
 }

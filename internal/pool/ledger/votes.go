@@ -54,6 +54,7 @@ func (l *Ledger) countVote(v *schema.Vote) {
 	if span.Validate(j.contract) == nil {
 		l.thaw(j.pageOf(span.Start))
 	}
+	l.noteAllowance(j, v)
 	b, free := j.lookup(span)
 	earlier := voteBy(b, w)
 	// A new leader awaits every answer that has had no Ack, even one that is in the log.
@@ -69,6 +70,7 @@ func (l *Ledger) countVote(v *schema.Vote) {
 		// does so once its worker has been drawn, and has run the block again.
 		if placeOf(b, v) == int(earlier.Answer) && v.Drawn > earlier.Drawn {
 			earlier.Drawn, earlier.Looks, newRun = v.Drawn, v.Looks, v.Awaited
+			earlier.Dominant, earlier.ArbiterAtHand = v.Dominant, v.ArbiterAtHand
 		}
 		if answer := placeOf(b, v); answer >= 0 && !j.stored(b, answer) {
 			l.keepValue(j, b.Answers[answer], v)
@@ -107,6 +109,7 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	*added = vote{
 		Worker: v.Worker, Answer: uint32(answer), Index: l.index, Drawn: v.Drawn,
 		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Looks: v.Looks,
+		Class: v.Class, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand,
 	}
 	l.noteVote(p, added)
 }
@@ -180,6 +183,9 @@ func (l *Ledger) reportProgress(j *Job, b *block, t tally) {
 	if !b.Accepted && t.Reached() {
 		b.Accepted = true
 		j.record.Accepted += spanOf(b).Size()
+		if t.OneClass && b.Votes[t.First].Class != 0 {
+			j.record.OneClassShards += spanOf(b).Size()
+		}
 		l.measure(j, b)
 	}
 	l.saveJob(j)

@@ -48,6 +48,7 @@ func (l *Ledger) Owners() int { return len(l.owners) }
 func (l *Ledger) Prime(w *Worker, blocks uint32, speed float64) {
 	r := w.record
 	r.Streak, r.LastConfirmed, r.ConfirmedShards = int64(blocks), 1, uint64(blocks)
+	l.creditOwner(w, uint64(blocks))
 	if speed > 0 {
 		r.LogSpeed, r.TimedBlocks = math.Log2(speed), blocks
 	}
@@ -75,8 +76,13 @@ func (l *Ledger) enrol(enrol *schema.Enrol) error {
 	}
 	l.indexWorker(&schema.Worker{
 		PublicKey: enrol.PublicKey, Owner: l.ownerID(owner), Name: enrol.Name, Group: invitation.Group, Joined: l.time,
+		Vouched: invitation.Vouched,
 	})
 	w := l.workers[len(l.workers)-1]
+	if l.RulesVersion() >= 2 {
+		w.owner.Workers++
+		l.saveOwner(w.Owner())
+	}
 	l.saveWorker(w)
 	l.outcome.Worker = w.id
 	return nil
@@ -87,22 +93,6 @@ func (l *Ledger) indexWorker(r *schema.Worker) {
 	l.workers = append(l.workers, w)
 	l.workerIDs[string(r.PublicKey)] = w.id
 }
-
-// ownerID adds the owner if it is new.
-func (l *Ledger) ownerID(name string) uint32 {
-	if _, known := l.ownerIDs[name]; !known {
-		l.indexOwner(&schema.Owner{Name: name})
-		l.saveOwner(l.ownerIDs[name])
-	}
-	return l.ownerIDs[name]
-}
-
-func (l *Ledger) indexOwner(owner *schema.Owner) {
-	l.ownerIDs[owner.Name] = uint32(len(l.owners))
-	l.owners = append(l.owners, owner)
-}
-
-func (l *Ledger) saveOwner(id uint32) { l.save(numberKey(ownerKind, uint64(id)), l.owners[id]) }
 
 // ban also voids the worker's votes, for good: an operator bans whom they do not believe.
 func (l *Ledger) ban(ban *schema.Ban) error {
@@ -116,6 +106,18 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 		w.record.BannedAt, w.record.Streak = l.index, 0
 		l.reviewVotesOf(w)
 	}
+	l.outcome.Worker = w.id
+	return nil
+}
+
+// vouch applies to the worker's later votes. To take back its earlier ones, an operator bans it.
+func (l *Ledger) vouch(vouch *schema.Vouch) error {
+	w := l.Worker(WorkerID(vouch.Worker))
+	if w == nil {
+		return refuse("there is no worker %d", vouch.Worker)
+	}
+	w.record.Vouched = vouch.Vouched
+	l.saveWorker(w)
 	l.outcome.Worker = w.id
 	return nil
 }

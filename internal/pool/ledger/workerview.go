@@ -36,3 +36,6 @@ func (w *Worker) DroppedLeases() uint64 { return w.record.DroppedLeases }
 
 // TimedBlocks returns how many blocks the worker's speed rests on, up to a few.
 func (w *Worker) TimedBlocks() uint32 { return w.record.TimedBlocks }
+
+// Vouched reports whether the operator vouches for the worker.
+func (w *Worker) Vouched() bool { return w.record.Vouched }

@@ -1,0 +1,86 @@
+package dispatch
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+const (
+	// An agent is present for presentFor seconds after it last offered a slot, and its owner
+	// counts as one of the pool's for rememberedFor.
+	presentFor, rememberedFor = 10, 600
+	// closeRetry is how many seconds a proposed closing may take to be applied.
+	closeRetry = 1
+)
+
+// isPresent reports whether the agent could be asked to vote on the job, now or in a moment.
+func (d *Dispatcher) isPresent(a *agent, w *work) bool {
+	if !a.MayVote() || !d.offeredWithin(a, presentFor) {
+		return false
+	}
+	return a.mayRun(w) || !a.offer.open && inGroup(a.Worker, w)
+}
+
+func inGroup(worker *ledger.Worker, w *work) bool {
+	group := w.job.Order().Group
+	return group == "" || group == worker.Group()
+}
+
+// closeIfAllHeard asks the ledger to close a block's vote if nobody is left who could add to it.
+// See [quorum.Closing]. It follows each count of a block, and each vain search for an agent.
+func (d *Dispatcher) closeIfAllHeard(t *task) {
+	n, w := &t.need, t.work
+	unheard := func(a *agent) bool { return d.isPresent(a, w) && !t.hasHeard(a) }
+	switch {
+	case n.closable == 0 || !d.started || d.now < n.closeAgainAt || d.ledger.RulesVersion() < 2:
+	case slices.ContainsFunc(w.roster.agents, unheard) || slices.ContainsFunc(d.away, unheard):
+	case n.otherClass && !d.odds(w).Dominant(n.firstClass):
+	case n.missingVouched > 0 && slices.ContainsFunc(d.arbiters, func(a *agent) bool { return d.couldArbitrate(a, t) }):
+	case d.now >= d.ledSince+presentFor && (n.closable >= quorum.Full || d.twoWillDo(t)) || d.heardEveryWorker(t):
+		n.closeAgainAt = d.now + closeRetry
+		request := &schema.Close{Job: w.id, Start: t.span.Start, Level: uint32(t.span.Level), Seen: d.ledger.Pool().Applied}
+		d.out.Propose(&schema.Command{Op: &schema.Command_Close{Close: request}})
+	}
+}
+
+func (t *task) hasHeard(a *agent) bool { return t.hasHeardWorker(a.Worker) }
+
+func (t *task) hasHeardWorker(w *ledger.Worker) bool {
+	return slices.Contains(t.barred, w.Owner()) || slices.Contains(t.backers, w.Owner()) || slices.Contains(t.voided, w.ID())
+}
+
+// heardEveryWorker saves a new leader from waiting for agents to return, if there are no others.
+func (d *Dispatcher) heardEveryWorker(t *task) bool {
+	unheard := func(w *ledger.Worker) bool { return w.MayVote() && inGroup(w, t.work) && !t.hasHeardWorker(w) }
+	return !slices.ContainsFunc(d.ledger.Workers(), unheard) && (t.need.closable >= quorum.Full || d.twoWillDo(t))
+}
+
+// twoWillDo reports whether two backers may close the task's block.
+//
+// A pool of five owners or more withstands two who are wrong alike. They must not win just because
+// the others are away for a while, so they wait until those have been gone for long. A smaller pool
+// withstands one, so two who agree are right. But two strangers alone are no pool: either a third
+// owner has been found wrong, or the two have earned trust beside one.
+func (d *Dispatcher) twoWillDo(t *task) bool {
+	owners, hasThird := map[uint32]bool{}, t.need.contested
+	for _, worker := range d.ledger.Workers() {
+		a := d.agent(worker.ID())
+		switch {
+		case !inGroup(worker, t.work):
+		case len(worker.Verdicts()) > 0 && !worker.MayVote() || slices.Contains(t.voided, worker.ID()):
+			hasThird = hasThird || !slices.Contains(t.barred, worker.Owner())
+		case worker.Banned():
+		case a == nil && d.now < d.ledSince+rememberedFor, a != nil && d.offeredWithin(a, rememberedFor):
+			if owners[worker.Owner()] = true; len(owners) > draw.FewOwners {
+				return false
+			}
+		}
+	}
+	return hasThird || !slices.ContainsFunc(d.ledger.Count(t.work.job.Block(t.span), nil).Voters, func(v ledger.Voter) bool {
+		return v.Role != quorum.Voided && d.ledger.Standing(v.Worker) != ledger.Trusted
+	})
+}

@@ -1,0 +1,91 @@
+package quorum
+
+// A Vote is one worker's answer on a block.
+type Vote struct {
+	// Answer is the same for votes that agree.
+	Answer uint32
+	// Owner is who answers for the worker. An owner counts once for an answer, and once against it.
+	Owner uint32
+	// Void is set if its worker has since been caught or banned. A void vote counts for nothing.
+	Void bool
+	// Trusted says whether its worker was trusted when it voted.
+	Trusted bool
+
+	// Index is where the vote is in the log.
+	Index uint64
+	// Drawn is how far the log had come when its worker was drawn to confirm, or zero.
+	//
+	// A vote confirms only a vote that was committed before it was drawn. Otherwise
+	// two friends who found that they held the same block could lie together, and be
+	// honest on every other, at no risk. As it is, a liar must commit itself before
+	// it can know who will check it, and is caught unless that turns out to be a friend.
+	Drawn uint64
+
+	// Looks is how many agents the block's draws had looked at when its worker was picked.
+	// It is positive, and in the same unit as Chances.
+	Looks int
+	// Chances matters for a first vote. It is how many looks the job could still
+	// afford at a quorum of two, and is zero if only a full quorum will do.
+	//
+	// A draw that passes over slow or busy agents favours plotters, who can be fast and
+	// idle. But a lie can be confirmed only if one of the agents that the draw looked at
+	// is the liar's friend. So the job's risk is bounded by counting looks. With three
+	// chances left, a trusted worker found at the third look makes a quorum of two, and
+	// one found at the fourth does not.
+	Chances int
+
+	// Class stands for its worker's processor, system and engine version together.
+	//
+	// Real bugs are shared by a whole class. Its machines then agree on a wrong answer in
+	// good faith, and more votes from them prove nothing. So an answer needs votes from
+	// two classes, unless one of its votes is Dominant.
+	Class uint32
+	// Dominant says that its class had most of the capacity that could run the job. There
+	// are then too few others to check every block, and the class may confirm itself.
+	Dominant bool
+
+	// Vouched says that the operator vouched for its worker.
+	//
+	// Counting owners fails when most of them lie: they outvote the honest, who are then
+	// marked as liars. So an answer with more vouched votes than all others needs only a
+	// second owner, however many volunteers dissent, and no other answer can win. A vouched
+	// machine can be faulty too. Other vouched machines outvote it, or [Overrule] owners do.
+	Vouched bool
+	// ArbiterAtHand says that a vouched machine could have been drawn for the block when this
+	// vote was cast. While that holds of the latest vote, a contested block waits for one.
+	ArbiterAtHand bool
+}
+
+// confirms reports whether v backs the first vote for its answer.
+func (v *Vote) confirms(first *Vote) bool { return v.Answer == first.Answer && v.Drawn >= first.Index }
+
+// Terms are what a block's job and pool add to the rules.
+type Terms struct {
+	// Strict jobs never take fewer than [Full] backers.
+	Strict bool
+	// Vouched jobs take no answer unless most of the block's vouched votes are for it.
+	Vouched bool
+	// Closing is the zero value unless the block has been closed.
+	Closing Closing
+}
+
+// A Closing records that every owner who could vote on a block had done so.
+//
+// With three owners, one wrong vote would ask for four backers, and stop the job for
+// good. So once nobody is left to ask, the leader closes the vote, and the answer with
+// more owners than any other wins, if it has at least two. It stands for as long as it
+// keeps those backers, and nobody else dissents.
+type Closing struct {
+	Answer  uint32
+	Backers int
+	// Index is where the closing is in the log.
+	Index uint64
+}
+
+// covers reports whether the closing was for the answer whose first vote is at a place, and those backers still stand.
+func (c Closing) covers(votes []Vote, place int) bool {
+	for len(votes) > 0 && votes[len(votes)-1].Index > c.Index {
+		votes = votes[:len(votes)-1]
+	}
+	return place < len(votes) && votes[place].Answer == c.Answer && weigh(votes, place).backers >= c.Backers
+}
