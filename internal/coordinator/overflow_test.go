@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -23,7 +24,8 @@ func (r *rig) workWith(number func(session uint64, block *wire.Block) float64, s
 
 func TestLoneLiarCannotFailAScreeningJobByOverflow(t *testing.T) {
 	const shards, liesFrom = 200, 180
-	r := newRig(t, shards, 1)
+	// A spot check would catch the liar before its values could overflow.
+	r := newRig(t, shards, 1, func(rules *ledger.Rules) { rules.SpotCheckEvery = math.MaxUint64 })
 	r.job().Order().Assurance, r.job().Order().MaxBlock = schema.Assurance_ASSURANCE_SCREENING, 1
 	r.join(1, 2, 3, 4, 5)
 	r.workWith(func(session uint64, block *wire.Block) float64 {

@@ -60,10 +60,14 @@ func (r *rig) Read(func(error)) { panic("the core never reads") }
 func (r *rig) Status() replica.Status { return replica.Status{Term: r.term} }
 
 // newRig returns a pool with a job whose shards each write a row of columns f64 sums.
-func newRig(t *testing.T, shards uint64, columns uint32) *rig {
+func newRig(t *testing.T, shards uint64, columns uint32, changes ...func(*ledger.Rules)) *rig {
+	rules := ledger.DefaultRules()
+	for _, change := range changes {
+		change(&rules)
+	}
 	r := &rig{T: t, store: memoryStore{}, term: 1, heard: map[uint64][]*wire.ToAgent{}, keys: map[uint64]*wire.VoteKey{}}
 	r.core = NewCore(CoreConfig{
-		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(), SigningKey: ed25519.NewKeyFromSeed(make([]byte, 32)),
+		Rules: rules, Tuning: dispatch.DefaultTuning(), SigningKey: ed25519.NewKeyFromSeed(make([]byte, 32)),
 		Uptime: func() time.Duration { return r.now }, Date: func() time.Time { return time.Unix(1e9, 0) },
 		Random: rand.NewChaCha8([32]byte{}), Logger: slog.New(slog.DiscardHandler), OnDamage: func(err error) { r.damage = err },
 	})
