@@ -16,9 +16,10 @@ import (
 // System is a coordinate reference system. Its x is east or longitude, and its y north
 // or latitude, as in every GIS file.
 type System struct {
-	Name string
-	Code int    // EPSG's, or 0
-	WKT  string // empty if it has none
+	Name   string
+	Code   int    // EPSG's, or 0
+	WKT    string // empty if it has none
+	Source string // where it was found, for a caller's messages
 
 	Geographic bool
 	Unit       Unit // of a projected system's x and y

@@ -41,7 +41,7 @@ var epsgName = regexp.MustCompile(`(?i)^(?:urn:ogc:def:crs:)?EPSG:(?:[\d.]*:)?\s
 // Named returns the system with a name such as EPSG:2965, or nil if the name has another form.
 func Named(name string) (*System, error) {
 	if strings.HasSuffix(name, ":CRS84") {
-		return WGS84, nil
+		return new(*WGS84), nil
 	}
 	match := epsgName.FindStringSubmatch(strings.TrimSpace(name))
 	if match == nil {

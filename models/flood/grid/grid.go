@@ -4,10 +4,7 @@
 // memory if it is only sampled.
 package grid
 
-import (
-	"fmt"
-	"math"
-)
+import "math"
 
 // MaxCells is what a shard can solve within the largest memory limit.
 const MaxCells = 25_000_000
@@ -49,7 +46,8 @@ func (f Frame) Centre(column, row int) (x, y float64) {
 	return f.offset(f.West, float64(column)+0.5), f.offset(f.North(), -float64(row)-0.5)
 }
 
+// Bounds returns what the frame covers.
+func (f Frame) Bounds() Bounds { return Bounds{f.West, f.South, f.East(), f.North()} }
+
 // Extent describes the frame for a message.
-func (f Frame) Extent() string {
-	return fmt.Sprintf("x %.10g to %.10g and y %.10g to %.10g", f.West, f.East(), f.South, f.North())
-}
+func (f Frame) Extent() string { return f.Bounds().String() }

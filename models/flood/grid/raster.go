@@ -51,7 +51,7 @@ func (e *ConvertError) Error() string { return e.Problem }
 // Raster returns the grid as a raster.
 func (g *Grid) Raster() *Raster {
 	return &Raster{
-		Columns: g.Columns, Rows: g.Rows, Bounds: Bounds{g.West, g.South, g.East(), g.North()},
+		Columns: g.Columns, Rows: g.Rows, Bounds: g.Bounds(),
 		cellWidth: g.CellSize, cellHeight: g.CellSize, blockColumns: g.Columns, blockRows: 1,
 		readBlock: func(row int, visit rowVisitor) error {
 			visit(0, func(column int) float64 { return g.Values[row*g.Columns+column] })

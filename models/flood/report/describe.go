@@ -28,7 +28,7 @@ func Describe(s *study.Study) []Fact {
 	facts := []Fact{
 		{"Years", fmt.Sprintf("%s, in shards of %s, from the seed %s.", count(s.Years), count(s.YearsPerShard), s.Seed)},
 		{"Peak flow", describePeaks(s)},
-		{"Terrain", strings.TrimSpace(fmt.Sprintf("%d × %d cells of %v %s. %s", s.Frame.Columns, s.Frame.Rows, s.Frame.CellSize, s.Length.Name, s.CRS))},
+		{"Terrain", describeTerrain(s)},
 		{"Water", describeWater(s)},
 		{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
 		{"Uncertainty", uncertainty},
@@ -37,6 +37,14 @@ func Describe(s *study.Study) []Fact {
 		facts = append(facts, Fact{"Scenario", scenario.Name + ": " + strings.Join(scenario.Changes, "; ") + "."})
 	}
 	return facts
+}
+
+func describeTerrain(s *study.Study) string {
+	text := fmt.Sprintf("%d × %d cells of %.6g %s", s.Frame.Columns, s.Frame.Rows, s.Frame.CellSize, s.Length.Name)
+	if s.MapScale != 1 {
+		text += fmt.Sprintf(" on the map, which its projection makes %.4g %s on the ground", s.Frame.CellSize/s.MapScale, s.Length.Name)
+	}
+	return strings.TrimSpace(text + ". " + s.CRS)
 }
 
 func flowText(s *study.Study, si float64) string { return whole(si/s.Flow.SI) + " " + s.Flow.Name }
@@ -50,6 +58,9 @@ func describePeaks(s *study.Study) string {
 	}
 	if len(gauge.Record) > 0 {
 		text += fmt.Sprintf(", fitted to %d annual peaks in cfs", len(gauge.Record))
+	}
+	if len(s.PeakNotes) > 0 {
+		text += ". Flagged by the USGS: " + strings.Join(s.PeakNotes, "; ")
 	}
 	return fmt.Sprintf("%s. The 100-year flow is %s.", text, flowText(s, gauge.Unit*fit.Flow(100)))
 }

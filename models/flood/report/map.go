@@ -76,7 +76,7 @@ func newMaps(results *flood.Results) maps {
 	m := maps{
 		Width: perCell * float64(frame.Columns), Height: perCell * float64(frame.Rows), Zones: zones,
 		Terrain:     shadeTerrain(results.Study.Scenarios[0].Site.River.Terrain),
-		ScaleLength: bar * perLength, ScaleLabel: fmt.Sprintf("%v %s", bar, results.Study.Length.Name),
+		ScaleLength: bar * results.Study.MapScale * perLength, ScaleLabel: fmt.Sprintf("%v %s", bar, results.Study.Length.Name),
 	}
 	largest := 0.01
 	for _, s := range results.Scenarios {

@@ -46,6 +46,7 @@ const ScenariosFolder = "scenarios"
 
 func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer) error {
 	s, scenario := results.Study, &results.Scenarios[index]
+	chance := &grid.Grid{Frame: s.Frame, Values: maskedChance(results, index)}
 	files := map[string]func(io.Writer) error{
 		"palt.csv": func(w io.Writer) error {
 			return ord.WritePALT(w, ord.Moments{Mean: scenario.AverageAnnualLoss, SD: scenario.StandardDeviation})
@@ -54,11 +55,12 @@ func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer)
 		"ept.csv":               func(w io.Writer) error { return ord.WriteEPT(w, scenario.Ranking, scenario.Ranking) },
 		"buildings.csv":         func(w io.Writer) error { return writeBuildingsCSV(w, results, scenario) },
 		"buildings.geojson":     func(w io.Writer) error { return writeBuildingsGeoJSON(w, results, scenario) },
-		"flood_probability.asc": (&grid.Grid{Frame: s.Frame, Values: maskedChance(results, index)}).Write,
+		"flood_probability.asc": chance.Write,
+		"flood_probability.tif": func(w io.Writer) error { return chance.WriteTIFF(w, s.System) },
 	}
-	if len(s.Projection) > 0 {
+	if s.System != nil && s.System.WKT != "" {
 		files["flood_probability.prj"] = func(w io.Writer) error {
-			_, err := w.Write(s.Projection)
+			_, err := io.WriteString(w, s.System.WKT)
 			return err
 		}
 	}

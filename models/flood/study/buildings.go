@@ -1,26 +1,27 @@
 package study
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
-	"github.com/tidepool-compute/tidepool/models/flood/hydro"
-	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/layer"
 )
 
 const (
 	// maxValue keeps a building's cents exact as an f64.
 	maxValue = 1e13
-	// maxGroundGap, in metres, is how far the typical building's ground may lie from
-	// the terrain. More means another unit or datum, not a coarse grid.
-	maxGroundGap = 5
+	// maxValueStep is the most that a building may be worth of the next dearest of its type, among many.
+	maxValueStep, manyBuildings = 100, 10
+	// In metres: a first floor lies between a basement's and a tall pier's, and damage begins within a building's height of it.
+	minFloor, maxFloor = -2.5, 25
+	minOnset, maxOnset = -25, 10
 )
 
 // Building is what reports say of a building.
@@ -32,17 +33,18 @@ type Building struct {
 }
 
 func (l *loader) buildings() error {
-	t, err := l.folder.table("buildings.file", l.file.Buildings.File, "val_struct")
+	t, err := l.folder.layer("buildings.file", l.file.Buildings.File, l.file.Buildings.Layer, "val_struct")
 	if err != nil {
 		return err
 	}
 	if t.Len() == 0 {
 		return fmt.Errorf("%s: no buildings", t.Name())
 	}
-	l.inventory = &columns{Table: t}
+	l.inventory = &columns{Table: t.Table}
 	l.Buildings = make([]Building, t.Len())
 	l.baseline.Portfolio.Buildings = make([]damage.Building, t.Len())
-	for _, step := range []func(*columns) error{l.identify, l.place, l.appraise, l.classify} {
+	locate := func(c *columns) error { return l.locate(c, t, l.Frame.Bounds()) }
+	for _, step := range []func(*columns) error{l.identify, locate, l.ground, l.appraise, l.classify, l.checkValues} {
 		if err := step(l.inventory); err != nil {
 			return err
 		}
@@ -52,8 +54,10 @@ func (l *loader) buildings() error {
 
 func (l *loader) identify(c *columns) error {
 	column := "id"
-	if !c.Has(column) && c.Has("fd_id") {
-		column = "fd_id"
+	for _, other := range []string{"fd_id", layer.IDColumn} {
+		if !c.Has(column) && c.Has(other) {
+			column = other
+		}
 	}
 	rows := make(map[uint64]int, c.Len())
 	for row, id := range c.texts(column) {
@@ -70,69 +74,17 @@ func (l *loader) identify(c *columns) error {
 	return c.err
 }
 
-// idNumber returns the number that a building's draws follow. A whole number is
-// itself. Any other id is hashed into the upper half of the range, where a
-// million ids clash once in 70,000 portfolios, and are then refused as repeats.
+// idNumber returns the number that a building's draws follow. Ids are text: a whole number
+// in its shortest spelling is itself, and any other id, such as 007 or 7.0, is hashed
+// into the upper half of the range, where a million ids clash once in 70,000
+// portfolios, and are then refused as repeats.
 func idNumber(id string) uint64 {
 	const half = chance.IDBits - 1
-	// Programs that hold all numbers as floats write 17 as 17.0.
-	if number, err := strconv.ParseUint(strings.TrimSuffix(id, ".0"), 10, half); err == nil {
+	if number, err := strconv.ParseUint(id, 10, half); err == nil && strconv.FormatUint(number, 10) == id {
 		return number
 	}
 	hash := sha256.Sum256([]byte(id))
 	return binary.BigEndian.Uint64(hash[:])>>(64-half) | 1<<half
-}
-
-// place finds each building's cell and ground.
-func (l *loader) place(c *columns) error {
-	xs, ys := c.points(l.Length)
-	grounds := slices.Repeat([]float64{math.NaN()}, c.Len())
-	groundColumn, unit, hasGround := lengthColumn(c.Table, "ground")
-	if hasGround {
-		grounds = converted(c.optional(groundColumn, minElevation, maxElevation), unit, metre)
-	}
-	longitudes, latitudes := readDegrees(c)
-	if c.err != nil {
-		return c.err
-	}
-	site := &l.baseline.Site
-	gaps := make([]float64, c.Len())
-	for row := range l.Buildings {
-		b := &l.Buildings[row]
-		b.X, b.Y, b.Longitude, b.Latitude = xs[row], ys[row], longitudes[row], latitudes[row]
-		across, down, ok := l.Frame.Locate(b.X, b.Y)
-		if !ok {
-			return c.Errorf(row, "building %q at (%.10g, %.10g) is off the terrain, which covers %s%s", b.ID, b.X, b.Y, l.Frame.Extent(), degreesHint(b))
-		}
-		cell := down*l.Frame.Columns + across
-		bed := site.River.Terrain.Bed[cell]
-		if bed >= hydro.Wall {
-			return c.Errorf(row, "building %q stands where the terrain has no data", b.ID)
-		}
-		ground := orElse(grounds[row], bed)
-		site.Plots, gaps[row] = append(site.Plots, sim.Plot{Cell: cell, Ground: ground}), math.Abs(ground-bed)
-	}
-	slices.Sort(gaps)
-	if gap := gaps[len(gaps)/2]; gap > maxGroundGap {
-		return fmt.Errorf("%s: %s is typically %.0f %s from the terrain; check both units and the datum", c.Name(), groundColumn, gap/unit.SI, unit.Name)
-	}
-	return nil
-}
-
-func degreesHint(b *Building) string {
-	if math.Abs(b.X) > 180 || math.Abs(b.Y) > 90 {
-		return ""
-	}
-	return "; if these are degrees, add columns x_ft and y_ft, or x_m and y_m, in the terrain's coordinates"
-}
-
-// readDegrees returns longitudes and latitudes. The National Structure Inventory
-// calls them x and y, which they can be only beside other map coordinates.
-func readDegrees(c *columns) (longitudes, latitudes []float64) {
-	if _, _, mapped := lengthColumn(c.Table, "x"); mapped && !c.Has("longitude") {
-		return c.optional("x", -180, 180), c.optional("y", -90, 90)
-	}
-	return c.optional("longitude", -180, 180), c.optional("latitude", -90, 90)
 }
 
 // appraise reads each building's floor and values.
@@ -141,8 +93,8 @@ func (l *loader) appraise(c *columns) error {
 	if err != nil {
 		return err
 	}
-	floors := converted(c.numbers("found_ht", -maxHeight, maxHeight), unit, metre)
-	onsets := converted(c.optional("begDamDep", -maxHeight, maxHeight), unit, metre)
+	floors := converted(c.numbers("found_ht", unit.about(minFloor), unit.about(maxFloor)), unit, metre)
+	onsets := converted(c.optional("begDamDep", unit.about(minOnset), unit.about(maxOnset)), unit, metre)
 	structures, contents := c.numbers("val_struct", 0, maxValue), c.numbers("val_cont", 0, maxValue)
 	if c.err != nil {
 		return c.err
@@ -183,4 +135,30 @@ func (l *loader) classify(c *columns) error {
 		b.Occupancy, l.Buildings[row].Occupancy = used[name], name
 	}
 	return c.err
+}
+
+// checkValues refuses a value that is a marker, or out of all proportion to those of its type.
+func (l *loader) checkValues(c *columns) error {
+	buildings := l.baseline.Portfolio.Buildings
+	for _, column := range []string{"val_struct", "val_cont"} {
+		values, byType := c.numbers(column, 0, maxValue), make([][]int, len(l.baseline.Portfolio.Occupancies))
+		for row, value := range values {
+			if isAllNines(value, 7) {
+				return c.Errorf(row, "%s %.0f looks like a marker for missing data", column, value)
+			}
+			if kind := buildings[row].Occupancy; value > 0 {
+				byType[kind] = append(byType[kind], row)
+			}
+		}
+		for _, rows := range byType {
+			slices.SortStableFunc(rows, func(a, b int) int { return cmp.Compare(values[a], values[b]) })
+			for i := max(len(rows)/2+1, manyBuildings); i < len(rows); i++ {
+				if value, next := values[rows[i]], values[rows[i-1]]; value > maxValueStep*next {
+					return c.Errorf(rows[i], "%s %.0f is more than %d times the next highest of its type, %.0f; if it is right, give the building an occtype of its own",
+						column, value, maxValueStep, next)
+				}
+			}
+		}
+	}
+	return nil
 }

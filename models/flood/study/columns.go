@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/table"
 )
@@ -21,6 +23,16 @@ func (c *columns) texts(column string) []string {
 	cells, err := c.Texts(column)
 	c.fail(err)
 	return cells
+}
+
+// optionalTexts reads the first of the columns that the table has, or gives empty cells.
+func (c *columns) optionalTexts(anyOf ...string) []string {
+	if found := slices.IndexFunc(anyOf, c.Has); found >= 0 {
+		if cells := c.texts(anyOf[found]); cells != nil {
+			return cells
+		}
+	}
+	return make([]string, c.Len())
 }
 
 // numbers reads a column with no gaps.
@@ -51,14 +63,37 @@ func (c *columns) checkRange(column string, values []float64, least, most float6
 	}
 }
 
-// metres reads a column of lengths whose name declares its unit.
+// metres reads a column of lengths whose name declares its unit. Its limits are in metres.
 func (c *columns) metres(stem string, least, most float64) []float64 {
 	column, unit, ok := lengthColumn(c.Table, stem)
 	if !ok {
 		c.fail(fmt.Errorf("%s: no column %s_ft or %s_m; the name must say the unit", c.Name(), stem, stem))
 		return nil
 	}
-	return converted(c.numbers(column, least, most), unit, metre)
+	c.checkUnitsAgree(stem, heightRounding)
+	return converted(c.numbers(column, unit.about(least), unit.about(most)), unit, metre)
+}
+
+// How far, in metres, rounding may part a column in feet from its twin in metres.
+const heightRounding, placeRounding = 0.1, 25
+
+// checkUnitsAgree refuses a table whose columns in feet and in metres give a row two lengths.
+func (c *columns) checkUnitsAgree(stem string, slack float64) {
+	if !c.Has(stem+"_ft") || !c.Has(stem+"_m") {
+		return
+	}
+	feet, metres := c.optional(stem+"_ft", -maxCoordinate, maxCoordinate), c.optional(stem+"_m", -maxCoordinate, maxCoordinate)
+	for row := 0; c.err == nil && row < c.Len(); row++ {
+		if math.Abs(foot.toSI(feet[row])-metres[row]) > slack || math.IsNaN(feet[row]) && !math.IsNaN(metres[row]) {
+			c.fail(c.Errorf(row, "%[1]s_ft and %[1]s_m disagree; keep one of the two columns", stem))
+		}
+	}
+}
+
+// isAllNines reports whether a value is 99…9, with at least so many digits.
+func isAllNines(value float64, digits int) bool {
+	text := strconv.FormatFloat(math.Floor(value), 'f', 0, 64)
+	return len(text) >= digits && strings.Trim(text, "9") == ""
 }
 
 // points reads map coordinates in the terrain's unit.
@@ -68,6 +103,7 @@ func (c *columns) points(terrain Unit) (xs, ys []float64) {
 		if !ok {
 			column, unit = axis, terrain
 		}
+		c.checkUnitsAgree(axis, placeRounding)
 		return converted(c.numbers(column, -maxCoordinate, maxCoordinate), unit, terrain)
 	}
 	return read("x"), read("y")

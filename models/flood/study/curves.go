@@ -2,7 +2,6 @@ package study
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -11,8 +10,14 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 )
 
-// maxHeight bounds a floor's height and a curve's depths, in feet or metres.
-const maxHeight = 1000
+const (
+	// maxHeight bounds a curve's depths and a scenario's changes, in feet or metres.
+	maxHeight = 1000
+	// In metres: three basements, and a storey.
+	minCurveDepth, maxFloorError = -10, 3
+	// widestSpread, in percentage points, reaches far past 0 and 100, where samples are clamped, but stops short of 999.
+	widestSpread = 500
+)
 
 // occupancies is each kind of building, by its name in upper case.
 type occupancies map[string]*damage.Occupancy
@@ -24,7 +29,7 @@ func (l *loader) readCurves() (occupancies, error) {
 	}
 	c := &columns{Table: t}
 	names, parts := c.texts("occtype"), c.texts("part")
-	depths := c.metres("depth", -maxHeight, maxHeight)
+	depths := c.metres("depth", minCurveDepth, maxHeight)
 	points := l.readPoints(c)
 	if c.err != nil {
 		return nil, c.err
@@ -56,31 +61,45 @@ func (l *loader) readCurves() (occupancies, error) {
 	if row := slices.IndexFunc(curves, func(curve *damage.Curve) bool { return len(curve.Points) == 1 }); row >= 0 {
 		return nil, t.Errorf(row, "no other row is of the %s curve for %q", parts[row], names[row])
 	}
-	return kinds, nil
+	return kinds, l.checkShapes(c, curves, depths)
+}
+
+// checkShapes refuses a curve that cannot be right. Those that no building uses may be as they like.
+func (l *loader) checkShapes(c *columns, curves []*damage.Curve, depths []float64) error {
+	used := map[string]bool{}
+	for _, name := range l.inventory.texts("occtype") {
+		used[strings.ToUpper(name)] = true
+	}
+	names, parts := c.texts("occtype"), c.texts("part")
+	for row, curve := range curves {
+		at, _ := slices.BinarySearchFunc(curve.Points, depths[row], func(p damage.Point, depth float64) int { return cmp.Compare(p.Depth, depth) })
+		switch share, last := curve.Points[at].Share.Mode, at == len(curve.Points)-1; {
+		case !used[strings.ToUpper(names[row])]:
+		case !last && share > curve.Points[at+1].Share.Mode:
+			return c.Errorf(row, "damage_pct falls from %.4g here to %.4g at the next depth of the %s curve for %q; more water cannot cost less",
+				100*share, 100*curve.Points[at+1].Share.Mode, parts[row], names[row])
+		case last && share > 0 && share <= 0.01: // a spreadsheet holds 45% as 0.45
+			return c.Errorf(row, "no damage_pct of the %s curve for %q is over 1, so they look like fractions; write 45 for 45%%", parts[row], names[row])
+		}
+	}
+	return nil
 }
 
 // readPoints reads each row's damage and its spread.
 func (l *loader) readPoints(c *columns) []damage.Point {
-	// A spread may reach past 0 or 100%; samples are clamped.
-	const widest = 1000
-	modes, sds := c.numbers("damage_pct", 0, 100), c.optional("sd_pct", 0, widest)
-	mins, maxes := c.optional("min_pct", -widest, widest), c.optional("max_pct", 0, widest)
-	dists := make([]string, c.Len())
-	if c.Has("dist") {
-		dists = c.texts("dist")
-	}
+	modes, sds := c.numbers("damage_pct", 0, 100), c.optional("sd_pct", 0, widestSpread)
+	mins, maxes := c.optional("min_pct", -widestSpread, widestSpread), c.optional("max_pct", 0, widestSpread)
+	dists := c.optionalTexts("dist")
 	if c.err != nil {
 		return nil
 	}
-	// A spreadsheet holds 45% as 0.45.
-	if len(modes) > 0 && slices.Max(modes) > 0 && slices.Max(modes) <= 1 {
-		c.fail(fmt.Errorf("%s: no damage_pct is over 1, so they look like fractions; write 45 for 45%%", c.Name()))
-	}
 	points := make([]damage.Point, c.Len())
 	for row, mode := range modes {
+		points[row].Share = chance.Triangle{Min: mode / 100, Mode: mode / 100, Max: mode / 100}
 		least, most, sd := mode, mode, 0.0
 		switch strings.ToLower(dists[row]) {
 		case "none":
+			continue
 		case "":
 			least, most, sd = orElse(mins[row], mode), orElse(maxes[row], mode), orElse(sds[row], 0)
 		case "normal":
@@ -93,10 +112,12 @@ func (l *loader) readPoints(c *columns) []damage.Point {
 		if math.IsNaN(sd) || !(least <= mode && mode <= most) {
 			c.fail(c.Errorf(row, "a normal point needs sd_pct, and a triangular one min_pct ≤ damage_pct ≤ max_pct"))
 		}
-		if !l.UncertaintyIncluded {
-			least, most, sd = mode, mode, 0
+		if sds[row] > sd || mins[row] < least && mins[row] != 0 || maxes[row] > most {
+			c.fail(c.Errorf(row, "dist is %q, but the row also gives another kind of spread; empty the cells that do not apply", dists[row]))
 		}
-		points[row] = damage.Point{Share: chance.Triangle{Min: least / 100, Mode: mode / 100, Max: most / 100}, SD: sd / 100}
+		if l.UncertaintyIncluded {
+			points[row].Share.Min, points[row].Share.Max, points[row].SD = least/100, most/100, sd/100
+		}
 	}
 	return points
 }
@@ -112,8 +133,8 @@ func (l *loader) readErrors(kinds occupancies) (occupancies, error) {
 		return nil, err
 	}
 	c := &columns{Table: t}
-	names, floors := c.texts("occtype"), c.metres("first_floor_sd", 0, maxHeight)
-	below, above := c.numbers("value_minus_pct", 0, 100), c.numbers("value_plus_pct", 0, 1000)
+	names, floors := c.texts("occtype"), c.metres("first_floor_sd", 0, maxFloorError)
+	below, above := c.numbers("value_minus_pct", 0, 100), c.numbers("value_plus_pct", 0, widestSpread)
 	if c.err != nil {
 		return nil, c.err
 	}

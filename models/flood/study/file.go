@@ -30,6 +30,8 @@ type File struct {
 
 	Buildings struct {
 		File       string `toml:"file"`
+		Layer      string `toml:"layer"`
+		CRS        string `toml:"crs"`
 		HeightUnit string `toml:"height_unit"`
 		Curves     string `toml:"curves"`
 		Occupancy  string `toml:"occupancy"`

@@ -97,7 +97,7 @@ func (l *loader) cellsListed(f levee) ([]int, error) {
 		return nil, err
 	}
 	c := &columns{Table: t}
-	xs, ys := c.points(l.Length)
+	xs, ys := c.points(l.mapUnit())
 	chosen, err := t.Matches(asText(f.Where))
 	if c.fail(err); c.err != nil {
 		return nil, c.err

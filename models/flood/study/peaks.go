@@ -6,74 +6,146 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/table"
 )
 
-// minPeaks is the shortest record that Bulletin 17C would fit.
-const minPeaks = 10
+const (
+	// minPeaks is the shortest record that Bulletin 17C would fit.
+	minPeaks = 10
+	// maxPeakStep is the most that a peak may be of the next smaller. A wider gap is a
+	// slip or a marker, or else an outlier that would decide a fit by moments alone.
+	maxPeakStep = 10
+	// streamflow is the USGS's parameter code for a flow.
+	streamflow = "00060"
+)
 
 // columnWidth is a cell of the line that follows the names in a USGS file.
 var columnWidth = regexp.MustCompile(`^\d+[sn]$`)
 
-// readPeaks reads a USGS file of annual peaks. It leaves out years without a
-// flow, and historic peaks, which were noted only for being large.
+// A record is a table of annual peaks, and its columns of flows and of their flags.
+type record struct {
+	*columns
+	flow, flags string
+}
+
+// readPeaks reads a USGS file of annual peaks, in either format, and returns them sorted upward.
 func (l *loader) readPeaks() ([]float64, error) {
-	const flow, code, historic = "peak_va", "peak_cd", "7"
-	t, err := l.folder.table("flows.peaks", l.file.Flows.Peaks, flow)
+	features, err := l.folder.layer("flows.peaks", l.file.Flows.Peaks, "", "peak_va", "parameter_code")
 	if err != nil {
 		return nil, err
 	}
-	c := &columns{Table: t}
-	flows, codes := c.texts(flow), make([]string, t.Len())
-	if t.Has(code) {
-		codes = c.texts(code)
+	if features.Partial {
+		return nil, fmt.Errorf("%s is one page of a longer reply; download it again with a higher limit", features.Name())
 	}
-	if c.err != nil {
-		return nil, c.err
+	r := record{&columns{Table: features.Table}, "peak_va", "peak_cd"}
+	if !r.Has(r.flow) && r.Has("parameter_code") {
+		r.flow, r.flags = "value", "qualifier"
+		r.keepFlows()
 	}
-	t.Keep(func(row int) bool {
-		return flows[row] != "" && !columnWidth.MatchString(flows[row]) && !strings.Contains(codes[row], historic)
-	})
-	if err := cmp.Or(t.RefuseSummaries(), checkOneRecord(t)); err != nil {
+	flows := r.texts(r.flow)
+	if r.err != nil {
+		return nil, r.err
+	}
+	r.Keep(func(row int) bool { return flows[row] != "" && !columnWidth.MatchString(flows[row]) })
+	if err := cmp.Or(r.RefuseSummaries(), r.checkOneGauge()); err != nil {
 		return nil, err
 	}
-	peaks := c.numbers(flow, 0, math.Floor(maxFlow/cfs.SI))
-	if row := slices.Index(peaks, 0); row >= 0 {
-		c.fail(t.Errorf(row, "a year with no flow needs a conditional fit; make it elsewhere and give its parameters"))
+	if l.PeakNotes, err = r.applyFlags(); err != nil {
+		return nil, err
 	}
-	if last := len(peaks) - 1; last >= minPeaks && math.Abs(peaks[last]-sum(peaks[:last])) < 1 {
-		c.fail(t.Errorf(last, "%s is the sum of the rows above; delete it", flow))
-	}
-	slices.Sort(peaks)
-	if len(peaks) < minPeaks || peaks[0] == peaks[len(peaks)-1] {
-		c.fail(fmt.Errorf("%s: %d usable peaks; a fit needs at least %d, not all equal", t.Name(), len(peaks), minPeaks))
-	}
-	return peaks, c.err
+	return r.peaks()
 }
 
-// checkOneRecord refuses two gauges' peaks, and downloads that overlap.
-func checkOneRecord(t *table.Table) error {
-	sites, _ := t.Texts("site_no") // both columns are optional
+// keepFlows drops the stages, which the Water Data API gives in the same column.
+func (r record) keepFlows() {
+	codes, units := r.texts("parameter_code"), r.optionalTexts("unit_of_measure")
+	isFlow := func(row int) bool { return strings.TrimLeft(codes[row], "0") == strings.TrimLeft(streamflow, "0") } // spreadsheets drop the zeros
+	for row := range codes {
+		if isFlow(row) && !slices.Contains([]string{"", "ft^3/s", "ft3/s", "cfs"}, strings.ToLower(units[row])) {
+			r.fail(r.Errorf(row, "unit_of_measure is %q, but a flow must be in ft^3/s", units[row]))
+		}
+	}
+	if r.err == nil {
+		r.Keep(isFlow)
+	}
+}
+
+func (r record) peaks() ([]float64, error) {
+	written := r.numbers(r.flow, 0, math.Floor(maxFlow/cfs.SI))
+	if row := slices.Index(written, 0); row >= 0 {
+		r.fail(r.Errorf(row, "a year with no flow needs a conditional fit; make it elsewhere and give its parameters"))
+	}
+	if row := slices.IndexFunc(written, func(flow float64) bool { return isAllNines(flow, 5) }); row >= 0 {
+		r.fail(r.Errorf(row, "%s %.0f looks like a marker for missing data; empty it", r.flow, written[row]))
+	}
+	if last := len(written) - 1; last >= minPeaks && math.Abs(written[last]-sum(written[:last])) < 1 {
+		r.fail(r.Errorf(last, "%s is the sum of the rows above; delete it", r.flow))
+	}
+	r.fail(r.checkOnePeakAYear())
+	peaks := slices.Sorted(slices.Values(written))
+	if len(peaks) < minPeaks || peaks[0] == peaks[len(peaks)-1] {
+		r.fail(fmt.Errorf("%s: %d usable peaks; a fit needs at least %d, not all equal", r.Name(), len(peaks), minPeaks))
+	}
+	for i := 1; i < len(peaks); i++ {
+		if odd, next := peaks[i], peaks[i-1]; odd > maxPeakStep*next {
+			if 2*i < len(peaks) {
+				odd, next = next, odd
+			}
+			r.fail(r.Errorf(slices.Index(written, odd), "%s %v is more than %d times from its neighbour in size, %v; if it is right, make a Bulletin 17C fit and give its parameters",
+				r.flow, odd, maxPeakStep, next))
+		}
+	}
+	return peaks, r.err
+}
+
+func (r record) checkOneGauge() error {
+	sites := r.optionalTexts("site_no", "monitoring_location_id")
 	if row := slices.IndexFunc(sites, func(s string) bool { return s != sites[0] }); row >= 0 {
-		return t.Errorf(row, "site %q follows site %q; a study has one gauge", sites[row], sites[0])
-	}
-	var dates []string
-	for _, column := range []string{"peak_dt", "date", "water_year", "year"} {
-		if dates == nil {
-			dates, _ = t.Texts(column)
-		}
-	}
-	flows, _ := t.Texts("peak_va")
-	first := map[[2]string]int{}
-	for row, date := range dates {
-		if earlier, repeated := first[[2]string{date, flows[row]}]; repeated && date != "" {
-			return t.Errorf(row, "the peak of %q repeats %s, and would count twice", date, t.Place(earlier))
-		}
-		first[[2]string{date, flows[row]}] = row
+		return r.Errorf(row, "site %q follows site %q; a study has one gauge", sites[row], sites[0])
 	}
 	return nil
+}
+
+// checkOnePeakAYear refuses downloads that overlap, and lists of every flood.
+func (r record) checkOnePeakAYear() error {
+	dates, flows := r.optionalTexts("peak_dt", "date", "water_year", "year"), r.texts(r.flow)
+	years := waterYears(r.Table)
+	byPeak, byYear := map[[2]string]int{}, map[string]int{}
+	for row := range flows {
+		peak := [2]string{dates[row], flows[row]}
+		if earlier, repeated := byPeak[peak]; repeated && dates[row] != "" {
+			return r.Errorf(row, "the peak of %q repeats %s, and would count twice", dates[row], r.Place(earlier))
+		}
+		if earlier, repeated := byYear[years[row]]; repeated && years[row] != "" {
+			return r.Errorf(row, "water year %s already has a peak, in %s; keep the larger", years[row], r.Place(earlier))
+		}
+		byPeak[peak], byYear[years[row]] = row, row
+	}
+	return nil
+}
+
+var yearAndMonth = regexp.MustCompile(`^(\d{4})-(0[1-9]|1[0-2])-`)
+
+// waterYears returns each row's year from October to September, where that is sure.
+func waterYears(t *table.Table) []string {
+	if years, err := t.Texts("water_year"); err == nil {
+		return years
+	}
+	years := make([]string, t.Len())
+	dates, _ := t.Texts("peak_dt")
+	for row, date := range dates {
+		if match := yearAndMonth.FindStringSubmatch(date); match != nil {
+			year, _ := strconv.Atoi(match[1])
+			if match[2] >= "10" {
+				year++
+			}
+			years[row] = strconv.Itoa(year)
+		}
+	}
+	return years
 }
 
 func sum(values []float64) (total float64) {

@@ -1,13 +1,10 @@
 package study
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
@@ -15,12 +12,6 @@ import (
 )
 
 const (
-	// No land is higher or lower, in feet or metres. Beyond lie markers for missing data.
-	maxElevation, minElevation = 30_000, -2_000
-	// maxCoordinate is several times round the Earth, in feet.
-	maxCoordinate = 1e9
-	// A smaller cell is almost surely in degrees.
-	minCellSize = 0.1
 	// Unless a study sets a duration, a flood runs for usualHours, and then for as long
 	// as it takes to reach the outflow. The limit ends a flood that never does.
 	usualHours, longestFillingHours = 12, 96
@@ -30,20 +21,7 @@ const (
 
 func (l *loader) river() error {
 	f := l.file
-	var err error
-	if l.Length, err = lengthUnit("terrain.unit", f.Terrain.Unit); err != nil {
-		return err
-	}
-	if l.elevation, err = lengthUnit("terrain.elevation_unit", cmp.Or(f.Terrain.ElevationUnit, f.Terrain.Unit)); err != nil {
-		return err
-	}
 	river := &l.baseline.Site.River
-	if l.Frame, river.Terrain, err = l.readTerrain("terrain.file", f.Terrain.File); err != nil {
-		return err
-	}
-	if err := l.readProjection(); err != nil {
-		return err
-	}
 
 	h := f.Hydraulics
 	river.Settings = hydro.Settings{Manning: h.ManningN, Theta: h.Theta, Alpha: h.Alpha, DryDepth: usualDryDepth}
@@ -66,48 +44,6 @@ func (l *loader) river() error {
 		return err
 	}
 	return l.openEdges(river)
-}
-
-func (l *loader) readTerrain(key, name string) (grid.Frame, hydro.Terrain, error) {
-	text, err := l.folder.text(key, name)
-	if err != nil {
-		return grid.Frame{}, hydro.Terrain{}, err
-	}
-	g, err := grid.Parse(name, text)
-	if err != nil {
-		return grid.Frame{}, hydro.Terrain{}, err
-	}
-	if g.CellSize < minCellSize {
-		return g.Frame, hydro.Terrain{}, fmt.Errorf("%s: cells of %v look like degrees; project the grid with gdalwarp -t_srs", name, g.CellSize)
-	}
-	for i, value := range g.Values {
-		if value < minElevation || value > maxElevation {
-			return g.Frame, hydro.Terrain{}, fmt.Errorf("%s: %v in row %d, column %d is no elevation; if it marks missing data, declare it as NODATA_value",
-				name, value, 1+i/g.Columns, 1+i%g.Columns)
-		}
-		g.Values[i] = orElse(l.elevation.toSI(value), hydro.Wall)
-	}
-	return g.Frame, hydro.Terrain{Columns: g.Columns, Rows: g.Rows, CellSize: l.Length.toSI(g.CellSize), Bed: g.Values}, nil
-}
-
-// linearUnit finds the unit that closes a PROJCS: the one after its parameters.
-var linearUnit = regexp.MustCompile(`(?s)PROJECTION\[.*?UNIT\["([^"]*)",\s*([\d.]+)`)
-
-// readProjection keeps the terrain's .prj file for the maps, and checks the
-// declared unit against it.
-func (l *loader) readProjection() error {
-	name := withExtension(l.file.Terrain.File, ".prj")
-	l.Projection, _ = l.folder.text("terrain.file", name) // it is optional
-	if bytes.HasPrefix(l.Projection, []byte("GEOGCS")) {
-		return fmt.Errorf("%s says that the terrain is in degrees; project it with gdalwarp -t_srs", name)
-	}
-	if match := linearUnit.FindSubmatch(l.Projection); match != nil {
-		const surveyFootSlack = 1e-5
-		if metres, err := strconv.ParseFloat(string(match[2]), 64); err == nil && math.Abs(metres-l.Length.SI) > surveyFootSlack {
-			return fmt.Errorf("terrain.unit is %q, but %s says %q; if only the heights differ, set terrain.elevation_unit", l.Length.Name, name, match[1])
-		}
-	}
-	return nil
 }
 
 // openEdges finds the inlets and outlets on the river's terrain.

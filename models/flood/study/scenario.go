@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -58,12 +59,13 @@ func (l *loader) replaceTerrain(f scenarioFile, s *Scenario) error {
 	if f.Terrain == "" {
 		return nil
 	}
-	frame, terrain, err := l.readTerrain("terrain", f.Terrain)
+	var terrain hydro.Terrain
+	err := l.onFrame("terrain", f.Terrain, func(r *grid.Raster) (err error) {
+		_, terrain, err = l.terrainOf(r)
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	if frame != l.Frame {
-		return fmt.Errorf("%s must have the same cells as %s", f.Terrain, l.file.Terrain.File)
 	}
 	for row, plot := range s.Site.Plots {
 		if terrain.Bed[plot.Cell] >= hydro.Wall {

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -41,14 +42,17 @@ type Study struct {
 	Pool                 PoolUse
 
 	Frame               grid.Frame
-	CRS                 string
-	Projection          []byte // the terrain's .prj file, if it has one
+	CRS                 string      // a name such as EPSG:2965, or empty
+	System              *crs.System // nil if no file or key says
+	MapScale            float64     // map units in one unit on the ground
 	Length, Flow        Unit
 	Buildings           []Building
 	Ladder              sim.Ladder
 	ExtraSizes          int        // floods that fast mode adds where the ladder is too coarse
 	Scenarios           []Scenario // the baseline first
 	UncertaintyIncluded bool
+	PeakNotes           []string // what became of the peaks that the USGS flagged
+	Sources             []Source // the study file first
 }
 
 // Scenario is the kernel's inputs for one version of the study.
@@ -64,7 +68,7 @@ type Scenario struct {
 type loader struct {
 	*Study
 	file      *File
-	folder    folder
+	folder    *folder
 	elevation Unit
 	inventory *columns
 	baseline  Scenario
@@ -73,7 +77,13 @@ type loader struct {
 // Load reads the study file at path. If adjust is not nil, it may change the
 // settings before they are checked.
 func Load(path string, adjust func(*File)) (*Study, error) {
-	text, err := folder("").text("study", path)
+	return LoadFrom(filepath.Base(path), besideStudy(filepath.Dir(path)), adjust)
+}
+
+// LoadFrom is Load for a study whose files, itself among them, lie wherever locate says.
+func LoadFrom(name string, locate func(name string) (path string), adjust func(*File)) (*Study, error) {
+	files, path := &folder{locate: locate}, locate(name)
+	text, err := files.text("study", name)
 	if err != nil {
 		return nil, err
 	}
@@ -84,19 +94,20 @@ func Load(path string, adjust func(*File)) (*Study, error) {
 	if adjust != nil {
 		adjust(file)
 	}
-	file.Name = cmp.Or(file.Name, withExtension(filepath.Base(path), ""))
-	l := &loader{Study: new(Study), file: file, folder: folder(filepath.Dir(path)), baseline: Scenario{Name: Baseline}}
-	for _, step := range []func() error{l.settings, l.river, l.flows, l.buildings, l.fitsLimits, l.scenarios} {
+	file.Name = cmp.Or(file.Name, withExtension(name, ""))
+	l := &loader{Study: new(Study), file: file, folder: files, baseline: Scenario{Name: Baseline}}
+	for _, step := range []func() error{l.settings, l.terrain, l.river, l.flows, l.buildings, l.fitsLimits, l.scenarios} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	l.Sources = files.sources
 	return l.Study, nil
 }
 
 func (l *loader) settings() error {
 	f := l.file
-	l.Name, l.Currency, l.Pool, l.CRS = f.Name, f.Currency, f.Pool, f.Terrain.CRS
+	l.Name, l.Currency, l.Pool = f.Name, f.Currency, f.Pool
 	l.Mode, l.UncertaintyIncluded = strings.ToLower(f.Mode), f.Uncertainty
 	if l.Mode != sim.Fast && l.Mode != sim.Full {
 		return fmt.Errorf(`mode is %q, but must be "fast" or "full"`, f.Mode)

@@ -50,7 +50,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		`curves.csv row 2: no other row is of the structure curve for "HOEM"`:      edit("curves.csv", "HOME", "HOEM"),
 		"declare it as NODATA_value":                                               edit("terrain.asc", "\n104.2 ", "\n-32767 "),
 		"look like degrees":                                                        edit("terrain.asc", "cellsize 100", "cellsize 0.0003"),
-		"convert it with: gdal_translate -of AAIGrid '":                            setting("terrain.asc", "my dem.tif").Append("my dem.tif", "II*\x00..."),
+		"convert it with: gdal_translate -co COMPRESS=DEFLATE '":                   setting("terrain.asc", "my dem.img").Append("my dem.img", "EHFA_HEADER_TAG..."),
 		`terrain.unit is "m", but terrain.prj says "Foot_US"`:                      brook.New().Append("terrain.prj", `PROJCS["x",GEOGCS["y",UNIT["Degree",0.017]],PROJECTION["z"],UNIT["Foot_US",0.3048006]]`),
 		`terrain.unit is "", but must be "ft" or "m"`:                              setting(`unit = "m"`, ""),
 		`buildings.height_unit is "yd"`:                                            setting(`height_unit = "m"`, `height_unit = "yd"`),
@@ -200,7 +200,7 @@ func TestFitsOfUSGSRecords(t *testing.T) {
 func FuzzLoad(f *testing.F) {
 	files := []string{"study.toml", "buildings.csv", "curves.csv", "occupancy.csv", "terrain.asc", "terrain.prj", "peaks.rdb", "levee.csv"}
 	site := func() brook.Site {
-		return brook.New().Append("terrain.prj", `PROJCS["x",PROJECTION["z"],UNIT["Meter",1]]`).Append("levee.csv", "x,y,name\n150,150,a\n").
+		return brook.New().Append("terrain.prj", `PROJCS["x",PROJECTION["Cassini"],UNIT["Meter",1]]`).Append("levee.csv", "x,y,name\n150,150,a\n").
 			Append("peaks.rdb", "site_no\tpeak_dt\tpeak_va\tpeak_cd\n15s\t10d\t8s\t33s\n"+strings.Repeat("1\t\t5000\t\n1\t\t7000\t6\n", 5)).
 			Replace("study.toml", parameters, "peaks = 'peaks.rdb'").
 			Append("study.toml", "[[scenario]]\nname='x'\nflow_factor=[1,2,3]\nraise_floors=1\n[[scenario.levee]]\nline=[[1,1],[500,500]]\nraise=1\n[[scenario.levee]]\ncells='levee.csv'\nwhere={name='a'}\nraise=1")

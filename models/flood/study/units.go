@@ -2,6 +2,7 @@ package study
 
 import (
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/table"
@@ -44,7 +45,7 @@ func flowUnit(name string) (Unit, error) {
 // toSI keep the compiler from fusing the result into a later sum, which would
 // give a study other contracts on other processors.
 func (u Unit) convert(value float64, to Unit) float64 {
-	if u == to {
+	if u.Name == to.Name {
 		return value
 	}
 	return float64(value*u.SI) / to.SI
@@ -61,3 +62,6 @@ func lengthColumn(t *table.Table, stem string) (column string, unit Unit, ok boo
 	}
 	return "", Unit{}, false
 }
+
+// about returns a limit in metres as a round number of this unit.
+func (u Unit) about(metres float64) float64 { return math.Round(2*metres/u.SI) / 2 }

@@ -1,0 +1,153 @@
+package study
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/layer"
+)
+
+// maxPlaceGap, in metres, is how far apart a row's two kinds of coordinates may put it.
+// It allows for degrees with three decimals.
+const maxPlaceGap = 100
+
+// points is coordinates in a system. A nil system is the study's own.
+type points struct {
+	xs, ys []float64
+	system *crs.System
+}
+
+func (p points) couldBeDegrees() bool {
+	beyond := func(limit float64) func(float64) bool { return func(v float64) bool { return math.Abs(v) > limit } }
+	return !slices.ContainsFunc(p.xs, beyond(180)) && !slices.ContainsFunc(p.ys, beyond(90))
+}
+
+// locate gives each building its place on the study's map, which covers bounds.
+func (l *loader) locate(c *columns, features *layer.Layer, bounds grid.Bounds) error {
+	degrees := readDegrees(c)
+	given, err := l.givenPlaces(c, features, degrees, bounds)
+	if err = cmp.Or(err, c.err); err != nil {
+		return err
+	}
+	for row := range given.xs {
+		if math.IsNaN(given.xs[row] + given.ys[row]) {
+			return c.Errorf(row, "building %q has no place", l.Buildings[row].ID)
+		}
+	}
+	mapped, err := l.project(given)
+	if err != nil {
+		return fmt.Errorf("%s: %w%s", c.Name(), err, l.projectionHint(features))
+	}
+	if given.system != nil && given.system.Geographic {
+		degrees = given
+	}
+	for row := range l.Buildings {
+		b := &l.Buildings[row]
+		b.X, b.Y, b.Longitude, b.Latitude = mapped.xs[row], mapped.ys[row], degrees.xs[row], degrees.ys[row]
+	}
+	if features.X != nil || given.system != nil {
+		return nil
+	}
+	return l.checkDegreesAgree(c, degrees)
+}
+
+// readDegrees returns longitudes and latitudes, or NaN. The National Structure
+// Inventory calls them x and y, which they surely are only beside other map coordinates.
+func readDegrees(c *columns) points {
+	x, y := "longitude", "latitude"
+	if _, _, mapped := lengthColumn(c.Table, "x"); !c.Has(x) && c.Has("lon") {
+		x, y = "lon", "lat"
+	} else if !c.Has(x) && mapped {
+		x, y = "x", "y"
+	}
+	return points{c.optional(x, -180, 180), c.optional(y, -90, 90), crs.WGS84}
+}
+
+// givenPlaces returns the geometry, or else map coordinates, or else degrees.
+func (l *loader) givenPlaces(c *columns, features *layer.Layer, degrees points, bounds grid.Bounds) (points, error) {
+	declared, err := crs.Named(l.file.Buildings.CRS)
+	if err != nil || declared == nil && l.file.Buildings.CRS != "" {
+		return points{}, fmt.Errorf(`buildings.crs is %q, but must be a known code such as "EPSG:4326"`, l.file.Buildings.CRS)
+	}
+	given := points{features.X, features.Y, cmp.Or(declared, features.System)}
+	_, _, hasUnit := lengthColumn(c.Table, "x")
+	switch {
+	case features.X != nil:
+		if given.system == crs.WGS84 && !given.couldBeDegrees() { // GeoJSON from programs that ignore its standard
+			given.system = nil
+		}
+	case !hasUnit && !c.Has("x") && (c.Has("longitude") || c.Has("lon")):
+		given = degrees
+	case declared != nil && !declared.Geographic:
+		given.xs, given.ys = c.points(Unit{Name: unitName(declared), SI: declared.Unit.Metres})
+	default:
+		given.xs, given.ys = c.points(l.mapUnit())
+		if c.err == nil && !hasUnit && given.couldBeDegrees() && bounds.Distance(given.xs[0], given.ys[0]) > 0 {
+			given.system = cmp.Or(declared, crs.WGS84)
+		}
+	}
+	return given, nil
+}
+
+// unitName returns what columns call a projected system's unit.
+func unitName(system *crs.System) string {
+	for _, unit := range []Unit{foot, metre} {
+		if math.Abs(system.Unit.Metres-unit.SI) <= surveyFootSlack {
+			return unit.Name
+		}
+	}
+	return system.Unit.Name
+}
+
+func (l *loader) project(from points) (points, error) {
+	switch {
+	case from.system == nil, l.System == nil && !from.system.Geographic:
+		return from, nil
+	case l.System == nil:
+		return from, fmt.Errorf("its places are in degrees, and the grid names no coordinate system; set %s.crs", l.gridKey())
+	}
+	move, err := from.system.To(l.System)
+	if err != nil {
+		return from, err
+	}
+	to := points{xs: make([]float64, len(from.xs)), ys: make([]float64, len(from.xs))}
+	for i := range from.xs {
+		to.xs[i], to.ys[i] = move(from.xs[i], from.ys[i])
+	}
+	return to, nil
+}
+
+func (l *loader) gridKey() string { return "terrain" }
+
+// projectionHint returns the command that puts the buildings in the grid's system.
+func (l *loader) projectionHint(features *layer.Layer) string {
+	if l.System == nil {
+		return ""
+	}
+	target := cmp.Or(l.System.WKT, l.CRS)
+	if l.System.Code != 0 {
+		target = fmt.Sprint("EPSG:", l.System.Code)
+	}
+	options := "-t_srs " + ShellQuote(target) + " "
+	if features.X == nil {
+		options += "-s_srs " + cmp.Or(l.file.Buildings.CRS, "EPSG:4326") + " -oo X_POSSIBLE_NAMES=longitude,lon,x -oo Y_POSSIBLE_NAMES=latitude,lat,y "
+	}
+	return "; project the buildings with: " + layerCommand(options, l.folder.locate(l.file.Buildings.File))
+}
+
+// checkDegreesAgree refuses a row whose longitude and latitude put it somewhere else.
+func (l *loader) checkDegreesAgree(c *columns, degrees points) error {
+	again, err := l.project(degrees)
+	for row := 0; err == nil && row < len(l.Buildings); row++ {
+		b := l.Buildings[row]
+		if gap := l.Length.toSI(max(math.Abs(again.xs[row]-b.X), math.Abs(again.ys[row]-b.Y))); gap > maxPlaceGap {
+			return c.Errorf(row, "the map coordinates of building %q lie %.0f %s from its longitude and latitude in %s; correct one pair, or empty the degrees",
+				b.ID, gap/l.Length.SI, l.Length.Name, l.System.Name)
+		}
+	}
+	return nil
+}
