@@ -27,9 +27,14 @@ func alive(n launch.Node) bool { return syscall.Kill(n.PID, 0) == nil }
 // up runs `tidepool up` as a script would, and returns its nodes and a function that stops it.
 func up(t *testing.T, dir string, flags ...string) (nodes []launch.Node, stop func() error) {
 	t.Helper()
+	return upWith(t, pooltest.Program(t, "tidepool"), dir, flags...)
+}
+
+func upWith(t *testing.T, program, dir string, flags ...string) (nodes []launch.Node, stop func() error) {
+	t.Helper()
 	poolFile := filepath.Join(dir, launch.PoolFile)
 	stale, _ := os.ReadFile(poolFile)
-	command := exec.CommandContext(t.Context(), pooltest.Program(t, "tidepool"), append([]string{"up", "--dir", dir}, flags...)...)
+	command := exec.CommandContext(t.Context(), program, append([]string{"up", "--dir", dir}, flags...)...)
 	command.Stderr, command.Cancel = t.Output(), func() error { return command.Process.Signal(syscall.SIGTERM) }
 	if err := command.Start(); err != nil {
 		t.Fatal(err)

@@ -84,7 +84,7 @@ func (p *Pool) awaitServers(ctx context.Context, spare int) error {
 				if dead++; process.Role == Gateway || dead > spare {
 					return nil, err
 				}
-			} else if err := ready(ctx, process.Node); err != nil {
+			} else if err := Ready(ctx, process.Node); err != nil {
 				if waiting, behind = err, behind+1; process.Role == Gateway {
 					behind += spare
 				}
@@ -116,7 +116,8 @@ func poll(ctx context.Context, check func() (waiting, fatal error)) error {
 
 var probes = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
-func ready(ctx context.Context, n Node) error {
+// Ready returns nil if a coordinator votes or a gateway has a leader, and otherwise says why not.
+func Ready(ctx context.Context, n Node) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Monitor+node.ReadyPath, nil)
 	if err != nil {
 		return err

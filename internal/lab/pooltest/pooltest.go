@@ -73,11 +73,7 @@ func Start(t testing.TB, options launch.Options) *launch.Pool {
 	if options.Program == "" {
 		options.Program = Program(t, "tidepool")
 	}
-	t.Cleanup(func() {
-		if t.Failed() {
-			showLogs(t, options.Dir)
-		}
-	})
+	t.Cleanup(func() { ShowLogsIfFailed(t, options.Dir) })
 	pool, err := launch.Start(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
@@ -86,7 +82,11 @@ func Start(t testing.TB, options launch.Options) *launch.Pool {
 	return pool
 }
 
-func showLogs(t testing.TB, dir string) {
+// ShowLogsIfFailed shows the ends of the logs of the pool in dir.
+func ShowLogsIfFailed(t testing.TB, dir string) {
+	if !t.Failed() {
+		return
+	}
 	paths, _ := filepath.Glob(filepath.Join(dir, launch.LogDir, "*.log"))
 	for _, path := range paths {
 		text, _ := os.ReadFile(path)

@@ -1,0 +1,154 @@
+//go:build unix
+
+package launch_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+)
+
+func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the last release")
+	}
+	t.Parallel()
+	old, today := pooltest.Released(t), pooltest.Program(t, "tidepool")
+	p := startRolling(t, old)
+	first := kernels.Job{Seed: "first", Shards: 100, Sums: kernels.MainRun, Top: true, Input: []byte("terrain")}
+	sealed := p.submit(first)
+	p.finish(sealed)
+	screened := p.submit(kernels.Job{Shards: 100, Assurance: "screening"})
+	pooltest.Eventually(t, "a job was screened", func() bool { return p.status(screened).State == client.Screened })
+	// This one lasts through the whole upgrade, because it is paused for most of it.
+	long := p.submit(kernels.Job{Shards: 4000, Sums: kernels.MainRun, Top: true, Input: make([]byte, 4<<20)})
+	p.runALittle(long)
+	before := p.workers()
+
+	for _, name := range []string{"a1", "a2", "a3", "a4", "g1", "g2"} {
+		p.inMidJob("upgrading "+name, func() { p.restart(name, today) })
+	}
+	p.makeLeader("c3")
+	p.inMidJob("upgrading c1 onto an empty disk, so that it takes an old leader's snapshot", func() { p.empty("c1", today) })
+	p.inMidJob("killing the leader", func() { p.makeLeader("c1") })
+	p.awaitFinding("rules", "upgrade or start c2, c3")
+	p.cli = today
+	p.runALittle(long)
+	p.inMidJob("emptying old c3, so that it takes a new leader's snapshot", func() { p.empty("c3", old) })
+	p.inMidJob("upgrading c2 while c3 is frozen", func() {
+		_ = syscall.Kill(p.nodes["c3"].PID, syscall.SIGSTOP)
+		p.restart("c2", today)
+		p.awaitFinding("rules", "upgrade or start c3")
+		_ = syscall.Kill(p.nodes["c3"].PID, syscall.SIGCONT)
+	})
+	p.awaitCoordinators()
+	p.awaitFinding("rules", "version 1 is in force")
+
+	if job := p.status(long); job.State != client.Paused || job.Accepted == job.Shards {
+		t.Fatalf("the long job has not lasted: %+v", job)
+	}
+	p.insist(new(client.Job), launch.AnalystFile, "job", "resume", long.id)
+	p.restart("c3", today)
+	p.restart("a1", today)
+	p.awaitFinding("rules", "version 2 is in force")
+	t.Logf("the long job had %d shards when the rules rose", p.status(long).Accepted)
+	p.restart(p.leader(), today)
+	p.finish(long)
+	p.awaitCoordinators()
+
+	p.insist(new(client.Job), launch.AnalystFile, "seal", screened.id)
+	p.finish(screened)
+	var extended client.Job
+	p.insist(&extended, launch.AnalystFile, "job", "extend", sealed.id, "--shards", "150", "--key", "longer")
+	first.Shards = 150
+	p.finish(&watchedJob{id: extended.ID, file: must(first.Write(t.TempDir()))})
+	for _, w := range []*watchedJob{sealed, long} {
+		export := filepath.Join(t.TempDir(), "export.zip")
+		exported := jobOf(t, p.dir, "export", w.id, "-o", export)
+		if replayed := jobOf(t, p.dir, "replay", export, "--record", export+".record"); replayed.ResultHash != exported.ResultHash {
+			t.Errorf("job %s has the hash %v, and replays to %v", w.id, exported.ResultHash, replayed.ResultHash)
+		}
+	}
+	kept := func(was, is client.Worker) bool {
+		return is.ID == was.ID && is.Owner == was.Owner && is.Joined.Equal(was.Joined) && is.ConfirmedShards > was.ConfirmedShards && len(is.Verdicts) == 0
+	}
+	if after := p.workers(); len(before) != 4 || !slices.EqualFunc(before, after, kept) {
+		t.Errorf("the workers went from %+v to %+v", before, after)
+	}
+	// c3 counted by the release's code until the last, so this shows that today's code counts version 1 alike.
+	for _, name := range []string{"c1", "c2", "c3"} {
+		if strings.Contains(p.log(name), "its state differs") {
+			t.Errorf("the state of %s differed", name)
+		}
+	}
+
+	p.inMidJob("going back to the release, which must refuse", func() {
+		p.restart("c2", old)
+		p.awaitEnd("c2")
+		p.restart("c2", today)
+	})
+	p.awaitCoordinators()
+}
+
+func (p *rolling) runALittle(w *watchedJob) {
+	had := p.status(w).Accepted
+	p.insist(new(client.Job), launch.AnalystFile, "job", "resume", w.id)
+	pooltest.Eventually(p, "the job went on", func() bool { return p.status(w).Accepted > had })
+	p.insist(new(client.Job), launch.AnalystFile, "job", "pause", w.id)
+}
+
+func (p *rolling) empty(name, program string) {
+	p.kill(name)
+	if err := os.RemoveAll(p.nodes[name].Data); err != nil {
+		p.Fatal(err)
+	}
+	p.restart(name, program)
+	p.awaitCoordinators()
+}
+
+func (p *rolling) workers() []client.Worker {
+	var page client.WorkerPage
+	p.insist(&page, launch.OperatorFile, "worker", "list")
+	return page.Workers
+}
+
+func TestALeaderWithOtherRulesIsFoundAndAnswersNoMore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the product with a fault")
+	}
+	t.Parallel()
+	today := pooltest.Program(t, "tidepool")
+	planted := pooltest.Planted(t, "internal/pool/ledger/rules.go", `TrustStreak:\s+(\d+)`, "TrustStreak: 1 + $1")
+	p := startRolling(t, today)
+	p.restart("c1", planted)
+	p.awaitCoordinators()
+	p.makeLeader("c1")
+
+	began := time.Now()
+	p.inMidJob("counting votes by two sets of rules", func() {
+		p.awaitFinding("state", "the state of c1 differed")
+		t.Logf("found %v after the submission", time.Since(began))
+	})
+	for range 2 {
+		p.awaitCoordinators()
+		leader := p.leader()
+		p.kill(leader) // so that the pool needs its vote, which is sound
+		if next := p.leader(); leader == "c1" || next == "c1" {
+			t.Fatalf("%s and then %s answered", leader, next)
+		}
+		p.restart(leader, today)
+	}
+
+	p.restart("c1", today)
+	p.awaitCoordinators()
+	p.inMidJob("with the same rules again", func() {})
+}
