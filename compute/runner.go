@@ -34,9 +34,9 @@ type Runner struct {
 	spent sync.Pool // of *sandbox.Result, which have been folded
 }
 
-// Load compiles an admitted kernel. The caller closes the runner.
+// Load compiles an admitted kernel, unless this user's cache has its code. The caller closes the runner.
 func Load(engine sandbox.Engine, c *contract.Contract, admitted []byte, set inputs.Set) (*Runner, error) {
-	program, err := sandbox.Load(engine, c, admitted, set)
+	program, err := sandbox.Loader{Engine: engine, Cache: sandbox.UserCodeCache()}.Load(context.Background(), c, sandbox.Fetched(admitted), set)
 	if err != nil {
 		return nil, err
 	}

@@ -131,7 +131,7 @@ func CheckLabel(key, text string) error {
 }
 
 func (j *Job) admit() (err error) {
-	j.Admitted, err = sandbox.Admit(j.Submitted)
+	j.Admitted, err = sandbox.AdmitNew(j.Submitted)
 	j.Contract.Kernel = contract.HashOf(j.Admitted)
 	return err
 }

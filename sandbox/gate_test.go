@@ -14,7 +14,7 @@ type outcome struct {
 	err error
 }
 
-func start(ctx context.Context, p *Program, shard uint64, opts RunOptions) <-chan outcome {
+func start(ctx context.Context, p Runner, shard uint64, opts RunOptions) <-chan outcome {
 	done := make(chan outcome, 1)
 	go func() {
 		result, err := p.Run(ctx, shard, opts)

@@ -18,7 +18,7 @@ const childVariable = "SANDBOX_TEST_CHILD"
 func inChild() bool { return os.Getenv(childVariable) != "" }
 
 // child runs the current test again, in a process that can be stopped or starved.
-func child(t *testing.T) *exec.Cmd {
+func selfAsChild(t *testing.T) *exec.Cmd {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	cmd.Env = append(os.Environ(), childVariable+"=1")
 	return cmd
@@ -39,7 +39,7 @@ func TestSleepUsesUpNoTime(t *testing.T) {
 			}
 			return
 		}
-		cmd := child(t)
+		cmd := selfAsChild(t)
 		stdout, _ := cmd.StdoutPipe()
 		if err := cmd.Start(); err != nil {
 			t.Fatal(err)
@@ -73,7 +73,7 @@ func allowOnly(t *testing.T, resource int, field string) (restore func()) {
 func TestShortageIsTheHostsFault(t *testing.T) {
 	onEachEngine(t, func(t *testing.T, e Engine) {
 		if !inChild() {
-			if text, err := child(t).CombinedOutput(); err != nil {
+			if text, err := selfAsChild(t).CombinedOutput(); err != nil {
 				t.Errorf("%v\n%s", err, text)
 			}
 			return

@@ -34,34 +34,20 @@ type Program struct {
 	close      func()
 }
 
-// Load compiles the admitted kernel of c. set holds c's inputs, and may be nil if it
-// has none. The caller keeps every argument unchanged until Close.
-func Load(e Engine, c *contract.Contract, admitted []byte, set inputs.Set) (*Program, error) {
-	if hash := contract.HashOf(admitted); hash != c.Kernel {
-		return nil, fmt.Errorf("the kernel's hash is %v, but the contract names %v", hash, c.Kernel)
-	}
+func newProgram(c *contract.Contract, kernel compiled, set inputs.Set, loadSpare func(context.Context) (Runner, error)) *Program {
 	if set == nil {
 		set = inputs.Memory(c, nil)
 	}
-	m, err := decode(admitted)
-	if err == nil {
-		err = rewrite.CheckAdmitted(m)
+	p := &Program{
+		contract: c, inputs: set, in: wasi.NewIn(c, set), kernel: kernel.Kernel, firstPages: kernel.firstPages,
+		slots: newSlots(max(minSlots, runtime.GOMAXPROCS(0))), spare: newSpare(loadSpare),
 	}
-	if err != nil {
-		return nil, fmt.Errorf("the kernel %w", err)
-	}
-	p := &Program{contract: c, inputs: set, in: wasi.NewIn(c, set), firstPages: m.Memory.Min}
-	if p.kernel, err = e.compile(m); err != nil {
-		return nil, fmt.Errorf("compiling the kernel: %w", err)
-	}
-	p.slots = newSlots(max(minSlots, runtime.GOMAXPROCS(0)))
-	p.spare.load = func() (*Program, error) { return Load(Wazero, c, admitted, set) }
 	p.close = sync.OnceFunc(func() {
 		p.spare.close()
 		p.slots.close()
 		p.kernel.Close()
 	})
-	return p, nil
+	return p
 }
 
 // Close stops the runs that are under way, waits for them, and frees the program.

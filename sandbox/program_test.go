@@ -191,7 +191,7 @@ func TestFramesLargerThanTheirUnitsStillGiveAnAnswer(t *testing.T) {
 		(func $main (param i32) (call $deep (i32.const 15000)) (call $answer (i64.trunc_f32_s (f32.load (i32.const 1024)))))`))
 	onEachEngine(t, func(t *testing.T, e Engine) {
 		p := job{module: module}.load(t, e)
-		if got := answer(t, p); got != 5000 || e == Wasmtime && p.spare.program == nil {
+		if got := answer(t, p); got != 5000 || e == Wasmtime && !p.spare.made {
 			t.Errorf("got %d, or wasmtime's stack was enough and this tests nothing", got)
 		}
 	})

@@ -3,16 +3,19 @@
 //
 // A submitted kernel goes through [Admit] once, and the contract names the result.
 // Each machine compiles that with [Load], and then calls [Program.Run] for each
-// shard, from as many goroutines as it likes. A machine that computes for others
-// first passes [SelfTest]. docs/spec-sandbox.md defines what a kernel sees.
+// shard, from as many goroutines as it likes. docs/spec-sandbox.md defines what a kernel sees.
+//
+// A machine that computes for others does more. It passes [SelfTest], gives its [Loader] a
+// [Budget], and calls [Loader.Isolate]. Those two start this same program as a child process,
+// which this package's init function takes over.
 package sandbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
-	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
 // Engine names a WebAssembly compiler. The choice changes speed, never an answer.
@@ -40,14 +43,10 @@ func (e Engine) Version() string {
 	return string(e) + "-" + map[Engine]string{Wasmtime: engine.WasmtimeRelease, Wazero: engine.WazeroRelease}[e]
 }
 
-func (e Engine) compile(m *wasm.Module) (engine.Kernel, error) {
-	switch e {
-	case Wasmtime:
-		return engine.Wasmtime(m)
-	case Wazero:
-		return engine.Wazero(m)
-	}
-	return nil, fmt.Errorf("there is no engine %q: choose from %v", e, Engines())
+// Runner is a [*Program] or an [*Isolated].
+type Runner interface {
+	Run(ctx context.Context, shard uint64, opts RunOptions) (Result, error)
+	Close()
 }
 
 // Failure is a shard's answer when its kernel traps, exits with an error, passes
@@ -65,6 +64,19 @@ func (f *Failure) Error() string { return f.Reason }
 var (
 	ErrTimeout = errors.New("the shard ran out of time")
 	ErrHost    = errors.New("this machine cannot run the shard")
+	// ErrTooCostly is a kernel past the limits of a [Budget] or of [AdmitNew].
+	ErrTooCostly = errors.New("too costly to compile")
+	// ErrOutOfMemory comes with ErrTooCostly if more memory might have been enough.
+	ErrOutOfMemory = errors.New("it ran out of memory")
+	// ErrCrashed is the death of a child process. It comes with ErrHost.
+	ErrCrashed = errors.New("the engine died")
 )
 
-func hostError(cause error) error { return fmt.Errorf("%w: %w", ErrHost, cause) }
+func crashed(how error) error { return hostError(fmt.Errorf("%w: %w", ErrCrashed, how)) }
+
+func hostError(cause error) error {
+	if errors.Is(cause, ErrHost) {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", ErrHost, cause)
+}

@@ -18,18 +18,33 @@ const selfTestAnswer = "f7e01f7c9d7782032d03ed7c7084d8035219728421f3a2a695332bb6
 // SelfTest runs a kernel whose answer is known, which takes some milliseconds.
 // A machine that fails would cast wrong votes, so it must take no work.
 func SelfTest(e Engine) error {
-	if err := selfTest(e); err != nil {
-		return fmt.Errorf("%s failed its self-test on this machine: %w", e, err)
-	}
-	return nil
+	return selfTest(e, func(c *contract.Contract, admitted []byte) (Runner, error) { return Load(e, c, admitted, nil) })
 }
 
-func selfTest(e Engine) error {
+// SelfTest is the function [SelfTest] by way of [Loader.Isolate]. It also returns [Isolated.Confinement].
+func (l Loader) SelfTest(ctx context.Context) (unconfined, err error) {
+	l.Cache, l.Gate = nil, nil // the compiler is tested too, and now
+	err = selfTest(l.Engine, func(c *contract.Contract, admitted []byte) (Runner, error) {
+		p, err := l.Isolate(ctx, c, Fetched(admitted), nil)
+		if err == nil {
+			unconfined = p.Confinement(ctx)
+		}
+		return p, err
+	})
+	return unconfined, err
+}
+
+func selfTest(e Engine, load func(*contract.Contract, []byte) (Runner, error)) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%s failed its self-test on this machine: %w", e, err)
+		}
+	}()
 	admitted, err := Admit(selfTestKernel)
 	if err != nil {
 		return err
 	}
-	p, err := Load(e, selfTestContract(admitted), admitted, nil)
+	p, err := load(selfTestContract(admitted), admitted)
 	if err != nil {
 		return err
 	}

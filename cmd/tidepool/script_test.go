@@ -29,6 +29,7 @@ func TestScripts(t *testing.T) {
 		Dir:                 "testdata/script",
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
+			env.Setenv("XDG_CACHE_HOME", t.TempDir()) // for compiled kernels
 			env.Setenv("VECTORS", vectors)
 			env.Setenv("POOL_KEY", exporttest.PoolKey.String())
 			env.Setenv("HOME", env.WorkDir)

@@ -37,21 +37,28 @@ type wasmtimeKernel struct {
 	image  []byte
 }
 
-// Wasmtime compiles an admitted module, which it changes.
-func Wasmtime(m *wasm.Module) (Kernel, error) {
+// CompileWasmtime compiles an admitted module, which it changes, to an image for [OpenWasmtime].
+func CompileWasmtime(m *wasm.Module) ([]byte, error) {
 	if err := rewrite.ForWasmtime(m, runtime.GOARCH); err != nil {
 		return nil, err
 	}
-	binary := m.Encode()
-	code, err := compile(binary)
+	code, err := compile(m.Encode())
 	if err != nil {
 		return nil, err
 	}
-	if len(binary) <= maxCopiedBytes { // or its image is larger too, and not worth making
-		if image, err := code.image(); err == nil && len(image) <= maxCopiedBytes {
-			code.close()
-			return wasmtimeKernel{image: image}, nil
-		}
+	defer code.close()
+	return code.image()
+}
+
+// OpenWasmtime trusts its argument, which must come from [CompileWasmtime].
+func OpenWasmtime(image []byte) (Kernel, error) {
+	code, err := fromImage(image)
+	if err != nil {
+		return nil, err
+	}
+	if len(image) <= maxCopiedBytes {
+		code.close()
+		return wasmtimeKernel{image: image}, nil
 	}
 	return wasmtimeKernel{shared: code}, nil
 }

@@ -11,7 +11,10 @@ import (
 // HasWasmtime reports whether this build includes wasmtime.
 const HasWasmtime = false
 
-// Wasmtime needs cgo.
-func Wasmtime(*wasm.Module) (Kernel, error) {
-	return nil, errors.New("this program was built without cgo, so its only engine is wazero")
-}
+var errNoWasmtime = errors.New("this program was built without cgo, so its only engine is wazero")
+
+// CompileWasmtime needs cgo.
+func CompileWasmtime(*wasm.Module) ([]byte, error) { return nil, errNoWasmtime }
+
+// OpenWasmtime needs cgo.
+func OpenWasmtime([]byte) (Kernel, error) { return nil, errNoWasmtime }

@@ -20,6 +20,7 @@ import (
 type wazeroKernel struct {
 	runtime  wazero.Runtime
 	compiled wazero.CompiledModule
+	cache    wazero.CompilationCache // if it has one, that owns the machine code
 }
 
 // Wazero compiles an admitted module, which it changes, in pure Go.
@@ -27,12 +28,20 @@ func Wazero(m *wasm.Module) (Kernel, error) {
 	if err := rewrite.ForWazero(m, runtime.GOARCH); err != nil {
 		return nil, err
 	}
+	kernel, err := newWazeroKernel(m.Encode(), wazero.NewRuntimeConfig())
+	if err != nil {
+		return nil, err
+	}
+	return kernel, nil
+}
+
+func newWazeroKernel(module []byte, config wazero.RuntimeConfig) (*wazeroKernel, error) {
 	ctx := experimental.WithCompilationWorkers(context.Background(), runtime.GOMAXPROCS(0))
 	ctx = experimental.WithFunctionListenerFactory(ctx, experimental.FunctionListenerFactoryFunc(listenToHeed))
-	k := &wazeroKernel{runtime: wazero.NewRuntime(ctx)}
+	k := &wazeroKernel{runtime: wazero.NewRuntimeWithConfig(ctx, config)}
 	err := k.defineWASI(ctx)
 	if err == nil {
-		k.compiled, err = k.runtime.CompileModule(ctx, m.Encode())
+		k.compiled, err = k.runtime.CompileModule(ctx, module)
 	}
 	if err != nil {
 		k.Close()
@@ -80,7 +89,12 @@ func valueTypes(types []wasm.Type) []api.ValueType {
 	return converted
 }
 
-func (k *wazeroKernel) Close() { _ = k.runtime.Close(context.Background()) }
+func (k *wazeroKernel) Close() {
+	_ = k.runtime.Close(context.Background())
+	if k.cache != nil {
+		_ = k.cache.Close(context.Background())
+	}
+}
 
 type wazeroMachine struct {
 	machine

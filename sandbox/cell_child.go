@@ -1,0 +1,160 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"math"
+	"runtime/debug"
+	"sync"
+
+	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/child"
+)
+
+// A servedRun is one run, as the cell holds it.
+type servedRun struct {
+	number  uint64
+	gate    Gate
+	cancel  context.CancelFunc
+	answers chan readAnswer
+}
+
+type readAnswer struct {
+	kind  orderKind
+	parts [][]byte
+}
+
+type servedRunKey struct{}
+
+// serveRuns is the life of a cell. It ends when the parent closes the link, or dies.
+func serveRuns(link *child.Link) error {
+	program, err := openCell(link)
+	if err != nil {
+		return link.Send(welcome{Error: err.Error()})
+	}
+	var greeting welcome
+	if err := child.Confine(); err != nil {
+		greeting.Unconfined = err.Error()
+	}
+	if err := link.Send(greeting); err != nil {
+		return err
+	}
+	go debug.FreeOSMemory() // of the code, which the engine has copied
+
+	var runs sync.Map
+	for {
+		var o order
+		parts, err := link.Receive(&o, math.MaxUint64)
+		if err != nil {
+			return err
+		}
+		if run, ok := runs.Load(o.Run); ok {
+			run.(*servedRun).obey(o.Kind, parts)
+		} else if o.Kind == orderRun {
+			ctx, cancel := context.WithCancel(context.Background())
+			run := &servedRun{number: o.Run, cancel: cancel, answers: make(chan readAnswer)}
+			runs.Store(o.Run, run)
+			go func() {
+				defer runs.Delete(o.Run)
+				defer cancel()
+				kind, parts := encodeEnd(program.Run(context.WithValue(ctx, servedRunKey{}, run), o.Shard, RunOptions{Timeout: o.Timeout, Gate: &run.gate}))
+				_ = link.Send(report{Run: o.Run, Kind: kind}, parts...) // Receive finds a dead parent
+			}()
+		}
+	}
+}
+
+func openCell(link *child.Link) (*Program, error) {
+	var first opening
+	parts, err := link.Receive(&first, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	set := &parentInputs{link: link}
+	if err := gob.NewDecoder(bytes.NewReader(parts[0])).Decode(&set.cellJob); err != nil {
+		return nil, err
+	}
+	kernel, err := first.Engine.open(parts[1])
+	if err != nil {
+		return nil, err
+	}
+	return newProgram(set.Contract, kernel, set, func(context.Context) (Runner, error) { return nil, errNeedsSpare }), nil
+}
+
+func (r *servedRun) obey(kind orderKind, parts [][]byte) {
+	switch kind {
+	case orderCancel:
+		r.cancel()
+	case orderSuspend, orderResume:
+		r.gate.set(kind == orderSuspend)
+	default:
+		r.answers <- readAnswer{kind, parts}
+	}
+}
+
+// parentInputs reads inputs by asking the parent.
+type parentInputs struct {
+	cellJob
+	link *child.Link
+}
+
+func (s *parentInputs) Files(input int) []inputs.File { return s.Listings[input] }
+
+func (s *parentInputs) NewReader() inputs.Reader { return &parentReader{parentInputs: s} }
+
+// A parentReader reads ahead, since C reads a file a KiB at a time and each question costs tens of
+// microseconds. It asks for no more ahead than was just read in a row, as that may have to be downloaded.
+type parentReader struct {
+	*parentInputs
+	// For the few inputs that a shard reads side by side.
+	windows [4]window
+}
+
+// A window is what the parent last sent of an input.
+type window struct {
+	input  int
+	offset uint64
+	data   []byte
+}
+
+func (r *parentReader) Release() { clear(r.windows[:]) }
+
+func (r *parentReader) ReadAt(ctx context.Context, input int, p []byte, offset uint64) error {
+	w := &r.windows[input%len(r.windows)]
+	for len(p) > 0 {
+		if end := w.offset + uint64(len(w.data)); w.input != input || offset < w.offset || offset >= end {
+			length := uint64(len(p))
+			if w.input == input && offset == end {
+				length = max(length, 2*uint64(len(w.data)))
+			}
+			data, err := r.ask(ctx, input, offset, min(length, maxReadBytes, r.Contract.Inputs[input].Size-offset))
+			if err != nil {
+				return err
+			}
+			*w = window{input, offset, data}
+		}
+		n := copy(p, w.data[offset-w.offset:])
+		p, offset = p[n:], offset+uint64(n)
+	}
+	return nil
+}
+
+func (r *parentReader) ask(ctx context.Context, input int, offset, length uint64) ([]byte, error) {
+	run := ctx.Value(servedRunKey{}).(*servedRun)
+	if err := r.link.Send(report{Run: run.number, Kind: reportRead, Input: input, Offset: offset, Length: length}); err != nil {
+		return nil, err
+	}
+	// The parent answers even a run that is cancelled, and takes no other report from it until then.
+	for {
+		switch answer := <-run.answers; answer.kind {
+		case orderData:
+			return answer.parts[0], nil
+		case orderNoData:
+			return nil, errors.New("the input could not be read")
+		default:
+			inputs.SetWaiting(ctx, answer.kind == orderWait)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package sandbox
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+)
+
+// A cell is a child process that runs one job's shards. The parent sends an opening, and the cell
+// a welcome. After that the parent sends orders, and the cell reports, each about one of many runs.
+
+// An opening's parts are the cell's job, as a gob, and its code.
+type opening struct{ Engine Engine }
+
+type cellJob struct {
+	Contract *contract.Contract
+	Listings [][]inputs.File
+}
+
+type welcome struct {
+	Error      string
+	Unconfined string // why it still has its rights
+}
+
+type orderKind int
+
+const (
+	orderRun orderKind = iota
+	orderCancel
+	orderSuspend
+	orderResume
+	orderWait   // the read has begun to wait for the network
+	orderGoOn   // and has stopped
+	orderData   // answers a read, with one part
+	orderNoData // answers a read that failed
+)
+
+type order struct {
+	Run     uint64
+	Kind    orderKind
+	Shard   uint64        `json:",omitzero"`
+	Timeout time.Duration `json:",omitzero"`
+}
+
+type reportKind int
+
+// All but a read end the run. Their parts are a reason, the log, and any outputs.
+const (
+	reportRead reportKind = iota
+	reportOutputs
+	reportFailure
+	reportTimeout
+	reportNeedsSpare
+	reportHostFault
+)
+
+type report struct {
+	Run    uint64
+	Kind   reportKind
+	Input  int    `json:",omitzero"`
+	Offset uint64 `json:",omitzero"`
+	Length uint64 `json:",omitzero"`
+}
+
+const (
+	maxReadBytes = 1 << 20
+	// maxReportBytes holds all of /out, and the log.
+	maxReportBytes = 257 << 20
+)
+
+// errNeedsSpare leaves compiling the [spare] to the parent, which has a budget for it.
+var errNeedsSpare = errors.New("the shard must run on the other engine")
+
+func encodeEnd(result Result, err error) (reportKind, [][]byte) {
+	kind, reason := reportOutputs, ""
+	switch failure, failed := errors.AsType[*Failure](err); {
+	case failed:
+		kind, reason, result.Log = reportFailure, failure.Reason, failure.Log
+	case errors.Is(err, ErrTimeout):
+		kind = reportTimeout
+	case errors.Is(err, errNeedsSpare):
+		kind = reportNeedsSpare
+	case err != nil:
+		kind, reason = reportHostFault, err.Error()
+	}
+	return kind, append([][]byte{[]byte(reason), result.Log}, result.Outputs...)
+}
+
+// decodeEnd needs at least two parts.
+func decodeEnd(kind reportKind, parts [][]byte) (Result, error) {
+	reason, log := string(parts[0]), parts[1]
+	switch kind {
+	case reportOutputs:
+		return Result{Outputs: parts[2:], Log: log}, nil
+	case reportFailure:
+		return Result{}, &Failure{Reason: reason, Log: log}
+	case reportTimeout:
+		return Result{Log: log}, ErrTimeout
+	case reportNeedsSpare:
+		return Result{}, errNeedsSpare
+	}
+	return Result{}, remoteError{text: reason, kind: ErrHost}
+}
+
+// remoteError is an error that has crossed from a child. It matches its kind, if it has one.
+type remoteError struct {
+	text string
+	kind error
+}
+
+func (e remoteError) Error() string { return e.text }
+
+func (e remoteError) Unwrap() error { return e.kind }

@@ -1,0 +1,83 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+)
+
+// Isolated is a program whose shards run in a child process. A kernel that breaks out of the
+// engine finds only its own job there, and on Linux can open no file, socket or process.
+// Each shard costs some tens of microseconds more than in a [Program].
+type Isolated struct {
+	shared *onDemand[*cell]
+	spare  spare
+}
+
+// Isolate is [Loader.Load] for a kernel that nobody on this machine has reason to trust.
+func (l Loader) Isolate(ctx context.Context, c *contract.Contract, admitted Fetch, set inputs.Set) (*Isolated, error) {
+	if set == nil {
+		set = inputs.Memory(c, nil)
+	}
+	p := &Isolated{
+		shared: newOnDemand(func(ctx context.Context) (started *cell, err error) {
+			err = l.useCode(ctx, c.Kernel, admitted, func(code []byte) (err error) {
+				started, err = startCell(ctx, l.Engine, c, code, set)
+				return err
+			})
+			return started, err
+		}),
+		spare: newSpare(func(ctx context.Context) (Runner, error) { return l.spare().Isolate(ctx, c, admitted, set) }),
+	}
+	if _, err := p.shared.get(ctx, nil); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Run is [Program.Run]. Its error may also be [ErrCrashed].
+func (p *Isolated) Run(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {
+	shared, err := p.shared.get(ctx, (*cell).isDead)
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := shared.run(ctx, shard, opts)
+	if errors.Is(err, ErrCrashed) {
+		result, err = p.runAlone(ctx, shard, opts)
+	}
+	if errors.Is(err, errNeedsSpare) {
+		return p.spare.run(ctx, shard, opts)
+	}
+	return result, err
+}
+
+// runAlone gives a shard whose process died one of its own. The
+// cause was most likely a kill, a lack of memory, or another shard.
+func (p *Isolated) runAlone(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {
+	own := newOnDemand(p.shared.make)
+	defer own.close()
+	defer context.AfterFunc(p.shared.closed, own.close)()
+	alone, err := own.get(ctx, nil)
+	if err != nil {
+		return Result{}, err
+	}
+	return alone.run(ctx, shard, opts)
+}
+
+// Confinement returns nil if the child process has given up its rights, and otherwise why it could not.
+func (p *Isolated) Confinement(ctx context.Context) error {
+	shared, err := p.shared.get(ctx, nil)
+	if err == nil && shared.unconfined != "" {
+		return fmt.Errorf("kernels run in a process with this account's rights: %s", shared.unconfined)
+	}
+	return err
+}
+
+// Close is [Program.Close].
+func (p *Isolated) Close() {
+	p.spare.close()
+	p.shared.close()
+}

@@ -1,0 +1,206 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+)
+
+func isolate(t testing.TB, e Engine, c *contract.Contract, admitted []byte, set inputs.Set) *Isolated {
+	t.Helper()
+	p, err := Loader{Engine: e}.Isolate(t.Context(), c, Fetched(admitted), set)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(p.Close)
+	return p
+}
+
+func TestIsolatedShardsEndAsOthersDo(t *testing.T) {
+	c, admitted := admitText(t, command(`(memory 1) (func $deep (call $deep))
+		(func $main (param $shard i32)
+			(drop (memory.grow (i32.const 100)))
+			(block (block (block (block (block (block (br_table 0 1 2 3 4 5 (local.get $shard)))
+				unreachable) (call $exit (i32.const 3))) (call $deep)) (drop (i32.load (i32.const -8)))) return)
+			(call $output (i32.const 32) (i32.const 3000000)))`))
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		here, err := Load(e, c, admitted, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer here.Close()
+		there := isolate(t, e, c, admitted, nil)
+		var group sync.WaitGroup
+		for i := range uint64(60) {
+			group.Go(func() {
+				want, wantErr := here.Run(t.Context(), i%6, RunOptions{})
+				got, err := there.Run(t.Context(), i%6, RunOptions{})
+				wantFailure, _ := errors.AsType[*Failure](wantErr)
+				failure, _ := errors.AsType[*Failure](err)
+				if !reflect.DeepEqual(got.Outputs, want.Outputs) || wantErr != nil && (failure == nil || failure.Reason != wantFailure.Reason) {
+					t.Errorf("shard %d: got %v, want %v", i%6, err, wantErr)
+				}
+			})
+		}
+		group.Wait()
+	})
+}
+
+func TestIsolatedShardsCanBeSuspendedAndStopped(t *testing.T) {
+	c, admitted := admitText(t, endless)
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		p, gate := isolate(t, e, c, admitted, nil), new(Gate)
+		if _, err := p.Run(t.Context(), 1, RunOptions{Timeout: watchPeriod}); !errors.Is(err, ErrTimeout) {
+			t.Errorf("with a time-out: got %v", err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		cancelled, closed := start(ctx, p, 1, RunOptions{Gate: gate}), start(t.Context(), p, 2, RunOptions{Gate: gate})
+		awaitChildren(true)
+		gate.Close()
+		awaitChildren(false)
+		gate.Open()
+		awaitChildren(true)
+		gate.Close()
+		if cancel(); !errors.Is((<-cancelled).err, context.Canceled) {
+			t.Error("a run was not cancelled")
+		}
+		if p.Close(); !errors.Is((<-closed).err, errClosed) {
+			t.Error("a run was not ended by Close")
+		}
+	})
+}
+
+func awaitChildren(computing bool) {
+	for {
+		before := ChildProcessorTime()
+		if time.Sleep(100 * time.Millisecond); ChildProcessorTime()-before > watchPeriod == computing {
+			return
+		}
+	}
+}
+
+// killingInputs kills the cell at a shard's first reads, as the system would if memory ran out.
+type killingInputs struct {
+	inputs.Reader
+	kills int
+	kill  func()
+}
+
+func (k *killingInputs) Files(int) []inputs.File  { return nil }
+func (k *killingInputs) NewReader() inputs.Reader { return k }
+
+func (k *killingInputs) ReadAt(ctx context.Context, input int, p []byte, offset uint64) error {
+	if k.kills--; k.kills >= 0 {
+		k.kill()
+	}
+	if k.Reader == nil {
+		return iotest.ErrTimeout
+	}
+	return k.Reader.ReadAt(ctx, input, p, offset)
+}
+
+func (k *killingInputs) Release() {}
+
+// copier writes its input "data" to its output, which it reads 1,000 bytes at a time.
+func copier(t testing.TB, size int) (*contract.Contract, []byte, []byte) {
+	c, admitted := admitText(t, command(`(import "wasi_snapshot_preview1" "fd_read" (func $read (param i32 i32 i32 i32) (result i32)))
+		(memory 1100) (data (i32.const 900) "data")
+		(func $main (param i32) (local $end i32)
+			(drop (call $open (i32.const 3) (i32.const 0) (i32.const 900) (i32.const 4) (i32.const 0)
+				(i64.const 2) (i64.const 0) (i32.const 0) (i32.const 12)))
+			(loop
+				(i32.store (i32.const 0) (i32.add (i32.const 1000) (local.get $end)))
+				(i32.store (i32.const 4) (i32.const 1000))
+				(drop (call $read (i32.load (i32.const 12)) (i32.const 0) (i32.const 1) (i32.const 8)))
+				(local.set $end (i32.add (local.get $end) (i32.load (i32.const 8))))
+				(br_if 0 (i32.load (i32.const 8))))
+			(call $output (i32.const 1000) (local.get $end)))`))
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	c.Inputs = []contract.Input{{Name: "data", Hash: contract.HashOf(data), Size: uint64(size)}}
+	return c, admitted, data
+}
+
+func TestOnlyASecondDeathIsBlamedOnTheShard(t *testing.T) {
+	c, admitted, data := copier(t, 3*maxReadBytes+7)
+	set := &killingInputs{}
+	p := isolate(t, DefaultEngine, c, admitted, set)
+	newest, start := p.shared.value, p.shared.make
+	p.shared.make = func(ctx context.Context) (_ *cell, err error) {
+		newest, err = start(ctx)
+		return newest, err
+	}
+	set.kill = func() { newest.kill() }
+
+	if _, err := p.Run(t.Context(), 0, RunOptions{}); !errors.Is(err, ErrHost) || !errors.Is(err, iotest.ErrTimeout) {
+		t.Errorf("with an input that cannot be read: got %v", err)
+	}
+	set.Reader = inputs.Memory(c, map[string][]byte{"data": data}).NewReader()
+	for _, kills := range []int{0, 1, 2, 0} {
+		set.kills = kills
+		result, err := p.Run(t.Context(), 0, RunOptions{})
+		if kills == 2 && !errors.Is(err, ErrCrashed) || kills < 2 && (err != nil || !bytes.Equal(result.Outputs[0], data)) {
+			t.Errorf("after %d deaths: got %v", kills, err)
+		}
+	}
+}
+
+func TestParentBelievesNoImpossibleReport(t *testing.T) {
+	c, _, _ := copier(t, 100)
+	for name, m := range map[string]message{
+		"another input":   {report: report{Input: 1}},
+		"before them":     {report: report{Input: -1}},
+		"past the end":    {report: report{Offset: 99, Length: 2}},
+		"wrapping":        {report: report{Offset: 1<<64 - 1, Length: 2}},
+		"too few outputs": {report: report{Kind: reportOutputs}, parts: make([][]byte, 2)},
+		"no reason":       {report: report{Kind: reportFailure}},
+	} {
+		if (&cell{contract: c}).isSound(m) {
+			t.Errorf("%s: believed", name)
+		}
+	}
+}
+
+func TestSelfTestPassesInConfinedChildren(t *testing.T) {
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		unconfined, err := Loader{Engine: e, Budget: newBudget(CompileLimits)}.SelfTest(t.Context())
+		if err != nil || runtime.GOOS == "linux" && unconfined != nil {
+			t.Errorf("got %v, and %v", err, unconfined)
+		}
+	})
+}
+
+// BenchmarkIsolation gives the cost of a child process: for each shard, and for each byte in and out.
+func BenchmarkIsolation(b *testing.B) {
+	for name, size := range map[string]int{"empty": 0, "2MB": 2e6, "64MB": 64e6} {
+		c, admitted, data := copier(b, size)
+		if size == 0 {
+			c, admitted = admitText(b, script(`(call $answer (i64.const 1))`))
+		}
+		set := inputs.Memory(c, map[string][]byte{"data": data})
+		here, err := Load(DefaultEngine, c, admitted, set)
+		if err != nil {
+			b.Fatal(err)
+		}
+		for where, p := range map[string]Runner{"here": here, "isolated": isolate(b, DefaultEngine, c, admitted, set)} {
+			b.Run(name+"/"+where, func(b *testing.B) {
+				for b.Loop() {
+					if _, err := p.Run(b.Context(), 0, RunOptions{}); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+		here.Close()
+	}
+}

@@ -1,0 +1,105 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+)
+
+// Fetch returns a kernel's bytes. It is called only if they are needed, and maybe more than once.
+type Fetch func(context.Context) ([]byte, error)
+
+// Fetched returns the [Fetch] of a kernel that is at hand.
+func Fetched(kernel []byte) Fetch {
+	return func(context.Context) ([]byte, error) { return kernel, nil }
+}
+
+// A Loader says how kernels become programs. Only its engine must be set.
+type Loader struct {
+	Engine Engine
+	// Cache keeps compiled kernels.
+	Cache *CodeCache
+	// Budget bounds compiling. Without one, it happens in this process, and cannot be stopped.
+	Budget *Budget
+	// Gate holds back the budget's compiling while it is closed.
+	Gate *Gate
+}
+
+// Load compiles the admitted kernel of c in this process, with no limit, and keeps nothing.
+// set holds c's inputs, and may be nil if it has none. The caller keeps every argument unchanged until Close.
+func Load(e Engine, c *contract.Contract, admitted []byte, set inputs.Set) (*Program, error) {
+	return Loader{Engine: e}.Load(context.Background(), c, Fetched(admitted), set)
+}
+
+// Load is like the function [Load]. If the budget stops it, the error is [ErrTooCostly] or [ErrCrashed].
+func (l Loader) Load(ctx context.Context, c *contract.Contract, admitted Fetch, set inputs.Set) (*Program, error) {
+	kernel, err := l.compile(ctx, c.Kernel, admitted)
+	if err != nil {
+		return nil, err
+	}
+	return newProgram(c, kernel, set, func(ctx context.Context) (Runner, error) {
+		return l.spare().Load(ctx, c, admitted, set)
+	}), nil
+}
+
+func (l Loader) spare() Loader {
+	l.Engine = Wazero
+	return l
+}
+
+func (l Loader) compile(ctx context.Context, hash contract.Hash, admitted Fetch) (compiled, error) {
+	if l == (Loader{Engine: Wazero}) {
+		module, err := checked(hash, admitted)(ctx)
+		if err != nil {
+			return compiled{}, err
+		}
+		return compileInMemory(module)
+	}
+	var kernel compiled
+	err := l.useCode(ctx, hash, admitted, func(code []byte) (err error) {
+		kernel, err = l.Engine.open(code)
+		return err
+	})
+	return kernel, err
+}
+
+// useCode compiles the kernel, unless its code was kept and is of use. A folder may be
+// shared with a machine whose processor differs, and an engine refuses that one's code.
+func (l Loader) useCode(ctx context.Context, hash contract.Hash, admitted Fetch, use func(code []byte) error) error {
+	name := codeName(l.Engine, hash)
+	if kept := l.Cache.get(name); kept != nil && use(kept) == nil {
+		return nil
+	}
+	code, err := l.newCode(ctx, checked(hash, admitted))
+	if err != nil {
+		return err
+	}
+	l.Cache.put(name, code)
+	return use(code)
+}
+
+func (l Loader) newCode(ctx context.Context, admitted Fetch) ([]byte, error) {
+	module, err := admitted(ctx) // first, so that a slow download holds no place in the budget
+	if err != nil {
+		return nil, err
+	}
+	if l.Budget != nil {
+		return l.Budget.do(ctx, task{Engine: l.Engine}, Fetched(module), l.Gate)
+	}
+	return l.Engine.compile(module)
+}
+
+func checked(want contract.Hash, fetch Fetch) Fetch {
+	return func(ctx context.Context) ([]byte, error) {
+		module, err := fetch(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if got := contract.HashOf(module); got != want {
+			return nil, fmt.Errorf("the kernel's hash is %v, but the contract names %v", got, want)
+		}
+		return module, nil
+	}
+}

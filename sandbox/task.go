@@ -1,0 +1,75 @@
+package sandbox
+
+import (
+	"errors"
+	"math"
+	"os"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/child"
+)
+
+// The roles of child processes.
+const (
+	compileRole = "compile"
+	runRole     = "run"
+)
+
+func init() {
+	child.Serve(compileRole, serveTask)
+	child.Serve(runRole, serveRuns)
+}
+
+// ChildProcessorTime returns what the sandbox's child processes have used so far.
+func ChildProcessorTime() time.Duration { return child.ProcessorTime() }
+
+// A task asks a child to admit a module, or to compile it for an engine. The module is its one part.
+type task struct {
+	Admit  bool
+	Engine Engine
+}
+
+// A taskAnswer has one part: the admitted module, or the code.
+type taskAnswer struct {
+	Error     string
+	TooCostly bool
+}
+
+func (t task) ask(p *child.Process, module []byte) ([]byte, error) {
+	var answer taskAnswer
+	_ = p.Send(t, module) // if the child has died, Receive fails too
+	parts, err := p.Receive(&answer, maxAnswerBytes)
+	switch {
+	case err != nil || len(parts) != 1:
+		return nil, crashed(p.End())
+	case answer.TooCostly:
+		return nil, remoteError{text: answer.Error, kind: ErrTooCostly}
+	case answer.Error != "":
+		return nil, remoteError{text: answer.Error}
+	}
+	return parts[0], nil
+}
+
+func serveTask(link *child.Link) error {
+	var t task
+	parts, err := link.Receive(&t, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	go func() {
+		_, _ = link.Receive(nil, 0) // returns when the parent dies
+		os.Exit(1)
+	}()
+	if t.Engine != Wazero { // whose compiler needs a folder, and is in a safe language throughout
+		_ = child.Confine() // the self-test reports a system that refuses
+	}
+	work := t.Engine.compile
+	if t.Admit {
+		work = AdmitNew
+	}
+	made, err := work(parts[0])
+	if err != nil {
+		return link.Send(taskAnswer{Error: err.Error(), TooCostly: errors.Is(err, ErrTooCostly)}, nil)
+	}
+	return link.Send(taskAnswer{}, made)
+}
