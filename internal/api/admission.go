@@ -3,11 +3,13 @@ package api
 import (
 	"bytes"
 	"context"
-	"fmt"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
@@ -21,15 +23,18 @@ const (
 	admissionWait = time.Second
 	// admissionMemory is how long an outcome is reused. It is well within the life of an unused blob.
 	admissionMemory = 10 * time.Minute
-	// parallelAdmissions leaves the leader's other cores to the log.
-	parallelAdmissions = 2
+	// admissionPatience is how long an admission goes on once nobody asks for it.
+	admissionPatience = 30 * time.Second
 )
+
+var errStillAdmitting = refuse(http.StatusTooManyRequests, "the kernel is still being admitted: send the submission again")
 
 // admissions turns uploaded kernels into the modules that agents run. The pool
 // does this itself, since agents trust that a contract's kernel was admitted.
 type admissions struct {
-	node  *coordinator.Coordinator
-	slots chan struct{}
+	node   *coordinator.Coordinator
+	budget *sandbox.Budget
+	turns  sync.Map // of each analyst to a semaphore
 
 	mu     sync.Mutex
 	recent map[admissionKey]*admission
@@ -42,13 +47,15 @@ type admissionKey struct {
 }
 
 type admission struct {
+	abandon  *time.Timer
 	done     chan struct{}
 	admitted contract.Hash
 	err      error
 }
 
 func newAdmissions(node *coordinator.Coordinator) *admissions {
-	return &admissions{node: node, slots: make(chan struct{}, parallelAdmissions), recent: map[admissionKey]*admission{}}
+	budget := sandbox.NewBudget(func() sandbox.Limits { return sandbox.AdmitLimits })
+	return &admissions{node: node, budget: budget, recent: map[admissionKey]*admission{}}
 }
 
 // admitted returns the hash of the admitted form of a kernel, once that is stored.
@@ -62,7 +69,7 @@ func (a *admissions) admitted(ctx context.Context, analyst string, submitted con
 		}
 		return work.admitted, work.err
 	case <-time.After(admissionWait):
-		return contract.Hash{}, refuse(http.StatusTooManyRequests, "the kernel is still being admitted: send the submission again")
+		return contract.Hash{}, errStillAdmitting
 	}
 }
 
@@ -70,12 +77,17 @@ func (a *admissions) begin(ctx context.Context, key admissionKey) *admission {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if work := a.recent[key]; work != nil {
+		work.abandon.Reset(admissionPatience)
 		return work
 	}
-	work := &admission{done: make(chan struct{})}
+	ctx, cancel := context.WithCancel(ctx)
+	work := &admission{abandon: time.AfterFunc(admissionPatience, cancel), done: make(chan struct{})}
 	a.recent[key] = work
 	go func() {
 		work.admitted, work.err = a.admit(ctx, key)
+		if ctx.Err() != nil {
+			work.err = errStillAdmitting // so that whoever comes late starts it again
+		}
 		close(work.done)
 		time.AfterFunc(admissionMemory, func() { a.forget(key, work) })
 	}()
@@ -90,29 +102,30 @@ func (a *admissions) forget(key admissionKey, work *admission) {
 	}
 }
 
-// rewrite holds a slot, which is for work: no admission waits behind the commit of another.
-func (a *admissions) rewrite(ctx context.Context, kernel contract.Hash) ([]byte, error) {
-	a.slots <- struct{}{}
-	defer func() { <-a.slots }()
-	blob, err := a.node.OpenBlob(ctx, kernel)
-	if err != nil {
+// rewrite takes one kernel of an analyst's at a time, so that none can fill the budget's queue.
+// Its turn is for work alone: no admission waits behind the commit of another.
+func (a *admissions) rewrite(ctx context.Context, key admissionKey) ([]byte, error) {
+	turn, _ := a.turns.LoadOrStore(key.analyst, semaphore.NewWeighted(1))
+	if err := turn.(*semaphore.Weighted).Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	submitted, err := io.ReadAll(blob)
-	if err != nil {
-		return nil, fmt.Errorf("reading the kernel: %w", err)
-	}
-	module, err := sandbox.Admit(submitted)
-	if err != nil {
+	defer turn.(*semaphore.Weighted).Release(1)
+
+	module, err := a.budget.Admit(ctx, func(ctx context.Context) ([]byte, error) {
+		blob, err := a.node.OpenBlob(ctx, key.submitted)
+		if err != nil {
+			return nil, err
+		}
+		return io.ReadAll(blob)
+	})
+	if err != nil && ctx.Err() == nil && !errors.Is(err, sandbox.ErrHost) {
 		return nil, invalid("kernel: %v", err)
-	} else if len(module) > contract.MaxKernelBytes {
-		return nil, invalid("kernel: once admitted, it passes the limit of %d MiB", contract.MaxKernelBytes>>20)
 	}
-	return module, nil
+	return module, err
 }
 
 func (a *admissions) admit(ctx context.Context, key admissionKey) (contract.Hash, error) {
-	module, err := a.rewrite(ctx, key.submitted)
+	module, err := a.rewrite(ctx, key)
 	if err != nil {
 		return contract.Hash{}, err
 	}
