@@ -99,6 +99,7 @@ type Agent struct {
 	unfinished  []*lease                 // in the order that they came
 	leasesTaken uint64
 	runs        []*run
+	aside       []*run       // whose kernels are compiling
 	gate        sandbox.Gate // closed while there are no slots
 	shardsRun   uint64
 	busy        time.Duration

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 const (
@@ -60,18 +61,26 @@ func waitingForData(ctx context.Context) (done func()) {
 	}
 }
 
-// open fetches the kernel and the indexes. It leaves every input until a shard reads it.
-func (f *jobFiles) open(ctx context.Context, c *contract.Contract) (kernel []byte, set inputs.Set, err error) {
-	if kernel, err = f.cache.load(ctx, f.origin(ctx), c.Kernel, contract.MaxKernelBytes); err != nil {
-		return nil, nil, fmt.Errorf("kernel: %w", err)
+// kernel is fetched only if its code was not kept.
+func (f *jobFiles) kernel(hash contract.Hash) sandbox.Fetch {
+	return func(ctx context.Context) ([]byte, error) {
+		kernel, err := f.cache.load(ctx, f.origin(ctx), hash, contract.MaxKernelBytes)
+		if err != nil {
+			return nil, fmt.Errorf("kernel: %w", err)
+		}
+		return kernel, nil
 	}
+}
+
+// open fetches the indexes. It leaves every input until a shard reads it.
+func (f *jobFiles) open(ctx context.Context, c *contract.Contract) (inputs.Set, error) {
 	indexes, err := inputs.LoadIndexes(c.Inputs, func(input contract.Input) ([]byte, error) {
 		return f.cache.load(ctx, f.origin(ctx), input.Hash, inputs.MaxIndexBytes)
 	})
 	if err != nil {
-		return nil, nil, fmt.Errorf("inputs: %w", err)
+		return nil, fmt.Errorf("inputs: %w", err)
 	}
-	return kernel, inputs.NewSet(c.Inputs, indexes, f), nil
+	return inputs.NewSet(c.Inputs, indexes, f), nil
 }
 
 func (f *jobFiles) ReadChunk(ctx context.Context, _ int, chunk inputs.Chunk, p []byte, within uint64) error {

@@ -71,7 +71,7 @@ func (a *Agent) progress() (all []*wire.Progress) {
 		if l.results == nil {
 			continue
 		}
-		p := &wire.Progress{Block: l.grant.Block, FinishedShards: l.finished, RunSeconds: seconds(l.ranFor)}
+		p := &wire.Progress{Block: l.grant.Block, FinishedShards: l.finished, RunSeconds: seconds(l.ranFor), Loading: a.isStandingAside(l.job)}
 		for _, r := range a.runs {
 			if r.lease == l {
 				ran := seconds(r.watch.elapsed())

@@ -56,6 +56,8 @@ func (r *results) add(shard uint64, result sandbox.Result, err error) (*wire.Ans
 		end.answer = failureAnswer(shard, failure.Reason, failure.Log)
 	} else if errors.Is(err, sandbox.ErrTimeout) {
 		end.answer = &wire.Answer{Kind: wire.Answer_KIND_TIMED_OUT, Shard: shard, TimeoutMs: r.job.frame.GetTimeoutMs()}
+	} else if errors.Is(err, sandbox.ErrTooCostly) || errors.Is(err, sandbox.ErrCrashed) {
+		end.answer = &wire.Answer{Kind: wire.Answer_KIND_CRASHED, Shard: shard}
 	} else if err != nil {
 		return nil, err
 	}

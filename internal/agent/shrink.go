@@ -2,9 +2,8 @@ package agent
 
 import "runtime/debug"
 
-// shrink gives the system back the memory that compiling and running kernels left behind.
+// shrink gives the system back the memory that loading kernels and folding shards left behind.
 func shrink() {
 	debug.FreeOSMemory()
-	trimCHeap()
 	dropCodePages()
 }

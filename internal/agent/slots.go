@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -20,6 +19,8 @@ type run struct {
 	// watch stands still while the agent is paused, and while the run waits for data.
 	watch   stopwatch
 	loading int
+	// seated is set while it stands aside and is ready to run, and closed when it has a slot.
+	seated chan struct{}
 }
 
 // fillSlots starts a slot for each shard that can run now. It needs the lock held.
@@ -32,7 +33,7 @@ func (a *Agent) fillSlots() {
 
 // claim picks the shard that runs next, and books a slot for it.
 func (a *Agent) claim() *run {
-	if len(a.runs) >= a.capacity.Slots {
+	if !a.seatReturning() || len(a.runs) >= a.capacity.Slots {
 		return nil
 	}
 	l := a.nextToRun()
@@ -52,14 +53,10 @@ func (a *Agent) claim() *run {
 // but only into memory that it will not need. So it starts as soon as the shards that
 // were ahead of it end, however many small ones come behind.
 func (a *Agent) nextToRun() *lease {
-	var booked uint64
-	for _, r := range a.runs {
-		booked += r.booked
-	}
 	var waiting *lease
 	for l := range a.inLine {
 		need := a.memoryFor(l)
-		switch fits := len(a.runs) == 0 || booked+need <= a.capacity.MemoryBytes; {
+		switch fits := a.hasMemory(need); {
 		case fits && (waiting == nil || a.bookedBehind(waiting)+need+a.memoryFor(waiting) <= a.capacity.MemoryBytes):
 			return l
 		case waiting == nil:
@@ -69,11 +66,18 @@ func (a *Agent) nextToRun() *lease {
 	return nil
 }
 
+func (a *Agent) hasMemory(need uint64) bool {
+	for _, r := range a.runs {
+		need += r.booked
+	}
+	return len(a.runs) == 0 || need <= a.capacity.MemoryBytes
+}
+
 // inLine yields the leases that have a shard to start: the urgent ones, and then the others.
 func (a *Agent) inLine(yield func(*lease) bool) {
 	for _, urgent := range []bool{true, false} {
 		for _, l := range a.unfinished {
-			if l.grant.Urgent == urgent && l.canStartShard() && !yield(l) {
+			if l.grant.Urgent == urgent && l.canStartShard() && !a.isStandingAside(l.job) && !yield(l) {
 				return
 			}
 		}
@@ -121,6 +125,7 @@ func (a *Agent) runSlot(r *run) {
 	for r != nil {
 		l := r.lease
 		ctx := context.WithValue(l.ctx, loadingKey{}, func(change int) { a.noteLoading(r, change) })
+		ctx = context.WithValue(ctx, asideKey{}, func(ready <-chan struct{}) { a.standAside(r, ready) })
 		result, err := a.config.Runner.Run(ctx, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: &a.gate})
 		answer, err := l.results.add(r.shard, result, err)
 		if err != nil && a.giveUp(l, err) {
@@ -146,7 +151,7 @@ func (a *Agent) giveUp(l *lease, why error) (released bool) {
 func (a *Agent) nextAfter(r *run, answer *wire.Answer, ran bool) *run {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.runs = slices.DeleteFunc(a.runs, func(other *run) bool { return other == r })
+	a.runs, a.aside = without(a.runs, r), without(a.aside, r)
 	if l, took := r.lease, r.watch.elapsed(); ran {
 		a.shardsRun++
 		a.busy += took

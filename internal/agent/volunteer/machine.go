@@ -10,6 +10,8 @@ import (
 	"github.com/shirou/gopsutil/v4/cpu"
 	"github.com/shirou/gopsutil/v4/mem"
 	"github.com/shirou/gopsutil/v4/process"
+
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // assumedMemoryBytes is a small laptop's, for a machine that does not tell.
@@ -61,5 +63,5 @@ func readCPU() (cpuSeconds, error) {
 	}
 	t := machine[0]
 	busy := t.User + t.Nice + t.System + t.Irq + t.Softirq
-	return cpuSeconds{all: busy + t.Idle + t.Iowait + t.Steal, others: busy - own.User - own.System}, nil
+	return cpuSeconds{all: busy + t.Idle + t.Iowait + t.Steal, others: busy - own.User - own.System - sandbox.ChildProcessorTime().Seconds()}, nil
 }

@@ -155,7 +155,7 @@ func (f *Fleet) open() (err error) {
 	if f.cacheDir, err = os.MkdirTemp("", "tidelab-fleet-"); err != nil {
 		return err
 	}
-	f.kernels, err = agent.OpenKernels(agent.KernelsConfig{Engine: sandbox.DefaultEngine, CacheDir: f.cacheDir, CacheBytes: cacheBytes, MaxIdle: idleKernels})
+	f.kernels, err = agent.OpenKernels(agent.KernelsConfig{Engine: sandbox.DefaultEngine, CacheDir: f.cacheDir, CacheBytes: cacheBytes, MaxIdle: idleKernels, InProcess: true})
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(f.cacheDir))
 	}

@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"context"
+	"slices"
+)
+
+// A kernel may take minutes to compile. Its shard then stands aside: it leaves its slot and its memory
+// to other jobs, and is first in line when the kernel is ready. Its own job starts no more shards meanwhile.
+
+type asideKey struct{}
+
+// standAside returns once ready is closed and the shard that was given ctx has a slot again, or once ctx ends.
+func standAside(ctx context.Context, ready <-chan struct{}) {
+	if stand, ok := ctx.Value(asideKey{}).(func(<-chan struct{})); ok {
+		stand(ready)
+	} else {
+		awaitClosed(ctx, ready)
+	}
+}
+
+func awaitClosed(ctx context.Context, c <-chan struct{}) {
+	select {
+	case <-c:
+	case <-ctx.Done():
+	}
+}
+
+func (a *Agent) standAside(r *run, ready <-chan struct{}) {
+	change := func(edit func()) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		edit()
+		a.fillSlots()
+	}
+	seated := make(chan struct{})
+	change(func() { a.runs, a.aside = without(a.runs, r), append(a.aside, r) })
+	if awaitClosed(r.lease.ctx, ready); r.lease.ctx.Err() == nil {
+		change(func() { r.seated = seated })
+		awaitClosed(r.lease.ctx, seated)
+	}
+}
+
+// seatReturning gives slots to the shards whose kernels are ready, and reports whether none still waits. It needs the lock held.
+func (a *Agent) seatReturning() (all bool) {
+	for {
+		i := slices.IndexFunc(a.aside, func(r *run) bool { return r.seated != nil })
+		if i < 0 {
+			return true
+		}
+		r := a.aside[i]
+		if len(a.runs) >= a.capacity.Slots || !a.hasMemory(r.booked) {
+			return false
+		}
+		close(r.seated)
+		r.seated, r.watch = nil, startStopwatch()
+		a.runs, a.aside = append(a.runs, r), without(a.aside, r)
+	}
+}
+
+func (a *Agent) isStandingAside(job *Job) bool {
+	return slices.ContainsFunc(a.aside, func(r *run) bool { return r.lease.job.ContractHash == job.ContractHash })
+}
+
+func without(runs []*run, r *run) []*run {
+	return slices.DeleteFunc(runs, func(other *run) bool { return other == r })
+}

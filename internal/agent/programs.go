@@ -1,0 +1,161 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+const (
+	// programLinger keeps a loaded kernel through the gaps in a job, and then lets an idle agent shrink.
+	programLinger = 30 * time.Second
+	// loadLinger lets loading go on from one lease to the next, and soon stops it for a cancelled job.
+	loadLinger = 3 * time.Second
+	// startUp is time enough to connect, after which an agent with no work shrinks too.
+	startUp = time.Second
+	// slotPatience is how long a shard keeps its slot while its kernel loads.
+	slotPatience = time.Second
+)
+
+// programs loads each job's kernel once for all its shards. No job waits for another's.
+type programs struct {
+	load    func(context.Context, Shard) (sandbox.Runner, error)
+	maxIdle int
+
+	mu         sync.Mutex
+	byContract map[contract.Hash]*program
+}
+
+type program struct {
+	contract contract.Hash
+	stop     context.CancelFunc
+	loaded   chan struct{} // is closed once there is a runner or an error
+	sandbox.Runner
+	err error
+
+	users     int
+	idleSince time.Time
+	expiry    *time.Timer
+}
+
+func newPrograms(load func(context.Context, Shard) (sandbox.Runner, error), maxIdle int) *programs {
+	ps := &programs{load: load, maxIdle: maxIdle, byContract: map[contract.Hash]*program{}}
+	time.AfterFunc(startUp, ps.expire)
+	return ps
+}
+
+// acquire returns the shard's program, which may still be loading. The caller releases it.
+func (ps *programs) acquire(ctx context.Context, shard Shard) *program {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.byContract[shard.Job.ContractHash]
+	if p == nil {
+		// Loading outlives this shard, so it must neither end with it nor stop its clock.
+		ctx, stop := context.WithCancel(context.WithValue(context.WithoutCancel(ctx), loadingKey{}, nil))
+		p = &program{contract: shard.Job.ContractHash, stop: stop, loaded: make(chan struct{}), expiry: time.AfterFunc(programLinger, ps.expire)}
+		ps.byContract[p.contract] = p
+		go ps.fill(ctx, p, shard)
+	}
+	p.users++
+	return p
+}
+
+func (ps *programs) fill(ctx context.Context, p *program, shard Shard) {
+	ps.closeIdle(ps.maxIdle, func(*program) bool { return true })
+	p.Runner, p.err = ps.load(ctx, shard)
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	close(p.loaded)
+	// Any other error may pass, so the next shard tries again.
+	if p.err != nil && !errors.Is(p.err, sandbox.ErrTooCostly) && ps.byContract[p.contract] == p {
+		delete(ps.byContract, p.contract)
+	} else if p.users == 0 {
+		p.expiry.Reset(programLinger)
+	}
+}
+
+func (p *program) isLoaded() bool {
+	select {
+	case <-p.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *program) linger() time.Duration {
+	if p.isLoaded() {
+		return programLinger
+	}
+	return loadLinger
+}
+
+// await returns once the program has loaded. If that takes long, other jobs have the shard's slot meanwhile.
+func (p *program) await(ctx context.Context) error {
+	if p.isLoaded() {
+		return p.err
+	}
+	doneLoading := Loading(ctx)
+	select {
+	case <-p.loaded:
+	case <-ctx.Done():
+	case <-time.After(slotPatience):
+	}
+	if doneLoading(); !p.isLoaded() && ctx.Err() == nil {
+		standAside(ctx, p.loaded)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return p.err
+}
+
+func (ps *programs) release(p *program) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p.users--; p.users == 0 {
+		p.idleSince = time.Now()
+		p.expiry.Reset(p.linger())
+	}
+}
+
+// expire closes the programs that have lingered, and shrinks the process once none is left.
+func (ps *programs) expire() {
+	if left := ps.closeIdle(0, func(p *program) bool { return time.Since(p.idleSince) >= p.linger() }); left == 0 {
+		shrink()
+	}
+}
+
+func (ps *programs) close() { ps.closeIdle(0, func(*program) bool { return true }) }
+
+// closeIdle closes the idle programs that are due, but for the keep newest of them. It returns how many programs are left.
+func (ps *programs) closeIdle(keep int, due func(*program) bool) (left int) {
+	ps.mu.Lock()
+	var idle []*program
+	for _, p := range ps.byContract {
+		if p.users == 0 && due(p) {
+			idle = append(idle, p)
+		}
+	}
+	slices.SortFunc(idle, func(a, b *program) int { return b.idleSince.Compare(a.idleSince) })
+	idle = idle[min(keep, len(idle)):]
+	for _, p := range idle {
+		delete(ps.byContract, p.contract)
+		p.expiry.Stop()
+		p.stop()
+	}
+	left = len(ps.byContract)
+	ps.mu.Unlock()
+
+	for _, p := range idle {
+		if <-p.loaded; p.err == nil {
+			p.Close()
+		}
+	}
+	return left
+}

@@ -1,7 +1,0 @@
-//go:build !cgo
-
-package agent
-
-func trimCHeap() {}
-
-func prepareCHeap() {}
