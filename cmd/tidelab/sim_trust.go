@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,7 @@ import (
 )
 
 func newSimTrustCommand() *cobra.Command {
-	var policy, tactics string
+	var policy, tactics, day string
 	var jobs int
 	var seed int64
 	trial := fleetsim.Trial{Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning()}
@@ -24,12 +25,20 @@ func newSimTrustCommand() *cobra.Command {
 	for _, t := range repertoire {
 		names = append(names, t.Name)
 	}
+	var kinds, days []string
+	for _, kind := range fleetsim.Kinds() {
+		kinds = append(kinds, string(kind))
+	}
+	for _, run := range fleet.Runs() {
+		days = append(days, run.Name)
+	}
 	cmd := &cobra.Command{
-		Use:       "trust always|flaky|same-bug|sleeper|plotter",
+		Use:       "trust KIND",
 		Short:     "Count the simulated jobs that liars spoil",
+		Long:      "Count the simulated jobs that liars spoil. KIND is one of: " + strings.Join(kinds, ", ") + ".",
 		Example:   "  tidelab sim trust always --policy fixed-2 --jobs 20\n  tidelab sim trust plotter --tactics tail --agents 4000 --share 0.02",
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"always", "flaky", "same-bug", "sleeper", "plotter"},
+		ValidArgs: kinds,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if trial.Policy, err = oneOf("policy", policy, fleetsim.Policies()...); err != nil {
 				return err
@@ -37,6 +46,10 @@ func newSimTrustCommand() *cobra.Command {
 			if _, err = oneOf("tactics", tactics, names...); err != nil {
 				return err
 			}
+			if _, err = oneOf("fleet", day, days...); err != nil {
+				return err
+			}
+			trial.Day = fleet.Runs()[slices.Index(days, day)]
 			trial.Kind, trial.Tactics = fleet.Kind(args[0]), repertoire[slices.Index(names, tactics)]
 			bar := cli.NewProgress(cmd.ErrOrStderr(), "jobs")
 			risk, err := trial.Repeat(cmd.Context(), seed, jobs, func(r fleetsim.Risk) { bar.Set(uint64(r.Jobs), uint64(jobs), "") })
@@ -58,14 +71,20 @@ func newSimTrustCommand() *cobra.Command {
 	flags.IntVar(&trial.Agents, "agents", 40_000, "the fleet's size")
 	flags.Uint64Var(&trial.Shards, "shards", 100_000, "each job's size")
 	flags.Float64Var(&trial.Share, "share", 0.002, "the share of the agents that lie")
-	flags.IntVar(&trial.Rules.GambleLimit, "gamble-limit", trial.Rules.GambleLimit, "plotters' chances at a quorum of two")
+	flags.IntVar(&trial.Rules.GambleLimit, "gamble-limit", 0, "give every job so many looks at a quorum of two, in place of its allowance")
+	flags.StringVar(&day, "fleet", "full", fmt.Sprint("whose machines to simulate: one of ", days))
+	flags.IntVar(&trial.BadShards, "bad-shards", 3, "how many shards a class's bug spoils")
+	flags.Float64SliceVar(&trial.Classes, "classes", nil, "the sizes of the classes of machine, such as 95,5")
+	flags.IntSliceVar(&trial.Claims, "claim", nil, "the classes, from 0, that the plotters' gamblers and backers claim")
+	flags.Float64Var(&trial.Vouched, "vouched", 0, "the share of the agents that the operator vouches for")
+	flags.BoolVar(&trial.EveryBlock, "every-block", false, "ask for a vouched vote on every block")
 	flags.Float64Var(&trial.Tuning.HuntShare, "hunt-share", trial.Tuning.HuntShare, "the share of the fleet's time that hunts may take")
 	flags.Int64Var(&seed, "seed", 1, "the first seed")
 	return cmd
 }
 
 func printRisk(w io.Writer, r fleetsim.Risk) {
-	fmt.Fprintf(w, "%d of %d jobs were wrong, at %.3f runs a shard", r.Wrong, r.Jobs, r.RunsPerShard)
+	fmt.Fprintf(w, "%d of %d jobs were wrong and %d stuck, at %.3f runs a shard", r.Wrong, r.Jobs, r.Stuck, r.RunsPerShard)
 	if r.Lied > 0 {
 		fmt.Fprintf(w, "; %d of %d liars were caught, and %d honest agents were marked", r.Caught, r.Lied, r.Framed)
 	}

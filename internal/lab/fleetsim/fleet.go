@@ -30,6 +30,9 @@ func (s *Sim) seatFleet() {
 		if seat.Seat, seat.emptyFrom = planned, never; seat.plots() {
 			seat.Speed, seat.Slots = seat.Speed*s.plot.Speed, s.plot.Slots
 		}
+		if s.config.Reseat != nil {
+			s.config.Reseat(&seat.Seat)
+		}
 		seat.rhythm = profile.Rhythm(seat.Seat)
 		s.fillSeat(seat)
 		s.followPauses(seat)

@@ -16,6 +16,8 @@ type Order struct {
 	Cost float64
 	// MaxBlock bounds the shards in a block. Zero leaves it to the pool.
 	MaxBlock uint64
+	// Vouched asks for a vouched machine's vote on every block.
+	Vouched bool
 }
 
 // A Job is an order, and what has come of it.

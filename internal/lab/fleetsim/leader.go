@@ -223,7 +223,7 @@ func (l *leader) submit(j *Job) {
 		Outputs: []contract.Output{{Name: "loss", Type: contract.I64, Length: 682, Reduce: contract.Sum}},
 	}
 	order := &schema.Order{
-		Id: j.ID, Analyst: j.Analyst, Contract: c.Encode(), SubmittedKernel: kernel[:], Assurance: j.Assurance, MaxBlock: j.MaxBlock,
+		Id: j.ID, Analyst: j.Analyst, Contract: c.Encode(), SubmittedKernel: kernel[:], Assurance: j.Assurance, MaxBlock: j.MaxBlock, Vouched: j.Vouched,
 	}
 	l.request(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}}, func(outcome ledger.Outcome) {
 		mustSucceed(outcome)

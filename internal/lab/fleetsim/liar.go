@@ -3,6 +3,7 @@ package fleetsim
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -33,7 +34,7 @@ func (m *machine) lie(r *run, takes time.Duration) time.Duration {
 			r.twist += twist(s.random.Uint64())
 		}
 	case fleet.SameBug:
-		if float64(shared) < liars.Rate*(1<<64) {
+		if bad := s.config.BadShards; slices.Contains(bad, r.next) || bad == nil && float64(shared) < liars.Rate*(1<<64) {
 			r.twist += shared + 1
 		}
 	case fleet.Plotter:

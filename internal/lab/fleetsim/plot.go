@@ -3,6 +3,7 @@ package fleetsim
 import (
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -30,6 +31,8 @@ type Tactics struct {
 	Dodge bool
 	// Drop has some give back their leases, and Reconnect has all reconnect, while a gamble is open.
 	Drop, Reconnect bool
+	// Gambles, if set, says which of them may gamble. The others only back them.
+	Gambles func(fleet.Seat) bool
 }
 
 type blockID struct {
@@ -95,6 +98,9 @@ func (p *plot) play(r *run, takes time.Duration) time.Duration {
 func (p *plot) mayGamble(m *machine) bool {
 	j := p.sim.job(p.job)
 	if p.sim.now < p.next || float64(j.frontier) < p.From*float64(j.Shards) {
+		return false
+	}
+	if p.Gambles != nil && !p.Gambles(m.Seat) {
 		return false
 	}
 	open := 0

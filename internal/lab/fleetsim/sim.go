@@ -21,6 +21,10 @@ type Config struct {
 	// Warm starts every machine trusted and measured, but for those that have never been right.
 	Warm    bool
 	Tactics Tactics
+	// Reseat, if set, changes each seat in ways that a fleet file has no keys for.
+	Reseat func(*fleet.Seat)
+	// BadShards, if set, are the shards that same-bug machines get wrong, whatever their rate.
+	BadShards []uint64
 
 	// Rival, if set, runs the fleet in place of Tidepool's rules.
 	Rival  Rival

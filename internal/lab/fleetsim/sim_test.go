@@ -141,7 +141,7 @@ func TestUpsetsCostLittle(t *testing.T) {
 
 func trialOf(policy Policy, kind fleet.Kind, share float64) Trial {
 	return Trial{
-		Policy: policy, Agents: 200, Shards: 2000, Kind: kind, Share: share,
+		Policy: policy, Day: fleet.Full(), Agents: 200, Shards: 2000, Kind: kind, Share: share,
 		Tactics: Repertoire()[0], Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 	}
 }

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,8 +15,25 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// Sleeper is honest until a random moment in the job, and from then on always wrong.
-const Sleeper fleet.Kind = "sleeper"
+// The kinds of trial that are no kind of liar in a fleet file.
+const (
+	// Sleeper is honest until a random moment in the job, and from then on always wrong.
+	Sleeper fleet.Kind = "sleeper"
+	// ClassBug is one more class of machine, all of which are wrong alike on a few shards.
+	ClassBug fleet.Kind = "class-bug"
+	// Office has the largest office plot with one machine of another owner. The office gambles.
+	Office fleet.Kind = "office"
+	// Accomplice is the same plot, in which the one machine gambles and the office backs it.
+	Accomplice fleet.Kind = "accomplice"
+	// SmallPool draws for each job 3 to 20 owners, 1 to 200 shards, and two owners who are wrong alike,
+	// or one if there are under five.
+	SmallPool fleet.Kind = "small-pool"
+)
+
+// Kinds lists the kinds of trial.
+func Kinds() []fleet.Kind {
+	return []fleet.Kind{fleet.Always, fleet.Flaky, fleet.SameBug, Sleeper, ClassBug, fleet.Plotter, Office, Accomplice, SmallPool}
+}
 
 // A Policy is one of Tidepool's assurances, or a [Rival].
 type Policy string
@@ -69,21 +84,37 @@ func Repertoire() []Tactics {
 
 // A Trial is a job on a warm pool, whose liars have clean records.
 type Trial struct {
-	Policy  Policy
-	Agents  int
-	Shards  uint64
-	Kind    fleet.Kind
-	Share   float64 // of the agents that lie
-	Tactics Tactics
-	Rules   ledger.Rules
-	Tuning  dispatch.Tuning
+	Policy Policy
+	// Day is the run whose fleet it has, but for the number of agents and the liars.
+	Day    fleet.Run
+	Agents int
+	Shards uint64
+	Kind   fleet.Kind
+	Share  float64 // of the agents that lie
+	// BadShards is how many shards a [ClassBug] spoils.
+	BadShards int
+	// Classes, if set, are the sizes of the classes of machine, in any unit.
+	Classes []float64
+	// Claims, if set, are the class that a quarter of the plotters claim, and the class of the rest. Only the quarter gamble.
+	Claims []int
+	// Vouched is the share of the agents that are vouched for. With EveryBlock, the job asks for their votes on all blocks.
+	Vouched    float64
+	EveryBlock bool
+	Tactics    Tactics
+	Rules      ledger.Rules
+	Tuning     dispatch.Tuning
 }
 
 // Risk is what came of many trials.
 type Risk struct {
 	Jobs int `json:"jobs"`
 	// Wrong jobs have a wrong value in their result.
-	Wrong        int     `json:"wrong"`
+	Wrong int `json:"wrong"`
+	// Stuck jobs did not end. Seeds has those of the first few that were wrong or stuck.
+	Stuck int     `json:"stuck"`
+	Seeds []int64 `json:"seeds,omitempty"`
+	// OneClass is the share of the shards that rest on one class of machine.
+	OneClass     float64 `json:"one_class"`
 	RunsPerShard float64 `json:"runs_per_shard"`
 	// Agents that lied, those of them that were caught, and those marked without a lie. Rivals mark nobody.
 	Lied   int `json:"lied"`
@@ -95,7 +126,8 @@ const (
 	// flakeRate is the share of shards that flaky and same-bug machines get wrong.
 	flakeRate = 0.01
 	// A trial's pool has been up for upFor shard times, an hour of a real day. Hunts have that much saved.
-	upFor = 60
+	upFor      = 60
+	seedsShown = 10
 )
 
 // Repeat runs the trial once for each of some seeds, and calls progress after each.
@@ -119,41 +151,39 @@ func (t Trial) Repeat(ctx context.Context, firstSeed int64, jobs int, progress f
 func (r *Risk) add(one Risk) {
 	r.Jobs++
 	r.RunsPerShard += (one.RunsPerShard - r.RunsPerShard) / float64(r.Jobs)
+	r.OneClass += (one.OneClass - r.OneClass) / float64(r.Jobs)
+	if r.Stuck += one.Stuck; len(r.Seeds) < seedsShown {
+		r.Seeds = append(r.Seeds, one.Seeds...)
+	}
 	r.Wrong, r.Lied, r.Caught, r.Framed = r.Wrong+one.Wrong, r.Lied+one.Lied, r.Caught+one.Caught, r.Framed+one.Framed
 }
 
 func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
-	profile := Full().Fleet
-	up := upFor * profile.ShardTime.Duration
-	liars := fleet.Liars{Kind: t.Kind, Share: t.Share, Rate: flakeRate}
-	if t.Kind == Sleeper {
-		busy := scale(profile.ShardTime.Duration, 2*float64(t.Shards)/float64(max(t.Agents, 1)))
-		liars.Kind, liars.After.Duration = fleet.Always, up+time.Duration(rand.New(rand.NewPCG(uint64(seed), 1)).Int64N(int64(busy)+1))
-	}
-	profile.Agents, profile.Seed, profile.Liars = t.Agents, seed, []fleet.Liars{liars}
-
-	if err := (Run{Fleet: profile, Shards: t.Shards}).Validate(); err != nil {
+	c, err := t.cast(seed)
+	if err != nil {
 		return risk, err
 	}
-
-	config := NewConfig(profile)
-	config.Cancelled = ctx.Err
-	config.Warm, config.Tactics, config.Rules, config.Tuning = true, t.Tactics, t.Rules, t.Tuning
-	assurance := t.Policy.apply(&config)
-	s := New(config)
-	s.Run(up)
-	// Single shards give liars the most blocks to meet on.
-	j := s.Submit(Order{Shards: t.Shards, Assurance: assurance, MaxBlock: 1})
-	if !s.Finish(j) {
-		return risk, stuck(seed)
+	c.config.Cancelled = ctx.Err
+	c.order.Assurance = t.Policy.apply(&c.config)
+	s := New(c.config)
+	for number := range s.seats {
+		if seat := &s.seats[number]; c.vouchesFor(seat.Seat) && c.config.Rival == "" {
+			s.Do(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(seat.occupant.id), Vouched: true}}})
+		}
 	}
-	if risk.RunsPerShard = j.RunsPerShard(); j.Wrong {
-		risk.Wrong = 1
+	s.Run(c.submitAt)
+	j := s.Submit(c.order)
+	switch {
+	case !s.Finish(j):
+		risk.Stuck, risk.Seeds = 1, []int64{seed}
+	case j.Wrong:
+		risk.Wrong, risk.Seeds = 1, []int64{seed}
 	}
-	if config.Rival == "" {
+	if risk.RunsPerShard = j.RunsPerShard(); c.config.Rival == "" {
 		risk.Lied, risk.Caught, risk.Framed = s.Census()
+		risk.OneClass = float64(s.Ledger().Job(j.ID).OneClassShards()) / float64(j.Shards)
 	}
-	return risk, nil
+	return risk, ctx.Err()
 }
 
 func stuck(seed int64) error { return fmt.Errorf("with seed %d, a job did not end", seed) }

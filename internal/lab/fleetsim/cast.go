@@ -1,0 +1,126 @@
+package fleetsim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+)
+
+// A cast is one job of a trial: who is in its pool, and who lies.
+type cast struct {
+	Trial
+	random   *rand.Rand
+	config   Config
+	order    Order
+	submitAt time.Duration
+}
+
+func (t Trial) cast(seed int64) (*cast, error) {
+	c := &cast{Trial: t, random: rand.New(rand.NewPCG(uint64(seed), 1))}
+	profile, warm, rate := RunOf(t.Day).Fleet, true, flakeRate
+	if t.Kind == SmallPool {
+		warm, rate = c.random.IntN(4) > 0, math.Pow(flakeRate, c.random.Float64())
+		c.drawSmallPool(&profile)
+	}
+	c.submitAt = upFor * profile.ShardTime.Duration
+	profile.Agents, profile.Seed, profile.Liars = c.Agents, seed, []fleet.Liars{c.liars(profile.ShardTime.Duration, rate)}
+	if err := cmp.Or(Run{Fleet: profile, Shards: c.Shards}.Validate(), c.validate(profile)); err != nil {
+		return nil, err
+	}
+
+	c.config = NewConfig(profile)
+	c.config.Warm, c.config.Tactics, c.config.Rules, c.config.Tuning = warm, t.Tactics, t.Rules, t.Tuning
+	c.config.Reseat, c.config.Tactics.Gambles = c.reseat, c.gambles
+	for c.Kind == ClassBug && len(c.config.BadShards) < c.BadShards {
+		c.config.BadShards = append(c.config.BadShards, c.random.Uint64N(c.Shards))
+	}
+	// Single shards give liars the most blocks to meet on.
+	c.order = Order{Shards: c.Shards, MaxBlock: 1, Vouched: t.EveryBlock}
+	return c, nil
+}
+
+func (c *cast) validate(profile fleet.Profile) error {
+	switch {
+	case len(c.Claims) != 0 && len(c.Claims) != 2:
+		return errors.New("plotters claim two classes: the gamblers', and their backers'")
+	case c.Kind == ClassBug && c.BadShards < 1:
+		return errors.New("a class's bug must spoil at least one shard")
+	case (c.Kind == Office || c.Kind == Accomplice) && profile.Offices.Count == 0:
+		return fmt.Errorf("the fleet %q has no offices", c.Day.Name)
+	case c.EveryBlock && c.Vouched <= 0:
+		return errors.New("a vouched vote on every block needs some vouched machines")
+	}
+	return nil
+}
+
+func (c *cast) drawSmallPool(profile *fleet.Profile) {
+	c.Agents, c.Shards = 3+c.random.IntN(18), uint64(math.Round(math.Pow(200, c.random.Float64())))
+	c.Kind = []fleet.Kind{fleet.Always, Sleeper, fleet.SameBug, fleet.Flaky, fleet.Plotter}[c.random.IntN(5)]
+	if c.Share = 2 / float64(c.Agents); c.Agents <= draw.FewOwners {
+		c.Share /= 2
+	}
+	profile.Offices, profile.Platforms = fleet.Offices{}, 1+c.random.IntN(4)
+}
+
+func (c *cast) liars(shardTime time.Duration, rate float64) fleet.Liars {
+	liars := fleet.Liars{Kind: c.Kind, Share: c.Share, Rate: rate}
+	switch c.Kind {
+	case Sleeper:
+		busy := scale(shardTime, 2*float64(c.Shards)/float64(max(c.Agents, 1)))
+		liars.Kind, liars.After.Duration = fleet.Always, c.submitAt+time.Duration(c.random.Int64N(int64(busy)+1))
+	case ClassBug:
+		liars.Kind = fleet.SameBug
+	case Office, Accomplice:
+		liars.Kind, liars.Share = fleet.Plotter, 1/float64(max(c.Agents, 1))
+	}
+	return liars
+}
+
+func (c *cast) reseat(seat *fleet.Seat) {
+	if len(c.Classes) > 0 {
+		seat.Platform = c.drawClass()
+	}
+	switch {
+	case seat.Kind() == fleet.Plotter:
+		seat.Office = 0 // a large owner's machines are drawn less
+		if len(c.Claims) > 0 {
+			seat.Platform = c.Claims[min(seat.Number%gamblersOneIn, 1)]
+		}
+	case seat.Liars != nil && c.Kind == ClassBug:
+		seat.Platform = max(c.config.Fleet.Platforms, len(c.Classes), 1)
+	case seat.Office == 1 && (c.Kind == Office || c.Kind == Accomplice):
+		seat.Liars = &c.config.Fleet.Liars[0]
+	}
+}
+
+func (c *cast) drawClass() int {
+	class, total := 0, 0.0
+	for number, size := range c.Classes {
+		if total += size; c.random.Float64()*total < size {
+			class = number
+		}
+	}
+	return class
+}
+
+const gamblersOneIn = 4
+
+func (c *cast) gambles(seat fleet.Seat) bool {
+	switch c.Kind {
+	case Office:
+		return seat.Office == 1
+	case Accomplice:
+		return seat.Office == 0
+	}
+	return len(c.Claims) == 0 || seat.Number%gamblersOneIn == 0
+}
+
+func (c *cast) vouchesFor(seat fleet.Seat) bool {
+	return seat.Liars == nil && c.random.Float64() < c.Vouched
+}
