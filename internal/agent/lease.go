@@ -30,6 +30,8 @@ type lease struct {
 	ranFor, longest time.Duration // of the finished shards
 
 	answer *wire.Answer // its lease may yet be replaced
+	// packed is its value as pieces carry it, once they have been asked for.
+	packed func() []byte
 	// renewed is set until the pool has been sent the answer under its latest ticket.
 	renewed bool
 }
@@ -138,7 +140,7 @@ func (a *Agent) acknowledge(ack *wire.Ack) {
 			a.forget(l)
 		}
 	case wire.Ack_OUTCOME_SEND_VALUE:
-		a.session.sendValue(l)
+		a.session.sendValue(l, ack)
 	default:
 		a.sendAgainAfter(l, time.Duration(ack.RetryAfterMs)*time.Millisecond)
 	}

@@ -20,7 +20,7 @@ type outbox struct {
 	progress  bool
 	released  []*wire.Block
 	answers   []*lease
-	values    []*lease // answers whose value was asked for
+	values    []askedValue
 }
 
 func newOutbox() outbox { return outbox{wake: make(chan struct{}, 1)} }
@@ -36,8 +36,6 @@ func (s *session) sendRelease(block *wire.Block) {
 }
 
 func (s *session) sendAnswer(l *lease) { s.post(func() { s.answers = append(s.answers, l) }) }
-
-func (s *session) sendValue(l *lease) { s.post(func() { s.values = append(s.values, l) }) }
 
 func (s *session) post(change func()) {
 	if s == nil {
@@ -95,11 +93,8 @@ func (a *Agent) nextFrame(s *session) (_ *wire.FromAgent, heartbeat time.Duratio
 		s.capacity, s.released = nil, nil
 		return frame, s.heartbeat
 	}
-	for len(s.values) > 0 {
-		l := s.values[0]
-		if s.values = s.values[1:]; a.holds(l) {
-			return &wire.FromAgent{Answers: []*wire.Answer{a.signedAnswer(l, true)}}, s.heartbeat
-		}
+	if frame := a.nextValue(s); frame != nil {
+		return frame, s.heartbeat
 	}
 	s.answers, s.values = nil, nil // lets go of the leases that the old arrays point to
 	return nil, s.heartbeat

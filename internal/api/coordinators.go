@@ -86,6 +86,6 @@ func (s *server) drainCoordinator(c *call) (any, error) {
 }
 
 func (s *server) getBackup(c *call) (any, error) {
-	write := func(w io.Writer) error { return s.node.Replica().Backup(c.Context(), w) }
+	write := func(w io.Writer) error { return s.node.Backup(c.Context(), w) }
 	return download{"application/octet-stream", "tidepool.backup", write}, s.note(c, "took a backup")
 }

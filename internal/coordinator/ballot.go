@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const (
@@ -37,7 +38,7 @@ type ballot struct {
 
 func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 	block := answer.GetLease().GetBlock()
-	if r.ledger.Pool().Halted != "" {
+	if r.ledger.Pool().Halted != "" || r.rooms.Full {
 		s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
 		return
 	}
@@ -46,8 +47,7 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 	}
 	if answer.Kind == wire.Answer_KIND_TIMED_OUT && answer.TimeoutMs < r.ledger.Job(block.Job).Order().TimeoutMs {
 		// The agent was told a shorter limit than the job has, so this says nothing of the shard.
-		r.dispatcher.Release(now, s.worker.ID(), block.Job, poolSpan(block))
-		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
+		r.returnLease(now, s, block)
 		return
 	}
 	var vote *schema.Vote
@@ -59,18 +59,36 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
 		return
 	case !tiny && !r.ledger.NeedsValue(vote):
+	case answer.Value == nil && r.usesObjects():
+		r.awaitValue(now, vote)
+		return
 	case answer.Value == nil:
 		r.askForValue(s, block)
 		return
 	case !r.provesValue(s, answer):
 		return
+	case reduce.Check(r.ledger.Job(vote.Job).Contract(), ledger.SpanOf(vote), answer.Value) != nil:
+		r.returnLease(now, s, block)
+		return
+	case !r.hasRoomFor(vote):
+		vote.ValueLater = true
 	case tiny:
 		vote.Value = &schema.Tail{Data: answer.Value}
 	default:
 		j := r.ledger.Job(vote.Job)
 		vote.Value = r.proposeParts(j.ID(), ledger.ValueKey(j.Serial(), vote.Start, contract.Hash(vote.Hash)), answer.Value)
 	}
+	r.cast(now, vote)
+}
 
+// returnLease takes an answer as a lease that was given back.
+func (r *reign) returnLease(now time.Duration, s *session, block *wire.Block) {
+	r.dispatcher.Release(now, s.worker.ID(), block.Job, poolSpan(block))
+	s.acknowledge(block, wire.Ack_OUTCOME_DONE)
+}
+
+// cast adds a vote to the ballot.
+func (r *reign) cast(now time.Duration, vote *schema.Vote) {
 	b := &r.ballot
 	if len(b.votes) == 0 {
 		b.opened = now
@@ -152,7 +170,7 @@ func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
 		block.Job, block.Start, block.Level = vote.Job, vote.Start, vote.Level
 		switch {
 		case s == nil:
-		case outcome.Err != nil:
+		case outcome.Err != nil, r.usesObjects() && slices.Contains(outcome.NeedValue, i):
 			s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
 		case slices.Contains(outcome.NeedValue, i):
 			r.askForValue(s, block)
@@ -162,6 +180,7 @@ func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
 	}
 }
 
+// askForValue has the whole value sent with its answer, as version 1 of the rules needs.
 func (r *reign) askForValue(s *session, block *wire.Block) {
 	s.link.announce(r.ledger.Job(block.Job))
 	s.acknowledge(block, wire.Ack_OUTCOME_SEND_VALUE)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -24,12 +26,17 @@ type Config struct {
 	// OperatorTokenHash is that of [FirstOperator], if this coordinator founds the pool.
 	OperatorTokenHash contract.Hash
 	SigningKey        ed25519.PrivateKey
-	Logger            *slog.Logger
+	// Bucket, if set, holds bulk data in place of the coordinators' disks.
+	Bucket *objects.BucketConfig
+	Logger *slog.Logger
 }
 
 // A Coordinator runs a [Core] on a real disk, clock and network. It is safe for concurrent use.
 type Coordinator struct {
 	host    *replica.Host
+	objects *objects.Store
+	// running ends the transfers of chores.
+	running context.Context
 	logger  *slog.Logger
 	metrics *metrics
 
@@ -44,17 +51,22 @@ type Coordinator struct {
 func Open(config Config) (*Coordinator, error) {
 	c := &Coordinator{logger: config.Logger, watchers: map[uint64]chan struct{}{}}
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
-	began := time.Now()
+	began, inventory := time.Now(), objects.NewInventory()
 	c.core = NewCore(CoreConfig{
 		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
+		Objects: coreObjects{c}, Inventory: inventory,
 		Folders: runtime.GOMAXPROCS(0), OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
 	})
 	config.Replica.Version = schema.Version
+	config.Replica.Incomplete = func() bool { return config.Bucket == nil && inventory.Counts().Missing > 0 }
 	var err error
 	if c.host, err = replica.Open(config.Replica, machine{c}); err != nil {
 		return nil, err
+	}
+	if err := c.openObjects(config, inventory); err != nil {
+		return nil, errors.Join(err, c.host.Close())
 	}
 	c.core.SetLog(lockedLog{c.host, c})
 	return c, nil
@@ -66,7 +78,9 @@ func (c *Coordinator) Replica() *replica.Host { return c.host }
 // Run works until ctx ends, or the disk cannot be trusted.
 func (c *Coordinator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	c.running = ctx
 	group.Go(func() error { return c.host.Run(ctx) })
+	group.Go(func() error { c.objects.Run(ctx); return nil })
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
 	for {
@@ -192,11 +206,4 @@ func (c *Coordinator) wakeWatchers(job uint64) {
 		close(changed)
 		delete(c.watchers, job)
 	}
-}
-
-// RestoreEntry returns the first entry of a pool that is restored from a backup. It raises the epoch.
-func RestoreEntry() []byte {
-	secret := make([]byte, ledger.SecretBytes)
-	rand.Read(secret)
-	return encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, time.Now())
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -44,6 +45,10 @@ type CoreConfig struct {
 	// Random must be unpredictable, and never fail.
 	Random io.Reader
 	Logger *slog.Logger
+
+	// Objects keeps large values, and Inventory is told which. A simulator whose values are all small leaves them nil.
+	Objects   Objects
+	Inventory *objects.Inventory
 
 	// Folders is how many goroutines a chore may use. A simulator leaves it zero, for none.
 	Folders int
@@ -124,7 +129,7 @@ func (c *Core) Load(store replica.Reader) error {
 	l, err := ledger.Load(c.config.Rules, store)
 	if err == nil {
 		c.Follow()
-		c.ledger = l
+		c.useLedger(l)
 	}
 	return err
 }
@@ -141,6 +146,7 @@ func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
 func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) any {
 	epoch, version := c.ledger.Pool().Epoch, c.ledger.RulesVersion()
 	outcome := c.ledger.Apply(index, command, store)
+	c.followObjects(outcome)
 	switch {
 	case c.leading && c.ledger.Pool().Epoch != epoch:
 		c.beginReign() // the old secret's tickets are void

@@ -8,7 +8,6 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 const (
@@ -27,21 +26,21 @@ type folds struct {
 	failed ledger.FoldPlan
 }
 
-func (r *reign) planFolds(s *sealer, plans []ledger.FoldPlan) *Chore {
+func (r *reign) planFolds(s *sealer, plans []ledger.FoldPlan) *folding {
 	f, c, folders := &folds{plans: plans}, s.job.Contract(), r.config.Folders
-	return &Chore{
-		run: func(store replica.Reader) error { return f.run(c, store, folders) },
+	return &folding{
+		run: func(source valueSource) error { return f.run(c, source, folders) },
 		propose: func(done func(ledger.Outcome)) {
 			if len(f.values) < len(plans) || len(plans) == foldPages {
 				s.nextFold = 0 // there are more
 			}
 			f.propose(r, s.job, done)
 		},
-		basis: func() []ledger.Piece { return []ledger.Piece{{Span: f.failed.Span, Version: f.failed.Version}} },
+		upheld: func() bool { return s.job.Upholds([]ledger.Piece{{Span: f.failed.Span, Version: f.failed.Version}}) },
 	}
 }
 
-func (f *folds) run(c *contract.Contract, store replica.Reader, folders int) error {
+func (f *folds) run(c *contract.Contract, source valueSource, folders int) error {
 	values, errs := make([][]byte, len(f.plans)), make([]error, len(f.plans))
 	var taken, bytes atomic.Int64
 	fold := func() {
@@ -50,7 +49,7 @@ func (f *folds) run(c *contract.Contract, store replica.Reader, folders int) err
 			if i >= len(f.plans) {
 				return
 			}
-			if value, err := foldPieces(c, store, f.plans[i].Pieces); err != nil {
+			if value, err := foldPieces(c, source, f.plans[i].Pieces); err != nil {
 				errs[i] = err
 			} else {
 				values[i] = value.Encode()

@@ -14,7 +14,7 @@ func (m machine) Load(store replica.Reader) error {
 	if err == nil {
 		m.c.locked(func() {
 			m.c.follow()
-			m.c.core.ledger = l
+			m.c.core.useLedger(l)
 		})
 	}
 	return err

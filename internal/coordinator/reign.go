@@ -35,11 +35,14 @@ type reign struct {
 	sessions []*session // attached, by worker id
 	ballot   ballot
 	sealers  []*sealer // one for each running job
+	uploads  uploads
+	stamps   stamps
+	rooms    rooms
 }
 
 func newReign(c *Core) *reign {
 	now := c.config.Uptime()
-	r := &reign{Core: c, term: c.log.Status().Term, began: now, lastSweep: now}
+	r := &reign{Core: c, term: c.log.Status().Term, began: now, lastSweep: now, uploads: newUploads(), stamps: newStamps(c.ledger)}
 	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j)
@@ -55,9 +58,12 @@ func (r *reign) tick() {
 		r.start()
 	}
 	r.dispatcher.Tick(now)
+	r.reviewRoom(now)
+	r.reviewUploads(now)
 	r.proposeVotes()
+	r.raiseFloor(now)
 	if now-r.lastSweep >= sweepInterval {
-		r.lastSweep = now
+		r.lastSweep, r.stamps.used = now, r.usesObjects() // an earlier leader may have left some behind
 		r.Propose(&schema.Command{Op: &schema.Command_Sweep{Sweep: true}}, nil)
 	}
 }

@@ -1,15 +1,19 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -54,18 +58,27 @@ func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error
 // Provisional returns the outputs of a job's first shards, as far as they are
 // all done, and how many those are. With none, the value is nil.
 func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce.Value, shards uint64, err error) {
-	var terms *contract.Contract
-	var pieces []ledger.Piece
-	err = c.readJob(ctx, id, func(j *ledger.Job) error {
-		terms, pieces = j.Contract(), j.KeptPieces()
-		return nil
-	})
-	if err != nil || len(pieces) == 0 {
-		return nil, 0, err
+	// The pieces may be merged and dropped while they are read.
+	const tries = 5
+	for range tries {
+		var terms *contract.Contract
+		var pieces []ledger.Piece
+		err = c.readJob(ctx, id, func(j *ledger.Job) error {
+			terms, pieces = j.Contract(), c.core.ledger.FirstPieces(j)
+			return nil
+		})
+		if err != nil || len(pieces) == 0 {
+			return nil, 0, err
+		}
+		value, err = foldPieces(terms, c.values(), pieces)
+		if !errors.Is(err, objects.ErrNotFound) && !errors.Is(err, replica.ErrNotFound) {
+			return value, pieces[len(pieces)-1].Span.End(), err
+		}
 	}
-	value, err = foldPieces(terms, c.host.Store(), pieces)
-	return value, pieces[len(pieces)-1].Span.End(), err
+	return nil, 0, err
 }
+
+func (c *Coordinator) values() valueSource { return valueSource{c.host.Store(), coreObjects{c}} }
 
 // Export returns what [bundle.Write] needs to write a sealed job's export.
 func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Source, err error) {
@@ -81,6 +94,9 @@ func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Sour
 		blob, err := c.OpenBlob(ctx, hash)
 		return io.NopCloser(blob), err
 	}
-	source.Subtree = func(index int, _ reduce.Block) ([]byte, error) { return ReadValue(c.host.Store(), pieces[index].Key) }
+	source.Subtree = func(index int, _ reduce.Block) (value []byte, err error) {
+		err = c.values().visit(pieces[index], func(encoded []byte) error { value = bytes.Clone(encoded); return nil })
+		return value, err
+	}
 	return source, err
 }

@@ -2,15 +2,16 @@ package coordinator
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -27,6 +28,13 @@ type sealer struct {
 	// busy lasts from planning a chore until its proposal has finished.
 	busy               bool
 	nextFold, nextRoot time.Duration
+	retryAt            time.Duration
+	overflow           *overflow
+
+	// The job runs only blocks that start before runsTo.
+	room     room
+	runsTo   uint64
+	storeErr error
 
 	// The pages that root holds so far. Only the chore under way touches these.
 	root     *reduce.Folder
@@ -34,21 +42,14 @@ type sealer struct {
 	hashes   []contract.Hash
 }
 
-// A Chore is slow work on the store. The caller gets it from [Core.Chores], may
-// run it on any goroutine, and then hands it to [Core.FinishChore].
-type Chore struct {
-	reign  *reign
-	sealer *sealer
-	run    func(replica.Reader) error
-	// propose puts what run found in the log, and calls done once that has finished.
+// A folding is one step of a sealer.
+type folding struct {
+	run func(valueSource) error
+	// propose, if set, puts what run found in the log, and calls done once that has finished.
 	propose func(done func(ledger.Outcome))
-	// basis returns the kept subtrees that run was folding when it failed.
-	basis func() []ledger.Piece
-	err   error
+	// upheld reports whether the values that overflowed in run are still the job's, and all before them are settled.
+	upheld func() bool
 }
-
-// Run does the chore. It touches nothing that the core does.
-func (c *Chore) Run(store replica.Reader) { c.err = c.run(store) }
 
 func (r *reign) trackSealing(j *ledger.Job) {
 	at := slices.IndexFunc(r.sealers, func(s *sealer) bool { return s.job == j })
@@ -60,26 +61,20 @@ func (r *reign) trackSealing(j *ledger.Job) {
 	}
 }
 
-// Chores returns those that are due. The caller asks after each tick.
-func (c *Core) Chores() []*Chore {
-	r := c.reign
-	if r == nil || c.ledger.Pool().Halted != "" {
+// sealingChore returns nil if nothing is due.
+func (r *reign) sealingChore(s *sealer) *Chore {
+	if s.busy || r.rooms.Full || r.config.Uptime() < s.retryAt {
 		return nil
 	}
-	var chores []*Chore
-	for _, s := range r.sealers {
-		if s.busy {
-			continue
-		}
-		if chore := r.planChore(s); chore != nil {
-			chore.reign, chore.sealer, s.busy = r, s, true
-			chores = append(chores, chore)
-		}
+	f := r.planFolding(s)
+	if f == nil {
+		return nil
 	}
-	return chores
+	s.busy = true
+	return &Chore{reign: r, run: f.run, finish: func(err error) { r.finishFolding(s, f, err) }}
 }
 
-func (r *reign) planChore(s *sealer) *Chore {
+func (r *reign) planFolding(s *sealer) *folding {
 	now := r.config.Uptime()
 	if version, complete := s.job.Complete(); complete {
 		if r.dispatcher.Hunting(s.job.ID()) {
@@ -90,50 +85,77 @@ func (r *reign) planChore(s *sealer) *Chore {
 	if now >= s.nextRoot {
 		s.nextRoot = now + rootInterval
 		if pieces := s.job.KeptPieces(); len(pieces) > len(s.versions) {
-			run := func(store replica.Reader) error { return s.foldRoot(store, pieces) }
-			return &Chore{run: run, basis: func() []ledger.Piece { return pieces }}
+			run := func(source valueSource) error { return s.foldRoot(source, pieces) }
+			return &folding{run: run, upheld: func() bool { return s.job.Upholds(pieces) }}
 		}
 	}
 	if now < s.nextFold && s.job.Unsettled() > 0 {
 		return nil
 	}
 	s.nextFold = now + foldInterval
+	if s.job.Bulky() || s.room >= scarce {
+		return r.planMerges(s)
+	}
 	if plans := r.ledger.FoldPlans(s.job, foldPages); len(plans) > 0 {
 		return r.planFolds(s, plans)
 	}
 	return nil
 }
 
-// FinishChore proposes what a chore has found.
-func (c *Core) FinishChore(chore *Chore) {
-	r, s := chore.reign, chore.sealer
+func (r *reign) finishFolding(s *sealer, f *folding, err error) {
 	done := func(ledger.Outcome) { s.busy = false }
 	switch {
-	case r.over() || !s.job.Running():
-	case errors.Is(chore.err, reduce.ErrOverflow):
-		r.judgeOverflow(chore, done)
-	case chore.err != nil:
-		// The job stays busy, and so unsealed, until another leader tries with its own disk.
-		c.config.Logger.Error("cannot fold a job", "job", ledger.JobName(s.job.ID()), "error", chore.err)
-		if c.config.OnDamage != nil {
-			c.config.OnDamage(chore.err)
-		}
-	case chore.propose != nil:
-		chore.propose(done)
+	case err == nil && f.propose != nil:
+		f.propose(done)
+	case errors.Is(err, reduce.ErrOverflow):
+		r.judgeOverflow(s, f, err, done)
 	default:
-		s.busy = false
+		if s.busy = false; err != nil {
+			r.foldingFailed(s, err)
+		}
+	}
+}
+
+// foldingFailed has lost values computed again, and leaves a damaged store to another leader. All else is tried again.
+func (r *reign) foldingFailed(s *sealer, errs ...error) {
+	if !s.job.Running() {
+		return // its values have gone with it
+	}
+	s.retryAt = r.config.Uptime() + storeRetry
+	lost := &schema.Lose{Job: s.job.ID()}
+	for _, err := range errs {
+		switch failed, ofObject := errors.AsType[objectError](err); {
+		case err == nil, errors.Is(err, reduce.ErrOverflow):
+		case !ofObject:
+			s.retryAt = math.MaxInt64
+			r.config.Logger.Error("cannot fold a job", "job", ledger.JobName(s.job.ID()), "error", err)
+			if r.config.OnDamage != nil {
+				r.config.OnDamage(err)
+			}
+			return
+		case !errors.Is(err, objects.ErrNotFound):
+			r.noteStoring(s.job.ID(), err)
+		case r.ledger.Holds(ledger.NameOf(failed.piece.Object)):
+			span := failed.piece.Span
+			r.config.Logger.Error("a value is lost, so its shards are run again", "job", ledger.JobName(s.job.ID()), "shards", span.String())
+			lost.Pieces = append(lost.Pieces, &schema.Subtree{Start: span.Start, Level: uint32(span.Level), Object: failed.piece.Object})
+		}
+	}
+	if len(lost.Pieces) > 0 {
+		r.Propose(&schema.Command{Op: &schema.Command_Lose{Lose: lost}}, nil)
 	}
 }
 
 // judgeOverflow fails a job only for values that have their quorum, since a liar can make any sum overflow.
-func (r *reign) judgeOverflow(chore *Chore, done func(ledger.Outcome)) {
-	s, j := chore.sealer, chore.sealer.job
+func (r *reign) judgeOverflow(s *sealer, f *folding, err error, done func(ledger.Outcome)) {
+	j := s.job
 	s.forgetRoot()
 	switch {
-	case j.Order().Assurance == schema.Assurance_ASSURANCE_SCREENING:
+	case !j.Running():
+	case j.Screening():
 		r.Propose(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}}, done)
-	case j.Upholds(chore.basis()):
-		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(chore.err.Error() + "\n")}}
+	case f.upheld():
+		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(err.Error() + "\n")}}
 		r.Propose(&schema.Command{Op: &schema.Command_Fail{Fail: fail}}, done)
 	default:
 		s.busy = false
@@ -146,7 +168,7 @@ func (s *sealer) forgetRoot() {
 }
 
 // foldRoot brings root up to pieces. It starts again if a page that it holds has been overturned.
-func (s *sealer) foldRoot(store replica.Reader, pieces []ledger.Piece) error {
+func (s *sealer) foldRoot(source valueSource, pieces []ledger.Piece) error {
 	for i, version := range s.versions {
 		if pieces[i].Version != version {
 			s.forgetRoot()
@@ -154,7 +176,7 @@ func (s *sealer) foldRoot(store replica.Reader, pieces []ledger.Piece) error {
 		}
 	}
 	for _, piece := range pieces[len(s.versions):] {
-		hash, err := addPiece(s.root, store, piece)
+		hash, err := addPiece(s.root, source, piece)
 		if err != nil {
 			return err
 		}
@@ -163,7 +185,7 @@ func (s *sealer) foldRoot(store replica.Reader, pieces []ledger.Piece) error {
 	return nil
 }
 
-func (r *reign) planFinish(s *sealer, version uint64) *Chore {
+func (r *reign) planFinish(s *sealer, version uint64) *folding {
 	j, c, pieces := s.job, s.job.Contract(), s.job.KeptPieces()
 	assurance, key := j.Order().Assurance, r.config.SigningKey
 	seal := bundle.Seal{
@@ -173,8 +195,8 @@ func (r *reign) planFinish(s *sealer, version uint64) *Chore {
 	}
 	var encoded []byte
 	result := new(schema.Result)
-	run := func(store replica.Reader) error {
-		if err := s.foldRoot(store, pieces); err != nil {
+	run := func(source valueSource) error {
+		if err := s.foldRoot(source, pieces); err != nil {
 			return err
 		}
 		root, err := s.root.Value()
@@ -194,7 +216,7 @@ func (r *reign) planFinish(s *sealer, version uint64) *Chore {
 		finish := &schema.Finish{Job: j.ID(), Version: version, Result: result, Root: r.proposeParts(j.ID(), j.RootKey(), encoded)}
 		r.Propose(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}, done)
 	}
-	return &Chore{run: run, propose: propose, basis: func() []ledger.Piece { return pieces }}
+	return &folding{run: run, propose: propose, upheld: func() bool { return j.Upholds(pieces) }}
 }
 
 // AssuranceName returns an assurance as a job file spells it.

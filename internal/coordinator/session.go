@@ -30,6 +30,8 @@ type session struct {
 	worker  *ledger.Worker
 	voteKey *wire.VoteKey
 	pending *wire.ToAgent
+	// window is how much of a value it is asked for at once.
+	window uint64
 }
 
 func (s *session) open() bool { return s.link.sessions[s.id] == s }
@@ -54,7 +56,7 @@ func (r *reign) sessionOf(worker ledger.WorkerID) *session {
 
 func (r *reign) handle(l *Link, event *wire.Event) {
 	if event.Attach != nil && l.sessions[event.Session] == nil {
-		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach}
+		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach, window: firstWindow}
 		l.sessions[s.id] = s
 		r.admit(s)
 	}
@@ -82,7 +84,11 @@ func (r *reign) hear(s *session, event *wire.Event) {
 	if event.Capacity != nil {
 		r.dispatcher.SetCapacity(now, s.worker.ID(), poolCapacity(event.Capacity))
 	}
+	for _, piece := range event.Pieces {
+		r.takePiece(now, s, piece)
+	}
 	for _, block := range event.Released {
+		r.giveUpUpload(s, block)
 		r.dispatcher.Release(now, s.worker.ID(), block.GetJob(), poolSpan(block))
 	}
 }

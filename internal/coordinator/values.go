@@ -2,12 +2,15 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -30,32 +33,63 @@ func ReadValue(store replica.Reader, key []byte) ([]byte, error) {
 	}
 }
 
-// addPiece reads a piece's value into a folder, and returns its hash.
-func addPiece(folder *reduce.Folder, store replica.Reader, piece ledger.Piece) (contract.Hash, error) {
-	encoded, err := ReadValue(store, piece.Key)
+// A valueSource reads values wherever they are kept.
+type valueSource struct {
+	store   replica.Reader
+	objects Objects
+}
+
+// An objectError is a failure to read a piece's object, or to put a new one. Unlike others, it says nothing of this coordinator's store.
+type objectError struct {
+	piece ledger.Piece
+	err   error
+}
+
+func (e objectError) Error() string { return e.err.Error() }
+func (e objectError) Unwrap() error { return e.err }
+
+// visit passes a piece's value to use, which must not keep it. An object is checked against its
+// own hash, and was checked against the vote's when it came. Any other is checked against the vote's now.
+func (s valueSource) visit(piece ledger.Piece, use func(encoded []byte) error) error {
+	if piece.Object != nil {
+		packed, err := s.objects.Get(nameOf(piece.Object))
+		if err != nil {
+			return objectError{piece, fmt.Errorf("reading the value of %v: %w", piece.Span, err)}
+		}
+		return wire.Unpack(packed, math.MaxInt, use)
+	}
+	encoded, err := ReadValue(s.store, piece.Key)
 	if err != nil {
-		return contract.Hash{}, err
+		return err
 	}
-	return addValue(folder, piece, encoded)
+	return cmp.Or(checkValue(piece, encoded), use(encoded))
 }
 
-// addValue checks the hash where the ledger has one, so that only what was voted for is sealed.
-func addValue(folder *reduce.Folder, piece ledger.Piece, encoded []byte) (contract.Hash, error) {
-	hash := contract.HashOf(encoded)
-	if piece.Hash != (contract.Hash{}) && hash != piece.Hash {
-		return hash, fmt.Errorf("the stored value of %v has hash %s, not %s", piece.Span, hash, piece.Hash)
+// checkValue checks the hash where the ledger has one, so that only what was voted for is sealed.
+func checkValue(piece ledger.Piece, encoded []byte) error {
+	if piece.Hash != (contract.Hash{}) && contract.HashOf(encoded) != piece.Hash {
+		return fmt.Errorf("the stored value of %v does not have hash %s", piece.Span, piece.Hash)
 	}
-	return hash, folder.AddEncoded(piece.Span, encoded)
+	return nil
 }
 
-func foldPieces(c *contract.Contract, store replica.Reader, pieces []ledger.Piece) (*reduce.Value, error) {
+// addPiece reads a piece's value into a folder, and returns its hash.
+func addPiece(folder *reduce.Folder, source valueSource, piece ledger.Piece) (hash contract.Hash, err error) {
+	err = source.visit(piece, func(encoded []byte) error {
+		hash = contract.HashOf(encoded)
+		return folder.AddEncoded(piece.Span, encoded)
+	})
+	return hash, err
+}
+
+func foldPieces(c *contract.Contract, source valueSource, pieces []ledger.Piece) (*reduce.Value, error) {
 	folder := reduce.NewFolder(c, pieces[0].Span.Start)
 	end := pieces[len(pieces)-1].Span.End()
 	for len(pieces) > 0 {
-		added, err := addNeighbours(folder, store, pieces, end)
+		added, err := addNeighbours(folder, source.store, pieces, end)
 		if err == nil && added == 0 {
-			added = 1
-			_, err = addPiece(folder, store, pieces[0])
+			piece := pieces[0]
+			added, err = 1, source.visit(piece, func(encoded []byte) error { return folder.AddEncoded(piece.Span, encoded) })
 		}
 		if err != nil {
 			return nil, err
@@ -74,15 +108,15 @@ func addNeighbours(folder *reduce.Folder, store replica.Reader, pieces []ledger.
 		return 0, nil
 	}
 	err = store.Scan(prefix, func(key, value []byte) error {
-		if added == len(pieces) || !bytes.HasPrefix(key, pieces[added].Key) {
+		if added == len(pieces) || pieces[added].Object != nil || !bytes.HasPrefix(key, pieces[added].Key) {
 			return nil // outvoted
 		}
 		if len(value) == ledger.PartBytes {
 			return errSeveralParts
 		}
+		piece := pieces[added]
 		added++
-		_, err := addValue(folder, pieces[added-1], value)
-		return err
+		return cmp.Or(checkValue(piece, value), folder.AddEncoded(piece.Span, value))
 	})
 	if errors.Is(err, errSeveralParts) {
 		err = nil

@@ -46,7 +46,7 @@ func TestFoldsPiecesOfEveryShape(t *testing.T) {
 			pieces, want = append(pieces, put(span, rows)), append(want, rows...)
 		}
 
-		value, err := foldPieces(c, store, pieces)
+		value, err := foldPieces(c, valueSource{store: store}, pieces)
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -60,7 +60,7 @@ func TestFoldsPiecesOfEveryShape(t *testing.T) {
 		}
 
 		store.DeletePrefix(pieces[random.IntN(len(pieces))].Key)
-		if _, err := foldPieces(c, store, pieces); err == nil {
+		if _, err := foldPieces(c, valueSource{store: store}, pieces); err == nil {
 			t.Fatalf("seed %d: a missing value went unnoticed", seed)
 		}
 	}

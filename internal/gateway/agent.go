@@ -109,7 +109,7 @@ func (g *Gateway) readEvent(s *session) error {
 	if err != nil {
 		return err
 	}
-	cost := 1 + len(event.Answers) + len(event.Released) + len(event.Progress)/progressPerToken + size/bytesPerToken
+	cost := 1 + len(event.Answers) + len(event.Released) + len(event.Pieces) + len(event.Progress)/progressPerToken + size/bytesPerToken
 	g.checkValues(s, event)
 	if debt := g.pass(s, event, reserved, cost); debt > 0 {
 		g.metrics.throttled.Inc()
@@ -140,7 +140,7 @@ func (g *Gateway) pass(s *session, event *wire.Event, reserved reservation, cost
 	}
 	// The next Welcome makes the agent send them again.
 	if g.leader == nil || s.welcomedBy != g.leader {
-		event.Answers, event.Progress = nil, nil
+		event.Answers, event.Progress, event.Pieces = nil, nil, nil
 	}
 	if isEmpty(event) {
 		reserved.release()
@@ -153,5 +153,5 @@ func (g *Gateway) pass(s *session, event *wire.Event, reserved reservation, cost
 }
 
 func isEmpty(event *wire.Event) bool {
-	return event.Capacity == nil && len(event.Answers) == 0 && len(event.Released) == 0 && len(event.Progress) == 0
+	return event.Capacity == nil && len(event.Answers) == 0 && len(event.Released) == 0 && len(event.Progress) == 0 && len(event.Pieces) == 0
 }

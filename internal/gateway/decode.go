@@ -111,7 +111,7 @@ func decodeEvent(data []byte) (*wire.Event, error) {
 	if frame.Hello != nil {
 		return nil, violation("a second Hello")
 	}
-	event := &wire.Event{Answers: frame.Answers, Released: frame.Released, Progress: frame.Progress}
+	event := &wire.Event{Answers: frame.Answers, Released: frame.Released, Progress: frame.Progress, Pieces: frame.Pieces}
 	if frame.Capacity != nil {
 		event.Capacity = cleanCapacity(frame.Capacity)
 	}
@@ -130,7 +130,18 @@ func decodeEvent(data []byte) (*wire.Event, error) {
 			return nil, err
 		}
 	}
+	for i, piece := range event.Pieces {
+		if event.Pieces[i], err = cleanPiece(piece); err != nil {
+			return nil, err
+		}
+	}
 	return event, nil
+}
+
+// cleanPiece leaves the bytes to the leader, which alone has the whole value.
+func cleanPiece(p *wire.Piece) (*wire.Piece, error) {
+	block, err := cleanBlock(p.GetBlock())
+	return &wire.Piece{Block: block, Size: p.Size, Offset: p.Offset, Data: p.Data}, err
 }
 
 func cleanProgress(p *wire.Progress) (*wire.Progress, error) {

@@ -172,6 +172,10 @@ func (g *Gateway) noteAck(s *session, ack *wire.Ack) {
 	case wire.Ack_OUTCOME_RETRY:
 		s.allowance.grant(tokensPerLease)
 	case wire.Ack_OUTCOME_SEND_VALUE:
+		if ack.Length > 0 {
+			s.allowance.grant(tokensPerLease + 2*int(min(ack.Length, maxValueBytes))/bytesPerToken)
+			return
+		}
 		j := g.jobs[key.Job]
 		if j == nil {
 			return

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
@@ -48,6 +49,8 @@ type CoordinatorConfig struct {
 	Listen            string        `toml:"listen"`
 	Founder           bool          `toml:"founder" comment:"Founders start a new pool if all their disks are empty. Others only ever join one."`
 	OperatorTokenHash contract.Hash `toml:"operator_token_hash" comment:"The first operator's token in a new pool."`
+	// Bucket is the same on every coordinator.
+	Bucket *objects.BucketConfig `toml:"bucket,omitempty"`
 }
 
 // GatewayConfig is the part of a [Config] that only gateways have.

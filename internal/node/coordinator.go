@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/api"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -38,6 +39,7 @@ func (s *server) startCoordinator() error {
 	}
 	c, err := coordinator.Open(coordinator.Config{
 		Replica: member, OperatorTokenHash: s.config.Coordinator.OperatorTokenHash, SigningKey: authority.SigningKey, Logger: s.log,
+		Bucket: s.config.Coordinator.Bucket,
 	})
 	if err != nil {
 		return err
@@ -74,6 +76,7 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 	link := pki.Only(pki.Gateway, untilRevoked(c, c.LinkHandler()))
 	nodes := http.NewServeMux()
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
+	nodes.Handle(objects.PathPrefix, pki.Only(pki.Coordinator, c.Objects()))
 	nodes.Handle(wire.LinkPath, link)
 	nodes.Handle(wire.LinkBlobPath, link)
 	nodes.Handle("POST "+renewPath, renewalHandler(c, authority))

@@ -1,11 +1,10 @@
 package node
 
 import (
+	"context"
 	"fmt"
-	"os"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // Restore fills a stopped coordinator's empty data folder from a backup file,
@@ -15,13 +14,5 @@ func Restore(config *Config, from string) error {
 	if config.Coordinator == nil {
 		return fmt.Errorf("%s is not set up as a coordinator", config.Name)
 	}
-	if info, err := os.Stat(from); err == nil && info.IsDir() {
-		return replica.Salvage(config.replica(nil), from, coordinator.RestoreEntry())
-	}
-	backup, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer backup.Close()
-	return replica.Restore(config.replica(nil), backup, coordinator.RestoreEntry())
+	return coordinator.Restore(context.Background(), coordinator.Config{Replica: config.replica(nil), Bucket: config.Coordinator.Bucket}, from)
 }

@@ -11,7 +11,6 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -33,7 +32,8 @@ type BucketConfig struct {
 type Bucket struct {
 	client         *minio.Client
 	bucket, prefix string
-	epoch          atomic.Uint64
+	// epoch is zero for a restore, which cannot know the next one.
+	epoch func() uint64
 }
 
 // OpenBucket checks the settings, but does not call the server.
@@ -45,7 +45,7 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, errors.New("the bucket needs an access_key and a secret_key")
 	}
-	b := new(Bucket)
+	b := &Bucket{epoch: func() uint64 { return 0 }}
 	b.bucket, b.prefix, _ = strings.Cut(strings.Trim(at.Path, "/"), "/")
 	const idleConnections, tries = 256, 3
 	transport, err := minio.DefaultTransport(at.Scheme == "https")
@@ -61,7 +61,7 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 }
 
 func (b *Bucket) folder() string {
-	return path.Join(b.prefix, strconv.FormatUint(b.epoch.Load(), 10)) + "/"
+	return path.Join(b.prefix, strconv.FormatUint(b.epoch(), 10)) + "/"
 }
 
 // Write implements [Shelf].

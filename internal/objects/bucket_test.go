@@ -17,8 +17,8 @@ func TestBucket(t *testing.T) {
 
 	t.Run("a restored copy leaves the original alone", func(t *testing.T) {
 		original, restored := startHolders(t, 1, config("/drill")), startHolders(t, 1, config("/drill"))
-		original[0].SetEpoch(1)
-		restored[0].SetEpoch(2)
+		original[0].Inventory.Follow(Change{Epoch: 1})
+		restored[0].Inventory.Follow(Change{Epoch: 2})
 		name := keepEverywhere(t, original, []byte("depths"))
 		follow(restored, Change{Added: []Name{name}})
 		eventually(t, "the copy had its own object", func() bool { return restored[0].Report().HeldBytes > 0 })

@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,14 @@ func (s Space) Reserve() uint64 {
 
 // Room returns how many more bytes of objects the disk takes.
 func (s Space) Room() uint64 { return s.FreeBytes - min(s.FreeBytes, s.Reserve()) }
+
+// Full reports whether something other than objects has taken half of the reserve.
+func (s Space) Full() bool { return s.FreeBytes < s.Reserve()/2 }
+
+// Compare orders disks by how far they are from their reserves, the fullest first.
+func (s Space) Compare(other Space) int {
+	return cmp.Compare(s.FreeBytes+other.Reserve(), other.FreeBytes+s.Reserve())
+}
 
 // Space measures the folder's disk.
 func (f *Folder) Space() (Space, error) {

@@ -23,6 +23,7 @@ type Inventory struct {
 	lost      set
 	heldBytes uint64
 	floor     uint64
+	epoch     uint64
 	pins      map[*Pin]bool
 }
 
@@ -34,7 +35,8 @@ func NewInventory() *Inventory {
 // A Change is what one command did to the ledger's objects.
 type Change struct {
 	Added, Dropped []Name
-	Floor          uint64
+	// Floor and Epoch are the ledger's afterwards.
+	Floor, Epoch uint64
 }
 
 // Follow takes in a change. All of it shows at once, so that no floor is seen without the objects that came before it.
@@ -45,15 +47,15 @@ func (v *Inventory) Follow(change Change) {
 }
 
 // Replace takes in a ledger that was loaded afresh.
-func (v *Inventory) Replace(wanted []Name, floor uint64) {
+func (v *Inventory) Replace(wanted []Name, floor, epoch uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.follow(Change{Dropped: slices.Collect(maps.Keys(v.wanted))})
-	v.follow(Change{Added: wanted, Floor: floor})
+	v.follow(Change{Added: wanted, Floor: floor, Epoch: epoch})
 }
 
 func (v *Inventory) follow(change Change) {
-	v.floor = change.Floor
+	v.floor, v.epoch = change.Floor, change.Epoch
 	for _, name := range change.Added {
 		v.wanted.add(name)
 		v.compare(name)
@@ -134,6 +136,12 @@ func (v *Inventory) Missing(limit int, lostToo bool) []Name {
 	return names
 }
 
+func (v *Inventory) currentEpoch() uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.epoch
+}
+
 func (v *Inventory) isMissing(name Name) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -174,18 +182,6 @@ type Pin struct {
 	inventory *Inventory
 	names     set
 	open      bool
-}
-
-// Pin pins some objects that are wanted now.
-func (v *Inventory) Pin(names []Name) *Pin {
-	pin := &Pin{inventory: v, names: set{}}
-	for _, name := range names {
-		pin.names.add(name)
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.pins[pin] = true
-	return pin
 }
 
 // PinAll pins all that is wanted at any moment until [Pin.Names] is called.

@@ -71,21 +71,11 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	s := &Store{Config: config, home: config.Folder, client: newPeerClient(config.TLS), reports: map[string]Report{}}
 	s.routes = s.newRoutes()
 	if s.Bucket != nil {
-		s.home = s.Bucket
+		s.home, s.Bucket.epoch = s.Bucket, s.Inventory.currentEpoch
 		return s, nil
 	}
 	return s, s.survey(ctx)
 }
-
-// SetEpoch tells the store the ledger's epoch, before any object of that epoch is used.
-func (s *Store) SetEpoch(epoch uint64) {
-	if s.Bucket != nil && s.Bucket.epoch.Swap(epoch) != epoch {
-		s.Inventory.SetHeld(false, s.Inventory.Held()...)
-	}
-}
-
-// Complete reports whether this coordinator has every object that it should, and can get.
-func (s *Store) Complete() bool { return s.Bucket != nil || s.Inventory.Counts().Missing == 0 }
 
 // A Majority counts the answers of the voting coordinators to one write.
 type Majority struct {
@@ -197,7 +187,10 @@ func (s *Store) Read(ctx context.Context, name Name, part Range) ([]byte, error)
 	if err == nil {
 		return data, nil
 	}
-	return s.readOthers(ctx, name, part, err)
+	if s.Bucket != nil && !lacks(err) {
+		return nil, err
+	}
+	return s.readOthers(ctx, name, part, err, s.Bucket == nil)
 }
 
 func readPart(ctx context.Context, from Source, name Name, part Range) ([]byte, error) {
@@ -222,12 +215,15 @@ func (s *Store) readHome(ctx context.Context, name Name, part Range) ([]byte, er
 }
 
 // readOthers tries every place but this coordinator's own shelf, which failed with homeErr.
-func (s *Store) readOthers(ctx context.Context, name Name, part Range, homeErr error) ([]byte, error) {
-	sources := s.peers()
-	mayFail := len(sources) / 2 // a minority
+// It is [ErrNotFound] if all say so, or if minorityMayFail and most do.
+func (s *Store) readOthers(ctx context.Context, name Name, part Range, homeErr error, minorityMayFail bool) ([]byte, error) {
+	sources, mayFail := s.peers(), 0
+	if minorityMayFail {
+		mayFail = len(sources) / 2
+	}
 	if s.Bucket != nil {
 		// From before the pool was restored, or given its bucket.
-		sources, mayFail = append([]Source{s.Folder, otherEpochs{s.Bucket}}, sources...), 0
+		sources = append([]Source{s.Folder, otherEpochs{s.Bucket}}, sources...)
 	}
 	var failures []error
 	if !lacks(homeErr) {

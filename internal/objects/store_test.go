@@ -98,6 +98,7 @@ func (h *holder) has(name Name) bool {
 
 func follow(holders []*holder, change Change) {
 	for _, h := range holders {
+		change.Epoch = h.Inventory.currentEpoch()
 		h.Inventory.Follow(change)
 	}
 }
@@ -138,11 +139,11 @@ func TestAbsentCoordinatorCatchesUp(t *testing.T) {
 	}
 	eventually(t, "the late copy was refused", func() bool { late.mu.Lock(); defer late.mu.Unlock(); return late.trouble != nil })
 	follow(holders, Change{Added: []Name{name}})
-	if got, err := late.Get(t.Context(), name); late.Complete() || !bytes.Equal(got, data) {
+	if got, err := late.Get(t.Context(), name); late.Report().Missing == 0 || !bytes.Equal(got, data) {
 		t.Fatalf("it lacks the object, but should read another's: %q, %v", got, err)
 	}
 	late.disk.full.Store(false)
-	eventually(t, "it caught up", func() bool { return late.Complete() && late.has(name) })
+	eventually(t, "it caught up", func() bool { return late.Report().Missing == 0 && late.has(name) })
 }
 
 func TestDamageIsNeverServedAndIsMended(t *testing.T) {
@@ -169,8 +170,12 @@ func TestNotFoundTakesAMajority(t *testing.T) {
 		t.Fatalf("the others may have it: %v", err)
 	}
 	holders[1].down.Store(false)
+	if _, err := holders[0].Get(t.Context(), name); !errors.Is(err, ErrNotFound) {
+		t.Fatalf("two of three lack it: %v", err)
+	}
+	holders[2].down.Store(false)
 	follow(holders[:1], Change{Added: []Name{name}})
-	eventually(t, "it was reported lost", func() bool { return holders[0].Report().Lost == 1 && holders[0].Complete() })
+	eventually(t, "it was reported lost", func() bool { return holders[0].Report().Lost == 1 && holders[0].Report().Missing == 0 })
 }
 
 func TestOnlyTheDeadAreDeleted(t *testing.T) {

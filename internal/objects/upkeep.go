@@ -84,6 +84,7 @@ func (s *Store) deleteDead(ctx context.Context) {
 type mender struct {
 	*Store
 	surveyed, soughtLost time.Time
+	epoch                uint64
 }
 
 func (m *mender) round(ctx context.Context) {
@@ -91,12 +92,12 @@ func (m *mender) round(ctx context.Context) {
 		m.surveyed = time.Time{} // another is changing the bucket
 		return
 	}
-	if time.Since(m.surveyed) > surveyInterval {
+	if epoch := m.Inventory.currentEpoch(); epoch != m.epoch || time.Since(m.surveyed) > surveyInterval {
 		err := m.survey(ctx)
 		if m.noteTrouble(err); err != nil {
 			return
 		}
-		m.surveyed = time.Now()
+		m.surveyed, m.epoch = time.Now(), epoch
 	}
 	lostToo := time.Since(m.soughtLost) > lostRetry
 	if lostToo {
@@ -116,7 +117,7 @@ func (s *Store) fetch(ctx context.Context, name Name) {
 	if space, err := s.Folder.Space(); s.Bucket == nil && err == nil && space.Room() < name.Size {
 		return
 	}
-	data, err := s.readOthers(ctx, name, name.Whole(), ErrNotFound)
+	data, err := s.readOthers(ctx, name, name.Whole(), ErrNotFound, false)
 	if errors.Is(err, ErrNotFound) {
 		s.Inventory.SetLost(name)
 	} else if err == nil {

@@ -28,6 +28,11 @@ type Config struct {
 	// TLS is for dialling peers. Without it, they are dialled in the clear.
 	TLS    *tls.Config
 	Logger *slog.Logger
+	// Incomplete, if set, reports whether the machine still lacks data that it keeps outside
+	// the store. A learner does not get its vote until then. It must not block.
+	Incomplete func() bool
+	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
+	RestoreRest func() error
 	// Sizes are for tests, which want to see much happen with little data.
 	Sizes Sizes
 }

@@ -136,7 +136,7 @@ func (n *Node) refill(r Roster, i int, p *peer) *Roster {
 	case !seat.holds(has) && has == p.hello.Joining:
 		n.cfg.Logger.Info("admitting a learner", "coordinator", seat.Name, "disk", p.hello.Standing)
 		return new(r.edited(i, func(s *Seat) { s.Learner = has }))
-	case seat.Learner == has && n.caughtUp(has):
+	case seat.Learner == has && n.caughtUp(has) && (has == n.state.ID || p.stamp.ID == has && !p.hello.Incomplete):
 		n.cfg.Logger.Info("a learner has caught up, and will vote", "coordinator", seat.Name)
 		return new(r.enteringJoint().edited(i, func(s *Seat) { s.Voter, s.Learner = has, 0 }))
 	}

@@ -48,6 +48,8 @@ type Hello struct {
 	Echo uint64 `json:"echo"`
 	// Seen is the sender's mark of the receiver.
 	Seen Mark `json:"seen"`
+	// Incomplete is as in [Config], and holds too until the sender has applied its own admission.
+	Incomplete bool `json:"incomplete,omitempty"`
 	// Version is the sender's [Config.Version].
 	Version uint32 `json:"version,omitempty"`
 	// Fingerprints are the sender's latest.

@@ -118,7 +118,10 @@ func (c Config) restore(backup io.Reader, entries [][]byte) error {
 		Term: at.Applied.Term, Commit: at.Applied.Index,
 	}
 	at.Roster = c.restoredRoster(at.Applied, s.ID)
-	if err := c.restoreStore(s.Store, at, chunks); err != nil {
+	if err = c.restoreStore(s.Store, at, chunks); err == nil && c.RestoreRest != nil {
+		err = c.RestoreRest()
+	}
+	if err != nil {
 		return errors.Join(fmt.Errorf("cannot restore the backup: %w", err), c.clearUnfinishedRestore())
 	}
 	if err := restoreLog(log, s, at.Applied, entries); err != nil {

@@ -160,7 +160,8 @@ type Ack_Outcome int32
 const (
 	// Final: the answer is on a majority of disks, or is of no more use.
 	Ack_OUTCOME_DONE Ack_Outcome = 0
-	// Send the answer again, with its value.
+	// Send Pieces of the value: length bytes from offset, or up to its end. A pool
+	// under version 1 of the rules gives no length, and gets the answer again with its whole value.
 	Ack_OUTCOME_SEND_VALUE Ack_Outcome = 1
 	// Nothing was stored. Send the answer again after retry_after_ms.
 	Ack_OUTCOME_RETRY Ack_Outcome = 2
@@ -217,7 +218,9 @@ type FromAgent struct {
 	// Leases that the agent gives back without an answer.
 	Released []*Block `protobuf:"bytes,4,rep,name=released,proto3" json:"released,omitempty"`
 	// Sent for each started lease when the agent pauses, and after a Welcome.
-	Progress      []*Progress `protobuf:"bytes,5,rep,name=progress,proto3" json:"progress,omitempty"`
+	Progress []*Progress `protobuf:"bytes,5,rep,name=progress,proto3" json:"progress,omitempty"`
+	// Parts of values that Acks have asked for.
+	Pieces        []*Piece `protobuf:"bytes,20,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +286,13 @@ func (x *FromAgent) GetReleased() []*Block {
 func (x *FromAgent) GetProgress() []*Progress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *FromAgent) GetPieces() []*Piece {
+	if x != nil {
+		return x.Pieces
 	}
 	return nil
 }
@@ -1269,6 +1279,8 @@ type Ack struct {
 	Block         *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	Outcome       Ack_Outcome            `protobuf:"varint,2,opt,name=outcome,proto3,enum=tidepool.wire.Ack_Outcome" json:"outcome,omitempty"`
 	RetryAfterMs  uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Offset        uint64                 `protobuf:"varint,20,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint64                 `protobuf:"varint,21,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,17 +1336,102 @@ func (x *Ack) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Ack) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Ack) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// Some bytes of a value, as Pack returns it. There are at most MaxPieceBytes.
+type Piece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// That of the whole packed value.
+	Size          uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Piece) GetBlock() *Block {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *Piece) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Piece) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Piece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\rtidepool.wire\"\x84\x02\n" +
+	"\vagent.proto\x12\rtidepool.wire\"\xb2\x02\n" +
 	"\tFromAgent\x12*\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.tidepool.wire.HelloR\x05hello\x123\n" +
 	"\bcapacity\x18\x02 \x01(\v2\x17.tidepool.wire.CapacityR\bcapacity\x12/\n" +
 	"\aanswers\x18\x03 \x03(\v2\x15.tidepool.wire.AnswerR\aanswers\x120\n" +
 	"\breleased\x18\x04 \x03(\v2\x14.tidepool.wire.BlockR\breleased\x123\n" +
-	"\bprogress\x18\x05 \x03(\v2\x17.tidepool.wire.ProgressR\bprogress\"\xdc\x02\n" +
+	"\bprogress\x18\x05 \x03(\v2\x17.tidepool.wire.ProgressR\bprogress\x12,\n" +
+	"\x06pieces\x18\x14 \x03(\v2\x14.tidepool.wire.PieceR\x06pieces\"\xdc\x02\n" +
 	"\aToAgent\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x120\n" +
 	"\awelcome\x18\x02 \x01(\v2\x16.tidepool.wire.WelcomeR\awelcome\x120\n" +
@@ -1437,15 +1534,22 @@ const file_agent_proto_rawDesc = "" +
 	"\rKIND_OVERFLOW\x10\x02\x12\x12\n" +
 	"\x0eKIND_TIMED_OUT\x10\x03\x12\x10\n" +
 	"\fKIND_CRASHED\x10\x04B\b\n" +
-	"\x06_value\"\xd5\x01\n" +
+	"\x06_value\"\x85\x02\n" +
 	"\x03Ack\x12*\n" +
 	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x124\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1a.tidepool.wire.Ack.OutcomeR\aoutcome\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"F\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x16\n" +
+	"\x06offset\x18\x14 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x15 \x01(\x04R\x06length\"F\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x16\n" +
 	"\x12OUTCOME_SEND_VALUE\x10\x01\x12\x11\n" +
-	"\rOUTCOME_RETRY\x10\x02B4Z2github.com/tidepool-compute/tidepool/internal/wireb\x06proto3"
+	"\rOUTCOME_RETRY\x10\x02\"s\n" +
+	"\x05Piece\x12*\n" +
+	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04dataB4Z2github.com/tidepool-compute/tidepool/internal/wireb\x06proto3"
 
 var (
 	file_agent_proto_rawDescOnce sync.Once
@@ -1460,7 +1564,7 @@ func file_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_agent_proto_goTypes = []any{
 	(Refusal_Reason)(0),     // 0: tidepool.wire.Refusal.Reason
 	(Answer_Kind)(0),        // 1: tidepool.wire.Answer.Kind
@@ -1479,6 +1583,7 @@ var file_agent_proto_goTypes = []any{
 	(*Progress)(nil),        // 14: tidepool.wire.Progress
 	(*Answer)(nil),          // 15: tidepool.wire.Answer
 	(*Ack)(nil),             // 16: tidepool.wire.Ack
+	(*Piece)(nil),           // 17: tidepool.wire.Piece
 }
 var file_agent_proto_depIdxs = []int32{
 	5,  // 0: tidepool.wire.FromAgent.hello:type_name -> tidepool.wire.Hello
@@ -1486,28 +1591,30 @@ var file_agent_proto_depIdxs = []int32{
 	15, // 2: tidepool.wire.FromAgent.answers:type_name -> tidepool.wire.Answer
 	12, // 3: tidepool.wire.FromAgent.released:type_name -> tidepool.wire.Block
 	14, // 4: tidepool.wire.FromAgent.progress:type_name -> tidepool.wire.Progress
-	9,  // 5: tidepool.wire.ToAgent.welcome:type_name -> tidepool.wire.Welcome
-	10, // 6: tidepool.wire.ToAgent.refusal:type_name -> tidepool.wire.Refusal
-	11, // 7: tidepool.wire.ToAgent.jobs:type_name -> tidepool.wire.Job
-	16, // 8: tidepool.wire.ToAgent.acks:type_name -> tidepool.wire.Ack
-	12, // 9: tidepool.wire.ToAgent.cancelled:type_name -> tidepool.wire.Block
-	13, // 10: tidepool.wire.ToAgent.leases:type_name -> tidepool.wire.Lease
-	6,  // 11: tidepool.wire.Hello.invitation_proof:type_name -> tidepool.wire.InvitationProof
-	7,  // 12: tidepool.wire.Hello.key_request:type_name -> tidepool.wire.KeyRequest
-	8,  // 13: tidepool.wire.Hello.capacity:type_name -> tidepool.wire.Capacity
-	13, // 14: tidepool.wire.Hello.held:type_name -> tidepool.wire.Lease
-	0,  // 15: tidepool.wire.Refusal.reason:type_name -> tidepool.wire.Refusal.Reason
-	12, // 16: tidepool.wire.Lease.block:type_name -> tidepool.wire.Block
-	12, // 17: tidepool.wire.Progress.block:type_name -> tidepool.wire.Block
-	13, // 18: tidepool.wire.Answer.lease:type_name -> tidepool.wire.Lease
-	1,  // 19: tidepool.wire.Answer.kind:type_name -> tidepool.wire.Answer.Kind
-	12, // 20: tidepool.wire.Ack.block:type_name -> tidepool.wire.Block
-	2,  // 21: tidepool.wire.Ack.outcome:type_name -> tidepool.wire.Ack.Outcome
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 5: tidepool.wire.FromAgent.pieces:type_name -> tidepool.wire.Piece
+	9,  // 6: tidepool.wire.ToAgent.welcome:type_name -> tidepool.wire.Welcome
+	10, // 7: tidepool.wire.ToAgent.refusal:type_name -> tidepool.wire.Refusal
+	11, // 8: tidepool.wire.ToAgent.jobs:type_name -> tidepool.wire.Job
+	16, // 9: tidepool.wire.ToAgent.acks:type_name -> tidepool.wire.Ack
+	12, // 10: tidepool.wire.ToAgent.cancelled:type_name -> tidepool.wire.Block
+	13, // 11: tidepool.wire.ToAgent.leases:type_name -> tidepool.wire.Lease
+	6,  // 12: tidepool.wire.Hello.invitation_proof:type_name -> tidepool.wire.InvitationProof
+	7,  // 13: tidepool.wire.Hello.key_request:type_name -> tidepool.wire.KeyRequest
+	8,  // 14: tidepool.wire.Hello.capacity:type_name -> tidepool.wire.Capacity
+	13, // 15: tidepool.wire.Hello.held:type_name -> tidepool.wire.Lease
+	0,  // 16: tidepool.wire.Refusal.reason:type_name -> tidepool.wire.Refusal.Reason
+	12, // 17: tidepool.wire.Lease.block:type_name -> tidepool.wire.Block
+	12, // 18: tidepool.wire.Progress.block:type_name -> tidepool.wire.Block
+	13, // 19: tidepool.wire.Answer.lease:type_name -> tidepool.wire.Lease
+	1,  // 20: tidepool.wire.Answer.kind:type_name -> tidepool.wire.Answer.Kind
+	12, // 21: tidepool.wire.Ack.block:type_name -> tidepool.wire.Block
+	2,  // 22: tidepool.wire.Ack.outcome:type_name -> tidepool.wire.Ack.Outcome
+	12, // 23: tidepool.wire.Piece.block:type_name -> tidepool.wire.Block
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1522,7 +1629,7 @@ func file_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

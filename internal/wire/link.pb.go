@@ -103,6 +103,7 @@ type Event struct {
 	Answers       []*Answer   `protobuf:"bytes,5,rep,name=answers,proto3" json:"answers,omitempty"`
 	Released      []*Block    `protobuf:"bytes,6,rep,name=released,proto3" json:"released,omitempty"`
 	Progress      []*Progress `protobuf:"bytes,7,rep,name=progress,proto3" json:"progress,omitempty"`
+	Pieces        []*Piece    `protobuf:"bytes,20,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +183,13 @@ func (x *Event) GetReleased() []*Block {
 func (x *Event) GetProgress() []*Progress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *Event) GetPieces() []*Piece {
+	if x != nil {
+		return x.Pieces
 	}
 	return nil
 }
@@ -380,7 +388,7 @@ const file_link_proto_rawDesc = "" +
 	"\vFromGateway\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.tidepool.wire.EventR\x06events\x12\x1a\n" +
-	"\breported\x18\x03 \x01(\bR\breported\"\xb4\x02\n" +
+	"\breported\x18\x03 \x01(\bR\breported\"\xe2\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12,\n" +
 	"\x06attach\x18\x02 \x01(\v2\x14.tidepool.wire.HelloR\x06attach\x12\x16\n" +
@@ -388,7 +396,8 @@ const file_link_proto_rawDesc = "" +
 	"\bcapacity\x18\x04 \x01(\v2\x17.tidepool.wire.CapacityR\bcapacity\x12/\n" +
 	"\aanswers\x18\x05 \x03(\v2\x15.tidepool.wire.AnswerR\aanswers\x120\n" +
 	"\breleased\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\breleased\x123\n" +
-	"\bprogress\x18\a \x03(\v2\x17.tidepool.wire.ProgressR\bprogress\"\xc6\x01\n" +
+	"\bprogress\x18\a \x03(\v2\x17.tidepool.wire.ProgressR\bprogress\x12,\n" +
+	"\x06pieces\x18\x14 \x03(\v2\x14.tidepool.wire.PieceR\x06pieces\"\xc6\x01\n" +
 	"\tToGateway\x129\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x19.tidepool.wire.LeadershipR\n" +
@@ -432,8 +441,9 @@ var file_link_proto_goTypes = []any{
 	(*Answer)(nil),      // 7: tidepool.wire.Answer
 	(*Block)(nil),       // 8: tidepool.wire.Block
 	(*Progress)(nil),    // 9: tidepool.wire.Progress
-	(*Job)(nil),         // 10: tidepool.wire.Job
-	(*ToAgent)(nil),     // 11: tidepool.wire.ToAgent
+	(*Piece)(nil),       // 10: tidepool.wire.Piece
+	(*Job)(nil),         // 11: tidepool.wire.Job
+	(*ToAgent)(nil),     // 12: tidepool.wire.ToAgent
 }
 var file_link_proto_depIdxs = []int32{
 	1,  // 0: tidepool.wire.FromGateway.events:type_name -> tidepool.wire.Event
@@ -442,15 +452,16 @@ var file_link_proto_depIdxs = []int32{
 	7,  // 3: tidepool.wire.Event.answers:type_name -> tidepool.wire.Answer
 	8,  // 4: tidepool.wire.Event.released:type_name -> tidepool.wire.Block
 	9,  // 5: tidepool.wire.Event.progress:type_name -> tidepool.wire.Progress
-	3,  // 6: tidepool.wire.ToGateway.leadership:type_name -> tidepool.wire.Leadership
-	10, // 7: tidepool.wire.ToGateway.jobs:type_name -> tidepool.wire.Job
-	4,  // 8: tidepool.wire.ToGateway.deliveries:type_name -> tidepool.wire.Delivery
-	11, // 9: tidepool.wire.Delivery.frame:type_name -> tidepool.wire.ToAgent
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 6: tidepool.wire.Event.pieces:type_name -> tidepool.wire.Piece
+	3,  // 7: tidepool.wire.ToGateway.leadership:type_name -> tidepool.wire.Leadership
+	11, // 8: tidepool.wire.ToGateway.jobs:type_name -> tidepool.wire.Job
+	4,  // 9: tidepool.wire.ToGateway.deliveries:type_name -> tidepool.wire.Delivery
+	12, // 10: tidepool.wire.Delivery.frame:type_name -> tidepool.wire.ToAgent
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

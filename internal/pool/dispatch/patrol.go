@@ -83,7 +83,7 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	if t.side || l.late {
 		return false
 	}
-	if t.span.Start > t.work.failsAt() {
+	if t.span.Start > t.work.runsTo() {
 		d.reassign([]*lease{l})
 		return true
 	}

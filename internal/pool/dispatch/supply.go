@@ -46,7 +46,7 @@ func (d *Dispatcher) supply(t *task) {
 
 func (d *Dispatcher) drawFor(t *task) (done bool) {
 	for t.place >= 0 && !t.side && t.lacking() > 0 {
-		if d.now < t.work.retryAt || t.span.Start >= t.work.failsAt() {
+		if d.now < t.work.retryAt || t.span.Start >= t.work.runsTo() {
 			return false
 		}
 		picked := d.choose(t)
@@ -77,7 +77,7 @@ func (d *Dispatcher) retryWaiting(w *work) {
 		d.supply(t)
 		if !t.waiting {
 			failures = 0
-		} else if t.span.Start < w.failsAt() {
+		} else if t.span.Start < w.runsTo() {
 			failures++
 		}
 	}

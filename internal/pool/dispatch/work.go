@@ -32,6 +32,8 @@ type work struct {
 	urgentAhead uint64
 
 	backlog backlog
+	// confinedTo is where its leases end while it is short of room.
+	confinedTo uint64
 
 	// waiting holds tasks for which nobody could be drawn. No draw is tried before retryAt.
 	waiting []*task
@@ -73,6 +75,7 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 
 func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: map[uint64]*task{}, uncut: findUncut(j), lastCut: d.now, roster: d.roster(j.Order().Group)}
+	w.confinedTo = math.MaxUint64
 	w.rests = map[ledger.WorkerID]rest{}
 	w.diskBytes = d.ledger.Blob(j.Contract().Kernel).GetSize()
 	for _, input := range j.Contract().Inputs {
@@ -169,11 +172,24 @@ func (w *work) hasFreshWork() bool {
 	switch {
 	case w.uncut.shards == 0:
 		return false
-	case w.failsAt() == math.MaxUint64:
+	case w.runsTo() == math.MaxUint64:
 		return len(w.waiting) <= maxWaitingTasks
 	}
 	w.uncut.rewind()
-	return w.uncut.next() < w.failsAt()
+	return w.uncut.next() < w.runsTo()
+}
+
+// runsTo returns the shard from which no block gets a lease now.
+func (w *work) runsTo() uint64 { return min(w.failsAt(), w.confinedTo) }
+
+// Confine gives a job no more leases of blocks that start at end or later, until it is called again.
+func (d *Dispatcher) Confine(job, end uint64) {
+	if w := d.workByID[job]; w != nil {
+		if end > w.confinedTo {
+			d.toFeed = len(d.hungry)
+		}
+		w.confinedTo = end
+	}
 }
 
 // failsAt returns where the first block that seems to fail starts. From there on

@@ -1,0 +1,118 @@
+package coordinator
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// A backup is backupLine, a snapshot, and an archive of objects. That of a pool without objects is the snapshot alone.
+const backupLine = "tidepool backup 2\n"
+
+// Backup writes everything that was committed before the call, on the leader, which goes on working meanwhile.
+func (c *Coordinator) Backup(ctx context.Context, w io.Writer) error {
+	// The snapshot is taken between now and its first byte, so the pin has all its objects.
+	pin := c.objects.Inventory.PinAll()
+	defer pin.Release()
+	var names []objects.Name
+	err := c.host.Backup(ctx, prefacedWriter{w, sync.OnceValue(func() (err error) {
+		if names = pin.Names(); len(names) > 0 {
+			_, err = io.WriteString(w, backupLine)
+		}
+		return err
+	})})
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return c.objects.WriteArchive(ctx, w, names)
+}
+
+type prefacedWriter struct {
+	w       io.Writer
+	preface func() error
+}
+
+func (p prefacedWriter) Write(data []byte) (int, error) {
+	if err := p.preface(); err != nil {
+		return 0, err
+	}
+	return p.w.Write(data)
+}
+
+// Restore fills a stopped coordinator's empty data folder from a backup file, or from a surviving data folder.
+func Restore(ctx context.Context, config Config, from string) error {
+	member := config.Replica
+	if info, err := os.Stat(from); err == nil && info.IsDir() {
+		member.RestoreRest = func() error { return restoreObjects(ctx, config, objectsOfFolder(ctx, from)) }
+		return replica.Salvage(member, from, restoreEntry())
+	}
+	file, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	backup := bufio.NewReader(file)
+	if line, _ := backup.Peek(len(backupLine)); string(line) == backupLine {
+		_, _ = backup.Discard(len(line)) // they are buffered
+		member.RestoreRest = func() error {
+			return restoreObjects(ctx, config, func(take takeObject) error { return objects.ReadArchive(backup, take) })
+		}
+	}
+	return replica.Restore(member, backup, restoreEntry())
+}
+
+type takeObject = func(objects.Name, []byte) error
+
+func restoreObjects(ctx context.Context, config Config, all func(takeObject) error) error {
+	folder, bucket, err := openShelves(config)
+	if err != nil {
+		return err
+	}
+	var shelf objects.Shelf = folder
+	if bucket != nil {
+		shelf = bucket
+	}
+	return all(func(name objects.Name, data []byte) error { return shelf.Write(ctx, name, data) })
+}
+
+func objectsOfFolder(ctx context.Context, data string) func(takeObject) error {
+	return func(take takeObject) error {
+		folder, err := objects.OpenFolder(vfs.Default, data)
+		if err != nil {
+			return err
+		}
+		names, err := folder.List(ctx)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			object, err := objects.ReadChecked(ctx, folder, name)
+			if err == nil {
+				err = take(name, object)
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", data, err)
+			}
+		}
+		return nil
+	}
+}
+
+// restoreEntry returns the first entry of a restored pool. It raises the epoch.
+func restoreEntry() []byte {
+	secret := make([]byte, ledger.SecretBytes)
+	rand.Read(secret)
+	return encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, time.Now())
+}

@@ -1,0 +1,129 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// Objects is where a [Core] keeps large values. Put and Get are as in [objects.Store], and only chores call them.
+type Objects interface {
+	Put(objects.Name, []byte) error
+	Get(objects.Name) ([]byte, error)
+	// Reports must not block.
+	Reports() []objects.Report
+}
+
+// floorInterval is how often the floor rises while objects are put, and so about how long a dropped one stays.
+const floorInterval = 500 * time.Millisecond
+
+func nameOf(object *schema.Object) objects.Name { return objects.Name(ledger.NameOf(object)) }
+
+func objectOf(name objects.Name) *schema.Object {
+	return &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}
+}
+
+// usesObjects reports whether the rules in force know them.
+func (c *Core) usesObjects() bool { return c.config.Objects != nil && c.ledger.RulesVersion() >= 2 }
+
+// useLedger starts from a ledger that was loaded.
+func (c *Core) useLedger(l *ledger.Ledger) {
+	c.ledger = l
+	if c.config.Inventory == nil {
+		return
+	}
+	var wanted []objects.Name
+	for name := range l.Objects() {
+		wanted = append(wanted, objects.Name(name))
+	}
+	c.config.Inventory.Replace(wanted, l.Pool().ObjectFloor, l.Pool().Epoch)
+}
+
+// followObjects tells the inventory what a command has done.
+func (c *Core) followObjects(outcome ledger.Outcome) {
+	if c.config.Inventory == nil {
+		return
+	}
+	change := objects.Change{Floor: c.ledger.Pool().ObjectFloor, Epoch: c.ledger.Pool().Epoch}
+	for _, name := range outcome.Objects {
+		if c.ledger.Holds(name) {
+			change.Added = append(change.Added, objects.Name(name))
+		} else {
+			change.Dropped = append(change.Dropped, objects.Name(name))
+		}
+	}
+	c.config.Inventory.Follow(change)
+}
+
+// stamps keeps the ledger's floor below every object that this leader is still putting.
+type stamps struct {
+	current uint64
+	inUse   map[uint64]int
+	// used says that an object may have the current stamp.
+	used     bool
+	proposed uint64
+	due      time.Duration
+}
+
+func newStamps(l *ledger.Ledger) stamps {
+	floor := l.Pool().ObjectFloor
+	s := stamps{current: floor, proposed: floor, inUse: map[uint64]int{}}
+	for name := range l.Objects() {
+		s.current, s.used = max(s.current, name.Stamp), true
+	}
+	return s
+}
+
+// A permit lets its holder put objects under one stamp.
+type permit struct {
+	stamp  uint64
+	voters []uint64
+}
+
+func (r *reign) takePermit() permit {
+	r.stamps.used = true
+	r.stamps.inUse[r.stamps.current]++
+	return permit{r.stamps.current, voterIDs(r.log.Status())}
+}
+
+// returnPermit must be followed at once by the proposal that names the objects,
+// which then comes before any higher floor in the log.
+//
+// It reports whether the objects can still be taken as safe. They cannot if the voters
+// have changed: a disk that had them may have been emptied, and have caught up without them.
+func (r *reign) returnPermit(p permit) (safe bool) {
+	if r.stamps.inUse[p.stamp]--; r.stamps.inUse[p.stamp] == 0 {
+		delete(r.stamps.inUse, p.stamp)
+	}
+	return slices.Equal(p.voters, voterIDs(r.log.Status()))
+}
+
+func voterIDs(status replica.Status) (ids []uint64) {
+	for _, member := range status.Members {
+		if member.Voter {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+func (r *reign) raiseFloor(now time.Duration) {
+	s := &r.stamps
+	if now < s.due {
+		return
+	}
+	if s.due = now + floorInterval; s.used {
+		s.current, s.used = s.current+1, false
+	}
+	if floor := slices.Min(append(slices.Collect(maps.Keys(s.inUse)), s.current)); floor > s.proposed {
+		if s.proposed = floor; len(r.ballot.votes) > 0 {
+			r.proposeBallot()
+		}
+		r.Propose(&schema.Command{Op: &schema.Command_ObjectFloor{ObjectFloor: floor}}, nil)
+	}
+}

@@ -1,0 +1,124 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// ErrNotStored means that too few coordinators could take an object just now.
+var ErrNotStored = errors.New("the pool cannot store this now")
+
+// openShelves returns the folder of a coordinator whose data folder is locked, and its bucket if it has one.
+func openShelves(config Config) (folder *objects.Folder, bucket *objects.Bucket, err error) {
+	if config.Bucket != nil {
+		if bucket, err = objects.OpenBucket(*config.Bucket); err != nil {
+			return nil, nil, err
+		}
+	}
+	folder, err = objects.OpenFolder(cmp.Or(config.Replica.FS, vfs.Default), config.Replica.Dir)
+	return folder, bucket, err
+}
+
+func (c *Coordinator) openObjects(config Config, inventory *objects.Inventory) error {
+	folder, bucket, err := openShelves(config)
+	if err != nil {
+		return err
+	}
+	c.objects, err = objects.Open(context.Background(), objects.Config{
+		Name: config.Replica.Name, Folder: folder, Bucket: bucket, Inventory: inventory,
+		Group: c.group, TLS: config.Replica.TLS, Logger: config.Logger,
+	})
+	return err
+}
+
+// group has one member for each name, though a coordinator is two while it changes disks.
+func (c *Coordinator) group() objects.Group {
+	status := c.host.Status()
+	group := objects.Group{Leading: status.Role == replica.Leader}
+	for _, member := range status.Members {
+		if !slices.ContainsFunc(group.Members, func(m objects.Member) bool { return m.Name == member.Name }) {
+			group.Members = append(group.Members, objects.Member{Name: member.Name, Address: member.Address, Voter: member.Voter})
+		}
+	}
+	return group
+}
+
+// Objects returns the coordinator's store of bulk data.
+func (c *Coordinator) Objects() *objects.Store { return c.objects }
+
+// coreObjects is the store as chores see it. Each transfer has a time limit of its own.
+type coreObjects struct{ c *Coordinator }
+
+func (o coreObjects) Put(name objects.Name, data []byte) error {
+	return o.c.objects.Put(o.c.running, name, data)
+}
+
+func (o coreObjects) Get(name objects.Name) ([]byte, error) {
+	return o.c.objects.Get(o.c.running, name)
+}
+
+func (o coreObjects) Reports() []objects.Report { return o.c.objects.Reports() }
+
+// PutObjects puts each of parts on a majority of disks, or in the bucket, and then does the command that
+// refers to them. The error may also be [objects.ErrFull]. If the command is not done, they are deleted.
+func (c *Coordinator) PutObjects(ctx context.Context, parts [][]byte, command func([]*schema.Object) *schema.Command) (ledger.Outcome, error) {
+	var r *reign
+	var p permit
+	err := c.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error {
+		if !c.core.usesObjects() {
+			return ledger.Refusal("this needs newer rules than the pool's: an operator must finish upgrading the coordinators")
+		}
+		r = c.core.reign
+		p = r.takePermit()
+		return nil
+	})
+	if err != nil {
+		return ledger.Outcome{}, err
+	}
+
+	stored := make([]*schema.Object, len(parts))
+	var puts errgroup.Group
+	for i, data := range parts {
+		puts.Go(func() error {
+			name := objects.NameOf(p.stamp, data)
+			stored[i] = objectOf(name)
+			return c.objects.Put(ctx, name, data)
+		})
+	}
+	err = puts.Wait()
+
+	done, naming := make(chan ledger.Outcome, 1), command(stored)
+	c.locked(func() {
+		switch safe := r.returnPermit(p); {
+		case r.over() || !safe:
+			done <- ledger.Outcome{Err: replica.ErrNotLeader} // so that the client tries again
+		case err != nil:
+			done <- ledger.Outcome{Err: fmt.Errorf("%w: %w", ErrNotStored, err)}
+		default:
+			r.Propose(naming, func(outcome ledger.Outcome) { done <- outcome })
+		}
+	})
+	return awaitOutcome(ctx, done)
+}
+
+// GetObject returns an object from any holder, checked against its hash.
+func (c *Coordinator) GetObject(ctx context.Context, object *schema.Object) ([]byte, error) {
+	return c.objects.Get(ctx, nameOf(object))
+}
+
+// ReadObject returns a part of an object, unchecked. If it proves wrong, [Coordinator.GetObject] finds a sound copy.
+func (c *Coordinator) ReadObject(ctx context.Context, object *schema.Object, part objects.Range) ([]byte, error) {
+	return c.objects.Read(ctx, nameOf(object), part)
+}

@@ -1,0 +1,310 @@
+package coordinator
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A value that is too large to come with its answer is pulled from its agent, a
+// window at a time. The leader keeps what has come, so an agent that connects
+// again, through any gateway, goes on from there. A window is what the agent
+// sends in about windowTime, so its other answers never wait much longer than that.
+// The vote is held back until its value is safe. If the agent vanishes first, the
+// vote was never cast, and its block is leased again like any other.
+
+const (
+	windowTime                           = 400 * time.Millisecond
+	firstWindow, leastWindow, mostWindow = 128 << 10, 16 << 10, 2 << 20
+
+	// loggedValueBytes is the largest value that goes in the log. Up to here that costs less than a file on each disk.
+	loggedValueBytes = 64 << 10
+	// receivingBytes bounds the packed values in the leader's memory, and storingBytes those that it is unpacking.
+	receivingBytes = 512 << 20
+	storingBytes   = 256 << 20
+
+	// rivalPatience is how long one voter has to bring a value before another is asked too.
+	rivalPatience = 3 * time.Second
+	// An upload has room for its whole size for claimPatience, and then only for what has come. So slow ones cannot stop the rest.
+	claimPatience = 10 * time.Second
+	// silencePatience is how long an upload is kept for an agent that sends nothing.
+	silencePatience = 5 * time.Minute
+	// storeRetry is the wait after too few disks have taken a value.
+	storeRetry = time.Second
+	// uploadReview is how often all uploads are looked at.
+	uploadReview = 50 * time.Millisecond
+)
+
+type uploadState int
+
+const (
+	queued uploadState = iota
+	receiving
+	received
+	storing
+	ended
+)
+
+// An upload is a vote that waits for its value.
+type upload struct {
+	vote     *schema.Vote
+	contract *contract.Contract
+	state    uploadState
+	// size is an upper bound until the first piece has come.
+	size, askedTo uint64
+	packed        []byte
+
+	began, asked, heard, retryAt time.Duration
+}
+
+func (u *upload) worker() ledger.WorkerID { return ledger.WorkerID(u.vote.Worker) }
+
+func (u *upload) block() *wire.Block { return wireBlock(u.vote.Job, ledger.SpanOf(u.vote)) }
+
+func (u *upload) rawBytes() int { return reduce.MaxEncodedBytes(u.contract, ledger.SpanOf(u.vote)) }
+
+type voterKey struct {
+	worker ledger.WorkerID
+	block  wire.BlockKey
+}
+
+type valueKey struct {
+	block wire.BlockKey
+	hash  contract.Hash
+}
+
+func (u *upload) voterKey() voterKey { return voterKey{u.worker(), u.block().Key()} }
+
+func (u *upload) valueKey() valueKey { return valueKey{u.block().Key(), contract.Hash(u.vote.Hash)} }
+
+type uploads struct {
+	all     []*upload // oldest first
+	byVoter map[voterKey]*upload
+	// The latest to have started, for each value and for each worker.
+	ofValue  map[valueKey]*upload
+	ofWorker map[ledger.WorkerID]*upload
+
+	claimedBytes uint64
+	storingBytes int
+	due          time.Duration
+}
+
+func newUploads() uploads {
+	return uploads{byVoter: map[voterKey]*upload{}, ofValue: map[valueKey]*upload{}, ofWorker: map[ledger.WorkerID]*upload{}}
+}
+
+// awaitValue takes a vote that needs a value, and came without it.
+func (r *reign) awaitValue(now time.Duration, vote *schema.Vote) {
+	u := &upload{vote: vote, contract: r.ledger.Job(vote.Job).Contract(), heard: now}
+	earlier := r.uploads.byVoter[u.voterKey()]
+	switch {
+	case earlier == nil:
+		r.uploads.all, r.uploads.byVoter[u.voterKey()] = append(r.uploads.all, u), u
+		r.advance(now, u)
+	case bytes.Equal(earlier.vote.Hash, vote.Hash):
+		vote.Awaited = vote.Awaited || earlier.vote.Awaited
+		if earlier.vote = vote; earlier.state == receiving {
+			r.askForWindow(now, earlier)
+		}
+	default:
+		r.endUpload(earlier)
+		r.awaitValue(now, vote)
+	}
+}
+
+// advance casts a vote that need not wait any more, or starts its upload if it may.
+func (r *reign) advance(now time.Duration, u *upload) {
+	j := r.ledger.Job(u.vote.Job)
+	switch {
+	case u.state == storing || u.state == ended:
+	case !r.ledger.NeedsValue(u.vote):
+		r.castUpload(u)
+	case u.state == queued && (j.Bulky() && r.ledger.ValueCanWait(u.vote) || !r.hasRoomFor(u.vote)):
+		u.vote.ValueLater = true
+		r.castUpload(u)
+	case u.state != received && now-u.heard > silencePatience:
+		r.endUpload(u)
+	case u.state == queued && r.mayStart(now, u):
+		u.state, u.began, u.size = receiving, now, uint64(wire.MaxPackedBytes(u.rawBytes()))
+		r.uploads.ofValue[u.valueKey()], r.uploads.ofWorker[u.worker()] = u, u
+		r.uploads.claimedBytes += u.size
+		r.askForWindow(now, u)
+	}
+}
+
+func (r *reign) mayStart(now time.Duration, u *upload) bool {
+	rival, other := r.uploads.ofValue[u.valueKey()], r.uploads.ofWorker[u.worker()]
+	return r.sessionOf(u.worker()) != nil && r.uploads.claimedBytes < receivingBytes &&
+		(rival == nil || rival.state == receiving && now-rival.began > rivalPatience) &&
+		(other == nil || other.state != receiving || now-other.heard > rivalPatience)
+}
+
+func (r *reign) reviewUploads(now time.Duration) {
+	all := &r.uploads
+	if now < all.due {
+		return
+	}
+	all.due, all.claimedBytes = now+uploadReview, 0
+	all.all = slices.DeleteFunc(all.all, func(u *upload) bool { return u.state == ended })
+	maps.DeleteFunc(all.ofValue, func(_ valueKey, u *upload) bool { return u.state == ended && now-u.heard > rivalPatience })
+	for _, u := range all.all {
+		if now-u.began < claimPatience {
+			all.claimedBytes += u.size
+		} else {
+			all.claimedBytes += uint64(len(u.packed))
+		}
+	}
+	for _, u := range all.all {
+		r.advance(now, u)
+	}
+}
+
+func (r *reign) askForWindow(now time.Duration, u *upload) {
+	s := r.sessionOf(u.worker())
+	if s == nil {
+		return // it sends its answer again when it is back
+	}
+	offset := uint64(len(u.packed))
+	u.asked, u.askedTo = now, offset+s.window
+	s.link.announce(r.ledger.Job(u.vote.Job))
+	frame := s.frame()
+	frame.Acks = append(frame.Acks, &wire.Ack{Block: u.block(), Outcome: wire.Ack_OUTCOME_SEND_VALUE, Offset: offset, Length: s.window})
+}
+
+func (r *reign) takePiece(now time.Duration, s *session, piece *wire.Piece) {
+	u := r.uploads.byVoter[voterKey{s.worker.ID(), piece.Block.Key()}]
+	if u == nil || u.state != receiving {
+		return
+	}
+	have := uint64(len(u.packed))
+	if have == 0 && piece.Size <= u.size {
+		u.size = piece.Size
+	}
+	switch {
+	case piece.Size != u.size || uint64(len(piece.Data)) > u.size-min(piece.Offset, u.size):
+		// Another release of the agent may pack the value otherwise.
+		r.endUpload(u)
+		s.acknowledge(u.block(), wire.Ack_OUTCOME_RETRY)
+		return
+	case piece.Offset > have || piece.Offset+uint64(len(piece.Data)) <= have:
+		return // of a window that was asked for twice
+	}
+	u.packed, u.heard = append(u.packed, piece.Data[have-piece.Offset:]...), now
+	switch have = uint64(len(u.packed)); {
+	case have == u.size:
+		u.state = received
+	case have >= u.askedTo:
+		const mostGrowth = 4
+		scale := min(mostGrowth, float64(windowTime)/float64(now-u.asked+1))
+		s.window = max(leastWindow, min(uint64(scale*float64(s.window)), mostWindow))
+		r.askForWindow(now, u)
+	}
+}
+
+// giveUpUpload is for an agent that has given the block back.
+func (r *reign) giveUpUpload(s *session, block *wire.Block) {
+	if u := r.uploads.byVoter[voterKey{s.worker.ID(), block.Key()}]; u != nil && u.state < received {
+		r.endUpload(u)
+	}
+}
+
+func (r *reign) endUpload(u *upload) {
+	u.state, u.size, u.packed = ended, 0, nil
+	delete(r.uploads.byVoter, u.voterKey())
+	if r.uploads.ofValue[u.valueKey()] == u {
+		delete(r.uploads.ofValue, u.valueKey())
+	}
+	if r.uploads.ofWorker[u.worker()] == u {
+		delete(r.uploads.ofWorker, u.worker())
+	}
+}
+
+func (r *reign) castUpload(u *upload) {
+	if r.endUpload(u); u.vote.Value != nil || u.vote.Object != nil {
+		u.heard, r.uploads.ofValue[u.valueKey()] = r.config.Uptime(), u // rivals wait while its vote commits
+	}
+	r.cast(r.config.Uptime(), u.vote)
+}
+
+var (
+	errNotTheValue = errors.New("the bytes are not those of the value that was voted for")
+	errMalformed   = errors.New("no run of the block gives such a value")
+)
+
+// storingChores check and put the values that have come whole.
+func (r *reign) storingChores() (chores []*Chore) {
+	now := r.config.Uptime()
+	for _, u := range r.uploads.all {
+		if u.state == received && now >= u.retryAt && r.uploads.storingBytes < storingBytes {
+			chores = append(chores, r.storingChore(u))
+		}
+	}
+	return chores
+}
+
+func (r *reign) storingChore(u *upload) *Chore {
+	p, packed, span, hash, rawBytes := r.takePermit(), u.packed, ledger.SpanOf(u.vote), contract.Hash(u.vote.Hash), u.rawBytes()
+	u.state, r.uploads.storingBytes = storing, r.uploads.storingBytes+rawBytes
+	var small *schema.Tail
+	var object *schema.Object
+	check := func(value []byte) error {
+		switch {
+		case contract.HashOf(value) != hash:
+			return errNotTheValue
+		case reduce.Check(u.contract, span, value) != nil:
+			return errMalformed
+		case len(value) <= loggedValueBytes:
+			small = &schema.Tail{Data: bytes.Clone(value)}
+		}
+		return nil
+	}
+	run := func(source valueSource) error {
+		if err := wire.Unpack(packed, rawBytes, check); err != nil || small != nil {
+			return err
+		}
+		name := objects.NameOf(p.stamp, packed)
+		object = objectOf(name)
+		return source.objects.Put(name, packed)
+	}
+	finish := func(err error) {
+		r.uploads.storingBytes -= rawBytes
+		if safe := r.returnPermit(p); u.state != ended {
+			if err == nil && !safe {
+				err = ErrNotStored
+			}
+			r.finishStoring(u, small, object, err)
+		}
+	}
+	return &Chore{reign: r, run: run, finish: finish}
+}
+
+func (r *reign) finishStoring(u *upload, small *schema.Tail, object *schema.Object, err error) {
+	now, s := r.config.Uptime(), r.sessionOf(u.worker())
+	switch {
+	case err == nil:
+		r.noteStoring(u.vote.Job, nil)
+		u.vote.Value, u.vote.Object = small, object
+		r.castUpload(u)
+		r.proposeVotes()
+	case errors.Is(err, errNotTheValue), errors.Is(err, wire.ErrNotPacked):
+		if r.endUpload(u); s != nil {
+			r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
+		}
+	case errors.Is(err, errMalformed):
+		if r.endUpload(u); s != nil {
+			r.returnLease(now, s, u.block())
+		}
+	default:
+		r.noteStoring(u.vote.Job, err)
+		u.state, u.retryAt = received, now+storeRetry
+	}
+}

@@ -1,0 +1,412 @@
+package coordinator
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// mapColumns make a value that is too large for the log.
+const mapColumns = 10_000
+
+// A mapsRig is a rig whose job writes large values, with agents that send them in pieces.
+type mapsRig struct {
+	*rig
+	shelf     map[objects.Name][]byte
+	inventory *objects.Inventory
+	// diskBytes is the size of the one disk, which holds the shelf and otherBytes.
+	diskBytes, otherBytes uint64
+	failPuts              error
+	peakBytes             uint64
+
+	sessions []uint64
+	held     map[uint64]map[wire.BlockKey]*heldValue
+	// lies reports whether a session gets a shard wrong, and delays whether it keeps a lease for later.
+	lies   func(session, shard uint64) bool
+	delays func(lease *wire.Lease) bool
+	later  map[uint64][]*wire.Lease
+
+	uploadedBytes, uploads int
+}
+
+type heldValue struct {
+	answer *wire.Answer
+	packed []byte
+}
+
+func newMapsRig(t *testing.T, shards uint64, sessions ...uint64) *mapsRig {
+	m := &mapsRig{
+		rig: newRig(t, shards, mapColumns), shelf: map[objects.Name][]byte{}, inventory: objects.NewInventory(), diskBytes: 1 << 40,
+		held: map[uint64]map[wire.BlockKey]*heldValue{}, later: map[uint64][]*wire.Lease{},
+		lies: func(uint64, uint64) bool { return false }, delays: func(*wire.Lease) bool { return false },
+	}
+	m.core.config.Objects, m.core.config.Inventory = m, m.inventory
+	m.add(sessions...)
+	return m
+}
+
+func (m *mapsRig) add(sessions ...uint64) {
+	for _, session := range sessions {
+		m.sessions, m.held[session] = append(m.sessions, session), map[wire.BlockKey]*heldValue{}
+	}
+	m.join(sessions...)
+}
+
+func (m *mapsRig) Put(name objects.Name, data []byte) error {
+	if m.failPuts == nil {
+		m.shelf[name] = data
+		m.inventory.SetHeld(true, name)
+		m.peakBytes = max(m.peakBytes, m.inventory.Counts().HeldBytes)
+	}
+	return m.failPuts
+}
+
+func (m *mapsRig) Get(name objects.Name) ([]byte, error) {
+	if data, ok := m.shelf[name]; ok {
+		return data, nil
+	}
+	return nil, objects.ErrNotFound
+}
+
+func (m *mapsRig) Reports() []objects.Report {
+	used := min(m.diskBytes, m.otherBytes+m.inventory.Counts().HeldBytes)
+	return []objects.Report{{Space: objects.Space{TotalBytes: m.diskBytes, FreeBytes: m.diskBytes - used}}}
+}
+
+// valueOf runs some shards, each of which writes noise, so that the order of the sums matters.
+func (m *mapsRig) valueOf(session, start, end uint64) []byte {
+	folder := reduce.NewFolder(m.contract, start)
+	for shard := start; shard < end; shard++ {
+		random, row := rand.New(rand.NewPCG(shard, 0)), make([]float64, mapColumns)
+		for i := range len(row) / 2 {
+			row[i] = random.Float64()
+		}
+		if session != 0 && m.lies(session, shard) {
+			row[0]++
+		}
+		file, _ := binary.Append(nil, binary.LittleEndian, row)
+		if err := folder.AddShard([][]byte{file}); err != nil {
+			m.Fatal(err)
+		}
+	}
+	value, err := folder.Value()
+	if err != nil {
+		m.Fatal(err)
+	}
+	return value.Encode()
+}
+
+func (m *mapsRig) run(session uint64, lease *wire.Lease) {
+	span := poolSpan(lease.Block)
+	m.answerWith(session, lease, m.valueOf(session, span.Start, span.End()))
+}
+
+func (m *mapsRig) answerWith(session uint64, lease *wire.Lease, value []byte) {
+	hash := contract.HashOf(value)
+	held := &heldValue{&wire.Answer{Lease: lease, Hash: hash[:]}, wire.Pack(value)}
+	m.held[session][lease.Block.Key()] = held
+	m.reply(session, held.answer)
+}
+
+func (m *mapsRig) sendWindow(session uint64, ack *wire.Ack) {
+	packed := m.held[session][ack.Block.Key()].packed
+	data := packed[ack.Offset:min(ack.Offset+ack.Length, uint64(len(packed)))]
+	if m.uploadedBytes += len(data); ack.Offset == 0 {
+		m.uploads++
+	}
+	m.send(&wire.Event{Session: session, Pieces: []*wire.Piece{{Block: ack.Block, Size: uint64(len(packed)), Offset: ack.Offset, Data: data}}})
+}
+
+// step has every session do what it was told, and checks that every value which the ledger counts on is there.
+func (m *mapsRig) step() {
+	m.Helper()
+	for _, session := range m.sessions {
+		frame := m.inbox(session)
+		for _, ack := range frame.Acks {
+			switch held := m.held[session][ack.Block.Key()]; {
+			case held == nil:
+			case ack.Outcome == wire.Ack_OUTCOME_SEND_VALUE:
+				m.sendWindow(session, ack)
+			case ack.Outcome == wire.Ack_OUTCOME_RETRY:
+				m.later[session] = append(m.later[session], held.answer.Lease)
+			}
+		}
+		leases := slices.Concat(m.later[session], frame.Leases)
+		m.later[session] = nil
+		for _, lease := range leases {
+			if m.delays(lease) {
+				m.later[session] = append(m.later[session], lease)
+			} else {
+				m.run(session, lease)
+			}
+		}
+	}
+	m.tick()
+	for _, name := range m.inventory.Dead() {
+		delete(m.shelf, name)
+		m.inventory.SetHeld(false, name)
+	}
+	if missing := m.inventory.Missing(1, true); len(missing) > 0 {
+		m.Fatalf("the ledger counts on %v, which is not stored", missing)
+	}
+}
+
+func (m *mapsRig) until(what string, holds func() bool) {
+	m.Helper()
+	for end := m.now + 10*time.Minute; !holds(); m.step() {
+		if m.now > end {
+			m.Fatalf("it never happened that %s: %d accepted, %d unsettled", what, m.job().Accepted(), m.job().Unsettled())
+		}
+	}
+}
+
+func (m *mapsRig) pass(duration time.Duration) {
+	m.Helper()
+	end := m.now + duration
+	m.until("time passed", func() bool { return m.now >= end })
+}
+
+// reload checks that a coordinator which starts now holds the same objects.
+func (m *mapsRig) reload() {
+	m.Helper()
+	m.core.Checkpoint(m.store)
+	loaded, err := ledger.Load(ledger.DefaultRules(), m.store)
+	if err = errors.Join(err, m.core.ledger.CheckBooks()); err != nil {
+		m.Fatal(err)
+	}
+	held := func(l *ledger.Ledger) map[ledger.ObjectName]bool {
+		names := map[ledger.ObjectName]bool{}
+		for name := range l.Objects() {
+			names[name] = true
+		}
+		return names
+	}
+	if err := loaded.CheckBooks(); err != nil || !maps.Equal(held(loaded), held(m.core.ledger)) {
+		m.Fatalf("a loaded ledger holds %d objects, and not %d: %v", len(held(loaded)), len(held(m.core.ledger)), err)
+	}
+}
+
+func (m *mapsRig) wantSealedRight() {
+	m.Helper()
+	m.reload()
+	m.until("the job ended", func() bool { return !m.job().Running() })
+	want := contract.HashOf(m.valueOf(0, 0, m.contract.Shards))
+	if !m.job().Sealed() || !bytes.Equal(m.job().Result().Root, want[:]) || m.damage != nil {
+		m.Fatalf("the job is %v with result %v, want root %s; damage: %v", m.job().State(), m.job().Result(), want, m.damage)
+	}
+	m.reload()
+}
+
+func TestLargeValuesAreFetchedOnceAndOnlyKeptSubtreesStay(t *testing.T) {
+	m := newMapsRig(t, 2000, 1, 2, 3, 4)
+	m.wantSealedRight()
+	blocks := 0
+	for page := range m.job().Pages() {
+		for range m.job().Page(page).Blocks() {
+			blocks++
+		}
+	}
+	if m.uploads != blocks {
+		t.Errorf("%d values were uploaded for %d blocks", m.uploads, blocks)
+	}
+	for key, value := range m.store {
+		if len(value) >= mapColumns && key[0] != m.job().RootKey()[0] {
+			t.Errorf("%d bytes went through the log under %q", len(value), key)
+		}
+	}
+	m.pass(2 * time.Second)
+	if kept := len(reduce.Kept(m.contract)); len(m.shelf) != kept {
+		t.Errorf("%d objects are left, for %d kept subtrees", len(m.shelf), kept)
+	}
+	m.do(&schema.Command{Op: &schema.Command_Delete{Delete: testJob}})
+	if m.pass(2 * time.Second); len(m.shelf) > 0 {
+		t.Errorf("a deleted job has left %d objects", len(m.shelf))
+	}
+}
+
+func TestNoBlockIsAcceptedBeforeItsValueIsSafe(t *testing.T) {
+	m := newMapsRig(t, 8, 1, 2, 3)
+	m.failPuts = objects.ErrFull
+	m.pass(20 * time.Second)
+	if why := m.core.RoomTrouble(m.job()); m.job().Accepted() > 0 || !strings.Contains(why, "disks") {
+		t.Fatalf("%d shards are accepted, and the reason is %q", m.job().Accepted(), why)
+	}
+	m.failPuts = nil
+	m.wantSealedRight()
+}
+
+// firstWindowOf returns the first request for a value that a session gets.
+func (m *mapsRig) firstWindowOf(session uint64) *wire.Ack {
+	m.Helper()
+	for range 100 {
+		frame := m.inbox(session)
+		if len(frame.Acks) > 0 {
+			return frame.Acks[0]
+		}
+		for _, lease := range frame.Leases {
+			m.run(session, lease)
+		}
+		m.tick()
+	}
+	m.Fatal("no value was asked for")
+	return nil
+}
+
+func TestAnUploadGoesOnFromWhereItsConnectionBroke(t *testing.T) {
+	m := newMapsRig(t, 1, 1)
+	ask := m.firstWindowOf(1)
+	ask.Length = 1000
+	m.sendWindow(1, ask)
+	m.send(&wire.Event{Session: 1, Detach: true})
+	m.sessions = nil
+	m.pass(time.Minute)
+
+	held := m.held[1][ask.Block.Key()]
+	m.sessions, m.held[9] = []uint64{9}, m.held[1]
+	m.send(&wire.Event{Session: 9, Attach: hello(1, 1, held.answer.Lease)})
+	m.reply(9, held.answer)
+	m.until("the vote counted", func() bool { return m.job().Runs() == 1 })
+	if m.uploadedBytes != len(held.packed) {
+		t.Errorf("%d bytes were sent for a value of %d", m.uploadedBytes, len(held.packed))
+	}
+}
+
+func TestAVoterThatVanishesWithItsValueCostsOnlyTime(t *testing.T) {
+	m := newMapsRig(t, 1, 1)
+	m.firstWindowOf(1)
+	m.send(&wire.Event{Session: 1, Detach: true})
+	m.sessions = nil
+	m.add(2, 3, 4)
+	m.wantSealedRight()
+}
+
+func TestWrongBytesAreNeverStored(t *testing.T) {
+	right := newMapsRig(t, 1).valueOf(0, 0, 1)
+	for name, send := range map[string]func(*mapsRig, *wire.Lease){
+		"another value": func(m *mapsRig, lease *wire.Lease) {
+			m.answerWith(1, lease, right)
+			m.held[1][lease.Block.Key()].packed = wire.Pack(make([]byte, len(right)))
+		},
+		"not packed": func(m *mapsRig, lease *wire.Lease) {
+			m.answerWith(1, lease, right)
+			m.held[1][lease.Block.Key()].packed = right
+		},
+		"malformed": func(m *mapsRig, lease *wire.Lease) { m.answerWith(1, lease, right[1:]) },
+		"too large": func(m *mapsRig, lease *wire.Lease) { m.answerWith(1, lease, make([]byte, 100*len(right))) },
+	} {
+		m := newMapsRig(t, 1, 1)
+		m.delays = func(*wire.Lease) bool { return true }
+		m.until("a lease came", func() bool { return len(m.later[1]) > 0 })
+		send(m, m.later[1][0])
+		m.pass(time.Second)
+		if m.uploads == 0 || len(m.shelf) > 0 || m.job().Runs() > 0 {
+			t.Errorf("%s: %d uploads, %d objects and %d runs", name, m.uploads, len(m.shelf), m.job().Runs())
+		}
+	}
+}
+
+func holdBack(shard uint64) func(*wire.Lease) bool {
+	return func(lease *wire.Lease) bool {
+		return lease.Block.Start <= shard && shard < poolSpan(lease.Block).End()
+	}
+}
+
+func TestABlockThatIsOverturnedAfterMergingIsMended(t *testing.T) {
+	const shards, wrong = 4096, 2049
+	m := newMapsRig(t, shards, 1, 2, 3)
+	m.lies = func(session, shard uint64) bool { return session <= 3 && shard == wrong }
+	m.delays = holdBack(shards - 1)
+	m.until("the wrong shard was merged", func() bool { return len(m.job().KeptPieces()) > m.job().PageOf(wrong).Number() })
+	accepted := m.job().Accepted()
+
+	m.add(4, 5, 6, 7)
+	for worker := range uint32(3) {
+		m.do(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: worker + 1, Banned: true}}})
+	}
+	m.until("it was overturned", func() bool { return m.job().Overturns() > 0 })
+	if m.reload(); m.job().Accepted() < accepted {
+		t.Errorf("progress fell from %d to %d", accepted, m.job().Accepted())
+	}
+	m.delays = holdBack(shards)
+	m.wantSealedRight()
+}
+
+func TestLostValuesAreComputedAgainByTheSameThreeOwners(t *testing.T) {
+	m := newMapsRig(t, 2048, 1, 2, 3)
+	m.until("some were accepted", func() bool { return m.job().Accepted() > 300 })
+	clear(m.shelf)
+	m.wantSealedRight()
+}
+
+func TestAJobCanAlwaysBeCutToItsFirstShards(t *testing.T) {
+	m := newMapsRig(t, 8000, 1, 2, 3)
+	for m.job().Running() {
+		m.pass(200 * time.Millisecond)
+		pieces := m.core.ledger.FirstPieces(m.job())
+		for _, piece := range pieces {
+			most := reduce.KeptLevel(m.contract, pieces[len(pieces)-1].Span.End())
+			if piece.Span.Level > most && !m.job().Block(piece.Span).Exists() {
+				t.Fatalf("%v are merged, but the first %d shards are exported at level %d", piece.Span, pieces[len(pieces)-1].Span.End(), most)
+			}
+		}
+	}
+}
+
+func TestAJobThatHasUsedItsRoomWaitsAndFillsNoDisk(t *testing.T) {
+	m := newMapsRig(t, 1500, 1, 2, 3)
+	m.diskBytes, m.delays = 24<<20, holdBack(0)
+	m.pass(time.Minute)
+	room := m.diskBytes - m.Reports()[0].Reserve()
+	if why := m.core.RoomTrouble(m.job()); m.peakBytes > room || !strings.Contains(why, "room") {
+		t.Fatalf("it has stored %d bytes of %d, and the reason is %q", m.peakBytes, room, why)
+	}
+	m.diskBytes, m.delays = 1<<30, holdBack(1500)
+	m.wantSealedRight()
+}
+
+func TestFullDisksPauseWorkButNotCancelling(t *testing.T) {
+	m := newMapsRig(t, 1000, 1, 2, 3)
+	m.until("some were accepted", func() bool { return m.job().Accepted() > 10 })
+	m.otherBytes = m.diskBytes
+	m.pass(time.Second)
+	runs := m.job().Runs()
+	m.pass(time.Second)
+	if why := m.core.RoomTrouble(m.job()); m.job().Runs() != runs || !strings.Contains(why, "full") {
+		t.Fatalf("runs went from %d to %d, and the reason is %q", runs, m.job().Runs(), why)
+	}
+	m.do(&schema.Command{Op: &schema.Command_Cancel{Cancel: testJob}})
+	if m.pass(2 * time.Second); len(m.shelf) > 0 {
+		t.Errorf("a cancelled job has left %d objects", len(m.shelf))
+	}
+}
+
+func TestALargeSumThatOverflowsFailsItsJob(t *testing.T) {
+	m := newMapsRig(t, 4096, 1, 2, 3)
+	m.delays = func(*wire.Lease) bool { return true }
+	huge, _ := binary.Append(nil, binary.LittleEndian, slices.Repeat([]float64{1.5e308}, mapColumns))
+	m.until("the job ended", func() bool {
+		for _, session := range m.sessions {
+			for _, lease := range m.later[session] {
+				m.answerWith(session, lease, huge)
+			}
+			m.later[session] = nil
+		}
+		return !m.job().Running()
+	})
+	if failure := m.job().Failure(); failure == nil || failure.Shard != nil {
+		t.Fatalf("the job is %v: %v", m.job().State(), failure)
+	}
+}
