@@ -41,8 +41,10 @@ func (s *Sim) seatFleet() {
 		}
 	}
 	s.atRandom(profile.LeavePerHour, func(m *machine) {
-		m.freeze(never)
-		s.fillSeat(m.seat)
+		if m.Liars == nil || !s.config.LiarsStay {
+			m.freeze(never)
+			s.fillSeat(m.seat)
+		}
 	})
 	s.atRandom(profile.StallPerHour, func(m *machine) { m.freeze(profile.StallFor.Duration) })
 }

@@ -25,6 +25,8 @@ type Config struct {
 	Reseat func(*fleet.Seat)
 	// BadShards, if set, are the shards that same-bug machines get wrong, whatever their rate.
 	BadShards []uint64
+	// LiarsStay keeps liars from leaving, since each newcomer in their place would be one more owner who lies.
+	LiarsStay bool
 
 	// Rival, if set, runs the fleet in place of Tidepool's rules.
 	Rival  Rival

@@ -38,13 +38,28 @@ func (d *Dispatcher) closeIfAllHeard(t *task) {
 	switch {
 	case n.closable == 0 || !d.started || d.now < n.closeAgainAt || d.ledger.RulesVersion() < 2:
 	case slices.ContainsFunc(w.roster.agents, unheard) || slices.ContainsFunc(d.away, unheard):
-	case n.otherClass && !d.odds(w).Dominant(n.firstClass):
+	case n.otherClass && !d.odds(w).Dominant(n.firstClass) && !d.otherClassesAreOutvoted(t):
 	case n.missingVouched > 0 && slices.ContainsFunc(d.arbiters, func(a *agent) bool { return d.couldArbitrate(a, t) }):
 	case d.now >= d.ledSince+presentFor && (n.closable >= quorum.Full || d.twoWillDo(t)) || d.heardEveryWorker(t):
 		n.closeAgainAt = d.now + closeRetry
 		request := &schema.Close{Job: w.id, Start: t.span.Start, Level: uint32(t.span.Level), Seen: d.ledger.Pool().Applied}
 		d.out.Propose(&schema.Command{Op: &schema.Command_Close{Close: request}})
 	}
+}
+
+// otherClassesAreOutvoted reports whether every machine of another class has voted on the task, and they
+// have too few owners to be told from liars. One large machine that lies could otherwise stop a small pool.
+func (d *Dispatcher) otherClassesAreOutvoted(t *task) bool {
+	b, owners := t.work.job.Block(t.span), map[uint32]bool{}
+	for _, a := range t.work.roster.agents {
+		if a.offer.class == t.need.firstClass || !d.countsForClass(a, t.work) {
+			continue
+		}
+		if owners[a.Owner()] = true; b.AnswerOf(a.Worker) == nil || len(owners) >= quorum.Full {
+			return false
+		}
+	}
+	return true
 }
 
 func (t *task) hasHeard(a *agent) bool { return t.hasHeardWorker(a.Worker) }

@@ -88,12 +88,16 @@ func (d *Dispatcher) odds(w *work) *draw.Odds {
 	members, met := make([]draw.Member, 0, min(len(agents), surveySample)), 0
 	for at := 0; met < len(agents) && len(members) < surveySample; met++ {
 		at = (at + step) % len(agents)
-		if a := agents[at]; a.MayVote() && d.offeredWithin(a, classPatience) && (a.mayRun(w) || !a.offer.open) {
+		if a := agents[at]; d.countsForClass(a, w) {
 			members = append(members, a.asMember())
 		}
 	}
 	*s = survey{draw.Survey(members, met < len(agents), d.tuning.DrawLoad), d.now, d.offerChanges}
 	return s.odds
+}
+
+func (d *Dispatcher) countsForClass(a *agent, w *work) bool {
+	return a.MayVote() && d.offeredWithin(a, classPatience) && (a.mayRun(w) || !a.offer.open)
 }
 
 // A need is what the ledger's last count of a task's block says that it lacks, and who has voted.

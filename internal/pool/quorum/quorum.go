@@ -49,12 +49,9 @@ func (t Tally) Contested() bool { return t.Dissenters > 0 }
 // it takes the lower number. The votes are in the order that they were committed.
 func Count(votes []Vote, terms Terms) Tally {
 	best := Tally{First: -1, Missing: 1, MissingOwners: 1}
-	for place := range votes {
-		answer := votes[place].Answer
-		if place != firstFor(votes, answer) {
-			continue
-		}
-		t := countAnswer(votes, place, terms)
+	var space [4]int
+	for _, place := range firstVotes(space[:0], votes) {
+		t, answer := countAnswer(votes, place, terms), votes[place].Answer
 		if best.First < 0 || t.Missing < best.Missing || t.Missing == best.Missing && answer < votes[best.First].Answer {
 			best = t
 		}
@@ -62,14 +59,15 @@ func Count(votes []Vote, terms Terms) Tally {
 	return best
 }
 
-// firstFor returns the place of an answer's earliest standing vote, or -1.
-func firstFor(votes []Vote, answer uint32) int {
+// firstVotes appends the place of each answer's earliest standing vote.
+func firstVotes(places []int, votes []Vote) []int {
 	for place := range votes {
-		if v := &votes[place]; !v.Void && v.Answer == answer {
-			return place
+		v := &votes[place]
+		if !v.Void && !slices.ContainsFunc(places, func(first int) bool { return votes[first].Answer == v.Answer }) {
+			places = append(places, place)
 		}
 	}
-	return -1
+	return places
 }
 
 // countAnswer tallies the answer whose first standing vote is at a place.
@@ -97,7 +95,7 @@ func countAnswer(votes []Vote, place int, terms Terms) Tally {
 	t.NeedsFreshDraw = t.MissingOwners == 0 && !decisive && s.lastDraw < s.lastDissent
 
 	t.Closable = s.backers >= Trusted && (s.backers >= Full || !terms.Strict) && owed == 0 &&
-		(s.dissenters == 0 || s.backers > strongestRival(votes, votes[place].Answer))
+		(s.backers > s.dissenters || s.backers > strongestRival(votes, votes[place].Answer))
 	if t.Closable && s.lastDissent < terms.Closing.Index && terms.Closing.covers(votes, place) {
 		t.MissingOwners, t.MissingVouched, t.NeedsClass, t.NeedsFreshDraw = 0, 0, false, false
 	}
@@ -137,19 +135,19 @@ func weigh(votes []Vote, place int) (s support) {
 		s.arbiterAtHand = v.ArbiterAtHand
 		switch {
 		case v.Answer != first.Answer:
-			s.lastDissent, dissenters = v.Index, with(dissenters, v.Owner)
+			s.lastDissent, dissenters = v.Index, append(dissenters, v.Owner)
 			s.vouchedLead -= oneIf(v.Vouched)
 		case at == place || v.confirms(first):
 			if at != place {
 				s.lastDraw = max(s.lastDraw, v.Drawn)
 				s.trustedBacker = s.trustedBacker || v.Trusted && v.Looks <= first.Chances && !slices.Contains(backers, v.Owner)
 			}
-			backers = with(backers, v.Owner)
+			backers = append(backers, v.Owner)
 			s.twoClasses, s.dominant = s.twoClasses || v.Class != first.Class, s.dominant || v.Dominant
 			s.vouchedLead += oneIf(v.Vouched)
 		}
 	}
-	s.backers, s.dissenters = len(backers), len(dissenters)
+	s.backers, s.dissenters = distinct(backers), distinct(dissenters)
 	return s
 }
 
@@ -166,26 +164,28 @@ func (s *support) vouchedLacking(terms Terms) (owed, wished int) {
 
 // strongestRival returns the most owners that any other answer has.
 func strongestRival(votes []Vote, answer uint32) (most int) {
-	for place, first := range votes {
-		if first.Answer == answer || place != firstFor(votes, first.Answer) {
+	for _, place := range firstVotes(nil, votes) {
+		first := &votes[place]
+		if first.Answer == answer {
 			continue
 		}
 		var owners []uint32
 		for _, v := range votes[place:] {
 			if !v.Void && v.Answer == first.Answer {
-				owners = with(owners, v.Owner)
+				owners = append(owners, v.Owner)
 			}
 		}
-		most = max(most, len(owners))
+		most = max(most, distinct(owners))
 	}
 	return most
 }
 
-func with(owners []uint32, owner uint32) []uint32 {
-	if slices.Contains(owners, owner) {
-		return owners
+func distinct(owners []uint32) int {
+	if len(owners) < 2 {
+		return len(owners)
 	}
-	return append(owners, owner)
+	slices.Sort(owners)
+	return len(slices.Compact(owners))
 }
 
 func oneIf(condition bool) int {

@@ -1,5 +1,7 @@
 package quorum
 
+import "slices"
+
 // A Role is what a vote means for who may be drawn next.
 type Role uint8
 
@@ -18,9 +20,10 @@ const (
 // RoleOf returns the role of the vote at a place, among the votes that were counted.
 func (t Tally) RoleOf(votes []Vote, place int) Role {
 	v := &votes[place]
-	switch first := firstFor(votes, v.Answer); {
-	case v.Void:
+	if v.Void {
 		return Voided
+	}
+	switch first := slices.IndexFunc(votes, func(other Vote) bool { return !other.Void && other.Answer == v.Answer }); {
 	case place == first:
 		return Counted
 	case !v.confirms(&votes[first]):
