@@ -25,14 +25,15 @@ func TestScripts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	codeCache := t.TempDir() // so that the scripts share their compiled kernels
 	testscript.Run(t, testscript.Params{
 		Dir:                 "testdata/script",
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
-			env.Setenv("XDG_CACHE_HOME", t.TempDir()) // for compiled kernels
 			env.Setenv("VECTORS", vectors)
 			env.Setenv("POOL_KEY", exporttest.PoolKey.String())
 			env.Setenv("HOME", env.WorkDir)
+			env.Setenv("XDG_CACHE_HOME", codeCache)
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			kernel, err := os.ReadFile(filepath.Join(vectors, "kernel", "kernel.wasm"))
 			if err != nil {
