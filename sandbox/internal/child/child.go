@@ -57,6 +57,8 @@ func Serve(role string, serve func(*Link) error) {
 	}
 	// A terminal or a service manager signals the whole family. The parent decides when we end.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM)
+	widen(os.Stdin.Fd())
+	widen(os.Stdout.Fd())
 	err := errors.New("the program was replaced while it ran, and must be started again")
 	if os.Getenv(buildVariable) == Build {
 		err = serve(newLink(os.Stdin, os.Stdout))
@@ -121,6 +123,6 @@ func (b *firstBytes) Write(p []byte) (int, error) {
 }
 
 func newLink(from io.Reader, to io.Writer) *Link {
-	const pipeBytes = 64 << 10
-	return &Link{from: bufio.NewReaderSize(from, pipeBytes), to: bufio.NewWriterSize(to, pipeBytes)}
+	const bufferBytes = 32 << 10
+	return &Link{from: bufio.NewReaderSize(from, bufferBytes), to: bufio.NewWriterSize(to, bufferBytes)}
 }

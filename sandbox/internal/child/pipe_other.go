@@ -1,0 +1,5 @@
+//go:build !linux
+
+package child
+
+func widen(uintptr) {}
