@@ -59,12 +59,17 @@ func (l *loader) identify(c *columns) error {
 			column = other
 		}
 	}
-	rows := make(map[uint64]int, c.Len())
-	for row, id := range c.texts(column) {
+	ids, rows := c.texts(column), make(map[uint64]int, c.Len())
+	// Programs that hold all numbers as floats save the whole column as 1.0, 2.0, and that must change no draw.
+	decoration := ".0"
+	if slices.ContainsFunc(ids, func(id string) bool { return !strings.HasSuffix(id, decoration) }) {
+		decoration = ""
+	}
+	for row, id := range ids {
 		if id == "" {
 			return c.Errorf(row, "%s is empty", column)
 		}
-		number := idNumber(id)
+		number := idNumber(strings.TrimSuffix(id, decoration))
 		if first, repeated := rows[number]; repeated {
 			return c.Errorf(row, "%s %q repeats %q of %s; each building needs its own, in a column id", column, id, l.Buildings[first].ID, c.Place(first))
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -117,6 +118,14 @@ func TestIDsAreText(t *testing.T) {
 	b := s.Scenarios[0].Portfolio.Buildings
 	if b[1].ID != 7 || b[0].ID == 7 || b[2].ID == 7 || b[0].ID == b[2].ID || !strings.HasPrefix(s.Scenarios[1].Changes[0], "1 floors") {
 		t.Errorf("ids %v, %v and %v; %v", b[0].ID, b[1].ID, b[2].ID, s.Scenarios[1].Changes)
+	}
+}
+
+func TestAColumnSavedAsFloatsKeepsItsDraws(t *testing.T) {
+	site := brook.New()
+	site["buildings.csv"] = regexp.MustCompile(`(?m)^\d+`).ReplaceAllString(site["buildings.csv"], "$0.0")
+	if s := load(t, site); !bytes.Equal(inputs(s), inputs(load(t, brook.New()))) || s.Buildings[0].ID != "100.0" {
+		t.Errorf("building %q has other inputs", s.Buildings[0].ID)
 	}
 }
 
