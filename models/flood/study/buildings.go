@@ -44,7 +44,11 @@ func (l *loader) buildings() error {
 	l.Buildings = make([]Building, t.Len())
 	l.baseline.Portfolio.Buildings = make([]damage.Building, t.Len())
 	locate := func(c *columns) error { return l.locate(c, t, l.Frame.Bounds()) }
-	for _, step := range []func(*columns) error{l.identify, locate, l.ground, l.appraise, l.classify, l.checkValues} {
+	water := l.ground
+	if l.file.Maps != nil {
+		water = l.onMaps
+	}
+	for _, step := range []func(*columns) error{l.identify, locate, water, l.appraise, l.classify, l.checkValues} {
 		if err := step(l.inventory); err != nil {
 			return err
 		}

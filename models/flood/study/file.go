@@ -21,6 +21,8 @@ type File struct {
 	Currency      string  `toml:"currency"`
 	Pool          PoolUse `toml:"pool"`
 
+	yearsOverride int64
+
 	Terrain struct {
 		File          string `toml:"file"`
 		Unit          string `toml:"unit"`
@@ -63,6 +65,8 @@ type File struct {
 		DurationHours *float64 `toml:"duration_hours"`
 	} `toml:"hydraulics"`
 
+	Maps *mapsFile `toml:"maps"`
+
 	Inflow    stretch        `toml:"inflow"`
 	Outflows  []outflow      `toml:"outflow"`
 	Scenarios []scenarioFile `toml:"scenario"`
@@ -88,12 +92,13 @@ type outflow struct {
 }
 
 type scenarioFile struct {
-	Name        string         `toml:"name"`
-	Terrain     string         `toml:"terrain"`
-	Levees      []levee        `toml:"levee"`
-	RaiseFloors float64        `toml:"raise_floors"`
-	RaiseWhere  map[string]any `toml:"raise_where"`
-	FlowFactor  any            `toml:"flow_factor"`
+	Name        string            `toml:"name"`
+	Terrain     string            `toml:"terrain"`
+	Maps        map[string]string `toml:"maps"`
+	Levees      []levee           `toml:"levee"`
+	RaiseFloors float64           `toml:"raise_floors"`
+	RaiseWhere  map[string]any    `toml:"raise_where"`
+	FlowFactor  any               `toml:"flow_factor"`
 }
 
 type levee struct {
@@ -115,7 +120,19 @@ func parseFile(text []byte) (*File, error) {
 	if f.Version != version {
 		return nil, fmt.Errorf("version %d needs another release of Tidepool: this one reads version %d", f.Version, version)
 	}
+	if err == nil && f.Maps != nil {
+		err = checkKeysOfMaps(text)
+	}
 	return f, err
+}
+
+// WithYears is the adjustment that --years makes. Zero changes nothing.
+func WithYears(years int64) func(*File) {
+	return func(f *File) {
+		if years != 0 {
+			f.Years, f.yearsOverride = years, years
+		}
+	}
 }
 
 // bound is a setting and its allowed range.

@@ -74,13 +74,16 @@ func (l *loader) givenPlaces(c *columns, features *layer.Layer, degrees points, 
 		return points{}, fmt.Errorf(`buildings.crs is %q, but must be a known code such as "EPSG:4326"`, l.file.Buildings.CRS)
 	}
 	given := points{features.X, features.Y, cmp.Or(declared, features.System)}
-	_, _, hasUnit := lengthColumn(c.Table, "x")
+	_, unit, hasUnit := lengthColumn(c.Table, "x")
+	if hasUnit && l.file.Maps != nil && l.System == nil { // nothing else gives the unit of such maps' coordinates
+		l.Length = unit
+	}
 	switch {
 	case features.X != nil:
 		if given.system == crs.WGS84 && !given.couldBeDegrees() { // GeoJSON from programs that ignore its standard
 			given.system = nil
 		}
-	case !hasUnit && !c.Has("x") && (c.Has("longitude") || c.Has("lon")):
+	case !hasUnit && !c.Has("x") && (c.Has("longitude") || c.Has("lon")), hasUnit && declared == nil && l.System != nil && l.System.Geographic:
 		given = degrees
 	case declared != nil && !declared.Geographic:
 		given.xs, given.ys = c.points(Unit{Name: unitName(declared), SI: declared.Unit.Metres})
@@ -121,7 +124,12 @@ func (l *loader) project(from points) (points, error) {
 	return to, nil
 }
 
-func (l *loader) gridKey() string { return "terrain" }
+func (l *loader) gridKey() string {
+	if l.file.Maps != nil {
+		return "maps"
+	}
+	return "terrain"
+}
 
 // projectionHint returns the command that puts the buildings in the grid's system.
 func (l *loader) projectionHint(features *layer.Layer) string {

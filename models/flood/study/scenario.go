@@ -14,8 +14,8 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
-// maxScenarios is as many curves as one chart can tell apart.
-const maxScenarios = 8
+// maxScenarios is enough for a sweep. Each keeps its years in memory until the report is written.
+const maxScenarios = 50
 
 // scenarioName is safe as a folder's name on every system.
 var scenarioName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,39}$`)
@@ -44,13 +44,13 @@ func (l *loader) scenario(f scenarioFile) (Scenario, error) {
 	if slices.ContainsFunc(l.Scenarios, func(other Scenario) bool { return strings.EqualFold(other.Name, f.Name) }) {
 		return s, errors.New("the name is taken")
 	}
-	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceTerrain, l.buildLevees, l.raiseFloors, scaleFlows} {
+	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseFloors, scaleFlows} {
 		if err := change(f, &s); err != nil {
 			return s, err
 		}
 	}
 	if len(s.Changes) == 0 {
-		return s, errors.New("it changes nothing; give it a levee, terrain, raise_floors or flow_factor")
+		return s, errors.New("it changes nothing; give it a levee, terrain, maps, raise_floors or flow_factor")
 	}
 	return s, nil
 }

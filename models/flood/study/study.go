@@ -39,6 +39,7 @@ type Study struct {
 	Name, Seed, Currency string
 	Mode                 string // sim.Fast or sim.Full
 	Years, YearsPerShard uint64
+	YearsOverride        int64 // from WithYears
 	Pool                 PoolUse
 
 	Frame               grid.Frame
@@ -52,6 +53,7 @@ type Study struct {
 	Scenarios           []Scenario // the baseline first
 	UncertaintyIncluded bool
 	PeakNotes           []string // what became of the peaks that the USGS flagged
+	OffMaps             int      // buildings that lie beyond the flood maps, and count as dry
 	Sources             []Source // the study file first
 }
 
@@ -62,6 +64,7 @@ type Scenario struct {
 	Site      sim.Site
 	Peaks     sim.Peaks
 	Portfolio damage.Portfolio
+	Maps      *Maps // nil if the solver makes the floods
 }
 
 // loader holds what the steps of loading share.
@@ -71,6 +74,7 @@ type loader struct {
 	folder    *folder
 	elevation Unit
 	inventory *columns
+	grounds   []float64 // of the buildings, under maps of levels
 	baseline  Scenario
 }
 
@@ -96,7 +100,11 @@ func LoadFrom(name string, locate func(name string) (path string), adjust func(*
 	}
 	file.Name = cmp.Or(file.Name, withExtension(name, ""))
 	l := &loader{Study: new(Study), file: file, folder: files, baseline: Scenario{Name: Baseline}}
-	for _, step := range []func() error{l.settings, l.terrain, l.river, l.flows, l.buildings, l.fitsLimits, l.scenarios} {
+	steps := []func() error{l.settings, l.terrain, l.river, l.flows, l.buildings, l.fitsLimits, l.scenarios}
+	if file.Maps != nil {
+		steps = []func() error{l.settings, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios}
+	}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -108,6 +116,7 @@ func LoadFrom(name string, locate func(name string) (path string), adjust func(*
 func (l *loader) settings() error {
 	f := l.file
 	l.Name, l.Currency, l.Pool = f.Name, f.Currency, f.Pool
+	l.YearsOverride = f.yearsOverride
 	l.Mode, l.UncertaintyIncluded = strings.ToLower(f.Mode), f.Uncertainty
 	if l.Mode != sim.Fast && l.Mode != sim.Full {
 		return fmt.Errorf(`mode is %q, but must be "fast" or "full"`, f.Mode)

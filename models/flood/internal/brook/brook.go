@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -81,6 +82,27 @@ to = %[5]v
 edge = "east"
 slope = 0.001
 `
+
+// Mapped returns the brook with maps of its 10- and 100-year floods in place of the solver.
+// Their water stands level, at 102.5 and 103.5 m, and they hold "depth" or "level".
+func Mapped(holds string) Site {
+	s := New()
+	header, cells, _ := strings.Cut(s["terrain.asc"], "cellsize 100\n")
+	for name, level := range map[string]float64{"10.asc": 102.5, "100.asc": 103.5} {
+		s[name] = header + "cellsize 100\n"
+		for cell := range strings.FieldsSeq(cells) {
+			bed, _ := strconv.ParseFloat(cell, 64)
+			value := map[string]float64{"depth": level - bed, "level": level}[holds]
+			if bed >= level {
+				value = -9999
+			}
+			s[name] += fmt.Sprintln(value)
+		}
+	}
+	settings, _, _ := strings.Cut(s["study.toml"], "[flows]")
+	s["study.toml"] = settings + fmt.Sprintf("[maps]\nholds = %q\nunit = 'm'\nfiles = { 10 = '10.asc', 100 = '100.asc' }\n", holds)
+	return s
+}
 
 // Replace changes the first occurrence of old in a file, which must have one.
 func (s Site) Replace(file, old, with string) Site {

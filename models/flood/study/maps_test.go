@@ -1,0 +1,121 @@
+package study
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/outside"
+	"github.com/tidepool-compute/tidepool/models/flood/table"
+)
+
+func TestMapsOfDepthsAndOfLevelsAgree(t *testing.T) {
+	const want = "[0.00 0.00 0.00 0.00 0.00 0.00 0.00 0.20 0.00 0.40 0.20 0.60] [0.20 0.60 0.40 0.80 0.60 1.00 0.80 1.20 1.00 1.40 1.20 1.60] 0 0.01 0.1"
+	for name, site := range map[string]brook.Site{
+		"depths":                  brook.Mapped("depth"),
+		"levels over the grounds": brook.Mapped("level").Replace("study.toml", "[terrain]\nfile = \"terrain.asc\"\nunit = \"m\"", ""),
+		"levels over the terrain": brook.Mapped("level").Replace("buildings.csv", "ground_m", "unread"),
+	} {
+		m := load(t, site).Scenarios[0].Maps
+		if got := fmt.Sprintf("%.2f %.2f %v %v %v", m.Floods[0].Depths, m.Floods[1].Depths, m.WetChance[0], m.WetChance[3*16], m.WetChance[4*16]); got != want {
+			t.Errorf("%s:\n got %s\nwant %s", name, got, want)
+		}
+	}
+}
+
+func TestRefusalsOfMaps(t *testing.T) {
+	setting := func(holds, old, with string) brook.Site { return brook.Mapped(holds).Replace("study.toml", old, with) }
+	checkRefusals(t, map[string]brook.Site{
+		"inflow is for the solver":               brook.Mapped("depth").Append("study.toml", "[inflow]\nedge = 'west'"),
+		"mode is for the solver":                 setting("depth", "seed", "mode = 'full'\nseed"),
+		`maps.holds is ""`:                       setting("depth", `holds = "depth"`, ""),
+		`has the key "1pct"`:                     setting("depth", "100 =", "1pct ="),
+		"the number of maps.files is 1":          setting("depth", "10 = '10.asc', ", ""),
+		"repeats the period":                     setting("depth", "'100.asc'", "'10.asc'"),
+		"less than half as much water":           setting("depth", "10 =", "500 ="),
+		"the value 102.5 puts the water 102 m":   setting("level", `"level"`, `"depth"`),
+		"from its ground; check maps.holds":      setting("depth", `"depth"`, `"level"`),
+		"maps of levels need the ground":         setting("level", `file = "terrain.asc"`, "").Replace("buildings.csv", "ground_m", "unread"),
+		`building "100" at (900000, 650) is far`: brook.Mapped("depth").Replace("buildings.csv", "100,350", "100,900000"),
+		"give the scenario maps of its own":      brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nflow_factor = 2"),
+		"the study has no [maps]":                brook.New().Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {10 = 'a'}"),
+	})
+}
+
+// anywhere returns a study whose maps, in a system, reach far around a point.
+func anywhere(code int, x, y float64, buildings string, types ...string) brook.Site {
+	flat := fmt.Sprintf("ncols 1\nnrows 1\nxllcenter %v\nyllcenter %v\ncellsize 20000\n1", x, y)
+	curves := "occtype,part,depth_m,damage_pct\n"
+	for _, name := range types {
+		curves += strings.ReplaceAll("X,structure,0,0\nX,structure,1,50\nX,contents,0,0\nX,contents,1,50\n", "X", name)
+	}
+	return brook.Site{"a.asc": flat, "b.asc": flat, "curves.csv": curves, "study.toml": fmt.Sprintf(`seed = 1
+years = 2
+buildings = { file = '%s', height_unit = "ft", curves = "curves.csv" }
+maps = { holds = "depth", unit = "m", crs = "EPSG:%d", files = { 10 = "a.asc", 100 = "b.asc" } }`, buildings, code)}
+}
+
+func TestDenversInventoryAsItComes(t *testing.T) {
+	text, err := os.ReadFile(outside.Path(t, "nsi-denver/projected.csv"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	reference, _ := table.Parse("", text, "fd_id")
+	ids, _ := reference.Texts("fd_id")
+	inventory, err := (&folder{locate: besideStudy("")}).table("", outside.Path(t, "nsi-denver/nsi.gpkg"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	written, _ := inventory.Texts("occtype")
+	types := slices.Compact(slices.Sorted(slices.Values(written)))
+	for _, file := range []string{"nsi.geojson", "nsi.gpkg"} {
+		for _, code := range []int{2232, 26913, 5070} {
+			xs, _ := reference.Numbers(fmt.Sprint("x_", code))
+			ys, _ := reference.Numbers(fmt.Sprint("y_", code))
+			s := load(t, anywhere(code, xs[0], ys[0], outside.Path(t, "nsi-denver/"+file), types...))
+			var structures, contents, worst float64
+			for i, b := range s.Scenarios[0].Portfolio.Buildings {
+				structures, contents = structures+b.Structure/100, contents+b.Contents/100
+				row := slices.Index(ids, s.Buildings[i].ID)
+				worst = max(worst, math.Hypot(s.Buildings[i].X-xs[row], s.Buildings[i].Y-ys[row])*s.Length.SI)
+			}
+			got := fmt.Sprintf("%d %d %.0f %.0f", len(s.Buildings), len(s.Scenarios[0].Portfolio.Occupancies), structures, contents)
+			if t.Logf("%s in EPSG:%d: within %.4f m", file, code, worst); got != "250 14 64131955 39082271" || !(worst < 0.01) {
+				t.Errorf("got %s", got)
+			}
+		}
+	}
+}
+
+func TestTheLineForAnotherProjectionWorks(t *testing.T) {
+	const properties = `"id": 1, "occtype": "A", "found_ht": 0, "val_struct": 1, "val_cont": 1`
+	for name, text := range map[string]string{
+		"homes.csv":     "id,longitude,latitude,occtype,found_ht,val_struct,val_cont\n007,5.3872,52.1552,A,0,1,1\n",
+		"homes.geojson": `{"type": "FeatureCollection", "features": [{"type": "Feature", "properties": {` + properties + `}, "geometry": {"type": "Point", "coordinates": [5.3872, 52.1552]}}]}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := anywhere(28992, 155000, 463000, name, "A").Append(name, text).Write(t)
+			_, err := Load(path, nil)
+			cause, line, ok := strings.Cut(fmt.Sprint(err), "project the buildings with: ")
+			if !ok || !strings.Contains(cause, "Oblique_Stereographic") {
+				t.Fatal(err)
+			}
+			if _, err := exec.LookPath("ogr2ogr"); err != nil {
+				t.Skip("GDAL is not installed")
+			}
+			if said, err := exec.Command("sh", "-c", line).CombinedOutput(); err != nil {
+				t.Fatalf("%s: %v: %s", line, err, said)
+			}
+			s := load(t, anywhere(28992, 155000, 463000, filepath.Join(filepath.Dir(path), "homes-converted.gpkg"), "A"))
+			if b := s.Buildings[0]; math.Hypot(b.X-155000, b.Y-463000) > 10 {
+				t.Errorf("got %+v", b)
+			}
+		})
+	}
+}
