@@ -25,7 +25,7 @@ const (
 )
 
 // Ended reports whether the pool has stopped working on a job in this state for good,
-// or until it is asked to seal it.
+// or until it is asked to seal or resume it.
 func (s State) Ended() bool { return s != Running && s != Paused }
 
 // Job is a job at one moment, as the API returns it and as commands print it.
@@ -50,10 +50,12 @@ type Job struct {
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
 
 	// FailedShard is nil if the job failed for what no one shard did, such as an overflow.
-	FailedShard *uint64  `json:"failed_shard,omitempty"`
-	Failure     string   `json:"failure,omitempty"`
-	Log         string   `json:"log,omitempty"`
-	Dispute     *Dispute `json:"dispute,omitempty"`
+	FailedShard *uint64 `json:"failed_shard,omitempty"`
+	Failure     string  `json:"failure,omitempty"`
+	Log         string  `json:"log,omitempty"`
+	// WorkKept says that the job failed for lack of time, and goes on if it is resumed.
+	WorkKept bool     `json:"work_kept,omitempty"`
+	Dispute  *Dispute `json:"dispute,omitempty"`
 
 	Analyst    string   `json:"analyst,omitempty"`
 	Assurance  string   `json:"assurance,omitempty"`
@@ -116,6 +118,9 @@ func (j Job) Err() error {
 		return nil
 	case j.FailedShard == nil:
 		return fmt.Errorf("the job failed: %s", j.Failure)
+	case j.WorkKept:
+		return fmt.Errorf("the job failed at shard %d: %s. Its work is kept: `tidepool job resume %s --timeout TIME` goes on with a longer limit",
+			*j.FailedShard, j.Failure, j.ID)
 	}
 	return fmt.Errorf("the job failed at shard %d: %s", *j.FailedShard, j.Failure)
 }
@@ -160,6 +165,8 @@ type JobFilter struct {
 type Change struct {
 	Name   *string `json:"name,omitempty"`
 	Paused *bool   `json:"paused,omitempty"`
+	// Timeout is a new limit on a shard's running time, such as "2h", for a job that is paused or has its work kept.
+	Timeout string `json:"timeout,omitempty"`
 	// Priority orders one analyst's jobs, highest first.
 	Priority     *int32   `json:"priority,omitempty"`
 	AddLabels    []string `json:"add_labels,omitempty"`

@@ -23,8 +23,7 @@ func newJobCommand() *cobra.Command {
 			func(words []string) client.Change { return client.Change{RemoveLabels: words} }),
 		changeCommand("pause JOB", "Hand out no more of a job's work for now", "",
 			func([]string) client.Change { return client.Change{Paused: new(true)} }),
-		changeCommand("resume JOB", "Go on with a paused job", "",
-			func([]string) client.Change { return client.Change{Paused: new(false)} }),
+		newResumeCommand(),
 		changeCommand("share JOB ANALYST...", "Let other analysts read a job", "reviewer",
 			func(words []string) client.Change { return client.Change{Share: words} }),
 		changeCommand("unshare JOB ANALYST...", "Stop sharing a job", "reviewer",
@@ -39,6 +38,14 @@ func changeCommand(use, short, exampleWords string, change func(words []string) 
 	return poolCommand(use, short, strings.TrimSpace(example), func(cmd *cobra.Command, pool *client.Client, args []string) error {
 		return showJob(cmd)(pool.Change(cmd.Context(), args[0], change(args[1:])))
 	})
+}
+
+func newResumeCommand() *cobra.Command {
+	var timeout string
+	cmd := changeCommand("resume JOB", "Go on with a job that is paused, or has run out of time", "--timeout 4h",
+		func([]string) client.Change { return client.Change{Paused: new(false), Timeout: timeout} })
+	cmd.Flags().StringVar(&timeout, "timeout", "", "a new limit on one shard's running `time`")
+	return cmd
 }
 
 func newJobListCommand() *cobra.Command {

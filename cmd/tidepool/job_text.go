@@ -78,6 +78,8 @@ func describeState(job client.Job) string {
 	switch {
 	case job.State == client.Screened:
 		return "screened, NOT sealed: `tidepool seal " + job.ID + "` buys the missing votes"
+	case job.WorkKept:
+		return fmt.Sprintf("failed at shard %d, with its work kept", *job.FailedShard)
 	case job.FailedShard != nil:
 		return fmt.Sprintf("failed at shard %d", *job.FailedShard)
 	case job.State == client.Running && job.SecondsLeft > 0:

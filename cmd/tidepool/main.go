@@ -22,7 +22,7 @@ func newRoot() *cobra.Command {
 		Version: agent.Version(),
 	}
 	addGroup(root, "Analysts", newEstimateCommand(), newSubmitCommand(), newStatusCommand(), newWaitCommand(), newOutputsCommand(),
-		newSealCommand(), newExportCommand(), newJobCommand(), newWebCommand(), newCACommand())
+		newSealCommand(), newExportCommand(), newCheckSealCommand(), newJobCommand(), newWebCommand(), newCACommand())
 
 	addGroup(root, "Flood studies", newDemoCommand(), newFloodCommand())
 

@@ -26,10 +26,17 @@ func (s *server) changeJob(c *call) (any, error) {
 		return nil, err
 	}
 	configure := configuration(job, change)
+	if change.Timeout != "" {
+		timeout, ok := jobfile.ParseTimeout(change.Timeout)
+		if !ok {
+			return nil, invalid("timeout must be %s", jobfile.TimeoutForm)
+		}
+		configure.TimeoutMs = uint64(max(timeout.Milliseconds(), 1))
+	}
 	if err := cmp.Or(checkSettings(configure.Settings), s.checkAnalysts(change.Share)); err != nil {
 		return nil, err
 	}
-	if len(configure.Fields) == 0 {
+	if len(configure.Fields) == 0 && configure.TimeoutMs == 0 {
 		return s.withReceipt(job), nil
 	}
 	return s.command(c, job, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})

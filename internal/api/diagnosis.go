@@ -2,7 +2,9 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -87,15 +89,29 @@ func checkJobs(l *ledger.Ledger, d *dispatch.Dispatcher) client.Finding {
 	return finding(client.Fine, "jobs", "%d running, and none waits", running)
 }
 
+// disputeWarning is how long a dispute stays a warning if its job is deleted, which recalls no export.
+const disputeWarning = 90 * 24 * time.Hour
+
 func checkResults(l *ledger.Ledger) client.Finding {
+	disputed := l.DisputedJobs()
+	if at := slices.IndexFunc(disputed, func(j *ledger.Job) bool { return !j.Deleted() }); at >= 0 {
+		j := disputed[at]
+		return finding(client.Problem, "results", "job %s of %s is disputed: it should be submitted again, and then deleted", ledger.JobName(j.ID()), j.Order().Analyst)
+	}
+	for _, j := range slices.Backward(disputed) {
+		if time.Since(timeOf(j.Dispute().Time)) < disputeWarning {
+			return finding(client.Warning, "results", "job %s of %s was disputed, and is deleted: whoever was given its result must be told",
+				ledger.JobName(j.ID()), j.Order().Analyst)
+		}
+	}
 	sealed := 0
 	for _, j := range l.Jobs() {
-		if j.Dispute() != nil {
-			return finding(client.Problem, "results", "job %s of %s is disputed: it should be submitted again, and then deleted", ledger.JobName(j.ID()), j.Order().Analyst)
-		}
 		if j.State() == schema.State_STATE_SEALED {
 			sealed++
 		}
+	}
+	if len(disputed) > 0 {
+		return finding(client.Fine, "results", "%d sealed, and none is disputed; the audit log has %d earlier disputes", sealed, len(disputed))
 	}
 	return finding(client.Fine, "results", "%d sealed, and none is disputed", sealed)
 }

@@ -11,19 +11,12 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 const (
-	// maxReportBytes is ten times a report with detailed maps.
-	maxReportBytes = 64 << 20
 	// maxHeldBytes keeps one analyst from filling every coordinator's disk. It holds 16 of the largest jobs.
 	maxHeldBytes = 16 * contract.MaxWholeInputBytes
 )
-
-// reportPolicy gives an analyst's HTML an origin of its own, no scripts, and no way to load or send anything.
-const reportPolicy = "sandbox; default-src 'none'; style-src 'unsafe-inline'; img-src data:; font-src data:; " +
-	"form-action 'none'; base-uri 'none'; frame-ancestors 'none'"
 
 func (s *server) putBlob(c *call) (any, error) {
 	want, err := contract.ParseHash(c.PathValue("hash"))
@@ -62,32 +55,4 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 		err = invalid("the upload was cut short")
 	}
 	return blob, err
-}
-
-func (s *server) putReport(c *call) (any, error) {
-	job, err := s.ownJob(c)
-	if err != nil {
-		return nil, err
-	}
-	blob, err := s.upload(c, maxReportBytes)
-	if err != nil {
-		return nil, err
-	}
-	configure := &schema.Configure{Job: job.id, Settings: &schema.Settings{Report: blob.Hash[:]}, Fields: []string{"report"}}
-	return s.command(c, job, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
-}
-
-func (s *server) getReport(c *call) (any, error) {
-	job, err := s.namedJob(c)
-	if err != nil {
-		return nil, err
-	} else if !job.view.HasReport {
-		return nil, refuse(http.StatusNotFound, "job %s has no report", job.view.ID)
-	}
-	report, err := s.node.OpenBlob(c.Context(), contract.Hash(job.record.Settings.Report))
-	c.response.Header().Set("Content-Security-Policy", reportPolicy)
-	return download{contentType: "text/html; charset=utf-8", write: func(w io.Writer) error {
-		_, err := io.Copy(w, report)
-		return err
-	}}, err
 }

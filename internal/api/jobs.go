@@ -106,6 +106,7 @@ func viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
 	case client.Sealed:
 		job.ResultHash = contract.Hash(j.Result().Hash)
 	case client.Failed:
+		job.WorkKept = j.WorkKept()
 		job.Failure, job.Log, _ = strings.Cut(string(j.Failure().Text), "\n")
 		if j.Failure().Shard != nil {
 			job.FailedShard = new(*j.Failure().Shard)
@@ -114,9 +115,7 @@ func viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
 	if j.Order().Extends != 0 {
 		job.Extends = ledger.JobName(j.Order().Extends)
 	}
-	if j.Dispute() != nil {
-		job.Dispute = &client.Dispute{FirstShard: j.Dispute().Start, Shards: 1 << j.Dispute().Level, Found: timeOf(j.Dispute().Time)}
-	}
+	job.Dispute = viewDispute(j)
 	return job
 }
 

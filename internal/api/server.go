@@ -1,7 +1,7 @@
 // Package api serves a pool's HTTP/JSON API and its web page from the leading
 // coordinator. docs/api.md describes it, and package client holds its types.
 //
-// Every request passes the same gate: a rate limit, a linearizable read, a
+// Every request but the check of a seal passes the same gate: a rate limit, a linearizable read, a
 // check of its receipt, its credentials and its role. So a node that does not
 // lead a majority answers nothing, and no handler can forget a check.
 package api
@@ -45,6 +45,7 @@ func New(node *coordinator.Coordinator, options Options) http.Handler {
 	for _, route := range routes {
 		mux.Handle(route.method+" "+client.Prefix+route.path, s.handler(route))
 	}
+	mux.HandleFunc("GET "+client.Prefix+"/seals/{job}/{hash}", s.serveSealCheck)
 	mux.HandleFunc("/api/", func(w http.ResponseWriter, r *http.Request) {
 		s.writeError(w, refuse(http.StatusNotFound, "the API has no endpoint %.20s %.200q", r.Method, r.URL.Path))
 	})

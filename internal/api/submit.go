@@ -138,11 +138,26 @@ func (s *server) extendJob(c *call) (any, error) {
 	}
 	parent, err := s.ownJob(c)
 	if err != nil {
+		// A retry must find its job, though the base may have been deleted since the first try.
+		if earlier, _ := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (uint64, error) {
+			return earlierExtension(l, c, extension), nil
+		}); earlier != 0 {
+			return s.answerJob(c, earlier)
+		}
 		return nil, err
 	}
 	terms, order := *parent.contract, parent.record.Order
 	terms.Shards, order.Key, order.Extends = extension.Shards, extension.Key, parent.id
 	return s.submit(c, &terms, order, &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority})
+}
+
+func earlierExtension(l *ledger.Ledger, c *call, extension client.Extension) (id uint64) {
+	base, err := ledger.ParseJobName(c.PathValue("job"))
+	j := l.JobByKey(c.account.Name, extension.Key)
+	if err != nil || j == nil || j.Deleted() || j.Order().Extends != base || j.Contract().Shards != extension.Shards {
+		return 0
+	}
+	return j.ID()
 }
 
 func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, settings *schema.Settings) (any, error) {
@@ -177,7 +192,7 @@ func checkRoom(l *ledger.Ledger, order *schema.Order) error {
 		}
 	}
 	if open >= maxOpenJobs {
-		return refuse(http.StatusConflict, "you have %d running or screened jobs, which is the limit: wait for, seal or delete some", open)
+		return refuse(http.StatusConflict, "you have %d jobs that are running, screened or out of time, which is the limit: wait for, seal or delete some", open)
 	}
 	return nil
 }

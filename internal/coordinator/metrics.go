@@ -82,7 +82,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 func leaderMetrics(l *ledger.Ledger, dispatcher *dispatch.Dispatcher) []prometheus.Metric {
 	var running, waiting, disputed, unsettled int
 	for _, j := range l.Jobs() {
-		if j.Dispute() != nil {
+		if j.Dispute() != nil && !j.Deleted() {
 			disputed++
 		}
 		if j.Running() {

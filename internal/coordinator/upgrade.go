@@ -8,9 +8,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
-// poolActor stands in the audit log for what the pool does by itself.
-const poolActor = "pool"
-
 // raiseRules starts this program's version of the rules, if every coordinator supports it.
 //
 // The reign ends first, and another begins once the raise is applied. So nothing that was
@@ -22,7 +19,7 @@ func (c *Core) raiseRules() (proposed bool) {
 	}
 	c.config.Logger.Info("every coordinator supports newer rules: starting them", "version", schema.Version)
 	c.endReign()
-	c.append(encodeCommand(&schema.Command{Actor: poolActor, Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}}, c.config.Date()), nil)
+	c.append(encodeCommand(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}}, c.config.Date()), nil)
 	return true
 }
 

@@ -31,7 +31,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	trusted|novice NAME[@OWNER]…  enrols workers
 //	submit SHARDS [strict|screening|extends]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [awaited] [no-value]
-//	finish, seal, delete, ban WORKER, drop WORKER, job N, index N, show [WORKER…]
+//	finish, seal, delete, resume TIMEOUT, ban WORKER, drop WORKER, job N, index N, show [WORKER…]
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
@@ -120,6 +120,9 @@ func (s *script) step(verb string, args []string) {
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Seal{Seal: s.job}}).Err)
 	case "delete":
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Delete{Delete: s.job}}).Err)
+	case "resume":
+		resume := &schema.Configure{Job: s.job, Fields: []string{"paused"}, TimeoutMs: 1000 * number(args[0])}
+		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Configure{Configure: resume}}).Err)
 	case "ban":
 		s.apply(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(s.ids[args[0]]), Banned: true}}})
 	case "drop":
@@ -267,6 +270,12 @@ func describeJob(j *ledger.Job) string {
 	}
 	if j.Failure() != nil {
 		text += fmt.Sprintf(", at shard %d: %q", j.Failure().GetShard(), j.Failure().Text)
+	}
+	if j.WorkKept() {
+		text += ", work kept"
+	}
+	if j.Deleted() && j.Sealed() {
+		text += ", votes kept"
 	}
 	if j.Dispute() != nil {
 		text += fmt.Sprintf(", disputed at shard %d", j.Dispute().Start)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -19,7 +20,11 @@ func (l *Ledger) describe(command *schema.Command) string {
 	case *schema.Command_Submit:
 		return "submitted job " + JobName(l.outcome.Job)
 	case *schema.Command_Configure:
-		return fmt.Sprintf("changed %s of job %s", strings.Join(op.Configure.Fields, ", "), JobName(op.Configure.Job))
+		fields := op.Configure.Fields
+		if op.Configure.TimeoutMs != 0 {
+			fields = append(slices.Clip(fields), "timeout")
+		}
+		return fmt.Sprintf("changed %s of job %s", strings.Join(fields, ", "), JobName(op.Configure.Job))
 	case *schema.Command_Cancel:
 		return "cancelled job " + JobName(op.Cancel)
 	case *schema.Command_Delete:

@@ -7,6 +7,7 @@ import (
 
 func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 	settings, wanted := j.record.Settings.CloneVT(), change.Settings
+	resumes := false
 	for _, field := range change.Fields {
 		switch field {
 		case "name":
@@ -18,7 +19,7 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 		case "priority":
 			settings.Priority = wanted.GetPriority()
 		case "paused":
-			if !j.Running() {
+			if resumes = j.WorkKept() && !wanted.GetPaused(); !j.Running() && !resumes {
 				return refuse("job %s has ended", JobName(j.ID()))
 			}
 			settings.Paused = wanted.GetPaused()
@@ -31,44 +32,36 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 			return refuse("a job has no setting %q", field)
 		}
 	}
+	if limit := change.TimeoutMs; limit != 0 && limit != j.record.Order.TimeoutMs {
+		// Agents are told a job's limit once, and the dispatcher remembers who ran out of it.
+		if !j.record.Settings.Paused && !j.WorkKept() {
+			return refuse("job %s must be paused, or have run out of time, for its timeout to change", JobName(j.ID()))
+		}
+		j.record.Order.TimeoutMs = limit
+	}
 	j.record.Settings = settings
 	l.announce(j)
+	if resumes {
+		j.record.State, j.record.Ended, j.record.Failure, j.record.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
+		l.failIfDecided(j)
+	}
 	return nil
 }
 
 func (l *Ledger) cancel(j *Job) error {
-	switch j.record.State {
-	case schema.State_STATE_RUNNING:
+	switch {
+	case j.Running() || j.WorkKept():
 		l.end(j, schema.State_STATE_CANCELLED)
-	case schema.State_STATE_CANCELLED:
+	case j.record.State == schema.State_STATE_CANCELLED:
 	default:
 		return refuse("job %s has already ended", JobName(j.ID()))
 	}
 	return nil
 }
 
-func (l *Ledger) delete(j *Job) error {
-	if j.Running() {
-		return refuse("job %s is running: cancel it first", JobName(j.ID()))
-	}
-	for _, other := range l.open {
-		if other.record.Order.Extends == j.ID() {
-			return refuse("job %s extends job %s, and is not sealed yet", JobName(other.ID()), JobName(j.ID()))
-		}
-	}
-	l.end(j, schema.State_STATE_DELETED)
-	j.contract = nil
-	j.record = &schema.Job{
-		Order:    &schema.Order{Id: j.ID(), Analyst: j.record.Order.Analyst, Key: j.record.Order.Key, Extends: j.record.Order.Extends},
-		Settings: &schema.Settings{},
-		Serial:   j.record.Serial, State: j.record.State, Ended: j.record.Ended, VotesDropped: true,
-	}
-	return nil
-}
-
 // raiseAssurance reopens the blocks of a screening job that have no quorum.
 func (l *Ledger) raiseAssurance(j *Job) error {
-	if !j.mayHaveResult() {
+	if !j.mayHaveResult() || j.WorkKept() {
 		return refuse("job %s ended without a result", JobName(j.ID()))
 	}
 	if !j.Screening() {

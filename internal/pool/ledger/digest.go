@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -59,13 +57,13 @@ type digest struct {
 
 type storedMessage interface {
 	record
-	proto.Message
+	schema.Message
 }
 
 // add takes a record, and its place if the record does not name itself.
 func (d *digest) add(place int, r storedMessage) { d.addEncoded(uint64(place), r, marshal(r)) }
 
-func (d *digest) addEncoded(place uint64, kind proto.Message, encoded []byte) {
+func (d *digest) addEncoded(place uint64, kind schema.Message, encoded []byte) {
 	d.buffer = schema.AppendCanonical(binary.BigEndian.AppendUint64(d.buffer[:0], place), kind, encoded)
 	hash := sha256.Sum256(d.buffer)
 	d.sum += binary.BigEndian.Uint64(hash[:])

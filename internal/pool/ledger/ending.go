@@ -79,6 +79,9 @@ func (l *Ledger) fail(j *Job, failure *schema.Failure) error {
 		return ErrStale
 	}
 	j.record.Failure = failure.CloneVT()
+	// The leader names a shard only when it gives up on one that nobody could finish.
+	// That says nothing against the other shards, nor against this one with more time.
+	j.record.WorkKept = failure.Shard != nil && l.RulesVersion() >= 2
 	l.end(j, schema.State_STATE_FAILED)
 	return nil
 }
@@ -86,22 +89,31 @@ func (l *Ledger) fail(j *Job, failure *schema.Failure) error {
 // end moves a job to a final state, and lets go of what that state does not need.
 func (l *Ledger) end(j *Job, state schema.State) {
 	j.record.State, j.record.Ended, j.record.Settings.Paused = state, l.time, false
+	j.record.WorkKept = j.record.WorkKept && state == schema.State_STATE_FAILED
 	l.announce(j)
 	if !j.Open() {
 		l.open = unlist(l.open, j)
 		l.dropValues(j)
 	}
 	if !j.mayHaveResult() {
-		l.store.DeletePrefix(numberKey(keptKind, j.record.Serial))
-		l.store.DeletePrefix(j.RootKey())
-		l.dropSubtrees(j, 0, len(j.subtrees))
+		l.dropResult(j)
 		l.dropVotes(j)
 	}
 
 	l.weighIfSealed(j)
 	for l.recheckBlocks > l.rules.RecheckBlocks {
-		l.dropVotes(l.remembered[slices.IndexFunc(l.remembered, (*Job).Sealed)])
+		oldest := l.remembered[slices.IndexFunc(l.remembered, (*Job).Sealed)]
+		if l.dropVotes(oldest); oldest.Deleted() {
+			oldest.bury()
+		}
 	}
+}
+
+func (l *Ledger) dropResult(j *Job) {
+	l.store.DeletePrefix(numberKey(keptKind, j.record.Serial))
+	l.store.DeletePrefix(j.RootKey())
+	l.dropSubtrees(j, 0, len(j.subtrees))
+	j.record.KeptBytes = 0
 }
 
 func (l *Ledger) weighIfSealed(j *Job) {

@@ -60,12 +60,14 @@ func (j *Job) Running() bool { return j.record.State == schema.State_STATE_RUNNI
 // Sealed reports whether the job has a signed result.
 func (j *Job) Sealed() bool { return j.record.State == schema.State_STATE_SEALED }
 
-// Open reports whether the job is running or screened, and so keeps its blocks' values for folding.
-func (j *Job) Open() bool { return j.Running() || j.record.State == schema.State_STATE_SCREENED }
+// Open reports whether the job is running or can be made to run again, and so keeps its blocks' values for folding.
+func (j *Job) Open() bool {
+	return j.Running() || j.record.State == schema.State_STATE_SCREENED || j.record.WorkKept
+}
 
 func (j *Job) mayHaveResult() bool { return j.Open() || j.Sealed() }
 
-// Job returns the job with an id, or nil. A deleted job keeps only its id, analyst, key and what it extended.
+// Job returns the job with an id, or nil. A deleted job keeps little: see [Job.bury].
 func (l *Ledger) Job(id uint64) *Job { return l.jobsByID[id] }
 
 // JobByKey returns the job that an analyst submitted with a key, or nil.
@@ -74,7 +76,7 @@ func (l *Ledger) JobByKey(analyst, key string) *Job { return l.jobsByKey[submiss
 // Jobs returns all jobs, deleted ones too, in order of submission.
 func (l *Ledger) Jobs() []*Job { return l.jobs }
 
-// OpenJobs returns the jobs that are running, paused or screened, in order of submission.
+// OpenJobs returns the jobs that are [Job.Open], in order of submission.
 func (l *Ledger) OpenJobs() []*Job { return l.open }
 
 // RememberedJobs returns the jobs that still have their votes, in order of submission.
@@ -110,6 +112,9 @@ func (l *Ledger) indexJob(j *Job) {
 	}
 	if j.Open() {
 		l.open = append(l.open, j)
+	}
+	if j.record.Dispute != nil {
+		l.disputed = append(l.disputed, j)
 	}
 }
 

@@ -23,7 +23,26 @@ func (j *Job) Settings() *schema.Settings { return j.record.Settings }
 func (j *Job) Serial() uint64 { return j.record.Serial }
 
 // State returns whether the job is running, or how it ended.
-func (j *Job) State() schema.State { return j.record.State }
+func (j *Job) State() schema.State {
+	if j.record.Deleted {
+		return schema.State_STATE_DELETED
+	}
+	return j.record.State
+}
+
+// Deleted reports whether its analyst has deleted the job. It may still be [Job.Sealed], for the sake of its extensions.
+func (j *Job) Deleted() bool { return j.State() == schema.State_STATE_DELETED }
+
+// WorkKept reports whether the job has failed for lack of time, and can be resumed.
+func (j *Job) WorkKept() bool { return j.record.WorkKept }
+
+// Report returns the hash of the job's report, or of the one that it had when it was deleted.
+func (j *Job) Report() []byte {
+	if j.Deleted() {
+		return j.record.FormerReport
+	}
+	return j.record.Settings.Report
+}
 
 // Submitted returns when the job was submitted, in Unix seconds.
 func (j *Job) Submitted() int64 { return j.record.Submitted }

@@ -97,6 +97,7 @@ type Ledger struct {
 	jobsByKey  map[submissionKey]*Job
 	remembered []*Job // those that still have their votes, in the same order
 	open       []*Job // those that are running or screened, in the same order
+	disputed   []*Job // in the same order
 	// recheckBlocks adds up that of every remembered job.
 	recheckBlocks int
 
@@ -231,7 +232,7 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 
 func (l *Ledger) withJob(id uint64, change func(*Job) error) error {
 	j := l.Job(id)
-	if j == nil || j.record.State == schema.State_STATE_DELETED {
+	if j == nil || j.Deleted() {
 		return ErrNoSuchJob
 	}
 	return change(j)

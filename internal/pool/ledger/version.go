@@ -20,4 +20,5 @@ func (l *Ledger) raiseRules(version uint32) {
 // It runs once, inside Apply. A pool that is founded at version 2 never runs it.
 func (l *Ledger) migrateTo2() {
 	l.migrateOwners()
+	l.migrateDisputes()
 }

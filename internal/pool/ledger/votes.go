@@ -154,6 +154,7 @@ func (l *Ledger) review(j *Job, span reduce.Block) {
 	}
 	p.count(b, +1)
 	j.noteFailure(b)
+	l.disputeIfContradicted(j, b)
 	if t.settled && hasValue(b) {
 		l.reportProgress(j, b, t)
 	}
@@ -168,7 +169,7 @@ func (l *Ledger) changeWinner(p *page, b *block, answer uint32) {
 	}
 	b.Winner = answer + 1
 	if p.job.Sealed() {
-		l.dispute(p.job, &schema.Verdict{Job: p.job.ID(), Start: b.Start, Level: b.Level, Index: l.index, Time: l.time})
+		l.disputeBlock(p.job, b)
 	} else {
 		p.outdate()
 	}
@@ -189,20 +190,4 @@ func (l *Ledger) reportProgress(j *Job, b *block, t tally) {
 		l.measure(j, b)
 	}
 	l.saveJob(j)
-}
-
-// dispute marks a sealed job, and those built on it. Their results stay as they were.
-func (l *Ledger) dispute(j *Job, verdict *schema.Verdict) {
-	if j.record.Dispute != nil {
-		return
-	}
-	if j.record.State != schema.State_STATE_DELETED {
-		j.record.Dispute = verdict
-		l.announce(j)
-	}
-	for _, other := range l.jobs {
-		if other.record.Order.Extends == j.ID() {
-			l.dispute(other, verdict)
-		}
-	}
 }

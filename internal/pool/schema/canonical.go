@@ -6,6 +6,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// A Message is any record or command.
+type Message = proto.Message
+
 // AppendCanonical appends to out what two coordinators must agree on in an encoded
 // record of the kind's type: each field's number, then its length and bytes or its own
 // fields, and a zero at the end of each message.
@@ -13,7 +16,7 @@ import (
 // Floating-point fields are left out. They hold speeds and costs, which only steer the
 // dispatcher, and processors round their logarithms differently. Fields that the schema
 // has dropped are left out too, since only some coordinators may still carry them.
-func AppendCanonical(out []byte, kind proto.Message, encoded []byte) []byte {
+func AppendCanonical(out []byte, kind Message, encoded []byte) []byte {
 	return layouts[kind.ProtoReflect().Descriptor().Name()].appendCanonical(out, encoded)
 }
 

@@ -1468,10 +1468,12 @@ func (x *Submit) GetSettings() *Settings {
 
 // Replaces the settings that are named, by their field names.
 type Configure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Fields        []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Job      uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Settings *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Fields   []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	// The new limit on a shard's running time, or zero to leave it.
+	TimeoutMs     uint64 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1527,13 @@ func (x *Configure) GetFields() []string {
 		return x.Fields
 	}
 	return nil
+}
+
+func (x *Configure) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 type Enrol struct {
@@ -1932,11 +1941,13 @@ const file_command_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"m\n" +
 	"\x06Submit\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
-	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\"l\n" +
+	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\"\x8b\x01\n" +
 	"\tConfigure\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
-	"\x06fields\x18\x03 \x03(\tR\x06fields\"c\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\"c\n" +
 	"\x05Enrol\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12'\n" +

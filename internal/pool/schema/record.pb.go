@@ -128,7 +128,7 @@ const (
 	State_STATE_SCREENED  State = 2
 	State_STATE_FAILED    State = 3
 	State_STATE_CANCELLED State = 4
-	// Only the id and the key remain, so that receipts and retries still find it.
+	// Only what receipts, retries and holders of its export need to find remains.
 	State_STATE_DELETED State = 5
 )
 
@@ -1351,6 +1351,12 @@ type Job struct {
 	KeptBytes uint64 `protobuf:"varint,32,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	// Counts the blocks whose winner has been replaced, so that a stale merge is refused.
 	Overturns uint64 `protobuf:"varint,33,opt,name=overturns,proto3" json:"overturns,omitempty"`
+	// It failed for lack of time, not for its answers, and can be resumed.
+	WorkKept bool `protobuf:"varint,40,opt,name=work_kept,json=workKept,proto3" json:"work_kept,omitempty"`
+	// Its analyst has deleted it, but it stays sealed so that the jobs which extend it can be rechecked.
+	Deleted bool `protobuf:"varint,41,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The hash of the report that it had when it was deleted.
+	FormerReport []byte `protobuf:"bytes,42,opt,name=former_report,json=formerReport,proto3" json:"former_report,omitempty"`
 	// Its chances, in twentieths of a fair look. Without one it counts whole looks, up to a fixed limit.
 	Allowance *uint32 `protobuf:"varint,50,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
 	// The shards that were accepted on the votes of a single class of machine.
@@ -1541,6 +1547,27 @@ func (x *Job) GetOverturns() uint64 {
 		return x.Overturns
 	}
 	return 0
+}
+
+func (x *Job) GetWorkKept() bool {
+	if x != nil {
+		return x.WorkKept
+	}
+	return false
+}
+
+func (x *Job) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Job) GetFormerReport() []byte {
+	if x != nil {
+		return x.FormerReport
+	}
+	return nil
 }
 
 func (x *Job) GetAllowance() uint32 {
@@ -2288,7 +2315,7 @@ const file_record_proto_rawDesc = "" +
 	"sharedWith\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x16\n" +
-	"\x06report\x18\x06 \x01(\fR\x06report\"\xf2\x06\n" +
+	"\x06report\x18\x06 \x01(\fR\x06report\"\xce\a\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -2314,7 +2341,10 @@ const file_record_proto_rawDesc = "" +
 	"\x0eunlogged_bytes\x18\x1f \x01(\x04R\runloggedBytes\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18  \x01(\x04R\tkeptBytes\x12\x1c\n" +
-	"\toverturns\x18! \x01(\x04R\toverturns\x12!\n" +
+	"\toverturns\x18! \x01(\x04R\toverturns\x12\x1b\n" +
+	"\twork_kept\x18( \x01(\bR\bworkKept\x12\x18\n" +
+	"\adeleted\x18) \x01(\bR\adeleted\x12#\n" +
+	"\rformer_report\x18* \x01(\fR\fformerReport\x12!\n" +
 	"\tallowance\x182 \x01(\rH\x00R\tallowance\x88\x01\x01\x12(\n" +
 	"\x10one_class_shards\x183 \x01(\x04R\x0eoneClassShardsB\f\n" +
 	"\n" +

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// SealState is what has become of a seal since the pool signed it.
+type SealState string
+
+// The states of a seal.
+const (
+	// SealStands means that nothing has contradicted the result.
+	SealStands SealState = "stands"
+	// SealDisputed means that a quorum has, whether or not the job was deleted since.
+	SealDisputed SealState = "disputed"
+	// SealDeleted means that nothing had when its analyst deleted the job.
+	SealDeleted SealState = "deleted"
+	// SealUnknown means that the pool has no such job with that result, as after a restore from an earlier backup.
+	SealUnknown SealState = "unknown"
+)
+
+// A SealCheck is the pool's signed word on one of its seals.
+type SealCheck struct {
+	Job        string        `json:"job"`
+	ResultHash contract.Hash `json:"result_hash"`
+	State      SealState     `json:"state"`
+	Dispute    *Dispute      `json:"dispute,omitempty"`
+	// Rechecking counts the shards that are being run again, because a voter was caught or banned.
+	Rechecking uint64    `json:"rechecking,omitempty"`
+	CheckedAt  time.Time `json:"checked_at"`
+	// Nonce is the asker's, so that nobody on the way can pass off an earlier answer.
+	Nonce     string `json:"nonce"`
+	Signature []byte `json:"signature"`
+}
+
+// Statement returns the text that the pool signs.
+func (c SealCheck) Statement() []byte {
+	var dispute Dispute
+	if c.Dispute != nil {
+		dispute = *c.Dispute
+	}
+	return fmt.Appendf(nil, "tidepool/1/seal-check\n%s\n%v\n%s\n%d %d\n%d\n%d\n%s\n",
+		c.Job, c.ResultHash, c.State, dispute.FirstShard, dispute.Shards, c.Rechecking, c.CheckedAt.Unix(), c.Nonce)
+}
+
+// CheckSeal asks a pool whether the seal of an export still stands. It needs no account:
+// it uses only the config's gateways and pin. The answer must be signed by the key
+// that signed the seal, so no gateway can hide a dispute.
+func CheckSeal(ctx context.Context, config Config, seal bundle.Seal) (SealCheck, error) {
+	if seal.PoolKey == nil {
+		return SealCheck{}, errors.New("no pool has signed this export, so none can be asked about it")
+	}
+	c, err := New(Config{Gateways: config.Gateways, CAPin: config.CAPin, Token: "none"})
+	if err != nil {
+		return SealCheck{}, err
+	}
+	defer c.Close()
+	nonce := rand.Text()
+	path := "/seals" + segment(seal.Job) + segment(seal.Result.String()) + query("nonce", nonce)
+	check, err := call[SealCheck](ctx, c, request{method: http.MethodGet, path: path})
+	if err != nil {
+		return SealCheck{}, err
+	}
+	check.Job, check.ResultHash, check.Nonce = seal.Job, seal.Result, nonce // the signature must cover what was asked
+	if !ed25519.Verify(ed25519.PublicKey(seal.PoolKey), check.Statement(), check.Signature) {
+		return SealCheck{}, errors.New("the answer is not signed by the pool that sealed this export: is this another pool?")
+	}
+	return check, nil
+}

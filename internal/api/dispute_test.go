@@ -1,0 +1,83 @@
+package api_test
+
+import (
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+)
+
+// checkSeal asks as a regulator would, with no account.
+func (p testPool) checkSeal(export string) (check client.SealCheck, stands bool) {
+	result := pooltest.Run(p.t, "", "check-seal", export, "--gateway", p.Analyst.Gateways[0], "--ca-pin", p.Analyst.CAPin, "--json")
+	return decode[client.SealCheck](p.t, result.Stdout), result.Code == 0
+}
+
+func (u user) export(id string) (path string) {
+	path = filepath.Join(u.t.TempDir(), "job.zip")
+	u.run("export", id, "-o", path)
+	return path
+}
+
+func TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute(t *testing.T) {
+	p, ctx := startPool(t, smallPool(0)), t.Context()
+	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
+	base := p.analyst.finish(kernels.Job{Shards: 1})
+	extension := must(p.analyst.Wait(ctx, p.analyst.job("job", "extend", base.ID, "--shards", "2").ID, nil))
+	baseExport, export := p.analyst.export(base.ID), p.analyst.export(extension.ID)
+	const report = "<p>Sealed"
+	must(p.analyst.AttachReport(ctx, extension.ID, []byte(report)))
+	if check, stands := p.checkSeal(export); !stands || check.State != client.SealStands {
+		t.Errorf("before any doubt: %+v", check)
+	}
+
+	p.analyst.run("job", "delete", base.ID)
+	p.analyst.refused("no job", "status", base.ID)
+	if check, stands := p.checkSeal(baseExport); stands || check.State != client.SealDeleted {
+		t.Errorf("once deleted: %+v", check)
+	}
+	p.operator.run("worker", "ban", "1")
+	if check, _ := p.checkSeal(export); check.Rechecking != 2 {
+		t.Errorf("once a voter is banned: %+v", check)
+	}
+	p.join(fleet.Profile{Agents: 3, Seed: 1}, "")
+	pooltest.Eventually(t, "the base was disputed", func() bool { check, _ := p.checkSeal(baseExport); return check.State == client.SealDisputed })
+
+	// This stands for another job of the study, which is sound itself.
+	sibling := p.analyst.submit(kernels.Job{Shards: 1, Seed: "sibling"})
+	must(p.analyst.AttachReport(ctx, sibling.ID, []byte(report)))
+	p.analyst.run("job", "delete", extension.ID)
+	if page := p.analyst.send(http.MethodGet, "/jobs/"+sibling.ID+"/report", "").body; strings.Contains(page, report) || !strings.Contains(page, "Disputed") {
+		t.Errorf("the report reads %q", page)
+	}
+	contains(t, p.analyst.send(http.MethodGet, "/jobs/"+sibling.ID+"/report?disputed=true", "").body, report)
+	if check, stands := p.checkSeal(export); stands || check.State != client.SealDisputed || check.Dispute == nil {
+		t.Errorf("once disputed and deleted: %+v", check)
+	}
+	contains(t, p.operator.run("audit-log"), "disputed job "+base.ID, "disputed job "+extension.ID)
+	contains(t, p.operator.run("doctor"), extension.ID+" of analyst was disputed, and is deleted")
+}
+
+func TestTheCheckOfASealNeedsItsHashAndTrustsOnlyItsKey(t *testing.T) {
+	p := startPool(t, smallPool(3))
+	export := must(bundle.Open(p.analyst.export(p.analyst.finish(kernels.Job{Shards: 2}).ID), nil))
+	defer export.Close()
+	guess, foreign := export.Seal, export.Seal
+	guess.Result, foreign.PoolKey = contract.HashOf(nil), make(bundle.PublicKey, len(foreign.PoolKey))
+	if check := must(client.CheckSeal(t.Context(), p.Analyst, guess)); check.State != client.SealUnknown {
+		t.Errorf("with another hash: %+v", check)
+	}
+	if check, err := client.CheckSeal(t.Context(), p.Analyst, foreign); err == nil {
+		t.Errorf("with another key: %+v", check)
+	}
+	if got := p.analyst.send(http.MethodGet, "/seals/"+guess.Job+"/"+guess.Result.String()+"?nonce=a%0Ab", ""); got.StatusCode != http.StatusBadRequest {
+		t.Errorf("with a nonce of two lines: %s", got.body)
+	}
+}

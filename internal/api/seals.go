@@ -1,0 +1,70 @@
+package api
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"regexp"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// noncePattern keeps a caller from having the pool sign text of their own.
+var noncePattern = regexp.MustCompile(`^[0-9A-Za-z]{0,64}$`)
+
+// serveSealCheck is the one endpoint outside the gate, since a regulator has no account.
+// The result hash is the credential: without it, a job looks like one that never existed.
+func (s *server) serveSealCheck(w http.ResponseWriter, r *http.Request) {
+	if check, err := s.checkSeal(r); err != nil {
+		s.writeError(w, err)
+	} else {
+		writeJSON(w, http.StatusOK, check)
+	}
+}
+
+func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) {
+	if !s.limits.allow(contract.Hash{}, r) {
+		return check, errTooFast
+	}
+	id, badJob := ledger.ParseJobName(r.PathValue("job"))
+	hash, badHash := contract.ParseHash(r.PathValue("hash"))
+	nonce := r.URL.Query().Get("nonce")
+	if badJob != nil || badHash != nil || !noncePattern.MatchString(nonce) {
+		return check, invalid("this needs a job's id, its result hash, and a nonce of at most 64 letters and digits")
+	}
+	check = client.SealCheck{Job: ledger.JobName(id), ResultHash: hash, State: client.SealUnknown, Nonce: nonce}
+	err = s.node.Read(r.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		if halted := l.Pool().Halted; halted != "" {
+			return fmt.Errorf("%w: its operator must act first", ledger.ErrHalted)
+		}
+		switch j := l.Job(id); {
+		case j == nil || !bytes.Equal(j.Result().GetHash(), hash[:]):
+		case j.Dispute() != nil:
+			check.State, check.Dispute = client.SealDisputed, viewDispute(j)
+		case j.Deleted():
+			check.State = client.SealDeleted
+		default:
+			check.State = client.SealStands
+			for ; j != nil; j = l.Job(j.Order().Extends) {
+				check.Rechecking += j.Unsettled()
+			}
+		}
+		return nil
+	})
+	check.CheckedAt = time.Now().UTC().Truncate(time.Second)
+	check.Signature = ed25519.Sign(s.SigningKey, check.Statement())
+	return check, err
+}
+
+func viewDispute(j *ledger.Job) *client.Dispute {
+	verdict := j.Dispute()
+	if verdict == nil {
+		return nil
+	}
+	return &client.Dispute{FirstShard: verdict.Start, Shards: 1 << verdict.Level, Found: timeOf(verdict.Time)}
+}

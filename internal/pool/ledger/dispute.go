@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// PoolActor stands in the audit log for what the pool does by itself.
+const PoolActor = "pool"
+
+// DisputedJobs returns the jobs that have a dispute, deleted ones too, in order of submission.
+func (l *Ledger) DisputedJobs() []*Job { return l.disputed }
+
+// disputeIfContradicted marks a sealed job once a quorum gives another answer for a block.
+//
+// To overturn the block, that answer must also outvote the sealed one's remaining
+// backers, and a small pool may not have the owners for that. Whoever relies on the
+// result must hear of it all the same. So here the sealed answer's votes are left out
+// of the count. A full quorum of owners counts even if they were drawn side by side.
+func (l *Ledger) disputeIfContradicted(j *Job, b *block) {
+	if !j.Sealed() || j.record.Dispute != nil || len(b.Answers) < 2 || l.RulesVersion() < 2 {
+		return
+	}
+	for answer := range uint32(len(b.Answers)) {
+		if answer == b.Winner-1 {
+			continue
+		}
+		votes := slices.DeleteFunc(l.appendVotes(nil, j, b), func(v quorum.Vote) bool { return v.Void || v.Answer != answer })
+		owners := map[uint32]bool{}
+		for _, v := range votes {
+			owners[v.Owner] = true
+		}
+		if len(owners) >= quorum.Full || quorum.Count(votes, quorum.Terms{Strict: j.Strict()}).Reached() {
+			l.disputeBlock(j, b)
+		}
+	}
+}
+
+// disputeBlock marks a sealed job, and those built on it. Their results stay as they were.
+func (l *Ledger) disputeBlock(j *Job, b *block) {
+	if j.record.Dispute != nil {
+		return
+	}
+	verdict := &schema.Verdict{Job: j.ID(), Start: b.Start, Level: b.Level, Index: l.index, Time: l.time}
+	for _, marked := range append(l.extensionsOf(j), j) {
+		if marked.record.Dispute != nil || marked.record.State == schema.State_STATE_DELETED && marked.record.Result == nil {
+			continue
+		}
+		marked.record.Dispute = verdict
+		at, _ := slices.BinarySearchFunc(l.disputed, marked.Serial(), compareSerial)
+		l.disputed = slices.Insert(l.disputed, at, marked)
+		l.announce(marked)
+		if l.RulesVersion() >= 2 {
+			l.auditDispute(marked)
+		}
+	}
+}
+
+// extensionsOf returns the jobs that extend a job, directly or through others.
+func (l *Ledger) extensionsOf(j *Job) (extensions []*Job) {
+	family := []uint64{j.ID()}
+	at, _ := slices.BinarySearchFunc(l.jobs, j.Serial(), compareSerial)
+	for _, later := range l.jobs[at+1:] {
+		if base := later.record.Order.Extends; base != 0 && slices.Contains(family, base) {
+			family, extensions = append(family, later.ID()), append(extensions, later)
+		}
+	}
+	return extensions
+}
+
+func (l *Ledger) auditDispute(j *Job) {
+	verdict := j.record.Dispute
+	action := fmt.Sprintf("disputed job %s of %s: shards %d to %d gave another answer when run again",
+		JobName(j.ID()), j.record.Order.Analyst, verdict.Start, verdict.Start+1<<verdict.Level-1)
+	// One command may dispute several jobs, and have a line of its own too.
+	l.store.Set(numberKey(auditKind, l.index, j.Serial()), marshal(&schema.AuditEntry{Time: verdict.Time, Actor: PoolActor, Action: action}))
+}
+
+// migrateDisputes logs the disputes that version 1 found, and finds those that it missed.
+func (l *Ledger) migrateDisputes() {
+	for _, j := range l.disputed {
+		l.auditDispute(j)
+	}
+	for _, j := range l.remembered {
+		for _, p := range j.pages {
+			if j.Sealed() && p.settled < p.span.Size() {
+				for _, b := range p.blocks() {
+					l.disputeIfContradicted(j, b)
+				}
+			}
+		}
+	}
+}
