@@ -2,7 +2,7 @@
 import { Reader, demand, sha256, u64 } from "./bytes.js";
 
 /**
- * @typedef {{name: string, hash: string, size: number}} Input
+ * @typedef {{name: string, hash: string, size: number, kind?: string}} Input A whole one has no kind.
  * @typedef {{name: string, type: string, length: number, reduce: string, keep: number}} Output
  * @typedef {{kernel: string, seed: string, shards: number, memoryBytes: number,
  *   args: string[], inputs: Input[], outputs: Output[]}} Contract
@@ -14,28 +14,38 @@ export const PAGE_BYTES = 65536;
 export const MAX_VALUES = 2 ** 23;
 /** With up to 30 smaller blocks at the job's end, this keeps at most 4,096. */
 const MAX_EQUAL_SUBTREES = 4066;
-const MAGIC = Buffer.from("tidepool/1/contract/");
+const MAGICS = ["tidepool/1/contract/", "tidepool/2/contract/"];
 
 /** @param {Buffer} bytes @returns {Contract} */
 export function decodeContract(bytes) {
   const r = new Reader(bytes);
-  demand(r.take(MAGIC.length).equals(MAGIC), "it is not a contract of version 1");
+  const version = 1 + MAGICS.indexOf(r.take(MAGICS[0].length).toString("latin1"));
+  demand(version > 0, "it is not a contract of version 1 or 2");
   const contract = {
     kernel: r.hash(),
     seed: r.text(),
     shards: r.u64(),
     memoryBytes: r.u64(),
     args: list(r, () => r.text()),
-    inputs: list(r, () => ({ name: r.text(), hash: r.hash(), size: r.u64() })),
+    inputs: list(r, () => readInput(r, version)),
     outputs: list(r, () => ({ name: r.text(), type: r.text(), length: r.u64(), reduce: r.text(), keep: r.u64() })),
   };
   r.end();
+  demand(version === 1 || contract.inputs.some(({ kind }) => kind), "it is of version 2, but every input is whole");
   validate(contract);
   return contract;
 }
 
+/** @param {Reader} r @param {number} version @returns {Input} */
+function readInput(r, version) {
+  const input = { name: r.text(), hash: r.hash(), size: r.u64() };
+  const kind = version === 1 ? "" : r.text();
+  demand(["", "chunked", "folder"].includes(kind), "an input has an unknown kind");
+  return kind ? { ...input, kind } : input;
+}
+
 /** @template T @param {Reader} r @param {() => T} readItem @returns {T[]} */
-function list(r, readItem) {
+export function list(r, readItem) {
   const items = [];
   for (let left = r.u64(); left > 0; left--) items.push(readItem());
   return items;
@@ -50,7 +60,8 @@ function validate({ seed, shards, memoryBytes, args, inputs, outputs }) {
   demand(!args.some((arg) => arg.includes("\0")), "an argument holds a zero byte");
   demand(total(args, (arg) => Buffer.byteLength(arg) + 1) <= 65536, "the arguments are too long");
   demand(inputs.length <= 1024, "it has too many inputs");
-  demand(total(inputs, (input) => input.size) <= 2 ** 32, "the inputs are too large");
+  demand(total(inputs, ({ size }) => size) <= 2 ** 38, "the inputs are too large");
+  demand(total(inputs, ({ size, kind }) => (kind ? 0 : size)) <= 2 ** 32, "the whole inputs are too large");
   demand(outputs.length >= 1 && outputs.length <= 64, "the number of outputs is out of range");
   demand(width(outputs) <= MAX_VALUES, "the outputs are too wide");
   validateNames(inputs);

@@ -3,6 +3,7 @@ import { closeSync, openSync } from "node:fs";
 import { Invalid, Reader, Refusal, checking, demand, hexHash, sha256 } from "./bytes.js";
 import { decodeContract, keptSubtrees, width } from "./contract.js";
 import { decodeValue, outputsJSON, resultHash } from "./encoding.js";
+import { MAX_ENTRIES, MAX_INDEX_BYTES, checkChunks, decodeIndex, partName } from "./inputs.js";
 import { checkSignature, parseSeal } from "./seal.js";
 import { Overflow, fold } from "./tree.js";
 import { ARCHIVE, Archive } from "./zip.js";
@@ -12,7 +13,8 @@ import { ARCHIVE, Archive } from "./zip.js";
  * @typedef {import("./seal.js").Seal} Seal
  * @typedef {import("./contract.js").Span & {encoding: Buffer}} Subtree
  * @typedef {{seal: Seal, contract: Contract, kernel: Buffer, submitted: Buffer,
- *   inputs: Buffer[], subtrees: Subtree[]}} Export
+ *   inputs: import("./inputs.js").Stored[], subtrees: Subtree[]}} Parts
+ * @typedef {Parts & {path: string}} Export
  */
 
 const README_HASH = "c098e2ba051ba606e2da664dbaecf9328f1a3a8c0fe3cfa33a12a7832e23dcd6";
@@ -26,13 +28,13 @@ const MAX_BUFFER_BYTES = 2 ** 32;
 export function openExport(path) {
   const fd = openSync(path, "r");
   try {
-    return readParts(new Archive(fd));
+    return { ...readParts(new Archive(fd)), path };
   } finally {
     closeSync(fd);
   }
 }
 
-/** @param {Archive} archive @returns {Export} */
+/** @param {Archive} archive @returns {Parts} */
 function readParts(archive) {
   const unread = new Set(archive.entries.keys());
   /** @type {<T>(name: string, maxBytes: number, check: (bytes: Buffer) => T) => T} */
@@ -51,12 +53,24 @@ function readParts(archive) {
   const contract = part("contract.bin", MAX_CONTRACT_BYTES, (bytes) => decodeContract(hashing(seal.contract)(bytes)));
   const kernel = part("kernel.wasm", MAX_KERNEL_BYTES, hashing(contract.kernel));
   const submitted = part("kernel-submitted.wasm", MAX_KERNEL_BYTES, hashing(seal.submittedKernel));
-  const inputs = contract.inputs.map(({ name, hash, size }) =>
-    part(`inputs/${name}`, size, (bytes) => {
-      demand(bytes.length === size, "its size is not the contract's");
-      return hashing(hash)(bytes);
-    }),
-  );
+  const room = { bytes: MAX_INDEX_BYTES, entries: MAX_ENTRIES };
+  const inputs = contract.inputs.map((input) => {
+    const { name, hash, size, kind } = input;
+    if (!kind) {
+      const bytes = part(`inputs/${name}`, size, (bytes) => {
+        demand(bytes.length === size, "its size is not the contract's");
+        return hashing(hash)(bytes);
+      });
+      return { files: [{ path: "", start: 0, size }], chunks: [], places: [bytes] };
+    }
+    const index = part(`indexes/${name}`, MAX_INDEX_BYTES, (bytes) => decodeIndex(input, hashing(hash)(bytes), room));
+    const places = index.files.map((file) => {
+      unread.delete(partName(name, file));
+      return checking(partName(name, file), () => archive.locate(partName(name, file), file.size));
+    });
+    checkChunks(archive.fd, name, { ...index, places });
+    return { ...index, places };
+  });
   const { subtrees, root } = part("subtrees.bin", MAX_BUFFER_BYTES, (bytes) => readSubtrees(seal, contract, bytes));
   const json = Buffer.from(outputsJSON(contract.outputs, root));
   part("outputs.json", json.length, (bytes) => demand(bytes.equals(json), "it is not the text of the result"));

@@ -110,7 +110,9 @@ function transfer(memory, iovs, n, p, move) {
 
 /** @param {Descriptor} descriptor @param {Buffer} buffer */
 function readInto(descriptor, buffer) {
-  const moved = descriptor.node.bytes.subarray(Number(descriptor.position)).copy(buffer);
+  const [{ node }, at] = [descriptor, Number(descriptor.position)];
+  const moved = Math.max(0, Math.min(buffer.length, node.size - at));
+  if (moved > 0) node.read(buffer.subarray(0, moved), at);
   descriptor.position += BigInt(moved);
   return moved;
 }

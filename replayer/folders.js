@@ -1,7 +1,7 @@
 // spec-sandbox.md: "Folders".
 import { RIGHT_READ, RIGHT_WRITE, storeFilestat } from "./files.js";
 import { EXIST, ISDIR, NAMETOOLONG, NOENT, NOTDIR, ROFS, need } from "./memory.js";
-import { FILE, FOLDER } from "./nodes.js";
+import { FOLDER } from "./nodes.js";
 
 /**
  * @typedef {import("./nodes.js").FileSystem} FileSystem
@@ -25,7 +25,7 @@ export function folderCalls(memory, fs) {
   /** @param {Resolved} resolved */
   const removable = ({ folder, name, node }) => {
     need(node, NOENT);
-    need(node !== folder, ISDIR);
+    need(node.type !== FOLDER, ISDIR);
     need(folder === fs.out, ROFS);
     return { name, node };
   };
@@ -46,7 +46,7 @@ export function folderCalls(memory, fs) {
       fs.unlink(fs.out, from.name);
     },
     fd_readdir(fd, buf, size, cookie, p) {
-      const records = Buffer.concat(listing(folderAt(fd)).slice(Number(cookie)));
+      const records = listing(folderAt(fd), Number(cookie), size);
       memory.setU32(p, records.copy(memory.range(buf, size)));
     },
     path_open(fd, _flags, path, size, oflags, rights, _inherited, fdflags, p) {
@@ -58,24 +58,34 @@ export function folderCalls(memory, fs) {
 /** @param {Node} folder @param {Buffer} path @returns {Resolved} */
 function resolve(folder, path) {
   need(path.length <= MAX_PATH_BYTES, NAMETOOLONG);
-  const name = path.toString("latin1").replace(/^(\.\/)+/, "");
+  const names = path.toString("latin1").split("/");
+  const name = names.pop() ?? "";
+  for (const step of names.filter((step) => step !== ".")) {
+    const next = folder.files.get(step);
+    need(next?.type === FOLDER, NOENT);
+    folder = next;
+  }
   if (name === "" || name === ".") return { folder, name, node: folder };
-  need(name !== ".." && !/[/\0]/.test(name), NOENT);
+  need(name !== ".." && !name.includes("\0"), NOENT);
   return { folder, name, node: folder.files.get(name) };
 }
 
-/** @param {Node} folder */
-function listing(folder) {
-  const sorted = [...folder.files].sort(([a], [b]) => (a < b ? -1 : 1));
-  return sorted.map(([name, { inode }], i) => {
+/** Joins a folder's records from the first on, until they have `size` bytes. @param {Node} folder @param {number} first @param {number} size */
+function listing(folder, first, size) {
+  const sorted = folder.sorted ?? [...folder.files].sort(([a], [b]) => (a < b ? -1 : 1));
+  const records = [];
+  for (let i = first; i < sorted.length && size > 0; i++) {
+    const [name, { inode, type }] = sorted[i];
     const record = Buffer.alloc(24 + name.length);
     record.writeBigUInt64LE(BigInt(i + 1), 0);
     record.writeBigUInt64LE(BigInt(inode), 8);
     record.writeUInt32LE(name.length, 16);
-    record.writeUInt32LE(FILE, 20);
+    record.writeUInt32LE(type, 20);
     record.write(name, 24, "latin1");
-    return record;
-  });
+    records.push(record);
+    size -= record.length;
+  }
+  return Buffer.concat(records);
 }
 
 /**
@@ -88,9 +98,9 @@ function open(fs, { folder, name, node }, oflags, rights, fdflags) {
   const changes = truncate || write;
   need(node || (create && !directory), NOENT);
   need(!(node && create && exclusive), EXIST);
-  if (node === folder) {
+  if (node?.type === FOLDER) {
     need(directory || !changes, ISDIR);
-    return fs.open(folder, {});
+    return fs.open(node, {});
   }
   need(!directory, NOTDIR);
   need(folder === fs.out || (node && !changes), ROFS);

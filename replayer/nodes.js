@@ -5,6 +5,7 @@ import { Failure } from "./tree.js";
 /**
  * @typedef {{read?: boolean, write?: boolean, append?: boolean, preopened?: string}} Flags
  * @typedef {Flags & {node: Node, position: bigint}} Descriptor
+ * @typedef {{root: Node, nextInode: number}} Inputs The folder /in, which never changes.
  */
 
 export const [CONSOLE, FOLDER, FILE] = [2, 3, 4];
@@ -14,8 +15,10 @@ const MAX_NAMES = 1024;
 const MAX_CREATED_BYTES = 2 ** 28;
 
 export class Node {
-  /** A folder's files. A name has one character for each byte. @type {Map<string, Node>} */
+  /** A folder's entries. A name has one character for each byte. @type {Map<string, Node>} */
   files = new Map();
+  /** A folder's entries in order, kept only if they never change. @type {[string, Node][] | undefined} */
+  sorted;
   /** How many names and descriptors a file has. */
   holders = 0;
 
@@ -30,27 +33,58 @@ export class Node {
   get bytes() {
     return this.storage.subarray(0, this.size);
   }
+
+  /** Fills a buffer from bytes that the file has. @param {Buffer} buffer @param {number} at */
+  read(buffer, at) {
+    this.storage.copy(buffer, 0, at);
+  }
+}
+
+/**
+ * @param {import("./contract.js").Input[]} inputs @param {import("./inputs.js").Index[]} indexes
+ * @param {(input: number, buffer: Buffer, at: number) => void} read @returns {Inputs}
+ */
+export function layOutInputs(inputs, indexes, read) {
+  const root = new Node(FOLDER, 1);
+  let nextInode = 3;
+  /** Entries are added in the order of their names. @type {(folder: Node, name: string, type: number) => Node} */
+  const entry = (folder, name, type) => {
+    const found = folder.files.get(name);
+    if (found) return found;
+    const node = new Node(type, nextInode++);
+    folder.files.set(name, node);
+    (folder.sorted ??= []).push([name, node]);
+    return node;
+  };
+  inputs.forEach(({ name, kind }, i) => {
+    const top = entry(root, name, kind === "folder" ? FOLDER : FILE);
+    for (const { path, start, size } of indexes[i].files) {
+      const names = path ? Buffer.from(path).toString("latin1").split("/") : [];
+      const file = names.reduce((folder, part, n) => entry(folder, part, n < names.length - 1 ? FOLDER : FILE), top);
+      file.size = size;
+      file.read = (buffer, at) => read(i, buffer, start + at);
+    }
+  });
+  return { root, nextInode };
 }
 
 /** One shard's nodes and descriptors. */
 export class FileSystem {
-  in = new Node(FOLDER, 1);
   out = new Node(FOLDER, 2);
   /** @type {(Descriptor | undefined)[]} */
   #descriptors = [];
-  #nextInode = 3;
+  #nextInode;
+  #firstCreated;
   #createdBytes = 0;
 
-  /** @param {import("./contract.js").Input[]} inputs @param {Uint8Array[]} contents */
-  constructor(inputs, contents) {
-    contents.forEach(({ buffer, byteOffset, length }, i) => {
-      this.link(this.in, inputs[i].name, new Node(FILE, this.#nextInode++, Buffer.from(buffer, byteOffset, length)));
-    });
+  /** @param {Inputs} inputs */
+  constructor({ root, nextInode }) {
+    this.#nextInode = this.#firstCreated = nextInode;
     const terminal = new Node(CONSOLE, 0);
     this.open(terminal, { read: true });
     this.open(terminal, { write: true });
     this.open(terminal, { write: true });
-    this.open(this.in, { preopened: "/in" });
+    this.open(root, { preopened: "/in" });
     this.open(this.out, { preopened: "/out" });
   }
 
@@ -117,6 +151,6 @@ export class FileSystem {
 
   /** @param {Node} node */
   #release(node) {
-    if (--node.holders === 0) this.#createdBytes -= node.size;
+    if (--node.holders === 0 && node.inode >= this.#firstCreated) this.#createdBytes -= node.size;
   }
 }

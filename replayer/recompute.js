@@ -28,8 +28,8 @@ export async function findMismatch(claimed, threads, onProgress) {
  * @param {(shards: number) => void} [onProgress]
  * @returns {Promise<Mismatch | undefined>}
  */
-async function recompute({ contract, inputs, subtrees }, module, threads, onProgress) {
-  const options = { workerData: { contract, module, inputs }, resourceLimits: RESOURCE_LIMITS };
+async function recompute({ contract, path, inputs, subtrees }, module, threads, onProgress) {
+  const options = { workerData: { contract, module, path, inputs }, resourceLimits: RESOURCE_LIMITS };
   const script = new URL("worker.js", import.meta.url);
   const workers = Array.from({ length: Math.min(threads, subtrees.length) }, () => new Worker(script, options));
   /** @type {Mismatch[]} */

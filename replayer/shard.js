@@ -9,7 +9,8 @@ import { Exit, processCalls, timeCalls } from "./process.js";
 import { Failure } from "./tree.js";
 
 /**
- * @typedef {{contract: import("./contract.js").Contract, module: WebAssembly.Module, inputs: Uint8Array[]}} Program
+ * @typedef {{contract: import("./contract.js").Contract, module: WebAssembly.Module,
+ *   inputs: import("./nodes.js").Inputs}} Program
  * @typedef {{memory: WebAssembly.Memory, _start: () => void, start?: () => void,
  *   tidepool_pages?: WebAssembly.Global, tidepool_status?: WebAssembly.Global}} Exports
  *   The two globals are those of the kernel as admitted, and `start` is that of the kernel as submitted.
@@ -51,7 +52,7 @@ export function runShard({ contract, module, inputs }, shard) {
   /** @type {Exports | undefined} */
   let kernel;
   const memory = new Memory(() => /** @type {Exports} */ (kernel).memory.buffer);
-  const fs = new FileSystem(contract.inputs, inputs);
+  const fs = new FileSystem(inputs);
   const calls = {
     ...processCalls(memory, contract, shard),
     ...timeCalls(memory),

@@ -2,13 +2,16 @@
 import { parentPort, workerData } from "node:worker_threads";
 import { hexHash } from "./bytes.js";
 import { encodeValue } from "./encoding.js";
+import { openInputs } from "./inputs.js";
+import { layOutInputs } from "./nodes.js";
 import { runShard } from "./shard.js";
 import { Failure, Overflow, fold, leaf } from "./tree.js";
 
 /** @typedef {{hash?: string, reason?: string}} Answer */
 
+const { contract, module, path, inputs } = workerData;
 /** @type {import("./shard.js").Program} */
-const program = workerData;
+const program = { contract, module, inputs: layOutInputs(contract.inputs, inputs, openInputs(path, inputs)) };
 const { outputs } = program.contract;
 
 /** @param {import("./contract.js").Span} subtree @returns {Answer} */

@@ -17,8 +17,8 @@ const [UNIX_SYSTEMS, DOS_FOLDER] = [[3, 19], 0x10];
 /** A field with this value has its true value in a ZIP64 record. */
 const SEE_ZIP64 = 0xffffffff;
 const [END_BYTES, LOCATOR_BYTES, COMMENT_BYTES] = [22, 20, 64];
-/** Ample for the 1,033 entries that an export can have. */
-const MAX_DIRECTORY_BYTES = 2 ** 22;
+/** Ample for the most entries that an export can have, with the longest paths. */
+const MAX_DIRECTORY_BYTES = 2 ** 27;
 
 /** An open archive, whose entries are safe to unpack. */
 export class Archive {
@@ -33,31 +33,59 @@ export class Archive {
 
   /** Unpacks an entry into memory that threads can share. @param {string} name @param {number} maxBytes */
   unpack(name, maxBytes) {
-    const entry = this.entries.get(name);
-    demand(entry, "it is missing");
-    demand(entry.size <= maxBytes, `it has more than ${maxBytes} bytes`);
-    demand(entry.method === STORED || entry.method === DEFLATED, "it is neither stored nor deflated");
-    const header = this.#record(entry.offset, 30, "PK\x03\x04");
-    const start = entry.offset + header.length + header.readUInt16LE(26) + header.readUInt16LE(28);
+    const { entry, start } = this.#find(name, maxBytes);
     const packed = this.#read(start, entry.packedSize);
     const bytes = entry.method === STORED ? packed : inflate(packed, entry.size);
     demand(bytes.length === entry.size && crc32(bytes) === entry.crc, "its size or CRC-32 is not as claimed");
     return bytes;
   }
 
+  /**
+   * Checks an entry that may not fit in memory. Returns where its bytes start, or if it is compressed, those bytes.
+   * @param {string} name @param {number} size
+   */
+  locate(name, size) {
+    const { entry, start } = this.#find(name, size);
+    demand(entry.size === size, `it does not have ${size} bytes`);
+    if (entry.method !== STORED) return this.unpack(name, size);
+    let crc = 0;
+    for (const piece of this.#pieces(start, start + size)) crc = crc32(piece, crc);
+    demand(entry.packedSize === size && crc === entry.crc, "its size or CRC-32 is not as claimed");
+    return start;
+  }
+
+  /** @param {string} name @param {number} maxBytes */
+  #find(name, maxBytes) {
+    const entry = this.entries.get(name);
+    demand(entry, "it is missing");
+    demand(entry.size <= maxBytes, `it has more than ${maxBytes} bytes`);
+    demand(entry.method === STORED || entry.method === DEFLATED, "it is neither stored nor deflated");
+    const header = this.#record(entry.offset, 30, "PK\x03\x04");
+    return { entry, start: entry.offset + header.length + header.readUInt16LE(26) + header.readUInt16LE(28) };
+  }
+
+  /** Each piece lasts only until the next. @param {number} start @param {number} end */
+  *#pieces(start, end) {
+    const buffer = Buffer.allocUnsafe(Math.min(CHUNK_BYTES, end - start));
+    for (let at = start; at < end; at += CHUNK_BYTES) yield this.#fill(buffer.subarray(0, end - at), at);
+  }
+
   checkComment() {
     if (this.comment === "") return;
     const hash = createHash("sha256");
-    const end = this.size - COMMENT_BYTES;
-    for (let at = 0; at < end; at += CHUNK_BYTES) hash.update(this.#read(at, Math.min(CHUNK_BYTES, end - at)));
+    for (const piece of this.#pieces(0, this.size - COMMENT_BYTES)) hash.update(piece);
     demand(hash.digest("hex") === this.comment, "its comment is not the hash of its bytes");
   }
 
   /** @param {number} at @param {number} size */
   #read(at, size) {
     demand(at >= 0 && at + size <= this.size, "it is cut short");
-    const bytes = Buffer.from(new SharedArrayBuffer(size));
-    for (let done = 0; done < size;) {
+    return this.#fill(Buffer.from(new SharedArrayBuffer(size)), at);
+  }
+
+  /** @param {Buffer} bytes @param {number} at */
+  #fill(bytes, at) {
+    for (let done = 0; done < bytes.length;) {
       const count = readSync(this.fd, bytes.subarray(done, done + CHUNK_BYTES), { position: at + done });
       demand(count > 0, "it is cut short");
       done += count;
@@ -108,10 +136,9 @@ export class Archive {
     let allowance = 2 ** 24 + 20 * this.size;
     for (const entry of entries) {
       const { name, mode, size } = entry;
-      if (name === "inputs/" && size === 0) continue;
+      if (/^(indexes|inputs(\/.*)?)\/$/s.test(name) && size === 0 && !strays(name.slice(0, -1))) continue;
       checking(name, () => {
-        const strays = /[\\:]/.test(name) || name.split("/").some((part) => ["", ".", ".."].includes(part));
-        demand(!strays, "its name is not a plain path inside the archive");
+        demand(!strays(name), "its name is not a plain path inside the archive");
         demand([0, MODE_FILE].includes(mode), "it is not a plain file");
         demand(!byName.has(name), "it is there twice");
         allowance -= size;
@@ -122,6 +149,9 @@ export class Archive {
     return byName;
   }
 }
+
+/** @param {string} name */
+const strays = (name) => /[\\:]/.test(name) || name.split("/").some((part) => ["", ".", ".."].includes(part));
 
 /** @param {Reader} r @returns {Entry} */
 function readEntry(r) {
@@ -173,9 +203,9 @@ const CRC_TABLE = Int32Array.from({ length: 256 }, (_, crc) => {
   return crc;
 });
 
-/** @param {Buffer} bytes */
-export function crc32(bytes) {
-  let crc = -1;
+/** @param {Buffer} bytes @param {number} before that of the bytes before them */
+export function crc32(bytes, before = 0) {
+  let crc = ~before;
   for (let i = 0; i < bytes.length; i++) crc = CRC_TABLE[(crc ^ bytes[i]) & 255] ^ (crc >>> 8);
   return ~crc >>> 0;
 }

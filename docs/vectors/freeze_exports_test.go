@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -81,6 +82,15 @@ func exportVectors(t *testing.T) (vectors []exportVector) {
 	// It differs in one letter of a name, and is a kernel all the same.
 	every.Submitted = bytes.Replace(every.Submitted, []byte("salt"), []byte("malt"), 1)
 	save("swapped-submitted-kernel", every.Export(t, exporttest.Key), exportVector{Expect: "refuse", Part: "kernel-submitted.wasm"})
+
+	folders := folderJob(t)
+	parts := exporttest.Unpack(t, folders.Export(t, exporttest.Key))
+	match("folders", folders, folders.Export(t, exporttest.Key), key)
+	match("repacked-folders", folders, parts.With("indexes/", nil).With("inputs/tiles/a/", nil).Pack(t, zip.Deflate), key)
+	broken := brokenFolders(parts)
+	for _, name := range slices.Sorted(maps.Keys(broken)) {
+		save(name, broken[name].entries.Pack(t, zip.Store), exportVector{Expect: "refuse", Part: broken[name].part})
+	}
 	return vectors
 }
 

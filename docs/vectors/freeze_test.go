@@ -19,7 +19,7 @@ func TestFreeze(t *testing.T) {
 	if !*freeze {
 		t.Skip("the vectors are frozen")
 	}
-	vectors := index{Version: 1, Contracts: contractVectors(), Trees: treeVectors(), Values: valueVectors(), Exports: exportVectors(t)}
+	vectors := index{Version: 2, Contracts: contractVectors(), Indexes: indexVectors(), Trees: treeVectors(), Values: valueVectors(), Exports: exportVectors(t)}
 	for i, seed := range []string{"", "16", "-1", "20270104", "crue centennale ≈ 水 🌊"} {
 		vectors.Seeds = append(vectors.Seeds, computeSeeds(seed, []uint64{0, 1, 258, 1_999_999, contract.MaxShards - 1}[i]))
 	}
@@ -85,6 +85,16 @@ func contractVectors() (vectors []contractVector) {
 	spoil("an unknown type", func(c *contract.Contract) { c.Outputs[0].Type = "f32" })
 	spoil("keep without top", func(c *contract.Contract) { c.Outputs[0].Keep = 1 })
 	spoil("too wide", func(c *contract.Contract) { c.Outputs[1].Keep = 1 << 22 })
+
+	second := full()
+	second.Inputs[0].Size = 1 << 32
+	second.Inputs = append(second.Inputs, contract.Input{Name: "b", Size: 1, Kind: contract.Chunked}, contract.Input{Name: "c", Size: 1<<38 - 1<<32 - 1, Kind: contract.Folder})
+	accept("version 2, with every kind and the most bytes", second)
+	refuse("version 1 with kinds", bytes.Replace(second.Encode(), []byte("/2/"), []byte("/1/"), 1))
+	refuse("version 3", bytes.Replace(second.Encode(), []byte("/2/"), []byte("/3/"), 1))
+	refuse("version 2 with no input", bytes.Replace(plainContract(1, contract.I64, 1, contract.Sum).Encode(), []byte("/1/"), []byte("/2/"), 1))
+	spoil("an unknown kind", func(c *contract.Contract) { c.Inputs[0].Kind = "link" })
+	spoil("too many bytes in folders", func(c *contract.Contract) { c.Inputs[1].Kind, c.Inputs[1].Size = contract.Folder, 1<<38 })
 	return vectors
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/replay"
@@ -25,6 +26,7 @@ type index struct {
 	Version   int              `json:"version"`
 	Seeds     []seedVector     `json:"seeds"`
 	Contracts []contractVector `json:"contracts"`
+	Indexes   []indexVector    `json:"indexes"`
 	Kept      []keptVector     `json:"kept"`
 	Trees     []treeVector     `json:"trees"`
 	Values    []valueVector    `json:"values"`
@@ -67,6 +69,13 @@ type treeAnswer struct {
 	ResultHash  contract.Hash `json:"result_hash,omitzero"`
 	FailedShard *int          `json:"failed_shard,omitempty"`
 	Overflow    bool          `json:"overflow,omitempty"`
+}
+
+type indexVector struct {
+	Why    string         `json:"why"`
+	Input  contract.Input `json:"input"`
+	Index  hexBytes       `json:"index"`
+	Refuse bool           `json:"refuse"`
 }
 
 type valueVector struct {
@@ -156,6 +165,10 @@ func TestIndex(t *testing.T) {
 		if same(v.Why, err != nil, v.Refuse); err == nil {
 			same(v.Why, []any{c, c.Hash()}, []any{v.Fields, v.Hash})
 		}
+	}
+	for _, v := range vectors.Indexes {
+		_, err := inputs.LoadIndexes([]contract.Input{v.Input}, func(contract.Input) ([]byte, error) { return v.Index, nil })
+		same(v.Why, err != nil, v.Refuse)
 	}
 	for _, v := range vectors.Kept {
 		same("kept", computeKept(v.Shards, v.Width), v)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -26,6 +27,8 @@ type Job struct {
 	Contract            *contract.Contract
 	Submitted, Admitted []byte
 	Inputs              map[string][]byte
+	// Indexes has those of the inputs that are not whole.
+	Indexes map[string]*inputs.Index
 	// Values are the kept subtrees. They need not be true.
 	Values [][]byte
 }
@@ -51,13 +54,18 @@ func (j Job) Source(t testing.TB, key ed25519.PrivateKey) bundle.Source {
 	t.Helper()
 	blobs := map[contract.Hash][]byte{contract.HashOf(j.Submitted): j.Submitted, j.Contract.Kernel: j.Admitted}
 	for _, input := range j.Contract.Inputs {
-		blobs[input.Hash] = j.Inputs[input.Name]
+		if blobs[input.Hash] = j.Inputs[input.Name]; input.Kind != contract.Whole {
+			blobs[input.Hash] = j.Indexes[input.Name].Encode()
+		}
 	}
 	return bundle.Source{
 		Signed:   bundle.Sign(key, j.Seal(t)),
 		Contract: j.Contract,
 		Blob: func(hash contract.Hash) (io.ReadCloser, error) {
 			return io.NopCloser(bytes.NewReader(blobs[hash])), nil
+		},
+		Chunk: func(input int, chunk inputs.Chunk) ([]byte, error) {
+			return j.Inputs[j.Contract.Inputs[input].Name][chunk.Offset:chunk.End()], nil
 		},
 		Subtree: func(i int, _ reduce.Block) ([]byte, error) { return j.Values[i], nil },
 	}

@@ -8,6 +8,7 @@ import { Invalid, hexHash } from "../bytes.js";
 import { decodeContract, jobSeed, keptSubtrees, shardSeed } from "../contract.js";
 import { decodeValue, encodeValue, outputsJSON, resultHash } from "../encoding.js";
 import { openExport } from "../export.js";
+import { MAX_ENTRIES, MAX_INDEX_BYTES, decodeIndex } from "../inputs.js";
 import { findMismatch } from "../recompute.js";
 import { Failure, Overflow, fold, leaf } from "../tree.js";
 
@@ -36,6 +37,10 @@ const checks = {
       outputs: withKeep,
     });
     assert.equal(hexHash(unhex(v.contract)), v.hash);
+  },
+  indexes(v) {
+    const decode = () => decodeIndex(v.input, unhex(v.index), { bytes: MAX_INDEX_BYTES, entries: MAX_ENTRIES });
+    (v.refuse ? assert.throws : assert.doesNotThrow)(decode, Invalid);
   },
   kept(v) {
     const levels = keptSubtrees(v.shards, v.width).map(({ size }) => Math.log2(size));
