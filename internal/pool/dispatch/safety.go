@@ -233,7 +233,7 @@ func (t *task) isLeasedTo(owner uint32) bool {
 // is empty. It may be a new owner of the wrong class, a backer once more, or a backer's machine of another class.
 func (d *Dispatcher) lastResort(a *agent, t *task) bool {
 	if d.mayBack(a, t) {
-		return !d.avoidsClass(t) || t.need.missingOwners > len(t.leases)
+		return !d.avoidsClass(t) || t.need.missingOwners > len(t.leases) || d.otherClassesAreOutvoted(t)
 	}
 	return d.avoidsClass(t) && a.offer.class != t.need.firstClass && d.mayLease(a, t) && !t.isLeasedTo(a.Owner()) &&
 		t.work.job.Block(t.span).AnswerOf(a.Worker) == nil

@@ -1,0 +1,204 @@
+package draw
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// near reports whether a count is within five standard deviations of what so many tries at a chance should give.
+func near(count, tries int, chance float64) bool {
+	return math.Abs(float64(count)-float64(tries)*chance) <= 5*math.Sqrt(float64(tries)*chance*(1-chance))
+}
+
+func urnOf(agents int) Urn[int] {
+	u := Urn[int]{
+		Agents: make([]int, agents), Random: rand.New(rand.NewPCG(1, 1)), Looks: &Looks{}, Price: 3,
+		Weight: func(int) float64 { return 1 }, Eligible: func(int) bool { return true },
+	}
+	for i := range u.Agents {
+		u.Agents[i] = i
+	}
+	return u
+}
+
+func TestChancesFollowWeightsUpToAFullOne(t *testing.T) {
+	const samples = 100_000
+	u, weights := urnOf(5), []float64{0.25, 1, 50, 0, 1}
+	u.Weight, u.Eligible = func(a int) float64 { return weights[a] }, func(a int) bool { return a != 4 }
+	counts := make([]int, len(weights))
+	for a := range u.Sample(samples) {
+		counts[a]++
+	}
+	for a, chance := range []float64{0.05, 0.2, 0.2, 0, 0} {
+		if !near(counts[a], samples, chance) {
+			t.Errorf("agent %d was drawn %d times in %d, want a share of %v", a, counts[a], samples, chance)
+		}
+	}
+}
+
+func TestEveryAgentShownIsALook(t *testing.T) {
+	u, shown := urnOf(1000), 0
+	u.Eligible = func(a int) bool { return a%2 == 0 }
+	for range 3 { // a block's draws share their count
+		for _, look := range u.Sample(20) {
+			if shown++; look != shown*u.Price || u.Looks.Total() != look {
+				t.Fatalf("agent %d was shown at a cost of %d", shown, look)
+			}
+		}
+	}
+	if shown == 0 {
+		t.Fatal("nobody was shown")
+	}
+}
+
+func TestLooksEndAtTheNumberOfAgents(t *testing.T) {
+	u := urnOf(4)
+	for range u.Sample(100) {
+	}
+	if got := u.Looks.Total(); got != 3*u.Price {
+		t.Errorf("the looks cost %d", got)
+	}
+}
+
+// fleetOf has unequal machines in classes of some sizes. Every second one belongs to one of three large offices.
+func fleetOf(agents int, classes ...int) []Member {
+	random, members := rand.New(rand.NewPCG(2, 2)), make([]Member, agents)
+	var deck []uint32
+	for class, size := range classes {
+		for range size {
+			deck = append(deck, uint32(class))
+		}
+	}
+	for i := range members {
+		members[i] = Member{
+			Capacity: math.Exp(0.7 * random.NormFloat64()), Owner: uint32(10 + i), Class: deck[random.IntN(len(deck))], Paused: random.IntN(10) == 0,
+		}
+		if i%2 == 0 {
+			members[i].Owner = []uint32{0, 0, 1, 1, 2}[i/2%5]
+		}
+	}
+	return members
+}
+
+// The pool's promise: whatever plotters claim, and however choosy the dispatcher, they confirm
+// a friend within a job's allowance at most that many times their share.
+func TestPlottersGainNoMoreThanTheirLooksCost(t *testing.T) {
+	const agents, plotters, gambles, allowance = 2000, 20, 40_000, 4 * FairLook
+	for _, classes := range [][]int{{1}, {1, 1, 1, 1, 1, 1, 1, 1}, {95, 5}, {45, 45, 10}} {
+		for first := range uint32(min(len(classes), 2)) {
+			members := fleetOf(agents, classes...)
+			for i := range plotters {
+				members[i] = Member{Capacity: 1e6, Owner: uint32(1e6 + i), Class: 99}
+			}
+			odds, u := Survey(members, false, 0.8), urnOf(agents)
+			u.Price, u.Weight = odds.Price(first), func(a int) float64 { return odds.Weight(members[a], true) }
+			u.Eligible = func(a int) bool { return !members[a].Paused && (members[a].Class != first || odds.Dominant(first)) }
+			wins := 0
+			for range gambles {
+				u.Looks = &Looks{}
+				for a, look := range u.Sample(agents) {
+					if a < plotters || look > allowance {
+						if look <= allowance {
+							wins++
+						}
+						break
+					}
+				}
+			}
+			// The bound is tight, but for the part of the allowance that buys no whole look.
+			bound := float64(allowance/u.Price*u.Price) / FairLook * plotters / agents
+			if !near(wins, gambles, bound) {
+				t.Errorf("classes %v, first vote from %d: %d wins in %d, at a price of %d, want a share of %.4f", classes, first, wins, gambles, u.Price, bound)
+			}
+		}
+	}
+}
+
+func TestALargeOwnerIsDrawnLess(t *testing.T) {
+	members := fleetOf(10_000, 1)
+	for i := range members {
+		if members[i].Owner != 0 {
+			members[i].Owner = uint32(10 + i)
+		}
+	}
+	odds, office, all := Survey(members, false, 0.8), 0.0, 0.0
+	for _, m := range members {
+		if all += odds.Weight(m, true); m.Owner == 0 {
+			office += odds.Weight(m, true)
+		}
+	}
+	if share := office / all; share < 0.04 || share > 0.05 {
+		t.Errorf("an office with a fifth of the fleet has %.3f of the draw", share)
+	}
+}
+
+func TestOnlyAClassWithMostOfTheCapacityIsDominant(t *testing.T) {
+	for _, c := range []struct {
+		name          string
+		others, slots int
+		sampled, want bool
+	}{
+		{"alone", 0, 1, false, true},
+		{"exactly half", 100, 1, false, false},
+		{"just over half", 95, 1, false, true},
+		{"just over half of a sample", 95, 1, true, false},
+		{"against a few large machines", 30, 4, false, false},
+		{"against a few that claim to be huge", 5, 1000, false, true},
+	} {
+		var members []Member
+		for i := range 100 + c.others {
+			if members = append(members, Member{Capacity: 1, Owner: uint32(i)}); i >= 100 {
+				members[i].Class, members[i].Capacity = uint32(i), float64(c.slots)
+			}
+		}
+		if got := Survey(members, c.sampled, 0.8).Dominant(0); got != c.want {
+			t.Errorf("%s: dominant is %v", c.name, got)
+		}
+	}
+}
+
+func TestAllowanceGrowsWithTheFaultsThatAJobWillMeet(t *testing.T) {
+	for _, c := range []struct {
+		shards        uint64
+		agents, slots int
+		looks         float64
+	}{
+		{200, 8, 8, 0},
+		{10_000, 40_000, 40_000, 0},
+		{10_000, 40_000, 1_000, 2.3}, // its share of a busy fleet
+		{100_000, 40_000, 40_000, 2.3},
+		{2_000_000, 40_000, 40_000, 9.5},
+		{20_000_000, 40_000, 40_000, 9.5},
+		{20_000_000, 400_000, 400_000, 78.7},
+	} {
+		if got := float64(Allowance(c.shards, c.agents, c.slots)) / FairLook; got != c.looks {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestATicketIsGoodOnlyForItsWorkerAndBlock(t *testing.T) {
+	tickets, span := NewTickets(make([]byte, 32)), reduce.Block{Start: 8, Level: 2}
+	ticket := tickets.Issue(rand.New(rand.NewPCG(1, 1)), 1, 2, span, 77)
+	opens := func(with *Tickets, worker uint32, job uint64, span reduce.Block) bool {
+		purpose, ok := with.Open(ticket, worker, job, span)
+		return ok && purpose == 77
+	}
+	if !opens(tickets, 1, 2, span) {
+		t.Fatal("it does not open")
+	}
+	if opens(tickets, 9, 2, span) || opens(tickets, 1, 9, span) || opens(tickets, 1, 2, reduce.Block{Start: 8}) ||
+		opens(tickets, 1, 2, reduce.Block{Level: 2}) || opens(NewTickets([]byte("another secret of thirty-two byt")), 1, 2, span) {
+		t.Error("it opens for another")
+	}
+	for bit := range 8 * len(ticket) {
+		ticket[bit/8] ^= 1 << (bit % 8)
+		if _, ok := tickets.Open(ticket, 1, 2, span); ok {
+			t.Errorf("bit %d can be changed", bit)
+		}
+		ticket[bit/8] ^= 1 << (bit % 8)
+	}
+}
