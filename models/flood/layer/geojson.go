@@ -158,7 +158,7 @@ func (g *geometry) point() (point, error) {
 	lacks, ok := map[string]int{"Point": 3, "MultiPoint": 2, "Polygon": 1, "MultiPolygon": 0}[g.Type]
 	var lists [][][][]float64
 	wrapped := slices.Concat([]byte("[[[")[:lacks], g.Coordinates, []byte("]]]")[:lacks])
-	if !ok || json.Unmarshal(wrapped, &lists) != nil || lacks == 2 && len(lists[0][0]) != 1 {
+	if !ok || len(g.Coordinates) == 0 || json.Unmarshal(wrapped, &lists) != nil || lacks == 2 && len(lists[0][0]) != 1 {
 		return nowhere, errGeometry
 	}
 	polygons := make([]polygon, len(lists))
