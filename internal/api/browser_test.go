@@ -101,7 +101,7 @@ func TestThePageInABrowser(t *testing.T) {
 	p, b := startPool(t, smallPool(3)), openBrowser(t)
 	sealed := p.analyst.finish(kernels.Job{Name: hostile, Shards: 20, Sums: 30, Top: true})
 	p.analyst.run("job", "label", sealed.ID, "<b>"+hostile)
-	must(p.analyst.AttachReport(t.Context(), sealed.ID, []byte(`<title>report</title><p style="color: red">Annual loss</p>`+hostile)))
+	must(p.analyst.AttachReport(t.Context(), sealed.ID, []byte(`"></iframe><style>p { display: none }</style><h1>Sealed</h1>`+hostile)))
 	path := writeJob(t, kernels.Job{Name: "shouting", Shards: 1})
 	writeFile(t, filepath.Join(filepath.Dir(path), "sums.wasm"), shoutingKernel("\x1b[2J"+hostile))
 	failed := p.analyst.job("submit", path)
@@ -133,9 +133,9 @@ func TestThePageInABrowser(t *testing.T) {
 	b.shows(hostile, sealed.ResultHash.String(), sealed.Outputs["sums"].Text(0, 1), "Export for replay")
 	stayedText()
 	b.click("a.primary")
-	b.shows("Annual loss")
-	if got := b.evaluate(`[document.title, origin, getComputedStyle(document.querySelector("p")).color]`); got != "report,null,rgb(255, 0, 0)" || planted.Load() > 0 {
-		t.Errorf("the report's title, origin and colour are %s, and it made %d requests", got, planted.Load())
+	b.shows("The pool has not checked this page")
+	if got := b.evaluate(`[document.title, origin, document.querySelectorAll("h1, img").length, frames.length]`); got != "Unchecked report,null,0,1" || planted.Load() > 0 {
+		t.Errorf("the report's title, origin, escaped elements and frames are %s, and it made %d requests", got, planted.Load())
 	}
 
 	b.do(chromedp.Navigate(url))

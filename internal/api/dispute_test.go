@@ -53,11 +53,17 @@ func TestNeitherDeletionNorAnEarlierExportOrReportHidesADispute(t *testing.T) {
 	// This stands for another job of the study, which is sound itself.
 	sibling := p.analyst.submit(kernels.Job{Shards: 1, Seed: "sibling"})
 	must(p.analyst.AttachReport(ctx, sibling.ID, []byte(report)))
+	naming := p.analyst.submit(kernels.Job{Shards: 1, Seed: "naming"})
+	must(p.analyst.AttachReport(ctx, naming.ID, []byte("<p>It rests on job "+extension.ID)))
+	contains(t, p.analyst.send(http.MethodGet, "/jobs/"+naming.ID+"/report", "").body, "Disputed")
 	p.analyst.run("job", "delete", extension.ID)
 	if page := p.analyst.send(http.MethodGet, "/jobs/"+sibling.ID+"/report", "").body; strings.Contains(page, report) || !strings.Contains(page, "Disputed") {
 		t.Errorf("the report reads %q", page)
 	}
-	contains(t, p.analyst.send(http.MethodGet, "/jobs/"+sibling.ID+"/report?disputed=true", "").body, report)
+	contains(t, p.analyst.send(http.MethodGet, "/jobs/"+sibling.ID+"/report?disputed=true", "").body, "The pool has not checked this page", report)
+	if raw := p.analyst.send(http.MethodGet, "/jobs/"+sibling.ID+"/report?disputed=true&raw=true", ""); raw.body != report || raw.Header.Get("Content-Disposition") == "" {
+		t.Errorf("the report's own bytes came as %+v", raw)
+	}
 	if check, stands := p.checkSeal(export); stands || check.State != client.SealDisputed || check.Dispute == nil {
 		t.Errorf("once disputed and deleted: %+v", check)
 	}

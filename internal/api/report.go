@@ -3,9 +3,12 @@ package api
 import (
 	"bytes"
 	"fmt"
+	"html"
 	"io"
 	"net/http"
+	"strings"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -48,7 +51,7 @@ func (s *server) getReport(c *call) (any, error) {
 		return nil, refuse(http.StatusNotFound, "job %s has no report", job.view.ID)
 	}
 	c.response.Header().Set("Content-Security-Policy", reportPolicy)
-	notice, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (string, error) { return disputeNotice(l, job), nil })
+	notice, err := s.disputeNotice(c, job)
 	if notice != "" && c.parameter("disputed") != "true" || err != nil {
 		return download{contentType: htmlType, write: func(w io.Writer) error {
 			_, err := io.WriteString(w, notice)
@@ -56,20 +59,74 @@ func (s *server) getReport(c *call) (any, error) {
 		}}, err
 	}
 	report, err := s.node.OpenBlob(c.Context(), contract.Hash(job.record.Settings.Report))
-	return download{contentType: htmlType, write: func(w io.Writer) error {
-		_, err := io.Copy(w, report)
-		return err
-	}}, err
+	if c.parameter("raw") == "true" {
+		return download{contentType: "application/octet-stream", filename: "report.html", write: func(w io.Writer) error {
+			_, err := io.Copy(w, report)
+			return err
+		}}, err
+	}
+	return download{contentType: htmlType, write: func(w io.Writer) error { return writeFramed(w, job.view, report) }}, err
 }
 
 const htmlType = "text/html; charset=utf-8"
 
-// disputeNotice looks at all the analyst's jobs with the same report, since a study attaches one to each of its jobs.
-func disputeNotice(l *ledger.Ledger, job snapshot) string {
-	for _, j := range l.DisputedJobs() {
-		if j.Order().Analyst == job.view.Analyst && bytes.Equal(j.Report(), job.record.Settings.Report) {
-			return fmt.Sprintf(disputedPage, ledger.JobName(j.ID()), viewDispute(j))
+// framePage puts the pool's own words above a report. The report is the value of an attribute, so
+// it is a document of its own, and none of its styles can hide or change those words.
+const framePage = `<!doctype html><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
+<title>Unchecked report</title>
+<body style="margin: 0; height: 100vh; display: flex; flex-direction: column; font: 14px/1.4 system-ui, sans-serif">
+<p style="margin: 0; padding: 10px 16px; background: #fff7e3; border-bottom: 1px solid #efd08c"><strong>The pool has not checked this page.</strong>
+%s attached it to job %s, and can change it at any time. A seal covers a job's outputs, never a report's figures.
+To check a flood study's, ask for its export and run <code>tidepool flood verify</code>.</p>
+<iframe sandbox title="The analyst's report" style="flex: 1; border: 0" srcdoc="`
+
+var inAttribute = strings.NewReplacer("&", "&amp;", `"`, "&quot;")
+
+func writeFramed(w io.Writer, job client.Job, report io.Reader) error {
+	_, err := fmt.Fprintf(w, framePage, html.EscapeString(job.Analyst), job.ID)
+	if err == nil {
+		_, err = io.Copy(attributeWriter{w}, report)
+	}
+	if err == nil {
+		_, err = io.WriteString(w, `"></iframe>`)
+	}
+	return err
+}
+
+type attributeWriter struct{ io.Writer }
+
+func (w attributeWriter) Write(text []byte) (int, error) {
+	_, err := inAttribute.WriteString(w.Writer, string(text))
+	return len(text), err
+}
+
+// disputeNotice looks for a disputed job that a report rests on: one of the analyst's that
+// has the same report, or that the report names, as a study's names all its jobs.
+func (s *server) disputeNotice(c *call, job snapshot) (string, error) {
+	type suspect struct {
+		name, notice string
+		sameReport   bool
+	}
+	suspects, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (suspects []suspect, _ error) {
+		for _, j := range l.DisputedJobs() {
+			if name := ledger.JobName(j.ID()); j.Order().Analyst == job.view.Analyst {
+				suspects = append(suspects, suspect{name, fmt.Sprintf(disputedPage, name, viewDispute(j)), bytes.Equal(j.Report(), job.record.Settings.Report)})
+			}
+		}
+		return suspects, nil
+	})
+	if err != nil || len(suspects) == 0 {
+		return "", err
+	}
+	report, err := s.node.OpenBlob(c.Context(), contract.Hash(job.record.Settings.Report))
+	if err != nil {
+		return "", err
+	}
+	text, err := io.ReadAll(report)
+	for _, suspect := range suspects {
+		if suspect.sameReport || bytes.Contains(text, []byte(suspect.name)) {
+			return suspect.notice, err
 		}
 	}
-	return ""
+	return "", err
 }
