@@ -128,6 +128,9 @@ func (p *Pool) submit(ctx context.Context, job *Job) error {
 	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 		return fmt.Errorf("%w; run the study again, which repeats no job", unknown.Err)
 	}
+	if err == nil && job.Result.WorkKept {
+		job.Result, err = p.Client.Change(ctx, job.Result.ID, client.Change{Paused: new(false), Timeout: f.Timeout.String()})
+	}
 	return err
 }
 
@@ -135,6 +138,9 @@ func (p *Pool) wait(ctx context.Context, job *Job) error {
 	result, err := p.Client.Wait(ctx, job.Result.ID, func(now client.Job) { p.Progress.tell(job, now.Progress(), now.Waiting) })
 	if err != nil {
 		return fmt.Errorf("%w; job %s stays on the pool, and running the study again picks it up", err, job.Result.ID)
+	}
+	if result.WorkKept {
+		return fmt.Errorf("job %s failed: %s. Its work is kept: raise pool.timeout, and run the study again", result.ID, result.Failure)
 	}
 	if err = result.Err(); result.Dispute != nil {
 		err = fmt.Errorf("job %s is DISPUTED, so results from it may be wrong; run the study again to compute it afresh", result.ID)

@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -37,6 +40,10 @@ func disputingPool(t *testing.T) *client.Client {
 		routes.HandleFunc("GET "+client.Prefix+"/jobs/{job}"+path, func(w http.ResponseWriter, r *http.Request) { answer(w, r.PathValue("job")) })
 	}
 
+	return serve(t, routes)
+}
+
+func serve(t *testing.T, routes http.Handler) *client.Client {
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		t.Fatal(err)
@@ -65,5 +72,31 @@ func TestADisputedJobFailsTheStudyAndIsNotReused(t *testing.T) {
 	}
 	if err := runner.Run(t.Context(), job); err != nil || job.Result.Dispute != nil {
 		t.Fatalf("the next run gave %+v, %v", job.Result, err)
+	}
+}
+
+func TestAJobThatRanOutOfTimeGoesOnWithALongerLimit(t *testing.T) {
+	t.Parallel()
+	var resumed atomic.Bool
+	runner := &Pool{Client: serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var change client.Change
+		if _ = json.NewDecoder(r.Body).Decode(&change); change.Timeout == "2h0m0s" && change.Paused != nil && !*change.Paused {
+			resumed.Store(true)
+		}
+		job := client.Job{ID: "1", State: client.Failed, WorkKept: true}
+		if resumed.Load() {
+			job = client.Job{ID: "1", State: client.Sealed}
+		}
+		_ = json.NewEncoder(w).Encode(job)
+	}))}
+	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Timeout: time.Hour, Contract: &contract.Contract{Shards: 1}}}
+	if err := runner.Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), "raise pool.timeout") {
+		t.Fatalf("got %v", err)
+	}
+	if _, err := os.Stat(job.note(poolNote)); err != nil {
+		t.Errorf("the job is forgotten: %v", err)
+	}
+	if job.File.Timeout *= 2; runner.Run(t.Context(), job) != nil {
+		t.Error("the job did not go on")
 	}
 }
