@@ -128,6 +128,8 @@ func (r *rig) submit(shards uint64, options ...string) error {
 	for _, option := range options {
 		if option == "extends" {
 			order.Extends = r.job
+		} else if option == "vouched" {
+			order.Vouched = true
 		} else {
 			order.Assurance = schema.Assurance(schema.Assurance_value["ASSURANCE_"+strings.ToUpper(option)])
 		}
@@ -173,7 +175,8 @@ func (r *rig) connection(verb string, id ledger.WorkerID) {
 	capacity := dispatch.Capacity{Slots: 1, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
 	switch verb {
 	case "attach":
-		r.dispatcher.Attach(r.now, r.ledger.Worker(id), dispatch.Presence{Capacity: capacity}, slices.Clone(r.holds[id]))
+		_, class, _ := strings.Cut(r.ledger.Worker(id).Name(), ".")
+		r.dispatcher.Attach(r.now, r.ledger.Worker(id), dispatch.Presence{Capacity: capacity, Platform: class}, slices.Clone(r.holds[id]))
 	case "detach":
 		r.dispatcher.Detach(r.now, id)
 	case "pause":

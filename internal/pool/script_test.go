@@ -28,10 +28,10 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 // Workers and values are words. A span is a shard, or a range such as 4-7.
 //
 //	rule NAME N                   changes a number of the rules or the tuning
-//	trusted|novice NAME[@OWNER]…  enrols workers
-//	submit SHARDS [strict|screening|extends]
+//	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
+//	submit SHARDS [strict|screening|extends|vouched]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [awaited] [no-value]
-//	finish, seal, delete, resume TIMEOUT, ban WORKER, drop WORKER, job N, index N, show [WORKER…]
+//	finish, seal, delete, resume TIMEOUT, ban WORKER, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
@@ -125,8 +125,12 @@ func (s *script) step(verb string, args []string) {
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Configure{Configure: resume}}).Err)
 	case "ban":
 		s.apply(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(s.ids[args[0]]), Banned: true}}})
+	case "vouch":
+		s.apply(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(s.ids[args[0]]), Vouched: true}}})
 	case "drop":
 		s.apply(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: []uint32{uint32(s.ids[args[0]])}}}})
+	case "classes":
+		s.say("%d shards rest on one class", s.ledger.Job(s.job).OneClassShards())
 	case "show":
 		s.show(args)
 	default:
