@@ -41,9 +41,12 @@ type Job struct {
 	Accepted uint64 `json:"accepted"`
 	Screened uint64 `json:"screened"`
 	// Runs counts every shard run that was reported: votes, checks and late answers.
-	Runs         uint64        `json:"runs"`
-	ContractHash contract.Hash `json:"contract_hash"`
-	ResultHash   contract.Hash `json:"result_hash,omitzero"`
+	Runs uint64 `json:"runs"`
+	// OneClassShards counts the accepted shards whose votes all came from one processor, system and engine
+	// version. A bug of that class would not show in them.
+	OneClassShards uint64        `json:"one_class_shards,omitempty"`
+	ContractHash   contract.Hash `json:"contract_hash"`
+	ResultHash     contract.Hash `json:"result_hash,omitzero"`
 
 	// Waiting says why a running job makes no progress, if it makes none.
 	Waiting     string  `json:"waiting,omitempty"`
@@ -60,6 +63,7 @@ type Job struct {
 	Analyst    string   `json:"analyst,omitempty"`
 	Assurance  string   `json:"assurance,omitempty"`
 	Group      string   `json:"group,omitempty"`
+	Vouched    bool     `json:"vouched,omitempty"`
 	Labels     []string `json:"labels,omitempty"`
 	SharedWith []string `json:"shared_with,omitempty"`
 	Priority   int32    `json:"priority,omitempty"`

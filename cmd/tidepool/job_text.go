@@ -50,6 +50,12 @@ func writeJob(w io.Writer, job client.Job) {
 		writeField(w, "DISPUTED", job.Dispute.String())
 	}
 	writeField(w, "shards", fmt.Sprintf("%s of %s, in %s runs", count(job.Progress()), count(job.Shards), count(job.Runs)))
+	if job.OneClassShards > 0 {
+		writeField(w, "one class", fmt.Sprintf("%s shards were checked on only one kind of processor, system and engine", count(job.OneClassShards)))
+	}
+	if job.Vouched {
+		writeField(w, "vouched", "every block needs a vouched machine's vote")
+	}
 	writeField(w, "waiting", job.Waiting)
 	writeField(w, "labels", strings.Join(job.Labels, ", "))
 	writeField(w, "shared with", strings.Join(job.SharedWith, ", "))
