@@ -48,6 +48,10 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	transport := pki.NewTransport(pki.ClientTLS(pki.Pin(config.CAPin)), nil)
+	if config.CoordinatorPin != "" {
+		transport.DisableKeepAlives = true // each of its connections becomes a tunnel, or is refused
+		transport = pki.NewTunnelTransport(transport, pki.Pin(config.CoordinatorPin))
+	}
 	transport.IdleConnTimeout = idleTimeout
 	c := &Client{config: config, http: &http.Client{
 		Transport:     transport,

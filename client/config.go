@@ -23,7 +23,10 @@ type Config struct {
 	Gateways []string `toml:"gateways" json:"gateways"`
 	// CAPin identifies the pool's certificate authority.
 	CAPin string `toml:"ca_pin" json:"ca_pin"`
-	Token string `toml:"token" json:"token"`
+	// CoordinatorPin, if set, is the pool's own pin, and keeps every request from the gateways'
+	// eyes. It differs from CAPin only behind a reverse proxy.
+	CoordinatorPin string `toml:"coordinator_pin,omitempty" json:"coordinator_pin,omitempty"`
+	Token          string `toml:"token" json:"token"`
 	// ReceiptPath is a file that keeps the last receipt between runs, if not
 	// empty. [LoadConfig] puts it beside the config file.
 	ReceiptPath string `toml:"-" json:"-"`
@@ -71,6 +74,9 @@ func (c Config) validate() error {
 		if _, _, err := net.SplitHostPort(gateway); err != nil || strings.Contains(gateway, "/") {
 			return fmt.Errorf("gateway %q is not of the form host:port", gateway)
 		}
+	}
+	if pin := pki.Pin(c.CoordinatorPin); pin == pki.WebPKI || pin != "" && pin.Validate() != nil {
+		return fmt.Errorf("coordinator_pin is %.80q, but must be the pool's pin of 64 hex digits", pin)
 	}
 	return pki.Pin(c.CAPin).Validate()
 }

@@ -22,6 +22,10 @@ func (c *Client) Diagnose(ctx context.Context) (Diagnosis, error) {
 	} else if err != nil {
 		return Diagnosis{}, err
 	}
+	if c.config.CoordinatorPin == "" {
+		findings = append(findings, Finding{Warning, "token", "gateways can read this token, and act with it. Once the whole pool is upgraded, " +
+			"add coordinator_pin to the config file, with the pool's pin, and replace the token"})
+	}
 	return Diagnosis{append(findings, inner.Findings...)}, nil
 }
 

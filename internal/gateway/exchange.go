@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"bufio"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -52,6 +54,28 @@ func (e *exchange) FlushError() error {
 	e.allow(e.control.SetWriteDeadline, e.limits.writeStall)
 	_, err := e.out.time(func() (int, error) { return 0, e.control.Flush() })
 	return err
+}
+
+// Hijack hands a tunnel its connection, whose peer is held to the same pace as any other.
+// The coordinator ends a tunnel that is idle.
+func (e *exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffer, err := e.control.Hijack()
+	return exchangeConn{conn, e}, buffer, err
+}
+
+type exchangeConn struct {
+	net.Conn
+	exchange *exchange
+}
+
+func (c exchangeConn) Read(p []byte) (int, error) {
+	return c.exchange.in.time(func() (int, error) { return c.Conn.Read(p) })
+}
+
+func (c exchangeConn) Write(p []byte) (int, error) {
+	e := c.exchange
+	e.allow(c.SetWriteDeadline, e.limits.writeStall)
+	return e.out.time(func() (int, error) { return c.Conn.Write(p) })
 }
 
 func (e *exchange) behind(now time.Duration) time.Duration {

@@ -44,7 +44,7 @@ func newUpstream(identity *pki.Identity) *http.Transport {
 }
 
 // serveAPI passes a request on to the leader, which checks its token. It never
-// tries twice: only the client knows whether that is safe.
+// tries twice: only the client knows whether that is safe. A tunnel is one long request.
 func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 	e, r := g.newExchange(w, r)
 	defer e.finish()
@@ -72,7 +72,9 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 			p.SetURL(&url.URL{Scheme: "https", Host: ld.link.address})
 			p.SetXForwarded()
 			p.Out.Host = p.In.Host
-			p.Out.Header.Del("Upgrade")
+			if p.In.URL.Path != pki.TunnelPath {
+				p.Out.Header.Del("Upgrade")
+			}
 			p.Out.Header.Set(PublicHeader, "yes")
 		},
 		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),

@@ -142,7 +142,8 @@ func (p *Plan) Folder(name string) string { return filepath.Join(p.dir, name) }
 
 // ClientConfig returns a configuration that reaches the pool's gateways with token.
 func (p *Plan) ClientConfig(token string) client.Config {
-	config := client.Config{CAPin: string(p.authority.Pin()), Token: token}
+	pin := string(p.authority.Pin())
+	config := client.Config{CAPin: pin, CoordinatorPin: pin, Token: token}
 	for _, gateway := range p.Gateways {
 		config.Gateways = append(config.Gateways, gateway.Address)
 	}

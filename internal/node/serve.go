@@ -111,9 +111,8 @@ func (s *server) serve(what, address string, tlsConfig *tls.Config, web *http.Se
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	s.log.Info("listening", "as", what, "address", listener.Addr().String())
-	web.ReadHeaderTimeout, web.IdleTimeout, web.MaxHeaderBytes = headerTimeout, idleTimeout, maxHeaderBytes
+	s.limit(web)
 	web.BaseContext = func(net.Listener) context.Context { return s.ctx }
-	web.ErrorLog = slog.NewLogLogger(errorFilter{s.log.Handler()}, slog.LevelError)
 	// Every client retries, so there is nothing to gain by waiting for one.
 	context.AfterFunc(s.ctx, func() { web.Close() })
 	s.parts.Go(func() error {
@@ -124,6 +123,12 @@ func (s *server) serve(what, address string, tlsConfig *tls.Config, web *http.Se
 		return nil
 	})
 	return nil
+}
+
+// limit bounds what a stranger can cost web.
+func (s *server) limit(web *http.Server) {
+	web.ReadHeaderTimeout, web.IdleTimeout, web.MaxHeaderBytes = headerTimeout, idleTimeout, maxHeaderBytes
+	web.ErrorLog = slog.NewLogLogger(errorFilter{s.log.Handler()}, slog.LevelError)
 }
 
 // errorFilter lowers failed handshakes to the debug level: strangers could fill a disk with them.
