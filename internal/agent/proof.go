@@ -33,11 +33,27 @@ func (a *Agent) distrustGateway() {
 	}
 }
 
+// knowsContractOf completes an answer from a spool of version 1, which names no contract.
+// It drops one whose job is no longer running. It needs the lock held.
+func (a *Agent) knowsContractOf(l *lease, job *Job) bool {
+	switch {
+	case len(l.answer.ContractHash) == len(contract.Hash{}):
+	case job != nil:
+		l.answer.ContractHash = job.ContractHash[:]
+	default:
+		a.release(l)
+		return false
+	}
+	return true
+}
+
 // signedAnswer needs the lock held. Without a key the answer goes bare, for the pool to judge.
 func (a *Agent) signedAnswer(l *lease, withValue bool) *wire.Answer {
 	frame := l.answerFrame(withValue)
 	if a.voteKey == nil {
 		return frame
 	}
-	return a.voteKey.Sign(contract.Hash(l.answer.ContractHash), frame)
+	var hash contract.Hash
+	copy(hash[:], l.answer.ContractHash)
+	return a.voteKey.Sign(hash, frame)
 }

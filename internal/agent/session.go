@@ -85,6 +85,12 @@ func (a *Agent) receive(ctx context.Context, s *session) error {
 	if len(frame.Challenge) > 0 && s.welcomedAt.IsZero() {
 		return s.conn.Send(&wire.FromAgent{Hello: a.hello(s, frame.Challenge)})
 	}
+	for _, encoded := range frame.Jobs {
+		// The leases of a job that cannot be read go back, and other jobs go on.
+		if s.jobs[encoded.Id], err = decodeJob(encoded); err != nil {
+			a.config.Logger.Warn("passing over a job", "error", err)
+		}
+	}
 	if frame.Welcome != nil {
 		if err := a.takeVoteKey(frame.Welcome.VoteKey); err != nil {
 			return err
@@ -96,12 +102,6 @@ func (a *Agent) receive(ctx context.Context, s *session) error {
 			a.distrustGateway()
 		}
 		return &Refusal{r.Reason, r.Message, time.Duration(r.RetryAfterMs) * time.Millisecond}
-	}
-	for _, encoded := range frame.Jobs {
-		// The leases of a job that cannot be read go back, and other jobs go on.
-		if s.jobs[encoded.Id], err = decodeJob(encoded); err != nil {
-			a.config.Logger.Warn("passing over a job", "error", err)
-		}
 	}
 	a.obey(s, frame)
 	return nil
@@ -151,7 +151,7 @@ func (a *Agent) welcome(ctx context.Context, s *session, welcome *wire.Welcome) 
 	s.answers = nil
 	s.sendProgress()
 	for _, l := range a.leases {
-		if l.answer != nil {
+		if l.answer != nil && a.knowsContractOf(l, s.jobs[l.key.Job]) {
 			s.sendAnswer(l)
 		}
 	}

@@ -14,8 +14,8 @@ func (s *server) withTunnels(identity *pki.Identity, api http.Handler) http.Hand
 			return
 		}
 		inside := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			// Strangers are limited by their address, which only the gateway saw.
-			r.Header["X-Forwarded-For"] = tunnel.Header["X-Forwarded-For"]
+			// The API still needs to know which gateway a request came through, and from what address.
+			r.TLS, r.Header["X-Forwarded-For"] = tunnel.TLS, tunnel.Header["X-Forwarded-For"]
 			api.ServeHTTP(w, r)
 		})}
 		s.limit(inside)
