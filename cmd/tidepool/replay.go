@@ -24,6 +24,7 @@ type replayCommand struct {
 	record      string
 	merge, pool bool
 	group       string
+	everyone    bool
 }
 
 func newReplayCommand() *cobra.Command {
@@ -50,7 +51,9 @@ If it is stopped, the same command goes on from where it was.`,
 	cmd.Flags().StringVar(&r.record, "record", "", "keep the replay's progress in this `file` (default: in your cache folder)")
 	cmd.Flags().BoolVar(&r.merge, "merge", false, "join the parts whose records follow FILE")
 	cmd.Flags().BoolVar(&r.pool, "pool", false, "replay on the pool that "+client.ConfigVariable+" names")
-	cmd.Flags().StringVar(&r.group, "group", "", "with --pool, show the inputs only to this group (default: the job's, if the pool has it)")
+	cmd.Flags().StringVar(&r.group, "group", "", "with --pool, show the inputs only to this group (default: the job's, if you can see it there)")
+	cmd.Flags().BoolVar(&r.everyone, "everyone", false, "with --pool, let any volunteer read the inputs")
+	cmd.MarkFlagsMutuallyExclusive("group", "everyone")
 	cmd.MarkFlagsMutuallyExclusive("part", "merge", "pool")
 	cmd.MarkFlagsMutuallyExclusive("record", "merge", "pool")
 	return cmd
@@ -71,7 +74,7 @@ func (r *replayCommand) run(cmd *cobra.Command, args []string) error {
 		how, err = "by the machines that wrote the records", cmp.Or(replay.CheckKernel(export), replay.Merge(export, args[1:]))
 	case r.pool:
 		var job client.Job
-		job, err = replayOnPool(cmd, export, r.local.timeout, r.group)
+		job, err = replayOnPool(cmd, export, r.local.timeout, r.group, r.everyone)
 		how, runs = "by the pool, as job "+job.ID, job.Runs
 	default:
 		runs, err = r.runShare(cmd, export, export.Subtrees)

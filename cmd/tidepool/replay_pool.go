@@ -22,7 +22,7 @@ import (
 const poolReplayTimeout = 7 * 24 * time.Hour
 
 // replayOnPool submits an export's contract as a new job, and compares every subtree of the two.
-func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Duration, group string) (client.Job, error) {
+func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Duration, group string, everyone bool) (client.Job, error) {
 	file, err := replay.Job(export)
 	if err != nil {
 		return client.Job{}, err
@@ -32,7 +32,7 @@ func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Durati
 		return client.Job{}, err
 	}
 	defer pool.Close()
-	if !cmd.Flags().Changed("group") {
+	if group == "" && !everyone {
 		if group, err = groupOfSealedJob(cmd.Context(), pool, export); err != nil {
 			return client.Job{}, err
 		}
@@ -49,7 +49,8 @@ func replayOnPool(cmd *cobra.Command, export *bundle.Export, timeout time.Durati
 func groupOfSealedJob(ctx context.Context, pool *client.Client, export *bundle.Export) (string, error) {
 	job, err := pool.Status(ctx, export.Seal.Job)
 	if refused, ok := errors.AsType[*client.Error](err); ok && refused.Status == http.StatusNotFound {
-		return "", nil
+		return "", errors.New("this pool does not show you the sealed job, so its inputs may be confidential: " +
+			"say who may read them, with --group NAME or --everyone")
 	}
 	return job.Group, err
 }

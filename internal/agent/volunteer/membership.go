@@ -112,9 +112,13 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 		return Joined{}, err
 	}
 	welcome, err := introduce(ctx, m.config(settings.Proxy))
-	if refusal, ok := errors.AsType[*agent.Refusal](err); ok && refusal.Lasting() && fresh {
-		// After any other error the pool may know the key, and the invitation may be used up.
-		_ = os.Remove(h.path(membershipFile))
+	// After any other error the pool may know the key, and the invitation may be used up.
+	if refusal, ok := errors.AsType[*agent.Refusal](err); ok && refusal.Lasting() {
+		if m.Invitation = nil; fresh {
+			_ = os.Remove(h.path(membershipFile))
+		} else {
+			_ = h.saveJSON(membershipFile, m) // or it could not go on as it was
+		}
 	}
 	if err != nil {
 		return Joined{}, err

@@ -139,6 +139,21 @@ func TestJoinWorkPauseAndLeave(t *testing.T) {
 	}
 }
 
+func TestAGroupsInvitationTakesInAMachineThatHasJoined(t *testing.T) {
+	v, home := newVillage(t, 0), Home(t.TempDir())
+	join := func(group string) (Joined, error) {
+		word := must(v.operator.Invite(v.Context(), client.NewInvitation{Owner: "ann", Group: group})).Word
+		return home.Join(v.Context(), must(pki.ParseInvite(word)), func(s *Settings) error { s.LowPriority = false; return nil })
+	}
+	first, second := must(join("")), must(join("insurers"))
+	if worker := must(v.operator.Worker(v.Context(), second.Worker)); second.Worker != first.Worker || worker.Group != "insurers" {
+		t.Fatalf("worker %d became %+v", first.Worker, worker)
+	}
+	if _, err := join("lenders"); err == nil || !strings.Contains(err.Error(), `in the group "insurers"`) || must(home.membership()).Invitation != nil {
+		t.Fatalf("a second group gave %v", err)
+	}
+}
+
 func TestBadInvitationGetsOneLineAndLeavesNoKey(t *testing.T) {
 	v := newVillage(t, 0)
 	revoked := v.invite("ann")

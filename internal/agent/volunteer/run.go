@@ -158,6 +158,9 @@ func (d *daemon) noteLink(link agent.Link) {
 	d.link = link
 	joining := d.membership.Invitation != nil
 	if refusal, ok := errors.AsType[*agent.Refusal](link.Err); ok && refusal.Lasting() && d.options.Invite != nil && joining {
+		if d.before.Owner != "" { // it can go on as it was, without the invitation
+			d.dropInvitation()
+		}
 		d.stop(refusal) // somebody has just typed the invitation, and should hear at once
 		return
 	}
@@ -170,10 +173,14 @@ func (d *daemon) noteLink(link agent.Link) {
 	d.welcome = link.Welcome
 	d.options.Logger.Info("connected", "gateway", link.Gateway, "worker", d.welcome.Worker, "owner", d.welcome.Owner, "standing", d.welcome.Standing)
 	if joining {
-		d.membership.Invitation = nil
-		if err := d.home.saveJSON(membershipFile, d.membership); err != nil {
-			d.options.Logger.Warn("the used invitation stays on disk", "error", err)
-		}
+		d.dropInvitation()
+	}
+}
+
+func (d *daemon) dropInvitation() {
+	d.membership.Invitation = nil
+	if err := d.home.saveJSON(membershipFile, d.membership); err != nil {
+		d.options.Logger.Warn("the invitation stays on disk", "error", err)
 	}
 }
 

@@ -58,7 +58,10 @@ func (l *Ledger) Prime(w *Worker, blocks uint32, speed float64) {
 func (l *Ledger) enrol(enrol *schema.Enrol) error {
 	if w := l.WorkerByKey(enrol.PublicKey); w != nil {
 		l.outcome.Worker = w.id
-		return nil
+		if l.RulesVersion() < 2 || !isHash(enrol.InvitationHash) {
+			return nil
+		}
+		return l.joinGroup(w, l.invitation(enrol.InvitationHash))
 	}
 	if !isHash(enrol.InvitationHash) {
 		return refuse("an invitation is needed to join")
@@ -67,8 +70,7 @@ func (l *Ledger) enrol(enrol *schema.Enrol) error {
 	if err := CheckInvitation(invitation, l.time); err != nil {
 		return err
 	}
-	invitation.Uses++
-	l.save(nameKey(invitationKind, invitation.Hash), invitation)
+	l.useInvitation(invitation)
 
 	owner := invitation.Owner
 	if invitation.OwnerEach {
@@ -85,6 +87,38 @@ func (l *Ledger) enrol(enrol *schema.Enrol) error {
 	}
 	l.saveWorker(w)
 	l.outcome.Worker = w.id
+	return nil
+}
+
+func (l *Ledger) useInvitation(invitation *schema.Invitation) {
+	invitation.Uses++
+	l.save(nameKey(invitationKind, invitation.Hash), invitation)
+}
+
+// IsInvitedToGroup reports whether an invitation, which may be nil, is to a group that the worker is not in.
+func (w *Worker) IsInvitedToGroup(invitation *schema.Invitation) bool {
+	return invitation.GetGroup() != "" && invitation.Group != w.Group()
+}
+
+// CheckGroupInvitation is [CheckInvitation] for a worker that has joined already, and is invited to a group.
+func (w *Worker) CheckGroupInvitation(invitation *schema.Invitation, time int64) error {
+	if w.Group() != "" {
+		return refuse("this machine is in the group %q, and can be in only one: to move it, run `tidepool leave` and join again", w.Group())
+	}
+	return CheckInvitation(invitation, time)
+}
+
+// joinGroup lets a worker into an invitation's group. It keeps its owner and its record.
+func (l *Ledger) joinGroup(w *Worker, invitation *schema.Invitation) error {
+	if !w.IsInvitedToGroup(invitation) {
+		return nil
+	}
+	if err := w.CheckGroupInvitation(invitation, l.time); err != nil {
+		return err
+	}
+	l.useInvitation(invitation)
+	w.record.Group = invitation.Group
+	l.saveWorker(w)
 	return nil
 }
 
