@@ -8,6 +8,8 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 // Authority returns the certificate of the pinned authority, for programs that
@@ -27,8 +29,7 @@ func (c *Client) Authority(ctx context.Context) (*x509.Certificate, error) {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	defer response.Body.Close()
-	chain := response.TLS.PeerCertificates
-	return chain[len(chain)-1], nil
+	return pki.Root(response.TLS), nil
 }
 
 // Proxy passes requests to a gateway over the pinned connection, so that a

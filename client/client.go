@@ -33,8 +33,9 @@ const idleTimeout = 30 * time.Second
 
 // Client talks to one pool as one account. It is safe for concurrent use.
 type Client struct {
-	config Config
-	http   *http.Client
+	config                     Config
+	http                       *http.Client
+	gatewayPin, coordinatorPin *pki.Follower
 	// gateway is the index of the gateway to try first.
 	gateway atomic.Int64
 
@@ -47,13 +48,14 @@ func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	transport := pki.NewTransport(pki.ClientTLS(pki.Pin(config.CAPin)), nil)
+	gatewayPin, coordinatorPin := pki.Follow(pki.Pin(config.CAPin), config.movePin), pki.Follow(pki.Pin(config.CoordinatorPin), config.movePin)
+	transport := pki.NewTransport(gatewayPin.GatewayTLS(), nil)
 	if config.CoordinatorPin != "" {
 		transport.DisableKeepAlives = true // each of its connections becomes a tunnel, or is refused
-		transport = pki.NewTunnelTransport(transport, pki.Pin(config.CoordinatorPin))
+		transport = pki.NewTunnelTransport(transport, coordinatorPin)
 	}
 	transport.IdleConnTimeout = idleTimeout
-	c := &Client{config: config, http: &http.Client{
+	c := &Client{config: config, gatewayPin: gatewayPin, coordinatorPin: coordinatorPin, http: &http.Client{
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
@@ -63,8 +65,12 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Config returns the config that the client was made with.
-func (c *Client) Config() Config { return c.config }
+// Config returns the config that the client was made with, and the pool's newest pins.
+func (c *Client) Config() Config {
+	config := c.config
+	config.CAPin, config.CoordinatorPin = string(c.gatewayPin.Pin()), string(c.coordinatorPin.Pin())
+	return config
+}
 
 // Close closes idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }

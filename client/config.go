@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -30,6 +31,9 @@ type Config struct {
 	// ReceiptPath is a file that keeps the last receipt between runs, if not
 	// empty. [LoadConfig] puts it beside the config file.
 	ReceiptPath string `toml:"-" json:"-"`
+
+	// path is the file that it came from, if any.
+	path string
 }
 
 // LoadConfig reads a config file, or the one that [ConfigVariable] names if path is empty.
@@ -48,7 +52,7 @@ func LoadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	config.ReceiptPath = path + ".receipt"
+	config.path, config.ReceiptPath = path, path+".receipt"
 	return config, nil
 }
 
@@ -79,6 +83,13 @@ func (c Config) validate() error {
 		return fmt.Errorf("coordinator_pin is %.80q, but must be the pool's pin of 64 hex digits", pin)
 	}
 	return pki.Pin(c.CAPin).Validate()
+}
+
+// movePin edits the config's file when the pool's keys have been replaced. One in a read-only folder works as it is.
+func (c Config) movePin(from, to pki.Pin) {
+	if text, err := os.ReadFile(c.path); err == nil && bytes.Contains(text, []byte(from)) {
+		_ = atomicfile.Write(c.path, bytes.ReplaceAll(text, []byte(from), []byte(to)), 0o600)
+	}
 }
 
 // Save writes the config to a file that only its owner can read.

@@ -52,7 +52,7 @@ func (c *Client) Invite(ctx context.Context, terms NewInvitation) (Invitation, e
 	if len(terms.Gateways) == 0 {
 		terms.Gateways = c.config.Gateways
 	}
-	terms.CAPin = cmp.Or(terms.CAPin, c.config.CAPin)
+	terms.CAPin = cmp.Or(terms.CAPin, c.Config().CAPin)
 	return call[Invitation](ctx, c, request{method: http.MethodPost, path: "/invitations", body: terms, once: true})
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/replay"
@@ -46,7 +45,7 @@ of them, with any that stand out, and says how likely it was to catch a forgery.
   tidepool audit study.zip --percent 10 --seed "chosen after the file arrived"`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			export, err := bundle.Open(args[0], pin.key)
+			export, err := pin.open(args[0])
 			if err != nil {
 				return err
 			}

@@ -29,7 +29,7 @@ Given a job file (*.toml), it shows the contract. Given two files of either kind
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var sources []jobSource
 			for _, path := range args {
-				source, err := openJobSource(path, pin.key)
+				source, err := openJobSource(path, pin)
 				if err != nil {
 					return err
 				}

@@ -1,22 +1,46 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 // unsignedState is the state of a replayed job that no pool has sealed.
 const unsignedState = "unsigned"
 
 // poolKeyFlag pins the key that must have signed an export.
-type poolKeyFlag struct{ key bundle.PublicKey }
+type poolKeyFlag struct {
+	key         bundle.PublicKey
+	historyPath string
+}
 
 func (f *poolKeyFlag) register(cmd *cobra.Command) {
 	cmd.Flags().TextVar(&f.key, "pool-key", f.key, "refuse an export that this `key` did not sign")
+	cmd.Flags().StringVar(&f.historyPath, "pool-keys", "", "or that no key in this `file` of the pool's signed in its time")
+	cmd.MarkFlagsMutuallyExclusive("pool-key", "pool-keys")
+}
+
+// open is [bundle.Open] for an export that must be signed as the flags say.
+func (f *poolKeyFlag) open(path string) (*bundle.Export, error) {
+	export, err := bundle.Open(path, f.key)
+	if err != nil || f.historyPath == "" {
+		return export, err
+	}
+	history, err := pki.ReadHistory(f.historyPath)
+	if err == nil {
+		err = history.Check(export.Seal.PoolKey, export.Seal.SealedAt)
+	}
+	if err != nil {
+		export.Close()
+		return nil, fmt.Errorf("%s is not shown to be that pool's: %w", path, err)
+	}
+	return export, nil
 }
 
 // A provenance says who vouches for an export.
@@ -34,7 +58,7 @@ func (f *poolKeyFlag) provenance(export *bundle.Export) provenance {
 		return provenance{Signature: "unsigned", WrittenAt: export.Seal.SealedAt}
 	}
 	p := provenance{Signature: "unpinned", PoolKey: export.Seal.PoolKey, SealedAt: export.Seal.SealedAt}
-	if f.key != nil {
+	if f.key != nil || f.historyPath != "" {
 		p.Signature = "pinned"
 	}
 	return p

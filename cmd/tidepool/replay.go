@@ -60,7 +60,7 @@ If it is stopped, the same command goes on from where it was.`,
 }
 
 func (r *replayCommand) run(cmd *cobra.Command, args []string) error {
-	export, err := bundle.Open(args[0], r.pin.key)
+	export, err := r.pin.open(args[0])
 	if err != nil {
 		return err
 	}

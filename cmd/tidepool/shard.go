@@ -39,7 +39,7 @@ func newShardCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%.40q is not a shard's index, such as 17", args[1])
 			}
-			source, err := openJobSource(args[0], nil)
+			source, err := openJobSource(args[0], poolKeyFlag{})
 			if err != nil {
 				return err
 			}

@@ -16,7 +16,7 @@ type jobSource struct {
 	export   *bundle.Export
 }
 
-func openJobSource(path string, pinned bundle.PublicKey) (jobSource, error) {
+func openJobSource(path string, pin poolKeyFlag) (jobSource, error) {
 	if strings.EqualFold(filepath.Ext(path), ".toml") {
 		file, err := jobfile.Load(path)
 		if err != nil {
@@ -24,7 +24,7 @@ func openJobSource(path string, pinned bundle.PublicKey) (jobSource, error) {
 		}
 		return jobSource{contract: file.Contract, file: file}, nil
 	}
-	export, err := bundle.Open(path, pinned)
+	export, err := pin.open(path)
 	if err != nil {
 		return jobSource{}, err
 	}

@@ -163,7 +163,7 @@ func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 	for _, host := range coordinators {
 		configs[host.Name] = p.baseConfig(host)
 		configs[host.Name].Coordinator = &CoordinatorConfig{Listen: host.listen(), Founder: founders, OperatorTokenHash: p.OperatorTokenHash}
-		if err := errors.Join(os.MkdirAll(p.Folder(host.Name), 0o700), p.authority.Save(p.Folder(host.Name))); err != nil {
+		if err := p.saveAuthority(host); err != nil {
 			return err
 		}
 	}
@@ -214,6 +214,10 @@ func (p *Plan) baseConfig(host Host) *Config {
 		config.Coordinators[coordinator.Name] = coordinator.Address
 	}
 	return config
+}
+
+func (p *Plan) saveAuthority(host Host) error {
+	return errors.Join(os.MkdirAll(p.Folder(host.Name), 0o700), p.authority.Save(p.Folder(host.Name)))
 }
 
 func (p *Plan) saveGatewayIdentity(host Host) error {

@@ -73,6 +73,11 @@ func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority) http.H
 			http.Error(w, peer.Name+" is revoked, or is not a gateway", http.StatusForbidden)
 			return
 		}
+		// Or a thief of the old key could trade it for the new one's word, while both count.
+		if !authority.Issued(r.TLS.PeerCertificates[0]) {
+			http.Error(w, "the pool's keys have been replaced: copy this gateway's folder again", http.StatusForbidden)
+			return
+		}
 		if notLeading != nil {
 			http.Error(w, notLeading.Error(), http.StatusServiceUnavailable)
 			return

@@ -32,9 +32,12 @@ var (
 type Authority struct {
 	// SigningKey signs seals and receipts.
 	SigningKey ed25519.PrivateKey
+	History    History
 
 	certificate *x509.Certificate
 	key         *ecdsa.PrivateKey
+	// chain leads from key back to the pool's first.
+	chain []*x509.Certificate
 }
 
 // NewAuthority makes the secrets of a new pool.
@@ -47,17 +50,27 @@ func NewAuthority() (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: "Tidepool " + rand.Text()[:8]},
-		NotBefore: longAgo, NotAfter: never,
-		KeyUsage: x509.KeyUsageCertSign,
-		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
-	}
+	template := authorityTemplate(pkix.Name{CommonName: "Tidepool " + rand.Text()[:8]})
 	certificate, err := sign(template, template, &key.PublicKey, key)
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{SigningKey: signingKey, certificate: certificate, key: key}, nil
+	return &Authority{
+		SigningKey: signingKey, History: firstHistory(signingKey), certificate: certificate, key: key, chain: []*x509.Certificate{certificate},
+	}, nil
+}
+
+func firstHistory(key ed25519.PrivateKey) History {
+	return History{{Key: fmt.Sprintf("%x", key.Public())}}
+}
+
+func authorityTemplate(subject pkix.Name) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:   subject,
+		NotBefore: longAgo, NotAfter: never,
+		KeyUsage: x509.KeyUsageCertSign,
+		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}
 }
 
 // newKey uses P-256, since browsers take no Ed25519 certificates.
@@ -72,7 +85,12 @@ func sign(template, parent *x509.Certificate, subject any, key *ecdsa.PrivateKey
 }
 
 // Pin returns what clients need to recognise the pool.
-func (a *Authority) Pin() Pin { return pinOf(a.certificate) }
+func (a *Authority) Pin() Pin { return pinOf(rootOf(a.chain)) }
+
+// Issued reports whether a certificate is signed by the current key, and not by one that it replaces.
+func (a *Authority) Issued(leaf *x509.Certificate) bool {
+	return leaf.CheckSignatureFrom(a.certificate) == nil
+}
 
 // NewIdentity makes a key and a certificate for a node. Hosts are its names and
 // addresses, which matter only to clients that have no pin.
@@ -96,7 +114,7 @@ func (a *Authority) NewIdentity(role Role, name string, hosts ...string) (*Ident
 	if err != nil {
 		return nil, err
 	}
-	identity := &Identity{authority: a.certificate, key: key}
+	identity := &Identity{authority: a.certificate, chain: a.chain, key: key}
 	return identity, identity.Adopt(leaf)
 }
 

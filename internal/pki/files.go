@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 )
@@ -18,6 +19,7 @@ const (
 	// AuthorityFile is the authority's certificate. It is no secret.
 	AuthorityFile = "ca.pem"
 
+	chainFile        = "chain.pem"
 	authorityKeyFile = "ca.key"
 	signingKeyFile   = "signing.key"
 	certificateFile  = "node.pem"
@@ -27,7 +29,8 @@ const (
 // Save writes the pool's secrets into dir.
 func (a *Authority) Save(dir string) error {
 	return errors.Join(
-		WriteCertificate(filepath.Join(dir, AuthorityFile), a.certificate),
+		saveChain(dir, a.certificate, a.chain),
+		a.History.write(filepath.Join(dir, HistoryFile)),
 		writeKey(filepath.Join(dir, authorityKeyFile), a.key),
 		writeKey(filepath.Join(dir, signingKeyFile), a.SigningKey))
 }
@@ -35,7 +38,7 @@ func (a *Authority) Save(dir string) error {
 // LoadAuthority reads what [Authority.Save] wrote.
 func LoadAuthority(dir string) (a *Authority, err error) {
 	a = new(Authority)
-	if a.certificate, err = ReadCertificate(filepath.Join(dir, AuthorityFile)); err != nil {
+	if a.certificate, a.chain, err = loadChain(dir); err != nil {
 		return nil, err
 	}
 	if a.key, err = readKey[*ecdsa.PrivateKey](filepath.Join(dir, authorityKeyFile)); err != nil {
@@ -47,13 +50,43 @@ func LoadAuthority(dir string) (a *Authority, err error) {
 	if a.SigningKey, err = readKey[ed25519.PrivateKey](filepath.Join(dir, signingKeyFile)); err != nil {
 		return nil, err
 	}
-	return a, nil
+	if a.History, err = ReadHistory(filepath.Join(dir, HistoryFile)); errors.Is(err, os.ErrNotExist) && len(a.chain) == 1 {
+		a.History, err = firstHistory(a.SigningKey), nil
+	}
+	return a, err
+}
+
+// saveChain lists in [AuthorityFile] each authority that counts, for programs that cannot follow the chain.
+func saveChain(dir string, current *x509.Certificate, chain []*x509.Certificate) error {
+	roots := slices.CompactFunc([]*x509.Certificate{current, rootOf(chain)}, (*x509.Certificate).Equal)
+	return errors.Join(WriteCertificate(filepath.Join(dir, AuthorityFile), roots...), WriteCertificate(filepath.Join(dir, chainFile), chain...))
+}
+
+// loadChain needs no chain's file from a pool that has never replaced its keys.
+func loadChain(dir string) (current *x509.Certificate, chain []*x509.Certificate, err error) {
+	if current, err = ReadCertificate(filepath.Join(dir, AuthorityFile)); err != nil {
+		return nil, nil, err
+	}
+	text, err := os.ReadFile(filepath.Join(dir, chainFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return current, []*x509.Certificate{current}, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	var der []byte
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		der = append(der, block.Bytes...)
+	}
+	if chain, err = x509.ParseCertificates(der); err != nil || rootOf(chain) == nil || pinOf(chain[0]) != pinOf(current) {
+		return nil, nil, fmt.Errorf("%s in %s does not go with %s: copy the whole folder again", chainFile, dir, AuthorityFile)
+	}
+	return current, chain, nil
 }
 
 // Save writes the node's credentials into dir.
 func (id *Identity) Save(dir string) error {
 	return errors.Join(
-		WriteCertificate(filepath.Join(dir, AuthorityFile), id.authority),
+		saveChain(dir, id.authority, id.chain),
 		WriteCertificate(filepath.Join(dir, certificateFile), id.Certificate()),
 		writeKey(filepath.Join(dir, keyFile), id.key))
 }
@@ -61,7 +94,7 @@ func (id *Identity) Save(dir string) error {
 // LoadIdentity reads what [Identity.Save] wrote. The certificate may have expired.
 func LoadIdentity(dir string) (id *Identity, err error) {
 	id = new(Identity)
-	if id.authority, err = ReadCertificate(filepath.Join(dir, AuthorityFile)); err != nil {
+	if id.authority, id.chain, err = loadChain(dir); err != nil {
 		return nil, err
 	}
 	if id.key, err = readKey[*ecdsa.PrivateKey](filepath.Join(dir, keyFile)); err != nil {
@@ -78,8 +111,12 @@ func LoadIdentity(dir string) (id *Identity, err error) {
 }
 
 // WriteCertificate writes a PEM file.
-func WriteCertificate(path string, certificate *x509.Certificate) error {
-	return writePEM(path, "CERTIFICATE", certificate.Raw, 0o644)
+func WriteCertificate(path string, certificates ...*x509.Certificate) error {
+	var text []byte
+	for _, certificate := range certificates {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
+	}
+	return atomicfile.Write(path, text, 0o644)
 }
 
 // ReadCertificate reads the first certificate of a PEM file.
@@ -92,7 +129,7 @@ func writeKey(path string, key any) error {
 	if err != nil {
 		return err
 	}
-	return writePEM(path, "PRIVATE KEY", der, 0o600)
+	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
 }
 
 func readKey[Key any](path string) (Key, error) {
@@ -102,10 +139,6 @@ func readKey[Key any](path string) (Key, error) {
 		err = fmt.Errorf("%s holds the wrong kind of key", path)
 	}
 	return key, err
-}
-
-func writePEM(path, kind string, der []byte, mode os.FileMode) error {
-	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode)
 }
 
 func readPEM[T any](path string, parse func([]byte) (T, error)) (parsed T, err error) {

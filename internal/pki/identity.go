@@ -26,12 +26,13 @@ func CheckName(name string) error {
 // configurations that it returns follow each renewal.
 type Identity struct {
 	authority *x509.Certificate
+	chain     []*x509.Certificate
 	key       *ecdsa.PrivateKey
 	current   atomic.Pointer[tls.Certificate]
 }
 
 // Pin returns the pin of the node's pool.
-func (id *Identity) Pin() Pin { return pinOf(id.authority) }
+func (id *Identity) Pin() Pin { return pinOf(rootOf(id.chain)) }
 
 // Certificate returns the current certificate.
 func (id *Identity) Certificate() *x509.Certificate { return id.current.Load().Leaf }
@@ -46,13 +47,17 @@ func (id *Identity) NeedsRenewal(now time.Time) bool {
 
 // Adopt makes leaf the current certificate, if it is the authority's and is for the node's key.
 func (id *Identity) Adopt(leaf *x509.Certificate) error {
-	if _, err := id.Pin().verify([]*x509.Certificate{leaf, id.authority}); err != nil {
+	if _, err := pinOf(id.authority).verify([]*x509.Certificate{leaf, id.authority}); err != nil {
 		return err
 	}
 	if !id.key.PublicKey.Equal(leaf.PublicKey) {
 		return fmt.Errorf("%w: that of %s is for another key", ErrUntrusted, leaf.Subject.CommonName)
 	}
-	id.current.Store(&tls.Certificate{Certificate: [][]byte{leaf.Raw, id.authority.Raw}, PrivateKey: id.key, Leaf: leaf})
+	shown := [][]byte{leaf.Raw}
+	for _, certificate := range id.chain {
+		shown = append(shown, certificate.Raw)
+	}
+	id.current.Store(&tls.Certificate{Certificate: shown, PrivateKey: id.key, Leaf: leaf})
 	return nil
 }
 
@@ -81,7 +86,7 @@ func (id *Identity) MutualTLS() *tls.Config {
 
 // DialTLS returns the configuration with which a node dials a coordinator.
 func (id *Identity) DialTLS() *tls.Config {
-	config := dialTLS(id.Pin(), Coordinator)
+	config := Follow(id.Pin(), nil).dialTLS(Coordinator)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.current.Load(), nil }
 	return config
 }

@@ -6,7 +6,7 @@
 // only a [Pin], which they get in an [Invite] or a client configuration.
 //
 // Trust rests in the authority's key, not in a certificate for it. So nothing
-// that is installed on a volunteer's machine can expire.
+// that is installed on a volunteer's machine can expire, and a [Follower] moves on when that key is replaced.
 package pki
 
 import (
@@ -27,6 +27,9 @@ type Pin string
 // one of the system's authorities. It is for pools whose gateways stand behind
 // a reverse proxy that ends TLS.
 const WebPKI Pin = "web-pki"
+
+// maxChain bounds the signatures that a stranger can have checked. It allows for 49 replacements of the keys.
+const maxChain = 100
 
 var (
 	// ErrUntrusted means that a peer is not who it should be.
@@ -49,42 +52,23 @@ func (p Pin) Validate() error {
 	return fmt.Errorf("the pin %.80q is neither 64 lower-case hex digits nor %q", p, WebPKI)
 }
 
-// ClientTLS returns the configuration with which agents and analysts dial a
-// gateway. A pinned gateway may be reached under any name or address.
-func ClientTLS(pin Pin) *tls.Config {
-	if pin == WebPKI {
-		return &tls.Config{MinVersion: tls.VersionTLS12}
-	}
-	return dialTLS(pin, Gateway)
-}
+// ClientTLS is [Follower.GatewayTLS] for a client that stores no pin.
+func ClientTLS(pin Pin) *tls.Config { return Follow(pin, nil).GatewayTLS() }
 
-func dialTLS(pin Pin, want Role) *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		// The usual check, of a host name against the system's authorities, is replaced by a stricter one.
-		InsecureSkipVerify: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			peer, err := pin.verify(state.PeerCertificates)
-			if err != nil {
-				return err
-			}
-			return peer.Check(want, time.Now())
-		},
-	}
-}
-
-// verify checks that chain is a node's certificate followed by the pinned
-// authority's. It leaves role and age to [Peer.Check].
-func (p Pin) verify(chain []*x509.Certificate) (Peer, error) {
+// verify checks that chain starts with a node's certificate and leads to the pinned authority,
+// and returns it up to there. It leaves role and age to [Peer.Check].
+func (p Pin) verify(chain []*x509.Certificate) (path []*x509.Certificate, err error) {
 	if len(chain) == 0 {
-		return Peer{}, fmt.Errorf("%w: none was shown", ErrUntrusted)
+		return nil, fmt.Errorf("%w: none was shown", ErrUntrusted)
 	}
-	leaf, authority := chain[0], chain[len(chain)-1]
-	if pinOf(authority) != p || leaf.CheckSignatureFrom(authority) != nil {
-		return Peer{}, fmt.Errorf("%w: it is from %.80q, not from this pool's authority (is it another pool, or does a proxy intercept TLS?)",
-			ErrUntrusted, leaf.Issuer.CommonName)
+	// Only an authority's signature passes, so a node cannot extend the chain with its own key.
+	for i := 1; i < min(len(chain), maxChain) && chain[i-1].CheckSignatureFrom(chain[i]) == nil; i++ {
+		if pinOf(chain[i]) == p {
+			return chain[:i+1], nil
+		}
 	}
-	return peerOf(leaf), nil
+	return nil, fmt.Errorf("%w: it is from %.80q, not from this pool's authority (is it another pool, a node with retired keys, or does a proxy intercept TLS?)",
+		ErrUntrusted, chain[0].Issuer.CommonName)
 }
 
 // A Role is what a certificate lets a node do.

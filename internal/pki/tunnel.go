@@ -29,7 +29,7 @@ const (
 
 // NewTunnelTransport returns a transport whose requests reach a coordinator
 // of the pool with a pin, through the gateway that their URL names.
-func NewTunnelTransport(toGateways http.RoundTripper, pin Pin) *http.Transport {
+func NewTunnelTransport(toGateways http.RoundTripper, pin *Follower) *http.Transport {
 	return &http.Transport{DialTLSContext: func(_ context.Context, _, gateway string) (net.Conn, error) {
 		// The request's own context would have it take the gateway's connection for the coordinator's.
 		ctx, cancel := context.WithTimeout(context.Background(), tunnelPatience)
@@ -38,7 +38,7 @@ func NewTunnelTransport(toGateways http.RoundTripper, pin Pin) *http.Transport {
 		if err != nil {
 			return nil, err
 		}
-		conn := tls.Client(streamConn{stream}, dialTLS(pin, Coordinator))
+		conn := tls.Client(streamConn{stream}, pin.dialTLS(Coordinator))
 		if err := conn.HandshakeContext(ctx); err != nil {
 			stream.Close()
 			return nil, err

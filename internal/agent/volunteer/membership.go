@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
@@ -26,6 +27,8 @@ type membership struct {
 	Gateways []string `json:"gateways"`
 	CAPin    pki.Pin  `json:"ca_pin"`
 	Cache    string   `json:"cache,omitempty"`
+	// EarlierPins are those that the pool has retired. Invitations that have them are still its own.
+	EarlierPins []pki.Pin `json:"earlier_pins,omitempty"`
 	// Invitation is kept only until the pool knows the key.
 	Invitation []byte `json:"invitation,omitempty"`
 }
@@ -53,23 +56,42 @@ func (h Home) membership() (m membership, err error) {
 // keeps its key, and so its record, and learns the new addresses.
 func (h Home) accept(invite pki.Invite) (m membership, fresh bool, err error) {
 	m, err = h.membership()
+	samePool := m.CAPin == invite.CAPin || slices.Contains(m.EarlierPins, invite.CAPin)
 	switch fresh = errors.Is(err, ErrNotJoined); {
 	case fresh && h.foreignFolder() != "":
 		return m, false, fmt.Errorf("the agent would delete what is in %s: give --dir a folder of its own", h.foreignFolder())
-	case fresh, err == nil && m.CAPin != invite.CAPin && m.Invitation != nil && h.lastStatus().Owner == "": // or it never got in
+	case fresh, err == nil && !samePool && m.Invitation != nil && h.lastStatus().Owner == "": // or it never got in
 		m = membership{Version: formatVersion, KeySeed: make([]byte, ed25519.SeedSize), CAPin: invite.CAPin}
 		_, _ = rand.Read(m.KeySeed) // never fails
 	case err != nil:
 		return m, false, err
-	case m.CAPin != invite.CAPin:
+	case !samePool:
 		return m, false, fmt.Errorf("%s belongs to another pool: run tidepool leave first, or choose another --dir", h)
 	}
 	m.Gateways, m.Cache, m.Invitation = invite.Gateways, invite.Cache, invite.Secret
 	return m, fresh, h.saveJSON(membershipFile, m)
 }
 
-// config returns an agent's identity and its way to the pool.
-func (m membership) config(proxy Proxy) agent.Config {
+func (h Home) editMembership(edit func(*membership)) error {
+	m, err := h.membership()
+	if err != nil {
+		return err
+	}
+	edit(&m)
+	return h.saveJSON(membershipFile, m)
+}
+
+func (h Home) dropInvitation() error {
+	return h.editMembership(func(m *membership) { m.Invitation = nil })
+}
+
+// movePin stores the pin of the pool's new keys. If it cannot, the next start finds them again.
+func (h Home) movePin(from, to pki.Pin) {
+	_ = h.editMembership(func(m *membership) { m.CAPin, m.EarlierPins = to, append(m.EarlierPins, from) })
+}
+
+// agentConfig returns an agent's identity and its way to the pool.
+func (h Home) agentConfig(m membership, proxy Proxy) agent.Config {
 	host, _ := os.Hostname() // only a label
 	return agent.Config{
 		Key:        ed25519.NewKeyFromSeed(m.KeySeed),
@@ -77,7 +99,7 @@ func (m membership) config(proxy Proxy) agent.Config {
 		Name:       strings.ToValidUTF8(host[:min(len(host), wire.MaxLabelBytes)], ""),
 		Version:    agent.Version(),
 		Gateways:   m.Gateways,
-		Dialer:     agent.NewNetwork(pki.NewTransport(pki.ClientTLS(m.CAPin), proxy.url)),
+		Dialer:     agent.NewNetwork(pki.NewTransport(pki.Follow(m.CAPin, h.movePin).GatewayTLS(), proxy.url)),
 	}
 }
 
@@ -111,20 +133,19 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 	if err != nil {
 		return Joined{}, err
 	}
-	welcome, err := introduce(ctx, m.config(settings.Proxy))
+	welcome, err := introduce(ctx, h.agentConfig(m, settings.Proxy))
 	// After any other error the pool may know the key, and the invitation may be used up.
 	if refusal, ok := errors.AsType[*agent.Refusal](err); ok && refusal.Lasting() {
-		if m.Invitation = nil; fresh {
+		if fresh {
 			_ = os.Remove(h.path(membershipFile))
 		} else {
-			_ = h.saveJSON(membershipFile, m) // or it could not go on as it was
+			_ = h.dropInvitation() // or it could not go on as it was
 		}
 	}
 	if err != nil {
 		return Joined{}, err
 	}
-	m.Invitation = nil
-	return Joined{welcome.Worker, welcome.Owner, settings}, h.saveJSON(membershipFile, m)
+	return Joined{welcome.Worker, welcome.Owner, settings}, h.dropInvitation()
 }
 
 func (h Home) termsOfJoining(invite pki.Invite, change func(*Settings) error) (Settings, error) {

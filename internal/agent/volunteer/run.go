@@ -101,7 +101,7 @@ func (d *daemon) open() (err error) {
 	}
 	d.decision = d.decide()
 
-	config := d.membership.config(settings.Proxy)
+	config := d.home.agentConfig(d.membership, settings.Proxy)
 	if config.Spool, err = agent.OpenSpool(d.home.path(spoolDir)); err != nil {
 		return err
 	}
@@ -179,7 +179,7 @@ func (d *daemon) noteLink(link agent.Link) {
 
 func (d *daemon) dropInvitation() {
 	d.membership.Invitation = nil
-	if err := d.home.saveJSON(membershipFile, d.membership); err != nil {
+	if err := d.home.dropInvitation(); err != nil {
 		d.options.Logger.Warn("the invitation stays on disk", "error", err)
 	}
 }
