@@ -106,14 +106,21 @@ func (r *reign) admit(s *session) {
 		return
 	}
 	w, invitation := r.ledger.WorkerByKey(s.hello.PublicKey), r.invitationOf(s.hello)
-	if w != nil {
+	// Strangers are turned away here, so that they cannot fill the log.
+	var refusal error
+	switch date := r.config.Date().Unix(); {
+	case w == nil:
+		refusal = ledger.CheckInvitation(invitation, date)
+	case w.Banned() || !w.IsInvitedToGroup(invitation):
 		r.attach(s, w)
 		return
+	case r.ledger.RulesVersion() < 2:
+		refusal = errors.New("a machine that has joined can enter a group only once the pool's upgrade is finished")
+	default:
+		refusal = w.CheckGroupInvitation(invitation, date)
 	}
-
-	// Strangers are turned away here, so that they cannot fill the log.
-	if err := ledger.CheckInvitation(invitation, r.config.Date().Unix()); err != nil {
-		r.refuse(s, wire.Refusal_REASON_NOT_INVITED, err.Error())
+	if refusal != nil {
+		r.refuse(s, wire.Refusal_REASON_NOT_INVITED, refusal.Error())
 		return
 	}
 	enrol := &schema.Enrol{PublicKey: s.hello.PublicKey, InvitationHash: invitation.Hash, Name: s.hello.Name}

@@ -28,9 +28,13 @@ const (
 
 // Save writes the pool's secrets into dir.
 func (a *Authority) Save(dir string) error {
+	if len(a.History) > 1 {
+		if err := a.History.write(filepath.Join(dir, HistoryFile)); err != nil {
+			return err
+		}
+	}
 	return errors.Join(
 		saveChain(dir, a.certificate, a.chain),
-		a.History.write(filepath.Join(dir, HistoryFile)),
 		writeKey(filepath.Join(dir, authorityKeyFile), a.key),
 		writeKey(filepath.Join(dir, signingKeyFile), a.SigningKey))
 }
@@ -59,7 +63,10 @@ func LoadAuthority(dir string) (a *Authority, err error) {
 // saveChain lists in [AuthorityFile] each authority that counts, for programs that cannot follow the chain.
 func saveChain(dir string, current *x509.Certificate, chain []*x509.Certificate) error {
 	roots := slices.CompactFunc([]*x509.Certificate{current, rootOf(chain)}, (*x509.Certificate).Equal)
-	return errors.Join(WriteCertificate(filepath.Join(dir, AuthorityFile), roots...), WriteCertificate(filepath.Join(dir, chainFile), chain...))
+	if err := WriteCertificate(filepath.Join(dir, AuthorityFile), roots...); err != nil || len(chain) == 1 {
+		return err
+	}
+	return WriteCertificate(filepath.Join(dir, chainFile), chain...)
 }
 
 // loadChain needs no chain's file from a pool that has never replaced its keys.
@@ -77,7 +84,7 @@ func loadChain(dir string) (current *x509.Certificate, chain []*x509.Certificate
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		der = append(der, block.Bytes...)
 	}
-	if chain, err = x509.ParseCertificates(der); err != nil || rootOf(chain) == nil || pinOf(chain[0]) != pinOf(current) {
+	if chain, err = x509.ParseCertificates(der); err != nil || len(chain) < 2 || rootOf(chain[len(chain)-1:]) == nil || pinOf(chain[0]) != pinOf(current) {
 		return nil, nil, fmt.Errorf("%s in %s does not go with %s: copy the whole folder again", chainFile, dir, AuthorityFile)
 	}
 	return current, chain, nil
