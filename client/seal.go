@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 // SealState is what has become of a seal since the pool signed it.
@@ -40,6 +42,8 @@ type SealCheck struct {
 	// Nonce is the asker's, so that nobody on the way can pass off an earlier answer.
 	Nonce     string `json:"nonce"`
 	Signature []byte `json:"signature"`
+	// PoolKeys are all that have signed for the pool, oldest first. The signature does not cover them.
+	PoolKeys []string `json:"pool_keys"`
 }
 
 // Statement returns the text that the pool signs.
@@ -53,13 +57,16 @@ func (c SealCheck) Statement() []byte {
 }
 
 // CheckSeal asks a pool whether the seal of an export still stands. It needs no account:
-// it uses only the config's gateways and pin. The answer must be signed by the key
-// that signed the seal, so no gateway can hide a dispute.
+// it uses only the config's gateways and pin. No gateway can hide a dispute: the answer must be signed by
+// the key that signed the seal or, as that key may have been replaced, come through a tunnel and list it.
 func CheckSeal(ctx context.Context, config Config, seal bundle.Seal) (SealCheck, error) {
 	if seal.PoolKey == nil {
 		return SealCheck{}, errors.New("no pool has signed this export, so none can be asked about it")
 	}
-	c, err := New(Config{Gateways: config.Gateways, CAPin: config.CAPin, Token: "none"})
+	if config.CoordinatorPin == "" && pki.Pin(config.CAPin) != pki.WebPKI {
+		config.CoordinatorPin = config.CAPin
+	}
+	c, err := New(Config{Gateways: config.Gateways, CAPin: config.CAPin, CoordinatorPin: config.CoordinatorPin, Token: "none"})
 	if err != nil {
 		return SealCheck{}, err
 	}
@@ -71,8 +78,9 @@ func CheckSeal(ctx context.Context, config Config, seal bundle.Seal) (SealCheck,
 		return SealCheck{}, err
 	}
 	check.Job, check.ResultHash, check.Nonce = seal.Job, seal.Result, nonce // the signature must cover what was asked
-	if !ed25519.Verify(ed25519.PublicKey(seal.PoolKey), check.Statement(), check.Signature) {
-		return SealCheck{}, errors.New("the answer is not signed by the pool that sealed this export: is this another pool?")
+	knownToPool := config.CoordinatorPin != "" && slices.Contains(check.PoolKeys, seal.PoolKey.String())
+	if !knownToPool && !ed25519.Verify(ed25519.PublicKey(seal.PoolKey), check.Statement(), check.Signature) {
+		return SealCheck{}, errors.New("the answer is not signed by the key that sealed this export: is this another pool, or has it replaced its keys?")
 	}
 	return check, nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 )
@@ -31,7 +30,7 @@ func newCheckSealCommand() *cobra.Command {
 		Example: "  tidepool check-seal study.zip --gateway pool.example.org:7400 --ca-pin PIN",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			export, err := bundle.Open(args[0], pin.key)
+			export, err := pin.open(args[0])
 			if err != nil {
 				return err
 			}

@@ -160,7 +160,13 @@ func TestAConfidentialJobWaitsForItsGroup(t *testing.T) {
 	p.analyst.run("export", job.ID, "-o", sealed)
 	p.analyst.run("run", path, "-o", local)
 	for export, group := range map[string]string{sealed: "insurer", local: ""} {
-		p.analyst.run("replay", export, "--pool")
+		if group == "" {
+			p.analyst.refused("may be confidential", "replay", export, "--pool")
+			p.analyst.run("replay", export, "--pool", "--everyone")
+		} else {
+			p.addAccount("outsider").refused("may be confidential", "replay", export, "--pool")
+			p.analyst.run("replay", export, "--pool")
+		}
 		if newest := must(p.analyst.Jobs(t.Context(), client.JobFilter{Label: "replay"})).Jobs[0]; newest.Group != group {
 			t.Errorf("the replay of %s ran in group %q", export, newest.Group)
 		}

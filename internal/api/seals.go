@@ -57,6 +57,9 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		return nil
 	})
 	check.CheckedAt = time.Now().UTC().Truncate(time.Second)
+	for _, period := range s.Keys {
+		check.PoolKeys = append(check.PoolKeys, period.Key)
+	}
 	check.Signature = ed25519.Sign(s.SigningKey, check.Statement())
 	return check, err
 }

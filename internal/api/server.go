@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/web"
 )
@@ -23,6 +24,7 @@ import (
 type Options struct {
 	// SigningKey is the pool's own, and the same on every coordinator. It signs receipts.
 	SigningKey ed25519.PrivateKey
+	Keys       pki.History
 	Logger     *slog.Logger
 }
 

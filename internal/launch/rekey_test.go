@@ -55,6 +55,7 @@ func TestAPoolsKeysAreReplacedInMidJob(t *testing.T) {
 	history := filepath.Join(planDir, pki.HistoryFile)
 	keys := must(pki.ReadHistory(history))
 	for i, export := range []string{before, after} {
+		p.insist(new(client.SealCheck), launch.AnalystFile, "check-seal", export)
 		inspect := func(flags ...string) bool {
 			return p.run(new(any), launch.AnalystFile, slices.Concat([]string{"inspect", export}, flags)...)
 		}
