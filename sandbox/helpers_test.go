@@ -142,7 +142,8 @@ func compileGo(t testing.TB, pkg string) []byte {
 func compileC(t testing.TB, source string) []byte {
 	need(t, "clang-19", "wasm-ld-19")
 	path := filepath.Join(t.TempDir(), "kernel.wasm")
-	execute(t, nil, "clang-19", "--target=wasm32-wasi", "-O2", "-msimd128", "-o", path, source)
+	// Given -O2 itself, clang would also run whatever wasm-opt is on the PATH.
+	execute(t, nil, "clang-19", "--target=wasm32-wasi", "-Xclang", "-O2", "-msimd128", "-o", path, source)
 	return readFile(t, path)
 }
 

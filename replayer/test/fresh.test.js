@@ -8,6 +8,8 @@ import { findMismatch } from "../recompute.js";
 import { exportJob, lacking, repository, run, scratch, tidepool } from "./product.js";
 
 const [noClang, noGo] = [await lacking("clang-19"), await lacking("go")];
+// Given -O2 itself, clang would also run whatever wasm-opt is on the PATH.
+const optimise = ["-Xclang", "-O2"];
 
 /** @param {string} cwd @param {string} job */
 async function assertMatches(cwd, job) {
@@ -26,7 +28,7 @@ function exampleJob(name) {
 test("a C kernel with SIMD", { skip: noClang }, async (t) => {
   const cwd = scratch(t, { "job.toml": exampleJob("heat") });
   const source = join(repository, "examples/heat/heat.c");
-  await run("clang-19", ["--target=wasm32-wasi", "-O2", "-msimd128", "-o", "heat.wasm", source], { cwd });
+  await run("clang-19", ["--target=wasm32-wasi", ...optimise, "-msimd128", "-o", "heat.wasm", source], { cwd });
   await assertMatches(cwd, "job.toml");
 });
 
@@ -63,7 +65,7 @@ test("random WASI calls", { skip: noClang }, async (t) => {
       outputs.trace = { type = "i64", length = 3, reduce = "concat" }`,
   });
   const source = join(repository, "replayer/test/testdata/probe.c");
-  await run("clang-19", ["--target=wasm32", "-O2", "-mbulk-memory", "-nostdlib", "-o", "probe.wasm", source], { cwd });
+  await run("clang-19", ["--target=wasm32", ...optimise, "-mbulk-memory", "-nostdlib", "-o", "probe.wasm", source], { cwd });
   const { outputs } = await assertMatches(cwd, "job.toml");
   const errnos = new Set(outputs.trace.map((/** @type {string[]} */ row) => Number(row[1]) & 255));
   assert.deepEqual(errnos, new Set([0, 8, 20, 28, 31, 37, 44, 54, 58, 69, 70]), "the probe must meet every errno");
