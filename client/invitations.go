@@ -11,8 +11,11 @@ import (
 type NewInvitation struct {
 	// Owner answers for the machines. Two machines of one owner never confirm each other.
 	Owner string `json:"owner"`
-	// OwnerEach gives each machine an owner of its own, named Owner and a number.
+	// OwnerEach gives each machine an owner of its own, named Owner and a number. Whoever holds
+	// such an invitation can be a whole quorum, so it is only for machines that the operator sets up.
 	OwnerEach bool `json:"owner_each,omitempty"`
+	// Vouched has the operator vouch for the machines. See [Client.Vouch].
+	Vouched bool `json:"vouched,omitempty"`
 	// Group lets the machines run that group's confidential jobs too.
 	Group string `json:"group,omitempty"`
 	// MaxUses is the number of machines that may join: one if zero.
@@ -33,6 +36,7 @@ type Invitation struct {
 	Owner     string    `json:"owner"`
 	OwnerEach bool      `json:"owner_each,omitempty"`
 	Group     string    `json:"group,omitempty"`
+	Vouched   bool      `json:"vouched,omitempty"`
 	MaxUses   uint64    `json:"max_uses"`
 	Uses      uint64    `json:"uses"`
 	Created   time.Time `json:"created,omitzero"`

@@ -38,6 +38,9 @@ func newInviteCreateCommand() *cobra.Command {
 			return show(cmd, func(w io.Writer, invitation client.Invitation) {
 				// Only the word goes to standard output, so that a script can take it.
 				writeInvitations(cmd.ErrOrStderr(), invitation)
+				if invitation.OwnerEach && invitation.MaxUses > 1 {
+					cmd.PrintErrln("warning: whoever holds this invitation can confirm their own answers, and so seal a wrong result. Give each volunteer one of their own.")
+				}
 				fmt.Fprintln(w, invitation.Word)
 			})(pool.Invite(cmd.Context(), terms))
 		})
@@ -45,7 +48,8 @@ func newInviteCreateCommand() *cobra.Command {
 	flags.Uint64Var(&terms.MaxUses, "uses", 1, "how many machines may join")
 	flags.DurationVar(&valid, "valid", 7*24*time.Hour, "how long they have to do so")
 	flags.StringVar(&terms.Group, "group", "", "let them run this group's confidential jobs too")
-	flags.BoolVar(&terms.OwnerEach, "owner-each", false, "count each machine as its own owner, so that they can confirm each other")
+	flags.BoolVar(&terms.OwnerEach, "owner-each", false, "count each machine as its own owner: only for machines that you set up yourself")
+	flags.BoolVar(&terms.Vouched, "vouched", false, "vouch for the machines, so that they settle disputes")
 	flags.StringSliceVar(&terms.Gateways, "gateway", nil, "the host:port addresses that they dial (default: yours)")
 	flags.StringVar(&terms.CAPin, "ca-pin", "", `whom they trust there: "web-pki" behind a reverse proxy (default: your pin)`)
 	flags.StringVar(&terms.Cache, "cache", "", "the `URL` of an HTTP cache in their office, from which they fetch inputs")
@@ -57,6 +61,9 @@ func writeInvitations(w io.Writer, invitations ...client.Invitation) {
 		owner, expires := i.Owner, when(i.Expires)
 		if i.OwnerEach {
 			owner += " (one each)"
+		}
+		if i.Vouched {
+			owner += " (vouched)"
 		}
 		if i.Revoked {
 			expires = "revoked"

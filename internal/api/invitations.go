@@ -5,7 +5,10 @@ import (
 	"encoding/hex"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -28,7 +31,7 @@ func invitationID(invitation *schema.Invitation) string {
 
 func viewInvitation(i *schema.Invitation) client.Invitation {
 	return client.Invitation{
-		ID: invitationID(i), Owner: i.Owner, OwnerEach: i.OwnerEach, Group: i.Group, MaxUses: i.MaxUses, Uses: i.Uses,
+		ID: invitationID(i), Owner: i.Owner, OwnerEach: i.OwnerEach, Vouched: i.Vouched, Group: i.Group, MaxUses: i.MaxUses, Uses: i.Uses,
 		Created: timeOf(i.Created), Expires: timeOf(i.Expires), Revoked: i.Revoked,
 	}
 }
@@ -45,7 +48,7 @@ func (s *server) listInvitations(*call) (any, error) {
 
 func checkInvitation(terms client.NewInvitation, invite pki.Invite) error {
 	switch {
-	case terms.Owner == "":
+	case strings.TrimSpace(terms.Owner) == "":
 		return invalid("owner is missing")
 	case terms.ValidSeconds < 0 || terms.ValidSeconds > maxValidSeconds:
 		return invalid("an invitation can be valid for at most ten years")
@@ -73,7 +76,7 @@ func (s *server) addInvitation(c *call) (any, error) {
 	}
 	hash, now := contract.HashOf(invite.Secret), time.Now().Unix()
 	invitation := &schema.Invitation{
-		Hash: hash[:], Owner: terms.Owner, OwnerEach: terms.OwnerEach, Group: terms.Group,
+		Hash: hash[:], Owner: norm.NFKC.String(terms.Owner), OwnerEach: terms.OwnerEach, Vouched: terms.Vouched, Group: terms.Group,
 		MaxUses: cmp.Or(terms.MaxUses, 1), Created: now, Expires: now + cmp.Or(terms.ValidSeconds, defaultValidSeconds),
 	}
 	return s.putInvitation(c, invitation, invite.String())
