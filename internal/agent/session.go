@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 const (
@@ -107,6 +108,9 @@ func (a *Agent) receive(ctx context.Context, s *session) error {
 	return nil
 }
 
+// platform names the class of machines that would share this one's bugs. The pool has another class check its answers.
+var platform = runtime.GOOS + "/" + runtime.GOARCH + "/" + sandbox.DefaultEngine.Version()
+
 func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 	hello := &wire.Hello{
 		Protocol:  wire.Protocol,
@@ -115,7 +119,7 @@ func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 		Instance:  a.instance,
 		Name:      a.config.Name,
 		Version:   a.config.Version,
-		Platform:  runtime.GOOS + "/" + runtime.GOARCH,
+		Platform:  platform,
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
