@@ -25,7 +25,6 @@ func TestScripts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	codeCache := t.TempDir() // so that the scripts share their compiled kernels
 	testscript.Run(t, testscript.Params{
 		Dir:                 "testdata/script",
 		RequireExplicitExec: true,
@@ -33,7 +32,6 @@ func TestScripts(t *testing.T) {
 			env.Setenv("VECTORS", vectors)
 			env.Setenv("POOL_KEY", exporttest.PoolKey.String())
 			env.Setenv("HOME", env.WorkDir)
-			env.Setenv("XDG_CACHE_HOME", codeCache)
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			kernel, err := os.ReadFile(filepath.Join(vectors, "kernel", "kernel.wasm"))
 			if err != nil {
