@@ -8,6 +8,7 @@ import (
 	"math"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/child"
@@ -59,7 +60,7 @@ func serveRuns(link *child.Link) error {
 			go func() {
 				defer runs.Delete(o.Run)
 				defer cancel()
-				kind, parts := encodeEnd(program.Run(context.WithValue(ctx, servedRunKey{}, run), o.Shard, RunOptions{Timeout: o.Timeout, Gate: &run.gate}))
+				kind, parts := run.compute(context.WithValue(ctx, servedRunKey{}, run), program, o)
 				_ = link.Send(report{Run: o.Run, Kind: kind}, parts...) // Receive finds a dead parent
 			}()
 		}
@@ -81,6 +82,26 @@ func openCell(link *child.Link) (*Program, error) {
 		return nil, err
 	}
 	return newProgram(set.Contract, kernel, set, func(context.Context) (Runner, error) { return nil, errNeedsSpare }), nil
+}
+
+func (r *servedRun) compute(ctx context.Context, program *Program, o order) (_ reportKind, parts [][]byte) {
+	opts, began, size := RunOptions{Timeout: o.Timeout, Gate: &r.gate}, time.Now(), 0
+	for i := range min(o.Count, child.MaxParts/uint64(2+len(program.contract.Outputs))) {
+		result, err := program.Run(ctx, o.Shard+i, opts)
+		if err != nil && i == 0 {
+			return encodeEnd(result.Log, err)
+		} else if err != nil {
+			break
+		}
+		for _, part := range append([][]byte{result.Log}, result.Outputs...) {
+			parts, size = append(parts, part), size+len(part)
+		}
+		if size > maxBatchBytes || time.Since(began) > 2*batchTime {
+			break
+		}
+		opts.Timeout = earlyTimeout(o.Timeout)
+	}
+	return reportOutputs, parts
 }
 
 func (r *servedRun) obey(kind orderKind, parts [][]byte) {
@@ -133,6 +154,7 @@ func (r *parentReader) ReadAt(ctx context.Context, input int, p []byte, offset u
 			if err != nil {
 				return err
 			}
+			r.link.Recycle(w.data)
 			*w = window{input, offset, data}
 		}
 		n := copy(p, w.data[offset-w.offset:])

@@ -41,12 +41,14 @@ type order struct {
 	Run     uint64
 	Kind    orderKind
 	Shard   uint64        `json:",omitzero"`
+	Count   uint64        `json:",omitzero"` // of a batch, at most
 	Timeout time.Duration `json:",omitzero"`
 }
 
 type reportKind int
 
-// All but a read end the run. Their parts are a reason, the log, and any outputs.
+// All but a read end the run. The parts of reportOutputs are, for each shard of
+// the batch, its log and its outputs. Those of the others are a reason and the log.
 const (
 	reportRead reportKind = iota
 	reportOutputs
@@ -66,34 +68,30 @@ type report struct {
 
 const (
 	maxReadBytes = 1 << 20
-	// maxReportBytes holds all of /out, and the log.
-	maxReportBytes = 257 << 20
+	// maxReportBytes holds all of /out and the log, after a batch that was nearly full.
+	maxReportBytes = 258 << 20
 )
 
 // errNeedsSpare leaves compiling the [spare] to the parent, which has a budget for it.
 var errNeedsSpare = errors.New("the shard must run on the other engine")
 
-func encodeEnd(result Result, err error) (reportKind, [][]byte) {
-	kind, reason := reportOutputs, ""
+// encodeEnd is for a run that has no outputs.
+func encodeEnd(log []byte, err error) (reportKind, [][]byte) {
+	kind, reason := reportHostFault, err.Error()
 	switch failure, failed := errors.AsType[*Failure](err); {
 	case failed:
-		kind, reason, result.Log = reportFailure, failure.Reason, failure.Log
+		kind, log = reportFailure, failure.Log
 	case errors.Is(err, ErrTimeout):
 		kind = reportTimeout
 	case errors.Is(err, errNeedsSpare):
 		kind = reportNeedsSpare
-	case err != nil:
-		kind, reason = reportHostFault, err.Error()
 	}
-	return kind, append([][]byte{[]byte(reason), result.Log}, result.Outputs...)
+	return kind, [][]byte{[]byte(reason), log}
 }
 
-// decodeEnd needs at least two parts.
 func decodeEnd(kind reportKind, parts [][]byte) (Result, error) {
 	reason, log := string(parts[0]), parts[1]
 	switch kind {
-	case reportOutputs:
-		return Result{Outputs: parts[2:], Log: log}, nil
 	case reportFailure:
 		return Result{}, &Failure{Reason: reason, Log: log}
 	case reportTimeout:

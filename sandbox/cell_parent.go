@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,7 +97,7 @@ func (c *cell) isSound(m message) bool {
 		size := c.contract.Inputs[m.Input].Size
 		return m.Length <= min(size, maxReadBytes) && m.Offset <= size-m.Length
 	case reportOutputs:
-		return len(m.parts) == 2+len(c.contract.Outputs)
+		return len(m.parts) > 0 && len(m.parts)%(1+len(c.contract.Outputs)) == 0
 	}
 	return len(m.parts) == 2
 }
@@ -132,32 +133,47 @@ func (r *remoteRun) send(kind orderKind, parts ...[]byte) {
 	_ = r.process.Send(order{Run: r.number, Kind: kind}, parts...)
 }
 
-func (c *cell) run(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {
+// run is as [lookahead] needs it.
+func (c *cell) run(ctx context.Context, shard, count uint64, opts RunOptions) (results []Result, err error) {
 	if err := cmp.Or(opts.Gate.Wait(ctx), ctx.Err()); err != nil {
-		return Result{}, err
+		return []Result{{}}, err
 	}
 	r, reports := &remoteRun{cell: c, number: c.lastRun.Add(1)}, make(chan message, 1)
 	c.runs.Store(r.number, reports)
 	defer c.runs.Delete(r.number)
 	defer r.release()
 
-	_ = c.process.Send(order{Run: r.number, Kind: orderRun, Shard: shard, Timeout: opts.Timeout})
+	_ = c.process.Send(order{Run: r.number, Kind: orderRun, Shard: shard, Count: count, Timeout: opts.Timeout})
 	ended := make(chan struct{})
 	defer close(ended)
 	defer context.AfterFunc(ctx, func() { r.cancel(ended) })()
 
-	result, err := r.follow(ctx, reports, opts.Gate)
+	end, alive := r.follow(ctx, reports, opts.Gate)
+	if !alive {
+		return []Result{{}}, r.explain(ctx, crashed(c.process.End()))
+	} else if end.Kind != reportOutputs {
+		result, err := decodeEnd(end.Kind, end.parts)
+		return []Result{result}, r.explain(ctx, err)
+	}
+	for parts := range slices.Chunk(end.parts, 1+len(c.contract.Outputs)) {
+		results = append(results, Result{Log: parts[0], Outputs: parts[1:]})
+	}
+	return results[:min(uint64(len(results)), count)], nil
+}
+
+// explain replaces a fault of the cell's with its cause, if that was ours.
+func (r *remoteRun) explain(ctx context.Context, err error) error {
 	switch {
 	case !errors.Is(err, ErrHost):
-		return result, err
+		return err
 	case ctx.Err() != nil:
-		return result, ctx.Err()
-	case c.closed.Load():
-		return result, hostError(errClosed)
+		return ctx.Err()
+	case r.closed.Load():
+		return hostError(errClosed)
 	case r.unread != nil:
-		return result, hostError(r.unread)
+		return hostError(r.unread)
 	}
-	return result, err
+	return err
 }
 
 func (r *remoteRun) cancel(ended <-chan struct{}) {
@@ -166,7 +182,7 @@ func (r *remoteRun) cancel(ended <-chan struct{}) {
 	<-ended
 }
 
-func (r *remoteRun) follow(ctx context.Context, reports <-chan message, gate *Gate) (Result, error) {
+func (r *remoteRun) follow(ctx context.Context, reports <-chan message, gate *Gate) (end message, alive bool) {
 	for suspended := false; ; {
 		closed, changed := gate.watch()
 		if closed != suspended {
@@ -176,12 +192,12 @@ func (r *remoteRun) follow(ctx context.Context, reports <-chan message, gate *Ga
 		select {
 		case m := <-reports:
 			if m.Kind != reportRead {
-				return decodeEnd(m.Kind, m.parts)
+				return m, true
 			}
 			r.read(ctx, m.report)
 		case <-changed:
 		case <-r.dead:
-			return Result{}, crashed(r.process.End())
+			return message{}, false
 		}
 	}
 }

@@ -11,10 +11,11 @@ import (
 
 // Isolated is a program whose shards run in a child process. A kernel that breaks out of the
 // engine finds only its own job there, and on Linux can open no file, socket or process.
-// Each shard costs some tens of microseconds more than in a [Program].
+// Each shard, or batch of short ones, costs about a quarter of a millisecond more than in a [Program].
 type Isolated struct {
 	shared *onDemand[*cell]
 	spare  spare
+	ahead  lookahead
 }
 
 // Isolate is [Loader.Load] for a kernel that nobody on this machine has reason to trust.
@@ -32,6 +33,7 @@ func (l Loader) Isolate(ctx context.Context, c *contract.Contract, admitted Fetc
 		}),
 		spare: newSpare(func(ctx context.Context) (Runner, error) { return l.spare().Isolate(ctx, c, admitted, set) }),
 	}
+	p.ahead.run = p.runBatch
 	if _, err := p.shared.get(ctx, nil); err != nil {
 		return nil, err
 	}
@@ -40,11 +42,7 @@ func (l Loader) Isolate(ctx context.Context, c *contract.Contract, admitted Fetc
 
 // Run is [Program.Run]. Its error may also be [ErrCrashed].
 func (p *Isolated) Run(ctx context.Context, shard uint64, opts RunOptions) (Result, error) {
-	shared, err := p.shared.get(ctx, (*cell).isDead)
-	if err != nil {
-		return Result{}, err
-	}
-	result, err := shared.run(ctx, shard, opts)
+	result, err := p.ahead.result(ctx, shard, opts)
 	if errors.Is(err, ErrCrashed) {
 		result, err = p.runAlone(ctx, shard, opts)
 	}
@@ -52,6 +50,14 @@ func (p *Isolated) Run(ctx context.Context, shard uint64, opts RunOptions) (Resu
 		return p.spare.run(ctx, shard, opts)
 	}
 	return result, err
+}
+
+func (p *Isolated) runBatch(ctx context.Context, shard, count uint64, opts RunOptions) ([]Result, error) {
+	shared, err := p.shared.get(ctx, (*cell).isDead)
+	if err != nil {
+		return []Result{{}}, err
+	}
+	return shared.run(ctx, shard, count, opts)
 }
 
 // runAlone gives a shard whose process died one of its own. The
@@ -64,7 +70,8 @@ func (p *Isolated) runAlone(ctx context.Context, shard uint64, opts RunOptions) 
 	if err != nil {
 		return Result{}, err
 	}
-	return alone.run(ctx, shard, opts)
+	results, err := alone.run(ctx, shard, 1, opts)
+	return results[0], err
 }
 
 // Confinement returns nil if the child process has given up its rights, and otherwise why it could not.

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -54,6 +56,41 @@ func TestIsolatedShardsEndAsOthersDo(t *testing.T) {
 		}
 		group.Wait()
 	})
+}
+
+// The kernel sees only the first digit of its shard. From 500 to 599 they fail, and from 600 they never end.
+func TestBatchesGiveEachShardItsOwnEnd(t *testing.T) {
+	c, admitted := admitText(t, script(`(if (i32.eq (local.get $shard) (i32.const 5)) (then unreachable))
+		(if (i32.eq (local.get $shard) (i32.const 6)) (then (loop (br 0))))
+		(call $output (i32.const 47) (i32.const 3))`))
+	p := isolate(t, DefaultEngine, c, admitted, nil)
+	var asked atomic.Int64
+	p.ahead.run = func(ctx context.Context, shard, count uint64, opts RunOptions) ([]Result, error) {
+		asked.Add(int64(count) - 1)
+		return p.runBatch(ctx, shard, count, opts)
+	}
+	for _, callers := range []int{1, 3, 8} {
+		const first, end = 100, 602
+		var next atomic.Uint64
+		var group sync.WaitGroup
+		next.Store(first - 1)
+		for range callers {
+			group.Go(func() {
+				for shard := next.Add(1); shard < end; shard = next.Add(1) {
+					result, err := p.Run(t.Context(), shard, RunOptions{WantedUpTo: end, Timeout: 10 * watchPeriod})
+					_, failed := errors.AsType[*Failure](err)
+					if failed != (shard/100 == 5) || errors.Is(err, ErrTimeout) != (shard >= 600) ||
+						shard < 500 && (err != nil || string(result.Outputs[0]) != fmt.Sprint(shard)) {
+						t.Errorf("shard %d gave %q, %v", shard, result.Outputs, err)
+					}
+				}
+			})
+		}
+		group.Wait()
+	}
+	if asked.Load() == 0 {
+		t.Error("there was no batch")
+	}
 }
 
 func TestIsolatedShardsCanBeSuspendedAndStopped(t *testing.T) {
@@ -162,7 +199,7 @@ func TestParentBelievesNoImpossibleReport(t *testing.T) {
 		"before them":     {report: report{Input: -1}},
 		"past the end":    {report: report{Offset: 99, Length: 2}},
 		"wrapping":        {report: report{Offset: 1<<64 - 1, Length: 2}},
-		"too few outputs": {report: report{Kind: reportOutputs}, parts: make([][]byte, 2)},
+		"too few outputs": {report: report{Kind: reportOutputs}, parts: make([][]byte, 1)},
 		"no reason":       {report: report{Kind: reportFailure}},
 	} {
 		if (&cell{contract: c}).isSound(m) {
@@ -194,8 +231,8 @@ func BenchmarkIsolation(b *testing.B) {
 		}
 		for where, p := range map[string]Runner{"here": here, "isolated": isolate(b, DefaultEngine, c, admitted, set)} {
 			b.Run(name+"/"+where, func(b *testing.B) {
-				for b.Loop() {
-					if _, err := p.Run(b.Context(), 0, RunOptions{}); err != nil {
+				for shard := uint64(0); b.Loop(); shard++ {
+					if _, err := p.Run(b.Context(), shard, RunOptions{WantedUpTo: contract.MaxShards}); err != nil {
 						b.Fatal(err)
 					}
 				}

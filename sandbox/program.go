@@ -64,6 +64,9 @@ type RunOptions struct {
 	// Reuse is the Outputs of an earlier run, which the caller no longer needs and this
 	// run may overwrite. It spares Go's collector, which otherwise slows short shards.
 	Reuse [][]byte
+	// WantedUpTo says that the shards after this one and below it will be asked for
+	// next, with the same options. An [Isolated] then runs short ones in batches.
+	WantedUpTo uint64
 }
 
 // Result is what a shard wrote. The caller owns it.

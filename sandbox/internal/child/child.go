@@ -123,6 +123,5 @@ func (b *firstBytes) Write(p []byte) (int, error) {
 }
 
 func newLink(from io.Reader, to io.Writer) *Link {
-	const bufferBytes = 32 << 10
 	return &Link{from: bufio.NewReaderSize(from, bufferBytes), to: bufio.NewWriterSize(to, bufferBytes)}
 }

@@ -9,8 +9,10 @@ import (
 	"sync"
 )
 
-// maxParts is more than a contract has outputs.
-const maxParts = 1 << 16
+// MaxParts counts the head too. It is far more than a contract has outputs.
+const MaxParts = 1 << 16
+
+const bufferBytes = 32 << 10
 
 var errTooLarge = errors.New("a message between processes is larger than any honest one")
 
@@ -21,7 +23,8 @@ var errTooLarge = errors.New("a message between processes is larger than any hon
 //
 // Each number is four little-endian bytes.
 type Link struct {
-	from *bufio.Reader
+	from  *bufio.Reader
+	spare sync.Pool // of *[]byte
 
 	sending sync.Mutex
 	to      *bufio.Writer
@@ -47,12 +50,24 @@ func (l *Link) Send(head any, parts ...[]byte) error {
 	return l.to.Flush()
 }
 
+// Recycle takes back a part that is no longer needed. Fresh memory for each costs more than the pipe.
+func (l *Link) Recycle(part []byte) { l.spare.Put(&part) }
+
+func (l *Link) newPart(length int) []byte {
+	if length >= bufferBytes {
+		if part, ok := l.spare.Get().(*[]byte); ok && cap(*part) >= length {
+			return (*part)[:length]
+		}
+	}
+	return make([]byte, length)
+}
+
 // Receive reads the next message, unless it has more than maxBytes: a kernel may have taken the sender over.
 func (l *Link) Receive(head any, maxBytes uint64) (parts [][]byte, err error) {
 	var count uint32
 	if err := binary.Read(l.from, binary.LittleEndian, &count); err != nil {
 		return nil, err
-	} else if count == 0 || count > maxParts {
+	} else if count == 0 || count > MaxParts {
 		return nil, errTooLarge
 	}
 	lengths := make([]uint32, count)
@@ -64,7 +79,7 @@ func (l *Link) Receive(head any, maxBytes uint64) (parts [][]byte, err error) {
 			return nil, errTooLarge
 		}
 		maxBytes -= uint64(length)
-		part := make([]byte, length)
+		part := l.newPart(int(length))
 		if _, err := io.ReadFull(l.from, part); err != nil {
 			return nil, err
 		}
