@@ -113,7 +113,7 @@ func poolAnswer(answer *wire.Answer) (said dispatch.Answer, wellFormed bool) {
 	case wire.Answer_KIND_TIMED_OUT:
 		said.Failure, said.Abstains = &schema.Failure{Shard: new(answer.Shard), Text: []byte("the shard ran out of time")}, true
 	case wire.Answer_KIND_CRASHED:
-		said.Failure, said.Abstains = &schema.Failure{Shard: new(answer.Shard), Text: []byte("the agent died while running the shard")}, true
+		said.Failure, said.Abstains = &schema.Failure{Shard: new(answer.Shard), Text: []byte("the engine died on the shard, or its kernel was too costly to compile")}, true
 	default:
 		return said, false
 	}

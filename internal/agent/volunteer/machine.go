@@ -1,11 +1,9 @@
 package volunteer
 
 import (
-	"cmp"
 	"errors"
 	"os"
 	"runtime"
-	"strconv"
 
 	"github.com/shirou/gopsutil/v4/cpu"
 	"github.com/shirou/gopsutil/v4/mem"
@@ -16,13 +14,6 @@ import (
 
 // assumedMemoryBytes is a small laptop's, for a machine that does not tell.
 const assumedMemoryBytes = 4 << 30
-
-// limitCompiler must come before the first kernel. wasmtime would start a thread
-// on every core, whatever the volunteer's cap, and each keeps a megabyte for good.
-func limitCompiler(cores int) {
-	const mostThreads = 4
-	_ = os.Setenv("RAYON_NUM_THREADS", strconv.Itoa(min(cmp.Or(cores, mostThreads), mostThreads)))
-}
 
 // sensors read this machine. They judge whether it is in use by the processor's
 // load, which a service can see, and not by the keyboard, which it cannot.

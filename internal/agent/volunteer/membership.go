@@ -117,7 +117,6 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 	if err != nil {
 		return Joined{}, err
 	}
-	limitCompiler(settings.Cores)
 	if err := agent.SelfTest(sandbox.DefaultEngine); err != nil {
 		return Joined{}, err
 	}

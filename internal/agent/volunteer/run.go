@@ -93,7 +93,6 @@ func (d *daemon) open() (err error) {
 	if err != nil {
 		return err
 	}
-	limitCompiler(settings.Cores)
 	if settings.LowPriority {
 		if err := lowerPriority(); err != nil {
 			d.options.Logger.Warn("cannot lower the agent's priority", "error", err)
@@ -110,12 +109,17 @@ func (d *daemon) open() (err error) {
 		CacheDir:   d.home.path(cacheDir),
 		CacheBytes: d.decision.capacity.DiskBytes,
 		MaxIdle:    idleKernels,
+		Logger:     d.options.Logger,
 	})
+	if err != nil {
+		return err
+	}
+	d.kernels.SetCapacity(d.decision.capacity)
 	config.Runner, config.Capacity, config.Logger = d.kernels, d.decision.capacity, d.options.Logger
 	config.Office = agent.NewOfficeCache(d.membership.Cache, d.options.Logger)
 	config.OnLink = func(link agent.Link) { d.links <- link }
 	d.agent = agent.New(config)
-	return err
+	return nil
 }
 
 // startingSettings gives a machine that is started with an invitation, and has no terms, those of a dedicated one.
@@ -196,7 +200,7 @@ func (d *daemon) review() {
 	d.options.Logger.Info("the offer has changed", "slots", next.capacity.Slots, "resting", next.resting)
 	d.decision = next
 	d.agent.SetCapacity(next.capacity)
-	d.kernels.SetCacheBytes(next.capacity.DiskBytes)
+	d.kernels.SetCapacity(next.capacity)
 }
 
 func (d *daemon) decide() decision {
