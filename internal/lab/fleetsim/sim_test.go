@@ -7,9 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -136,49 +134,6 @@ func TestUpsetsCostLittle(t *testing.T) {
 		if warm := laps[1]; warm.Stretch.Worst > 2.6 || warm.Wrong > 0 {
 			t.Errorf("%s: stretch %.2f, and %d wrong", upset, warm.Stretch.Worst, warm.Wrong)
 		}
-	}
-}
-
-func trialOf(policy Policy, kind fleet.Kind, share float64) Trial {
-	return Trial{
-		Policy: policy, Day: fleet.Full(), Agents: 200, Shards: 2000, Kind: kind, Share: share,
-		Tactics: Repertoire()[0], Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
-	}
-}
-
-func riskOf(t *testing.T, trial Trial, jobs int) Risk {
-	risk, err := trial.Repeat(t.Context(), 1, jobs, func(Risk) {})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return risk
-}
-
-func TestLiarsSpoilRivalsJobsButNotOurs(t *testing.T) {
-	t.Parallel()
-	const jobs, share = 8, 0.03
-	for kind, rival := range map[fleet.Kind]Rival{fleet.Always: Fixed2, Sleeper: Adaptive, fleet.Flaky: Adaptive, fleet.SameBug: Adaptive} {
-		if risk := riskOf(t, trialOf(Policy(rival), kind, share), jobs); risk.Wrong == 0 {
-			t.Errorf("%s liars spoil nothing under %s, so the trial shows nothing", kind, rival)
-		}
-		if risk := riskOf(t, trialOf(Standard, kind, share), jobs); risk.Wrong > 0 || risk.Framed > 0 || risk.Caught == 0 {
-			t.Errorf("%s: %+v", kind, risk)
-		}
-	}
-}
-
-func TestPlottersWinOnlyByChance(t *testing.T) {
-	t.Parallel()
-	// Ten plotters in 200 should spoil about one job in five.
-	const jobs, share = 6, 0.05
-	wrong := 0
-	for _, tactics := range Repertoire() {
-		trial := trialOf(Standard, fleet.Plotter, share)
-		trial.Tactics, trial.Tactics.Open = tactics, 3 // more would leave too few to back them
-		wrong += riskOf(t, trial, jobs).Wrong
-	}
-	if all := jobs * len(Repertoire()); wrong == 0 || wrong > all/2 {
-		t.Errorf("plotters spoiled %d of %d jobs", wrong, all)
 	}
 }
 

@@ -1,0 +1,145 @@
+package fleetsim
+
+import (
+	"math"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+func trialOf(policy Policy, kind fleet.Kind, share float64) Trial {
+	return Trial{
+		Policy: policy, Day: fleet.Full(), Agents: 200, Shards: 2000, Kind: kind, Share: share,
+		Tactics: Repertoire()[0], Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
+	}
+}
+
+func riskOf(t *testing.T, trial Trial, jobs int) Risk {
+	risk, err := trial.Repeat(t.Context(), 1, jobs, func(Risk) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return risk
+}
+
+func TestLiarsSpoilRivalsJobsButNotOurs(t *testing.T) {
+	t.Parallel()
+	const jobs, share = 8, 0.03
+	for kind, rival := range map[fleet.Kind]Rival{fleet.Always: Fixed2, Sleeper: Adaptive, fleet.Flaky: Adaptive, fleet.SameBug: Adaptive} {
+		if risk := riskOf(t, trialOf(Policy(rival), kind, share), jobs); risk.Wrong == 0 {
+			t.Errorf("%s liars spoil nothing under %s, so the trial shows nothing", kind, rival)
+		}
+		if risk := riskOf(t, trialOf(Standard, kind, share), jobs); risk.Wrong+risk.Stuck > 0 || risk.Framed > 0 || risk.Caught == 0 {
+			t.Errorf("%s: %+v", kind, risk)
+		}
+	}
+}
+
+// most returns three standard deviations above what so many tries at a chance should give.
+func most(tries int, chance float64) int {
+	mean := float64(tries) * chance
+	return int(mean + 3*math.Sqrt(mean))
+}
+
+// riskBound is the most that plotters can win of a trial's jobs at a quorum of two.
+func riskBound(trial Trial) float64 {
+	return float64(draw.Allowance(trial.Shards, trial.Agents, 0)) / draw.FairLook * trial.Share
+}
+
+func TestPlottersWinNoMoreThanTheAllowance(t *testing.T) {
+	t.Parallel()
+	const jobs = 40
+	trial, wrong := trialOf(Standard, fleet.Plotter, 0.02), 0
+	trial.Agents, trial.Shards = 300, 700
+	for number, tactics := range Repertoire() {
+		trial.Tactics, trial.Tactics.Open = tactics, 3 // more would leave too few to back them
+		risk, err := trial.Repeat(t.Context(), int64(number*jobs), jobs, func(Risk) {})
+		if wrong += risk.Wrong; err != nil || risk.Stuck > 0 {
+			t.Fatalf("%s: %+v, %v", tactics.Name, risk, err)
+		}
+	}
+	if all := jobs * len(Repertoire()); wrong == 0 || wrong > most(all, riskBound(trial)) {
+		t.Errorf("plotters spoiled %d of %d jobs, and may win %.1f%%", wrong, all, 100*riskBound(trial))
+	}
+}
+
+// Each block that a plotter alone confirms is a gamble that would have won. So one job shows the odds as
+// well as hundreds of attacks do. The plotters are what a dispatcher likes best at the end of a job.
+func TestPlottersConfirmNoMoreThanTheirShareOfLooks(t *testing.T) {
+	t.Parallel()
+	trial := trialOf(Standard, fleet.Plotter, 0.02)
+	trial.Agents, trial.Shards, trial.Tactics = 2000, 2000, Tactics{Speed: 16, Slots: 8, From: math.Inf(1)}
+	blocks, theirs := 0, 0
+	for seed := range int64(3) {
+		c, err := trial.cast(seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := New(c.config)
+		j := s.Submit(c.order)
+		if !s.Finish(j) {
+			t.Fatal(stuck(seed))
+		}
+		for shard := range j.Shards {
+			count := s.Ledger().Count(s.Ledger().Job(j.ID).Block(reduce.Block{Start: shard}), nil)
+			if blocks++; count.Backers == quorum.Trusted && s.machine(count.Voters[len(count.Voters)-1].Worker.ID()).plots() {
+				theirs++
+			}
+		}
+	}
+	if theirs == 0 || theirs > most(blocks, riskBound(trial)) {
+		t.Errorf("plotters alone confirmed %d of %d blocks, and may have %.1f%%", theirs, blocks, 100*riskBound(trial))
+	}
+}
+
+func TestPlottersWinNothingAgainstVouchedVotes(t *testing.T) {
+	t.Parallel()
+	trial := trialOf(Standard, fleet.Plotter, 0.4)
+	trial.Agents, trial.Shards = 50, 600
+	if risk := riskOf(t, trial, 8); risk.Wrong == 0 {
+		t.Errorf("they spoil nothing without, so the trial shows nothing: %+v", risk)
+	}
+	trial.Vouched, trial.EveryBlock = 0.3, true
+	if risk := riskOf(t, trial, 8); risk.Wrong+risk.Stuck+risk.Framed > 0 {
+		t.Errorf("%+v", risk)
+	}
+}
+
+func TestVouchedMachinesClearTheHonestWhenMostLie(t *testing.T) {
+	t.Parallel()
+	trial := trialOf(Standard, fleet.Always, 0.6)
+	trial.Agents, trial.Shards = 60, 300
+	if risk := riskOf(t, trial, 8); risk.Framed == 0 {
+		t.Errorf("nobody is framed without, so the trial shows nothing: %+v", risk)
+	}
+	trial.Vouched = 0.3
+	if risk := riskOf(t, trial, 8); risk.Wrong+risk.Stuck+risk.Framed > 0 {
+		t.Errorf("%+v", risk)
+	}
+}
+
+func TestAClassThatSharesABugSealsNothingWrong(t *testing.T) {
+	t.Parallel()
+	const jobs = 40
+	trial := trialOf(Policy(Fixed2), ClassBug, 0.4)
+	trial.Agents, trial.Shards, trial.BadShards = 60, 600, 1
+	if risk := riskOf(t, trial, jobs); risk.Wrong == 0 {
+		t.Errorf("any two votes would do, so the trial shows nothing: %+v", risk)
+	}
+	trial.Policy, trial.Share = Standard, 0.3
+	if risk := riskOf(t, trial, 2*jobs); risk.Wrong+risk.Stuck+risk.Framed > 0 {
+		t.Errorf("%+v", risk)
+	}
+}
+
+func TestSmallPoolsWithLiarsEndRightly(t *testing.T) {
+	t.Parallel()
+	if risk := riskOf(t, trialOf(Standard, SmallPool, 0), 500); risk.Wrong+risk.Stuck+risk.Framed > 0 || risk.Caught == 0 {
+		t.Errorf("%+v", risk)
+	}
+}
