@@ -20,9 +20,12 @@ type Account struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
 	// Share is an analyst's weight when the fleet is divided among those with work.
-	Share   float64   `json:"share,omitempty"`
-	Revoked bool      `json:"revoked,omitempty"`
-	Created time.Time `json:"created,omitzero"`
+	Share float64 `json:"share,omitempty"`
+	// QuotaBytes is the most that an analyst may store, in files, results and running jobs. StoredBytes is given only in lists.
+	QuotaBytes  uint64    `json:"quota_bytes,omitempty"`
+	StoredBytes uint64    `json:"stored_bytes,omitempty"`
+	Revoked     bool      `json:"revoked,omitempty"`
+	Created     time.Time `json:"created,omitzero"`
 	// Token is shown once, when it is made. The pool keeps only its hash.
 	Token string `json:"token,omitempty"`
 }
@@ -34,9 +37,10 @@ type NewAccount struct {
 	Share float64 `json:"share,omitempty"`
 }
 
-// AccountChange sets an analyst's share.
+// AccountChange sets an analyst's share, quota or both. Zero leaves one as it is.
 type AccountChange struct {
-	Share float64 `json:"share"`
+	Share      float64 `json:"share,omitempty"`
+	QuotaBytes uint64  `json:"quota_bytes,omitempty"`
 }
 
 // AccountList is all accounts, by name.
@@ -61,7 +65,12 @@ func (c *Client) AddAccount(ctx context.Context, account NewAccount) (Account, e
 
 // SetShare sets an analyst's weight in the fair share.
 func (c *Client) SetShare(ctx context.Context, name string, share float64) (Account, error) {
-	return call[Account](ctx, c, request{method: http.MethodPatch, path: "/accounts" + segment(name), body: AccountChange{share}})
+	return call[Account](ctx, c, request{method: http.MethodPatch, path: "/accounts" + segment(name), body: AccountChange{Share: share}})
+}
+
+// SetQuota sets the most that an analyst may store.
+func (c *Client) SetQuota(ctx context.Context, name string, bytes uint64) (Account, error) {
+	return call[Account](ctx, c, request{method: http.MethodPatch, path: "/accounts" + segment(name), body: AccountChange{QuotaBytes: bytes}})
 }
 
 // NewToken gives an account a new token, and ends its old one.

@@ -26,6 +26,8 @@ type Pool struct {
 	RevokedGateways []string `json:"revoked_gateways,omitempty"`
 	// Jobs counts all analysts' jobs.
 	Jobs map[State]int `json:"jobs"`
+	// LoggedBytes is how much the leader has put through the replicated log for jobs since it started.
+	LoggedBytes uint64 `json:"logged_bytes"`
 }
 
 // Coordinator is one member of the replicated group, as the leader sees it.
@@ -37,6 +39,16 @@ type Coordinator struct {
 	Reachable bool   `json:"reachable"`
 	// Rules is the newest version of the rules that its program supports, or zero while the leader does not hear it.
 	Rules uint32 `json:"rules,omitempty"`
+	// Disk is nil while the leader does not hear it.
+	Disk *Disk `json:"disk,omitempty"`
+}
+
+// Disk is the one that holds a coordinator's data folder.
+type Disk struct {
+	TotalBytes uint64 `json:"total_bytes"`
+	FreeBytes  uint64 `json:"free_bytes"`
+	// ObjectBytes is the bulk data that it holds. In a pool with a bucket, the leader's is the bucket's.
+	ObjectBytes uint64 `json:"object_bytes"`
 }
 
 // NewCoordinator describes a coordinator to add.

@@ -24,6 +24,25 @@ groups:
         expr: tidepool_disputed_jobs > 0
         labels: {severity: critical}
         annotations: {summary: "A recheck disagrees with a sealed result. See `tidepool doctor`."}
+      - alert: TidepoolDisksFull
+        expr: max(tidepool_disks_full) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The coordinators' disks are full, so all work is paused. Make room, or have jobs cancelled and deleted."}
+      - alert: TidepoolDiskNearlyFull
+        expr: tidepool_disk_room_bytes < 0.05 * tidepool_disk_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }}'s disk is nearly full. Make room, or have old jobs deleted."}
+      - alert: TidepoolCannotStore
+        expr: tidepool_cannot_store == 1 or tidepool_lost_objects > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write bulk data, or finds no copy of some. See `tidepool doctor`."}
+      - alert: TidepoolStalled
+        expr: max(tidepool_stalled) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The pool has work and makes no progress. See `tidepool doctor`."}
       - alert: TidepoolGatewayCutOff
         expr: tidepool_gateway_has_leader == 0
         for: 1m

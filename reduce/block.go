@@ -3,6 +3,7 @@ package reduce
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
@@ -79,4 +80,15 @@ func KeptLevel(c *contract.Contract, shards uint64) uint8 {
 		level++
 	}
 	return level
+}
+
+// MaxKeptBytes bounds the encodings of a job's kept subtrees and its root together. It leaves
+// out concat outputs, whose size no contract shows.
+func MaxKeptBytes(c *contract.Contract) (bytes uint64) {
+	fixed := *c
+	fixed.Outputs = slices.DeleteFunc(slices.Clone(c.Outputs), func(o contract.Output) bool { return o.Reduce == contract.Concat })
+	for _, block := range append(Kept(c), Block{Level: uint8(bits.Len64(c.Shards))}) {
+		bytes += uint64(MaxEncodedBytes(&fixed, block))
+	}
+	return bytes
 }

@@ -46,6 +46,10 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.Uint64Var(&scenario.Job.Shards, "shards", scenario.Job.Shards, "shards in each job")
 	flags.IntVar(&jobs, "jobs", 0, "stop after this many jobs (default: run them all)")
 	flags.IntVar(&scenario.Job.Sums, "sums", scenario.Job.Sums, "sums that each shard writes")
+	if scenario.Job.Wet > 0 {
+		flags.IntVar(&scenario.Job.Wet, "wet", scenario.Job.Wet, "how many of them are not zero")
+		flags.BoolVar(&scenario.Job.Scattered, "scattered", false, "put those anywhere, and not along a river")
+	}
 	flags.IntVar(&scenario.Fleet.Agents, "agents", scenario.Fleet.Agents, "agents in the fleet")
 	flags.IntSliceVar(&scenario.Fleet.Slots, "slots", scenario.Fleet.Slots, "shards that an agent runs at once; each draws one of these")
 	flags.Int64Var(&scenario.Fleet.Seed, "seed", scenario.Fleet.Seed, "seed of the fleet and the jobs")

@@ -9,14 +9,16 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
 )
 
 func newAccountCommand() *cobra.Command {
-	return parentCommand("account", "Add analysts and operators, and manage their tokens and shares",
+	return parentCommand("account", "Add analysts and operators, and manage their tokens, shares and quotas",
 		newAccountAddCommand(),
 		poolCommand("list", "List all accounts", "tidepool account list",
 			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
@@ -37,6 +39,15 @@ func newAccountCommand() *cobra.Command {
 					return fmt.Errorf("the weight is %.40q, but must be a number such as 2.5", args[1])
 				}
 				return show(cmd, writeAccount)(pool.SetShare(cmd.Context(), args[0], share))
+			}),
+		poolCommand("quota NAME SIZE", "Set the most that an analyst may store; the default is 256 GiB", "tidepool account quota hydrology 2TiB",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				// The library drops commas, and would read "1,5 TiB" as 15.
+				bytes, err := humanize.ParseBytes(args[1])
+				if err != nil || bytes == 0 || strings.Contains(args[1], ",") {
+					return fmt.Errorf("the size is %.40q, but must be one such as 500GiB or 1.5TB", args[1])
+				}
+				return show(cmd, writeAccount)(pool.SetQuota(cmd.Context(), args[0], bytes))
 			}),
 	)
 }
@@ -110,14 +121,17 @@ func writeAccount(w io.Writer, account client.Account) {
 }
 
 func writeAccounts(w io.Writer, accounts ...client.Account) {
-	writeRows(w, "NAME ROLE SHARE TOKEN CREATED", accounts, func(a client.Account) []any {
-		share, token := "-", "valid"
+	writeRows(w, "NAME ROLE SHARE TOKEN CREATED STORED QUOTA", accounts, func(a client.Account) []any {
+		share, token, stored, quota := "-", "valid", "-", "-"
 		if a.Role == client.Analyst {
-			share = fmt.Sprint(a.Share)
+			share, quota = fmt.Sprint(a.Share), humanize.IBytes(a.QuotaBytes)
+		}
+		if a.StoredBytes > 0 {
+			stored = humanize.IBytes(a.StoredBytes)
 		}
 		if a.Revoked {
 			token = "revoked"
 		}
-		return []any{a.Name, a.Role, share, token, when(a.Created)}
+		return []any{a.Name, a.Role, share, token, when(a.Created), stored, quota}
 	})
 }

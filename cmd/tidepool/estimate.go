@@ -1,26 +1,17 @@
 package main
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"io"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/jobfile"
-	"github.com/tidepool-compute/tidepool/sandbox"
-)
-
-// A sample ends at whichever comes first, but has at least one shard.
-const (
-	sampleTime   = 3 * time.Second
-	sampleShards = 200
 )
 
 func newEstimateCommand() *cobra.Command {
@@ -36,9 +27,11 @@ func newEstimateCommand() *cobra.Command {
 			}
 			if shardTime == 0 {
 				cmd.PrintErrln("timing a few shards on this machine")
-				if shardTime, err = timeShards(cmd.Context(), file); err != nil {
+				tried, err := takeSample(cmd.Context(), file, sampleTime)
+				if err := cmp.Or(err, tried.checkConcats(file.Contract)); err != nil {
 					return err
 				}
+				shardTime = tried.took / time.Duration(tried.shards)
 			}
 			return show(cmd, writeEstimate)(pool.Estimate(cmd.Context(), client.EstimateRequest{
 				Shards: file.Contract.Shards, ShardSeconds: shardTime.Seconds(), Assurance: file.Assurance, Group: file.Group,
@@ -46,22 +39,6 @@ func newEstimateCommand() *cobra.Command {
 		})
 	cmd.Flags().DurationVar(&shardTime, "shard-time", 0, "take this for a shard's time, and run none")
 	return cmd
-}
-
-// timeShards returns the mean time of shards drawn from the whole job, since the first may be unlike the rest.
-func timeShards(ctx context.Context, file *jobfile.Job) (time.Duration, error) {
-	runner, err := file.Runner(sandbox.DefaultEngine)
-	if err != nil {
-		return 0, err
-	}
-	defer runner.Close()
-	began, shards := time.Now(), 0
-	for ; shards < sampleShards && time.Since(began) < sampleTime; shards++ {
-		if _, err := compute.Shard(ctx, runner.Program, file.Contract, rand.N(file.Contract.Shards), file.Timeout); err != nil {
-			return 0, err
-		}
-	}
-	return time.Since(began) / time.Duration(shards), nil
 }
 
 func writeEstimate(w io.Writer, e client.Estimate) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -72,8 +73,12 @@ func writePool(w io.Writer, pool client.Pool) {
 	writeField(w, "revoked", strings.Join(pool.RevokedGateways, ", "))
 	writeField(w, "jobs", tally(pool.Jobs))
 	fmt.Fprintln(w)
-	writeRows(w, "COORDINATOR ADDRESS ROLE REACHABLE", pool.Coordinators, func(c client.Coordinator) []any {
-		return []any{c.Name, c.Address, c.Role, c.Reachable}
+	writeRows(w, "COORDINATOR ADDRESS ROLE REACHABLE OBJECTS FREE", pool.Coordinators, func(c client.Coordinator) []any {
+		objects, free := "-", "-"
+		if c.Disk != nil {
+			objects, free = humanize.IBytes(c.Disk.ObjectBytes), humanize.IBytes(c.Disk.FreeBytes)
+		}
+		return []any{c.Name, c.Address, c.Role, c.Reachable, objects, free}
 	})
 }
 

@@ -18,6 +18,9 @@ func newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := tryConcats(cmd.Context(), file); err != nil {
+				return err
+			}
 			job, err := submitJob(cmd, pool, file, options)
 			if err == nil && wait {
 				cmd.PrintErrf("submitted job %s\n", job.ID)

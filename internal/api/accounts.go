@@ -23,15 +23,18 @@ var accountName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
 func viewAccount(account *schema.Account) client.Account {
 	view := client.Account{Name: account.Name, Role: client.Operator, Revoked: len(account.TokenHash) == 0, Created: timeOf(account.Created)}
 	if account.Role == schema.Role_ROLE_ANALYST {
-		view.Role, view.Share = client.Analyst, ledger.ShareOf(account)
+		view.Role, view.Share, view.QuotaBytes = client.Analyst, ledger.ShareOf(account), ledger.QuotaOf(account)
 	}
 	return view
 }
 
 func (s *server) listAccounts(*call) (any, error) {
 	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (list client.AccountList, _ error) {
+		values := l.ValueBytesByAnalyst()
 		for _, account := range l.Accounts() {
-			list.Accounts = append(list.Accounts, viewAccount(account))
+			view := viewAccount(account)
+			view.StoredBytes = values[account.Name] + l.HeldBytes(account.Name)
+			list.Accounts = append(list.Accounts, view)
 		}
 		return list, nil
 	})
@@ -105,16 +108,16 @@ func (s *server) editAccount(c *call, edit func(*schema.Account) (token string))
 	return s.putAccount(c, account, edit(account))
 }
 
-func (s *server) setShare(c *call) (any, error) {
+func (s *server) changeAccount(c *call) (any, error) {
 	var change client.AccountChange
 	if err := c.decode(&change); err != nil {
 		return nil, err
 	}
-	if err := checkShare(change.Share); err != nil {
+	if err := checkShare(change.Share); err != nil && (change.Share != 0 || change.QuotaBytes == 0) {
 		return nil, err
 	}
 	return s.editAccount(c, func(account *schema.Account) string {
-		account.Share = change.Share
+		account.Share, account.QuotaBytes = cmp.Or(change.Share, account.Share), cmp.Or(change.QuotaBytes, account.QuotaBytes)
 		return ""
 	})
 }

@@ -18,12 +18,12 @@ const manyCaught = 0.02
 
 func (s *server) getDiagnosis(*call) (any, error) {
 	status := s.node.Replica().Status()
-	coordinators := viewCoordinators(status)
+	coordinators, health, reports := viewCoordinators(status), s.node.Health(), s.node.Objects().Reports()
 	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		fleet := viewFleet(l, d)
 		return client.Diagnosis{Findings: []client.Finding{
 			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(l, status),
-			checkFleet(fleet), checkTrust(fleet), checkJobs(l, d), checkResults(l),
+			checkDisks(health, reports), checkProgress(health), checkFleet(fleet), checkTrust(fleet), checkJobs(l, d), checkResults(l),
 		}}, nil
 	})
 }

@@ -30,6 +30,8 @@ func (s *server) readPool() (client.Pool, error) {
 		Coordinators: viewCoordinators(s.node.Replica().Status()),
 		Jobs:         map[client.State]int{},
 	}
+	addDisks(view.Coordinators, s.node.Objects().Reports())
+	view.LoggedBytes = s.node.Health().LoggedBytes
 	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (client.Pool, error) {
 		record := l.Pool()
 		view.Epoch, view.Halted, view.Rules = record.Epoch, record.Halted, record.Rules

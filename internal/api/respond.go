@@ -11,6 +11,8 @@ import (
 	"net/http"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
@@ -28,7 +30,9 @@ func (s *server) refusalFor(err error) *client.Error {
 	}
 	status := http.StatusInternalServerError
 	switch {
-	case errors.Is(err, replica.ErrNotLeader):
+	case errors.Is(err, objects.ErrFull):
+		return refuse(http.StatusInsufficientStorage, "%v: delete old jobs, or ask an operator to make room", objects.ErrFull)
+	case errors.Is(err, replica.ErrNotLeader), errors.Is(err, coordinator.ErrNotStored):
 		status = http.StatusServiceUnavailable
 	case errors.Is(err, replica.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		status = http.StatusBadGateway

@@ -44,7 +44,7 @@ var routes = []route{
 
 	{http.MethodGet, "/accounts", operators, (*server).listAccounts},
 	{http.MethodPost, "/accounts", operators, (*server).addAccount},
-	{http.MethodPatch, "/accounts/{name}", operators, (*server).setShare},
+	{http.MethodPatch, "/accounts/{name}", operators, (*server).changeAccount},
 	{http.MethodPost, "/accounts/{name}/token", operators, (*server).renewToken},
 	{http.MethodDelete, "/accounts/{name}/token", operators, (*server).revokeToken},
 	{http.MethodGet, "/invitations", operators, (*server).listInvitations},

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,7 @@ type Coordinator struct {
 	running context.Context
 	logger  *slog.Logger
 	metrics *metrics
+	health  atomic.Pointer[Health]
 
 	// mu guards the core. No disk or socket is ever waited for under it.
 	mu       sync.Mutex
@@ -56,7 +58,7 @@ func Open(config Config) (*Coordinator, error) {
 		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
-		Objects: coreObjects{c}, Inventory: inventory,
+		Objects: coreObjects{c}, Inventory: inventory, OnHealth: c.health.Store,
 		Folders: runtime.GOMAXPROCS(0), OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
 	})
 	config.Replica.Version = schema.Version
@@ -125,6 +127,7 @@ func (c *Coordinator) stepAside(cause error) {
 
 func (c *Coordinator) follow() {
 	c.core.Follow()
+	c.health.Store(nil)
 	c.relieved.Broadcast()
 	for job := range c.watchers {
 		c.wakeWatchers(job)

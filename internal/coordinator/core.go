@@ -57,6 +57,8 @@ type CoreConfig struct {
 	OnChange func(job uint64)
 	// OnVotes, if set, is called when votes are durable, with how long the first of them waited.
 	OnVotes func(count int, waited time.Duration)
+	// OnHealth, if set, is called a few times a second while the core leads.
+	OnHealth func(*Health)
 	// OnDamage, if set, is called when the store lacks a value that was voted for.
 	OnDamage func(error)
 }
@@ -77,6 +79,7 @@ type Core struct {
 	ticks    int
 
 	uncommittedBytes int
+	loggedBytes      uint64
 	// refusals answer, at the next tick, the proposals that never reached the log.
 	refusals []func()
 }
@@ -253,6 +256,7 @@ func (c *Core) Propose(command *schema.Command, done func(ledger.Outcome)) {
 func (c *Core) append(entry []byte, done func(ledger.Outcome)) {
 	bytes := len(entry)
 	c.uncommittedBytes += bytes
+	c.loggedBytes += uint64(bytes)
 	c.log.Propose(entry, func(result any, err error) {
 		c.uncommittedBytes -= bytes
 		if done != nil {

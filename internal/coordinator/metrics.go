@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
@@ -34,6 +35,19 @@ var (
 	disputedDesc  = describe("disputed_jobs", "Sealed jobs on which a recheck disagreed.")
 	expiredDesc   = describe("expired_lease_shards_total", "Shards whose leases expired, since this leader began.")
 	lateDesc      = describe("late_answers_total", "Answers that came after their lease had ended, since this leader began.")
+)
+
+var (
+	diskDesc        = describe("disk_bytes", "The size of the disk that holds the data folder.")
+	roomDesc        = describe("disk_room_bytes", "What that disk has free beyond its reserve.")
+	objectBytesDesc = describe("object_bytes", "The bulk data that this coordinator holds.")
+	missingDesc     = describe("missing_objects", "Objects that this coordinator has yet to fetch.")
+	lostDesc        = describe("lost_objects", "Objects of which it finds no copy anywhere.")
+	cannotStoreDesc = describe("cannot_store", "1 if its last write of an object failed, other than for want of room.")
+	// These are zero on all but the leader.
+	fullDesc     = describe("disks_full", "1 while all work is paused because the disks are full.")
+	stalledDesc  = describe("stalled", "1 while the pool has work and makes no progress.")
+	hinderedDesc = describe("hindered_jobs", "Running jobs that are slowed or stopped by storage.")
 )
 
 func newMetrics(c *Coordinator) *metrics {
@@ -66,6 +80,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	collected := []prometheus.Metric{m.votes, m.voteWait, gauge(differedDesc, len(differed))}
+	collected = append(collected, storageMetrics(m.c.objects.Report(), m.c.Health())...)
 	m.c.locked(func() {
 		l, dispatcher, err := m.c.core.Leader()
 		collected = append(collected, flag(leadingDesc, err == nil), flag(haltedDesc, m.c.core.ledger.Pool().Halted != ""))
@@ -105,6 +120,14 @@ func leaderMetrics(l *ledger.Ledger, dispatcher *dispatch.Dispatcher) []promethe
 		collected = append(collected, gauge(agentsDesc, fleet.Standings[standing], string(standing)))
 	}
 	return collected
+}
+
+func storageMetrics(report objects.Report, health *Health) []prometheus.Metric {
+	return []prometheus.Metric{
+		gauge(diskDesc, int(report.TotalBytes)), gauge(roomDesc, int(report.Room())), gauge(objectBytesDesc, int(report.HeldBytes)),
+		gauge(missingDesc, report.Missing), gauge(lostDesc, report.Lost), flag(cannotStoreDesc, report.Trouble != ""),
+		flag(fullDesc, health.Full), flag(stalledDesc, health.Stall != ""), gauge(hinderedDesc, len(health.Hindrances)),
+	}
 }
 
 func gauge(desc *prometheus.Desc, value int, labels ...string) prometheus.Metric {

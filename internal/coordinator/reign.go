@@ -37,6 +37,7 @@ type reign struct {
 	sealers  []*sealer // one for each running job
 	uploads  uploads
 	stamps   stamps
+	watch    watch
 	rooms    rooms
 }
 
@@ -59,6 +60,7 @@ func (r *reign) tick() {
 	}
 	r.dispatcher.Tick(now)
 	r.reviewRoom(now)
+	r.reviewHealth(now)
 	r.reviewUploads(now)
 	r.proposeVotes()
 	r.raiseFloor(now)

@@ -133,14 +133,9 @@ func (r *reign) noteStoring(job uint64, err error) {
 	}
 }
 
-// RoomTrouble says why a running job is slowed or stopped for want of room, or returns "".
-func (c *Core) RoomTrouble(j *ledger.Job) string {
-	r := c.reign
-	if r == nil {
-		return ""
-	}
-	switch s := r.sealerOf(j.ID()); {
-	case s == nil:
+// hindrance says why a running job is slowed or stopped by storage, or returns "".
+func (r *reign) hindrance(s *sealer) string {
+	switch j := s.job; {
 	case r.rooms.Full:
 		return "the coordinators' disks are full: it goes on once an operator has made room, or jobs are deleted"
 	case s.room == used && r.rooms.overQuota[j.Order().Analyst]:

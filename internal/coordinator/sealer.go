@@ -35,6 +35,7 @@ type sealer struct {
 	room     room
 	runsTo   uint64
 	storeErr error
+	moved    mark
 
 	// The pages that root holds so far. Only the chore under way touches these.
 	root     *reduce.Folder

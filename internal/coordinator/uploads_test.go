@@ -27,6 +27,7 @@ type mapsRig struct {
 	*rig
 	shelf     map[objects.Name][]byte
 	inventory *objects.Inventory
+	health    *Health
 	// diskBytes is the size of the one disk, which holds the shelf and otherBytes.
 	diskBytes, otherBytes uint64
 	failPuts              error
@@ -54,6 +55,7 @@ func newMapsRig(t *testing.T, shards uint64, sessions ...uint64) *mapsRig {
 		lies: func(uint64, uint64) bool { return false }, delays: func(*wire.Lease) bool { return false },
 	}
 	m.core.config.Objects, m.core.config.Inventory = m, m.inventory
+	m.core.config.OnHealth = func(health *Health) { m.health = health }
 	m.add(sessions...)
 	return m
 }
@@ -241,7 +243,7 @@ func TestNoBlockIsAcceptedBeforeItsValueIsSafe(t *testing.T) {
 	m := newMapsRig(t, 8, 1, 2, 3)
 	m.failPuts = objects.ErrFull
 	m.pass(20 * time.Second)
-	if why := m.core.RoomTrouble(m.job()); m.job().Accepted() > 0 || !strings.Contains(why, "disks") {
+	if why := m.health.Hindrances[testJob]; m.job().Accepted() > 0 || !strings.Contains(why, "disks") {
 		t.Fatalf("%d shards are accepted, and the reason is %q", m.job().Accepted(), why)
 	}
 	m.failPuts = nil
@@ -370,7 +372,7 @@ func TestAJobThatHasUsedItsRoomWaitsAndFillsNoDisk(t *testing.T) {
 	m.diskBytes, m.delays = 24<<20, holdBack(0)
 	m.pass(time.Minute)
 	room := m.diskBytes - m.Reports()[0].Reserve()
-	if why := m.core.RoomTrouble(m.job()); m.peakBytes > room || !strings.Contains(why, "room") {
+	if why := m.health.Hindrances[testJob]; m.peakBytes > room || !strings.Contains(why, "room") {
 		t.Fatalf("it has stored %d bytes of %d, and the reason is %q", m.peakBytes, room, why)
 	}
 	m.diskBytes, m.delays = 1<<30, holdBack(1500)
@@ -384,7 +386,7 @@ func TestFullDisksPauseWorkButNotCancelling(t *testing.T) {
 	m.pass(time.Second)
 	runs := m.job().Runs()
 	m.pass(time.Second)
-	if why := m.core.RoomTrouble(m.job()); m.job().Runs() != runs || !strings.Contains(why, "full") {
+	if why := m.health.Hindrances[testJob]; m.job().Runs() != runs || !strings.Contains(why, "full") {
 		t.Fatalf("runs went from %d to %d, and the reason is %q", runs, m.job().Runs(), why)
 	}
 	m.do(&schema.Command{Op: &schema.Command_Cancel{Cancel: testJob}})
@@ -408,5 +410,25 @@ func TestALargeSumThatOverflowsFailsItsJob(t *testing.T) {
 	})
 	if failure := m.job().Failure(); failure == nil || failure.Shard != nil {
 		t.Fatalf("the job is %v: %v", m.job().State(), failure)
+	}
+}
+
+func TestAPoolWithWorkAndNoProgressIsNoticed(t *testing.T) {
+	m := newMapsRig(t, 100_000, 1, 2, 3)
+	m.until("shards were timed", func() bool { return m.job().TimedShards() > 10 })
+	m.delays = func(*wire.Lease) bool { return true }
+	if m.pass(stallPatience / 2); m.health.Stall != "" {
+		t.Fatalf("too soon: %s", m.health.Stall)
+	}
+	m.until("the stall was noticed", func() bool { return m.health.Stall != "" })
+	m.delays = holdBack(100_000)
+	m.until("the stall was over", func() bool { return m.health.Stall == "" })
+
+	m.core.Propose(&schema.Command{Op: &schema.Command_Note{Note: "never committed"}}, nil)
+	for end := m.now + 2*logPatience; m.now < end; m.now += TickInterval {
+		m.core.Tick()
+	}
+	if !strings.Contains(m.health.Stall, "log") {
+		t.Errorf("a log that commits nothing gave %q", m.health.Stall)
 	}
 }

@@ -49,7 +49,7 @@ func Open(cfg Config, machine Machine) (*Host, error) {
 		return nil, err
 	}
 	h.ctx, h.stop = context.WithCancelCause(context.Background())
-	h.fs = &patientFS{FS: cfg.FS, stop: h.ctx.Done(), warn: func(err error) {
+	h.fs = &patientFS{FS: cfg.FS, ballast: newBallast(cfg.FS, cfg.Dir), stop: h.ctx.Done(), warn: func(err error) {
 		cfg.Logger.Warn("this coordinator stores nothing until there is room", "error", err)
 	}}
 	cfg.FS = h.fs
@@ -106,6 +106,7 @@ func (h *Host) Run(ctx context.Context) error {
 		h.spawn(func() { h.work(lane) })
 	}
 	h.spawn(h.scrub)
+	h.spawn(func() { h.fs.ballast.keepFilled(h.ctx) })
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
 	for {

@@ -10,12 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A patientFS turns a full disk into a slow one: what needs room waits for it.
+// A patientFS turns a full disk into a slow one: what needs room takes it from the ballast, or waits for it.
 // Nothing is acknowledged meanwhile, a leader hands over, and the coordinator
 // goes on by itself once there is room. A failed sync is never tried again,
 // since the kernel may have dropped the data.
 type patientFS struct {
 	vfs.FS
+	ballast *ballast
 	stop    <-chan struct{}
 	waiting atomic.Pointer[error]
 	warn    func(error)
@@ -30,6 +31,9 @@ func (fs *patientFS) retry(attempt func() error) error {
 				fs.waiting.Store(nil)
 			}
 			return err
+		}
+		if !errors.Is(err, syscall.EMFILE) && fs.ballast.release() {
+			continue
 		}
 		if fs.waiting.Swap(new(err)) == nil {
 			fs.warn(err)

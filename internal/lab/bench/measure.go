@@ -55,6 +55,9 @@ type Run struct {
 	// Connections were opened by newcomers, and by agents that had lost theirs.
 	Connections uint64  `json:"connections"`
 	Usage       []Usage `json:"usage,omitempty"`
+	// LoggedBytes went through the replicated log.
+	LoggedBytes uint64     `json:"logged_bytes,omitempty"`
+	Disks       []DiskPeak `json:"disks,omitempty"`
 
 	// Stretch is the wall time over the ideal, or zero for a fleet that runs flat out.
 	Stretch float64 `json:"stretch"`
@@ -74,6 +77,8 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 
 	usage, fleetBefore := r.watchUsage(), r.FleetReport()
 	defer usage()
+	storage := r.watchStorage(ctx)
+	defer storage(&run)
 	run.began = time.Now()
 	submitted, err := r.Analyst.Submit(ctx, file, options)
 	if err != nil {
@@ -85,6 +90,7 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 	}
 	run.Usage = usage()
 	time.Sleep(fleet.ReportEvery)
+	storage(&run)
 	fleetAfter, shards := r.FleetReport(), float64(job.Shards)
 
 	run.Job, run.State, run.ResultHash = ended.ID, ended.State, ended.ResultHash

@@ -96,6 +96,14 @@ func (r Result) writeRuns(table io.Writer) {
 	figure("runs a shard", "%.3f", func(run Run) float64 { return run.RunsPerShard })
 	figure("with lost runs", "%.3f", func(run Run) float64 { return run.ComputedPerShard })
 	figure("bytes a shard", "%.0f", func(run Run) float64 { return run.BytesPerShard })
+	figure("through the log", "%.1f MB", func(run Run) float64 { return float64(run.LoggedBytes) / 1e6 })
+	for i, disk := range r.Runs[0].Disks {
+		if disk.ObjectBytes > 0 {
+			row(disk.Name+" at its peak", func(run Run) string {
+				return fmt.Sprintf("%s of objects, %s of the disk", humanize.IBytes(run.Disks[i].ObjectBytes), humanize.IBytes(run.Disks[i].UsedBytes))
+			})
+		}
+	}
 	for _, role := range r.Runs[0].Usage {
 		row(fmt.Sprintf("%s × %d", role.Role, role.Processes), func(run Run) string { return run.usageOf(role.Role).String() })
 	}

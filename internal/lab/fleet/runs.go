@@ -42,6 +42,13 @@ func Quick() Run {
 	return r
 }
 
+// Maps is a tenth of [Full], ten times as fast, so that its coordinators see the whole fleet's rate.
+func Maps() Run {
+	r := Full()
+	r.Name, r.SpeedUp, r.Shards, r.Fleet.Agents = "maps", 10, 200_000, 4_000
+	return r
+}
+
 // InOffices is [Full] on machines of eight platforms, which pause and drift. Most belong to 40 offices.
 func InOffices() Run {
 	r := Full()

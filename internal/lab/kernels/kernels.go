@@ -26,20 +26,34 @@ import (
 //go:embed sums.wasm
 var Sums []byte
 
+//go:generate clang-19 --target=wasm32-wasi -O2 -mbulk-memory -nostdlib -Wl,-z,stack-size=8192,--stack-first,--strip-all -o maps.wasm src/maps.c
+
+// mapsKernel is for a job that has wet cells.
+//
+//go:embed maps.wasm
+var mapsKernel []byte
+
 // Admitted returns Sums after admission.
-var Admitted = sync.OnceValue(func() []byte {
-	admitted, err := sandbox.Admit(Sums)
-	if err != nil {
-		panic(err)
-	}
-	return admitted
-})
+var Admitted = admitOnce(Sums)
+
+var admittedMaps = admitOnce(mapsKernel)
+
+func admitOnce(kernel []byte) func() []byte {
+	return sync.OnceValue(func() []byte {
+		admitted, err := sandbox.Admit(kernel)
+		if err != nil {
+			panic(err)
+		}
+		return admitted
+	})
+}
 
 // The usual numbers of sums.
 const (
 	MainRun    = 682     // a loss for each building of Muncie
 	SmallValue = 8       // 64 bytes
 	Map        = 250_000 // a grid of 500 × 500
+	MapWet     = 60_000  // the cells of it that a flood reaches
 )
 
 const (
@@ -57,6 +71,10 @@ type Job struct {
 
 	// Sums is how many non-zero i64 sums a shard writes, or 1 if it is zero.
 	Sums int
+	// Wet, if set, makes the sums f64, of which only so many are not zero: along a river, or else
+	// Scattered. That takes another kernel, src/maps.c, which knows none of the fields below.
+	Wet       int
+	Scattered bool
 	// Top adds a row of two f64 from each shard: its total and its index.
 	Top bool
 	// Input, unless it is nil, is read whole by every shard.
@@ -66,16 +84,31 @@ type Job struct {
 	Trap, Exit, Loop, OutOfMemory []uint64
 }
 
+// kernel returns the job's, as submitted and as admitted.
+func (j Job) kernel() (submitted, admitted []byte) {
+	if j.Wet > 0 {
+		return mapsKernel, admittedMaps()
+	}
+	return Sums, Admitted()
+}
+
 // Contract returns the contract that the job's file gives.
 func (j Job) Contract() *contract.Contract {
 	sums := cmp.Or(j.Sums, 1)
+	_, admitted := j.kernel()
 	c := &contract.Contract{
-		Kernel:      contract.HashOf(Admitted()),
+		Kernel:      contract.HashOf(admitted),
 		Args:        []string{strconv.Itoa(sums)},
 		Seed:        cmp.Or(j.Seed, "1"),
 		Shards:      j.Shards,
 		MemoryBytes: contract.DefaultMemoryBytes,
 		Outputs:     []contract.Output{{Name: "sums", Type: contract.I64, Length: uint32(sums), Reduce: contract.Sum}},
+	}
+	if j.Wet > 0 {
+		c.Args, c.Outputs[0].Type = append(c.Args, strconv.Itoa(min(j.Wet, sums))), contract.F64
+	}
+	if j.Scattered {
+		c.Args = append(c.Args, "scattered")
 	}
 	if j.Top {
 		c.Args = append(c.Args, "top")
@@ -109,7 +142,8 @@ func (j Job) Inputs() map[string][]byte {
 
 // Load compiles the job for the default engine.
 func (j Job) Load() (*sandbox.Program, error) {
-	return sandbox.Load(sandbox.DefaultEngine, j.Contract(), Admitted(), inputs.Memory(j.Contract(), j.Inputs()))
+	_, admitted := j.kernel()
+	return sandbox.Load(sandbox.DefaultEngine, j.Contract(), admitted, inputs.Memory(j.Contract(), j.Inputs()))
 }
 
 // Write puts the kernel, the input and job.toml in dir, and returns the job file's path.
@@ -118,7 +152,8 @@ func (j Job) Write(dir string) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	files := map[string][]byte{"job.toml": text, "sums.wasm": Sums}
+	submitted, _ := j.kernel()
+	files := map[string][]byte{"job.toml": text, "sums.wasm": submitted}
 	if j.Input != nil {
 		files[inputName] = j.Input
 	}

@@ -75,5 +75,9 @@ func describeAccount(account *schema.Account) string {
 	if account.Role == schema.Role_ROLE_OPERATOR {
 		role = "operator"
 	}
-	return fmt.Sprintf("set account %q: %s, share %g", account.Name, role, ShareOf(account))
+	action := fmt.Sprintf("set account %q: %s, share %g", account.Name, role, ShareOf(account))
+	if account.QuotaBytes > 0 {
+		action += fmt.Sprintf(", quota %d bytes", account.QuotaBytes)
+	}
+	return action
 }

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/tidepool-compute/tidepool/compute"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// A sample ends at whichever comes first, but has at least one shard.
+const (
+	sampleTime   = 3 * time.Second
+	sampleShards = 200
+)
+
+// A sample is some shards that were drawn from the whole job, since the first may be unlike the rest.
+type sample struct {
+	shards int
+	took   time.Duration
+	// fewestRows is the least that any of them wrote to each output.
+	fewestRows map[string]int
+}
+
+// takeSample returns what it has so far with any error.
+func takeSample(ctx context.Context, file *jobfile.Job, patience time.Duration) (s sample, err error) {
+	runner, err := file.Runner(sandbox.DefaultEngine)
+	if err != nil {
+		return s, err
+	}
+	defer runner.Close()
+	s.fewestRows = map[string]int{}
+	for began := time.Now(); s.shards < sampleShards && s.took < patience; s.shards, s.took = s.shards+1, time.Since(began) {
+		leaf, err := compute.Shard(ctx, runner.Program, file.Contract, rand.N(file.Contract.Shards), file.Timeout)
+		if err != nil {
+			return s, err
+		}
+		for name, table := range leaf.Outputs() {
+			if s.shards == 0 || table.Rows() < s.fewestRows[name] {
+				s.fewestRows[name] = table.Rows()
+			}
+		}
+	}
+	return s, nil
+}
+
+// checkConcats refuses a job that is all but certain to pass the limit of a concat output.
+//
+// If n shards drawn at random all wrote at least so many rows, then the share of all shards
+// that do is at least risk^(1/n), but for that risk: 95% after 200 shards, and 40% after 10.
+func (s sample) checkConcats(c *contract.Contract) error {
+	const risk = 1e-4
+	for _, o := range c.Outputs {
+		each := uint64(s.fewestRows[o.Name] * o.RowBytes())
+		if o.Reduce == contract.Concat && math.Pow(risk, 1/float64(s.shards))*float64(each*c.Shards) > contract.MaxConcatBytes {
+			return fmt.Errorf("output %s would pass its limit of %s: each of %d shards that were tried wrote at least %s, so at most %s shards fit. Use fewer shards or rows, or another reduce",
+				o.Name, humanize.IBytes(contract.MaxConcatBytes), s.shards, humanize.IBytes(each), count(contract.MaxConcatBytes/each))
+		}
+	}
+	return nil
+}
+
+// tryConcats runs a job that has a concat output for a moment, to see whether that can fit. Any other fault is for the pool to find.
+func tryConcats(ctx context.Context, file *jobfile.Job) error {
+	const patience, hardLimit = time.Second / 2, 3 * time.Second
+	if !slices.ContainsFunc(file.Contract.Outputs, func(o contract.Output) bool { return o.Reduce == contract.Concat }) {
+		return nil
+	}
+	ctx, stop := context.WithTimeout(ctx, hardLimit)
+	defer stop()
+	s, _ := takeSample(ctx, file, patience)
+	return s.checkConcats(file.Contract)
+}

@@ -1,0 +1,110 @@
+package coordinator
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+const (
+	healthInterval = 250 * time.Millisecond
+	// logPatience is how long the log may commit none of the entries that it has.
+	logPatience = 10 * time.Second
+	// A pool is stalled when no job has moved for stallPatience, and for stallShards of its
+	// shards' times besides if agents are running any. That is two votes on a large, slow block.
+	stallPatience = time.Minute
+	stallShards   = 32
+)
+
+// Health is what holds the pool's work back, as its leader last saw it. Nothing changes it once it is made.
+type Health struct {
+	Storage
+	// Hindrances says why a running job is slowed or stopped by storage, for each that is.
+	Hindrances map[uint64]string
+	// Stall is set if the pool has work and makes no progress, whatever the cause.
+	Stall string
+	// LoggedBytes is the size of all that this coordinator has proposed since it started.
+	LoggedBytes uint64
+}
+
+// Health never waits, so it may be called from inside [Coordinator.Read].
+func (c *Coordinator) Health() *Health {
+	if health := c.health.Load(); health != nil {
+		return health
+	}
+	return &Health{Storage: Storage{RoomBytes: math.MaxUint64}}
+}
+
+// A mark is when a count last changed.
+type mark struct {
+	count uint64
+	since time.Duration
+}
+
+// stillFor takes the count as it is now, and returns how long it has been so. Time while it need not move is left out.
+func (m *mark) stillFor(now time.Duration, count uint64, shouldMove bool) time.Duration {
+	if count != m.count || !shouldMove || m.since == 0 {
+		*m = mark{count, now}
+	}
+	return now - m.since
+}
+
+// watch is what a leader needs to notice a stall.
+type watch struct {
+	due, busyUntil time.Duration
+	busy           bool
+	log            mark
+}
+
+func (r *reign) reviewHealth(now time.Duration) {
+	if now < r.watch.due || r.config.OnHealth == nil {
+		return
+	}
+	r.watch.due = now + healthInterval
+	health := &Health{Storage: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
+	for _, s := range r.sealers {
+		if why := r.hindrance(s); why != "" {
+			health.Hindrances[s.job.ID()] = why
+		}
+	}
+	r.config.OnHealth(health)
+}
+
+func (r *reign) findStall(now time.Duration) string {
+	if still := r.watch.log.stillFor(now, r.ledger.Pool().Applied, r.uncommittedBytes > 0); still > logPatience {
+		return fmt.Sprintf("the log has committed nothing for %v", still.Round(time.Second))
+	}
+	shortest, mayBeRunning := time.Duration(math.MaxInt64), false
+	for _, s := range r.sealers {
+		j := s.job
+		// Rechecks move the first count, and all other work the second.
+		still := s.moved.stillFor(now, j.Unsettled()+j.Screened()<<32, !j.Settings().Paused)
+		if !j.Settings().Paused {
+			shortest = min(shortest, still)
+			mayBeRunning = mayBeRunning || j.Unsettled() > 0 && still < stallPatience+blockPatience(j)
+		}
+	}
+	if shortest == math.MaxInt64 || shortest < stallPatience || mayBeRunning && r.anySlotBusy(now) {
+		return ""
+	}
+	return fmt.Sprintf("jobs are running, but none has moved for %v", shortest.Round(time.Second))
+}
+
+func blockPatience(j *ledger.Job) time.Duration {
+	if j.TimedShards() == 0 {
+		const votes = 3
+		return votes * time.Duration(min(j.Order().TimeoutMs, math.MaxUint32)) * time.Millisecond
+	}
+	return time.Duration(stallShards * j.ShardSeconds() * float64(time.Second))
+}
+
+// anySlotBusy counts the whole fleet, so it remembers its answer for a while.
+func (r *reign) anySlotBusy(now time.Duration) bool {
+	const keepFor = 10 * time.Second
+	if now >= r.watch.busyUntil {
+		r.watch.busy, r.watch.busyUntil = r.dispatcher.Fleet("").BusySlots > 0, now+keepFor
+	}
+	return r.watch.busy
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+// Ballast is disk space that a coordinator holds for the day when something else
+// fills its disk. The log then gets it, a slice at a time, so that elections and
+// the commands that make room still work. A program that goes on filling the disk
+// takes only the slices that have been let go.
+type ballast struct {
+	fs  vfs.FS
+	dir string
+
+	mu     sync.Mutex
+	slices int
+}
+
+const (
+	ballastSlices     = 16
+	ballastSliceBytes = 4 << 20
+	// On a small disk, all the slices take no more than one part in ballastShare.
+	ballastShare = 64
+)
+
+func (b *ballast) path(slice int) string { return b.fs.PathJoin(b.dir, strconv.Itoa(slice)) }
+
+// newBallast counts on all the slices, since an earlier start may have left any of them.
+func newBallast(fs vfs.FS, data string) *ballast {
+	b := &ballast{fs: fs, dir: fs.PathJoin(data, "ballast")}
+	if names, _ := fs.List(b.dir); len(names) > 0 {
+		b.slices = ballastSlices
+	}
+	return b
+}
+
+func (b *ballast) keepFilled(ctx context.Context) {
+	const interval = time.Minute
+	for ok := true; ok; ok = wait.For(ctx, interval) {
+		b.refill()
+	}
+}
+
+// refill takes all the slices, if the disk can well spare them. It is best effort: without them a full disk only stops sooner.
+func (b *ballast) refill() {
+	usage, err := b.fs.GetDiskUsage(b.fs.PathDir(b.dir))
+	size := min(ballastSliceBytes, usage.TotalBytes/ballastShare/ballastSlices)
+	const spareTimes = 4
+	if err != nil || usage.AvailBytes < spareTimes*ballastSlices*size || b.fs.MkdirAll(b.dir, 0o700) != nil {
+		return
+	}
+	for slice := range ballastSlices {
+		file, err := b.fs.OpenReadWrite(b.path(slice), vfs.WriteCategoryUnspecified)
+		if err != nil || errors.Join(file.Preallocate(0, int64(size)), file.Close()) != nil {
+			break
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.slices = ballastSlices
+}
+
+// release frees one slice, and reports whether there was any.
+func (b *ballast) release() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for b.slices > 0 {
+		if b.slices--; b.fs.Remove(b.path(b.slices)) == nil {
+			return true
+		}
+	}
+	return false
+}
