@@ -97,24 +97,35 @@ type Pool struct {
 	Client   *client.Client
 	Progress Progress
 
-	submitting sync.Mutex // so that a file that jobs share is uploaded once
+	first sync.Once
 }
+
+// submitTurns hides the round trips of many scenarios, within a pool's limit on uploads at once.
+var submitTurns = semaphore.NewWeighted(4)
 
 // poolNote is the random part of a job's submission key. With it, a study that
 // was interrupted finds its jobs again.
 const poolNote = "submission.key"
 
 // Run implements Runner.
-func (p *Pool) Run(ctx context.Context, job *Job) error {
-	if err := p.submit(ctx, job); err != nil {
+func (p *Pool) Run(ctx context.Context, job *Job) (err error) {
+	// The first job goes alone, and uploads the kernel for all.
+	submitted := false
+	p.first.Do(func() { submitted, err = true, p.submit(ctx, job) })
+	if !submitted {
+		err = p.submit(ctx, job)
+	}
+	if err != nil {
 		return err
 	}
 	return p.wait(ctx, job)
 }
 
 func (p *Pool) submit(ctx context.Context, job *Job) error {
-	p.submitting.Lock()
-	defer p.submitting.Unlock()
+	if err := submitTurns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer submitTurns.Release(1)
 	random, err := os.ReadFile(job.note(poolNote))
 	if err != nil || len(random) == 0 {
 		random = []byte(rand.Text())
