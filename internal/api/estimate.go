@@ -6,6 +6,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -54,11 +55,11 @@ func fairShare(l *ledger.Ledger, analyst *schema.Account) float64 {
 // forecast completes an estimate that has its shards and their time.
 func forecast(job client.Estimate, assurance schema.Assurance, fleet dispatch.Fleet, share float64) client.Estimate {
 	shards, runs := float64(job.Shards), float64(quorum.Trusted)
-	switch assurance {
-	case schema.Assurance_ASSURANCE_STRICT:
-		runs = quorum.Full
-	case schema.Assurance_ASSURANCE_SCREENING:
+	switch {
+	case assurance == schema.Assurance_ASSURANCE_SCREENING:
 		runs = screenedRuns
+	case assurance == schema.Assurance_ASSURANCE_STRICT || draw.Allowance(job.Shards, fleet.Agents, int(share*float64(fleet.Slots))) == 0:
+		runs = quorum.Full
 	}
 	// Novices start on single shards, each run in full, until they are trusted.
 	novices := fleet.Standings[ledger.Novice]
@@ -68,7 +69,7 @@ func forecast(job client.Estimate, assurance schema.Assurance, fleet dispatch.Fl
 	work := shards * job.ShardSeconds * job.RunsPerShard
 	job.CoreHours, job.Slots = work/3600, share*fleet.Capacity
 	owners := quorum.Full
-	if novices == 0 && fleet.Agents > 0 && runs < quorum.Full {
+	if novices == 0 && fleet.Agents > 0 && assurance != schema.Assurance_ASSURANCE_STRICT {
 		owners = quorum.Trusted
 	}
 	if fleet.Owners < owners {
