@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,11 +20,15 @@ const manyCaught = 0.02
 func (s *server) getDiagnosis(*call) (any, error) {
 	status := s.node.Replica().Status()
 	coordinators, health, reports := viewCoordinators(status), s.node.Health(), s.node.Objects().Reports()
-	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
-		fleet := viewFleet(l, d)
+	fleet, fleetErr := s.readFleet()
+	jobs, jobsErr := s.checkJobs()
+	if err := cmp.Or(fleetErr, jobsErr); err != nil {
+		return nil, err
+	}
+	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
 			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(l, status),
-			checkDisks(health, reports), checkProgress(health), checkFleet(fleet), checkTrust(fleet), checkJobs(l, d), checkResults(l),
+			checkDisks(health, reports), checkProgress(health), checkFleet(fleet), checkTrust(fleet), jobs, checkResults(l),
 		}}, nil
 	})
 }
@@ -75,18 +80,21 @@ func checkTrust(fleet client.Fleet) client.Finding {
 	return finding(client.Fine, "trust", "%d trusted, %d caught, %d banned", fleet.Standings[client.Trusted], caught, fleet.Standings[client.Banned])
 }
 
-func checkJobs(l *ledger.Ledger, d *dispatch.Dispatcher) client.Finding {
-	running := 0
-	for _, j := range l.OpenJobs() {
-		if stateOf(j) != client.Running {
-			continue
+func (s *server) checkJobs() (client.Finding, error) {
+	running, waits := 0, ""
+	err := s.node.WalkJobs(func(j *ledger.Job, d *dispatch.Dispatcher) bool {
+		if stateOf(j) == client.Running {
+			running++
+			if why := d.Waiting(j.ID()); why != "" {
+				waits = fmt.Sprintf("a job of %s waits: %s", j.Order().Analyst, why)
+			}
 		}
-		if why := d.Waiting(j.ID()); why != "" {
-			return finding(client.Warning, "jobs", "a job of %s waits: %s", j.Order().Analyst, why)
-		}
-		running++
+		return waits == ""
+	})
+	if waits != "" {
+		return finding(client.Warning, "jobs", "%s", waits), err
 	}
-	return finding(client.Fine, "jobs", "%d running, and none waits", running)
+	return finding(client.Fine, "jobs", "%d running, and none waits", running), err
 }
 
 // disputeWarning is how long a dispute stays a warning if its job is deleted, which recalls no export.

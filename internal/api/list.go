@@ -18,23 +18,28 @@ func (s *server) listJobs(c *call) (any, error) {
 	if !slices.Contains([]client.State{"", client.Running, client.Paused, client.Sealed, client.Screened, client.Failed, client.Cancelled}, state) {
 		return nil, invalid("state is %.40q, but must be running, paused, sealed, screened, failed or cancelled", state)
 	}
-	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
+	left, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (int, error) {
 		older, err := jobsBefore(l, c.account.Name, after)
-		list := client.JobPage{Jobs: []client.Job{}}
-		for _, j := range slices.Backward(older) {
-			if !mayRead(c.account.Name, j) || state != "" && stateOf(j) != state || label != "" && !slices.Contains(j.Settings().Labels, label) {
-				continue
-			}
-			if len(list.Jobs) == size {
-				list.Next = list.Jobs[size-1].ID
-				break
-			}
+		return len(older), err
+	})
+	list := client.JobPage{Jobs: []client.Job{}}
+	if err != nil || left == 0 {
+		return list, err
+	}
+	err = s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
+		left--
+		switch j := l.Jobs()[left]; {
+		case !mayRead(c.account.Name, j) || state != "" && stateOf(j) != state || label != "" && !slices.Contains(j.Settings().Labels, label):
+		case len(list.Jobs) == size:
+			list.Next = list.Jobs[size-1].ID
+		default:
 			job := viewJob(j, d)
 			job.Log = ""
 			list.Jobs = append(list.Jobs, job)
 		}
-		return list, err
+		return list.Next == "" && left > 0
 	})
+	return list, err
 }
 
 // jobsBefore returns the jobs submitted before the one with a name, or all if the name is empty.

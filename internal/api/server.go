@@ -30,9 +30,11 @@ type Options struct {
 
 type server struct {
 	Options
-	node       *coordinator.Coordinator
-	limits     *limits
-	admissions *admissions
+	node        *coordinator.Coordinator
+	limits      *limits
+	admissions  *admissions
+	fleet       reused[client.Fleet]
+	workerPages reused[client.WorkerPage]
 	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
 	editing sync.Mutex
 }

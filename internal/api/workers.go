@@ -17,20 +17,40 @@ import (
 // maxKinds bounds the versions and platforms that are told apart, since agents can claim any.
 const maxKinds = 50
 
-func (s *server) getFleet(*call) (any, error) {
-	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) { return viewFleet(l, d), nil })
+// workersAtOnce is how many workers a walk looks at between two readings of the clock.
+const workersAtOnce = 256
+
+// walkWorkers visits the workers after one, until visit returns false.
+func (s *server) walkWorkers(after int, visit func(*ledger.Ledger, *dispatch.Dispatcher, *ledger.Worker) (more bool)) error {
+	return s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
+		for end := min(after+workersAtOnce, len(l.Workers())); after < end; after++ {
+			if !visit(l, d, l.Workers()[after]) {
+				return false
+			}
+		}
+		return after < len(l.Workers())
+	})
 }
 
-func viewFleet(l *ledger.Ledger, d *dispatch.Dispatcher) client.Fleet {
-	attached := d.Fleet("")
-	fleet := client.Fleet{
-		Enrolled: len(l.Workers()), Connected: attached.Agents, Owners: attached.Owners, Slots: attached.Slots, Busy: attached.BusySlots,
-		Standings: map[client.Standing]int{}, Versions: commonest(attached.Versions), Platforms: commonest(attached.Platforms),
-	}
-	for _, w := range l.Workers() {
-		fleet.Standings[client.Standing(l.Standing(w))]++
-	}
-	return fleet
+func (s *server) getFleet(*call) (any, error) { return s.readFleet() }
+
+func (s *server) readFleet() (client.Fleet, error) {
+	return s.fleet.get(s, "", func() (client.Fleet, error) {
+		attached, err := read(s, func(_ *ledger.Ledger, d *dispatch.Dispatcher) (dispatch.Fleet, error) { return d.Fleet(""), nil })
+		if err != nil {
+			return client.Fleet{}, err
+		}
+		fleet := client.Fleet{
+			Connected: attached.Agents, Owners: attached.Owners, Slots: attached.Slots, Busy: attached.BusySlots,
+			Standings: map[client.Standing]int{}, Versions: commonest(attached.Versions), Platforms: commonest(attached.Platforms),
+		}
+		err = s.walkWorkers(0, func(l *ledger.Ledger, _ *dispatch.Dispatcher, w *ledger.Worker) bool {
+			fleet.Enrolled++
+			fleet.Standings[client.Standing(l.Standing(w))]++
+			return true
+		})
+		return fleet, err
+	})
 }
 
 func commonest(counts map[string]int) map[string]int {
@@ -87,19 +107,19 @@ func (s *server) listWorkers(c *call) (any, error) {
 	if !slices.Contains([]ledger.Standing{"", ledger.Novice, ledger.Trusted, ledger.Caught, ledger.Banned}, standing) {
 		return nil, invalid("standing is %.40q, but must be novice, trusted, caught or banned", standing)
 	}
-	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
+	return s.workerPages.get(s, c.URL.RawQuery, func() (client.WorkerPage, error) {
 		list := client.WorkerPage{Workers: []client.Worker{}}
-		for _, w := range l.Workers()[min(int(last), len(l.Workers())):] {
-			if standing != "" && l.Standing(w) != standing || owner != "" && w.OwnerName() != owner {
-				continue
-			}
-			if len(list.Workers) == size {
+		err := s.walkWorkers(int(last), func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+			switch {
+			case standing != "" && l.Standing(w) != standing || owner != "" && w.OwnerName() != owner:
+			case len(list.Workers) == size:
 				list.Next = fmt.Sprint(list.Workers[size-1].ID)
-				break
+			default:
+				list.Workers = append(list.Workers, viewWorker(l, d, w))
 			}
-			list.Workers = append(list.Workers, viewWorker(l, d, w))
-		}
-		return list, nil
+			return list.Next == ""
+		})
+		return list, err
 	})
 }
 

@@ -42,6 +42,8 @@ type Coordinator struct {
 	metrics *metrics
 	health  atomic.Pointer[Health]
 
+	// walking is held through each step of a [Coordinator.Walk].
+	walking sync.Mutex
 	// mu guards the core. No disk or socket is ever waited for under it.
 	mu       sync.Mutex
 	core     *Core

@@ -89,30 +89,42 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			collected = append(collected, leaderMetrics(l, dispatcher)...)
 		}
 	})
-	for _, metric := range collected {
+	for _, metric := range append(collected, m.jobMetrics()...) {
 		out <- metric
 	}
 }
 
-func leaderMetrics(l *ledger.Ledger, dispatcher *dispatch.Dispatcher) []prometheus.Metric {
-	var running, waiting, disputed, unsettled int
-	for _, j := range l.Jobs() {
-		if j.Dispute() != nil && !j.Deleted() {
-			disputed++
-		}
+// jobMetrics returns none unless this coordinator leads.
+func (m *metrics) jobMetrics() []prometheus.Metric {
+	var running, waiting, unsettled int
+	err := m.c.WalkJobs(func(j *ledger.Job, d *dispatch.Dispatcher) bool {
 		if j.Running() {
 			running++
 			unsettled += int(j.Unsettled())
-			if !j.Settings().Paused && dispatcher.Waiting(j.ID()) != "" {
+			if !j.Settings().Paused && d.Waiting(j.ID()) != "" {
 				waiting++
 			}
+		}
+		return true
+	})
+	if err != nil {
+		return nil
+	}
+	return []prometheus.Metric{gauge(runningDesc, running), gauge(waitingDesc, waiting), gauge(unsettledDesc, unsettled)}
+}
+
+func leaderMetrics(l *ledger.Ledger, dispatcher *dispatch.Dispatcher) []prometheus.Metric {
+	disputed := 0
+	for _, j := range l.DisputedJobs() {
+		if !j.Deleted() {
+			disputed++
 		}
 	}
 	fleet := dispatcher.Fleet("")
 	expired, late := dispatcher.Losses()
 	collected := []prometheus.Metric{
 		gauge(slotsDesc, fleet.Slots), gauge(busyDesc, fleet.BusySlots),
-		gauge(runningDesc, running), gauge(waitingDesc, waiting), gauge(unsettledDesc, unsettled), gauge(disputedDesc, disputed),
+		gauge(disputedDesc, disputed),
 		prometheus.MustNewConstMetric(expiredDesc, prometheus.CounterValue, float64(expired)),
 		prometheus.MustNewConstMetric(lateDesc, prometheus.CounterValue, float64(late)),
 	}

@@ -1,0 +1,49 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// walkStep is how long a walk keeps the lock at a time, apart from its last call.
+const walkStep = time.Millisecond
+
+// Walk is [Coordinator.Peek] for a look at many jobs or workers. It calls next until that
+// returns false, and lets the coordinator work in between, so next keeps its place as a number.
+// Walks take turns, so however many there are, other callers wait for one step at most.
+func (c *Coordinator) Walk(next func(*ledger.Ledger, *dispatch.Dispatcher) (more bool)) error {
+	for more := true; more; {
+		c.walking.Lock()
+		err := c.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
+			for began := time.Now(); more && time.Since(began) < walkStep; {
+				more = next(l, d)
+			}
+			return nil
+		})
+		if c.walking.Unlock(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WalkJobs visits the jobs that are open when it starts, until visit returns false.
+func (c *Coordinator) WalkJobs(visit func(*ledger.Job, *dispatch.Dispatcher) (more bool)) error {
+	var ids []uint64
+	err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		for _, j := range l.OpenJobs() {
+			ids = append(ids, j.ID())
+		}
+		return nil
+	})
+	if err != nil || len(ids) == 0 {
+		return err
+	}
+	return c.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
+		j := l.Job(ids[0])
+		ids = ids[1:]
+		return visit(j, d) && len(ids) > 0
+	})
+}
