@@ -52,13 +52,14 @@ func newResults(job *Job, block reduce.Block) *results {
 // An error is this machine's fault, and says nothing of the shard.
 func (r *results) add(shard uint64, result sandbox.Result, err error) (*wire.Answer, error) {
 	end := ending{result: result}
-	if failure, ok := errors.AsType[*sandbox.Failure](err); ok {
+	switch failure, failed := errors.AsType[*sandbox.Failure](err); {
+	case failed:
 		end.answer = failureAnswer(shard, failure.Reason, failure.Log)
-	} else if errors.Is(err, sandbox.ErrTimeout) {
+	case errors.Is(err, sandbox.ErrTimeout):
 		end.answer = &wire.Answer{Kind: wire.Answer_KIND_TIMED_OUT, Shard: shard, TimeoutMs: r.job.frame.GetTimeoutMs()}
-	} else if errors.Is(err, sandbox.ErrTooCostly) || errors.Is(err, sandbox.ErrCrashed) {
+	case errors.Is(err, sandbox.ErrTooCostly) || errors.Is(err, sandbox.ErrCrashed):
 		end.answer = &wire.Answer{Kind: wire.Answer_KIND_CRASHED, Shard: shard}
-	} else if err != nil {
+	case err != nil:
 		return nil, err
 	}
 

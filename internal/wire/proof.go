@@ -130,7 +130,8 @@ func (k *VoteKey) sum(contractHash [sha256.Size]byte, a *Answer) []byte {
 		digest = sha256.Sum256(a.Value)
 	}
 	block := a.GetLease().GetBlock().Key()
-	text := append(k.text[:0], contractHash[:]...)
+	text := k.text[:0]
+	text = append(text, contractHash[:]...)
 	for _, number := range [...]uint64{block.Job, block.Start, uint64(block.Level), uint64(a.Kind), a.Shard, a.TimeoutMs} {
 		text = binary.BigEndian.AppendUint64(text, number)
 	}
