@@ -1,0 +1,43 @@
+# The rules have versions, and the log says which is in force
+
+## The problem
+
+Release 0.2.0 compiled its rules in. It refused a command that it did not know and went on with the log, and protobuf let it pass
+over an unknown field. With one follower whose trust streak was 11, the leader had a job sealed while that follower had it running with
+nothing accepted. Nothing noticed. The next release was to change the trust rules, where values are stored, and what a vote holds.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Stop the whole pool to upgrade | Not even safe: a restart applies the log's tail again, under the new rules. |
+| Each entry names its version | A member with an old program still cannot apply it, so the leader needs to know the members' versions anyway. |
+| An operator raises the version | One more step to forget, and a pool that is half upgraded for months. It would allow a trial before the point of no return. |
+| **The leader logs the raise once every member says that it supports it** | Chosen. A backup is the way back. |
+
+"Every member" counts one that is down as not upgraded, since it may come back with any program.
+
+## Three things that the raise alone does not give
+
+**Nothing new may be logged before it.** Relying on each feature to check the version would fail at the first one that forgot, silently,
+on the old followers only. So the leader walks each entry's encoding against a frozen list of version 1's fields, and refuses the rest.
+Stripping the new fields instead would have turned an analyst's stricter order into a plain one without a word.
+
+The same walk finds fields that this program does not know. It reads the wire format with tables made from the descriptors, and costs
+145 ns a vote, outside the lock (`BenchmarkCheckABallot`).
+
+**Nothing old may be logged after it.** Votes and folds that were worked out under the old rules could follow the raise in the log. Each feature
+would then have to read both shapes for ever. Instead the leader ends its reign before it proposes the raise, and begins another when it is applied.
+That costs what a fail-over costs, once: gateways were linked again after 0.3 s.
+
+**Release 0.2.0 must not get past it.** It cannot be taught to stop. It does refuse a store of a later format, but a coordinator that is put back
+to 0.2.0 before its next checkpoint would skip the raise and go on. So the raise starts with a zero byte, which no protobuf does, and 0.2.0 panics on it.
+The message is poor, but the alternative was a voter with a state of its own. Refusing old members' messages would not have done: their own log already holds the entry.
+
+## How it is tested
+
+The test builds 0.2.0 from the repository's history, and upgrades a pool of it node by node with `SIGKILL`, while jobs run. A new leader works
+beside old followers, snapshots go both ways, and one coordinator stays old until the end. The first [digests](comparing-states.md) after the raise
+then compare what the old code counted with what the new code counted. So the test also guards version 1's behaviour, which no transcript does any more.
+
+A first draft picked its leader by killing leaders until the right one led. Members stand in the order of their names, so the third never did.
