@@ -3,7 +3,7 @@
 //	study ─ flows jobs ─ depths ─ years job ─ Results ─ report
 //
 // Package study reads the analyst's files, and package report writes the answers.
-// In between, each scenario is three jobs in fast mode and one in full mode. Their
+// In between, each scenario is three jobs in fast mode and two in full mode. Their
 // kernel is built from sim, hydro, damage and chance.
 package flood
 
@@ -21,10 +21,12 @@ import (
 
 // Plan is a study's jobs: one entry for each scenario.
 type Plan struct {
-	// Flows has the even flood sizes and then any extra ones, or nothing in full
-	// mode. Scenarios on one terrain share their jobs.
+	// Flows has the even flood sizes and then any extra ones. Full mode has only a few, which are
+	// checked before its years start. Scenarios on one terrain share their jobs.
 	Flows [][]*Job
 	Years []*Job
+	// Record is the study's one record job, or nil if the length of the gauge's record is unknown.
+	Record *Job
 }
 
 // Run computes a study, keeping its job folders under dir.
@@ -36,8 +38,8 @@ func Run(ctx context.Context, s *study.Study, dir string, runner Runner) (*Resul
 	return summarise(s, plan), nil
 }
 
-// Prepare writes the study's job folders under dir. In fast mode it must run the
-// flows jobs for that, since their results are inputs of the years jobs.
+// Prepare writes the study's job folders under dir. It must run the flows jobs for
+// that, since the years jobs depend on their results.
 func Prepare(ctx context.Context, s *study.Study, dir string, runner Runner) (*Plan, error) {
 	return planner{s, dir, runner}.plan(ctx, false)
 }
@@ -55,6 +57,14 @@ func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 	scenarios := p.study.Scenarios
 	plan := &Plan{Flows: make([][]*Job, len(scenarios)), Years: make([]*Job, len(scenarios))}
 	group, ctx := errgroup.WithContext(ctx)
+	if p.study.Ladder.Gauge.RecordYears() > 0 {
+		group.Go(func() (err error) {
+			if plan.Record, err = recordJob(p.study, p.dir); err != nil {
+				return err
+			}
+			return p.run(ctx, plan.Record)
+		})
+	}
 	bySite := map[contract.Hash]func() ([]*Job, error){}
 	for i := range scenarios {
 		scenario := &scenarios[i]
@@ -86,11 +96,14 @@ func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) (job
 		jobs = append(jobs, job)
 		return p.run(ctx, job)
 	}
-	if p.study.Mode != sim.Fast {
-		return nil, nil
+	if err = solve("-flows", p.study.Ladder); err != nil {
+		return nil, err
 	}
-	if err = solve("-flows", p.study.Ladder); err != nil || p.study.ExtraSizes == 0 {
-		return jobs, err
+	if err = checkFloods(p.study, jobs[0]); err != nil {
+		return nil, fmt.Errorf("%s: %w", scenario.Name, err)
+	}
+	if p.study.ExtraSizes == 0 {
+		return jobs, nil
 	}
 	flows := extraFlows(floodsOf(jobs), p.study.ExtraSizes)
 	err = solve("-extra", sim.Ladder{Rungs: len(flows), Chosen: flows})

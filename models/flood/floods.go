@@ -13,6 +13,7 @@ import (
 // A solved is one flood of a flows job.
 type solved struct {
 	depths []float64 // the flow, then each building's
+	tiles  []float64
 	wet    reduce.Table
 	row    int
 }
@@ -22,9 +23,9 @@ func (s solved) flow() float64 { return s.depths[0] }
 // floodsOf returns the floods that some flows jobs have solved, smallest first.
 func floodsOf(jobs []*Job) (floods []solved) {
 	for _, job := range jobs {
-		depths := job.Result.Outputs[sim.DepthsOutput]
-		for row := range depths.Rows() {
-			floods = append(floods, solved{depths.Floats(row), job.Result.Outputs[sim.WetOutput], row})
+		outputs := job.Result.Outputs
+		for row := range outputs[sim.DepthsOutput].Rows() {
+			floods = append(floods, solved{outputs[sim.DepthsOutput].Floats(row), outputs[sim.TilesOutput].Floats(row), outputs[sim.WetOutput], row})
 		}
 	}
 	slices.SortStableFunc(floods, func(a, b solved) int { return cmp.Compare(a.flow(), b.flow()) })
@@ -68,11 +69,12 @@ func extraFlows(floods []solved, count int) (flows []float64) {
 	return flows
 }
 
-// bend returns how far the middle flood's depths lie from the line between its neighbours', over all buildings.
-func bend(low, middle, high solved) (metres float64) {
+// bend returns how far the middle flood's water lies from the line between its neighbours', over
+// all tiles. It must not look at the buildings, or one's loss would depend on which others there are.
+func bend(low, middle, high solved) (cubicMetres float64) {
 	along := (middle.flow() - low.flow()) / (high.flow() - low.flow())
-	for i := 1; i < len(middle.depths); i++ {
-		metres += math.Abs(middle.depths[i] - low.depths[i] - float64(along*(high.depths[i]-low.depths[i])))
+	for i, volume := range middle.tiles {
+		cubicMetres += math.Abs(volume - low.tiles[i] - float64(along*(high.tiles[i]-low.tiles[i])))
 	}
-	return metres
+	return cubicMetres
 }

@@ -17,8 +17,8 @@ import (
 
 const (
 	jobsFolder = "jobs"
-	// worstYears is enough to see what drives the tail, and small in every block.
-	worstYears = 10
+	// leastSettled is how many of its floods a job in full mode reports.
+	leastSettled = 10
 	// maxNameRunes leaves room in a job's name for its scenario.
 	maxNameRunes = 120
 )
@@ -58,11 +58,22 @@ type output struct {
 // so its seed is fixed and its result serves a study of any seed or length.
 func flowsJob(s *study.Study, dir string, scenario *study.Scenario, suffix string, ladder sim.Ladder) (*Job, error) {
 	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(ladder.Rungs), Outputs: map[string]output{
-		sim.DepthsOutput: {Type: contract.F64, Length: 1 + len(s.Buildings), Reduce: contract.Concat},
-		sim.WetOutput:    {Type: contract.I64, Length: sim.WetWords(len(scenario.Site.River.Terrain.Bed)), Reduce: contract.Concat},
+		sim.DepthsOutput:  {Type: contract.F64, Length: 1 + len(s.Buildings), Reduce: contract.Concat},
+		sim.WetOutput:     {Type: contract.I64, Length: sim.WetWords(len(scenario.Site.River.Terrain.Bed)), Reduce: contract.Concat},
+		sim.TilesOutput:   {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
+		sim.BalanceOutput: {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Concat},
 	}}
 	inputs := map[string][]byte{sim.SiteInput: sim.Encode(&scenario.Site), sim.LadderInput: sim.Encode(&ladder)}
 	return writeJob(s, dir, scenario.Name+suffix, file, inputs)
+}
+
+// recordJob says how far the gauge's record can be trusted. Its seed is fixed too.
+func recordJob(s *study.Study, dir string) (*Job, error) {
+	file := jobFile{Args: []string{sim.Record}, Seed: "none", Shards: 1, Outputs: map[string]output{
+		sim.LimitsOutput: {Type: contract.F64, Length: sim.LimitsLength, Reduce: contract.Concat},
+		sim.RefitsOutput: {Type: contract.F64, Length: sim.Marks, Reduce: contract.Concat},
+	}}
+	return writeJob(s, dir, "record", file, map[string][]byte{sim.PeaksInput: sim.Encode(&sim.Peaks{Gauge: s.Ladder.Gauge})})
 }
 
 // yearsJob simulates the scenario's years. In fast mode, it interpolates between floods.
@@ -75,7 +86,7 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir string, floods []sol
 			sim.BuildingYearsOutput: sums(len(s.Buildings)),
 			sim.YearLossOutput:      {Type: contract.I64, Length: 1, Reduce: contract.Concat},
 			sim.SquaresOutput:       {Type: contract.F64, Length: 1, Reduce: contract.Sum},
-			sim.WorstYearsOutput:    {Type: contract.F64, Length: sim.WorstYearsLength, Reduce: contract.Top, Keep: worstYears},
+			sim.WorstYearsOutput:    {Type: contract.F64, Length: sim.WorstYearsLength, Reduce: contract.Top, Keep: sim.WorstYears},
 		},
 	}
 	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio)}
@@ -83,6 +94,7 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir string, floods []sol
 		inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
 	} else {
 		inputs[sim.SiteInput], file.Outputs[sim.WetYearsOutput] = sim.Encode(&scenario.Site), sums(len(scenario.Site.River.Terrain.Bed))
+		file.Outputs[sim.BalanceOutput] = output{Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Top, Keep: leastSettled}
 	}
 	return writeJob(s, dir, scenario.Name+"-years", file, inputs)
 }

@@ -1,7 +1,7 @@
 package flood
 
 import (
-	"math"
+	"cmp"
 	"math/big"
 	"slices"
 
@@ -28,6 +28,9 @@ type Results struct {
 	Years    uint64       `json:"years"`
 	// RankedYears is how many of the first years the exceedance figures rest on.
 	RankedYears int `json:"ranked_years"`
+	// RecordYears is the length of the gauge's record, on which Peaks and every Range rest. Without it there are none.
+	RecordYears int          `json:"record_years,omitempty"`
+	Peaks       []PeakLimits `json:"peaks,omitempty"`
 	// Sealed is true only if a pool sealed every job, and none is disputed.
 	Sealed    bool       `json:"sealed"`
 	Scenarios []Scenario `json:"scenarios"`
@@ -38,14 +41,17 @@ type Scenario struct {
 	Name              string       `json:"name"`
 	Changes           []string     `json:"changes,omitempty"`
 	AverageAnnualLoss float64      `json:"average_annual_loss"`
+	Range             *Range       `json:"range,omitempty"`
 	StandardError     float64      `json:"standard_error"`
 	StandardDeviation float64      `json:"standard_deviation"`
 	Losses            []PeriodLoss `json:"losses"`
 	Difference        *Difference  `json:"difference,omitempty"`
 	WorstYears        []Year       `json:"worst_years"`
 	// YearsExtrapolated counts the years above the largest flood that fast mode solved.
-	YearsExtrapolated uint64      `json:"years_extrapolated"`
-	Jobs              []JobRecord `json:"jobs"`
+	YearsExtrapolated uint64 `json:"years_extrapolated"`
+	// Floods has each solved flood, smallest first. Of full mode's years it has only the least settled.
+	Floods []Flood     `json:"floods,omitempty"`
+	Jobs   []JobRecord `json:"jobs"`
 
 	Ranking        ord.Ranking `json:"-"`
 	BuildingLoss   []float64   `json:"-"` // average annual
@@ -60,8 +66,10 @@ func (s Scenario) YearsJob() JobRecord { return s.Jobs[len(s.Jobs)-1] }
 
 // PeriodLoss is the loss that is passed once in ReturnPeriod years.
 type PeriodLoss struct {
-	ReturnPeriod int     `json:"return_period"`
-	Loss         float64 `json:"loss"`
+	ReturnPeriod  int     `json:"return_period"`
+	Loss          float64 `json:"loss"`
+	Range         *Range  `json:"range,omitempty"`
+	StandardError float64 `json:"standard_error"`
 }
 
 // Difference is a scenario's average annual loss minus the baseline's, with its
@@ -71,6 +79,7 @@ type Difference struct {
 	StandardError float64 `json:"standard_error"`
 	Low           float64 `json:"low"`
 	High          float64 `json:"high"`
+	Range         *Range  `json:"range,omitempty"`
 }
 
 // Year is one simulated year. Its flow is in the study's unit.
@@ -123,32 +132,44 @@ func (r *Results) Jobs() (jobs []JobRecord) {
 func summarise(s *study.Study, plan *Plan) *Results {
 	r := &Results{Study: s, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(min(s.Years, sim.TabledYears))}
 	years := float64(s.Years)
+	strata := stratify(plan.Years[0].File.Contract.JobSeed(), r.RankedYears)
 	for i, job := range plan.Years {
 		outputs := job.Result.Outputs
-		scenario := readYears(s, outputs)
+		scenario := readYears(s, outputs, strata)
 		scenario.Name, scenario.Changes = s.Scenarios[i].Name, s.Scenarios[i].Changes
+		if plan.Record != nil {
+			scenario.Jobs = append(scenario.Jobs, plan.Record.Record())
+		}
 		record := job.Record()
 		if s.Mode == sim.Fast {
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
 			scenario.WetChance = wetChance(floodsOf(plan.Flows[i]), bands, years, s.Frame.Columns*s.Frame.Rows)
 			for _, flows := range plan.Flows[i] {
-				scenario.Jobs, record.DepthsFrom = append(scenario.Jobs, flows.Record()), append(record.DepthsFrom, flows.Label)
+				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
 			}
 		} else {
 			scenario.WetChance = divided(outputs[sim.WetYearsOutput].Floats(0), years)
+			scenario.Floods = balances(s, job)
 		}
+		for _, flows := range plan.Flows[i] {
+			scenario.Jobs, scenario.Floods = append(scenario.Jobs, flows.Record()), append(scenario.Floods, balances(s, flows)...)
+		}
+		slices.SortStableFunc(scenario.Floods, func(a, b Flood) int { return cmp.Compare(a.Size, b.Size) })
 		scenario.Jobs = append(scenario.Jobs, record)
 		if i > 0 {
-			scenario.Difference = difference(&r.Scenarios[0], &scenario, years)
+			scenario.Difference = difference(&r.Scenarios[0], &scenario, strata, years)
 		}
 		r.Scenarios = append(r.Scenarios, scenario)
+	}
+	if plan.Record != nil {
+		r.addRanges(plan.Record)
 	}
 	r.Sealed = !slices.ContainsFunc(r.Jobs(), func(job JobRecord) bool { return !job.SealedByPool() })
 	return r
 }
 
-func readYears(s *study.Study, outputs reduce.Outputs) Scenario {
+func readYears(s *study.Study, outputs reduce.Outputs, strata strata) Scenario {
 	const cents = 100
 	years, byBuilding := float64(s.Years), outputs[sim.BuildingLossOutput]
 	exact := new(big.Int)
@@ -158,7 +179,7 @@ func readYears(s *study.Study, outputs reduce.Outputs) Scenario {
 	total, _ := exact.Float64()
 	moments := ord.MomentsFromSums(years, total/cents, outputs[sim.SquaresOutput].Float(0, 0)/(cents*cents))
 	scenario := Scenario{
-		AverageAnnualLoss: moments.Mean, StandardDeviation: moments.SD, StandardError: moments.SD / math.Sqrt(years),
+		AverageAnnualLoss: moments.Mean, StandardDeviation: moments.SD,
 		BuildingLoss:   divided(byBuilding.Floats(0), cents*years),
 		BuildingChance: divided(outputs[sim.BuildingYearsOutput].Floats(0), years),
 	}
@@ -168,10 +189,13 @@ func readYears(s *study.Study, outputs reduce.Outputs) Scenario {
 	for year := range scenario.yearLoss {
 		scenario.yearLoss[year] = byYear.Float(year, 0) / cents
 	}
-	scenario.Ranking = ord.Rank(scenario.yearLoss)
+	scenario.Ranking, scenario.StandardError = ord.Rank(scenario.yearLoss), strata.standardError(scenario.yearLoss, years)
 	for _, period := range headlinePeriods {
 		if period <= len(scenario.Ranking) {
-			scenario.Losses = append(scenario.Losses, PeriodLoss{period, scenario.Ranking.Loss(float64(period))})
+			scenario.Losses = append(scenario.Losses, PeriodLoss{
+				ReturnPeriod: period, Loss: scenario.Ranking.Loss(float64(period)),
+				StandardError: strata.periodError(scenario.yearLoss, scenario.Ranking, float64(period)),
+			})
 		}
 	}
 	for i := range worst.Rows() {
@@ -190,14 +214,15 @@ func divided(values []float64, by float64) []float64 {
 
 // difference pairs each year with the same year of the baseline. What the two
 // share cancels, so the interval is narrower than their own errors would make it.
-func difference(baseline, scenario *Scenario, years float64) *Difference {
+func difference(baseline, scenario *Scenario, strata strata, years float64) *Difference {
 	changes := make([]float64, len(scenario.yearLoss))
 	for year, loss := range scenario.yearLoss {
 		changes[year] = loss - baseline.yearLoss[year]
 	}
 	mean := scenario.AverageAnnualLoss - baseline.AverageAnnualLoss
-	standardError := ord.MomentsOf(changes).SD / math.Sqrt(years)
-	return &Difference{mean, standardError, mean - z95*standardError, mean + z95*standardError}
+	standardError := strata.standardError(changes, years)
+	margin := float64(z95 * standardError)
+	return &Difference{Mean: mean, StandardError: standardError, Low: mean - margin, High: mean + margin}
 }
 
 // wetChance gives each cell the share of years in which it is wet. A year

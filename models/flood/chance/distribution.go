@@ -25,43 +25,5 @@ func (t Triangle) Quantile(u float64) float64 {
 	return t.Max - math.Sqrt((1-u)*width*(t.Max-t.Mode))
 }
 
-// Family is a kind of distribution for a river's annual peak flow.
-type Family int
-
-// The families, and what they call a Frequency's location, scale and shape.
-const (
-	LogPearson3 Family = iota // mean, standard deviation and skew of log10 Q
-	GEV                       // Hosking's ξ, α and k: a negative k is a heavy tail
-)
-
-// Frequency is the distribution of a river's annual peak flow.
-type Frequency struct {
-	Family                 Family
-	Location, Scale, Shape float64
-}
-
-// negligibleShape is where the general formulas would lose more to rounding
-// than their limits at zero lose to the shape.
-const negligibleShape = 1e-7
-
-// Quantile returns the flow that a year stays below with probability u.
-func (f Frequency) Quantile(u float64) float64 {
-	plain := math.Abs(f.Shape) < negligibleShape
-	if f.Family == GEV {
-		reduced := -math.Log(-math.Log(u))
-		if !plain {
-			reduced = -math.Expm1(-f.Shape*reduced) / f.Shape
-		}
-		return max(f.Location+f.Scale*reduced, 0)
-	}
-	k := Normal(u)
-	if !plain { // Wilson and Hilferty's cube
-		c := f.Shape / 6
-		root := 1 + c*k - c*c
-		k = (root*root*root - 1) / (3 * c)
-	}
-	return math.Exp(math.Ln10 * (f.Location + f.Scale*k))
-}
-
-// Flow returns the flow that is passed once in so many years, on average.
-func (f Frequency) Flow(returnPeriod float64) float64 { return f.Quantile(1 - 1/returnPeriod) }
+// NormalAbove returns the chance that a standard normal value is above z.
+func NormalAbove(z float64) float64 { return math.Erfc(z/math.Sqrt2) / 2 }

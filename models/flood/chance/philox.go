@@ -14,7 +14,10 @@ type Variable uint8
 const (
 	PeakFlow Variable = iota
 	FlowFactor
-	Building // its four words: first floor, value, structure curve, contents curve
+	Building  // a building's part of its draws
+	Buildings // a year's part of every building's draws
+	Strata    // the order of the strata, in each cycle of years
+	Record    // the peaks of a record that might have been
 )
 
 // IDBits is the width of a building's number. The low 32 bits are the counter's
@@ -55,12 +58,8 @@ func round(c0, c1, c2, c3 uint64) (_, _, _, _ uint64) {
 	return b>>32 ^ c1, b, a>>32 ^ c3, a
 }
 
-// Uniform maps a word into the open interval (0, 1).
-func Uniform(word uint32) float64 { return (float64(int64(word)) + 0.5) / (1 << 32) }
-
-// Yearly returns a year's uniform for a variable that all buildings share. It
-// has 52 bits, so that billions of years still reach into the far tail.
-func (s Source) Yearly(year uint64, variable Variable) float64 {
-	a, b, _, _ := s.Draw(year, variable, 0)
-	return (float64(int64(a)<<20|int64(b>>12)) + 0.5) / (1 << 52)
+// Uniform returns a number in the open interval (0, 1), from the first word of a draw.
+func (s Source) Uniform(year uint64, variable Variable, id uint64) float64 {
+	word, _, _, _ := s.Draw(year, variable, id)
+	return (float64(int64(word)) + 0.5) / (1 << 32)
 }

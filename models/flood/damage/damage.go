@@ -25,21 +25,10 @@ type Building struct {
 	Structure, Contents float64 // values in cents
 }
 
-// Loss returns a building's loss in one year, in whole cents, with water
-// standing at a positive depth above its ground.
-func (p *Portfolio) Loss(source chance.Source, year uint64, b *Building, water float64) int64 {
-	kind := &p.Occupancies[b.Occupancy]
-	floor, value, structure, contents := source.Draw(year, chance.Building, b.ID)
-	depth := water - b.Floor - kind.FloorSD*chance.Normal(chance.Uniform(floor))
-	if depth < b.Onset {
-		return 0
-	}
-	loss := b.Structure*kind.Value.Quantile(chance.Uniform(value))*kind.Structure.Share(depth, chance.Uniform(structure)) +
-		b.Contents*kind.Contents.Share(depth, chance.Uniform(contents))
-	return int64(loss + 0.5)
-}
-
-// Curve gives the share of a value that is lost, by depth above the first floor.
+// Curve gives the share of a value that is lost, by depth above the first floor. A
+// year reads the curve that lies at one quantile of every point. It is zero below the
+// first point and level after the last. Where the spread narrows, a sampled point can
+// lie below an earlier one, so it is lifted: more water never costs less.
 type Curve struct {
 	Points []Point // by rising depth
 	Normal bool    // whether any point has an SD
@@ -50,35 +39,4 @@ type Point struct {
 	Depth float64
 	Share chance.Triangle
 	SD    float64
-}
-
-// Share reads the curve that lies at quantile u of every point. It is zero below
-// the first point and level after the last. Where the spread narrows, a sampled
-// point can lie below an earlier one, so it is lifted: more water never costs less.
-func (c *Curve) Share(depth, u float64) float64 {
-	if len(c.Points) == 0 || depth < c.Points[0].Depth {
-		return 0
-	}
-	z := 0.0
-	if c.Normal {
-		z = chance.Normal(u)
-	}
-	share, shareDepth := 0.0, 0.0
-	for i := range c.Points {
-		point := &c.Points[i]
-		next := point.Share.Mode + z*point.SD
-		if point.Share.Min != point.Share.Max {
-			next = point.Share.Quantile(u) + z*point.SD
-		}
-		if next < share {
-			next = share
-		} else if next > 1 {
-			next = 1
-		}
-		if point.Depth > depth {
-			return share + (next-share)*(depth-shareDepth)/(point.Depth-shareDepth)
-		}
-		share, shareDepth = next, point.Depth
-	}
-	return share
 }

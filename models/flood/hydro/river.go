@@ -1,20 +1,24 @@
 package hydro
 
-import "math"
-
-// passedThrough is the share of the peak that leaves a reach once it has filled.
-const passedThrough = 0.95
-
-// River is a reach with its ways in and out. Cells are indexes of Terrain.Bed.
+// River is a terrain with its ways in and out: a reach, an estuary or a coast.
 type River struct {
 	Terrain  Terrain
 	Settings Settings
-	Inlets   []int // share the flow equally
+	Inflows  []Inflow
 	Outlets  []Outlet
-	// The flow rises from nothing for RampSeconds, then holds until Seconds. If it
-	// has not yet passed through the reach by then, it holds until it has, or until
-	// MostSeconds.
-	RampSeconds, Seconds, MostSeconds float64
+	Sea      Sea
+	Rain     Series // metres a second, on every cell, unless Steady
+	// A flood lasts Seconds. A Steady one, whose inflows come to a constant, goes on
+	// until it has settled or until MostSeconds, and is read at its end. Any other
+	// is read at each cell's highest.
+	Seconds, MostSeconds float64
+	Steady               bool
+}
+
+// Inflow is cubic metres a second, which its cells share equally.
+type Inflow struct {
+	Cells []int
+	Flow  Series
 }
 
 // Outlet is a cell that drains at normal depth, as if the river ran on down Slope.
@@ -23,44 +27,24 @@ type Outlet struct {
 	Slope float64
 }
 
-// Flood is the water at the end of a run.
-type Flood struct {
-	*Solver
-	Steps           int
-	Entered, Exited float64 // cubic metres
+// Sea is cells that are held at a level. A flood starts with all that they can reach filled to its first.
+type Sea struct {
+	Cells []int
+	Level Series
 }
 
-// Flood runs a peak flow, in cubic metres a second, over the dry terrain.
-func (r *River) Flood(peak float64) Flood {
-	f := Flood{Solver: NewSolver(r.Terrain, r.Settings)}
-	area := r.Terrain.CellSize * r.Terrain.CellSize
-	inletArea := area * float64(len(r.Inlets))
-	draining := make([]float64, len(r.Outlets))
-	for now, filling := 0.0, true; now < r.Seconds || filling && now < r.MostSeconds; f.Steps++ {
-		dt := f.StableStep()
-		if now < r.Seconds {
-			dt = min(dt, r.Seconds-now)
+// neighbours visits the cells that share a face with one, but for walls.
+func (t *Terrain) neighbours(cell int, visit func(near int)) {
+	column := cell % t.Columns
+	for _, near := range [...]struct {
+		cell   int
+		inside bool
+	}{
+		{cell - t.Columns, cell >= t.Columns}, {cell - 1, column > 0},
+		{cell + 1, column+1 < t.Columns}, {cell + t.Columns, cell+t.Columns < len(t.Bed)},
+	} {
+		if near.inside && t.Bed[near.cell] < Wall {
+			visit(near.cell)
 		}
-		for i, outlet := range r.Outlets {
-			h := max(f.Depth(outlet.Cell), 0)
-			draining[i] = h * math.Cbrt(h*h) * math.Sqrt(outlet.Slope) / r.Settings.Manning * dt / r.Terrain.CellSize
-		}
-		f.Step(dt)
-		exiting := 0.0
-		for i, outlet := range r.Outlets {
-			depth := f.Depth(outlet.Cell)
-			drained := min(draining[i], depth)
-			f.SetDepth(outlet.Cell, depth-drained)
-			exiting += drained * area
-		}
-		f.Exited += exiting
-		filling = exiting < passedThrough*peak*dt
-		now += dt
-		entering := peak * min(now/r.RampSeconds, 1) * dt
-		for _, inlet := range r.Inlets {
-			f.SetDepth(inlet, f.Depth(inlet)+entering/inletArea)
-		}
-		f.Entered += entering
 	}
-	return f
 }

@@ -1,13 +1,25 @@
-// Package hydro moves water over a terrain grid with the local-inertial scheme
-// of Bates and others (2010), smoothed as by de Almeida and others (2012).
+// Package hydro moves water over a terrain grid with the local-inertial scheme of
+// Bates and others (2010). Everything is in metres and seconds.
 //
-// Depths live in cells and flows on the faces between them. Everything is in
-// metres and seconds.
+// Depths live in cells, and speeds on the faces between them. For a face under a water
+// surface of slope S, with h of water over its higher bed on the upstream side:
+//
+//	∂u/∂t = −g·S − g·n²·|velocity|·u ÷ h^(4/3),  and its flow per unit width is u·h.
+//
+// The velocity includes the part along the face, so a river is as rough across the grid as
+// along it. Friction is solved implicitly, and nothing is smoothed. So the time step is absent
+// from a steady flood's equations, and the way there converges as the step shrinks.
+//
+// The papers advance the flow instead of the speed. Both come to the same steady flood, but
+// that form breaks into waves on a steep river, and needs the smoothing to hold it together.
+//
+// The solver alternates a survey with some steps. The survey does whatever changes
+// slowly: it finds the wet faces, their friction and the stable step. That leaves a
+// step with no branch and no cube root, and it visits only the water.
 package hydro
 
 import (
-	"math"
-	"math/bits"
+	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
 
 const (
@@ -16,11 +28,11 @@ const (
 	// Wall is the bed level of a cell that water never enters.
 	Wall = 1e6
 
-	// shallowestWave bounds the time step while the grid is nearly dry.
-	shallowestWave = 0.3048
+	// margin is the rows of walls above and below the grid. A block beside the water reads its own neighbours.
+	margin = 3
 )
 
-// Terrain is a grid of bed levels, north row first.
+// Terrain is a grid of bed levels, north row first. A cell is an index of Bed.
 type Terrain struct {
 	Columns, Rows int
 	CellSize      float64
@@ -29,165 +41,91 @@ type Terrain struct {
 
 // Settings are the scheme's constants.
 type Settings struct {
-	Manning  float64 // roughness of the bed
-	Theta    float64 // weight of a face's own flow against its neighbours'
-	Alpha    float64 // time step, as a share of the longest stable one
-	DryDepth float64 // a face with no more water than this carries nothing
+	Manning   float64   // roughness of the bed
+	Roughness []float64 // or each cell's own
+	Alpha     float64   // time step, as a share of a wave's time to cross a cell
+	DryDepth  float64   // the film that stays behind on a cell's bed
 }
 
-// cell keeps all that a step reads side by side. Flows are per unit width, and
-// positive toward the east and the south.
-type cell struct {
-	bed, depth  float64
-	east, south float64
-	// A face that carried water is open: 1, or else 0. Only an open face pulls its
-	// neighbours toward its own flow, since a bank's zero would add false friction.
-	eastOpen, southOpen float64
-	southPull           float64 // on the face below, kept for the next row
-	// wakeAbove is the depth at which the neighbours must join the sweep. It is
-	// out of reach once they have.
-	wakeAbove float64
+// solver is the state of one flood. It starts dry, with closed edges.
+//
+// Its planes hold the grid inside a frame of walls, in rows of whole blocks. A block
+// is as many cells as a vector has lanes, and is named by the place of its first.
+// Each cell owns the faces on its east and south. The planes hold depths and
+// differences of the bed, since a level would spend a float32's digits on the altitude.
+type solver struct {
+	terrain Terrain
+	alpha   float64
+	dry     float32
+	stride  int
+
+	depth               []float32
+	speed, flow         [2][]float32 // through each axis's faces, positive to the east and south; flows are per unit width
+	eastRise, southRise []float32    // of the bed, or Wall beside a wall
+	drag                []float32    // half of g·n², so that a face sums its cells'
+
+	reached reached
+	open    []openBlock // by the last survey
+	fastest float32     // speed of a wave then
+	waiting float32     // the deepest water that stood at a closed face then
+	dt      float64
 }
 
-// Solver is the state of one flood. It starts dry, with closed edges.
-type Solver struct {
-	settings Settings
-	cellSize float64
-	columns  int
-	stride   int    // a row of cells, with a wall at each end
-	cells    []cell // with a row of walls above and below
-	active   activeCells
-	deepest  float64
-
-	// The scheme's coefficients for the step under way.
-	beside, perCell, push, drag float64
-
-	westPull float64 // from one sweep to the next in a long span
-	notes    []note  // the rare work that sweeps leave for later
-
-	friction frictionTable
-}
-
-// note is a cell that is newly wet, or that may have lost more water than it had.
-type note struct {
-	at          int
-	depthBefore float64
-}
-
-// NewSolver returns a dry terrain.
-func NewSolver(terrain Terrain, settings Settings) *Solver {
-	s := &Solver{
-		settings: settings,
-		cellSize: terrain.CellSize,
-		columns:  terrain.Columns,
-		stride:   terrain.Columns + 2,
-		cells:    make([]cell, (terrain.Columns+2)*(terrain.Rows+2)),
-		active:   make(activeCells, terrain.Rows+2),
-		beside:   (1 - settings.Theta) / 2,
+// newSolver returns a dry terrain.
+func newSolver(terrain Terrain, settings Settings) *solver {
+	s := &solver{terrain: terrain, alpha: settings.Alpha, dry: float32(settings.DryDepth)}
+	s.stride = (terrain.Columns/vec.Lanes + 1) * vec.Lanes // one wall serves the end of a row and the start of the next
+	size := s.stride * (terrain.Rows + 2*margin)
+	s.reached = newReached(size, s.dry)
+	for _, plane := range []*[]float32{&s.depth, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1], &s.eastRise, &s.southRise, &s.drag} {
+		*plane = make([]float32, size)
 	}
-	s.friction.fill(settings.DryDepth)
-	for i := range s.cells {
-		s.cells[i] = cell{bed: Wall, wakeAbove: settings.DryDepth / 2} // half, to be safe from rounding
+	for at := range size {
+		s.eastRise[at], s.southRise[at] = Wall, Wall
 	}
-	for i, bed := range terrain.Bed {
-		s.cells[s.locate(i)].bed = bed
+	for row := range terrain.Rows {
+		for column := range terrain.Columns {
+			s.lay(row, column, &settings)
+		}
 	}
 	return s
 }
 
-// locate turns an index of Terrain.Bed into one of s.cells.
-func (s *Solver) locate(index int) int {
-	return (index/s.columns+1)*s.stride + index%s.columns + 1
-}
-
-// Depth returns the water in the cell with this index of Terrain.Bed.
-func (s *Solver) Depth(index int) float64 { return s.cells[s.locate(index)].depth }
-
-// SetDepth adds or removes water between steps.
-func (s *Solver) SetDepth(index int, depth float64) { s.setDepth(s.locate(index), depth) }
-
-func (s *Solver) setDepth(at int, depth float64) {
-	s.cells[at].depth = depth
-	s.deepest = max(s.deepest, depth)
-	if depth > s.cells[at].wakeAbove {
-		s.wake(at)
-	}
-}
-
-// wake adds a newly wet cell and its neighbours to the sweep. A face carries
-// water only if one side is wet, so the cells left out would not have changed.
-func (s *Solver) wake(at int) {
-	s.cells[at].wakeAbove = Wall
-	for _, near := range [...]int{at - s.stride, at - 1, at, at + 1, at + s.stride} {
-		if s.cells[near].bed < Wall {
-			s.active.add(near/s.stride, near)
-		}
-	}
-}
-
-// StableStep returns the longest step that the deepest water allows.
-func (s *Solver) StableStep() float64 {
-	return s.settings.Alpha * s.cellSize / math.Sqrt(gravity*max(s.deepest, shallowestWave))
-}
-
-// Step advances the water by dt seconds.
-func (s *Solver) Step(dt float64) {
-	s.perCell = dt / s.cellSize
-	s.push = gravity * s.perCell
-	s.drag = gravity * dt * s.settings.Manning * s.settings.Manning
-	s.deepest, s.notes = 0, s.notes[:0]
-	for _, spans := range s.active {
-		for _, whole := range spans {
-			s.westPull = 0
-			for from := whole.from; from < whole.to; from += sweepWidth {
-				part := span{from, min(from+sweepWidth, whole.to)}
-				for flagged := s.sweep(part); flagged != 0; flagged &= flagged - 1 {
-					s.note(part.to - 1 - bits.TrailingZeros64(flagged))
-				}
-			}
-		}
-	}
-	for _, n := range s.notes {
-		s.limit(n)
-	}
-	for _, n := range s.notes {
-		if here := &s.cells[n.at]; here.depth > here.wakeAbove {
-			s.wake(n.at)
-		}
-	}
-}
-
-func (s *Solver) note(at int) {
-	here := &s.cells[at]
-	lost := (here.east - s.cells[at-1].east + here.south - s.cells[at-s.stride].south) * s.perCell
-	s.notes = append(s.notes, note{at, here.depth + lost})
-}
-
-// limit scales down the outflows of a cell that could not afford them, and takes
-// back from its neighbours what the sweep gave them too much. A face is an
-// outflow of only one cell, so the order of cells does not matter.
-func (s *Solver) limit(n note) {
-	here, west, north := &s.cells[n.at], &s.cells[n.at-1], &s.cells[n.at-s.stride]
-	leaving := (positive(here.east) + positive(here.south) + positive(-west.east) + positive(-north.south)) * s.perCell
-	if leaving <= math.Abs(n.depthBefore) {
+func (s *solver) lay(row, column int, settings *Settings) {
+	t := &s.terrain
+	cell, at := row*t.Columns+column, (row+margin)*s.stride+column
+	if t.Bed[cell] >= Wall {
 		return
 	}
-	unpaid := 1 - positive(n.depthBefore)/leaving
-	s.refund(here, &s.cells[n.at+1], &here.east, &here.eastOpen, 1, unpaid)
-	s.refund(here, &s.cells[n.at+s.stride], &here.south, &here.southOpen, 1, unpaid)
-	s.refund(here, west, &west.east, &west.eastOpen, -1, unpaid)
-	s.refund(here, north, &north.south, &north.southOpen, -1, unpaid)
-}
-
-// refund takes back a share of a face's flow, if it runs from one cell to the other.
-func (s *Solver) refund(from, to *cell, flow, open *float64, outward, share float64) {
-	excess := positive(*flow*outward) * share
-	if *flow -= excess * outward; *flow == 0 {
-		*open = 0
+	if column+1 < t.Columns && t.Bed[cell+1] < Wall {
+		s.eastRise[at] = float32(t.Bed[cell+1] - t.Bed[cell])
 	}
-	from.depth += excess * s.perCell
-	to.depth -= excess * s.perCell
+	if row+1 < t.Rows && t.Bed[cell+t.Columns] < Wall {
+		s.southRise[at] = float32(t.Bed[cell+t.Columns] - t.Bed[cell])
+	}
+	n := settings.manning(cell)
+	s.drag[at] = float32(gravity / 2 * n * n)
 }
 
-// positive is max(x, 0), which would be a call.
-func positive(x float64) float64 { return (x + math.Abs(x)) / 2 }
+func (s *Settings) manning(cell int) float64 {
+	if len(s.Roughness) > 0 {
+		return s.Roughness[cell]
+	}
+	return s.Manning
+}
+
+// place returns a cell's index in the planes.
+func (s *solver) place(cell int) int {
+	return (cell/s.terrain.Columns+margin)*s.stride + cell%s.terrain.Columns
+}
+
+// depthOf returns the water in a cell. A cell that gave more in one step than it had
+// is a little below zero, and gives nothing until it has been paid back.
+func (s *solver) depthOf(cell int) float64 { return float64(s.depth[s.place(cell)]) }
+
+// setDepth adds or removes water.
+func (s *solver) setDepth(cell int, depth float64) {
+	at := s.place(cell)
+	s.depth[at] = float32(depth)
+	s.reached.add(at)
+}

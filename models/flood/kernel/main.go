@@ -15,29 +15,50 @@ import (
 func main() {
 	switch args := os.Args[1:]; {
 	case len(args) == 1 && args[0] == sim.Flows:
-		solveFlow()
+		solveFlood()
+	case len(args) == 1 && args[0] == sim.Record:
+		doubtRecord()
 	case len(args) == 2 && args[0] == sim.Fast:
 		fastYears(args[1])
 	case len(args) == 2 && args[0] == sim.Full:
 		fullYears(args[1])
 	default:
-		kernel.Fail("the arguments must be one of: flows, fast YEARS, full YEARS")
+		kernel.Fail("the arguments must be one of: flows, record, fast YEARS, full YEARS")
 	}
 }
 
-func solveFlow() {
+func solveFlood() {
 	var site sim.Site
 	var ladder sim.Ladder
 	read(sim.SiteInput, &site)
 	read(sim.LadderInput, &ladder)
-	depths, wet := site.Solve(ladder.Flow(int(kernel.Shard())))
-	kernel.WriteF64(sim.DepthsOutput, depths...)
+	flood := site.Solve(ladder.Size(int(kernel.Shard())))
+	wet, tiles := flood.Extent()
+	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
 	kernel.WriteI64(sim.WetOutput, wet...)
+	kernel.WriteF64(sim.TilesOutput, tiles...)
+	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
+}
+
+func doubtRecord() {
+	var peaks sim.Peaks
+	read(sim.PeaksInput, &peaks)
+	limits, refits := peaks.Gauge.Doubt(chance.NewSource(kernel.JobSeed()))
+	kernel.WriteF64(sim.LimitsOutput, limits...)
+	kernel.WriteF64(sim.RefitsOutput, refits...)
 }
 
 func fastYears(years string) {
 	peaks, portfolio := readExposure()
-	water, err := sim.NewInterpolated(kernel.Input(sim.DepthsInput), len(portfolio.Buildings))
+	depths := kernel.Input(sim.DepthsInput)
+	if peaks.Mapped {
+		water, err := sim.NewMapped(depths, len(portfolio.Buildings))
+		check(sim.DepthsInput, err)
+		simulate(years, peaks, portfolio, water)
+		kernel.WriteI64(sim.BandYearsOutput, water.BandYears...)
+		return
+	}
+	water, err := sim.NewInterpolated(depths, len(portfolio.Buildings))
 	check(sim.DepthsInput, err)
 	simulate(years, peaks, portfolio, water)
 	kernel.WriteI64(sim.BandYearsOutput, water.BandYears...)
@@ -50,6 +71,7 @@ func fullYears(years string) {
 	water := sim.NewSolved(&site, peaks.DryBelow)
 	simulate(years, peaks, portfolio, water)
 	kernel.WriteI64(sim.WetYearsOutput, water.WetYears...)
+	kernel.WriteF64(sim.BalanceOutput, water.Balances...)
 }
 
 func simulate(years string, peaks *sim.Peaks, portfolio *damage.Portfolio, water sim.Water) {

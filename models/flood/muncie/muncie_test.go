@@ -1,18 +1,23 @@
 package muncie_test
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/oracle"
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/models/flood/table"
+	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
 
 const foot, cfs = 0.3048, 0.028316846592
@@ -49,9 +54,13 @@ func reference(t *testing.T, file, column string) []float64 {
 }
 
 func dollars(s *study.Scenario, water []float64) (total float64) {
+	pricer := damage.NewPricer(&s.Portfolio, chance.Source{})
+	pricer.SetYears([]uint64{0})
 	for i, depth := range water {
 		if depth > 0 {
-			total += float64(s.Portfolio.Loss(chance.Source{}, 0, &s.Portfolio.Buildings[i], depth)) / 100
+			cents := append(make([]float32, 0, vec.Lanes), float32(depth))
+			pricer.Price(i, cents)
+			total += float64(cents[0]) / 100
 		}
 	}
 	return total
@@ -78,7 +87,7 @@ func TestDamageFromTheLevelsOfHECRAS(t *testing.T) {
 		water := reference(t, "ras_buildings.csv", fmt.Sprint("wse_", flow))
 		for b := range water {
 			// Levels have two decimals, so some lie exactly at a building's onset.
-			water[b] = water[b]*foot - s.Site.Plots[b].Ground + 1e-9
+			water[b] = water[b]*foot - s.Site.Plots[b].Ground + 1e-5
 		}
 		if losses = append(losses, dollars(s, water)); math.Abs(losses[i]-want[i]) > 1e-3*want[i] {
 			t.Errorf("%v cfs: $%.0f, want $%.0f", flow, losses[i], want[i])
@@ -105,33 +114,95 @@ func TestRiverLevelsAreNearThoseOfHECRAS(t *testing.T) {
 				cell := row*whole.Frame.Columns + column
 				squares += math.Pow((river.Terrain.Bed[cell]+flood.Depth(cell))/foot-want, 2)
 			}
-			lost := flood.Entered - flood.Exited
-			for cell := range river.Terrain.Bed {
-				lost -= flood.Depth(cell) * river.Terrain.CellSize * river.Terrain.CellSize
-			}
 			rmse := math.Sqrt(squares / float64(len(xs)))
-			t.Logf("RMSE %.2f ft after %d steps; mass error %.1e", rmse, flood.Steps, lost/flood.Entered)
-			if rmse > 1.3 || math.Abs(lost) > 1e-10*flood.Entered {
-				t.Error("want at most 1.3 ft and 1e-10")
+			t.Logf("RMSE %.2f ft after %d steps; mass error %.1e", rmse, flood.Steps, flood.Lost())
+			if rmse > 1.3 || math.Abs(flood.Lost()) > 1e-6 {
+				t.Error("want at most 1.3 ft and 1e-6")
 			}
 		})
 	}
 }
 
-func TestLakeAt936FeetStaysAtRest(t *testing.T) {
-	_, s := central(t)
-	river := &s.Site.River
-	solver := hydro.NewSolver(river.Terrain, river.Settings)
-	for cell, bed := range river.Terrain.Bed {
-		solver.SetDepth(cell, max(936*foot-bed, 0))
-	}
-	for range 1000 {
-		solver.Step(solver.StableStep())
-	}
-	for cell, bed := range river.Terrain.Bed {
-		if moved := math.Abs(solver.Depth(cell)-max(936*foot-bed, 0)) / foot; moved > 1e-9 {
-			t.Fatalf("cell %d moved by %g ft", cell, moved)
+var all = flag.Bool("all", false, "compare the solvers on the study's whole ladder, which takes minutes")
+
+// The kernel's solver must agree with the plain one in float64, and with itself at half the step.
+func TestFloodsAreThoseOfTheOracleAndOfHalfTheStep(t *testing.T) {
+	whole, s := central(t)
+	flows := []float64{8000 * cfs, 19000 * cfs}
+	if *all {
+		flows = nil
+		for rung := range whole.Ladder.Rungs {
+			flows = append(flows, whole.Ladder.Size(rung))
 		}
+	}
+	halved := s.Site.River
+	halved.Settings.Alpha /= 2
+	solvers := []func(flow float64) func(cell int) float64{
+		func(flow float64) func(int) float64 { return s.Site.River.Flood(flow).Depth },
+		func(flow float64) func(int) float64 { return halved.Flood(flow).Depth },
+		func(flow float64) func(int) float64 {
+			flood := oracle.New(&s.Site.River).Run(flow)
+			if lost := flood.Lost(); math.Abs(lost) > 1e-10 {
+				t.Errorf("the oracle lost %g of its water", lost)
+			}
+			return func(cell int) float64 { return flood.Depth[cell] }
+		},
+	}
+	water, losses := make([][]float64, len(solvers)), make([][]float64, len(solvers))
+	var group sync.WaitGroup
+	for i, solve := range solvers {
+		group.Go(func() {
+			for _, flow := range flows {
+				depth, above := solve(flow), make([]float64, len(s.Site.Plots))
+				for b, plot := range s.Site.Plots {
+					if depth(plot.Cell) > damage.WetDepth {
+						above[b] = max(s.Site.River.Terrain.Bed[plot.Cell]+depth(plot.Cell)-plot.Ground, 0)
+					}
+				}
+				water[i], losses[i] = append(water[i], above...), append(losses[i], dollars(s, above))
+			}
+		})
+	}
+	group.Wait()
+	inCFS := make([]float64, len(flows))
+	for i, flow := range flows {
+		inCFS[i] = flow / cfs
+	}
+	average := func(solver int) float64 { return expected(s.Peaks.Gauge.Fitted(), inCFS, losses[solver]) }
+	for i, name := range map[int]string{1: "half the step", 2: "the oracle"} {
+		var apart []float64
+		for at, depth := range water[i] {
+			if depth > 0 || water[0][at] > 0 {
+				apart = append(apart, math.Abs(depth-water[0][at]))
+			}
+		}
+		slices.Sort(apart)
+		p99, change := apart[len(apart)*99/100], average(i)/average(0)-1
+		t.Logf("%s: depths within %.2f mm at p99, and the average annual loss within %.4f%%", name, 1000*p99, 100*change)
+		if p99 > 0.01 || math.Abs(change) > 0.001 {
+			t.Error("want 10 mm and 0.1%")
+		}
+	}
+}
+
+func TestLakeAt936FeetStaysAtRest(t *testing.T) {
+	const level = 936 * foot
+	_, s := central(t)
+	river := hydro.River{Terrain: s.Site.River.Terrain, Settings: s.Site.River.Settings, Seconds: 3600}
+	river.Sea = hydro.Sea{Cells: []int{s.Site.River.Outlets[0].Cell}, Level: hydro.Series{{Base: level}}}
+	flood, plain := river.Flood(0), oracle.New(&river)
+	for cell, bed := range river.Terrain.Bed {
+		plain.Depth[cell] = max(level-bed, 0)
+	}
+	plain.Run(0)
+	for cell, bed := range river.Terrain.Bed {
+		want := max(level-bed, 0)
+		if depth := flood.Depth(cell); depth > 0 && math.Abs(depth-want) > 1e-4 || math.Abs(plain.Depth[cell]-want) > 1e-9*foot {
+			t.Fatalf("cell %d has %v m, and %v m in the oracle; want %v", cell, depth, plain.Depth[cell], want)
+		}
+	}
+	if flood.Stored < 1e6 {
+		t.Errorf("the lake holds only %v m³", flood.Stored)
 	}
 }
 

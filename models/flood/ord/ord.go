@@ -71,24 +71,37 @@ func (r Ranking) TailMean(period float64) float64 {
 	return (sum + r.Loss(period)) / (rank + 1)
 }
 
-// In both tables, 1 is the only summary and 2 says that losses were sampled
-// with their full uncertainty.
-const summaryAndSampling = "1,2"
+// Sampling says what the losses are. It is PALT's SampleType and EPT's EPCalc.
+type Sampling int
+
+// The two that both tables share.
+const (
+	MeanDamage      Sampling = 1 // from central values
+	FullUncertainty Sampling = 2
+)
+
+// SamplingOf returns the code of a study with or without uncertainty.
+func SamplingOf(uncertainty bool) Sampling {
+	if uncertainty {
+		return FullUncertainty
+	}
+	return MeanDamage
+}
 
 // WritePALT writes the period average loss table.
-func WritePALT(w io.Writer, m Moments) error {
-	_, err := fmt.Fprintf(w, "SummaryId,SampleType,MeanLoss,SDLoss\n%s,%.6f,%.6f\n", summaryAndSampling, m.Mean, m.SD)
+func WritePALT(w io.Writer, sampling Sampling, m Moments) error {
+	_, err := fmt.Fprintf(w, "SummaryId,SampleType,MeanLoss,SDLoss\n1,%d,%.6f,%.6f\n", sampling, m.Mean, m.SD)
 	return err
 }
 
 // WriteEPT writes the exceedance probability table, from a ranking of each
 // year's largest event (OEP) and one of each year's total (AEP).
-func WriteEPT(w io.Writer, largest, total Ranking) error {
+func WriteEPT(w io.Writer, sampling Sampling, largest, total Ranking) error {
 	text := []byte("SummaryId,EPCalc,EPType,ReturnPeriod,Loss\n")
 	for i, measure := range []func(float64) float64{largest.Loss, largest.TailMean, total.Loss, total.TailMean} {
 		for _, period := range ReturnPeriods {
 			if period <= len(total) {
-				text = fmt.Appendf(text, "%s,%d,%d.000000,%.6f\n", summaryAndSampling, i+1, period, measure(float64(period)))
+				text = fmt.Appendf(text, "1,%d,%d,%d.000000,%.6f\n", sampling, i+1, period, measure(float64(period)))
 			}
 		}
 	}

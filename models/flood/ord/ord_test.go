@@ -62,7 +62,7 @@ func TestTablesEqualThoseOfOasis(t *testing.T) {
 		}
 	}
 	var palt, ept bytes.Buffer
-	if ord.WritePALT(&palt, ord.MomentsOf(total)) != nil || ord.WriteEPT(&ept, ord.Rank(largest), ord.Rank(total)) != nil {
+	if ord.WritePALT(&palt, ord.FullUncertainty, ord.MomentsOf(total)) != nil || ord.WriteEPT(&ept, ord.FullUncertainty, ord.Rank(largest), ord.Rank(total)) != nil {
 		t.Fatal("cannot write")
 	}
 	compare := func(got, want []byte, columns ...string) {

@@ -69,15 +69,15 @@ func describeWater(s *study.Study) string {
 	baseline := &s.Scenarios[0]
 	river := &baseline.Site.River
 	text := fmt.Sprintf("Local-inertial solver, Manning's n of %v, %d inflow and %d outflow cells, read after %v hours",
-		river.Settings.Manning, len(river.Inlets), len(river.Outlets), river.Seconds/3600)
+		river.Settings.Manning, len(river.Inflows[0].Cells), len(river.Outlets), river.Seconds/3600)
 	if river.MostSeconds > river.Seconds {
-		text += fmt.Sprintf(", or once the flood has passed through (at most %v)", river.MostSeconds/3600)
+		text += fmt.Sprintf(", or once the flood has settled (at most %v)", river.MostSeconds/3600)
 	}
 	text += ". "
 	switch {
 	case s.Mode == sim.Fast:
 		return text + fmt.Sprintf("%d floods from %s to %s are solved, and each year's depths interpolated between them.",
-			s.Ladder.Rungs+s.ExtraSizes, flowText(s, s.Ladder.Flow(0)), flowText(s, s.Ladder.Flow(s.Ladder.Rungs-1)))
+			s.Ladder.Rungs+s.ExtraSizes, flowText(s, s.Ladder.Size(0)), flowText(s, s.Ladder.Size(s.Ladder.Rungs-1)))
 	case baseline.Peaks.DryBelow > 0:
 		return text + fmt.Sprintf("Each year of %s or more is solved; the others count as dry, also on maps.", flowText(s, baseline.Peaks.DryBelow))
 	}

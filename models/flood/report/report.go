@@ -49,10 +49,12 @@ func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer)
 	chance := &grid.Grid{Frame: s.Frame, Values: maskedChance(results, index)}
 	files := map[string]func(io.Writer) error{
 		"palt.csv": func(w io.Writer) error {
-			return ord.WritePALT(w, ord.Moments{Mean: scenario.AverageAnnualLoss, SD: scenario.StandardDeviation})
+			return ord.WritePALT(w, ord.SamplingOf(s.UncertaintyIncluded), ord.Moments{Mean: scenario.AverageAnnualLoss, SD: scenario.StandardDeviation})
 		},
 		// A year has one flood, so its largest event is its total.
-		"ept.csv":               func(w io.Writer) error { return ord.WriteEPT(w, scenario.Ranking, scenario.Ranking) },
+		"ept.csv": func(w io.Writer) error {
+			return ord.WriteEPT(w, ord.SamplingOf(s.UncertaintyIncluded), scenario.Ranking, scenario.Ranking)
+		},
 		"buildings.csv":         func(w io.Writer) error { return writeBuildingsCSV(w, results, scenario) },
 		"buildings.geojson":     func(w io.Writer) error { return writeBuildingsGeoJSON(w, results, scenario) },
 		"flood_probability.asc": chance.Write,

@@ -131,7 +131,7 @@ func checkSeals(t *testing.T, results *flood.Results, _ func(string) string) {
 
 func TestTwoYearsWithoutLoss(t *testing.T) {
 	t.Parallel()
-	results := run(t, brook.New().Replace("study.toml", "2000", "2").Replace("study.toml", "log_mean = 2.2", "log_mean = 0"))
+	results := run(t, brook.New().Replace("study.toml", "2000", "2").Replace("study.toml", "log_mean = 2.2", "log_mean = 0").Replace("study.toml", "duration_hours = 3", ""))
 	file := write(t, results)
 	if palt := file("scenarios/baseline/palt.csv"); palt != "SummaryId,SampleType,MeanLoss,SDLoss\n1,2,0.000000,0.000000\n" {
 		t.Error(palt)

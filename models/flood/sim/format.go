@@ -12,9 +12,9 @@ import (
 
 // An input is this header, then little-endian 8-byte words in the order that the
 // methods below visit them. A list is its length, then its items.
-const header = "flood/1\n"
+const header = "flood/2\n"
 
-var errFormat = errors.New("not an input in the format flood/1")
+var errFormat = errors.New("not an input in the format flood/2")
 
 // Input is what can be handed to the kernel.
 type Input interface {
@@ -63,6 +63,14 @@ func (c *codec) int(v *int) { *v = int(c.word(uint64(*v))) }
 
 func (c *codec) float(v *float64) { *v = math.Float64frombits(c.word(math.Float64bits(*v))) }
 
+func (c *codec) bool(v *bool) {
+	var word uint64
+	if *v {
+		word = 1
+	}
+	*v = c.word(word) != 0
+}
+
 func (c *codec) floats(values ...*float64) {
 	for _, v := range values {
 		c.float(v)
@@ -75,7 +83,9 @@ func list[T any](c *codec, items *[]T, visit func(*T)) {
 		if count > uint64(max(len(c.data)-c.at, 0)/8) {
 			c.at, count = len(c.data)+1, 0
 		}
-		*items = make([]T, count)
+		if *items = nil; count > 0 {
+			*items = make([]T, count)
+		}
 	}
 	for i := range *items {
 		visit(&(*items)[i])
@@ -90,12 +100,14 @@ func (c *codec) input(input any) {
 	case *Ladder:
 		c.gauge(&v.Gauge)
 		c.int(&v.Rungs)
+		c.int(&v.Under)
 		c.floats(&v.Lowest, &v.Highest)
 		list(c, &v.Chosen, c.float)
 	case *Peaks:
 		c.gauge(&v.Gauge)
 		c.triangle(&v.Factor)
 		c.float(&v.DryBelow)
+		c.bool(&v.Mapped)
 	case *damage.Portfolio:
 		list(c, &v.Occupancies, c.occupancy)
 		list(c, &v.Buildings, c.building)
@@ -107,15 +119,26 @@ func (c *codec) river(r *hydro.River) {
 	c.int(&r.Terrain.Rows)
 	c.float(&r.Terrain.CellSize)
 	list(c, &r.Terrain.Bed, c.float)
-	c.floats(&r.Settings.Manning, &r.Settings.Theta, &r.Settings.Alpha, &r.Settings.DryDepth, &r.RampSeconds, &r.Seconds, &r.MostSeconds)
-	list(c, &r.Inlets, c.int)
+	list(c, &r.Settings.Roughness, c.float)
+	c.floats(&r.Settings.Manning, &r.Settings.Alpha, &r.Settings.DryDepth, &r.Seconds, &r.MostSeconds)
+	c.bool(&r.Steady)
+	list(c, &r.Inflows, func(in *hydro.Inflow) { list(c, &in.Cells, c.int); c.series(&in.Flow) })
 	list(c, &r.Outlets, func(o *hydro.Outlet) { c.int(&o.Cell); c.float(&o.Slope) })
+	list(c, &r.Sea.Cells, c.int)
+	c.series(&r.Sea.Level)
+	c.series(&r.Rain)
+}
+
+func (c *codec) series(s *hydro.Series) {
+	list(c, (*[]hydro.Point)(s), func(p *hydro.Point) { c.floats(&p.Seconds, &p.Base, &p.PerSize) })
 }
 
 func (c *codec) gauge(g *Gauge) {
 	c.int((*int)(&g.Frequency.Family))
 	c.floats(&g.Frequency.Location, &g.Frequency.Scale, &g.Frequency.Shape, &g.Unit)
 	list(c, &g.Record, c.float)
+	c.int(&g.Years)
+	c.bool(&g.Levels)
 }
 
 func (c *codec) triangle(t *chance.Triangle) { c.floats(&t.Min, &t.Mode, &t.Max) }

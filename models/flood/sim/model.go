@@ -1,10 +1,11 @@
 // Package sim is what the flood kernel computes for one shard, and the format of
-// its inputs. Lengths are in metres and flows in cubic metres a second.
+// its inputs. Lengths are in metres and flows in cubic metres a second. A flood's
+// size is its peak flow or, on a coast, its peak sea level.
 //
 // A flows job solves one flood size in each shard. A years job simulates a run
 // of years in each: in fast mode it reads their water from a flows job's table,
 // and in full mode it solves each year. A scenario is the same job with other
-// inputs and the same seed.
+// inputs and the same seed. A record job says how far to trust the gauge's record.
 //
 // The host only does plain arithmetic. Whatever needs a logarithm happens
 // here, in WebAssembly, so a study has the same contracts on every platform.
@@ -17,24 +18,30 @@ import (
 
 // The kernel's first argument. Fast and Full take the years in a shard as a second.
 const (
-	Flows = "flows"
-	Fast  = "fast"
-	Full  = "full"
+	Flows  = "flows"
+	Record = "record"
+	Fast   = "fast"
+	Full   = "full"
 )
 
 // The kernel's inputs.
 const (
 	SiteInput      = "site"      // Site, for Flows and Full
 	LadderInput    = "ladder"    // Ladder, for Flows
-	PeaksInput     = "peaks"     // Peaks, for Fast and Full
+	PeaksInput     = "peaks"     // Peaks, for Fast, Full and Record
 	BuildingsInput = "buildings" // damage.Portfolio, for Fast and Full
 	DepthsInput    = "depths"    // for Fast: flows jobs' rows of DepthsOutput, in order of flow
 )
 
 // The kernel's outputs.
 const (
-	DepthsOutput = "depths" // Flows: the flow, then the water above each building's ground
-	WetOutput    = "wet"    // Flows: a bit for each cell, lowest bit first
+	DepthsOutput  = "depths"  // Flows: the flow, then the water above each building's ground
+	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first
+	TilesOutput   = "tiles"   // Flows: the cubic metres in each tile of the grid, north row first
+	BalanceOutput = "balance" // Flows and Full: see ReadBalance
+
+	LimitsOutput = "limits" // Record: a return period, its peak, that peak's low and high limit, and its expected chance
+	RefitsOutput = "refits" // Record: the chance of passing each of Marks peaks, by the gauge's own fit and then by each refit
 
 	BuildingLossOutput  = "building_loss"  // cents
 	BuildingYearsOutput = "building_years" // years in which each building lost something
@@ -45,14 +52,9 @@ const (
 	WetYearsOutput      = "wet_years"      // Full: years in which each cell was wet
 )
 
-const (
-	// TabledYears is how many years' losses are kept one by one: as many as a
-	// concat output is sure to hold.
-	TabledYears = 8_000_000
-
-	// wetDepth is the film of water, 0.01 ft, up to which a cell or a building counts as dry.
-	wetDepth = 0.003048
-)
+// TabledYears is how many years' losses are kept one by one: as many as a
+// concat output is sure to hold.
+const TabledYears = 8_000_000
 
 // Site is a river, and where its buildings stand.
 type Site struct {
@@ -66,11 +68,13 @@ type Plot struct {
 	Ground float64
 }
 
-// Gauge is what is known of the annual peak flow, in the unit of its source.
+// Gauge is what is known of the annual peak, in the unit of its source.
 type Gauge struct {
 	Frequency chance.Frequency // only the family counts, if there is a Record
 	Record    []float64        // annual peaks, sorted upward
-	Unit      float64          // cubic metres a second in that unit
+	Years     int              // that the Frequency rests on, if there is no Record; 0 if unknown
+	Unit      float64          // cubic metres a second, or metres, in that unit
+	Levels    bool             // whether the peaks are sea levels, and not flows
 }
 
 // Fitted returns the distribution in the unit of its source.
@@ -86,4 +90,5 @@ type Peaks struct {
 	Gauge    Gauge
 	Factor   chance.Triangle // a scenario's change to every flow
 	DryBelow float64         // full mode takes smaller flows to be harmless
+	Mapped   bool            // whether DepthsInput is flood maps, whose sizes are return periods; the rest is then unused
 }

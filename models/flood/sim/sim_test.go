@@ -40,16 +40,18 @@ func fast(t *testing.T, s *study.Study, index int, first, count uint64) *sim.Tal
 	scenario := &s.Scenarios[index]
 	var table []float64
 	for rung := range s.Ladder.Rungs {
-		depths, _ := scenario.Site.Solve(s.Ladder.Flow(rung))
-		table = append(table, depths...)
+		table = append(table, scenario.Site.Solve(s.Ladder.Size(rung)).Depths()...)
 	}
 	return sim.Simulate(chance.Source{}, first, count, &scenario.Peaks, &scenario.Portfolio, interpolated(t, table, len(s.Buildings)))
 }
 
-func depths(water sim.Water, flow float64, buildings int) []float64 {
+func depths(water *sim.Interpolated, flow float64, buildings int) []float64 {
 	depths := make([]float64, buildings)
-	for _, w := range water.At(flow) {
-		depths[w.Building] = max(w.Depth, 0)
+	water.Arrange([]float64{flow})
+	for building := range depths {
+		for _, depth := range water.Depths(building, make([]float32, 8)) {
+			depths[building] = max(float64(depth), 0)
+		}
 	}
 	return depths
 }
@@ -63,8 +65,8 @@ func total(losses []int64) (sum float64) {
 
 func TestDepthsBetweenAndBeyondTheRungs(t *testing.T) {
 	water := interpolated(t, []float64{10, 1, 0, 3, 20, 3, 2, 2.5}, 3)
-	for flow, want := range map[float64][]float64{5: {0.5, 0, 1.5}, 10: {1, 0, 3}, 15: {2, 1, 2.75}, 30: {5, 4, 2.5}} {
-		if got := depths(water, flow, 3); !slices.EqualFunc(got, want, func(a, b float64) bool { return math.Abs(a-b) < 1e-12 }) {
+	for flow, want := range map[float64][]float64{7.5: {0.5, 0, 3}, 10: {1, 0, 3}, 15: {2, 1, 2.75}, 30: {5, 4, 2.5}} {
+		if got := depths(water, flow, 3); !slices.EqualFunc(got, want, func(a, b float64) bool { return math.Abs(a-b) < 1e-6 }) {
 			t.Errorf("flow %v: depths %v, want %v", flow, got, want)
 		}
 	}
@@ -76,7 +78,7 @@ func TestDepthsBetweenAndBeyondTheRungs(t *testing.T) {
 func TestWaterArrivesWithinItsBand(t *testing.T) {
 	water := interpolated(t, []float64{10, 0, 20, 0.5, 30, 2.5}, 1)
 	for flow, want := range map[float64]float64{17: 0, 18: 0.1, 25: 1.5} {
-		if depth := depths(water, flow, 1); math.Abs(depth[0]-want) > 1e-12 {
+		if depth := depths(water, flow, 1); math.Abs(depth[0]-want) > 1e-6 {
 			t.Errorf("flow %v: depth %v, want %v", flow, depth[0], want)
 		}
 	}
@@ -145,7 +147,7 @@ func roundTrip[T sim.Input](t *testing.T, input, got T) {
 	if err := sim.Decode(data, got); err != nil || !reflect.DeepEqual(got, input) {
 		t.Errorf("%T came back as %+v, %v", input, got, err)
 	}
-	for _, broken := range [][]byte{nil, data[:len(data)-1], append(slices.Clone(data), 0), append([]byte("flood/2"), data[7:]...)} {
+	for _, broken := range [][]byte{nil, data[:len(data)-1], append(slices.Clone(data), 0), append([]byte("flood/1"), data[7:]...)} {
 		if sim.Decode(broken, got) == nil {
 			t.Errorf("%T accepted %d broken bytes", input, len(broken))
 		}
@@ -154,11 +156,11 @@ func roundTrip[T sim.Input](t *testing.T, input, got T) {
 
 func TestInputsSurviveEncoding(t *testing.T) {
 	baseline := &load(t, brook.New()).Scenarios[0]
-	gauge := sim.Gauge{Frequency: chance.Frequency{Family: chance.GEV, Location: 1, Scale: 2, Shape: 3}, Record: []float64{4, 5}, Unit: 6}
+	gauge := sim.Gauge{Frequency: chance.Frequency{Family: chance.GEV, Location: 1, Scale: 2, Shape: 3}, Record: []float64{4, 5}, Years: 3, Unit: 6, Levels: true}
 	roundTrip(t, &baseline.Site, new(sim.Site))
 	roundTrip(t, &baseline.Portfolio, new(damage.Portfolio))
-	roundTrip(t, &sim.Ladder{Gauge: gauge, Rungs: 7, Lowest: 8, Highest: 9, Chosen: []float64{10}}, new(sim.Ladder))
-	roundTrip(t, &sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 2, Max: 3}, DryBelow: 4}, new(sim.Peaks))
+	roundTrip(t, &sim.Ladder{Gauge: gauge, Rungs: 7, Under: 1, Lowest: 8, Highest: 9, Chosen: []float64{10}}, new(sim.Ladder))
+	roundTrip(t, &sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 2, Max: 3}, DryBelow: 4, Mapped: true}, new(sim.Peaks))
 }
 
 func FuzzDecode(f *testing.F) {
@@ -169,4 +171,32 @@ func FuzzDecode(f *testing.F) {
 			t.Error("two encodings of one portfolio")
 		}
 	})
+}
+
+func TestHighLowestFlowChangesNoLoss(t *testing.T) {
+	want := total(fast(t, load(t, brook.New()), 0, 0, 2000).YearLoss)
+	got := total(fast(t, load(t, brook.New().Replace("study.toml", "log_sd", "lowest = 400\nlog_sd")), 0, 0, 2000).YearLoss)
+	if math.Abs(got/want-1) > 0.01 {
+		t.Errorf("%.0f cents with lowest at the 20-year flow, and %.0f without", got, want)
+	}
+}
+
+func TestMappedLossIsLinearInTheLogarithmOfThePeriod(t *testing.T) {
+	certain := func(v float64) chance.Triangle { return chance.Triangle{Min: v, Mode: v, Max: v} }
+	curve := damage.Curve{Points: []damage.Point{{Depth: 0, Share: certain(0)}, {Depth: 1, Share: certain(0.5)}, {Depth: 3, Share: certain(0.6)}}}
+	portfolio := damage.Portfolio{
+		Occupancies: []damage.Occupancy{{Structure: curve, Value: certain(1)}},
+		Buildings:   []damage.Building{{Structure: 1e8}, {ID: 1, Structure: 1e8}},
+	}
+	data, _ := binary.Append(nil, binary.LittleEndian, []float64{10, 0.2, 0, 100, 3, 0})
+	water, err := sim.NewMapped(data, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const years = 100_000
+	losses := sim.Simulate(chance.Source{}, 0, years, &sim.Peaks{Mapped: true}, &portfolio, water).BuildingLoss
+	want := 1e8 * (0.1*0.1 + (0.6-0.1)*(0.1-0.01)/math.Ln10)
+	if got := float64(losses[0]) / years; math.Abs(got/want-1) > 1e-4 || losses[1] != 0 {
+		t.Errorf("%v and %v cents a year, want %v and none", got, losses[1], want)
+	}
 }

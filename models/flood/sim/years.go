@@ -1,23 +1,26 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
 
-// WorstYearsLength is the length of a row of WorstYearsOutput.
-const WorstYearsLength = 3
+// WorstYearsOutput keeps WorstYears rows of WorstYearsLength: enough to see what drives the tail.
+const WorstYears, WorstYearsLength = 10, 3
 
-// Water says how deep a flow stands at each building.
+// Water says how deep the floods of a batch of years stand at each building.
 type Water interface {
-	// At lists the buildings that the flow may reach. The list is good until the next call.
-	At(flow float64) []Standing
-}
-
-// Standing is the water above one building's ground. It may be less than none.
-type Standing struct {
-	Building int
-	Depth    float64
+	// Batch returns the most years to take at once.
+	Batch() int
+	// Arrange takes the sizes of a batch's floods. It returns the indexes of those
+	// that may wet a building, roughly from the largest down.
+	Arrange(sizes []float64) []int
+	// Losses returns a building's cents in the first of the arranged years, as far as
+	// it may be wet. It is lent a slice with room for them all and one more vector.
+	Losses(pricer *damage.Pricer, building int, room []float32) []float32
 }
 
 // Tally is a shard's outputs, but for those that its Water counts.
@@ -32,31 +35,78 @@ type Tally struct {
 // Simulate runs count years, from the year numbered first.
 func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio *damage.Portfolio, water Water) *Tally {
 	buildings := len(portfolio.Buildings)
-	t := &Tally{BuildingLoss: make([]int64, buildings), BuildingYears: make([]int64, buildings)}
-	frequency := peaks.Gauge.Fitted()
-	for year := first; year < first+count; year++ {
-		flow := peaks.Gauge.Unit * frequency.Quantile(source.Yearly(year, chance.PeakFlow)) *
-			peaks.Factor.Quantile(source.Yearly(year, chance.FlowFactor))
-		loss := t.price(source, year, portfolio, water.At(flow))
-		if year < TabledYears {
-			t.YearLoss = append(t.YearLoss, loss)
+	t := &Tally{BuildingLoss: make([]int64, buildings), BuildingYears: make([]int64, buildings), YearLoss: make([]int64, 0, count)}
+	pricer, size := damage.NewPricer(portfolio, source), peaks.sizes(source)
+	for end := first + count; first < end; first += uint64(water.Batch()) {
+		sizes := make([]float64, min(end-first, uint64(water.Batch())))
+		for i := range sizes {
+			sizes[i] = size(first + uint64(i))
 		}
-		if loss > 0 {
-			t.Squares += float64(loss) * float64(loss)
-			t.WorstYears = append(t.WorstYears, float64(loss), float64(year), flow)
+		order := water.Arrange(sizes)
+		years := make([]uint64, len(order))
+		for place, i := range order {
+			years[place] = first + uint64(i)
+		}
+		pricer.SetYears(years)
+		losses := make([]int64, len(sizes))
+		for place, loss := range t.price(pricer, water, len(order)) {
+			losses[order[place]] = loss
+		}
+		for i, loss := range losses {
+			t.addYear(first+uint64(i), loss, sizes[i])
 		}
 	}
 	return t
 }
 
-func (t *Tally) price(source chance.Source, year uint64, portfolio *damage.Portfolio, water []Standing) (total int64) {
-	for _, w := range water {
-		if w.Depth > wetDepth {
-			loss := portfolio.Loss(source, year, &portfolio.Buildings[w.Building], w.Depth)
-			t.BuildingLoss[w.Building] += loss
-			t.BuildingYears[w.Building] += min(loss, 1)
-			total += loss
-		}
+// sizes returns the function that gives a year's flood its size.
+func (p *Peaks) sizes(source chance.Source) func(year uint64) float64 {
+	if p.Mapped {
+		return func(year uint64) float64 { return 1 / (1 - source.Peak(year)) }
 	}
-	return total
+	quantile := p.Gauge.Fitted().Quantiles()
+	return func(year uint64) float64 {
+		factor := p.Factor.Mode
+		if p.Factor.Min != p.Factor.Max {
+			factor = p.Factor.Quantile(source.Uniform(year, chance.FlowFactor, 0))
+		}
+		return p.Gauge.Unit * quantile(source.Peak(year)) * factor
+	}
+}
+
+// price adds up each building's losses, and returns each arranged year's. A loss is
+// rounded once, so that totals are exact in any order.
+func (t *Tally) price(pricer *damage.Pricer, water Water, years int) []int64 {
+	totals, room := make([]int64, years), make([]float32, years+vec.Lanes)
+	for building := range t.BuildingLoss {
+		var sum, damaged int64
+		for place, cents := range water.Losses(pricer, building, room) {
+			loss := int64(float64(cents) + 0.5)
+			totals[place] += loss
+			sum, damaged = sum+loss, damaged+int64(uint64(-loss)>>63)
+		}
+		t.BuildingLoss[building] += sum
+		t.BuildingYears[building] += damaged
+	}
+	return totals
+}
+
+func (t *Tally) addYear(year uint64, loss int64, size float64) {
+	if year < TabledYears {
+		t.YearLoss = append(t.YearLoss, loss)
+	}
+	if loss == 0 {
+		return
+	}
+	cents := float64(loss)
+	t.Squares += cents * cents
+	const full = WorstYears * WorstYearsLength
+	at := len(t.WorstYears)
+	for at > 0 && t.WorstYears[at-WorstYearsLength] < cents {
+		at -= WorstYearsLength
+	}
+	if at < full {
+		t.WorstYears = slices.Insert(t.WorstYears, at, cents, float64(year), size)
+		t.WorstYears = t.WorstYears[:min(len(t.WorstYears), full)]
+	}
 }

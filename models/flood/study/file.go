@@ -49,6 +49,7 @@ type File struct {
 		Location     *float64 `toml:"location"`
 		Scale        *float64 `toml:"scale"`
 		Shape        *float64 `toml:"shape"`
+		RecordYears  int      `toml:"record_years"`
 		Sizes        int      `toml:"sizes"`
 		ExtraSizes   *int     `toml:"extra_sizes"`
 		Lowest       float64  `toml:"lowest"`
@@ -58,9 +59,10 @@ type File struct {
 
 	Hydraulics struct {
 		ManningN      float64  `toml:"manning_n"`
-		Theta         float64  `toml:"theta"`
+		Theta         float64  `toml:"theta"` // of release 0.2.0's smoothing; read and unused
 		Alpha         float64  `toml:"alpha"`
 		DryDepth      *float64 `toml:"dry_depth"`
+		HighestDam    float64  `toml:"highest_dam"`
 		RampHours     float64  `toml:"ramp_hours"`
 		DurationHours *float64 `toml:"duration_hours"`
 	} `toml:"hydraulics"`
@@ -114,7 +116,7 @@ func parseFile(text []byte) (*File, error) {
 	f := &File{Version: version, Mode: "fast", Uncertainty: true, Currency: "USD"}
 	f.Flows.Distribution, f.Flows.Sizes = "log-pearson-3", 32
 	h := &f.Hydraulics
-	h.ManningN, h.Theta, h.Alpha, h.RampHours = 0.035, 0.9, 0.7, 1
+	h.ManningN, h.Alpha, h.RampHours = 0.035, 0.7, 1
 
 	err := tomltext.Decode(text, f)
 	if f.Version != version {

@@ -11,10 +11,14 @@ import (
 )
 
 const (
-	// maxSkew is where Wilson and Hilferty's approximation stops being close.
+	// maxSkew is where a Pearson III's likeliest value becomes its bound. No river's record fits one beyond.
 	maxSkew = 2
 	// maxFlow, in cubic metres a second, is several times the Amazon in flood.
 	maxFlow = 2e6
+	// maxRecordYears is longer than the Nile's.
+	maxRecordYears = 2000
+	// checkedSizes is how many floods full mode solves first, to see that they make sense.
+	checkedSizes = 8
 	// maxSizes is far past the point where more flood sizes change the answer.
 	maxSizes = 4096
 )
@@ -30,6 +34,10 @@ func (l *loader) flows() error {
 		return err
 	}
 	l.Ladder = sim.Ladder{Gauge: gauge, Rungs: f.Sizes, Lowest: l.Flow.toSI(f.Lowest), Highest: l.Flow.toSI(f.Highest)}
+	if f.Lowest != 0 {
+		l.Ladder.Under = max(f.Sizes/8, 1)
+		l.Ladder.Rungs += l.Ladder.Under
+	}
 	if l.ExtraSizes = f.Sizes / 2; f.ExtraSizes != nil {
 		l.ExtraSizes = *f.ExtraSizes
 	}
@@ -51,14 +59,15 @@ func (l *loader) flows() error {
 	if l.Mode == sim.Fast {
 		return l.checkLadder()
 	}
+	l.Ladder, l.ExtraSizes = sim.Ladder{Gauge: gauge, Rungs: checkedSizes}, 0
 	return nil
 }
 
 // checkLadder refuses flood sizes that would leave the tabled losses to extrapolation.
 func (l *loader) checkLadder() error {
 	gauge := &l.Ladder.Gauge
-	lowest, highest := l.Ladder.Flow(0), l.Ladder.Flow(l.Ladder.Rungs-1)
-	if !(lowest > 0 && lowest < highest) {
+	lowest, highest := l.Ladder.Size(l.Ladder.Under), l.Ladder.Size(l.Ladder.Rungs-1)
+	if !(lowest > 0 && max(lowest, l.Ladder.Lowest) < highest) {
 		return errors.New("flows.lowest must be above zero and below flows.highest; set both")
 	}
 	if rare := gauge.Unit * gauge.Fitted().Flow(1000); highest < rare {
@@ -79,6 +88,14 @@ func (l *loader) gauge() (sim.Gauge, error) {
 		keys, given, others = "location, scale and shape", others, given
 	default:
 		return gauge, fmt.Errorf(`flows.distribution is %q, but must be "log-pearson-3" or "gev"`, f.Distribution)
+	}
+	if gauge.Years = f.RecordYears; gauge.Years != 0 {
+		if f.Peaks != "" {
+			return gauge, errors.New("flows.record_years is for a distribution given by its parameters; the peaks say their own number")
+		}
+		if err := checkBounds(bound{"flows.record_years", float64(gauge.Years), minPeaks, maxRecordYears}); err != nil {
+			return gauge, err
+		}
 	}
 	none := make([]*float64, len(given))
 	switch {

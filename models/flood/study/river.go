@@ -13,7 +13,7 @@ import (
 
 const (
 	// Unless a study sets a duration, a flood runs for usualHours, and then for as long
-	// as it takes to reach the outflow. The limit ends a flood that never does.
+	// as it takes to settle. The limit ends a flood that never does.
 	usualHours, longestFillingHours = 12, 96
 	// usualDryDepth is 0.003 ft.
 	usualDryDepth = 0.0009144
@@ -24,18 +24,17 @@ func (l *loader) river() error {
 	river := &l.baseline.Site.River
 
 	h := f.Hydraulics
-	river.Settings = hydro.Settings{Manning: h.ManningN, Theta: h.Theta, Alpha: h.Alpha, DryDepth: usualDryDepth}
+	river.Settings = hydro.Settings{Manning: h.ManningN, Alpha: h.Alpha, DryDepth: usualDryDepth}
 	hours, most := float64(usualHours), float64(longestFillingHours)
 	if h.DurationHours != nil {
 		hours, most = *h.DurationHours, *h.DurationHours
 	}
-	river.RampSeconds, river.Seconds, river.MostSeconds = h.RampHours*3600, hours*3600, most*3600
+	river.Seconds, river.MostSeconds, river.Steady = hours*3600, most*3600, true
 	if h.DryDepth != nil {
 		river.Settings.DryDepth = l.elevation.toSI(*h.DryDepth)
 	}
 	if err := checkBounds(
 		bound{"hydraulics.manning_n", h.ManningN, 0.005, 1},
-		bound{"hydraulics.theta", h.Theta, 0.5, 1},
 		bound{"hydraulics.alpha", h.Alpha, 0.05, 0.7},
 		bound{"hydraulics.dry_depth, in metres,", river.Settings.DryDepth, 0.00001, 0.1},
 		bound{"hydraulics.duration_hours", hours, 0.01, 1000},
@@ -48,15 +47,16 @@ func (l *loader) river() error {
 
 // openEdges finds the inlets and outlets on the river's terrain.
 func (l *loader) openEdges(river *hydro.River) error {
-	var err error
-	if river.Inlets, err = l.file.Inflow.cells(l.Frame, river.Terrain.Bed); err != nil {
+	inlets, err := l.file.Inflow.cells(l.Frame, river.Terrain.Bed)
+	if err != nil {
 		return fmt.Errorf("inflow: %w", err)
 	}
+	river.Inflows = []hydro.Inflow{{Cells: inlets, Flow: hydro.Series{{}, {Seconds: l.file.Hydraulics.RampHours * 3600, PerSize: 1}}}}
 	if len(l.file.Outflows) == 0 {
 		return errors.New("there is no [[outflow]], so the water could not leave")
 	}
 	taken := map[int]bool{}
-	for _, cell := range river.Inlets {
+	for _, cell := range inlets {
 		taken[cell] = true
 	}
 	river.Outlets = nil

@@ -100,7 +100,7 @@ func LoadFrom(name string, locate func(name string) (path string), adjust func(*
 	}
 	file.Name = cmp.Or(file.Name, withExtension(name, ""))
 	l := &loader{Study: new(Study), file: file, folder: files, baseline: Scenario{Name: Baseline}}
-	steps := []func() error{l.settings, l.terrain, l.river, l.flows, l.buildings, l.fitsLimits, l.scenarios}
+	steps := []func() error{l.settings, l.terrain, l.river, l.flows, l.dams, l.buildings, l.fitsLimits, l.scenarios}
 	if file.Maps != nil {
 		steps = []func() error{l.settings, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios}
 	}

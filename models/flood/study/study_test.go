@@ -12,7 +12,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
-	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/outside"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -145,13 +144,9 @@ func TestMillionIDsKeepTheirOwnDraws(t *testing.T) {
 func TestLeveeLineHasNoGap(t *testing.T) {
 	s := load(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'x'\n[[scenario.levee]]\nline = [[50, 850], [750, 550], [850, 50]]\nraise = 500"))
 	river := s.Scenarios[1].Site.River
-	solver := hydro.NewSolver(river.Terrain, river.Settings)
-	solver.SetDepth(river.Inlets[0], 400)
-	for range 3000 {
-		solver.Step(solver.StableStep())
-	}
-	if outside := solver.Depth(4*16 + 9); outside != 0 || solver.Depth(8*16) == 0 {
-		t.Errorf("%v m of water outside the levee, and %v m inside", outside, solver.Depth(8*16))
+	flood := river.Flood(500)
+	if outside := flood.Depth(4*16 + 9); outside != 0 || flood.Depth(8*16) == 0 {
+		t.Errorf("%v m of water outside the levee, and %v m inside", outside, flood.Depth(8*16))
 	}
 	if s.Scenarios[0].Site.River.Terrain.Bed[0] > 500 {
 		t.Error("the levee is in the baseline too")
@@ -159,7 +154,7 @@ func TestLeveeLineHasNoGap(t *testing.T) {
 }
 
 func TestEdgeSkipsAMarginOfMissingData(t *testing.T) {
-	inlets := load(t, brook.New().Replace("terrain.asc", "\n102 ", "\n-9999 ")).Scenarios[0].Site.River.Inlets
+	inlets := load(t, brook.New().Replace("terrain.asc", "\n102 ", "\n-9999 ")).Scenarios[0].Site.River.Inflows[0].Cells
 	if !slices.Equal(inlets, []int{4*16 + 1}) {
 		t.Errorf("inlets %v", inlets)
 	}

@@ -1,0 +1,158 @@
+package hydro
+
+import (
+	"math"
+
+	"github.com/tidepool-compute/tidepool/models/flood/vec"
+)
+
+const (
+	// A steady flood has settled once the water that it holds changes by less than
+	// this share of its inflow, over settlingSeconds.
+	settledShare    = 0.01
+	settlingSeconds = 900
+
+	// Rain falls, and the highest depths are noted, once in so many steps.
+	stepsPerLook = 4
+)
+
+// Balance accounts for a flood's water, in cubic metres.
+type Balance struct {
+	Seconds float64
+	// Entered is from inflows, rain and the sea, with what was there at the start.
+	Entered, Exited, Stored float64
+	// Filling is the share of the inflow that was still going into storage at the end.
+	Filling float64
+}
+
+// Lost returns the water that is not accounted for, as a share of what entered.
+func (b Balance) Lost() float64 { return (b.Entered - b.Exited - b.Stored) / max(b.Entered, 1) }
+
+// Settled reports whether a steady flood had stopped changing.
+func (b Balance) Settled() bool { return math.Abs(b.Filling) <= settledShare }
+
+// Flood is one run of a River.
+type Flood struct {
+	Balance
+	Steps int
+
+	river   *River
+	size    float64
+	solver  *solver
+	highest []float32 // for each place; the depths themselves in a steady flood
+	edges   edges
+	pace    pace
+}
+
+// Now returns the water in a cell at the end.
+func (f *Flood) Now(cell int) float64 { return f.solver.depthOf(cell) }
+
+// Depth returns the water in a cell: at the end of a steady flood, or else at its highest.
+func (f *Flood) Depth(cell int) float64 { return max(float64(f.highest[f.solver.place(cell)]), 0) }
+
+// Flood runs the flood of one size, which scales the river's series.
+func (r *River) Flood(size float64) *Flood {
+	s := newSolver(r.Terrain, r.Settings)
+	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{longest: r.Seconds / fewestSurveys}}
+	if !r.Steady {
+		f.highest = make([]float32, len(s.depth))
+	}
+	f.fillFromSea()
+	f.runUntil(max(r.Seconds-settlingSeconds, 0.9*r.Seconds))
+	f.runUntil(r.Seconds)
+	for r.Steady && !f.Settled() && f.Seconds < r.MostSeconds {
+		f.runUntil(min(f.Seconds+settlingSeconds, r.MostSeconds))
+	}
+	for _, block := range s.reached.list() {
+		for _, depth := range s.depth[block:][:vec.Lanes] {
+			f.Stored += float64(depth) * f.edges.area
+		}
+	}
+	return f
+}
+
+// runUntil goes on to a time, and measures the filling on the way.
+func (f *Flood) runUntil(end float64) {
+	before, s := f.Balance, f.solver
+	for f.Seconds < end {
+		dt := s.stableStep(f.edges.expectedDepth(f.Seconds+f.pace.seconds(), f.size))
+		steps := f.pace.next(dt, float64(s.waiting))
+		next := f.Seconds + float64(steps)*dt
+		if next >= end {
+			steps = int(math.Ceil((end - f.Seconds) / dt))
+			next, dt = end, (end-f.Seconds)/float64(steps)
+		}
+		s.survey(dt)
+		f.edges.survey(f.Seconds, dt, steps, f.size)
+		for done := 0; done < steps; done += stepsPerLook {
+			f.advance(f.Seconds+float64(done)*dt, min(stepsPerLook, steps-done))
+		}
+		f.Seconds, f.Steps = next, f.Steps+steps
+	}
+	entered := f.Entered - before.Entered
+	f.Filling = (entered - (f.Exited - before.Exited)) / max(entered, 1)
+}
+
+func (f *Flood) advance(now float64, steps int) {
+	for range steps {
+		f.edges.beforeStep()
+		f.solver.step()
+		f.edges.afterStep(&f.Balance)
+	}
+	if !f.river.Steady {
+		span := float64(steps) * f.solver.dt
+		f.rain(f.river.Rain.At(now+span/2, f.size) * span)
+		f.keepHighest()
+	}
+}
+
+func (f *Flood) keepHighest() {
+	depth, highest := vec.Over(f.solver.depth), vec.Over(f.highest)
+	for _, block := range f.solver.reached.list() {
+		at := int(block)
+		highest.Store(at, vec.Larger(highest.Load(at), depth.Load(at)))
+	}
+}
+
+// rain adds so many metres to every cell but the walls, which are those with no roughness.
+func (f *Flood) rain(metres float64) {
+	if metres <= 0 {
+		return
+	}
+	s := f.solver
+	if f.edges.land == 0 {
+		for cell, bed := range s.terrain.Bed {
+			if bed < Wall {
+				s.reached.add(s.place(cell))
+				f.edges.land += f.edges.area
+			}
+		}
+	}
+	depth, drag, fallen := vec.Over(s.depth), vec.Over(s.drag), vec.Of(float32(metres))
+	for _, block := range s.reached.list() {
+		at := int(block)
+		depth.Store(at, depth.Load(at).Add(vec.Keep(drag.Load(at).Greater(vec.Of(0)), fallen)))
+	}
+	f.Entered += metres * f.edges.land
+}
+
+// fillFromSea floods the cells that the sea reaches at its first level. Low land behind a dike stays dry.
+func (f *Flood) fillFromSea() {
+	terrain, level := &f.river.Terrain, f.river.Sea.Level.At(0, f.size)
+	var front []int
+	fill := func(cell int) {
+		if depth := level - terrain.Bed[cell]; float32(depth) > 0 && f.solver.depthOf(cell) == 0 {
+			f.solver.setDepth(cell, depth)
+			f.Entered += depth * f.edges.area
+			front = append(front, cell)
+		}
+	}
+	for _, cell := range f.river.Sea.Cells {
+		fill(cell)
+	}
+	for len(front) > 0 {
+		cell := front[len(front)-1]
+		front = front[:len(front)-1]
+		terrain.neighbours(cell, fill)
+	}
+}

@@ -1,0 +1,25 @@
+package hydro
+
+import "sort"
+
+// Series is a value through time, in a flood of any size. It is linear between
+// its points, level beyond them, and zero if it has none.
+type Series []Point
+
+// Point is the value Base + PerSize × the flood's size. So one series can be a fixed
+// inflow, a hydrograph that is scaled to each peak, or a surge on top of a tide.
+type Point struct{ Seconds, Base, PerSize float64 }
+
+// At returns the value at a time.
+func (s Series) At(seconds, size float64) float64 {
+	if len(s) == 0 {
+		return 0
+	}
+	value := func(p Point) float64 { return p.Base + p.PerSize*size }
+	next := sort.Search(len(s), func(i int) bool { return s[i].Seconds > seconds })
+	if next == 0 || next == len(s) {
+		return value(s[max(next-1, 0)])
+	}
+	from, to := s[next-1], s[next]
+	return value(from) + (value(to)-value(from))*(seconds-from.Seconds)/(to.Seconds-from.Seconds)
+}

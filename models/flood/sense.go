@@ -1,0 +1,79 @@
+package flood
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// Flood is the water balance of one solved flood. Volumes are in cubic metres.
+type Flood struct {
+	Size    float64 `json:"size"` // its peak, in the study's unit
+	Hours   float64 `json:"hours"`
+	Entered float64 `json:"entered"`
+	Exited  float64 `json:"exited"`
+	Stored  float64 `json:"stored"`
+	// BalanceError is the share of what entered that is neither.
+	BalanceError float64 `json:"balance_error"`
+	// Filling is the share of the inflow that was still going into storage at the end. Settled is
+	// whether that is under 1%. A flood that rises and falls has neither.
+	Filling *float64 `json:"filling,omitempty"`
+	Settled *bool    `json:"settled,omitempty"`
+}
+
+// balances returns those of a job's floods.
+func balances(s *study.Study, job *Job) (floods []Flood) {
+	table := job.Result.Outputs[sim.BalanceOutput]
+	for row := range table.Rows() {
+		size, b := sim.ReadBalance(table.Floats(row))
+		flood := Flood{Size: size / s.Flow.SI, Hours: b.Seconds / 3600, Entered: b.Entered, Exited: b.Exited, Stored: b.Stored, BalanceError: b.Lost()}
+		if s.Scenarios[0].Site.River.Steady {
+			flood.Filling, flood.Settled = new(b.Filling), new(b.Settled())
+		}
+		floods = append(floods, flood)
+	}
+	return floods
+}
+
+const (
+	// The years that do damage are mostly among the wettest fifth. Their floods may be filling
+	// by mostFilling on average: at Muncie, 0.6% leaves the loss 2% low, and 3.5% leaves it 14% low.
+	wettestYears, mostFilling = 0.2, 0.02
+	// mostBalanceError is a hundred times what rounding does.
+	mostBalanceError = 1e-4
+)
+
+// checkFloods refuses floods that have lost water, or that were read while the river was still rising.
+// A rare flood may be doing so, as when it has just topped a levee; the results show those.
+func checkFloods(s *study.Study, job *Job) error {
+	floods, gauge := balances(s, job), &s.Ladder.Gauge
+	fitted, common, filling, worst, worstPart := gauge.Fitted(), wettestYears, 0.0, 0, 0.0
+	for i, flood := range floods {
+		if math.Abs(flood.BalanceError) > mostBalanceError {
+			return fmt.Errorf("the flood of %.6g %s has lost %.2g%% of its water, so the solver is unstable on this terrain; halve hydraulics.alpha",
+				flood.Size, s.Flow.Name, 100*flood.BalanceError)
+		}
+		// The years between two floods count half toward each.
+		rare := min(fitted.Exceedance(flood.Size*s.Flow.SI/gauge.Unit), common)
+		if flood.Filling != nil {
+			part := (math.Abs(*flood.Filling) + math.Abs(*floods[max(i-1, 0)].Filling)) / 2 * (common - rare) / wettestYears
+			if filling += part; part > worstPart {
+				worst, worstPart = i, part
+			}
+		}
+		common = rare
+	}
+	if filling <= mostFilling {
+		return nil
+	}
+	remedy := "raise hydraulics.duration_hours, or leave it out so that each flood runs until it has settled"
+	if river := &s.Scenarios[0].Site.River; river.MostSeconds > river.Seconds {
+		remedy = "widen the [[outflow]] or look for a dam, or for a very long reach set a longer hydraulics.duration_hours"
+	}
+	flood := floods[worst]
+	return fmt.Errorf("the floods have not settled, so the losses would be too low: after %.3g hours of %.0f %s, only %.0f%% of that flow is leaving, "+
+		"and the water stands deepest near %s; %s", flood.Hours, flood.Size, s.Flow.Name, max(100-100**flood.Filling, 0),
+		s.Place(sim.FullestCell(job.Result.Outputs[sim.TilesOutput].Floats(worst), s.Frame.Columns, s.Frame.Rows)), remedy)
+}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+// The lengths of rows of BalanceOutput and TilesOutput. The grid is cut into Tiles × Tiles.
+const BalanceLength, TilesLength, Tiles = 7, Tiles * Tiles, 16
+
+// WetWords returns the length of a row of WetOutput.
+func WetWords(cells int) int { return (cells + 63) / 64 }
+
+// Flood is a solved flood, from which each output takes a row.
+type Flood struct {
+	*hydro.Flood
+	site *Site
+	size float64
+}
+
+// Solve floods the site.
+func (s *Site) Solve(size float64) Flood { return Flood{s.River.Flood(size), s, size} }
+
+// Depths returns a row of DepthsOutput.
+func (f Flood) Depths() []float64 {
+	row := make([]float64, 1+len(f.site.Plots))
+	row[0] = f.size
+	for i, plot := range f.site.Plots {
+		if depth := f.Depth(plot.Cell); depth > damage.WetDepth {
+			row[1+i] = max(f.site.River.Terrain.Bed[plot.Cell]+depth-plot.Ground, 0)
+		}
+	}
+	return row
+}
+
+// Extent returns a row of WetOutput and one of TilesOutput.
+func (f Flood) Extent() (wet []int64, tiles []float64) {
+	t := &f.site.River.Terrain
+	wet, tiles = make([]int64, WetWords(len(t.Bed))), make([]float64, TilesLength)
+	for cell := range t.Bed {
+		if depth := f.Depth(cell); depth > damage.WetDepth {
+			wet[cell/64] |= 1 << (cell % 64)
+			tiles[cell/t.Columns*Tiles/t.Rows*Tiles+cell%t.Columns*Tiles/t.Columns] += depth * t.CellSize * t.CellSize
+		}
+	}
+	return wet, tiles
+}
+
+// BalanceRow returns a row of BalanceOutput. It starts with what a top output should rank by.
+func (f Flood) BalanceRow() []float64 {
+	return []float64{math.Abs(f.Filling), f.size, f.Seconds, f.Entered, f.Exited, f.Stored, f.Filling}
+}
+
+// ReadBalance undoes BalanceRow.
+func ReadBalance(row []float64) (size float64, balance hydro.Balance) {
+	return row[1], hydro.Balance{Seconds: row[2], Entered: row[3], Exited: row[4], Stored: row[5], Filling: row[6]}
+}
+
+// FullestCell returns the middle of the tile that holds the most water.
+func FullestCell(tiles []float64, columns, rows int) int {
+	tile := slices.Index(tiles, slices.Max(tiles))
+	return (2*(tile/Tiles)+1)*rows/(2*Tiles)*columns + (2*(tile%Tiles)+1)*columns/(2*Tiles)
+}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"math"
+
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/vec"
+)
+
+// Mapped is the Water of flood maps, whose sizes are return periods. A year's loss is linear in
+// the logarithm of its period between the losses on the two nearest maps, priced with the same
+// draws. It is zero below the first map, and level beyond the last.
+type Mapped struct {
+	table
+	along []float32 // how far each arranged year is toward the rarer map
+	rarer []float32
+}
+
+// NewMapped takes the bytes of DepthsInput.
+func NewMapped(data []byte, buildings int) (*Mapped, error) {
+	t, err := newTable(data, buildings, 1)
+	return &Mapped{table: t}, err
+}
+
+// Arrange implements Water.
+func (w *Mapped) Arrange(periods []float64) []int {
+	order := w.arrange(periods, 1)
+	w.along, w.rarer = make([]float32, len(order)), make([]float32, len(order)+vec.Lanes)
+	for _, g := range w.groups {
+		for place := g.from; place < g.to && g.band < len(w.sizes); place++ {
+			from := w.sizes[g.band-1]
+			w.along[place] = float32(math.Log(periods[order[place]]/from) / math.Log(w.sizes[g.band]/from))
+		}
+	}
+	return order
+}
+
+// Losses implements Water.
+func (w *Mapped) Losses(pricer *damage.Pricer, building int, room []float32) []float32 {
+	losses, rarer := room[:0], w.rarer[:0]
+	for _, g := range w.wetGroups(building) {
+		low, high := float32(w.depth(g.band-1, building)), float32(w.depth(min(g.band, len(w.sizes)-1), building))
+		for range g.to - g.from {
+			losses, rarer = append(losses, low), append(rarer, high)
+		}
+	}
+	if len(losses) > 0 {
+		pricer.Price(building, losses)
+		pricer.Price(building, rarer)
+	}
+	for place := range losses {
+		losses[place] += w.along[place] * (rarer[place] - losses[place])
+	}
+	return losses
+}

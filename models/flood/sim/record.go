@@ -1,0 +1,43 @@
+package sim
+
+import "github.com/tidepool-compute/tidepool/models/flood/chance"
+
+const (
+	// Refits is how many other records a record job imagines. The ends of a range are
+	// then good to about 1.5% of its width.
+	Refits = 2000
+	// Marks is how many peaks it follows through them: one at each fifth of a normal
+	// deviation, from 3 below the median to 5 above.
+	Marks = 41
+
+	// LimitsLength is the length of a row of LimitsOutput.
+	LimitsLength = 5
+)
+
+// LimitPeriods are the return periods of the rows of LimitsOutput.
+var LimitPeriods = []float64{2, 5, 10, 25, 50, 100, 200, 500, 1000}
+
+// RecordYears returns how many years the gauge's distribution rests on, or 0 if that is unknown.
+func (g *Gauge) RecordYears() int { return max(len(g.Record), g.Years) }
+
+// Doubt returns LimitsOutput and RefitsOutput.
+func (g *Gauge) Doubt(source chance.Source) (limits, chances []float64) {
+	fitted := g.Fitted()
+	refits := fitted.Refits(source, Refits, g.RecordYears())
+	for _, period := range LimitPeriods {
+		l := fitted.Limits(period, g.RecordYears(), refits)
+		limits = append(limits, period, g.Unit*fitted.Flow(period), g.Unit*l.Low, g.Unit*l.High, l.Expected)
+	}
+	var marks [Marks]float64
+	chances = make([]float64, 0, (1+Refits)*Marks)
+	for i := range marks {
+		above := chance.NormalAbove(float64(i)/5 - 3)
+		marks[i], chances = fitted.Quantile(1-above), append(chances, above)
+	}
+	for _, refit := range refits {
+		for _, peak := range marks {
+			chances = append(chances, refit.Exceedance(peak))
+		}
+	}
+	return limits, chances
+}
