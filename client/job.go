@@ -200,4 +200,6 @@ type EstimateRequest struct {
 	ShardSeconds float64 `json:"shard_seconds"`
 	Assurance    string  `json:"assurance,omitempty"`
 	Group        string  `json:"group,omitempty"`
+	// ResultBytes, if set, has the estimate refused unless the pool has room for so much. [reduce.MaxKeptBytes] gives it.
+	ResultBytes uint64 `json:"result_bytes,omitempty"`
 }

@@ -16,6 +16,7 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	var setup bench.Setup
 	var profileFile string
 	var jobs int
+	var faster float64
 	cmd := &cobra.Command{
 		Use:   scenario.Name,
 		Short: short,
@@ -23,6 +24,10 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
   tidelab bench %[1]s --analyst analyst.toml --operator operator.toml`, scenario.Name),
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if faster <= 0 {
+				return fmt.Errorf("--faster is %g, but must be above 0", faster)
+			}
+			scenario.Fleet = scenario.Fleet.SpedUp(faster)
 			if profileFile != "" {
 				if err := scenario.Fleet.Save(profileFile); err != nil {
 					return err
@@ -52,6 +57,7 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	}
 	flags.IntVar(&scenario.Fleet.Agents, "agents", scenario.Fleet.Agents, "agents in the fleet")
 	flags.IntSliceVar(&scenario.Fleet.Slots, "slots", scenario.Fleet.Slots, "shards that an agent runs at once; each draws one of these")
+	flags.Float64Var(&faster, "faster", 1, "make all the fleet's times shorter by this factor")
 	flags.Int64Var(&scenario.Fleet.Seed, "seed", scenario.Fleet.Seed, "seed of the fleet and the jobs")
 	flags.IntVar(&setup.Coordinators, "coordinators", 3, "coordinators to start")
 	flags.IntVar(&setup.Gateways, "gateways", 0, "gateways to start (default: one for 10,000 agents, and at least 2)")

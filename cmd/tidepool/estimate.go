@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 func newEstimateCommand() *cobra.Command {
@@ -35,6 +36,7 @@ func newEstimateCommand() *cobra.Command {
 			}
 			return show(cmd, writeEstimate)(pool.Estimate(cmd.Context(), client.EstimateRequest{
 				Shards: file.Contract.Shards, ShardSeconds: shardTime.Seconds(), Assurance: file.Assurance, Group: file.Group,
+				ResultBytes: reduce.MaxKeptBytes(file.Contract),
 			}))
 		})
 	cmd.Flags().DurationVar(&shardTime, "shard-time", 0, "take this for a shard's time, and run none")

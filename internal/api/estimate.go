@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -29,13 +30,17 @@ func (s *server) getEstimate(c *call) (any, error) {
 	} else if shards < 1 || seconds == 0 {
 		return nil, invalid("an estimate needs shards and shard_seconds")
 	}
+	resultBytes, err := c.number("result_bytes", math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
 	assurance, err := parseAssurance(c.parameter("assurance"))
 	if err != nil {
 		return nil, err
 	}
 	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		job := client.Estimate{Shards: uint64(shards), ShardSeconds: seconds}
-		return forecast(job, assurance, d.Fleet(c.parameter("group")), fairShare(l, c.account)), nil
+		return forecast(job, assurance, d.Fleet(c.parameter("group")), fairShare(l, c.account)), s.checkStorage(l, c.account.Name, theResult, uint64(resultBytes))
 	})
 }
 

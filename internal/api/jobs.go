@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -47,7 +48,7 @@ func (s *server) readJob(c *call, name string) (snapshot, error) {
 		if err != nil || !mayRead(c.account.Name, j) {
 			return snapshot{}, refuse(http.StatusNotFound, "there is no job %.40q: `tidepool job list` shows yours", name)
 		}
-		return snapshot{id, viewJob(j, d), receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
+		return snapshot{id, s.viewJob(j, d), receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
 	})
 }
 
@@ -85,7 +86,7 @@ func stateOf(j *ledger.Job) client.State {
 	return states[j.State()]
 }
 
-func viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
+func (s *server) viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
 	job := client.Job{
 		ID: ledger.JobName(j.ID()), Name: j.Settings().Name, State: stateOf(j),
 		Shards: j.Contract().Shards, Accepted: j.Accepted(), Screened: j.Screened(), Runs: j.Runs(),
@@ -98,7 +99,7 @@ func viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
 	}
 	switch job.State {
 	case client.Running:
-		job.Waiting = d.Waiting(j.ID())
+		job.Waiting = cmp.Or(s.node.Health().Hindrances[j.ID()], d.Waiting(j.ID()))
 		if left, known := d.TimeLeft(j.ID()); known && job.Waiting == "" {
 			job.SecondsLeft = left.Round(time.Millisecond).Seconds()
 		}

@@ -33,7 +33,7 @@ func (s *server) listJobs(c *call) (any, error) {
 		case len(list.Jobs) == size:
 			list.Next = list.Jobs[size-1].ID
 		default:
-			job := viewJob(j, d)
+			job := s.viewJob(j, d)
 			job.Log = ""
 			list.Jobs = append(list.Jobs, job)
 		}

@@ -13,6 +13,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
+const theResult = "the job's result"
+
 // checkStorage refuses to store so many more bytes for an analyst, if the disks or their quota lack the room.
 func (s *server) checkStorage(l *ledger.Ledger, analyst, what string, bytes uint64) error {
 	health := s.node.Health()
