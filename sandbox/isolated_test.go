@@ -208,7 +208,7 @@ func TestParentBelievesNoImpossibleReport(t *testing.T) {
 	}
 }
 
-func TestSelfTestPassesInConfinedChildren(t *testing.T) {
+func TestConfinedChildrenPassTheSelfTest(t *testing.T) {
 	onEachEngine(t, func(t *testing.T, e Engine) {
 		unconfined, err := Loader{Engine: e, Budget: newBudget(CompileLimits)}.SelfTest(t.Context())
 		if err != nil || runtime.GOOS == "linux" && unconfined != nil {
