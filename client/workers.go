@@ -26,6 +26,8 @@ type Worker struct {
 	Group    string    `json:"group,omitempty"`
 	Joined   time.Time `json:"joined,omitzero"`
 	Standing Standing  `json:"standing"`
+	// Vouched says that the operator vouches for it, so that it settles disputes.
+	Vouched bool `json:"vouched,omitempty"`
 	// Why explains the standing in words.
 	Why             string    `json:"why"`
 	ConfirmedShards uint64    `json:"confirmed_shards"`
@@ -99,4 +101,14 @@ func (c *Client) Ban(ctx context.Context, id uint32) (Worker, error) {
 // Unban lets a banned worker back in.
 func (c *Client) Unban(ctx context.Context, id uint32) (Worker, error) {
 	return call[Worker](ctx, c, request{method: http.MethodDelete, path: fmt.Sprintf("/workers/%d/ban", id)})
+}
+
+// Vouch says that the operator answers for a worker. Its later votes settle disputes, and serve jobs that ask for them.
+func (c *Client) Vouch(ctx context.Context, id uint32) (Worker, error) {
+	return call[Worker](ctx, c, request{method: http.MethodPut, path: fmt.Sprintf("/workers/%d/vouch", id)})
+}
+
+// Unvouch makes a worker an ordinary volunteer again. Only a ban voids the votes that it has cast.
+func (c *Client) Unvouch(ctx context.Context, id uint32) (Worker, error) {
+	return call[Worker](ctx, c, request{method: http.MethodDelete, path: fmt.Sprintf("/workers/%d/vouch", id)})
 }

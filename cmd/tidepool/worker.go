@@ -12,11 +12,13 @@ import (
 )
 
 func newWorkerCommand() *cobra.Command {
-	return parentCommand("worker", "List, explain and ban workers",
+	return parentCommand("worker", "List, explain, ban and vouch for workers",
 		newWorkerListCommand(),
 		workerCommand("explain", "Say why a worker is trusted or caught", (*client.Client).Worker),
 		workerCommand("ban", "Shut a worker out, and void its votes in unsealed jobs", (*client.Client).Ban),
 		workerCommand("unban", "Let a banned worker back in", (*client.Client).Unban),
+		workerCommand("vouch", "Answer for a worker yourself, so that it settles disputes", (*client.Client).Vouch),
+		workerCommand("unvouch", "Make a worker an ordinary volunteer again", (*client.Client).Unvouch),
 	)
 }
 
@@ -36,13 +38,20 @@ func writeWorker(w io.Writer, worker client.Worker) {
 	writeField(w, "worker", fmt.Sprintf("%d %s", worker.ID, worker.Name))
 	writeField(w, "owner", worker.Owner)
 	writeField(w, "group", worker.Group)
-	writeField(w, "standing", fmt.Sprintf("%s: %s", worker.Standing, worker.Why))
+	writeField(w, "standing", fmt.Sprintf("%s: %s", describeStanding(worker), worker.Why))
 	writeField(w, "joined", when(worker.Joined))
 	writeField(w, "agent", describeAgent(worker))
 	writeField(w, "work", fmt.Sprintf("%s shards confirmed at speed %.2f, %s leases dropped", count(worker.ConfirmedShards), worker.Speed, count(worker.DroppedLeases)))
 	for _, v := range worker.Verdicts {
 		writeField(w, "outvoted", fmt.Sprintf("%s, on shards %d to %d of job %s", when(v.Time), v.FirstShard, v.FirstShard+v.Shards-1, v.Job))
 	}
+}
+
+func describeStanding(worker client.Worker) string {
+	if worker.Vouched {
+		return string(worker.Standing) + ", vouched"
+	}
+	return string(worker.Standing)
 }
 
 func describeAgent(worker client.Worker) string {
@@ -58,7 +67,7 @@ func newWorkerListCommand() *cobra.Command {
 		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
 			return show(cmd, func(w io.Writer, page client.WorkerPage) {
 				writeRows(w, "ID STANDING SHARDS OWNER GROUP NAME AGENT", page.Workers, func(k client.Worker) []any {
-					return []any{k.ID, k.Standing, count(k.ConfirmedShards), k.Owner, k.Group, k.Name, describeAgent(k)}
+					return []any{k.ID, describeStanding(k), count(k.ConfirmedShards), k.Owner, k.Group, k.Name, describeAgent(k)}
 				})
 				writeMore(w, page.Next)
 			})(pool.Workers(cmd.Context(), filter))

@@ -54,6 +54,8 @@ var routes = []route{
 	{http.MethodGet, "/workers/{id}", operators, (*server).getWorker},
 	{http.MethodPut, "/workers/{id}/ban", operators, (*server).setBan},
 	{http.MethodDelete, "/workers/{id}/ban", operators, (*server).setBan},
+	{http.MethodPut, "/workers/{id}/vouch", operators, (*server).setVouched},
+	{http.MethodDelete, "/workers/{id}/vouch", operators, (*server).setVouched},
 	{http.MethodGet, "/pool", operators | page, (*server).getPool},
 	{http.MethodPatch, "/pool", operators, (*server).setHeartbeat},
 	{http.MethodGet, "/pool/jobs", operators, (*server).listLoads},

@@ -70,7 +70,7 @@ func viewWorker(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) clie
 	presence, _, connected := d.Presence(w.ID())
 	worker := client.Worker{
 		ID: uint32(w.ID()), Name: w.Name(), Owner: w.OwnerName(), Group: w.Group(), Joined: timeOf(w.Joined()),
-		Standing: client.Standing(l.Standing(w)), Why: explainStanding(l, w),
+		Standing: client.Standing(l.Standing(w)), Vouched: w.Vouched(), Why: explainStanding(l, w),
 		ConfirmedShards: w.ConfirmedShards(), DroppedLeases: w.DroppedLeases(), Speed: w.Speed(),
 		Connected: connected, Slots: presence.Capacity.Slots, Version: presence.Version, Platform: presence.Platform,
 	}
@@ -88,8 +88,8 @@ func explainStanding(l *ledger.Ledger, w *ledger.Worker) string {
 		return fmt.Sprintf("a quorum outvoted it, and it must get %d more known answers right before it votes again", w.Probation())
 	}
 	why := fmt.Sprintf("%d blocks in a row were confirmed, and trust needs %d", max(w.CurrentStreak(), 0), l.StreakNeeded(w))
-	if w.OwnerCatches() > 0 {
-		why += fmt.Sprintf(", raised by the verdicts against its owner's workers (%d)", w.OwnerCatches())
+	if penalty := l.OwnerPenalty(w); penalty > 0 {
+		why += fmt.Sprintf(", raised until its owner's confirmed work has made up for its catches (%d)", penalty)
 	}
 	return why
 }
@@ -137,12 +137,24 @@ func (s *server) namedWorker(c *call) (client.Worker, error) {
 func (s *server) getWorker(c *call) (any, error) { return s.namedWorker(c) }
 
 func (s *server) setBan(c *call) (any, error) {
+	return s.changeWorker(c, func(id uint32, set bool) *schema.Command {
+		return &schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: id, Banned: set}}}
+	})
+}
+
+func (s *server) setVouched(c *call) (any, error) {
+	return s.changeWorker(c, func(id uint32, set bool) *schema.Command {
+		return &schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: id, Vouched: set}}}
+	})
+}
+
+// changeWorker sets one of a worker's flags on a PUT, and clears it on a DELETE.
+func (s *server) changeWorker(c *call, command func(id uint32, set bool) *schema.Command) (any, error) {
 	worker, err := s.namedWorker(c)
 	if err != nil {
 		return nil, err
 	}
-	ban := &schema.Ban{Worker: worker.ID, Banned: c.Method == http.MethodPut}
-	if _, err := s.do(c, &schema.Command{Op: &schema.Command_Ban{Ban: ban}}); err != nil {
+	if _, err := s.do(c, command(worker.ID, c.Method == http.MethodPut)); err != nil {
 		return nil, err
 	}
 	return s.namedWorker(c)
