@@ -1,0 +1,26 @@
+# Owners' accounts
+
+## The problem
+
+A catch ended the streaks of all the owner's workers, and added ten blocks to the streak that they needed, for ever. That suits a
+volunteer who burns identities. But an office of 8,000 machines has 16 faulty ones, so it was a fifth of the fleet that was hardly
+ever trusted. A returned lease also cost a block of the streak.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Catches for each enrolled machine | An owner with a large invitation could enrol idle identities to thin its record. |
+| Penalties that fade with time | Waiting is free, and the leader's clock would decide who is trusted. |
+| A statistical test of the owner's rate against the fleet's | It needs floating point, on which coordinators may differ, and nobody could explain a verdict. |
+| **A debt that confirmed blocks pay off** | Chosen. It is two integers, and only honest work moves it. |
+
+A catch costs 2,000 blocks, and fewer when the whole fleet is often wrong, so that a bug of one class does not put every office in debt.
+Credit is bounded by the number of machines: a hunt convicts a whole office's faulty machines within minutes, which must not look like a
+plot. An owner with one machine can save nothing, so its record is written only after a catch.
+
+## Returned leases
+
+They cost standing so that nobody could leaf through leases for a friend's block. That reason had gone when draws began to count
+their looks: a plotter who is always idle is no likelier to be looked at. We deleted the rule. The `fish` tactics, which do just
+that, are among those that `docs/trust.md` measures.
