@@ -102,6 +102,7 @@ func (r *reign) cast(now time.Duration, vote *schema.Vote) {
 
 func poolAnswer(answer *wire.Answer) (said dispatch.Answer, wellFormed bool) {
 	said.Lease = poolLease(answer.Lease)
+	said.Seconds, said.LongestSeconds = float64(answer.RunSeconds), float64(answer.LongestSeconds)
 	text := answer.Value[:min(len(answer.Value), wire.MaxFailureBytes)]
 	switch answer.Kind {
 	case wire.Answer_KIND_VALUE:

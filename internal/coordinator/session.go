@@ -87,6 +87,10 @@ func (r *reign) hear(s *session, event *wire.Event) {
 	for _, piece := range event.Pieces {
 		r.takePiece(now, s, piece)
 	}
+	for _, progress := range event.Progress {
+		block := progress.GetBlock()
+		r.dispatcher.Progress(now, s.worker.ID(), block.GetJob(), poolSpan(block), float64(progress.GetRunSeconds()))
+	}
 	for _, block := range event.Released {
 		r.giveUpUpload(s, block)
 		r.dispatcher.Release(now, s.worker.ID(), block.GetJob(), poolSpan(block))

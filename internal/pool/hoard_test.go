@@ -8,6 +8,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // hoard has "hog" take both shards of a job, and then do its trick every
@@ -55,6 +56,21 @@ func TestAnAgentThatReturnsWithNoSlotsHoldsUpNoJob(t *testing.T) {
 	})
 }
 
+func TestAnAgentThatKeepsPausingHoldsUpNoJob(t *testing.T) {
+	hoard(t, func(r *rig, hog ledger.WorkerID) {
+		r.connection("attach", hog)
+		r.connection("pause", hog)
+	})
+}
+
+func TestAnAgentThatKeepsReportingNoProgressHoldsUpNoJob(t *testing.T) {
+	hoard(t, func(r *rig, hog ledger.WorkerID) {
+		for _, lease := range r.holds[hog] {
+			r.dispatcher.Progress(r.now, hog, lease.Job, lease.Span, 0)
+		}
+	})
+}
+
 // Each of two friends lets go of a lease and claims it back, while the other's lease makes a draw seem needless.
 func TestAgentsThatKeepClaimingALeaseBackHoldUpNoJob(t *testing.T) {
 	r := newRig(t, ledger.DefaultRules())
@@ -67,7 +83,7 @@ func TestAgentsThatKeepClaimingALeaseBackHoldUpNoJob(t *testing.T) {
 	r.connection("attach", friends[0].ID())
 	r.dispatcher.Start(r.now)
 	r.connection("attach", friends[1].ID())
-	r.connection("pause", friends[0].ID())
+	r.release(friends[0].ID(), reduce.Block{})
 	r.holds[friends[0].ID()] = slices.Clone(r.issued[friends[0].ID()])
 	r.connection("attach", friends[0].ID())
 	for _, id := range others {
@@ -75,7 +91,7 @@ func TestAgentsThatKeepClaimingALeaseBackHoldUpNoJob(t *testing.T) {
 	}
 	for range 3600 {
 		for _, friend := range friends {
-			r.connection("pause", friend.ID())
+			r.release(friend.ID(), reduce.Block{})
 			r.holds[friend.ID()] = slices.Clone(r.issued[friend.ID()][:1])
 			r.connection("attach", friend.ID())
 		}

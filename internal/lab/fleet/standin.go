@@ -67,9 +67,7 @@ func (in *standIn) setPaused(paused bool) {
 	if paused {
 		capacity.Slots = 0
 	}
-	if in.agent.SetCapacity(capacity); paused {
-		in.agent.Interrupt()
-	}
+	in.agent.SetCapacity(capacity)
 }
 
 // live runs the agent and deals it its stalls and pauses. It reports whether the agent left, to be replaced.
@@ -152,6 +150,9 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	if err := working.thaw(ctx); err != nil {
 		return sandbox.Result{}, err
 	}
+	// A pause is part of the seat's rhythm. It must not hold up the kernel, which all stand-ins share.
+	gate := shard.Gate
+	shard.Gate = nil
 	called := working.now()
 	result, err := in.fleet.kernels.Run(ctx, shard)
 	hurry := false
@@ -168,6 +169,9 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 		if err := in.pace.wait(ctx, working, called, takes); err != nil {
 			return sandbox.Result{}, err
 		}
+	}
+	if err := gate.Wait(ctx); err != nil {
+		return sandbox.Result{}, err
 	}
 	in.fleet.shards.Add(1)
 	return result, err

@@ -1,7 +1,6 @@
 package fleetsim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -67,6 +66,7 @@ func (s *Sim) followPauses(seat *seat) {
 func (s *Sim) fillSeat(seat *seat) {
 	m := &machine{sim: s, seat: seat, id: ledger.WorkerID(len(s.machines) + 1)}
 	m.paused, _ = seat.rhythm.Paused(s.now)
+	m.pausedAt = s.now
 	s.machines, seat.occupant = append(s.machines, m), m
 	s.server.enrol(m)
 }
@@ -94,7 +94,9 @@ func (m *machine) freeze(duration time.Duration) {
 	s := m.sim
 	m.frozenUntil = s.now + duration
 	for _, r := range m.runs {
-		r.due = min(r.due+duration, never)
+		for _, running := range r.slots {
+			running.due = min(running.due+duration, never)
+		}
 	}
 	if duration > s.config.Delays.Silence {
 		s.After(s.config.Delays.Silence, func() {
@@ -169,19 +171,21 @@ func (s *Sim) Suffer(seat int, mishap Mishap, duration time.Duration) {
 	}
 }
 
-// setPaused gives back every lease that has no answer, as a volunteer's agent does.
+// setPaused keeps the machine's leases. Its running shards' times have allowed for its seat's pauses already.
 func (m *machine) setPaused(paused bool) {
+	switch {
+	case paused && !m.paused:
+		m.pausedAt = m.sim.now
+	case m.paused && !paused:
+		m.pausedFor += m.sim.now - m.pausedAt
+	}
 	if m.paused = paused; m.frozen() {
 		return
 	}
 	if m.attached {
 		m.sim.server.setCapacity(m)
 	}
-	for _, r := range slices.Backward(m.runs) {
-		if paused && !r.finished() {
-			m.release(r)
-		}
-	}
+	m.fillSlots()
 }
 
 // offered returns the seconds of work that the volunteers offered between two times.

@@ -130,7 +130,7 @@ func (l *leader) countVotes(votes []*schema.Vote) {
 			kind = resendMessage
 		}
 		lease := dispatch.Lease{Job: v.Job, Span: reduce.Block{Start: v.Start, Level: uint8(v.Level)}}
-		l.sim.machine(ledger.WorkerID(v.Worker)).send(kind, lease, 0)
+		l.sim.machine(ledger.WorkerID(v.Worker)).send(kind, lease, nil)
 	}
 }
 
@@ -244,12 +244,12 @@ func (l *leader) tick() {
 
 // Lease implements [dispatch.Outbox].
 func (l *leader) Lease(id ledger.WorkerID, lease dispatch.Lease) {
-	l.attached(id).send(leaseMessage, lease, 0)
+	l.attached(id).send(leaseMessage, lease, nil)
 }
 
 // Cancel implements [dispatch.Outbox].
 func (l *leader) Cancel(id ledger.WorkerID, job uint64, span reduce.Block) {
-	l.attached(id).send(cancelMessage, dispatch.Lease{Job: job, Span: span}, 0)
+	l.attached(id).send(cancelMessage, dispatch.Lease{Job: job, Span: span}, nil)
 }
 
 func (l *leader) attached(id ledger.WorkerID) *machine {

@@ -12,8 +12,8 @@ import (
 // never is when a machine that has left wakes up.
 const never = time.Duration(math.MaxInt64 / 2)
 
-// A machine treats its leases as the real agent does: in the order that they
-// came, one to a slot, with urgent ones cutting in between two shards.
+// A machine treats its leases as the real agent does: each free slot starts
+// a shard of the first lease that has one left, and urgent leases come first.
 type machine struct {
 	sim *Sim
 	*seat
@@ -23,6 +23,8 @@ type machine struct {
 	running int
 	loaded  []uint64 // jobs
 	paused  bool
+	// When it last paused, and how long its earlier pauses took.
+	pausedAt, pausedFor time.Duration
 
 	attached    bool
 	session     uint32
@@ -36,17 +38,35 @@ type machine struct {
 type run struct {
 	dispatch.Lease
 	machine *machine
-	next    uint64 // shard
+	next    uint64  // the first shard that has not started
+	ended   uint64  // shards
+	slots   []*slot // that its shards are in
 	twist   twist
-	running bool
-	due     time.Duration
+	// The time that its shards have run in all, and that of the longest.
+	seconds, longest float64
 	// renewed says that its answer has gone again under a new ticket, so one acknowledgement is for the old.
 	renewed bool
 	// first says that nobody had answered its block when it was leased.
 	first bool
 }
 
-func (r *run) finished() bool { return r.next == r.Span.End() }
+func (r *run) finished() bool { return r.ended == r.Span.Size() }
+
+// A slot is one running shard.
+type slot struct {
+	run *run // nil once it is cancelled
+	due time.Duration
+	// began is on its machine's working time.
+	began time.Duration
+}
+
+// workingTime returns a clock that stands still while the machine is paused.
+func (m *machine) workingTime() time.Duration {
+	if m.paused {
+		return m.pausedAt - m.pausedFor
+	}
+	return m.sim.now - m.pausedFor
+}
 
 func (m *machine) frozen() bool { return m.sim.now < m.frozenUntil }
 
@@ -73,7 +93,7 @@ func (m *machine) receive(msg message) {
 		m.take(r, msg.lease)
 	case r == nil:
 		if msg.kind == resendMessage {
-			m.send(releaseMessage, msg.lease, 0)
+			m.send(releaseMessage, msg.lease, nil)
 		}
 	case msg.kind == cancelMessage && !r.finished():
 		m.forget(r)
@@ -83,7 +103,7 @@ func (m *machine) receive(msg message) {
 		}
 		r.renewed = false
 	case msg.kind == resendMessage && r.finished():
-		m.send(answerMessage, r.Lease, r.twist)
+		m.answer(r)
 	}
 	m.fillSlots()
 }
@@ -93,10 +113,10 @@ func (m *machine) take(held *run, lease dispatch.Lease) {
 	case held != nil:
 		if held.Lease = lease; held.finished() {
 			held.renewed = true
-			m.send(answerMessage, lease, held.twist)
+			m.answer(held)
 		}
-	case m.paused || m.plots() && m.sim.plot.drops(m, lease):
-		m.send(releaseMessage, lease, 0)
+	case m.plots() && m.sim.plot.drops(m, lease):
+		m.send(releaseMessage, lease, nil)
 	default:
 		j := m.sim.job(lease.Job)
 		j.frontier = max(j.frontier, lease.Span.End())
@@ -105,41 +125,33 @@ func (m *machine) take(held *run, lease dispatch.Lease) {
 }
 
 func (m *machine) forget(r *run) {
-	m.stop(r)
+	for _, s := range r.slots {
+		s.run = nil
+	}
+	m.running -= len(r.slots)
 	at := slices.Index(m.runs, r)
 	m.runs = slices.Delete(m.runs, at, at+1)
 }
 
-func (m *machine) stop(r *run) {
-	if r.running {
-		r.running = false
-		m.running--
-	}
-}
-
 func (m *machine) release(r *run) {
 	m.forget(r)
-	m.send(releaseMessage, r.Lease, 0)
+	m.send(releaseMessage, r.Lease, nil)
 }
 
 func (m *machine) fillSlots() {
-	for m.running < m.Slots {
+	for m.running < m.Slots && !m.paused {
 		r := m.firstInLine()
-		switch {
-		case r == nil:
+		if r == nil {
 			return
-		case m.paused:
-			m.release(r)
-		default:
-			m.startShard(r)
 		}
+		m.startShard(r)
 	}
 }
 
 func (m *machine) firstInLine() (first *run) {
 	for _, r := range m.runs {
 		switch {
-		case r.running || r.finished():
+		case r.next == r.Span.End():
 		case r.Urgent:
 			return r
 		case first == nil:
@@ -159,29 +171,35 @@ func (m *machine) startShard(r *run) {
 		m.loaded = append(m.loaded[max(0, len(m.loaded)-maxLoaded):], r.Job)
 		takes += s.config.Delays.Load
 	}
-	r.running, r.due = true, s.now+takes+s.exponential(s.config.Delays.Jitter)
+	started := &slot{run: r, due: s.now + takes + s.exponential(s.config.Delays.Jitter), began: m.workingTime()}
+	r.slots, r.next = append(r.slots, started), r.next+1
 	m.running++
-	s.timers.push(timer{at: r.due, run: r})
+	s.timers.push(timer{at: started.due, slot: started})
 }
 
 // maxLoaded is about how many kernels an agent keeps compiled.
 const maxLoaded = 8
 
-func (m *machine) endShard(r *run) {
+func (s *Sim) endShard(ending *slot) {
+	r := ending.run
 	switch {
-	case !r.running || r.due >= never:
-	case r.due > m.sim.now: // a freeze has put it off
-		m.sim.timers.push(timer{at: r.due, run: r})
-	default:
-		m.stop(r)
-		j := m.sim.job(r.Job)
-		if j.Computed++; r.first {
-			j.fresh++
-		}
-		if r.next++; r.finished() {
-			m.lied = m.lied || r.twist != 0
-			m.send(answerMessage, r.Lease, r.twist)
-		}
-		m.fillSlots()
+	case r == nil || ending.due >= never:
+		return
+	case ending.due > s.now: // a freeze has put it off
+		s.timers.push(timer{at: ending.due, slot: ending})
+		return
 	}
+	m, j := r.machine, s.job(r.Job)
+	took := (m.workingTime() - ending.began).Seconds()
+	r.slots = slices.DeleteFunc(r.slots, func(other *slot) bool { return other == ending })
+	r.ended, r.seconds, r.longest = r.ended+1, r.seconds+took, max(r.longest, took)
+	m.running--
+	if j.Computed++; r.first {
+		j.fresh++
+	}
+	if r.finished() {
+		m.lied = m.lied || r.twist != 0
+		m.answer(r)
+	}
+	m.fillSlots()
 }

@@ -25,16 +25,18 @@ type message struct {
 	// session is that of the connection. A message does not outlive it.
 	session uint32
 	kind    messageKind
-	twist   twist
 	lease   dispatch.Lease
+	run     *run // that an answer is for
 }
 
-func (m *machine) send(kind messageKind, lease dispatch.Lease, t twist) {
+func (m *machine) answer(r *run) { m.send(answerMessage, r.Lease, r) }
+
+func (m *machine) send(kind messageKind, lease dispatch.Lease, r *run) {
 	if s := m.sim; m.attached {
 		if kind != ackMessage {
 			s.messageCount++
 		}
-		s.messages.push(message{s.now + s.config.Delays.RoundTrip/2, m, m.session, kind, t, lease})
+		s.messages.push(message{s.now + s.config.Delays.RoundTrip/2, m, m.session, kind, lease, r})
 	}
 }
 
@@ -43,7 +45,7 @@ func (s *Sim) deliver(msg message) {
 	case !m.attached || msg.session != m.session:
 	case msg.kind == answerMessage:
 		s.job(msg.lease.Job).answered[msg.lease.Span.Start] = true
-		s.server.answer(m, dispatch.Answer{Lease: msg.lease, Hash: msg.twist.hash()})
+		s.server.answer(m, dispatch.Answer{Lease: msg.lease, Hash: msg.run.twist.hash(), Seconds: msg.run.seconds, LongestSeconds: msg.run.longest})
 	case msg.kind == releaseMessage:
 		s.server.release(m, msg.lease)
 	case m.frozen():
@@ -73,7 +75,7 @@ func (m *machine) repeatAnswers() {
 	for _, r := range m.runs {
 		if r.finished() {
 			r.renewed = false
-			m.send(answerMessage, r.Lease, r.twist)
+			m.answer(r)
 		}
 	}
 }

@@ -2,11 +2,11 @@ package fleetsim
 
 import "time"
 
-// A timer calls act, or else ends the shard that run is on.
+// A timer calls act, or else ends the shard in slot.
 type timer struct {
-	at  time.Duration
-	act func()
-	run *run
+	at   time.Duration
+	act  func()
+	slot *slot
 }
 
 // timers is a heap. container/heap would allocate for every shard.

@@ -118,7 +118,7 @@ func (r *rival) fill(h *host) {
 			return
 		}
 		h.held, u.sentTo, u.lastSent = append(h.held, u), append(u.sentTo, h), r.sim.now
-		h.send(leaseMessage, r.lease(u), 0)
+		h.send(leaseMessage, r.lease(u), nil)
 	}
 }
 
@@ -158,7 +158,7 @@ func (r *rival) copy(u *unit, copies int) {
 
 func (r *rival) answer(m *machine, answer dispatch.Answer) {
 	h, u := r.hosts[m.id-1], r.open[answer.Lease.Span.Start]
-	m.send(ackMessage, answer.Lease, 0)
+	m.send(ackMessage, answer.Lease, nil)
 	r.sim.job(answer.Lease.Job).Runs++
 	if at := slices.Index(h.held, u); at >= 0 && answer.Lease.Job == r.job.ID {
 		h.held = slices.Delete(h.held, at, at+1)
@@ -195,7 +195,7 @@ func (r *rival) count(u *unit, latest result) {
 	for _, h := range u.sentTo {
 		if at := slices.Index(h.held, u); at >= 0 {
 			h.held = slices.Delete(h.held, at, at+1)
-			h.send(cancelMessage, r.lease(u), 0)
+			h.send(cancelMessage, r.lease(u), nil)
 			r.fill(h)
 		}
 	}

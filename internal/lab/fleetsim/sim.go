@@ -170,7 +170,7 @@ func (s *Sim) step() {
 	if s.now = t.at; t.act != nil {
 		t.act()
 	} else {
-		t.run.machine.endShard(t.run)
+		s.endShard(t.slot)
 	}
 }
 

@@ -205,6 +205,6 @@ func (s *Sim) befall(upset Upset) {
 func (s *Sim) beginLongStalls() {
 	shardTime := s.config.Fleet.ShardTime.Duration
 	s.config.Delays.Silence = stallPatience * shardTime
-	length := s.config.Delays.Silence + s.config.Tuning.ReconnectGrace + shardTime
+	length := s.config.Delays.Silence + dispatch.ReconnectSeconds*time.Second + shardTime
 	s.atRandom(stalledShare*float64(time.Hour)/float64(length), func(m *machine) { m.freeze(length) })
 }

@@ -27,22 +27,27 @@ type Presence struct {
 type agent struct {
 	*ledger.Worker
 	Presence
-	offer      offer
-	isArbiter  bool
-	attached   bool
-	detachedAt float64
-	places     [2]int // in the roster of all agents, and in its group's
+	offer     offer
+	isArbiter bool
+	attached  bool
+	places    [2]int // in the roster of all agents, and in its group's
+	// stoppedAt is when it paused or lost its connection, or never while it works.
+	stoppedAt float64
+	// slots is what it has when it works. Its running leases fill busySlots of them, or could use more.
+	slots, busySlots int
 
 	held      []*lease // sent and not answered, in the order that they run
 	owed      []*lease // drawn for it and not sent, in the order that they will be
 	uncounted []*lease // answered, and not yet applied
+	owedWork  float64
 
-	speed         float64 // what it is expected to have now
-	loadedJobs    [4]uint64
-	lastProbation ledger.BlockRef
-	restUntil     float64
-	isHungry      bool
-	isAway        bool
+	// timedSpeed is what its last answers have shown, and speed what it is expected to have now.
+	timedSpeed, speed float64
+	visitedAt         float64
+	lastProbation     ledger.BlockRef
+	restUntil         float64
+	isAway            bool
+	isHungry          bool
 	// exposed is set once a hunt has shown it to repeat another's lie, which needs no second hunt.
 	exposed bool
 }
@@ -101,11 +106,11 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	}
 	a := d.agents[w.ID()]
 	if a == nil {
-		a = &agent{Worker: w}
-		d.agents[w.ID()] = a
+		a = &agent{Worker: w, slots: 1, stoppedAt: never}
+		a.timedSpeed, d.agents[w.ID()] = d.recordedSpeed(a), a
 	}
-	a.Presence = presence
-	d.believe(a)
+	hadPaused := a.attached && a.Capacity.Slots == 0
+	a.Presence, a.speed = presence, a.timedSpeed
 	if !a.attached {
 		a.attached = true
 		for _, r := range d.rostersOf(a) {
@@ -113,8 +118,9 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 		}
 	}
 	d.noteOffer(a)
+	d.fit(a, hadPaused)
 	d.reconcile(a, held)
-	d.fit(a)
+	d.fill(a)
 }
 
 // reconcile squares the leases that an agent reports with those on record.
@@ -129,10 +135,9 @@ func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 	})
 	// What it lacks is sent again, not drawn again: reconnecting is no way to shed a lease.
 	for _, l := range a.held {
-		l.timed = false
 		if !slices.ContainsFunc(reported, func(r Lease) bool { return l.isFor(r.Job, r.Span) }) {
 			if l.running() && !l.restarted {
-				l.startedAt, l.restarted = d.now, true
+				l.startedAt, l.restarted = min(d.now, a.stoppedAt), true
 			}
 			d.transmit(l)
 		}
@@ -165,27 +170,28 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 	}
 	l := d.newLease(a, t, drawn)
 	l.state, l.look, l.ticket = held, d.look(t), draw.TicketID(reported.Ticket)
+	l.sentAt, l.adopted = d.now, true
 	if l.reclaimed = slices.Contains(t.claimants, a.ID()); l.reclaimed {
 		l.late = true
 	} else {
 		t.claimants = append(t.claimants, a.ID())
 	}
 	a.held = append(a.held, l)
-	d.startNext(a, false)
+	d.startNext(a)
 	d.withdrawSurplus(t)
 	d.supply(t)
 	return true
 }
 
 // Detach says that a worker's connection has ended. It may well be computing
-// still, so the leases that it holds get a little time.
+// still, or be back after a closed lid, so it keeps its leases until their jobs need them.
 func (d *Dispatcher) Detach(now time.Duration, id ledger.WorkerID) {
 	d.now = now.Seconds()
 	a := d.agent(id)
 	if a == nil || !a.attached {
 		return
 	}
-	a.attached, a.detachedAt = false, d.now
+	a.attached, a.stoppedAt = false, d.now
 	d.noteOffer(a)
 	for _, r := range d.rostersOf(a) {
 		r.remove(a)
@@ -193,28 +199,14 @@ func (d *Dispatcher) Detach(now time.Duration, id ledger.WorkerID) {
 	if !a.isAway {
 		a.isAway, d.away = true, append(d.away, a)
 	}
-	d.reassign(a.owed)
 }
 
-func (d *Dispatcher) expireAway() {
+// forgetAway leaves the agents that may be back in a moment.
+func (d *Dispatcher) forgetAway() {
 	d.away = slices.DeleteFunc(d.away, func(a *agent) bool {
-		if !a.attached {
-			if d.now < a.detachedAt+d.tuning.ReconnectGrace.Seconds() {
-				return false
-			}
-			d.expiredShards += a.heldShards()
-			d.dismiss(a)
-		}
-		a.isAway = false
-		return true
+		a.isAway = !a.attached && d.now-a.stoppedAt < ReconnectSeconds
+		return !a.isAway
 	})
-}
-
-func (a *agent) heldShards() (shards uint64) {
-	for _, l := range a.held {
-		shards += l.task.span.Size()
-	}
-	return shards
 }
 
 // dismiss gives all of an agent's leases to others.
@@ -225,25 +217,25 @@ func (d *Dispatcher) dismiss(a *agent) {
 	}
 }
 
-// SetCapacity says that an agent can now take more, or less.
+// SetCapacity says that an agent can now take more, or less. With no slots it is paused, and its shards stand still.
 func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity Capacity) {
 	d.now = now.Seconds()
 	a := d.agent(id)
-	a.Capacity = capacity
+	hadPaused := a.Capacity.Slots == 0
+	a.Capacity, a.speed = capacity, a.timedSpeed
 	d.noteOffer(a)
-	for _, r := range d.rostersOf(a) {
-		r.census.stale++
-	}
-	d.fit(a)
+	d.fit(a, hadPaused)
+	d.visit(a)
 }
 
-// fit squares an agent's leases with its slots. With none, a lease would never start, and so never be overdue.
-func (d *Dispatcher) fit(a *agent) {
+func (d *Dispatcher) fit(a *agent, hadPaused bool) {
 	if a.Capacity.Slots == 0 {
-		d.reassign(slices.Concat(a.owed, a.held))
+		d.stop(a)
+		return
 	}
-	d.startNext(a, false)
-	d.fill(a)
+	a.slots = a.Capacity.Slots
+	d.resume(a, hadPaused)
+	d.startNext(a)
 }
 
 // available reports whether the agent can be given anything now.
@@ -256,28 +248,4 @@ func (a *agent) mayRun(w *work) bool {
 	group := w.job.Order().Group
 	return (group == "" || group == a.Group()) &&
 		a.Capacity.MemoryBytes >= w.contract.MemoryBytes && a.Capacity.DiskBytes >= w.diskBytes
-}
-
-// load notes that the agent is about to run a job, and reports whether it had
-// lately. If not, its time will include fetching and compiling the kernel.
-func (a *agent) load(job uint64) (loaded bool) {
-	if slices.Contains(a.loadedJobs[:], job) {
-		return true
-	}
-	copy(a.loadedJobs[1:], a.loadedJobs[:])
-	a.loadedJobs[0] = job
-	return false
-}
-
-// doubt takes an agent to be slow until it next answers. One that has gone
-// without a word would otherwise look idle, and attract the most pressing work.
-func (a *agent) doubt() { a.speed = min(a.speed, a.Speed()/doubtFactor) }
-
-const doubtFactor = 8
-
-// believe returns an agent to its measured speed. A new one is taken to be ordinary.
-func (d *Dispatcher) believe(a *agent) {
-	if a.speed = a.Speed(); a.TimedBlocks() == 0 {
-		a.speed = d.everyone.census.medianSpeed
-	}
 }

@@ -19,6 +19,8 @@ type Answer struct {
 	Failure *schema.Failure
 	// Abstains says that the agent could not finish the shard in Failure. That is no vote.
 	Abstains bool
+	// Seconds is how long the block's shards ran in all, and LongestSeconds how long the longest did. Zero is unknown.
+	Seconds, LongestSeconds float64
 }
 
 const (
@@ -43,7 +45,7 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 		v.Drawn = uint64(drawn)
 	}
 
-	d.believe(a)
+	a.speed = a.timedSpeed
 	l := find(a.held, job, span)
 	switch {
 	case answer.Abstains:
@@ -54,6 +56,7 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 	case l != nil:
 		// With an earlier lease's ticket, it may be an answer that was counted before.
 		v.Awaited = l.ticket == draw.TicketID(answer.Lease.Ticket)
+		d.clock(l, answer)
 		d.take(l)
 		d.hear(l, v)
 		d.fill(a)
@@ -105,33 +108,11 @@ func (a Answer) fits(span reduce.Block) bool {
 
 // take moves an answered lease out of its slot.
 func (d *Dispatcher) take(l *lease) {
-	if l.running() {
-		d.clock(l)
-	}
 	a := l.agent
 	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
 	l.state, l.startedAt, l.late = uncounted, d.now, l.reclaimed
 	delete(l.task.work.rests, a.ID())
-	d.startNext(a, true)
-}
-
-// clock learns from how long a lease has taken.
-func (d *Dispatcher) clock(l *lease) {
-	t, w, seconds := l.task, l.task.work, d.now-l.startedAt
-	expected, spent := t.seconds(), max(seconds-l.extra, seconds/4)*l.agent.speed
-	if expected > 0 {
-		spent = min(spent, expected*maxCostSurprise)
-	}
-	l.charge(spent)
-	if l.timed {
-		l.seconds = float32(seconds)
-	} else if t.measured == 0 && expected > 0 && spent > 2*expected {
-		t.measured = spent // a rough time still shows a long shard
-	}
-	if w.job.TimedShards() < minTimings && !t.side {
-		w.guesses++
-		w.guessSeconds += spent / float64(t.span.Size())
-	}
+	d.startNext(a)
 }
 
 // hear looks at the answer to a side task.

@@ -7,7 +7,7 @@ import (
 
 const (
 	// reopenedPerSlot keeps every agent busy, with work in hand.
-	reopenedPerSlot = 2 * heldPerSlot
+	reopenedPerSlot = 4
 	// minReopened does the same for a small fleet of short blocks, between two ticks.
 	minReopened = 2048
 )

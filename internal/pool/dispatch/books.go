@@ -22,9 +22,11 @@ func (d *Dispatcher) CheckBooks() error {
 }
 
 func (d *Dispatcher) checkWork(w *work) error {
-	var runsOwed int64
+	var unconfirmed int64
 	for place, t := range w.tasks {
-		runsOwed += t.runsOwed
+		if t.firstIndex != 0 && !t.side {
+			unconfirmed += int64(t.span.Size())
+		}
 		if t.place != place || !t.side && w.byStart[t.span.Start] != t {
 			return fmt.Errorf("the task for %v is misfiled", t.span)
 		}
@@ -37,8 +39,8 @@ func (d *Dispatcher) checkWork(w *work) error {
 			}
 		}
 	}
-	if runsOwed != w.runsOwed {
-		return fmt.Errorf("job %d counts %d runs owed, but has %d", w.id, w.runsOwed, runsOwed)
+	if unconfirmed != w.unconfirmed {
+		return fmt.Errorf("job %d counts %d unconfirmed shards, but has %d", w.id, w.unconfirmed, unconfirmed)
 	}
 	return nil
 }
@@ -74,7 +76,7 @@ func (d *Dispatcher) checkCuts(w *work) error {
 }
 
 func (d *Dispatcher) checkAgent(a *agent) error {
-	if a.attached != slices.Contains(d.everyone.agents, a) || !a.attached && len(a.owed) > 0 {
+	if a.attached != slices.Contains(d.everyone.agents, a) {
 		return fmt.Errorf("worker %d is misfiled", a.ID())
 	}
 	leases := slices.Concat(a.owed, a.held, a.uncounted)

@@ -5,33 +5,57 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
 
 const (
 	// A census looks at about censusSample agents, which puts its totals within a few per cent.
-	censusSample = 512
-	// A census is taken again after censusLife seconds, or once censusDrift of the agents have come or gone.
-	censusLife  = 1
-	censusDrift = 0.05
+	censusSample = 1024
+	// A census is taken again after a job's patrol period, but at most every minCensusLife
+	// seconds, or once censusDrift of the agents have come or gone.
+	minCensusLife, censusDrift = 0.05, 0.05
+	// It keeps the queues of about censusQueues of them.
+	censusQueues = 48
 )
 
-// A census sums up those of a roster's agents that are answering.
+// A census sums up those of a roster's agents that are working.
 type census struct {
 	capacity     float64 // work a second
 	slots        int
+	meanSlots    float64
 	platforms    map[string]int // about how many agents report each
 	trustedShare float64
-	medianSpeed  float64
 	speeds       []float64 // sorted
+	// The speeds of an ordinary agent, and of the fastest that a draw is likely to find.
+	medianSpeed, topSpeed float64
+	// overRecord is the geometric mean of their speeds over those in the ledger.
+	overRecord float64
+	queues     []queue
+	idleShare  float64 // of the slots
+	// dominant is an owner with most of the capacity, if hasDominant is set. The others cannot keep up with its first votes.
+	dominant    uint32
+	hasDominant bool
 
 	takenAt float64
-	stale   int // agents that have changed since
+	stale   int // agents that have come or gone since
+}
+
+// shareWithin returns the share of the agents that would finish some work of a task within a time.
+// It tells whether a draw is worth its looks, and looks at nobody.
+func (c *census) shareWithin(t *task, work, seconds float64) float64 {
+	within := 0
+	for i := range c.queues {
+		if c.queues[i].finish(t, work) <= seconds {
+			within++
+		}
+	}
+	return float64(within) / float64(max(len(c.queues), 1))
 }
 
 func (d *Dispatcher) refreshCensus() {
-	life := min(censusLife, 2*d.patrolPeriod())
 	for _, w := range d.work {
-		if r := w.roster; d.now-r.census.takenAt >= life || float64(r.census.stale) > censusDrift*float64(len(r.agents)) {
+		r := w.roster
+		if d.now-r.census.takenAt >= max(d.patrolPeriod(w), minCensusLife) || float64(r.census.stale) > censusDrift*float64(len(r.agents)) {
 			d.takeCensus(r)
 		}
 	}
@@ -39,25 +63,42 @@ func (d *Dispatcher) refreshCensus() {
 
 func (d *Dispatcher) takeCensus(r *roster) {
 	c := census{takenAt: d.now, platforms: map[string]int{}}
-	stride := 1 + len(r.agents)/censusSample
+	sample := min(len(r.agents), censusSample)
+	standsFor := float64(len(r.agents)) / float64(sample)
 	var speeds []float64
-	trusted := 0
-	for i := 0; i < len(r.agents); i += stride {
-		a := r.agents[i]
-		if a.Capacity.Slots == 0 || !a.MayVote() || d.stalled(a) {
+	var logOverRecord float64
+	slots, idle, trusted, owners := 0, 0, 0, map[uint32]float64{}
+	for i := range sample {
+		// One at random from each stretch of the roster: a fixed stride could fall in step with how machines were enrolled.
+		from, to := i*len(r.agents)/sample, (i+1)*len(r.agents)/sample
+		a := r.agents[from+d.sampler.IntN(to-from)]
+		if a.stoppedAt != never || !a.MayVote() {
 			continue
 		}
-		c.capacity += a.capacity() * float64(stride)
-		c.slots += a.Capacity.Slots * stride
-		c.platforms[a.Platform] += stride
-		if d.ledger.Standing(a.Worker) == ledger.Trusted {
+		c.capacity += a.capacity() * standsFor
+		c.platforms[a.Platform] += int(math.Round(standsFor))
+		owners[a.Owner()] += a.capacity() * standsFor
+		if slots += a.slots; d.ledger.Standing(a.Worker) == ledger.Trusted {
 			trusted++
 		}
-		speeds = append(speeds, a.speed)
+		speeds = append(speeds, a.timedSpeed)
+		logOverRecord += math.Log(a.timedSpeed / d.recordedSpeed(a))
+		idle += max(a.slots-a.busySlots, 0)
+		if i*censusQueues/sample != (i+1)*censusQueues/sample {
+			c.queues = append(c.queues, d.queueOf(a))
+		}
 	}
 	slices.Sort(speeds)
-	c.trustedShare = float64(trusted) / float64(max(len(speeds), 1))
-	c.speeds, c.medianSpeed = speeds, quantile(speeds, 0.5)
+	for owner, capacity := range owners {
+		if capacity > c.capacity/quorum.Trusted {
+			c.dominant, c.hasDominant = owner, true
+		}
+	}
+	working := float64(max(len(speeds), 1))
+	c.slots, c.meanSlots = int(float64(slots)*float64(len(r.agents))/float64(max(sample, 1))), max(float64(slots)/working, 1)
+	c.trustedShare, c.overRecord = float64(trusted)/working, math.Exp(logOverRecord/working)
+	c.speeds, c.medianSpeed, c.topSpeed = speeds, quantile(speeds, 0.5), quantile(speeds, topQuantile)
+	c.idleShare = float64(idle) / float64(max(slots, 1))
 	r.census = c
 }
 

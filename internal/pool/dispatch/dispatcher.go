@@ -44,26 +44,34 @@ type Dispatcher struct {
 	ledger *ledger.Ledger
 	tuning Tuning
 	out    Outbox
-	random *rand.Rand
+	// random is for draws and tickets, and sampler for whatever needs no secrecy.
+	random, sampler *rand.Rand
 	// The tickets of the secret that the pool had at an epoch.
 	tickets *draw.Tickets
 	epoch   uint64
 
 	// Times are in seconds.
 	now, lastTick, ledSince float64
-	started                 bool
+	// stride is the time since the last tick, but grows only gradually: a late tick must not make the next one later.
+	stride  float64
+	started bool
 
 	agents   []*agent           // by worker id
 	rosters  map[string]*roster // of attached agents, by group; "" has them all
-	away     []*agent           // detached, but their leases have not expired
-	hungry   []*agent           // had room when there was nothing for them
-	toFeed   int                // how many of them have yet to be offered new work
-	everyone *roster
-	arbiters []*agent // those that are vouched for
+	away     []*agent           // lately detached
+	arbiters []*agent           // those that are vouched for
 	// offerChanges counts the times that an agent has come, gone or changed its capacity.
 	offerChanges int
+	hungry       []*agent // had room when there was nothing for them
+	toFeed       float64  // how many of them are due to be offered fresh work
+	// usualPause is the geometric mean of the fleet's recent pauses.
+	usualPause, pauses float64
+	everyone           *roster
 
-	work     []*work // in order of submission
+	work    []*work // in order of submission
+	running int     // of those jobs
+	// anyUncut is false only if no job has fresh work.
+	anyUncut bool
 	workByID map[uint64]*work
 	analysts []*analyst // those with work, least served first
 	accounts map[string]*analyst
@@ -73,9 +81,6 @@ type Dispatcher struct {
 
 	droppedBy  []uint32
 	huntBudget float64 // seconds of work
-	patrolNext int
-	samples    float64 // that draws have taken lately
-	patrolDebt float64
 
 	expiredShards, lateAnswers, samplesInAll uint64
 }
@@ -86,6 +91,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	d := &Dispatcher{
 		ledger: l, tuning: tuning, out: out, random: rand.New(rand.NewChaCha8(seed)),
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
+		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: 60,
 	}
 	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
@@ -101,12 +107,13 @@ func (d *Dispatcher) Start(now time.Duration) {
 	for _, r := range d.rosters {
 		d.takeCensus(r)
 	}
+	d.assessAll()
 	for _, w := range d.work {
-		w.uncut.skipHoles(d.now + d.tuning.ReconnectGrace.Seconds())
+		w.uncut.skipHoles(d.now + ReconnectSeconds)
 		d.supplyAll(w)
 	}
-	d.toFeed = len(d.hungry)
-	d.feedHungry()
+	d.toFeed = float64(len(d.hungry))
+	d.feedHungry(leasesPerCall)
 }
 
 // Observe tells the dispatcher about a command that the ledger has just applied.
@@ -147,8 +154,9 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	}
 	if len(outcome.Changed) > 0 && d.started {
 		d.refreshCensus()
-		d.toFeed = len(d.hungry)
-		d.feedHungry()
+		d.assessAll()
+		d.toFeed = float64(len(d.hungry))
+		d.feedHungry(leasesPerCall)
 	}
 }
 
@@ -159,25 +167,36 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		return
 	}
 	elapsed := d.now - d.lastTick
-	d.lastTick = d.now
-	d.samples = max(min(d.samples, maxSamplesAtOnce)-elapsed*samplesPerSecond, 0)
+	d.lastTick, d.stride = d.now, min(elapsed, 2*d.stride+latency)
 	d.fundHunts(elapsed)
-	d.expireAway()
+	d.forgetAway()
 	d.weighAnalysts()
+	d.refreshCensus()
+	d.assessAll()
+
+	steps, tasks, feedPeriod := stepsPerSecond*d.stride, 0, never
+	for _, w := range d.work {
+		tasks += len(w.tasks)
+	}
 	for _, w := range slices.Clone(d.work) {
+		if d.now >= w.uncut.rewindAt {
+			w.uncut.rewind()
+		}
 		d.retryWaiting(w)
 		d.admitBacklog(w)
 		d.advanceHunts(w)
 		d.giveUpIfHopeless(w)
+		d.patrol(w, elapsed, int(steps*max(float64(len(w.tasks))/float64(max(tasks, 1)), 1/float64(len(d.work))))+1)
+		if w.hasFreshWork() {
+			feedPeriod = min(feedPeriod, max(w.outlook.shardTime/patrolsPerShard, retryInterval))
+		}
 		if w.job.Sealed() && len(w.tasks) == 0 {
 			d.retire(w)
 		}
 	}
-	if len(d.work) > 0 {
-		d.refreshCensus()
-		d.feedHungry()
-		d.patrol(elapsed)
-	}
+	d.anyUncut = feedPeriod != never
+	d.toFeed = min(d.toFeed+float64(len(d.hungry))*elapsed/feedPeriod, float64(len(d.hungry)))
+	d.feedHungry(int(steps/max(d.everyone.census.meanSlots, 1)) + 1)
 	if len(d.droppedBy) > 0 {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy}}})
 		d.droppedBy = nil

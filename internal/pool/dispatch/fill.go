@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -15,10 +14,13 @@ import (
 // blockValueBytes bounds the value of a block of several shards, for outputs that grow with their shards.
 const blockValueBytes = ledger.PartBytes
 
+// Each block of a job with large values costs an upload. So they are bulkyFactor times as large, up to bulkyBlockShards.
+const bulkyFactor, bulkyBlockShards = 2, 32
+
 // fill sends an agent leases until it has enough.
 func (d *Dispatcher) fill(a *agent) {
-	for d.started && d.available(a) && len(a.uncounted) < uncountedPerSlot*a.Capacity.Slots {
-		hasRoom := len(a.held) < heldPerSlot*a.Capacity.Slots
+	for d.started && d.available(a) && len(a.uncounted) < uncountedPerSlot*a.slots {
+		hasRoom := a.hasRoom()
 		if !hasRoom && !a.hasUrgentRoom() {
 			return
 		}
@@ -31,8 +33,19 @@ func (d *Dispatcher) fill(a *agent) {
 	d.markHungry(a)
 }
 
+// hasRoom reports whether the agent should be sent another lease. It needs one for each slot, and
+// enough besides that no slot waits for the network. More would only tie work to it too early.
+func (a *agent) hasRoom() bool {
+	spare := len(a.held) - a.slots
+	if spare <= 0 || spare >= a.slots {
+		return spare <= 0
+	}
+	const roundTrips = 4
+	return float64(spare)*a.held[len(a.held)-1].work < roundTrips*latency*a.capacity()
+}
+
 func (a *agent) hasUrgentRoom() bool {
-	if len(a.owed) == 0 || !a.owed[0].urgent || len(a.held) >= (heldPerSlot+1)*a.Capacity.Slots {
+	if len(a.owed) == 0 || !a.owed[0].urgent || len(a.held) >= 3*a.slots {
 		return false
 	}
 	urgent := 0
@@ -41,85 +54,150 @@ func (a *agent) hasUrgentRoom() bool {
 			urgent++
 		}
 	}
-	return urgent < a.Capacity.Slots
+	return urgent < a.slots
 }
 
-// nextLease takes what the agent should run next off its list, or makes it. What
-// the agent was drawn for comes first, so that few blocks are ever half done.
-func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
-	if len(a.owed) == 0 {
-		if !a.MayVote() {
-			return d.probationLease(a)
+// hasMemoryFor reports whether a lease of the job could run beside those that the agent holds, or be the one
+// that waits. Any more would wait for memory too, and keep its slots from smaller work.
+func (a *agent) hasMemoryFor(w *work) bool {
+	if w.contract.MemoryBytes*uint64(a.slots) <= a.Capacity.MemoryBytes {
+		return true
+	}
+	var booked uint64
+	for _, l := range a.held {
+		if other := l.task.work.contract.MemoryBytes; other >= w.contract.MemoryBytes {
+			booked += other * uint64(l.width())
 		}
+	}
+	return booked <= a.Capacity.MemoryBytes
+}
+
+// nextLease takes what the agent should run next off its list, or makes it. What the agent was drawn for comes
+// first, so that few blocks are ever half done, but for a job's head start while the agent has time to spare.
+func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
+	at := slices.IndexFunc(a.owed, func(l *lease) bool { return a.hasMemoryFor(l.task.work) })
+	switch {
+	case at != 0 && !hasRoom:
+		return nil
+	case at < 0 && !a.MayVote():
+		return d.probationLease(a)
+	case at < 0:
 		return d.freshLease(a)
 	}
-	l := a.owed[0]
-	if w := l.task.work; hasRoom && l.task.firstIndex != 0 && !l.urgent && a.MayVote() && !d.shared() && d.hasHeadStart(w) &&
-		d.wait(a, false) < d.horizon(w)*headStartLoad {
+	l := a.owed[at]
+	if t, o := l.task, &l.task.work.outlook; o.headStart && hasRoom && t.firstIndex != 0 && !l.urgent && a.MayVote() &&
+		max(a.owedWork/a.capacity(), a.expects(t))+o.shardTime/a.speed < headStartLoad*o.horizon {
 		if fresh := d.freshLease(a); fresh != nil {
 			return fresh
 		}
 	}
-	a.owed = slices.Delete(a.owed, 0, 1)
+	a.takeOwed(at)
 	return l
 }
 
-// headStartLoad is the share of the horizon that an agent may owe and still take fresh work first.
-const headStartLoad = 0.8
-
 // freshLease cuts a block for the agent, from the job that is next in the fair share.
 func (d *Dispatcher) freshLease(a *agent) *lease {
+	if !d.anyUncut {
+		return nil
+	}
 	d.sortAnalysts()
 	for _, analyst := range d.analysts {
 		for _, w := range analyst.work {
-			if !w.hasFreshWork() || !d.mayTake(a, w) {
+			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.hasMemoryFor(w) || w.mustAwaitConfirmers(a) {
 				continue
 			}
-			if level, fits := d.levelFor(a, w); fits {
-				w.lastCut, analyst.lastCut, d.lastCost = d.now, d.now, cmp.Or(w.shardSeconds(), d.lastCost)
-				return d.newLease(a, d.addTask(w, w.uncut.cut(d.now, level)), draw.NotDrawn)
+			wanted, inOrder := w.regionsToCut()
+			for _, region := range []int{wanted, inOrder} {
+				if cost := w.shardSecondsIn(&w.costs.regions[region]); d.fits(a, w, cost) {
+					return d.newLease(a, d.cut(w, region, d.levelFor(a, w, cost)), draw.NotDrawn)
+				}
 			}
 		}
 	}
 	return nil
 }
 
-// levelFor returns the size of block that the agent should get from a job, if any.
-func (d *Dispatcher) levelFor(a *agent, w *work) (level uint8, fits bool) {
-	cost, horizon, census := w.shardSeconds(), d.horizon(w), &w.roster.census
-	if math.IsInf(horizon, 1) {
-		return 0, d.fitsBlindly(a, w)
+func (d *Dispatcher) cut(w *work, region int, level uint8) *task {
+	w.lastCut, w.analyst.lastCut, d.lastCost = d.now, d.now, cmp.Or(w.shardSeconds(), d.lastCost)
+	w.cuts++
+	t := d.addTask(w, w.uncut.cut(region, level))
+	if t.scout = t.region.scouts < scoutsPerRegion; t.scout {
+		t.region.scouts++
 	}
+	return t
+}
 
-	share := d.tuning.FirstVoteShare
+// mustAwaitConfirmers keeps first votes from running far ahead of the owners who must confirm them.
+// An owner with most of the fleet stops first, so that the others are never idle.
+func (w *work) mustAwaitConfirmers(a *agent) bool {
+	census := &w.roster.census
+	limit := maxWait * float64(census.slots)
+	if cost := w.shardSeconds(); cost > 0 {
+		limit = max(limit, maxWait*census.capacity/cost)
+	}
+	if census.hasDominant && a.Owner() == census.dominant {
+		limit /= 8
+	}
+	return float64(w.unconfirmed) > max(limit, minReopened/8)
+}
+
+// fits reports whether the agent should get a first vote of the job, for a shard of some mean cost. The
+// shard may prove many times as long, and must then be confirmed. So near the end slow agents only confirm.
+func (d *Dispatcher) fits(a *agent, w *work, cost float64) bool {
+	o := &w.outlook
+	if o.horizon == never {
+		return d.fitsBlindly(a, w)
+	}
+	share := firstVoteShare
 	if w.job.Screening() {
 		share *= quorum.Trusted // few of its first votes are followed by another
 	}
 	// The longer that nobody has fitted, the slower an agent will do.
-	allowed := max(horizon*share, cost/d.fastEnough(w)) + d.now - w.lastCut
-	if cost/a.speed > allowed+d.tuning.Latency.Seconds()/2 {
-		return 0, false
+	allowed := max(o.horizon*share, cost/o.fastEnough) + d.now - w.lastCut
+	if cost/a.speed > allowed+latency/2 {
+		return false
 	}
-	if len(a.held) >= a.Capacity.Slots && !d.urgentWork(w) && (d.stalled(a) || d.remaining(a.held[0]) > 2*allowed) {
-		return 0, false
-	}
-	// Trust is earned by the block, and a novice's block needs an extra run.
-	if d.ledger.Standing(a.Worker) != ledger.Trusted || !d.mostlyTrusted(w) {
-		return 0, true
-	}
+	wait, _ := d.firstFreeSlot(a)
+	return o.urgent || wait <= 2*allowed
+}
 
+// fitsBlindly reports whether the agent should get a shard of a job whose cost is not known yet.
+func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
+	nobodyElse := d.now > w.lastCut+retryInterval
+	switch {
+	case w.outlook.urgent:
+		return a.speed >= w.outlook.fastEnough || nobodyElse
+	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*len(w.roster.agents)) > w.contract.Shards:
+		// No lease can be overdue until some are answered, so one who only claims many slots must not get them all.
+		return false
+	}
+	// A shard must not wait behind another while other agents idle.
+	return len(a.held) < a.slots || float64(w.uncut.shards) > float64(w.roster.census.slots)*w.analyst.fraction
+}
+
+// levelFor returns the size of block that the agent should get from a job, for shards of some mean cost.
+func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
+	// Trust is earned by the block, and a novice's block needs an extra run.
+	census, horizon := &w.roster.census, w.outlook.horizon
+	if horizon == never || d.ledger.Standing(a.Worker) != ledger.Trusted || !d.mostlyTrusted(w) {
+		return 0
+	}
 	// Its confirmer may be slower than the median.
-	shards := horizon * d.tuning.FirstVoteShare * min(a.speed, census.medianSpeed/2) / cost
-	shards = min(shards, max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost)*min(1, a.speed/census.medianSpeed))
+	shards := horizon * firstVoteShare * min(a.speed, census.medianSpeed/2) / cost
+	if w.job.Bulky() {
+		shards = min(bulkyFactor*shards, bulkyBlockShards)
+	} else {
+		shards = min(shards, max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost)*min(1, a.speed/census.medianSpeed))
+	}
 	// The first times to come in are those of the cheapest shards.
-	shards = min(shards, 1+float64(w.job.TimedShards())/float64(max(census.slots, 1)))
+	shards = min(shards, 1+w.costs.all.shards/float64(max(census.slots, 1)))
 	if w.valuesGrow() && w.job.ValueBytes() > 0 {
 		shards = min(shards, blockValueBytes*float64(w.job.ValueShards())/float64(w.job.ValueBytes()))
 	}
 	if limit := w.job.Order().MaxBlock; limit != 0 {
 		shards = min(shards, float64(limit))
 	}
-	return uint8(bits.Len64(uint64(max(shards, 1))) - 1), true
+	return uint8(bits.Len64(uint64(max(shards, 1))) - 1)
 }
 
 func (w *work) valuesGrow() bool {
@@ -149,7 +227,7 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 }
 
 func (d *Dispatcher) markHungry(a *agent) {
-	if !a.isHungry && a.attached && len(a.held) < heldPerSlot*a.Capacity.Slots {
+	if !a.isHungry && a.attached && a.hasRoom() {
 		a.isHungry, d.hungry = true, append(d.hungry, a)
 	}
 }
@@ -157,16 +235,16 @@ func (d *Dispatcher) markHungry(a *agent) {
 // leasesPerCall keeps a new job or a hunt on a large fleet from holding up all else.
 const leasesPerCall = 2048
 
-// feedHungry offers new work to some of the agents that have room, the fastest of them first.
-func (d *Dispatcher) feedHungry() {
-	if d.toFeed == 0 || !slices.ContainsFunc(d.work, (*work).hasFreshWork) {
+// feedHungry offers fresh work to some of the agents that have room, the fastest of them first.
+func (d *Dispatcher) feedHungry(maxSteps int) {
+	count := min(int(d.toFeed), len(d.hungry), maxSteps)
+	if count == 0 || !d.anyUncut {
 		return
 	}
-	count := min(d.toFeed, leasesPerCall)
 	batch := d.hungry[:count]
-	d.hungry, d.toFeed = d.hungry[count:], d.toFeed-count
+	d.hungry, d.toFeed = d.hungry[count:], d.toFeed-float64(count)
 	d.random.Shuffle(count, func(i, k int) { batch[i], batch[k] = batch[k], batch[i] })
-	fastSpeed := quantile(d.everyone.census.speeds, d.tuning.FastQuantile)
+	fastSpeed := quantile(d.everyone.census.speeds, fastQuantile)
 	for _, fast := range []bool{true, false} {
 		for _, a := range batch {
 			if (a.speed >= fastSpeed) == fast {
@@ -175,18 +253,4 @@ func (d *Dispatcher) feedHungry() {
 			}
 		}
 	}
-}
-
-// fitsBlindly reports whether the agent should get a shard of a job whose cost is not known yet.
-func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
-	nobodyElse := d.now > w.lastCut+retryInterval
-	switch {
-	case d.urgentWork(w):
-		return a.speed >= d.fastEnough(w) || nobodyElse
-	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*len(w.roster.agents)) > w.contract.Shards:
-		// No lease can be overdue until some are answered, so one who only claims many slots must not get them all.
-		return false
-	}
-	// A shard must not wait behind another while other agents idle.
-	return len(a.held) < a.Capacity.Slots || float64(w.uncut.shards) > float64(w.roster.census.slots)*w.analyst.fraction
 }

@@ -80,7 +80,7 @@ func (d *Dispatcher) fundHunts(elapsed float64) {
 
 // huntCredit returns what the job's remaining time will add to the budget.
 func (d *Dispatcher) huntCredit(w *work) float64 {
-	return d.tuning.HuntShare * w.roster.census.capacity * min(d.horizon(w), huntSavings)
+	return d.tuning.HuntShare * w.roster.census.capacity * min(w.outlook.horizon, huntSavings)
 }
 
 func (d *Dispatcher) startHunt(c ledger.Catch) {
@@ -108,7 +108,7 @@ func (d *Dispatcher) narrow(h *hunt) {
 			return
 		}
 		for range partWitnesses {
-			if other := d.choose(&task{work: h.work, span: span, side: true, chances: 1, barred: []uint32{h.liar.Owner()}}).agent; other != nil {
+			if other := d.choose(&task{work: h.work, span: span, region: h.work.regionOf(span), side: true, chances: 1, barred: []uint32{h.liar.Owner()}}).agent; other != nil {
 				h.track(d.probe(h, other, span, draw.Probe))
 			}
 		}
@@ -118,7 +118,7 @@ func (d *Dispatcher) narrow(h *hunt) {
 
 func (d *Dispatcher) patience(h *hunt, span reduce.Block, speed float64) float64 {
 	const steps = 4 // each of them a round trip and a commit
-	return huntPatience*float64(span.Size())*h.work.shardSeconds()/speed + steps*d.tuning.Latency.Seconds()
+	return huntPatience*float64(span.Size())*h.work.shardSeconds()/speed + steps*latency
 }
 
 // probe gives an agent a side task, if it can.
@@ -130,7 +130,7 @@ func (d *Dispatcher) probe(h *hunt, a *agent, span reduce.Block, drawn draw.Purp
 	d.huntBudget -= t.seconds()
 	l := d.newLease(a, t, drawn)
 	l.urgent = t.pressing
-	a.owed = slices.Insert(a.owed, 0, l)
+	a.addOwed(0, l)
 	d.fill(a)
 	return t
 }

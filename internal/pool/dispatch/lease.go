@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
@@ -19,9 +18,6 @@ const (
 	ended
 )
 
-// notStarted is the start time of a lease that waits for a slot.
-var notStarted = math.Inf(1)
-
 // A lease is one agent's part in one task.
 type lease struct {
 	// Its task's job and span, so that a search of an agent's leases reads nothing else.
@@ -36,14 +32,16 @@ type lease struct {
 	state  leaseState
 	urgent bool
 
-	// startedAt is when a slot came free for it, and then when it was answered.
-	startedAt float64
-	// timed is false if anything but its own work may have filled its time, and
-	// extra is about how long that was.
-	timed bool
-	extra float64
-	// seconds is how long it took, if it was timed.
+	// work is what its task was expected to be when it joined the agent's line.
+	work   float64
+	sentAt float64
+	// startedAt is when a slot came free for it, or never, and then when it was answered.
+	// It moves on by the time that the lease has stood still, which excused adds up.
+	startedAt, excused float64
+	// seconds is how long its shards took in all.
 	seconds float32
+	// adopted is set if it was running before this leader knew of it.
+	adopted bool
 	// restarted is set once its agent has lost it, and got its full time anew. That
 	// happens only once, or an agent could keep it for ever by reconnecting.
 	restarted bool
@@ -55,7 +53,16 @@ type lease struct {
 	charged float64 // to its analyst's share
 }
 
-func (l *lease) running() bool { return l.state == held && l.startedAt != notStarted }
+func (l *lease) running() bool { return l.state == held && l.startedAt != never }
+
+// width returns how many of its agent's slots the lease can use at once.
+func (l *lease) width() int { return l.agent.widthOf(l.task) }
+
+func (a *agent) widthOf(t *task) int { return int(min(t.span.Size(), uint64(a.slots))) }
+
+func (a *agent) hasLease(job uint64, span reduce.Block) bool {
+	return find(a.held, job, span) != nil || find(a.owed, job, span) != nil || find(a.uncounted, job, span) != nil
+}
 
 func (l *lease) isFor(job uint64, span reduce.Block) bool {
 	return l.span == span && l.job == job
@@ -76,9 +83,9 @@ func without(leases []*lease, l *lease) []*lease {
 // newLease returns a lease that the caller must put in one of its agent's lists.
 func (d *Dispatcher) newLease(a *agent, t *task, drawn draw.Purpose) *lease {
 	l := t.blankLease()
-	*l = lease{job: t.work.id, span: t.span, task: t, agent: a, drawn: drawn, startedAt: notStarted}
-	t.leases = append(t.leases, l)
-	l.charge(cmp.Or(t.seconds(), d.lastCost))
+	*l = lease{job: t.work.id, span: t.span, task: t, agent: a, drawn: drawn, startedAt: never}
+	l.work, t.leases = cmp.Or(t.seconds(), d.lastCost), append(t.leases, l)
+	l.charge(l.work)
 	return l
 }
 
@@ -87,33 +94,38 @@ func (d *Dispatcher) newLease(a *agent, t *task, drawn draw.Purpose) *lease {
 func (d *Dispatcher) owe(picked pick, t *task) {
 	a := picked.agent
 	l := d.newLease(a, t, d.drawOf(t))
-	l.urgent, l.look = d.urgent(t), picked.look
-	seconds := t.seconds()
-	at := slices.IndexFunc(a.owed, func(other *lease) bool {
-		if l.urgent != other.urgent {
-			return l.urgent
+	l.urgent, l.look = t.urgent(), picked.look
+	at := len(a.owed)
+	for ; at > 0; at-- {
+		other := a.owed[at-1]
+		if other.urgent && !l.urgent || other.urgent == l.urgent && (other.job != l.job || other.work >= l.work) {
+			break
 		}
-		return other.task.work == t.work && other.task.seconds() < seconds
-	})
-	if at < 0 {
-		at = len(a.owed)
 	}
-	a.owed = slices.Insert(a.owed, at, l)
+	a.addOwed(at, l)
 	d.fill(a)
+}
+
+func (a *agent) addOwed(at int, l *lease) {
+	a.owed, a.owedWork = slices.Insert(a.owed, at, l), a.owedWork+l.work
+}
+
+func (a *agent) takeOwed(at int) {
+	a.owedWork -= a.owed[at].work
+	if a.owed = slices.Delete(a.owed, at, at+1); len(a.owed) == 0 {
+		a.owedWork = 0 // whatever rounding has left
+	}
 }
 
 // send hands a lease to its agent.
 func (d *Dispatcher) send(l *lease) {
 	a, at := l.agent, len(l.agent.held)
-	l.state, l.urgent = held, d.urgent(l.task)
-	if l.urgent {
-		d.cutIn(l)
-		if queued := slices.IndexFunc(a.held, func(other *lease) bool { return !other.running() && !other.urgent }); queued >= 0 {
-			at = queued
-		}
+	l.state, l.urgent, l.sentAt = held, l.task.urgent(), d.now
+	for l.urgent && at > 0 && !a.held[at-1].running() && !a.held[at-1].urgent {
+		at--
 	}
 	a.held = slices.Insert(a.held, at, l)
-	d.startNext(a, true)
+	d.startNext(a)
 	d.transmit(l)
 }
 
@@ -124,37 +136,23 @@ func (d *Dispatcher) transmit(l *lease) {
 	d.out.Lease(l.agent.ID(), Lease{Job: job, Span: span, Ticket: ticket, Urgent: l.urgent})
 }
 
-// cutIn follows what an agent with no free slot does with an urgent lease, if it
-// is in a block of several shards: it starts the lease after the shard in hand,
-// and goes back to the block afterwards.
-func (d *Dispatcher) cutIn(urgent *lease) {
-	a := urgent.agent
-	interruptible := func(l *lease) bool { return l.running() && !l.urgent && l.task.span.Size() > 1 }
-	if len(a.held) < a.Capacity.Slots || !slices.ContainsFunc(a.held, interruptible) {
-		return
-	}
-	urgent.startedAt, urgent.extra = d.now, d.wait(a, true)
-	a.load(urgent.task.work.id)
-	for _, l := range a.held {
-		if interruptible(l) {
-			l.timed = false
-			l.extra += a.expects(urgent.task) / float64(a.Capacity.Slots)
-		}
-	}
-}
-
-// startNext follows the agent as it fills its free slots.
-func (d *Dispatcher) startNext(a *agent, timed bool) {
-	free := a.Capacity.Slots
-	for _, l := range a.held {
-		if l.running() {
-			free--
-		}
-	}
-	for _, l := range a.held {
-		if free > 0 && !l.running() {
-			l.startedAt, l.timed = d.now, a.load(l.job) && timed
-			free--
+// startNext follows the agent as it fills its free slots, as far as its memory goes.
+func (d *Dispatcher) startNext(a *agent) {
+	var booked uint64
+	a.busySlots = 0
+	for _, wasRunning := range []bool{true, false} {
+		for _, l := range a.held {
+			if l.running() != wasRunning {
+				continue
+			}
+			memory := l.task.work.contract.MemoryBytes
+			if !wasRunning {
+				if a.busySlots >= a.slots || a.busySlots > 0 && booked+memory > a.Capacity.MemoryBytes {
+					continue
+				}
+				l.startedAt = min(d.now, a.stoppedAt)
+			}
+			a.busySlots, booked = a.busySlots+l.width(), booked+memory*uint64(l.width())
 		}
 	}
 }
@@ -163,12 +161,12 @@ func (d *Dispatcher) startNext(a *agent, timed bool) {
 func (d *Dispatcher) end(l *lease) {
 	switch a := l.agent; l.state {
 	case owed:
-		a.owed = without(a.owed, l)
+		a.takeOwed(slices.Index(a.owed, l))
 		l.charge(0)
 	case held:
-		l.charge(min(l.charged, max(0, d.now-l.startedAt-l.extra)*a.speed))
+		l.charge(min(l.charged, max(0, d.ran(l))*a.speed*float64(l.width())))
 		a.held = without(a.held, l)
-		d.startNext(a, false)
+		d.startNext(a)
 		d.markHungry(a)
 	case uncounted:
 		a.uncounted = without(a.uncounted, l)
@@ -185,8 +183,11 @@ func (d *Dispatcher) end(l *lease) {
 
 // withdraw ends a lease, and tells its agent if it is working on it.
 func (d *Dispatcher) withdraw(l *lease) {
-	if l.running() && l.task.seconds() > 0 && d.overdueBy(l) > 0 {
+	if expected := l.agent.expects(l.task); l.running() && expected > 0 && d.overdueBy(l, expected) > 0 {
 		l.agent.doubt()
+	}
+	if l.state == held && !l.agent.attached {
+		d.expiredShards += l.span.Size()
 	}
 	if l.state == held && l.agent.attached {
 		d.out.Cancel(l.agent.ID(), l.task.work.id, l.task.span)

@@ -1,48 +1,43 @@
 package dispatch
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 const (
-	// Every agent is visited patrolsPerHorizon times in what is left of a job, but at
-	// most patrolsPerShard times in a shard's time, and within these bounds in seconds.
-	patrolsPerHorizon, patrolsPerShard = 8, 4
-	minPatrolPeriod, maxPatrolPeriod   = 0.02, 2
-	// maxVisitsPerSecond keeps patrols to a small part of one core, however large the fleet.
-	maxVisitsPerSecond = 100_000
-	// A lease is moved or copied only to an agent that would need under worthMoving of its remaining time.
-	worthMoving = 0.8
+	minPatrolPeriod = 0.02
+	// valuePatience is how many seconds an answer may take to be counted, with its value.
+	valuePatience = 10
 )
 
-func (d *Dispatcher) patrolPeriod() float64 {
-	period := float64(maxPatrolPeriod)
-	for _, w := range d.work {
-		if cost := w.shardTime(); cost > 0 {
-			period = min(period, max(cost/patrolsPerShard, d.horizon(w)/patrolsPerHorizon))
-		} else {
-			period = min(period, max(retryInterval, (d.now-w.lastCut)/patrolsPerShard))
-		}
+// patrolPeriod returns how often the job's leases should be looked at: the nearer its end, the more often.
+func (d *Dispatcher) patrolPeriod(w *work) float64 {
+	o := &w.outlook
+	switch {
+	case o.shardTime == 0 && w.nearlyEmpty():
+		return minBlindPatience / patrolsPerShard
+	case o.shardTime == 0:
+		return max(retryInterval, (d.now-w.lastCut)/patrolsPerShard)
 	}
-	return max(period, minPatrolPeriod, float64(len(d.everyone.agents))/maxVisitsPerSecond)
+	return max(o.shardTime/patrolsPerShard, min(o.horizon, o.deadline)/patrolsPerHorizon, minPatrolPeriod)
 }
 
-// patrol visits the agents in turn, and those that have just gone. That takes the place of a timer for each lease.
-func (d *Dispatcher) patrol(elapsed float64) {
-	attached, all := len(d.everyone.agents), len(d.everyone.agents)+len(d.away)
-	d.patrolDebt = min(d.patrolDebt+elapsed/d.patrolPeriod()*float64(all), float64(all))
-	for ; d.patrolDebt >= 1; d.patrolDebt-- {
-		if d.patrolNext = (d.patrolNext + 1) % all; d.patrolNext < attached {
-			d.visit(d.everyone.agents[d.patrolNext])
-		} else {
-			d.visit(d.away[d.patrolNext-attached])
+// patrol goes round a job's tasks, and visits the agents that have them. That takes the place of a timer for each lease.
+func (d *Dispatcher) patrol(w *work, elapsed float64, maxSteps int) {
+	period, all := d.patrolPeriod(w), float64(len(w.tasks))
+	w.patrolDebt = min(w.patrolDebt+all*elapsed/period, all, float64(maxSteps))
+	for ; w.patrolDebt >= 1 && len(w.tasks) > 0; w.patrolDebt-- {
+		w.patrolNext = (w.patrolNext + 1) % len(w.tasks)
+		t := w.tasks[w.patrolNext]
+		for i := 0; i < len(t.leases); i++ {
+			if a := t.leases[i].agent; d.now-a.visitedAt >= period*0.9 {
+				d.visit(a)
+			}
 		}
 	}
 }
 
-// visit finds the agent's leases that would hold their jobs up, and gives it more if it has room.
+// visit finds the agent's leases that would hold their jobs up, and has others take them.
 func (d *Dispatcher) visit(a *agent) {
+	a.visitedAt = d.now
 	for _, l := range slices.Backward(a.uncounted) {
 		if !l.late && d.now-l.startedAt > valuePatience {
 			l.late = true
@@ -50,27 +45,22 @@ func (d *Dispatcher) visit(a *agent) {
 		}
 	}
 
-	var space [8]*lease
-	queue := append(append(space[:0], a.held...), a.owed...)
-	ahead := 0.0 // seconds until a slot is free
-	for _, l := range queue {
-		if l.state != held && l.state != owed {
-			continue
-		}
-		if l.running() && l.task.seconds() == 0 {
-			l.charge(max(l.charged, (d.now-l.startedAt)*a.speed))
-		}
-		seconds := d.remaining(l)
-		finish := seconds
+	var space [32]*lease
+	line := append(append(space[:0], a.held...), a.owed...)
+	absence, ahead := d.absence(a), 0.0
+	firstFree, firstIfUrgent := d.firstFreeSlot(a)
+	for _, l := range line {
 		switch {
 		case l.running():
-		case l.urgent && l.state == owed:
-			finish = d.wait(a, true)
-		default:
-			finish += ahead
-		}
-		if !d.rescue(l, finish) {
-			ahead += seconds / float64(max(a.Capacity.Slots, 1))
+			if l.task.seconds() == 0 {
+				l.charge(max(l.charged, d.ran(l)*a.speed))
+			}
+			d.rescue(l, absence+d.remaining(l))
+		case l.state != held && l.state != owed:
+		case l.urgent:
+			d.rescue(l, firstIfUrgent+caution*a.expects(l.task))
+		case !d.rescue(l, firstFree+ahead/a.capacity()+caution*a.expects(l.task)):
+			ahead += l.work
 		}
 	}
 	d.fill(a)
@@ -79,42 +69,67 @@ func (d *Dispatcher) visit(a *agent) {
 // rescue draws another agent for a lease that would finish too late. A running
 // lease goes on, and the first answer wins. It reports whether the lease is gone.
 func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
-	t := l.task
-	if t.side || l.late {
-		return false
-	}
-	if t.span.Start > t.work.runsTo() {
+	t, w := l.task, l.task.work
+	blind := w.outlook.horizon == never
+	switch {
+	case t.side:
+		return d.dropIfAbandoned(l)
+	case t.span.Start > w.runsTo():
 		d.reassign([]*lease{l})
 		return true
+	case blind && (w.uncut.shards > 0 || !d.blindlyOverdue(l.agent)):
+		return false
+	case blind:
+		finish = never
+	case finish <= d.allowed(t, t.seconds()):
+		return false
 	}
-	if t.seconds() == 0 {
-		if t.work.uncut.shards > 0 || !d.blindlyOverdue(l.agent) {
-			return false
-		}
-		finish = math.Inf(1)
+	if l.late {
+		return false
 	}
-	worthwhile := worthMoving*finish - d.tuning.Latency.Seconds()/2
-	if d.samples > maxSamplesAtOnce/2 || t.seconds() > 0 && (finish <= d.allowed(t) || d.atBest(t) > worthwhile) {
+	// A draw in vain costs looks. When the whole fleet is late, as behind a slow leader, all would be.
+	work, worthwhile := d.likelySeconds(t), worthMoving*finish-latency/2
+	if d.now < t.rescueAt || !blind && !d.worthADraw(t, work, finish, worthwhile) {
 		return false
 	}
 
+	if blind {
+		l.agent.doubt()
+	}
+	l.late = true // so that another machine of its owner may be drawn
 	other := d.choose(t)
 	// With no cost to go by, many copies are worth only agents that have nothing to do.
-	onlyIdle := t.seconds() == 0 && !t.work.nearlyEmpty()
-	if other.agent == nil || other.finish > worthwhile || onlyIdle && len(other.agent.held) >= other.agent.Capacity.Slots {
-		d.samples += vainRescueSamples
+	onlyIdle := blind && !w.nearlyEmpty()
+	if b := other.agent; b == nil || other.finish > worthwhile || blind && d.blindlyOverdue(b) || onlyIdle && b.busySlots >= b.slots {
+		l.late, t.rescueAt = false, d.now+min(finish, max(t.atBest(work), minBlindPatience*latency))/2
 		return false
 	}
-	if moved = !l.running(); moved {
+	if moved = !l.running() || !l.agent.attached; moved {
 		d.withdraw(l)
-	} else {
-		l.late = true
 	}
 	d.owe(other, t)
 	d.supply(t)
 	return moved
 }
 
+func (d *Dispatcher) worthADraw(t *task, work, finish, worthwhile float64) bool {
+	census := &t.work.roster.census
+	if t.firstIndex == 0 {
+		return census.shareWithin(t, work, worthwhile) > 0
+	}
+	return (d.affordsLook(t) || finish > d.worthAThirdVote(t, work)) && census.shareWithin(t, work, worthwhile) >= likelyShare
+}
+
+// dropIfAbandoned ends a side task whose agent has gone. Nobody else is drawn for it.
+func (d *Dispatcher) dropIfAbandoned(l *lease) bool {
+	abandoned := d.now-l.agent.stoppedAt > ReconnectSeconds && (!l.agent.attached || !l.running())
+	if abandoned {
+		d.withdraw(l)
+	}
+	return abandoned
+}
+
 func (d *Dispatcher) blindlyOverdue(a *agent) bool {
-	return slices.ContainsFunc(a.held, func(l *lease) bool { return l.running() && d.overdueBy(l) > 0 })
+	return d.now-a.stoppedAt > ReconnectSeconds ||
+		slices.ContainsFunc(a.held, func(l *lease) bool { return l.running() && d.overdueBy(l, a.expects(l.task)) > 0 })
 }

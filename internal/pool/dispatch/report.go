@@ -66,10 +66,10 @@ func (d *Dispatcher) Losses() (expiredShards, lateAnswers uint64) {
 // TimeLeft estimates how long a running job will still take, if it can.
 func (d *Dispatcher) TimeLeft(job uint64) (time.Duration, bool) {
 	w := d.workByID[job]
-	if w == nil || !w.job.Running() || d.horizon(w) > math.MaxInt64/float64(time.Second) {
+	if w == nil || !w.job.Running() || w.outlook.horizon > math.MaxInt64/float64(time.Second) {
 		return 0, false
 	}
-	return time.Duration(max(d.horizon(w), w.shardTime()) * float64(time.Second)), true
+	return time.Duration(max(w.outlook.horizon, w.outlook.shardTime) * float64(time.Second)), true
 }
 
 // Waiting says in words what a running job waits for, or nothing if it is getting on.

@@ -92,7 +92,7 @@ func (d *Dispatcher) odds(w *work) *draw.Odds {
 			members = append(members, a.asMember())
 		}
 	}
-	*s = survey{draw.Survey(members, met < len(agents), d.tuning.DrawLoad), d.now, d.offerChanges}
+	*s = survey{draw.Survey(members, met < len(agents), drawLoad), d.now, d.offerChanges}
 	return s.odds
 }
 
@@ -138,7 +138,6 @@ func (d *Dispatcher) urn(t *task) draw.Urn[*agent] {
 	u := draw.Urn[*agent]{
 		Agents: t.work.roster.agents, Random: d.random,
 		Weight: func(a *agent) float64 {
-			d.samples++
 			d.samplesInAll++
 			return odds.Weight(a.asMember(), pair)
 		},
@@ -222,11 +221,12 @@ func (d *Dispatcher) mayArbitrate(a *agent, t *task) bool {
 // mayBack reports whether the agent's owner has yet to have its say, and could help by it.
 func (d *Dispatcher) mayBack(a *agent, t *task) bool {
 	onlyVouchedHelp := t.need.missingVouched == t.missing && t.missing > 0 && t.work.job.Order().Vouched
-	return !onlyVouchedHelp && d.mayLease(a, t) && !slices.Contains(t.barred, a.Owner()) && !t.isLeasedTo(a.Owner())
+	return !onlyVouchedHelp && d.mayLease(a, t) && !slices.Contains(t.barred, a.Owner()) && !t.isLeasedTo(a)
 }
 
-func (t *task) isLeasedTo(owner uint32) bool {
-	return slices.ContainsFunc(t.leases, func(l *lease) bool { return l.agent.Owner() == owner })
+// isLeasedTo reports whether the agent has the task, or another of its owner's that is still expected to answer.
+func (t *task) isLeasedTo(a *agent) bool {
+	return slices.ContainsFunc(t.leases, func(l *lease) bool { return l.agent == a || l.agent.Owner() == a.Owner() && !l.late })
 }
 
 // lastResort reports whether the agent's vote would give the task part of what it lacks, for when the urn
@@ -235,7 +235,7 @@ func (d *Dispatcher) lastResort(a *agent, t *task) bool {
 	if d.mayBack(a, t) {
 		return !d.avoidsClass(t) || t.need.missingOwners > len(t.leases) || d.otherClassesAreOutvoted(t)
 	}
-	return d.avoidsClass(t) && a.offer.class != t.need.firstClass && d.mayLease(a, t) && !t.isLeasedTo(a.Owner()) &&
+	return d.avoidsClass(t) && a.offer.class != t.need.firstClass && d.mayLease(a, t) && !t.isLeasedTo(a) &&
 		t.work.job.Block(t.span).AnswerOf(a.Worker) == nil
 }
 

@@ -87,14 +87,6 @@ func (d *Dispatcher) weighAnalysts() {
 		}
 		a.served = max(a.served, d.servedUpTo-burst/a.fraction) // time without work earns no more than one burst
 	}
-	var urgentShards uint64
-	for _, a := range d.analysts {
-		for _, w := range a.work {
-			if w.urgentAhead = urgentShards; d.urgentWork(w) {
-				urgentShards += w.uncut.shards
-			}
-		}
-	}
 }
 
 // advanceClock moves servedUpTo to the middle of those who have lately had fresh

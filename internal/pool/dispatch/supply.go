@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
@@ -10,18 +9,15 @@ import (
 )
 
 const (
+	// Once trustedShare of the agents are trusted, novices are drawn only for blocks that
+	// need a full quorum anyway. Sooner, and the first to be trusted would check everything.
+	trustedShare = 0.8
 	// samplesPerTry bounds the agents that a draw samples for each one that it may try.
 	samplesPerTry = 8
-	// A shard that has proved long gets longShardTries times the tries, to find a fast agent.
-	longShardTries = 4
+	// A draw that confirms nothing gets freeTries times the tries, since its looks cost nothing.
+	freeTries = 4
 	// maxPassedOver keeps a fleet in which nobody is ready from being searched whole for every task.
 	maxPassedOver = 64
-	// When the whole fleet is late, every draw searches in vain, and the searching makes
-	// it later still. So past this many samples a second, and this many at once, draws
-	// are hurried: they take the first agent that will do. Rescues stop at half of that.
-	samplesPerSecond, maxSamplesAtOnce = 400_000, 60_000
-	// A rescue that finds nobody will be tried again and again, so it counts as this many samples more.
-	vainRescueSamples = 200
 	// A job whose tasks find nobody tries again after retryInterval seconds, and
 	// stops for that long after maxFailedDraws in a row.
 	retryInterval  = 0.1
@@ -103,40 +99,43 @@ type pick struct {
 // over those that would finish too late, which favours the idle and the fast. So
 // the ledger is told of every look, and counts each as a chance for plotters.
 func (d *Dispatcher) choose(t *task) (best pick) {
-	allowed, urgent := d.allowed(t), d.urgent(t)
-	seconds, maxTries := cmp.Or(t.seconds(), d.lastCost), d.tuning.DrawTries
+	work, maxTries := cmp.Or(d.likelySeconds(t), d.lastCost), drawTries
+	allowed := d.allowed(t, work)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
-		allowed = 0 // a second try at a first vote is pressing, and its looks cost nothing
-		if longer := d.likelySeconds(t); longer > seconds {
-			seconds, maxTries = longer, maxTries*longShardTries
-		}
+		allowed, maxTries = min(allowed, t.atBest(work)), maxTries*freeTries // a second try at a first vote is pressing
 	}
-	tries, soonest := 0, math.Inf(1)
+	tries := 0
 	for a, look := range d.urn(t).Sample(samplesPerTry * maxTries) {
-		if a.swamped() || !d.preferred(a, t) {
+		if !d.preferred(a, t) {
 			continue
 		}
-		if d.hurried() {
-			return pick{a, look, math.Inf(1)}
+		q := d.queueOf(a)
+		if finish := q.finish(t, work); best.agent == nil || finish < best.finish {
+			best = pick{a, look, finish}
 		}
-		wait := d.wait(a, urgent)
-		if math.IsInf(wait, 1) {
-			continue
-		}
-		if finish := wait + seconds/a.speed; finish < soonest {
-			best, soonest = pick{a, look, wait + a.expects(t)}, finish
-		}
-		if tries++; soonest <= allowed || tries == maxTries {
+		if tries++; best.finish <= allowed || tries == maxTries || !d.affordsLook(t) && best.look <= t.chances && best.finish <= d.worthAThirdVote(t, work) {
 			break
 		}
 	}
 	return best
 }
 
-func (d *Dispatcher) hurried() bool { return d.samples >= maxSamplesAtOnce }
+// affordsLook reports whether one more look would leave the task's quorum as it is.
+func (d *Dispatcher) affordsLook(t *task) bool {
+	looks, price := d.looksOf(t)
+	return looks == nil || t.chances == 0 || looks.Total()+price <= t.chances
+}
+
+// worthAThirdVote returns how late a run must be for that to cost more than another vote would.
+func (d *Dispatcher) worthAThirdVote(t *task, work float64) float64 {
+	if t.work.roster.census.idleShare > idleEnough {
+		return 0
+	}
+	return d.allowed(t, work) + lateShardTimes*t.work.outlook.shardTime
+}
 
 // anyEligible searches the agents from a random one, for when a draw has found nobody.
-// Where many are eligible but none is ready, it soon settles for any that has room.
+// Where many are eligible but none is ready, it soon settles for any.
 func (d *Dispatcher) anyEligible(t *task, urn draw.Urn[*agent]) (fallback *agent) {
 	candidates := urn.Agents
 	first := d.random.IntN(max(len(candidates), 1))
@@ -146,8 +145,7 @@ func (d *Dispatcher) anyEligible(t *task, urn draw.Urn[*agent]) (fallback *agent
 			continue
 		}
 		switch passed++; {
-		case a.swamped():
-		case d.preferred(a, t) && !math.IsInf(d.wait(a, false), 1):
+		case d.preferred(a, t) && a.speed == a.timedSpeed:
 			return a
 		case fallback == nil:
 			fallback = a
@@ -170,7 +168,8 @@ func (d *Dispatcher) preferred(a *agent, t *task) bool {
 }
 
 func (d *Dispatcher) mostlyTrusted(w *work) bool {
-	return w.roster.census.trustedShare >= d.tuning.TrustedShare
+	return w.roster.census.trustedShare >= trustedShare
 }
 
-func (a *agent) swamped() bool { return len(a.owed) >= owedPerSlot*a.Capacity.Slots }
+// swamped reports whether the agent owes more than it can do before a block has waited too long.
+func (a *agent) swamped() bool { return len(a.owed) >= maxWait*a.slots }

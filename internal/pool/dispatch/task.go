@@ -11,10 +11,13 @@ import (
 
 // A task is a block that needs runs.
 type task struct {
-	work *work
-	span reduce.Block
-	// measured is its work according to its first voter, or zero.
-	measured float64
+	work   *work
+	span   reduce.Block
+	region *region
+	// measured is its work according to its first voter, or zero. longestShare is its longest shard's part of that.
+	measured, longestShare float64
+	// rescueAt is when a rescue that found nobody may be tried again.
+	rescueAt float64
 	fraction float64 // its analyst's, when it was cut
 	place    int     // in work.tasks, or -1 once it is dropped
 	leases   []*lease
@@ -24,7 +27,6 @@ type task struct {
 	missing    int
 	need       need
 	chances    int
-	runsOwed   int64
 	// barred are the owners who have had their say, and voided the workers whose votes no longer stand.
 	barred []uint32
 	voided []ledger.WorkerID
@@ -38,6 +40,7 @@ type task struct {
 
 	trouble           *trouble
 	waiting, pressing bool
+	scout             bool
 	fromBacklog       bool
 
 	// A side task is one lease, for a hunt or a probation, on shards that need no more votes.
@@ -58,17 +61,6 @@ func (t *task) blankLease() *lease {
 		}
 	}
 	return new(lease)
-}
-
-// maxCostSurprise bounds how far one unconfirmed time can move a task's expected cost.
-const maxCostSurprise = 16
-
-// seconds returns the task's expected work, or zero if nothing is known.
-func (t *task) seconds() float64 {
-	if t.measured > 0 {
-		return t.measured
-	}
-	return float64(t.span.Size()) * t.work.shardSeconds()
 }
 
 // counts reports whether an answer to a lease with this draw would bring the task nearer to its end.
@@ -101,32 +93,26 @@ func (w *work) hasSideTasks() bool { return len(w.tasks) > len(w.byStart) }
 
 func (w *work) list(t *task) *task {
 	t.work, t.place, t.leases, t.barred = w, len(w.tasks), t.leaseSpace[:0], t.barredSpace[:0]
-	w.tasks = append(w.tasks, t)
+	t.region, w.tasks = w.regionOf(t.span), append(w.tasks, t)
 	return t
 }
 
 func (d *Dispatcher) addTask(w *work, span reduce.Block) *task {
 	t := w.list(&task{span: span, missing: 1, fraction: w.analyst.fraction})
 	w.byStart[span.Start] = t
-	t.setRunsOwed(d.runsPerShard(w))
+	t.book(+1)
 	return t
-}
-
-func (t *task) setRunsOwed(runs int64) {
-	runs *= int64(t.span.Size())
-	t.work.runsOwed += runs - t.runsOwed
-	t.runsOwed = runs
 }
 
 func (w *work) removeTask(t *task) {
 	if t.place < 0 {
 		return
 	}
+	t.book(-1)
 	last := w.tasks[len(w.tasks)-1]
 	w.tasks[t.place], last.place = last, t.place
 	w.tasks[len(w.tasks)-1] = nil
 	w.tasks, t.place = w.tasks[:len(w.tasks)-1], -1
-	t.setRunsOwed(0)
 	if !t.side {
 		delete(w.byStart, t.span.Start)
 	}
@@ -207,16 +193,13 @@ func (d *Dispatcher) yield(w *work, span reduce.Block) {
 func (d *Dispatcher) recount(t *task, b ledger.Block) {
 	var space [quorum.Full]ledger.Voter
 	count := d.ledger.Count(b, space[:])
+	t.book(-1)
+	defer t.book(+1)
 	t.firstIndex, t.missing, t.chances = count.FirstIndex, count.Missing, count.Chances
 	t.need = needOf(&count)
 	t.barred, t.voided, t.backers = t.barred[:0], t.voided[:0], t.backers[:0]
 	// A failure may end the job, and save all its other runs. A quarrel has a liar in it, who is still voting.
 	t.pressing = count.Contested() || count.Failing
-	if count.FirstIndex == 0 {
-		t.setRunsOwed(d.runsPerShard(t.work))
-	} else {
-		t.setRunsOwed(int64(count.Missing))
-	}
 	for _, v := range count.Voters {
 		switch v.Role {
 		case quorum.Voided:

@@ -24,10 +24,17 @@ type work struct {
 
 	uncut   uncut
 	lastCut float64
+	cuts    int
 	tasks   []*task
 	byStart map[uint64]*task // leaves out side tasks
-	// runsOwed is the shard runs that its tasks still need.
-	runsOwed int64
+	// unconfirmed is the shards of its tasks that have a first vote.
+	unconfirmed int64
+
+	costs      costs
+	throughput throughput
+	outlook    outlook
+	patrolNext int
+	patrolDebt float64
 	// urgentAhead is the uncut shards of the urgent jobs that come before it in the fair share.
 	urgentAhead uint64
 
@@ -40,24 +47,14 @@ type work struct {
 	retryAt float64
 	rests   map[ledger.WorkerID]rest
 
-	// The answers so far, and the sum of their times for a shard, until the ledger has a mean.
-	guesses      int
-	guessSeconds float64
-
 	known    reduce.Block // the last block accepted, for workers on probation
 	hunts    []*hunt
 	hopeless *task // the first that too many have given up on
 	givenUp  bool
 }
 
-const (
-	// minTimings is how many shards' times make a mean worth acting on.
-	minTimings = 8
-	// maxWaitingTasks stops first votes from running far ahead of confirmations that nobody can give.
-	maxWaitingTasks = 1024
-	// recheckHorizon is the time that rechecks of a sealed job may take, in seconds. Nobody waits for them.
-	recheckHorizon = 600
-)
+// maxWaitingTasks stops first votes from running far ahead of confirmations that nobody can give.
+const maxWaitingTasks = 1024
 
 // follow starts or stops work on a job, as its state asks.
 func (d *Dispatcher) follow(j *ledger.Job) {
@@ -77,6 +74,8 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: map[uint64]*task{}, uncut: findUncut(j), lastCut: d.now, roster: d.roster(j.Order().Group)}
 	w.confinedTo = math.MaxUint64
 	w.rests = map[ledger.WorkerID]rest{}
+	w.throughput = throughput{share: 1, since: d.now}
+	w.costs = costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, typical: 1, regions: make([]region, len(w.uncut.regions))}
 	w.diskBytes = d.ledger.Blob(j.Contract().Kernel).GetSize()
 	for _, input := range j.Contract().Inputs {
 		w.diskBytes += input.Size
@@ -84,6 +83,8 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	d.work = append(d.work, w)
 	d.workByID[w.id] = w
 	d.enlist(w)
+	d.anyUncut = true
+	d.assessAll()
 	d.findUnsettled(w)
 	return w
 }
@@ -98,20 +99,6 @@ func (d *Dispatcher) retire(w *work) {
 	d.out.Retire(w.id)
 }
 
-// shardSeconds returns the mean work in one of the job's shards, or zero if that is not known yet.
-func (w *work) shardSeconds() float64 {
-	switch {
-	case w.job.TimedShards() >= minTimings:
-		return w.job.ShardSeconds()
-	case w.guesses >= minTimings || uint64(w.guesses) >= w.contract.Shards:
-		return w.guessSeconds / float64(w.guesses)
-	}
-	return 0
-}
-
-// shardTime returns how long an ordinary agent takes over one of the job's shards, or zero.
-func (w *work) shardTime() float64 { return w.shardSeconds() / w.roster.census.medianSpeed }
-
 // runsPerShard returns how many runs an uncut shard will take, if all goes well.
 func (d *Dispatcher) runsPerShard(w *work) int64 {
 	switch {
@@ -121,50 +108,6 @@ func (d *Dispatcher) runsPerShard(w *work) int64 {
 		return 1
 	}
 	return quorum.Trusted
-}
-
-func (d *Dispatcher) runsLeft(w *work) int64 {
-	return int64(w.uncut.shards)*d.runsPerShard(w) + int64(w.backlog.shards) + w.runsOwed
-}
-
-// capacity returns the work a second that the job can count on.
-func (d *Dispatcher) capacity(w *work) float64 {
-	return w.roster.census.capacity * w.analyst.fraction
-}
-
-// horizon returns how long the job would still take with its work spread
-// perfectly. It is infinite while its cost is unknown.
-func (d *Dispatcher) horizon(w *work) float64 {
-	cost, capacity := w.shardSeconds(), d.capacity(w)
-	switch {
-	case w.job.Sealed():
-		return recheckHorizon
-	case cost > 0 && w.failsAt() < math.MaxUint64 && !w.hasFreshWork():
-		return 0 // all that it waits for is the few blocks before the failure
-	case cost == 0 || capacity == 0:
-		return math.Inf(1)
-	}
-	return float64(d.runsLeft(w)) * cost / capacity
-}
-
-// urgent reports whether a task should go ahead of other leases: because it is
-// pressing, or because its job could otherwise end sooner than their blocks do.
-func (d *Dispatcher) urgent(t *task) bool {
-	return t.pressing || !t.side && (t.work.failsAt() < math.MaxUint64 || d.urgentWork(t.work))
-}
-
-func (d *Dispatcher) urgentWork(w *work) bool {
-	if !d.shared() || w.job.Sealed() || d.capacity(w) == 0 {
-		return false
-	}
-	return float64(d.runsLeft(w))*w.roster.census.medianSpeed/d.capacity(w) < d.tuning.UrgentHorizon
-}
-
-// hasHeadStart reports whether the job's last uncut shards go ahead of confirmations.
-func (d *Dispatcher) hasHeadStart(w *work) bool {
-	// Until most workers are trusted, confirmations are what earns that trust.
-	return w.hasFreshWork() && d.mostlyTrusted(w) &&
-		float64(w.uncut.shards)*w.roster.census.medianSpeed < d.tuning.HeadStart*d.capacity(w)
 }
 
 // hasFreshWork reports whether there are uncut shards that should be run now.
@@ -186,7 +129,7 @@ func (w *work) runsTo() uint64 { return min(w.failsAt(), w.confinedTo) }
 func (d *Dispatcher) Confine(job, end uint64) {
 	if w := d.workByID[job]; w != nil {
 		if end > w.confinedTo {
-			d.toFeed = len(d.hungry)
+			d.toFeed = float64(len(d.hungry))
 		}
 		w.confinedTo = end
 	}
@@ -212,15 +155,4 @@ func compareWork(a, b *work) int {
 		cmp.Compare(a.contract.Shards, b.contract.Shards),
 		cmp.Compare(a.job.Serial(), b.job.Serial()),
 	)
-}
-
-// shared reports whether several running jobs want the fleet.
-func (d *Dispatcher) shared() bool {
-	running := 0
-	for i := 0; i < len(d.work) && running < 2; i++ {
-		if d.work[i].job.Running() {
-			running++
-		}
-	}
-	return running > 1
 }

@@ -1,0 +1,141 @@
+package dispatch
+
+import "github.com/tidepool-compute/tidepool/reduce"
+
+const (
+	// minTimings is how many shards' times make a mean worth acting on.
+	minTimings = 8
+	// maxCostSurprise bounds how far one unconfirmed time can move what is expected of other shards.
+	maxCostSurprise = 16
+	// A mean reflects about the last costWindow shards.
+	costWindow = 10_000
+	// A job has at most maxRegions regions, of at least minRegionShards.
+	maxRegions, minRegionShards = 32, 1024
+)
+
+// A mean is the work in a shard, in seconds on a worker of speed 1.
+type mean struct{ seconds, shards float64 }
+
+func (m *mean) add(seconds, shards float64) {
+	if m.shards >= minTimings {
+		seconds = min(seconds, shards*m.seconds*maxCostSurprise)
+	}
+	m.shards += shards
+	m.seconds += (seconds - shards*m.seconds) / min(m.shards, costWindow+shards)
+}
+
+// A region is a run of a job's pages. Neighbouring shards often cost alike, as when each is a larger
+// flood than the last. So a few blocks of each region, its scouts, are cut early. Only they
+// count in its mean: while a region is being run, its cheap shards are the first to come in.
+type region struct {
+	mean
+	scouts int
+	// What its tasks still need: the shards that have no vote yet, the runs of unknown cost
+	// that the others lack, and the work in those whose cost is measured.
+	firstRuns, laterRuns int64
+	measured             float64
+}
+
+// costs is what first votes have shown of the work in a job's shards.
+type costs struct {
+	all     mean
+	regions []region
+	// typical is the median block's work, as a share of its mean. A few long shards make it less than 1.
+	typical float64
+	// uneven says that the regions differ by more than chance. dearest is the dearest that has uncut shards.
+	uneven  bool
+	dearest int
+}
+
+func (w *work) regionOf(span reduce.Block) *region {
+	return &w.costs.regions[w.uncut.regionOf(span.Start)]
+}
+
+// shardSeconds returns the mean work in one of the job's shards, or zero if that is not known yet.
+func (w *work) shardSeconds() float64 {
+	if all := w.costs.all; all.shards >= minTimings || all.shards >= float64(w.contract.Shards) {
+		return all.seconds
+	}
+	return 0
+}
+
+// shardSecondsIn returns the same for a region.
+func (w *work) shardSecondsIn(r *region) float64 {
+	if w.costs.uneven && r.shards >= minTimings {
+		return r.seconds
+	}
+	return w.shardSeconds()
+}
+
+// seconds returns the task's expected work, or zero if nothing is known.
+func (t *task) seconds() float64 {
+	if t.measured > 0 {
+		return t.measured
+	}
+	return float64(t.span.Size()) * t.work.shardSecondsIn(t.region)
+}
+
+// book adds the runs that the task needs to its region's totals, or with -1 takes them out.
+func (t *task) book(sign int64) {
+	switch shards := sign * int64(t.span.Size()); {
+	case t.side || t.place < 0:
+	case t.firstIndex == 0:
+		t.region.firstRuns += shards
+	case t.measured == 0:
+		t.region.laterRuns += shards * int64(t.missing)
+		t.work.unconfirmed += shards
+	default:
+		t.region.measured += float64(sign) * t.measured * float64(t.missing)
+		t.work.unconfirmed += shards
+	}
+}
+
+// secondsLeft returns the work that the job still needs. It counts runs in progress as whole.
+func (d *Dispatcher) secondsLeft(w *work) float64 {
+	runs, seconds := d.runsPerShard(w), float64(w.backlog.shards)*w.shardSeconds()
+	for i := range w.costs.regions {
+		r := &w.costs.regions[i]
+		seconds += r.measured + float64((int64(w.uncut.regions[i].shards)+r.firstRuns)*runs+r.laterRuns)*w.shardSecondsIn(r)
+	}
+	return max(seconds, 0)
+}
+
+const (
+	scoutsPerRegion = 32
+	// A region differs from another if it costs dearer times as much.
+	dearer = 1.5
+)
+
+// regionsToCut returns where the job's next block should come from, and where the next in order is. Every
+// other block is that one, so that the job's finished first shards grow steadily. The rest are scouts,
+// and then come from the dearest region, because a job that ends on its longest shards ends slowly.
+// A job with large values keeps to the order, since a value takes room until its neighbours are done.
+func (w *work) regionsToCut() (wanted, inOrder int) {
+	c, inOrder := &w.costs, w.uncut.regionOf(w.uncut.next())
+	switch scouted := w.cuts / 2 % len(c.regions); {
+	case w.cuts%2 == 0 || w.job.Bulky() || w.runsTo() < w.contract.Shards || w.uncut.skipsHoles():
+	case c.regions[scouted].scouts < scoutsPerRegion && w.uncut.regions[scouted].shards > 0:
+		return scouted, inOrder
+	case w.uncut.regions[c.dearest].shards > 0 && w.shardSecondsIn(&c.regions[c.dearest]) > dearer*w.shardSecondsIn(&c.regions[inOrder]):
+		return c.dearest, inOrder
+	}
+	return inOrder, inOrder
+}
+
+func (w *work) compareRegions() {
+	c, sum, timed, odd := &w.costs, 0.0, 0, 0
+	for i, r := range c.regions {
+		if r.shards >= minTimings {
+			sum, timed = sum+r.seconds, timed+1
+		}
+		if w.uncut.regions[i].shards > 0 && (r.seconds > c.regions[c.dearest].seconds || w.uncut.regions[c.dearest].shards == 0) {
+			c.dearest = i
+		}
+	}
+	for _, r := range c.regions {
+		if ratio := r.seconds * float64(timed) / sum; r.shards >= minTimings && max(ratio, 1/ratio) > dearer {
+			odd++
+		}
+	}
+	c.uneven = 4*odd > timed
+}

@@ -1,0 +1,162 @@
+package dispatch
+
+import "math"
+
+const (
+	// A lease of unknown cost is overdue within maxBlindPatience seconds, and past that
+	// each copy of it blindBackOff times later, so that a shard of hours gets only a few.
+	minBlindPatience, maxBlindPatience, blindBackOff = 2, 30, 8
+	// What is overdue is expected to need overdueFactor times as long again as it is overdue.
+	overdueFactor = 8
+)
+
+var never = math.Inf(1)
+
+func (a *agent) capacity() float64 { return a.speed * float64(a.slots) }
+
+// expects returns how long the task should take the agent, once it has started.
+// A block's shards spread over the slots, but it lasts as long as its longest.
+func (a *agent) expects(t *task) float64 { return t.seconds() * t.serialShare(a.slots) / a.speed }
+
+func (t *task) serialShare(slots int) float64 {
+	if t.span.Level == 0 {
+		return 1
+	}
+	return max(t.longestShare, 1/float64(min(t.span.Size(), uint64(slots))))
+}
+
+// ran returns how long a lease has run. It is negative if the lease has not started.
+func (d *Dispatcher) ran(l *lease) float64 {
+	if l.agent.attached {
+		return min(d.now, l.agent.stoppedAt) - l.startedAt
+	}
+	return d.now - l.startedAt
+}
+
+// overdueBy returns how long ago a running lease should have ended at the latest.
+func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
+	t, patience := l.task, expected*knownSlack
+	switch {
+	case expected == 0:
+		patience = t.work.blindPatience()
+	case t.measured == 0:
+		patience = expected * unknownSlack
+	}
+	// Each lease that is late already lengthens it, since the shard may simply be a long one.
+	for _, other := range t.leases {
+		switch {
+		case !other.late || other == l:
+		case expected == 0 && patience >= maxBlindPatience:
+			patience *= blindBackOff
+		case other.agent.stoppedAt == never:
+			patience *= 2
+		}
+	}
+	return d.ran(l) - patience - latency
+}
+
+// blindPatience goes by whatever times the job has had, though they are too few for a mean.
+// With none, silence on many blocks shows that they are long, but on a few it shows nothing.
+func (w *work) blindPatience() float64 {
+	if w.costs.all.shards == 0 && !w.nearlyEmpty() {
+		return maxBlindPatience
+	}
+	return max(minBlindPatience, min(w.costs.all.seconds/w.roster.census.medianSpeed*maxCostSurprise, maxBlindPatience))
+}
+
+// nearlyEmpty reports whether so few of the job's blocks are open that copies of them cost next to nothing.
+func (w *work) nearlyEmpty() bool { return len(w.tasks) < minTimings }
+
+// remaining returns how much longer a running lease should take, once its agent works.
+func (d *Dispatcher) remaining(l *lease) float64 {
+	expected, ran := l.agent.expects(l.task), d.ran(l)
+	if expected == 0 {
+		return max(ran, 0) // as long again, or other jobs' leases would wait behind it without end
+	}
+	if ran > expected {
+		if overdue := d.overdueBy(l, expected); overdue > 0 {
+			return lastStretch*expected + overdueFactor*overdue
+		}
+	}
+	return max(caution*expected-max(ran, 0), lastStretch*expected)
+}
+
+// absence returns how much longer an agent should stay paused or away. Most pauses are about
+// as long as the fleet's usual one. Those that outlast it, and most absences, are much longer.
+func (d *Dispatcher) absence(a *agent) float64 {
+	switch gone := d.now - a.stoppedAt; {
+	case gone < 0:
+		return 0
+	case a.attached:
+		return max(d.usualPause-gone, overdueFactor*(gone-d.usualPause))
+	default:
+		return max(ReconnectSeconds-gone, overdueFactor*(gone-ReconnectSeconds), gone)
+	}
+}
+
+// firstFreeSlot returns in how many seconds the agent could start a lease that was first in its line.
+// An urgent one need not wait for the end of a block, but only for the end of a shard.
+func (d *Dispatcher) firstFreeSlot(a *agent) (seconds, ifUrgent float64) {
+	absence := d.absence(a)
+	if a.busySlots < a.slots {
+		return absence, absence
+	}
+	seconds, ifUrgent = never, never
+	for _, l := range a.held {
+		if !l.running() {
+			continue
+		}
+		left := d.remaining(l)
+		seconds = min(seconds, left)
+		if size := l.span.Size(); !l.urgent && size > 1 && left <= caution*a.expects(l.task) {
+			left = min(left, l.task.seconds()/float64(size)/a.speed)
+		}
+		ifUrgent = min(ifUrgent, left)
+	}
+	return absence + seconds, absence + ifUrgent
+}
+
+// A queue is what a new lease would meet at an agent.
+type queue struct {
+	// In how many seconds it could start, ahead of what the agent is owed.
+	wait, waitIfUrgent float64
+	owedWork, speed    float64
+	slots              int
+}
+
+func (d *Dispatcher) queueOf(a *agent) queue {
+	q := queue{owedWork: a.owedWork, speed: a.speed, slots: a.slots}
+	q.wait, q.waitIfUrgent = d.firstFreeSlot(a)
+	for _, l := range a.held {
+		if !l.running() {
+			if q.wait += l.work / a.capacity(); l.urgent {
+				q.waitIfUrgent += l.work / a.capacity()
+			}
+		}
+	}
+	for i := 0; i < len(a.owed) && a.owed[i].urgent; i++ {
+		q.waitIfUrgent += a.owed[i].work / a.capacity()
+	}
+	return q
+}
+
+// finish returns in how many seconds the agent would have done some work of a task. It runs the longest of
+// what it is owed first. So a new lease must be in time itself, and must leave all the others in time too.
+func (q *queue) finish(t *task, work float64) float64 {
+	own := caution * work * t.serialShare(q.slots) / q.speed
+	if t.urgent() {
+		return q.waitIfUrgent + own
+	}
+	return q.wait + max(own, (q.owedWork+work)/(q.speed*float64(q.slots)))
+}
+
+// likelySeconds returns the work that a task's unfinished runs suggest: somewhat more than they have done.
+func (d *Dispatcher) likelySeconds(t *task) float64 {
+	seconds := t.seconds()
+	for _, l := range t.leases {
+		if l.running() && t.measured == 0 && l.agent.attached {
+			seconds = max(seconds, caution*d.ran(l)*l.agent.speed)
+		}
+	}
+	return seconds
+}

@@ -1,0 +1,123 @@
+package dispatch
+
+import "math"
+
+const (
+	// recheckHorizon is the time that rechecks of a sealed job may take, in seconds. Nobody waits for them.
+	recheckHorizon = 600
+	// However far off a job's end is, no block should be open for over maxWait shard times,
+	// or as many seconds if that is more. So its finished first shards grow steadily.
+	maxWait = 32
+)
+
+// An outlook is how a job stands against its share of the fleet. It is worked out at
+// every tick, and all choices about the job's leases follow from it. Times are in seconds.
+type outlook struct {
+	// shardTime is how long an ordinary agent takes over a shard, or zero if that is not known yet.
+	shardTime float64
+	// capacity is the work a second that the job can count on.
+	capacity float64
+	// horizon is how long the job would still take with its work spread perfectly. It is infinite while its cost is unknown.
+	horizon float64
+	// deadline is how soon a lease must end so as not to hold the job up.
+	deadline float64
+	// urgent says that the job is so near its end that its leases go ahead of other jobs'.
+	urgent bool
+	// headStart says that its last first votes go ahead of its confirmations. The job
+	// then ends on work whose cost is known, and that waits for nothing else.
+	headStart bool
+	// fastEnough is the speed of the agents that get its last shards. The fewer are left, the faster.
+	fastEnough float64
+}
+
+// assessAll goes through the jobs in the order that they get fresh work.
+func (d *Dispatcher) assessAll() {
+	d.running = 0
+	for _, w := range d.work {
+		if w.job.Running() {
+			d.running++
+		}
+	}
+	var urgentShards uint64
+	for _, a := range d.analysts {
+		for _, w := range a.work {
+			w.urgentAhead = urgentShards
+			if d.assess(w); w.outlook.urgent {
+				urgentShards += w.uncut.shards
+			}
+		}
+	}
+}
+
+func (d *Dispatcher) assess(w *work) {
+	census, cost, o := &w.roster.census, w.shardSeconds(), &w.outlook
+	o.shardTime, o.capacity = cost/census.medianSpeed, census.capacity*w.analyst.fraction
+	w.throughput.update(d.now, o, w.uncut.shards > 0)
+	w.compareRegions()
+
+	switch {
+	case w.job.Sealed():
+		o.horizon = recheckHorizon
+	case cost > 0 && w.failsAt() < math.MaxUint64 && !w.hasFreshWork():
+		o.horizon = 0 // all that it waits for is the few blocks before the failure
+	case cost == 0 || o.capacity == 0:
+		o.horizon = never
+	default:
+		o.horizon = d.secondsLeft(w) / o.capacity
+	}
+	o.deadline = min(max(o.horizon/w.throughput.share, tailFloor*o.shardTime), maxWait*max(o.shardTime, 1))
+	if cost == 0 {
+		o.deadline = 0 // it may be a tiny job, and has drawn for only a few blocks
+	}
+
+	// In shard times, which needs no cost.
+	perShard := census.medianSpeed / o.capacity
+	openShards := float64(int64(w.uncut.shards+w.backlog.shards)*d.runsPerShard(w) + int64(len(w.tasks)))
+	o.urgent = d.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon
+	// Until most workers are trusted, confirmations are what earns that trust.
+	o.headStart = d.running == 1 && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart
+	needed := float64(w.urgentAhead+w.uncut.shards) / float64(max(census.slots, 1))
+	o.fastEnough = quantile(census.speeds, max(fastQuantile, min(1-needed, fastestQuantile)))
+}
+
+// throughput finds the share of its capacity that a job really gets. That is
+// less than all if some owners must wait for others, or agents for the leader or
+// for data. Without it every lease would then seem late, and be moved in vain.
+type throughput struct {
+	share        float64
+	since        float64
+	work, shards float64
+}
+
+func (t *throughput) add(work, shards float64) { t.work, t.shards = t.work+work, t.shards+shards }
+
+// update keeps the last share once no shard is left to cut, since agents then idle for want of work.
+func (t *throughput) update(now float64, o *outlook, hasUncut bool) {
+	const minShards, minSeconds, minShardTimes, minShare = 256, 0.25, 2, 0.01
+	seconds := now - t.since
+	if !hasUncut || t.shards < minShards || seconds < max(minShardTimes*o.shardTime, minSeconds) {
+		return
+	}
+	*t = throughput{share: max(minShare, min(t.work/seconds/o.capacity, 1)), since: now}
+}
+
+// urgent reports whether a task should go ahead of other leases: because it is
+// pressing, or because its job could otherwise end sooner than their blocks do.
+func (t *task) urgent() bool {
+	return t.pressing || !t.side && (t.work.outlook.urgent || t.work.failsAt() < math.MaxUint64)
+}
+
+// allowed returns in how many seconds a run of the task must end so as not to hold its job up.
+// It always has as long as one of the fastest agents would take, since a draw is unlikely to do better.
+func (d *Dispatcher) allowed(t *task, work float64) float64 {
+	deadline := t.work.outlook.deadline
+	if t.firstIndex == 0 && !t.side && !t.work.job.Screening() {
+		deadline *= firstShare // its confirmation comes after it
+	}
+	return max(deadline, t.atBest(work)) + latency
+}
+
+func (t *task) atBest(work float64) float64 {
+	census := &t.work.roster.census
+	return caution * work * t.serialShare(int(census.meanSlots)) / census.topSpeed
+}

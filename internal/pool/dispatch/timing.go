@@ -1,0 +1,141 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const (
+	// One answer can seem at most maxSpeedSurprise times as fast or as slow as was expected.
+	maxSpeedSurprise = 4
+	// No agent is believed to be over maxSpeedRatio times as fast as the median.
+	maxSpeedRatio = 16
+	// An agent in doubt is taken to be doubtFactor times as slow.
+	doubtFactor = 8
+)
+
+// clock learns from how long a lease took. Its agent times the shards, since it alone knows of
+// pauses and downloads. A false time can only waste some of the pool's, and it cannot
+// be longer than the lease was out.
+func (d *Dispatcher) clock(l *lease, answer Answer) {
+	t, w, a := l.task, l.task.work, l.agent
+	shards, out := float64(t.span.Size()), d.now-l.sentAt
+	seconds := answer.Seconds
+	if !(seconds > 0) {
+		seconds = max(d.ran(l), 0) * float64(l.width())
+	} else if !l.adopted {
+		seconds = min(seconds, out*float64(l.width()))
+	}
+	if seconds <= 0 || math.IsInf(seconds, 1) {
+		return
+	}
+	l.seconds = float32(seconds)
+	w.throughput.add(t.seconds(), shards)
+	if !l.running() {
+		a.interrupt(seconds)
+	}
+
+	speed := a.speed
+	switch {
+	case t.measured > 0:
+		d.learnSpeed(a, t.measured/seconds, knownGain)
+	case t.seconds() > 0 && w.costs.all.shards >= float64(min(w.roster.census.slots, len(w.tasks))):
+		// Sooner, the mean would be that of the cheapest shards, which come in first.
+		d.learnSpeed(a, w.costs.typical*t.seconds()/seconds, min(unknownGain*math.Sqrt(shards), knownGain))
+	}
+	work := seconds * a.speed
+	l.charge(work)
+	if t.side || t.measured > 0 {
+		return
+	}
+	if mean := t.seconds(); mean > 0 {
+		w.costs.typical *= math.Pow(seconds*speed/mean/w.costs.typical, 1/min(w.costs.all.shards+1, costWindow/8))
+	}
+	w.costs.all.add(seconds*speed, shards)
+	if t.scout {
+		t.region.add(seconds*speed, shards)
+	}
+	t.book(-1)
+	t.measured = max(work, t.seconds()/maxCostSurprise)
+	if longest := answer.LongestSeconds / seconds; longest > 0 {
+		t.longestShare = min(longest, 1)
+	}
+	t.book(+1)
+	if w.outlook.shardTime == 0 {
+		d.assess(w)
+	}
+}
+
+// learnSpeed moves an agent's speed part of the way to what one answer has shown. Speeds are learnt
+// from costs and costs from speeds, so all would grow together if they were not held to the ledger's.
+func (d *Dispatcher) learnSpeed(a *agent, shown, gain float64) {
+	shown /= d.everyone.census.overRecord
+	surprise := max(1.0/maxSpeedSurprise, min(shown/a.timedSpeed, maxSpeedSurprise))
+	a.timedSpeed = min(a.timedSpeed*math.Pow(surprise, gain), maxSpeedRatio*d.everyone.census.medianSpeed)
+	a.speed = a.timedSpeed
+}
+
+// recordedSpeed returns the agent's speed in the ledger. A new one is taken to be ordinary.
+func (d *Dispatcher) recordedSpeed(a *agent) float64 {
+	if a.TimedBlocks() == 0 {
+		return d.everyone.census.medianSpeed
+	}
+	return a.Speed()
+}
+
+// doubt takes an agent to be slow until it is next heard from. One that has gone
+// without a word would otherwise look idle, and attract the most pressing work.
+func (a *agent) doubt() { a.speed = a.timedSpeed / doubtFactor }
+
+// interrupt notes that a lease has used some of the agent's time while others seemed to run, as an urgent one does.
+func (a *agent) interrupt(seconds float64) {
+	for _, l := range a.held {
+		if l.running() && l.span.Size() > 1 {
+			l.startedAt += seconds / float64(a.slots)
+		}
+	}
+}
+
+// stop notes that an agent has paused, or lost its connection. It keeps its leases.
+func (d *Dispatcher) stop(a *agent) { a.stoppedAt = min(a.stoppedAt, d.now) }
+
+// resume notes that an agent works again. If it had paused, its shards have stood still.
+func (d *Dispatcher) resume(a *agent, hadPaused bool) {
+	if stood := d.now - a.stoppedAt; stood > 0 && hadPaused {
+		const gain = 0.05
+		d.pauses++
+		d.usualPause *= math.Pow(max(stood, latency)/d.usualPause, max(gain, 1/d.pauses))
+		for _, l := range a.held {
+			d.excuse(l, stood)
+		}
+	}
+	a.stoppedAt = never
+}
+
+// excuse takes some seconds off a lease's running time. There is a limit, or an
+// agent could keep a lease for ever by pausing or by reporting no progress.
+func (d *Dispatcher) excuse(l *lease, seconds float64) {
+	const pauses = 4
+	if l.running() {
+		seconds = min(seconds, max(pauses*d.usualPause+l.agent.expects(l.task)-l.excused, 0))
+		l.startedAt, l.excused = l.startedAt+seconds, l.excused+seconds
+	}
+}
+
+// Progress says that the shards of a worker's lease have run for some seconds in all. It
+// tells a new leader what an adopted lease has done, and the old one what a lost connection hid.
+func (d *Dispatcher) Progress(now time.Duration, id ledger.WorkerID, job uint64, span reduce.Block, seconds float64) {
+	d.now = now.Seconds()
+	l := find(d.agent(id).held, job, span)
+	if l == nil || !l.running() || !(seconds >= 0) {
+		return
+	}
+	ran := seconds / float64(l.width())
+	if l.adopted {
+		l.startedAt -= max(min(ran, l.agent.expects(l.task))-d.ran(l), 0)
+	}
+	d.excuse(l, max(d.ran(l)-ran, 0))
+}
