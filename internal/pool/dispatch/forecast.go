@@ -75,10 +75,10 @@ func (d *Dispatcher) remaining(l *lease) float64 {
 	}
 	if ran > expected {
 		if overdue := d.overdueBy(l, expected); overdue > 0 {
-			return lastStretch*expected + overdueFactor*overdue
+			return lastStretch*ran + overdueFactor*overdue
 		}
 	}
-	return max(caution*expected-max(ran, 0), lastStretch*expected)
+	return max(caution*expected-max(ran, 0), lastStretch*max(expected, ran))
 }
 
 // absence returns how much longer an agent should stay paused or away. Most pauses are about

@@ -70,7 +70,7 @@ func (d *Dispatcher) visit(a *agent) {
 // lease goes on, and the first answer wins. It reports whether the lease is gone.
 func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	t, w := l.task, l.task.work
-	blind := w.outlook.horizon == never
+	blind, work := w.outlook.horizon == never, d.likelySeconds(t)
 	switch {
 	case t.side:
 		return d.dropIfAbandoned(l)
@@ -81,14 +81,17 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 		return false
 	case blind:
 		finish = never
-	case finish <= d.allowed(t, t.seconds()):
+	case finish <= d.allowed(t, work):
 		return false
 	}
 	if l.late {
 		return false
 	}
 	// A draw in vain costs looks. When the whole fleet is late, as behind a slow leader, all would be.
-	work, worthwhile := d.likelySeconds(t), worthMoving*finish-latency/2
+	worthwhile := worthMoving*finish - latency/2
+	if l.running() && t.runsAreCheap(work) && !d.hasSpare(t) {
+		worthwhile *= worthHedging
+	}
 	if d.now < t.rescueAt || !blind && !d.worthADraw(t, work, finish, worthwhile) {
 		return false
 	}
@@ -101,6 +104,9 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	// With no cost to go by, many copies are worth only agents that have nothing to do.
 	onlyIdle := blind && !w.nearlyEmpty()
 	if b := other.agent; b == nil || other.finish > worthwhile || blind && d.blindlyOverdue(b) || onlyIdle && b.busySlots >= b.slots {
+		if b != nil && t.firstIndex != 0 {
+			t.passedOver = append(t.passedOver, other)
+		}
 		l.late, t.rescueAt = false, d.now+min(finish, max(t.atBest(work), minBlindPatience*latency))/2
 		return false
 	}
@@ -112,12 +118,19 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	return moved
 }
 
+// hasSpare reports whether a late lease of the task may yet stand in for another.
+func (d *Dispatcher) hasSpare(t *task) bool {
+	return slices.ContainsFunc(t.leases, func(l *lease) bool {
+		return l.late && l.running() && l.agent.stoppedAt == never && d.overdueBy(l, l.agent.expects(t)) <= 0
+	})
+}
+
 func (d *Dispatcher) worthADraw(t *task, work, finish, worthwhile float64) bool {
 	census := &t.work.roster.census
 	if t.firstIndex == 0 {
 		return census.shareWithin(t, work, worthwhile) > 0
 	}
-	return (d.affordsLook(t) || finish > d.worthAThirdVote(t, work)) && census.shareWithin(t, work, worthwhile) >= likelyShare
+	return (d.affordsLook(t) || finish > d.worthAThirdVote(t, work)) && census.shareWithin(t, work, worthwhile) >= likelyShare || len(t.passedOver) > 0 && t.runsAreCheap(work)
 }
 
 // dropIfAbandoned ends a side task whose agent has gone. Nobody else is drawn for it.

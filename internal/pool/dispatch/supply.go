@@ -98,22 +98,47 @@ type pick struct {
 // most of a job the first that it looks at is picked. Near the end it passes
 // over those that would finish too late, which favours the idle and the fast. So
 // the ledger is told of every look, and counts each as a chance for plotters.
+//
+// Those that were passed over are paid for, and may have time by now. So they come first in the task's next draw.
 func (d *Dispatcher) choose(t *task) (best pick) {
 	work, maxTries := cmp.Or(d.likelySeconds(t), d.lastCost), drawTries
-	allowed := d.allowed(t, work)
+	allowed, urn := d.allowed(t, work), d.urn(t)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
 		allowed, maxTries = min(allowed, t.atBest(work)), maxTries*freeTries // a second try at a first vote is pressing
 	}
+	consider := func(p pick) {
+		q := d.queueOf(p.agent)
+		if p.finish = q.finish(t, work); best.agent == nil || p.finish < best.finish {
+			best, p = p, best
+		}
+		if p.agent != nil && t.firstIndex != 0 {
+			t.passedOver = append(t.passedOver, p)
+		}
+	}
+	goodEnough := func() bool {
+		return best.agent != nil && (best.finish <= allowed || !d.affordsLook(t) && best.look <= t.chances && best.finish <= d.worthAThirdVote(t, work))
+	}
+
+	earlier := t.passedOver
+	t.passedOver = earlier[:0]
+	for _, p := range earlier {
+		if urn.Eligible(p.agent) {
+			consider(p)
+		}
+	}
+	if goodEnough() {
+		return best
+	}
 	tries := 0
-	for a, look := range d.urn(t).Sample(samplesPerTry * maxTries) {
+	if t.firstIndex != 0 {
+		maxTries = max(min(maxTries, maxLooks-len(t.passedOver)), 1)
+	}
+	for a, look := range urn.Sample(samplesPerTry * max(maxTries, drawTries)) {
 		if !d.preferred(a, t) {
 			continue
 		}
-		q := d.queueOf(a)
-		if finish := q.finish(t, work); best.agent == nil || finish < best.finish {
-			best = pick{a, look, finish}
-		}
-		if tries++; best.finish <= allowed || tries == maxTries || !d.affordsLook(t) && best.look <= t.chances && best.finish <= d.worthAThirdVote(t, work) {
+		consider(pick{agent: a, look: look})
+		if tries++; goodEnough() || tries == maxTries {
 			break
 		}
 	}
@@ -126,9 +151,15 @@ func (d *Dispatcher) affordsLook(t *task) bool {
 	return looks == nil || t.chances == 0 || looks.Total()+price <= t.chances
 }
 
+// runsAreCheap reports whether more runs of the task would cost the job next to nothing:
+// because slots are idle, or because it is one of the few longest.
+func (t *task) runsAreCheap(work float64) bool {
+	return t.work.roster.census.idleShare > idleEnough || work > rarelyLong*float64(t.span.Size())*t.work.shardSecondsIn(t.region)
+}
+
 // worthAThirdVote returns how late a run must be for that to cost more than another vote would.
 func (d *Dispatcher) worthAThirdVote(t *task, work float64) float64 {
-	if t.work.roster.census.idleShare > idleEnough {
+	if t.runsAreCheap(work) {
 		return 0
 	}
 	return d.allowed(t, work) + lateShardTimes*t.work.outlook.shardTime

@@ -37,6 +37,8 @@ type task struct {
 	claimants []ledger.WorkerID
 	// looks counts the agents that draws have looked at since its first vote. Each could have been a plotter.
 	looks draw.Looks
+	// passedOver are those of them that have had no lease. A new first vote or a dissent needs a fresh draw, and clears it.
+	passedOver []pick
 
 	trouble           *trouble
 	waiting, pressing bool
@@ -195,6 +197,9 @@ func (d *Dispatcher) recount(t *task, b ledger.Block) {
 	count := d.ledger.Count(b, space[:])
 	t.book(-1)
 	defer t.book(+1)
+	if count.FirstIndex != t.firstIndex || count.Contested() {
+		t.passedOver = nil
+	}
 	t.firstIndex, t.missing, t.chances = count.FirstIndex, count.Missing, count.Chances
 	t.need = needOf(&count)
 	t.barred, t.voided, t.backers = t.barred[:0], t.voided[:0], t.backers[:0]

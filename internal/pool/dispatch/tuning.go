@@ -61,8 +61,13 @@ const (
 	idleEnough     = 0.25
 	// A job ends with the latest of many runs, so each is forecast to take caution times what is
 	// expected. One that has done so, but is not overdue, should need lastStretch of that again.
-	caution     = 1.3
-	lastStretch = 0.4
+	caution      = 1.3
+	lastStretch  = 0.4
+	rarelyLong   = 2.5
+	worthHedging = 2.0
+	reserveRuns  = 1.0
+	firstReserve = 0.0
+	maxLooks     = 16
 	// A job's leases are looked at patrolsPerHorizon times in what is left of it, but at most patrolsPerShard times in a shard's time.
 	patrolsPerHorizon = 6.0
 	patrolsPerShard   = 6.0
