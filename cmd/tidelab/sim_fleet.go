@@ -142,6 +142,7 @@ func newSimShareCommand() *cobra.Command {
 			}
 			return cli.Print(cmd, s, func(w io.Writer) {
 				fmt.Fprintf(w, "%d analysts got from %.3f to %.3f of an equal share, and the fleet was %.1f%% busy\n", crowd.Analysts, s.Least, s.Most, 100*s.Busy)
+				fmt.Fprintf(w, "in the fleet's time they got from %.3f to %.3f, and each accepted shard took %.3f runs' worth of it\n", s.LeastTime, s.MostTime, s.OfferedPerShard)
 				fmt.Fprintf(w, "%d small jobs took %.2f runs a shard, and %.1f median shard times (%.1f at p99)\n", s.SmallJobs, s.SmallRuns, s.SmallMedian, s.SmallP99)
 			})
 		},

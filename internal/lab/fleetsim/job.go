@@ -30,8 +30,8 @@ type Job struct {
 	Submitted, Nearly, Ended time.Duration
 	// Runs counts the shard runs that were reported, and Computed also those of cancelled leases.
 	Runs, Computed uint64
-	// fresh counts the runs of shards that nobody had answered. It leaves out the pool's own checks.
-	fresh uint64
+	// Accepted shards have had a quorum.
+	Accepted uint64
 	// Wrong says that a wrong value is in the result.
 	Wrong bool
 	// OnEnd, if set, is called when the job has its result.

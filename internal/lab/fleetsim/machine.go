@@ -194,9 +194,7 @@ func (s *Sim) endShard(ending *slot) {
 	r.slots = slices.DeleteFunc(r.slots, func(other *slot) bool { return other == ending })
 	r.ended, r.seconds, r.longest = r.ended+1, r.seconds+took, max(r.longest, took)
 	m.running--
-	if j.Computed++; r.first {
-		j.fresh++
-	}
+	j.Computed++
 	if r.finished() {
 		m.lied = m.lied || r.twist != 0
 		m.answer(r)

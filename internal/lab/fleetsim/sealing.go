@@ -32,6 +32,7 @@ func (l *leader) advanceSealing() {
 			panic(fmt.Sprintf("progress went from %d and %d to %d and %d", s.accepted, s.screened, j.Accepted(), j.Screened()))
 		}
 		s.accepted, s.screened, s.Runs = j.Accepted(), j.Screened(), j.Runs()
+		s.Accepted = s.accepted
 		s.progress(l.sim.now, j.Screened())
 		if !j.Running() {
 			ended = append(ended, s)

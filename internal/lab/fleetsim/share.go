@@ -33,6 +33,8 @@ type Shares struct {
 	MostTime  float64 `json:"most_time"`
 	// Busy is the share of the fleet's time that went to runs.
 	Busy float64 `json:"busy"`
+	// OfferedPerShard is the offered time that went into each accepted shard, in runs of it.
+	OfferedPerShard float64 `json:"offered_per_shard"`
 	// The small jobs' times are in median shard times.
 	SmallJobs   int     `json:"small_jobs"`
 	SmallMedian float64 `json:"small_median"`
@@ -98,23 +100,25 @@ func (c Crowd) medianShardTime() time.Duration {
 
 // usage is the work that has been done, in shard times on a machine of speed 1.
 type usage struct {
-	all          float64
-	fresh, spent map[string]float64 // by analyst
+	all, allAccepted float64
+	accepted, spent  map[string]float64 // by analyst
 }
 
 func (s *Sim) usage() usage {
-	u := usage{fresh: map[string]float64{}, spent: map[string]float64{}}
+	u := usage{accepted: map[string]float64{}, spent: map[string]float64{}}
 	for _, j := range s.jobs {
 		u.all += float64(j.Computed) * j.Cost
 		u.spent[j.Analyst] += float64(j.Computed) * j.Cost
-		u.fresh[j.Analyst] += float64(j.fresh) * j.Cost
+		u.accepted[j.Analyst] += float64(j.Accepted) * j.Cost
+		u.allAccepted += float64(j.Accepted) * j.Cost
 	}
 	return u
 }
 
 func (c Crowd) compare(before, after usage, possible float64) (shares Shares) {
 	shares.Busy = (after.all - before.all) / possible
-	shares.Least, shares.Most = c.spread(before.fresh, after.fresh)
+	shares.OfferedPerShard = possible / (after.allAccepted - before.allAccepted)
+	shares.Least, shares.Most = c.spread(before.accepted, after.accepted)
 	shares.LeastTime, shares.MostTime = c.spread(before.spent, after.spent)
 	return shares
 }
