@@ -11,29 +11,49 @@ import (
 	"net/http"
 )
 
-var errChanged = errors.New("the download broke off, and the pool now sends other bytes: start it again")
+// ErrChanged means that a download cannot go on from what was written before.
+var ErrChanged = errors.New("the download broke off, and the pool now sends other bytes: start it again")
 
 // A download is an answer that goes to a writer, which cannot take anything back.
 type download struct {
 	to io.Writer
 	// sameEachTime lets a later attempt go on from where an earlier one broke off.
 	sameEachTime bool
+	// had, if not nil, is what an earlier download wrote.
+	had io.Reader
 
 	written int64
 	sum     hash.Hash // of what was written, if sameEachTime
 }
 
-func (c *Client) download(ctx context.Context, path string, d *download) error {
+func (c *Client) download(ctx context.Context, path string, d *download) (err error) {
 	d.sum = sha256.New()
+	if d.had != nil {
+		if d.written, err = io.Copy(d.sum, d.had); err != nil {
+			return err
+		}
+	}
 	if d.sameEachTime {
 		d.to = io.MultiWriter(d.to, d.sum)
 	}
-	return c.do(ctx, request{method: http.MethodGet, path: path, download: d, bulk: true})
+	err = c.do(ctx, request{method: http.MethodGet, path: path, download: d, bulk: true})
+	if refused, ok := errors.AsType[*Error](err); ok && refused.Status == http.StatusPreconditionFailed {
+		return ErrChanged
+	}
+	return err
 }
 
-// receive writes the part of one attempt's answer that is new.
-func (d *download) receive(body *watchedReader) outcome {
-	err := d.skipWritten(body)
+// ResumeExport writes the rest of an export whose start is in had, or returns [ErrChanged] if that is not its start.
+func (c *Client) ResumeExport(ctx context.Context, id string, evenIfDisputed bool, had io.Reader, w io.Writer) error {
+	return c.download(ctx, jobPath(id)+"/export"+query("disputed", evenIfDisputed), &download{to: w, sameEachTime: true, had: had})
+}
+
+// receive writes the part of one attempt's answer that is new. A resumed answer has nothing else.
+func (d *download) receive(body *watchedReader, resumed bool) outcome {
+	var err error
+	if !resumed {
+		err = d.skipWritten(body)
+	}
 	if err == nil {
 		var n int64
 		n, err = io.Copy(d.to, body)
@@ -54,7 +74,7 @@ func (d *download) skipWritten(body io.Reader) error {
 		return err
 	}
 	if !bytes.Equal(sum.Sum(nil), d.sum.Sum(nil)) {
-		return errChanged
+		return ErrChanged
 	}
 	return nil
 }

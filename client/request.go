@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"reflect"
 	"strings"
@@ -19,6 +20,13 @@ import (
 
 // maxErrorBytes holds the hashes of all a job's files.
 const maxErrorBytes = 1 << 20
+
+// LifeHeader asks for the interim answer 102, a few times a second, while the pool does long work for a request.
+const LifeHeader = "Tidepool-Show-Life"
+
+// ResumeHeader has the size and the SHA-256 of the start of an export that the
+// client has. An answer that leaves that out has the header too.
+const ResumeHeader = "Tidepool-Resume"
 
 var errSilent = errors.New("no answer in time")
 
@@ -35,6 +43,8 @@ type request struct {
 	onMoved func()
 	// bulk marks a request whose answer may be slow even from a healthy pool.
 	bulk bool
+	// lively marks a long request during which the pool shows signs of life.
+	lively bool
 	// once marks a request that must not be repeated if it may have had its effect.
 	once bool
 	// removes marks a request whose repeat finds nothing, if the first had its effect.
@@ -43,9 +53,8 @@ type request struct {
 
 // An upload is a body that each attempt reads afresh.
 type upload struct {
-	size   uint64
-	open   func() (io.ReadCloser, error)
-	onSent func(bytes uint64)
+	size uint64
+	open func() (io.ReadCloser, error)
 }
 
 // An outcome is how one attempt ended.
@@ -61,6 +70,9 @@ type outcome struct {
 
 // attempt sends the effort's request to one gateway.
 func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome {
+	if e.lively {
+		return c.exchange(ctx, gateway, e.request, livelySilence)
+	}
 	if !e.bulk {
 		return c.exchange(ctx, gateway, e.request, e.silence())
 	}
@@ -103,6 +115,10 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		connected.Store(true)
 		watchdog.Reset(silence - time.Since(began))
 	}}
+	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
+		moved()
+		return nil
+	}
 	message, err := c.encode(httptrace.WithClientTrace(ctx, trace), gateway, r, moved)
 	if err != nil {
 		return outcome{err: err, final: true}
@@ -120,7 +136,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		return refusal(response.StatusCode, body)
 	}
 	if r.download != nil {
-		return r.download.receive(body)
+		return r.download.receive(body, response.Header.Get(ResumeHeader) != "")
 	}
 	text, err := io.ReadAll(body)
 	if err != nil {
@@ -145,7 +161,7 @@ func (c *Client) encode(ctx context.Context, gateway string, r request, moved fu
 		if err != nil {
 			return nil, err
 		}
-		body = &watchedReader{ReadCloser: file, ctx: ctx, moved: moved, onTotal: r.upload.onSent}
+		body = &watchedReader{ReadCloser: file, ctx: ctx, moved: moved}
 	}
 	message, err := http.NewRequestWithContext(ctx, r.method, "https://"+gateway+Prefix+r.path, body)
 	if err != nil {
@@ -155,6 +171,10 @@ func (c *Client) encode(ctx context.Context, gateway string, r request, moved fu
 		message.ContentLength = int64(r.upload.size)
 	}
 	message.Header.Set("Authorization", "Bearer "+c.config.Token)
+	message.Header.Set(LifeHeader, "yes")
+	if d := r.download; d != nil && d.written > 0 {
+		message.Header.Set(ResumeHeader, fmt.Sprintf("%d %x", d.written, d.sum.Sum(nil)))
+	}
 	if receipt := c.lastReceipt(); receipt != "" {
 		message.Header.Set(ReceiptHeader, receipt)
 	}
@@ -177,11 +197,9 @@ func refusal(status int, body io.Reader) outcome {
 // watchedReader reports each read, so that a slow transfer is not taken for a dead one.
 type watchedReader struct {
 	io.ReadCloser
-	ctx     context.Context
-	moved   func()
-	onTotal func(uint64)
-	total   uint64
-	broken  bool
+	ctx    context.Context
+	moved  func()
+	broken bool
 }
 
 func (r *watchedReader) Read(p []byte) (int, error) {
@@ -190,12 +208,8 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 	if errors.Is(err, io.EOF) && r.ctx.Err() != nil {
 		err = context.Cause(r.ctx)
 	}
-	r.total += uint64(n)
 	r.broken = err != nil && !errors.Is(err, io.EOF)
 	r.moved()
-	if r.onTotal != nil {
-		r.onTotal(r.total)
-	}
 	return n, err
 }
 

@@ -20,6 +20,8 @@ const (
 	leastSilence = 600 * time.Millisecond
 	// quickSilence leaves time to try elsewhere when a gateway or leader has frozen.
 	quickSilence = 2 * time.Second
+	// livelySilence is many missed signs of life, which may have to queue on a slow link.
+	livelySilence = 4 * time.Second
 	// bulkSilence allows for a pool that must first read or store gigabytes.
 	bulkSilence = 30 * time.Second
 	// busyPatience bounds the wait for a pool that answers, but asks us to come back.

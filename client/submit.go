@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 
@@ -28,8 +27,10 @@ type Submission struct {
 	Timeout   string                   `json:"timeout,omitempty"`
 	Group     string                   `json:"group,omitempty"`
 	Inputs    map[string]contract.Hash `json:"inputs,omitempty"`
-	Limits    Limits                   `json:"limits,omitzero"`
-	Outputs   map[string]Output        `json:"outputs"`
+	// InputKinds names the inputs whose hash is that of an index.
+	InputKinds map[string]contract.Kind `json:"input_kinds,omitempty"`
+	Limits     Limits                   `json:"limits,omitzero"`
+	Outputs    map[string]Output        `json:"outputs"`
 	SubmitOptions
 }
 
@@ -68,7 +69,7 @@ type SubmitOptions struct {
 	Priority int32    `json:"priority,omitempty"`
 	// MaxBlock is the most shards that a worker gets in one block. Zero leaves it to the pool.
 	MaxBlock uint64 `json:"max_block,omitempty"`
-	// OnUpload, if not nil, hears how many bytes of the missing files have been sent.
+	// OnUpload, if not nil, hears how many bytes of the missing files have been sent, or were there already.
 	OnUpload func(sent, total uint64) `json:"-"`
 }
 
@@ -86,20 +87,22 @@ type Blob struct {
 }
 
 // Submit makes a new job, and returns once it is on a majority of disks. It
-// uploads only the files that this analyst has not uploaded before. After an
+// uploads only the chunks that this analyst has not uploaded before, so it resumes any earlier upload.
+// After an
 // [*UnknownOutcomeError], submit again with that error's key.
 func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
 	submission := newSubmission(file, options)
-	job, err := c.create(ctx, "/jobs", submission, options.Key)
-	refused, ok := errors.AsType[*Error](err)
-	if !ok || len(refused.Missing) == 0 {
-		return job, err
+	for round := 1; ; round++ {
+		job, err := c.create(ctx, "/jobs", submission, options.Key)
+		refused, ok := errors.AsType[*Error](err)
+		if !ok || len(refused.Missing) == 0 || round > uploadRounds {
+			return job, err
+		}
+		if err := c.uploadMissing(ctx, file, refused.Missing, options.OnUpload); err != nil {
+			return Job{}, err
+		}
 	}
-	if err := c.uploadMissing(ctx, file, refused.Missing, options.OnUpload); err != nil {
-		return Job{}, err
-	}
-	return c.create(ctx, "/jobs", submission, options.Key)
 }
 
 // Extend makes a new job like a sealed one, but with more shards. Its result
@@ -122,43 +125,17 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) Submission {
 	s := Submission{
 		Name: file.Name, Kernel: contract.HashOf(file.Submitted), Args: terms.Args, Seed: new(Scalar(terms.Seed)),
 		Shards: terms.Shards, Limits: Limits{Memory: Scalar(fmt.Sprint(terms.MemoryBytes))},
-		Inputs: map[string]contract.Hash{}, Outputs: map[string]Output{},
+		Inputs: map[string]contract.Hash{}, InputKinds: map[string]contract.Kind{}, Outputs: map[string]Output{},
 		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group,
 		SubmitOptions: options,
 	}
 	for _, input := range terms.Inputs {
-		s.Inputs[input.Name] = input.Hash
+		if s.Inputs[input.Name] = input.Hash; input.Kind != contract.Whole {
+			s.InputKinds[input.Name] = input.Kind
+		}
 	}
 	for _, o := range terms.Outputs {
 		s.Outputs[o.Name] = Output{Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep}
 	}
 	return s
-}
-
-func (c *Client) uploadMissing(ctx context.Context, file *jobfile.Job, missing []contract.Hash, onUpload func(sent, total uint64)) error {
-	sizes := map[contract.Hash]uint64{contract.HashOf(file.Submitted): uint64(len(file.Submitted))}
-	names := map[contract.Hash]string{}
-	for _, input := range file.Contract.Inputs {
-		sizes[input.Hash], names[input.Hash] = input.Size, "input "+input.Name
-	}
-	var sent, total uint64
-	for _, hash := range missing {
-		total += sizes[hash]
-	}
-	for _, hash := range missing {
-		source := &upload{size: sizes[hash], open: func() (io.ReadCloser, error) { return file.OpenBlob(hash) }}
-		if onUpload != nil {
-			before := sent
-			source.onSent = func(n uint64) { onUpload(before+n, total) }
-		}
-		err := c.do(ctx, request{method: http.MethodPut, path: "/blobs/" + hash.String(), upload: source, bulk: true})
-		if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
-			err = unknown.Err // a file that no job names is harmless
-		}
-		if err != nil {
-			return fmt.Errorf("uploading %s: %w", cmp.Or(names[hash], "the kernel"), err)
-		}
-		sent += source.size
-	}
-	return nil
 }

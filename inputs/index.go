@@ -50,6 +50,15 @@ type Chunk struct {
 // End returns the offset of the next chunk.
 func (c Chunk) End() uint64 { return c.Offset + c.Size }
 
+// HashesOf returns each chunk's hash.
+func HashesOf(chunks []Chunk) []contract.Hash {
+	hashes := make([]contract.Hash, len(chunks))
+	for i, chunk := range chunks {
+		hashes[i] = chunk.Hash
+	}
+	return hashes
+}
+
 // Index describes one input. A whole input has none of its own, so it is given one with a single chunk.
 type Index struct {
 	// Files is empty unless the input is a folder. They are in the order of [ComparePaths].

@@ -54,7 +54,7 @@ func (j *Job) describeInputs(spec Spec) (err error) {
 		} else if contents[i], err = inputs.FromPath(spec.InputPaths[input.Name]); err != nil {
 			return fmt.Errorf("input %q: %w", input.Name, err)
 		}
-		j.Contract.Inputs[i] = contents[i].Outline(input.Name, true)
+		j.Contract.Inputs[i] = contents[i].Outline(input.Name, spec.WholeInputs)
 	}
 	if err := j.Contract.Validate(); err != nil {
 		return err

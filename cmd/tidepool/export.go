@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -29,11 +31,17 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			export := pool.Export
-			if disputed {
-				export = pool.ExportEvenIfDisputed
+			// A stopped export leaves this file, and the same command goes on from it.
+			partial := path + "." + job.ID + ".part"
+			rest := func(had io.Reader, w io.Writer) error { return pool.ResumeExport(cmd.Context(), job.ID, disputed, had, w) }
+			size, err := atomicfile.Resume(path, partial, 0o644, rest)
+			if errors.Is(err, client.ErrChanged) && os.Remove(partial) == nil {
+				size, err = atomicfile.Resume(path, partial, 0o644, rest)
 			}
-			return saveJob(cmd, job, path, func(w io.Writer) error { return export(cmd.Context(), job.ID, w) })
+			if err != nil {
+				return err
+			}
+			return printSaved(cmd, job, path, size)
 		})
 	cmd.Flags().StringVarP(&path, "output", "o", "", "the file to write")
 	cmd.Flags().BoolVar(&disputed, "disputed", false, "export it even if it is disputed, which the file does not show")
@@ -46,6 +54,10 @@ func saveJob(cmd *cobra.Command, job client.Job, path string, write func(io.Writ
 	if err != nil {
 		return err
 	}
+	return printSaved(cmd, job, path, size)
+}
+
+func printSaved(cmd *cobra.Command, job client.Job, path string, size int64) error {
 	if job.Dispute != nil {
 		warnOfDispute(cmd, job)
 	}

@@ -32,6 +32,7 @@ func (a *Agent) standAside(r *run, ready <-chan struct{}) {
 		defer a.mu.Unlock()
 		edit()
 		a.fillSlots()
+		a.session.sendProgress()
 	}
 	seated := make(chan struct{})
 	change(func() { a.runs, a.aside = without(a.runs, r), append(a.aside, r) })
@@ -52,9 +53,13 @@ func (a *Agent) seatReturning() (all bool) {
 		if len(a.runs) >= a.capacity.Slots || !a.hasMemory(r.booked) {
 			return false
 		}
+		if r.guest != nil {
+			r.guest.Open() // its new watch is not held
+		}
 		close(r.seated)
 		r.seated, r.watch = nil, startStopwatch()
 		a.runs, a.aside = append(a.runs, r), without(a.aside, r)
+		a.session.sendProgress()
 	}
 }
 

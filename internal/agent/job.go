@@ -28,8 +28,8 @@ type Shard struct {
 	Blobs BlobSource
 	// Office, unless it is nil, is asked for them first.
 	Office *OfficeCache
-	// Gate is closed while the agent is paused.
-	Gate *sandbox.Gate
+	// Gate is closed while the shard must stand still. Paused is closed while all the agent's work must.
+	Gate, Paused *sandbox.Gate
 }
 
 // BlobSource downloads kernels, whole inputs, indexes and chunks.

@@ -115,7 +115,7 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 	if err := p.await(ctx); err != nil {
 		return sandbox.Result{}, k.excuse(err)
 	}
-	return p.Run(ctx, shard.Index, sandbox.RunOptions{Timeout: shard.Job.Timeout, Gate: shard.Gate})
+	return p.Run(ctx, shard.Index, sandbox.RunOptions{Timeout: shard.Job.Timeout, Gate: shard.Gate, WantedUpTo: shard.Block.End()})
 }
 
 func (k *Kernels) load(ctx context.Context, shard Shard) (sandbox.Runner, error) {
@@ -127,7 +127,7 @@ func (k *Kernels) load(ctx context.Context, shard Shard) (sandbox.Runner, error)
 	if k.config.InProcess {
 		return loader.Load(ctx, c, files.kernel(c.Kernel), set)
 	}
-	loader.Gate = shard.Gate
+	loader.Gate = shard.Paused
 	return loader.Isolate(ctx, c, files.kernel(c.Kernel), set)
 }
 

@@ -47,6 +47,11 @@ func (a *Agent) noteLoading(r *run, change int) {
 	defer a.mu.Unlock()
 	r.loading += change
 	r.watch.hold(change)
+	if r.lender == nil {
+		a.startLending(r)
+	} else if r.lends {
+		a.fillSlots()
+	}
 }
 
 // suspend stops the running shards where they are. It needs the lock held, as all below do.

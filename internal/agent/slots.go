@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // restAfterShortage keeps a machine that is short of memory or disk from taking
@@ -21,6 +22,11 @@ type run struct {
 	loading int
 	// seated is set while it stands aside and is ready to run, and closed when it has a slot.
 	seated chan struct{}
+	// lends is set some time after its first wait for data, by lender.
+	lends  bool
+	lender *time.Timer
+	// guest, unless it is nil, suspends a run that started on a lent core. It never changes.
+	guest *sandbox.Gate
 }
 
 // fillSlots starts a slot for each shard that can run now. It needs the lock held.
@@ -29,18 +35,26 @@ func (a *Agent) fillSlots() {
 	for r := a.claim(); r != nil; r = a.claim() {
 		a.slots.Go(func() { a.runSlot(r) })
 	}
+	a.shareCores()
 }
 
 // claim picks the shard that runs next, and books a slot for it.
 func (a *Agent) claim() *run {
-	if !a.seatReturning() || len(a.runs) >= a.capacity.Slots {
+	if !a.seatReturning() {
 		return nil
 	}
-	l := a.nextToRun()
+	asGuest := len(a.runs) >= a.capacity.Slots
+	if asGuest && !a.hasCoreToLend() {
+		return nil
+	}
+	l := a.nextToRun(asGuest)
 	if l == nil {
 		return nil
 	}
 	r := &run{lease: l, shard: l.next, booked: a.memoryFor(l), watch: startStopwatch()}
+	if asGuest {
+		r.guest = new(sandbox.Gate)
+	}
 	a.prepare(l)
 	l.next++
 	a.runs = append(a.runs, r)
@@ -52,9 +66,12 @@ func (a *Agent) claim() *run {
 // A lease that must wait for memory does not keep the slots idle: later ones pass it,
 // but only into memory that it will not need. So it starts as soon as the shards that
 // were ahead of it end, however many small ones come behind.
-func (a *Agent) nextToRun() *lease {
+func (a *Agent) nextToRun(asGuest bool) *lease {
 	var waiting *lease
 	for l := range a.inLine {
+		if asGuest && a.waitsForData(l.job) {
+			continue
+		}
 		need := a.memoryFor(l)
 		switch fits := a.hasMemory(need); {
 		case fits && (waiting == nil || a.bookedBehind(waiting)+need+a.memoryFor(waiting) <= a.capacity.MemoryBytes):
@@ -126,7 +143,7 @@ func (a *Agent) runSlot(r *run) {
 		l := r.lease
 		ctx := context.WithValue(l.ctx, loadingKey{}, func(change int) { a.noteLoading(r, change) })
 		ctx = context.WithValue(ctx, asideKey{}, func(ready <-chan struct{}) { a.standAside(r, ready) })
-		result, err := a.config.Runner.Run(ctx, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: &a.gate})
+		result, err := a.config.Runner.Run(ctx, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: a.gateOf(r), Paused: &a.gate})
 		answer, err := l.results.add(r.shard, result, err)
 		if err != nil && a.giveUp(l, err) {
 			time.Sleep(restAfterShortage)
@@ -152,6 +169,9 @@ func (a *Agent) nextAfter(r *run, answer *wire.Answer, ran bool) *run {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.runs, a.aside = without(a.runs, r), without(a.aside, r)
+	if r.lender != nil {
+		r.lender.Stop()
+	}
 	if l, took := r.lease, r.watch.elapsed(); ran {
 		a.shardsRun++
 		a.busy += took

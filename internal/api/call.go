@@ -56,14 +56,16 @@ func (s *server) do(c *call, command *schema.Command) (ledger.Outcome, error) {
 }
 
 // decode reads the body as JSON, and refuses an unknown field by name.
-func (c *call) decode(into any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(c.response, c.Body, maxJSONBytes))
+func (c *call) decode(into any) error { return c.decodeUpTo(maxJSONBytes, into) }
+
+func (c *call) decodeUpTo(limit int64, into any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(c.response, c.Body, limit))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(into)
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		return invalid("%.100s cannot be the JSON %.100s", cmp.Or(mismatch.Field, "the body"), mismatch.Value)
 	} else if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return refuse(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", maxJSONBytes)
+		return refuse(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", limit)
 	} else if err != nil {
 		return invalid("the body is not the JSON that is expected: %.200s", strings.TrimPrefix(err.Error(), "json: "))
 	}

@@ -13,10 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
-const (
-	// maxHeldBytes keeps one analyst from filling every coordinator's disk. It holds 16 of the largest jobs.
-	maxHeldBytes = 16 * contract.MaxWholeInputBytes
-)
+var errManyUploads = refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads)
 
 func (s *server) putBlob(c *call) (any, error) {
 	want, err := contract.ParseHash(c.PathValue("hash"))
@@ -36,18 +33,11 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 	if c.ContentLength > limit {
 		return blob, tooLarge
 	}
-	if !s.limits.beginUpload(c.account.Name) {
-		return blob, refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads)
-	}
-	defer s.limits.endUpload(c.account.Name)
-	held, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (uint64, error) {
-		return l.HeldBytes(c.account.Name), nil
-	})
+	end, err := s.beginUpload(c)
 	if err != nil {
 		return blob, err
-	} else if held >= maxHeldBytes {
-		return blob, refuse(http.StatusConflict, "your files take %s, which is over the limit: delete old jobs, and wait for their files to be cleared", humanize.IBytes(held))
 	}
+	defer end()
 	blob.Hash, blob.Size, err = s.node.PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(c.response, c.Body, limit))
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		err = tooLarge
@@ -55,4 +45,15 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 		err = invalid("the upload was cut short")
 	}
 	return blob, err
+}
+
+// beginUpload refuses a body that the caller has no room for. Otherwise end must follow.
+func (s *server) beginUpload(c *call) (end func(), err error) {
+	err = s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		return s.checkStorage(l, c.account.Name, "the upload", uint64(max(c.ContentLength, 0)))
+	})
+	if err == nil && !s.limits.beginUpload(c.account.Name) {
+		err = errManyUploads
+	}
+	return func() { s.limits.endUpload(c.account.Name) }, err
 }

@@ -86,5 +86,8 @@ func (s *server) getExport(c *call) (any, error) {
 		return nil, refuse(http.StatusConflict, "job %s is disputed: %v. To have the file as evidence, add --disputed", job.view.ID, job.view.Dispute)
 	}
 	source, err := s.node.Export(c.Context(), job.id)
-	return download{"application/zip", filename(job.view, ".zip"), func(w io.Writer) error { return bundle.Write(w, source) }}, err
+	if err != nil {
+		return nil, err
+	}
+	return resumed(c, download{"application/zip", filename(job.view, ".zip"), func(w io.Writer) error { return bundle.Write(w, source) }}), nil
 }

@@ -26,6 +26,9 @@ var routes = []route{
 	{http.MethodGet, "/fleet", analysts | operators | page, (*server).getFleet},
 
 	{http.MethodPut, "/blobs/{hash}", analysts, (*server).putBlob},
+	{http.MethodPost, "/blobs/{hash}", analysts, (*server).joinBlob},
+	{http.MethodPost, "/blobs/{hash}/chunks", analysts, (*server).putChunks},
+	{http.MethodPost, "/blobs/missing", analysts, (*server).listMissingChunks},
 	{http.MethodGet, "/estimate", analysts, (*server).getEstimate},
 	{http.MethodPost, "/jobs", analysts, (*server).submitJob},
 	{http.MethodGet, "/jobs", analysts | page, (*server).listJobs},

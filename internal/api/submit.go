@@ -36,10 +36,18 @@ func (s *server) submitJob(c *call) (any, error) {
 	if err := checkSettings(settings); err != nil {
 		return nil, err
 	}
+	if terms.Version() > 1 {
+		if err := s.checkTakesChunks(); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.sizeFiles(c, submission.Kernel, terms); err != nil {
 		return nil, err
 	}
 	if terms.Kernel, err = s.admissions.admitted(c.Context(), c.account.Name, submission.Kernel); err != nil {
+		return nil, err
+	}
+	if order.Packs, err = s.findPacks(c, terms); err != nil {
 		return nil, err
 	}
 	return s.submit(c, terms, order, settings)
@@ -63,7 +71,12 @@ func outline(submission client.Submission) (*contract.Contract, error) {
 	}
 	terms := spec.Outline()
 	for _, name := range slices.Sorted(maps.Keys(submission.Inputs)) {
-		terms.Inputs = append(terms.Inputs, contract.Input{Name: name, Hash: submission.Inputs[name]})
+		terms.Inputs = append(terms.Inputs, contract.Input{Name: name, Hash: submission.Inputs[name], Kind: submission.InputKinds[name]})
+	}
+	for _, name := range slices.Sorted(maps.Keys(submission.InputKinds)) {
+		if _, ok := submission.Inputs[name]; !ok {
+			return nil, invalid("input_kinds has %.220q, but inputs does not", name)
+		}
 	}
 	if err := terms.Validate(); err != nil {
 		return nil, invalid("%v", err)
@@ -105,7 +118,7 @@ func heldBlob(l *ledger.Ledger, analyst string, hash contract.Hash) *schema.Blob
 	return nil
 }
 
-// sizeFiles fills in the inputs' sizes, or refuses with the list of files to upload.
+// sizeFiles fills in the size of each whole input or index, or refuses with the list of files to upload.
 func (s *server) sizeFiles(c *call, kernel contract.Hash, terms *contract.Contract) error {
 	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		var missing []contract.Hash
@@ -125,10 +138,14 @@ func (s *server) sizeFiles(c *call, kernel contract.Hash, terms *contract.Contra
 		if len(missing) == 0 {
 			return nil
 		}
-		refusal := refuse(http.StatusConflict, "upload the job's files first: %d are missing, such as %v", len(missing), missing[0])
-		refusal.Missing = missing
-		return refusal
+		return missingFiles(missing)
 	})
+}
+
+func missingFiles(missing []contract.Hash) error {
+	refusal := refuse(http.StatusConflict, "upload the job's files first: %d are missing, such as %v", len(missing), missing[0])
+	refusal.Missing = missing
+	return refusal
 }
 
 func (s *server) extendJob(c *call) (any, error) {

@@ -28,6 +28,12 @@ func Write(path string, data []byte, mode os.FileMode) error {
 
 // Stream is [Write] for what write produces, and returns its size. It refuses a bad path before calling write.
 func Stream(path string, mode os.FileMode, write func(io.Writer) error) (int64, error) {
+	return Resume(path, "", mode, func(_ io.Reader, w io.Writer) error { return write(w) })
+}
+
+// Resume is [Stream] for a long download. If that fails, what it wrote is kept in the file
+// at partial, unless that is empty. The next call's write is given it, and adds the rest.
+func Resume(path, partial string, mode os.FileMode, write func(had io.Reader, w io.Writer) error) (size int64, err error) {
 	// A rename would put a plain file in place of a device or a pipe.
 	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
 		return 0, fmt.Errorf("cannot write %s: it is not a plain file", path)
@@ -38,20 +44,28 @@ func Stream(path string, mode os.FileMode, write func(io.Writer) error) (int64, 
 		path = target
 	}
 	draft := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"-"+rand.Text()[:10])
-	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	flags := os.O_RDWR | os.O_APPEND | os.O_CREATE | os.O_EXCL
+	// The rename also keeps two writers from adding to one file.
+	if info, err := os.Lstat(partial); err == nil && info.Mode().IsRegular() && os.Rename(partial, draft) == nil {
+		flags = os.O_RDWR | os.O_APPEND
+	}
+	file, err := os.OpenFile(draft, flags, mode)
 	if err != nil {
 		return 0, fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
 	buffered := bufio.NewWriter(file)
-	if err := write(buffered); err != nil {
+	if err := write(file, buffered); err != nil {
+		if kept, _ := file.Seek(0, io.SeekEnd); partial != "" && kept > 0 && file.Close() == nil {
+			_ = os.Rename(draft, partial) // or the next call starts afresh
+		}
 		return 0, err
 	}
 	if err := errors.Join(buffered.Flush(), file.Sync()); err != nil {
 		return 0, err
 	}
-	size, err := file.Seek(0, io.SeekCurrent)
+	size, err = file.Seek(0, io.SeekEnd)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return 0, err
 	}

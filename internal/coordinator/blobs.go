@@ -19,6 +19,9 @@ import (
 // uploadWindow is how many of one upload's chunks are on their way to disk at once.
 const uploadWindow = 4
 
+// partsInPack is how many megabytes of a streamed upload are stored at once.
+const partsInPack = 8
+
 // NewID returns a random id for a job or an upload. It is never zero.
 func NewID() uint64 {
 	var random [8]byte
@@ -28,6 +31,48 @@ func NewID() uint64 {
 
 // PutBlob stores all of r on a majority of disks, and makes holder one of its holders.
 func (c *Coordinator) PutBlob(ctx context.Context, holder string, r io.Reader) (hash contract.Hash, size uint64, err error) {
+	put := c.putLoggedBlob
+	err = c.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error {
+		if c.core.usesObjects() {
+			put = c.putPackedBlob
+		}
+		return nil
+	})
+	if err != nil {
+		return hash, 0, err
+	}
+	return put(ctx, holder, r)
+}
+
+func (c *Coordinator) putPackedBlob(ctx context.Context, holder string, r io.Reader) (hash contract.Hash, size uint64, err error) {
+	var upload contract.Hash
+	rand.Read(upload[:])
+	blob, hasher, buffer, pack := new(schema.Blob), sha256.New(), make([]byte, ledger.PartBytes+bytes.MinRead), NewPack(upload, 0)
+	for ended := false; !ended; {
+		data, err := readChunk(r, buffer)
+		if err != nil {
+			return hash, 0, err
+		}
+		if ended = len(data) == 0; !ended {
+			hasher.Write(data)
+			blob.Size += uint64(len(data))
+			_ = pack.ReadChunk(bytes.NewReader(data), len(data)) // the bytes are all there
+		}
+		if chunks, _ := pack.Size(); chunks == partsInPack || ended && chunks > 0 {
+			extent, err := c.PutPack(ctx, holder, pack)
+			if err != nil {
+				return hash, 0, err
+			}
+			blob.Extents, pack = append(blob.Extents, extent), NewPack(upload, 0)
+		}
+	}
+	blob.Hash = hasher.Sum(hash[:0])
+	_, err = c.Do(ctx, &schema.Command{Actor: holder, Op: &schema.Command_AddBlob{AddBlob: blob}})
+	return hash, blob.Size, err
+}
+
+// putLoggedBlob is for version 1 of the rules, which has no packs.
+func (c *Coordinator) putLoggedBlob(ctx context.Context, holder string, r io.Reader) (hash contract.Hash, size uint64, err error) {
 	upload, hasher, buffer := NewID(), sha256.New(), make([]byte, ledger.PartBytes+bytes.MinRead)
 	var underWay []<-chan ledger.Outcome
 	for {
@@ -70,39 +115,47 @@ func readChunk(r io.Reader, buffer []byte) ([]byte, error) {
 // OpenBlob returns a kernel, input or report, or [replica.ErrNotFound].
 func (c *Coordinator) OpenBlob(ctx context.Context, hash contract.Hash) (io.ReadSeeker, error) {
 	var upload, size uint64
+	var places []ledger.Place
 	err := c.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		blob := l.Blob(hash)
 		if blob == nil {
 			return fmt.Errorf("blob %s: %w", hash, replica.ErrNotFound)
 		}
 		upload, size = blob.Upload, blob.Size
+		places, _ = l.PlacesOf(blob.Extents) // a blob keeps its packs
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return io.NewSectionReader(&chunkReader{store: c.host.Store(), upload: upload}, 0, int64(size)), nil
+	if upload == 0 {
+		return c.openPlaces(ctx, places), nil
+	}
+	logged := &chunkReader{load: func(offset int64) (int64, []byte, error) {
+		start := offset - offset%ledger.PartBytes
+		chunk, err := c.host.Store().Get(ledger.ChunkKey(upload, uint64(start)))
+		return start, chunk, err
+	}}
+	return io.NewSectionReader(logged, 0, int64(size)), nil
 }
 
 // A chunkReader keeps the last chunk that it read, so it is not safe for concurrent use.
 type chunkReader struct {
-	store  replica.Reader
-	upload uint64
-	start  int64
-	chunk  []byte
+	// load returns the chunk that holds a byte, and where it starts.
+	load  func(offset int64) (start int64, chunk []byte, err error)
+	start int64
+	chunk []byte
 }
 
 func (r *chunkReader) ReadAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) {
 		at := offset + int64(n)
-		if start := at - at%ledger.PartBytes; r.chunk == nil || start != r.start {
-			if r.chunk, err = r.store.Get(ledger.ChunkKey(r.upload, uint64(start))); err != nil {
+		if at < r.start || at-r.start >= int64(len(r.chunk)) {
+			if r.start, r.chunk, err = r.load(at); err != nil {
 				return n, err
+			} else if at-r.start >= int64(len(r.chunk)) {
+				return n, io.ErrUnexpectedEOF
 			}
-			r.start = start
-		}
-		if at-r.start >= int64(len(r.chunk)) {
-			return n, io.ErrUnexpectedEOF
 		}
 		n += copy(p[n:], r.chunk[at-r.start:])
 	}

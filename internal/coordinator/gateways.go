@@ -136,7 +136,7 @@ func (c *Coordinator) serveBlob(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	switch blob, err := c.OpenBlob(r.Context(), hash); {
+	switch blob, err := c.openChunkOrBlob(r.Context(), hash); {
 	case errors.Is(err, replica.ErrNotFound):
 		http.NotFound(w, r)
 	case err != nil:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -94,6 +95,7 @@ func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Sour
 		blob, err := c.OpenBlob(ctx, hash)
 		return io.NopCloser(blob), err
 	}
+	source.Chunk = func(_ int, chunk inputs.Chunk) ([]byte, error) { return c.ReadChunk(ctx, chunk.Hash) }
 	source.Subtree = func(index int, _ reduce.Block) (value []byte, err error) {
 		err = c.values().visit(pieces[index], func(encoded []byte) error { value = bytes.Clone(encoded); return nil })
 		return value, err

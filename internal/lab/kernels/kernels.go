@@ -117,7 +117,7 @@ func (j Job) Contract() *contract.Contract {
 	if j.Input != nil {
 		c.Args = append(c.Args, "read="+inputName)
 		content := inputs.FromBytes(j.Input)
-		c.Inputs = []contract.Input{content.Outline(inputName, true)}
+		c.Inputs = []contract.Input{content.Outline(inputName, false)}
 		_, _ = inputs.Describe(c.Inputs, []*inputs.Content{content}) // memory cannot fail to be read
 	}
 	fault := func(name string, shards []uint64) {

@@ -15,7 +15,8 @@ const maxIdleSweeps = 6
 // Blob returns the kernel, input or report with a hash, or nil.
 func (l *Ledger) Blob(hash contract.Hash) *schema.Blob { return l.blobs[hash] }
 
-// storeChunk keeps chunks under their upload, not under a hash that nobody has
+// storeChunk serves version 1 of the rules, under which blobs go through the log. It keeps chunks
+// under their upload, not under a hash that nobody has
 // checked yet, so that no upload can overwrite another's bytes.
 func (l *Ledger) storeChunk(chunk *schema.Chunk) error {
 	upload := l.uploads[chunk.Upload]
@@ -30,13 +31,18 @@ func (l *Ledger) storeChunk(chunk *schema.Chunk) error {
 }
 
 func (l *Ledger) addBlob(holder string, added *schema.Blob) error {
-	if !isHash(added.Hash) || l.uploads[added.Upload].GetSize() != added.Size {
+	places, stored := l.PlacesOf(added.Extents)
+	size := l.uploads[added.Upload].GetSize()
+	for _, place := range places {
+		size += place.Size()
+	}
+	if !isHash(added.Hash) || !stored || size != added.Size {
 		return refuse("the upload was interrupted: send it again")
 	}
 	l.endUpload(added.Upload)
 	blob := l.blobs[contract.Hash(added.Hash)]
 	if blob == nil {
-		blob = &schema.Blob{Hash: added.Hash, Size: added.Size, Upload: added.Upload}
+		blob = &schema.Blob{Hash: added.Hash, Size: added.Size, Upload: added.Upload, Extents: added.Extents}
 		l.indexBlob(blob)
 	} else {
 		l.deleteChunks(added.Upload)
@@ -56,7 +62,11 @@ func (l *Ledger) endUpload(id uint64) {
 	l.save(numberKey(uploadKind, id), nil)
 }
 
-func (l *Ledger) deleteChunks(upload uint64) { l.store.DeletePrefix(numberKey(chunkKind, upload)) }
+func (l *Ledger) deleteChunks(upload uint64) {
+	if upload != 0 {
+		l.store.DeletePrefix(numberKey(chunkKind, upload))
+	}
+}
 
 func (l *Ledger) sweep() {
 	for _, id := range slices.Sorted(maps.Keys(l.uploads)) {
@@ -95,6 +105,7 @@ func (l *Ledger) sweep() {
 	for _, upload := range unused {
 		l.deleteChunks(upload)
 	}
+	l.sweepPacks()
 }
 
 // blobsInUse returns the blobs that the job needs to run, or to be exported.
@@ -113,12 +124,32 @@ func (j *Job) blobsInUse() []contract.Hash {
 	return hashes
 }
 
-// HeldBytes returns the size of the blobs that an analyst has uploaded, and that are still stored.
+// HeldBytes returns the size of the packs and logged blobs that an analyst has uploaded, and that are still stored.
 func (l *Ledger) HeldBytes(analyst string) (total uint64) {
 	for _, blob := range l.blobs {
-		if slices.Contains(blob.Holders, analyst) {
+		if len(blob.Extents) == 0 && slices.Contains(blob.Holders, analyst) {
 			total += blob.Size
 		}
 	}
+	if s := l.shelves[analyst]; s != nil {
+		total += s.bytes
+	}
 	return total
+}
+
+// leastChunkRoom holds the chunks that a large machine's shards are reading, and those read ahead.
+const leastChunkRoom = 64 << 20
+
+// DiskNeeded returns the least cache in which an agent can run a job: its kernel, its whole
+// inputs, its indexes and some of its chunks. With less than its shards read, it fetches more often.
+func (l *Ledger) DiskNeeded(j *Job) uint64 {
+	needed, chunked := l.Blob(j.contract.Kernel).GetSize(), uint64(0)
+	for _, input := range j.contract.Inputs {
+		if input.Kind == contract.Whole {
+			needed += input.Size
+		} else {
+			needed, chunked = needed+l.Blob(input.Hash).GetSize(), chunked+input.Size
+		}
+	}
+	return needed + min(chunked, leastChunkRoom)
 }

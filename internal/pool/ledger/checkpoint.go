@@ -100,6 +100,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		loader(ownerKind, infallible(l.indexOwner)),
 		loader(workerKind, infallible(l.indexWorker)),
 		loader(blobKind, infallible(l.indexBlob)),
+		loader(packKind, infallible(l.indexPack)),
 		loader(uploadKind, infallible(func(u *schema.Upload) { l.uploads[u.Id] = u })),
 		loader(jobKind, l.loadJob),
 		loader(subtreeKind, l.loadSubtree),

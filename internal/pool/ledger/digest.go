@@ -12,6 +12,7 @@ import (
 // of open and of sealed jobs. That is a few milliseconds, however large the pool is.
 const (
 	digestRecords     = 1024
+	digestPacks       = 32
 	digestOpenJobs    = 16
 	digestOpenPages   = 16
 	digestSealedPages = 4
@@ -35,6 +36,9 @@ func (l *Ledger) Digest(round uint64) uint64 {
 	}
 	addSome(d, l.invitations)
 	addSome(d, l.blobs)
+	for _, pack := range sample(l.packs, digestPacks, round) {
+		d.add(0, pack)
+	}
 	for id, owner := range sample(l.owners, digestRecords, round) {
 		d.add(id, owner)
 	}

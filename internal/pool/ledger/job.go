@@ -153,6 +153,9 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 			return refuse("the file with hash %s has not been uploaded", hash)
 		}
 	}
+	if err := l.checkPacks(order); err != nil {
+		return err
+	}
 	if order.Extends != 0 {
 		if err := l.withJob(order.Extends, func(parent *Job) error { return l.inherit(j, parent) }); err != nil {
 			return err

@@ -17,6 +17,7 @@ const (
 	workerKind     = 'w' // id
 	blobKind       = 'b' // hash
 	uploadKind     = 'u' // id
+	packKind       = 'g' // id
 	jobKind        = 'j' // serial
 	pageKind       = 'p' // job's serial, page, patch
 	subtreeKind    = 's' // job's serial, start

@@ -47,6 +47,8 @@ type Outcome struct {
 	Job uint64
 	// Worker is the worker that an enrolment made, or had made before.
 	Worker WorkerID
+	// Pack is the id of the pack that was added.
+	Pack uint64
 	// NeedValue lists, by their places in the command, the votes that were not
 	// counted because they must come with their value.
 	NeedValue []int
@@ -90,6 +92,8 @@ type Ledger struct {
 	workerIDs   map[string]WorkerID // by public key
 	blobs       map[contract.Hash]*schema.Blob
 	uploads     map[uint64]*schema.Upload
+	packs       []*schema.Pack     // by id
+	shelves     map[string]*shelf  // by analyst
 	objects     map[ObjectName]int // how many records refer to each
 
 	jobs       []*Job // in order of submission
@@ -124,6 +128,7 @@ func New(rules Rules) *Ledger {
 		blobs:       map[contract.Hash]*schema.Blob{},
 		uploads:     map[uint64]*schema.Upload{},
 		objects:     map[ObjectName]int{},
+		shelves:     map[string]*shelf{},
 		jobsByID:    map[uint64]*Job{},
 		jobsByKey:   map[submissionKey]*Job{},
 		unsaved:     unsaved{records: map[string]record{}},
@@ -203,6 +208,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.withJob(op.Fail.Job, func(j *Job) error { return l.fail(j, op.Fail.Failure) })
 	case *schema.Command_Chunk:
 		return l.storeChunk(op.Chunk)
+	case *schema.Command_AddPack:
+		return l.addPack(command.Actor, op.AddPack)
 	case *schema.Command_AddBlob:
 		return l.addBlob(command.Actor, op.AddBlob)
 	case *schema.Command_Sweep:

@@ -42,6 +42,7 @@ type Command struct {
 	//	*Command_ObjectFloor
 	//	*Command_Chunk
 	//	*Command_AddBlob
+	//	*Command_AddPack
 	//	*Command_Submit
 	//	*Command_Configure
 	//	*Command_Cancel
@@ -211,6 +212,15 @@ func (x *Command) GetAddBlob() *Blob {
 	if x != nil {
 		if x, ok := x.Op.(*Command_AddBlob); ok {
 			return x.AddBlob
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAddPack() *Pack {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AddPack); ok {
+			return x.AddPack
 		}
 	}
 	return nil
@@ -438,6 +448,11 @@ type Command_AddBlob struct {
 	AddBlob *Blob `protobuf:"bytes,11,opt,name=add_blob,json=addBlob,proto3,oneof"`
 }
 
+type Command_AddPack struct {
+	// Keeps some of the actor's chunks, whose hashes the leader has worked out.
+	AddPack *Pack `protobuf:"bytes,60,opt,name=add_pack,json=addPack,proto3,oneof"`
+}
+
 type Command_Submit struct {
 	Submit *Submit `protobuf:"bytes,12,opt,name=submit,proto3,oneof"`
 }
@@ -544,6 +559,8 @@ func (*Command_ObjectFloor) isCommand_Op() {}
 func (*Command_Chunk) isCommand_Op() {}
 
 func (*Command_AddBlob) isCommand_Op() {}
+
+func (*Command_AddPack) isCommand_Op() {}
 
 func (*Command_Submit) isCommand_Op() {}
 
@@ -1836,7 +1853,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xa5\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xd9\n" +
 	"\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
@@ -1852,7 +1869,8 @@ const file_command_proto_rawDesc = "" +
 	"\fobject_floor\x184 \x01(\x04H\x00R\vobjectFloor\x12.\n" +
 	"\x05chunk\x18\n" +
 	" \x01(\v2\x16.tidepool.schema.ChunkH\x00R\x05chunk\x122\n" +
-	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x121\n" +
+	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
+	"\badd_pack\x18< \x01(\v2\x15.tidepool.schema.PackH\x00R\aaddPack\x121\n" +
 	"\x06submit\x18\f \x01(\v2\x17.tidepool.schema.SubmitH\x00R\x06submit\x12:\n" +
 	"\tconfigure\x18\r \x01(\v2\x1a.tidepool.schema.ConfigureH\x00R\tconfigure\x12\x18\n" +
 	"\x06cancel\x18\x0e \x01(\x06H\x00R\x06cancel\x12\x18\n" +
@@ -2004,14 +2022,15 @@ var file_command_proto_goTypes = []any{
 	(*Close)(nil),      // 18: tidepool.schema.Close
 	(*Found)(nil),      // 19: tidepool.schema.Found
 	(*Blob)(nil),       // 20: tidepool.schema.Blob
-	(*Account)(nil),    // 21: tidepool.schema.Account
-	(*Invitation)(nil), // 22: tidepool.schema.Invitation
-	(*Failure)(nil),    // 23: tidepool.schema.Failure
-	(*Object)(nil),     // 24: tidepool.schema.Object
-	(*Subtree)(nil),    // 25: tidepool.schema.Subtree
-	(*Result)(nil),     // 26: tidepool.schema.Result
-	(*Order)(nil),      // 27: tidepool.schema.Order
-	(*Settings)(nil),   // 28: tidepool.schema.Settings
+	(*Pack)(nil),       // 21: tidepool.schema.Pack
+	(*Account)(nil),    // 22: tidepool.schema.Account
+	(*Invitation)(nil), // 23: tidepool.schema.Invitation
+	(*Failure)(nil),    // 24: tidepool.schema.Failure
+	(*Object)(nil),     // 25: tidepool.schema.Object
+	(*Subtree)(nil),    // 26: tidepool.schema.Subtree
+	(*Result)(nil),     // 27: tidepool.schema.Result
+	(*Order)(nil),      // 28: tidepool.schema.Order
+	(*Settings)(nil),   // 29: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
@@ -2024,35 +2043,36 @@ var file_command_proto_depIdxs = []int32{
 	9,  // 7: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
 	12, // 8: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
 	20, // 9: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	13, // 10: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	14, // 11: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	15, // 12: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	21, // 13: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	22, // 14: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	16, // 15: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	17, // 16: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	19, // 17: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	2,  // 18: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	23, // 19: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	3,  // 20: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	24, // 21: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	6,  // 22: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	3,  // 23: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	8,  // 24: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	25, // 25: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	25, // 26: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	26, // 27: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	3,  // 28: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	23, // 29: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	27, // 30: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	28, // 31: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	28, // 32: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	21, // 33: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	21, // 10: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	13, // 11: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	14, // 12: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	15, // 13: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	22, // 14: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	23, // 15: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	16, // 16: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	17, // 17: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	19, // 18: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	2,  // 19: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	24, // 20: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	3,  // 21: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	25, // 22: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	6,  // 23: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	3,  // 24: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	8,  // 25: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	26, // 26: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	26, // 27: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	27, // 28: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	3,  // 29: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	24, // 30: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	28, // 31: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	29, // 32: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	29, // 33: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	22, // 34: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2073,6 +2093,7 @@ func file_command_proto_init() {
 		(*Command_ObjectFloor)(nil),
 		(*Command_Chunk)(nil),
 		(*Command_AddBlob)(nil),
+		(*Command_AddPack)(nil),
 		(*Command_Submit)(nil),
 		(*Command_Configure)(nil),
 		(*Command_Cancel)(nil),

@@ -834,7 +834,7 @@ func (x *Verdict) GetTime() int64 {
 	return 0
 }
 
-// A kernel, input or report.
+// A kernel, whole input, index or report.
 type Blob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -844,7 +844,9 @@ type Blob struct {
 	// The analysts who have shown that they hold these bytes.
 	Holders []string `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
 	// Sweeps since anything last used it.
-	IdleSweeps    uint32 `protobuf:"varint,5,opt,name=idle_sweeps,json=idleSweeps,proto3" json:"idle_sweeps,omitempty"`
+	IdleSweeps uint32 `protobuf:"varint,5,opt,name=idle_sweeps,json=idleSweeps,proto3" json:"idle_sweeps,omitempty"`
+	// Its chunks, in order, if it has no upload.
+	Extents       []*Extent `protobuf:"bytes,30,rep,name=extents,proto3" json:"extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +916,163 @@ func (x *Blob) GetIdleSweeps() uint32 {
 	return 0
 }
 
+func (x *Blob) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+// Chunks that an analyst uploaded together, joined in one object.
+type Pack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index of the command that added it.
+	Id     uint64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Object *Object `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	// For each chunk, its hash and its size as 4 big-endian bytes.
+	Table   []byte `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	Analyst string `protobuf:"bytes,4,opt,name=analyst,proto3" json:"analyst,omitempty"`
+	// The same for all packs of one file.
+	Upload uint64 `protobuf:"fixed64,5,opt,name=upload,proto3" json:"upload,omitempty"`
+	// Sweeps since a job or a blob last listed it.
+	IdleSweeps    uint32 `protobuf:"varint,6,opt,name=idle_sweeps,json=idleSweeps,proto3" json:"idle_sweeps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pack) Reset() {
+	*x = Pack{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pack) ProtoMessage() {}
+
+func (x *Pack) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pack.ProtoReflect.Descriptor instead.
+func (*Pack) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Pack) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Pack) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Pack) GetTable() []byte {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *Pack) GetAnalyst() string {
+	if x != nil {
+		return x.Analyst
+	}
+	return ""
+}
+
+func (x *Pack) GetUpload() uint64 {
+	if x != nil {
+		return x.Upload
+	}
+	return 0
+}
+
+func (x *Pack) GetIdleSweeps() uint32 {
+	if x != nil {
+		return x.IdleSweeps
+	}
+	return 0
+}
+
+// Neighbouring chunks of one pack.
+type Extent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          uint64                 `protobuf:"varint,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	First         uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Extent) Reset() {
+	*x = Extent{}
+	mi := &file_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Extent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Extent) ProtoMessage() {}
+
+func (x *Extent) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Extent.ProtoReflect.Descriptor instead.
+func (*Extent) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Extent) GetPack() uint64 {
+	if x != nil {
+		return x.Pack
+	}
+	return 0
+}
+
+func (x *Extent) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Extent) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Bytes that are kept outside the log. Package objects explains the stamp.
 type Object struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -926,7 +1085,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1097,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1110,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Object) GetHash() []byte {
@@ -987,7 +1146,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1158,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1171,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -1047,7 +1206,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1218,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1231,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -1115,6 +1274,8 @@ type Order struct {
 	MaxBlock uint64 `protobuf:"varint,9,opt,name=max_block,json=maxBlock,proto3" json:"max_block,omitempty"`
 	// A sealed job with the same contract but fewer shards, whose work is reused.
 	Extends uint64 `protobuf:"fixed64,10,opt,name=extends,proto3" json:"extends,omitempty"`
+	// The packs that hold the chunks which its inputs' indexes name.
+	Packs []uint64 `protobuf:"varint,30,rep,packed,name=packs,proto3" json:"packs,omitempty"`
 	// Every block needs a vouched machine's vote.
 	Vouched       bool `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1123,7 +1284,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1296,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1309,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1221,6 +1382,13 @@ func (x *Order) GetExtends() uint64 {
 	return 0
 }
 
+func (x *Order) GetPacks() []uint64 {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
 func (x *Order) GetVouched() bool {
 	if x != nil {
 		return x.Vouched
@@ -1245,7 +1413,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1425,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1438,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settings) GetName() string {
@@ -1367,7 +1535,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1547,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1560,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -1597,7 +1765,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1777,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1790,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -1657,7 +1825,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1837,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1850,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -1713,7 +1881,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1893,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1906,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Page) GetFolded() bool {
@@ -1781,7 +1949,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1961,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1974,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -1891,7 +2059,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2071,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2084,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -1954,7 +2122,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2134,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2147,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -2032,7 +2200,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2212,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2225,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -2155,7 +2323,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2335,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2348,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -2273,14 +2441,27 @@ const file_record_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\x81\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xb4\x01\n" +
 	"\x04Blob\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06upload\x18\x03 \x01(\x06R\x06upload\x12\x18\n" +
 	"\aholders\x18\x04 \x03(\tR\aholders\x12\x1f\n" +
 	"\vidle_sweeps\x18\x05 \x01(\rR\n" +
-	"idleSweeps\"F\n" +
+	"idleSweeps\x121\n" +
+	"\aextents\x18\x1e \x03(\v2\x17.tidepool.schema.ExtentR\aextents\"\xb0\x01\n" +
+	"\x04Pack\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
+	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\fR\x05table\x12\x18\n" +
+	"\aanalyst\x18\x04 \x01(\tR\aanalyst\x12\x16\n" +
+	"\x06upload\x18\x05 \x01(\x06R\x06upload\x12\x1f\n" +
+	"\vidle_sweeps\x18\x06 \x01(\rR\n" +
+	"idleSweeps\"H\n" +
+	"\x06Extent\x12\x12\n" +
+	"\x04pack\x18\x01 \x01(\x04R\x04pack\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"F\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x14\n" +
@@ -2293,7 +2474,7 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vidle_sweeps\x18\x03 \x01(\rR\n" +
-	"idleSweeps\"\xca\x02\n" +
+	"idleSweeps\"\xe0\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12\x10\n" +
@@ -2306,7 +2487,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05group\x18\b \x01(\tR\x05group\x12\x1b\n" +
 	"\tmax_block\x18\t \x01(\x04R\bmaxBlock\x12\x18\n" +
 	"\aextends\x18\n" +
-	" \x01(\x06R\aextends\x12\x18\n" +
+	" \x01(\x06R\aextends\x12\x14\n" +
+	"\x05packs\x18\x1e \x03(\x04R\x05packs\x12\x18\n" +
 	"\avouched\x18\x19 \x01(\bR\avouched\"\xa3\x01\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2429,7 +2611,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_record_proto_goTypes = []any{
 	(Role)(0),          // 0: tidepool.schema.Role
 	(Assurance)(0),     // 1: tidepool.schema.Assurance
@@ -2441,43 +2623,47 @@ var file_record_proto_goTypes = []any{
 	(*Worker)(nil),     // 7: tidepool.schema.Worker
 	(*Verdict)(nil),    // 8: tidepool.schema.Verdict
 	(*Blob)(nil),       // 9: tidepool.schema.Blob
-	(*Object)(nil),     // 10: tidepool.schema.Object
-	(*Subtree)(nil),    // 11: tidepool.schema.Subtree
-	(*Upload)(nil),     // 12: tidepool.schema.Upload
-	(*Order)(nil),      // 13: tidepool.schema.Order
-	(*Settings)(nil),   // 14: tidepool.schema.Settings
-	(*Job)(nil),        // 15: tidepool.schema.Job
-	(*Result)(nil),     // 16: tidepool.schema.Result
-	(*Failure)(nil),    // 17: tidepool.schema.Failure
-	(*Page)(nil),       // 18: tidepool.schema.Page
-	(*PageBlock)(nil),  // 19: tidepool.schema.PageBlock
-	(*Closing)(nil),    // 20: tidepool.schema.Closing
-	(*PageAnswer)(nil), // 21: tidepool.schema.PageAnswer
-	(*PageVote)(nil),   // 22: tidepool.schema.PageVote
-	(*AuditEntry)(nil), // 23: tidepool.schema.AuditEntry
+	(*Pack)(nil),       // 10: tidepool.schema.Pack
+	(*Extent)(nil),     // 11: tidepool.schema.Extent
+	(*Object)(nil),     // 12: tidepool.schema.Object
+	(*Subtree)(nil),    // 13: tidepool.schema.Subtree
+	(*Upload)(nil),     // 14: tidepool.schema.Upload
+	(*Order)(nil),      // 15: tidepool.schema.Order
+	(*Settings)(nil),   // 16: tidepool.schema.Settings
+	(*Job)(nil),        // 17: tidepool.schema.Job
+	(*Result)(nil),     // 18: tidepool.schema.Result
+	(*Failure)(nil),    // 19: tidepool.schema.Failure
+	(*Page)(nil),       // 20: tidepool.schema.Page
+	(*PageBlock)(nil),  // 21: tidepool.schema.PageBlock
+	(*Closing)(nil),    // 22: tidepool.schema.Closing
+	(*PageAnswer)(nil), // 23: tidepool.schema.PageAnswer
+	(*PageVote)(nil),   // 24: tidepool.schema.PageVote
+	(*AuditEntry)(nil), // 25: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
 	8,  // 1: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	10, // 2: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 3: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	13, // 4: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	14, // 5: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 6: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	16, // 7: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	17, // 8: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	8,  // 9: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	19, // 10: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	21, // 11: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	22, // 12: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	20, // 13: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	17, // 14: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	10, // 15: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 2: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	12, // 3: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	12, // 4: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 5: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	15, // 6: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	16, // 7: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 8: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	18, // 9: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	19, // 10: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	8,  // 11: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	21, // 12: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	23, // 13: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	24, // 14: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	22, // 15: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	19, // 16: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	12, // 17: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2485,15 +2671,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[12].OneofWrappers = []any{}
 	file_record_proto_msgTypes[14].OneofWrappers = []any{}
+	file_record_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,172 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+const largeBytes = 12 << 20
+
+func noise(size int, seed byte) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
+
+func jobWithChunks(input []byte) (kernels.Job, *shelf) {
+	chunks, _ := inputs.FromBytes(input).Cut()
+	index := (&inputs.Index{Chunks: chunks}).Encode()
+	blobs := map[contract.Hash][]byte{contract.HashOf(index): index, contract.HashOf(kernels.Admitted()): kernels.Admitted()}
+	for _, chunk := range chunks {
+		blobs[chunk.Hash] = input[chunk.Offset:chunk.End()]
+	}
+	return kernels.Job{Shards: 100, Input: input}, &shelf{blobs: blobs}
+}
+
+func shardOf(job kernels.Job, source BlobSource) Shard {
+	c := job.Contract()
+	return Shard{Job: &Job{Contract: c, ContractHash: c.Hash(), frame: &wire.Job{CacheSecret: []byte("secret")}}, Index: 3, Blobs: source}
+}
+
+func TestJobsShareChunks(t *testing.T) {
+	k, data := openKernels(t, t.TempDir(), 64<<20), noise(largeBytes, 1)
+	job, source := jobWithChunks(data)
+	if wantRightResult(t, k, job, source); source.sent > largeBytes*101/100 {
+		t.Errorf("fetched %d bytes of %d", source.sent, largeBytes)
+	}
+	job, source = jobWithChunks(slices.Concat([]byte("one more line\n"), data))
+	if wantRightResult(t, k, job, source); source.sent > 2*inputs.MaxChunkBytes {
+		t.Errorf("fetched %d bytes for a small change", source.sent)
+	}
+}
+
+func TestAnInputMayBeLargerThanTheCache(t *testing.T) {
+	dir := t.TempDir()
+	job, source := jobWithChunks(noise(4*largeBytes, 1))
+	if wantRightResult(t, openKernels(t, dir, largeBytes), job, source); diskUse(t, dir) > largeBytes {
+		t.Errorf("%d bytes are on disk", diskUse(t, dir))
+	}
+}
+
+// heldUp sends a job's kernel and index, and then no chunk until it is released.
+type heldUp struct {
+	*shelf
+	asked    chan struct{}
+	released chan struct{}
+}
+
+func (h heldUp) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	if len(h.blobs[hash]) > 64<<10 {
+		select {
+		case h.asked <- struct{}{}:
+		default:
+		}
+		awaitClosed(ctx, h.released)
+	}
+	return h.shelf.FetchBlob(ctx, hash, offset)
+}
+
+func TestWaitingForDataHoldsUpNoOtherJobAndIsNotRunningTime(t *testing.T) {
+	k := openKernels(t, t.TempDir(), 64<<20)
+	job, chunks := jobWithChunks(noise(inputs.MaxWholeBytes+1, 1))
+	source, ended := heldUp{chunks, make(chan struct{}, 1), make(chan struct{})}, make(chan error, 1)
+	shard := shardOf(job, source)
+	shard.Job.Timeout = time.Second
+	go func() {
+		_, err := k.Run(t.Context(), shard)
+		ended <- err
+	}()
+	<-source.asked
+	small, other := jobWithInput(1)
+	wantRightResult(t, k, small, other)
+	// A neighbour's processor time must not be charged to the shard that waits.
+	endless := shardOf(kernels.Job{Shards: 4, Loop: []uint64{3}}, other)
+	endless.Job.Timeout = 3 * shard.Job.Timeout / 2
+	if _, err := k.Run(t.Context(), endless); !errors.Is(err, sandbox.ErrTimeout) {
+		t.Errorf("the endless shard gave %v", err)
+	}
+	if close(source.released); <-ended != nil {
+		t.Error("the shard that waited has failed")
+	}
+}
+
+func TestAFailedFetchIsNoAnswer(t *testing.T) {
+	for _, instead := range [][]byte{nil, []byte("other bytes")} {
+		job, source := jobWithChunks(noise(largeBytes, 1))
+		chunks, _ := inputs.FromBytes(job.Input).Cut()
+		if source.blobs[chunks[20].Hash] = instead; instead == nil {
+			delete(source.blobs, chunks[20].Hash)
+		}
+		if _, err := runOn(t, openKernels(t, t.TempDir(), 64<<20), job, source); !errors.Is(err, sandbox.ErrHost) {
+			t.Errorf("with %q for a chunk: got %v", instead, err)
+		}
+	}
+}
+
+func TestTheGatewayStandsInForAnOfficeCacheThatIsAwayOrWrong(t *testing.T) {
+	job, all := jobWithChunks(noise(inputs.MaxWholeBytes+1, 1))
+	secret, encrypted := wire.CacheSecret("secret"), map[string][]byte{}
+	for hash, plain := range all.blobs {
+		sealed := make([]byte, len(plain))
+		secret.Stream(hash, 0).XORKeyStream(sealed, plain)
+		encrypted[wire.CachePath+secret.Name(hash).String()] = sealed
+	}
+	serve := func(change func([]byte) []byte) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(change(encrypted[r.URL.Path])))
+		}
+	}
+	var cuts atomic.Int32
+	want, _ := runOn(t, openKernels(t, t.TempDir(), 64<<20), job, all)
+	for name, cache := range map[string]struct {
+		http.HandlerFunc
+		enough bool
+	}{
+		"sound": {serve(slices.Clone), true},
+		"dropping": {func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Range") == "" && len(encrypted[r.URL.Path]) > 64<<10 && cuts.Add(1) < 3 {
+				w = &cutWriter{w}
+			}
+			serve(slices.Clone)(w, r)
+		}, true},
+		"away":       {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, false},
+		"empty":      {http.NotFound, false},
+		"flipping":   {serve(func(b []byte) []byte { return slices.Concat(b[1:2], b[:1], b[2:]) }), false},
+		"short":      {serve(func(b []byte) []byte { return b[:len(b)/2] }), false},
+		"long":       {serve(func(b []byte) []byte { return slices.Concat(b, b) }), false},
+		"login page": {serve(func([]byte) []byte { return []byte("<h1>Sign in</h1>") }), false},
+	} {
+		server, gateway := httptest.NewServer(cache), &shelf{blobs: all.blobs}
+		shard := shardOf(job, gateway)
+		shard.Office = NewOfficeCache(server.URL, slog.New(slog.DiscardHandler))
+		got, err := openKernels(t, t.TempDir(), 64<<20).Run(t.Context(), shard)
+		if server.Close(); err != nil || !reflect.DeepEqual(got.Outputs, want.Outputs) || cache.enough != (gateway.sent == 0) {
+			t.Errorf("%s: got %v and %v, with %d bytes from the gateway", name, got.Outputs, err, gateway.sent)
+		}
+	}
+}
+
+// A cutWriter breaks the connection after an answer's first piece.
+type cutWriter struct{ http.ResponseWriter }
+
+func (w *cutWriter) Write(p []byte) (int, error) {
+	_, _ = w.ResponseWriter.Write(p)
+	panic(http.ErrAbortHandler)
+}

@@ -1,0 +1,80 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// A shard that reads faster than its inputs arrive keeps its memory, but lends its core. A shard
+// of another job runs as a guest, and is suspended whenever the slot's own shard has data again.
+// So neither job holds up the other, and no more shards compute at once than the volunteer allows.
+//
+// Giving the slot away outright would starve the download: it would have to wait for a whole
+// shard after every chunk. A guest has the next slot that comes free.
+
+// lendAfter keeps a short download from starting a guest that would then only stand and wait.
+const lendAfter = 200 * time.Millisecond
+
+// startLending is called when a run first waits for data. Like all below, it needs the lock held.
+func (a *Agent) startLending(r *run) {
+	r.lender = time.AfterFunc(lendAfter, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		r.lends = true
+		a.fillSlots()
+	})
+}
+
+func (r *run) isLending() bool { return r.lends && r.loading > 0 }
+
+// hasCoreToLend reports whether a guest could start, although every slot is taken.
+func (a *Agent) hasCoreToLend() bool {
+	computing := 0
+	for _, r := range a.runs {
+		if !r.isLending() {
+			computing++
+		}
+	}
+	return computing < a.capacity.Slots && len(a.runs) < 2*a.capacity.Slots
+}
+
+// waitsForData reports whether a job has a shard that is waiting, so that another would too.
+func (a *Agent) waitsForData(job *Job) bool {
+	return slices.ContainsFunc(a.runs, func(r *run) bool { return r.loading > 0 && r.lease.job.ContractHash == job.ContractHash })
+}
+
+// shareCores lets the guests run, oldest first, on the cores that nobody else is using.
+func (a *Agent) shareCores() {
+	free := a.capacity.Slots
+	for _, r := range a.runs {
+		if r.guest == nil && !r.isLending() {
+			free--
+		}
+	}
+	for _, r := range a.runs {
+		if r.guest == nil {
+			continue
+		}
+		switch mayRun := free > 0; {
+		case mayRun && r.guest.IsClosed():
+			r.guest.Open()
+			r.watch.hold(-1)
+		case !mayRun && !r.guest.IsClosed():
+			r.guest.Close()
+			r.watch.hold(+1)
+		}
+		if !r.isLending() {
+			free--
+		}
+	}
+}
+
+// gateOf returns what suspends a run.
+func (a *Agent) gateOf(r *run) *sandbox.Gate {
+	if r.guest != nil {
+		return r.guest
+	}
+	return &a.gate
+}

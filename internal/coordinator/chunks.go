@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+)
+
+// lookupsAtOnce keep the coordinator's lock for under a millisecond.
+const lookupsAtOnce = 2048
+
+// A Pack gathers chunks that are to be stored as one object.
+type Pack struct {
+	// Upload names the file that the chunks belong to, so that they are kept while more of it comes.
+	Upload      contract.Hash
+	data, table []byte
+	chunks      int
+}
+
+// NewPack returns an empty pack, with room for so many bytes.
+func NewPack(upload contract.Hash, room int) *Pack {
+	return &Pack{Upload: upload, data: make([]byte, 0, room)}
+}
+
+// ReadChunk adds the next size bytes of r as a chunk. After an error, the pack is as it was.
+func (p *Pack) ReadChunk(r io.Reader, size int) error {
+	data := slices.Grow(p.data, size)[:len(p.data)+size]
+	chunk := data[len(p.data):]
+	if _, err := io.ReadFull(r, chunk); err != nil {
+		return err
+	}
+	p.data, p.table, p.chunks = data, ledger.AppendToTable(p.table, contract.HashOf(chunk), size), p.chunks+1
+	return nil
+}
+
+// Size returns the pack's chunks and bytes so far.
+func (p *Pack) Size() (chunks, bytes int) { return p.chunks, len(p.data) }
+
+// PutPack stores an analyst's chunks on a majority of disks, and returns them as an extent.
+func (c *Coordinator) PutPack(ctx context.Context, analyst string, p *Pack) (*schema.Extent, error) {
+	outcome, err := c.PutObjects(ctx, [][]byte{p.data}, func(stored []*schema.Object) *schema.Command {
+		pack := &schema.Pack{Object: stored[0], Table: p.table, Upload: binary.BigEndian.Uint64(p.Upload[:])}
+		return &schema.Command{Actor: analyst, Op: &schema.Command_AddPack{AddPack: pack}}
+	})
+	return &schema.Extent{Pack: outcome.Pack, Count: uint32(p.chunks)}, err
+}
+
+// FindChunks returns the places of the chunks that an analyst has uploaded, in order, and the hashes of the others.
+func (c *Coordinator) FindChunks(analyst string, hashes []contract.Hash) (places []ledger.Place, missing []contract.Hash, err error) {
+	for batch := range slices.Chunk(hashes, lookupsAtOnce) {
+		err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+			for _, hash := range batch {
+				if place, ok := l.Chunk(analyst, hash); ok {
+					places = append(places, place)
+				} else {
+					missing = append(missing, hash)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return places, missing, nil
+}
+
+// ReadChunk returns a chunk, whoever uploaded it, or [replica.ErrNotFound].
+func (c *Coordinator) ReadChunk(ctx context.Context, hash contract.Hash) ([]byte, error) {
+	var place ledger.Place
+	err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) (err error) {
+		var ok bool
+		if place, ok = l.AnyChunk(hash); !ok {
+			return fmt.Errorf("chunk %s: %w", hash, replica.ErrNotFound)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.readPlace(ctx, place)
+}
+
+// openChunkOrBlob returns whatever has the hash, for a gateway.
+func (c *Coordinator) openChunkOrBlob(ctx context.Context, hash contract.Hash) (io.ReadSeeker, error) {
+	chunk, err := c.ReadChunk(ctx, hash)
+	if errors.Is(err, replica.ErrNotFound) {
+		return c.OpenBlob(ctx, hash)
+	}
+	return bytes.NewReader(chunk), err
+}
+
+// readPlace reads only the chunk, unless that is damaged. Reading its whole pack then finds a sound copy, and mends this one.
+func (c *Coordinator) readPlace(ctx context.Context, place ledger.Place) ([]byte, error) {
+	chunk, err := c.ReadObject(ctx, place.Object(), objects.Range{Offset: place.Offset(), Length: place.Size()})
+	if err == nil && contract.HashOf(chunk) == place.Hash() {
+		return chunk, nil
+	}
+	pack, err := c.GetObject(ctx, place.Object())
+	if err != nil {
+		return nil, err
+	}
+	return pack[place.Offset():][:place.Size()], nil
+}
+
+// ErrWrongHash means that a blob's chunks do not make the file that they were said to.
+var ErrWrongHash = errors.New("the chunks do not have that hash when they are joined")
+
+// JoinBlob makes a blob of chunks that an analyst has uploaded, and makes the analyst one of its holders.
+func (c *Coordinator) JoinBlob(ctx context.Context, analyst string, hash contract.Hash, places []ledger.Place) (size uint64, err error) {
+	joined := c.openPlaces(ctx, places)
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, joined); err != nil {
+		return 0, err
+	} else if contract.Hash(hasher.Sum(nil)) != hash {
+		return 0, ErrWrongHash
+	}
+	blob := &schema.Blob{Hash: hash[:], Size: uint64(joined.Size())}
+	for _, place := range places {
+		blob.Extents = ledger.AppendToExtents(blob.Extents, place)
+	}
+	_, err = c.Do(ctx, &schema.Command{Actor: analyst, Op: &schema.Command_AddBlob{AddBlob: blob}})
+	return blob.Size, err
+}
+
+func (c *Coordinator) openPlaces(ctx context.Context, places []ledger.Place) *io.SectionReader {
+	starts := make([]int64, len(places)+1)
+	for i, place := range places {
+		starts[i+1] = starts[i] + int64(place.Size())
+	}
+	reader := &chunkReader{load: func(offset int64) (int64, []byte, error) {
+		i := sort.Search(len(places), func(i int) bool { return starts[i+1] > offset })
+		chunk, err := c.readPlace(ctx, places[i])
+		return starts[i], chunk, err
+	}}
+	return io.NewSectionReader(reader, 0, starts[len(places)])
+}

@@ -1,0 +1,228 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// An analyst uploads chunks several megabytes at a time. Each such batch is stored as one
+// object, a pack, and only its table of hashes goes through the log. Kernels, whole inputs
+// and indexes are blobs, which list their chunks. A job lists the packs that hold the
+// chunks which its indexes name. A pack is deleted once it has long been listed by neither.
+//
+// A chunk counts as uploaded only for the analyst who sent its bytes. Otherwise naming
+// a hash would fetch another's data, or show that they have it.
+
+const (
+	// MaxPackChunks keeps a pack's table small in the log.
+	MaxPackChunks = 1024
+	// leastChunkCharge makes tiny chunks pay for their room in every coordinator's memory.
+	leastChunkCharge = 4 << 10
+
+	hashBytes, tableRowBytes = len(contract.Hash{}), hashBytes + 4
+)
+
+// A Place is where one chunk is stored. Nothing that it refers to ever changes.
+type Place struct {
+	pack           *schema.Pack
+	number, offset uint32
+}
+
+// Pack returns the id of the chunk's pack.
+func (p Place) Pack() uint64 { return p.pack.Id }
+
+// Object returns the object that holds the chunk.
+func (p Place) Object() *schema.Object { return p.pack.Object }
+
+// Offset returns where the chunk starts in its object.
+func (p Place) Offset() uint64 { return uint64(p.offset) }
+
+// Hash returns the chunk's hash.
+func (p Place) Hash() contract.Hash { return contract.Hash(p.row()) }
+
+// Size returns the chunk's size.
+func (p Place) Size() uint64 { return uint64(binary.BigEndian.Uint32(p.row()[hashBytes:])) }
+
+func (p Place) row() []byte { return p.pack.Table[int(p.number)*tableRowBytes:] }
+
+// AppendToTable adds a chunk to a pack's table.
+func AppendToTable(table []byte, hash contract.Hash, size int) []byte {
+	return binary.BigEndian.AppendUint32(append(table, hash[:]...), uint32(size))
+}
+
+// AppendToExtents adds a chunk to a blob's extents.
+func AppendToExtents(extents []*schema.Extent, p Place) []*schema.Extent {
+	if n := len(extents); n > 0 && extents[n-1].Pack == p.Pack() && extents[n-1].First+extents[n-1].Count == p.number {
+		extents[n-1].Count++
+		return extents
+	}
+	return append(extents, &schema.Extent{Pack: p.Pack(), First: p.number, Count: 1})
+}
+
+func placesIn(pack *schema.Pack) iter.Seq[Place] {
+	return func(yield func(Place) bool) {
+		for p := (Place{pack: pack}); int(p.number) < chunksIn(pack) && yield(p); p.number++ {
+			p.offset += uint32(p.Size())
+		}
+	}
+}
+
+func chunksIn(pack *schema.Pack) int { return len(pack.GetTable()) / tableRowBytes }
+
+func chargeFor(pack *schema.Pack) uint64 {
+	return max(pack.Object.Size, uint64(chunksIn(pack))*leastChunkCharge)
+}
+
+// A shelf is one analyst's chunks. It is derived from the packs, and not stored.
+type shelf struct {
+	places map[contract.Hash][]Place
+	bytes  uint64
+}
+
+// Chunk finds a chunk that an analyst has uploaded.
+func (l *Ledger) Chunk(analyst string, hash contract.Hash) (Place, bool) {
+	if s := l.shelves[analyst]; s != nil && len(s.places[hash]) > 0 {
+		return s.places[hash][0], true
+	}
+	return Place{}, false
+}
+
+// AnyChunk finds a chunk whoever uploaded it, for a caller that has checked who may have it.
+func (l *Ledger) AnyChunk(hash contract.Hash) (Place, bool) {
+	for analyst := range l.shelves {
+		if p, ok := l.Chunk(analyst, hash); ok {
+			return p, true
+		}
+	}
+	return Place{}, false
+}
+
+// PlacesOf returns the chunks that extents stand for, or false if some are gone.
+func (l *Ledger) PlacesOf(extents []*schema.Extent) (places []Place, ok bool) {
+	for _, extent := range extents {
+		pack := l.pack(extent.Pack)
+		if uint64(extent.First)+uint64(extent.Count) > uint64(chunksIn(pack)) {
+			return nil, false
+		}
+		for p := range placesIn(pack) {
+			if p.number >= extent.First && p.number-extent.First < extent.Count {
+				places = append(places, p)
+			}
+		}
+	}
+	return places, true
+}
+
+func (l *Ledger) pack(id uint64) *schema.Pack {
+	if i, ok := slices.BinarySearchFunc(l.packs, id, func(pack *schema.Pack, id uint64) int { return cmp.Compare(pack.Id, id) }); ok {
+		return l.packs[i]
+	}
+	return nil
+}
+
+func (l *Ledger) addPack(analyst string, added *schema.Pack) error {
+	var size uint64
+	for p := range placesIn(added) {
+		size += p.Size()
+	}
+	switch {
+	case !l.admits(added.Object):
+		return ErrStaleObject
+	case size != added.Object.Size || chunksIn(added) > MaxPackChunks:
+		return refuse("the pack's table does not describe its object")
+	}
+	pack := &schema.Pack{Id: l.index, Object: added.Object.CloneVT(), Table: slices.Clone(added.Table), Analyst: analyst, Upload: added.Upload}
+	l.indexPack(pack)
+	l.save(numberKey(packKind, pack.Id), pack)
+	l.outcome.Pack = pack.Id
+	return nil
+}
+
+func (l *Ledger) indexPack(pack *schema.Pack) {
+	s := l.shelves[pack.Analyst]
+	if s == nil {
+		s = &shelf{places: map[contract.Hash][]Place{}}
+		l.shelves[pack.Analyst] = s
+	}
+	for p := range placesIn(pack) {
+		s.places[p.Hash()] = append(s.places[p.Hash()], p)
+	}
+	s.bytes += chargeFor(pack)
+	l.packs = append(l.packs, pack)
+	l.holdObject(pack.Object)
+}
+
+func (l *Ledger) dropPack(pack *schema.Pack) {
+	s := l.shelves[pack.Analyst]
+	for p := range placesIn(pack) {
+		if s.places[p.Hash()] = slices.DeleteFunc(s.places[p.Hash()], func(other Place) bool { return other == p }); len(s.places[p.Hash()]) == 0 {
+			delete(s.places, p.Hash())
+		}
+	}
+	if s.bytes -= chargeFor(pack); len(s.places) == 0 {
+		delete(l.shelves, pack.Analyst)
+	}
+	l.save(numberKey(packKind, pack.Id), nil)
+	l.releaseObject(pack.Object)
+}
+
+// checkPacks refuses a job that lists a pack which is gone, or is not its analyst's.
+func (l *Ledger) checkPacks(order *schema.Order) error {
+	for _, id := range order.Packs {
+		if pack := l.pack(id); pack == nil || pack.Analyst != order.Analyst {
+			return refuse("some of the job's inputs have been cleared away: submit it again")
+		}
+	}
+	return nil
+}
+
+// sweepPacks ages the packs that nothing lists. Those of one upload go together, once
+// the newest is old, so that an upload which takes all day does not lose its start.
+func (l *Ledger) sweepPacks() {
+	type upload struct {
+		analyst string
+		name    uint64
+	}
+	listed, underWay := l.listedPacks(), map[upload]bool{}
+	for _, pack := range l.packs {
+		switch {
+		case listed[pack.Id] && pack.IdleSweeps > 0:
+			pack.IdleSweeps = 0
+		case !listed[pack.Id] && pack.IdleSweeps < maxIdleSweeps:
+			pack.IdleSweeps++
+			underWay[upload{pack.Analyst, pack.Upload}] = true
+		default:
+			continue
+		}
+		l.save(numberKey(packKind, pack.Id), pack)
+	}
+	l.packs = slices.DeleteFunc(l.packs, func(pack *schema.Pack) bool {
+		unused := !listed[pack.Id] && !underWay[upload{pack.Analyst, pack.Upload}]
+		if unused {
+			l.dropPack(pack)
+		}
+		return unused
+	})
+}
+
+func (l *Ledger) listedPacks() map[uint64]bool {
+	listed := map[uint64]bool{}
+	for _, blob := range l.blobs {
+		for _, extent := range blob.Extents {
+			listed[extent.Pack] = true
+		}
+	}
+	for _, j := range l.jobs {
+		if j.mayHaveResult() {
+			for _, id := range j.record.Order.Packs {
+				listed[id] = true
+			}
+		}
+	}
+	return listed
+}
