@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
@@ -98,4 +99,23 @@ func (d *Dispatcher) twoWillDo(t *task) bool {
 	return hasThird || !slices.ContainsFunc(d.ledger.Count(t.work.job.Block(t.span), nil).Voters, func(v ledger.Voter) bool {
 		return v.Role != quorum.Voided && d.ledger.Standing(v.Worker) != ledger.Trusted
 	})
+}
+
+// waitsForVoters says in words what kind of vote a job lacks, if more owners alone would not be the answer.
+func (d *Dispatcher) waitsForVoters(w *work) string {
+	if w.job.Order().Vouched && !slices.ContainsFunc(d.arbiters, func(a *agent) bool { return d.isPresent(a, w) }) {
+		return "it asks for vouched votes, and no vouched machine that can run it is at work: see `tidepool worker vouch`"
+	}
+	for _, t := range w.waiting[:min(len(w.waiting), maxFailedDraws)] {
+		switch n := &t.need; {
+		case t.place < 0 || len(t.leases) > 0:
+		case n.contested && len(n.arbiters) > 0:
+			return fmt.Sprintf("nobody agrees with a vouched machine on %v: it needs another owner or another vouched machine, or a ban of the faulty one", t.span)
+		case d.avoidsClass(t):
+			return fmt.Sprintf("%v needs a vote from another class of machine, and none is at work", t.span)
+		case n.contested:
+			return fmt.Sprintf("its voters disagree on %v, and it needs agents of more owners to decide", t.span)
+		}
+	}
+	return ""
 }

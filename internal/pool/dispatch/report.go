@@ -84,6 +84,9 @@ func (d *Dispatcher) Waiting(job uint64) string {
 		return ""
 	}
 
+	if why := d.waitsForVoters(w); why != "" {
+		return why
+	}
 	needed := int(d.runsPerShard(w))
 	for _, t := range w.waiting[:min(len(w.waiting), maxFailedDraws)] {
 		if t.place >= 0 {
