@@ -153,7 +153,7 @@ func (d *demo) runOnPool(s *study.Study) (err error) {
 		return err
 	}
 	for _, job := range d.result.Jobs() {
-		d.say("exporting %s: %s shards, sealed after %s runs", job.Label, count(job.Shards), count(job.Runs))
+		d.say("exporting %s: %s shards, sealed", job.Label, count(job.Shards))
 		if _, err := atomicfile.Stream(d.exportPath(job), 0o644, func(w io.Writer) error { return pool.Export(ctx, job.ID, w) }); err != nil {
 			return err
 		}

@@ -1,15 +1,16 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/cli"
@@ -21,7 +22,7 @@ import (
 
 func newFloodCommand() *cobra.Command {
 	return parentCommand("flood", "From terrain, buildings and a gauge record to a flood report",
-		newFloodInitCommand(), newFloodCheckCommand(), newFloodRunCommand(), newFloodJobsCommand())
+		newFloodInitCommand(), newFloodCheckCommand(), newFloodRunCommand(), newFloodJobsCommand(), newFloodExportCommand(), newFloodVerifyCommand())
 }
 
 func newFloodInitCommand() *cobra.Command {
@@ -70,6 +71,10 @@ type studyRun struct {
 	pool   *client.Client // nil for a local run
 }
 
+func usualResultsDir(studyPath string) string {
+	return strings.TrimSuffix(studyPath, filepath.Ext(studyPath)) + "-results"
+}
+
 // studyCommand makes a command that computes some of a study.
 func studyCommand(name, short, example string, action func(*cobra.Command, studyRun) error) *cobra.Command {
 	var local bool
@@ -80,8 +85,8 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "the results folder (default: STUDY-results)")
 	cmd.Flags().Int64Var(&years, "years", 0, "simulate this many years (default: as the study says)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		run := studyRun{dir: cmp.Or(dir, strings.TrimSuffix(args[0], filepath.Ext(args[0]))+"-results")}
-		if run.study, err = study.Load(args[0], func(f *study.File) { f.Years = cmp.Or(years, f.Years) }); err != nil {
+		run := studyRun{dir: cmp.Or(dir, usualResultsDir(args[0]))}
+		if run.study, err = study.Load(args[0], study.WithYears(years)); err != nil {
 			return err
 		}
 		bars := &jobBars{out: cmd.ErrOrStderr()}
@@ -121,7 +126,7 @@ func newFloodRunCommand() *cobra.Command {
 		})
 }
 
-// compute runs the study, writes its results, and shows the pool its report.
+// compute runs the study, writes its results, and shows the pool each scenario's own report.
 func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	results, err := flood.Run(cmd.Context(), run.study, run.dir, run.runner)
 	if err != nil {
@@ -130,13 +135,20 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	if err := report.Write(run.dir, results); err != nil || run.pool == nil {
 		return results, err
 	}
-	page, err := os.ReadFile(filepath.Join(run.dir, report.PageFile))
-	for _, scenario := range results.Scenarios {
-		if err == nil {
-			_, err = run.pool.AttachReport(cmd.Context(), scenario.YearsJob().ID, page)
-		}
+	const uploadsAtOnce = 4
+	var group errgroup.Group
+	group.SetLimit(uploadsAtOnce)
+	for i, scenario := range results.Scenarios {
+		group.Go(func() error {
+			var page bytes.Buffer
+			err := report.WriteScenarioPage(&page, results, i)
+			if err == nil {
+				_, err = run.pool.AttachReport(cmd.Context(), scenario.YearsJob().ID, page.Bytes())
+			}
+			return err
+		})
 	}
-	if err != nil { // the results are whole without it
+	if err := group.Wait(); err != nil { // the results are whole without it
 		cmd.PrintErrf("warning: the pool's web page will not show the report: %s\n", cli.Line(err.Error()))
 	}
 	return results, nil

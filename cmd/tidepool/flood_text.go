@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"text/tabwriter"
 
@@ -16,29 +17,51 @@ import (
 func writeLosses(w io.Writer, results *flood.Results) {
 	fmt.Fprintf(w, "%s: %s years\n\n", cli.Line(results.Name), count(results.Years))
 	money := report.Money(results.Currency)
+	for scenarios := range slices.Chunk(results.Scenarios, scenariosInATable) {
+		writeLossTable(w, results, scenarios)
+	}
+	for _, m := range results.Scenarios[0].Maps {
+		fmt.Fprintln(w, cli.Line(fmt.Sprintf("the %v-year map costs %s", m.ReturnPeriod, money.Exact(m.Loss))))
+	}
+	for _, s := range results.Scenarios[1:] {
+		d := s.Difference
+		fmt.Fprint(w, cli.Line(fmt.Sprintf("%s changes the average annual loss by %s (95%% confidence: %s to %s)",
+			s.Name, money.Exact(d.Mean), money.Exact(d.Low), money.Exact(d.High))))
+		if d.Range != nil {
+			fmt.Fprint(w, cli.Line(fmt.Sprintf("; the record's length leaves %s to %s", money.Short(d.Range.Low), money.Short(d.Range.High))))
+		}
+		fmt.Fprintln(w)
+	}
+	if len(results.Scenarios) > 1 || results.Scenarios[0].Maps != nil {
+		fmt.Fprintln(w)
+	}
+}
+
+// scenariosInATable fit a wide terminal.
+const scenariosInATable = 5
+
+func writeLossTable(w io.Writer, results *flood.Results, scenarios []flood.Scenario) {
+	money := report.Money(results.Currency)
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', tabwriter.AlignRight)
 	row := func(label string, cell func(flood.Scenario) string) {
 		fmt.Fprint(table, label)
-		for _, scenario := range results.Scenarios {
+		for _, scenario := range scenarios {
 			fmt.Fprint(table, "\t", cli.Line(cell(scenario)))
 		}
 		fmt.Fprintln(table, "\t")
 	}
 	row("", func(s flood.Scenario) string { return s.Name })
 	row("average annual loss", func(s flood.Scenario) string { return money.Exact(s.AverageAnnualLoss) })
-	row("its standard error", func(s flood.Scenario) string { return money.Exact(s.StandardError) })
+	if results.Scenarios[0].Range != nil {
+		row(fmt.Sprintf("90%% range from %d years of record", results.RecordYears), func(s flood.Scenario) string {
+			return money.Short(s.Range.Low) + " to " + money.Short(s.Range.High)
+		})
+	}
+	row("standard error of sampling", func(s flood.Scenario) string { return money.Exact(s.StandardError) })
 	for i, loss := range results.Scenarios[0].Losses {
 		row(count(loss.ReturnPeriod)+"-year loss", func(s flood.Scenario) string { return money.Exact(s.Losses[i].Loss) })
 	}
 	table.Flush()
-	for _, s := range results.Scenarios[1:] {
-		d := s.Difference
-		fmt.Fprint(w, "\n", cli.Line(fmt.Sprintf("%s changes the average annual loss by %s (95%% confidence: %s to %s)",
-			s.Name, money.Exact(d.Mean), money.Exact(d.Low), money.Exact(d.High))))
-	}
-	if len(results.Scenarios) > 1 {
-		fmt.Fprintln(w)
-	}
 	fmt.Fprintln(w)
 }
 

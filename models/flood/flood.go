@@ -3,8 +3,8 @@
 //	study ─ flows jobs ─ depths ─ years job ─ Results ─ report
 //
 // Package study reads the analyst's files, and package report writes the answers.
-// In between, each scenario is three jobs in fast mode and two in full mode. Their
-// kernel is built from sim, hydro, damage and chance.
+// In between, each scenario is three jobs in fast mode, two in full mode, and one if
+// it has flood maps. Their kernel is built from sim, hydro, damage and chance.
 package flood
 
 import (
@@ -88,6 +88,9 @@ func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 
 // solveFloods runs a scenario's flows jobs.
 func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) (jobs []*Job, err error) {
+	if scenario.Maps != nil {
+		return nil, nil
+	}
 	solve := func(suffix string, ladder sim.Ladder) error {
 		job, err := flowsJob(p.study, p.dir, scenario, suffix, ladder)
 		if err != nil {

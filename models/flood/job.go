@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	jobsFolder = "jobs"
+	jobsFolder, jobFileName = "jobs", "job.toml"
 	// leastSettled is how many of its floods a job in full mode reports.
 	leastSettled = 10
 	// maxNameRunes leaves room in a job's name for its scenario.
@@ -78,6 +78,9 @@ func recordJob(s *study.Study, dir string) (*Job, error) {
 
 // yearsJob simulates the scenario's years. In fast mode, it interpolates between floods.
 func yearsJob(s *study.Study, scenario *study.Scenario, dir string, floods []solved) (*Job, error) {
+	if scenario.Maps != nil {
+		floods = mappedFloods(scenario.Maps)
+	}
 	sums := func(length int) output { return output{Type: contract.I64, Length: length, Reduce: contract.Sum} }
 	file := jobFile{
 		Args: []string{s.Mode, strconv.FormatUint(s.YearsPerShard, 10)}, Seed: s.Seed, Shards: s.Years / s.YearsPerShard,
@@ -120,7 +123,7 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 		file.Inputs[name], files[name+".bin"] = name+".bin", data
 	}
 	var err error
-	if files["job.toml"], err = toml.Marshal(file); err != nil {
+	if files[jobFileName], err = toml.Marshal(file); err != nil {
 		return nil, err
 	}
 	dir = filepath.Join(dir, jobsFolder, label)
@@ -132,7 +135,7 @@ func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string
 			return nil, err
 		}
 	}
-	job := &Job{Label: label, Path: filepath.Join(dir, "job.toml")}
+	job := &Job{Label: label, Path: filepath.Join(dir, jobFileName)}
 	job.File, err = jobfile.Load(job.Path)
 	return job, err
 }

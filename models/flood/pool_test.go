@@ -39,7 +39,7 @@ func TestStudyOnAPool(t *testing.T) {
 		tidepool[client.Job](t, config, "seal", job.ID)
 	}
 	sealed := tidepool[Results](t, config, "flood", "run", path)
-	local := tidepool[Results](t, "", "flood", "run", path, "--local")
+	local := tidepool[Results](t, "", "flood", "run", path, "--local", "-o", t.TempDir())
 	if !sealed.Sealed || local.Sealed || len(sealed.Jobs()) != 3 {
 		t.Fatalf("on the pool: %+v; locally: %+v", sealed, local)
 	}
@@ -53,6 +53,16 @@ func TestStudyOnAPool(t *testing.T) {
 		if want := local.Jobs()[i].ResultHash; job.ResultHash != want || replayed.ResultHash != want {
 			t.Errorf("%s: %v on the pool, %v replayed, and %v locally", job.Label, job.ResultHash, replayed.ResultHash, want)
 		}
+	}
+	export := filepath.Join(t.TempDir(), "study.zip")
+	tidepool[any](t, config, "flood", "export", path, "-o", export)
+	type verdict struct {
+		Verified     string
+		Shards, Runs int
+	}
+	full, sample := tidepool[verdict](t, "", "flood", "verify", export), tidepool[verdict](t, "", "flood", "verify", export, "--percent", "10")
+	if full.Verified != "full" || full.Runs != full.Shards || sample.Verified != "sample" || sample.Runs >= full.Runs {
+		t.Errorf("verified %+v, and by sample %+v", full, sample)
 	}
 	if !tidepool[client.Job](t, config, "status", sealed.Scenarios[0].YearsJob().ID).HasReport {
 		t.Error("the years job has no report")

@@ -5,8 +5,6 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -26,12 +24,14 @@ type Results struct {
 	Mode     string       `json:"mode"`
 	Currency string       `json:"currency"`
 	Years    uint64       `json:"years"`
+	// YearsOverride is what the command line put in place of the study file's years, if anything.
+	YearsOverride int64 `json:"years_override,omitempty"`
 	// RankedYears is how many of the first years the exceedance figures rest on.
 	RankedYears int `json:"ranked_years"`
 	// RecordYears is the length of the gauge's record, on which Peaks and every Range rest. Without it there are none.
 	RecordYears int          `json:"record_years,omitempty"`
 	Peaks       []PeakLimits `json:"peaks,omitempty"`
-	// Sealed is true only if a pool sealed every job, and none is disputed.
+	// Sealed is true only if a pool sealed every job.
 	Sealed    bool       `json:"sealed"`
 	Scenarios []Scenario `json:"scenarios"`
 }
@@ -51,6 +51,7 @@ type Scenario struct {
 	YearsExtrapolated uint64 `json:"years_extrapolated"`
 	// Floods has each solved flood, smallest first. Of full mode's years it has only the least settled.
 	Floods []Flood     `json:"floods,omitempty"`
+	Maps   []MapLoss   `json:"maps,omitempty"`
 	Jobs   []JobRecord `json:"jobs"`
 
 	Ranking        ord.Ranking `json:"-"`
@@ -82,55 +83,16 @@ type Difference struct {
 	Range         *Range  `json:"range,omitempty"`
 }
 
-// Year is one simulated year. Its flow is in the study's unit.
+// Year is one simulated year. Its flow is in the study's unit, or is a return period in a study of maps.
 type Year struct {
 	Year uint64  `json:"year"`
 	Flow float64 `json:"flow"`
 	Loss float64 `json:"loss"`
 }
 
-// JobRecord is what a reader needs to find a job and check it.
-type JobRecord struct {
-	client.Job
-	Label   string        `json:"label"`
-	JobFile string        `json:"job_file"`
-	Kernel  contract.Hash `json:"kernel_hash"`
-	// Depths is the hash of a years job's input, which is the rows of the jobs labelled DepthsFrom, in order of flow.
-	Depths     contract.Hash `json:"depths_hash,omitzero"`
-	DepthsFrom []string      `json:"depths_from,omitempty"`
-}
-
-// SealedByPool reports whether untrusted machines agreed on this result.
-func (r JobRecord) SealedByPool() bool {
-	return r.State == client.Sealed && r.ID != client.LocalID && r.Dispute == nil
-}
-
-// Record returns the job without its outputs.
-func (j *Job) Record() JobRecord {
-	record := JobRecord{Job: j.Result, Label: j.Label, JobFile: j.Path, Kernel: j.File.Contract.Kernel}
-	record.Outputs, record.Receipt = nil, ""
-	for _, input := range j.File.Contract.Inputs {
-		if input.Name == sim.DepthsInput {
-			record.Depths = input.Hash
-		}
-	}
-	return record
-}
-
-// Jobs returns each of the study's jobs once, a flows job before the years that use it.
-func (r *Results) Jobs() (jobs []JobRecord) {
-	for _, s := range r.Scenarios {
-		for _, job := range s.Jobs {
-			if !slices.ContainsFunc(jobs, func(other JobRecord) bool { return other.Label == job.Label }) {
-				jobs = append(jobs, job)
-			}
-		}
-	}
-	return jobs
-}
-
 func summarise(s *study.Study, plan *Plan) *Results {
 	r := &Results{Study: s, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(min(s.Years, sim.TabledYears))}
+	r.YearsOverride = s.YearsOverride
 	years := float64(s.Years)
 	strata := stratify(plan.Years[0].File.Contract.JobSeed(), r.RankedYears)
 	for i, job := range plan.Years {
@@ -141,14 +103,17 @@ func summarise(s *study.Study, plan *Plan) *Results {
 			scenario.Jobs = append(scenario.Jobs, plan.Record.Record())
 		}
 		record := job.Record()
-		if s.Mode == sim.Fast {
+		switch maps := s.Scenarios[i].Maps; {
+		case maps != nil:
+			scenario.WetChance, scenario.Maps = maps.WetChance, mapLosses(maps, job.File.Contract.JobSeed(), scenario.yearLoss)
+		case s.Mode == sim.Fast:
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
 			scenario.WetChance = wetChance(floodsOf(plan.Flows[i]), bands, years, s.Frame.Columns*s.Frame.Rows)
 			for _, flows := range plan.Flows[i] {
 				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
 			}
-		} else {
+		default:
 			scenario.WetChance = divided(outputs[sim.WetYearsOutput].Floats(0), years)
 			scenario.Floods = balances(s, job)
 		}
@@ -231,19 +196,19 @@ func difference(baseline, scenario *Scenario, strata strata, years float64) *Dif
 func wetChance(floods []solved, bands []float64, years float64, cells int) []float64 {
 	wetYears := make([]float64, cells)
 	for rung, flood := range floods {
-		count := (bands[rung] + bands[rung+1]) / 2
+		halves := bands[rung] + bands[rung+1]
 		if rung == 0 {
-			count += bands[0] / 2
+			halves += bands[0]
 		}
 		if rung == len(floods)-1 {
-			count += bands[rung+1] / 2
+			halves += bands[rung+1]
 		}
 		for word := range flood.wet.Length() {
 			bits := flood.wet.Int(flood.row, word).Int64()
 			for cell := 64 * word; cell < min(64*(word+1), cells); cell++ {
-				wetYears[cell] += count * float64(bits>>(cell%64)&1)
+				wetYears[cell] += float64(halves * float64(bits>>(cell%64)&1))
 			}
 		}
 	}
-	return divided(wetYears, years)
+	return divided(wetYears, 2*years)
 }

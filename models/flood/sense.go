@@ -74,6 +74,6 @@ func checkFloods(s *study.Study, job *Job) error {
 	}
 	flood := floods[worst]
 	return fmt.Errorf("the floods have not settled, so the losses would be too low: after %.3g hours of %.0f %s, only %.0f%% of that flow is leaving, "+
-		"and the water stands deepest near %s; %s", flood.Hours, flood.Size, s.Flow.Name, max(100-100**flood.Filling, 0),
+		"and the water stands deepest near %s; %s", flood.Hours, flood.Size, s.Flow.Name, 100*max(1-*flood.Filling, 0),
 		s.Place(sim.FullestCell(job.Result.Outputs[sim.TilesOutput].Floats(worst), s.Frame.Columns, s.Frame.Rows)), remedy)
 }

@@ -3,14 +3,10 @@ package report
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood"
-)
-
-// The plot's corners, in the units of the chart's 960 × 420 view box.
-const (
-	plotLeft, plotRight = 72.0, 936.0
-	plotTop, plotBottom = 16.0, 368.0
+	"github.com/tidepool-compute/tidepool/models/flood/portable"
 )
 
 const (
@@ -21,57 +17,66 @@ const (
 )
 
 // chart is the exceedance curves: loss against the logarithm of the return period.
+// Its coordinates are percentages, so that the plot stretches and its labels do not.
 type chart struct {
 	Periods, Losses []tick
 	Curves          []curve
+	Band            string // the outline of the baseline's range, if it has one
 }
 
 type tick struct {
-	At    string
-	Label string
+	At, Label string
+	Minor     bool // left out where there is little room
 }
 
-// curve is the points of a line, and of the outline of its 95% confidence band.
-type curve struct{ Line, Band string }
+type curve struct{ Name, Line string }
 
 func newChart(results *flood.Results) chart {
 	years := float64(results.RankedYears)
 	last := max(min(years/fewestYearsBeyond, longestPeriod), 2)
-	x := func(period float64) float64 { return plotLeft + (plotRight-plotLeft)*math.Log(period)/math.Log(last) }
+	drawn := results.Scenarios[:min(len(results.Scenarios), drawnScenarios)]
+	ranged := rangedLosses(&drawn[0], last)
 
-	// The rank of a quantile's loss is binomial, so its error needs no model.
-	bounds := func(s *flood.Scenario, period float64) (low, high float64) {
-		rank := years / period
-		spread := 1.96 * math.Sqrt(rank*(1-1/period))
-		return s.Ranking[int(min(math.Ceil(rank+spread), years))-1], s.Ranking[int(max(rank-spread, 1))-1]
-	}
 	largest := 1.0
-	for i := range results.Scenarios {
-		_, high := bounds(&results.Scenarios[i], last)
-		largest = max(largest, high)
+	for _, s := range drawn {
+		largest = max(largest, s.Ranking.Loss(last))
+	}
+	for _, loss := range ranged {
+		largest = max(largest, loss.Range.High)
 	}
 	step := roundBelow(largest / 3.5)
 	steps := math.Ceil(largest / step)
-	y := func(loss float64) float64 { return plotBottom - (plotBottom-plotTop)*loss/(step*steps) }
+	x := func(period float64) string { return fmt.Sprintf("%.2f", 100*portable.Log(period)/portable.Log(last)) }
+	y := func(loss float64) string { return fmt.Sprintf("%.2f", 100-100*loss/(step*steps)) }
+	at := func(period, loss float64) string { return x(period) + "," + y(loss) + " " }
 
 	var c chart
 	for i := range int(steps) + 1 {
-		c.Losses = append(c.Losses, tick{fmt.Sprintf("%.1f", y(float64(i)*step)), Money(results.Currency).Short(float64(i) * step)})
+		c.Losses = append(c.Losses, tick{At: y(float64(i) * step), Label: Money(results.Currency).Short(float64(i) * step)})
 	}
-	for period := roundBelow(last * 1.001); period >= 1; period = roundBelow(period * 0.99) {
-		c.Periods = append(c.Periods, tick{fmt.Sprintf("%.1f", x(period)), whole(period)})
+	for period := roundBelow(last); period >= 1; period = roundBelow(period * 0.99) {
+		c.Periods = append(c.Periods, tick{x(period), whole(period), !strings.HasPrefix(whole(period), "1")})
 	}
-	for i := range results.Scenarios {
-		s := &results.Scenarios[i]
-		var drawn curve
+	for _, loss := range ranged {
+		c.Band = at(float64(loss.ReturnPeriod), loss.Range.Low) + c.Band + at(float64(loss.ReturnPeriod), loss.Range.High)
+	}
+	for _, s := range drawn {
+		line := curve{Name: s.Name}
 		for point := range curvePoints + 1 {
-			period := min(math.Pow(last, float64(point)/curvePoints), years)
-			low, high := bounds(s, period)
-			at := func(loss float64) string { return fmt.Sprintf("%.1f,%.1f ", x(period), y(loss)) }
-			drawn.Line += at(s.Ranking.Loss(period))
-			drawn.Band = at(low) + drawn.Band + at(high)
+			period := min(portable.Pow(last, float64(point)/curvePoints), last)
+			line.Line += at(period, s.Ranking.Loss(period))
 		}
-		c.Curves = append(c.Curves, drawn)
+		c.Curves = append(c.Curves, line)
 	}
 	return c
+}
+
+// rangedLosses returns the losses up to a period, if the record's length gives them ranges.
+func rangedLosses(s *flood.Scenario, last float64) (losses []flood.PeriodLoss) {
+	for _, loss := range s.Losses {
+		if loss.Range != nil && float64(loss.ReturnPeriod) <= last {
+			losses = append(losses, loss)
+		}
+	}
+	return losses
 }

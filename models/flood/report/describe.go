@@ -2,8 +2,11 @@ package report
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 
+	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -27,14 +30,55 @@ func Describe(s *study.Study) []Fact {
 	}
 	facts := []Fact{
 		{"Years", fmt.Sprintf("%s, in shards of %s, from the seed %s.", count(s.Years), count(s.YearsPerShard), s.Seed)},
-		{"Peak flow", describePeaks(s)},
-		{"Terrain", describeTerrain(s)},
-		{"Water", describeWater(s)},
-		{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
-		{"Uncertainty", uncertainty},
 	}
-	for _, scenario := range s.Scenarios[1:] {
-		facts = append(facts, Fact{"Scenario", scenario.Name + ": " + strings.Join(scenario.Changes, "; ") + "."})
+	if s.Scenarios[0].Maps != nil {
+		facts = append(facts, describeMaps(s)...)
+	} else {
+		facts = append(facts, Fact{"Peak flow", describePeaks(s)}, Fact{"Terrain", describeTerrain(s)}, Fact{"Water", describeWater(s)})
+	}
+	facts = append(facts,
+		Fact{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
+		Fact{"Uncertainty", uncertainty})
+	for _, scenario := range s.Scenarios {
+		if len(scenario.Changes) > 0 {
+			facts = append(facts, Fact{"Scenario", scenario.Name + ": " + strings.Join(scenario.Changes, "; ") + "."})
+		}
+	}
+	return facts
+}
+
+func describeMaps(s *study.Study) (facts []Fact) {
+	floods := s.Scenarios[0].Maps.Floods
+	for _, m := range floods {
+		facts = append(facts, Fact{"Flood map", fmt.Sprintf("%v years: %s, with water at %s buildings.", m.Period, m.File, count(m.Wet()))})
+	}
+	if s.OffMaps > 0 {
+		facts = append(facts, Fact{"Off the maps", count(s.OffMaps) + " buildings lie beyond the maps, and count as dry."})
+	}
+	return append(facts, Fact{"Between maps", fmt.Sprintf("A year's loss is linear in the logarithm of its return period. It is zero below %v years, and level beyond %v.",
+		floods[0].Period, floods[len(floods)-1].Period)})
+}
+
+// describeFloods sums up each scenario's water balances, and names the floods that were still rising.
+func describeFloods(results *flood.Results) (facts []Fact) {
+	worst, solved := 0.0, false
+	for _, s := range results.Scenarios {
+		var unsettled []string
+		for _, f := range s.Floods {
+			if worst, solved = max(worst, math.Abs(f.BalanceError)), true; f.Settled != nil && !*f.Settled {
+				unsettled = append(unsettled, fmt.Sprintf("%s (%s)", peak(f.Size), percent(*f.Filling)))
+			}
+		}
+		if len(unsettled) > 0 {
+			facts = append(facts, Fact{"Not settled", fmt.Sprintf("In %s, these floods were still storing a share of their inflow when they were read, in %s: %s.",
+				s.Name, results.Study.Flow.Name, strings.Join(unsettled, ", "))})
+		}
+		if s.YearsExtrapolated > 0 {
+			facts = append(facts, Fact{"Extrapolated", fmt.Sprintf("In %s, years above the largest solved flood: %s.", s.Name, count(s.YearsExtrapolated))})
+		}
+	}
+	if solved {
+		facts = slices.Insert(facts, 0, Fact{"Water balance", fmt.Sprintf("No flood gained or lost more than %.2g parts in a million of its water.", 1e6*worst)})
 	}
 	return facts
 }

@@ -41,13 +41,28 @@ func (m Money) Short(amount float64) string {
 
 func whole(number float64) string { return humanize.Commaf(math.Round(number)) }
 
+// peak writes a flow in whole units, or a small flow or a sea level with two decimals.
+func peak(size float64) string {
+	if math.Abs(size) < 100 {
+		return strconv.FormatFloat(math.Round(100*size)/100+0, 'f', -1, 64)
+	}
+	return whole(size)
+}
+
 func count(integer any) string { return message.NewPrinter(language.English).Sprint(integer) }
 
 func percent(share float64) string { return fmt.Sprintf("%.3g%%", 100*share) }
 
 // roundBelow returns the largest of 1, 2, 5, 10, 20, … (or their tenths) up to limit.
 func roundBelow(limit float64) float64 {
-	power := math.Pow(10, math.Floor(math.Log10(limit)))
+	exponent := 0
+	for math.Pow10(exponent) > limit && limit > 0 {
+		exponent--
+	}
+	for math.Pow10(exponent+1) <= limit {
+		exponent++
+	}
+	power := math.Pow10(exponent)
 	for _, factor := range []float64{5, 2} {
 		if factor*power <= limit {
 			return factor * power

@@ -1,14 +1,10 @@
 package report
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/base64"
 	"fmt"
 	"html/template"
-	"image"
 	"image/color"
-	"image/png"
 	"math"
 	"slices"
 
@@ -21,24 +17,27 @@ const (
 	mapSize = 1000
 	// mappedBuildings keeps the page light. They are those with the largest losses.
 	mappedBuildings = 2000
+	// pinSpacing keeps the numbers of the costliest buildings apart even on a phone, where a map is a third of mapSize.
+	pinSpacing    = 58
+	tallestPixels = 720
 )
 
 // zone is a band of the annual chance of flooding.
 type zone struct {
 	Label  string
 	from   float64
-	colour color.NRGBA
+	colour color.RGBA
 }
 
 var (
 	zones = []zone{
-		{"1 year in 2", 0.5, color.NRGBA{8, 58, 122, 235}},
-		{"in 10", 0.1, color.NRGBA{29, 108, 181, 220}},
-		{"in 100", 0.01, color.NRGBA{84, 163, 217, 205}},
-		{"in 500", 0.002, color.NRGBA{150, 203, 232, 195}},
-		{"in 10,000", 0.0001, color.NRGBA{203, 229, 243, 185}},
+		{"1 year in 2", 0.5, color.RGBA{8, 58, 122, 255}},
+		{"in 10", 0.1, color.RGBA{29, 108, 181, 255}},
+		{"in 100", 0.01, color.RGBA{84, 163, 217, 255}},
+		{"in 500", 0.002, color.RGBA{150, 203, 232, 255}},
+		{"in 10,000", 0.0001, color.RGBA{203, 229, 243, 255}},
 	}
-	changedGround = color.NRGBA{20, 24, 28, 255}
+	changedGround = color.RGBA{20, 24, 28, 255}
 )
 
 // Swatch returns the zone's colour for the legend.
@@ -51,7 +50,7 @@ type maps struct {
 	Width, Height float64
 	Terrain       template.URL
 	Zones         []zone
-	ScaleLength   float64
+	ScalePercent  float64 // of the width
 	ScaleLabel    string
 	Scenarios     []scenarioMap
 }
@@ -60,6 +59,13 @@ type scenarioMap struct {
 	Name      string
 	Water     template.URL
 	Buildings []dot
+	Pins      []pin
+}
+
+// A pin is a number, joined by a line to its building. Its coordinates are percentages.
+type pin struct {
+	Number                     int
+	X, Y, BuildingX, BuildingY float64
 }
 
 // dot is a building. Its area grows with its share of the study's loss.
@@ -75,19 +81,20 @@ func newMaps(results *flood.Results) maps {
 	bar := roundBelow(0.2 * float64(frame.Columns) * frame.CellSize)
 	m := maps{
 		Width: perCell * float64(frame.Columns), Height: perCell * float64(frame.Rows), Zones: zones,
-		Terrain:     shadeTerrain(results.Study.Scenarios[0].Site.River.Terrain),
-		ScaleLength: bar * results.Study.MapScale * perLength, ScaleLabel: fmt.Sprintf("%v %s", bar, results.Study.Length.Name),
+		Terrain: shadeTerrain(frame, results.Study.Scenarios[0].Site.River.Terrain.Bed),
+	}
+	if scale := results.Study.MapScale; scale > 0 {
+		m.ScalePercent, m.ScaleLabel = tenths(100*bar*scale*perLength/m.Width), fmt.Sprintf("%v %s", bar, results.Study.Length.Name)
 	}
 	largest := 0.01
 	for _, s := range results.Scenarios {
 		largest = max(largest, s.AverageAnnualLoss)
 	}
-	tenths := func(v float64) float64 { return math.Round(10*v) / 10 }
-	for i, s := range results.Scenarios {
+	for i, s := range results.Scenarios[:min(len(results.Scenarios), drawnScenarios)] {
 		drawn := scenarioMap{Name: s.Name, Water: paintWater(results, i)}
 		for _, index := range byLoss(s.BuildingLoss, mappedBuildings) {
 			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]
-			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(1.8 + 32*math.Sqrt(loss/largest))}
+			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(1.8 + float64(32*math.Sqrt(loss/largest)))}
 			if loss > 0 {
 				d.Title = fmt.Sprintf("%s (%s): %s a year", b.ID, b.Occupancy, Money(results.Currency).Exact(loss))
 			}
@@ -95,7 +102,37 @@ func newMaps(results *flood.Results) maps {
 		}
 		m.Scenarios = append(m.Scenarios, drawn)
 	}
+	m.pinCostliest(&m.Scenarios[0])
 	return m
+}
+
+func tenths(v float64) float64 { return math.Round(10*v) / 10 }
+
+// WidestPixels keeps a tall map within one screen or page.
+func (m maps) WidestPixels() int { return int(max(tallestPixels*m.Width/m.Height, 200)) }
+
+// pinCostliest numbers the buildings of the report's list. They often stand side by side, so each number
+// takes the nearest free point of a lattice, off the buildings if the map has room.
+func (m *maps) pinCostliest(s *scenarioMap) {
+	costliest := slices.DeleteFunc(slices.Clone(s.Buildings[:min(len(s.Buildings), listedBuildings)]), func(d dot) bool { return d.Title == "" })
+	squared := func(a, b dot) float64 { return float64((a.X-b.X)*(a.X-b.X)) + float64((a.Y-b.Y)*(a.Y-b.Y)) }
+	var free []dot
+	for y := min(pinSpacing, m.Height) / 2; y <= max(m.Height-pinSpacing/2, m.Height/2); y += pinSpacing {
+		for x := min(pinSpacing, m.Width) / 2; x <= max(m.Width-pinSpacing/2, m.Width/2); x += pinSpacing {
+			free = append(free, dot{X: x, Y: y})
+		}
+	}
+	for i, building := range costliest {
+		cost := func(at dot) float64 {
+			if slices.ContainsFunc(costliest, func(d dot) bool { return squared(at, d) < pinSpacing*pinSpacing*3/4 }) {
+				return mapSize*mapSize + squared(at, building)
+			}
+			return squared(at, building)
+		}
+		at := slices.MinFunc(free, func(a, b dot) int { return cmp.Compare(cost(a), cost(b)) })
+		free = slices.DeleteFunc(free, func(d dot) bool { return d == at })
+		s.Pins = append(s.Pins, pin{i + 1, tenths(100 * at.X / m.Width), tenths(100 * at.Y / m.Height), tenths(100 * building.X / m.Width), tenths(100 * building.Y / m.Height)})
+	}
 }
 
 // byLoss returns the indexes of the largest losses, largest first, and in file order on a tie.
@@ -117,56 +154,4 @@ func maskedChance(results *flood.Results, index int) []float64 {
 		}
 	}
 	return chance
-}
-
-// picture paints a pixel for each cell, or for a sample of them on a large grid.
-func picture(t hydro.Terrain, paint func(cell int) color.NRGBA) template.URL {
-	skip := (max(t.Columns, t.Rows) + mapSize - 1) / mapSize
-	canvas := image.NewNRGBA(image.Rect(0, 0, (t.Columns+skip-1)/skip, (t.Rows+skip-1)/skip))
-	for y := range canvas.Rect.Dy() {
-		for x := range canvas.Rect.Dx() {
-			canvas.SetNRGBA(x, y, paint(y*skip*t.Columns+x*skip))
-		}
-	}
-	var encoded bytes.Buffer
-	_ = png.Encode(&encoded, canvas) // fails only on an empty image or a broken writer
-	return template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(encoded.Bytes()))
-}
-
-// shadeTerrain lights the ground from the north-west. Slopes are measured against
-// the terrain's own, so that a plain shows as much relief as a valley.
-func shadeTerrain(t hydro.Terrain) template.URL {
-	rise := func(cell int) float64 {
-		if cell%t.Columns == 0 || cell < t.Columns || max(t.Bed[cell], t.Bed[cell-1], t.Bed[cell-t.Columns]) >= hydro.Wall {
-			return 0
-		}
-		return 2*t.Bed[cell] - t.Bed[cell-1] - t.Bed[cell-t.Columns]
-	}
-	typical := 1e-9
-	for cell := range t.Bed {
-		typical += math.Abs(rise(cell)) / float64(len(t.Bed))
-	}
-	return picture(t, func(cell int) color.NRGBA {
-		if t.Bed[cell] >= hydro.Wall {
-			return color.NRGBA{}
-		}
-		light := uint8(222 + 26*math.Tanh(rise(cell)/typical/3))
-		return color.NRGBA{light + 5, light + 3, light - 4, 255}
-	})
-}
-
-func paintWater(results *flood.Results, index int) template.URL {
-	scenarios := results.Study.Scenarios
-	before, after := scenarios[0].Site.River.Terrain, scenarios[index].Site.River.Terrain
-	return picture(after, func(cell int) color.NRGBA {
-		if after.Bed[cell] != before.Bed[cell] {
-			return changedGround
-		}
-		for _, z := range zones {
-			if results.Scenarios[index].WetChance[cell] >= z.from {
-				return z.colour
-			}
-		}
-		return color.NRGBA{}
-	})
 }

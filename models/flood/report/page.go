@@ -2,17 +2,23 @@ package report
 
 import (
 	_ "embed" // for the page
-	"fmt"
 	"html/template"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/models/flood"
 )
 
-// listedBuildings is as many as the worst years beside them.
-const listedBuildings = 10
+const (
+	// listedBuildings is as many as the worst years beside them.
+	listedBuildings = 10
+	// drawnScenarios is as many as colours can tell apart. The others have their cards, tables and files.
+	drawnScenarios = 9
+	// scenariosInATable fit the width of a printed page.
+	scenariosInATable = 5
+)
 
 var (
 	//go:embed page.html
@@ -29,6 +35,8 @@ type page struct {
 	Baseline  *flood.Scenario
 	Chart     chart
 	Maps      maps
+	Tables    [][]flood.Scenario
+	Mapped    bool
 	Costliest []buildingLoss
 	Method    []Fact
 	Caveat    string
@@ -37,7 +45,8 @@ type page struct {
 func writePage(w io.Writer, results *flood.Results) error {
 	p := page{
 		Results: results, Money: Money(results.Currency), Style: template.CSS(pageStyle), Baseline: &results.Scenarios[0],
-		Chart: newChart(results), Maps: newMaps(results), Method: Describe(results.Study), Caveat: Caveat(results),
+		Chart: newChart(results), Maps: newMaps(results), Method: append(Describe(results.Study), describeFloods(results)...), Caveat: Caveat(results),
+		Tables: slices.Collect(slices.Chunk(results.Scenarios, scenariosInATable)), Mapped: results.Study.Scenarios[0].Maps != nil,
 	}
 	for _, i := range byLoss(p.Baseline.BuildingLoss, listedBuildings) {
 		if p.Baseline.BuildingLoss[i] > 0 {
@@ -46,6 +55,7 @@ func writePage(w io.Writer, results *flood.Results) error {
 	}
 	parsed, err := template.New("page").Funcs(template.FuncMap{
 		"count": count, "whole": whole, "percent": percent, "join": strings.Join, "verdict": p.verdict,
+		"series": func(scenario int) int { return scenario % drawnScenarios }, "ordinal": func(index int) int { return index + 1 }, "peak": peak,
 	}).Parse(pageSource)
 	if err != nil {
 		return err
@@ -58,8 +68,6 @@ func Caveat(results *flood.Results) string {
 	caveat := ""
 	for _, job := range results.Jobs() {
 		switch {
-		case job.Dispute != nil:
-			return fmt.Sprintf("Job %s is disputed: %v. Do not rely on these results until a replay confirms them.", job.ID, job.Dispute)
 		case job.ID == client.LocalID:
 			caveat = "One machine computed these results, and no other has checked them. A pool would seal the same hashes."
 		case job.State != client.Sealed:

@@ -7,7 +7,10 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/models/flood"
@@ -15,14 +18,14 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 )
 
-// PageFile is the report's name in the results folder.
-const PageFile = "report.html"
+// The names of the report and of its figures, in the results folder.
+const PageFile, ResultsFile = "report.html", "results.json"
 
-// Write writes every result under dir.
-func Write(dir string, results *flood.Results) error {
+// Files returns what writes each result, by its path in the results folder.
+func Files(results *flood.Results) map[string]func(io.Writer) error {
 	files := map[string]func(io.Writer) error{
 		PageFile: func(w io.Writer) error { return writePage(w, results) },
-		"results.json": func(w io.Writer) error {
+		ResultsFile: func(w io.Writer) error {
 			encoder := json.NewEncoder(w)
 			encoder.SetIndent("", "  ")
 			return encoder.Encode(results)
@@ -30,23 +33,31 @@ func Write(dir string, results *flood.Results) error {
 	}
 	for i := range results.Scenarios {
 		for name, write := range scenarioFiles(results, i) {
-			files[filepath.Join(ScenariosFolder, results.Scenarios[i].Name, name)] = write
+			files[path.Join(ScenariosFolder, results.Scenarios[i].Name, name)] = write
 		}
 	}
-	for name, write := range files {
-		if err := writeFile(filepath.Join(dir, name), write); err != nil {
-			return err
-		}
-	}
-	return nil
+	return files
 }
+
+// Write writes every result under dir.
+func Write(dir string, results *flood.Results) error {
+	var group errgroup.Group
+	group.SetLimit(filesAtOnce)
+	for name, write := range Files(results) {
+		group.Go(func() error { return writeFile(filepath.Join(dir, name), write) })
+	}
+	return group.Wait()
+}
+
+// filesAtOnce hides the waits for the disk, and holds few large files in memory.
+const filesAtOnce = 4
 
 // ScenariosFolder holds a folder of tables and maps for the baseline and each scenario.
 const ScenariosFolder = "scenarios"
 
 func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer) error {
 	s, scenario := results.Study, &results.Scenarios[index]
-	chance := &grid.Grid{Frame: s.Frame, Values: maskedChance(results, index)}
+	chance := func() *grid.Grid { return &grid.Grid{Frame: s.Frame, Values: maskedChance(results, index)} }
 	files := map[string]func(io.Writer) error{
 		"palt.csv": func(w io.Writer) error {
 			return ord.WritePALT(w, ord.SamplingOf(s.UncertaintyIncluded), ord.Moments{Mean: scenario.AverageAnnualLoss, SD: scenario.StandardDeviation})
@@ -57,8 +68,8 @@ func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer)
 		},
 		"buildings.csv":         func(w io.Writer) error { return writeBuildingsCSV(w, results, scenario) },
 		"buildings.geojson":     func(w io.Writer) error { return writeBuildingsGeoJSON(w, results, scenario) },
-		"flood_probability.asc": chance.Write,
-		"flood_probability.tif": func(w io.Writer) error { return chance.WriteTIFF(w, s.System) },
+		"flood_probability.asc": func(w io.Writer) error { return chance().Write(w) },
+		"flood_probability.tif": func(w io.Writer) error { return chance().WriteTIFF(w, s.System) },
 	}
 	if s.System != nil && s.System.WKT != "" {
 		files["flood_probability.prj"] = func(w io.Writer) error {

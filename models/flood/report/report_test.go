@@ -113,18 +113,16 @@ func checkGrid(t *testing.T, results *flood.Results, file func(string) string) {
 }
 
 func checkSeals(t *testing.T, results *flood.Results, _ func(string) string) {
-	set := func(state client.State, dispute *client.Dispute) string {
+	set := func(state client.State) string {
 		for _, scenario := range results.Scenarios {
 			for i := range scenario.Jobs {
 				scenario.Jobs[i].ID, scenario.Jobs[i].State = "1", client.Sealed
 			}
 		}
-		flows := &results.Scenarios[0].Jobs[0]
-		flows.State, flows.Dispute = state, dispute
+		results.Scenarios[0].Jobs[0].State = state
 		return report.Caveat(results)
 	}
-	if set(client.Sealed, nil) != "" || !strings.Contains(set(client.Screened, nil), "screened") ||
-		!strings.Contains(set(client.Sealed, new(client.Dispute)), "disputed") {
+	if set(client.Sealed) != "" || !strings.Contains(set(client.Screened), "screened") {
 		t.Error("one job that is not sealed must mark the whole study")
 	}
 }
@@ -150,5 +148,34 @@ func TestMoney(t *testing.T) {
 		if got != want {
 			t.Errorf("%s, want %s", got, want)
 		}
+	}
+}
+
+func TestAScenariosOwnPageTellsOfNoOther(t *testing.T) {
+	t.Parallel()
+	const levee = "levee = [{line = [[50, 550], [1550, 550]], raise = 1}]\n"
+	results := run(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'dyke'\n"+levee+"[[scenario]]\nname = 'stilts'\nraise_floors = 0.125\n"+levee))
+	for i := range results.Scenarios {
+		var page strings.Builder
+		if err := report.WriteScenarioPage(&page, results, i); err != nil {
+			t.Fatal(err)
+		}
+		for j, s := range results.Scenarios {
+			for _, secret := range []string{s.Name + "-", ">" + s.Name + "<", report.Money("USD").Exact(s.AverageAnnualLoss), s.YearsJob().ResultHash.String()} {
+				if strings.Contains(page.String(), secret) != (i == j) {
+					t.Errorf("the page of %s should tell %q: %v", results.Scenarios[i].Name, secret, i == j)
+				}
+			}
+		}
+	}
+}
+
+func TestThePageLeadsWithTheRecordsRange(t *testing.T) {
+	t.Parallel()
+	results := run(t, brook.New().Replace("study.toml", "log_sd", "record_years = 30\nlog_sd"))
+	page, baseline, money := write(t, results)(report.PageFile), results.Scenarios[0], report.Money("USD")
+	low, best := strings.Index(page, money.Short(baseline.Range.Low)), strings.Index(page, money.Short(baseline.AverageAnnualLoss))
+	if low < 0 || low > best || !strings.Contains(page, "has 30 years") {
+		t.Errorf("the range is at byte %d, and the estimate at %d", low, best)
 	}
 }

@@ -63,7 +63,8 @@ func (l *loader) checkPond(river *hydro.River, pond hydro.Pond, inlet int, highe
 // apart returns the distance between two cells, in cells.
 func (s *Study) apart(a, b int) float64 {
 	columns := s.Frame.Columns
-	return math.Hypot(float64(a%columns-b%columns), float64(a/columns-b/columns))
+	across, down := a%columns-b%columns, a/columns-b/columns
+	return math.Sqrt(float64(across*across + down*down))
 }
 
 // Place returns the coordinates of a cell's centre, for a message.

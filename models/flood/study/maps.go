@@ -123,6 +123,8 @@ func (l *loader) mapFrame() (err error) {
 	rows := cells(all.North - all.South)
 	l.Frame = grid.Frame{Columns: int(cells(all.East - all.West)), Rows: int(rows), West: all.West, South: all.North - float64(rows*cell), CellSize: cell}
 
+	l.Flow, l.baseline.Peaks.Mapped = Unit{"years", 1}, true
+
 	switch {
 	case l.System == nil:
 		l.Length = l.elevation

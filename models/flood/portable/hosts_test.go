@@ -1,0 +1,40 @@
+package portable
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// onTheHost is the packages whose results reach a study's contracts or figures without passing through the sandbox.
+var onTheHost = []string{"", "/crs", "/grid", "/layer", "/ord", "/portable", "/report", "/study", "/table"}
+
+var (
+	fused = regexp.MustCompile(`\((\S+\.go:\d+)\)\s+FN?M(?:ADD|SUB)[DS]\b`)
+	// inexact finds the functions of package math that are not defined to the last bit.
+	inexact = regexp.MustCompile(`\((\S+\.go:\d+)\)\s+CALL\s+math\.(?:arch)?(?i:exp|log|pow\b|sin|cos|tan|asin|acos|atan|hypot|cbrt|gamma|lgamma|erf)`)
+)
+
+func TestNothingOnTheHostDependsOnTheProcessor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles for arm64")
+	}
+	args := []string{"build", "-gcflags=-S"}
+	for _, name := range onTheHost {
+		args = append(args, "github.com/tidepool-compute/tidepool/models/flood"+name)
+	}
+	build := exec.Command("go", args...)
+	build.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0")
+	assembly, err := build.CombinedOutput()
+	if err != nil || !strings.Contains(string(assembly), "FMULD") {
+		t.Fatalf("%v: %.1000s", err, assembly)
+	}
+	for _, match := range fused.FindAllSubmatch(assembly, -1) {
+		t.Errorf("%s: arm64 fuses a product into a sum; wrap the product in float64()", match[1])
+	}
+	for _, match := range inexact.FindAllSubmatch(assembly, -1) {
+		t.Errorf("%s: this function of package math differs between processors; use package portable", match[1])
+	}
+}

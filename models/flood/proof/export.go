@@ -1,0 +1,161 @@
+package proof
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/report"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// downloads at once hide the round trips of a study's many small jobs.
+const downloads = 4
+
+// Fetch writes a sealed job's export, as a pool's client does.
+type Fetch func(ctx context.Context, job string, w io.Writer) error
+
+// Export writes the export of the study at studyPath, whose run on a pool left its
+// results in resultsDir. It rebuilds every link first, so what it writes will verify.
+func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetch Fetch) (*flood.Results, error) {
+	saved, savedText, err := readResults(resultsDir)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := study.Load(studyPath, study.WithYears(saved.YearsOverride))
+	if err != nil {
+		return nil, err
+	}
+	dir, err := os.MkdirTemp("", "tidepool-export-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	jobs := newSealedJobs(dir, nil)
+	defer jobs.close()
+	if err := jobs.download(ctx, saved.Jobs(), fetch); err != nil {
+		return nil, err
+	}
+
+	results, err := jobs.rebuild(ctx, loaded)
+	if err == nil {
+		err = compareFigures(report.ResultsFile, report.Files(results)[report.ResultsFile], bytes.NewReader(savedText))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the study or its results have changed since it was run; run it again, then export it (%w)", err)
+	}
+	return results, pack(w, results, jobs)
+}
+
+func readResults(dir string) (results *flood.Results, text []byte, err error) {
+	path := filepath.Join(dir, report.ResultsFile)
+	if text, err = os.ReadFile(path); errors.Is(err, os.ErrNotExist) {
+		return nil, nil, fmt.Errorf("there is no %s; run the study on a pool first, or name its folder with --results", path)
+	}
+	if results = new(flood.Results); err == nil {
+		err = json.Unmarshal(text, results)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if caveat := report.Caveat(results); caveat != "" {
+		return nil, nil, fmt.Errorf("only a study that a pool has sealed can be exported. %s", caveat)
+	}
+	return results, text, nil
+}
+
+func (s *sealedJobs) download(ctx context.Context, jobs []flood.JobRecord, fetch Fetch) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(downloads)
+	for _, job := range jobs {
+		group.Go(func() error {
+			file, err := os.Create(s.path(filepath.Base(job.Label)))
+			if err == nil {
+				err = errors.Join(fetch(ctx, job.ID, file), file.Close())
+			}
+			if err != nil {
+				return fmt.Errorf("%s: %w", job.Label, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// packer writes an archive's parts.
+type packer struct {
+	*zip.Writer
+	compressed int64
+}
+
+func pack(w io.Writer, results *flood.Results, jobs *sealedJobs) (err error) {
+	p, m := packer{Writer: zip.NewWriter(w)}, manifest{Method: Method, Years: results.YearsOverride}
+	for _, source := range results.Study.Sources {
+		file := rawFile{Name: source.Name, Part: m.partFor(source.Name)}
+		hash := sha256.New()
+		if err := p.addFile(file.Part, source.Path, hash); err != nil {
+			return err
+		}
+		hash.Sum(file.Hash[:0])
+		m.Files = append(m.Files, file)
+	}
+	for _, job := range results.Jobs() {
+		if err := p.addFile(jobPart(job.Label), jobs.path(job.Label), io.Discard); err != nil {
+			return err
+		}
+	}
+	texts := report.Files(results)
+	texts[manifestPart] = func(w io.Writer) error {
+		encoder := json.NewEncoder(w)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(m)
+	}
+	for _, name := range slices.Sorted(maps.Keys(texts)) {
+		if err := p.add(name, zip.Deflate, texts[name]); err != nil {
+			return err
+		}
+	}
+	return p.Close()
+}
+
+func (p *packer) add(name string, method uint16, write func(io.Writer) error) error {
+	// ZIP's first day, so that a study always gives the same file.
+	part, err := p.CreateHeader(&zip.FileHeader{Name: name, Method: method, Modified: time.Date(1980, 1, 1, 0, 0, 0, 0, time.UTC)})
+	if err != nil {
+		return err
+	}
+	return write(part)
+}
+
+func (p *packer) addFile(name, path string, also io.Writer) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	method := zip.Store
+	if p.compressed+info.Size() <= freeBytes {
+		method, p.compressed = zip.Deflate, p.compressed+info.Size()
+	}
+	return p.add(name, method, func(w io.Writer) error {
+		_, err := io.Copy(io.MultiWriter(w, also), file)
+		return err
+	})
+}

@@ -1,0 +1,48 @@
+package proof
+
+import (
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// The parts of an export, beside the files of the results folder.
+const (
+	manifestPart = "study.json"
+	filesFolder  = "files/"
+	jobsFolder   = "jobs/"
+)
+
+// Raw files and jobs may unpack to freeBytes and maxInflation times the export's size.
+// The writer compresses no more than freeBytes of them, so no honest export looks like a bomb.
+const freeBytes, maxInflation = 1 << 30, 20
+
+// manifest says how to find the raw files.
+type manifest struct {
+	Method int `json:"method"`
+	// Years is what the command line put in place of the study file's, if anything.
+	Years int64     `json:"years,omitempty"`
+	Files []rawFile `json:"files"` // the study file first
+}
+
+type rawFile struct {
+	Name string        `json:"name"` // as the study file has it
+	Part string        `json:"part"`
+	Hash contract.Hash `json:"sha256"`
+}
+
+// partFor keeps a file's name where it can, so that the unpacked folder is a study that runs.
+func (m *manifest) partFor(name string) string {
+	name = path.Clean(strings.ReplaceAll(name, `\`, "/"))
+	taken := slices.ContainsFunc(m.Files, func(f rawFile) bool { return strings.EqualFold(f.Part, filesFolder+name) })
+	if fs.ValidPath(name) && !strings.Contains(name, ":") && !strings.HasPrefix(name, "elsewhere/") && !taken {
+		return filesFolder + name
+	}
+	return fmt.Sprintf("%selsewhere/%d-%s", filesFolder, len(m.Files), strings.ReplaceAll(path.Base(name), ":", "-"))
+}
+
+func jobPart(label string) string { return jobsFolder + label + ".zip" }

@@ -1,0 +1,251 @@
+package proof
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/report"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// maxManifestBytes lists thousands of raw files.
+const maxManifestBytes = 1 << 20
+
+// Study is an export in which every link holds but one, which only running shards can
+// check: that each job's outputs follow from its inputs.
+type Study struct {
+	Results  *flood.Results
+	RawFiles int
+	// Figures are the names of the files that were rebuilt.
+	Figures []string
+
+	dir  string
+	jobs *sealedJobs
+}
+
+// Job returns the export of one of Results.Jobs.
+func (s *Study) Job(label string) *bundle.Export { return s.jobs.opened[label] }
+
+// Close deletes what Open unpacked.
+func (s *Study) Close() error {
+	s.jobs.close()
+	return os.RemoveAll(s.dir)
+}
+
+// Open rebuilds a study's export from its raw files, or returns a *LinkError for the first
+// link that fails. One key must have signed all jobs: pinned, unless that is nil.
+func Open(ctx context.Context, path string, pinned bundle.PublicKey) (*Study, error) {
+	a, err := openArchive(path)
+	if err != nil {
+		return nil, err
+	}
+	defer a.Close()
+	dir, err := os.MkdirTemp("", "tidepool-verify-")
+	if err != nil {
+		return nil, err
+	}
+	s := &Study{dir: dir, jobs: newSealedJobs(dir, pinned)}
+	if err := s.rebuild(ctx, a); err != nil {
+		_ = s.Close() // the broken link matters more
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Study) rebuild(ctx context.Context, a *archive) error {
+	loaded, err := s.load(a)
+	if err != nil {
+		return err
+	}
+	s.RawFiles = len(loaded.Sources)
+	var labels []string
+	for _, name := range slices.Sorted(maps.Keys(a.unused)) {
+		if label := strings.TrimSuffix(path.Base(name), ".zip"); name == jobPart(label) && filepath.IsLocal(label) && !strings.ContainsAny(label, `\:`) {
+			if err := a.unpack(name, s.jobs.path(label), io.Discard); err != nil {
+				return &LinkError{"job " + label, err}
+			}
+			labels = append(labels, label)
+		}
+	}
+	if s.Results, err = s.jobs.rebuild(ctx, loaded); err != nil {
+		return err
+	}
+	for _, label := range labels {
+		if s.Job(label) == nil {
+			return broken("job "+label, "the study has no such job")
+		}
+		if first := s.Results.Jobs()[0].Label; !bytes.Equal(s.Job(label).Seal.PoolKey, s.Job(first).Seal.PoolKey) {
+			return broken("job "+label, "another key signed it than signed %s", first)
+		}
+	}
+	return s.checkFigures(a)
+}
+
+// load reads the study from the export's raw files, and from no others.
+func (s *Study) load(a *archive) (*study.Study, error) {
+	m, err := a.manifest()
+	if err != nil {
+		return nil, &LinkError{manifestPart, err}
+	}
+	paths := map[string]string{}
+	for i, file := range m.Files {
+		hash := sha256.New()
+		paths[file.Name] = filepath.Join(s.dir, "raw-"+strconv.Itoa(i))
+		if err := a.unpack(file.Part, paths[file.Name], hash); err != nil {
+			return nil, &LinkError{"raw file " + file.Name, err}
+		}
+		if contract.Hash(hash.Sum(nil)) != file.Hash {
+			return nil, broken("raw file "+file.Name, "it was changed: its hash is not the one in %s", manifestPart)
+		}
+	}
+	loaded, err := study.LoadFrom(m.Files[0].Name, func(name string) string { return paths[name] }, study.WithYears(m.Years))
+	if err != nil {
+		return nil, &LinkError{"raw files", err}
+	}
+	if len(loaded.Sources) != len(m.Files) {
+		return nil, broken(manifestPart, "it lists %d raw files, but the study reads %d", len(m.Files), len(loaded.Sources))
+	}
+	return loaded, nil
+}
+
+func (s *Study) checkFigures(a *archive) error {
+	files := report.Files(s.Results)
+	s.Figures = slices.Sorted(maps.Keys(files))
+	for _, name := range s.Figures {
+		part, err := a.take(name)
+		if err != nil {
+			return &LinkError{"figures in " + name, err}
+		}
+		err = compareFigures(name, files[name], part)
+		if _ = part.Close(); err != nil {
+			return err
+		}
+	}
+	for name := range a.unused {
+		return broken(strconv.Quote(name), "it is no part of a study's export, so nothing vouches for it")
+	}
+	return nil
+}
+
+// compareFigures quotes the first place where a stated file is not what write gives.
+func compareFigures(name string, write func(io.Writer) error, stated io.Reader) error {
+	var rebuilt bytes.Buffer
+	if err := write(&rebuilt); err != nil {
+		return &LinkError{"figures in " + name, err}
+	}
+	const around = 40
+	want := rebuilt.Bytes()
+	got, err := io.ReadAll(io.LimitReader(stated, int64(len(want)+around)))
+	if bytes.Equal(got, want) && err != nil {
+		return &LinkError{"figures in " + name, err}
+	} else if bytes.Equal(got, want) {
+		return nil
+	}
+	at := 0
+	for at < min(len(got), len(want)) && got[at] == want[at] {
+		at++
+	}
+	from := max(at-around, bytes.LastIndexByte(want[:at], '\n')+1)
+	excerpt := func(text []byte) []byte {
+		line, _, _ := bytes.Cut(text[from:min(at+around, len(text))], []byte("\n"))
+		return bytes.TrimSpace(line)
+	}
+	return broken("figures in "+name, "line %d has %#q, but the raw files and the jobs give %#q", 1+bytes.Count(want[:at], []byte("\n")), excerpt(got), excerpt(want))
+}
+
+// archive hands out each part of a ZIP file once.
+type archive struct {
+	*zip.ReadCloser
+	unused map[string]*zip.File
+	room   uint64 // left for unpacking
+}
+
+func openArchive(path string) (*archive, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := zip.OpenReader(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s is truncated, or is not a study's export: %w", path, err)
+	}
+	a := &archive{reader, map[string]*zip.File{}, freeBytes + maxInflation*uint64(info.Size())}
+	for _, file := range reader.File {
+		if a.unused[file.Name] != nil {
+			return nil, errors.Join(broken(strconv.Quote(file.Name), "it appears twice"), reader.Close())
+		}
+		if !strings.HasSuffix(file.Name, "/") || file.UncompressedSize64 > 0 { // tools add an entry for a folder
+			a.unused[file.Name] = file
+		}
+	}
+	return a, nil
+}
+
+func (a *archive) take(name string) (io.ReadCloser, error) {
+	file := a.unused[name]
+	if file == nil {
+		return nil, errors.New("it is missing")
+	}
+	delete(a.unused, name)
+	return file.Open()
+}
+
+// unpack copies a part to a path of the caller's choice. The ZIP reader never yields more than a part declares.
+func (a *archive) unpack(name, to string, also io.Writer) error {
+	if file := a.unused[name]; file != nil {
+		if file.UncompressedSize64 > a.room {
+			return fmt.Errorf("it is a compression bomb: it would unpack to %d bytes", file.UncompressedSize64)
+		}
+		a.room -= file.UncompressedSize64
+	}
+	part, err := a.take(name)
+	if err != nil {
+		return err
+	}
+	defer part.Close()
+	file, err := os.Create(to)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.MultiWriter(file, also), part)
+	return errors.Join(err, file.Close())
+}
+
+func (a *archive) manifest() (m manifest, err error) {
+	part, err := a.take(manifestPart)
+	if err != nil {
+		return m, fmt.Errorf("%w, so this is not a study's export; for one job's, use tidepool replay", err)
+	}
+	defer part.Close()
+	text, err := io.ReadAll(io.LimitReader(part, maxManifestBytes))
+	if err != nil {
+		return m, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	switch err := decoder.Decode(&m); {
+	case m.Method > Method:
+		return m, fmt.Errorf("method %d needs a later release of Tidepool: this one knows method %d", m.Method, Method)
+	case err != nil:
+		return m, err
+	case m.Method != Method || len(m.Files) == 0 || decoder.More():
+		return m, errors.New("it must hold one object, with a method and a study file")
+	}
+	return m, nil
+}

@@ -1,0 +1,148 @@
+// Package proof writes a study's export, and checks one.
+//
+//	raw files ─ inputs ─ jobs ─ outputs ─ further inputs … ─ figures
+//
+// A job's own export shows that its outputs follow from its inputs. The other links are
+// checked by running the study again from the raw files, with a runner that computes
+// nothing: it compares each job that the study makes with the sealed one, and hands
+// back the sealed outputs. What comes out must be the export's figures, byte for byte.
+// docs/spec-flood.md defines the file.
+package proof
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// Method is the version of all that turns raw files into inputs, and outputs into
+// figures. An export names its method, and every later release must rebuild it
+// with the same bytes. The frozen export in testdata holds this one to that.
+const Method = 1
+
+// earlierKernels lists the hashes of the method's released kernels, but for the present
+// one. An export carries its kernel, and is believed only if that is one of ours.
+var earlierKernels = []string{}
+
+// A LinkError says which link of the chain is broken.
+type LinkError struct {
+	Link string // such as "raw file terrain.asc", or "figures in report.html"
+	Err  error
+}
+
+func (e *LinkError) Error() string { return e.Link + ": " + e.Err.Error() }
+
+func (e *LinkError) Unwrap() error { return e.Err }
+
+func broken(link, format string, args ...any) error {
+	return &LinkError{link, fmt.Errorf(format, args...)}
+}
+
+// sealedJobs is a flood.Runner that finds each job among exports.
+type sealedJobs struct {
+	dir    string // holds LABEL.zip for each
+	pinned bundle.PublicKey
+
+	mu     sync.Mutex
+	opened map[string]*bundle.Export
+}
+
+func newSealedJobs(dir string, pinned bundle.PublicKey) *sealedJobs {
+	return &sealedJobs{dir: dir, pinned: pinned, opened: map[string]*bundle.Export{}}
+}
+
+func (s *sealedJobs) path(label string) string { return filepath.Join(s.dir, label+".zip") }
+
+func (s *sealedJobs) close() {
+	for _, export := range s.opened {
+		_ = export.Close() // it was only read
+	}
+}
+
+// rebuild runs the study on the sealed outputs.
+func (s *sealedJobs) rebuild(ctx context.Context, loaded *study.Study) (results *flood.Results, err error) {
+	// The figures rely on what the kernel's outputs are like, and no shard has yet shown these to be the kernel's.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = broken("the jobs' outputs", "the flood kernel writes none like them (%v)", cause)
+		}
+	}()
+	results, err = flood.Run(ctx, loaded, filepath.Join(s.dir, "rebuilt"), s)
+	if link, ok := errors.AsType[*LinkError](err); ok {
+		return nil, link
+	} else if err != nil {
+		return nil, &LinkError{"the jobs' outputs", err}
+	}
+	return results, nil
+}
+
+// Run implements flood.Runner.
+func (s *sealedJobs) Run(_ context.Context, job *flood.Job) error {
+	export, err := bundle.Open(s.path(job.Label), s.pinned)
+	if errors.Is(err, fs.ErrNotExist) {
+		return broken("job "+job.Label, "it is missing")
+	} else if err != nil {
+		return &LinkError{"job " + job.Label, err}
+	}
+	s.mu.Lock()
+	s.opened[job.Label] = export
+	s.mu.Unlock()
+	if err := compare(job, export); err != nil {
+		return err
+	}
+	job.File.Contract = export.Contract // which differs at most in its kernel
+	job.Result = client.Computed(export.Seal.Name, export.Contract, export.Root)
+	job.Result.ID = export.Seal.Job
+	for _, output := range export.Contract.Outputs {
+		if rows := job.Result.Outputs[output.Name].Rows(); export.Contract.Args[0] == sim.Flows && uint64(rows) != export.Contract.Shards {
+			return broken("outputs of job "+job.Label, "%s has %d rows for %d floods", output.Name, rows, export.Contract.Shards)
+		}
+	}
+	return nil
+}
+
+// compare checks that a sealed job is the one that the study makes.
+func compare(job *flood.Job, export *bundle.Export) error {
+	sealed, rebuilt := export.Contract, *job.File.Contract
+	if export.Seal.PoolKey == nil {
+		return broken("job "+job.Label, "no pool signed it")
+	}
+	if kernel := export.Seal.Submitted; kernel != contract.HashOf(flood.Kernel) && !slices.Contains(earlierKernels, kernel.String()) {
+		return broken("kernel of job "+job.Label, "%v is not a flood kernel that this release of Tidepool knows", kernel)
+	}
+	for _, input := range rebuilt.Inputs {
+		if !slices.Contains(sealed.Inputs, input) {
+			return broken(fmt.Sprintf("input %s of job %s", input.Name, job.Label), "the sealed job did not read what %s give", originOf(input.Name))
+		}
+	}
+	if rebuilt.Kernel = sealed.Kernel; rebuilt.Hash() != sealed.Hash() {
+		return broken("contract of job "+job.Label, "the study gives the seed %q, %d shards and the arguments %q, with its own outputs; the sealed job has %q, %d and %q",
+			rebuilt.Seed, rebuilt.Shards, strings.Join(rebuilt.Args, " "), sealed.Seed, sealed.Shards, strings.Join(sealed.Args, " "))
+	}
+	return nil
+}
+
+func originOf(input string) string {
+	if origin, ok := map[string]string{
+		"site":      "the study file, the terrain and the buildings' places",
+		"buildings": "the tables of buildings, curves and occupancy",
+		"depths":    "the floods' outputs, or the flood maps,",
+		"ladder":    "the study's flows and the floods before it",
+		"peaks":     "the study's flows and gauge record",
+	}[input]; ok {
+		return origin
+	}
+	return "the raw files"
+}

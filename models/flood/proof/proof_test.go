@@ -1,0 +1,230 @@
+package proof
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/report"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/replay"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// notary stands in for a pool: it computes each job here, and signs it under its label.
+type notary struct {
+	t    *testing.T
+	jobs sync.Map // of exporttest.Job
+}
+
+func (n *notary) Run(ctx context.Context, job *flood.Job) error {
+	f := job.File
+	runner, err := f.Runner(sandbox.DefaultEngine)
+	if err != nil {
+		return err
+	}
+	defer runner.Close()
+	values, root, err := runner.Kept(ctx)
+	if err != nil {
+		return err
+	}
+	inputs, err := f.Inputs()
+	n.jobs.Store(job.Label, exporttest.Job{Contract: f.Contract, Submitted: f.Submitted, Admitted: f.Admitted, Inputs: inputs, Values: values})
+	job.Result = client.Computed(f.Name, f.Contract, root)
+	job.Result.ID = job.Label
+	return err
+}
+
+func (n *notary) job(label string) exporttest.Job {
+	job, _ := n.jobs.Load(label)
+	return job.(exporttest.Job)
+}
+
+func (n *notary) sign(label string, job exporttest.Job, key ed25519.PrivateKey) []byte {
+	seal, source := job.Seal(n.t), job.Source(n.t, key)
+	seal.Job = label
+	source.Signed = bundle.Sign(key, seal)
+	var file bytes.Buffer
+	if err := bundle.Write(&file, source); err != nil {
+		n.t.Error(err)
+	}
+	return file.Bytes()
+}
+
+func (n *notary) fetch(_ context.Context, label string, w io.Writer) error {
+	_, err := w.Write(n.sign(label, n.job(label), exporttest.Key))
+	return err
+}
+
+// sealed is a study that the notary has run.
+type sealed struct {
+	*notary
+	path, results string
+}
+
+func seal(t *testing.T, site brook.Site, years int64) sealed {
+	t.Helper()
+	s := sealed{&notary{t: t}, site.Write(t), t.TempDir()}
+	loaded, err := study.Load(s.path, study.WithYears(years))
+	if err != nil {
+		t.Fatal(err)
+	}
+	results, err := flood.Run(t.Context(), loaded, s.results, s.notary)
+	if err == nil {
+		err = report.Write(s.results, results)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func (s sealed) export() ([]byte, error) {
+	var file bytes.Buffer
+	_, err := Export(s.t.Context(), &file, s.path, s.results, s.fetch)
+	return file.Bytes(), err
+}
+
+// verify opens an export and, if asked, replays its jobs.
+func verify(t *testing.T, file []byte, replayed bool) (*flood.Results, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "study.zip")
+	if err := os.WriteFile(path, file, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	opened, err := Open(t.Context(), path, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	for _, job := range opened.Results.Jobs() {
+		if !replayed {
+			break
+		}
+		runner, err := replay.Load(opened.Job(job.Label), sandbox.DefaultEngine)
+		if err != nil {
+			return nil, err
+		}
+		err = replay.Check(t.Context(), runner, opened.Job(job.Label).Subtrees, nil)
+		if runner.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return opened.Results, nil
+}
+
+func smallStudy() brook.Site {
+	return brook.New().Replace("study.toml", "log_sd", "sizes = 4\nlog_sd").Replace("study.toml", "years = 2000", "years = 9999")
+}
+
+func TestEveryChangeNamesItsLink(t *testing.T) {
+	t.Parallel()
+	s := seal(t, smallStudy(), 1000)
+	file, err := s.export()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if results, err := verify(t, file, true); err != nil || !results.Sealed || results.Years != 1000 {
+		t.Fatalf("%+v, %v", results, err)
+	}
+	parts := exporttest.Unpack(t, file)
+	expect := func(link string, changed exporttest.Entries) {
+		t.Helper()
+		_, err := verify(t, changed.Pack(t, zip.Store), false)
+		if found, ok := errors.AsType[*LinkError](err); !ok || !strings.HasPrefix(found.Link, link) {
+			t.Errorf("got %v, want a broken link %q", err, link)
+		}
+	}
+	for _, part := range parts {
+		link := "figures in " + part.Name
+		if name, ok := strings.CutPrefix(part.Name, filesFolder); ok {
+			link = "raw file " + name
+		} else if name, ok := strings.CutPrefix(part.Name, jobsFolder); ok {
+			link = "job " + strings.TrimSuffix(name, ".zip")
+		} else if part.Name == manifestPart {
+			continue
+		}
+		expect(link, parts.Flip(part.Name, len(part.Data)/2))
+	}
+
+	// A careful forger mends the manifest too.
+	edited := func(name, old, with string) exporttest.Entries {
+		before := parts.Get(name)
+		after := bytes.Replace(before, []byte(old), []byte(with), 1)
+		mended := strings.Replace(string(parts.Get(manifestPart)), contract.HashOf(before).String(), contract.HashOf(after).String(), 1)
+		return parts.With(manifestPart, []byte(mended)).With(name, after)
+	}
+	const years = "baseline-years"
+	resigned := func(key ed25519.PrivateKey, change func(*exporttest.Job)) exporttest.Entries {
+		job := s.job(years)
+		job.Contract = new(*job.Contract)
+		change(&job)
+		return parts.With(jobPart(years), s.sign(years, job, key))
+	}
+	otherDepths := func(job *exporttest.Job) {
+		job.Inputs, job.Contract.Inputs = maps.Clone(job.Inputs), slices.Clone(job.Contract.Inputs)
+		job.Inputs[sim.DepthsInput] = append([]byte{1}, job.Inputs[sim.DepthsInput][1:]...)
+		at := slices.IndexFunc(job.Contract.Inputs, func(i contract.Input) bool { return i.Name == sim.DepthsInput })
+		job.Contract.Inputs[at].Hash = contract.HashOf(job.Inputs[sim.DepthsInput])
+	}
+	for link, changed := range map[string]exporttest.Entries{
+		"input site of job baseline-flows":      edited("files/terrain.asc", "104.2", "104.3"),
+		"input buildings of job baseline-years": edited("files/buildings.csv", "50000", "60000"),
+		"contract of job baseline-years":        edited("files/study.toml", "seed = 7", "seed = 8"),
+		"contract of job":                       edited(manifestPart, `"years": 1000`, `"years": 2000`),
+		"figures in report.html":                edited("files/study.toml", "seed", "currency = 'EUR'\nseed"),
+		"raw files":                             edited("files/study.toml", `"curves.csv"`, "'"+filepath.Join(filepath.Dir(s.path), "curves.csv")+"'"),
+		manifestPart:                            edited(manifestPart, `"method": 1`, `"method": 2`),
+		"input depths of job baseline-years":    resigned(exporttest.Key, otherDepths),
+		"kernel of job baseline-years":          resigned(exporttest.Key, func(job *exporttest.Job) { job.Submitted = job.Admitted }),
+		"job baseline-years":                    resigned(nil, func(*exporttest.Job) {}),
+		"job baseline-y":                        resigned(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32)), func(*exporttest.Job) {}),
+		"job baseline-extra":                    parts.Without(jobPart("baseline-extra")),
+		"job spare":                             parts.With(jobPart("spare"), parts.Get(jobPart(years))),
+		"figures in results.json":               parts.Without(report.ResultsFile),
+		`"summary.html"`:                        parts.With("summary.html", []byte("No risk")),
+	} {
+		expect(link, changed)
+	}
+}
+
+func TestAStudyThatChangedSinceItsRunIsNotExported(t *testing.T) {
+	t.Parallel()
+	s := seal(t, smallStudy(), 100)
+	path := filepath.Join(filepath.Dir(s.path), "buildings.csv")
+	if err := os.WriteFile(path, []byte(brook.New().Replace("buildings.csv", "50000", "60000")["buildings.csv"]), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.export(); err == nil || !strings.Contains(err.Error(), "run it again") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestFilesFromOutsideTheFolderStayInsideTheArchive(t *testing.T) {
+	var m manifest
+	for _, c := range [][2]string{
+		{`data\dem.tif`, "files/data/dem.tif"}, {"./data/DEM.tif", "files/elsewhere/1-DEM.tif"},
+		{"../dem.tif", "files/elsewhere/2-dem.tif"}, {"/srv/dem.tif", "files/elsewhere/3-dem.tif"}, {`C:\dem.tif`, "files/elsewhere/4-dem.tif"},
+	} {
+		if m.Files = append(m.Files, rawFile{Part: m.partFor(c[0])}); m.Files[len(m.Files)-1].Part != c[1] {
+			t.Errorf("%s went to %s", c[0], m.Files[len(m.Files)-1].Part)
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package report
+
+import (
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/models/flood"
+)
+
+// WriteScenarioPage writes a report that tells of one scenario alone, to go with that
+// scenario's job: whoever is shown the job must not learn of the others.
+func WriteScenarioPage(w io.Writer, results *flood.Results, index int) error {
+	alone, s, scenario := *results, *results.Study, results.Scenarios[index]
+	scenario.Difference, scenario.Jobs = nil, slices.Clone(scenario.Jobs)
+	// Floods that scenarios share bear the name of the first.
+	ownLabel := func(label string) string {
+		if dash := strings.LastIndexByte(label, '-'); dash >= 0 {
+			return scenario.Name + label[dash:]
+		}
+		return label
+	}
+	for i := range scenario.Jobs {
+		job := &scenario.Jobs[i]
+		job.Label, job.DepthsFrom = ownLabel(job.Label), slices.Clone(job.DepthsFrom)
+		for j, label := range job.DepthsFrom {
+			job.DepthsFrom[j] = ownLabel(label)
+		}
+	}
+	s.Scenarios, alone.Study, alone.Scenarios = s.Scenarios[index:index+1], &s, []flood.Scenario{scenario}
+	return writePage(w, &alone)
+}
