@@ -26,6 +26,7 @@ type Submission struct {
 	Assurance string                   `json:"assurance,omitempty"`
 	Timeout   string                   `json:"timeout,omitempty"`
 	Group     string                   `json:"group,omitempty"`
+	Vouched   bool                     `json:"vouched,omitempty"`
 	Inputs    map[string]contract.Hash `json:"inputs,omitempty"`
 	// InputKinds names the inputs whose hash is that of an index.
 	InputKinds map[string]contract.Kind `json:"input_kinds,omitempty"`
@@ -126,7 +127,7 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) Submission {
 		Name: file.Name, Kernel: contract.HashOf(file.Submitted), Args: terms.Args, Seed: new(Scalar(terms.Seed)),
 		Shards: terms.Shards, Limits: Limits{Memory: Scalar(fmt.Sprint(terms.MemoryBytes))},
 		Inputs: map[string]contract.Hash{}, InputKinds: map[string]contract.Kind{}, Outputs: map[string]Output{},
-		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group,
+		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group, Vouched: file.Vouched,
 		SubmitOptions: options,
 	}
 	for _, input := range terms.Inputs {

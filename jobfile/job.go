@@ -34,6 +34,7 @@ type Spec struct {
 	Assurance string
 	Timeout   time.Duration
 	Group     string
+	Vouched   bool
 
 	// Kernel is the WebAssembly module, as its compiler wrote it.
 	Kernel      []byte
@@ -52,11 +53,12 @@ type Spec struct {
 
 // Job is all that is needed to run or submit a job.
 type Job struct {
-	// These four are no part of the contract.
+	// These five are no part of the contract.
 	Name      string
 	Assurance string
 	Timeout   time.Duration
 	Group     string // keeps the job to a named group of machines
+	Vouched   bool   // asks for a vouched machine's vote on every block
 
 	Contract            *contract.Contract
 	Submitted, Admitted []byte
@@ -72,6 +74,7 @@ func New(spec Spec) (*Job, error) {
 		Assurance:  cmp.Or(spec.Assurance, DefaultAssurance),
 		Timeout:    cmp.Or(spec.Timeout, DefaultTimeout),
 		Group:      spec.Group,
+		Vouched:    spec.Vouched,
 		Submitted:  spec.Kernel,
 		InputPaths: spec.InputPaths,
 		Contract:   spec.Outline(),

@@ -50,7 +50,7 @@ func parse(text []byte, dir string) (spec Spec, kernelPath string, err error) {
 		return Spec{}, "", err
 	}
 	top := table{values: values, err: &err}
-	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "inputs", "whole_inputs", "limits", "outputs")
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs")
 	top.require("kernel", "seed", "shards", "outputs")
 	limits := top.table("limits")
 	limits.allow("memory")
@@ -59,6 +59,7 @@ func parse(text []byte, dir string) (spec Spec, kernelPath string, err error) {
 		Assurance:   top.text("assurance"),
 		Timeout:     readTimeout(top),
 		Group:       top.text("group"),
+		Vouched:     top.flag("vouched"),
 		Args:        top.texts("args"),
 		Seed:        readSeed(top),
 		Shards:      top.count("shards", contract.MaxShards),

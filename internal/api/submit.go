@@ -96,7 +96,7 @@ func orderFor(submission client.Submission) (*schema.Order, error) {
 	return &schema.Order{
 		Key: submission.Key, SubmittedKernel: submission.Kernel[:], Assurance: assurance,
 		TimeoutMs: uint64(max(timeout.Milliseconds(), 1)),
-		Group:     submission.Group, MaxBlock: submission.MaxBlock,
+		Group:     submission.Group, Vouched: submission.Vouched, MaxBlock: submission.MaxBlock,
 	}, checkText("group", submission.Group)
 }
 
