@@ -67,6 +67,9 @@ func (l *Ledger) raiseAssurance(j *Job) error {
 	if !j.Screening() {
 		return nil
 	}
+	if j.record.VotesDropped {
+		return refuse("job %s was screened so many jobs ago that its votes are gone: submit it again at standard assurance", JobName(j.ID()))
+	}
 	j.record.Order.Assurance = schema.Assurance_ASSURANCE_STANDARD
 	j.record.State, j.record.Ended, j.record.Result = schema.State_STATE_RUNNING, 0, nil
 	for _, p := range j.pages {

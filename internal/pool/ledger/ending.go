@@ -100,11 +100,41 @@ func (l *Ledger) end(j *Job, state schema.State) {
 		l.dropVotes(j)
 	}
 
+	if j.Open() && l.RulesVersion() >= 2 {
+		l.forgetOldestIdle(j)
+	}
 	l.weighIfSealed(j)
 	for l.recheckBlocks > l.rules.RecheckBlocks {
 		oldest := l.remembered[slices.IndexFunc(l.remembered, (*Job).Sealed)]
 		if l.dropVotes(oldest); oldest.Deleted() {
 			oldest.bury()
+		}
+	}
+}
+
+// mostIdleJobs bounds the ended jobs that can be made to run again, however small they are.
+const mostIdleJobs = 3000
+
+// forgetOldestIdle bounds the votes that are kept for jobs which might be made to run again: those that
+// are screened, and those that timed out. The oldest lose their votes and their blocks' values, but
+// never the one that has just ended. A screened job keeps its outputs.
+func (l *Ledger) forgetOldestIdle(newest *Job) {
+	blocks := newest.blocks
+	for _, j := range slices.Backward(slices.Clone(l.open)) {
+		if j.Running() || j == newest {
+			continue
+		}
+		switch blocks += max(j.blocks, l.rules.RecheckBlocks/mostIdleJobs); {
+		case blocks <= l.rules.RecheckBlocks:
+		case j.isScreened():
+			l.open = unlist(l.open, j)
+			l.dropValues(j)
+			l.dropVotes(j)
+		default:
+			ended := j.record.Ended
+			j.record.WorkKept = false
+			l.end(j, j.record.State)
+			j.record.Ended = ended
 		}
 	}
 }

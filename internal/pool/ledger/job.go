@@ -62,10 +62,12 @@ func (j *Job) Sealed() bool { return j.record.State == schema.State_STATE_SEALED
 
 // Open reports whether the job is running or can be made to run again, and so keeps its blocks' values for folding.
 func (j *Job) Open() bool {
-	return j.Running() || j.record.State == schema.State_STATE_SCREENED || j.record.WorkKept
+	return j.Running() || j.isScreened() && !j.record.VotesDropped || j.record.WorkKept
 }
 
-func (j *Job) mayHaveResult() bool { return j.Open() || j.Sealed() }
+func (j *Job) isScreened() bool { return j.record.State == schema.State_STATE_SCREENED }
+
+func (j *Job) mayHaveResult() bool { return j.Open() || j.Sealed() || j.isScreened() }
 
 // Job returns the job with an id, or nil. A deleted job keeps little: see [Job.bury].
 func (l *Ledger) Job(id uint64) *Job { return l.jobsByID[id] }

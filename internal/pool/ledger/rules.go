@@ -14,7 +14,8 @@ type Rules struct {
 	// right to vote again. It doubles with each further verdict.
 	ProbationShards uint64
 	// RecheckBlocks bounds the blocks of sealed jobs whose votes are remembered,
-	// at about 100 bytes each. The oldest jobs' votes go first.
+	// at about 100 bytes each. The oldest jobs' votes go first. Screened and timed-out
+	// jobs keep as many again.
 	RecheckBlocks int
 }
 
