@@ -134,7 +134,11 @@ func (p *Pool) submit(ctx context.Context, job *Job) error {
 		}
 	}
 	f := job.File
-	key := contract.HashOf(fmt.Appendf(random, " %v %q %q", f.Contract.Hash(), f.Assurance, f.Group))
+	terms := fmt.Appendf(random, " %v %q %q", f.Contract.Hash(), f.Assurance, f.Group)
+	if f.Vouched {
+		terms = append(terms, " vouched"...)
+	}
+	key := contract.HashOf(terms)
 	job.Result, err = p.Client.Submit(ctx, f, client.SubmitOptions{Key: key.String()[:32], Labels: []string{"flood"}})
 	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 		return fmt.Errorf("%w; run the study again, which repeats no job", unknown.Err)

@@ -23,9 +23,6 @@ type Worker struct {
 // OwnerName returns the name of whoever answers for the worker.
 func (w *Worker) OwnerName() string { return w.owner.Name }
 
-// OwnerCatches returns the standing verdicts against all its owner's workers.
-func (w *Worker) OwnerCatches() uint32 { return w.owner.Catches }
-
 // Worker returns the worker with an id, or nil.
 func (l *Ledger) Worker(id WorkerID) *Worker {
 	if id == 0 || int(id) > len(l.workers) {

@@ -79,6 +79,7 @@ type PoolUse struct {
 	Assurance string `toml:"assurance,omitempty"`
 	Timeout   string `toml:"timeout,omitempty"`
 	Group     string `toml:"group,omitempty"`
+	Vouched   bool   `toml:"vouched,omitempty"`
 }
 
 // stretch is part of one edge of the terrain.
