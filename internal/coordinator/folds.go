@@ -57,12 +57,7 @@ func (f *folds) run(c *contract.Contract, source valueSource, folders int) error
 			bytes.Add(int64(len(values[i])))
 		}
 	}
-	var others sync.WaitGroup
-	for range min(folders, len(f.plans)*len(f.plans[0].Pieces)/piecesPerFolder) - 1 {
-		others.Go(fold)
-	}
-	fold()
-	others.Wait()
+	inParallel(min(folders, len(f.plans)*len(f.plans[0].Pieces)/piecesPerFolder), fold)
 
 	if at := slices.IndexFunc(errs, func(err error) bool { return err != nil }); at >= 0 {
 		f.failed = f.plans[at]
@@ -70,6 +65,16 @@ func (f *folds) run(c *contract.Contract, source valueSource, folders int) error
 	}
 	f.values = values[:min(int(taken.Load()), len(values))]
 	return nil
+}
+
+// inParallel runs work on so many goroutines, of which the caller's is always one.
+func inParallel(goroutines int, work func()) {
+	var others sync.WaitGroup
+	for range goroutines - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
 }
 
 // propose calls done with the outcome of the last of its entries.

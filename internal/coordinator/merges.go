@@ -3,8 +3,7 @@ package coordinator
 import (
 	"errors"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
@@ -44,12 +43,14 @@ func (r *reign) planMerges(s *sealer) *folding {
 
 	p, merges, errs := r.takePermit(), make([]*schema.Merge, len(plans)), make([]error, len(plans))
 	run := func(source valueSource) error {
-		var mergers errgroup.Group
-		mergers.SetLimit(max(1, min(2*r.config.Folders, mergingBytes/reduce.MaxEncodedBytes(c, plans[0].Span))))
-		for i, plan := range plans {
-			mergers.Go(func() error { merges[i], errs[i] = merge(c, source, plan, p.stamp); return nil })
-		}
-		return mergers.Wait()
+		mergers := min(2*r.config.Folders, len(plans), mergingBytes/reduce.MaxEncodedBytes(c, plans[0].Span))
+		var taken atomic.Int64
+		inParallel(mergers, func() {
+			for i := int(taken.Add(1) - 1); i < len(plans); i = int(taken.Add(1) - 1) {
+				merges[i], errs[i] = merge(c, source, plans[i], p.stamp)
+			}
+		})
+		return nil
 	}
 	propose := func(done func(ledger.Outcome)) {
 		if at := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, reduce.ErrOverflow) }); at >= 0 {

@@ -81,33 +81,31 @@ func newStamps(l *ledger.Ledger) stamps {
 
 // A permit lets its holder put objects under one stamp.
 type permit struct {
-	stamp  uint64
-	voters []uint64
+	stamp uint64
+	disks []uint64
 }
 
 func (r *reign) takePermit() permit {
 	r.stamps.used = true
 	r.stamps.inUse[r.stamps.current]++
-	return permit{r.stamps.current, voterIDs(r.log.Status())}
+	return permit{r.stamps.current, diskIDs(r.log.Status())}
 }
 
 // returnPermit must be followed at once by the proposal that names the objects,
 // which then comes before any higher floor in the log.
 //
-// It reports whether the objects can still be taken as safe. They cannot if the voters
+// It reports whether the objects can still be taken as safe. They cannot if the members
 // have changed: a disk that had them may have been emptied, and have caught up without them.
 func (r *reign) returnPermit(p permit) (safe bool) {
 	if r.stamps.inUse[p.stamp]--; r.stamps.inUse[p.stamp] == 0 {
 		delete(r.stamps.inUse, p.stamp)
 	}
-	return slices.Equal(p.voters, voterIDs(r.log.Status()))
+	return slices.Equal(p.disks, diskIDs(r.log.Status()))
 }
 
-func voterIDs(status replica.Status) (ids []uint64) {
+func diskIDs(status replica.Status) (ids []uint64) {
 	for _, member := range status.Members {
-		if member.Voter {
-			ids = append(ids, member.ID)
-		}
+		ids = append(ids, member.ID)
 	}
 	return ids
 }

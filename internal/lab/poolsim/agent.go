@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -16,7 +18,9 @@ type agent struct {
 	number   int
 	instance uint64
 	// lies is the share of its answers that are wrong.
-	lies         float64
+	lies float64
+	// A sleeper is honest but on screening jobs with large values, whose wrong blocks are then merged.
+	sleeper      bool
 	stalledUntil time.Duration
 	off          int
 
@@ -113,7 +117,9 @@ func (a *agent) handle(frame *wire.ToAgent) {
 		}
 	}
 	for _, ack := range frame.Acks {
-		a.takeAck(ack)
+		if a.takeAck(ack); a.session == nil {
+			return
+		}
 	}
 	for _, block := range frame.Cancelled {
 		a.leases = slices.DeleteFunc(a.leases, func(l *wire.Lease) bool { return l.Block.Key() == block.Key() })
@@ -131,15 +137,42 @@ func (a *agent) answerTo(block *wire.Block) int {
 func (a *agent) takeAck(ack *wire.Ack) {
 	at := a.answerTo(ack.Block)
 	if at < 0 {
+		if ack.Outcome == wire.Ack_OUTCOME_SEND_VALUE {
+			a.session.send(&wire.Event{Released: []*wire.Block{ack.Block}})
+		}
 		return
 	}
 	switch answer := a.answers[at]; ack.Outcome {
 	case wire.Ack_OUTCOME_DONE:
 		a.answers, a.settled = slices.Delete(a.answers, at, at+1), append(a.settled, answer)
 	case wire.Ack_OUTCOME_SEND_VALUE:
-		a.send(answer, true)
+		a.sendPieces(at, ack)
 	case wire.Ack_OUTCOME_RETRY:
 		a.after(time.Duration(ack.RetryAfterMs)*time.Millisecond, func() { a.send(answer, a.f.inline) })
+	}
+}
+
+// sendPieces may break off half way, or never send anything and lose the value for good.
+func (a *agent) sendPieces(at int, ack *wire.Ack) {
+	s, packed := a.f.s, wire.Pack(a.answers[at].Value)
+	end := min(ack.Offset+ack.Length, uint64(len(packed)))
+	send := func(from, to uint64) {
+		a.session.send(&wire.Event{Pieces: []*wire.Piece{{Block: ack.Block, Size: uint64(len(packed)), Offset: from, Data: packed[from:to]}}})
+	}
+	switch half := (ack.Offset + end) / 2; {
+	case ack.Length == 0:
+		a.send(a.answers[at], true)
+	case !s.healed && s.chance(0.03):
+		s.count("voter vanished with its value")
+		a.answers = slices.Delete(a.answers, at, at+1)
+		a.restart(s.outage())
+	case !s.healed && s.chance(0.05):
+		s.count("upload broken off")
+		send(ack.Offset, half)
+		a.disconnect()
+	default:
+		send(ack.Offset, half)
+		send(half, end)
 	}
 }
 
@@ -172,10 +205,10 @@ func (a *agent) work() {
 
 func (a *agent) finish(lease *wire.Lease, span reduce.Block) {
 	var skew int64
-	if a.f.s.chance(a.lies) {
+	job := a.f.analystOf(lease.Block.Job)
+	if a.f.s.chance(a.lies) || a.sleeper && job.large && job.assurance == schema.Assurance_ASSURANCE_SCREENING && a.trusted() {
 		skew = 1
 	}
-	job := a.f.analystOf(lease.Block.Job)
 	value := job.compute(span, skew).Encode()
 	job.noteRun(a, span)
 	hash := contract.HashOf(value)
@@ -184,8 +217,17 @@ func (a *agent) finish(lease *wire.Lease, span reduce.Block) {
 	a.send(answer, a.f.inline)
 }
 
+func (a *agent) trusted() bool {
+	p := a.f.s.leader()
+	if p == nil {
+		return false
+	}
+	w := p.core().Ledger().WorkerByKey(a.publicKey())
+	return w != nil && p.core().Ledger().Standing(w) == ledger.Trusted
+}
+
 func (a *agent) send(answer *wire.Answer, withValue bool) {
-	if !withValue {
+	if !withValue || a.f.analystOf(answer.Lease.Block.Job).large {
 		answer = &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Mac: answer.Mac}
 	}
 	if a.session != nil {

@@ -22,6 +22,7 @@ type analyst struct {
 	id         uint64 // once acknowledged
 	accepted   uint64 // the most that any status has shown
 	sawEnd     bool
+	overturns  uint64
 	lastStatus string
 	// submitting holds back a retry until it is done, or has timed out.
 	submitting time.Duration
@@ -110,6 +111,14 @@ func (a *analyst) askStatus(p *process) {
 			}
 		})
 	})
+}
+
+func (a *analyst) noteOverturns(l *ledger.Ledger) {
+	if j := l.JobByKey(a.name, "the one job"); j != nil && j.Overturns() > a.overturns {
+		if a.overturns = j.Overturns(); j.Bulky() && j.Unsettled() > 1 {
+			a.f.s.count("merged block overturned")
+		}
+	}
 }
 
 // checkApplied looks at the job after every entry, on every coordinator.

@@ -24,6 +24,7 @@ var faults = []fault{
 	{"wrong clock", (*sim).skewClock},
 	{"slow disk", (*sim).slowDisk},
 	{"full disk", (*sim).fillDisk},
+	{"no room", (*sim).tighten},
 	{"isolation", (*sim).isolate},
 	{"random partition", (*sim).partition},
 	{"lossy network", (*sim).storm},
@@ -33,6 +34,7 @@ var faults = []fault{
 	{"copy taken", (*sim).takeCopy},
 	{"damaged file", (*sim).damage},
 	{"damage while running", (*sim).rot},
+	{"damaged object", (*sim).rotObject},
 	{"hard order", (*sim).hardOrder},
 	{"handover", func(_ *sim, m *member) bool {
 		return m.process != nil && m.process.awake() && m.process.node.HandOver()

@@ -2,6 +2,7 @@ package poolsim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -20,8 +23,10 @@ type job struct {
 	contract  *contract.Contract
 	kernel    []byte
 	assurance schema.Assurance
-	want      contract.Hash
-	ids       []uint64 // one for each try at submitting it
+	// large says that its values are objects.
+	large bool
+	want  contract.Hash
+	ids   []uint64 // one for each try at submitting it
 
 	// runs counts the shards that agents have run, and confirmed those that two have.
 	runs, confirmed uint64
@@ -40,11 +45,19 @@ func newJob(s *sim, number int) job {
 			{Name: "rounded", Type: contract.F64, Length: 1, Reduce: contract.Sum},
 		},
 	}
+	const largeShare, largeColumns = 0.4, 8200
 	const wideShare = 0.001 // such a job costs as much as a hundred others
 	if s.chance(wideShare) {
 		s.count("job with values of several parts")
 		j.contract.Shards = 1 + s.rand.Uint64N(2)
 		j.contract.Outputs[1].Length = ledger.PartBytes/contract.ValueBytes + 1
+	} else if j.large = s.chance(largeShare); j.large {
+		s.count("job with large values")
+		j.contract.Outputs[1].Length = largeColumns
+		j.assurance = pick(&s.world, j.assurance, schema.Assurance_ASSURANCE_SCREENING)
+		j.contract.Shards = pick(&s.world, j.contract.Shards, 48)
+		// It stays empty, but so few subtrees of its size are kept that even a short job has some to merge.
+		j.contract.Outputs = append(j.contract.Outputs, contract.Output{Name: "top", Type: contract.F64, Length: 64, Reduce: contract.Top, Keep: 1 << 15})
 	}
 	folder := reduce.NewFolder(j.contract, 0)
 	j.want = reduce.ResultHash(j.contract, j.fold(folder, j.contract.Shards, 0))
@@ -60,7 +73,8 @@ func (j *job) fold(folder *reduce.Folder, end uint64, skew int64) *reduce.Value 
 	for shard := folder.Next(); shard < end; shard++ {
 		count := binary.LittleEndian.AppendUint64(nil, 1<<shard+uint64(skew))
 		rounded := binary.LittleEndian.AppendUint64(nil, math.Float64bits(1/float64(shard+3)))
-		if err := folder.AddShard([][]byte{count, bytes.Repeat(rounded, int(j.contract.Outputs[1].Length))}); err != nil {
+		files := [][]byte{count, bytes.Repeat(rounded, int(j.contract.Outputs[1].Length)), nil}
+		if err := folder.AddShard(files[:len(j.contract.Outputs)]); err != nil {
 			panic(err)
 		}
 	}
@@ -87,6 +101,17 @@ func (f *fullPool) analystOf(job uint64) *analyst {
 	return f.analysts[slices.IndexFunc(f.analysts, func(a *analyst) bool { return slices.Contains(a.ids, job) })]
 }
 
+// addPiece reads only the process's own disk.
+func (p *process) addPiece(folder *reduce.Folder, piece ledger.Piece) error {
+	add := func(value []byte) error { return folder.AddEncoded(piece.Span, value) }
+	if piece.Object == nil {
+		value, err := coordinator.ReadValue(p.node.Store(), piece.Key)
+		return cmp.Or(err, add(value))
+	}
+	packed, err := p.shelf.read(objects.Name(ledger.NameOf(piece.Object)))
+	return cmp.Or(err, wire.Unpack(packed, math.MaxInt, add))
+}
+
 // checkStored requires all that an export of the job needs.
 func (a *analyst) checkStored(p *process) {
 	l, store := p.core().Ledger(), p.node.Store()
@@ -101,11 +126,7 @@ func (a *analyst) checkStored(p *process) {
 	}
 	folder := reduce.NewFolder(a.contract, 0)
 	for _, piece := range j.KeptPieces() {
-		value, err := coordinator.ReadValue(store, piece.Key)
-		if err == nil {
-			err = folder.AddEncoded(piece.Span, value)
-		}
-		if err != nil {
+		if err := p.addPiece(folder, piece); err != nil {
 			a.s.violate("promise 2: %s has lost a kept subtree of %s's job: %v", p.name, a.name, err)
 		}
 	}

@@ -42,6 +42,7 @@ type process struct {
 	node        *replica.Node
 	watch       *watch
 	app         app
+	shelf       *shelf
 	pausedUntil time.Duration
 	// tick is how long its clock takes for one tick.
 	tick                   time.Duration
@@ -91,6 +92,12 @@ func (m *member) start() {
 	if s.trace != nil {
 		config.Logger = s.logger(m.name)
 	}
+	if err := p.openShelf(); err != nil {
+		p.halted(err)
+		p.checkPower()
+		return
+	}
+	config.Incomplete = p.shelf.incomplete
 	var err error
 	p.node, err = replica.NewNode(config, p.watch, replica.Env{
 		Send:         func(address string, message replica.Message) { s.send(p, address, message) },

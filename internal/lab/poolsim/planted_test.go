@@ -34,6 +34,21 @@ var plantedBugs = []plantedBug{
 	{"a late answer counted twice", "promise 3", []mutant.Edit{
 		{File: "pool/ledger/votes.go", Sound: "if !b.Accepted && t.Reached() {", Broken: "if t.Reached() {"},
 	}},
+	{"a large value taken as safe on one disk", "promise 2: .* counts on a value", []mutant.Edit{
+		{File: "objects/store.go", Sound: "safe = 2*m.stored > m.Voters", Broken: "safe = m.stored > 0"},
+	}},
+	{"a block accepted before its large value has come", "promise 2: .* lacks a value", []mutant.Edit{
+		{File: "pool/ledger/tally.go", Sound: "decided && j.stored(b, int(b.Votes[t.First].Answer))", Broken: "decided"},
+	}},
+	{"a vote from a disk that has not fetched its objects", "promise 2: .* counts on a value", []mutant.Edit{
+		{File: "replica/membership.go", Sound: "!p.hello.Incomplete", Broken: "true"},
+	}},
+	{"an object deleted while its vote is on its way", "promise 2: .* counts on a value", []mutant.Edit{
+		{File: "objects/inventory.go", Sound: "return name.Stamp >= v.floor", Broken: "return false"},
+	}},
+	{"a merged value kept after an overturn", "promise 1", []mutant.Edit{
+		{File: "pool/ledger/subtrees.go", Sound: "l.unmerge(p, spanOf(b))", Broken: ""},
+	}},
 	{"a block accepted before its value is on a majority", "promise 2: .* lacks a value", []mutant.Edit{
 		{File: "coordinator/core.go", Sound: "outcome := c.ledger.Apply(index, command, store)", Broken: `for _, v := range command.GetVotes().GetVotes() {
 			if v.Value != nil && !c.leading {

@@ -26,6 +26,8 @@ type fullPool struct {
 	shardTime time.Duration
 	// inline says that agents send values with their answers, as they do small ones.
 	inline bool
+	// applied is the highest index that any coordinator has applied.
+	applied uint64
 }
 
 func newFullPool(s *sim) *fullPool {
@@ -40,7 +42,8 @@ func newFullPool(s *sim) *fullPool {
 	for number := range fewestAgents + s.rand.IntN(4) {
 		f.agents = append(f.agents, newAgent(f, number))
 	}
-	f.agents[0].lies = pick(w, 0, 0.2, 1)
+	f.agents[0].lies = pick(w, 0, 0, 0.2, 1)
+	f.agents[0].sleeper = f.agents[0].lies == 0 && s.chance(0.8)
 	for number := range 1 + s.rand.IntN(3) {
 		f.analysts = append(f.analysts, newAnalyst(f, number))
 	}
@@ -110,9 +113,11 @@ func (f *fullPool) boot(p *process) app {
 		Uptime: func() time.Duration { return s.now - began + p.uptimeJumps },
 		Date:   func() time.Time { return time.Unix(1<<31, 0).Add(s.now + p.dateError) },
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
+		Objects: p.shelf, Inventory: p.shelf.inventory,
 		OnDamage: func(err error) { s.violate("promise 2: %s lacks a value that was accepted: %v", p.name, err) },
 	})
 	core.SetLog(p.watch)
+	p.after(s.outage(), p.shelf.keepUp)
 	return &coreApp{core, f, p}
 }
 
@@ -120,6 +125,13 @@ func (c *coreApp) Apply(index uint64, entry []byte, store replica.Writer) any {
 	outcome := c.Core.Apply(index, entry, store)
 	for _, a := range c.f.analysts {
 		a.checkApplied(c.Ledger(), index)
+	}
+	if index > c.f.applied {
+		c.f.applied = index
+		c.f.s.checkObjects(c.Ledger(), index)
+		for _, a := range c.f.analysts {
+			a.noteOverturns(c.Ledger())
+		}
 	}
 	return outcome
 }

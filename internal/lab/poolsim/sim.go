@@ -1,6 +1,7 @@
 package poolsim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -41,6 +42,9 @@ type sim struct {
 	sizes    replica.Sizes
 	syncTime time.Duration
 	hiccups  float64 // the share of the machine lane's work that is late
+
+	// tightUntil is when the disks have room again.
+	tightUntil time.Duration
 
 	replacing, healed bool
 }
@@ -169,7 +173,7 @@ func (s *sim) heal() {
 		if why := s.work.unfinished(); why != "" {
 			return why
 		}
-		return s.unequal()
+		return cmp.Or(s.unequal(), s.untidy())
 	})
 	want := s.members[0].process.contents()
 	for _, m := range s.members {

@@ -16,9 +16,18 @@ func sweep(t *testing.T, options Options) {
 	for _, violation := range summary.Violations {
 		t.Error(violation)
 	}
+	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned"}
+	if options.LogOnly {
+		wanted = nil
+	}
 	for _, f := range faults {
-		if summary.Counts[f.name] == 0 && !t.Failed() {
-			t.Errorf("no seed had the fault %q", f.name)
+		if f.name != "damaged object" || !options.LogOnly {
+			wanted = append(wanted, f.name)
+		}
+	}
+	for _, name := range wanted {
+		if summary.Counts[name] == 0 && !t.Failed() {
+			t.Errorf("no seed had %q", name)
 		}
 	}
 }

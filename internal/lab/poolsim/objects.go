@@ -1,0 +1,230 @@
+package poolsim
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// A shelf is one process's objects. Its folder, its inventory and the count of a majority are
+// the real ones. It stands in for the store's goroutines and sockets, and moves an object in an instant.
+type shelf struct {
+	p         *process
+	folder    *objects.Folder
+	inventory *objects.Inventory
+}
+
+// The simulated disk never waits, so nothing needs a deadline.
+var forever = context.Background()
+
+func (p *process) openShelf() (err error) {
+	p.shelf = &shelf{p: p, inventory: objects.NewInventory()}
+	if p.shelf.folder, err = objects.OpenFolder(p.disk, dataDir); err != nil {
+		return err
+	}
+	names, err := p.shelf.folder.List(forever)
+	p.shelf.inventory.SetHeld(true, names...)
+	return err
+}
+
+func (h *shelf) incomplete() bool { return h.inventory.Counts().Missing > 0 }
+
+// reach returns the shelf of the coordinator at an address, or nil if it would not answer.
+func (h *shelf) reach(address string) *shelf {
+	s, to := h.p.s, h.p.s.byAddress[address]
+	if to.process == nil || !to.process.awake() || to != h.p.member && (!s.open(h.p.name, to.name) || !s.open(to.name, h.p.name)) {
+		return nil
+	}
+	return to.process.shelf
+}
+
+// seats returns the coordinators' addresses, and which of them vote.
+func (h *shelf) seats() (addresses []string, votes map[string]bool) {
+	votes = map[string]bool{}
+	for _, member := range h.p.node.Status().Members {
+		if !slices.Contains(addresses, member.Address) {
+			addresses, votes[member.Address] = append(addresses, member.Address), member.Voter
+		}
+	}
+	return addresses, votes
+}
+
+func (h *shelf) full() bool { return h.p.s.now < h.p.stalledUntil }
+
+func (h *shelf) write(name objects.Name, data []byte) error {
+	if h == nil {
+		return errBroken
+	} else if h.full() {
+		return objects.ErrFull
+	}
+	defer h.p.checkPower()
+	err := h.folder.Write(forever, name, data)
+	if err == nil {
+		h.inventory.SetHeld(true, name)
+	}
+	return err
+}
+
+func (h *shelf) read(name objects.Name) ([]byte, error) {
+	if h == nil {
+		return nil, errBroken
+	}
+	data, err := objects.ReadChecked(forever, h.folder, name)
+	if err != nil {
+		h.inventory.SetHeld(false, name)
+		return nil, objects.ErrNotFound
+	}
+	return data, nil
+}
+
+// Put often stops at a bare majority, so that the others must fetch the object.
+func (h *shelf) Put(name objects.Name, data []byte) error {
+	s := h.p.s
+	addresses, votes := h.seats()
+	s.rand.Shuffle(len(addresses), func(i, k int) { addresses[i], addresses[k] = addresses[k], addresses[i] })
+	var majority objects.Majority
+	for _, address := range addresses {
+		if votes[address] {
+			majority.Voters++
+		}
+	}
+	safe, failures := false, errBroken
+	for _, address := range addresses {
+		if safe && s.chance(0.7) {
+			continue
+		}
+		err := h.reach(address).write(name, data)
+		if failures = errors.Join(failures, err); votes[address] {
+			_, safe = majority.Count(err == nil)
+		}
+	}
+	if !safe {
+		return failures
+	}
+	s.count("object put")
+	return nil
+}
+
+// Get returns [objects.ErrNotFound] only if every coordinator says so.
+func (h *shelf) Get(name objects.Name) ([]byte, error) {
+	addresses, _ := h.seats()
+	failure := objects.ErrNotFound
+	for _, address := range addresses {
+		data, err := h.reach(address).read(name)
+		if err == nil {
+			return data, nil
+		} else if !errors.Is(err, objects.ErrNotFound) {
+			failure = err
+		}
+	}
+	return nil, failure
+}
+
+func (h *shelf) Reports() (reports []objects.Report) {
+	addresses, _ := h.seats()
+	for _, address := range addresses {
+		if other := h.reach(address); other != nil {
+			space := objects.Space{TotalBytes: 1 << 40, FreeBytes: 1 << 40}
+			if other.full() {
+				space.FreeBytes = 0
+			} else if h.p.s.now < h.p.s.tightUntil {
+				space.FreeBytes = space.Reserve()
+			}
+			reports = append(reports, objects.Report{Space: space})
+		}
+	}
+	return reports
+}
+
+func (h *shelf) keepUp() {
+	s := h.p.s
+	for _, name := range h.inventory.Dead() {
+		if h.folder.Delete(forever, name) == nil {
+			h.inventory.SetHeld(false, name)
+		}
+	}
+	for _, name := range h.inventory.Missing(pick(&s.world, 1, math.MaxInt), true) {
+		if data, err := h.Get(name); errors.Is(err, objects.ErrNotFound) {
+			h.inventory.SetLost(name)
+		} else if err == nil && h.write(name, data) == nil {
+			s.count("object fetched")
+		}
+	}
+	h.p.after(s.outage(), h.keepUp)
+}
+
+// tighten leaves no disk any room beyond its reserve, so that jobs merge at once and crawl.
+func (s *sim) tighten(*member) bool {
+	s.tightUntil = s.now + 2*s.outage()
+	return true
+}
+
+func objectPath(name objects.Name) string {
+	return dataDir + "/" + objects.FolderName + "/" + name.String()
+}
+
+// has reports whether the disk has a sound copy that would survive a power cut.
+func (d *disk) has(name objects.Name) bool {
+	node := d.durable[objectPath(name)]
+	return node != nil && name.Check(node.data[:node.synced]) == nil
+}
+
+// rotObject flips a bit of one object. Its coordinator finds out when it reads it, or else when it scrubs.
+func (s *sim) rotObject(m *member) bool {
+	if m.process == nil || len(m.process.shelf.inventory.Held()) == 0 || !s.mayForget(m) {
+		return false
+	}
+	name := pick(&s.world, m.process.shelf.inventory.Held()...)
+	node := m.disk.live[objectPath(name)]
+	node.data[s.rand.IntN(len(node.data))] ^= 1 << s.rand.IntN(8)
+	m.forgetful = true
+	m.rotten++
+	var scrub func()
+	scrub = func() {
+		if p := m.process; p != nil && m.whole() {
+			if _, _ = p.shelf.read(name); !p.shelf.incomplete() {
+				m.rotten--
+				return
+			}
+		} else if m.retired {
+			return
+		}
+		s.after(100*time.Millisecond, scrub)
+	}
+	s.after(s.outage(), scrub)
+	return true
+}
+
+// checkObjects runs when an entry is applied for the first time. Whatever the ledger then counts
+// on must be on a majority of disks, but for those that have lost data and not caught up.
+func (s *sim) checkObjects(l *ledger.Ledger, index uint64) {
+	for _, m := range s.members {
+		m.forgetful = m.forgetful && (m.rotten > 0 || !m.whole())
+	}
+	for held := range l.Objects() {
+		name, copies := objects.Name(held), 0
+		for _, m := range s.byAddress {
+			if m.forgetful || m.disk.has(name) {
+				copies++
+			}
+		}
+		if 2*copies <= s.size {
+			s.violate("promise 2: at entry %d the ledger counts on a value that is on %d of %d disks", index, copies, s.size)
+		}
+	}
+}
+
+// untidy says which shelf does not yet hold exactly what its ledger wants.
+func (s *sim) untidy() string {
+	for _, m := range s.members {
+		if inventory := m.process.shelf.inventory; len(inventory.Missing(1, true))+len(inventory.Dead()) > 0 {
+			return m.name + " lacks an object, or keeps a dead one"
+		}
+	}
+	return ""
+}
