@@ -30,6 +30,7 @@ func (r *runner) load(store *sharedStore, at checkpoint) {
 	old := r.store
 	*r = runner{n: r.n, machine: r.machine, store: store, at: at, checkpointed: at.Applied.Index}
 	r.n.served.Store(store)
+	r.n.machineAt.Store(0)
 	old.release()
 	if store == nil {
 		return
@@ -38,6 +39,7 @@ func (r *runner) load(store *sharedStore, at checkpoint) {
 	if err := r.machine.Load(machineReader{store}); err != nil {
 		r.check(fmt.Errorf("loading %s: %w", r.n.cfg.storeDir(store.number), err))
 	}
+	r.n.machineAt.Store(at.Applied.Index)
 }
 
 func (r *runner) check(err error) {
@@ -45,6 +47,11 @@ func (r *runner) check(err error) {
 		r.sound = false
 		r.n.check(err)
 	}
+}
+
+// incomplete believes the machine only once it has applied this disk's admission. A snapshot counts as applied before it is loaded.
+func (n *Node) incomplete() bool {
+	return n.cfg.Incomplete != nil && (!n.applied.Roster.holds(n.state.ID) || n.machineAt.Load() < n.applied.Applied.Index || n.cfg.Incomplete())
 }
 
 // queueApply hands committed entries to the machine lane, with their proposals.
@@ -57,6 +64,7 @@ func (n *Node) queueApply(m *pb.Message) {
 		flushRound := n.runner.flushRound()
 		changes := n.runner.applyAll(entries, proposals)
 		if n.runner.sound {
+			n.machineAt.Store(n.runner.at.Applied.Index)
 			n.do(func() {
 				n.finishApply(owner, n.runner.at, changes, m.GetResponses())
 				n.noteFingerprints(owner, n.runner.fingerprints)

@@ -50,7 +50,9 @@ type Node struct {
 	// memory is never ahead of what readers find.
 	applying sync.RWMutex
 	storing  atomic.Bool // the machine lane waits for the store
-	runner   runner      // belongs to the machine lane
+	// machineAt is the last entry that the machine holds.
+	machineAt atomic.Uint64
+	runner    runner // belongs to the machine lane
 
 	mu      sync.Mutex
 	now     int64 // ticks since boot

@@ -187,7 +187,8 @@ func (s *sim) rotObject(m *member) bool {
 	var scrub func()
 	scrub = func() {
 		if p := m.process; p != nil && m.whole() {
-			if _, _ = p.shelf.read(name); !p.shelf.incomplete() {
+			l := p.core().Ledger()
+			if _, _ = p.shelf.read(name); m.disk.has(name) || name.Stamp < l.Pool().ObjectFloor && !l.Holds(ledger.ObjectName(name)) {
 				m.rotten--
 				return
 			}
