@@ -112,8 +112,11 @@ func (a *analyst) follow(ctx context.Context, id, kind string) history.View {
 
 // extend makes a longer job of a sealed one. It deletes the shorter before it exports the longer, which must stand alone.
 func (a *analyst) extend(ctx context.Context, job kernels.Job, shorter history.View) error {
-	reused := job.Shards
-	job.Name, job.Shards = a.newKey(), reused+1+a.random.Uint64N(usualShards)
+	reused, most := job.Shards, uint64(usualShards)
+	if job.Wet > 0 {
+		most = mapShards
+	}
+	job.Name, job.Shards = a.newKey(), reused+1+a.random.Uint64N(most)
 	_, order, err := prepare(ctx, job, extended)
 	if err != nil {
 		return err

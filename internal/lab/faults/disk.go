@@ -72,9 +72,14 @@ func damageFile(random *rand.Rand, s *server) (path, how string, err error) {
 		return "", "", fmt.Errorf("%s has no files to damage", s.Name)
 	}
 	path = pick(random, paths)
+	how, err = damagePath(random, path)
+	return path, how, err
+}
+
+func damagePath(random *rand.Rand, path string) (how string, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
-		return "", "", err
+		return "", err
 	}
 	defer file.Close()
 	size, _ := file.Seek(0, io.SeekEnd)
@@ -82,7 +87,7 @@ func damageFile(random *rand.Rand, s *server) (path, how string, err error) {
 	read, _ := file.ReadAt(sector, at)
 	switch way := random.IntN(3); {
 	case way == 0 || read == 0:
-		return path, "deleted", os.Remove(path)
+		return "deleted", os.Remove(path)
 	case way == 1:
 		sector[0] ^= 1 << random.IntN(8)
 		how = "flipped a bit"
@@ -91,5 +96,5 @@ func damageFile(random *rand.Rand, s *server) (path, how string, err error) {
 		how = "zeroed a sector"
 	}
 	_, err = file.WriteAt(sector[:read], at)
-	return path, fmt.Sprintf("%s at %d of %d in", how, at, size), err
+	return fmt.Sprintf("%s at %d of %d in", how, at, size), err
 }

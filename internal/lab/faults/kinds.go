@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -36,6 +39,7 @@ var kinds = []kind{
 	{"earlier-copy", oneCoordinator, func(s *strike) error { return goBack(s, restoreCopy) }},
 	{"damaged-file", oneCoordinator, damageAtRest},
 	{"damaged-in-use", oneCoordinator, damageInUse},
+	{"damaged-objects", oneCoordinator, damageObjects},
 	{"cut-off", oneCoordinator, func(s *strike) error { return s.obstruct(s.both(s.servers())...) }},
 	{"cut-from-peers", oneCoordinator, func(s *strike) error { return s.obstruct(s.both(s.coordinators())...) }},
 	{"cut-one-way", oneCoordinator, func(s *strike) error { return s.obstruct(pick(s.random, s.both(s.servers()))) }},
@@ -70,6 +74,8 @@ const (
 	shortestDelay, longestDelay   = 20 * time.Millisecond, 700 * time.Millisecond
 	// scrubTime is how long damage may lie unseen: a store is read whole a minute after each start.
 	scrubTime = 90 * time.Second
+	// refetchTime is several rounds of fetching what is missing.
+	refetchTime = 2 * time.Second
 )
 
 func kill(s *strike) error {
@@ -135,11 +141,37 @@ func damage(s *strike, beforeStart func()) error {
 	damaged, _ := os.Stat(path)
 	victim.start()
 	for began := time.Now(); time.Since(began) < scrubTime && wait.For(s.striking, probeEvery); {
-		if file, err := os.Stat(path); err != nil || !os.SameFile(file, damaged) || !file.ModTime().Equal(damaged.ModTime()) {
+		if replaced(path, damaged) {
 			break
 		}
 	}
 	return err
+}
+
+// damageObjects spoils every object of a coordinator, and holds it until none of those files is left.
+func damageObjects(s *strike) (err error) {
+	victim := s.victims[0]
+	victim.kill()
+	s.hold()
+	paths, _ := filepath.Glob(filepath.Join(victim.Data, objects.FolderName, "*"))
+	spoilt := map[string]os.FileInfo{}
+	for _, path := range paths {
+		_, damageErr := damagePath(s.random, path)
+		spoilt[path], _ = os.Stat(path)
+		err = errors.Join(err, damageErr)
+	}
+	s.Detail = fmt.Sprint(len(paths), " files")
+	victim.start()
+	for began := time.Now(); len(spoilt) > 0 && time.Since(began) < scrubTime && wait.For(s.striking, probeEvery); {
+		maps.DeleteFunc(spoilt, func(path string, damaged os.FileInfo) bool { return replaced(path, damaged) })
+	}
+	wait.For(s.striking, refetchTime)
+	return err
+}
+
+func replaced(path string, old os.FileInfo) bool {
+	file, err := os.Stat(path)
+	return err != nil || !os.SameFile(file, old) || !file.ModTime().Equal(old.ModTime())
 }
 
 // cutOneLink leaves two coordinators that reach all others, but not each other.

@@ -84,8 +84,8 @@ type Job struct {
 	Trap, Exit, Loop, OutOfMemory []uint64
 }
 
-// kernel returns the job's, as submitted and as admitted.
-func (j Job) kernel() (submitted, admitted []byte) {
+// Kernel returns the job's, as submitted and as admitted.
+func (j Job) Kernel() (submitted, admitted []byte) {
 	if j.Wet > 0 {
 		return mapsKernel, admittedMaps()
 	}
@@ -95,7 +95,7 @@ func (j Job) kernel() (submitted, admitted []byte) {
 // Contract returns the contract that the job's file gives.
 func (j Job) Contract() *contract.Contract {
 	sums := cmp.Or(j.Sums, 1)
-	_, admitted := j.kernel()
+	_, admitted := j.Kernel()
 	c := &contract.Contract{
 		Kernel:      contract.HashOf(admitted),
 		Args:        []string{strconv.Itoa(sums)},
@@ -142,7 +142,7 @@ func (j Job) Inputs() map[string][]byte {
 
 // Load compiles the job for the default engine.
 func (j Job) Load() (*sandbox.Program, error) {
-	_, admitted := j.kernel()
+	_, admitted := j.Kernel()
 	return sandbox.Load(sandbox.DefaultEngine, j.Contract(), admitted, inputs.Memory(j.Contract(), j.Inputs()))
 }
 
@@ -152,7 +152,7 @@ func (j Job) Write(dir string) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	submitted, _ := j.kernel()
+	submitted, _ := j.Kernel()
 	files := map[string][]byte{"job.toml": text, "sums.wasm": submitted}
 	if j.Input != nil {
 		files[inputName] = j.Input

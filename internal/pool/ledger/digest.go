@@ -78,6 +78,9 @@ func (d *digest) addJobs(jobs []*Job, most, pages int) {
 	lap := d.round / stride(len(jobs), most)
 	for _, j := range sample(jobs, most, d.round) {
 		d.add(0, j.record)
+		for _, s := range sample(j.subtrees, pages, lap) {
+			d.add(0, s)
+		}
 		for _, p := range sample(j.pages, pages/min(len(jobs), most), lap) {
 			encoded := p.frozen
 			if p.record != nil {
