@@ -48,6 +48,24 @@ func (d *Dispatcher) closeIfAllHeard(t *task) {
 	}
 }
 
+// stopAwaitingTheAbsent is for a task whose lease is with an agent that has gone, and that nobody
+// else can take. While it seems to have its leases, nothing else would close it or ask a backer again.
+func (d *Dispatcher) stopAwaitingTheAbsent(t *task) {
+	if t.place < 0 || t.side || t.firstIndex == 0 {
+		return
+	}
+	for _, l := range t.leases {
+		switch a := l.agent; {
+		case d.offeredWithin(a, presentFor):
+		case !a.attached && !d.offeredWithin(a, rememberedFor):
+			d.reassign([]*lease{l})
+			return
+		default:
+			d.closeIfAllHeard(t)
+		}
+	}
+}
+
 // otherClassesAreOutvoted reports whether every machine of another class has voted on the task, and they
 // have too few owners to be told from liars. One large machine that lies could otherwise stop a small pool.
 func (d *Dispatcher) otherClassesAreOutvoted(t *task) bool {

@@ -32,6 +32,7 @@ func (d *Dispatcher) patrol(w *work, elapsed float64, maxSteps int) {
 				d.visit(a)
 			}
 		}
+		d.stopAwaitingTheAbsent(t)
 	}
 }
 
