@@ -3,6 +3,7 @@ package pool
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"testing"
 	"time"
 
@@ -47,15 +48,47 @@ func BenchmarkSeal(b *testing.B) {
 	for range b.N {
 		m := newMill(b, 40_000, 1, largestJob, schema.Assurance_ASSURANCE_SCREENING)
 		m.voteWhile(func(j *ledger.Job) bool { return j.Screened() < j.Contract().Shards })
-		m.longest = 0
-		command, began := &schema.Command{Op: &schema.Command_Seal{Seal: 1}}, time.Now()
-		outcome := m.ledger.Apply(m.ledger.Pool().Applied+1, command, discard{})
-		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/apply")
-		began = time.Now()
-		m.dispatcher.Observe(m.now, command, outcome)
-		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/observe")
+		m.timeRecount(b, &schema.Command{Op: &schema.Command_Seal{Seal: 1}})
+	}
+}
+
+// BenchmarkBan does the same for the ban of a machine that has voted in every page of that job.
+func BenchmarkBan(b *testing.B) {
+	for range b.N {
+		m := newMill(b, 256, 64, largestJob, schema.Assurance_ASSURANCE_STANDARD)
 		m.voteWhile(func(j *ledger.Job) bool { return j.Unsettled() > 0 })
-		b.ReportMetric(m.longest.Seconds()*1000, "ms/longest-call")
+		m.timeRecount(b, &schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: 1, Banned: true}}})
+	}
+}
+
+// timeRecount applies a command, and times the steps of the recount that it starts, with a leader's ticks and checkpoints.
+func (m *mill) timeRecount(b *testing.B, command *schema.Command) {
+	const tick, ticksPerCheckpoint = 10 * time.Millisecond, 100
+	m.fold()
+	m.ledger.Checkpoint(discard{})
+	runtime.GC() // of what the set-up left, in less time than a real job takes
+	m.longest = 0
+	m.timed(func() { m.commit(command) })
+	ticks, longestCheckpoint := 0, time.Duration(0)
+	for more := true; more; {
+		m.now += tick
+		m.tick()
+		more = m.ledger.Recounting()
+		if ticks++; ticks%ticksPerCheckpoint == 0 || !more {
+			began := time.Now()
+			m.ledger.Checkpoint(discard{})
+			longestCheckpoint = max(longestCheckpoint, time.Since(began))
+		}
+	}
+	b.ReportMetric(m.longest.Seconds()*1000, "ms/longest-call")
+	b.ReportMetric(longestCheckpoint.Seconds()*1000, "ms/longest-checkpoint")
+	b.ReportMetric(float64(ticks), "ticks")
+}
+
+func (m *mill) tick() {
+	m.timed(func() { m.dispatcher.Tick(m.now) })
+	for ; len(m.proposals) > 0; m.proposals = m.proposals[1:] {
+		m.timed(func() { m.commit(m.proposals[0]) })
 	}
 }
 
@@ -64,11 +97,11 @@ func (m *mill) voteWhile(unfinished func(*ledger.Job) bool) {
 		m.now += ballotVotes * voteTime
 		m.vote(ballotVotes)
 		if ballot%16 == 0 {
-			m.timed(func() { m.dispatcher.Tick(m.now) })
+			m.tick()
 		}
 		if ballot%checkpointEvery == 0 {
-			m.timed(m.fold)
-			m.timed(func() { m.ledger.Checkpoint(discard{}) })
+			m.fold()
+			m.ledger.Checkpoint(discard{})
 		}
 	}
 }

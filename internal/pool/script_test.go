@@ -28,6 +28,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 // Workers and values are words. A span is a shard, or a range such as 4-7.
 //
 //	rule NAME N                   changes a number of the rules or the tuning
+//	version N, recount            sets the version of the rules; goes on with a recount
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
 //	submit SHARDS [strict|screening|extends|vouched]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [awaited] [no-value]
@@ -120,6 +121,10 @@ func (s *script) step(verb string, args []string) {
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Seal{Seal: s.job}}).Err)
 	case "delete":
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Delete{Delete: s.job}}).Err)
+	case "recount":
+		s.apply(&schema.Command{Op: &schema.Command_Recount{Recount: true}})
+	case "version":
+		s.setVersion(uint32(number(args[0])))
 	case "resume":
 		resume := &schema.Configure{Job: s.job, Fields: []string{"paused"}, TimeoutMs: 1000 * number(args[0])}
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Configure{Configure: resume}}).Err)
@@ -168,6 +173,14 @@ func (s *script) dispatch(verb string, args []string) {
 	}
 }
 
+// setVersion goes back to version 1 as no pool can, and forwards as they do.
+func (s *script) setVersion(version uint32) {
+	if version == 1 {
+		s.ledger.Pool().Rules = 1
+	}
+	s.apply(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: version}})
+}
+
 func (s *script) setRule(name string, value uint64) {
 	switch name {
 	case "TrustStreak":
@@ -180,6 +193,8 @@ func (s *script) setRule(name string, value uint64) {
 		s.rules.ProbationShards = value
 	case "RecheckBlocks":
 		s.rules.RecheckBlocks = int(value)
+	case "RecountBudget":
+		s.rules.RecountBudget = int(value)
 	case "HuntPercent":
 		s.tuning.HuntShare = float64(value) / 100
 	default:

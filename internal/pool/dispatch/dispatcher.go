@@ -79,8 +79,9 @@ type Dispatcher struct {
 	// last such work. A shard of unknown cost is charged as much, until it has run for longer.
 	servedUpTo, lastCost float64
 
-	droppedBy  []uint32
-	huntBudget float64 // seconds of work
+	recountAsked bool
+	droppedBy    []uint32
+	huntBudget   float64 // seconds of work
 
 	expiredShards, lateAnswers, samplesInAll uint64
 }
@@ -119,10 +120,7 @@ func (d *Dispatcher) Start(now time.Duration) {
 // Observe tells the dispatcher about a command that the ledger has just applied.
 func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome ledger.Outcome) {
 	d.now = now.Seconds()
-	if w := d.workByID[outcome.Raised]; w != nil {
-		d.findUnsettled(w)
-		d.supplyAll(w)
-	}
+	d.observeRecount(command, outcome)
 	for _, j := range outcome.Changed {
 		d.follow(j)
 	}
@@ -168,6 +166,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	}
 	elapsed := d.now - d.lastTick
 	d.lastTick, d.stride = d.now, min(elapsed, 2*d.stride+latency)
+	d.askForRecount()
 	d.fundHunts(elapsed)
 	d.forgetAway()
 	d.weighAnalysts()

@@ -39,7 +39,7 @@ func (l *Ledger) checkJob(j *Job) error {
 			return fmt.Errorf("page %d is marked foldable=%v, against its blocks", p.number, j.foldable[p.number])
 		}
 		for _, b := range p.blocks() {
-			if !b.Inherited && b.Settled != l.tally(j, b).settled {
+			if !b.Inherited && !j.recounting() && b.Settled != l.tally(j, b).settled {
 				return fmt.Errorf("%v is marked settled=%v, against its votes", spanOf(b), b.Settled)
 			}
 			if b.Settled {

@@ -88,9 +88,5 @@ func (l *Ledger) spendChances(j *Job, index uint64, chances int) {
 	j.record.LostGambles = slices.Insert(j.record.LostGambles, at, slices.Repeat([]uint64{index}, min(chances, limit))...)
 	j.record.LostGambles = j.record.LostGambles[:min(len(j.record.LostGambles), limit)]
 	l.saveJob(j)
-	for _, p := range j.pages {
-		if p.lastVote >= index {
-			l.reviewInPage(p, func(b *block) bool { return !b.Settled || !l.tally(j, b).settled })
-		}
-	}
+	l.recount(j, &schema.Recount{Since: index})
 }

@@ -72,25 +72,7 @@ func (l *Ledger) raiseAssurance(j *Job) error {
 	}
 	j.record.Order.Assurance = schema.Assurance_ASSURANCE_STANDARD
 	j.record.State, j.record.Ended, j.record.Result = schema.State_STATE_RUNNING, 0, nil
-	for _, p := range j.pages {
-		l.unsettleScreened(p)
-	}
-	l.outcome.Raised = j.ID()
+	l.recount(j, &schema.Recount{Raised: true})
 	l.announce(j)
 	return nil
-}
-
-// unsettleScreened is a review cut short, since it is done for every block of a
-// job in one entry: raising the assurance can change nothing else.
-func (l *Ledger) unsettleScreened(p *page) {
-	l.thaw(p)
-	for _, b := range p.blocks() {
-		neverHadQuorum := hasValue(b) && !b.Accepted
-		if b.Settled && !b.Inherited && (neverHadQuorum || !l.tally(p.job, b).settled) {
-			p.count(b, -1)
-			b.Settled = false
-			p.count(b, +1)
-			l.saveBlock(p, b)
-		}
-	}
 }

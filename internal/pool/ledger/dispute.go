@@ -50,8 +50,7 @@ func (l *Ledger) disputeBlock(j *Job, b *block) {
 			continue
 		}
 		marked.record.Dispute = verdict
-		at, _ := slices.BinarySearchFunc(l.disputed, marked.Serial(), compareSerial)
-		l.disputed = slices.Insert(l.disputed, at, marked)
+		l.disputed = enlist(l.disputed, marked)
 		l.announce(marked)
 		if l.RulesVersion() >= 2 {
 			l.auditDispute(marked)

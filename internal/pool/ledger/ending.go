@@ -48,7 +48,7 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) error {
 
 // complete reports whether every block has its votes, and every page its value.
 func (j *Job) complete() bool {
-	return j.Running() && j.settled == j.contract.Shards && j.folded == len(j.pages)
+	return j.Running() && !j.recounting() && j.settled == j.contract.Shards && j.folded == len(j.pages)
 }
 
 // version changes whenever any of the job's answers does.
@@ -159,6 +159,7 @@ func (l *Ledger) dropVotes(j *Job) {
 	}
 	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure = true, nil, nil, nil
 	l.remembered, l.recheckBlocks = unlist(l.remembered, j), l.recheckBlocks-j.recheckBlocks
+	j.record.Recounts, l.recounting = nil, unlist(l.recounting, j)
 	l.unsaved.forgotten = append(l.unsaved.forgotten, j)
 	l.announce(j)
 }
@@ -191,7 +192,7 @@ func (j *Job) findLowestFailure() {
 // failIfDecided fails a job once all the shards below a failing one are settled.
 // It then names the lowest failing shard, whatever order the answers came in.
 func (l *Ledger) failIfDecided(j *Job) {
-	if j.lowestFailure == nil || !j.Running() {
+	if j.lowestFailure == nil || !j.Running() || j.recounting() {
 		return
 	}
 	last := j.pageOf(j.lowestFailure.Start)

@@ -81,7 +81,8 @@ func (j *Job) KeptPieces() []Piece {
 // were, and every shard up to their end is settled.
 func (j *Job) Upholds(pieces []Piece) bool {
 	last := j.pageOf(pieces[len(pieces)-1].Span.Start)
-	return !slices.ContainsFunc(pieces, func(piece Piece) bool { return j.pageOf(piece.Span.Start).version != piece.Version }) &&
+	return !j.recounting() &&
+		!slices.ContainsFunc(pieces, func(piece Piece) bool { return j.pageOf(piece.Span.Start).version != piece.Version }) &&
 		!slices.ContainsFunc(j.pages[:last.number+1], func(p *page) bool { return p.settled < p.span.Size() })
 }
 

@@ -115,9 +115,20 @@ func (l *Ledger) indexJob(j *Job) {
 	if j.Open() {
 		l.open = append(l.open, j)
 	}
+	if j.recounting() {
+		l.recounting = append(l.recounting, j)
+	}
 	if j.record.Dispute != nil {
 		l.disputed = append(l.disputed, j)
 	}
+}
+
+// enlist puts a job in a list that is in order of submission, unless it is there.
+func enlist(jobs []*Job, j *Job) []*Job {
+	if at, found := slices.BinarySearchFunc(jobs, j.record.Serial, compareSerial); !found {
+		return slices.Insert(jobs, at, j)
+	}
+	return jobs
 }
 
 // unlist takes a job out of a list that is in order of submission, if it is there.

@@ -58,8 +58,8 @@ type Outcome struct {
 	Reviewed []BlockRef
 	// Caught lists the verdicts that were given.
 	Caught []Catch
-	// Raised is the job whose assurance was raised, or zero.
-	Raised uint64
+	// Reopened lists the blocks that need more votes because their job's assurance was raised.
+	Reopened []BlockRef
 	// Objects lists those that the ledger has come to hold, or has let go of.
 	Objects []ObjectName
 }
@@ -102,6 +102,7 @@ type Ledger struct {
 	remembered []*Job // those that still have their votes, in the same order
 	open       []*Job // those that are running or screened, in the same order
 	disputed   []*Job // in the same order
+	recounting []*Job // those with recounts left, in the same order
 	// recheckBlocks adds up that of every remembered job.
 	recheckBlocks int
 
@@ -113,6 +114,8 @@ type Ledger struct {
 	store    Writer
 	outcome  Outcome
 	toReview []BlockRef
+	// recountBudget is what it may still spend on recounts.
+	recountBudget int
 }
 
 // New returns the ledger of a pool that has not been founded.
@@ -146,7 +149,7 @@ func (l *Ledger) Founded() bool { return l.pool.Rules != 0 }
 // It keeps parts of the command, but never a value's or a chunk's bytes.
 func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) Outcome {
 	l.index, l.time, l.store, l.outcome = index, command.Time, store, Outcome{}
-	l.pool.Applied = index
+	l.pool.Applied, l.recountBudget = index, l.fullRecountBudget()
 	err := l.carryOut(command)
 	l.finishReviews()
 	if err == nil && command.Actor != "" {
@@ -176,6 +179,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		return l.putInvitation(op.PutInvitation)
 	case *schema.Command_RaiseRules:
 		l.raiseRules(op.RaiseRules)
+	case *schema.Command_Recount:
+		l.goOnRecounting()
 	case *schema.Command_Note, *schema.Command_Compare:
 	default:
 		if l.pool.Halted != "" {

@@ -214,13 +214,15 @@ func (p *page) outdate() {
 // A pageRef names a page without a pointer for the collector to follow: its job's serial, and its number.
 type pageRef uint64
 
+func refOf(p *page) pageRef { return pageRef(p.job.record.Serial*reduce.MaxKept + uint64(p.number)) }
+
 func (r pageRef) serial() uint64 { return uint64(r) / reduce.MaxKept }
 func (r pageRef) number() int    { return int(r % reduce.MaxKept) }
 
 // noteVote lists the page under the vote's worker, so that a catch need not search all pages.
 func (l *Ledger) noteVote(p *page, v *vote) {
 	p.lastVote = max(p.lastVote, v.Index)
-	w, ref := l.voter(v), pageRef(p.job.record.Serial*reduce.MaxKept+uint64(p.number))
+	w, ref := l.voter(v), refOf(p)
 	if len(w.votedIn) > 0 && w.votedIn[len(w.votedIn)-1] == ref {
 		return
 	}
@@ -229,7 +231,7 @@ func (l *Ledger) noteVote(p *page, v *vote) {
 		w.votedIn = slices.DeleteFunc(slices.Compact(w.votedIn), func(r pageRef) bool { return l.page(r) == nil })
 		w.votedIn = slices.Grow(w.votedIn, max(len(w.votedIn), minVotedIn))
 	}
-	w.votedIn = append(w.votedIn, ref)
+	w.votedIn, w.votedInOrder = append(w.votedIn, ref), false
 }
 
 const minVotedIn = 8

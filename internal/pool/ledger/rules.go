@@ -17,6 +17,8 @@ type Rules struct {
 	// at about 100 bytes each. The oldest jobs' votes go first. Screened and timed-out
 	// jobs keep as many again.
 	RecheckBlocks int
+	// RecountBudget, if set, replaces what one command may spend on counting blocks again.
+	RecountBudget int
 }
 
 // DefaultRules are the rules of every real pool.

@@ -130,15 +130,3 @@ func (l *Ledger) serveProbation(w *Worker, span reduce.Block, right bool) {
 	}
 	l.saveWorker(w)
 }
-
-// reviewVotesOf has every remembered block that the worker voted on counted again.
-func (l *Ledger) reviewVotesOf(w *Worker) {
-	slices.Sort(w.votedIn)
-	w.votedIn = slices.Compact(w.votedIn)
-	for _, ref := range w.votedIn {
-		if p := l.page(ref); p != nil {
-			l.thaw(p)
-			l.reviewInPage(p, func(b *block) bool { return voteBy(b, w) != nil })
-		}
-	}
-}

@@ -17,7 +17,9 @@ type Worker struct {
 
 	owner   *schema.Owner
 	votedIn []pageRef
-	unsaved bool
+	// votedInOrder says that votedIn is sorted, and has no page twice.
+	votedInOrder bool
+	unsaved      bool
 }
 
 // OwnerName returns the name of whoever answers for the worker.

@@ -62,6 +62,7 @@ type Command struct {
 	//	*Command_RevokeGateway
 	//	*Command_RaiseRules
 	//	*Command_Compare
+	//	*Command_Recount
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -397,6 +398,15 @@ func (x *Command) GetCompare() uint64 {
 	return 0
 }
 
+func (x *Command) GetRecount() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Recount); ok {
+			return x.Recount
+		}
+	}
+	return false
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -538,6 +548,11 @@ type Command_Compare struct {
 	Compare uint64 `protobuf:"varint,42,opt,name=compare,proto3,oneof"`
 }
 
+type Command_Recount struct {
+	// Goes on with the recounts that earlier commands left unfinished.
+	Recount bool `protobuf:"varint,43,opt,name=recount,proto3,oneof"`
+}
+
 func (*Command_Votes) isCommand_Op() {}
 
 func (*Command_Part) isCommand_Op() {}
@@ -599,6 +614,8 @@ func (*Command_RevokeGateway) isCommand_Op() {}
 func (*Command_RaiseRules) isCommand_Op() {}
 
 func (*Command_Compare) isCommand_Op() {}
+
+func (*Command_Recount) isCommand_Op() {}
 
 type Votes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1853,7 +1870,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xd9\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xf5\n" +
 	"\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
@@ -1891,7 +1908,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0erevoke_gateway\x18( \x01(\tH\x00R\rrevokeGateway\x12!\n" +
 	"\vraise_rules\x18) \x01(\rH\x00R\n" +
 	"raiseRules\x12\x1a\n" +
-	"\acompare\x18* \x01(\x04H\x00R\acompareB\x04\n" +
+	"\acompare\x18* \x01(\x04H\x00R\acompare\x12\x1a\n" +
+	"\arecount\x18+ \x01(\bH\x00R\arecountB\x04\n" +
 	"\x02op\"S\n" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
@@ -2113,6 +2131,7 @@ func file_command_proto_init() {
 		(*Command_RevokeGateway)(nil),
 		(*Command_RaiseRules)(nil),
 		(*Command_Compare)(nil),
+		(*Command_Recount)(nil),
 	}
 	file_command_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}

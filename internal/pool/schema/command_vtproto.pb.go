@@ -326,6 +326,15 @@ func (m *Command_Compare) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_Recount) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_Recount)(nil)
+	}
+	r := new(Command_Recount)
+	r.Recount = m.Recount
+	return r
+}
+
 func (m *Votes) CloneVT() *Votes {
 	if m == nil {
 		return (*Votes)(nil)
@@ -1258,6 +1267,25 @@ func (m *Command_Compare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x2
 	i--
 	dAtA[i] = 0xd0
+	return len(dAtA) - i, nil
+}
+func (m *Command_Recount) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Recount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Recount {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xd8
 	return len(dAtA) - i, nil
 }
 func (m *Command_Merges) MarshalToVT(dAtA []byte) (int, error) {
@@ -2816,6 +2844,15 @@ func (m *Command_Compare) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.Compare))
 	return n
 }
+func (m *Command_Recount) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *Command_Merges) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4213,6 +4250,27 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Op = &Command_Compare{Compare: v}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Command_Recount{Recount: b}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Merges", wireType)
@@ -7982,6 +8040,27 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Op = &Command_Compare{Compare: v}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Command_Recount{Recount: b}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Merges", wireType)

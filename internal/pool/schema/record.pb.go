@@ -1525,6 +1525,8 @@ type Job struct {
 	Deleted bool `protobuf:"varint,41,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The hash of the report that it had when it was deleted.
 	FormerReport []byte `protobuf:"bytes,42,opt,name=former_report,json=formerReport,proto3" json:"former_report,omitempty"`
+	// What has yet to be counted again, oldest first. Until then it cannot end.
+	Recounts []*Recount `protobuf:"bytes,43,rep,name=recounts,proto3" json:"recounts,omitempty"`
 	// Its chances, in twentieths of a fair look. Without one it counts whole looks, up to a fixed limit.
 	Allowance *uint32 `protobuf:"varint,50,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
 	// The shards that were accepted on the votes of a single class of machine.
@@ -1738,6 +1740,13 @@ func (x *Job) GetFormerReport() []byte {
 	return nil
 }
 
+func (x *Job) GetRecounts() []*Recount {
+	if x != nil {
+		return x.Recounts
+	}
+	return nil
+}
+
 func (x *Job) GetAllowance() uint32 {
 	if x != nil && x.Allowance != nil {
 		return *x.Allowance
@@ -1750,6 +1759,79 @@ func (x *Job) GetOneClassShards() uint64 {
 		return x.OneClassShards
 	}
 	return 0
+}
+
+// The blocks of a job that must be counted again, for one of three reasons.
+type Recount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first page that is still to do.
+	Page uint32 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
+	// This worker's votes were voided, or count again.
+	Worker uint32 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The job has fewer chances for the votes from this log index on.
+	Since uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	// Screening is no longer enough.
+	Raised        bool `protobuf:"varint,4,opt,name=raised,proto3" json:"raised,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recount) Reset() {
+	*x = Recount{}
+	mi := &file_record_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recount) ProtoMessage() {}
+
+func (x *Recount) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recount.ProtoReflect.Descriptor instead.
+func (*Recount) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Recount) GetPage() uint32 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+func (x *Recount) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Recount) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Recount) GetRaised() bool {
+	if x != nil {
+		return x.Raised
+	}
+	return false
 }
 
 type Result struct {
@@ -1765,7 +1847,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1859,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1872,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -1825,7 +1907,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1919,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1932,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -1881,7 +1963,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1975,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1988,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Page) GetFolded() bool {
@@ -1949,7 +2031,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2043,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2056,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -2059,7 +2141,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2153,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2166,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -2122,7 +2204,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2216,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2229,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -2200,7 +2282,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2294,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2307,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -2323,7 +2405,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2417,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2430,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -2497,7 +2579,7 @@ const file_record_proto_rawDesc = "" +
 	"sharedWith\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x16\n" +
-	"\x06report\x18\x06 \x01(\fR\x06report\"\xce\a\n" +
+	"\x06report\x18\x06 \x01(\fR\x06report\"\x84\b\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -2526,11 +2608,17 @@ const file_record_proto_rawDesc = "" +
 	"\toverturns\x18! \x01(\x04R\toverturns\x12\x1b\n" +
 	"\twork_kept\x18( \x01(\bR\bworkKept\x12\x18\n" +
 	"\adeleted\x18) \x01(\bR\adeleted\x12#\n" +
-	"\rformer_report\x18* \x01(\fR\fformerReport\x12!\n" +
+	"\rformer_report\x18* \x01(\fR\fformerReport\x124\n" +
+	"\brecounts\x18+ \x03(\v2\x18.tidepool.schema.RecountR\brecounts\x12!\n" +
 	"\tallowance\x182 \x01(\rH\x00R\tallowance\x88\x01\x01\x12(\n" +
 	"\x10one_class_shards\x183 \x01(\x04R\x0eoneClassShardsB\f\n" +
 	"\n" +
-	"_allowance\"D\n" +
+	"_allowance\"c\n" +
+	"\aRecount\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\rR\x04page\x12\x16\n" +
+	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\x12\x16\n" +
+	"\x06raised\x18\x04 \x01(\bR\x06raised\"D\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -2611,7 +2699,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_record_proto_goTypes = []any{
 	(Role)(0),          // 0: tidepool.schema.Role
 	(Assurance)(0),     // 1: tidepool.schema.Assurance
@@ -2631,14 +2719,15 @@ var file_record_proto_goTypes = []any{
 	(*Order)(nil),      // 15: tidepool.schema.Order
 	(*Settings)(nil),   // 16: tidepool.schema.Settings
 	(*Job)(nil),        // 17: tidepool.schema.Job
-	(*Result)(nil),     // 18: tidepool.schema.Result
-	(*Failure)(nil),    // 19: tidepool.schema.Failure
-	(*Page)(nil),       // 20: tidepool.schema.Page
-	(*PageBlock)(nil),  // 21: tidepool.schema.PageBlock
-	(*Closing)(nil),    // 22: tidepool.schema.Closing
-	(*PageAnswer)(nil), // 23: tidepool.schema.PageAnswer
-	(*PageVote)(nil),   // 24: tidepool.schema.PageVote
-	(*AuditEntry)(nil), // 25: tidepool.schema.AuditEntry
+	(*Recount)(nil),    // 18: tidepool.schema.Recount
+	(*Result)(nil),     // 19: tidepool.schema.Result
+	(*Failure)(nil),    // 20: tidepool.schema.Failure
+	(*Page)(nil),       // 21: tidepool.schema.Page
+	(*PageBlock)(nil),  // 22: tidepool.schema.PageBlock
+	(*Closing)(nil),    // 23: tidepool.schema.Closing
+	(*PageAnswer)(nil), // 24: tidepool.schema.PageAnswer
+	(*PageVote)(nil),   // 25: tidepool.schema.PageVote
+	(*AuditEntry)(nil), // 26: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
@@ -2650,20 +2739,21 @@ var file_record_proto_depIdxs = []int32{
 	15, // 6: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
 	16, // 7: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
 	2,  // 8: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	18, // 9: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	19, // 10: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	19, // 9: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	20, // 10: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
 	8,  // 11: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	21, // 12: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	23, // 13: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	24, // 14: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	22, // 15: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	19, // 16: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	12, // 17: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 12: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	22, // 13: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	24, // 14: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	25, // 15: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	23, // 16: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	20, // 17: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	12, // 18: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2672,14 +2762,14 @@ func file_record_proto_init() {
 		return
 	}
 	file_record_proto_msgTypes[14].OneofWrappers = []any{}
-	file_record_proto_msgTypes[16].OneofWrappers = []any{}
+	file_record_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// One command can call for millions of blocks to be counted again: a ban voids all
+// that a large machine ever voted on, and sealing reopens a whole screened job. Done
+// at once, that would stop the pool for a second or more.
+//
+// So a command counts only as far as its budget goes, and leaves the rest in the job's
+// record. The leader then logs Recount commands until nothing is left. What made the
+// recount necessary holds at once: a void vote counts for nothing in any block that is
+// looked at. Only the mark of a settled block may be out of date, and so a job that
+// has recounts left can neither be sealed nor fail.
+
+const (
+	// defaultRecountBudget is a few milliseconds of work. Looking at a block costs 1.
+	defaultRecountBudget = 8192
+	// changeCost is added for a block that is counted again, which the dispatcher must then look at too.
+	changeCost = 3
+)
+
+// Recounting reports whether any job has recounts left, so that the leader should log a Recount command.
+func (l *Ledger) Recounting() bool { return len(l.recounting) > 0 }
+
+func (j *Job) recounting() bool { return len(j.record.Recounts) > 0 }
+
+func (l *Ledger) fullRecountBudget() int {
+	if l.RulesVersion() < 2 {
+		return math.MaxInt
+	}
+	return cmp.Or(l.rules.RecountBudget, defaultRecountBudget)
+}
+
+// recount does as much of a new recount as the command can afford, and keeps the rest.
+func (l *Ledger) recount(j *Job, r *schema.Recount) {
+	if !l.advanceRecount(j, r) {
+		j.record.Recounts = append(j.record.Recounts, r)
+		l.recounting = enlist(l.recounting, j)
+		l.saveJob(j)
+	}
+}
+
+// goOnRecounting serves running jobs first, since they wait for it.
+func (l *Ledger) goOnRecounting() {
+	for l.recountBudget > 0 && l.Recounting() {
+		j := l.recounting[len(l.recounting)-1]
+		if at := slices.IndexFunc(l.open, func(j *Job) bool { return j.Running() && j.recounting() }); at >= 0 {
+			j = l.open[at]
+		}
+		if l.saveJob(j); l.advanceRecount(j, j.record.Recounts[0]) {
+			j.record.Recounts = j.record.Recounts[1:]
+		}
+		if !j.recounting() {
+			l.recounting = unlist(l.recounting, j)
+			l.finishReviews()
+			l.failIfDecided(j)
+		}
+	}
+}
+
+func (l *Ledger) advanceRecount(j *Job, r *schema.Recount) (done bool) {
+	for ; int(r.Page) < len(j.pages); r.Page++ {
+		p := j.pages[r.Page]
+		if !l.concerns(r, p) {
+			continue
+		}
+		if l.recountBudget <= 0 {
+			return false
+		}
+		changed := len(l.toReview) + len(l.outcome.Reopened)
+		looked := l.recountPage(r, p)
+		l.recountBudget -= 1 + looked + changeCost*(len(l.toReview)+len(l.outcome.Reopened)-changed)
+	}
+	return true
+}
+
+func (l *Ledger) concerns(r *schema.Recount, p *page) bool {
+	if r.Worker == 0 {
+		return p.lastVote >= r.Since
+	}
+	_, voted := slices.BinarySearch(l.Worker(WorkerID(r.Worker)).sortedPages(), refOf(p))
+	return voted
+}
+
+// recountPage returns how many blocks it looked at.
+func (l *Ledger) recountPage(r *schema.Recount, p *page) int {
+	l.thaw(p)
+	switch {
+	case r.Raised:
+		l.unsettleScreened(p)
+	case r.Worker != 0:
+		w := l.Worker(WorkerID(r.Worker))
+		l.reviewInPage(p, func(b *block) bool { return voteBy(b, w) != nil })
+	default:
+		l.reviewInPage(p, func(b *block) bool { return !b.Settled || !l.tally(p.job, b).settled })
+	}
+	return len(p.blocks())
+}
+
+// reviewVotesOf has every remembered block that the worker voted on counted again.
+func (l *Ledger) reviewVotesOf(w *Worker) {
+	var last *Job
+	for _, ref := range w.sortedPages() {
+		if p := l.page(ref); p != nil && p.job != last {
+			last = p.job
+			l.recount(p.job, &schema.Recount{Worker: uint32(w.id), Page: uint32(p.number)})
+		}
+	}
+}
+
+// sortedPages returns the pages that the worker has voted in.
+func (w *Worker) sortedPages() []pageRef {
+	if !w.votedInOrder {
+		slices.Sort(w.votedIn)
+		w.votedIn, w.votedInOrder = slices.Compact(w.votedIn), true
+	}
+	return w.votedIn
+}
+
+// unsettleScreened is a review cut short: raising the assurance can change nothing else.
+func (l *Ledger) unsettleScreened(p *page) {
+	for _, b := range p.blocks() {
+		neverHadQuorum := hasValue(b) && !b.Accepted
+		if b.Settled && !b.Inherited && (neverHadQuorum || !l.tally(p.job, b).settled) {
+			p.count(b, -1)
+			b.Settled = false
+			p.count(b, +1)
+			l.saveBlock(p, b)
+			l.outcome.Reopened = append(l.outcome.Reopened, BlockRef{p.job, spanOf(b)})
+		}
+	}
+}
