@@ -132,9 +132,3 @@ func CheckLabel(key, text string) error {
 	}
 	return nil
 }
-
-func (j *Job) admit() (err error) {
-	j.Admitted, err = sandbox.AdmitNew(j.Submitted)
-	j.Contract.Kernel = contract.HashOf(j.Admitted)
-	return err
-}
