@@ -62,16 +62,21 @@ func describeMaps(s *study.Study) (facts []Fact) {
 // describeFloods sums up each scenario's water balances, and names the floods that were still rising.
 func describeFloods(results *flood.Results) (facts []Fact) {
 	worst, solved := 0.0, false
+	var told []float64
 	for _, s := range results.Scenarios {
-		var unsettled []string
+		var unsettled []float64
+		filling := 0.0
 		for _, f := range s.Floods {
 			if worst, solved = max(worst, math.Abs(f.BalanceError)), true; f.Settled != nil && !*f.Settled {
-				unsettled = append(unsettled, fmt.Sprintf("%s (%s)", peak(f.Size), percent(*f.Filling)))
+				unsettled, filling = append(unsettled, f.Size), max(filling, math.Abs(*f.Filling))
 			}
 		}
-		if len(unsettled) > 0 {
-			facts = append(facts, Fact{"Not settled", fmt.Sprintf("In %s, these floods were still storing a share of their inflow when they were read, in %s: %s.",
-				s.Name, results.Study.Flow.Name, strings.Join(unsettled, ", "))})
+		if len(unsettled) > 0 && !slices.Equal(unsettled, told) { // scenarios on one terrain share their floods
+			facts = append(facts, Fact{"Not settled", fmt.Sprintf("In %s, %d floods between %s and %s %s were still storing up to %s of their inflow when they were read.",
+				s.Name, len(unsettled), peak(unsettled[0]), peak(unsettled[len(unsettled)-1]), results.Study.Flow.Name, percent(filling))})
+			if told == nil {
+				told = unsettled
+			}
 		}
 		if s.YearsExtrapolated > 0 {
 			facts = append(facts, Fact{"Extrapolated", fmt.Sprintf("In %s, years above the largest solved flood: %s.", s.Name, count(s.YearsExtrapolated))})

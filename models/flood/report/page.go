@@ -16,8 +16,8 @@ const (
 	listedBuildings = 10
 	// drawnScenarios is as many as colours can tell apart. The others have their cards, tables and files.
 	drawnScenarios = 9
-	// scenariosInATable fit the width of a printed page.
-	scenariosInATable = 5
+	// So many scenarios' columns fit the width of a printed page, and of a phone.
+	broadColumns, narrowColumns = 5, 2
 )
 
 var (
@@ -35,7 +35,7 @@ type page struct {
 	Baseline  *flood.Scenario
 	Chart     chart
 	Maps      maps
-	Tables    [][]flood.Scenario
+	Tables    map[string][][]flood.Scenario // by the class of screen
 	Mapped    bool
 	Costliest []buildingLoss
 	Method    []Fact
@@ -46,7 +46,9 @@ func writePage(w io.Writer, results *flood.Results) error {
 	p := page{
 		Results: results, Money: Money(results.Currency), Style: template.CSS(pageStyle), Baseline: &results.Scenarios[0],
 		Chart: newChart(results), Maps: newMaps(results), Method: append(Describe(results.Study), describeFloods(results)...), Caveat: Caveat(results),
-		Tables: slices.Collect(slices.Chunk(results.Scenarios, scenariosInATable)), Mapped: results.Study.Scenarios[0].Maps != nil,
+		Mapped: results.Study.Scenarios[0].Maps != nil, Tables: map[string][][]flood.Scenario{
+			"broad": slices.Collect(slices.Chunk(results.Scenarios, broadColumns)), "narrow": slices.Collect(slices.Chunk(results.Scenarios, narrowColumns)),
+		},
 	}
 	for _, i := range byLoss(p.Baseline.BuildingLoss, listedBuildings) {
 		if p.Baseline.BuildingLoss[i] > 0 {
