@@ -2,7 +2,6 @@ package flood
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -32,14 +31,13 @@ func floodsOf(jobs []*Job) (floods []solved) {
 	return floods
 }
 
-// depthsInput returns the floods' rows as their shards wrote them.
-func depthsInput(floods []solved) (data []byte) {
-	for _, flood := range floods {
-		for _, value := range flood.depths {
-			data = binary.LittleEndian.AppendUint64(data, math.Float64bits(value))
-		}
+// depthsInput returns the floods' rows as a years job reads them.
+func depthsInput(floods []solved) []byte {
+	rows := make([][]float64, len(floods))
+	for i, flood := range floods {
+		rows[i] = flood.depths
 	}
-	return data
+	return sim.EncodeDepths(rows)
 }
 
 // extraFlows places count more flows where a line between the floods fits worst,

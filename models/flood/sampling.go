@@ -20,11 +20,12 @@ type strata [][]int32
 const shortestRun = 10
 
 func stratify(seed [32]byte, years int) (s strata) {
-	source, first := chance.NewSource(seed), 0
+	peaks, first := chance.NewSource(seed).Peaks(), 0
 	for _, length := range chance.Runs(years) {
 		run := make([]int32, length)
 		for year := first; year < first+length; year++ {
-			run[source.Stratum(uint64(year))/(chance.Cycle/length)] = int32(year)
+			stratum, _ := peaks.Place(uint64(year))
+			run[stratum/(chance.Cycle/length)] = int32(year)
 		}
 		s, first = append(s, run), first+length
 	}

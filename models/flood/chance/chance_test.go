@@ -123,7 +123,7 @@ func TestEveryRunHasOneYearInEachStratum(t *testing.T) {
 	for _, length := range Runs(Cycle + 87_657) {
 		taken := make([]bool, length)
 		for year := range uint64(length) {
-			stratum := int(source.Peak(first+year) * float64(length))
+			stratum := int(source.Peaks().Chance(first+year) * float64(length))
 			if taken[stratum] {
 				t.Fatalf("the %d years from %d have stratum %d twice", length, first, stratum)
 			}
@@ -141,7 +141,7 @@ func TestEachYearIsUniformOverSeeds(t *testing.T) {
 	for _, year := range []uint64{0, 7, 123_456_789} {
 		var counts [bins]float64
 		for seed := range uint32(seeds) {
-			counts[int(Source{seed, 0}.Peak(year)*bins)]++
+			counts[int(Source{seed, 0}.Peaks().Chance(year)*bins)]++
 		}
 		if got := chiSquare(counts[:], seeds); got > 4 {
 			t.Errorf("year %d is %.1f deviations from uniform", year, got)

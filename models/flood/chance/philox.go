@@ -16,7 +16,6 @@ const (
 	FlowFactor
 	Building  // a building's part of its draws
 	Buildings // a year's part of every building's draws
-	Strata    // the order of the strata, in each cycle of years
 	Record    // the peaks of a record that might have been
 )
 

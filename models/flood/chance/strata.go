@@ -1,5 +1,7 @@
 package chance
 
+import "math"
+
 // Years are stratified: together they spread evenly over the chances of a peak, as
 // independent years would only on average. The first 1,000 years have one peak in each
 // thousandth of the distribution. So do the next 1,000, and the first 10,000 have one in each
@@ -17,24 +19,40 @@ package chance
 // Cycle is the longest run. Beyond it, more strata would gain nothing, and cycles are independent.
 const Cycle = 1_000_000
 
-// Stratum returns which of Cycle equal strata holds a year's peak, from the smallest.
-func (s Source) Stratum(year uint64) int {
-	a, b, _, _ := s.Draw(year/Cycle, Strata, 0)
-	shuffle, rest, stratum := uint64(a)<<32|uint64(b), year%Cycle, uint64(0)
+// Peaks gives years their places. It is quickest for years of one cycle.
+type Peaks struct {
+	source     Source
+	cycle, key uint64
+}
+
+// Peaks returns the source's stratified years.
+func (s Source) Peaks() *Peaks { return &Peaks{source: s, cycle: math.MaxUint64} }
+
+// Chance returns the chance of a smaller peak than a year's.
+func (p *Peaks) Chance(year uint64) float64 {
+	stratum, within := p.Place(year)
+	return (float64(stratum) + (float64(int64(within))+0.5)/(1<<32)) / Cycle
+}
+
+// Place returns which of Cycle equal strata holds a year's peak, from the smallest, and where in it.
+func (p *Peaks) Place(year uint64) (stratum int, within uint32) {
+	if year/Cycle != p.cycle {
+		a, b, _, _ := p.source.Draw(year/Cycle, PeakFlow, 0)
+		p.cycle, p.key = year/Cycle, uint64(a)<<32|uint64(b)
+	}
+	return scramble(year%Cycle, p.key)
+}
+
+func scramble(rest, shuffle uint64) (stratum int, within uint32) {
 	for width := 1; width < Cycle; width *= 10 {
 		digit := rest % 10
 		fifth, half := digit%5, digit/5
 		// x·step + start shuffles five things so that any two land on any two equally often.
 		fifth = (fifth*(1+shuffle>>8&3) + shuffle>>32*5>>32) % 5
 		half ^= shuffle >> fifth & 1
-		stratum, shuffle, rest = 10*stratum+2*fifth+half, splitMix(shuffle+digit), rest/10
+		stratum, shuffle, rest = 10*stratum+int(2*fifth+half), splitMix(shuffle+digit), rest/10
 	}
-	return int(stratum)
-}
-
-// Peak returns the chance of a smaller peak than a year's.
-func (s Source) Peak(year uint64) float64 {
-	return (float64(s.Stratum(year)) + s.Uniform(year, PeakFlow, 0)) / Cycle
+	return stratum, uint32(shuffle)
 }
 
 // Runs cuts the first years into the fewest runs that are evenly stratified, and returns their lengths.

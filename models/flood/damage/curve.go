@@ -24,11 +24,6 @@ func newTriangle(t chance.Triangle) triangle {
 
 func roots(x vec.F) (low, high vec.F) { return vec.Of(1).Add(x).Sqrt(), vec.Of(1).Sub(x).Sqrt() }
 
-func (t *triangle) at(x, low, high vec.F) vec.F {
-	right := x.Greater(vec.Of(t.split))
-	return vec.Select(right, vec.Of(t.most).Add(vec.Of(t.fall).Mul(high)), vec.Of(t.least).Add(vec.Of(t.rise).Mul(low)))
-}
-
 // curve is a Curve, ready to be read for several years at once. Its depths are
 // from a datum below every first point, so that they are positive.
 type curve struct {
@@ -92,30 +87,75 @@ func (c *curve) between(shallowest, deepest float32) []point {
 	return c.points[c.points[first].back:end]
 }
 
-// read turns each of the draws into the share lost at its depth.
-func (c *curve) read(draws, depths []vec.F, shallowest, deepest float32) {
+// A reading is four years' way along a curve.
+type reading struct {
+	depth, draw  vec.F
+	z, low, high vec.F // the draw's normal value, and its roots
+	last, share  vec.F // at the last point, and at the depth if that has been passed
+}
+
+// read finds the shares, for depths within a range.
+func (c *curve) read(readings []reading, shallowest, deepest float32) {
 	points := c.between(shallowest, deepest)
-	depths = depths[:len(draws)]
-	for i, x := range draws {
-		depth := depths[i]
-		var z, low, high, last, share vec.F
-		if c.normal {
-			z = chance.Normals(x)
-		}
-		if c.triangular {
-			low, high = roots(x)
-		}
-		for j := range points {
-			p := &points[j]
-			next := vec.Of(p.share.least)
-			if c.triangular {
-				next = p.share.at(x, low, high)
-			}
-			next = vec.Larger(vec.Smaller(next.Add(z.Mul(vec.Of(p.sd))), vec.Of(1)), last.ToBits().And(vec.Word(p.lifted)).BitsToFloat32())
-			short := vec.Of(p.to).Sub(vec.Smaller(depth, vec.Of(p.to))).Mul(vec.Of(p.perDepth))
-			share = vec.Select(depth.Greater(vec.Of(p.from)), next.Sub(next.Sub(last).Mul(short)), share)
-			last = next
-		}
-		draws[i] = share
+	if c.normal {
+		findNormals(readings)
 	}
+	if c.triangular {
+		walkTriangular(points, readings)
+	} else {
+		walkNormal(points, readings)
+	}
+}
+
+// The loops below call nothing and cannot panic. Go's WebAssembly is much quicker so.
+
+//go:noinline
+func findNormals(readings []reading) {
+	for i := range readings {
+		readings[i].z = chance.Normals(readings[i].draw)
+	}
+}
+
+//go:noinline
+func walkNormal(points []point, readings []reading) {
+	for i := range points {
+		p := &points[i]
+		mean, sd, lifted := vec.Of(p.share.least), vec.Of(p.sd), vec.Word(p.lifted)
+		from, to, perDepth := vec.Of(p.from), vec.Of(p.to), vec.Of(p.perDepth)
+		for j := range readings {
+			r := &readings[j]
+			r.pass(r.lift(mean.Add(sd.Mul(r.z)), lifted), from, to, perDepth)
+		}
+	}
+}
+
+//go:noinline
+func walkTriangular(points []point, readings []reading) {
+	for i := range readings {
+		r := &readings[i]
+		r.low, r.high = roots(r.draw)
+	}
+	for i := range points {
+		p := &points[i]
+		t := &p.share
+		least, rise, most, fall, split := vec.Of(t.least), vec.Of(t.rise), vec.Of(t.most), vec.Of(t.fall), vec.Of(t.split)
+		sd, lifted, from, to, perDepth := vec.Of(p.sd), vec.Word(p.lifted), vec.Of(p.from), vec.Of(p.to), vec.Of(p.perDepth)
+		for j := range readings {
+			r := &readings[j]
+			right := r.draw.Greater(split)
+			next := vec.Select(right, most, least).Add(vec.Select(right, fall, rise).Mul(vec.Select(right, r.high, r.low)))
+			r.pass(r.lift(next.Add(sd.Mul(r.z)), lifted), from, to, perDepth)
+		}
+	}
+}
+
+// lift keeps a point's share between the last one's, or zero, and 1.
+func (r *reading) lift(next vec.F, lifted vec.U) vec.F {
+	return vec.Larger(vec.Smaller(next, vec.Of(1)), r.last.ToBits().And(lifted).BitsToFloat32())
+}
+
+// pass goes along one straight piece.
+func (r *reading) pass(next, from, to, perDepth vec.F) {
+	short := to.Sub(vec.Smaller(r.depth, to)).Mul(perDepth)
+	r.last, r.share = next, vec.Select(r.depth.Greater(from), next.Sub(next.Sub(r.last).Mul(short)), r.share)
 }

@@ -10,8 +10,8 @@ import (
 // WetDepth is the film of water, 0.01 ft, up to which a cell or a building counts as dry.
 const WetDepth = 0.003048
 
-// batch is how many vectors of years share a search of the curves.
-const batch = 4
+// batch is how many vectors of years share a search of the curves. It is a power of two.
+const batch = 8
 
 // Pricer prices one building at a time through a list of years. It is quickest
 // if neighbours in the list have much the same water.
@@ -20,6 +20,7 @@ type Pricer struct {
 	source    chance.Source
 	kinds     []*kind // each made when a building of it first gets wet
 	years     []chance.YearWords
+	work      work
 }
 
 type kind struct {
@@ -55,40 +56,60 @@ func (p *Pricer) kind(index int) *kind {
 // with the loss in cents, to seven digits. The slice must have room to be rounded up to whole vectors.
 func (p *Pricer) Price(building int, water []float32) {
 	b := &p.portfolio.Buildings[building]
-	k := p.kind(b.Occupancy)
-	var words [4]uint32
-	words[0], words[1], words[2], words[3] = p.source.Draw(0, chance.Building, b.ID)
-	floor, beforeOnset := float32(b.Floor+k.datum), math.Nextafter32(float32(max(b.Onset-k.datum, 0.5)), 0)
-	structureValue, contentsValue := float32(b.Structure), float32(b.Contents)
+	k, w := p.kind(b.Occupancy), &p.work
+	w.words[0], w.words[1], w.words[2], w.words[3] = p.source.Draw(0, chance.Building, b.ID)
+	w.floor, w.onset, w.floorSD = float32(b.Floor+k.datum), float32(b.Onset-k.datum), k.floorSD
+	w.structureValue, w.contentsValue = float32(b.Structure), float32(b.Contents)
 	vectors := (len(water) + vec.Lanes - 1) / vec.Lanes
 	plane := vec.Over(water[:vectors*vec.Lanes])
-
-	var depths, values, structure, contents [batch]vec.F
 	for first := 0; first < vectors; first += batch {
-		years, here := p.years[first:min(first+batch, vectors)], plane.From(first*vec.Lanes)
-		shallowest, deepest := vec.Of(math.MaxFloat32), vec.Of(0)
-		for i := range years {
-			year := &years[i]
-			var floorError vec.F
-			floorError, values[i] = chance.Halves(chance.Mix(year.First, vec.Word(words[0]), vec.Word(words[1])))
-			structure[i], contents[i] = chance.Halves(chance.Mix(year.Second, vec.Word(words[2]), vec.Word(words[3])))
-			standing := here.Load(i * vec.Lanes)
-			depth := standing.Sub(vec.Of(floor)).Sub(vec.Of(k.floorSD).Mul(chance.Normals(floorError)))
-			depth = vec.Keep(standing.Greater(vec.Of(WetDepth)).And(depth.Greater(vec.Of(beforeOnset))), depth)
-			depths[i], deepest = depth, vec.Larger(deepest, depth)
-			shallowest = vec.Smaller(shallowest, vec.Select(depth.Greater(vec.Of(0)), depth, shallowest))
+		count, here := min(batch, vectors-first), plane.From(first*vec.Lanes)
+		shallowest, deepest := w.draw(p.years[first:first+count], here)
+		if deepest > 0 {
+			k.structure.read(w.structure[:count], shallowest, deepest)
+			k.contents.read(w.contents[:count], shallowest, deepest)
 		}
-		least, most := vec.Smallest(shallowest), vec.Largest(deepest)
-		if most == 0 {
-			clear(water[first*vec.Lanes : min((first+batch)*vec.Lanes, len(water))])
-			continue
-		}
-		k.structure.read(structure[:len(years)], depths[:], least, most)
-		k.contents.read(contents[:len(years)], depths[:], least, most)
-		for i := range years {
-			low, high := roots(values[i])
-			value := vec.Of(structureValue).Mul(k.value.at(values[i], low, high))
-			here.Store(i*vec.Lanes, value.Mul(structure[i]).Add(vec.Of(contentsValue).Mul(contents[i])))
-		}
+		w.total(count, &k.value, here)
+	}
+}
+
+// work is one building's batch of years.
+type work struct {
+	words                                                [4]uint32
+	floor, onset, floorSD, structureValue, contentsValue float32
+
+	values              [batch]vec.F // draws
+	structure, contents [batch]reading
+}
+
+// draw starts the readings, and returns the range of their depths. A year without damage has a depth of zero.
+//
+//go:noinline
+func (w *work) draw(years []chance.YearWords, water vec.Plane) (shallowest, deepest float32) {
+	least, most, zero := vec.Of(math.MaxFloat32), vec.Of(0), vec.Of(0)
+	for i := range years {
+		year, structure, contents := &years[i], &w.structure[i&(batch-1)], &w.contents[i&(batch-1)]
+		var floorError vec.F
+		floorError, w.values[i&(batch-1)] = chance.Halves(chance.Mix(year.First, vec.Word(w.words[0]), vec.Word(w.words[1])))
+		structure.draw, contents.draw = chance.Halves(chance.Mix(year.Second, vec.Word(w.words[2]), vec.Word(w.words[3])))
+		standing := water.Load(i * vec.Lanes)
+		depth := standing.Sub(vec.Of(w.floor)).Sub(vec.Of(w.floorSD).Mul(chance.Normals(floorError)))
+		harmed := standing.Greater(vec.Of(WetDepth)).And(depth.GreaterEqual(vec.Of(w.onset))).And(depth.Greater(zero))
+		depth = vec.Keep(harmed, depth)
+		structure.depth, structure.last, structure.share = depth, zero, zero
+		contents.depth, contents.last, contents.share = depth, zero, zero
+		least, most = vec.Smaller(least, vec.Select(harmed, depth, least)), vec.Larger(most, depth)
+	}
+	return vec.Smallest(least), vec.Largest(most)
+}
+
+//go:noinline
+func (w *work) total(count int, t *triangle, cents vec.Plane) {
+	for i := range count {
+		x := w.values[i&(batch-1)]
+		low, high := roots(x)
+		factor := vec.Select(x.Greater(vec.Of(t.split)), vec.Of(t.most).Add(vec.Of(t.fall).Mul(high)), vec.Of(t.least).Add(vec.Of(t.rise).Mul(low)))
+		structure := vec.Of(w.structureValue).Mul(factor).Mul(w.structure[i&(batch-1)].share)
+		cents.Store(i*vec.Lanes, structure.Add(vec.Of(w.contentsValue).Mul(w.contents[i&(batch-1)].share)))
 	}
 }

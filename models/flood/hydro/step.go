@@ -17,19 +17,20 @@ func (s *solver) moveFaces() {
 		b := &open[i]
 		at := b.at
 		here := depth.Load(at)
-		f, next := &b.faces[eastward], depth.From(at).Load(1)
-		free := f.unchecked(east.Load(at), here, next, push)
-		h := f.upwind(free, here, next)
-		u := f.resist(free, h)
-		east.Store(at, u)
-		eastFlow.Store(at, u.Mul(h))
+		f, next, last := &b.faces[eastward], depth.From(at).Load(1), east.Load(at)
+		free := f.unchecked(last, here, next, push)
+		eastDepth := f.upwind(free, here, next)
+		toEast := f.resist(last, free, eastDepth)
 
-		f, next = &b.faces[southward], below.Load(at)
-		free = f.unchecked(south.Load(at), here, next, push)
-		h = f.upwind(free, here, next)
-		u = f.resist(free, h)
-		south.Store(at, u)
-		southFlow.Store(at, u.Mul(h))
+		f, next, last = &b.faces[southward], below.Load(at), south.Load(at)
+		free = f.unchecked(last, here, next, push)
+		southDepth := f.upwind(free, here, next)
+		toSouth := f.resist(last, free, southDepth)
+
+		east.Store(at, toEast)
+		eastFlow.Store(at, toEast.Mul(eastDepth))
+		south.Store(at, toSouth)
+		southFlow.Store(at, toSouth.Mul(southDepth))
 	}
 }
 
@@ -45,15 +46,15 @@ func (f *face) upwind(speed, near, far vec.F) vec.F {
 	return vec.Larger(vec.Select(forward, near, far), sill).Sub(sill)
 }
 
-// resist returns the speed u that friction leaves of the free one. It is the root of
+// resist returns the speed u that friction leaves of the free one:
 //
-//	u·(h + 2·crossDrag + drag·|u|) = free·h
+//	u·(h + crossDrag + drag·|u|) = free·h
 //
-// in the form that loses no digits.
-func (f *face) resist(free, h vec.F) vec.F {
-	free = free.Mul(h)
-	linear := h.Mul(vec.Of(0.5)).Add(f.crossDrag)
-	return free.Div(linear.Add(linear.Mul(linear).Add(f.drag.Mul(free.Abs())).Sqrt()))
+// It takes one step of Newton's method from the last speed. Simply using the last speed
+// for |u|, as the papers do, makes a shallow flow alternate between too fast and too slow.
+func (f *face) resist(last, free, h vec.F) vec.F {
+	drag := f.drag.Mul(vec.Magnitude(last))
+	return free.Mul(h).Add(drag.Mul(last)).Div(h.Add(drag.Add(drag).Add(f.crossDrag)))
 }
 
 func (s *solver) moveDepths() {

@@ -12,10 +12,10 @@ const (
 	shallowestWave = 0.3048
 	// thinnest keeps the cube root of a dry face finite.
 	thinnest = 1e-12
+	// infinity is the bits of the drag that closes a face.
+	infinity = 0x7f800000
 	// carried is how much of the water's speed counts toward a wave's. With 0.4, one made-up valley in seven was unstable.
 	carried = 0.7
-	// closed is a drag whose square is infinite, so that the flow comes out as zero.
-	closed = 1e30
 )
 
 // The axes of a cell's two faces.
@@ -34,7 +34,7 @@ type openBlock struct {
 type face struct {
 	// The water must stand this deep in the near and in the far cell to cross.
 	nearSill, farSill vec.F
-	// Friction over one step is (drag·|u| + 2·crossDrag)·u ÷ h.
+	// Friction over one step is (drag·|u| + crossDrag)·u ÷ h.
 	drag, crossDrag vec.F
 }
 
@@ -99,8 +99,8 @@ func (f *face) wet(near, far vec.F) vec.Mask {
 func (s *solver) findFriction(axis int, ahead, aside int) {
 	depth, drag, speeds, cross := vec.Over(s.depth), vec.Over(s.drag), vec.Over(s.speed[axis]), vec.Over(s.speed[1-axis])
 	step := vec.Of(float32(s.dt))
-	half, floor, fastest := vec.Of(0.5), vec.Of(thinnest), vec.Of(0)
-	open, waiting := s.open, vec.Of(0)
+	floor, fastest := vec.Of(thinnest), vec.Of(0)
+	open, waiting, closed := s.open, vec.Of(0), vec.Word(infinity).BitsToFloat32()
 	for i := range open {
 		at, f := open[i].at, &open[i].faces[axis&1]
 		near, far := depth.Load(at).Sub(f.nearSill), depth.Load(at+ahead).Sub(f.farSill)
@@ -109,7 +109,7 @@ func (s *solver) findFriction(axis int, ahead, aside int) {
 		speed := speeds.Load(at).Abs()
 		sideways := cross.Load(at).Add(cross.Load(at + ahead)).Add(cross.Load(at - aside).Add(cross.Load(at + ahead - aside))).Mul(vec.Of(0.25))
 		excess := speed.Mul(speed).Add(sideways.Mul(sideways)).Sqrt().Sub(speed)
-		f.drag, f.crossDrag = k, vec.Select(h.Greater(floor), excess.Mul(half).Mul(k).Add(floor), vec.Of(closed))
+		f.drag, f.crossDrag = k, vec.Select(h.Greater(floor), excess.Mul(k).Add(floor), closed)
 		fastest = vec.Larger(fastest, h.Mul(vec.Of(gravity)).Sqrt().Add(speed.Mul(vec.Of(carried))))
 		waiting = vec.Larger(waiting, vec.Select(speed.Greater(vec.Of(0)), waiting, vec.Smaller(h, far.Sub(near).Abs())))
 	}

@@ -72,8 +72,20 @@ func (c *codec) bool(v *bool) {
 }
 
 func (c *codec) floats(values ...*float64) {
+	if end := c.at + 8*len(values); c.reading && end <= len(c.data) {
+		readWords(values, c.data[c.at:end])
+		c.at = end
+		return
+	}
 	for _, v := range values {
 		c.float(v)
+	}
+}
+
+// readWords spares a short shard a call for each number.
+func readWords(values []*float64, data []byte) {
+	for i := 0; i < len(values) && len(data) >= 8; i, data = i+1, data[8:] {
+		*values[i] = math.Float64frombits(binary.LittleEndian.Uint64(data))
 	}
 }
 

@@ -42,8 +42,8 @@ func (w *Interpolated) Losses(pricer *damage.Pricer, building int, room []float3
 // Depths is like Losses, but returns the water above the building's ground. It may be less than none.
 func (w *Interpolated) Depths(building int, room []float32) []float32 {
 	water, excess, end := vec.Over(room), vec.Over(w.excess), 0
-	for _, g := range w.wetGroups(building) {
-		base, rise := w.line(g.band, building)
+	for _, g := range w.read(building) {
+		base, rise := w.line(g.band)
 		from, perSize := vec.Of(float32(base)), vec.Of(float32(rise))
 		for place := g.from; place < g.to; place += vec.Lanes { // the next group overwrites what spills
 			water.Store(place, from.Add(perSize.Mul(excess.Load(place))))
@@ -53,22 +53,22 @@ func (w *Interpolated) Depths(building int, room []float32) []float32 {
 	return room[:end]
 }
 
-// line returns a building's water at a band's nearest row, and its rise with the size.
-func (w *Interpolated) line(band, building int) (base, rise float64) {
+// line returns the water at a band's nearest row, and its rise with the size.
+func (w *Interpolated) line(band int) (base, rise float64) {
 	top := len(w.sizes) - 1
 	upper := min(max(band, 1), top)
-	low, high := w.depth(upper-1, building), w.depth(upper, building)
+	low, high := float64(w.water[upper-1]), float64(w.water[upper])
 	width := w.sizes[upper] - w.sizes[upper-1]
 	rise = (high - low) / width
 	switch {
 	case band != upper && rise < 0:
-		return w.depth(max(band-1, 0), building), 0
+		return float64(w.water[max(band-1, 0)]), 0
 	case band > top:
 		return high, rise
 	case low == 0 && high > 0 && band == upper && upper < top:
 		// The water arrives somewhere in this band. Its rise over the next one
 		// says where; taking the band's start would overstate the loss.
-		if next := (w.depth(upper+1, building) - high) / (w.sizes[upper+1] - w.sizes[upper]); next > rise {
+		if next := (float64(w.water[upper+1]) - high) / (w.sizes[upper+1] - w.sizes[upper]); next > rise {
 			return high - next*width, next
 		}
 	}

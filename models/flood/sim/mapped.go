@@ -38,8 +38,8 @@ func (w *Mapped) Arrange(periods []float64) []int {
 // Losses implements Water.
 func (w *Mapped) Losses(pricer *damage.Pricer, building int, room []float32) []float32 {
 	losses, rarer := room[:0], w.rarer[:0]
-	for _, g := range w.wetGroups(building) {
-		low, high := float32(w.depth(g.band-1, building)), float32(w.depth(min(g.band, len(w.sizes)-1), building))
+	for _, g := range w.read(building) {
+		low, high := w.water[g.band-1], w.water[min(g.band, len(w.sizes)-1)]
 		for range g.to - g.from {
 			losses, rarer = append(losses, low), append(rarer, high)
 		}

@@ -30,7 +30,7 @@ const (
 	LadderInput    = "ladder"    // Ladder, for Flows
 	PeaksInput     = "peaks"     // Peaks, for Fast, Full and Record
 	BuildingsInput = "buildings" // damage.Portfolio, for Fast and Full
-	DepthsInput    = "depths"    // for Fast: flows jobs' rows of DepthsOutput, in order of flow
+	DepthsInput    = "depths"    // for Fast: see EncodeDepths
 )
 
 // The kernel's outputs.

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 	"reflect"
 	"slices"
@@ -26,8 +25,7 @@ func load(t testing.TB, site brook.Site) *study.Study {
 
 func interpolated(t *testing.T, table []float64, buildings int) *sim.Interpolated {
 	t.Helper()
-	data, _ := binary.Append(nil, binary.LittleEndian, table)
-	water, err := sim.NewInterpolated(data, buildings)
+	water, err := sim.NewInterpolated(sim.EncodeDepths(slices.Collect(slices.Chunk(table, 1+buildings))), buildings)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -188,8 +186,7 @@ func TestMappedLossIsLinearInTheLogarithmOfThePeriod(t *testing.T) {
 		Occupancies: []damage.Occupancy{{Structure: curve, Value: certain(1)}},
 		Buildings:   []damage.Building{{Structure: 1e8}, {ID: 1, Structure: 1e8}},
 	}
-	data, _ := binary.Append(nil, binary.LittleEndian, []float64{10, 0.2, 0, 100, 3, 0})
-	water, err := sim.NewMapped(data, 2)
+	water, err := sim.NewMapped(sim.EncodeDepths([][]float64{{10, 0.2, 0}, {100, 3, 0}}), 2)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -199,4 +196,13 @@ func TestMappedLossIsLinearInTheLogarithmOfThePeriod(t *testing.T) {
 	if got := float64(losses[0]) / years; math.Abs(got/want-1) > 1e-4 || losses[1] != 0 {
 		t.Errorf("%v and %v cents a year, want %v and none", got, losses[1], want)
 	}
+}
+
+func FuzzDepths(f *testing.F) {
+	f.Add(sim.EncodeDepths([][]float64{{10, 0.2, 0}, {100, 3, 0}}), 50.0)
+	f.Fuzz(func(t *testing.T, data []byte, flow float64) {
+		if water, err := sim.NewInterpolated(data, 2); err == nil && len(depths(water, flow, 2)) != 2 {
+			t.Error("a building went missing")
+		}
+	})
 }

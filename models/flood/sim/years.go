@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
@@ -61,8 +62,9 @@ func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio
 
 // sizes returns the function that gives a year's flood its size.
 func (p *Peaks) sizes(source chance.Source) func(year uint64) float64 {
+	peaks := source.Peaks()
 	if p.Mapped {
-		return func(year uint64) float64 { return 1 / (1 - source.Peak(year)) }
+		return func(year uint64) float64 { return 1 / (1 - peaks.Chance(year)) }
 	}
 	quantile := p.Gauge.Fitted().Quantiles()
 	return func(year uint64) float64 {
@@ -70,7 +72,7 @@ func (p *Peaks) sizes(source chance.Source) func(year uint64) float64 {
 		if p.Factor.Min != p.Factor.Max {
 			factor = p.Factor.Quantile(source.Uniform(year, chance.FlowFactor, 0))
 		}
-		return p.Gauge.Unit * quantile(source.Peak(year)) * factor
+		return p.Gauge.Unit * quantile(peaks.Chance(year)) * factor
 	}
 }
 
@@ -79,16 +81,25 @@ func (p *Peaks) sizes(source chance.Source) func(year uint64) float64 {
 func (t *Tally) price(pricer *damage.Pricer, water Water, years int) []int64 {
 	totals, room := make([]int64, years), make([]float32, years+vec.Lanes)
 	for building := range t.BuildingLoss {
-		var sum, damaged int64
-		for place, cents := range water.Losses(pricer, building, room) {
-			loss := int64(float64(cents) + 0.5)
-			totals[place] += loss
-			sum, damaged = sum+loss, damaged+int64(uint64(-loss)>>63)
+		if cents := water.Losses(pricer, building, room); len(cents) > 0 {
+			sum, damaged := addCents(totals, cents)
+			t.BuildingLoss[building] += sum
+			t.BuildingYears[building] += damaged
 		}
-		t.BuildingLoss[building] += sum
-		t.BuildingYears[building] += damaged
 	}
 	return totals
+}
+
+//go:noinline
+func addCents(totals []int64, cents []float32) (sum, damaged int64) {
+	// Adding 2⁵² rounds to a whole number, and leaves it in the low bits.
+	const shift = 1 << 52
+	for place := 0; place < len(cents) && place < len(totals); place++ {
+		loss := int64(math.Float64bits(float64(cents[place])+shift) & (shift - 1))
+		totals[place] += loss
+		sum, damaged = sum+loss, damaged+int64(uint64(-loss)>>63)
+	}
+	return sum, damaged
 }
 
 func (t *Tally) addYear(year uint64, loss int64, size float64) {

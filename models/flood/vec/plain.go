@@ -82,6 +82,9 @@ func (x F) Sqrt() F { return F{sqrt(x.a), sqrt(x.b), sqrt(x.c), sqrt(x.d)} }
 // NotEqual returns x ≠ y.
 func (x F) NotEqual(y F) Mask { return Mask{x.a != y.a, x.b != y.b, x.c != y.c, x.d != y.d} }
 
+// GreaterEqual returns x ≥ y.
+func (x F) GreaterEqual(y F) Mask { return Mask{x.a >= y.a, x.b >= y.b, x.c >= y.c, x.d >= y.d} }
+
 // Greater returns x > y.
 func (x F) Greater(y F) Mask { return Mask{x.a > y.a, x.b > y.b, x.c > y.c, x.d > y.d} }
 

@@ -13,6 +13,9 @@ package vec
 // Lanes is the width of a vector.
 const Lanes = 4
 
+// Magnitude is x.Abs() in one instruction instead of three, if x was loaded and not computed.
+func Magnitude(x F) F { return x.ToBits().And(Word(1<<31 - 1)).BitsToFloat32() }
+
 // Larger returns max(a, b) where at least one is positive or zero: such floats are in the order of their bits.
 func Larger(a, b F) F {
 	return a.ToBits().BitsToInt32().Max(b.ToBits().BitsToInt32()).ToBits().BitsToFloat32()
