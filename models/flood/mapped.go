@@ -26,10 +26,10 @@ func mappedFloods(maps *study.Maps) (floods []solved) {
 // mapLosses reads each map's loss off the simulated years. Between two maps the mean loss is a line
 // in the logarithm of the period, so the line through those years ends at both. A map with too few years is left out.
 func mapLosses(maps *study.Maps, seed [32]byte, yearLoss []float64) (losses []MapLoss) {
-	source, floods := chance.NewSource(seed), maps.Floods
+	peaks, floods := chance.NewSource(seed).Peaks(), maps.Floods
 	lines := make([]line, len(floods)-1)
 	for year, loss := range yearLoss {
-		period := 1 / (1 - source.Peak(uint64(year)))
+		period := 1 / (1 - peaks.Chance(uint64(year)))
 		if band := sort.Search(len(floods), func(i int) bool { return floods[i].Period > period }) - 1; band >= 0 && band < len(lines) {
 			lines[band].add(portable.Log(period/floods[band].Period), loss)
 		}

@@ -2,6 +2,7 @@ package flood
 
 import (
 	"math"
+	"sort"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
@@ -41,30 +42,40 @@ func (s strata) standardError(values []float64, allYears float64) float64 {
 			add(deviation, float64(len(run)))
 			continue
 		}
-		before := values[run[1]] - values[run[0]]
-		add(before, 1.0/2)
-		for i := 2; i < len(run); i++ {
-			rise := values[run[i]] - values[run[i-1]]
-			add(rise-before, 1.0/6)
-			before = rise
+		for i := range run {
+			middle := min(max(i, 1), len(run)-2)
+			add(values[run[middle+1]]-values[run[middle]]-(values[run[middle]]-values[run[middle-1]]), 1.0/6)
 		}
-		add(before, 1.0/2)
 	}
 	return math.Sqrt(variance / float64(len(values)) / allYears)
 }
 
 // periodError returns the standard error of a return period's loss, by Woodruff's method: find that of the
-// share of years above the loss, and read the ranking so far to each side.
+// number of years above the loss, and read the ranking so far to each side.
+//
+// That number is in doubt as far as the buildings' draws shuffle the years out of the order of their peaks. If
+// they move a year by a normal error, its variance is the mean distance moved, in ranks, over √2.
 func (s strata) periodError(losses []float64, ranking ord.Ranking, period float64) float64 {
-	loss, years := ranking.Loss(period), float64(len(losses))
-	above := make([]float64, len(losses))
-	for year := range above {
-		if losses[year] >= loss {
-			above[year] = 1
+	years := float64(len(losses))
+	rank := years / period
+	most, least := lossAtChance(ranking, 0.6/period), lossAtChance(ranking, 1.5/period)
+	if most == least {
+		return 0
+	}
+	var moved, near float64
+	for _, run := range s {
+		for stratum, year := range run {
+			if loss := losses[year]; loss > least && loss <= most {
+				byLoss := sort.Search(len(ranking), func(i int) bool { return ranking[i] <= loss })
+				byPeak := float64((float64(len(run)-stratum)-0.5)*years) / float64(len(run))
+				moved, near = moved+math.Abs(float64(byLoss)+0.5-byPeak), near+1
+			}
 		}
 	}
-	doubt := float64(z95 * s.standardError(above, years))
-	return (lossAtChance(ranking, 1/period-doubt) - lossAtChance(ranking, 1/period+doubt)) / (2 * z95)
+	// A third is for the ranking's own steps, and independent years would have a variance of rank.
+	deviation := math.Sqrt(min(moved/max(near, 1)/math.Sqrt2+1.0/3, rank))
+	reach := max(2*deviation, rank/5) / years
+	return float64(deviation*(lossAtChance(ranking, 1/period-reach)-lossAtChance(ranking, 1/period+reach))) / (2 * reach * years)
 }
 
 // lossAtChance returns the loss that a year passes with a chance, as far as the ranking reaches.

@@ -77,8 +77,10 @@ func newSolver(terrain Terrain, settings Settings) *solver {
 	s.stride = (terrain.Columns/vec.Lanes + 1) * vec.Lanes // one wall serves the end of a row and the start of the next
 	size := s.stride * (terrain.Rows + 2*margin)
 	s.reached = newReached(size, s.dry)
-	for _, plane := range []*[]float32{&s.depth, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1], &s.eastRise, &s.southRise, &s.drag} {
-		*plane = make([]float32, size)
+	for i, plane := range []*[]float32{&s.depth, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1], &s.eastRise, &s.southRise, &s.drag} {
+		// Large slices start on a page, and a processor takes like places in two pages for one until it has checked.
+		stagger := 128 * i
+		*plane = make([]float32, stagger+size)[stagger:]
 	}
 	for at := range size {
 		s.eastRise[at], s.southRise[at] = Wall, Wall
