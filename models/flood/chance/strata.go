@@ -31,7 +31,7 @@ func (s Source) Peaks() *Peaks { return &Peaks{source: s, cycle: math.MaxUint64}
 // Chance returns the chance of a smaller peak than a year's.
 func (p *Peaks) Chance(year uint64) float64 {
 	stratum, within := p.Place(year)
-	return (float64(stratum) + (float64(int64(within))+0.5)/(1<<32)) / Cycle
+	return float64(int64(stratum)<<33|int64(within)<<1|1) / (Cycle << 33)
 }
 
 // Place returns which of Cycle equal strata holds a year's peak, from the smallest, and where in it.
