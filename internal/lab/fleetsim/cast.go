@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -29,7 +30,7 @@ func (t Trial) cast(seed int64) (*cast, error) {
 		c.drawSmallPool(&profile)
 	}
 	c.submitAt = upFor * profile.ShardTime.Duration
-	profile.Agents, profile.Seed, profile.Liars = c.Agents, seed, []fleet.Liars{c.liars(profile.ShardTime.Duration, rate)}
+	profile.Agents, profile.Seed, profile.Liars = c.Agents, seed, []fleet.Liars{c.liars(profile, rate)}
 	if err := cmp.Or(Run{Fleet: profile, Shards: c.Shards}.Validate(), c.validate(profile)); err != nil {
 		return nil, err
 	}
@@ -68,11 +69,11 @@ func (c *cast) drawSmallPool(profile *fleet.Profile) {
 	profile.Offices, profile.Platforms = fleet.Offices{}, 1+c.random.IntN(4)
 }
 
-func (c *cast) liars(shardTime time.Duration, rate float64) fleet.Liars {
+func (c *cast) liars(profile fleet.Profile, rate float64) fleet.Liars {
 	liars := fleet.Liars{Kind: c.Kind, Share: c.Share, Rate: rate}
 	switch c.Kind {
 	case Sleeper:
-		busy := scale(shardTime, 2*float64(c.Shards)/float64(max(c.Agents, 1)))
+		busy := scale(profile.ShardTime.Duration, 2*float64(c.Shards)/float64(max(c.Agents, 1)*usualSlots(profile)))
 		liars.Kind, liars.After.Duration = fleet.Always, c.submitAt+time.Duration(c.random.Int64N(int64(busy)+1))
 	case ClassBug:
 		liars.Kind = fleet.SameBug
@@ -82,6 +83,13 @@ func (c *cast) liars(shardTime time.Duration, rate float64) fleet.Liars {
 	return liars
 }
 
+func usualSlots(profile fleet.Profile) int {
+	if len(profile.Slots) == 0 {
+		return 1
+	}
+	return slices.Sorted(slices.Values(profile.Slots))[len(profile.Slots)/2]
+}
+
 func (c *cast) reseat(seat *fleet.Seat) {
 	if len(c.Classes) > 0 {
 		seat.Platform = c.drawClass()
@@ -89,6 +97,7 @@ func (c *cast) reseat(seat *fleet.Seat) {
 	switch {
 	case seat.Kind() == fleet.Plotter:
 		seat.Office = 0 // a large owner's machines are drawn less
+		seat.Slots *= usualSlots(c.config.Fleet)
 		if len(c.Claims) > 0 {
 			seat.Platform = c.Claims[min(seat.Number%gamblersOneIn, 1)]
 		}
