@@ -127,15 +127,15 @@ func chunkAt(chunks []Chunk, offset uint64) int {
 	return sort.Search(len(chunks), func(i int) bool { return chunks[i].End() > offset })
 }
 
-// readAhead tells the source what will follow the chunk: the rest of this read, and a guess.
+// readAhead tells the source what will follow the chunk: the rest of this read, and the chunks that lie wholly within a guess.
 func (r *checkedReader) readAhead(ctx context.Context, input int, chunk Chunk) {
 	chunks, current := r.set.indexes[input].Chunks, &r.runs[input]
-	from := max(current.ahead, chunk.End())
-	to := min(current.end+(current.end-current.start)/aheadShare, chunk.End()+maxAheadBytes, r.set.inputs[input].Size)
-	if from < to {
-		expected := chunks[chunkAt(chunks, from) : chunkAt(chunks, to-1)+1]
-		current.ahead = expected[len(expected)-1].End()
-		r.set.source.Expect(ctx, expected)
+	guess := current.end + (current.end-current.start)/aheadShare
+	first := chunkAt(chunks, max(current.ahead, chunk.End()))
+	end := min(max(chunkAt(chunks, current.end-1)+1, chunkAt(chunks, guess)), chunkAt(chunks, chunk.End()+maxAheadBytes))
+	if first < end {
+		current.ahead = chunks[end-1].End()
+		r.set.source.Expect(ctx, chunks[first:end])
 	}
 }
 

@@ -222,6 +222,21 @@ func TestReadingAheadFetchesLittleMore(t *testing.T) {
 	}
 }
 
+func TestReadingATileFetchesNoOther(t *testing.T) {
+	const tileBytes = 600 << 10
+	data := noise(3*tileBytes, 1)
+	source, set := tallied(describe(NewFolder([]File{{"a", tileBytes}, {"b", tileBytes}, {"c", tileBytes}}, func(file int, p []byte, offset int64) error {
+		copy(p, data[file*tileBytes+int(offset):])
+		return nil
+	}), false))
+	must(0, set.NewReader().ReadAt(t.Context(), 0, make([]byte, tileBytes), tileBytes))
+	for chunk := range source.fetched {
+		if chunk.Offset/tileBytes != 1 || chunk.End() > 2*tileBytes {
+			t.Errorf("fetched %+v", chunk)
+		}
+	}
+}
+
 func FuzzIndex(f *testing.F) {
 	f.Add((&Index{Files: []File{{"a/b", 1}, {"c", 2}}, Chunks: []Chunk{{Size: 2}, {Size: 1}}}).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -77,6 +77,7 @@ func openCell(link *child.Link) (*Program, error) {
 	if err := gob.NewDecoder(bytes.NewReader(parts[0])).Decode(&set.cellJob); err != nil {
 		return nil, err
 	}
+	set.pages = newInputPages(set.Contract, set.Listings)
 	kernel, err := first.Engine.open(parts[1])
 	if err != nil {
 		return nil, err
@@ -118,7 +119,8 @@ func (r *servedRun) obey(kind orderKind, parts [][]byte) {
 // parentInputs reads inputs by asking the parent.
 type parentInputs struct {
 	cellJob
-	link *child.Link
+	link  *child.Link
+	pages *inputPages
 }
 
 func (s *parentInputs) Files(input int) []inputs.File { return s.Listings[input] }
@@ -140,26 +142,42 @@ type window struct {
 	data   []byte
 }
 
+func (w *window) end() uint64 { return w.offset + uint64(len(w.data)) }
+
 func (r *parentReader) Release() { clear(r.windows[:]) }
 
 func (r *parentReader) ReadAt(ctx context.Context, input int, p []byte, offset uint64) error {
 	w := &r.windows[input%len(r.windows)]
 	for len(p) > 0 {
-		if end := w.offset + uint64(len(w.data)); w.input != input || offset < w.offset || offset >= end {
-			length := uint64(len(p))
-			if w.input == input && offset == end {
-				length = max(length, 2*uint64(len(w.data)))
-			}
-			data, err := r.ask(ctx, input, offset, min(length, maxReadBytes, r.Contract.Inputs[input].Size-offset))
-			if err != nil {
+		var data []byte
+		if w.input == input && offset >= w.offset && offset < w.end() {
+			data = w.data[offset-w.offset:]
+		} else if data = r.pages.from(input, offset); data == nil {
+			if err := r.move(ctx, w, input, offset, uint64(len(p))); err != nil {
 				return err
 			}
-			r.link.Recycle(w.data)
-			*w = window{input, offset, data}
+			continue
 		}
-		n := copy(p, w.data[offset-w.offset:])
+		n := copy(p, data)
 		p, offset = p[n:], offset+uint64(n)
 	}
+	return nil
+}
+
+// move fills a window with whole pages of one file, from the one that holds offset.
+func (r *parentReader) move(ctx context.Context, w *window, input int, offset, length uint64) error {
+	if w.input == input && offset == w.end() {
+		length = max(length, 2*uint64(len(w.data)))
+	}
+	start, fileEnd := r.pages.find(input, offset)
+	pages := (offset - start + length + inputPageBytes - 1) / inputPageBytes
+	data, err := r.ask(ctx, input, start, min(pages*inputPageBytes, maxReadBytes, fileEnd-start))
+	if err != nil {
+		return err
+	}
+	r.pages.offer(input, start, data)
+	r.link.Recycle(w.data)
+	*w = window{input, start, data}
 	return nil
 }
 
