@@ -126,11 +126,12 @@ func (r *rig) submit(shards uint64, options ...string) error {
 	}
 	order := &schema.Order{Id: uint64(len(r.ledger.Jobs()) + 1), Analyst: "analyst", Contract: c.Encode(), SubmittedKernel: testKernel[:]}
 	for _, option := range options {
-		if option == "extends" {
+		switch option {
+		case "extends":
 			order.Extends = r.job
-		} else if option == "vouched" {
+		case "vouched":
 			order.Vouched = true
-		} else {
+		default:
 			order.Assurance = schema.Assurance(schema.Assurance_value["ASSURANCE_"+strings.ToUpper(option)])
 		}
 	}
