@@ -10,3 +10,7 @@ var canFence = func() bool { return false }
 func fence([]byte) error { return errors.ErrUnsupported }
 
 func unfence([]byte) error { return errors.ErrUnsupported }
+
+func populate([]byte) {}
+
+func resident([]byte) []byte { return nil }

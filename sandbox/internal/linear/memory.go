@@ -26,6 +26,7 @@ type Memory struct {
 	reserved []byte
 	size     int // accessible
 	allowed  int // by the protection; from size to here, fences make the faults
+	habit    habit
 }
 
 // Reserve sets aside addresses, but no memory yet.
@@ -67,6 +68,7 @@ func (m *Memory) Grow(size int) error {
 		if err := unfence(m.reserved[m.size:fenced]); err != nil {
 			return fmt.Errorf("growing a memory to %d MiB: %w", size>>20, err)
 		}
+		m.habit.prepare(m.reserved[:fenced], m.size)
 	}
 	m.size, m.allowed = max(m.size, size), max(m.allowed, size)
 	return nil
@@ -92,6 +94,7 @@ func (m *Memory) shrink(size int) error {
 	end := m.size
 	m.size = size
 	if canFence() && end <= maxFencedBytes {
+		m.habit.observe(m.reserved[:end], size)
 		return fence(m.reserved[size:end])
 	}
 	end, m.allowed = m.allowed, size
