@@ -61,3 +61,21 @@ modules agreed.
 The starting design's trials found a wrong integer remainder on arm64. We move remainders into functions there, as
 they advised. I could not make the fault appear again with that turned off, in 300 generated modules or real kernels,
 so that cure has no test that fails without it. reading-the-engines.md has five more faults.
+
+## wasmtime 48, and two rewrites at load time
+
+Release 44 was out of support, and 48 is a long-term release. Every frozen vector kept its hash. Cranelift still had two slow spots on amd64. Its conversion of an
+unsigned 64-bit integer waits for whatever its register held, and it compiles a `select` of floats to a branch. The first now tests the top bit and converts
+as signed, and the second selects the floats' bits as integers. Both happen as a kernel is loaded, so no admitted kernel changes. Median milliseconds, on a quiet machine:
+
+| Workload | native | 44 | 48 with the rewrites |
+|---|---|---|---|
+| solver, in C | 167 | 245 | 179 |
+| Monte Carlo loop, in C | 61 | 174 | 59 |
+
+On a busy machine, 48 without them took 219 and 167 ms, and with them 133 and 46.
+
+Go 1.27's vectors needed nothing. A flood takes 0.9 times plain wasmtime's time, and 0.55 times that of its NaN mode. wazero takes 2.8 times as long as we do on wasmtime.
+
+Each memory now has 2 GiB before it that always faults, which is as far as a wrongly extended sign can reach. On wazero it also has all 8 GiB
+that an address and an offset can name. They cost only addresses.

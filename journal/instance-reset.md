@@ -63,3 +63,32 @@ Copies cost about 1 ms and 100 KiB a core for a kernel in C. Only those that com
 A kernel that grows its memory, as `malloc` does, gains nothing: it stays near 270,000 shards a second, 6 times its rate on one core.
 Fencing the pages again must interrupt every other core, to clear its cache of addresses. Bounds checks in code would need no fences, but slow
 every long shard, or need a second compilation. I left it, since it shows only in shards of under 0.1 ms.
+
+## Short shards in Go
+
+A faster model made the point matter: a shard of 1,000 flood years fell to about 3 ms, and a third of that was Linux. I had blamed the one fence at the end of
+a shard. A profile put the fence at 5%, and 12% in page faults that interrupt other cores. Go reads a fresh page before it writes it, which maps
+the shared page of zeros, and replacing that must clear every core's cache of addresses.
+
+Seconds for 1,200 such shards on each core, with start-up, as medians of three on a quiet machine of 32 threads:
+
+| Way | 1 core | 8 | 32 |
+|---|---|---|---|
+| before, with its compiling | 4.9 | 7.6 | 11.6 |
+| keep the pages, wipe them, and take only their protection away | 4.5 | 5.1 | 12.9 |
+| **fence, and give back at once the pages that earlier shards touched** | 4.3 | 5.4 | 7.8 |
+
+Protection takes the lock on the whole address space, as it did before. Giving back all the grown pages at once doubled the time of an empty Go kernel,
+which grows by megabytes and touches little. So one shard in 64 goes without, and `mincore` then says what it touched.
+
+Three more ways, for 6,000 empty Go shards on each core, before that cure:
+
+| Way | 1 core | 8 | 32 |
+|---|---|---|---|
+| fences | 2.6 | 3.7 | 6.2 |
+| a process for each core | 2.7 | 3.3 | 7.0 |
+| bounds checks in code, and no fences | 2.3 | 2.7 | 4.5 |
+| neither, which is wrong, and shows the floor | 2.2 | 2.3 | 4.0 |
+
+I had expected processes to win, since they share no addresses. Checks in code did win, but added a tenth or more to the kernel's own time. To use them only for the
+shortest shards would take a second compilation and a rule to choose, so I left them. Each of these losers was a patch of two or three lines.
