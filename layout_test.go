@@ -15,7 +15,7 @@ import (
 const module = "github.com/tidepool-compute/tidepool/"
 
 // deciding is all that a replay needs.
-var deciding = []string{"contract", "inputs", "reduce", "sandbox", "compute", "jobfile", "bundle", "replay"}
+var deciding = []string{"contract", "inputs", "reduce", "sandbox", "compute", "bundle", "jobfile", "replay"}
 
 // plumbing knows nothing of Tidepool, so any package may import it.
 var plumbing = []string{"internal/atomicfile", "internal/tomltext", "internal/wait"}

@@ -42,9 +42,13 @@ const (
 	maxStalls = 5
 )
 
+const missingPath = "/blobs/missing"
+
 // ChunkList names chunks by their hashes.
 type ChunkList struct {
 	Chunks []contract.Hash `json:"chunks"`
+	// Room, in a question about missing chunks, has the pool refuse unless it can store so many more bytes.
+	Room uint64 `json:"room,omitempty"`
 }
 
 // An uploader sends a job's files. It asks the pool which chunks it lacks, so
@@ -113,7 +117,7 @@ func (u *uploader) sendBlob(ctx context.Context, hash contract.Hash, blob *input
 			err = u.sendChunks(ctx, hash, blob, chunks)
 		}
 		if err == nil {
-			return u.do(ctx, request{method: http.MethodPost, path: path, body: ChunkList{inputs.HashesOf(chunks)}, lively: true})
+			return u.do(ctx, request{method: http.MethodPost, path: path, body: ChunkList{Chunks: inputs.HashesOf(chunks)}, lively: true})
 		}
 		// A pool that is being upgraded takes only whole files.
 		if refused, ok := errors.AsType[*Error](err); !ok || refused.Status != http.StatusNotFound && refused.Status != http.StatusNotImplemented {
@@ -129,7 +133,12 @@ func (u *uploader) sendBlob(ctx context.Context, hash contract.Hash, blob *input
 }
 
 // sendChunks returns once the pool has all the chunks, which belong to the file with a hash.
-func (u *uploader) sendChunks(ctx context.Context, file contract.Hash, content *inputs.Content, chunks []inputs.Chunk) error {
+func (u *uploader) sendChunks(ctx context.Context, file contract.Hash, content *inputs.Content, chunks []inputs.Chunk) (err error) {
+	if sizeOf(chunks) > MaxBatchBytes {
+		if chunks, err = u.checkRoomFor(ctx, chunks); err != nil {
+			return err
+		}
+	}
 	for left := range slices.Chunk(chunks, hashesAtOnce) {
 		for stalls := 0; len(left) > 0; stalls++ {
 			missing, err := u.missingOf(ctx, left)
@@ -152,9 +161,28 @@ func (u *uploader) sendChunks(ctx context.Context, file contract.Hash, content *
 	return nil
 }
 
+// checkRoomFor returns the chunks that the pool lacks, unless it has no room for them. So an upload
+// that cannot fit is refused at once, and not after it has used up the analyst's quota.
+func (u *uploader) checkRoomFor(ctx context.Context, chunks []inputs.Chunk) (missing []inputs.Chunk, err error) {
+	seen := map[contract.Hash]bool{}
+	distinct := slices.DeleteFunc(slices.Clone(chunks), func(chunk inputs.Chunk) (repeated bool) {
+		repeated, seen[chunk.Hash] = seen[chunk.Hash], true
+		return repeated
+	})
+	for some := range slices.Chunk(distinct, hashesAtOnce) {
+		lacking, err := u.missingOf(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		missing = append(missing, lacking...)
+	}
+	u.advance(sizeOf(chunks) - sizeOf(missing))
+	return missing, u.do(ctx, request{method: http.MethodPost, path: missingPath, body: ChunkList{Room: uint64(sizeOf(missing))}})
+}
+
 // missingOf returns the chunks that the pool lacks, each once.
 func (u *uploader) missingOf(ctx context.Context, chunks []inputs.Chunk) (missing []inputs.Chunk, err error) {
-	question := request{method: http.MethodPost, path: "/blobs/missing", body: ChunkList{inputs.HashesOf(chunks)}, lively: true}
+	question := request{method: http.MethodPost, path: missingPath, body: ChunkList{Chunks: inputs.HashesOf(chunks)}, lively: true}
 	answer, err := call[ChunkList](ctx, u.Client, question)
 	lacks := map[contract.Hash]bool{}
 	for _, hash := range answer.Chunks {

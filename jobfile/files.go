@@ -49,9 +49,7 @@ func (j *Job) Inputs() (map[string][]byte, error) { return j.Local.Load() }
 func (j *Job) describeInputs(spec Spec) (err error) {
 	contents := make([]*inputs.Content, len(j.Contract.Inputs))
 	for i, input := range j.Contract.Inputs {
-		if data, ok := spec.Inputs[input.Name]; ok {
-			contents[i] = inputs.FromBytes(data)
-		} else if contents[i], err = inputs.FromPath(spec.InputPaths[input.Name]); err != nil {
+		if contents[i], err = spec.content(input.Name); err != nil {
 			return fmt.Errorf("input %q: %w", input.Name, err)
 		}
 		j.Contract.Inputs[i] = contents[i].Outline(input.Name, spec.WholeInputs)
@@ -61,6 +59,15 @@ func (j *Job) describeInputs(spec Spec) (err error) {
 	}
 	j.Local, err = inputs.Describe(j.Contract.Inputs, contents)
 	return err
+}
+
+func (s Spec) content(input string) (*inputs.Content, error) {
+	if data, ok := s.Inputs[input]; ok {
+		return inputs.FromBytes(data), nil
+	} else if result, ok := s.InputResults[input]; ok {
+		return result.content()
+	}
+	return inputs.FromPath(s.InputPaths[input])
 }
 
 // readFile refuses what would take for ever to read: a pipe, a device or a huge file.

@@ -42,9 +42,10 @@ type Spec struct {
 	Seed        string
 	Shards      uint64
 	MemoryBytes uint64
-	// Each input is either in memory, or a file or folder at a path.
-	Inputs     map[string][]byte
-	InputPaths map[string]string
+	// Each input is either in memory, or a file or folder at a path, or an earlier result.
+	Inputs       map[string][]byte
+	InputPaths   map[string]string
+	InputResults map[string]Result
 	// WholeInputs cuts no file into chunks, as in a version 1 contract.
 	WholeInputs bool
 	// Outputs may come in any order.
@@ -108,6 +109,7 @@ func (s Spec) Outline() *contract.Contract {
 	c := &contract.Contract{Args: s.Args, Seed: s.Seed, Shards: s.Shards, MemoryBytes: memory}
 	c.Outputs = slices.SortedFunc(slices.Values(s.Outputs), func(a, b contract.Output) int { return cmp.Compare(a.Name, b.Name) })
 	names := slices.AppendSeq(slices.Collect(maps.Keys(s.Inputs)), maps.Keys(s.InputPaths))
+	names = slices.AppendSeq(names, maps.Keys(s.InputResults))
 	slices.Sort(names)
 	for _, name := range names {
 		c.Inputs = append(c.Inputs, contract.Input{Name: name})

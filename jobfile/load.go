@@ -64,10 +64,10 @@ func parse(text []byte, dir string) (spec Spec, kernelPath string, err error) {
 		Seed:        readSeed(top),
 		Shards:      top.count("shards", contract.MaxShards),
 		MemoryBytes: readMemory(limits),
-		InputPaths:  readInputs(top.table("inputs"), dir),
 		WholeInputs: top.flag("whole_inputs"),
 		Outputs:     readOutputs(top.table("outputs")),
 	}
+	spec.InputPaths, spec.InputResults = readInputs(top.table("inputs"), dir)
 	kernelPath = resolve(dir, top.text("kernel"))
 	return spec, kernelPath, err
 }
@@ -136,15 +136,19 @@ func readMemory(t table) uint64 {
 	return size
 }
 
-func readInputs(t table, dir string) map[string]string {
-	paths := map[string]string{}
+func readInputs(t table, dir string) (paths map[string]string, results map[string]Result) {
+	paths, results = map[string]string{}, map[string]Result{}
 	for _, name := range t.keys() {
-		if _, dotted := t.values[name].(map[string]any); dotted {
+		keys, isTable := t.values[name].(map[string]any)
+		if keys["result"] != nil || keys["export"] != nil {
+			results[name] = readResult(t.table(name), dir)
+			continue
+		} else if isTable {
 			t.refuse(name, `a path (put a name with a dot in quotes: "terrain.asc" = …)`)
 		}
 		paths[name] = resolve(dir, t.text(name))
 	}
-	return paths
+	return paths, results
 }
 
 func readOutputs(t table) (outputs []contract.Output) {

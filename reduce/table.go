@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"encoding/binary"
 	"math"
 	"math/big"
 	"strconv"
@@ -79,6 +80,17 @@ func (t Table) Int(row, column int) *big.Int {
 		return nil
 	}
 	return t.integer(row*t.length + column).big()
+}
+
+// File returns the rows as a kernel writes them, or false if a sum needs more than 64 bits.
+func (t Table) File() (file []byte, ok bool) {
+	for i, word := range t.words {
+		if !t.integer(i).fitsInt64() {
+			return nil, false
+		}
+		file = binary.LittleEndian.AppendUint64(file, word)
+	}
+	return file, true
 }
 
 // Text returns one value in decimal, with enough digits to read back the same bits.

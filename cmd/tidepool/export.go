@@ -33,7 +33,9 @@ func newExportCommand() *cobra.Command {
 			}
 			// A stopped export leaves this file, and the same command goes on from it.
 			partial := path + "." + job.ID + ".part"
-			rest := func(had io.Reader, w io.Writer) error { return pool.ResumeExport(cmd.Context(), job.ID, disputed, had, w) }
+			rest := func(had io.Reader, w io.Writer) error {
+				return pool.ResumeExport(cmd.Context(), job.ID, disputed, had, w)
+			}
 			size, err := atomicfile.Resume(path, partial, 0o644, rest)
 			if errors.Is(err, client.ErrChanged) && os.Remove(partial) == nil {
 				size, err = atomicfile.Resume(path, partial, 0o644, rest)

@@ -43,21 +43,22 @@ func (f *poolKeyFlag) open(path string) (*bundle.Export, error) {
 	return export, nil
 }
 
-// A provenance says who vouches for an export.
+// A provenance says who vouches for an export, and which results it builds on.
 type provenance struct {
 	// Signature is "pinned", "unpinned" or "unsigned".
 	Signature string           `json:"signature"`
 	PoolKey   bundle.PublicKey `json:"pool_key,omitempty"`
 	// An export has the first time if it is signed, and otherwise the second.
-	SealedAt  time.Time `json:"sealed_at,omitzero"`
-	WrittenAt time.Time `json:"written_at,omitzero"`
+	SealedAt  time.Time     `json:"sealed_at,omitzero"`
+	WrittenAt time.Time     `json:"written_at,omitzero"`
+	Links     []bundle.Link `json:"links,omitempty"`
 }
 
 func (f *poolKeyFlag) provenance(export *bundle.Export) provenance {
 	if export.Seal.PoolKey == nil {
-		return provenance{Signature: "unsigned", WrittenAt: export.Seal.SealedAt}
+		return provenance{Signature: "unsigned", WrittenAt: export.Seal.SealedAt, Links: export.Links()}
 	}
-	p := provenance{Signature: "unpinned", PoolKey: export.Seal.PoolKey, SealedAt: export.Seal.SealedAt}
+	p := provenance{Signature: "unpinned", PoolKey: export.Seal.PoolKey, SealedAt: export.Seal.SealedAt, Links: export.Links()}
 	if f.key != nil || f.historyPath != "" {
 		p.Signature = "pinned"
 	}
@@ -65,6 +66,9 @@ func (f *poolKeyFlag) provenance(export *bundle.Export) provenance {
 }
 
 func (p provenance) write(w io.Writer) {
+	for _, link := range p.Links {
+		writeField(w, "input", fmt.Sprintf("%s is the result %v, which its own export must prove", link.Input, link.Result))
+	}
 	if p.PoolKey == nil {
 		writeField(w, "written at", p.WrittenAt.Format(time.RFC3339))
 	} else {

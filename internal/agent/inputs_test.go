@@ -24,9 +24,9 @@ import (
 
 const largeBytes = 12 << 20
 
-func noise(size int, seed byte) []byte {
+func noise(size int) []byte {
 	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	return data
 }
 
@@ -46,7 +46,7 @@ func shardOf(job kernels.Job, source BlobSource) Shard {
 }
 
 func TestJobsShareChunks(t *testing.T) {
-	k, data := openKernels(t, t.TempDir(), 64<<20), noise(largeBytes, 1)
+	k, data := openKernels(t, t.TempDir(), 64<<20), noise(largeBytes)
 	job, source := jobWithChunks(data)
 	if wantRightResult(t, k, job, source); source.sent > largeBytes*101/100 {
 		t.Errorf("fetched %d bytes of %d", source.sent, largeBytes)
@@ -59,7 +59,7 @@ func TestJobsShareChunks(t *testing.T) {
 
 func TestAnInputMayBeLargerThanTheCache(t *testing.T) {
 	dir := t.TempDir()
-	job, source := jobWithChunks(noise(4*largeBytes, 1))
+	job, source := jobWithChunks(noise(4*largeBytes))
 	if wantRightResult(t, openKernels(t, dir, largeBytes), job, source); diskUse(t, dir) > largeBytes {
 		t.Errorf("%d bytes are on disk", diskUse(t, dir))
 	}
@@ -85,7 +85,7 @@ func (h heldUp) FetchBlob(ctx context.Context, hash contract.Hash, offset int64)
 
 func TestWaitingForDataHoldsUpNoOtherJobAndIsNotRunningTime(t *testing.T) {
 	k := openKernels(t, t.TempDir(), 64<<20)
-	job, chunks := jobWithChunks(noise(inputs.MaxWholeBytes+1, 1))
+	job, chunks := jobWithChunks(noise(inputs.MaxWholeBytes+1))
 	source, ended := heldUp{chunks, make(chan struct{}, 1), make(chan struct{})}, make(chan error, 1)
 	shard := shardOf(job, source)
 	shard.Job.Timeout = time.Second
@@ -109,7 +109,7 @@ func TestWaitingForDataHoldsUpNoOtherJobAndIsNotRunningTime(t *testing.T) {
 
 func TestAFailedFetchIsNoAnswer(t *testing.T) {
 	for _, instead := range [][]byte{nil, []byte("other bytes")} {
-		job, source := jobWithChunks(noise(largeBytes, 1))
+		job, source := jobWithChunks(noise(largeBytes))
 		chunks, _ := inputs.FromBytes(job.Input).Cut()
 		if source.blobs[chunks[20].Hash] = instead; instead == nil {
 			delete(source.blobs, chunks[20].Hash)
@@ -121,7 +121,7 @@ func TestAFailedFetchIsNoAnswer(t *testing.T) {
 }
 
 func TestTheGatewayStandsInForAnOfficeCacheThatIsAwayOrWrong(t *testing.T) {
-	job, all := jobWithChunks(noise(inputs.MaxWholeBytes+1, 1))
+	job, all := jobWithChunks(noise(inputs.MaxWholeBytes+1))
 	secret, encrypted := wire.CacheSecret("secret"), map[string][]byte{}
 	for hash, plain := range all.blobs {
 		sealed := make([]byte, len(plain))

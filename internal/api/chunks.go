@@ -41,6 +41,11 @@ func (s *server) findChunks(c *call) (places []ledger.Place, missing []contract.
 	if err := s.checkTakesChunks(); err != nil {
 		return nil, nil, err
 	}
+	if list.Room > 0 {
+		if err := s.checkRoomForUpload(c, list.Room); err != nil {
+			return nil, nil, err
+		}
+	}
 	return s.node.FindChunks(c.account.Name, list.Chunks)
 }
 

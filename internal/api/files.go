@@ -49,11 +49,15 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 
 // beginUpload refuses a body that the caller has no room for. Otherwise end must follow.
 func (s *server) beginUpload(c *call) (end func(), err error) {
-	err = s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		return s.checkStorage(l, c.account.Name, "the upload", uint64(max(c.ContentLength, 0)))
-	})
+	err = s.checkRoomForUpload(c, uint64(max(c.ContentLength, 0)))
 	if err == nil && !s.limits.beginUpload(c.account.Name) {
 		err = errManyUploads
 	}
 	return func() { s.limits.endUpload(c.account.Name) }, err
+}
+
+func (s *server) checkRoomForUpload(c *call, bytes uint64) error {
+	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		return s.checkStorage(l, c.account.Name, "the upload", bytes)
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -166,6 +167,16 @@ func TestASecondSubmitGoesOnFromTheFirst(t *testing.T) {
 	}
 }
 
+func TestAnInputThatCannotFitIsNotSent(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	analyst, link := p.addAccount("small").behindRelay()
+	p.operator.run("account", "quota", "small", "20MiB")
+	_, err := analyst.Submit(t.Context(), must(jobfile.Load(writeJob(t, kernels.Job{Shards: 1, Input: noise(30<<20, 1)}))), client.SubmitOptions{})
+	if contains(t, fmt.Sprint(err), "may take 30 MiB"); link.up.Load() > 1<<20 {
+		t.Errorf("%d bytes were sent first", link.up.Load())
+	}
+}
+
 func TestAHashGivesNoAnalystAnothersChunks(t *testing.T) {
 	p := startPool(t, smallPool(0))
 	file := must(jobfile.Load(writeJob(t, kernels.Job{Shards: 1, Input: noise(5<<20, 1)})))
@@ -209,4 +220,25 @@ func TestBadBatchesAreRefused(t *testing.T) {
 	a, b := contract.HashOf([]byte("a")), contract.HashOf([]byte("b"))
 	contains(t, analyst.send(http.MethodPost, path, fmt.Sprintf(`{"chunks": ["%v", "%v"]}`, a, b)).body, "do not have that hash")
 	contains(t, analyst.send(http.MethodPost, path, fmt.Sprintf(`{"chunks": ["%v", "%v"]}`, b, a)).body, `"size":2`)
+}
+
+func TestChunksSurviveDamageToAnyOneDisk(t *testing.T) {
+	p := startPool(t, launch.Options{Agents: 3})
+	job := p.analyst.finish(kernels.Job{Shards: 1, Input: noise(5<<20, 1)})
+	var want bytes.Buffer
+	must(0, p.analyst.Export(t.Context(), job.ID, &want))
+	members := must(p.operator.Pool(t.Context())).Coordinators
+	leader := members[slices.IndexFunc(members, func(c client.Coordinator) bool { return c.Role == "leader" })].Name
+	damaged := 0
+	must(0, filepath.WalkDir(filepath.Join(p.Dir, leader, "objects"), func(path string, _ fs.DirEntry, err error) error {
+		if data, _ := os.ReadFile(path); len(data) > 1<<20 {
+			data[len(data)/2]++
+			damaged, err = damaged+1, os.WriteFile(path, data, 0o600)
+		}
+		return err
+	}))
+	var got bytes.Buffer
+	if err := p.analyst.Export(t.Context(), job.ID, &got); err != nil || damaged == 0 || !bytes.Equal(got.Bytes(), want.Bytes()) {
+		t.Errorf("with %d packs damaged, the export differs, or %v", damaged, err)
+	}
 }

@@ -9,7 +9,7 @@ import (
 	"encoding/hex"
 )
 
-// CachePath, followed by a [CacheName], is a kernel, index or chunk, encrypted. A gateway
+// CachePath and a [CacheName] make the path of a kernel, index or chunk, encrypted. A gateway
 // gives it to anyone, and it never changes. So any HTTP cache can stand in between.
 const CachePath = "/cached/"
 

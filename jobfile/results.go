@@ -1,0 +1,38 @@
+package jobfile
+
+import (
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+)
+
+// Result names an earlier job's result, whose outputs a kernel can read as /in/NAME/OUTPUT.
+type Result struct {
+	Hash contract.Hash
+	// Export is the path of an export that has it.
+	Export string
+}
+
+func (r Result) content() (*inputs.Content, error) {
+	export, err := bundle.Open(r.Export, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer export.Close()
+	if export.Seal.Result != r.Hash {
+		return nil, fmt.Errorf("%q has the result %v, not %v", r.Export, export.Seal.Result, r.Hash)
+	}
+	return bundle.ResultFolder(export.Contract, export.Root)
+}
+
+func readResult(t table, dir string) Result {
+	t.allow("result", "export")
+	t.require("result", "export")
+	hash, err := contract.ParseHash(t.text("result"))
+	if err != nil {
+		t.refuse("result", "a result hash of 64 lower-case hex digits")
+	}
+	return Result{hash, resolve(dir, t.text("export"))}
+}
