@@ -169,11 +169,11 @@ func (k geoKeys) projectionWKT(unit crs.Unit) string {
 		return fmt.Sprintf(`PROJECTION["Transverse_Mercator"],PARAMETER["latitude_of_origin",0],PARAMETER["central_meridian",%d],`+
 			`PARAMETER["scale_factor",0.9996],PARAMETER["false_easting",%v],PARAMETER["false_northing",%v]`, 6*zone-183, 500_000/unit.Metres, northing/unit.Metres)
 	}
-	wkt := fmt.Sprintf(`PROJECTION["%s"]`, cmp.Or(methods[k.codes[keyMethod]], fmt.Sprint("number ", cmp.Or(k.codes[keyMethod], conversion))))
+	wkt := fmt.Appendf(nil, `PROJECTION["%s"]`, cmp.Or(methods[k.codes[keyMethod]], fmt.Sprint("number ", cmp.Or(k.codes[keyMethod], conversion))))
 	for i, name := range parameterNames {
 		if value, ok := k.numbers[firstParameterKey+i]; ok {
-			wkt += fmt.Sprintf(`,PARAMETER["%s",%v]`, name, value)
+			wkt = fmt.Appendf(wkt, `,PARAMETER["%s",%v]`, name, value)
 		}
 	}
-	return wkt
+	return string(wkt)
 }

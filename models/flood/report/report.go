@@ -19,7 +19,10 @@ import (
 )
 
 // The names of the report and of its figures, in the results folder.
-const PageFile, ResultsFile = "report.html", "results.json"
+const (
+	PageFile    = "report.html"
+	ResultsFile = "results.json"
+)
 
 // Files returns what writes each result, by its path in the results folder.
 func Files(results *flood.Results) map[string]func(io.Writer) error {
