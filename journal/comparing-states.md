@@ -20,12 +20,13 @@ These were weighed on paper. Only the last was built.
 
 A sample misses a single wrong record until its turn comes: at 400,000 workers that is up to 391 busy seconds. But the fault that matters, a difference in the
 rules, soon touches many records, and the sample is taken at a stride so that it has some from the newest work. A leader whose trust streak was 11 was
-found 0.8 s after a job's submission. A digest of a ledger with 400,000 workers takes 2.1 ms (`BenchmarkDigest`).
+found 0.8 s after a job's submission, and 2.9 s after it on a machine with more work than cores. A digest of a ledger with 400,000 workers takes 2.1 ms (`BenchmarkDigest`).
 
 ## Floats
 
-Workers' speeds come from `math.Log2`, which may round differently on arm64, where multiplications and additions are fused. Making that exact would not
+Workers' speeds come from `math.Log2`, which rounds differently on arm64, where multiplications and additions are fused. Making that exact would not
 have helped a pool that 0.2.0 had already run on mixed machines. No rule reads them, so the digest leaves out every floating-point field, by its type in the schema.
+The same 6,000 votes, on amd64 and on arm64 under qemu, did give different speeds, and 40 equal digests.
 
 ## Who is wrong
 

@@ -133,19 +133,20 @@ func TestALeaderWithOtherRulesIsFoundAndAnswersNoMore(t *testing.T) {
 	p.awaitCoordinators()
 	p.makeLeader("c1")
 
+	// The rules part ways once a worker votes with a streak of exactly the right length.
 	began := time.Now()
-	p.inMidJob("counting votes by two sets of rules", func() {
-		p.awaitFinding("state", "the state of c1 differed")
-		t.Logf("found %v after the submission", time.Since(began))
+	pooltest.Eventually(t, "the difference was found", func() bool {
+		p.inMidJob("counting votes by two sets of rules", func() {})
+		return strings.Contains(p.log("c1"), "serves no more clients")
 	})
-	for range 2 {
-		p.awaitCoordinators()
+	p.awaitFinding("state", "the state of c1 differed")
+	t.Logf("found %v after the first submission", time.Since(began))
+	for range 4 {
 		leader := p.leader()
-		p.kill(leader) // so that the pool needs its vote, which is sound
-		if next := p.leader(); leader == "c1" || next == "c1" {
-			t.Fatalf("%s and then %s answered", leader, next)
+		if leader == "c1" {
+			t.Fatal("it has answered")
 		}
-		p.restart(leader, today)
+		p.insist(new(client.Pool), launch.OperatorFile, "pool", "drain", leader)
 	}
 
 	p.restart("c1", today)

@@ -67,7 +67,7 @@ func (m *mill) timeRecount(b *testing.B, command *schema.Command) {
 	m.fold()
 	m.ledger.Checkpoint(discard{})
 	runtime.GC() // of what the set-up left, in less time than a real job takes
-	m.longest = 0
+	m.longest, m.longestTick = 0, 0
 	m.timed(func() { m.commit(command) })
 	ticks, longestCheckpoint := 0, time.Duration(0)
 	for more := true; more; {
@@ -80,13 +80,16 @@ func (m *mill) timeRecount(b *testing.B, command *schema.Command) {
 			longestCheckpoint = max(longestCheckpoint, time.Since(began))
 		}
 	}
-	b.ReportMetric(m.longest.Seconds()*1000, "ms/longest-call")
+	b.ReportMetric(m.longest.Seconds()*1000, "ms/longest-command")
+	b.ReportMetric(m.longestTick.Seconds()*1000, "ms/longest-tick")
 	b.ReportMetric(longestCheckpoint.Seconds()*1000, "ms/longest-checkpoint")
 	b.ReportMetric(float64(ticks), "ticks")
 }
 
 func (m *mill) tick() {
-	m.timed(func() { m.dispatcher.Tick(m.now) })
+	began := time.Now()
+	m.dispatcher.Tick(m.now)
+	m.longestTick = max(m.longestTick, time.Since(began))
 	for ; len(m.proposals) > 0; m.proposals = m.proposals[1:] {
 		m.timed(func() { m.commit(m.proposals[0]) })
 	}
@@ -109,8 +112,8 @@ func (m *mill) voteWhile(unfinished func(*ledger.Job) bool) {
 // A mill is a fleet that answers its leases in the order that they were sent.
 type mill struct {
 	*rig
-	queue   []milled
-	longest time.Duration
+	queue                []milled
+	longest, longestTick time.Duration
 }
 
 type milled struct {

@@ -52,7 +52,7 @@ func (n *Node) handOver() bool {
 	var furthest uint64
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		seat := n.applied.Roster.seatOf(id)
-		if seat.Voter == id && progress.Match > furthest && n.keepsUp(id, progress) {
+		if seat.Voter == id && progress.Match > furthest && n.keepsUp(id, progress) && n.peerWithID(id).hello.Differences == 0 {
 			o.successor, furthest = id, progress.Match
 		}
 	})

@@ -110,7 +110,10 @@ func stride(length, most int) uint64 { return uint64(max(1, (length+most-1)/most
 func sample[T any](list []T, most int, round uint64) iter.Seq2[int, T] {
 	return func(yield func(int, T) bool) {
 		step := stride(len(list), most)
-		for i := int(round % step); i < len(list) && yield(i, list[i]); i += int(step) {
+		for i := int(round % step); i < len(list); i += int(step) {
+			if !yield(i, list[i]) {
+				return
+			}
 		}
 	}
 }

@@ -22,7 +22,7 @@ const (
 	// defaultRecountBudget is a few milliseconds of work. Looking at a block costs 1.
 	defaultRecountBudget = 8192
 	// changeCost is added for a block that is counted again, which the dispatcher must then look at too.
-	changeCost = 3
+	changeCost = 7
 )
 
 // Recounting reports whether any job has recounts left, so that the leader should log a Recount command.
