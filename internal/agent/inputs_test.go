@@ -59,7 +59,7 @@ func TestJobsShareChunks(t *testing.T) {
 
 func TestAnInputMayBeLargerThanTheCache(t *testing.T) {
 	dir := t.TempDir()
-	job, source := jobWithChunks(noise(4*largeBytes))
+	job, source := jobWithChunks(noise(4 * largeBytes))
 	if wantRightResult(t, openKernels(t, dir, largeBytes), job, source); diskUse(t, dir) > largeBytes {
 		t.Errorf("%d bytes are on disk", diskUse(t, dir))
 	}
@@ -85,7 +85,7 @@ func (h heldUp) FetchBlob(ctx context.Context, hash contract.Hash, offset int64)
 
 func TestWaitingForDataHoldsUpNoOtherJobAndIsNotRunningTime(t *testing.T) {
 	k := openKernels(t, t.TempDir(), 64<<20)
-	job, chunks := jobWithChunks(noise(inputs.MaxWholeBytes+1))
+	job, chunks := jobWithChunks(noise(inputs.MaxWholeBytes + 1))
 	source, ended := heldUp{chunks, make(chan struct{}, 1), make(chan struct{})}, make(chan error, 1)
 	shard := shardOf(job, source)
 	shard.Job.Timeout = time.Second
@@ -121,7 +121,7 @@ func TestAFailedFetchIsNoAnswer(t *testing.T) {
 }
 
 func TestTheGatewayStandsInForAnOfficeCacheThatIsAwayOrWrong(t *testing.T) {
-	job, all := jobWithChunks(noise(inputs.MaxWholeBytes+1))
+	job, all := jobWithChunks(noise(inputs.MaxWholeBytes + 1))
 	secret, encrypted := wire.CacheSecret("secret"), map[string][]byte{}
 	for hash, plain := range all.blobs {
 		sealed := make([]byte, len(plain))
