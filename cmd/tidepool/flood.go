@@ -22,7 +22,8 @@ import (
 
 func newFloodCommand() *cobra.Command {
 	return parentCommand("flood", "From terrain, buildings and a gauge record to a flood report",
-		newFloodInitCommand(), newFloodCheckCommand(), newFloodRunCommand(), newFloodJobsCommand(), newFloodExportCommand(), newFloodVerifyCommand())
+		newFloodInitCommand(), newFloodCheckCommand(), newFloodRunCommand(), newFloodJobsCommand(), newFloodSolveCommand(),
+		newFloodExportCommand(), newFloodVerifyCommand())
 }
 
 func newFloodInitCommand() *cobra.Command {

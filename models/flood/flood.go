@@ -27,6 +27,10 @@ type Plan struct {
 	Years []*Job
 	// Record is the study's one record job, or nil if the length of the gauge's record is unknown.
 	Record *Job
+	// Pilots is the baseline's years jobs that fell short of the study's precision.
+	Pilots []*Job
+	// Study has the number of years that reached it.
+	Study *study.Study
 }
 
 // Run computes a study, keeping its job folders under dir.
@@ -35,7 +39,7 @@ func Run(ctx context.Context, s *study.Study, dir string, runner Runner) (*Resul
 	if err != nil {
 		return nil, err
 	}
-	return summarise(s, plan), nil
+	return summarise(plan.Study, plan), nil
 }
 
 // Prepare writes the study's job folders under dir. It must run the flows jobs for
@@ -55,7 +59,7 @@ type planner struct {
 // plan takes each scenario through its jobs at its own pace.
 func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 	scenarios := p.study.Scenarios
-	plan := &Plan{Flows: make([][]*Job, len(scenarios)), Years: make([]*Job, len(scenarios))}
+	plan := &Plan{Study: p.study, Flows: make([][]*Job, len(scenarios)), Years: make([]*Job, len(scenarios))}
 	group, ctx := errgroup.WithContext(ctx)
 	if p.study.Ladder.Gauge.RecordYears() > 0 {
 		group.Go(func() (err error) {
@@ -65,19 +69,24 @@ func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 			return p.run(ctx, plan.Record)
 		})
 	}
-	bySite := map[contract.Hash]func() ([]*Job, error){}
+	bySite, floods := map[contract.Hash]func() ([]*Job, error){}, make([]func() ([]*Job, error), len(scenarios))
 	for i := range scenarios {
-		scenario := &scenarios[i]
-		site := contract.HashOf(sim.Encode(&scenario.Site))
+		site := contract.HashOf(sim.Encode(&scenarios[i].Site))
 		if bySite[site] == nil { // the first scenario on a site gives its floods their label
-			bySite[site] = sync.OnceValues(func() ([]*Job, error) { return p.solveFloods(ctx, scenario) })
+			bySite[site] = sync.OnceValues(func() ([]*Job, error) { return p.solveFloods(ctx, &scenarios[i]) })
 		}
-		floods := bySite[site]
+		floods[i] = bySite[site]
+	}
+	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, floods[0]) })
+	for i := range scenarios {
 		group.Go(func() (err error) {
-			if plan.Flows[i], err = floods(); err != nil {
+			if plan.Flows[i], err = floods[i](); err != nil {
 				return err
 			}
-			if plan.Years[i], err = yearsJob(p.study, scenario, p.dir, floodsOf(plan.Flows[i])); err != nil || !runYears {
+			if err = findYears(); err != nil || plan.Years[i] != nil {
+				return err
+			}
+			if plan.Years[i], err = yearsJob(plan.Study, &scenarios[i], p.dir, "-years", floodsOf(plan.Flows[i])); err != nil || !runYears {
 				return err
 			}
 			return p.run(ctx, plan.Years[i])

@@ -77,7 +77,7 @@ func recordJob(s *study.Study, dir string) (*Job, error) {
 }
 
 // yearsJob simulates the scenario's years. In fast mode, it interpolates between floods.
-func yearsJob(s *study.Study, scenario *study.Scenario, dir string, floods []solved) (*Job, error) {
+func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, floods []solved) (*Job, error) {
 	if scenario.Maps != nil {
 		floods = mappedFloods(scenario.Maps)
 	}
@@ -99,7 +99,7 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir string, floods []sol
 		inputs[sim.SiteInput], file.Outputs[sim.WetYearsOutput] = sim.Encode(&scenario.Site), sums(len(scenario.Site.River.Terrain.Bed))
 		file.Outputs[sim.BalanceOutput] = output{Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Top, Keep: leastSettled}
 	}
-	return writeJob(s, dir, scenario.Name+"-years", file, inputs)
+	return writeJob(s, dir, scenario.Name+suffix, file, inputs)
 }
 
 // memoryLimit is the default, or a multiple of it for large inputs. A byte of

@@ -121,6 +121,9 @@ func summarise(s *study.Study, plan *Plan) *Results {
 			scenario.Jobs, scenario.Floods = append(scenario.Jobs, flows.Record()), append(scenario.Floods, balances(s, flows)...)
 		}
 		slices.SortStableFunc(scenario.Floods, func(a, b Flood) int { return cmp.Compare(a.Size, b.Size) })
+		for pilot := 0; i == 0 && pilot < len(plan.Pilots); pilot++ {
+			scenario.Jobs = append(scenario.Jobs, plan.Pilots[pilot].Record())
+		}
 		scenario.Jobs = append(scenario.Jobs, record)
 		if i > 0 {
 			scenario.Difference = difference(&r.Scenarios[0], &scenario, strata, years)

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -17,10 +18,10 @@ type Flood struct {
 	Stored  float64 `json:"stored"`
 	// BalanceError is the share of what entered that is neither.
 	BalanceError float64 `json:"balance_error"`
-	// Filling is the share of the inflow that was still going into storage at the end. Settled is
-	// whether that is under 1%. A flood that rises and falls has neither.
-	Filling *float64 `json:"filling,omitempty"`
-	Settled *bool    `json:"settled,omitempty"`
+	// Filling is the share of a steady flood's inflow that was still going into storage at the end. For any
+	// other flood, it is the share by which its highest water was still growing in an hour. Settled is under 1%.
+	Filling float64 `json:"filling"`
+	Settled bool    `json:"settled"`
 }
 
 // balances returns those of a job's floods.
@@ -28,11 +29,7 @@ func balances(s *study.Study, job *Job) (floods []Flood) {
 	table := job.Result.Outputs[sim.BalanceOutput]
 	for row := range table.Rows() {
 		size, b := sim.ReadBalance(table.Floats(row))
-		flood := Flood{Size: size / s.Flow.SI, Hours: b.Seconds / 3600, Entered: b.Entered, Exited: b.Exited, Stored: b.Stored, BalanceError: b.Lost()}
-		if s.Scenarios[0].Site.River.Steady {
-			flood.Filling, flood.Settled = new(b.Filling), new(b.Settled())
-		}
-		floods = append(floods, flood)
+		floods = append(floods, Flood{size / cmp.Or(s.Flow.SI, 1), b.Seconds / 3600, b.Entered, b.Exited, b.Stored, b.Lost(), b.Filling, b.Settled()})
 	}
 	return floods
 }
@@ -57,23 +54,24 @@ func checkFloods(s *study.Study, job *Job) error {
 		}
 		// The years between two floods count half toward each.
 		rare := min(fitted.Exceedance(flood.Size*s.Flow.SI/gauge.Unit), common)
-		if flood.Filling != nil {
-			part := (math.Abs(*flood.Filling) + math.Abs(*floods[max(i-1, 0)].Filling)) / 2 * (common - rare) / wettestYears
-			if filling += part; part > worstPart {
-				worst, worstPart = i, part
-			}
+		part := (math.Abs(flood.Filling) + math.Abs(floods[max(i-1, 0)].Filling)) * (common - rare) / (2 * wettestYears)
+		if filling += part; part > worstPart {
+			worst, worstPart = i, part
 		}
 		common = rare
 	}
 	if filling <= mostFilling {
 		return nil
 	}
-	remedy := "raise hydraulics.duration_hours, or leave it out so that each flood runs until it has settled"
-	if river := &s.Scenarios[0].Site.River; river.MostSeconds > river.Seconds {
+	flood := floods[worst]
+	sign, remedy := fmt.Sprintf("only %.0f%% of the inflow is leaving", max(100-float64(100*flood.Filling), 0)),
+		"raise hydraulics.duration_hours, or leave it out so that each flood runs until it has settled"
+	if river := &s.Scenarios[0].Site.River; !river.Steady {
+		sign, remedy = "the peak has not passed", "go on with hydraulics.series until the water has fallen, or raise hydraulics.duration_hours"
+	} else if river.MostSeconds > river.Seconds {
 		remedy = "widen the [[outflow]] or look for a dam, or for a very long reach set a longer hydraulics.duration_hours"
 	}
-	flood := floods[worst]
-	return fmt.Errorf("the floods have not settled, so the losses would be too low: after %.3g hours of %.0f %s, only %.0f%% of that flow is leaving, "+
-		"and the water stands deepest near %s; %s", flood.Hours, flood.Size, s.Flow.Name, 100*max(1-*flood.Filling, 0),
-		s.Place(sim.FullestCell(job.Result.Outputs[sim.TilesOutput].Floats(worst), s.Frame.Columns, s.Frame.Rows)), remedy)
+	fullest := sim.FullestCell(job.Result.Outputs[sim.TilesOutput].Floats(worst), s.Frame.Columns, s.Frame.Rows)
+	return fmt.Errorf("the floods have not settled, so the losses would be too low: after %.3g hours of the flood of %.5g %s, %s, and the water stands deepest near %s; %s",
+		flood.Hours, flood.Size, s.Flow.Name, sign, s.Place(fullest), remedy)
 }

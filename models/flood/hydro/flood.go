@@ -21,14 +21,15 @@ type Balance struct {
 	Seconds float64
 	// Entered is from inflows, rain and the sea, with what was there at the start.
 	Entered, Exited, Stored float64
-	// Filling is the share of the inflow that was still going into storage at the end.
+	// Filling is the share of a steady flood's inflow that was still going into storage at the end.
+	// For any other flood, it is the share by which its highest water was still growing in an hour.
 	Filling float64
 }
 
 // Lost returns the water that is not accounted for, as a share of what entered.
 func (b Balance) Lost() float64 { return (b.Entered - b.Exited - b.Stored) / max(b.Entered, 1) }
 
-// Settled reports whether a steady flood had stopped changing.
+// Settled reports whether a steady flood had stopped changing, or another had passed its peak.
 func (b Balance) Settled() bool { return math.Abs(b.Filling) <= settledShare }
 
 // Flood is one run of a River.
@@ -38,6 +39,7 @@ type Flood struct {
 
 	river   *River
 	size    float64
+	atStart float64 // cubic metres
 	solver  *solver
 	highest []float32 // for each place; the depths themselves in a steady flood
 	edges   edges
@@ -58,22 +60,29 @@ func (r *River) Flood(size float64) *Flood {
 		f.highest = make([]float32, len(s.depth))
 	}
 	f.fillFromSea()
+	f.atStart = f.volume(s.depth)
+	f.Entered = f.atStart
 	f.runUntil(max(r.Seconds-settlingSeconds, 0.9*r.Seconds))
 	f.runUntil(r.Seconds)
 	for r.Steady && !f.Settled() && f.Seconds < r.MostSeconds {
 		f.runUntil(min(f.Seconds+settlingSeconds, r.MostSeconds))
 	}
-	for _, block := range s.reached.list() {
-		for _, depth := range s.depth[block:][:vec.Lanes] {
-			f.Stored += float64(depth) * f.edges.area
+	f.Stored = f.volume(s.depth)
+	return f
+}
+
+func (f *Flood) volume(depths []float32) (cubicMetres float64) {
+	for _, block := range f.solver.reached.list() {
+		for _, depth := range depths[block:][:vec.Lanes] {
+			cubicMetres += float64(depth) * f.edges.area
 		}
 	}
-	return f
+	return cubicMetres
 }
 
 // runUntil goes on to a time, and measures the filling on the way.
 func (f *Flood) runUntil(end float64) {
-	before, s := f.Balance, f.solver
+	before, s, highest := f.Balance, f.solver, f.volume(f.highest)
 	for f.Seconds < end {
 		dt := s.stableStep(f.edges.expectedDepth(f.Seconds+f.pace.seconds(), f.size))
 		steps := f.pace.next(dt, float64(s.waiting))
@@ -89,8 +98,12 @@ func (f *Flood) runUntil(end float64) {
 		}
 		f.Seconds, f.Steps = next, f.Steps+steps
 	}
-	entered := f.Entered - before.Entered
-	f.Filling = (entered - (f.Exited - before.Exited)) / max(entered, 1)
+	if entered := f.Entered - before.Entered; f.river.Steady {
+		f.Filling = (entered - (f.Exited - before.Exited)) / max(entered, 1)
+	} else {
+		now := f.volume(f.highest)
+		f.Filling = (now - highest) / max(now-f.atStart, 1) * 3600 / (f.Seconds - before.Seconds)
+	}
 }
 
 func (f *Flood) advance(now float64, steps int) {
@@ -136,23 +149,22 @@ func (f *Flood) rain(metres float64) {
 	f.Entered += metres * f.edges.land
 }
 
-// fillFromSea floods the cells that the sea reaches at its first level. Low land behind a dike stays dry.
+// fillFromSea floods the sea's pools, and the cells that it reaches at its first level.
 func (f *Flood) fillFromSea() {
-	terrain, level := &f.river.Terrain, f.river.Sea.Level.At(0, f.size)
-	var front []int
-	fill := func(cell int) {
-		if depth := level - terrain.Bed[cell]; float32(depth) > 0 && f.solver.depthOf(cell) == 0 {
-			f.solver.setDepth(cell, depth)
-			f.Entered += depth * f.edges.area
-			front = append(front, cell)
+	terrain, sea := &f.river.Terrain, &f.river.Sea
+	if len(sea.Cells) == 0 {
+		return
+	}
+	fill := func(cell int, level float64) {
+		f.solver.setDepth(cell, max(level-terrain.Bed[cell], 0))
+	}
+	for _, cell := range sea.Pools {
+		fill(cell, sea.PoolLevel)
+	}
+	level := sea.Level.At(0, f.size)
+	for cell, reached := range terrain.Below(level, sea.Cells) {
+		if reached {
+			fill(cell, level)
 		}
-	}
-	for _, cell := range f.river.Sea.Cells {
-		fill(cell)
-	}
-	for len(front) > 0 {
-		cell := front[len(front)-1]
-		front = front[:len(front)-1]
-		terrain.neighbours(cell, fill)
 	}
 }

@@ -31,6 +31,29 @@ type Outlet struct {
 type Sea struct {
 	Cells []int
 	Level Series
+	// Pools are other cells that start under water, at PoolLevel, such as a river that the grid's edge cuts off.
+	Pools     []int
+	PoolLevel float64
+}
+
+// Below reports which cells lie below a level and can be reached from some cells without leaving it.
+func (t *Terrain) Below(level float64, from []int) []bool {
+	below := make([]bool, len(t.Bed))
+	var front []int
+	reach := func(cell int) {
+		if t.Bed[cell] < level && !below[cell] {
+			below[cell], front = true, append(front, cell)
+		}
+	}
+	for _, cell := range from {
+		reach(cell)
+	}
+	for len(front) > 0 {
+		cell := front[len(front)-1]
+		front = front[:len(front)-1]
+		t.neighbours(cell, reach)
+	}
+	return below
 }
 
 // neighbours visits the cells that share a face with one, but for walls.

@@ -15,7 +15,13 @@ import (
 func main() {
 	switch args := os.Args[1:]; {
 	case len(args) == 1 && args[0] == sim.Flows:
-		solveFlood()
+		flood := solveFlood()
+		wet, tiles := flood.Extent()
+		kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
+		kernel.WriteI64(sim.WetOutput, wet...)
+		kernel.WriteF64(sim.TilesOutput, tiles...)
+	case len(args) == 1 && args[0] == sim.Grid:
+		kernel.WriteI64(sim.GridOutput, solveFlood().Grid()...)
 	case len(args) == 1 && args[0] == sim.Record:
 		doubtRecord()
 	case len(args) == 2 && args[0] == sim.Fast:
@@ -23,21 +29,18 @@ func main() {
 	case len(args) == 2 && args[0] == sim.Full:
 		fullYears(args[1])
 	default:
-		kernel.Fail("the arguments must be one of: flows, record, fast YEARS, full YEARS")
+		kernel.Fail("the arguments must be one of: flows, grid, record, fast YEARS, full YEARS")
 	}
 }
 
-func solveFlood() {
+func solveFlood() sim.Flood {
 	var site sim.Site
 	var ladder sim.Ladder
 	read(sim.SiteInput, &site)
 	read(sim.LadderInput, &ladder)
 	flood := site.Solve(ladder.Size(int(kernel.Shard())))
-	wet, tiles := flood.Extent()
-	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
-	kernel.WriteI64(sim.WetOutput, wet...)
-	kernel.WriteF64(sim.TilesOutput, tiles...)
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
+	return flood
 }
 
 func doubtRecord() {

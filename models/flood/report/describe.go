@@ -28,13 +28,17 @@ func Describe(s *study.Study) []Fact {
 	if s.UncertaintyIncluded {
 		uncertainty = "Drawn afresh for each building and year, as the curves and occupancy types state it."
 	}
+	years := count(s.Years)
+	if s.Precision != 0 {
+		years = fmt.Sprintf("As many as put the average annual loss within %.3g%%, with 95%% confidence", 100*s.Precision)
+	}
 	facts := []Fact{
-		{"Years", fmt.Sprintf("%s, in shards of %s, from the seed %s.", count(s.Years), count(s.YearsPerShard), s.Seed)},
+		{"Years", fmt.Sprintf("%s, stratified, in shards of %s, from the seed %s.", years, count(s.YearsPerShard), s.Seed)},
 	}
 	if s.Scenarios[0].Maps != nil {
 		facts = append(facts, describeMaps(s)...)
 	} else {
-		facts = append(facts, Fact{"Peak flow", describePeaks(s)}, Fact{"Terrain", describeTerrain(s)}, Fact{"Water", describeWater(s)})
+		facts = append(facts, Fact{"Peak " + s.SizeName(), describePeaks(s)}, Fact{"Terrain", describeTerrain(s)}, Fact{"Water", describeWater(s)})
 	}
 	facts = append(facts,
 		Fact{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
@@ -67,12 +71,12 @@ func describeFloods(results *flood.Results) (facts []Fact) {
 		var unsettled []float64
 		filling := 0.0
 		for _, f := range s.Floods {
-			if worst, solved = max(worst, math.Abs(f.BalanceError)), true; f.Settled != nil && !*f.Settled {
-				unsettled, filling = append(unsettled, f.Size), max(filling, math.Abs(*f.Filling))
+			if worst, solved = max(worst, math.Abs(f.BalanceError)), true; !f.Settled {
+				unsettled, filling = append(unsettled, f.Size), max(filling, math.Abs(f.Filling))
 			}
 		}
 		if len(unsettled) > 0 && !slices.Equal(unsettled, told) { // scenarios on one terrain share their floods
-			facts = append(facts, Fact{"Not settled", fmt.Sprintf("In %s, %d floods between %s and %s %s were still storing up to %s of their inflow when they were read.",
+			facts = append(facts, Fact{"Not settled", fmt.Sprintf("In %s, %d floods between %s and %s %s were still filling, by up to %s, when they were read.",
 				s.Name, len(unsettled), peak(unsettled[0]), peak(unsettled[len(unsettled)-1]), results.Study.Flow.Name, percent(filling))})
 			if told == nil {
 				told = unsettled
@@ -96,7 +100,7 @@ func describeTerrain(s *study.Study) string {
 	return strings.TrimSpace(text + ". " + s.CRS)
 }
 
-func flowText(s *study.Study, si float64) string { return whole(si/s.Flow.SI) + " " + s.Flow.Name }
+func flowText(s *study.Study, si float64) string { return peak(si/s.Flow.SI) + " " + s.Flow.Name }
 
 func describePeaks(s *study.Study) string {
 	gauge := &s.Ladder.Gauge
@@ -106,10 +110,17 @@ func describePeaks(s *study.Study) string {
 		text = fmt.Sprintf("GEV (location %.6g, scale %.6g, shape %.4f)", fit.Location, fit.Scale, fit.Shape)
 	}
 	if len(gauge.Record) > 0 {
-		text += fmt.Sprintf(", fitted to %d annual peaks in cfs", len(gauge.Record))
+		unit := "cfs"
+		if gauge.Levels {
+			unit = s.Flow.Name
+		}
+		text += fmt.Sprintf(", fitted to %d annual peaks in %s", len(gauge.Record), unit)
 	}
 	if len(s.PeakNotes) > 0 {
 		text += ". Flagged by the USGS: " + strings.Join(s.PeakNotes, "; ")
+	}
+	if gauge.Levels {
+		return fmt.Sprintf("%s. The 10-, 100- and 1,000-year levels are %.3f, %.3f and %.3f %s.", text, fit.Flow(10), fit.Flow(100), fit.Flow(1000), s.Flow.Name)
 	}
 	return fmt.Sprintf("%s. The 100-year flow is %s.", text, flowText(s, gauge.Unit*fit.Flow(100)))
 }
@@ -117,8 +128,23 @@ func describePeaks(s *study.Study) string {
 func describeWater(s *study.Study) string {
 	baseline := &s.Scenarios[0]
 	river := &baseline.Site.River
-	text := fmt.Sprintf("Local-inertial solver, Manning's n of %v, %d inflow and %d outflow cells, read after %v hours",
-		river.Settings.Manning, len(river.Inflows[0].Cells), len(river.Outlets), river.Seconds/3600)
+	roughness, inlets, also, read := fmt.Sprint("Manning's n of ", river.Settings.Manning), 0, "", "read after"
+	if len(river.Settings.Roughness) > 0 {
+		roughness = "a grid of roughness"
+	}
+	for _, inflow := range river.Inflows {
+		inlets += len(inflow.Cells)
+	}
+	if cells := len(river.Sea.Cells); cells > 0 {
+		also += fmt.Sprintf(", %d that follow the sea", cells)
+	}
+	if len(river.Rain) > 0 {
+		also += ", the same rain in every flood"
+	}
+	if !river.Steady {
+		read = "read at its highest in"
+	}
+	text := fmt.Sprintf("Local-inertial solver, %s, %d inflow and %d outflow cells%s, %s %.4g hours", roughness, inlets, len(river.Outlets), also, read, river.Seconds/3600)
 	if river.MostSeconds > river.Seconds {
 		text += fmt.Sprintf(", or once the flood has settled (at most %v)", river.MostSeconds/3600)
 	}

@@ -49,6 +49,23 @@ func (f Flood) Extent() (wet []int64, tiles []float64) {
 	return wet, tiles
 }
 
+// GridWords returns the length of a row of GridOutput.
+func GridWords(cells int) int { return (cells + 1) / 2 }
+
+// Grid returns a row of GridOutput.
+func (f Flood) Grid() []int64 {
+	words := make([]int64, GridWords(len(f.site.River.Terrain.Bed)))
+	for cell := range f.site.River.Terrain.Bed {
+		words[cell/2] |= int64(math.Float32bits(float32(f.Depth(cell)))) << (cell % 2 * 32)
+	}
+	return words
+}
+
+// ReadGrid returns a cell's depth from its word.
+func ReadGrid(word int64, cell int) float64 {
+	return float64(math.Float32frombits(uint32(word >> (cell % 2 * 32))))
+}
+
 // BalanceRow returns a row of BalanceOutput. It starts with what a top output should rank by.
 func (f Flood) BalanceRow() []float64 {
 	return []float64{math.Abs(f.Filling), f.size, f.Seconds, f.Entered, f.Exited, f.Stored, f.Filling}

@@ -138,6 +138,8 @@ func (c *codec) river(r *hydro.River) {
 	list(c, &r.Outlets, func(o *hydro.Outlet) { c.int(&o.Cell); c.float(&o.Slope) })
 	list(c, &r.Sea.Cells, c.int)
 	c.series(&r.Sea.Level)
+	list(c, &r.Sea.Pools, c.int)
+	c.float(&r.Sea.PoolLevel)
 	c.series(&r.Rain)
 }
 

@@ -19,6 +19,7 @@ import (
 // The kernel's first argument. Fast and Full take the years in a shard as a second.
 const (
 	Flows  = "flows"
+	Grid   = "grid"
 	Record = "record"
 	Fast   = "fast"
 	Full   = "full"
@@ -26,8 +27,8 @@ const (
 
 // The kernel's inputs.
 const (
-	SiteInput      = "site"      // Site, for Flows and Full
-	LadderInput    = "ladder"    // Ladder, for Flows
+	SiteInput      = "site"      // Site, for Flows, Grid and Full
+	LadderInput    = "ladder"    // Ladder, for Flows and Grid
 	PeaksInput     = "peaks"     // Peaks, for Fast, Full and Record
 	BuildingsInput = "buildings" // damage.Portfolio, for Fast and Full
 	DepthsInput    = "depths"    // for Fast: see EncodeDepths
@@ -38,7 +39,8 @@ const (
 	DepthsOutput  = "depths"  // Flows: the flow, then the water above each building's ground
 	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first
 	TilesOutput   = "tiles"   // Flows: the cubic metres in each tile of the grid, north row first
-	BalanceOutput = "balance" // Flows and Full: see ReadBalance
+	BalanceOutput = "balance" // Flows, Grid and Full: see ReadBalance
+	GridOutput    = "grid"    // Grid: each cell's depth, as two f32 in a word, the first lowest
 
 	LimitsOutput = "limits" // Record: a return period, its peak, that peak's low and high limit, and its expected chance
 	RefitsOutput = "refits" // Record: the chance of passing each of Marks peaks, by the gauge's own fit and then by each refit

@@ -16,6 +16,7 @@ type File struct {
 	Seed          any     `toml:"seed"`
 	Years         int64   `toml:"years"`
 	YearsPerShard int64   `toml:"years_per_shard"`
+	Precision     float64 `toml:"precision"`
 	Mode          string  `toml:"mode"`
 	Uncertainty   bool    `toml:"uncertainty"`
 	Currency      string  `toml:"currency"`
@@ -46,19 +47,13 @@ type File struct {
 		LogMean      *float64 `toml:"log_mean"`
 		LogSD        *float64 `toml:"log_sd"`
 		LogSkew      *float64 `toml:"log_skew"`
-		Location     *float64 `toml:"location"`
-		Scale        *float64 `toml:"scale"`
-		Shape        *float64 `toml:"shape"`
-		RecordYears  int      `toml:"record_years"`
-		Sizes        int      `toml:"sizes"`
-		ExtraSizes   *int     `toml:"extra_sizes"`
-		Lowest       float64  `toml:"lowest"`
-		Highest      float64  `toml:"highest"`
-		DryBelow     float64  `toml:"dry_below"`
+		peaksFile
 	} `toml:"flows"`
 
 	Hydraulics struct {
 		ManningN      float64  `toml:"manning_n"`
+		Roughness     string   `toml:"roughness"`
+		Series        string   `toml:"series"`
 		Theta         float64  `toml:"theta"` // of release 0.2.0's smoothing; read and unused
 		Alpha         float64  `toml:"alpha"`
 		DryDepth      *float64 `toml:"dry_depth"`
@@ -69,9 +64,15 @@ type File struct {
 
 	Maps *mapsFile `toml:"maps"`
 
-	Inflow    stretch        `toml:"inflow"`
-	Outflows  []outflow      `toml:"outflow"`
-	Scenarios []scenarioFile `toml:"scenario"`
+	Sea  *seaFile `toml:"sea"`
+	Rain *struct {
+		Rate string `toml:"rate"`
+	} `toml:"rain"`
+
+	Inflow      *inflowFile    `toml:"inflow"`
+	Tributaries []inflowFile   `toml:"tributary"`
+	Outflows    []outflow      `toml:"outflow"`
+	Scenarios   []scenarioFile `toml:"scenario"`
 }
 
 // PoolUse is handed on to each job file, which checks it.
@@ -89,6 +90,43 @@ type stretch struct {
 	To   *float64 `toml:"to"`
 }
 
+// peaksFile is the keys that a river's peaks and the sea's share.
+type peaksFile struct {
+	Location    *float64 `toml:"location"`
+	Scale       *float64 `toml:"scale"`
+	Shape       *float64 `toml:"shape"`
+	RecordYears int      `toml:"record_years"`
+	Sizes       int      `toml:"sizes"`
+	ExtraSizes  *int     `toml:"extra_sizes"`
+	Lowest      float64  `toml:"lowest"`
+	Highest     float64  `toml:"highest"`
+	DryBelow    float64  `toml:"dry_below"`
+}
+
+type inflowFile struct {
+	stretch
+	Point      []float64 `toml:"point"`
+	Share      *float64  `toml:"share"`
+	Hydrograph string    `toml:"hydrograph"`
+	Flow       any       `toml:"flow"`
+}
+
+type seaFile struct {
+	stretch
+	Below  *float64    `toml:"below"`
+	Level  any         `toml:"level"`
+	CutOff string      `toml:"cut_off"`
+	Tide   string      `toml:"tide"`
+	Maxima *maximaFile `toml:"maxima"`
+	peaksFile
+}
+
+type maximaFile struct {
+	File   string `toml:"file"`
+	Column string `toml:"column"`
+	Unit   string `toml:"unit"`
+}
+
 type outflow struct {
 	stretch
 	Slope float64 `toml:"slope"`
@@ -101,6 +139,7 @@ type scenarioFile struct {
 	Levees      []levee           `toml:"levee"`
 	RaiseFloors float64           `toml:"raise_floors"`
 	RaiseWhere  map[string]any    `toml:"raise_where"`
+	SeaRise     float64           `toml:"sea_rise"`
 	FlowFactor  any               `toml:"flow_factor"`
 }
 
@@ -115,7 +154,7 @@ type levee struct {
 // parseFile reads a study file over the defaults.
 func parseFile(text []byte) (*File, error) {
 	f := &File{Version: version, Mode: "fast", Uncertainty: true, Currency: "USD"}
-	f.Flows.Distribution, f.Flows.Sizes = "log-pearson-3", 32
+	f.Flows.Distribution, f.Flows.Sizes = "log-pearson-3", usualSizes
 	h := &f.Hydraulics
 	h.ManningN, h.Alpha, h.RampHours = 0.035, 0.7, 1
 
@@ -133,7 +172,7 @@ func parseFile(text []byte) (*File, error) {
 func WithYears(years int64) func(*File) {
 	return func(f *File) {
 		if years != 0 {
-			f.Years, f.yearsOverride = years, years
+			f.Years, f.yearsOverride, f.Precision = years, years, 0
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package study
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,20 +20,47 @@ const (
 	maxRecordYears = 2000
 	// checkedSizes is how many floods full mode solves first, to see that they make sense.
 	checkedSizes = 8
+	usualSizes   = 32
 	// maxSizes is far past the point where more flood sizes change the answer.
 	maxSizes = 4096
 )
 
-func (l *loader) flows() error {
-	f := l.file.Flows
-	var err error
-	if l.Flow, err = flowUnit(f.Unit); err != nil {
+// hasRiverGauge reports whether [flows] says anything of the river's peaks.
+func (f *File) hasRiverGauge() bool {
+	flows := f.Flows
+	return flows.Peaks != "" || cmp.Or(flows.LogMean, flows.LogSD, flows.LogSkew) != nil || flows.peaksFile != peaksFile{Sizes: usualSizes}
+}
+
+// flows reads the distribution of each year's peak, which is the river's or the sea's.
+func (l *loader) flows() (err error) {
+	f, gauge := l.file, sim.Gauge{}
+	if f.seaDrives() {
+		if f.hasRiverGauge() {
+			return errors.New("a year draws one peak, so give the distribution of either [flows] or [sea], and let the other be the same in every flood")
+		}
+		l.Flow, f.Sea.Sizes = l.elevation, cmp.Or(f.Sea.Sizes, usualSizes)
+		if gauge, err = l.seaGauge(); err != nil {
+			return err
+		}
+		return l.ladder("sea", gauge, f.Sea.peaksFile, waterLevel)
+	}
+	if f.Sea != nil && (f.Sea.peaksFile != peaksFile{} || !f.hasRiverGauge()) {
+		return errors.New("sea: a study needs the distribution of a year's peak; give sea.maxima, or else that of [flows]")
+	}
+	if l.Flow, err = flowUnit(f.Flows.Unit); err != nil {
 		return err
 	}
-	gauge, err := l.gauge()
-	if err != nil {
+	if gauge, err = l.gauge(); err != nil {
 		return err
 	}
+	if !scaled(&l.baseline.Site.River) {
+		return errors.New("no inflow follows the peaks of [flows]; give an [inflow] that has no flow of its own")
+	}
+	return l.ladder("flows", gauge, f.Flows.peaksFile, flowRate)
+}
+
+// ladder sets the sizes of the floods to solve, from the keys of a section.
+func (l *loader) ladder(section string, gauge sim.Gauge, f peaksFile, size quantity) error {
 	l.Ladder = sim.Ladder{Gauge: gauge, Rungs: f.Sizes, Lowest: l.Flow.toSI(f.Lowest), Highest: l.Flow.toSI(f.Highest)}
 	if f.Lowest != 0 {
 		l.Ladder.Under = max(f.Sizes/8, 1)
@@ -43,35 +71,43 @@ func (l *loader) flows() error {
 	}
 	l.baseline.Peaks = sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 1, Max: 1}, DryBelow: l.Flow.toSI(f.DryBelow)}
 
-	most := maxFlow / l.Flow.SI
+	least, most := size.least/l.Flow.SI, size.most/l.Flow.SI
 	fitted := gauge.Fitted()
 	if err := checkBounds(
-		bound{"flows.sizes", float64(f.Sizes), 2, maxSizes},
-		bound{"flows.extra_sizes", float64(l.ExtraSizes), 0, float64(f.Sizes)},
-		bound{"flows.lowest", f.Lowest, 0, most},
-		bound{"flows.highest", f.Highest, 0, most},
-		bound{"flows.dry_below", f.DryBelow, 0, most},
-		bound{"the skew or shape of the flows", fitted.Shape, -maxSkew, maxSkew},
-		bound{"the 1,000-year flow", fitted.Flow(1000) * gauge.Unit / l.Flow.SI, 0.001, most},
+		bound{section + ".sizes", float64(f.Sizes), 2, maxSizes},
+		bound{section + ".extra_sizes", float64(l.ExtraSizes), 0, float64(f.Sizes)},
+		bound{section + ".lowest", f.Lowest, least, most},
+		bound{section + ".highest", f.Highest, least, most},
+		bound{section + ".dry_below", f.DryBelow, least, most},
+		bound{"the skew or shape of the " + section, fitted.Shape, -maxSkew, maxSkew},
+		bound{"the 1,000-year " + l.SizeName(), fitted.Flow(1000) * gauge.Unit / l.Flow.SI, least + 0.001, most},
 	); err != nil {
 		return err
 	}
 	if l.Mode == sim.Fast {
-		return l.checkLadder()
+		return l.checkLadder(section)
 	}
 	l.Ladder, l.ExtraSizes = sim.Ladder{Gauge: gauge, Rungs: checkedSizes}, 0
 	return nil
 }
 
+// SizeName returns what a flood's size is.
+func (s *Study) SizeName() string {
+	if s.Ladder.Gauge.Levels {
+		return "sea level"
+	}
+	return "flow"
+}
+
 // checkLadder refuses flood sizes that would leave the tabled losses to extrapolation.
-func (l *loader) checkLadder() error {
+func (l *loader) checkLadder(section string) error {
 	gauge := &l.Ladder.Gauge
 	lowest, highest := l.Ladder.Size(l.Ladder.Under), l.Ladder.Size(l.Ladder.Rungs-1)
-	if !(lowest > 0 && max(lowest, l.Ladder.Lowest) < highest) {
-		return errors.New("flows.lowest must be above zero and below flows.highest; set both")
+	if !(lowest < highest) || l.Ladder.Lowest != 0 && l.Ladder.Lowest >= highest {
+		return fmt.Errorf("%[1]s.lowest must be below %[1]s.highest; set both", section)
 	}
 	if rare := gauge.Unit * gauge.Fitted().Flow(1000); highest < rare {
-		return fmt.Errorf("flows.highest is below the 1,000-year flow of %.0f %s; raise it, or leave it out", rare/l.Flow.SI, l.Flow.Name)
+		return fmt.Errorf("%s.highest is below the 1,000-year %s of %.5g %s; raise it, or leave it out", section, l.SizeName(), rare/l.Flow.SI, l.Flow.Name)
 	}
 	return nil
 }

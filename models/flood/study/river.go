@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
@@ -15,49 +16,100 @@ const (
 	// Unless a study sets a duration, a flood runs for usualHours, and then for as long
 	// as it takes to settle. The limit ends a flood that never does.
 	usualHours, longestFillingHours = 12, 96
+	// Manning's n lies between glass and dense forest.
+	smoothest, roughest = 0.005, 1
 	// usualDryDepth is 0.003 ft.
 	usualDryDepth = 0.0009144
 )
 
 func (l *loader) river() error {
-	f := l.file
-	river := &l.baseline.Site.River
-
-	h := f.Hydraulics
-	river.Settings = hydro.Settings{Manning: h.ManningN, Alpha: h.Alpha, DryDepth: usualDryDepth}
-	hours, most := float64(usualHours), float64(longestFillingHours)
-	if h.DurationHours != nil {
-		hours, most = *h.DurationHours, *h.DurationHours
-	}
-	river.Seconds, river.MostSeconds, river.Steady = hours*3600, most*3600, true
+	h, river := l.file.Hydraulics, &l.baseline.Site.River
+	l.Height, river.Settings = l.elevation, hydro.Settings{Manning: h.ManningN, Alpha: h.Alpha, DryDepth: usualDryDepth}
 	if h.DryDepth != nil {
 		river.Settings.DryDepth = l.elevation.toSI(*h.DryDepth)
 	}
 	if err := checkBounds(
-		bound{"hydraulics.manning_n", h.ManningN, 0.005, 1},
+		bound{"hydraulics.manning_n", h.ManningN, smoothest, roughest},
 		bound{"hydraulics.alpha", h.Alpha, 0.05, 0.7},
 		bound{"hydraulics.dry_depth, in metres,", river.Settings.DryDepth, 0.00001, 0.1},
-		bound{"hydraulics.duration_hours", hours, 0.01, 1000},
-		bound{"hydraulics.ramp_hours", h.RampHours, 0.001, hours},
 	); err != nil {
 		return err
 	}
-	return l.openEdges(river)
+	if err := l.readSeries(); err != nil {
+		return err
+	}
+	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.duration} {
+		if err := step(river); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// openEdges finds the inlets and outlets on the river's terrain.
-func (l *loader) openEdges(river *hydro.River) error {
-	inlets, err := l.file.Inflow.cells(l.Frame, river.Terrain.Bed)
-	if err != nil {
-		return fmt.Errorf("inflow: %w", err)
+func (l *loader) duration(river *hydro.River) error {
+	h := l.file.Hydraulics
+	hours, most := float64(usualHours), float64(longestFillingHours)
+	if river.Steady = !l.file.varies(); !river.Steady {
+		hours = l.hours[len(l.hours)-1]
+		most = hours
+	} else if l.series != nil {
+		return errors.New("nothing reads hydraulics.series; name one of its columns in a hydrograph, a flow, sea.level or rain.rate")
 	}
-	river.Inflows = []hydro.Inflow{{Cells: inlets, Flow: hydro.Series{{}, {Seconds: l.file.Hydraulics.RampHours * 3600, PerSize: 1}}}}
-	if len(l.file.Outflows) == 0 {
-		return errors.New("there is no [[outflow]], so the water could not leave")
+	if h.DurationHours != nil {
+		hours, most = *h.DurationHours, *h.DurationHours
+	}
+	river.Seconds, river.MostSeconds = hours*hour, most*hour
+	if river.Steady {
+		return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, hours})
+	}
+	return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, maxHours})
+}
+
+// roughness reads a grid of Manning's n. Where it has no data, manning_n holds.
+func (l *loader) roughness(river *hydro.River) error {
+	if l.file.Hydraulics.Roughness == "" {
+		return nil
+	}
+	return l.onFrame("hydraulics.roughness", l.file.Hydraulics.Roughness, func(r *grid.Raster) error {
+		g, err := r.Read()
+		if err != nil {
+			return err
+		}
+		for cell, n := range g.Values {
+			if g.Values[cell] = orElse(n, river.Settings.Manning); river.Terrain.Bed[cell] >= hydro.Wall {
+				g.Values[cell] = river.Settings.Manning
+			} else if float32(n) < smoothest || n > roughest {
+				return fmt.Errorf("%v at %s is no Manning's n, which lies between %v and %v; a grid of land cover must be turned into roughness first",
+					n, l.Place(cell), smoothest, roughest)
+			}
+		}
+		river.Settings.Roughness = g.Values
+		return nil
+	})
+}
+
+// openEdges finds where water enters and leaves the river's terrain.
+func (l *loader) openEdges(river *hydro.River) error {
+	if err := cmp.Or(l.inflows(river), l.sea(river)); err != nil {
+		return err
+	}
+	switch f := l.file; {
+	case len(river.Inflows) == 0 && f.Sea == nil && f.Rain == nil:
+		return errors.New("there is no [inflow], [sea] or [rain], so no water would come")
+	case len(f.Outflows) == 0 && f.Sea == nil:
+		return errors.New("there is no [[outflow]] or [sea], so the water could not leave")
 	}
 	taken := map[int]bool{}
-	for _, cell := range inlets {
+	for _, cell := range river.Sea.Cells {
 		taken[cell] = true
+	}
+	for _, inflow := range river.Inflows {
+		for _, cell := range inflow.Cells {
+			if slices.Contains(river.Sea.Cells, cell) {
+				return fmt.Errorf("the inflow at %s belongs to the sea too, which would swallow it", l.Place(cell))
+			}
+			taken[cell] = true
+		}
 	}
 	river.Outlets = nil
 	for i, out := range l.file.Outflows {
@@ -73,7 +125,7 @@ func (l *loader) openEdges(river *hydro.River) error {
 			}
 		}
 		if len(river.Outlets) == before {
-			return fmt.Errorf("outflow %d: its cells already belong to the inflow or to another outflow", i+1)
+			return fmt.Errorf("outflow %d: its cells already belong to an inflow, the sea or another outflow", i+1)
 		}
 	}
 	return nil

@@ -44,13 +44,13 @@ func (l *loader) scenario(f scenarioFile) (Scenario, error) {
 	if slices.ContainsFunc(l.Scenarios, func(other Scenario) bool { return strings.EqualFold(other.Name, f.Name) }) {
 		return s, errors.New("the name is taken")
 	}
-	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseFloors, scaleFlows} {
+	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseFloors, l.raiseSea, scaleFlows} {
 		if err := change(f, &s); err != nil {
 			return s, err
 		}
 	}
 	if len(s.Changes) == 0 {
-		return s, errors.New("it changes nothing; give it a levee, terrain, maps, raise_floors or flow_factor")
+		return s, errors.New("it changes nothing; give it a levee, terrain, maps, raise_floors, sea_rise or flow_factor")
 	}
 	return s, nil
 }
@@ -113,16 +113,16 @@ func scaleFlows(f scenarioFile, s *Scenario) error {
 	if f.FlowFactor == nil {
 		return nil
 	}
+	if s.Peaks.Gauge.Levels {
+		return errors.New("flow_factor scales a river's peaks, and this study draws sea levels; use sea_rise")
+	}
 	written, uncertain := f.FlowFactor.([]any)
 	if !uncertain {
 		written = []any{f.FlowFactor, f.FlowFactor, f.FlowFactor}
 	}
 	var factors []float64
 	for _, factor := range written {
-		switch factor := factor.(type) {
-		case int64:
-			factors = append(factors, float64(factor))
-		case float64:
+		if factor, isNumber := number(factor); isNumber {
 			factors = append(factors, factor)
 		}
 	}

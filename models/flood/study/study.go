@@ -30,6 +30,10 @@ const (
 	maxYearsPerShard = 100_000
 	// usualYearsPerShard makes a fast shard's work many times its start-up.
 	usualYearsPerShard = 1000
+	// A study that asks for a precision starts with enough years to trust their standard error.
+	firstFastYears, firstFullYears = 10_000, 200
+	// coarsestPrecision refuses a share that was meant as a percentage.
+	coarsestPrecision = 0.2
 	// maxShardCents keeps a shard's sums within an i64, with room for uncertain values.
 	maxShardCents = 1 << 59
 )
@@ -39,14 +43,17 @@ type Study struct {
 	Name, Seed, Currency string
 	Mode                 string // sim.Fast or sim.Full
 	Years, YearsPerShard uint64
-	YearsOverride        int64 // from WithYears
+	YearsOverride        int64   // from WithYears
+	Precision            float64 // if not zero, Years is only the first round
 	Pool                 PoolUse
 
 	Frame               grid.Frame
 	CRS                 string      // a name such as EPSG:2965, or empty
 	System              *crs.System // nil if no file or key says
 	MapScale            float64     // map units in one unit on the ground
-	Length, Flow        Unit
+	Length, Height      Unit
+	Flow                Unit     // of a flood's size, which on a coast is a sea level
+	SizeAsWritten       *float64 // at which a flood follows the series as they are, if any is scaled
 	Buildings           []Building
 	Ladder              sim.Ladder
 	ExtraSizes          int        // floods that fast mode adds where the ladder is too coarse
@@ -75,6 +82,8 @@ type loader struct {
 	elevation Unit
 	inventory *columns
 	grounds   []float64 // of the buildings, under maps of levels
+	series    *columns  // nil without hydraulics.series
+	hours     []float64 // of its rows
 	baseline  Scenario
 }
 
@@ -86,6 +95,15 @@ func Load(path string, adjust func(*File)) (*Study, error) {
 
 // LoadFrom is Load for a study whose files, itself among them, lie wherever locate says.
 func LoadFrom(name string, locate func(name string) (path string), adjust func(*File)) (*Study, error) {
+	return loadSteps(name, locate, adjust, func(l *loader) []func() error {
+		if l.file.Maps != nil {
+			return []func() error{l.settings, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios}
+		}
+		return []func() error{l.settings, l.terrain, l.river, l.flows, l.dams, l.buildings, l.fitsLimits, l.scenarios}
+	})
+}
+
+func loadSteps(name string, locate func(string) string, adjust func(*File), steps func(*loader) []func() error) (*Study, error) {
 	files, path := &folder{locate: locate}, locate(name)
 	text, err := files.text("study", name)
 	if err != nil {
@@ -100,11 +118,7 @@ func LoadFrom(name string, locate func(name string) (path string), adjust func(*
 	}
 	file.Name = cmp.Or(file.Name, withExtension(name, ""))
 	l := &loader{Study: new(Study), file: file, folder: files, baseline: Scenario{Name: Baseline}}
-	steps := []func() error{l.settings, l.terrain, l.river, l.flows, l.dams, l.buildings, l.fitsLimits, l.scenarios}
-	if file.Maps != nil {
-		steps = []func() error{l.settings, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios}
-	}
-	for _, step := range steps {
+	for _, step := range steps(l) {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -129,7 +143,16 @@ func (l *loader) settings() error {
 	default:
 		return errors.New("seed must be given, as an integer or a text")
 	}
+	if l.Precision = f.Precision; l.Precision != 0 {
+		if f.Years != 0 {
+			return errors.New("give either years or precision, not both")
+		}
+		if f.Years = firstFastYears; l.Mode == sim.Full {
+			f.Years = firstFullYears
+		}
+	}
 	if err := checkBounds(
+		bound{"precision", f.Precision, 0, coarsestPrecision},
 		bound{"years", float64(f.Years), 2, maxYears},
 		bound{"years_per_shard", float64(f.YearsPerShard), 0, maxYearsPerShard},
 	); err != nil {

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+type floodSolve struct {
+	size, period                    float64
+	scenario, points, observed, dir string
+}
+
+func newFloodSolveCommand() *cobra.Command {
+	var o floodSolve
+	cmd := &cobra.Command{
+		Use: "solve STUDY.toml", Short: "Solve one flood on this machine, to compare it with what was observed",
+		Example: "  tidepool flood solve muncie/study.toml --period 100\n  tidepool flood solve muncie/study.toml --size 15000 --points marks.csv",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
+	}
+	flags := cmd.Flags()
+	flags.Float64Var(&o.size, "size", 0, "the peak flow or sea level, in the study's unit (default: the series as written)")
+	flags.Float64Var(&o.period, "period", 0, "or its return period, in years")
+	flags.StringVar(&o.scenario, "scenario", study.Baseline, "the scenario whose terrain and sea to use")
+	flags.StringVar(&o.points, "points", "", "a table of places at which to read the level")
+	flags.StringVar(&o.observed, "observed", "", "its column of observed levels (default: observed_ft or observed_m)")
+	flags.StringVarP(&o.dir, "output", "o", "", "the folder for the grids (default: STUDY-flood)")
+	cmd.MarkFlagsMutuallyExclusive("size", "period")
+	return cmd
+}
+
+func (o floodSolve) run(cmd *cobra.Command, path string) error {
+	s, scenario, err := o.load(path)
+	if err != nil {
+		return err
+	}
+	size, err := o.sizeOf(cmd, s)
+	if err != nil {
+		return err
+	}
+	var points []study.Point
+	if o.points != "" || o.observed != "" {
+		if points, err = s.ReadPoints(o.points, o.observed); err != nil {
+			return err
+		}
+	}
+	dir := cmp.Or(o.dir, strings.TrimSuffix(path, filepath.Ext(path))+"-flood")
+	one, err := flood.Solve(cmd.Context(), s, scenario, size, points, dir, flood.Local{})
+	if err != nil {
+		return err
+	}
+	depths, levels := filepath.Join(dir, "depth.tif"), filepath.Join(dir, "level.tif")
+	if err := errors.Join(writeGrid(depths, s, one.Depths), writeGrid(levels, s, one.Levels)); err != nil {
+		return err
+	}
+	return cli.Print(cmd, struct {
+		*flood.OneFlood
+		DepthGrid string `json:"depth_grid"`
+		LevelGrid string `json:"level_grid"`
+	}{one, depths, levels}, func(w io.Writer) {
+		writeOneFlood(w, s, one)
+		writeField(w, "depths", depths)
+		writeField(w, "levels", levels)
+	})
+}
+
+func (o floodSolve) load(path string) (s *study.Study, scenario *study.Scenario, err error) {
+	if o.scenario == study.Baseline {
+		s, err = study.LoadWater(path)
+	} else {
+		s, err = study.Load(path, nil)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	found := slices.IndexFunc(s.Scenarios, func(s study.Scenario) bool { return s.Name == o.scenario && s.Maps == nil })
+	if found < 0 {
+		return nil, nil, fmt.Errorf("%s has no scenario %q with a flood to solve", path, o.scenario)
+	}
+	return s, &s.Scenarios[found], nil
+}
+
+// sizeOf returns the flood's size in metres, or in cubic metres a second.
+func (o floodSolve) sizeOf(cmd *cobra.Command, s *study.Study) (float64, error) {
+	bySize, byPeriod := cmd.Flags().Changed("size"), cmd.Flags().Changed("period")
+	switch {
+	case !s.Scaled() && (bySize || byPeriod):
+		return 0, errors.New("nothing in this study follows a flood's size, so leave out --size and --period")
+	case !s.Scaled():
+		return 0, nil
+	case bySize:
+		return s.SizeOf(o.size)
+	case byPeriod:
+		return s.SizeOfPeriod(o.period)
+	case s.SizeAsWritten == nil:
+		return 0, errors.New("give the flood's --size or --period")
+	}
+	return *s.SizeAsWritten, nil
+}
+
+func writeGrid(path string, s *study.Study, values []float64) error {
+	var data bytes.Buffer
+	if err := (&grid.Grid{Frame: s.Frame, Values: values}).WriteTIFF(&data, s.System); err != nil {
+		return err
+	}
+	return os.WriteFile(path, data.Bytes(), 0o644)
+}
+
+func writeOneFlood(w io.Writer, s *study.Study, one *flood.OneFlood) {
+	if s.Scaled() {
+		writeField(w, "size", fmt.Sprintf("%.6g %s", one.Size, s.Flow.Name))
+	}
+	state := "settled"
+	if !one.Settled {
+		state = fmt.Sprintf("NOT SETTLED, still filling by %.1f%%", 100*one.Filling)
+	}
+	writeField(w, "after", fmt.Sprintf("%.3g hours: %s", one.Hours, state))
+	writeField(w, "water", fmt.Sprintf("%s m³ entered, %s left and %s stayed; %.2g parts in a million are not accounted for",
+		count(int(one.Entered)), count(int(one.Exited)), count(int(one.Stored)), 1e6*one.BalanceError))
+	writeField(w, "flooded land", fmt.Sprintf("%.4g km² above the datum lie under more than 0.1 m", one.LandArea))
+	if len(one.Points) > 0 {
+		table := tabwriter.NewWriter(w, 0, 0, 3, ' ', tabwriter.AlignRight)
+		fmt.Fprintf(table, "\npoint\tlevel, %[1]s\tdepth\tobserved\tdifference\t\n", s.Height.Name)
+		for _, p := range one.Points {
+			observed := "\t"
+			if p.Observed != nil {
+				observed = fmt.Sprintf("%.3f\t%+.3f", *p.Observed, p.Level-*p.Observed)
+			}
+			fmt.Fprintf(table, "%s\t%.3f\t%.3f\t%s\t\n", cli.Line(p.Name), p.Level, p.Depth, observed)
+		}
+		table.Flush()
+		fmt.Fprintln(w)
+	}
+	if m := one.Misfit; m != nil {
+		writeField(w, "misfit", fmt.Sprintf("RMSE %.3f %s and bias %+.3f, over %d points", m.RMSE, s.Height.Name, m.Bias, m.Points))
+	}
+}

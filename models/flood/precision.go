@@ -1,0 +1,57 @@
+package flood
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+)
+
+// spareYears makes it likely that a round is the last.
+const spareYears = 1.2
+
+// reachPrecision runs the baseline with ever more years, until the 95% interval of its average annual
+// loss is as narrow as the study asks. The last round is the baseline's years job, and sets the other scenarios' years.
+// The rounds depend only on their outputs, so a check can follow them.
+func (p planner) reachPrecision(ctx context.Context, plan *Plan, floods func() ([]*Job, error)) error {
+	if p.study.Precision == 0 {
+		return nil
+	}
+	flows, err := floods()
+	if err != nil {
+		return err
+	}
+	sized := new(*p.study)
+	for {
+		job, err := yearsJob(sized, &sized.Scenarios[0], p.dir, fmt.Sprint("-years", sized.Years), floodsOf(flows))
+		if err == nil {
+			err = p.run(ctx, job)
+		}
+		if err != nil {
+			return err
+		}
+		found := readYears(sized, job.Result.Outputs, stratify(job.File.Contract.JobSeed(), int(min(sized.Years, sim.TabledYears))))
+		margin, wanted := z95*found.StandardError, sized.Precision*found.AverageAnnualLoss
+		if margin <= wanted {
+			plan.Study, plan.Years[0] = sized, job
+			return nil
+		}
+		plan.Pilots = append(plan.Pilots, job)
+		needed := spareYears * float64(sized.Years) * (margin / wanted) * (margin / wanted)
+		if sized.Years = roundYears(needed); sized.Years/sized.YearsPerShard > contract.MaxShards {
+			return fmt.Errorf("a precision of %v takes about %.2g years, which are more shards than a job may have; raise precision or years_per_shard", sized.Precision, needed)
+		}
+	}
+}
+
+// roundYears returns the next number in 1, 2, 5, 10, 20, …, which are stratified best.
+func roundYears(least float64) uint64 {
+	for power := uint64(1); ; power *= 10 {
+		for _, years := range []uint64{power, 2 * power, 5 * power} {
+			if float64(years) >= min(least, 1e18) {
+				return years
+			}
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package flood
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+func TestFloodsThatAreStillRisingStopTheStudy(t *testing.T) {
+	t.Parallel()
+	early := brook.New().Replace("study.toml", "duration_hours = 3", "duration_hours = 1")
+	for _, c := range []struct {
+		site       brook.Site
+		mode, want string
+	}{
+		{early, "fast", "of the inflow is leaving, and the water stands deepest near ("},
+		{early, "full", "raise hydraulics.duration_hours"},
+		{brook.Flashy().Replace("study.toml", "[hydraulics]", "[hydraulics]\nduration_hours = 1.8"), "fast", "the peak has not passed"},
+	} {
+		_, err := Run(t.Context(), load(t, c.site, func(f *study.File) { f.Mode = c.mode }), t.TempDir(), Local{})
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%v, want %q", err, c.want)
+		}
+	}
+}
+
+func TestEveryKindOfFloodBalancesAndSettles(t *testing.T) {
+	t.Parallel()
+	tidal := brook.New().Replace("study.toml", "[[outflow]]", "[sea]").Replace("study.toml", "slope = 0.001", "level = 102")
+	for _, site := range []brook.Site{brook.New(), brook.Flashy(), brook.Coast(), tidal} {
+		baseline := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0]
+		if len(baseline.Floods) != 48 || baseline.AverageAnnualLoss == 0 {
+			t.Errorf("%d floods lose %v", len(baseline.Floods), baseline.AverageAnnualLoss)
+		}
+		for _, flood := range baseline.Floods {
+			if !flood.Settled || math.Abs(flood.BalanceError) > 1e-5 || flood.Exited < flood.Entered/4 {
+				t.Errorf("%+v", flood)
+			}
+		}
+	}
+}
+
+func TestHigherSeaRaisesEveryYearsLoss(t *testing.T) {
+	t.Parallel()
+	results := run(t, load(t, brook.Coast().Append("study.toml", "[[scenario]]\nname = 'rise'\nsea_rise = 0.3"), nil), t.TempDir(), nil)
+	baseline, rise := results.Scenarios[0], results.Scenarios[1]
+	for year, loss := range rise.yearLoss {
+		if loss < baseline.yearLoss[year] {
+			t.Fatalf("year %d fell from %v to %v", year, baseline.yearLoss[year], loss)
+		}
+	}
+	// Far from the trickle, a sea that is higher is like peaks that are.
+	same := run(t, load(t, brook.Coast().Replace("study.toml", "location = 102.5", "location = 102.8"), nil), t.TempDir(), nil).Scenarios[0]
+	if math.Abs(rise.AverageAnnualLoss/same.AverageAnnualLoss-1) > 0.05 || rise.Difference.Range.Low <= 0 {
+		t.Errorf("%v under a higher sea, and %v under higher peaks; the range is %+v", rise.AverageAnnualLoss, same.AverageAnnualLoss, rise.Difference.Range)
+	}
+}
+
+func TestBuildingLosesTheSameAloneAsInAStudy(t *testing.T) {
+	t.Parallel()
+	site := brook.New()
+	among := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].BuildingLoss[4]
+	lines := strings.Split(site["buildings.csv"], "\n")
+	site["buildings.csv"] = lines[0] + "\n" + lines[5]
+	if alone := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0].BuildingLoss[0]; alone != among || alone == 0 {
+		t.Errorf("%v alone, and %v among others", alone, among)
+	}
+}

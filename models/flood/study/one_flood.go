@@ -1,0 +1,106 @@
+package study
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+// LoadWater reads only what one flood needs: no seed, years or buildings, and the gauge only
+// if there is one. It lets a dammed river pass, since a flood's map is how one finds the dam.
+func LoadWater(path string) (*Study, error) {
+	return loadSteps(filepath.Base(path), besideStudy(filepath.Dir(path)), nil, func(l *loader) []func() error {
+		f := l.file
+		l.Name, l.Pool = f.Name, f.Pool
+		if f.Maps != nil {
+			return []func() error{func() error { return errors.New("a study of [maps] has no flood to solve") }}
+		}
+		gauge := l.flows
+		if !f.seaDrives() && !f.hasRiverGauge() {
+			gauge = func() error { l.Flow, _ = flowUnit(f.Flows.Unit); return nil } // a flood of fixed series needs no unit
+		}
+		return []func() error{l.terrain, l.river, gauge, func() error { l.Scenarios = []Scenario{l.baseline}; return nil }}
+	})
+}
+
+// Scaled reports whether anything in the study's floods follows their size.
+func (s *Study) Scaled() bool { return scaled(&s.Scenarios[0].Site.River) }
+
+func scaled(river *hydro.River) bool {
+	follows := func(series hydro.Series) bool {
+		return slices.ContainsFunc(series, func(p hydro.Point) bool { return p.PerSize != 0 })
+	}
+	return follows(river.Sea.Level) || slices.ContainsFunc(river.Inflows, func(in hydro.Inflow) bool { return follows(in.Flow) })
+}
+
+// Point is a place at which to read a flood.
+type Point struct {
+	Name     string
+	Cell     int
+	Observed float64 // a level in the study's unit of heights, or NaN
+}
+
+// ReadPoints reads a table of places. Their observed levels are in the named column,
+// in the study's unit of heights, or else in any column observed_ft or observed_m.
+func (s *Study) ReadPoints(path, observed string) ([]Point, error) {
+	l := &loader{Study: s, folder: &folder{locate: func(name string) string { return name }}}
+	t, err := l.folder.table("--points", path, "x_ft", "x_m", "x")
+	if err != nil {
+		return nil, err
+	}
+	c, unit := &columns{Table: t}, s.Height
+	if observed != "" && !t.Has(observed) {
+		return nil, fmt.Errorf("%s has no column %q", path, observed)
+	}
+	if column, stated, found := lengthColumn(t, "observed"); observed == "" && found {
+		observed, unit = column, stated
+	}
+	xs, ys := c.points(l.mapUnit())
+	names, levels := c.optionalTexts("name", "id"), slices.Repeat([]float64{math.NaN()}, t.Len())
+	if observed != "" {
+		levels = converted(c.optional(observed, unit.about(waterLevel.least), unit.about(waterLevel.most)), unit, s.Height)
+	}
+	if c.err != nil {
+		return nil, c.err
+	}
+	points := make([]Point, t.Len())
+	for i := range points {
+		column, row, inside := s.Frame.Locate(xs[i], ys[i])
+		points[i] = Point{names[i], row*s.Frame.Columns + column, levels[i]}
+		if !inside || s.Scenarios[0].Site.River.Terrain.Bed[points[i].Cell] >= hydro.Wall {
+			return nil, t.Errorf(i, "the point has no terrain under it; the terrain covers %s", s.Frame.Extent())
+		}
+		if names[i] == "" {
+			points[i].Name = t.Place(i)
+		}
+	}
+	return points, nil
+}
+
+// SizeOf returns a flood's size, given in the study's unit, in metres or cubic metres a second.
+func (s *Study) SizeOf(size float64) (float64, error) {
+	if s.Flow.SI == 0 {
+		return 0, errors.New("set flows.unit, which is the unit of the flood's size")
+	}
+	limits := flowRate
+	if s.Ladder.Gauge.Levels {
+		limits = waterLevel
+	}
+	return s.Flow.toSI(size), checkBounds(bound{"the flood's size", size, s.Flow.about(limits.least), s.Flow.about(limits.most)})
+}
+
+// SizeOfPeriod is like SizeOf for the flood with a return period.
+func (s *Study) SizeOfPeriod(years float64) (float64, error) {
+	gauge := &s.Ladder.Gauge
+	if gauge.Unit == 0 {
+		return 0, errors.New("the study has no distribution of peaks, so a flood has no return period; give its size")
+	}
+	if err := checkBounds(bound{"the return period", years, 1.001, maxPeriod}); err != nil {
+		return 0, err
+	}
+	return gauge.Unit * gauge.Fitted().Flow(years), nil
+}

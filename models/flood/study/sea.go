@@ -1,0 +1,207 @@
+package study
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+)
+
+const (
+	// maxLevelStep, in metres, is more than any surge, or any tide between two rows. A wider gap is a slip or a marker.
+	maxLevelStep = 8
+	// maxSeaRise, in metres, is far beyond any projection.
+	maxSeaRise = 20
+	// fewHollows is so few cells that it does not matter whether they start wet.
+	fewHollows = 10
+	// peakSlack, in metres, is how far a flood's highest level may pass the one that it was scaled to.
+	peakSlack = 0.15
+)
+
+// seaDrives reports whether a year draws a sea level, and not a river's flow.
+func (f *File) seaDrives() bool {
+	return f.Sea != nil && (f.Sea.Maxima != nil || f.Sea.Location != nil || f.Sea.Scale != nil || f.Sea.Shape != nil)
+}
+
+// sea finds the cells that follow the sea, and its level.
+func (l *loader) sea(river *hydro.River) error {
+	f := l.file.Sea
+	if f == nil {
+		return nil
+	}
+	cells, err := f.cells(l.Frame, river.Terrain.Bed)
+	if err != nil {
+		return fmt.Errorf("sea: %w", err)
+	}
+	if f.Below != nil {
+		cells = slices.DeleteFunc(cells, func(cell int) bool { return river.Terrain.Bed[cell] >= l.elevation.toSI(*f.Below) })
+	}
+	level, err := l.seaLevel(f)
+	if err != nil {
+		return err
+	}
+	river.Sea = hydro.Sea{Cells: cells, Level: level}
+	highest := highestOf(level, *cmp.Or(l.SizeAsWritten, new(0.0)))
+	if !slices.ContainsFunc(cells, func(cell int) bool { return river.Terrain.Bed[cell] < highest }) {
+		return fmt.Errorf("sea: no cell of that stretch lies below sea.below and the highest level, %.4g %s; check the stretch, and that the levels have the terrain's datum",
+			highest/l.elevation.SI, l.elevation.Name)
+	}
+	return l.cutOff(river)
+}
+
+// cutOff decides about cells that lie below the sea's first level but out of its reach. They may be a
+// river that the grid's edge cuts off, or a town behind a dike, and the terrain cannot say which.
+func (l *loader) cutOff(river *hydro.River) error {
+	sea := &river.Sea
+	level := sea.Level[0].Base + float64(sea.Level[0].PerSize**cmp.Or(l.SizeAsWritten, new(0.0)))
+	var cells []int
+	for cell, reached := range river.Terrain.Below(level, sea.Cells) {
+		if !reached && river.Terrain.Bed[cell] < level {
+			cells = append(cells, cell)
+		}
+	}
+	switch answer := strings.ToLower(l.file.Sea.CutOff); {
+	case answer == "wet":
+		sea.Pools, sea.PoolLevel = cells, level
+	case answer != "" && answer != "dry":
+		return fmt.Errorf(`sea.cut_off is %q, but must be "wet" or "dry"`, l.file.Sea.CutOff)
+	case answer == "" && len(cells) > fewHollows:
+		lowest := slices.MinFunc(cells, func(a, b int) int { return cmp.Compare(river.Terrain.Bed[a], river.Terrain.Bed[b]) })
+		return fmt.Errorf(`sea: %d cells lie below its first level but out of its reach, the lowest at %s. Set sea.cut_off = "wet" `+
+			`if they hold water, like a river that the grid cuts off, or "dry" if they are land behind dikes`, len(cells), l.Place(lowest))
+	}
+	return nil
+}
+
+func highestOf(series hydro.Series, size float64) float64 {
+	highest := math.Inf(-1)
+	for _, p := range series {
+		highest = max(highest, p.Base+float64(p.PerSize*size))
+	}
+	return highest
+}
+
+func (l *loader) seaLevel(f *seaFile) (hydro.Series, error) {
+	name, isColumn := f.Level.(string)
+	switch value, isNumber := number(f.Level); {
+	case f.Tide != "" && !l.file.seaDrives():
+		return nil, errors.New("sea.tide is for scaling a storm to each year's peak; give sea.maxima too, or leave it out")
+	case isNumber && !l.file.seaDrives():
+		return hydro.Series{{Base: l.elevation.toSI(value)}}, checkBounds(bound{"sea.level", value, minElevation, maxElevation})
+	case !isColumn:
+		return nil, errors.New("sea.level must name the column of hydraulics.series that holds a storm's water levels; only under a river's floods may it be a number")
+	}
+	storm, err := l.levels("sea.level", name)
+	if err != nil {
+		return nil, err
+	}
+	if !l.file.seaDrives() {
+		return l.fixed(storm), nil
+	}
+	tide := slices.Repeat(storm[:1], len(storm))
+	if f.Tide != "" {
+		if tide, err = l.levels("sea.tide", f.Tide); err != nil {
+			return nil, err
+		}
+	}
+	// The surge is what the storm adds to the tide. It is scaled so that the storm's peak is the flood's size.
+	top := slices.Index(storm, slices.Max(storm))
+	if storm[top]-tide[top] < peakSlack {
+		return nil, fmt.Errorf("sea.level has no surge to scale: at its highest it is less than %v m above sea.tide, or else above its first row", peakSlack)
+	}
+	series := l.fixed(tide)
+	for i := range series {
+		surge := (storm[i] - tide[i]) / (storm[top] - tide[top])
+		series[i].Base, series[i].PerSize = tide[i]-float64(surge*tide[top]), surge
+	}
+	l.SizeAsWritten = &storm[top]
+	return series, nil
+}
+
+func (l *loader) levels(key, name string) ([]float64, error) {
+	levels, err := l.column(key, name, waterLevel)
+	for row := 1; err == nil && row < len(levels); row++ {
+		if math.Abs(levels[row]-levels[row-1]) > maxLevelStep {
+			err = l.series.Errorf(row, "%s jumps by more than %v m; if that marks a gap, delete the row", name, maxLevelStep)
+		}
+	}
+	return levels, err
+}
+
+// seaGauge returns the distribution of the year's highest sea level.
+func (l *loader) seaGauge() (gauge sim.Gauge, err error) {
+	f := l.file.Sea
+	gauge = sim.Gauge{Frequency: chance.Frequency{Family: chance.GEV}, Unit: l.elevation.SI, Levels: true, Years: f.RecordYears}
+	given := []*float64{f.Location, f.Scale, f.Shape}
+	switch {
+	case f.Maxima != nil && slices.Equal(given, make([]*float64, len(given))) && f.RecordYears == 0:
+		gauge.Record, err = l.readMaxima(f.Maxima)
+	case f.Maxima == nil && !slices.Contains(given, nil):
+		gauge.Frequency.Location, gauge.Frequency.Scale, gauge.Frequency.Shape = *f.Location, *f.Scale, *f.Shape
+		err = checkBounds(bound{"sea.scale", *f.Scale, 1e-3, 10}, bound{"sea.record_years", float64(cmp.Or(f.RecordYears, minPeaks)), minPeaks, maxRecordYears})
+	default:
+		err = errors.New("sea: give either maxima, or all of location, scale and shape with record_years")
+	}
+	if err != nil {
+		return gauge, err
+	}
+	common := gauge.Unit * gauge.Fitted().Flow(2)
+	if highest := highestOf(l.baseline.Site.River.Sea.Level, common); highest > common+peakSlack {
+		return gauge, fmt.Errorf("sea: the 2-year level is %.2f %[2]s, but the tide alone reaches %.2[3]f %[2]s; use an ordinary tide, and check that both have one datum and unit",
+			common/l.elevation.SI, l.elevation.Name, highest/l.elevation.SI)
+	}
+	return gauge, nil
+}
+
+// readMaxima returns each year's highest level, sorted upward, in the terrain's unit of heights.
+func (l *loader) readMaxima(f *maximaFile) ([]float64, error) {
+	unit, err := lengthUnit("sea.maxima.unit", f.Unit)
+	if err != nil {
+		return nil, err
+	}
+	if f.Column == "" {
+		return nil, errors.New("sea.maxima.column must name the column of levels")
+	}
+	t, err := l.folder.table("sea.maxima.file", f.File, f.Column)
+	if err != nil {
+		return nil, err
+	}
+	c := &columns{Table: t, err: t.RefuseSummaries()}
+	written := c.numbers(f.Column, unit.about(waterLevel.least), unit.about(waterLevel.most))
+	levels := slices.Sorted(slices.Values(written))
+	if len(levels) < minPeaks || len(levels) > maxRecordYears || levels[0] == levels[len(levels)-1] {
+		c.fail(fmt.Errorf("%s has %d levels; a fit needs one for each of %d to %d years, not all equal", t.Name(), len(levels), minPeaks, maxRecordYears))
+		return nil, c.err
+	}
+	median := levels[len(levels)/2]
+	if row := slices.IndexFunc(written, func(level float64) bool { return unit.toSI(math.Abs(level-median)) > maxLevelStep }); row >= 0 {
+		c.fail(t.Errorf(row, "%v is more than %v m from the median; if it marks a gap, delete the row", written[row], maxLevelStep))
+	}
+	// Highest levels crowd against the highest tide, so a low one stands out more than a high one.
+	if quarter := levels[len(levels)*3/4] - levels[len(levels)/4]; levels[0] < median-float64(4*quarter)-peakSlack/unit.SI {
+		c.fail(t.Errorf(slices.Index(written, levels[0]), "%v is too low for a year's highest level; if that year's record has gaps, delete the row", levels[0]))
+	}
+	return converted(levels, unit, l.elevation), c.err
+}
+
+// raiseSea lifts every level of the sea. A flood's size stays the level that it would have had.
+func (l *loader) raiseSea(f scenarioFile, s *Scenario) error {
+	if f.SeaRise == 0 {
+		return nil
+	}
+	if l.file.Sea == nil {
+		return errors.New("sea_rise needs a [sea]")
+	}
+	level := slices.Clone(s.Site.River.Sea.Level)
+	for i := range level {
+		level[i].Base += l.elevation.toSI(f.SeaRise)
+	}
+	s.Site.River.Sea.Level, s.Changes = level, append(s.Changes, fmt.Sprintf("the sea %v %s higher", f.SeaRise, l.elevation.Name))
+	return checkBounds(bound{"sea_rise", f.SeaRise, -l.elevation.about(maxSeaRise), l.elevation.about(maxSeaRise)})
+}
