@@ -20,8 +20,8 @@ type Limits struct {
 	Cores int
 }
 
-// The limits that a pool applies. Go's compiler, built as a kernel of 49 MB, takes
-// about 400 MiB and 5 s to admit, and 900 MiB and 45 s to compile.
+// The limits that a pool applies. A kernel in Go of 24 MB takes 500 MiB and 20 s to
+// compile. One of 49 MB takes 350 MiB and 4 s to admit, and just too much to compile.
 var (
 	AdmitLimits   = Limits{MemoryBytes: 640 << 20, Processor: time.Minute, Cores: 2}
 	CompileLimits = Limits{MemoryBytes: 1 << 30, Processor: 5 * time.Minute}

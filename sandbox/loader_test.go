@@ -29,8 +29,8 @@ func admitText(t testing.TB, text string) (*contract.Contract, []byte) {
 	return c, admitted
 }
 
-func newCache(t *testing.T, limit uint64) *CodeCache {
-	return &CodeCache{Dir: t.TempDir(), LimitBytes: func() uint64 { return limit }}
+func newCache(t *testing.T) *CodeCache {
+	return &CodeCache{Dir: t.TempDir(), LimitBytes: func() uint64 { return 1 << 30 }}
 }
 
 // compiles loads the kernel that answers n, checks that answer, and reports whether it had to be compiled.
@@ -55,7 +55,7 @@ func codePath(t *testing.T, l Loader, n int) string {
 
 func TestOnlyOurOwnSoundCodeIsRunAgain(t *testing.T) {
 	onEachEngine(t, func(t *testing.T, e Engine) {
-		l, elsewhere := Loader{Engine: e, Cache: newCache(t, 1<<30)}, Loader{Engine: e, Cache: newCache(t, 1<<30)}
+		l, elsewhere := Loader{Engine: e, Cache: newCache(t)}, Loader{Engine: e, Cache: newCache(t)}
 		if !compiles(t, l, 1) || !compiles(t, l, 2) || !compiles(t, elsewhere, 1) {
 			t.Fatal("an empty cache had code")
 		}
@@ -85,7 +85,7 @@ func TestOnlyOurOwnSoundCodeIsRunAgain(t *testing.T) {
 }
 
 func TestKeptCodeStaysWithinItsLimit(t *testing.T) {
-	l := Loader{Engine: DefaultEngine, Cache: newCache(t, 1<<30)}
+	l := Loader{Engine: DefaultEngine, Cache: newCache(t)}
 	compiles(t, l, 1)
 	size := uint64(len(readFile(t, codePath(t, l, 1))))
 	l.Cache.LimitBytes = func() uint64 { return 5 * size / 2 }
@@ -101,7 +101,7 @@ func TestKeptCodeStaysWithinItsLimit(t *testing.T) {
 }
 
 func TestAnUnwritableCacheOnlyCostsTime(t *testing.T) {
-	cache := newCache(t, 1<<30)
+	cache := newCache(t)
 	cache.Dir = filepath.Join(os.DevNull, "code")
 	compiles(t, Loader{Engine: DefaultEngine, Cache: cache}, 1)
 }

@@ -194,5 +194,27 @@ func TestFramesLargerThanTheirUnitsStillGiveAnAnswer(t *testing.T) {
 		if got := answer(t, p); got != 5000 || e == Wasmtime && !p.spare.made {
 			t.Errorf("got %d, or wasmtime's stack was enough and this tests nothing", got)
 		}
+		admitted, _ := Admit(module)
+		isolated := isolate(t, e, p.contract, admitted, nil)
+		if got, err := isolated.Run(t.Context(), 0, RunOptions{}); err != nil || !bytes.Equal(got.Outputs[0], output(t, p, 0)) {
+			t.Errorf("in a child process: got %v, %v", got.Outputs, err)
+		}
 	})
+}
+
+// The load-time shortcuts need locals of their own, and must not take a function past the engine's limit.
+func TestShortcutsKeepTheBitsAndGiveWayAtTheLimitOnLocals(t *testing.T) {
+	for _, locals := range []int{1, 49_998} {
+		module := wat(t, script(`(local`+strings.Repeat(" i32", locals)+`)
+			(i64.store (i32.const 64) (i64.const 0x8000000000000401))
+			(i64.store (i32.const 72) (i64.const 0x7ff0000000000123))
+			(f64.store (i32.const 80) (f64.convert_i64_u (i64.load (i32.const 64))))
+			(f64.store (i32.const 88) (select (f64.const 1) (f64.load (i32.const 72)) (local.get $shard)))
+			(call $answer (i64.xor (i64.load (i32.const 80)) (i64.load (i32.const 88))))`))
+		onEachEngine(t, func(t *testing.T, e Engine) {
+			if got := answer(t, job{module: module}.load(t, e)); got != 0x43e0000000000001^0x7ff0000000000123 {
+				t.Errorf("with %d locals: got %#x", locals, got)
+			}
+		})
+	}
 }

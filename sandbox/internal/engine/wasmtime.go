@@ -8,6 +8,7 @@ import "C"
 import (
 	"runtime"
 	"runtime/cgo"
+	"runtime/debug"
 	"sync/atomic"
 	"unsafe"
 
@@ -31,6 +32,8 @@ const HasWasmtime = true
 // shard. A larger kernel, such as any in Go, is too slow to start for that to show.
 const maxCopiedBytes = 2 << 20
 
+const largeModuleBytes = 8 << 20
+
 type wasmtimeKernel struct {
 	// It has one or the other.
 	shared *machineCode
@@ -42,12 +45,15 @@ func CompileWasmtime(m *wasm.Module) ([]byte, error) {
 	if err := rewrite.ForWasmtime(m, runtime.GOARCH); err != nil {
 		return nil, err
 	}
-	code, err := compile(m.Encode())
+	binary := m.Encode()
+	if len(binary) > largeModuleBytes {
+		debug.FreeOSMemory() // of the rewriting, which would count against the compiler's limit
+	}
+	code, err := compile(binary)
 	if err != nil {
 		return nil, err
 	}
-	defer code.close()
-	return code.image()
+	return code.closeToImage()
 }
 
 // OpenWasmtime trusts its argument, which must come from [CompileWasmtime].

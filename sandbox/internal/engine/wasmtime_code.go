@@ -34,7 +34,7 @@ func compile(binary []byte) (*machineCode, error) {
 	return c.link(C.wasmtime_module_new(c.engine, (*C.uint8_t)(&binary[0]), C.size_t(len(binary)), &c.module))
 }
 
-// fromImage trusts its argument, which must come from [machineCode.image].
+// fromImage trusts its argument, which must come from [machineCode.closeToImage].
 //
 //nolint:gocritic // it objects to code that cgo generates
 func fromImage(image []byte) (*machineCode, error) {
@@ -65,9 +65,10 @@ func (c *machineCode) link(err *C.wasmtime_error_t) (*machineCode, error) {
 }
 
 //nolint:gocritic // it objects to code that cgo generates
-func (c *machineCode) image() ([]byte, error) {
+func (c *machineCode) closeToImage() ([]byte, error) {
 	var image C.wasm_byte_vec_t
-	if err := C.wasmtime_module_serialize(c.module, &image); err != nil {
+	err := C.wasmtime_module_serialize(c.module, &image)
+	if c.close(); err != nil { // first, so that there are never three copies
 		return nil, takeError(err)
 	}
 	return takeBytes(&image), nil
@@ -96,5 +97,6 @@ func takeError(err *C.wasmtime_error_t) error {
 
 func takeBytes(vector *C.wasm_byte_vec_t) []byte {
 	defer C.wasm_byte_vec_delete(vector)
-	return C.GoBytes(unsafe.Pointer(vector.data), C.int(vector.size))
+	const trailerBytes = 8 // so that the caller can append to a large image without copying it
+	return append(make([]byte, 0, vector.size+trailerBytes), unsafe.Slice((*byte)(unsafe.Pointer(vector.data)), vector.size)...)
 }
