@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,8 +34,18 @@ type Building struct {
 }
 
 func (l *loader) buildings() error {
-	t, err := l.folder.layer("buildings.file", l.file.Buildings.File, l.file.Buildings.Layer, "val_struct")
+	f := l.file.Buildings
+	t, err := l.folder.layer("buildings.file", f.File, f.Layer, cmp.Or(f.Columns["val_struct"], "val_struct"))
 	if err != nil {
+		return err
+	}
+	known := []string{"id", "occtype", "found_ht", "begDamDep", "val_struct", "val_cont", "ground_ft", "ground_m", "x", "y", "x_ft", "y_ft", "x_m", "y_m", "longitude", "latitude"}
+	for _, name := range slices.Sorted(maps.Keys(f.Columns)) {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("buildings.columns has the key %q, but each must be one of %s", name, strings.Join(known, ", "))
+		}
+	}
+	if err := t.Alias(f.Columns); err != nil {
 		return err
 	}
 	if t.Len() == 0 {

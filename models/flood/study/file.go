@@ -32,12 +32,13 @@ type File struct {
 	} `toml:"terrain"`
 
 	Buildings struct {
-		File       string `toml:"file"`
-		Layer      string `toml:"layer"`
-		CRS        string `toml:"crs"`
-		HeightUnit string `toml:"height_unit"`
-		Curves     string `toml:"curves"`
-		Occupancy  string `toml:"occupancy"`
+		File       string            `toml:"file"`
+		Layer      string            `toml:"layer"`
+		CRS        string            `toml:"crs"`
+		Columns    map[string]string `toml:"columns"`
+		HeightUnit string            `toml:"height_unit"`
+		Curves     string            `toml:"curves"`
+		Occupancy  string            `toml:"occupancy"`
 	} `toml:"buildings"`
 
 	Flows struct {

@@ -129,6 +129,19 @@ func TestAColumnSavedAsFloatsKeepsItsDraws(t *testing.T) {
 	}
 }
 
+func TestColumnsMayHaveOtherNames(t *testing.T) {
+	named := func(columns string) brook.Site {
+		site := withColumn(edited("buildings.csv", "occtype,found_ht,val_struct", "Use,found_ht,Value ($)"), "occtype", "MILL")
+		return site.Replace("study.toml", "curves =", "columns = {"+columns+"}\ncurves =")
+	}
+	if !bytes.Equal(inputs(load(t, named("occtype = 'use', val_struct = 'Value'"))), inputs(load(t, brook.New()))) {
+		t.Error("other names gave other inputs")
+	}
+	checkRefusals(t, map[string]brook.Site{
+		`has the key "type"`: named("type = 'use', val_struct = 'Value'"), "no column usage": named("occtype = 'usage', val_struct = 'Value'"),
+	})
+}
+
 func TestWhatAProjectionFileSays(t *testing.T) {
 	inMetres := `,VERTCS["NAVD_1988",VDATUM["x"],PARAMETER["Direction",1.0],UNIT["Meter",1.0]]`
 	checkRefusals(t, map[string]brook.Site{

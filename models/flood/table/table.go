@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -142,6 +143,27 @@ func (t *Table) Name() string { return t.name }
 // Has reports whether there is such a column.
 func (t *Table) Has(column string) bool {
 	return slices.ContainsFunc(t.header, func(name string) bool { return plain(name) == plain(column) })
+}
+
+// Alias gives columns a second name: names has each new name, and its column. Another column that had that name loses it.
+func (t *Table) Alias(names map[string]string) error {
+	before := slices.Clone(t.header)
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		at := slices.IndexFunc(before, func(column string) bool { return plain(column) == plain(names[name]) })
+		if at < 0 {
+			return fmt.Errorf("%s: no column %s", t.name, names[name])
+		}
+		t.header = append(t.header, name)
+		if old := slices.IndexFunc(before, func(column string) bool { return plain(column) == plain(name) }); old >= 0 {
+			t.header[old] = ""
+		}
+		for i, row := range t.rows {
+			row = append(row, make([]string, max(len(t.header)-len(row), 0))...)
+			row[len(t.header)-1] = row[at]
+			t.rows[i] = row
+		}
+	}
+	return nil
 }
 
 // Texts returns a column's cells.
