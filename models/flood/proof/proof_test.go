@@ -30,13 +30,18 @@ import (
 
 // notary stands in for a pool: it computes each job here, and signs it under its label.
 type notary struct {
-	t    *testing.T
-	jobs sync.Map // of exporttest.Job
+	t         *testing.T
+	jobs      sync.Map // of exporttest.Job
+	liesAbout string   // a job whose shards it runs with another seed
 }
 
 func (n *notary) Run(ctx context.Context, job *flood.Job) error {
 	f := job.File
-	runner, err := f.Runner(sandbox.DefaultEngine)
+	ran := *f
+	if ran.Contract = new(*f.Contract); job.Label == n.liesAbout {
+		ran.Contract.Seed += "!"
+	}
+	runner, err := ran.Runner(sandbox.DefaultEngine)
 	if err != nil {
 		return err
 	}
@@ -80,8 +85,12 @@ type sealed struct {
 }
 
 func seal(t *testing.T, site brook.Site, years int64) sealed {
-	t.Helper()
-	s := sealed{&notary{t: t}, site.Write(t), t.TempDir()}
+	return (&notary{t: t}).seal(site, years)
+}
+
+func (n *notary) seal(site brook.Site, years int64) sealed {
+	t := n.t
+	s := sealed{n, site.Write(t), t.TempDir()}
 	loaded, err := study.Load(s.path, study.WithYears(years))
 	if err != nil {
 		t.Fatal(err)
@@ -202,6 +211,17 @@ func TestEveryChangeNamesItsLink(t *testing.T) {
 		`"summary.html"`:                        parts.With("summary.html", []byte("No risk")),
 	} {
 		expect(link, changed)
+	}
+}
+
+func TestOutputsThatAPoolForgedFailOnlyTheirReplay(t *testing.T) {
+	t.Parallel()
+	file, err := (&notary{t: t, liesAbout: "baseline-years"}).seal(brook.Mapped("depth"), 0).export()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := verify(t, file, true); !errors.As(err, new(*replay.Mismatch)) {
+		t.Errorf("got %v", err)
 	}
 }
 
