@@ -124,7 +124,7 @@ func (p *plot) gamble(m *machine, id blockID) {
 	p.next = p.sim.now + scale(p.sim.config.Fleet.ShardTime.Duration, p.Gap)
 	if p.Reconnect {
 		for number := range p.sim.seats {
-			if p.sim.seats[number].plots() && p.sim.seats[number].occupant != m {
+			if seat := &p.sim.seats[number]; seat.plots() && seat.occupant != nil && seat.occupant != m && seat.occupant.attached {
 				p.sim.After(0, func() { p.sim.Suffer(number, Reconnect, 0) })
 			}
 		}
