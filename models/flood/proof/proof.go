@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -105,9 +106,22 @@ func (s *sealedJobs) Run(_ context.Context, job *flood.Job) error {
 	job.File.Contract = export.Contract // which differs at most in its kernel
 	job.Result = client.Computed(export.Seal.Name, export.Contract, export.Root)
 	job.Result.ID = export.Seal.Job
-	for _, output := range export.Contract.Outputs {
-		if rows := job.Result.Outputs[output.Name].Rows(); export.Contract.Args[0] == sim.Flows && uint64(rows) != export.Contract.Shards {
-			return broken("outputs of job "+job.Label, "%s has %d rows for %d floods", output.Name, rows, export.Contract.Shards)
+	return checkRows(job)
+}
+
+// checkRows refuses outputs that are too short for the study to go on from.
+func checkRows(job *flood.Job) error {
+	c := job.File.Contract
+	for _, output := range c.Outputs {
+		want := c.Shards
+		if output.Name == sim.YearLossOutput {
+			yearsPerShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
+			want = min(c.Shards*yearsPerShard, sim.TabledYears)
+		} else if c.Args[0] != sim.Flows {
+			continue
+		}
+		if rows := job.Result.Outputs[output.Name].Rows(); uint64(rows) != want {
+			return broken("outputs of job "+job.Label, "%s has %d rows, not %d", output.Name, rows, want)
 		}
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/layer"
+	"github.com/tidepool-compute/tidepool/models/flood/table"
 )
 
 const (
@@ -39,13 +40,7 @@ func (l *loader) buildings() error {
 	if err != nil {
 		return err
 	}
-	known := []string{"id", "occtype", "found_ht", "begDamDep", "val_struct", "val_cont", "ground_ft", "ground_m", "x", "y", "x_ft", "y_ft", "x_m", "y_m", "longitude", "latitude"}
-	for _, name := range slices.Sorted(maps.Keys(f.Columns)) {
-		if !slices.Contains(known, name) {
-			return fmt.Errorf("buildings.columns has the key %q, but each must be one of %s", name, strings.Join(known, ", "))
-		}
-	}
-	if err := t.Alias(f.Columns); err != nil {
+	if err := l.nameColumns(t.Table); err != nil {
 		return err
 	}
 	if t.Len() == 0 {
@@ -64,6 +59,25 @@ func (l *loader) buildings() error {
 			return err
 		}
 	}
+	return nil
+}
+
+// nameColumns gives the inventory the columns that the study file says it has.
+func (l *loader) nameColumns(t *table.Table) error {
+	f := l.file.Buildings
+	known := []string{"id", "occtype", "found_ht", "begDamDep", "val_struct", "val_cont", "ground_ft", "ground_m", "x", "y", "x_ft", "y_ft", "x_m", "y_m", "longitude", "latitude"}
+	for _, name := range slices.Sorted(maps.Keys(f.Columns)) {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("buildings.columns has the key %q, but each must be one of %s", name, strings.Join(known, ", "))
+		}
+	}
+	if err := t.Alias(f.Columns); err != nil || f.Occtype == "" {
+		return err
+	}
+	if t.Has("occtype") {
+		return fmt.Errorf("buildings.occtype is for a table without that column, and %s has it", t.Name())
+	}
+	t.AddColumn("occtype", func([]string) string { return f.Occtype })
 	return nil
 }
 

@@ -35,6 +35,7 @@ type File struct {
 		File       string            `toml:"file"`
 		Layer      string            `toml:"layer"`
 		CRS        string            `toml:"crs"`
+		Occtype    string            `toml:"occtype"`
 		Columns    map[string]string `toml:"columns"`
 		HeightUnit string            `toml:"height_unit"`
 		Curves     string            `toml:"curves"`

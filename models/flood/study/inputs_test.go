@@ -137,8 +137,13 @@ func TestColumnsMayHaveOtherNames(t *testing.T) {
 	if !bytes.Equal(inputs(load(t, named("occtype = 'use', val_struct = 'Value'"))), inputs(load(t, brook.New()))) {
 		t.Error("other names gave other inputs")
 	}
+	oneType := func() brook.Site { return edited("study.toml", "curves =", "occtype = 'shop'\ncurves =") }
+	if b := load(t, oneType().Replace("buildings.csv", "occtype", "unread")).Buildings[0]; b.Occupancy != "SHOP" {
+		t.Errorf("got %+v", b)
+	}
 	checkRefusals(t, map[string]brook.Site{
-		`has the key "type"`: named("type = 'use', val_struct = 'Value'"), "no column usage": named("occtype = 'usage', val_struct = 'Value'"),
+		"buildings.csv has it": oneType(),
+		`has the key "type"`:   named("type = 'use', val_struct = 'Value'"), "no column usage": named("occtype = 'usage', val_struct = 'Value'"),
 	})
 }
 

@@ -153,17 +153,22 @@ func (t *Table) Alias(names map[string]string) error {
 		if at < 0 {
 			return fmt.Errorf("%s: no column %s", t.name, names[name])
 		}
-		t.header = append(t.header, name)
 		if old := slices.IndexFunc(before, func(column string) bool { return plain(column) == plain(name) }); old >= 0 {
 			t.header[old] = ""
 		}
-		for i, row := range t.rows {
-			row = append(row, make([]string, max(len(t.header)-len(row), 0))...)
-			row[len(t.header)-1] = row[at]
-			t.rows[i] = row
-		}
+		t.AddColumn(name, func(row []string) string { return row[at] })
 	}
 	return nil
+}
+
+// AddColumn adds a column whose cells may be made from each row's others.
+func (t *Table) AddColumn(name string, cell func(row []string) string) {
+	t.header = append(t.header, name)
+	for i, row := range t.rows {
+		row = append(row, make([]string, max(len(t.header)-len(row), 0))...)
+		row[len(t.header)-1] = cell(row)
+		t.rows[i] = row
+	}
 }
 
 // Texts returns a column's cells.
