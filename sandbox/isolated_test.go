@@ -183,10 +183,10 @@ func TestOnlyASecondDeathIsBlamedOnTheShard(t *testing.T) {
 		t.Errorf("with an input that cannot be read: got %v", err)
 	}
 	set.Reader = inputs.Memory(c, map[string][]byte{"data": data}).NewReader()
-	for _, kills := range []int{0, 1, 2, 0} {
+	for _, kills := range []int{1, 2, 0, 0} { // a cell that has once read its input does not ask for it again
 		set.kills = kills
 		result, err := p.Run(t.Context(), 0, RunOptions{})
-		if kills == 2 && !errors.Is(err, ErrCrashed) || kills < 2 && (err != nil || !bytes.Equal(result.Outputs[0], data)) {
+		if set.kills > 0 || kills == 2 && !errors.Is(err, ErrCrashed) || kills < 2 && (err != nil || !bytes.Equal(result.Outputs[0], data)) {
 			t.Errorf("after %d deaths: got %v", kills, err)
 		}
 	}
