@@ -14,20 +14,39 @@ import (
 // Giving the slot away outright would starve the download: it would have to wait for a whole
 // shard after every chunk. A guest has the next slot that comes free.
 
-// lendAfter keeps a short download from starting a guest that would then only stand and wait.
-const lendAfter = 200 * time.Millisecond
+const (
+	// lendAfter keeps a short download from starting a guest that would then only stand and wait.
+	lendAfter = 200 * time.Millisecond
+	// starvedFor is how long a verdict stands, so that the pool does not hear of every chunk.
+	starvedFor = 2 * time.Second
+)
 
-// startLending is called when a run first waits for data. Like all below, it needs the lock held.
-func (a *Agent) startLending(r *run) {
-	r.lender = time.AfterFunc(lendAfter, func() {
+// watchHunger judges after a while whether a run is starved: whether it has spent most of
+// that time waiting for data. The pool is told, so that it sends other work. Like all below, it needs the lock held.
+func (a *Agent) watchHunger(r *run, after time.Duration) {
+	ranBefore := r.watch.elapsed()
+	r.hunger = time.AfterFunc(after, func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		r.lends = true
-		a.fillSlots()
+		if r.hunger = nil; !slices.Contains(a.runs, r) {
+			r.starved = false // it has ended, or stands aside
+			return
+		}
+		starved := r.watch.elapsed()-ranBefore < after/2 && (r.waited || r.loading > 0)
+		if r.waited = false; starved {
+			a.watchHunger(r, starvedFor)
+		} else if r.loading > 0 {
+			a.watchHunger(r, lendAfter)
+		}
+		if starved != r.starved {
+			r.starved = starved
+			a.fillSlots()
+			a.session.sendProgress()
+		}
 	})
 }
 
-func (r *run) isLending() bool { return r.lends && r.loading > 0 }
+func (r *run) isLending() bool { return r.starved && r.loading > 0 }
 
 // hasCoreToLend reports whether a guest could start, although every slot is taken.
 func (a *Agent) hasCoreToLend() bool {

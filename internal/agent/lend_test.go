@@ -65,3 +65,24 @@ func TestAPauseSuspendsGuestsToo(t *testing.T) {
 		w.wantRan(64)
 	})
 }
+
+func TestThePoolHearsWhenADownloadBeginsAndEndsButNotOfEachChunk(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.takes = func(ctx context.Context, _ uint64) time.Duration {
+			for range 1000 {
+				done := Loading(ctx)
+				wait.For(ctx, 40*time.Millisecond)
+				done()
+				wait.For(ctx, time.Millisecond)
+			}
+			return time.Hour
+		}
+		w.start()
+		p := w.welcome()
+		p.lease(leaseOf(0, 0))
+		w.pass(time.Minute)
+		if got := p.heard().Progress; len(got) != 2 || !got[0].Loading || got[1].Loading {
+			w.Errorf("the progress is %v", got)
+		}
+	})
+}

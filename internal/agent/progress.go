@@ -47,9 +47,10 @@ func (a *Agent) noteLoading(r *run, change int) {
 	defer a.mu.Unlock()
 	r.loading += change
 	r.watch.hold(change)
-	if r.lender == nil {
-		a.startLending(r)
-	} else if r.lends {
+	if r.waited = true; r.hunger == nil && r.loading > 0 {
+		a.watchHunger(r, lendAfter)
+	}
+	if r.starved {
 		a.fillSlots()
 	}
 }
@@ -82,7 +83,7 @@ func (a *Agent) progress() (all []*wire.Progress) {
 				ran := seconds(r.watch.elapsed())
 				p.RunningShards++
 				p.RunSeconds += ran
-				p.LongestSeconds, p.Loading = max(p.LongestSeconds, ran), p.Loading || r.loading > 0
+				p.LongestSeconds, p.Loading = max(p.LongestSeconds, ran), p.Loading || r.starved
 			}
 		}
 		all = append(all, p)

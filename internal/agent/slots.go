@@ -22,9 +22,9 @@ type run struct {
 	loading int
 	// seated is set while it stands aside and is ready to run, and closed when it has a slot.
 	seated chan struct{}
-	// lends is set some time after its first wait for data, by lender.
-	lends  bool
-	lender *time.Timer
+	// hunger, unless it is nil, will judge whether it is starved. waited is set if it has waited for data since the last verdict.
+	hunger          *time.Timer
+	starved, waited bool
 	// guest, unless it is nil, suspends a run that started on a lent core. It never changes.
 	guest *sandbox.Gate
 }
@@ -169,8 +169,11 @@ func (a *Agent) nextAfter(r *run, answer *wire.Answer, ran bool) *run {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.runs, a.aside = without(a.runs, r), without(a.aside, r)
-	if r.lender != nil {
-		r.lender.Stop()
+	if r.hunger != nil {
+		r.hunger.Stop()
+	}
+	if r.starved {
+		a.session.sendProgress()
 	}
 	if l, took := r.lease, r.watch.elapsed(); ran {
 		a.shardsRun++

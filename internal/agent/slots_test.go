@@ -125,9 +125,11 @@ func TestLoadingIsNotRunningTime(t *testing.T) {
 		p, l := w.welcome(), leaseOf(0, 0)
 		p.lease(l)
 		w.pass(time.Second)
-		p.welcome() // a new leader
-		if got := p.heard().Progress; len(got) != 1 || !got[0].Loading || got[0].RunSeconds != 0 {
-			w.Fatalf("the progress is %v", got)
+		for range 2 {
+			if got := p.heard().Progress; len(got) != 1 || !got[0].Loading || got[0].RunSeconds != 0 {
+				w.Fatalf("the progress is %v", got)
+			}
+			p.welcome() // a new leader
 		}
 		w.pass(time.Minute + shardTime)
 		if a := p.wantAnswers(l)[0]; a.RunSeconds != 1 {
