@@ -68,3 +68,9 @@ after every chunk it would wait for a whole shard of the other job. So the other
 Uploading 1 GB left 0.2 MB in a coordinator's log. A pack stays while any of its chunks is used, and two analysts' copies of one file are
 stored twice. That is the price of the rule that a chunk is held only by whoever sent its bytes, without which a hash would fetch, or reveal, another's data.
 Every coordinator keeps the table in memory, at roughly 150 bytes a chunk.
+
+## One job's result as another's input
+
+A new part in the export could have named the earlier job, but nothing would have tied it to the later result. Using the bytes that a result hash is
+made of as the input would have made the input's hash the result hash itself, but every kernel would then have to decode our integers. So the input
+is a plain folder with both: the outputs as kernels write them, and the earlier contract and root. No format changed, and agents fetch only the outputs that are read.
