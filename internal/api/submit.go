@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // maxOpenJobs bounds one analyst's jobs whose blocks every coordinator keeps in memory.
@@ -185,7 +186,7 @@ func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, 
 		return nil, err
 	}
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
-	if err := s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { return checkRoom(l, order) }); err != nil {
+	if err := s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { return s.checkRoom(l, terms, order) }); err != nil {
 		return nil, err
 	}
 	outcome, err := s.do(c, &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order, Settings: settings}}})
@@ -195,7 +196,7 @@ func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, 
 	return s.answerJob(c, outcome.Job)
 }
 
-func checkRoom(l *ledger.Ledger, order *schema.Order) error {
+func (s *server) checkRoom(l *ledger.Ledger, terms *contract.Contract, order *schema.Order) error {
 	if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
 		if earlier.State() == schema.State_STATE_DELETED {
 			return refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, ledger.JobName(earlier.ID()))
@@ -211,5 +212,5 @@ func checkRoom(l *ledger.Ledger, order *schema.Order) error {
 	if open >= maxOpenJobs {
 		return refuse(http.StatusConflict, "you have %d jobs that are running, screened or out of time, which is the limit: wait for, seal or delete some", open)
 	}
-	return nil
+	return s.checkStorage(l, order.Analyst, theResult, reduce.MaxKeptBytes(terms))
 }

@@ -59,6 +59,8 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
 		return
 	case !tiny && !r.ledger.NeedsValue(vote):
+	case answer.Value == nil && r.ledger.Job(vote.Job).Bulky(), !r.hasRoomFor(vote):
+		vote.ValueLater = true
 	case answer.Value == nil && r.usesObjects():
 		r.awaitValue(now, vote)
 		return
@@ -70,8 +72,6 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 	case reduce.Check(r.ledger.Job(vote.Job).Contract(), ledger.SpanOf(vote), answer.Value) != nil:
 		r.returnLease(now, s, block)
 		return
-	case !r.hasRoomFor(vote):
-		vote.ValueLater = true
 	case tiny:
 		vote.Value = &schema.Tail{Data: answer.Value}
 	default:
@@ -165,12 +165,12 @@ func (r *reign) proposeBallot() {
 }
 
 func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
-	blocks := make([]wire.Block, len(votes))
+	blocks, now := make([]wire.Block, len(votes)), r.config.Uptime()
 	for i, vote := range votes {
 		s, block := r.sessionOf(ledger.WorkerID(vote.Worker)), &blocks[i]
 		block.Job, block.Start, block.Level = vote.Job, vote.Start, vote.Level
 		switch {
-		case s == nil:
+		case outcome.Err == nil && r.holdValue(now, vote), s == nil:
 		case outcome.Err != nil, r.usesObjects() && slices.Contains(outcome.NeedValue, i):
 			s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
 		case slices.Contains(outcome.NeedValue, i):

@@ -16,28 +16,31 @@ import (
 // one job may use most of a disk that nobody else wants, several shrink to fit
 // together, and a job that stores next to nothing is never held back by them.
 //
-// What a job stores is its settled blocks that wait for a neighbour. So the cure
-// is always the same: finish the lowest blocks before starting higher ones.
+// What a job stores is its settled blocks that wait for a neighbour. So the cures
+// are to merge sooner, to store only whole groups of neighbours, and at last to
+// finish the lowest blocks before any others.
 type room int
 
 const (
 	ample room = iota
 	// scarce: the job merges as soon as it can.
 	scarce
-	// short: it starts no blocks beyond those that it has.
-	short
-	// used: it runs only its lowest unsettled shards, and takes no values but theirs.
+	// used: it runs only its lowest unsettled shards, and stores no values but theirs.
 	used
 )
 
 const (
-	// The job's stored bytes for each free byte, from which its room is scarce, short and used.
-	scarceRatio, shortRatio, usedRatio = 0.5, 4, 8
+	// The job's stored bytes for each free byte, from which its room is scarce, and used.
+	scarceRatio, usedRatio = 0.5, 8
+	// From groupRatio on it stores only whole groups of 2^firstGroupLevel shards, and of four times as many each time that the ratio doubles.
+	groupRatio, firstGroupLevel = 1, 4
 	// crawlShards is how many shards a job runs at once when it has used its room.
 	crawlShards = 256
 	// roomInterval is how often the leader looks at the disks, and quotaInterval how often it adds up what analysts store.
 	roomInterval  = 250 * time.Millisecond
 	quotaInterval = 3 * time.Second
+	// Reports lag, so uploads take at most one part in spendShare of the room in one interval. Merges then always find some.
+	spendShare = 4
 )
 
 // Storage is how the pool's disks stand: as the fullest of those that a majority needs.
@@ -67,6 +70,7 @@ func (c *Core) Storage() Storage {
 // rooms is what the leader last knew of disks and quotas.
 type rooms struct {
 	Storage
+	spendable      uint64
 	overQuota      map[string]bool
 	due, quotasDue time.Duration
 }
@@ -79,35 +83,39 @@ func (r *reign) reviewRoom(now time.Duration) {
 	if now >= r.rooms.quotasDue && len(r.sealers) > 0 {
 		r.rooms.quotasDue, r.rooms.overQuota = now+quotaInterval, r.ledger.OverQuota()
 	}
+	if r.rooms.spendable = r.rooms.RoomBytes / spendShare; r.rooms.InBucket {
+		r.rooms.spendable = math.MaxUint64
+	}
 	for _, s := range r.sealers {
-		j := s.job
-		s.room, s.runsTo = r.roomOf(j), math.MaxUint64
-		switch {
-		case r.rooms.Full:
-			s.runsTo = 0
-		case s.room == used:
-			s.runsTo = j.SettledPrefix() + crawlShards
-		case s.room == short:
-			s.runsTo = max(j.SettledPrefix()+crawlShards, j.Frontier())
-		}
-		r.dispatcher.Confine(j.ID(), s.runsTo)
+		r.dispatcher.Confine(s.job.ID(), r.reviewRoomOf(s))
 	}
 }
 
-func (r *reign) roomOf(j *ledger.Job) room {
+// reviewRoomOf returns the shard from which the job gets no leases.
+func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
+	j := s.job
 	onDisks := j.StoredBytes()
 	if r.rooms.InBucket {
 		onDisks -= j.ObjectBytes()
 	}
-	switch stored, free := float64(onDisks), float64(r.rooms.RoomBytes); {
-	case stored > usedRatio*free, r.rooms.overQuota[j.Order().Analyst] && j.StoredBytes() > 0:
-		return used
-	case stored > shortRatio*free:
-		return short
-	case stored > scarceRatio*free:
-		return scarce
+	ratio := float64(onDisks) / float64(max(r.rooms.RoomBytes, 1))
+	if r.rooms.overQuota[j.Order().Analyst] && j.StoredBytes() > 0 {
+		ratio = usedRatio
 	}
-	return ample
+	s.room, s.groupLevel, s.runsTo = ample, 0, math.MaxUint64
+	if ratio >= scarceRatio {
+		s.room = scarce
+	}
+	if ratio >= groupRatio {
+		s.groupLevel, s.decidedTo = firstGroupLevel+2*uint8(math.Log2(min(ratio, usedRatio)/groupRatio)), j.DecidedPrefix()
+	}
+	if ratio >= usedRatio {
+		s.room, s.runsTo = used, j.SettledPrefix()+crawlShards
+	}
+	if r.rooms.Full {
+		return 0
+	}
+	return s.runsTo
 }
 
 func (r *reign) sealerOf(job uint64) *sealer {
@@ -117,7 +125,7 @@ func (r *reign) sealerOf(job uint64) *sealer {
 	return nil
 }
 
-// hasRoomFor reports whether a vote's value may be stored now. If not, its block is run once more when it may.
+// hasRoomFor reports whether a vote's value may be stored now. If not, its voter keeps it.
 func (r *reign) hasRoomFor(vote *schema.Vote) bool {
 	s := r.sealerOf(vote.Job)
 	return s == nil || s.room < used || vote.Start < s.runsTo
@@ -140,11 +148,11 @@ func (r *reign) hindrance(s *sealer) string {
 		return "the coordinators' disks are full: it goes on once an operator has made room, or jobs are deleted"
 	case s.room == used && r.rooms.overQuota[j.Order().Analyst]:
 		return fmt.Sprintf("it runs slowly, because %s's storage quota is used up: delete old jobs, or ask an operator for more", j.Order().Analyst)
-	case errors.Is(s.storeErr, objects.ErrFull):
+	case errors.Is(s.storeErr, objects.ErrFull), r.rooms.RoomBytes < spendShare && !r.rooms.InBucket:
 		return "the coordinators' disks are too full for its outputs: it goes on once an operator has made room, or jobs are deleted"
 	case s.storeErr != nil:
 		return "the pool cannot store or read its outputs just now: `tidepool doctor` tells an operator why"
-	case s.room >= short:
+	case s.room == used:
 		return "it runs slowly, because its outputs have used their room on the coordinators' disks"
 	}
 	return ""

@@ -19,8 +19,9 @@ import (
 // window at a time. The leader keeps what has come, so an agent that connects
 // again, through any gateway, goes on from there. A window is what the agent
 // sends in about windowTime, so its other answers never wait much longer than that.
-// The vote is held back until its value is safe. If the agent vanishes first, the
-// vote was never cast, and its block is leased again like any other.
+//
+// Until a job is known to be bulky, a vote is held back until its value has come, as
+// that may yet fit in the log. From then on votes go ahead: holders.go explains how.
 
 const (
 	windowTime                           = 400 * time.Millisecond
@@ -47,18 +48,23 @@ const (
 type uploadState int
 
 const (
-	queued uploadState = iota
+	fresh uploadState = iota
+	parked
+	queued
 	receiving
 	received
 	storing
 	ended
 )
 
-// An upload is a vote that waits for its value.
+// An upload is a value that is wanted from one voter.
 type upload struct {
 	vote     *schema.Vote
 	contract *contract.Contract
 	state    uploadState
+	// counted says that its vote is in the log already. The ledger may then count on it until promiseEnds.
+	counted     bool
+	promiseEnds time.Duration
 	// size is an upper bound until the first piece has come.
 	size, askedTo uint64
 	packed        []byte
@@ -87,8 +93,12 @@ func (u *upload) voterKey() voterKey { return voterKey{u.worker(), u.block().Key
 func (u *upload) valueKey() valueKey { return valueKey{u.block().Key(), contract.Hash(u.vote.Hash)} }
 
 type uploads struct {
-	all     []*upload // oldest first
-	byVoter map[voterKey]*upload
+	// all has those that are not parked, oldest first.
+	all, parked      []*upload
+	parkedWith       map[ledger.WorkerID]int      // bytes
+	withdrawn        map[uint64][]*schema.Subtree // promises, by job
+	oldPromisesEnded bool
+	byVoter          map[voterKey]*upload
 	// The latest to have started, for each value and for each worker.
 	ofValue  map[valueKey]*upload
 	ofWorker map[ledger.WorkerID]*upload
@@ -99,51 +109,73 @@ type uploads struct {
 }
 
 func newUploads() uploads {
-	return uploads{byVoter: map[voterKey]*upload{}, ofValue: map[valueKey]*upload{}, ofWorker: map[ledger.WorkerID]*upload{}}
-}
-
-// awaitValue takes a vote that needs a value, and came without it.
-func (r *reign) awaitValue(now time.Duration, vote *schema.Vote) {
-	u := &upload{vote: vote, contract: r.ledger.Job(vote.Job).Contract(), heard: now}
-	earlier := r.uploads.byVoter[u.voterKey()]
-	switch {
-	case earlier == nil:
-		r.uploads.all, r.uploads.byVoter[u.voterKey()] = append(r.uploads.all, u), u
-		r.advance(now, u)
-	case bytes.Equal(earlier.vote.Hash, vote.Hash):
-		vote.Awaited = vote.Awaited || earlier.vote.Awaited
-		if earlier.vote = vote; earlier.state == receiving {
-			r.askForWindow(now, earlier)
-		}
-	default:
-		r.endUpload(earlier)
-		r.awaitValue(now, vote)
+	return uploads{
+		byVoter: map[voterKey]*upload{}, ofValue: map[valueKey]*upload{}, ofWorker: map[ledger.WorkerID]*upload{},
+		parkedWith: map[ledger.WorkerID]int{}, withdrawn: map[uint64][]*schema.Subtree{},
 	}
 }
 
-// advance casts a vote that need not wait any more, or starts its upload if it may.
+// uploadFor returns the upload of a vote's value, which is fresh unless its agent has answered before.
+func (r *reign) uploadFor(now time.Duration, vote *schema.Vote) *upload {
+	u := &upload{vote: vote, contract: r.ledger.Job(vote.Job).Contract(), heard: now}
+	if earlier := r.uploads.byVoter[u.voterKey()]; earlier != nil && bytes.Equal(earlier.vote.Hash, vote.Hash) {
+		return earlier
+	} else if earlier != nil {
+		r.endUpload(earlier)
+	}
+	r.uploads.byVoter[u.voterKey()] = u
+	return u
+}
+
+// awaitValue holds a vote back until its value has come.
+func (r *reign) awaitValue(now time.Duration, vote *schema.Vote) {
+	u := r.uploadFor(now, vote)
+	vote.Awaited = vote.Awaited || u.vote.Awaited
+	if u.vote = vote; u.state == fresh {
+		r.enqueue(now, u)
+	} else if u.state == receiving {
+		r.askForWindow(now, u)
+	}
+}
+
+func (r *reign) enqueue(now time.Duration, u *upload) {
+	u.state, r.uploads.all = queued, append(r.uploads.all, u)
+	r.advance(now, u)
+}
+
+// advance ends an upload that is not needed any more, or starts it if it may.
 func (r *reign) advance(now time.Duration, u *upload) {
-	j := r.ledger.Job(u.vote.Job)
+	if waitsForPool := u.state > receiving || u.state == queued && r.sessionOf(u.worker()) != nil; u.promiseEnds > 0 && waitsForPool {
+		u.promiseEnds = now + promisePatience
+	} else if u.promiseEnds > 0 && now > u.promiseEnds {
+		u.promiseEnds = 0
+		r.withdrawPromise(u.vote.Job, ledger.SpanOf(u.vote))
+	}
 	switch {
 	case u.state == storing || u.state == ended:
+	case u.counted && !r.ledger.AwaitsValue(u.vote):
+		r.dismiss(u)
 	case !r.ledger.NeedsValue(u.vote):
 		r.castUpload(u)
-	case u.state == queued && (j.Bulky() && r.ledger.ValueCanWait(u.vote) || !r.hasRoomFor(u.vote)):
+	case u.state == queued && !u.counted && r.ledger.Job(u.vote.Job).Bulky():
 		u.vote.ValueLater = true
 		r.castUpload(u)
-	case u.state != received && now-u.heard > silencePatience:
+	case u.state == receiving && now-u.heard > silencePatience, u.state == queued && now-u.heard > silencePatience && r.sessionOf(u.worker()) == nil:
 		r.endUpload(u)
+	case u.state == queued && u.counted && !r.mayFetch(u):
+		r.park(u)
 	case u.state == queued && r.mayStart(now, u):
 		u.state, u.began, u.size = receiving, now, uint64(wire.MaxPackedBytes(u.rawBytes()))
 		r.uploads.ofValue[u.valueKey()], r.uploads.ofWorker[u.worker()] = u, u
 		r.uploads.claimedBytes += u.size
+		r.rooms.spendable -= min(r.rooms.spendable, u.size)
 		r.askForWindow(now, u)
 	}
 }
 
 func (r *reign) mayStart(now time.Duration, u *upload) bool {
 	rival, other := r.uploads.ofValue[u.valueKey()], r.uploads.ofWorker[u.worker()]
-	return r.sessionOf(u.worker()) != nil && r.uploads.claimedBytes < receivingBytes &&
+	return r.sessionOf(u.worker()) != nil && r.uploads.claimedBytes < receivingBytes && r.rooms.spendable > 0 &&
 		(rival == nil || rival.state == receiving && now-rival.began > rivalPatience) &&
 		(other == nil || other.state != receiving || now-other.heard > rivalPatience)
 }
@@ -154,7 +186,6 @@ func (r *reign) reviewUploads(now time.Duration) {
 		return
 	}
 	all.due, all.claimedBytes = now+uploadReview, 0
-	all.all = slices.DeleteFunc(all.all, func(u *upload) bool { return u.state == ended })
 	maps.DeleteFunc(all.ofValue, func(_ valueKey, u *upload) bool { return u.state == ended && now-u.heard > rivalPatience })
 	for _, u := range all.all {
 		if now-u.began < claimPatience {
@@ -166,6 +197,13 @@ func (r *reign) reviewUploads(now time.Duration) {
 	for _, u := range all.all {
 		r.advance(now, u)
 	}
+	all.all = slices.DeleteFunc(all.all, func(u *upload) bool { return u.state == ended || u.state == parked })
+	r.reviewParked(now)
+	if !all.oldPromisesEnded && now-r.began > promisePatience {
+		all.oldPromisesEnded = true
+		r.withdrawOldPromises()
+	}
+	r.proposeWithdrawals()
 }
 
 func (r *reign) askForWindow(now time.Duration, u *upload) {
@@ -217,7 +255,21 @@ func (r *reign) giveUpUpload(s *session, block *wire.Block) {
 	}
 }
 
+// dismiss tells a holder that its value is not wanted.
+func (r *reign) dismiss(u *upload) {
+	r.endUpload(u)
+	if s := r.sessionOf(u.worker()); s != nil {
+		s.acknowledge(u.block(), wire.Ack_OUTCOME_DONE)
+	}
+}
+
 func (r *reign) endUpload(u *upload) {
+	if u.state == parked {
+		r.unpark(u)
+	}
+	if u.counted && u.vote.Value == nil && u.vote.Object == nil {
+		r.withdrawPromise(u.vote.Job, ledger.SpanOf(u.vote))
+	}
 	u.state, u.size, u.packed = ended, 0, nil
 	delete(r.uploads.byVoter, u.voterKey())
 	if r.uploads.ofValue[u.valueKey()] == u {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -142,6 +143,8 @@ func (m *mapsRig) step() {
 			case held == nil:
 			case ack.Outcome == wire.Ack_OUTCOME_SEND_VALUE:
 				m.sendWindow(session, ack)
+			case ack.Outcome == wire.Ack_OUTCOME_DONE:
+				delete(m.held[session], ack.Block.Key())
 			case ack.Outcome == wire.Ack_OUTCOME_RETRY:
 				m.later[session] = append(m.later[session], held.answer.Lease)
 			}
@@ -377,6 +380,76 @@ func TestAJobThatHasUsedItsRoomWaitsAndFillsNoDisk(t *testing.T) {
 	}
 	m.diskBytes, m.delays = 1<<30, holdBack(1500)
 	m.wantSealedRight()
+}
+
+// parkedShard waits for its sibling, in a job that is [shortOfRoom].
+const parkedShard = 1025
+
+func (m *mapsRig) newLeader() {
+	m.depose()
+	m.term++
+	m.core.Lead()
+}
+
+// shortOfRoom leaves a job room for its kept subtrees and little else.
+func shortOfRoom(t *testing.T) *mapsRig {
+	m := newMapsRig(t, 1600)
+	m.core.config.Tuning = dispatch.Tuning{BlockShards: 1}
+	m.newLeader()
+	m.add(1, 2, 3)
+	m.diskBytes, m.delays = 64<<20, holdBack(parkedShard-1)
+	m.until("a value was parked", func() bool {
+		return m.job().Block(reduce.Block{Start: parkedShard}).Promised() && len(m.core.reign.uploads.parked) > 0
+	})
+	m.delays = holdBack(m.contract.Shards)
+	return m
+}
+
+func TestParkedValuesCostNoRunsAndOutliveTheirLeader(t *testing.T) {
+	m := shortOfRoom(t)
+	m.newLeader()
+	for _, session := range m.sessions {
+		m.send(&wire.Event{Session: session, Attach: hello(byte(session), 1)})
+		for _, held := range m.held[session] {
+			m.reply(session, held.answer)
+		}
+	}
+	m.delays = func(lease *wire.Lease) bool {
+		if lease.Block.Start == parkedShard {
+			t.Fatal("the parked block was leased again")
+		}
+		return false
+	}
+	m.wantSealedRight()
+}
+
+func TestAHolderThatLeavesOrKeepsSilentCostsOneRun(t *testing.T) {
+	for name, lose := range map[string]func(*mapsRig){
+		"they leave": func(m *mapsRig) {
+			for _, session := range m.sessions {
+				m.send(&wire.Event{Session: session, Detach: true})
+			}
+			m.sessions = nil
+			m.add(4, 5, 6)
+		},
+		"they keep silent": func(m *mapsRig) {
+			for _, held := range m.held {
+				clear(held)
+			}
+		},
+		"they leave with the leader": func(m *mapsRig) {
+			m.newLeader()
+			m.sessions = nil
+			m.add(4, 5, 6)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := shortOfRoom(t)
+			lose(m)
+			m.wantSealedRight()
+		})
+	}
 }
 
 func TestFullDisksPauseWorkButNotCancelling(t *testing.T) {

@@ -133,7 +133,7 @@ func (h *shelf) Reports() (reports []objects.Report) {
 			if other.full() {
 				space.FreeBytes = 0
 			} else if h.p.s.now < h.p.s.tightUntil {
-				space.FreeBytes = space.Reserve()
+				space.FreeBytes = space.Reserve() + h.p.s.tightRoom
 			}
 			reports = append(reports, objects.Report{Space: space})
 		}
@@ -148,7 +148,8 @@ func (h *shelf) keepUp() {
 			h.inventory.SetHeld(false, name)
 		}
 	}
-	for _, name := range h.inventory.Missing(pick(&s.world, 1, math.MaxInt), true) {
+	missing := h.inventory.Missing(math.MaxInt, true)
+	for _, name := range missing[:s.rand.IntN(len(missing)+1)] {
 		if data, err := h.Get(name); errors.Is(err, objects.ErrNotFound) {
 			h.inventory.SetLost(name)
 		} else if err == nil && h.write(name, data) == nil {
@@ -158,9 +159,9 @@ func (h *shelf) keepUp() {
 	h.p.after(s.outage(), h.keepUp)
 }
 
-// tighten leaves no disk any room beyond its reserve, so that jobs merge at once and crawl.
+// tighten leaves the disks room for a few values or none, so that jobs leave values with their voters, or crawl.
 func (s *sim) tighten(*member) bool {
-	s.tightUntil = s.now + 2*s.outage()
+	s.tightUntil, s.tightRoom = s.now+3*s.outage(), pick[uint64](&s.world, 0, 30, 100)
 	return true
 }
 

@@ -43,8 +43,9 @@ type sim struct {
 	syncTime time.Duration
 	hiccups  float64 // the share of the machine lane's work that is late
 
-	// tightUntil is when the disks have room again.
+	// Until tightUntil, the disks have only tightRoom bytes beyond their reserves.
 	tightUntil time.Duration
+	tightRoom  uint64
 
 	replacing, healed bool
 }

@@ -138,8 +138,6 @@ func (l *Ledger) Count(b Block, space []Voter) Count {
 			c.FirstIndex, c.FirstClass, c.Failing = v.Index, v.Class, b.record.Answers[v.Answer].Failure != nil
 		}
 	}
-	if c.Reached() && !b.job.stored(b.record, int(votes[c.First].Answer)) {
-		c.Missing, c.MissingOwners, c.Closable, c.Voters = 1, 1, false, c.Voters[:0] // only the value is missing, and anybody may bring it
-	}
+	l.wantValue(b, &c)
 	return c
 }

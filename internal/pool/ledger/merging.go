@@ -153,30 +153,39 @@ func (p *page) settledPieces(inherited []Piece) iter.Seq[Piece] {
 
 // SettledPrefix returns how many of an open job's first shards are all settled on values.
 func (j *Job) SettledPrefix() uint64 {
+	return j.prefix(func(b *block) bool { return b.Settled && hasValue(b) })
+}
+
+// DecidedPrefix returns how many of them are in blocks that a value has won, stored or not.
+func (j *Job) DecidedPrefix() uint64 { return j.prefix(hasValue) }
+
+func (j *Job) prefix(done func(*block) bool) uint64 {
 	for _, p := range j.pages {
 		if p.settled == p.span.Size() && p.valued == p.span.Size() {
 			continue
 		}
-		next := p.span.Start
-		for _, b := range p.blocks() {
-			if b.Start != next || !b.Settled || !hasValue(b) {
-				break
-			}
-			next = spanOf(b).End()
+		if end := p.doneTo(p.span, done); end < p.span.End() {
+			return end
 		}
-		return next
 	}
 	return j.contract.Shards
 }
 
-// Frontier returns where an open job's last block ends.
-func (j *Job) Frontier() uint64 {
-	for _, p := range slices.Backward(j.pages) {
-		if blocks := p.blocks(); len(blocks) > 0 {
-			return spanOf(blocks[len(blocks)-1]).End()
+// Decided reports whether a span within one page is made of whole blocks that values have won.
+func (j *Job) Decided(span reduce.Block) bool {
+	return j.pageOf(span.Start).doneTo(span, hasValue) == span.End()
+}
+
+// doneTo returns where the blocks end that are done, and follow each other from the start of a span.
+func (p *page) doneTo(span reduce.Block, done func(*block) bool) uint64 {
+	next := span.Start
+	for _, b := range p.blocksIn(span) {
+		if b.Start != next || !done(b) {
+			break
 		}
+		next = spanOf(b).End()
 	}
-	return 0
+	return next
 }
 
 // FirstPieces returns the values of as many of a job's first shards as are all done.

@@ -87,19 +87,8 @@ func (l *Ledger) storeMerges(j *Job, merges *schema.Merges) error {
 	return nil
 }
 
-// mayMerge reports whether a span is made of whole blocks that values have won, and is not merged yet.
 func (j *Job) mayMerge(span reduce.Block) bool {
-	if span.Validate(j.contract) != nil || j.subtreeOver(span) != nil {
-		return false
-	}
-	next := span.Start
-	for _, b := range j.pageOf(span.Start).blocksIn(span) {
-		if b.Start != next || !hasValue(b) {
-			return false
-		}
-		next = spanOf(b).End()
-	}
-	return next == span.End()
+	return span.Validate(j.contract) == nil && j.subtreeOver(span) == nil && j.Decided(span)
 }
 
 func (l *Ledger) merge(j *Job, s *subtree) {
@@ -159,24 +148,24 @@ func (l *Ledger) overturn(p *page, b *block) {
 	}
 }
 
-// lose forgets values that no coordinator has any more, so that their shards are run again.
+// lose forgets values that no coordinator has any more, and promises that will not be kept, so that their shards are run again.
 func (l *Ledger) lose(j *Job, lost *schema.Lose) error {
-	if !j.Running() {
+	if !j.Open() {
 		return ErrStale
 	}
 	for _, piece := range lost.Pieces {
 		span := subtreeSpan(piece)
-		if span.Validate(j.contract) != nil || piece.Object == nil {
+		if span.Validate(j.contract) != nil {
 			continue
 		}
 		p := j.pageOf(span.Start)
-		if s := j.subtreeOver(span); s != nil && NameOf(s.Object) == NameOf(piece.Object) {
+		if s := j.subtreeOver(span); s != nil && sameObject(s.Object, piece.Object) {
 			l.unmerge(p, span)
 		}
 		l.thaw(p)
 		b, _ := j.lookup(span)
 		for _, answer := range b.GetAnswers() {
-			if answer.Object != nil && NameOf(answer.Object) == NameOf(piece.Object) {
+			if answer.Promised && piece.Object == nil || sameObject(answer.Object, piece.Object) {
 				l.dropValue(j, b, answer)
 				l.toReview = append(l.toReview, BlockRef{j, span})
 			}
@@ -184,3 +173,5 @@ func (l *Ledger) lose(j *Job, lost *schema.Lose) error {
 	}
 	return nil
 }
+
+func sameObject(a, b *schema.Object) bool { return a != nil && b != nil && NameOf(a) == NameOf(b) }

@@ -1,8 +1,13 @@
 package ledger
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // Votes are on hashes. A block settles only once the value behind the winning
@@ -12,11 +17,11 @@ import (
 //   - A large one is an object, which the leader puts before it logs the vote.
 //   - Either may since have been merged into a subtree, and dropped.
 //
-// Which vote brings the value is the leader's choice, and safety does not rest on
-// it. A block that has its votes and no value stays unsettled, and asks for one
-// more run from anybody: the hash is known, so that run needs no trust. The same
-// rule mends a subtree that is dropped because one of its blocks was overturned,
-// and a value that every disk has lost.
+// Which vote brings the value, and when, is the leader's choice, and safety does not
+// rest on it. A block that has its votes and no value stays unsettled. Unless a voter
+// has promised the value, it asks for one more run from anybody: the hash is known, so
+// that run needs no trust. The same rule mends a subtree that is dropped because one
+// of its blocks was overturned, and a value that every disk has lost.
 
 // stored reports whether the value of one of a block's answers is kept, or is not needed.
 func (j *Job) stored(b *block, answer int) bool {
@@ -41,12 +46,49 @@ func (l *Ledger) NeedsValue(v *schema.Vote) bool {
 	return voteBy(b, w) == nil
 }
 
-// ValueCanWait reports whether a vote that needs a value is unlikely to settle its
-// block. Then a large value is better left to the vote that does, as it may never be wanted.
-func (l *Ledger) ValueCanWait(v *schema.Vote) bool {
-	j := l.Job(v.Job)
-	b, _ := j.lookup(SpanOf(v))
-	return b.GetSettled() || !j.Screening() && placeOf(b, v) < 0
+// AwaitsValue reports whether a vote is for the answer that has won its block, and that has no value yet.
+func (l *Ledger) AwaitsValue(v *schema.Vote) bool {
+	return l.NeedsValue(v) && l.Job(v.Job).Block(SpanOf(v)).Winner() != nil && l.Job(v.Job).Block(SpanOf(v)).WonBy(v)
+}
+
+// notePromise is only for a new run. Otherwise a voter could hold its block up for ever, by repeating its answer.
+func (l *Ledger) notePromise(v *schema.Vote) {
+	if l.AwaitsValue(v) {
+		l.Job(v.Job).Block(SpanOf(v)).Winner().Promised = true // the vote's review has saved the block
+	}
+}
+
+// Promised reports whether a voter is to bring one of the block's values.
+func (b Block) Promised() bool {
+	return slices.ContainsFunc(b.record.GetAnswers(), (*schema.PageAnswer).GetPromised)
+}
+
+// Promises returns the job's blocks that are [Block.Promised].
+func (j *Job) Promises() iter.Seq[reduce.Block] {
+	return func(yield func(reduce.Block) bool) {
+		for _, p := range j.pages {
+			if !j.Bulky() || p.settled == p.span.Size() {
+				continue
+			}
+			for _, b := range p.blocks() {
+				if (Block{j, b}).Promised() && !yield(spanOf(b)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// wantValue corrects the count of a block that is decided, and lacks only its value.
+func (l *Ledger) wantValue(b Block, c *Count) {
+	winner := b.Winner()
+	if winner == nil || b.job.stored(b.record, int(b.record.Winner)-1) || !l.tally(b.job, b.record).decided {
+		return
+	}
+	c.Tally, c.Voters = quorum.Tally{First: c.First}, c.Voters[:0]
+	if !winner.Promised {
+		c.Missing, c.MissingOwners = 1, 1 // and anybody may bring it
+	}
 }
 
 // lacksValue reports whether a vote must be sent again, with its value.
@@ -70,6 +112,7 @@ func (l *Ledger) keepValue(j *Job, answer *schema.PageAnswer, v *schema.Vote) {
 		answer.Unlogged, j.record.Bulky = true, true
 		return
 	}
+	answer.Promised = false
 	j.record.ValueBytes += bytes
 	j.record.ValueShards += SpanOf(v).Size()
 	l.saveJob(j)
@@ -104,7 +147,7 @@ func (l *Ledger) dropValue(j *Job, b *block, answer *schema.PageAnswer) {
 	case !answer.Unlogged:
 		l.store.Delete(PartKey(ValueKey(j.record.Serial, b.Start, contract.Hash(answer.Hash)), 0)) // any other parts go with the job
 	}
-	answer.Unlogged, answer.Object = true, nil
+	answer.Unlogged, answer.Object, answer.Promised = true, nil, false
 }
 
 // dropValues lets go of the values of all blocks of a job that has ended.

@@ -18,8 +18,10 @@ func (l *Ledger) countVotes(votes *schema.Votes) {
 			l.outcome.NeedValue = append(l.outcome.NeedValue, i)
 			continue
 		}
-		l.countVote(v)
-		l.finishReviews()
+		newRun := l.countVote(v)
+		if l.finishReviews(); newRun && v.ValueLater {
+			l.notePromise(v)
+		}
 	}
 }
 
@@ -46,10 +48,10 @@ func voteBy(b *block, w *Worker) *vote {
 	return nil
 }
 
-func (l *Ledger) countVote(v *schema.Vote) {
+func (l *Ledger) countVote(v *schema.Vote) (newRun bool) {
 	j, w, span := l.Job(v.Job), l.Worker(WorkerID(v.Worker)), SpanOf(v)
 	if j == nil || j.record.VotesDropped {
-		return
+		return false
 	}
 	if span.Validate(j.contract) == nil {
 		l.thaw(j.pageOf(span.Start))
@@ -58,7 +60,7 @@ func (l *Ledger) countVote(v *schema.Vote) {
 	b, free := j.lookup(span)
 	earlier := voteBy(b, w)
 	// A new leader awaits every answer that has had no Ack, even one that is in the log.
-	newRun := v.Awaited && (v.Probe || earlier == nil)
+	newRun = v.Awaited && (v.Probe || earlier == nil)
 	switch {
 	case v.Probe || w.record.Banned || b.GetInherited() || b == nil && !free:
 	case w.record.Probation > 0:
@@ -86,6 +88,7 @@ func (l *Ledger) countVote(v *schema.Vote) {
 	if !v.Probe {
 		l.toReview = append(l.toReview, BlockRef{j, span})
 	}
+	return newRun
 }
 
 // record adds a worker's first vote on a block. b is nil if it is also the block's first.

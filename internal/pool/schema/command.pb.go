@@ -440,7 +440,7 @@ type Command_Merges struct {
 }
 
 type Command_Lose struct {
-	// Says that no coordinator has a running job's value, so that it is computed again.
+	// Has some of a job's shards run again: no coordinator has their object, or, for a piece without one, no voter their value.
 	Lose *Lose `protobuf:"bytes,51,opt,name=lose,proto3,oneof"`
 }
 
@@ -696,7 +696,7 @@ type Vote struct {
 	Looks uint32 `protobuf:"varint,12,opt,name=looks,proto3" json:"looks,omitempty"`
 	// Takes the place of value for a large one. It is on a majority of disks.
 	Object *Object `protobuf:"bytes,20,opt,name=object,proto3" json:"object,omitempty"`
-	// The vote counts even if its value is nowhere yet. Its block does not settle until it is.
+	// The vote counts though its value is still with its worker. Its block does not settle until that is stored.
 	ValueLater bool `protobuf:"varint,21,opt,name=value_later,json=valueLater,proto3" json:"value_later,omitempty"`
 	// What the leader saw as it took the answer. Package quorum explains these three.
 	Class         uint32 `protobuf:"fixed32,25,opt,name=class,proto3" json:"class,omitempty"`

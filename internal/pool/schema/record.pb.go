@@ -2197,7 +2197,9 @@ type PageAnswer struct {
 	// Its value is not in the coordinators' store: it has not come, has been merged, or is the object.
 	Unlogged bool `protobuf:"varint,3,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
 	// Its value, packed. It means nothing once the job has ended.
-	Object        *Object `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
+	Object *Object `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
+	// A voter keeps its value for the leader, so no other run is needed.
+	Promised      bool `protobuf:"varint,5,opt,name=promised,proto3" json:"promised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2260,13 @@ func (x *PageAnswer) GetObject() *Object {
 		return x.Object
 	}
 	return nil
+}
+
+func (x *PageAnswer) GetPromised() bool {
+	if x != nil {
+		return x.Promised
+	}
+	return false
 }
 
 type PageVote struct {
@@ -2645,13 +2654,14 @@ const file_record_proto_rawDesc = "" +
 	"\aClosing\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa1\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbd\x01\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +
 	"\afailure\x18\x02 \x01(\v2\x18.tidepool.schema.FailureR\afailure\x12\x1a\n" +
 	"\bunlogged\x18\x03 \x01(\bR\bunlogged\x12/\n" +
-	"\x06object\x18\x04 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"\xbc\x02\n" +
+	"\x06object\x18\x04 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x1a\n" +
+	"\bpromised\x18\x05 \x01(\bR\bpromised\"\xbc\x02\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A bulky job's votes are counted without their values. The voter whose vote decides
+// a block becomes its holder: it gets no final Ack, and so keeps the value until it is asked.
+//
+// That is at once, while the job has room. But a stored block takes room until its
+// neighbours are done, and among thousands of volunteers some neighbour is always
+// slow: five blocks wait for each agent at work. So when room is short, values stay
+// parked with their holders until a whole group of neighbours is decided. The group
+// is then fetched and merged into one. No run is lost, and no agent idles.
+//
+// The ledger notes that the value is promised, and asks for no other run. If the holder
+// leaves or is too slow, the leader withdraws the promise, and anybody runs the block again.
+
+const (
+	// promisePatience is how long a holder may be away, or take to send its value, before another is asked to run the block.
+	promisePatience = 15 * time.Second
+	// One review looks at so many parked values, and lets up to unparkedAtOnce be on their way.
+	parkedPerReview = 2048
+	unparkedAtOnce  = 1024
+	// heldBytes is as much as one agent is asked to keep, unless there is no room at all.
+	heldBytes = 128 << 20
+)
+
+// holdValue makes the worker of a vote that was just counted the holder of its value, if that is wanted.
+func (r *reign) holdValue(now time.Duration, vote *schema.Vote) (holds bool) {
+	if !vote.ValueLater || !r.ledger.AwaitsValue(vote) {
+		return false
+	}
+	u := r.uploadFor(now, vote)
+	vote.ValueLater, vote.Awaited = false, false // for when it is cast again, with the value
+	u.vote, u.counted, u.promiseEnds = vote, true, now+promisePatience
+	switch {
+	case u.state == receiving:
+		r.askForWindow(now, u)
+	case u.state != fresh:
+	case r.mayFetch(u):
+		r.enqueue(now, u)
+	default:
+		r.park(u)
+	}
+	return true
+}
+
+// mayFetch reports whether a held value should be stored now.
+func (r *reign) mayFetch(u *upload) bool {
+	s, span := r.sealerOf(u.vote.Job), ledger.SpanOf(u.vote)
+	switch {
+	case s == nil || s.groupLevel == 0 || span.End() <= s.decidedTo:
+		return true
+	case s.room == used:
+		return false
+	case r.uploads.parkedWith[u.worker()] > heldBytes:
+		return true
+	}
+	level := max(span.Level, min(s.groupLevel, s.job.PageOf(span.Start).Span().Level))
+	return s.job.Decided(reduce.Block{Start: span.Start >> level << level, Level: level})
+}
+
+// reviewParked goes round the parked values, some at a time.
+func (r *reign) reviewParked(now time.Duration) {
+	all := &r.uploads
+	for range min(len(all.parked), parkedPerReview) {
+		u := all.parked[0]
+		all.parked = all.parked[1:]
+		if r.sessionOf(u.worker()) != nil {
+			u.heard = now
+		}
+		switch {
+		case u.state != parked:
+		case !r.ledger.AwaitsValue(u.vote):
+			r.dismiss(u)
+		case now-u.heard > promisePatience:
+			r.endUpload(u)
+		case len(all.all) < unparkedAtOnce && r.mayFetch(u):
+			r.unpark(u)
+			u.promiseEnds = now + promisePatience
+			r.enqueue(now, u)
+		default:
+			all.parked = append(all.parked, u)
+		}
+	}
+}
+
+func (r *reign) park(u *upload) {
+	u.state, r.uploads.parked = parked, append(r.uploads.parked, u)
+	r.uploads.parkedWith[u.worker()] += u.rawBytes()
+}
+
+func (r *reign) unpark(u *upload) {
+	with := r.uploads.parkedWith
+	if with[u.worker()] -= u.rawBytes(); with[u.worker()] == 0 {
+		delete(with, u.worker())
+	}
+}
+
+// withdrawPromise has a block run again, if it counts on this holder or any other.
+func (r *reign) withdrawPromise(job uint64, span reduce.Block) {
+	if j := r.ledger.Job(job); j.Open() && j.Block(span).Promised() {
+		r.uploads.withdrawn[job] = append(r.uploads.withdrawn[job], &schema.Subtree{Start: span.Start, Level: uint32(span.Level)})
+	}
+}
+
+func (r *reign) proposeWithdrawals() {
+	const perEntry = 10_000
+	for _, job := range slices.Sorted(maps.Keys(r.uploads.withdrawn)) {
+		for pieces := range slices.Chunk(r.uploads.withdrawn[job], perEntry) {
+			r.Propose(&schema.Command{Op: &schema.Command_Lose{Lose: &schema.Lose{Job: job, Pieces: pieces}}}, nil)
+		}
+	}
+	clear(r.uploads.withdrawn)
+}
+
+// withdrawOldPromises ends those to an earlier leader, whose holders have had time to come back and have not.
+func (r *reign) withdrawOldPromises() {
+	held := map[wire.BlockKey]bool{}
+	for key := range r.uploads.byVoter {
+		held[key.block] = true
+	}
+	for _, j := range r.ledger.OpenJobs() {
+		for span := range j.Promises() {
+			if !held[wireBlock(j.ID(), span).Key()] {
+				r.withdrawPromise(j.ID(), span)
+			}
+		}
+	}
+}
