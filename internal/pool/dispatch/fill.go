@@ -14,8 +14,8 @@ import (
 // blockValueBytes bounds the value of a block of several shards, for outputs that grow with their shards.
 const blockValueBytes = ledger.PartBytes
 
-// Each block of a job with large values costs an upload. So they are bulkyFactor times as large, up to bulkyBlockShards.
-const bulkyFactor, bulkyBlockShards = 2, 32
+// Each block of a job with large values costs an upload, so slow agents get as large ones as any, up to bulkyBlockShards.
+const bulkyBlockShards = 8
 
 // fill sends an agent leases until it has enough.
 func (d *Dispatcher) fill(a *agent) {
@@ -185,7 +185,7 @@ func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
 	// Its confirmer may be slower than the median.
 	shards := horizon * firstVoteShare * min(a.speed, census.medianSpeed/2) / cost
 	if w.job.Bulky() {
-		shards = min(bulkyFactor*shards, bulkyBlockShards)
+		shards = min(shards, bulkyBlockShards)
 	} else {
 		shards = min(shards, max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost)*min(1, a.speed/census.medianSpeed))
 	}
