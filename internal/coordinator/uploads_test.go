@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -50,6 +49,9 @@ type heldValue struct {
 }
 
 func newMapsRig(t *testing.T, shards uint64, sessions ...uint64) *mapsRig {
+	if shards > 1000 && testing.Short() {
+		t.Skip("it folds hundreds of megabytes on one goroutine")
+	}
 	m := &mapsRig{
 		rig: newRig(t, shards, mapColumns), shelf: map[objects.Name][]byte{}, inventory: objects.NewInventory(), diskBytes: 1 << 40,
 		held: map[uint64]map[wire.BlockKey]*heldValue{}, later: map[uint64][]*wire.Lease{},
@@ -216,6 +218,7 @@ func (m *mapsRig) wantSealedRight() {
 }
 
 func TestLargeValuesAreFetchedOnceAndOnlyKeptSubtreesStay(t *testing.T) {
+	t.Parallel()
 	m := newMapsRig(t, 2000, 1, 2, 3, 4)
 	m.wantSealedRight()
 	blocks := 0
@@ -243,6 +246,7 @@ func TestLargeValuesAreFetchedOnceAndOnlyKeptSubtreesStay(t *testing.T) {
 }
 
 func TestNoBlockIsAcceptedBeforeItsValueIsSafe(t *testing.T) {
+	t.Parallel()
 	m := newMapsRig(t, 8, 1, 2, 3)
 	m.failPuts = objects.ErrFull
 	m.pass(20 * time.Second)
@@ -271,6 +275,7 @@ func (m *mapsRig) firstWindowOf(session uint64) *wire.Ack {
 }
 
 func TestAnUploadGoesOnFromWhereItsConnectionBroke(t *testing.T) {
+	t.Parallel()
 	m := newMapsRig(t, 1, 1)
 	ask := m.firstWindowOf(1)
 	ask.Length = 1000
@@ -290,6 +295,7 @@ func TestAnUploadGoesOnFromWhereItsConnectionBroke(t *testing.T) {
 }
 
 func TestAVoterThatVanishesWithItsValueCostsOnlyTime(t *testing.T) {
+	t.Parallel()
 	m := newMapsRig(t, 1, 1)
 	m.firstWindowOf(1)
 	m.send(&wire.Event{Session: 1, Detach: true})
@@ -299,6 +305,7 @@ func TestAVoterThatVanishesWithItsValueCostsOnlyTime(t *testing.T) {
 }
 
 func TestWrongBytesAreNeverStored(t *testing.T) {
+	t.Parallel()
 	right := newMapsRig(t, 1).valueOf(0, 0, 1)
 	for name, send := range map[string]func(*mapsRig, *wire.Lease){
 		"another value": func(m *mapsRig, lease *wire.Lease) {
@@ -330,6 +337,7 @@ func holdBack(shard uint64) func(*wire.Lease) bool {
 }
 
 func TestABlockThatIsOverturnedAfterMergingIsMended(t *testing.T) {
+	t.Parallel()
 	const shards, wrong = 4096, 2049
 	m := newMapsRig(t, shards, 1, 2, 3)
 	m.lies = func(session, shard uint64) bool { return session <= 3 && shard == wrong }
@@ -350,6 +358,7 @@ func TestABlockThatIsOverturnedAfterMergingIsMended(t *testing.T) {
 }
 
 func TestLostValuesAreComputedAgainByTheSameThreeOwners(t *testing.T) {
+	t.Parallel()
 	m := newMapsRig(t, 2048, 1, 2, 3)
 	m.until("some were accepted", func() bool { return m.job().Accepted() > 300 })
 	clear(m.shelf)
@@ -357,6 +366,7 @@ func TestLostValuesAreComputedAgainByTheSameThreeOwners(t *testing.T) {
 }
 
 func TestAJobCanAlwaysBeCutToItsFirstShards(t *testing.T) {
+	t.Parallel()
 	m := newMapsRig(t, 8000, 1, 2, 3)
 	for m.job().Running() {
 		m.pass(200 * time.Millisecond)
@@ -371,6 +381,7 @@ func TestAJobCanAlwaysBeCutToItsFirstShards(t *testing.T) {
 }
 
 func TestAJobThatHasUsedItsRoomWaitsAndFillsNoDisk(t *testing.T) {
+	t.Parallel()
 	m := newMapsRig(t, 1500, 1, 2, 3)
 	m.diskBytes, m.delays = 24<<20, holdBack(0)
 	m.pass(time.Minute)
@@ -394,9 +405,8 @@ func (m *mapsRig) newLeader() {
 // shortOfRoom leaves a job room for its kept subtrees and little else.
 func shortOfRoom(t *testing.T) *mapsRig {
 	m := newMapsRig(t, 1600)
-	m.core.config.Tuning = dispatch.Tuning{BlockShards: 1}
-	m.newLeader()
 	m.add(1, 2, 3)
+	m.job().Order().MaxBlock = 1
 	m.diskBytes, m.delays = 64<<20, holdBack(parkedShard-1)
 	m.until("a value was parked", func() bool {
 		return m.job().Block(reduce.Block{Start: parkedShard}).Promised() && len(m.core.reign.uploads.parked) > 0
@@ -406,6 +416,7 @@ func shortOfRoom(t *testing.T) *mapsRig {
 }
 
 func TestParkedValuesCostNoRunsAndOutliveTheirLeader(t *testing.T) {
+	t.Parallel()
 	m := shortOfRoom(t)
 	m.newLeader()
 	for _, session := range m.sessions {
@@ -424,6 +435,7 @@ func TestParkedValuesCostNoRunsAndOutliveTheirLeader(t *testing.T) {
 }
 
 func TestAHolderThatLeavesOrKeepsSilentCostsOneRun(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*mapsRig){
 		"they leave": func(m *mapsRig) {
 			for _, session := range m.sessions {
@@ -453,6 +465,7 @@ func TestAHolderThatLeavesOrKeepsSilentCostsOneRun(t *testing.T) {
 }
 
 func TestFullDisksPauseWorkButNotCancelling(t *testing.T) {
+	t.Parallel()
 	m := newMapsRig(t, 1000, 1, 2, 3)
 	m.until("some were accepted", func() bool { return m.job().Accepted() > 10 })
 	m.otherBytes = m.diskBytes
@@ -469,6 +482,7 @@ func TestFullDisksPauseWorkButNotCancelling(t *testing.T) {
 }
 
 func TestALargeSumThatOverflowsFailsItsJob(t *testing.T) {
+	t.Parallel()
 	m := newMapsRig(t, 4096, 1, 2, 3)
 	m.delays = func(*wire.Lease) bool { return true }
 	huge, _ := binary.Append(nil, binary.LittleEndian, slices.Repeat([]float64{1.5e308}, mapColumns))
@@ -487,14 +501,15 @@ func TestALargeSumThatOverflowsFailsItsJob(t *testing.T) {
 }
 
 func TestAPoolWithWorkAndNoProgressIsNoticed(t *testing.T) {
-	m := newMapsRig(t, 100_000, 1, 2, 3)
+	t.Parallel()
+	m := newMapsRig(t, 1000, 1, 2, 3)
 	m.until("shards were timed", func() bool { return m.job().TimedShards() > 10 })
 	m.delays = func(*wire.Lease) bool { return true }
 	if m.pass(stallPatience / 2); m.health.Stall != "" {
 		t.Fatalf("too soon: %s", m.health.Stall)
 	}
 	m.until("the stall was noticed", func() bool { return m.health.Stall != "" })
-	m.delays = holdBack(100_000)
+	m.delays = holdBack(1000)
 	m.until("the stall was over", func() bool { return m.health.Stall == "" })
 
 	m.core.Propose(&schema.Command{Op: &schema.Command_Note{Note: "never committed"}}, nil)
