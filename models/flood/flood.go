@@ -61,14 +61,6 @@ func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 	scenarios := p.study.Scenarios
 	plan := &Plan{Study: p.study, Flows: make([][]*Job, len(scenarios)), Years: make([]*Job, len(scenarios))}
 	group, ctx := errgroup.WithContext(ctx)
-	if p.study.Ladder.Gauge.RecordYears() > 0 {
-		group.Go(func() (err error) {
-			if plan.Record, err = recordJob(p.study, p.dir); err != nil {
-				return err
-			}
-			return p.run(ctx, plan.Record)
-		})
-	}
 	bySite, floods := map[contract.Hash]func() ([]*Job, error){}, make([]func() ([]*Job, error), len(scenarios))
 	for i := range scenarios {
 		site := contract.HashOf(sim.Encode(&scenarios[i].Site))
@@ -76,6 +68,18 @@ func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 			bySite[site] = sync.OnceValues(func() ([]*Job, error) { return p.solveFloods(ctx, &scenarios[i]) })
 		}
 		floods[i] = bySite[site]
+	}
+	if p.study.Ladder.Gauge.RecordYears() > 0 {
+		group.Go(func() (err error) {
+			// It ends long before the years. Started at once, it would compile the kernel beside the first floods.
+			if _, err = floods[0](); err != nil {
+				return err
+			}
+			if plan.Record, err = recordJob(p.study, p.dir); err != nil {
+				return err
+			}
+			return p.run(ctx, plan.Record)
+		})
 	}
 	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, floods[0]) })
 	for i := range scenarios {

@@ -45,7 +45,7 @@ func pearsonAbove(k, skew float64) float64 {
 // gammaQuantile returns the value that is as rare as z. It takes Newton's steps in the logarithms of
 // the value and of the nearer tail's chance, which is concave there, so they cannot go astray.
 func gammaQuantile(a, z float64) float64 {
-	const close, mostSteps = 1e-7, 100
+	const closeEnough, mostSteps = 1e-7, 100
 	want := math.Log(NormalAbove(math.Abs(z)))
 	root := max(1-1/(9*a)+z/(3*math.Sqrt(a)), 0.1) // Wilson and Hilferty's guess
 	x := a * root * root * root
@@ -55,7 +55,7 @@ func gammaQuantile(a, z float64) float64 {
 			tail, slope = above, -slope
 		}
 		step := (want - math.Log(tail)) * tail / slope
-		if x *= math.Exp(step); math.Abs(step) < close {
+		if x *= math.Exp(step); math.Abs(step) < closeEnough {
 			break
 		}
 	}
@@ -65,7 +65,7 @@ func gammaQuantile(a, z float64) float64 {
 // gammaTails returns the chances of a value below and above x, and x times the density there.
 // It sums the smaller tail: by its series, or by Legendre's continued fraction.
 func gammaTails(a, x float64) (below, above, slope float64) {
-	const close = 1e-13
+	const closeEnough = 1e-13
 	if x <= 0 {
 		return 0, 1, 0
 	}
@@ -73,7 +73,7 @@ func gammaTails(a, x float64) (below, above, slope float64) {
 	slope = math.Exp(a*math.Log(x) - x - logGamma)
 	if x < a+1 {
 		sum := 0.0
-		for n, term := a, 1/a; term > close*sum; term *= x / n {
+		for n, term := a, 1/a; term > closeEnough*sum; term *= x / n {
 			sum, n = sum+term, n+1
 		}
 		return slope * sum, 1 - slope*sum, slope
@@ -81,7 +81,7 @@ func gammaTails(a, x float64) (below, above, slope float64) {
 	b := x + 1 - a
 	c, d := math.Inf(1), 1/b
 	fraction := d
-	for i, change := 1.0, 0.0; math.Abs(change-1) > close; i++ { // Lentz's method
+	for i, change := 1.0, 0.0; math.Abs(change-1) > closeEnough; i++ { // Lentz's method
 		b += 2
 		c, d = b+i*(a-i)/c, 1/(b+i*(a-i)*d)
 		change = c * d

@@ -73,14 +73,7 @@ func (p *Point) alwaysAbove(q *Point) bool {
 // between returns the points that decide the shares at depths in a range. Leaving
 // out the others changes no bit, so a year's loss does not depend on its company.
 func (c *curve) between(shallowest, deepest float32) []point {
-	first := 0
-	for first+1 < len(c.points) && c.points[first+1].to <= shallowest {
-		first++
-	}
-	end := first
-	for end < len(c.points) && c.points[end].from < deepest {
-		end++
-	}
+	first, end := span(c.points, shallowest, deepest)
 	if end == 0 {
 		return nil
 	}
@@ -108,6 +101,19 @@ func (c *curve) read(readings []reading, shallowest, deepest float32) {
 }
 
 // The loops below call nothing and cannot panic. Go's WebAssembly is much quicker so.
+
+//go:noinline
+func span(points []point, shallowest, deepest float32) (first, end int) {
+	for i := range points {
+		if points[i].to <= shallowest {
+			first = i
+		}
+		if points[i].from < deepest {
+			end = i + 1
+		}
+	}
+	return first, end
+}
 
 //go:noinline
 func findNormals(readings []reading) {

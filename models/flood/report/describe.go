@@ -39,6 +39,9 @@ func Describe(s *study.Study) []Fact {
 		facts = append(facts, describeMaps(s)...)
 	} else {
 		facts = append(facts, Fact{"Peak " + s.SizeName(), describePeaks(s)}, Fact{"Terrain", describeTerrain(s)}, Fact{"Water", describeWater(s)})
+		if drowned := inTheSea(s); drowned > 0 {
+			facts = append(facts, Fact{"In the sea", count(drowned) + " buildings are under water before a storm begins. If only their cells are low, give them a ground height."})
+		}
 	}
 	facts = append(facts,
 		Fact{"Exposure", fmt.Sprintf("%s buildings, worth %s with their contents.", count(len(s.Buildings)), Money(s.Currency).Exact(value))},
@@ -49,6 +52,22 @@ func Describe(s *study.Study) []Fact {
 		}
 	}
 	return facts
+}
+
+// inTheSea counts the buildings that are wet before a storm begins.
+func inTheSea(s *study.Study) (buildings int) {
+	site := &s.Scenarios[0].Site
+	if len(site.River.Sea.Cells) == 0 {
+		return 0
+	}
+	level := site.River.Sea.Level[0].Base
+	wet := site.River.Terrain.Below(level, site.River.Sea.Cells)
+	for _, plot := range site.Plots {
+		if wet[plot.Cell] && plot.Ground < level {
+			buildings++
+		}
+	}
+	return buildings
 }
 
 func describeMaps(s *study.Study) (facts []Fact) {

@@ -9,7 +9,11 @@ import (
 )
 
 // The lengths of rows of BalanceOutput and TilesOutput. The grid is cut into Tiles × Tiles.
-const BalanceLength, TilesLength, Tiles = 7, Tiles * Tiles, 16
+const (
+	BalanceLength = 7
+	TilesLength   = Tiles * Tiles
+	Tiles         = 16
+)
 
 // WetWords returns the length of a row of WetOutput.
 func WetWords(cells int) int { return (cells + 63) / 64 }

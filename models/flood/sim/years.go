@@ -9,8 +9,11 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
 
-// WorstYearsOutput keeps WorstYears rows of WorstYearsLength: enough to see what drives the tail.
-const WorstYears, WorstYearsLength = 10, 3
+// The rows of WorstYearsOutput, which are enough to see what drives the tail, and their length.
+const (
+	WorstYears       = 10
+	WorstYearsLength = 3
+)
 
 // Water says how deep the floods of a batch of years stand at each building.
 type Water interface {

@@ -33,7 +33,8 @@ func (f *File) hasRiverGauge() bool {
 
 // flows reads the distribution of each year's peak, which is the river's or the sea's.
 func (l *loader) flows() (err error) {
-	f, gauge := l.file, sim.Gauge{}
+	f := l.file
+	var gauge sim.Gauge
 	if f.seaDrives() {
 		if f.hasRiverGauge() {
 			return errors.New("a year draws one peak, so give the distribution of either [flows] or [sea], and let the other be the same in every flood")

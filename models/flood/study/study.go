@@ -29,7 +29,7 @@ const (
 	// maxYearsPerShard keeps a shard's candidates for the worst years in memory.
 	maxYearsPerShard = 100_000
 	// usualYearsPerShard makes a fast shard's work many times its start-up.
-	usualYearsPerShard = 1000
+	usualYearsPerShard = 5000
 	// A study that asks for a precision starts with enough years to trust their standard error.
 	firstFastYears, firstFullYears = 10_000, 200
 	// coarsestPrecision refuses a share that was meant as a percentage.
@@ -158,29 +158,26 @@ func (l *loader) settings() error {
 	); err != nil {
 		return err
 	}
-	l.Years, l.YearsPerShard = uint64(f.Years), uint64(f.YearsPerShard)
-	if l.YearsPerShard == 0 {
-		l.YearsPerShard = 1
-		for size := uint64(usualYearsPerShard); l.Mode == sim.Fast && size > l.YearsPerShard; size-- {
-			if l.Years%size == 0 {
-				l.YearsPerShard = size
-			}
-		}
-	}
+	l.Years, l.YearsPerShard = uint64(f.Years), cmp.Or(uint64(f.YearsPerShard), 1)
 	if l.Years%l.YearsPerShard != 0 {
 		return fmt.Errorf("years (%d) must be a multiple of years_per_shard (%d)", l.Years, l.YearsPerShard)
 	}
 	return nil
 }
 
-// fitsLimits refuses, in the study's own terms, what a job could not hold.
+// fitsLimits sizes the shards, and refuses, in the study's own terms, what a job could not hold.
 func (l *loader) fitsLimits() error {
-	if shards := l.Years / l.YearsPerShard; shards > contract.MaxShards {
-		return fmt.Errorf("%d shards are more than a job's limit of %d; raise years_per_shard", shards, contract.MaxShards)
-	}
 	var cents float64
 	for _, b := range l.baseline.Portfolio.Buildings {
 		cents += b.Structure + b.Contents
+	}
+	for size := uint64(usualYearsPerShard); l.file.YearsPerShard == 0 && l.Mode == sim.Fast && size > l.YearsPerShard; size-- {
+		if l.Years%size == 0 && cents*float64(size) <= maxShardCents {
+			l.YearsPerShard = size
+		}
+	}
+	if shards := l.Years / l.YearsPerShard; shards > contract.MaxShards {
+		return fmt.Errorf("%d shards are more than a job's limit of %d; raise years_per_shard", shards, contract.MaxShards)
 	}
 	if cents*float64(l.YearsPerShard) > maxShardCents {
 		return errors.New("the buildings are worth too much to sum exactly over a shard; lower years_per_shard, or give values in thousands")

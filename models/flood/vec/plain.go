@@ -4,14 +4,19 @@ package vec
 
 import "math"
 
-// The vectors of floats, of unsigned and signed words, and of truths. Their methods
-// are those of simd/archsimd that the kernel uses, and work lane by lane.
-type (
-	F    struct{ a, b, c, d float32 }
-	U    struct{ a, b, c, d uint32 }
-	I    struct{ a, b, c, d int32 }
-	Mask struct{ a, b, c, d bool }
-)
+// The methods of these types are those of simd/archsimd that the kernel uses, and work lane by lane.
+
+// F is floats.
+type F struct{ a, b, c, d float32 }
+
+// U is unsigned words.
+type U struct{ a, b, c, d uint32 }
+
+// I is signed words.
+type I struct{ a, b, c, d int32 }
+
+// Mask is truths.
+type Mask struct{ a, b, c, d bool }
 
 // Of returns x in every lane.
 func Of(x float32) F { return F{x, x, x, x} }
