@@ -18,6 +18,7 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Day(fleet.InOffices()), "Measure the full run on machines in offices, which pause and drift"))
 	cmd.AddCommand(newScenarioCommand(bench.Day(fleet.Field()), "Measure the offices run on machines with 2 to 8 slots"))
 	cmd.AddCommand(newScenarioCommand(bench.Maps(), "Measure 200,000 shards that each write a flood map, and what the coordinators store"))
+	cmd.AddCommand(newScenarioCommand(bench.Day(fleet.Terrain()), "Measure the offices run with a new input of 1 GB for each job"))
 	cmd.AddCommand(newBenchSandboxCommand())
 	cmd.AddCommand(newScenarioCommand(bench.Failover(bench.Quick()), "Measure what killing the leader and a gateway costs the quick run"))
 	cmd.AddCommand(newScenarioCommand(bench.Votes(), "Measure the most votes a second that the pool makes durable"))

@@ -19,13 +19,14 @@ import (
 
 // simRunFlags choose a simulated fleet and its job.
 type simRunFlags struct {
-	profile               string
-	agents, jobs          int
-	shards                uint64
-	seed                  int64
-	speedUp               float64
-	shardTime, pauseEvery time.Duration
-	pareto, rise          float64
+	profile                             string
+	agents, jobs                        int
+	shards                              uint64
+	seed                                int64
+	speedUp                             float64
+	shardTime, pauseEvery               time.Duration
+	pareto, rise                        float64
+	noCaches, fastGateways, threeOwners bool
 }
 
 func simRunNames() (names []string) {
@@ -40,12 +41,15 @@ func (f *simRunFlags) add(cmd *cobra.Command) {
 	cmd.Use += " " + strings.Join(cmd.ValidArgs, "|")
 	flags := cmd.Flags()
 	flags.StringVar(&f.profile, "profile", "", "a fleet file, in place of the run's own fleet; it is not sped up")
-	flags.IntVar(&f.agents, "agents", 0, "the fleet's size; the job's changes with it")
+	flags.IntVar(&f.agents, "agents", 0, "the fleet's size; the job's and the gateways' change with it")
 	flags.Uint64Var(&f.shards, "shards", 0, "the job's shards, in place of the run's own")
 	flags.Int64Var(&f.seed, "seed", 1, "the first seed")
 	flags.Float64Var(&f.speedUp, "speed-up", 0, "how many times faster than a real day (default: the run's own)")
 	flags.DurationVar(&f.shardTime, "shard-time", 0, "a shard's mean time on a real day")
 	flags.DurationVar(&f.pauseEvery, "pause-every", 0, "the mean time between a machine's pauses on a real day")
+	flags.BoolVar(&f.threeOwners, "three-owners", false, "give 70, 20 and 10% of the machines to three owners")
+	flags.BoolVar(&f.noCaches, "no-caches", false, "take the caches out of the offices")
+	flags.BoolVar(&f.fastGateways, "fast-gateways", false, "lift the limit on what the gateways send")
 	flags.Float64Var(&f.pareto, "cost-pareto", 0, "give costs a Pareto distribution with this index")
 	flags.Float64Var(&f.rise, "cost-rise", 0, "make costs rise this many times from the first shard to the last")
 }
@@ -54,10 +58,17 @@ func (f *simRunFlags) run(name string) (run fleetsim.Run, err error) {
 	day := fleet.Runs()[slices.Index(simRunNames(), name)]
 	p := &day.Fleet
 	if f.agents > 0 {
+		p.Links.GatewaysMbit *= float64(f.agents) / float64(p.Agents)
 		day.Shards, p.Agents = day.Shards*uint64(f.agents)/uint64(p.Agents), f.agents
 	}
 	if f.pauseEvery > 0 {
 		p.PausePerHour, p.PauseFor = 1/f.pauseEvery.Hours(), fleet.InOffices().Fleet.PauseFor
+	}
+	if f.threeOwners {
+		p.Offices = fleet.Offices{Count: 3, Share: 1, Largest: 0.7}
+	}
+	if p.Links.OfficeCaches = p.Links.OfficeCaches && !f.noCaches; f.fastGateways {
+		p.Links.GatewaysMbit = 0
 	}
 	if f.pareto != 0 {
 		p.CostPareto, p.CostSigma = f.pareto, 0
@@ -110,16 +121,17 @@ func newSimStretchCommand() *cobra.Command {
 	cmd.Flags().StringVar(&policy, "policy", "standard", "an assurance, or a rival's rule: fixed-2, fixed-3 or boinc")
 	cmd.Flags().StringVar(&upset, "upset", "", "a fault in each warm job: fail-over, exodus or long-stalls")
 	cmd.Flags().IntVar(&flags.jobs, "jobs", 0, "how many jobs each fleet runs, in place of the run's own")
+	cmd.Flags().IntVar(&race.AtOnce, "at-once", 1, "split each job among this many analysts, each with an input of its own")
 	cmd.Flags().BoolVar(&race.Screening, "screening", false, "end with one more job, at screening")
 	return cmd
 }
 
 func printLaps(w io.Writer, laps []fleetsim.Lap) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "job\tseconds\t99% to end\truns a shard\tmessages\tat peak\texpired\tlate\twrong\tstretch: median\tmean\tworst")
+	fmt.Fprintln(table, "job\tseconds\t99% to end\truns a shard\tmessages\tat peak\texpired\tlate\tGB in\twrong\tstretch: median\tmean\tworst")
 	for _, l := range laps {
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%d\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean,
-			l.RunsPerShard.Mean, l.Messages.Mean, l.PeakMessages.Mean, l.ExpiredShards.Mean, l.LateAnswers.Mean, l.Wrong,
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%d\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean,
+			l.RunsPerShard.Mean, l.Messages.Mean, l.PeakMessages.Mean, l.ExpiredShards.Mean, l.LateAnswers.Mean, l.DownloadBytes.Mean/1e9, l.Wrong,
 			l.Stretch.Median, l.Stretch.Mean, l.Stretch.Worst)
 	}
 	table.Flush()

@@ -120,6 +120,7 @@ func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 		Name:      a.config.Name,
 		Version:   a.config.Version,
 		Platform:  platform,
+		Cached:    a.config.Office != nil,
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -89,7 +89,7 @@ func (r *reign) hear(s *session, event *wire.Event) {
 	}
 	for _, progress := range event.Progress {
 		block := progress.GetBlock()
-		r.dispatcher.Progress(now, s.worker.ID(), block.GetJob(), poolSpan(block), float64(progress.GetRunSeconds()))
+		r.dispatcher.Progress(now, s.worker.ID(), block.GetJob(), poolSpan(block), float64(progress.GetRunSeconds()), progress.GetLoading())
 	}
 	for _, block := range event.Released {
 		r.giveUpUpload(s, block)
@@ -179,6 +179,7 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 	// Copies, since these outlive the frame that they came in.
 	presence := dispatch.Presence{
 		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: strings.Clone(hello.Version),
+		Cached: hello.Cached,
 	}
 	r.dispatcher.Attach(r.config.Uptime(), w, presence, held)
 }

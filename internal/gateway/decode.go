@@ -98,7 +98,7 @@ func decodeHello(data, challenge []byte) (*wire.Hello, error) {
 func copyHello(h *wire.Hello) *wire.Hello {
 	return &wire.Hello{
 		Protocol: h.Protocol, PublicKey: h.PublicKey, InvitationProof: h.InvitationProof, KeyRequest: h.KeyRequest, Instance: h.Instance,
-		Name: h.Name, Version: h.Version, Platform: h.Platform, Capacity: h.Capacity,
+		Name: h.Name, Version: h.Version, Platform: h.Platform, Cached: h.Cached, Capacity: h.Capacity,
 	}
 }
 

@@ -66,9 +66,20 @@ func TestAnAgentThatKeepsPausingHoldsUpNoJob(t *testing.T) {
 func TestAnAgentThatKeepsReportingNoProgressHoldsUpNoJob(t *testing.T) {
 	hoard(t, func(r *rig, hog ledger.WorkerID) {
 		for _, lease := range r.holds[hog] {
-			r.dispatcher.Progress(r.now, hog, lease.Job, lease.Span, 0)
+			r.dispatcher.Progress(r.now, hog, lease.Job, lease.Span, 0, false)
 		}
 	})
+}
+
+func TestAnAgentThatIsForEverLoadingHoldsUpNoJob(t *testing.T) {
+	for _, every := range []time.Duration{time.Second, time.Hour} {
+		hoard(t, func(r *rig, hog ledger.WorkerID) {
+			for _, lease := range r.holds[hog] {
+				r.dispatcher.Progress(r.now, hog, lease.Job, lease.Span, 0, r.now%every != 0)
+				r.dispatcher.Progress(r.now, hog, lease.Job, lease.Span, 0, true)
+			}
+		})
+	}
 }
 
 // Each of two friends lets go of a lease and claims it back, while the other's lease makes a draw seem needless.

@@ -420,7 +420,9 @@ type Hello struct {
 	Platform string    `protobuf:"bytes,8,opt,name=platform,proto3" json:"platform,omitempty"`
 	Capacity *Capacity `protobuf:"bytes,9,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Leases that it holds: queued, running, or answered without a final Ack.
-	Held          []*Lease `protobuf:"bytes,10,rep,name=held,proto3" json:"held,omitempty"`
+	Held []*Lease `protobuf:"bytes,10,rep,name=held,proto3" json:"held,omitempty"`
+	// It downloads through its office's cache.
+	Cached        bool `protobuf:"varint,45,opt,name=cached,proto3" json:"cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *Hello) GetHeld() []*Lease {
 		return x.Held
 	}
 	return nil
+}
+
+func (x *Hello) GetCached() bool {
+	if x != nil {
+		return x.Cached
+	}
+	return false
 }
 
 // Shows that whoever holds Hello.public_key has an invitation, and is good for no other key.
@@ -1441,7 +1450,7 @@ const file_agent_proto_rawDesc = "" +
 	"\tcancelled\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\tcancelled\x12,\n" +
 	"\x06leases\x18\a \x03(\v2\x14.tidepool.wire.LeaseR\x06leases\x12\x1d\n" +
 	"\n" +
-	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xb2\x03\n" +
+	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xca\x03\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
@@ -1456,7 +1465,8 @@ const file_agent_proto_rawDesc = "" +
 	"\bplatform\x18\b \x01(\tR\bplatform\x123\n" +
 	"\bcapacity\x18\t \x01(\v2\x17.tidepool.wire.CapacityR\bcapacity\x12(\n" +
 	"\x04held\x18\n" +
-	" \x03(\v2\x14.tidepool.wire.LeaseR\x04heldJ\x04\b\x04\x10\x05\"3\n" +
+	" \x03(\v2\x14.tidepool.wire.LeaseR\x04held\x12\x16\n" +
+	"\x06cached\x18- \x01(\bR\x06cachedJ\x04\b\x04\x10\x05\"3\n" +
 	"\x0fInvitationProof\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"H\n" +

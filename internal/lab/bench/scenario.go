@@ -54,7 +54,8 @@ func Full() Scenario { return Day(fleet.Full()) }
 func Day(run fleet.Run) Scenario {
 	s := Scenario{
 		Name: run.Name, Fleet: run.Fleet.SpedUp(run.SpeedUp),
-		Job: kernels.Job{Shards: run.Shards, Sums: kernels.MainRun, Top: true},
+		Job:        kernels.Job{Shards: run.Shards, Sums: kernels.MainRun, Top: true, Unread: true},
+		InputBytes: int(run.InputBytes),
 	}
 	for _, name := range run.JobNames() {
 		s.Steps = append(s.Steps, Step{Name: name})

@@ -54,6 +54,9 @@ func (c *conn) Send(frame *wire.FromAgent) error {
 	if frame.Hello != nil && (c.in.fleet.config.Profile.Platforms > 0 || c.in.seat.Platform > 0) {
 		frame.Hello.Platform = c.in.seat.PlatformName()
 	}
+	if frame.Hello != nil {
+		frame.Hello.Cached = c.in.fleet.config.Profile.Links.HasCache(c.in.seat)
+	}
 	c.in.watch.start(frame.Answers)
 	return c.socket.Send(frame)
 }

@@ -56,15 +56,16 @@ type Config struct {
 
 // Fleet is a running fleet, or one part of it.
 type Fleet struct {
-	config   Config
-	ctx      context.Context
-	stop     context.CancelCauseFunc
-	agents   sync.WaitGroup
-	cacheDir string
-	kernels  *agent.Kernels
-	network  *agent.Network
-	plot     *plot
-	secrets  [][]byte // of the invitations: the one for machines with their own owner, and then each office's
+	config    Config
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	agents    sync.WaitGroup
+	cacheDir  string
+	kernels   *agent.Kernels
+	network   *agent.Network
+	plot      *plot
+	downloads pacedDownloads
+	secrets   [][]byte // of the invitations: the one for machines with their own owner, and then each office's
 
 	size    int
 	joining chan struct{}
@@ -117,6 +118,7 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 	}
 	f.ctx, f.stop = context.WithCancelCause(ctx)
 	f.size, f.plot = len(seats), newPlot(config.Profile)
+	f.paceDownloads()
 	f.waiting.Store(int64(len(seats)) + 1)
 	for _, s := range seats {
 		select {

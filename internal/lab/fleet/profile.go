@@ -26,6 +26,7 @@ const (
 	maxOffices = 10_000
 	// Past these, costs are all but equal, or the first shards cost nothing.
 	maxCostPareto, maxCostRise = 100, 1_000_000
+	maxMbit                    = 1e12
 	// roundingError allows for 0.07 × 100 being a little over 7.
 	roundingError = 1e-12
 )
@@ -61,6 +62,7 @@ type Profile struct {
 	Platforms int `toml:"platforms,omitempty"`
 
 	Offices Offices  `toml:"offices,omitempty"`
+	Links   Links    `toml:"links,omitempty"`
 	Exodus  []Exodus `toml:"exodus,omitempty"`
 	Liars   []Liars  `toml:"liars,omitempty"`
 }
@@ -161,6 +163,9 @@ func (p Profile) Validate() error {
 		within("cost_rise", p.CostRise, 0, maxCostRise),
 		within("platforms", float64(p.Platforms), 0, maxAgents),
 		p.Offices.validate(),
+		within("links.gateways_mbit", p.Links.GatewaysMbit, 0, maxMbit),
+		within("links.office_mbit", p.Links.OfficeMbit, 0, maxMbit),
+		within("links.agent_mbit", p.Links.AgentMbit, 0, maxMbit),
 	}
 	for _, slots := range p.Slots {
 		errs = append(errs, within("slots", float64(slots), 1, wire.MaxSlots))

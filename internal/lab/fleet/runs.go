@@ -13,12 +13,14 @@ type Run struct {
 	Fleet   Profile
 	SpeedUp float64
 	Shards  uint64
+	// InputBytes is the size of each job's own input, which every shard needs whole.
+	InputBytes uint64
 	// Jobs are run one after another, on a new pool.
 	Jobs int
 }
 
 // Runs lists them all.
-func Runs() []Run { return []Run{Quick(), Full(), InOffices(), Field()} }
+func Runs() []Run { return []Run{Quick(), Full(), InOffices(), Field(), Terrain()} }
 
 // Full has shards of a minute, on machines with one slot and their own owner. Each
 // hour 2% of them leave and 10% stall for two minutes. One in 500 lies.
@@ -66,6 +68,14 @@ func Field() Run {
 	return r
 }
 
+// Terrain is [InOffices] with a new input of 1 GB for each job, and a cache in each office.
+func Terrain() Run {
+	r := InOffices()
+	r.Name, r.InputBytes = "terrain", 1e9
+	r.Fleet.Links = Links{GatewaysMbit: 10_000, OfficeMbit: 1_000, AgentMbit: 50, OfficeCaches: true}
+	return r
+}
+
 // The name of a new pool's first job is Cold. Those of the jobs that give its warm stretch start with Warm.
 const Cold, Warm = "cold", "warm"
 
@@ -94,6 +104,7 @@ func (p Profile) SpedUp(factor float64) Profile {
 	for _, t := range times {
 		t.Duration = time.Duration(float64(t.Duration) / factor)
 	}
+	p.Links.GatewaysMbit, p.Links.OfficeMbit, p.Links.AgentMbit = p.Links.GatewaysMbit*factor, p.Links.OfficeMbit*factor, p.Links.AgentMbit*factor
 	p.LeavePerHour, p.StallPerHour, p.PausePerHour = p.LeavePerHour*factor, p.StallPerHour*factor, p.PausePerHour*factor
 	return p
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -30,7 +31,8 @@ type standIn struct {
 	steady clock // never frozen
 	pace   pace
 	rhythm *Rhythm
-	liar   *liar // nil if it is honest
+	inputs map[uint64]chan struct{} // by job; the lock of the fleet's downloads guards it
+	liar   *liar                    // nil if it is honest
 	worker atomic.Uint32
 	watch  stopwatch
 
@@ -38,7 +40,7 @@ type standIn struct {
 }
 
 func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *standIn {
-	in := &standIn{fleet: f, seat: s, key: key, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0}
+	in := &standIn{fleet: f, seat: s, key: key, inputs: map[uint64]chan struct{}{}, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0}
 	in.ctx, in.vanish = context.WithCancel(f.ctx)
 	if s.Liars != nil {
 		in.liar = newLiar(in, generation)
@@ -147,7 +149,7 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	if in.fleet.config.Profile.StallNetworkOnly {
 		working = &in.steady
 	}
-	if err := working.thaw(ctx); err != nil {
+	if err := cmp.Or(in.awaitInputs(ctx, shard.Job), working.thaw(ctx)); err != nil {
 		return sandbox.Result{}, err
 	}
 	// A pause is part of the seat's rhythm. It must not hold up the kernel, which all stand-ins share.

@@ -14,6 +14,8 @@ type Order struct {
 	Assurance schema.Assurance
 	// Cost scales the fleet's shard time. Zero means 1.
 	Cost float64
+	// InputBytes is the size of its own input, which every shard needs whole.
+	InputBytes uint64
 	// MaxBlock bounds the shards in a block. Zero leaves it to the pool.
 	MaxBlock uint64
 	// Vouched asks for a vouched machine's vote on every block.

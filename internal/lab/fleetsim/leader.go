@@ -200,6 +200,10 @@ func (l *leader) setCapacity(m *machine) {
 	l.dispatcher.SetCapacity(l.sim.now, m.id, m.presence().Capacity)
 }
 
+func (l *leader) loading(m *machine, lease dispatch.Lease, loading bool) {
+	l.dispatcher.Progress(l.sim.now, m.id, lease.Job, lease.Span, 0, loading)
+}
+
 func (l *leader) release(m *machine, lease dispatch.Lease) {
 	l.dispatcher.Release(l.sim.now, m.id, lease.Job, lease.Span)
 }
@@ -221,6 +225,11 @@ func (l *leader) submit(j *Job) {
 	c := contract.Contract{
 		Kernel: kernel, Shards: j.Shards, MemoryBytes: contract.PageBytes,
 		Outputs: []contract.Output{{Name: "loss", Type: contract.I64, Length: 682, Reduce: contract.Sum}},
+	}
+	if j.InputBytes > 0 {
+		hash := contract.HashOf(fmt.Append(nil, "input ", j.ID))
+		c.Inputs = []contract.Input{{Name: "terrain", Hash: hash, Size: j.InputBytes}}
+		l.sim.Do(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: hash[:]}}})
 	}
 	order := &schema.Order{
 		Id: j.ID, Analyst: j.Analyst, Contract: c.Encode(), SubmittedKernel: kernel[:], Assurance: j.Assurance, MaxBlock: j.MaxBlock, Vouched: j.Vouched,

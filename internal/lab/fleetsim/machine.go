@@ -22,7 +22,9 @@ type machine struct {
 	runs    []*run
 	running int
 	loaded  []uint64 // jobs
-	paused  bool
+	// inputs says of each job whose download has begun whether it has ended.
+	inputs map[uint64]bool
+	paused bool
 	// When it last paused, and how long its earlier pauses took.
 	pausedAt, pausedFor time.Duration
 
@@ -71,11 +73,11 @@ func (m *machine) workingTime() time.Duration {
 func (m *machine) frozen() bool { return m.sim.now < m.frozenUntil }
 
 func (m *machine) presence() dispatch.Presence {
-	capacity := dispatch.Capacity{Slots: m.Slots, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
+	capacity := dispatch.Capacity{Slots: m.Slots, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxInt64}
 	if m.paused {
 		capacity.Slots = 0
 	}
-	return dispatch.Presence{Capacity: capacity, Platform: m.PlatformName()}
+	return dispatch.Presence{Capacity: capacity, Cached: m.sim.config.Fleet.Links.HasCache(m.Seat), Platform: m.PlatformName()}
 }
 
 func (m *machine) find(lease dispatch.Lease) *run {
@@ -151,7 +153,7 @@ func (m *machine) fillSlots() {
 func (m *machine) firstInLine() (first *run) {
 	for _, r := range m.runs {
 		switch {
-		case r.next == r.Span.End():
+		case r.next == r.Span.End() || !m.hasInput(r):
 		case r.Urgent:
 			return r
 		case first == nil:
@@ -159,6 +161,32 @@ func (m *machine) firstInLine() (first *run) {
 		}
 	}
 	return first
+}
+
+// hasInput starts to download the input of a lease's job, if the machine lacks it.
+func (m *machine) hasInput(r *run) bool {
+	s, j := m.sim, m.sim.job(r.Job)
+	if j.InputBytes == 0 || !s.config.Fleet.Links.Limited() {
+		return true
+	}
+	if has, begun := m.inputs[j.ID]; begun {
+		return has
+	}
+	if m.inputs == nil {
+		m.inputs = map[uint64]bool{}
+	}
+	m.inputs[j.ID] = false
+	s.downloads.Start(m.Seat, j.ID, float64(j.InputBytes), func() {
+		if m.inputs[j.ID] = true; m.frozen() {
+			return
+		}
+		if at := slices.IndexFunc(m.runs, func(r *run) bool { return r.Job == j.ID }); at >= 0 {
+			m.send(loadedMessage, m.runs[at].Lease, nil)
+		}
+		m.fillSlots()
+	})
+	m.send(loadingMessage, r.Lease, nil)
+	return false
 }
 
 func (m *machine) startShard(r *run) {

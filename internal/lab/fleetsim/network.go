@@ -17,6 +17,8 @@ const (
 	// From a machine.
 	answerMessage
 	releaseMessage
+	loadingMessage
+	loadedMessage
 )
 
 type message struct {
@@ -48,6 +50,8 @@ func (s *Sim) deliver(msg message) {
 		s.server.answer(m, dispatch.Answer{Lease: msg.lease, Hash: msg.run.twist.hash(), Seconds: msg.run.seconds, LongestSeconds: msg.run.longest})
 	case msg.kind == releaseMessage:
 		s.server.release(m, msg.lease)
+	case msg.kind == loadingMessage || msg.kind == loadedMessage:
+		s.server.loading(m, msg.lease, msg.kind == loadingMessage)
 	case m.frozen():
 		m.inbox = append(m.inbox, msg)
 	default:

@@ -88,8 +88,9 @@ func (r *rival) detach(m *machine) {
 	r.feedIdle()
 }
 
-func (*rival) setCapacity(*machine)             {}
-func (*rival) release(*machine, dispatch.Lease) {}
+func (*rival) loading(*machine, dispatch.Lease, bool) {}
+func (*rival) setCapacity(*machine)                   {}
+func (*rival) release(*machine, dispatch.Lease)       {}
 
 func (r *rival) submit(j *Job) {
 	r.job, r.cut, r.done, r.turnarounds = j, 0, 0, 0

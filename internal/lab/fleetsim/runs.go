@@ -10,15 +10,16 @@ import (
 
 // A Run is a fleet and its jobs.
 type Run struct {
-	Fleet  fleet.Profile
-	Shards uint64
+	Fleet      fleet.Profile
+	Shards     uint64
+	InputBytes uint64
 	// Jobs are the names of those that a [Race] runs.
 	Jobs []string
 }
 
 // RunOf speeds a day up as a real benchmark would.
 func RunOf(day fleet.Run) Run {
-	return Run{Fleet: day.Fleet.SpedUp(day.SpeedUp), Shards: day.Shards, Jobs: day.JobNames()}
+	return Run{Fleet: day.Fleet.SpedUp(day.SpeedUp), Shards: day.Shards, InputBytes: day.InputBytes, Jobs: day.JobNames()}
 }
 
 // Full returns the run of [fleet.Full].

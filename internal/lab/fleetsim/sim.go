@@ -75,6 +75,7 @@ type server interface {
 	detach(m *machine)
 	setCapacity(m *machine)
 	answer(m *machine, answer dispatch.Answer)
+	loading(m *machine, lease dispatch.Lease, loading bool)
 	release(m *machine, lease dispatch.Lease)
 	submit(j *Job)
 	tick()
@@ -93,11 +94,12 @@ type Sim struct {
 	messages queue[message]
 
 	// capacity is how many slots of speed 1 would do as much as the fleet does at first, on average.
-	capacity float64
-	seats    []seat
-	machines []*machine // by worker id, from 1
-	jobs     []*Job     // by id, from 1
-	plot     plot
+	capacity  float64
+	seats     []seat
+	machines  []*machine // by worker id, from 1
+	jobs      []*Job     // by id, from 1
+	plot      plot
+	downloads *fleet.Downloads
 	// messageCount is the answers, leases and cancellations that the server has handled.
 	messageCount uint64
 }
@@ -118,6 +120,9 @@ func New(config Config) *Sim {
 		s.leader.dispatcher.Start(s.now)
 	}
 	s.every(config.Delays.Tick, s.server.tick)
+	if s.downloads = fleet.NewDownloads(config.Fleet.Links); config.Fleet.Links.Limited() {
+		s.every(config.Delays.Tick, func() { s.downloads.Pass(config.Delays.Tick.Seconds()) })
+	}
 	return s
 }
 

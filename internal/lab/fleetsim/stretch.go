@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,8 @@ type Race struct {
 	Run
 	Policy Policy
 	Tuning dispatch.Tuning
+	// AtOnce, if it is over 1, splits each job among so many analysts, each with an input of its own.
+	AtOnce int
 	// Screening adds a last job, at that assurance.
 	Screening bool
 	// Upset, if set, befalls the pool when half of each warm job is done.
@@ -57,6 +60,8 @@ type Lap struct {
 	PeakMessages  Spread `json:"peak_messages"`
 	ExpiredShards Spread `json:"expired_shards"`
 	LateAnswers   Spread `json:"late_answers"`
+	// DownloadBytes are those of the inputs that the gateways sent.
+	DownloadBytes Spread `json:"download_bytes"`
 	Wrong         int    `json:"wrong"`
 }
 
@@ -80,14 +85,14 @@ func spreadOf[T any](items []T, figure func(T) float64) (s Spread) {
 
 type timing struct {
 	*Job
-	stretch                       float64
+	stretch, downloaded           float64
 	messages, peak, expired, late uint64
 }
 
 // Repeat runs the race once for each of some seeds.
 func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, error) {
-	if _, own := assurances[r.Policy]; !own && r.Upset == LeaderDies {
-		return nil, errors.New("a rival has no leader to lose")
+	if _, own := assurances[r.Policy]; !own && (r.Upset == LeaderDies || r.AtOnce > 1) {
+		return nil, errors.New("a rival has no leader to lose, and runs one job at a time")
 	}
 	names := slices.Clone(r.Jobs)
 	if r.Screening {
@@ -97,7 +102,7 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 	err := forSeeds(ctx, firstSeed, seeds, func(seed int64) error {
 		config := NewConfig(r.Fleet)
 		config.Fleet.Seed, config.Tuning, config.Cancelled = seed, r.Tuning, ctx.Err
-		order := Order{Shards: r.Shards, Assurance: r.Policy.apply(&config)}
+		order := Order{Shards: r.Shards, InputBytes: r.InputBytes, Assurance: r.Policy.apply(&config)}
 		s := New(config)
 		for _, name := range names {
 			var upset Upset
@@ -106,7 +111,7 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 			} else if name == string(Screening) {
 				order.Assurance = schema.Assurance_ASSURANCE_SCREENING
 			}
-			t := s.time(order, upset)
+			t := s.time(order, max(r.AtOnce, 1), upset)
 			if !t.Done() {
 				return stuck(seed)
 			}
@@ -153,6 +158,7 @@ func lapOf(name string, timings []timing) Lap {
 		Messages:      spreadOf(timings, func(t timing) float64 { return float64(t.messages) }),
 		PeakMessages:  spreadOf(timings, func(t timing) float64 { return float64(t.peak) }),
 		ExpiredShards: spreadOf(timings, func(t timing) float64 { return float64(t.expired) }),
+		DownloadBytes: spreadOf(timings, func(t timing) float64 { return t.downloaded }),
 		LateAnswers:   spreadOf(timings, func(t timing) float64 { return float64(t.late) }),
 	}
 	for _, t := range timings {
@@ -164,8 +170,8 @@ func lapOf(name string, timings []timing) Lap {
 }
 
 // time runs a job, and watches the pool one shard time after another.
-func (s *Sim) time(order Order, upset Upset) timing {
-	t := timing{Job: s.Submit(order)}
+func (s *Sim) time(order Order, parts int, upset Upset) timing {
+	t := timing{Job: s.submitParts(order, parts), downloaded: -s.downloads.Bytes}
 	expired, late := s.losses()
 	if upset == LongStalls {
 		s.beginLongStalls()
@@ -176,12 +182,33 @@ func (s *Sim) time(order Order, upset Upset) timing {
 		s.RunUntil(s.config.Fleet.ShardTime.Duration, t.Done)
 		t.messages, t.peak = t.messages+s.messageCount-before, max(t.peak, s.messageCount-before)
 	}
-	t.stretch = t.Stretch()
+	t.stretch, t.downloaded = t.Stretch(), t.downloaded+s.downloads.Bytes
 	if upset != LeaderDies { // a new leader counts afresh
 		t.expired, t.late = s.losses()
 		t.expired, t.late = t.expired-expired, t.late-late
 	}
 	return t
+}
+
+// submitParts splits an order among some analysts, and returns a job that stands for all of them.
+func (s *Sim) submitParts(order Order, parts int) *Job {
+	if parts == 1 {
+		return s.Submit(order)
+	}
+	whole, left := &Job{Order: order, Submitted: s.now, sim: s}, parts
+	order.Shards = max(order.Shards/uint64(parts), 1)
+	for i := range parts {
+		order.Analyst = fmt.Sprint("analyst", i)
+		j := s.Submit(order)
+		whole.work, whole.longest, whole.Ideal = whole.work+j.work, max(whole.longest, j.longest), whole.Ideal+j.Ideal
+		j.OnEnd = func() {
+			whole.Runs, whole.Wrong, whole.Nearly = whole.Runs+j.Runs, whole.Wrong || j.Wrong, max(whole.Nearly, j.Nearly)
+			if left--; left == 0 {
+				whole.end(s.now)
+			}
+		}
+	}
+	return whole
 }
 
 func (s *Sim) losses() (expiredShards, lateAnswers uint64) {

@@ -77,8 +77,9 @@ type Job struct {
 	Scattered bool
 	// Top adds a row of two f64 from each shard: its total and its index.
 	Top bool
-	// Input, unless it is nil, is read whole by every shard.
-	Input []byte
+	// Input, unless it is nil, is read whole by every shard, or with Unread by none.
+	Input  []byte
+	Unread bool
 
 	// The shards that trap, exit with code 3, never end, or run out of memory.
 	Trap, Exit, Loop, OutOfMemory []uint64
@@ -115,7 +116,9 @@ func (j Job) Contract() *contract.Contract {
 		c.Outputs = append(c.Outputs, contract.Output{Name: "top", Type: contract.F64, Length: 2, Reduce: contract.Top, Keep: topKeep})
 	}
 	if j.Input != nil {
-		c.Args = append(c.Args, "read="+inputName)
+		if !j.Unread {
+			c.Args = append(c.Args, "read="+inputName)
+		}
 		content := inputs.FromBytes(j.Input)
 		c.Inputs = []contract.Input{content.Outline(inputName, false)}
 		_, _ = inputs.Describe(c.Inputs, []*inputs.Content{content}) // memory cannot fail to be read

@@ -21,6 +21,8 @@ type Presence struct {
 	Capacity Capacity
 	Platform string
 	Version  string
+	// Cached says that it downloads through its office's cache.
+	Cached bool
 }
 
 // An agent is a worker that has been attached to this leader.
@@ -35,11 +37,13 @@ type agent struct {
 	stoppedAt float64
 	// slots is what it has when it works. Its running leases fill busySlots of them, or could use more.
 	slots, busySlots int
+	aside            int // of its held leases, which wait for a load
 
 	held      []*lease // sent and not answered, in the order that they run
 	owed      []*lease // drawn for it and not sent, in the order that they will be
 	uncounted []*lease // answered, and not yet applied
 	owedWork  float64
+	loads     []load
 
 	// timedSpeed is what its last answers have shown, and speed what it is expected to have now.
 	timedSpeed, speed float64
@@ -107,6 +111,7 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	a := d.agents[w.ID()]
 	if a == nil {
 		a = &agent{Worker: w, slots: 1, stoppedAt: never}
+		d.machines[w.Owner()]++
 		a.timedSpeed, d.agents[w.ID()] = d.recordedSpeed(a), a
 	}
 	hadPaused := a.attached && a.Capacity.Slots == 0
@@ -167,6 +172,9 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 	}
 	if t == nil || !t.counts(drawn) {
 		return false
+	}
+	if w.crew != nil {
+		w.crew.join(a) // an earlier leader let it in
 	}
 	l := d.newLease(a, t, drawn)
 	l.state, l.look, l.ticket = held, d.look(t), draw.TicketID(reported.Ticket)

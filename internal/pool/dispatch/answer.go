@@ -56,6 +56,7 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 	case l != nil:
 		// With an earlier lease's ticket, it may be an answer that was counted before.
 		v.Awaited = l.ticket == draw.TicketID(answer.Lease.Ticket)
+		d.endLoad(a, l.task.work, answer.LongestSeconds)
 		d.clock(l, answer)
 		d.take(l)
 		d.hear(l, v)
@@ -166,7 +167,7 @@ type rest struct {
 
 // mayTake reports whether the agent can be given some of the job now.
 func (d *Dispatcher) mayTake(a *agent, w *work) bool {
-	return a.mayRun(w) && d.now >= w.rests[a.ID()].until
+	return a.mayRun(w) && w.crew.admits(a) && d.now >= w.rests[a.ID()].until
 }
 
 // drop ends a lease that its agent did not see through.

@@ -54,9 +54,10 @@ func (c *census) shareWithin(t *task, work, seconds float64) float64 {
 
 func (d *Dispatcher) refreshCensus() {
 	for _, w := range d.work {
-		r := w.roster
-		if d.now-r.census.takenAt >= max(d.patrolPeriod(w), minCensusLife) || float64(r.census.stale) > censusDrift*float64(len(r.agents)) {
-			d.takeCensus(r)
+		for _, r := range []*roster{d.everyone, w.roster} {
+			if d.now-r.census.takenAt >= max(d.patrolPeriod(w), minCensusLife) || float64(r.census.stale) > censusDrift*float64(len(r.agents)) {
+				d.takeCensus(r)
+			}
 		}
 	}
 }

@@ -64,9 +64,9 @@ type Dispatcher struct {
 	offerChanges int
 	hungry       []*agent // had room when there was nothing for them
 	toFeed       float64  // how many of them are due to be offered fresh work
-	// usualPause is the geometric mean of the fleet's recent pauses.
-	usualPause, pauses float64
-	everyone           *roster
+	usualPause   usual
+	machines     map[uint32]int // that each owner has attached
+	everyone     *roster
 
 	work    []*work // in order of submission
 	running int     // of those jobs
@@ -92,7 +92,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	d := &Dispatcher{
 		ledger: l, tuning: tuning, out: out, random: rand.New(rand.NewChaCha8(seed)),
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
-		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: 60,
+		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, machines: map[uint32]int{},
 	}
 	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
@@ -108,6 +108,10 @@ func (d *Dispatcher) Start(now time.Duration) {
 	for _, r := range d.rosters {
 		d.takeCensus(r)
 	}
+	for _, w := range d.work {
+		d.recruit(w)
+	}
+	d.refreshCensus()
 	d.assessAll()
 	for _, w := range d.work {
 		w.uncut.skipHoles(d.now + ReconnectSeconds)
@@ -181,6 +185,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		if d.now >= w.uncut.rewindAt {
 			w.uncut.rewind()
 		}
+		d.recruit(w)
 		d.retryWaiting(w)
 		d.admitBacklog(w)
 		d.advanceHunts(w)

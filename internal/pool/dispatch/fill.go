@@ -36,7 +36,7 @@ func (d *Dispatcher) fill(a *agent) {
 // hasRoom reports whether the agent should be sent another lease. It needs one for each slot, and
 // enough besides that no slot waits for the network. More would only tie work to it too early.
 func (a *agent) hasRoom() bool {
-	spare := len(a.held) - a.slots
+	spare := len(a.held) - min(a.aside, 2*a.slots) - a.slots
 	if spare <= 0 || spare >= a.slots {
 		return spare <= 0
 	}
@@ -75,7 +75,7 @@ func (a *agent) hasMemoryFor(w *work) bool {
 // nextLease takes what the agent should run next off its list, or makes it. What the agent was drawn for comes
 // first, so that few blocks are ever half done, but for a job's head start while the agent has time to spare.
 func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
-	at := slices.IndexFunc(a.owed, func(l *lease) bool { return a.hasMemoryFor(l.task.work) })
+	at := slices.IndexFunc(a.owed, func(l *lease) bool { return a.isReadyFor(l.task.work) })
 	switch {
 	case at != 0 && !hasRoom:
 		return nil
@@ -103,7 +103,7 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 	d.sortAnalysts()
 	for _, analyst := range d.analysts {
 		for _, w := range analyst.work {
-			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.hasMemoryFor(w) || w.mustAwaitConfirmers(a) {
+			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.isReadyFor(w) || w.mustAwaitConfirmers(a) {
 				continue
 			}
 			wanted, inOrder := w.regionsToCut()

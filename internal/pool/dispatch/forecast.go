@@ -27,10 +27,14 @@ func (t *task) serialShare(slots int) float64 {
 
 // ran returns how long a lease has run. It is negative if the lease has not started.
 func (d *Dispatcher) ran(l *lease) float64 {
-	if l.agent.attached {
-		return min(d.now, l.agent.stoppedAt) - l.startedAt
+	a, until := l.agent, d.now
+	if a.attached {
+		until = min(until, a.stoppedAt)
 	}
-	return d.now - l.startedAt
+	if len(a.loads) > 0 && l.task.work.outlook.shardTime > 0 { // with no time to go by, a long load must seem overdue too
+		until = min(until, max(a.loadingSince(l.task.work), l.sentAt))
+	}
+	return until - l.startedAt
 }
 
 // overdueBy returns how long ago a running lease should have ended at the latest.
@@ -81,16 +85,15 @@ func (d *Dispatcher) remaining(l *lease) float64 {
 	return max(caution*expected-max(ran, 0), lastStretch*max(expected, ran))
 }
 
-// absence returns how much longer an agent should stay paused or away. Most pauses are about
-// as long as the fleet's usual one. Those that outlast it, and most absences, are much longer.
+// absence returns how much longer an agent should stay paused or away.
 func (d *Dispatcher) absence(a *agent) float64 {
 	switch gone := d.now - a.stoppedAt; {
 	case gone < 0:
 		return 0
 	case a.attached:
-		return max(d.usualPause-gone, overdueFactor*(gone-d.usualPause))
+		return d.usualPause.left(gone)
 	default:
-		return max(ReconnectSeconds-gone, overdueFactor*(gone-ReconnectSeconds), gone)
+		return max(usual{seconds: ReconnectSeconds}.left(gone), gone)
 	}
 }
 
@@ -103,7 +106,7 @@ func (d *Dispatcher) firstFreeSlot(a *agent) (seconds, ifUrgent float64) {
 	}
 	seconds, ifUrgent = never, never
 	for _, l := range a.held {
-		if !l.running() {
+		if !l.running() || l.standsAside() {
 			continue
 		}
 		left := d.remaining(l)

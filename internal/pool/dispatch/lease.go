@@ -125,6 +125,9 @@ func (d *Dispatcher) send(l *lease) {
 		at--
 	}
 	a.held = slices.Insert(a.held, at, l)
+	if w := l.task.work; w.crew.mustLoad(a) {
+		d.beginLoad(a, w)
+	}
 	d.startNext(a)
 	d.transmit(l)
 }
@@ -139,7 +142,7 @@ func (d *Dispatcher) transmit(l *lease) {
 // startNext follows the agent as it fills its free slots, as far as its memory goes.
 func (d *Dispatcher) startNext(a *agent) {
 	var booked uint64
-	a.busySlots = 0
+	a.busySlots, a.aside = 0, 0
 	for _, wasRunning := range []bool{true, false} {
 		for _, l := range a.held {
 			if l.running() != wasRunning {
@@ -151,6 +154,10 @@ func (d *Dispatcher) startNext(a *agent) {
 					continue
 				}
 				l.startedAt = min(d.now, a.stoppedAt)
+			}
+			if l.standsAside() {
+				a.aside++
+				continue
 			}
 			a.busySlots, booked = a.busySlots+l.width(), booked+memory*uint64(l.width())
 		}
@@ -166,6 +173,9 @@ func (d *Dispatcher) end(l *lease) {
 	case held:
 		l.charge(min(l.charged, max(0, d.ran(l))*a.speed*float64(l.width())))
 		a.held = without(a.held, l)
+		if l.standsAside() && !slices.ContainsFunc(a.held, func(other *lease) bool { return other.job == l.job }) {
+			a.forgetLoad(l.task.work)
+		}
 		d.startNext(a)
 		d.markHungry(a)
 	case uncounted:

@@ -51,7 +51,7 @@ func (d *Dispatcher) assessAll() {
 
 func (d *Dispatcher) assess(w *work) {
 	census, cost, o := &w.roster.census, w.shardSeconds(), &w.outlook
-	o.shardTime, o.capacity = cost/census.medianSpeed, census.capacity*w.analyst.fraction
+	o.shardTime, o.capacity = cost/census.medianSpeed, min(census.capacity, d.everyone.census.capacity*w.analyst.fraction)
 	w.throughput.update(d.now, o, w.uncut.shards > 0)
 	w.compareRegions()
 

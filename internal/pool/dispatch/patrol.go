@@ -56,11 +56,11 @@ func (d *Dispatcher) visit(a *agent) {
 			if l.task.seconds() == 0 {
 				l.charge(max(l.charged, d.ran(l)*a.speed))
 			}
-			d.rescue(l, absence+d.remaining(l))
+			d.rescue(l, absence+d.loadLeft(a, l.task.work)+d.remaining(l))
 		case l.state != held && l.state != owed:
 		case l.urgent:
 			d.rescue(l, firstIfUrgent+caution*a.expects(l.task))
-		case !d.rescue(l, firstFree+ahead/a.capacity()+caution*a.expects(l.task)):
+		case !d.rescue(l, d.loadLeft(a, l.task.work)+firstFree+ahead/a.capacity()+caution*a.expects(l.task)):
 			ahead += l.work
 		}
 	}

@@ -105,9 +105,7 @@ func (d *Dispatcher) stop(a *agent) { a.stoppedAt = min(a.stoppedAt, d.now) }
 // resume notes that an agent works again. If it had paused, its shards have stood still.
 func (d *Dispatcher) resume(a *agent, hadPaused bool) {
 	if stood := d.now - a.stoppedAt; stood > 0 && hadPaused {
-		const gain = 0.05
-		d.pauses++
-		d.usualPause *= math.Pow(max(stood, latency)/d.usualPause, max(gain, 1/d.pauses))
+		d.usualPause.add(stood)
 		for _, l := range a.held {
 			d.excuse(l, stood)
 		}
@@ -118,19 +116,30 @@ func (d *Dispatcher) resume(a *agent, hadPaused bool) {
 // excuse takes some seconds off a lease's running time. There is a limit, or an
 // agent could keep a lease for ever by pausing or by reporting no progress.
 func (d *Dispatcher) excuse(l *lease, seconds float64) {
-	const pauses = 4
+	const waits = 4
 	if l.running() {
-		seconds = min(seconds, max(pauses*d.usualPause+l.agent.expects(l.task)-l.excused, 0))
+		seconds = min(seconds, max(waits*(d.usualPause.seconds+l.task.work.usualLoad.seconds)+l.agent.expects(l.task)-l.excused, 0))
 		l.startedAt, l.excused = l.startedAt+seconds, l.excused+seconds
 	}
 }
 
-// Progress says that the shards of a worker's lease have run for some seconds in all. It
-// tells a new leader what an adopted lease has done, and the old one what a lost connection hid.
-func (d *Dispatcher) Progress(now time.Duration, id ledger.WorkerID, job uint64, span reduce.Block, seconds float64) {
+// Progress says that the shards of a worker's lease have run for some seconds in all, and whether one waits
+// for data. It tells a new leader what an adopted lease has done, and the old one what a lost connection hid.
+func (d *Dispatcher) Progress(now time.Duration, id ledger.WorkerID, job uint64, span reduce.Block, seconds float64, loading bool) {
 	d.now = now.Seconds()
-	l := find(d.agent(id).held, job, span)
-	if l == nil || !l.running() || !(seconds >= 0) {
+	a := d.agent(id)
+	l := find(a.held, job, span)
+	if l == nil || !(seconds >= 0) {
+		return
+	}
+	if loading {
+		d.beginLoad(a, l.task.work)
+	} else {
+		d.endLoad(a, l.task.work, 0)
+	}
+	d.startNext(a)
+	defer d.fill(a)
+	if !l.running() {
 		return
 	}
 	ran := seconds / float64(l.width())

@@ -26,46 +26,46 @@ const (
 // These shape a job's end. journal/the-tail.md has what each is worth.
 const (
 	// A first vote, whose cost is unknown, must be expected to take at most firstVoteShare of the horizon.
-	firstVoteShare = 0.167
+	firstVoteShare = 0.2
 	// A first vote that is late has firstShare of the time to the deadline, and its confirmation the rest.
 	firstShare = 0.5
 	// A job's head start begins once its uncut shards would take the fleet headStart shard
 	// times. An agent takes part until it owes headStartLoad of the horizon.
-	headStart     = 3.0
-	headStartLoad = 0.6
+	headStart     = 7.0
+	headStartLoad = 0.85
 	// A job within urgentHorizon shard times of its end goes ahead of other jobs.
 	urgentHorizon = 8.0
 	// From fastQuantile to fastestQuantile of the agents are slower than those that get a job's last first votes.
-	fastQuantile    = 0.75
+	fastQuantile    = 0.7
 	fastestQuantile = 0.98
 	// However near the horizon is, a lease has tailFloor shard times.
 	tailFloor = 0.5
 	// A draw looks at up to drawTries agents, so it is likely to find one faster than topQuantile of them.
 	drawTries   = 8
-	topQuantile = 0.95
+	topQuantile = 0.98
 	// Agents have equal chances in a draw, but for those so small that confirming would take over drawLoad of their time.
 	drawLoad = 0.8
 	// A running lease is overdue after this many times its expected time, when
 	// that is known from another run, and when it is only the job's mean.
 	knownSlack   = 1.25
-	unknownSlack = 2.5
+	unknownSlack = 2.0
 	// In those two cases an answer moves its agent's speed this much of the way to what it shows.
 	knownGain   = 0.4
 	unknownGain = 0.2
 	// A lease is moved or copied only to an agent that would need under worthMoving of its remaining time.
-	worthMoving = 0.8
+	worthMoving = 1.0
 	// A confirmer is replaced only if likelyShare of the agents would do so much better.
-	likelyShare = 0.2
+	likelyShare = 0.125
 	// A third vote is worth buying for a run that is lateShardTimes late, or once idleEnough of the slots are idle.
-	lateShardTimes = 1.0
+	lateShardTimes = 2.0
 	idleEnough     = 0.25
 	// A job ends with the latest of many runs, so each is forecast to take caution times what is
 	// expected. One that has done so, but is not overdue, should need lastStretch of that again.
-	caution      = 1.3
-	lastStretch  = 0.4
+	caution      = 1.0
+	lastStretch  = 0.5
 	rarelyLong   = 2.5
 	worthHedging = 2.0
-	reserveRuns  = 1.0
+	reserveRuns  = 0.0
 	firstReserve = 0.0
 	maxLooks     = 16
 	// A job's leases are looked at patrolsPerHorizon times in what is left of it, but at most patrolsPerShard times in a shard's time.

@@ -20,7 +20,9 @@ type work struct {
 	analyst   *analyst
 	roster    *roster // of the agents that may see it
 	survey    survey
+	crew      *crew // whose roster that is, if the job is heavy
 	diskBytes uint64
+	usualLoad usual
 
 	uncut   uncut
 	lastCut float64
@@ -80,6 +82,14 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	d.work = append(d.work, w)
 	d.workByID[w.id] = w
 	d.enlist(w)
+	if isHeavy(w.contract) {
+		w.crew = d.newCrew(w)
+		w.roster = &w.crew.roster
+		if d.started {
+			d.recruit(w)
+		}
+		d.takeCensus(w.roster)
+	}
 	d.anyUncut = true
 	d.assessAll()
 	d.findUnsettled(w)
