@@ -7,13 +7,12 @@ const (
 	minTimings = 8
 	// maxCostSurprise bounds how far one unconfirmed time can move what is expected of other shards.
 	maxCostSurprise = 16
-	// A mean reflects about the last costWindow shards.
-	costWindow = 10_000
 	// A job has at most maxRegions regions, of at least minRegionShards.
 	maxRegions, minRegionShards = 32, 1024
 )
 
-// A mean is the work in a shard, in seconds on a worker of speed 1.
+// A mean is the work in a shard, in seconds on a worker of speed 1. It forgets nothing,
+// since the last times to come in are those of the longest shards.
 type mean struct{ seconds, shards float64 }
 
 func (m *mean) add(seconds, shards float64) {
@@ -21,7 +20,7 @@ func (m *mean) add(seconds, shards float64) {
 		seconds = min(seconds, shards*m.seconds*maxCostSurprise)
 	}
 	m.shards += shards
-	m.seconds += (seconds - shards*m.seconds) / min(m.shards, costWindow+shards)
+	m.seconds += (seconds - shards*m.seconds) / m.shards
 }
 
 // A region is a run of a job's pages. Neighbouring shards often cost alike, as when each is a larger

@@ -20,6 +20,7 @@ const (
 	minOffice = 8
 	// Downloads are let in until they take congested times as long as they have at best.
 	congested = 2
+	minWindow = 32
 	// A load of under minDownload seconds found its data at hand.
 	minDownload = 0.5
 )
@@ -60,7 +61,7 @@ func isHeavy(c *contract.Contract) bool {
 
 func (d *Dispatcher) newCrew(w *work) *crew {
 	key := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Concat([]byte("crew"), d.ledger.Pool().Secret), w.id))
-	return &crew{from: w.roster, key: binary.BigEndian.Uint64(key[:]), members: map[*agent]bool{}, window: minCrew, bestSeconds: never}
+	return &crew{from: w.roster, key: binary.BigEndian.Uint64(key[:]), members: map[*agent]bool{}, window: minWindow, bestSeconds: never}
 }
 
 func (c *crew) rank(id int) float64 {
@@ -101,7 +102,7 @@ func (c *crew) noteLoaded(a *agent, seconds float64) {
 	if c.loads, c.loadSeconds = c.loads+1, c.loadSeconds+seconds; c.loads >= c.window/2 {
 		mean := c.loadSeconds / c.loads
 		c.bestSeconds = min(c.bestSeconds, mean)
-		c.window = max(c.window*congested*c.bestSeconds/mean, minCrew/8)
+		c.window = max(c.window*congested*c.bestSeconds/mean, minWindow)
 		c.loads, c.loadSeconds = 0, 0
 	}
 }
@@ -121,8 +122,17 @@ func (d *Dispatcher) recruit(w *work) {
 	}
 	if w.hasFreshWork() && w.outlook.horizon > 2*w.usualLoad.seconds || len(c.agents) == 0 {
 		c.entitled = max(c.entitled, min(crewFactor*w.analyst.fraction, float64(w.uncut.shards)/crewShards/fleet), minCrew/fleet)
-		c.frontier = max(c.frontier, min(c.frontier+(c.window-float64(len(c.downloading)))/fleet, c.entitled))
+		d.enrolCrew(w)
+		// A crew that its offices have filled starts with few other downloads, which would only slow the caches.
+		room := max(c.window-float64(len(c.downloading)), minCrew-float64(len(c.agents)))
+		c.frontier = max(c.frontier, min(c.frontier+room/fleet, c.entitled))
+		c.window = max(c.window, room)
 	}
+	d.enrolCrew(w)
+}
+
+func (d *Dispatcher) enrolCrew(w *work) {
+	c := w.crew
 	for id, a := range d.agents {
 		rank := c.rank(id)
 		if rank >= c.entitled || a == nil || !a.attached || !inGroup(a.Worker, w) || c.admits(a) || rank >= c.frontier && !d.hasCache(a) {

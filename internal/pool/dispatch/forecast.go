@@ -82,7 +82,7 @@ func (d *Dispatcher) remaining(l *lease) float64 {
 			return lastStretch*ran + overdueFactor*overdue
 		}
 	}
-	return max(caution*expected-max(ran, 0), lastStretch*max(expected, ran))
+	return max(expected-max(ran, 0), lastStretch*max(expected, ran))
 }
 
 // absence returns how much longer an agent should stay paused or away.
@@ -111,7 +111,7 @@ func (d *Dispatcher) firstFreeSlot(a *agent) (seconds, ifUrgent float64) {
 		}
 		left := d.remaining(l)
 		seconds = min(seconds, left)
-		if size := l.span.Size(); !l.urgent && size > 1 && left <= caution*a.expects(l.task) {
+		if size := l.span.Size(); !l.urgent && size > 1 && left <= a.expects(l.task) {
 			left = min(left, l.task.seconds()/float64(size)/a.speed)
 		}
 		ifUrgent = min(ifUrgent, left)
@@ -146,19 +146,24 @@ func (d *Dispatcher) queueOf(a *agent) queue {
 // finish returns in how many seconds the agent would have done some work of a task. It runs the longest of
 // what it is owed first. So a new lease must be in time itself, and must leave all the others in time too.
 func (q *queue) finish(t *task, work float64) float64 {
-	own := caution * work * t.serialShare(q.slots) / q.speed
+	own := work * t.serialShare(q.slots) / q.speed
 	if t.urgent() {
 		return q.waitIfUrgent + own
 	}
 	return q.wait + max(own, (q.owedWork+work)/(q.speed*float64(q.slots)))
 }
 
-// likelySeconds returns the work that a task's unfinished runs suggest: somewhat more than they have done.
+// likelySeconds returns the work to allow for, in a further run of the task. A run that has outlasted its
+// estimate may have met a long shard. And a shard that seemed very short more likely met a fast spell.
 func (d *Dispatcher) likelySeconds(t *task) float64 {
-	seconds := t.seconds()
+	seconds := max(t.seconds(), float64(t.span.Size())*t.work.shardSecondsIn(t.region)/2)
 	for _, l := range t.leases {
-		if l.running() && t.measured == 0 && l.agent.attached {
-			seconds = max(seconds, caution*d.ran(l)*l.agent.speed)
+		if l.running() && l.agent.attached {
+			done := d.ran(l) * l.agent.speed
+			if t.measured > 0 {
+				done = min(done, 2*t.measured)
+			}
+			seconds = max(seconds, done)
 		}
 	}
 	return seconds

@@ -110,18 +110,14 @@ func (t *task) urgent() bool {
 // allowed returns in how many seconds a run of the task must end so as not to hold its job up.
 // It always has as long as one of the fastest agents would take, since a draw is unlikely to do better.
 func (d *Dispatcher) allowed(t *task, work float64) float64 {
-	reserve := reserveRuns
-	if t.firstIndex == 0 && !t.side && !t.work.job.Screening() {
-		reserve += firstReserve
-	}
 	deadline := t.work.outlook.deadline
 	if t.firstIndex == 0 && !t.side && !t.work.job.Screening() {
 		deadline *= firstShare // its confirmation comes after it
 	}
-	return max(deadline-reserve*t.atBest(work), t.atBest(work)) + latency
+	return max(deadline, t.atBest(work)) + latency
 }
 
 func (t *task) atBest(work float64) float64 {
 	census := &t.work.roster.census
-	return caution * work * t.serialShare(int(census.meanSlots)) / census.topSpeed
+	return work * t.serialShare(int(census.meanSlots)) / census.topSpeed
 }

@@ -13,6 +13,8 @@ const (
 	maxSpeedSurprise = 4
 	// No agent is believed to be over maxSpeedRatio times as fast as the median.
 	maxSpeedRatio = 16
+	// The typical cost follows about the last typicalWindow answers.
+	typicalWindow = 1000
 	// An agent in doubt is taken to be doubtFactor times as slow.
 	doubtFactor = 8
 )
@@ -52,7 +54,7 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 		return
 	}
 	if mean := t.seconds(); mean > 0 {
-		w.costs.typical *= math.Pow(seconds*speed/mean/w.costs.typical, 1/min(w.costs.all.shards+1, costWindow/8))
+		w.costs.typical *= math.Pow(seconds*speed/mean/w.costs.typical, 1/min(w.costs.all.shards+1, typicalWindow))
 	}
 	w.costs.all.add(seconds*speed, shards)
 	if t.scout {

@@ -26,13 +26,13 @@ const (
 // These shape a job's end. journal/the-tail.md has what each is worth.
 const (
 	// A first vote, whose cost is unknown, must be expected to take at most firstVoteShare of the horizon.
-	firstVoteShare = 0.2
+	firstVoteShare = 0.18
 	// A first vote that is late has firstShare of the time to the deadline, and its confirmation the rest.
 	firstShare = 0.5
 	// A job's head start begins once its uncut shards would take the fleet headStart shard
 	// times. An agent takes part until it owes headStartLoad of the horizon.
-	headStart     = 7.0
-	headStartLoad = 0.85
+	headStart     = 6.0
+	headStartLoad = 0.8
 	// A job within urgentHorizon shard times of its end goes ahead of other jobs.
 	urgentHorizon = 8.0
 	// From fastQuantile to fastestQuantile of the agents are slower than those that get a job's last first votes.
@@ -57,18 +57,15 @@ const (
 	// A confirmer is replaced only if likelyShare of the agents would do so much better.
 	likelyShare = 0.125
 	// A third vote is worth buying for a run that is lateShardTimes late, or once idleEnough of the slots are idle.
-	lateShardTimes = 2.0
-	idleEnough     = 0.25
+	lateShardTimes = 1.5
+	idleEnough     = 0.12
 	// A job ends with the latest of many runs, so each is forecast to take caution times what is
 	// expected. One that has done so, but is not overdue, should need lastStretch of that again.
-	caution      = 1.0
 	lastStretch  = 0.5
 	rarelyLong   = 2.5
 	worthHedging = 2.0
-	reserveRuns  = 0.0
-	firstReserve = 0.0
 	maxLooks     = 16
 	// A job's leases are looked at patrolsPerHorizon times in what is left of it, but at most patrolsPerShard times in a shard's time.
 	patrolsPerHorizon = 6.0
-	patrolsPerShard   = 6.0
+	patrolsPerShard   = 8.0
 )
