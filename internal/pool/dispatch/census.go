@@ -86,7 +86,11 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		logOverRecord += math.Log(a.timedSpeed / d.recordedSpeed(a))
 		idle += max(a.slots-a.busySlots, 0)
 		if i*censusQueues/sample != (i+1)*censusQueues/sample {
-			c.queues = append(c.queues, d.queueOf(a))
+			q := d.queueOf(a)
+			if d.stalled(a) {
+				q.wait, q.waitIfUrgent = never, never
+			}
+			c.queues = append(c.queues, q)
 		}
 	}
 	slices.Sort(speeds)

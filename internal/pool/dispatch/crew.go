@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -14,7 +15,7 @@ const (
 	// A job has a crew if its inputs come to heavyBytes. It starts with minCrew agents, which in a small pool is all of them.
 	heavyBytes, minCrew = 32 << 20, 256
 	// A crew has crewFactor times the job's share of the agents, so that nearly every agent is in
-	// one. But each member should get crewShards shards for its download.
+	// one. But each member should get crewShards shards, or twice as much work as its download takes.
 	crewFactor, crewShards = 4, 8
 	// An owner with minOffice machines is believed when they say that they have a cache.
 	minOffice = 8
@@ -96,7 +97,12 @@ func (c *crew) noteLoaded(a *agent, seconds float64) {
 	}
 	c.join(a)
 	c.members[a] = true
-	if seconds < minDownload || !slices.Contains(c.downloading, a) {
+	at := slices.Index(c.downloading, a)
+	if at < 0 {
+		return
+	}
+	if c.downloading = slices.Delete(c.downloading, at, at+1); seconds < minDownload {
+		c.window++
 		return
 	}
 	if c.loads, c.loadSeconds = c.loads+1, c.loadSeconds+seconds; c.loads >= c.window/2 {
@@ -113,7 +119,7 @@ func (d *Dispatcher) recruit(w *work) {
 	if c == nil || d.now < c.recruitAt {
 		return
 	}
-	c.recruitAt = d.now + max(w.usualLoad.seconds/8, retryInterval)
+	c.recruitAt = d.now + max(w.usualLoad.seconds/8, minDownload/2)
 	c.downloading = slices.DeleteFunc(c.downloading, func(a *agent) bool { return !a.attached || a.loadingSince(w) == never })
 
 	fleet := float64(len(c.from.agents))
@@ -121,7 +127,7 @@ func (d *Dispatcher) recruit(w *work) {
 		c.entitled, c.frontier = 2*c.entitled+1/max(fleet, 1), 2*c.frontier+minCrew/max(fleet, 1) // it may lack an owner or a class
 	}
 	if w.hasFreshWork() && w.outlook.horizon > 2*w.usualLoad.seconds || len(c.agents) == 0 {
-		c.entitled = max(c.entitled, min(crewFactor*w.analyst.fraction, float64(w.uncut.shards)/crewShards/fleet), minCrew/fleet)
+		c.entitled = max(c.entitled, min(crewFactor*w.analyst.fraction, d.worthLoading(w)/fleet), minCrew/fleet)
 		d.enrolCrew(w)
 		// A crew that its offices have filled starts with few other downloads, which would only slow the caches.
 		room := max(c.window-float64(len(c.downloading)), minCrew-float64(len(c.agents)))
@@ -129,6 +135,17 @@ func (d *Dispatcher) recruit(w *work) {
 		c.window = max(c.window, room)
 	}
 	d.enrolCrew(w)
+}
+
+// worthLoading returns how many agents could earn their downloads from the job's uncut shards.
+func (d *Dispatcher) worthLoading(w *work) float64 {
+	agents, load := float64(w.uncut.shards)/crewShards, w.usualLoad.seconds
+	if load == 0 {
+		return agents
+	}
+	// Until a shard has ended, it is at least as long as the first have run.
+	shardTime := cmp.Or(w.outlook.shardTime, d.now-w.began-load)
+	return max(agents, float64(w.uncut.shards)*shardTime/load)
 }
 
 func (d *Dispatcher) enrolCrew(w *work) {

@@ -53,8 +53,10 @@ type Dispatcher struct {
 	// Times are in seconds.
 	now, lastTick, ledSince float64
 	// stride is the time since the last tick, but grows only gradually: a late tick must not make the next one later.
-	stride  float64
-	started bool
+	stride float64
+	// steps counts the looks at leases. The patrol that is under way stops at stepLimit.
+	steps, stepLimit float64
+	started          bool
 
 	agents   []*agent           // by worker id
 	rosters  map[string]*roster // of attached agents, by group; "" has them all
@@ -92,7 +94,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	d := &Dispatcher{
 		ledger: l, tuning: tuning, out: out, random: rand.New(rand.NewChaCha8(seed)),
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
-		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, machines: map[uint32]int{},
+		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, machines: map[uint32]int{}, stepLimit: never,
 	}
 	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
@@ -190,7 +192,8 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		d.admitBacklog(w)
 		d.advanceHunts(w)
 		d.giveUpIfHopeless(w)
-		d.patrol(w, elapsed, int(steps*max(float64(len(w.tasks))/float64(max(tasks, 1)), 1/float64(len(d.work))))+1)
+		// Half the steps are shared equally, so that a large job leaves a small one its part.
+		d.patrol(w, elapsed, steps/2*(float64(len(w.tasks))/float64(max(tasks, 1))+1/float64(len(d.work))))
 		if w.hasFreshWork() {
 			feedPeriod = min(feedPeriod, max(w.outlook.shardTime/patrolsPerShard, retryInterval))
 		}
@@ -200,7 +203,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	}
 	d.anyUncut = feedPeriod != never
 	d.toFeed = min(d.toFeed+float64(len(d.hungry))*elapsed/feedPeriod, float64(len(d.hungry)))
-	d.feedHungry(int(steps/max(d.everyone.census.meanSlots, 1)) + 1)
+	d.feedHungry(int(leasesPerSecond*d.stride/max(d.everyone.census.meanSlots, 1)) + 1)
 	if len(d.droppedBy) > 0 {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy}}})
 		d.droppedBy = nil

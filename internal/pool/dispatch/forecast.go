@@ -1,6 +1,9 @@
 package dispatch
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// A lease of unknown cost is overdue within maxBlindPatience seconds, and past that
@@ -85,6 +88,12 @@ func (d *Dispatcher) remaining(l *lease) float64 {
 	return max(expected-max(ran, 0), lastStretch*max(expected, ran))
 }
 
+// stalled reports whether the agent has stopped answering: it is full, and all that it runs is overdue.
+func (d *Dispatcher) stalled(a *agent) bool {
+	inTime := func(l *lease) bool { return l.running() && d.overdueBy(l, a.expects(l.task)) <= 0 }
+	return a.busySlots >= a.slots && !slices.ContainsFunc(a.held, inTime)
+}
+
 // absence returns how much longer an agent should stay paused or away.
 func (d *Dispatcher) absence(a *agent) float64 {
 	switch gone := d.now - a.stoppedAt; {
@@ -128,6 +137,7 @@ type queue struct {
 }
 
 func (d *Dispatcher) queueOf(a *agent) queue {
+	d.steps += float64(4 + 2*len(a.held))
 	q := queue{owedWork: a.owedWork, speed: a.speed, slots: a.slots}
 	q.wait, q.waitIfUrgent = d.firstFreeSlot(a)
 	for _, l := range a.held {

@@ -65,7 +65,12 @@ func (d *Dispatcher) assess(w *work) {
 	default:
 		o.horizon = d.secondsLeft(w) / o.capacity
 	}
-	o.deadline = min(max(o.horizon/w.throughput.share, tailFloor*o.shardTime), maxWait*max(o.shardTime, 1))
+	least := tailFloor * o.shardTime
+	if d.running > 1 && census.idleShare < idleEnough {
+		// Copies would take the place of other jobs' work, so a job that has taken long can take a little longer.
+		least = max(least, (d.now-w.began-urgentHorizon*o.shardTime)/2)
+	}
+	o.deadline = min(max(o.horizon/w.throughput.share, least), maxWait*max(o.shardTime, 1))
 	if cost == 0 {
 		o.deadline = 0 // it may be a tiny job, and has drawn for only a few blocks
 	}

@@ -4,6 +4,8 @@ import "slices"
 
 const (
 	minPatrolPeriod = 0.02
+	// A visit that has begun may take stepsToFinish more than its patrol has left.
+	stepsToFinish = 4096
 	// valuePatience is how many seconds an answer may take to be counted, with its value.
 	valuePatience = 10
 )
@@ -21,12 +23,15 @@ func (d *Dispatcher) patrolPeriod(w *work) float64 {
 }
 
 // patrol goes round a job's tasks, and visits the agents that have them. That takes the place of a timer for each lease.
-func (d *Dispatcher) patrol(w *work, elapsed float64, maxSteps int) {
+func (d *Dispatcher) patrol(w *work, elapsed float64, maxSteps float64) {
 	period, all := d.patrolPeriod(w), float64(len(w.tasks))
-	w.patrolDebt = min(w.patrolDebt+all*elapsed/period, all, float64(maxSteps))
-	for ; w.patrolDebt >= 1 && len(w.tasks) > 0; w.patrolDebt-- {
+	w.patrolDebt = min(w.patrolDebt+all*elapsed/period, all)
+	d.stepLimit = d.steps + maxSteps
+	defer func() { d.stepLimit = never }()
+	for ; w.patrolDebt >= 1 && len(w.tasks) > 0 && d.steps <= d.stepLimit; w.patrolDebt-- {
 		w.patrolNext = (w.patrolNext + 1) % len(w.tasks)
 		t := w.tasks[w.patrolNext]
+		d.steps++
 		for i := 0; i < len(t.leases); i++ {
 			if a := t.leases[i].agent; d.now-a.visitedAt >= period*0.9 {
 				d.visit(a)
@@ -51,7 +56,7 @@ func (d *Dispatcher) visit(a *agent) {
 	absence, ahead := d.absence(a), 0.0
 	firstFree, firstIfUrgent := d.firstFreeSlot(a)
 	for _, l := range line {
-		switch {
+		switch d.steps++; {
 		case l.running():
 			if l.task.seconds() == 0 {
 				l.charge(max(l.charged, d.ran(l)*a.speed))
@@ -85,11 +90,10 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	case finish <= d.allowed(t, work):
 		return false
 	}
-	if l.late {
+	if l.late || d.steps > d.stepLimit+stepsToFinish {
 		return false
 	}
-	// A draw in vain costs looks. When the whole fleet is late, as behind a slow leader, all would be.
-	worthwhile := worthMoving*finish - latency/2
+	worthwhile := finish - latency/2
 	if l.running() && t.runsAreCheap(work) && !d.hasSpare(t) {
 		worthwhile *= worthHedging
 	}
@@ -126,12 +130,14 @@ func (d *Dispatcher) hasSpare(t *task) bool {
 	})
 }
 
-func (d *Dispatcher) worthADraw(t *task, work, finish, worthwhile float64) bool {
-	census := &t.work.roster.census
-	if t.firstIndex == 0 {
-		return census.shareWithin(t, work, worthwhile) > 0
+// worthADraw reports whether a draw is likely to find an agent that would end a run of the task within some seconds.
+// One in vain costs looks. When the whole fleet is late, as behind a slow leader, all would be.
+func (d *Dispatcher) worthADraw(t *task, work, finish, within float64) bool {
+	share := t.work.roster.census.shareWithin(t, work, within)
+	if t.firstIndex == 0 || len(t.passedOver) > 0 && t.runsAreCheap(work) {
+		return share > 0
 	}
-	return (d.affordsLook(t) || finish > d.worthAThirdVote(t, work)) && census.shareWithin(t, work, worthwhile) >= likelyShare || len(t.passedOver) > 0 && t.runsAreCheap(work)
+	return share*float64(drawTries) >= 1 && (d.affordsLook(t) || finish > d.worthAThirdVote(t, work))
 }
 
 // dropIfAbandoned ends a side task whose agent has gone. Nobody else is drawn for it.

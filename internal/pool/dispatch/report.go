@@ -84,6 +84,15 @@ func (d *Dispatcher) Waiting(job uint64) string {
 		return ""
 	}
 
+	// The search takes a millisecond on a large fleet, and every open web page asks.
+	if d.now >= w.waitsUntil || len(w.roster.agents) < censusSample {
+		w.waitsFor, w.waitsUntil = d.findWhyWaiting(w), d.now+1
+	}
+	return w.waitsFor
+}
+
+func (d *Dispatcher) findWhyWaiting(w *work) string {
+	j := w.job
 	if why := d.waitsForVoters(w); why != "" {
 		return why
 	}

@@ -17,8 +17,10 @@ const (
 	latency = 0.04
 	// ReconnectSeconds is how long an agent may need to come back when its gateway has gone.
 	ReconnectSeconds = 3
-	// stepsPerSecond keeps patrols and offers of work to a small part of one core each, however large the fleet.
-	stepsPerSecond = 300_000
+	// stepsPerSecond keeps patrols and rescues to a part of one core, however large or late the fleet. A step is a look at one lease.
+	stepsPerSecond = 3_000_000
+	// leasesPerSecond does the same for offers of fresh work to idle agents.
+	leasesPerSecond = 300_000
 	// uncountedPerSlot bounds an agent's answers on their way to disk, so an overloaded pool slows its agents.
 	uncountedPerSlot = 4
 )
@@ -52,10 +54,6 @@ const (
 	// In those two cases an answer moves its agent's speed this much of the way to what it shows.
 	knownGain   = 0.4
 	unknownGain = 0.2
-	// A lease is moved or copied only to an agent that would need under worthMoving of its remaining time.
-	worthMoving = 1.0
-	// A confirmer is replaced only if likelyShare of the agents would do so much better.
-	likelyShare = 0.125
 	// A third vote is worth buying for a run that is lateShardTimes late, or once idleEnough of the slots are idle.
 	lateShardTimes = 1.5
 	idleEnough     = 0.12

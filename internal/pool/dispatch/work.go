@@ -24,11 +24,11 @@ type work struct {
 	diskBytes uint64
 	usualLoad usual
 
-	uncut   uncut
-	lastCut float64
-	cuts    int
-	tasks   []*task
-	byStart map[uint64]*task // leaves out side tasks
+	uncut          uncut
+	began, lastCut float64
+	cuts           int
+	tasks          []*task
+	byStart        map[uint64]*task // leaves out side tasks
 	// unconfirmed is the shards of its tasks that have a first vote.
 	unconfirmed int64
 
@@ -47,7 +47,10 @@ type work struct {
 	// waiting holds tasks for which nobody could be drawn. No draw is tried before retryAt.
 	waiting []*task
 	retryAt float64
-	rests   map[ledger.WorkerID]rest
+	// waitsFor is what it was last found to wait for, which is good until waitsUntil.
+	waitsFor   string
+	waitsUntil float64
+	rests      map[ledger.WorkerID]rest
 
 	known    reduce.Block // the last block accepted, for workers on probation
 	hunts    []*hunt
@@ -73,7 +76,7 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 }
 
 func (d *Dispatcher) addWork(j *ledger.Job) *work {
-	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: map[uint64]*task{}, uncut: findUncut(j), lastCut: d.now, roster: d.roster(j.Order().Group)}
+	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: map[uint64]*task{}, uncut: findUncut(j), began: d.now, lastCut: d.now, roster: d.roster(j.Order().Group)}
 	w.confinedTo = math.MaxUint64
 	w.rests = map[ledger.WorkerID]rest{}
 	w.throughput = throughput{share: 1, since: d.now}
