@@ -28,10 +28,8 @@ type census struct {
 	speeds       []float64 // sorted
 	// The speeds of an ordinary agent, and of the fastest that a draw is likely to find.
 	medianSpeed, topSpeed float64
-	// overRecord is the geometric mean of their speeds over those in the ledger.
-	overRecord float64
-	queues     []queue
-	idleShare  float64 // of the slots
+	queues                []queue
+	idleShare             float64 // of the slots
 	// dominant is an owner with most of the capacity, if hasDominant is set. The others cannot keep up with its first votes.
 	dominant    uint32
 	hasDominant bool
@@ -67,7 +65,6 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	sample := min(len(r.agents), censusSample)
 	standsFor := float64(len(r.agents)) / float64(sample)
 	var speeds []float64
-	var logOverRecord float64
 	slots, idle, trusted, owners := 0, 0, 0, map[uint32]float64{}
 	for i := range sample {
 		// One at random from each stretch of the roster: a fixed stride could fall in step with how machines were enrolled.
@@ -83,7 +80,6 @@ func (d *Dispatcher) takeCensus(r *roster) {
 			trusted++
 		}
 		speeds = append(speeds, a.timedSpeed)
-		logOverRecord += math.Log(a.timedSpeed / d.recordedSpeed(a))
 		idle += max(a.slots-a.busySlots, 0)
 		if i*censusQueues/sample != (i+1)*censusQueues/sample {
 			q := d.queueOf(a)
@@ -101,7 +97,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	}
 	working := float64(max(len(speeds), 1))
 	c.slots, c.meanSlots = int(float64(slots)*float64(len(r.agents))/float64(max(sample, 1))), max(float64(slots)/working, 1)
-	c.trustedShare, c.overRecord = float64(trusted)/working, math.Exp(logOverRecord/working)
+	c.trustedShare = float64(trusted) / working
 	c.speeds, c.medianSpeed, c.topSpeed = speeds, quantile(speeds, 0.5), quantile(speeds, topQuantile)
 	c.idleShare = float64(idle) / float64(max(slots, 1))
 	r.census = c

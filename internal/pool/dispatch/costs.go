@@ -39,8 +39,6 @@ type region struct {
 type costs struct {
 	all     mean
 	regions []region
-	// typical is the median block's work, as a share of its mean. A few long shards make it less than 1.
-	typical float64
 	// uneven says that the regions differ by more than chance. dearest is the dearest that has uncut shards.
 	uneven  bool
 	dearest int

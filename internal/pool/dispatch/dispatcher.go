@@ -66,9 +66,11 @@ type Dispatcher struct {
 	offerChanges int
 	hungry       []*agent // had room when there was nothing for them
 	toFeed       float64  // how many of them are due to be offered fresh work
-	usualPause   usual
-	machines     map[uint32]int // that each owner has attached
-	everyone     *roster
+	// The errors, in doublings, that all answers have lately had in common: with a known cost, and with only a mean.
+	knownBias, unknownBias float64
+	usualPause             usual
+	machines               map[uint32]int // that each owner has attached
+	everyone               *roster
 
 	work    []*work // in order of submission
 	running int     // of those jobs

@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// One answer can seem at most maxSpeedSurprise times as fast or as slow as was expected.
-	maxSpeedSurprise = 4
+	// One answer can seem at most maxSpeedSurprise doublings faster or slower than was expected.
+	maxSpeedSurprise = 2
+	// A bias follows one answer for each biasWindow agents, and at least as many.
+	biasWindow = 16
 	// No agent is believed to be over maxSpeedRatio times as fast as the median.
 	maxSpeedRatio = 16
-	// The typical cost follows about the last typicalWindow answers.
-	typicalWindow = 1000
 	// An agent in doubt is taken to be doubtFactor times as slow.
 	doubtFactor = 8
 )
@@ -43,18 +43,15 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 	speed := a.speed
 	switch {
 	case t.measured > 0:
-		d.learnSpeed(a, t.measured/seconds, knownGain)
+		d.learnSpeed(a, t.measured/seconds, knownGain, &d.knownBias)
 	case t.seconds() > 0 && w.costs.all.shards >= float64(min(w.roster.census.slots, len(w.tasks))):
 		// Sooner, the mean would be that of the cheapest shards, which come in first.
-		d.learnSpeed(a, w.costs.typical*t.seconds()/seconds, min(unknownGain*math.Sqrt(shards), knownGain))
+		d.learnSpeed(a, t.seconds()/seconds, min(unknownGain*math.Sqrt(shards), knownGain), &d.unknownBias)
 	}
 	work := seconds * a.speed
 	l.charge(work)
 	if t.side || t.measured > 0 {
 		return
-	}
-	if mean := t.seconds(); mean > 0 {
-		w.costs.typical *= math.Pow(seconds*speed/mean/w.costs.typical, 1/min(w.costs.all.shards+1, typicalWindow))
 	}
 	w.costs.all.add(seconds*speed, shards)
 	if t.scout {
@@ -71,12 +68,15 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 	}
 }
 
-// learnSpeed moves an agent's speed part of the way to what one answer has shown. Speeds are learnt
-// from costs and costs from speeds, so all would grow together if they were not held to the ledger's.
-func (d *Dispatcher) learnSpeed(a *agent, shown, gain float64) {
-	shown /= d.everyone.census.overRecord
-	surprise := max(1.0/maxSpeedSurprise, min(shown/a.timedSpeed, maxSpeedSurprise))
-	a.timedSpeed = min(a.timedSpeed*math.Pow(surprise, gain), maxSpeedRatio*d.everyone.census.medianSpeed)
+// learnSpeed moves an agent's speed part of the way to what one answer has shown.
+//
+// What all agents seem to show alike is an error in the costs, and is left out. Most shards are
+// shorter than the mean, for example, and the last to be confirmed are those that were thought
+// shortest. Speeds and costs are learnt from each other, so such a bias would feed on itself.
+func (d *Dispatcher) learnSpeed(a *agent, shown, gain float64, bias *float64) {
+	surprise := max(-maxSpeedSurprise, min(math.Log2(shown/a.timedSpeed)-*bias, maxSpeedSurprise))
+	*bias += surprise / float64(biasWindow+len(d.everyone.agents)/biasWindow)
+	a.timedSpeed = min(a.timedSpeed*math.Exp2(gain*surprise), maxSpeedRatio*d.everyone.census.medianSpeed)
 	a.speed = a.timedSpeed
 }
 

@@ -80,7 +80,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	w.confinedTo = math.MaxUint64
 	w.rests = map[ledger.WorkerID]rest{}
 	w.throughput = throughput{share: 1, since: d.now}
-	w.costs = costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, typical: 1, regions: make([]region, len(w.uncut.regions))}
+	w.costs = costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, regions: make([]region, len(w.uncut.regions))}
 	w.diskBytes = d.ledger.DiskNeeded(j)
 	d.work = append(d.work, w)
 	d.workByID[w.id] = w
