@@ -28,6 +28,7 @@ type Presence struct {
 // An agent is a worker that has been attached to this leader.
 type agent struct {
 	*ledger.Worker
+	owner uint32 // its worker's, which draws would otherwise fetch from far away in memory
 	Presence
 	offer     offer
 	isArbiter bool
@@ -55,6 +56,9 @@ type agent struct {
 	// exposed is set once a hunt has shown it to repeat another's lie, which needs no second hunt.
 	exposed bool
 }
+
+// Owner returns the number of whoever answers for the agent.
+func (a *agent) Owner() uint32 { return a.owner }
 
 // A roster lists agents so that one can be picked at random.
 type roster struct {
@@ -110,7 +114,7 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	}
 	a := d.agents[w.ID()]
 	if a == nil {
-		a = &agent{Worker: w, slots: 1, stoppedAt: never}
+		a = &agent{Worker: w, owner: w.Owner(), slots: 1, stoppedAt: never}
 		d.machines[w.Owner()]++
 		a.timedSpeed, d.agents[w.ID()] = d.recordedSpeed(a), a
 	}

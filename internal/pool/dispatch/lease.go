@@ -24,22 +24,15 @@ type lease struct {
 	job  uint64
 	span reduce.Block
 
-	task   *task
-	agent  *agent
-	drawn  draw.Purpose
-	ticket draw.TicketID // of the last that it was sent with
-	look   int           // its agent's place among those that its task's draws have looked at
-	state  leaseState
-	urgent bool
-
-	// work is what its task was expected to be when it joined the agent's line.
-	work   float64
-	sentAt float64
+	task  *task
+	agent *agent
 	// startedAt is when a slot came free for it, or never, and then when it was answered.
 	// It moves on by the time that the lease has stood still, which excused adds up.
-	startedAt, excused float64
-	// seconds is how long its shards took in all.
-	seconds float32
+	startedAt float64
+	// work is what its task was expected to be when it joined the agent's line.
+	work   float64
+	state  leaseState
+	urgent bool
 	// adopted is set if it was running before this leader knew of it.
 	adopted bool
 	// restarted is set once its agent has lost it, and got its full time anew. That
@@ -49,8 +42,15 @@ type lease struct {
 	// late: otherwise two agents could keep a task from all others, by letting go and claiming it in turn.
 	reclaimed bool
 	// late is set once another lease has been drawn to take its place.
-	late    bool
-	charged float64 // to its analyst's share
+	late bool
+
+	drawn  draw.Purpose
+	ticket draw.TicketID // of the last that it was sent with
+	// seconds is how long its shards took in all.
+	seconds         float32
+	look            int // its agent's place among those that its task's draws have looked at
+	sentAt, excused float64
+	charged         float64 // to its analyst's share
 }
 
 func (l *lease) running() bool { return l.state == held && l.startedAt != never }

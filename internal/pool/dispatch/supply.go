@@ -187,7 +187,7 @@ func (d *Dispatcher) anyEligible(t *task, urn draw.Urn[*agent]) (fallback *agent
 
 // holdsTwinOf reports whether the agent has the task's block under another task. One of the two would be a side task.
 func (a *agent) holdsTwinOf(t *task) bool {
-	return (t.side || t.work.hasSideTasks()) && a.hasLease(t.work.id, t.span)
+	return (t.side || t.work.sideSpans[t.span] > 0) && a.hasLease(t.work.id, t.span)
 }
 
 // preferred reports whether drawing the agent would waste no run.

@@ -90,11 +90,11 @@ func (w *work) taskAt(span reduce.Block) *task {
 	return nil
 }
 
-// hasSideTasks reports whether two of the job's tasks may have the same span.
-func (w *work) hasSideTasks() bool { return len(w.tasks) > len(w.byStart) }
-
 func (w *work) list(t *task) *task {
 	t.work, t.place, t.leases, t.barred = w, len(w.tasks), t.leaseSpace[:0], t.barredSpace[:0]
+	if t.side {
+		w.sideSpans[t.span]++
+	}
 	t.region, w.tasks = w.regionOf(t.span), append(w.tasks, t)
 	return t
 }
@@ -117,6 +117,8 @@ func (w *work) removeTask(t *task) {
 	w.tasks, t.place = w.tasks[:len(w.tasks)-1], -1
 	if !t.side {
 		delete(w.byStart, t.span.Start)
+	} else if w.sideSpans[t.span]--; w.sideSpans[t.span] == 0 {
+		delete(w.sideSpans, t.span)
 	}
 	if t.fromBacklog {
 		w.backlog.open--

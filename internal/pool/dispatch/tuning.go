@@ -33,7 +33,7 @@ const (
 	firstShare = 0.5
 	// A job's head start begins once its uncut shards would take the fleet headStart shard
 	// times. An agent takes part until it owes headStartLoad of the horizon.
-	headStart     = 6.0
+	headStart     = 4.5
 	headStartLoad = 0.8
 	// A job within urgentHorizon shard times of its end goes ahead of other jobs.
 	urgentHorizon = 8.0
