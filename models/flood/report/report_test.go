@@ -139,6 +139,16 @@ func TestTwoYearsWithoutLoss(t *testing.T) {
 	}
 }
 
+func TestTablesSayWhenLossesAreCentral(t *testing.T) {
+	t.Parallel()
+	file := write(t, run(t, brook.New().Replace("study.toml", "seed", "uncertainty = false\nseed")))
+	for _, name := range []string{"palt.csv", "ept.csv"} {
+		if table := file("scenarios/baseline/" + name); strings.Count(table, "\n1,1,") != strings.Count(table, "\n")-1 {
+			t.Error(table)
+		}
+	}
+}
+
 func TestMoney(t *testing.T) {
 	usd := report.Money("USD")
 	for got, want := range map[string]string{

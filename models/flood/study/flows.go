@@ -126,10 +126,8 @@ func (l *loader) gauge() (sim.Gauge, error) {
 	default:
 		return gauge, fmt.Errorf(`flows.distribution is %q, but must be "log-pearson-3" or "gev"`, f.Distribution)
 	}
-	if gauge.Years = f.RecordYears; gauge.Years != 0 {
-		if f.Peaks != "" {
-			return gauge, errors.New("flows.record_years is for a distribution given by its parameters; the peaks say their own number")
-		}
+	if f.RecordYears != 0 && f.Peaks == "" { // peaks say their own number
+		gauge.Years = f.RecordYears
 		if err := checkBounds(bound{"flows.record_years", float64(gauge.Years), minPeaks, maxRecordYears}); err != nil {
 			return gauge, err
 		}
