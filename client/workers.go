@@ -103,7 +103,7 @@ func (c *Client) Unban(ctx context.Context, id uint32) (Worker, error) {
 	return call[Worker](ctx, c, request{method: http.MethodDelete, path: fmt.Sprintf("/workers/%d/ban", id)})
 }
 
-// Vouch says that the operator answers for a worker. Its later votes settle disputes, and serve jobs that ask for them.
+// Vouch says that the operator answers for a worker. Its votes settle disputes, and serve jobs that ask for them.
 func (c *Client) Vouch(ctx context.Context, id uint32) (Worker, error) {
 	return call[Worker](ctx, c, request{method: http.MethodPut, path: fmt.Sprintf("/workers/%d/vouch", id)})
 }

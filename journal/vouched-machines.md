@@ -24,4 +24,7 @@ If the dispatcher merely preferred vouched machines for disputes, a slow one wou
 after all. If the ledger demanded one, a pool whose vouched machine was switched off would stop. So each vote records whether a vouched machine was at hand,
 and a contested block waits only while the latest vote says so.
 
-Vouching is recorded in each vote as it is cast. Withdrawing it changes no old block, and a ban is the way to do that.
+## What we got wrong
+
+At first only votes that were cast while a machine was vouched for counted as vouched. A job on a real pool then waited for good: the operator
+vouched for a machine that had already voted on some of its blocks, and a machine votes only once. Vouching now covers earlier votes too.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
@@ -70,4 +71,15 @@ func TestAJobWaitsForTheVouchedVotesThatItAsksFor(t *testing.T) {
 	t.Cleanup(must(fleet.Start(t.Context(), fleet.Config{Profile: paced(1, 0), Invite: must(pki.ParseInvite(word)), Salt: []byte(word)})).Stop)
 	p.analyst.sealsRightly(p.analyst.job("submit", path).ID, path)
 	contains(t, p.operator.run("audit-log"), "vouched for worker 1", "stopped vouching", "vouched for its machines")
+}
+
+func TestAClassWithABugNeverConfirmsItself(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	profile := paced(24, 5*time.Millisecond)
+	profile.Platforms, profile.Liars = 8, []fleet.Liars{{Kind: fleet.SameBug, Share: 0.2, Rate: 0.01, OnePlatform: true}}
+	p.join(profile, "")
+	path := writeJob(t, kernels.Job{Shards: 1000})
+	if job := p.analyst.sealsRightly(p.analyst.job("submit", path).ID, path); job.OneClassShards > 0 {
+		t.Errorf("%d shards rest on one class", job.OneClassShards)
+	}
 }

@@ -101,6 +101,7 @@ func TestPlottersWinNothingAgainstVouchedVotes(t *testing.T) {
 	t.Parallel()
 	trial := trialOf(Standard, fleet.Plotter, 0.4)
 	trial.Agents, trial.Shards = 50, 600
+	trial.Tactics.Open = 1 // with many open, those who win one gamble are caught backing another
 	if risk := riskOf(t, trial, 8); risk.Wrong == 0 {
 		t.Errorf("they spoil nothing without, so the trial shows nothing: %+v", risk)
 	}

@@ -26,7 +26,7 @@ func (l *Ledger) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vot
 		votes = append(votes, quorum.Vote{
 			Answer: v.Answer, Owner: l.voter(v).Owner(), Void: !l.stands(v), Trusted: v.Trusted,
 			Index: v.Index, Drawn: v.Drawn, Looks: j.looksOf(v), Chances: l.chancesLeft(j, v),
-			Class: v.Class, Dominant: v.Dominant || v.Class == 0, Vouched: v.Vouched, ArbiterAtHand: v.ArbiterAtHand,
+			Class: v.Class, Dominant: v.Dominant || v.Class == 0, Vouched: v.Vouched || l.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
 		})
 	}
 	return votes

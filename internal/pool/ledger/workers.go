@@ -143,14 +143,18 @@ func (l *Ledger) ban(ban *schema.Ban) error {
 	return nil
 }
 
-// vouch applies to the worker's later votes. To take back its earlier ones, an operator bans it.
+// vouch covers the worker's earlier votes too, since it cannot cast them again. Those that it casts
+// meanwhile stay vouched if the operator stops: to take them back, an operator bans it.
 func (l *Ledger) vouch(vouch *schema.Vouch) error {
 	w := l.Worker(WorkerID(vouch.Worker))
 	if w == nil {
 		return refuse("there is no worker %d", vouch.Worker)
 	}
-	w.record.Vouched = vouch.Vouched
-	l.saveWorker(w)
+	if w.record.Vouched != vouch.Vouched {
+		w.record.Vouched = vouch.Vouched
+		l.saveWorker(w)
+		l.reviewVotesOf(w)
+	}
 	l.outcome.Worker = w.id
 	return nil
 }
