@@ -16,11 +16,18 @@ These were weighed on paper. Only the last was built.
 | Hash the store | Equal ledgers have different stores: where a page's patches are cut depends on when each member took its checkpoints. |
 | Checkpoint at logged places, and chain the hash of the writes | Needs no knowledge of the records. But it rests on which records are marked dirty being the same after a restart, which nothing else needs, and each slip would rebuild a sound coordinator. |
 | Keep a hash for each record, and update their sum | Exact, but each open page would be hashed whole each second, and every change to the ledger must remember to mark it. It would not see a flipped bit in a record at rest. |
-| **Hash a sample that rotates** | Chosen. It keeps no state, so it is equal whenever the records are. |
+| **Hash a sample that rotates** | Chosen. It keeps no state, so it is equal whenever the records are. It was not enough: see below. |
 
-A sample misses a single wrong record until its turn comes: at 400,000 workers that is up to 391 busy seconds. But the fault that matters, a difference in the
-rules, soon touches many records, and the sample is taken at a stride so that it has some from the newest work. A leader whose trust streak was 11 was
-found 0.8 s after a job's submission, and 2.9 s after it on a machine with more work than cores. A digest of a ledger with 400,000 workers takes 2.1 ms (`BenchmarkDigest`).
+A sample misses a single wrong record until its turn comes: at 400,000 workers that is up to 391 busy seconds. A digest of such a ledger takes 2.1 ms (`BenchmarkDigest`).
+
+## A wrong guess: the sample alone
+
+The guess was that a difference in the rules soon touches many records. A leader whose trust streak was 11 was indeed found in 0.8 to 2.9 s, in the first three runs.
+In the next it was not found in three minutes. Such a difference may touch only one flag in one vote of each worker. If that job is sealed before the sample comes by,
+newer jobs keep thinning the sample out.
+
+So the pool's record, which is in every digest, now has a running hash of what came of each count of a block. It costs a few multiplications a vote, needs no marks, and
+survives a restart with its record. The sample still covers what no count touches, and memory that decays.
 
 ## Floats
 

@@ -40,7 +40,8 @@ func checkStates(l *ledger.Ledger, status replica.Status) client.Finding {
 			"read its log, check its program and its memory, and restart it", status.Members[at].Name)
 	}
 	if at := slices.IndexFunc(status.Members, func(m replica.Member) bool { return m.Disagrees }); at >= 0 {
-		return finding(client.Problem, "state", "the states of %s and %s differ, and no majority shows which is right: start every coordinator",
+		return finding(client.Problem, "state", "the states of %s and %s differ, and no majority shows which is right: start every coordinator. "+
+			"If all differ, restore the pool from the leader's data folder, and replay its newest results",
 			status.Name, status.Members[at].Name)
 	}
 	if l.RulesVersion() < 2 {

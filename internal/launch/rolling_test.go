@@ -85,14 +85,24 @@ func (p *rolling) insist(into any, configFile string, args ...string) {
 	pooltest.Eventually(p, fmt.Sprint(args, " succeeded"), func() bool { return p.run(into, configFile, args...) })
 }
 
-// awaitFinding waits until `doctor` says something about a subject.
-func (p *rolling) awaitFinding(subject, words string) {
+// finding waits until `doctor` has something to say about a subject.
+func (p *rolling) finding(subject string) (found client.Finding) {
 	p.Helper()
-	pooltest.Eventually(p, "doctor said "+words, func() bool {
+	pooltest.Eventually(p, "doctor spoke of "+subject, func() bool {
 		var diagnosis client.Diagnosis
 		p.run(&diagnosis, launch.OperatorFile, "doctor") // which fails if it finds a problem
-		return slices.ContainsFunc(diagnosis.Findings, func(f client.Finding) bool { return f.Subject == subject && strings.Contains(f.Message, words) })
+		at := slices.IndexFunc(diagnosis.Findings, func(f client.Finding) bool { return f.Subject == subject })
+		if at >= 0 {
+			found = diagnosis.Findings[at]
+		}
+		return at >= 0
 	})
+	return found
+}
+
+func (p *rolling) awaitFinding(subject, words string) {
+	p.Helper()
+	pooltest.Eventually(p, "doctor said "+words, func() bool { return strings.Contains(p.finding(subject).Message, words) })
 }
 
 func (p *rolling) awaitCoordinators() {

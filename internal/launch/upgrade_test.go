@@ -84,7 +84,10 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	if after := p.workers(); len(before) != 4 || !slices.EqualFunc(before, after, kept) {
 		t.Errorf("the workers went from %+v to %+v", before, after)
 	}
-	// c3 counted by the release's code until the last, so this shows that today's code counts version 1 alike.
+	// c2 and c3 counted by the release's code for longer than c1, so this shows that today's code counts version 1 alike.
+	if state := p.finding("state"); state.Severity != client.Fine {
+		t.Fatalf("doctor says %+v", state)
+	}
 	for _, name := range []string{"c1", "c2", "c3"} {
 		if strings.Contains(p.log(name), "its state differs") {
 			t.Errorf("the state of %s differed", name)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"math/bits"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -24,7 +25,7 @@ const (
 //
 // A large list is sampled at a stride, from a place that the round picks. So each digest
 // has records from all over it, and rounds in a row come to every record. A difference in
-// the rules soon touches many, and an open job's counts are in nearly every digest.
+// how votes are counted need not wait for that: see [Ledger.hashCount].
 func (l *Ledger) Digest(round uint64) uint64 {
 	d := &digest{round: round, sum: uint64(len(l.workers) + len(l.jobs))}
 	d.add(0, l.pool)
@@ -51,6 +52,30 @@ func (l *Ledger) Digest(round uint64) uint64 {
 	d.addJobs(l.open, digestOpenJobs, digestOpenPages)
 	d.addJobs(l.remembered, digestSealedPages, digestSealedPages)
 	return d.sum
+}
+
+// hashCount adds what came of one count of a block to a running hash in the pool's record,
+// which is in every digest. So one block that is counted differently shows in the next
+// digest, and in all later ones, though a sample would hardly ever meet that block.
+func (l *Ledger) hashCount(b *block, t tally) {
+	if l.RulesVersion() < 2 {
+		return
+	}
+	hash := mix(mix(l.pool.CountsHash, b.Start), uint64(b.Winner)<<32|uint64(t.Missing)<<1|bit(b.Settled))
+	for _, v := range b.Votes {
+		hash = mix(hash, uint64(v.Worker)<<2|bit(v.Trusted)<<1|bit(v.Judged))
+	}
+	l.pool.CountsHash = hash
+}
+
+// mix is one to one in each argument, so a difference never fades.
+func mix(hash, word uint64) uint64 { return bits.RotateLeft64((hash^word)*0x9e3779b97f4a7c15, 29) }
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 // A digest adds up the hashes of records, so their order does not matter.

@@ -158,6 +158,7 @@ func (l *Ledger) review(j *Job, span reduce.Block) {
 	p.count(b, +1)
 	j.noteFailure(b)
 	l.disputeIfContradicted(j, b)
+	l.hashCount(b, t)
 	if t.settled && hasValue(b) {
 		l.reportProgress(j, b, t)
 	}

@@ -194,6 +194,8 @@ type Pool struct {
 	Applied uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Gateways whose keys no longer count, by name.
 	RevokedGateways []string `protobuf:"bytes,12,rep,name=revoked_gateways,json=revokedGateways,proto3" json:"revoked_gateways,omitempty"`
+	// A running hash of the outcome of every count of a block, from version 2 on.
+	CountsHash uint64 `protobuf:"fixed64,13,opt,name=counts_hash,json=countsHash,proto3" json:"counts_hash,omitempty"`
 	// No new object may have a lower stamp.
 	ObjectFloor uint64 `protobuf:"varint,20,opt,name=object_floor,json=objectFloor,proto3" json:"object_floor,omitempty"`
 	// The whole fleet's recent catches and confirmed blocks, which give its rate.
@@ -280,6 +282,13 @@ func (x *Pool) GetRevokedGateways() []string {
 		return x.RevokedGateways
 	}
 	return nil
+}
+
+func (x *Pool) GetCountsHash() uint64 {
+	if x != nil {
+		return x.CountsHash
+	}
+	return 0
 }
 
 func (x *Pool) GetObjectFloor() uint64 {
@@ -2467,7 +2476,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xb2\x02\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xd3\x02\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2475,7 +2484,9 @@ const file_record_proto_rawDesc = "" +
 	"\x06halted\x18\x04 \x01(\tR\x06halted\x12!\n" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12)\n" +
-	"\x10revoked_gateways\x18\f \x03(\tR\x0frevokedGateways\x12!\n" +
+	"\x10revoked_gateways\x18\f \x03(\tR\x0frevokedGateways\x12\x1f\n" +
+	"\vcounts_hash\x18\r \x01(\x06R\n" +
+	"countsHash\x12!\n" +
 	"\fobject_floor\x18\x14 \x01(\x04R\vobjectFloor\x12\x18\n" +
 	"\acatches\x18\x19 \x01(\x04R\acatches\x12)\n" +
 	"\x10confirmed_blocks\x18\x1a \x01(\x04R\x0fconfirmedBlocks\"\xb8\x01\n" +

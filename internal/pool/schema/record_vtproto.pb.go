@@ -32,6 +32,7 @@ func (m *Pool) CloneVT() *Pool {
 	r.Halted = m.Halted
 	r.HeartbeatMs = m.HeartbeatMs
 	r.Applied = m.Applied
+	r.CountsHash = m.CountsHash
 	r.ObjectFloor = m.ObjectFloor
 	r.Catches = m.Catches
 	r.ConfirmedBlocks = m.ConfirmedBlocks
@@ -753,6 +754,12 @@ func (m *Pool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.CountsHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CountsHash))
+		i--
+		dAtA[i] = 0x69
 	}
 	if len(m.RevokedGateways) > 0 {
 		for iNdEx := len(m.RevokedGateways) - 1; iNdEx >= 0; iNdEx-- {
@@ -2741,6 +2748,9 @@ func (m *Pool) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CountsHash != 0 {
+		n += 9
+	}
 	if m.ObjectFloor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ObjectFloor))
 	}
@@ -3731,6 +3741,16 @@ func (m *Pool) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedGateways = append(m.RevokedGateways, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsHash", wireType)
+			}
+			m.CountsHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CountsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ObjectFloor", wireType)
@@ -8914,6 +8934,16 @@ func (m *Pool) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RevokedGateways = append(m.RevokedGateways, stringValue)
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsHash", wireType)
+			}
+			m.CountsHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CountsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ObjectFloor", wireType)
