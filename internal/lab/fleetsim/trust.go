@@ -173,8 +173,10 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 	}
 	s.Run(c.submitAt)
 	j := s.Submit(c.order)
-	switch {
-	case !s.Finish(j):
+	switch ended := s.Finish(j); {
+	case ctx.Err() != nil:
+		return risk, ctx.Err()
+	case !ended:
 		risk.Stuck, risk.Seeds = 1, []int64{seed}
 	case j.Wrong:
 		risk.Wrong, risk.Seeds = 1, []int64{seed}
@@ -183,7 +185,7 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 		risk.Lied, risk.Caught, risk.Framed = s.Census()
 		risk.OneClass = float64(s.Ledger().Job(j.ID).OneClassShards()) / float64(j.Shards)
 	}
-	return risk, ctx.Err()
+	return risk, nil
 }
 
 func stuck(seed int64) error { return fmt.Errorf("with seed %d, a job did not end", seed) }
