@@ -9,6 +9,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
 	"github.com/tidepool-compute/tidepool/internal/cli"
@@ -18,6 +20,7 @@ import (
 func newAgentCommand() *cobra.Command {
 	var word, wordFile string
 	var slots uint16
+	var toFile, detach bool
 	cmd := &cobra.Command{
 		Use:   "agent",
 		Short: "Run this machine's agent in the foreground, or control it",
@@ -31,17 +34,19 @@ func newAgentCommand() *cobra.Command {
 	cmd.Flags().StringVar(&wordFile, "invitation-file", "", "or with the one in this `file`, which ps does not show")
 	cmd.MarkFlagsMutuallyExclusive("invitation", "invitation-file")
 	cmd.Flags().Uint16Var(&slots, "slots", 0, "shards to run at once, whatever the settings say")
+	cmd.Flags().BoolVar(&toFile, "log-file", false, "log to agent.log in the agent's folder")
+	cmd.Flags().BoolVar(&detach, "detach", false, "run with no window, as Windows does at log-in")
+	_ = cmd.Flags().MarkHidden("detach")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		options := volunteer.Options{Slots: int(slots), Logger: agentLogger(cmd)}
-		if wordFile != "" {
-			text, err := os.ReadFile(wordFile)
-			if err != nil {
-				return err
-			}
-			word = string(text)
+		if detach {
+			return home.Detach()
 		}
+		if toFile {
+			cmd.Root().SetErr(home.Log())
+		}
+		options := volunteer.Options{Slots: int(slots), Logger: agentLogger(cmd)}
 		if word != "" || wordFile != "" {
-			invite, err := pki.ParseInvite(word)
+			invite, err := readInvitation(word, wordFile)
 			if err != nil {
 				return err
 			}
@@ -61,6 +66,21 @@ func newAgentCommand() *cobra.Command {
 		newAgentServiceCommand("uninstall", "Stop and remove the service, but stay in the pool", func() error { return home.Uninstall() }),
 	)
 	return cmd
+}
+
+// readInvitation reads the file, or else the word. PowerShell saves text as UTF-16, or with a byte order mark.
+func readInvitation(word, file string) (pki.Invite, error) {
+	if file == "" {
+		return pki.ParseInvite(word)
+	}
+	text, err := os.ReadFile(file)
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
+	if err != nil {
+		return pki.Invite{}, err
+	}
+	return pki.ParseInvite(string(text))
 }
 
 func homeFlag(cmd *cobra.Command) *volunteer.Home {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -9,11 +10,11 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
 	"github.com/tidepool-compute/tidepool/internal/cli"
-	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 func newJoinCommand() *cobra.Command {
-	var foreground bool
+	var foreground, unattended bool
+	var wordFile string
 	cmd := &cobra.Command{
 		Use:   "join INVITATION",
 		Short: "Lend this machine's spare time to a pool",
@@ -21,24 +22,34 @@ func newJoinCommand() *cobra.Command {
 			"The agent is installed as a service at low priority. Where it cannot be, it runs\n" +
 			"here until you stop it. tidepool agent set changes the terms later.",
 		Example: "  tidepool join INVITATION --cores 2 --hours 22:00-07:00",
-		Args:    cobra.MinimumNArgs(1), // mail breaks a long word
+		Args:    cobra.ArbitraryArgs,
 	}
 	home := homeFlag(cmd)
 	cmd.Flags().AddFlagSet(settingsFlags(new(volunteer.Considerate())))
 	cmd.Flags().BoolVar(&foreground, "foreground", false, "run here, and install no service")
+	cmd.Flags().BoolVar(&unattended, "unattended", false, "for scripts: replace the service or fail, and never run here")
+	cmd.Flags().StringVar(&wordFile, "invitation-file", "", "read the invitation from this `file`, which ps does not show")
+	cmd.MarkFlagsMutuallyExclusive("foreground", "unattended")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		invite, err := pki.ParseInvite(strings.Join(args, ""))
+		if (len(args) == 0) == (wordFile == "") {
+			return errors.New("give either an invitation or --invitation-file")
+		}
+		invite, err := readInvitation(strings.Join(args, ""), wordFile) // mail breaks a long word
 		if err != nil {
 			return err
 		}
-		joined, err := home.Join(cmd.Context(), invite, func(s *volunteer.Settings) error { return applySettingsFlags(cmd, s) })
+		join := home.Join
+		if unattended {
+			join = home.JoinAsService
+		}
+		joined, err := join(cmd.Context(), invite, func(s *volunteer.Settings) error { return applySettingsFlags(cmd, s) })
 		if err != nil {
 			return err
 		}
-		if !foreground {
+		if !foreground && !unattended {
 			if err := home.Install(); err != nil {
 				cmd.PrintErrf("The agent will run here until you stop it, because we %v.\n", err)
-				foreground = true
+				foreground, *home = true, home.Moved()
 			}
 		}
 		err = cli.Print(cmd, joined, func(w io.Writer) {
@@ -47,7 +58,7 @@ func newJoinCommand() *cobra.Command {
 		if err != nil || !foreground {
 			return err
 		}
-		if err := home.Run(cmd.Context(), volunteer.Options{Logger: agentLogger(cmd)}); err != nil {
+		if err := home.Serve(cmd.Context(), volunteer.Options{Logger: agentLogger(cmd)}); err != nil {
 			return cli.AfterResult(err)
 		}
 		return nil
@@ -67,7 +78,7 @@ func newLeaveCommand() *cobra.Command {
 		if err := home.Uninstall(); err != nil {
 			return err
 		}
-		last, err := home.Leave(cmd.Context())
+		last, err := home.Leave()
 		if err != nil {
 			return err
 		}

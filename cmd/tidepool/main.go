@@ -15,6 +15,9 @@ func main() { os.Exit(cli.Main(newRoot())) }
 
 func newRoot() *cobra.Command {
 	cobra.EnableCommandSorting = false // they are added in the order of use
+	if len(os.Args) > 1 {
+		cobra.MousetrapHelpText = "" // Explorer also starts the agent at log-in, and that is no double click
+	}
 	root := &cobra.Command{
 		Use:     "tidepool",
 		Short:   "Run simulations on untrusted machines, and seal a result that anyone can replay",

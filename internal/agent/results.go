@@ -48,19 +48,25 @@ func newResults(job *Job, block reduce.Block) *results {
 	return &results{job: job, block: block, folder: newFolder(job, block.Start)}
 }
 
+// IsMachinesFault reports whether a [Runner]'s error says nothing of the shard, so that its lease goes back.
+func IsMachinesFault(err error) bool {
+	_, failed := errors.AsType[*sandbox.Failure](err)
+	return err != nil && !failed && !errors.Is(err, sandbox.ErrTimeout) && !errors.Is(err, sandbox.ErrTooCostly) && !errors.Is(err, sandbox.ErrCrashed)
+}
+
 // add takes what a [Runner] returned, and returns the block's answer once, when it is known.
 // An error is this machine's fault, and says nothing of the shard.
 func (r *results) add(shard uint64, result sandbox.Result, err error) (*wire.Answer, error) {
 	end := ending{result: result}
 	switch failure, failed := errors.AsType[*sandbox.Failure](err); {
+	case IsMachinesFault(err):
+		return nil, err
 	case failed:
 		end.answer = failureAnswer(shard, failure.Reason, failure.Log)
 	case errors.Is(err, sandbox.ErrTimeout):
 		end.answer = &wire.Answer{Kind: wire.Answer_KIND_TIMED_OUT, Shard: shard, TimeoutMs: r.job.frame.GetTimeoutMs()}
-	case errors.Is(err, sandbox.ErrTooCostly) || errors.Is(err, sandbox.ErrCrashed):
+	case err != nil: // too costly, or crashed
 		end.answer = &wire.Answer{Kind: wire.Answer_KIND_CRASHED, Shard: shard}
-	case err != nil:
-		return nil, err
 	}
 
 	r.mu.Lock()

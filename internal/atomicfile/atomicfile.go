@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"syscall"
+
+	"github.com/rogpeppe/go-internal/robustio"
 )
 
 const ownersRights = 0o700
@@ -72,9 +74,10 @@ func Resume(path, partial string, mode os.FileMode, write func(had io.Reader, w 
 	return size, Rename(file.Name(), path)
 }
 
-// Rename is [os.Rename], and returns once a power cut cannot undo it.
+// Rename is [os.Rename], and returns once a power cut cannot undo it. Windows renames
+// nothing over a file that is open, so there it waits up to two seconds for readers to finish.
 func Rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
+	if err := robustio.Rename(from, to); err != nil {
 		return err
 	}
 	folder, err := os.Open(filepath.Dir(to))

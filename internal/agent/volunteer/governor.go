@@ -50,7 +50,7 @@ func (g *governor) observe(machine reading) {
 // decide never guesses in the pool's favour: what cannot be told counts as a reason to rest.
 func (g *governor) decide(s Settings, now time.Time) decision {
 	d := decision{capacity: agent.Capacity{
-		MemoryBytes: cmp.Or(s.Memory.bytes, g.machine.memoryBytes/2),
+		MemoryBytes: min(cmp.Or(s.Memory.bytes, g.machine.memoryBytes/2), g.machine.memoryBytes),
 		DiskBytes:   cmp.Or(s.Disk.bytes, defaultDiskBytes),
 	}}
 	switch {

@@ -8,10 +8,11 @@
 //	status.json      what the agent is doing and has done, which only it writes
 //	lock             held by the running agent
 //	spool/, cache/   unfinished business with the pool; kernels and inputs
+//	updates/         newer versions of this program
+//	agent.log        where the system keeps no log for it
 package volunteer
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,9 +20,10 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"time"
+	"slices"
+	"strings"
 
-	"github.com/gofrs/flock"
+	"github.com/rogpeppe/go-internal/robustio"
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 )
@@ -33,20 +35,37 @@ const (
 	lockFile       = "lock"
 	spoolDir       = "spool"
 	cacheDir       = "cache"
+	updatesDir     = "updates"
+	logFile        = "agent.log"
+	oldLogFile     = "agent.old.log"
+	// stopFile stops an agent that no service manager can.
+	stopFile = "stop"
 
 	// formatVersion is that of every file in a home.
 	formatVersion = 1
-
-	// lockPatience outlasts a look at the lock by another command, and an agent that is stopping.
-	lockPatience = 3 * time.Second
-	lockRetry    = 20 * time.Millisecond
 )
 
 // Home is the folder of one worker.
 type Home string
 
-// DefaultHome returns this user's home, which is empty if the user has no folder.
+// homeFiles are all that an agent makes in its home.
+var homeFiles = []string{membershipFile, settingsFile, statusFile, spoolDir, cacheDir, updatesDir, logFile, oldLogFile, stopFile, lockFile}
+
+// isHomeFile also knows the drafts that a crash leaves.
+func isHomeFile(name string) bool {
+	return slices.ContainsFunc(homeFiles, func(own string) bool { return name == own || strings.HasPrefix(name, "."+own+"-") })
+}
+
+// DefaultHome returns this user's home or, if only that has joined a pool, the one of the machine's service.
 func DefaultHome() Home {
+	if userHome().checkJoined() != nil && machineHome().checkJoined() == nil {
+		return machineHome()
+	}
+	return userHome()
+}
+
+// userHome is empty if the user has no folder.
+func userHome() Home {
 	base, err := os.UserConfigDir()
 	if runtime.GOOS == "windows" {
 		base, err = os.UserCacheDir() // the config folder roams, which would clone the key
@@ -58,29 +77,6 @@ func DefaultHome() Home {
 }
 
 func (h Home) path(name string) string { return filepath.Join(string(h), name) }
-
-// lock keeps a second agent out of the home, until it is released.
-func (h Home) lock(ctx context.Context) (release func(), err error) {
-	if err := os.MkdirAll(string(h), 0o700); err != nil {
-		return nil, fmt.Errorf("the agent needs a folder of its own (see --dir): %w", err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, lockPatience)
-	defer cancel()
-	lock := flock.New(h.path(lockFile))
-	if _, err := lock.TryLockContext(ctx, lockRetry); errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("an agent is already running in %s", h)
-	} else if err != nil {
-		return nil, err
-	}
-	return func() { _ = lock.Close() }, nil
-}
-
-func (h Home) running() bool {
-	lock := flock.New(h.path(lockFile))
-	defer lock.Close()
-	free, err := lock.TryRLock()
-	return err == nil && !free
-}
 
 // foreignFolder returns a spool or cache, such as /var/spool, that no agent made. An agent deletes files in both.
 func (h Home) foreignFolder() string {
@@ -98,23 +94,53 @@ func (h Home) foreignFolder() string {
 
 // Leave stops the agent, deletes the worker's key and every other file that
 // the agent made, and returns its last status.
-func (h Home) Leave(ctx context.Context) (Status, error) {
+func (h Home) Leave() (Status, error) {
 	if err := os.Remove(h.path(membershipFile)); errors.Is(err, fs.ErrNotExist) {
 		return Status{}, h.errNotJoined()
 	} else if err != nil {
 		return Status{}, err
 	}
-	release, err := h.lock(ctx)
-	if err != nil {
-		return Status{}, fmt.Errorf("the key is deleted, but the other files are not: %w", err)
+	if !h.awaitRunning(false, stopPatience) {
+		return Status{}, fmt.Errorf("the key is deleted, but the other files are not: an agent still runs in %s", h)
 	}
-	release()
 	last := h.lastStatus().stopped("this machine has left the pool")
-	for _, name := range []string{membershipFile, settingsFile, statusFile, spoolDir, cacheDir, lockFile} {
-		err = errors.Join(err, os.RemoveAll(h.path(name)))
+	return last, h.removeFiles()
+}
+
+func (h Home) removeFiles() error {
+	entries, err := os.ReadDir(string(h))
+	for _, entry := range entries {
+		if isHomeFile(entry.Name()) {
+			err = errors.Join(err, robustio.RemoveAll(h.path(entry.Name())))
+		}
 	}
 	_ = os.Remove(string(h)) // stays if it holds the volunteer's own files
-	return last, err
+	return err
+}
+
+func (h Home) save(name string, content []byte) error {
+	restore, err := h.actAsAccount()
+	if err != nil {
+		return err
+	}
+	defer restore()
+	if err := atomicfile.Write(h.path(name), content, 0o600); err != nil {
+		return err
+	}
+	if name == settingsFile || name == statusFile {
+		h.share(name)
+	}
+	return nil
+}
+
+// load waits out a rename, during which Windows opens the file for nobody.
+func (h Home) load(name string) ([]byte, error) {
+	restore, err := h.actAsAccount()
+	if err != nil {
+		return nil, err
+	}
+	defer restore()
+	return robustio.ReadFile(h.path(name))
 }
 
 func (h Home) saveJSON(name string, value any) error {
@@ -122,11 +148,11 @@ func (h Home) saveJSON(name string, value any) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(h.path(name), content, 0o600)
+	return h.save(name, content)
 }
 
 func (h Home) loadJSON(name string, into any) error {
-	content, err := os.ReadFile(h.path(name))
+	content, err := h.load(name)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/shirou/gopsutil/v4/cpu"
 	"github.com/shirou/gopsutil/v4/mem"
 	"github.com/shirou/gopsutil/v4/process"
@@ -26,6 +27,9 @@ func (s *sensors) read(settings Settings) reading {
 	r := reading{cores: runtime.GOMAXPROCS(0), memoryBytes: assumedMemoryBytes}
 	if memory, err := mem.VirtualMemory(); err == nil {
 		r.memoryBytes = memory.Total
+	}
+	if limit, err := memlimit.FromCgroup(); err == nil && limit > 0 { // of a container or a service
+		r.memoryBytes = min(r.memoryBytes, limit)
 	}
 	if settings.MainsOnly {
 		r.onBattery, r.batteryErr = onBattery()

@@ -21,6 +21,8 @@ import (
 // ErrNotJoined means that a home belongs to no pool.
 var ErrNotJoined = errors.New("this machine has not joined a pool")
 
+var errDamaged = errors.New("is damaged: run tidepool leave, and join again")
+
 type membership struct {
 	Version  int      `json:"version"`
 	KeySeed  []byte   `json:"key"`
@@ -34,7 +36,19 @@ type membership struct {
 }
 
 func (h Home) errNotJoined() error {
+	if _, err := os.Stat(string(machineHome())); err == nil && h == userHome() && !isAdministrator() {
+		return fmt.Errorf("%w as this user: its service, in %s, takes commands from root", ErrNotJoined, machineHome())
+	}
 	return fmt.Errorf("%w (%s has no key): run tidepool join with an invitation", ErrNotJoined, h)
+}
+
+// checkJoined does not open the key, which is closed to the users of a machine's service.
+func (h Home) checkJoined() error {
+	_, err := os.Stat(h.path(membershipFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return h.errNotJoined()
+	}
+	return err
 }
 
 func (h Home) membership() (m membership, err error) {
@@ -47,7 +61,7 @@ func (h Home) membership() (m membership, err error) {
 	case m.Version > formatVersion:
 		return m, fmt.Errorf("%s is from a newer tidepool: upgrade this one", h.path(membershipFile))
 	case err != nil || len(m.KeySeed) != ed25519.SeedSize || len(m.Gateways) == 0 || m.CAPin.Validate() != nil:
-		return m, fmt.Errorf("%s is damaged: run tidepool leave, and join again", h.path(membershipFile))
+		return m, fmt.Errorf("%s %w", h.path(membershipFile), errDamaged)
 	}
 	return m, nil
 }
@@ -120,11 +134,11 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 	if err := agent.SelfTest(sandbox.DefaultEngine); err != nil {
 		return Joined{}, err
 	}
-	release, err := h.lock(ctx)
+	lock, err := h.lock(ctx)
 	if err != nil {
 		return Joined{}, err
 	}
-	defer release()
+	defer lock.release()
 	m, fresh, err := h.accept(invite)
 	if err == nil {
 		err = h.saveSettings(settings)

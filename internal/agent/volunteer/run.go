@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
+	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -39,14 +39,15 @@ func (h Home) Run(ctx context.Context, options Options) error {
 	if _, err := h.membership(); err != nil && options.Invite == nil {
 		return err
 	}
-	release, err := h.lock(ctx)
+	lock, err := h.lock(ctx)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer lock.release()
+	_ = os.Remove(h.path(stopFile)) // it was meant for an earlier agent
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	d := &daemon{home: h, options: options, stop: stop, links: make(chan agent.Link), before: h.lastStatus()}
+	d := &daemon{home: h, lock: lock, options: options, stop: stop, links: make(chan agent.Link), before: h.lastStatus()}
 	if err := d.open(); err != nil {
 		return err
 	}
@@ -61,6 +62,7 @@ func (h Home) Run(ctx context.Context, options Options) error {
 // daemon holds an agent to its volunteer's terms, and reports on it.
 type daemon struct {
 	home    Home
+	lock    *homeLock
 	options Options
 	stop    context.CancelCauseFunc
 	links   chan agent.Link
@@ -68,9 +70,11 @@ type daemon struct {
 	membership membership
 	agent      *agent.Agent
 	kernels    *agent.Kernels
+	runner     watchedRunner
 	sensors    sensors
 	governor   governor
 	sensedAt   time.Time
+	broken     error // what is wrong with the folder, and could not be mended
 
 	link     agent.Link
 	welcome  *wire.Welcome
@@ -78,6 +82,7 @@ type daemon struct {
 	before   Status // at the end of the last run
 	saved    Status
 	savedAt  time.Time
+	unsaved  bool
 }
 
 func (d *daemon) open() (err error) {
@@ -115,7 +120,8 @@ func (d *daemon) open() (err error) {
 		return err
 	}
 	d.kernels.SetCapacity(d.decision.capacity)
-	config.Runner, config.Capacity, config.Logger = d.kernels, d.decision.capacity, d.options.Logger
+	d.runner.Runner = d.kernels
+	config.Runner, config.Capacity, config.Logger = &d.runner, d.decision.capacity, d.options.Logger
 	config.Office = agent.NewOfficeCache(d.membership.Cache, d.options.Logger)
 	config.OnLink = func(link agent.Link) { d.links <- link }
 	d.agent = agent.New(config)
@@ -189,8 +195,12 @@ func (d *daemon) dropInvitation() {
 }
 
 func (d *daemon) review() {
-	if _, err := os.Stat(d.home.path(membershipFile)); errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(d.home.checkJoined(), ErrNotJoined) {
 		d.options.Logger.Info("stopping, because this machine has left the pool")
+		d.stop(nil)
+		return
+	}
+	if _, err := os.Stat(d.home.path(stopFile)); err == nil {
 		d.stop(nil)
 	}
 	next := d.decide()
@@ -205,14 +215,18 @@ func (d *daemon) review() {
 
 func (d *daemon) decide() decision {
 	settings, err := d.home.settings()
-	if err != nil {
-		rest := decision{capacity: d.decision.capacity, resting: err.Error()}
-		rest.capacity.Slots = 0
-		return rest
-	}
 	if time.Since(d.sensedAt) >= senseEvery {
-		d.sensedAt = time.Now()
+		d.sensedAt, d.broken = time.Now(), d.mend()
 		d.governor.observe(d.sensors.read(settings))
+	}
+	if err == nil && d.broken != nil {
+		err = fmt.Errorf("the agent cannot use its folder: %w", d.broken)
+	}
+	if err != nil {
+		rest := d.governor.decide(settings, time.Now())
+		rest.capacity.Slots, rest.resting = 0, err.Error()
+		rest.capacity.DiskBytes = cmp.Or(d.decision.capacity.DiskBytes, rest.capacity.DiskBytes) // or the cache might shrink
+		return rest
 	}
 	settings.Cores = cmp.Or(d.options.Slots, settings.Cores)
 	return d.governor.decide(settings, time.Now())
@@ -225,10 +239,13 @@ func (d *daemon) report() {
 	if status == d.saved || sameState && time.Since(d.savedAt) < senseEvery {
 		return
 	}
-	d.saved, d.savedAt = status, time.Now()
-	if err := d.home.saveJSON(statusFile, status); err != nil {
-		d.options.Logger.Warn("cannot save the status", "error", err)
+	err := d.home.saveJSON(statusFile, status)
+	if err == nil {
+		d.saved, d.savedAt = status, time.Now()
+	} else if !d.unsaved {
+		d.options.Logger.Warn("cannot save the status; trying again", "error", err)
 	}
+	d.unsaved = err != nil
 }
 
 func (d *daemon) status() Status {
@@ -240,15 +257,17 @@ func (d *daemon) status() Status {
 	if w := d.welcome; w != nil {
 		s.Worker, s.Owner, s.Standing, s.ConfirmedShards = w.Worker, w.Owner, w.Standing, w.ConfirmedShards
 	}
-	switch {
+	switch trouble := d.runner.trouble(); {
 	case d.link.Err != nil:
 		s.State, s.Why = Offline, explain(d.link.Err).Error()
 	case d.decision.resting != "":
 		s.State, s.Why = Resting, d.decision.resting
 	case d.link.Welcome == nil:
 		s.State, s.Why = Offline, "connecting"
+	case trouble != "":
+		s.State, s.Why = Troubled, trouble
 	case work.Running == 0:
-		s.State, s.Why = Waiting, "the pool has no work for this machine now"
+		s.State, s.Why = Waiting, "the pool has sent no work that fits this machine's caps"
 	default:
 		s.State, s.Why = Working, ""
 	}

@@ -4,97 +4,81 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/kardianos/service"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
-// systemdUnit replaces the library's, which waits two minutes to restart and
-// never starts a user's service. A unit that root installs keeps only the power
-// to read, without which it could not start a program in a user's folder.
-const systemdUnit = `[Unit]
-Description={{Description}}
+const (
+	defaultService = "tidepool-agent"
+	// startPatience is how long a service manager may take to start the agent.
+	startPatience = 30 * time.Second
+)
 
-[Service]
-ExecStart={{Path | cmd}}{{range Arguments}} {{. | cmd}}{{end}}
-Restart=on-failure
-RestartSec=5
-IOSchedulingClass=idle
-OOMScoreAdjust=500
-NoNewPrivileges=yes
-%s
-[Install]
-WantedBy=default.target
-`
+// A starter runs a home's agent without a terminal, now and after each restart.
+type starter interface {
+	Install() error
+	Start() error
+	// Remove stops the agent too. It succeeds if nothing is installed.
+	Remove() error
+}
 
-const systemdConfinement = `CapabilityBoundingSet=CAP_DAC_READ_SEARCH
-ProtectSystem=strict
-ProtectHome=read-only
-PrivateDevices=yes
-ReadWritePaths=%q
-`
+// An installation is how one home's agent is started. An administrator's is the whole
+// machine's, and runs under an account that has no rights but to its home.
+type installation struct {
+	home    Home // absolute
+	name    string
+	machine bool
+}
 
-// startPatience is how long a service manager may take to start the agent.
-const startPatience = 15 * time.Second
-
-// serviceConfig describes the user's own service, or the system's for root and on Windows.
-func (h Home) serviceConfig() (*service.Config, error) {
+func (h Home) installation() (installation, error) {
 	dir, err := filepath.Abs(string(h))
-	if err != nil {
-		return nil, err
+	in := installation{home: Home(dir), name: defaultService, machine: isAdministrator()}
+	if in.home != userHome() && in.home != machineHome() {
+		in.name += "-" + contract.HashOf([]byte(dir)).String()[:8]
 	}
-	name := "tidepool-agent"
-	if Home(dir) != DefaultHome() {
-		name += "-" + contract.HashOf([]byte(dir)).String()[:8]
-	}
-	system, confinement := os.Geteuid() == 0 || runtime.GOOS == "windows", ""
-	if system {
-		confinement = fmt.Sprintf(systemdConfinement, dir)
-	}
-	return &service.Config{
-		Name:        name,
-		DisplayName: "Tidepool agent",
+	return in, err
+}
+
+// config describes the service. It runs its own copy of the program, if it has one.
+func (in installation) config() *service.Config {
+	config := &service.Config{
+		Name:        in.name,
+		DisplayName: strings.Replace(in.name, defaultService, "Tidepool agent", 1),
 		Description: "Lends spare computing time to a Tidepool pool",
-		Arguments:   []string{"agent", "--dir", dir},
-		Option: service.KeyValue{
-			"UserService":   !system,
-			"SystemdScript": fmt.Sprintf(systemdUnit, confinement),
-			"RunAtLoad":     true,      // launchd
-			"OnFailure":     "restart", // Windows
-		},
-	}, nil
+		Executable:  in.program(),
+		Arguments:   []string{"agent", "--dir", string(in.home)},
+		Option:      in.options(),
+	}
+	if config.Option["UserService"] = !in.machine; in.machine {
+		config.UserName = in.account()
+	}
+	if runtime.GOOS != "linux" {
+		config.Arguments = append(config.Arguments, "--log-file")
+	}
+	return config
 }
 
-func (h Home) service(program service.Interface) (service.Service, error) {
-	if platform := service.Platform(); runtime.GOOS == "linux" && platform != "linux-systemd" {
-		return nil, errors.New("systemd is not running here")
-	}
-	config, err := h.serviceConfig()
-	if err != nil {
-		return nil, err
-	}
-	return service.New(program, config)
-}
-
-// Install starts this program as a service, now and whenever the machine starts.
-// It replaces the home's earlier service.
+// Install starts this program as a service, now and whenever the machine starts. It replaces the home's
+// earlier service. An administrator's own home moves to the machine's, which [DefaultHome] then finds.
 func (h Home) Install() error {
-	if _, err := h.membership(); err != nil {
+	if err := h.checkJoined(); err != nil {
 		return err
 	}
-	s, err := h.service(nil)
+	in, err := h.installation()
 	if err == nil {
-		err = uninstall(s)
-	}
-	if err == nil {
-		err = h.install(s)
+		err = in.install()
 	}
 	if err != nil {
 		return fmt.Errorf("cannot install the service: %s", strings.Join(strings.Fields(err.Error()), " "))
@@ -102,77 +86,191 @@ func (h Home) Install() error {
 	return nil
 }
 
-// install leaves nothing behind unless the agent is seen to start.
-func (h Home) install(s service.Service) error {
-	if h.running() {
-		return fmt.Errorf("an agent is already running in %s", h)
+// Moved returns where the home is after [Home.Install], whether or not that succeeded.
+func (h Home) Moved() Home {
+	if h == userHome() {
+		return DefaultHome()
 	}
-	err := s.Install()
-	if err == nil {
-		err = s.Start()
+	return h
+}
+
+// JoinAsService is [Home.Join] and [Home.Install], and may be repeated. If the
+// pool cannot be reached it fails, but leaves a service that joins when it can.
+func (h Home) JoinAsService(ctx context.Context, invite pki.Invite, change func(*Settings) error) (Joined, error) {
+	if err := h.Uninstall(); err != nil {
+		return Joined{}, err
 	}
-	for began := time.Now(); err == nil && !h.running(); time.Sleep(lockRetry) {
-		if time.Since(began) > startPatience {
-			err = errors.New("it did not start: the system's log says why")
+	joined, err := h.Join(ctx, invite, change)
+	if h.checkJoined() == nil {
+		err = errors.Join(err, h.Install())
+	}
+	return joined, err
+}
+
+// install leaves no service behind unless the agent is seen to start.
+func (in installation) install() error {
+	earlier, err := in.starter()
+	if err != nil {
+		return err
+	}
+	if err := in.checkFolder(); err != nil {
+		return err
+	}
+	if err := earlier.Remove(); err != nil {
+		return err
+	}
+	if !in.home.awaitRunning(false, lockPatience) {
+		return fmt.Errorf("an agent is already running in %s", in.home)
+	}
+	if in.machine {
+		if in.home, err = in.handOver(); err != nil {
+			return err
 		}
 	}
+	if err := copyProgram(in.program()); err != nil {
+		return err
+	}
+	s, err := in.starter()
 	if err != nil {
-		_ = uninstall(s)
+		return err
+	}
+	if err = s.Install(); err == nil {
+		err = s.Start()
+	}
+	if err == nil && !in.home.awaitRunning(true, startPatience) {
+		err = fmt.Errorf("it did not start: %s", in.whyNotStarted())
+	}
+	if err != nil {
+		_ = s.Remove()
 	}
 	return err
 }
 
-// Uninstall stops and removes the home's service, if there is one.
-func (h Home) Uninstall() error {
-	if s, err := h.service(nil); err == nil {
-		return uninstall(s)
+func (in installation) whyNotStarted() string {
+	if in.machine {
+		return fmt.Sprintf("check that the account %s can reach %s, and see the system's log", in.account(), in.home)
 	}
-	return nil
+	return "the system's log says why"
 }
 
-func uninstall(s service.Service) error {
-	status, _ := s.Status()
-	_ = s.Stop() // it may have stopped already
-	if err := s.Uninstall(); status != service.StatusUnknown {
-		return err
+// checkFolder refuses to give the service's account anything but the agent's own files, or to overwrite a key.
+func (in installation) checkFolder() error {
+	if !in.machine {
+		return nil
 	}
-	return nil // there was none, or one that had failed, which looks the same
+	if in.home == userHome() {
+		if machineHome().checkJoined() == nil {
+			return fmt.Errorf("this machine has a service already, in %s", machineHome())
+		}
+		return nil
+	}
+	entries, err := os.ReadDir(string(in.home))
+	for _, entry := range entries {
+		if !isHomeFile(entry.Name()) {
+			return fmt.Errorf("its account would be given %s: move that out of the agent's folder", in.home.path(entry.Name()))
+		}
+	}
+	return err
 }
 
-// Serve is [Home.Run], which also answers Windows's service manager if that started the process.
-func (h Home) Serve(ctx context.Context, options Options) error {
-	if runtime.GOOS != "windows" || service.Interactive() {
-		return h.Run(ctx, options)
+// handOver gives the service's account its home, and returns where that now is.
+func (in installation) handOver() (Home, error) {
+	if in.home != userHome() {
+		return in.home, in.grant(in.home)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s, err := h.service(&windowsService{run: func() error { return h.Run(ctx, options) }, cancel: cancel})
+	// No other account can reach into an administrator's folders.
+	to := machineHome()
+	if err := os.MkdirAll(filepath.Dir(string(to)), 0o755); err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(string(to), 0o700); err != nil {
+		return "", err
+	}
+	if err := in.grant(to); err != nil { // first, so that the key is never open to others
+		return "", err
+	}
+	if err := in.home.copyTo(to); err != nil {
+		return "", err
+	}
+	return to, errors.Join(in.grant(to), os.Remove(in.home.path(membershipFile)), in.home.removeFiles())
+}
+
+// copyTo copies all that cannot be fetched again. The key goes last, since it makes a folder a home.
+func (h Home) copyTo(to Home) error {
+	names, _ := fs.Glob(os.DirFS(string(h)), spoolDir+"/*")
+	restore, err := to.actAsAccount()
 	if err != nil {
 		return err
 	}
-	return s.Run()
-}
-
-type windowsService struct {
-	run    func() error
-	cancel func()
-	done   sync.WaitGroup
-}
-
-func (w *windowsService) Start(s service.Service) error {
-	w.done.Go(func() {
-		if err := w.run(); err != nil {
-			if eventLog, logErr := s.SystemLogger(nil); logErr == nil {
-				_ = eventLog.Error(err)
-			}
-			os.Exit(1) // the manager restarts only a service that dies
+	err = os.MkdirAll(to.path(spoolDir), 0o700)
+	restore()
+	for _, name := range slices.Concat(names, []string{statusFile, settingsFile, membershipFile}) {
+		if content, readErr := os.ReadFile(h.path(name)); err == nil && readErr == nil {
+			err = to.save(name, content)
+		} else if name == membershipFile {
+			err = errors.Join(err, readErr)
 		}
+	}
+	return err
+}
+
+// copyProgram gives a service a program that only its installer can change, and leaves
+// the volunteer's own free to be replaced. An empty path asks for no copy.
+func copyProgram(path string) error {
+	self, err := os.Executable()
+	if err != nil || path == "" || strings.EqualFold(self, path) {
+		return err
+	}
+	from, err := os.Open(self)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	_, err = atomicfile.Stream(path, 0o755, func(to io.Writer) error {
+		_, err := io.Copy(to, from)
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Chmod(filepath.Dir(path), 0o755), os.Chmod(path, 0o755)) // whatever the umask
+}
+
+// Uninstall stops and removes the home's service, if there is one.
+func (h Home) Uninstall() error {
+	in, err := h.installation()
+	if err != nil {
+		return err
+	}
+	s, err := in.starter()
+	if errors.Is(err, errNoManager) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := s.Remove(); err != nil {
+		return err
+	}
+	if program := in.program(); program != "" {
+		_ = os.Remove(program) // fails on Windows if that is the one that is running
+		_ = os.Remove(filepath.Dir(program))
+	}
 	return nil
 }
 
-func (w *windowsService) Stop(service.Service) error {
-	w.cancel()
-	w.done.Wait()
-	return nil
+var errNoManager = errors.New("systemd is not running here")
+
+// managed is a [starter] that the system's service manager runs.
+type managed struct{ service.Service }
+
+func (m managed) Remove() error {
+	status, _ := m.Status()
+	_ = m.Stop() // it may have stopped already
+	if err := m.Uninstall(); status != service.StatusUnknown {
+		return err
+	}
+	return nil // there was none, or one that had failed, which looks the same
 }

@@ -21,7 +21,8 @@ func TestSystemdAcceptsTheUnit(t *testing.T) {
 		t.Fatal(err)
 	}
 	home := Home(filepath.Join(user, "my agent"))
-	config := must(home.serviceConfig())
+	config := installation{home: home, name: defaultService, machine: true}.config()
+	config.Executable = "" // the test's own, which exists
 	config.Option["UserService"] = true
 	systems := service.AvailableSystems()
 	systemd := systems[slices.IndexFunc(systems, func(s service.System) bool { return s.String() == "linux-systemd" })]

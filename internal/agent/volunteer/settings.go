@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
-	"os"
 	"runtime"
 	"strings"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
@@ -81,7 +79,7 @@ var errNoSettings = errors.New("is missing or empty: run tidepool agent set, to 
 
 // settings returns the terms that were saved. With errNoSettings it returns [Considerate] ones.
 func (h Home) settings() (Settings, error) {
-	content, err := os.ReadFile(h.path(settingsFile))
+	content, err := h.load(settingsFile)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 {
 		return Considerate(), fmt.Errorf("%s %w", h.path(settingsFile), errNoSettings)
 	} else if err != nil {
@@ -103,7 +101,7 @@ func parseSettings(content []byte) (s Settings, err error) {
 
 // ChangeSettings edits the terms. A running agent follows them within a second.
 func (h Home) ChangeSettings(change func(*Settings) error) (Settings, error) {
-	if _, err := h.membership(); err != nil {
+	if err := h.checkJoined(); err != nil {
 		return Settings{}, err
 	}
 	settings, err := h.settings()
@@ -125,7 +123,7 @@ func (h Home) saveSettings(settings Settings) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(h.path(settingsFile), content, 0o600)
+	return h.save(settingsFile, content)
 }
 
 // Size is a cap in bytes, written with a unit. Zero is the default cap.

@@ -11,6 +11,8 @@ const (
 	Resting State = "resting"
 	Waiting State = "waiting"
 	Working State = "working"
+	// Troubled is offering work that the machine then fails to run.
+	Troubled State = "troubled"
 )
 
 // Status is what an agent is doing, and what it has contributed.
@@ -41,7 +43,7 @@ type Status struct {
 
 // Status returns the agent's last report.
 func (h Home) Status() (Status, error) {
-	if _, err := h.membership(); err != nil {
+	if err := h.checkJoined(); err != nil {
 		return Status{}, err
 	}
 	if !h.running() {

@@ -1,0 +1,167 @@
+package volunteer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"github.com/kardianos/service"
+	"golang.org/x/sys/windows"
+	"golang.org/x/sys/windows/registry"
+	"golang.org/x/sys/windows/svc/mgr"
+)
+
+const (
+	loginKey = `Software\Microsoft\Windows\CurrentVersion\Run`
+	// maxLoginCommand is Windows's limit, past which it runs nothing.
+	maxLoginCommand = 260
+)
+
+func (installation) options() service.KeyValue {
+	return service.KeyValue{"OnFailure": "restart", "OnFailureDelayDuration": "5s"}
+}
+
+func (in installation) starter() (starter, error) {
+	if !in.machine {
+		if in.home.isServices() {
+			return nil, errors.New("an administrator installed this service, and only one can change it: tidepool agent pause stops its work")
+		}
+		return loginItem{in}, nil
+	}
+	s, err := service.New(nil, in.config())
+	return windowsService{managed{s}, in}, err
+}
+
+type windowsService struct {
+	managed
+	installation
+}
+
+// Install also drops the privileges that every service gets. With that to impersonate, one can become the system.
+func (w windowsService) Install() error {
+	if err := w.managed.Install(); err != nil {
+		return err
+	}
+	manager, err := mgr.Connect()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = manager.Disconnect() }()
+	s, err := manager.OpenService(w.name)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	names := append(windows.StringToUTF16("SeChangeNotifyPrivilege"), 0) // which every account has
+	required := struct{ names *uint16 }{&names[0]}
+	return windows.ChangeServiceConfig2(s.Handle, windows.SERVICE_CONFIG_REQUIRED_PRIVILEGES_INFO, (*byte)(unsafe.Pointer(&required)))
+}
+
+// Remove also ends what the same person installed without an administrator's rights.
+func (w windowsService) Remove() error {
+	return errors.Join(loginItem{w.installation}.Remove(), w.managed.Remove())
+}
+
+// A loginItem starts the agent when its user logs in. It needs no administrator.
+type loginItem struct{ installation }
+
+func (l loginItem) command() []string {
+	command := []string{l.program(), "agent", "--detach"}
+	if l.home != userHome() {
+		command = append(command, "--dir", string(l.home))
+	}
+	return command
+}
+
+func (l loginItem) Install() error {
+	command := windows.ComposeCommandLine(l.command())
+	if len(windows.StringToUTF16(command)) > maxLoginCommand {
+		return fmt.Errorf("the path %s is too long to start at log-in", l.home)
+	}
+	key, _, err := registry.CreateKey(registry.CURRENT_USER, loginKey, registry.SET_VALUE)
+	if err != nil {
+		return err
+	}
+	defer key.Close()
+	return key.SetStringValue(l.name, command)
+}
+
+func (l loginItem) Start() error { return exec.Command(l.program(), l.command()[1:]...).Run() }
+
+func (l loginItem) Remove() error {
+	key, err := registry.OpenKey(registry.CURRENT_USER, loginKey, registry.SET_VALUE)
+	if err == nil {
+		err = key.DeleteValue(l.name)
+		key.Close()
+	}
+	if errors.Is(err, registry.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer os.Remove(l.home.path(stopFile))
+	if err := os.WriteFile(l.home.path(stopFile), nil, 0o600); err == nil && !l.home.awaitRunning(false, stopPatience) {
+		return errors.New("the agent did not stop")
+	}
+	return nil
+}
+
+// Detach starts the agent with no window, and returns.
+func (h Home) Detach() error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	agent := exec.Command(self, "agent", "--dir", string(h), "--log-file")
+	agent.SysProcAttr = &syscall.SysProcAttr{CreationFlags: windows.CREATE_NO_WINDOW | windows.CREATE_NEW_PROCESS_GROUP}
+	return agent.Start()
+}
+
+// Serve is [Home.Run] for the newest version that the home has. It answers the service manager, if that started it.
+func (h Home) Serve(ctx context.Context, options Options) error {
+	if service.Interactive() {
+		return h.runNewest(ctx, options)
+	}
+	in, err := h.installation()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s, err := service.New(&servant{run: func() error { return h.runNewest(ctx, options) }, ctx: ctx, cancel: cancel}, in.config())
+	if err != nil {
+		return err
+	}
+	return s.Run()
+}
+
+// A servant runs the agent for the service manager.
+type servant struct {
+	run    func() error
+	ctx    context.Context
+	cancel func()
+	done   sync.WaitGroup
+}
+
+func (v *servant) Start(s service.Service) error {
+	v.done.Go(func() {
+		if err := v.run(); err != nil && v.ctx.Err() == nil {
+			if eventLog, logErr := s.SystemLogger(nil); logErr == nil {
+				_ = eventLog.Error(err)
+			}
+			os.Exit(1) // the manager restarts only a service that dies
+		}
+	})
+	return nil
+}
+
+func (v *servant) Stop(service.Service) error {
+	v.cancel()
+	v.done.Wait()
+	return nil
+}
