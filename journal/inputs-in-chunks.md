@@ -39,10 +39,13 @@ whole chunks in memory was the first plan, until we worked out that an 8-byte re
 So a chunk's first reader checks its SHA-256 and notes a keyed 64-bit hash of each 16 KiB page. Later readers read and check only their pages.
 This also closes a hole: before, a file that rotted after loading made its volunteer a liar.
 
-| `tidepool run` on 1 GB, one run each on a busy machine | 0.2.0 | Now |
+| `tidepool run` on 32 quiet cores, three runs each in turn | 0.2.0 | Now |
 |---|---|---|
-| 16 shards that each read it all, on 4 cores | 3.5 s, 6.6 s of CPU | 3.4 s, 12.4 s of CPU |
-| one shard with 200,000 scattered reads of 8 bytes | 3.0 s | 4.5 s |
+| 128 shards that each read all of 1 GB | 3.7, 3.7 and 6.6 s; 45 s of CPU | 3.5 s each time; 91 s of CPU |
+| 100,000 shards that each read all of 1 MB | 0.81 to 0.83 s | 0.82 to 0.83 s |
+
+So checking costs about 0.36 s of CPU for each GB that a shard reads past the first 32 MiB. One shard with 200,000 scattered reads
+of 8 bytes in 1 GB took 4.5 s against 3.0 s, in one run on a busy machine.
 
 On an agent, each read that the sandbox's child process lacks also crosses a pipe. The scattered reads took 63 s there, with the machine
 overloaded. The child now keeps the first 32 MiB, so the same reads in a 3 MB input take under 0.6 s. Scattered small reads of a large input remain slow.

@@ -22,7 +22,32 @@ const (
 	fetchPatience  = 30 * time.Second
 )
 
-var errWrongHash = errors.New("what came does not match its hash")
+var (
+	errWrongHash = errors.New("what came does not match its hash")
+	errOffline   = errors.New("the agent is not connected")
+)
+
+// FetchBlob implements [BlobSource] with the agent's gateway, waiting until it has one.
+// The request ends with that connection, so a frozen gateway holds it no longer than it holds the agent.
+func (a *Agent) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
+	for {
+		a.mu.Lock()
+		s, welcomed := a.session, a.welcomed
+		if s != nil && !s.welcomedAt.IsZero() {
+			token := s.blobToken
+			a.mu.Unlock()
+			request, cancel := context.WithCancel(s.ctx)
+			context.AfterFunc(ctx, cancel)
+			return a.config.Dialer.Fetch(request, s.gateway, token, hash, offset)
+		}
+		a.mu.Unlock()
+		select {
+		case <-welcomed:
+		case <-ctx.Done():
+			return nil, 0, errOffline
+		}
+	}
+}
 
 // An origin is where one job's files come from. Neither source is trusted.
 type origin struct {
@@ -87,7 +112,7 @@ func (d *download) from(ctx context.Context, source BlobSource, attempts int) er
 		if err == nil {
 			return d.check()
 		}
-		if d.furthest > before {
+		if d.furthest > before || errors.Is(err, errOffline) { // an outage must not cost a shard its work
 			failures, waits = 0, backoff{}
 		}
 		if failures == attempts || isLocal(err) || errors.Is(err, ErrNoBlob) {

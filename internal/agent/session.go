@@ -4,12 +4,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"io"
 	"runtime"
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -31,6 +29,7 @@ func (e dialError) Unwrap() error { return e.error }
 // session is one connection. Its reader owns the first group of fields, and the
 // agent's lock guards the rest.
 type session struct {
+	ctx        context.Context // ends with the connection
 	conn       Conn
 	gateway    string
 	jobs       map[uint64]*Job
@@ -61,7 +60,7 @@ func (a *Agent) converse(ctx context.Context, gateway string) (worked time.Durat
 	defer hangUp(nil)
 	context.AfterFunc(ctx, conn.Close)
 
-	s := &session{conn: conn, gateway: gateway, jobs: make(map[uint64]*Job), silence: patience, outbox: newOutbox()}
+	s := &session{ctx: ctx, conn: conn, gateway: gateway, jobs: make(map[uint64]*Job), silence: patience, outbox: newOutbox()}
 	defer a.endSession()
 	watchdog := time.AfterFunc(s.silence, func() { hangUp(errSilent) })
 	defer watchdog.Stop()
@@ -190,23 +189,4 @@ func (a *Agent) endSession() {
 		a.welcomed = make(chan struct{})
 	}
 	a.session = nil
-}
-
-// FetchBlob implements [BlobSource] with the agent's gateway, waiting until it has one.
-func (a *Agent) FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (io.ReadCloser, int64, error) {
-	for {
-		a.mu.Lock()
-		s, welcomed := a.session, a.welcomed
-		if s != nil && !s.welcomedAt.IsZero() {
-			token := s.blobToken
-			a.mu.Unlock()
-			return a.config.Dialer.Fetch(ctx, s.gateway, token, hash, offset)
-		}
-		a.mu.Unlock()
-		select {
-		case <-welcomed:
-		case <-ctx.Done():
-			return nil, 0, ctx.Err()
-		}
-	}
 }

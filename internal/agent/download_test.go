@@ -1,0 +1,49 @@
+package agent
+
+import (
+	"context"
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+)
+
+// freezing is a world in which one gateway never answers a download.
+type freezing struct {
+	*world
+	frozen *string
+}
+
+func (f freezing) Fetch(ctx context.Context, gateway, _ string, _ contract.Hash, _ int64) (io.ReadCloser, int64, error) {
+	if gateway == *f.frozen {
+		<-ctx.Done()
+		return nil, 0, ctx.Err()
+	}
+	return io.NopCloser(strings.NewReader("dem")), 3, nil
+}
+
+func TestADownloadFollowsItsAgentThroughAnyOutage(t *testing.T) {
+	for _, outage := range []time.Duration{0, time.Hour} {
+		inBubble(t, func(w *world) {
+			var frozen string
+			w.start(func(c *Config) { c.Dialer = freezing{w, &frozen} })
+			p, ended := w.welcome(), make(chan error, 1)
+			frozen = p.gateway
+			d := download{path: filepath.Join(w.TempDir(), "part"), hash: contract.HashOf([]byte("dem")), maxBytes: 3, reserve: func(uint64) error { return nil }}
+			go func() { ended <- d.run(w.Context(), origin{gateway: w.agent, turns: make(chan struct{}, 1)}) }()
+			w.pass(time.Second)
+			w.locked(func() { w.down = outage > 0 })
+			p.die()
+			w.pass(outage)
+			w.locked(func() { w.down = false })
+			w.welcome()
+			back := time.Now()
+			if err := <-ended; err != nil || time.Since(back) > 2*time.Second {
+				w.Errorf("after an outage of %v, the download took %v more, and gave %v", outage, time.Since(back), err)
+			}
+		})
+	}
+}
