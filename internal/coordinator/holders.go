@@ -16,8 +16,8 @@ import (
 //
 // That is at once, while the job has room. But a stored block takes room until its
 // neighbours are done, and among thousands of volunteers some neighbour is always
-// slow: five blocks wait for each agent at work. So when room is short, values stay
-// parked with their holders until a whole group of neighbours is decided. The group
+// slow: several blocks wait for each agent at work. So when room is short, values stay
+// parked with their holders until their neighbours are decided too. The group
 // is then fetched and merged into one. No run is lost, and no agent idles.
 //
 // The ledger notes that the value is promised, and asks for no other run. If the holder
@@ -57,14 +57,14 @@ func (r *reign) holdValue(now time.Duration, vote *schema.Vote) (holds bool) {
 func (r *reign) mayFetch(u *upload) bool {
 	s, span := r.sealerOf(u.vote.Job), ledger.SpanOf(u.vote)
 	switch {
-	case s == nil || s.groupLevel == 0 || span.End() <= s.decidedTo:
+	case s == nil || s.groupLevels == 0 || span.End() <= s.decidedTo:
 		return true
 	case s.room == used:
 		return false
 	case r.uploads.parkedWith[u.worker()] > heldBytes:
 		return true
 	}
-	level := max(span.Level, min(s.groupLevel, s.job.PageOf(span.Start).Span().Level))
+	level := min(span.Level+s.groupLevels, s.job.PageOf(span.Start).Span().Level)
 	return s.job.Decided(reduce.Block{Start: span.Start >> level << level, Level: level})
 }
 

@@ -32,8 +32,8 @@ const (
 const (
 	// The job's stored bytes for each free byte, from which its room is scarce, and used.
 	scarceRatio, usedRatio = 0.5, 8
-	// From groupRatio on it stores only whole groups of 2^firstGroupLevel shards, and of four times as many each time that the ratio doubles.
-	groupRatio, firstGroupLevel = 1, 4
+	// From groupRatio on it stores a block only together with its sibling. Its groups double twice each time that the ratio does.
+	groupRatio = 2
 	// crawlShards is how many shards a job runs at once when it has used its room.
 	crawlShards = 256
 	// roomInterval is how often the leader looks at the disks, and quotaInterval how often it adds up what analysts store.
@@ -102,12 +102,12 @@ func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
 	if r.rooms.overQuota[j.Order().Analyst] && j.StoredBytes() > 0 {
 		ratio = usedRatio
 	}
-	s.room, s.groupLevel, s.runsTo = ample, 0, math.MaxUint64
+	s.room, s.groupLevels, s.runsTo = ample, 0, math.MaxUint64
 	if ratio >= scarceRatio {
 		s.room = scarce
 	}
 	if ratio >= groupRatio {
-		s.groupLevel, s.decidedTo = firstGroupLevel+2*uint8(math.Log2(min(ratio, usedRatio)/groupRatio)), j.DecidedPrefix()
+		s.groupLevels, s.decidedTo = 1+uint8(2*math.Log2(min(ratio, usedRatio)/groupRatio)), j.DecidedPrefix()
 	}
 	if ratio >= usedRatio {
 		s.room, s.runsTo = used, j.SettledPrefix()+crawlShards

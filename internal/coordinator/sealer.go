@@ -34,11 +34,11 @@ type sealer struct {
 	// The job runs only blocks that start before runsTo.
 	room   room
 	runsTo uint64
-	// If groupLevel is set, it stores only whole groups of that level, and blocks that end by decidedTo.
-	groupLevel uint8
-	decidedTo  uint64
-	storeErr   error
-	moved      mark
+	// It stores a block only if that ends by decidedTo, or if all is decided in the subtree so many levels above it.
+	groupLevels uint8
+	decidedTo   uint64
+	storeErr    error
+	moved       mark
 
 	// The pages that root holds so far. Only the chore under way touches these.
 	root     *reduce.Folder

@@ -407,7 +407,7 @@ func shortOfRoom(t *testing.T) *mapsRig {
 	m := newMapsRig(t, 1600)
 	m.add(1, 2, 3)
 	m.job().Order().MaxBlock = 1
-	m.diskBytes, m.delays = 64<<20, holdBack(parkedShard-1)
+	m.diskBytes, m.delays = 56<<20, holdBack(parkedShard-1)
 	m.until("a value was parked", func() bool {
 		return m.job().Block(reduce.Block{Start: parkedShard}).Promised() && len(m.core.reign.uploads.parked) > 0
 	})
