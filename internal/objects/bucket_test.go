@@ -1,8 +1,11 @@
 package objects
 
 import (
+	"crypto/rand"
 	"errors"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/seaweed"
@@ -62,4 +65,29 @@ func TestBucketSettingsAreChecked(t *testing.T) {
 			t.Errorf("took %+v", config)
 		}
 	}
+}
+
+// BenchmarkPut stores new objects of a map's size, 32 at a time.
+func BenchmarkPut(b *testing.B) {
+	const size, atOnce = 600_000, 32
+	measure := func(b *testing.B, bucket *BucketConfig) {
+		leader := startHolders(b, 3, bucket)[0]
+		var stamps atomic.Uint64
+		b.SetBytes(size)
+		b.SetParallelism(max(1, atOnce/runtime.GOMAXPROCS(0)))
+		b.ResetTimer()
+		b.RunParallel(func(puts *testing.PB) {
+			for data := make([]byte, size); puts.Next(); data = make([]byte, size) {
+				rand.Read(data)
+				if err := leader.Put(b.Context(), NameOf(stamps.Add(1), data), data); err != nil {
+					b.Error(err)
+				}
+			}
+		})
+	}
+	b.Run("disks", func(b *testing.B) { measure(b, nil) })
+	url := seaweed.ForTest(b)
+	b.Run("bucket", func(b *testing.B) {
+		measure(b, &BucketConfig{URL: url, AccessKey: seaweed.AccessKey, SecretKey: seaweed.SecretKey})
+	})
 }

@@ -37,7 +37,7 @@ func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: 8 << 30}, nil
 }
 
-func startHolders(t *testing.T, count int, bucket *BucketConfig) []*holder {
+func startHolders(t testing.TB, count int, bucket *BucketConfig) []*holder {
 	t.Helper()
 	holders, members := make([]*holder, count), make([]Member, count)
 	servers := make([]*httptest.Server, count)
@@ -82,7 +82,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
+func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for began := time.Now(); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > 3*time.Minute {

@@ -1,0 +1,42 @@
+# Taking large values out of the log
+
+This replaces [values-through-the-log](values-through-the-log.md) for values of more than 64 KiB.
+
+## The problem
+
+A job whose shards each write a map of 250,000 sums put 7 GB on each of three coordinators in 35 s, for 4,662 runs, and stopped the pool for good.
+Every first vote brought its 2 MB value through the log, and every value stayed until the job was sealed.
+
+## Where the bytes go
+
+| Option | Why, or why not |
+|---|---|
+| Keep the log, and delete merged values | One stream still carries 200 MB/s in front of every vote and command, and the log and the store each write it. |
+| A second Raft group for values | Order is what Raft sells, and values need none. |
+| **Files named by hash, put on a majority before the log names them** | Chosen. The log stays the only judge of what exists, and a bucket fits behind the same interface. |
+
+A map is three quarters zeros, and its canonical encoding keeps them. Changing that encoding would change every result hash. So agents compress
+for the trip, the vote stays on the plain bytes, and the leader stores what it was sent. A shard's map goes from 2 MB to about 0.48 MB.
+
+## Deleting without a clock
+
+The usual rule is to delete what is unreferenced and older than some grace. At 150 MB/s a minute of grace is a whole disk, and no grace is safe
+against a paused leader. Plain hashes as names make it worse: dry maps repeat, so a follower may delete an object just after telling the leader that it has it.
+We gave each name a stamp, and the ledger a floor below which it takes nothing new. A dead name never returns, so deleting is safe on a follower that is
+hours behind, and in a bucket. The price is that equal values of different moments are stored twice, for a few seconds.
+
+## Who sends the value, and how
+
+- **With the second vote, which is held back until the value is safe** (commit 9f75b3a). That kept the old rule, "a vote counts only with its value".
+  But a novice's block needs three votes, so in a new pool most stored values were of blocks that could not be merged yet.
+- **After the deciding vote, from its voter.** Chosen. The ledger's rule became simpler too: a block settles when it is decided and its value is kept.
+  An overturn after a merge, a lost object and a voter that leaves are then one case, a decided block without a value, which asks for one run from anybody.
+
+An HTTP upload would have needed a second connection, a token and a proxy on every gateway. Pushing pieces down the agent's own connection would fill its socket
+buffer, which at 100 kB/s holds other answers up for many seconds. The leader therefore pulls windows that take about 0.4 s, and keeps what has come.
+On links of 100 kB/s that broke every 15 s, a 2 MB answer had cost 37 MB and never arrived. It now took 5 MB for all three voters together.
+
+## What the simulator found
+
+The pool simulator runs the real folder, inventory and count of a majority. In its first 2,000 seeds it gave a vote to an emptied coordinator that had none of
+its objects. A snapshot counts as applied a moment before it is loaded, and in that moment the ledger wanted nothing, so nothing was missing.
