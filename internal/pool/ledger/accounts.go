@@ -68,10 +68,17 @@ func (l *Ledger) putAccount(account *schema.Account) error {
 	if isHash(old.GetTokenHash()) {
 		delete(l.tokens, contract.Hash(old.TokenHash))
 	}
-	account.Created = cmp.Or(old.GetCreated(), l.time)
+	account.Created, account.SignOuts = cmp.Or(old.GetCreated(), l.time), old.GetSignOuts()
 	l.indexAccount(account)
 	l.save(nameKey(accountKind, account.Name), account)
 	return nil
+}
+
+func (l *Ledger) signOut(name string) {
+	if account := l.accounts[name]; account != nil {
+		account.SignOuts++
+		l.save(nameKey(accountKind, name), account)
+	}
 }
 
 func (l *Ledger) indexAccount(account *schema.Account) {

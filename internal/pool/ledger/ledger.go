@@ -175,6 +175,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		l.pool.HeartbeatMs = op.HeartbeatMs
 	case *schema.Command_PutAccount:
 		return l.putAccount(op.PutAccount)
+	case *schema.Command_SignOut:
+		l.signOut(op.SignOut)
 	case *schema.Command_PutInvitation:
 		return l.putInvitation(op.PutInvitation)
 	case *schema.Command_RaiseRules:

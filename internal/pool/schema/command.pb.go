@@ -51,6 +51,7 @@ type Command struct {
 	//	*Command_Enrol
 	//	*Command_PutAccount
 	//	*Command_PutInvitation
+	//	*Command_SignOut
 	//	*Command_Ban
 	//	*Command_Vouch
 	//	*Command_Found
@@ -299,6 +300,15 @@ func (x *Command) GetPutInvitation() *Invitation {
 	return nil
 }
 
+func (x *Command) GetSignOut() string {
+	if x != nil {
+		if x, ok := x.Op.(*Command_SignOut); ok {
+			return x.SignOut
+		}
+	}
+	return ""
+}
+
 func (x *Command) GetBan() *Ban {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Ban); ok {
@@ -497,6 +507,11 @@ type Command_PutInvitation struct {
 	PutInvitation *Invitation `protobuf:"bytes,22,opt,name=put_invitation,json=putInvitation,proto3,oneof"`
 }
 
+type Command_SignOut struct {
+	// Carries the name of an account.
+	SignOut string `protobuf:"bytes,24,opt,name=sign_out,json=signOut,proto3,oneof"`
+}
+
 type Command_Ban struct {
 	Ban *Ban `protobuf:"bytes,23,opt,name=ban,proto3,oneof"`
 }
@@ -592,6 +607,8 @@ func (*Command_Enrol) isCommand_Op() {}
 func (*Command_PutAccount) isCommand_Op() {}
 
 func (*Command_PutInvitation) isCommand_Op() {}
+
+func (*Command_SignOut) isCommand_Op() {}
 
 func (*Command_Ban) isCommand_Op() {}
 
@@ -1870,8 +1887,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xf5\n" +
-	"\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x92\v\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -1896,7 +1912,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05enrol\x18\x14 \x01(\v2\x16.tidepool.schema.EnrolH\x00R\x05enrol\x12;\n" +
 	"\vput_account\x18\x15 \x01(\v2\x18.tidepool.schema.AccountH\x00R\n" +
 	"putAccount\x12D\n" +
-	"\x0eput_invitation\x18\x16 \x01(\v2\x1b.tidepool.schema.InvitationH\x00R\rputInvitation\x12(\n" +
+	"\x0eput_invitation\x18\x16 \x01(\v2\x1b.tidepool.schema.InvitationH\x00R\rputInvitation\x12\x1b\n" +
+	"\bsign_out\x18\x18 \x01(\tH\x00R\asignOut\x12(\n" +
 	"\x03ban\x18\x17 \x01(\v2\x14.tidepool.schema.BanH\x00R\x03ban\x12.\n" +
 	"\x05vouch\x187 \x01(\v2\x16.tidepool.schema.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05found\x18\x1e \x01(\v2\x16.tidepool.schema.FoundH\x00R\x05found\x12\x1d\n" +
@@ -2120,6 +2137,7 @@ func file_command_proto_init() {
 		(*Command_Enrol)(nil),
 		(*Command_PutAccount)(nil),
 		(*Command_PutInvitation)(nil),
+		(*Command_SignOut)(nil),
 		(*Command_Ban)(nil),
 		(*Command_Vouch)(nil),
 		(*Command_Found)(nil),

@@ -223,6 +223,15 @@ func (m *Command_PutInvitation) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_SignOut) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_SignOut)(nil)
+	}
+	r := new(Command_SignOut)
+	r.SignOut = m.SignOut
+	return r
+}
+
 func (m *Command_Ban) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Ban)(nil)
@@ -1121,6 +1130,22 @@ func (m *Command_Ban) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_SignOut) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SignOut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.SignOut)
+	copy(dAtA[i:], m.SignOut)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SignOut)))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xc2
 	return len(dAtA) - i, nil
 }
 func (m *Command_Found) MarshalToVT(dAtA []byte) (int, error) {
@@ -2756,6 +2781,16 @@ func (m *Command_Ban) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_SignOut) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.SignOut)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Command_Found) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3998,6 +4033,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Op = &Command_Ban{Ban: v}
 			}
+			iNdEx = postIndex
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignOut", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Op = &Command_SignOut{SignOut: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
@@ -7777,6 +7844,42 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Op = &Command_Ban{Ban: v}
 			}
+			iNdEx = postIndex
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignOut", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Op = &Command_SignOut{SignOut: stringValue}
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {

@@ -322,7 +322,9 @@ type Account struct {
 	Share   float64 `protobuf:"fixed64,4,opt,name=share,proto3" json:"share,omitempty"`
 	Created int64   `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
 	// The most that an analyst may store. Zero is the pool's default.
-	QuotaBytes    uint64 `protobuf:"varint,20,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	QuotaBytes uint64 `protobuf:"varint,20,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	// How often it has signed out of the web page, which ends all its sessions.
+	SignOuts      uint32 `protobuf:"varint,6,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *Account) GetCreated() int64 {
 func (x *Account) GetQuotaBytes() uint64 {
 	if x != nil {
 		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *Account) GetSignOuts() uint32 {
+	if x != nil {
+		return x.SignOuts
 	}
 	return 0
 }
@@ -2489,7 +2498,7 @@ const file_record_proto_rawDesc = "" +
 	"countsHash\x12!\n" +
 	"\fobject_floor\x18\x14 \x01(\x04R\vobjectFloor\x12\x18\n" +
 	"\acatches\x18\x19 \x01(\x04R\acatches\x12)\n" +
-	"\x10confirmed_blocks\x18\x1a \x01(\x04R\x0fconfirmedBlocks\"\xb8\x01\n" +
+	"\x10confirmed_blocks\x18\x1a \x01(\x04R\x0fconfirmedBlocks\"\xd5\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
@@ -2498,7 +2507,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05share\x18\x04 \x01(\x01R\x05share\x12\x18\n" +
 	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x1f\n" +
 	"\vquota_bytes\x18\x14 \x01(\x04R\n" +
-	"quotaBytes\"\x82\x02\n" +
+	"quotaBytes\x12\x1b\n" +
+	"\tsign_outs\x18\x06 \x01(\rR\bsignOuts\"\x82\x02\n" +
 	"\n" +
 	"Invitation\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +

@@ -67,6 +67,7 @@ func (m *Account) CloneVT() *Account {
 	r.Share = m.Share
 	r.Created = m.Created
 	r.QuotaBytes = m.QuotaBytes
+	r.SignOuts = m.SignOuts
 	if rhs := m.TokenHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -843,6 +844,11 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.SignOuts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignOuts))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Created != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Created))
@@ -2787,6 +2793,9 @@ func (m *Account) SizeVT() (n int) {
 	if m.Created != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Created))
 	}
+	if m.SignOuts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignOuts))
+	}
 	if m.QuotaBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
 	}
@@ -3970,6 +3979,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Created |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignOuts", wireType)
+			}
+			m.SignOuts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignOuts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9164,6 +9192,25 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Created |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignOuts", wireType)
+			}
+			m.SignOuts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignOuts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
