@@ -31,7 +31,9 @@ func TestAUserWithNoRightsCanStartAtLoginAndStop(t *testing.T) {
 	}
 
 	ended := make(chan error)
-	go func() { ended <- home.Run(t.Context(), Options{Invite: &invite, Logger: slog.New(slog.DiscardHandler)}) }()
+	go func() {
+		ended <- home.Run(t.Context(), Options{Invite: &invite, Logger: slog.New(slog.DiscardHandler)})
+	}()
 	awaitStatus(t, home, Waiting, "")
 	if err := errors.Join(item.Remove(), <-ended); err != nil {
 		t.Error(err)

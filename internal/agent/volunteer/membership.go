@@ -1,7 +1,6 @@
 package volunteer
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -13,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/agent/route"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -113,7 +113,7 @@ func (h Home) agentConfig(m membership, proxy Proxy) agent.Config {
 		Name:       strings.ToValidUTF8(host[:min(len(host), wire.MaxLabelBytes)], ""),
 		Version:    agent.Version(),
 		Gateways:   m.Gateways,
-		Dialer:     agent.NewNetwork(pki.NewTransport(pki.Follow(m.CAPin, h.movePin).GatewayTLS(), proxy.url)),
+		Dialer:     agent.NewNetwork(route.NewTransport(pki.Follow(m.CAPin, h.movePin).GatewayTLS(), proxy.url)),
 	}
 }
 
@@ -127,7 +127,7 @@ type Joined struct {
 // Join enrols the machine, and takes no work yet. Its terms are [Considerate],
 // or those it had before, as edited by change.
 func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings) error) (Joined, error) {
-	settings, err := h.termsOfJoining(invite, change)
+	settings, err := h.termsOfJoining(ctx, invite, change)
 	if err != nil {
 		return Joined{}, err
 	}
@@ -161,17 +161,15 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 	return Joined{welcome.Worker, welcome.Owner, settings}, h.dropInvitation()
 }
 
-func (h Home) termsOfJoining(invite pki.Invite, change func(*Settings) error) (Settings, error) {
+func (h Home) termsOfJoining(ctx context.Context, invite pki.Invite, change func(*Settings) error) (Settings, error) {
 	settings, err := h.settings()
-	if errors.Is(err, errNoSettings) {
-		err = nil
-	} else if err != nil {
+	if err != nil && !errors.Is(err, errNoSettings) {
 		return Settings{}, err
 	}
 	if settings.Proxy.url == nil {
-		settings.Proxy, err = proxyFromEnvironment(invite.Gateways[0])
+		settings.Proxy.url = route.Configured(ctx, invite.Gateways[0])
 	}
-	if err = cmp.Or(err, change(&settings)); err != nil {
+	if err := change(&settings); err != nil {
 		return Settings{}, err
 	}
 	return settings, settings.validate()

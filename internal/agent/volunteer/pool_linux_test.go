@@ -167,17 +167,27 @@ func TestBadInvitationGetsOneLineAndLeavesNoKey(t *testing.T) {
 	}
 }
 
-// officeProxy is the only way to a pool whose name does not resolve.
+// officeProxy is the only way to a pool from behind a wall.
 type officeProxy struct {
-	gateway string
-	mu      sync.Mutex
-	tunnels []net.Conn
+	gateway, walled string
+	mu              sync.Mutex
+	tunnels         []net.Conn
 }
 
-const officeGateway = "pool.invalid:443"
+// newOfficeProxy puts a wall in the gateway's place.
+func newOfficeProxy(t *testing.T, invite *pki.Invite) *officeProxy {
+	wall := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(wall.Close)
+	p := &officeProxy{gateway: invite.Gateways[0], walled: notLoopback(wall.Listener)}
+	invite.Gateways = []string{p.walled}
+	return p
+}
+
+// notLoopback spells a local address so that HTTPS_PROXY applies to it.
+func notLoopback(l net.Listener) string { return fmt.Sprint("0.0.0.0:", l.Addr().(*net.TCPAddr).Port) }
 
 func (p *officeProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Method != http.MethodConnect || r.Host != officeGateway {
+	if r.Method != http.MethodConnect || r.Host != p.walled {
 		http.Error(w, "only tunnels to the pool", http.StatusForbidden)
 		return
 	}
@@ -207,9 +217,8 @@ func (p *officeProxy) cut() {
 func TestAProxyThatSpeaksTLSIsCheckedAsABrowserWould(t *testing.T) {
 	v := newVillage(t, 0)
 	invite := must(pki.ParseInvite(v.invite("office").Word))
-	server := httptest.NewTLSServer(&officeProxy{gateway: invite.Gateways[0]})
+	server := httptest.NewTLSServer(newOfficeProxy(t, &invite))
 	t.Cleanup(server.Close)
-	invite.Gateways = []string{officeGateway}
 	roots := filepath.Join(t.TempDir(), "roots.pem")
 	if err := pki.WriteCertificate(roots, server.Certificate()); err != nil {
 		t.Fatal(err)
@@ -229,10 +238,9 @@ func TestAProxyThatSpeaksTLSIsCheckedAsABrowserWould(t *testing.T) {
 func TestAgentBehindAProxyReturnsFromSleepDeathAndOutage(t *testing.T) {
 	v, home := newVillage(t, 2), Home(t.TempDir())
 	invite := must(pki.ParseInvite(v.invite("office").Word))
-	proxy := &officeProxy{gateway: invite.Gateways[0]}
+	proxy := newOfficeProxy(t, &invite)
 	server := httptest.NewServer(proxy)
 	t.Cleanup(server.Close)
-	invite.Gateways = []string{officeGateway}
 	start := func() *exec.Cmd {
 		return v.start(home, []string{"HTTPS_PROXY=" + server.URL}, "agent", "--slots", "1", "--invitation", invite.String())
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"net/url"
 	"runtime"
 	"strings"
@@ -28,7 +27,7 @@ type Settings struct {
 	MainsOnly   bool  `toml:"mains_only" json:"mains_only" comment:"Stop while on battery."`
 	BusyPercent int   `toml:"busy_percent" json:"busy_percent" comment:"Step back while other programs use more of the processor. 0 is never."`
 	LowPriority bool  `toml:"low_priority" json:"low_priority" comment:"Takes effect when the agent starts."`
-	Proxy       Proxy `toml:"proxy" json:"-" comment:"Empty is HTTPS_PROXY. Takes effect when the agent starts."`
+	Proxy       Proxy `toml:"proxy" json:"-" comment:"Tried before the system's, and before none. Takes effect when the agent starts."`
 }
 
 // Considerate returns the terms for a machine that somebody uses.
@@ -155,15 +154,8 @@ func (s *Size) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Proxy is the address of a web proxy, or none.
+// Proxy is the address of a web proxy or a PAC file, or none.
 type Proxy struct{ url *url.URL }
-
-// proxyFromEnvironment returns the proxy through which this shell would reach a gateway.
-// It is saved on joining, because a service has no shell.
-func proxyFromEnvironment(gateway string) (Proxy, error) {
-	address, err := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: gateway}})
-	return Proxy{address}, err
-}
 
 // MarshalText implements [encoding.TextMarshaler].
 func (p Proxy) MarshalText() ([]byte, error) {
@@ -180,7 +172,7 @@ func (p *Proxy) UnmarshalText(text []byte) error {
 		return nil
 	}
 	address, err := url.Parse(string(text))
-	if err != nil || address.Host == "" {
+	if err != nil || address.Host == "" && address.Scheme != "pac+file" {
 		return errors.New("the proxy is not an address such as http://proxy.example:3128") // the text may hold a password
 	}
 	p.url = address
