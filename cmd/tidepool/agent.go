@@ -12,9 +12,11 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/agent/volunteer"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 func newAgentCommand() *cobra.Command {
@@ -44,7 +46,7 @@ func newAgentCommand() *cobra.Command {
 		if toFile {
 			cmd.Root().SetErr(home.Log())
 		}
-		options := volunteer.Options{Slots: int(slots), Logger: agentLogger(cmd)}
+		options := agentOptions(cmd, int(slots))
 		if word != "" || wordFile != "" {
 			invite, err := readInvitation(word, wordFile)
 			if err != nil {
@@ -62,6 +64,7 @@ func newAgentCommand() *cobra.Command {
 		newAgentPauseCommand(home, "pause", "Stop working now, until resumed", true),
 		newAgentPauseCommand(home, "resume", "Work again after a pause", false),
 		newAgentSetCommand(home),
+		newSelfTestCommand(),
 		newAgentServiceCommand("install", "Run the agent as a service, now and after each restart", func() error { return home.Install() }),
 		newAgentServiceCommand("uninstall", "Stop and remove the service, but stay in the pool", func() error { return home.Uninstall() }),
 	)
@@ -87,8 +90,26 @@ func homeFlag(cmd *cobra.Command) *volunteer.Home {
 	return (*volunteer.Home)(cmd.PersistentFlags().String("dir", string(volunteer.DefaultHome()), "the agent's folder"))
 }
 
-func agentLogger(cmd *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+func agentOptions(cmd *cobra.Command, slots int) volunteer.Options {
+	return volunteer.Options{Slots: slots, Log: cmd.ErrOrStderr(), Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+}
+
+// newSelfTestCommand is also how an installed agent tests an update, and it looks for the version between spaces.
+func newSelfTestCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "self-test",
+		Short:   "Check that this program computes correctly here",
+		Example: "  tidepool agent self-test",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := agent.SelfTest(sandbox.DefaultEngine); err != nil {
+				return err
+			}
+			return cli.Print(cmd, map[string]string{"program": agent.Version()}, func(w io.Writer) {
+				fmt.Fprintf(w, "Tidepool %s computes correctly on this machine.\n", agent.Version())
+			})
+		},
+	}
 }
 
 func newAgentStatusCommand(home *volunteer.Home) *cobra.Command {
@@ -119,6 +140,12 @@ func writeAgentStatus(w io.Writer, s volunteer.Status) {
 		fmt.Fprintf(w, "Caps         %s of memory, %s of disk\n", humanize.IBytes(s.MemoryBytes), humanize.IBytes(s.DiskBytes))
 	}
 	fmt.Fprintf(w, "Contributed  %s shards, in %v of a core's time\n", count(s.Shards), time.Duration(s.CoreSeconds)*time.Second)
+	if s.Program != "" {
+		fmt.Fprintf(w, "Version      %s\n", s.Program)
+	}
+	if s.Update != "" {
+		fmt.Fprintf(w, "Update       %s\n", s.Update)
+	}
 	if s.Undelivered > 0 {
 		fmt.Fprintf(w, "Undelivered  %d answers, kept until the pool has them\n", s.Undelivered)
 	}

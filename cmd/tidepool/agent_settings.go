@@ -21,6 +21,7 @@ func settingsFlags(s *volunteer.Settings) *pflag.FlagSet {
 	flags.TextVar(&s.Hours, "hours", s.Hours, "local `times` to work, such as 22:00-07:00, or always")
 	flags.BoolVar(&s.MainsOnly, "mains-only", s.MainsOnly, "stop while on battery")
 	flags.IntVar(&s.BusyPercent, "busy-percent", s.BusyPercent, "step back while other programs use more of the processor; 0 is never")
+	flags.BoolVar(&s.NoUpdates, "no-updates", s.NoUpdates, "never look for a newer version")
 	flags.TextVar(&s.Proxy, "proxy", s.Proxy, "`URL` of a web proxy to try before the system's, or pac+URL")
 	return flags
 }

@@ -91,6 +91,7 @@ type Agent struct {
 	enrolled bool
 	voteKey  *wire.VoteKey // nil until a Welcome brings it
 	stopped  bool
+	draining bool
 
 	session  *session      // nil until a connection has said Hello
 	welcomed chan struct{} // closed while the session has had a Welcome
@@ -185,8 +186,14 @@ func (a *Agent) stop() {
 	a.slots.Wait()
 }
 
+// version is set by the linker, for a release.
+var version string
+
 // Version returns the version of this build.
 func Version() string {
+	if version != "" {
+		return version
+	}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		return build.Main.Version
 	}

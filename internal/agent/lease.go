@@ -22,7 +22,9 @@ type lease struct {
 	cancel context.CancelFunc
 	// suspect marks a lease that was running when the agent last died.
 	suspect bool
-	order   uint64 // in which leases came
+	// withheld marks a lease that an agent which is draining will not start.
+	withheld bool
+	order    uint64 // in which leases came
 
 	results         *results // nil until its first shard starts
 	next            uint64   // the first shard that has not started
@@ -41,7 +43,7 @@ func (l *lease) block() reduce.Block {
 }
 
 func (l *lease) canStartShard() bool {
-	return l.next < l.block().End() && (l.results == nil || l.results.earlyBytes.Load() < maxEarlyBytes)
+	return !l.withheld && l.next < l.block().End() && (l.results == nil || l.results.earlyBytes.Load() < maxEarlyBytes)
 }
 
 // answerFrame returns the answer under the latest ticket. A large value goes only on request.
@@ -68,7 +70,7 @@ func (a *Agent) take(grant *wire.Lease, job *Job) *lease {
 		return held
 	}
 	a.leasesTaken++
-	l := &lease{grant: grant, key: key, job: job, order: a.leasesTaken, next: key.Start}
+	l := &lease{grant: grant, key: key, job: job, order: a.leasesTaken, next: key.Start, withheld: a.draining}
 	if job == nil || a.stopped || len(a.leases) >= wire.MaxHeld || l.block().Validate(job.Contract) != nil {
 		a.session.sendRelease(grant.GetBlock())
 		return nil

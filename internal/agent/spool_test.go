@@ -114,6 +114,8 @@ func TestASpoolThatLinksElsewhereDeletesNothingThere(t *testing.T) {
 	own := fstest.MapFS{"thesis.txt": {Data: []byte("words")}, "photos/1.jpg": {}, "0000000000000007-0-0/notes": {}}
 	if err := errors.Join(os.CopyFS(documents, own), os.Symlink(documents, link)); err != nil {
 		t.Skip(err)
+	} else if _, err := os.Lstat(link); err != nil {
+		t.Skip("Wine only pretends to make links")
 	}
 	if _, _, err := (&Spool{link}).load(); err != nil {
 		t.Fatal(err)

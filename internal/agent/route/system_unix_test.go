@@ -41,19 +41,20 @@ func FuzzSettings(f *testing.F) {
 	})
 }
 
-// Squid's helper reads the name from each NTLM message, but has no domain to check the password with.
+// Samba's helper checks the password for squid, as it would with a domain behind it.
 func TestSquidTakesOurNTLM(t *testing.T) {
 	squid, err := exec.LookPath("/usr/sbin/squid")
-	if err != nil {
-		t.Skip("this needs squid")
+	helper, noHelper := exec.LookPath("ntlm_auth")
+	if err != nil || noHelper != nil {
+		t.Skip("this needs squid and winbind")
 	}
 	o := newOffice(t)
 	free := must(net.Listen("tcp", "127.0.0.1:0"))
 	free.Close()
 	config := filepath.Join(t.TempDir(), "squid.conf")
 	err = os.WriteFile(config, fmt.Appendf(nil, `http_port %s
-auth_param ntlm program /usr/lib/squid/ntlm_fake_auth -S
-acl ann proxy_auth -i ann
+auth_param ntlm program %s --helper-protocol=squid-2.5-ntlmssp --domain=OFFICE --username=ann --password=sesame
+acl ann proxy_auth REQUIRED
 http_access allow ann
 visible_hostname localhost
 dns_nameservers 127.0.0.1
@@ -61,7 +62,7 @@ pinger_enable off
 pid_filename none
 access_log none
 cache_log /dev/null
-`, free.Addr()), 0o600)
+`, free.Addr(), helper), 0o600)
 	proxy := exec.Command(squid, "-N", "-n", fmt.Sprint("test", os.Getpid()), "-f", config)
 	if proxy.Stderr = t.Output(); err != nil || proxy.Start() != nil {
 		t.Fatal("squid did not start", err)
@@ -80,7 +81,7 @@ cache_log /dev/null
 	if err := through("OFFICE%5Cann:sesame@"); err != nil {
 		t.Error(err)
 	}
-	if through("") == nil || through("OFFICE%5Cbob:sesame@") == nil {
+	if through("") == nil || through("OFFICE%5Cann:guess@") == nil {
 		t.Error("squid lets anyone through")
 	}
 }

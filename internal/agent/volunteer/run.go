@@ -3,10 +3,13 @@ package volunteer
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
@@ -31,6 +34,10 @@ type Options struct {
 	// Slots, if set, overrides the setting for cores.
 	Slots  int
 	Logger *slog.Logger
+	// Log is what Logger writes to, for a newer version that runs in this one's place.
+	Log io.Writer
+
+	mayUpdate bool
 }
 
 // Run works until ctx ends or the machine leaves the pool. It fails if the
@@ -52,7 +59,20 @@ func (h Home) Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer d.kernels.Close()
+	var updating sync.WaitGroup
+	defer updating.Wait()
+	if d.updater.home, d.updater.log = h, options.Logger; options.mayUpdate {
+		key := ed25519.NewKeyFromSeed(d.membership.KeySeed).Public().(ed25519.PublicKey)
+		updating.Go(func() {
+			if d.updater.run(ctx, d.agent, key) {
+				stop(errUpdated)
+			}
+		})
+	}
 	d.run(ctx)
+	if cause := context.Cause(ctx); errors.Is(cause, errUpdated) {
+		return cause
+	}
 	if refusal, ok := errors.AsType[*agent.Refusal](context.Cause(ctx)); ok {
 		return explain(refusal)
 	}
@@ -71,6 +91,7 @@ type daemon struct {
 	agent      *agent.Agent
 	kernels    *agent.Kernels
 	runner     watchedRunner
+	updater    updater
 	sensors    sensors
 	governor   governor
 	sensedAt   time.Time
@@ -181,6 +202,9 @@ func (d *daemon) noteLink(link agent.Link) {
 		return
 	}
 	d.welcome = link.Welcome
+	if store, ok := d.home.updates(); ok {
+		store.Prove()
+	}
 	d.options.Logger.Info("connected", "gateway", link.Gateway, "worker", d.welcome.Worker, "owner", d.welcome.Owner, "standing", d.welcome.Standing)
 	if joining {
 		d.dropInvitation()
@@ -250,6 +274,7 @@ func (d *daemon) report() {
 
 func (d *daemon) status() Status {
 	s, work, offer := d.before, d.agent.Work(), d.decision.capacity
+	s.Program, s.Update = agent.Version(), d.updater.latestNews()
 	s.Shards += work.Shards
 	s.CoreSeconds += work.Busy.Seconds()
 	s.Running, s.Undelivered = work.Running, work.Undelivered

@@ -27,6 +27,7 @@ type Settings struct {
 	MainsOnly   bool  `toml:"mains_only" json:"mains_only" comment:"Stop while on battery."`
 	BusyPercent int   `toml:"busy_percent" json:"busy_percent" comment:"Step back while other programs use more of the processor. 0 is never."`
 	LowPriority bool  `toml:"low_priority" json:"low_priority" comment:"Takes effect when the agent starts."`
+	NoUpdates   bool  `toml:"no_updates,omitempty" json:"no_updates" comment:"Never look for a newer version."`
 	Proxy       Proxy `toml:"proxy" json:"-" comment:"Tried before the system's, and before none. Takes effect when the agent starts."`
 }
 
@@ -52,6 +53,7 @@ func (s Settings) String() string {
 		{s.LowPriority, "at low priority"},
 		{s.MainsOnly, "never on battery"},
 		{s.BusyPercent > 0, fmt.Sprintf("only while other programs use under %d%% of the processor", s.BusyPercent)},
+		{s.NoUpdates, "with no updates"},
 		{s.Paused, "but is paused now"},
 	} {
 		if term.applies {

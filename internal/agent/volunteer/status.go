@@ -23,6 +23,10 @@ type Status struct {
 	Why     string `json:"why,omitempty"`
 	Gateway string `json:"gateway,omitempty"`
 
+	// Program is the version that runs. Update says why a newer one does not yet, if that is known.
+	Program string `json:"program,omitempty"`
+	Update  string `json:"update,omitempty"`
+
 	// What the pool said when it last welcomed the agent.
 	Worker          uint32 `json:"worker"`
 	Owner           string `json:"owner,omitempty"`

@@ -1,0 +1,92 @@
+package volunteer
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os/exec"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/agent/route"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+const (
+	// fetchPatience allows for a link of 100 kbit/s.
+	fetchPatience = time.Hour
+	// selfTestPatience allows for a busy machine, on which an agent gets little time.
+	selfTestPatience = 5 * time.Minute
+	// drainPatience is how long an update waits for the blocks that have been started.
+	drainPatience = 30 * time.Minute
+)
+
+// An updater looks for newer versions while the agent works.
+type updater struct {
+	home Home
+	log  *slog.Logger
+	news atomic.Pointer[string] // for the status
+}
+
+// run returns true once a newer version is ready, and the agent has finished what it had started.
+func (u *updater) run(ctx context.Context, a *agent.Agent, key ed25519.PublicKey) bool {
+	store, _ := u.home.updates()
+	// The waits are random, so that an office whose machines start together does not download together.
+	for pause := store.Interval / 2; wait.For(ctx, rand.N(pause)); pause = 2 * store.Interval {
+		settings, err := u.home.settings()
+		if err != nil || settings.NoUpdates {
+			u.news.Store(nil)
+			continue
+		}
+		client := &http.Client{Transport: route.NewTransport(pki.ClientTLS(pki.WebPKI), settings.Proxy.url), Timeout: fetchPatience}
+		version, err := store.Fetch(ctx, client, key, func(program, version string) error { return selfTest(ctx, program, version) })
+		switch {
+		case err != nil:
+			u.tell(err.Error())
+		case version == "":
+			u.news.Store(nil)
+		default:
+			u.tell("version " + version + " starts once the work in hand is done")
+			draining, cancel := context.WithTimeout(ctx, drainPatience)
+			a.Drain(draining)
+			cancel()
+			return ctx.Err() == nil
+		}
+	}
+	return false
+}
+
+func (u *updater) tell(news string) {
+	if old := u.news.Swap(&news); old == nil || *old != news {
+		u.log.Info("update", "news", news)
+	}
+}
+
+func (u *updater) latestNews() string {
+	if news := u.news.Load(); news != nil {
+		return *news
+	}
+	return ""
+}
+
+// selfTest also checks the version, or a mislabelled program would be fetched again for ever.
+func selfTest(ctx context.Context, program, version string) error {
+	ctx, cancel := context.WithTimeout(ctx, selfTestPatience)
+	defer cancel()
+	test := exec.CommandContext(ctx, program, "agent", "self-test")
+	test.WaitDelay = time.Second
+	output, err := test.CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("it failed its self-test (%w): %.200q", err, bytes.TrimSpace(output))
+	}
+	if !bytes.Contains(output, []byte(" "+version+" ")) {
+		return fmt.Errorf("it calls itself another version: %.200q", bytes.TrimSpace(output))
+	}
+	return nil
+}
