@@ -17,6 +17,8 @@ type Pool struct {
 	// Halted says why the pool has stopped, if it has.
 	Halted           string  `json:"halted,omitempty"`
 	HeartbeatSeconds float64 `json:"heartbeat_seconds"`
+	// OldestAgent is the oldest version that may take work, if the operator has set one.
+	OldestAgent string `json:"oldest_agent,omitempty"`
 	// Rules is the version of the rules in force. The pool raises it once every coordinator has been upgraded.
 	Rules uint32 `json:"rules"`
 	// Key is the public key that signs exports and receipts, in hex.
@@ -57,9 +59,10 @@ type NewCoordinator struct {
 	Address string `json:"address"`
 }
 
-// PoolChange sets how often agents send a heartbeat.
+// PoolChange changes one of the pool's settings.
 type PoolChange struct {
-	HeartbeatSeconds float64 `json:"heartbeat_seconds"`
+	HeartbeatSeconds float64 `json:"heartbeat_seconds,omitempty"`
+	OldestAgent      *string `json:"oldest_agent,omitempty"`
 }
 
 // Severity says how soon a finding needs an operator.
@@ -103,7 +106,12 @@ func (c *Client) Pool(ctx context.Context) (Pool, error) {
 
 // SetHeartbeat sets how often agents send a heartbeat, and so how soon a silent one's work is reissued.
 func (c *Client) SetHeartbeat(ctx context.Context, every time.Duration) (Pool, error) {
-	return call[Pool](ctx, c, request{method: http.MethodPatch, path: "/pool", body: PoolChange{every.Seconds()}})
+	return call[Pool](ctx, c, request{method: http.MethodPatch, path: "/pool", body: PoolChange{HeartbeatSeconds: every.Seconds()}})
+}
+
+// SetOldestAgent turns away agents older than a version such as "v0.3.0", at once. An empty one admits all.
+func (c *Client) SetOldestAgent(ctx context.Context, version string) (Pool, error) {
+	return call[Pool](ctx, c, request{method: http.MethodPatch, path: "/pool", body: PoolChange{OldestAgent: &version}})
 }
 
 // NewEpoch accepts that the pool was rolled back. It ends a halt, and voids all receipts and leases.

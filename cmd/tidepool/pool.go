@@ -57,6 +57,14 @@ func newPoolCommand() *cobra.Command {
 				}
 				return show(cmd, writePool)(pool.SetHeartbeat(cmd.Context(), every))
 			}),
+		poolCommand("oldest-agent VERSION", "Give no work to older agents; the word any undoes it", "tidepool pool oldest-agent v0.3.0",
+			func(cmd *cobra.Command, pool *client.Client, args []string) error {
+				version := "v" + strings.TrimPrefix(args[0], "v")
+				if args[0] == "any" {
+					version = ""
+				}
+				return show(cmd, writePool)(pool.SetOldestAgent(cmd.Context(), version))
+			}),
 		poolCommand("new-epoch", "Accept a rollback: end the halt, and void all receipts", "tidepool pool new-epoch",
 			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
 				return show(cmd, writePool)(pool.NewEpoch(cmd.Context()))
@@ -70,6 +78,9 @@ func writePool(w io.Writer, pool client.Pool) {
 	writeField(w, "epoch", fmt.Sprint(pool.Epoch))
 	writeField(w, "rules", fmt.Sprint("version ", max(pool.Rules, 1)))
 	writeField(w, "heartbeat", fmt.Sprintf("%gs", pool.HeartbeatSeconds))
+	if pool.OldestAgent != "" {
+		writeField(w, "agents", pool.OldestAgent+" or later")
+	}
 	writeField(w, "revoked", strings.Join(pool.RevokedGateways, ", "))
 	writeField(w, "jobs", tally(pool.Jobs))
 	fmt.Fprintln(w)

@@ -102,6 +102,12 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 		if s := r.sessionOf(outcome.Worker); s != nil && op.Ban.Banned {
 			r.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
 		}
+	case *schema.Command_OldestAgent:
+		for _, s := range r.sessions {
+			if s != nil {
+				r.refuseIfTooOld(s)
+			}
+		}
 	case *schema.Command_HeartbeatMs:
 		for _, s := range r.sessions {
 			if s != nil {

@@ -25,6 +25,7 @@ type session struct {
 	link     *Link
 	id       uint64
 	instance uint64
+	version  string
 	// hello is kept until the session has a worker.
 	hello   *wire.Hello
 	worker  *ledger.Worker
@@ -58,6 +59,7 @@ func (r *reign) handle(l *Link, event *wire.Event) {
 	if event.Attach != nil && l.sessions[event.Session] == nil {
 		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach, window: firstWindow}
 		l.sessions[s.id] = s
+		s.version = strings.Clone(s.hello.Version)
 		r.admit(s)
 	}
 	s := l.sessions[event.Session]
@@ -142,6 +144,9 @@ func (r *reign) admit(s *session) {
 }
 
 func (r *reign) attach(s *session, w *ledger.Worker) {
+	if r.refuseIfTooOld(s) {
+		return
+	}
 	s.voteKey = wire.DeriveVoteKey(r.ledger.Pool().Secret, s.hello.PublicKey)
 	var encryptedKey []byte
 	var err error
@@ -178,7 +183,7 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 	}
 	// Copies, since these outlive the frame that they came in.
 	presence := dispatch.Presence{
-		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: strings.Clone(hello.Version),
+		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: s.version,
 		Cached: hello.Cached,
 	}
 	r.dispatcher.Attach(r.config.Uptime(), w, presence, held)

@@ -59,7 +59,11 @@ func (w windowsService) Install() error {
 	defer s.Close()
 	names := append(windows.StringToUTF16("SeChangeNotifyPrivilege"), 0) // which every account has
 	required := struct{ names *uint16 }{&names[0]}
-	return windows.ChangeServiceConfig2(s.Handle, windows.SERVICE_CONFIG_REQUIRED_PRIVILEGES_INFO, (*byte)(unsafe.Pointer(&required)))
+	err = windows.ChangeServiceConfig2(s.Handle, windows.SERVICE_CONFIG_REQUIRED_PRIVILEGES_INFO, (*byte)(unsafe.Pointer(&required)))
+	if errors.Is(err, windows.ERROR_INVALID_LEVEL) { // Wine, whose services have no privileges to drop
+		return nil
+	}
+	return err
 }
 
 // Remove also ends what the same person installed without an administrator's rights.

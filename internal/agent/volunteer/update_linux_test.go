@@ -158,5 +158,12 @@ func TestAFleetTakesOnlyASoundUpdateAndWorksThroughout(t *testing.T) {
 	if slices.ContainsFunc(homes, func(h Home) bool { _, err := os.Stat(h.path(updatesDir + "/v0.9.0")); return err == nil }) {
 		t.Error("an older release was fetched")
 	}
+
+	must(v.operator.SetOldestAgent(t.Context(), "v1.1.0"))
+	awaitStatus(t, unwilling, Offline, "asks for version v1.1.0 or later")
+	awaitAll(t, homes, "the others stayed", runs("v1.1.0"))
+	v.do(unwilling, "agent", "set", "--no-updates=false")
+	p.publish("v1.1.0", 100, p.secret, forLinux(must(os.ReadFile(programs[1]))))
+	awaitAll(t, []Home{unwilling}, "the one that was turned away came back by itself", runs("v1.1.0"))
 	v.do(homes[0], "leave")
 }

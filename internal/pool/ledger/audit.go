@@ -61,6 +61,8 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return "revoked gateway " + op.RevokeGateway
 	case *schema.Command_HeartbeatMs:
 		return fmt.Sprintf("set the heartbeat to %d ms", op.HeartbeatMs)
+	case *schema.Command_OldestAgent:
+		return fmt.Sprintf("set the oldest agent to %q", op.OldestAgent)
 	case *schema.Command_Note:
 		return op.Note
 	}

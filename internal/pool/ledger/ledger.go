@@ -173,6 +173,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		}
 	case *schema.Command_HeartbeatMs:
 		l.pool.HeartbeatMs = op.HeartbeatMs
+	case *schema.Command_OldestAgent:
+		l.pool.OldestAgent = op.OldestAgent
 	case *schema.Command_PutAccount:
 		return l.putAccount(op.PutAccount)
 	case *schema.Command_SignOut:

@@ -64,6 +64,7 @@ type Command struct {
 	//	*Command_RaiseRules
 	//	*Command_Compare
 	//	*Command_Recount
+	//	*Command_OldestAgent
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -417,6 +418,15 @@ func (x *Command) GetRecount() bool {
 	return false
 }
 
+func (x *Command) GetOldestAgent() string {
+	if x != nil {
+		if x, ok := x.Op.(*Command_OldestAgent); ok {
+			return x.OldestAgent
+		}
+	}
+	return ""
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -568,6 +578,11 @@ type Command_Recount struct {
 	Recount bool `protobuf:"varint,43,opt,name=recount,proto3,oneof"`
 }
 
+type Command_OldestAgent struct {
+	// The oldest version of agent that may take work. Empty is any.
+	OldestAgent string `protobuf:"bytes,80,opt,name=oldest_agent,json=oldestAgent,proto3,oneof"`
+}
+
 func (*Command_Votes) isCommand_Op() {}
 
 func (*Command_Part) isCommand_Op() {}
@@ -633,6 +648,8 @@ func (*Command_RaiseRules) isCommand_Op() {}
 func (*Command_Compare) isCommand_Op() {}
 
 func (*Command_Recount) isCommand_Op() {}
+
+func (*Command_OldestAgent) isCommand_Op() {}
 
 type Votes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1887,7 +1904,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\x92\v\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xb7\v\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -1926,7 +1943,8 @@ const file_command_proto_rawDesc = "" +
 	"\vraise_rules\x18) \x01(\rH\x00R\n" +
 	"raiseRules\x12\x1a\n" +
 	"\acompare\x18* \x01(\x04H\x00R\acompare\x12\x1a\n" +
-	"\arecount\x18+ \x01(\bH\x00R\arecountB\x04\n" +
+	"\arecount\x18+ \x01(\bH\x00R\arecount\x12#\n" +
+	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgentB\x04\n" +
 	"\x02op\"S\n" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
@@ -2150,6 +2168,7 @@ func file_command_proto_init() {
 		(*Command_RaiseRules)(nil),
 		(*Command_Compare)(nil),
 		(*Command_Recount)(nil),
+		(*Command_OldestAgent)(nil),
 	}
 	file_command_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}

@@ -201,8 +201,10 @@ type Pool struct {
 	// The whole fleet's recent catches and confirmed blocks, which give its rate.
 	Catches         uint64 `protobuf:"varint,25,opt,name=catches,proto3" json:"catches,omitempty"`
 	ConfirmedBlocks uint64 `protobuf:"varint,26,opt,name=confirmed_blocks,json=confirmedBlocks,proto3" json:"confirmed_blocks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The oldest version of agent that may take work. Empty is any.
+	OldestAgent   string `protobuf:"bytes,40,opt,name=oldest_agent,json=oldestAgent,proto3" json:"oldest_agent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pool) Reset() {
@@ -310,6 +312,13 @@ func (x *Pool) GetConfirmedBlocks() uint64 {
 		return x.ConfirmedBlocks
 	}
 	return 0
+}
+
+func (x *Pool) GetOldestAgent() string {
+	if x != nil {
+		return x.OldestAgent
+	}
+	return ""
 }
 
 type Account struct {
@@ -2485,7 +2494,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xd3\x02\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xf6\x02\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2498,7 +2507,8 @@ const file_record_proto_rawDesc = "" +
 	"countsHash\x12!\n" +
 	"\fobject_floor\x18\x14 \x01(\x04R\vobjectFloor\x12\x18\n" +
 	"\acatches\x18\x19 \x01(\x04R\acatches\x12)\n" +
-	"\x10confirmed_blocks\x18\x1a \x01(\x04R\x0fconfirmedBlocks\"\xd5\x01\n" +
+	"\x10confirmed_blocks\x18\x1a \x01(\x04R\x0fconfirmedBlocks\x12!\n" +
+	"\foldest_agent\x18( \x01(\tR\voldestAgent\"\xd5\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
