@@ -31,3 +31,7 @@ jobs gave the same runs a shard, to 14 decimal places, and the same 158 catches 
 
 A getter such as `Order` returns a pointer into the record, so a determined caller could still write through it. A
 coordinator that did would differ from its peers, which their digests show.
+
+## The cost
+
+`tidelab bench quick`, three times each in turn on a quiet machine: warm stretch was 2.106, 2.141 and 2.151 before, and 2.159, 2.114 and 2.130 after.

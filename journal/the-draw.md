@@ -1,5 +1,7 @@
 # The draw, and counting its looks
 
+The numbers here are those of the first release. `pricing-the-looks.md` says how they changed.
+
 ## The problem
 
 A lie is accepted only if a friend of the liar is drawn to confirm it. With a fair draw that chance is the plotters'

@@ -1,5 +1,7 @@
 # The trust rules, and risk against cost
 
+The numbers here are those of the first release. `pricing-the-looks.md` says how they changed.
+
 ## The problem
 
 We want the safety of three runs for the cost of two. Honest faults are the easy part: track records, rechecks and
