@@ -38,8 +38,8 @@ const (
 	// The years that do damage are mostly among the wettest fifth. Their floods may be filling
 	// by mostFilling on average: at Muncie, 0.6% leaves the loss 2% low, and 3.5% leaves it 14% low.
 	wettestYears, mostFilling = 0.2, 0.02
-	// mostBalanceError is a hundred times what rounding does.
-	mostBalanceError = 1e-4
+	// mostBalanceError would move a river's level by a few millimetres. Rounding usually loses a thousandth of that.
+	mostBalanceError = 1e-3
 )
 
 // checkFloods refuses floods that have lost water, or that were read while the river was still rising.
@@ -49,7 +49,7 @@ func checkFloods(s *study.Study, job *Job) error {
 	fitted, common, filling, worst, worstPart := gauge.Fitted(), wettestYears, 0.0, 0, 0.0
 	for i, flood := range floods {
 		if math.Abs(flood.BalanceError) > mostBalanceError {
-			return fmt.Errorf("the flood of %.6g %s has lost %.2g%% of its water, so the solver is unstable on this terrain; halve hydraulics.alpha",
+			return fmt.Errorf("the flood of %.6g %s has lost %.2g%% of its water to rounding, in too many short steps; use larger cells, or a higher hydraulics.alpha",
 				flood.Size, s.Flow.Name, 100*flood.BalanceError)
 		}
 		// The years between two floods count half toward each.

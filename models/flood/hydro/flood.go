@@ -12,6 +12,9 @@ const (
 	settledShare    = 0.01
 	settlingSeconds = 900
 
+	// runaway is a speed that only an instability gives. Its steps would be too short ever to end.
+	runaway = 2000
+
 	// Rain falls, and the highest depths are noted, once in so many steps.
 	stepsPerLook = 4
 )
@@ -91,7 +94,9 @@ func (f *Flood) runUntil(end float64) {
 			steps = int(math.Ceil((end - f.Seconds) / dt))
 			next, dt = end, (end-f.Seconds)/float64(steps)
 		}
-		s.survey(dt)
+		if s.survey(dt); !(s.fastest < runaway) {
+			panic("the solver is unstable on this terrain; halve hydraulics.alpha")
+		}
 		f.edges.survey(f.Seconds, dt, steps, f.size)
 		for done := 0; done < steps; done += stepsPerLook {
 			f.advance(f.Seconds+float64(done)*dt, min(stepsPerLook, steps-done))

@@ -1,6 +1,7 @@
 package hydro_test
 
 import (
+	"flag"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/oracle"
 )
+
+var valleys = flag.Int("valleys", 24, "how many to make up")
 
 var usual = hydro.Settings{Manning: 0.035, Alpha: 0.7, DryDepth: 0.0009144}
 
@@ -49,7 +52,7 @@ func farthestApart(cells int, a, b func(cell int) float64) (metres float64) {
 }
 
 func TestValleysSettleAsInTheOracleAtAThirdOfTheStep(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(*valleys) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			river, flow := valley(seed)
@@ -165,5 +168,34 @@ func TestTideIsReadAtItsHighestAndKeptOutByADike(t *testing.T) {
 	flood := river.Flood(2)
 	if math.Abs(flood.Depth(7)-1) > 0.01 || flood.Now(7) > 0.01 || flood.Depth(10) != 0 || math.Abs(flood.Lost()) > 1e-5 {
 		t.Errorf("%v m on the beach, then %v m; %v m behind the dike; %+v", flood.Depth(7), flood.Now(7), flood.Depth(10), flood.Balance)
+	}
+}
+
+// A storm is read at its highest, so a moment's overshoot on a steep face would stay in the answer.
+func TestStormsPeakAlikeAtAQuarterOfTheStep(t *testing.T) {
+	for seed := range uint64(*valleys) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			river, flow := valley(seed)
+			river.Steady, river.Seconds = false, 2*river.Seconds
+			storm := func(peak float64) hydro.Series {
+				return hydro.Series{{Seconds: 0.1 * river.Seconds}, {Seconds: 0.4 * river.Seconds, Base: peak}, {Seconds: 0.8 * river.Seconds}}
+			}
+			river.Inflows[0].Flow = storm(flow)
+			if seed%2 == 0 {
+				river.Rain = storm(0.08 / 3600)
+				for cell := range river.Terrain.Bed { // hills
+					if away := math.Abs(float64(cell/river.Terrain.Columns - 14)); away > 10 {
+						river.Terrain.Bed[cell] += 0.3 * river.Terrain.CellSize * (away - 10)
+					}
+				}
+			}
+			flood := river.Flood(0)
+			river.Settings.Alpha /= 4
+			finer := river.Flood(0)
+			if apart := farthestApart(len(river.Terrain.Bed), flood.Depth, finer.Depth); !(apart < 0.02) || math.Abs(flood.Lost()) > 1e-5 {
+				t.Errorf("%.4f m apart after %d steps of cells of %.0f m, with %+v", apart, flood.Steps, river.Terrain.CellSize, flood.Balance)
+			}
+		})
 	}
 }

@@ -98,7 +98,7 @@ func (f *face) wet(near, far vec.F) vec.Mask {
 // one beside it aside.
 func (s *solver) findFriction(axis int, ahead, aside int) {
 	depth, drag, speeds, cross := vec.Over(s.depth), vec.Over(s.drag), vec.Over(s.speed[axis]), vec.Over(s.speed[1-axis])
-	step := vec.Of(float32(s.dt))
+	step, push := vec.Of(float32(s.dt)), vec.Of(float32(-gravity*s.dt/s.terrain.CellSize))
 	floor, fastest := vec.Of(thinnest), vec.Of(0)
 	open, waiting, closed := s.open, vec.Of(0), vec.Word(infinity).BitsToFloat32()
 	for i := range open {
@@ -106,12 +106,19 @@ func (s *solver) findFriction(axis int, ahead, aside int) {
 		near, far := depth.Load(at).Sub(f.nearSill), depth.Load(at+ahead).Sub(f.farSill)
 		h := vec.Larger(vec.Larger(near, floor), far)
 		k := drag.Load(at).Add(drag.Load(at + ahead)).Mul(step).Div(vec.CubeRoot(h))
-		speed := speeds.Load(at).Abs()
+		wet, rise, last := h.Greater(floor), far.Sub(near), speeds.Load(at)
+		moving := last.NotEqual(vec.Of(0))
+		waiting = vec.Larger(waiting, vec.Select(moving, waiting, vec.Smaller(h, rise.Abs())))
+		// A step finds friction from the last speed, so water at rest would get none, and shoot down
+		// a hillside. It starts instead at about the speed that it will have after one step.
+		free := push.Mul(rise)
+		last = vec.Select(moving, last, vec.Keep(wet, free.Div(vec.Of(1).Add(k.Mul(free.Abs()).Div(h).Sqrt()))))
+		speeds.Store(at, last)
+		speed := vec.Magnitude(last)
 		sideways := cross.Load(at).Add(cross.Load(at + ahead)).Add(cross.Load(at - aside).Add(cross.Load(at + ahead - aside))).Mul(vec.Of(0.25))
 		excess := speed.Mul(speed).Add(sideways.Mul(sideways)).Sqrt().Sub(speed)
-		f.drag, f.crossDrag = k, vec.Select(h.Greater(floor), excess.Mul(k).Add(floor), closed)
+		f.drag, f.crossDrag = k, vec.Select(wet, excess.Mul(k).Add(floor), closed)
 		fastest = vec.Larger(fastest, h.Mul(vec.Of(gravity)).Sqrt().Add(speed.Mul(vec.Of(carried))))
-		waiting = vec.Larger(waiting, vec.Select(speed.Greater(vec.Of(0)), waiting, vec.Smaller(h, far.Sub(near).Abs())))
 	}
 	s.fastest, s.waiting = max(s.fastest, vec.Largest(fastest)), max(s.waiting, vec.Largest(waiting))
 }

@@ -1,0 +1,48 @@
+# Stratified years, and their errors
+
+## The problem
+
+With independent years, nearly all of the error of Muncie's average loss is which floods happened to be drawn. But a study must stay extendable, scenarios must share their draws, the ORD tables
+must keep their meaning, and the stated error must be true.
+
+## Options
+
+| Way | For the average | Why not |
+|---|---|---|
+| One stratum for each of N years | 127 times fewer years, in a trial | changing N changes every year |
+| Importance sampling on top | 205 times, in a trial | years get weights, which the tables and the exact sums of cents do not have; and more buildings are wet in a year |
+| Independent batches of 1,000 | about 55 times, by estimate | each batch has the whole variance of its rarest stratum |
+| A scrambled sequence in base 2 | | 10,000 years are five runs, and the short ones add error that is hard to measure |
+| **The same in bases 5 and 2 by turns** | **143 to 149 times** | |
+| Antithetic pairs of building draws on top | not built | by estimate 1.7 times better for the 200-year loss, but the rarest year would then decide the error, and one year cannot give an honest interval |
+
+People ask for round numbers, and with these bases 5,000, 10,000 and 1,000,000 years are each one perfect run.
+
+## The error
+
+The standard deviation over √N would be twelve times too large. Coverage of the 95% interval at Muncie, over 600 to 800 seeds:
+
+| Estimator | 2,000 years | 10,000 years |
+|---|---|---|
+| Average: second differences along the strata, first differences at the ends | 99.8% | 95.9% |
+| **Average: second differences throughout** | 98.8% | 95.2% |
+| 200-year loss: second differences of "above or not" | 89.1% | 91.2% |
+| **200-year loss: how far the building draws shuffle the ranks nearby** | 96.0% | 95.7% |
+
+The first estimator for a return period is unbiased, but only about twenty years in 10,000 are near enough to the line to inform it, so it is too often too small. The second uses every year within a wide window.
+At 2,000 years the average's interval is still too wide: the levee's cliff lies in the two rarest strata, and looks like noise.
+
+The 200-year loss needs 8.8 to 9.6 times fewer years from 5,000 years up, 8.2 at 2,000 and 6.5 at 1,000. What is left is the buildings' own draws, which no order of floods can remove.
+
+## Precision
+
+The rounds are whole jobs, each from year 0, and each goes to a number in 1, 2, 5, 10. Running only the new years would save at most the smaller rounds, which are seldom a fifth of the work, and
+would need a result that is spread over several jobs.
+
+## The range from the record
+
+HEC-FDA refits a resampled record in each trial, and integrates the damage again. Doing that in the years' loop would have mixed the doubt about the river into the tables, and lost the stratification.
+But a refit changes only how often each flood comes. So one small job follows 41 peaks through 2,000 refits, and the host reweights the ranked years with plain arithmetic. That serves both modes and every scenario,
+and gives a difference its range too. On HEC-FDA's example it gives 16.0 to 25.1, where integrating each refit gives 16.0 to 25.2.
+
+Bulletin 17B's limits for the flows ignore the error of the skew, and are narrower than the refits'. Analysts check against them, so the table of peaks has them, and the losses have the refits.
