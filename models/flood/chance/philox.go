@@ -2,7 +2,7 @@
 // and a building, and the distributions that they are read through.
 //
 // Each value comes from one uniform by its inverse distribution, so no draw
-// depends on another, on how years are sharded, or on which buildings exist.
+// depends on how years are sharded, on how many there are, or on which buildings exist.
 package chance
 
 import "encoding/binary"

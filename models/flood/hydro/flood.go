@@ -49,9 +49,6 @@ type Flood struct {
 	pace    pace
 }
 
-// Now returns the water in a cell at the end.
-func (f *Flood) Now(cell int) float64 { return f.solver.depthOf(cell) }
-
 // Depth returns the water in a cell: at the end of a steady flood, or else at its highest.
 func (f *Flood) Depth(cell int) float64 { return max(float64(f.highest[f.solver.place(cell)]), 0) }
 

@@ -166,8 +166,8 @@ func TestTideIsReadAtItsHighestAndKeptOutByADike(t *testing.T) {
 		river.Sea.Level = append(river.Sea.Level, hydro.Point{Seconds: now, PerSize: math.Pow(math.Sin(math.Pi*now/river.Seconds), 2)})
 	}
 	flood := river.Flood(2)
-	if math.Abs(flood.Depth(7)-1) > 0.01 || flood.Now(7) > 0.01 || flood.Depth(10) != 0 || math.Abs(flood.Lost()) > 1e-5 {
-		t.Errorf("%v m on the beach, then %v m; %v m behind the dike; %+v", flood.Depth(7), flood.Now(7), flood.Depth(10), flood.Balance)
+	if math.Abs(flood.Depth(7)-1) > 0.01 || flood.Stored > 15.2*50*50 || flood.Depth(10) != 0 || math.Abs(flood.Lost()) > 1e-5 {
+		t.Errorf("%v m on the beach, and %v m behind the dike; %+v", flood.Depth(7), flood.Depth(10), flood.Balance)
 	}
 }
 

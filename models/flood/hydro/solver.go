@@ -59,6 +59,7 @@ type solver struct {
 	dry     float32
 	stride  int
 
+	// A cell that gave more in one step than it had is a little below zero, and gives nothing until it is paid back.
 	depth               []float32
 	speed, flow         [2][]float32 // through each axis's faces, positive to the east and south; flows are per unit width
 	eastRise, southRise []float32    // of the bed, or Wall beside a wall
@@ -120,10 +121,6 @@ func (s *Settings) manning(cell int) float64 {
 func (s *solver) place(cell int) int {
 	return (cell/s.terrain.Columns+margin)*s.stride + cell%s.terrain.Columns
 }
-
-// depthOf returns the water in a cell. A cell that gave more in one step than it had
-// is a little below zero, and gives nothing until it has been paid back.
-func (s *solver) depthOf(cell int) float64 { return float64(s.depth[s.place(cell)]) }
 
 // setDepth adds or removes water.
 func (s *solver) setDepth(cell int, depth float64) {

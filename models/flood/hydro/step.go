@@ -8,6 +8,7 @@ func (s *solver) step() {
 	s.moveDepths()
 }
 
+// moveFaces and moveDepths call nothing and cannot panic. Go's WebAssembly is much quicker so.
 func (s *solver) moveFaces() {
 	depth, east, south := vec.Over(s.depth), vec.Over(s.speed[eastward]), vec.Over(s.speed[southward])
 	below, eastFlow, southFlow := depth.From(s.stride), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])

@@ -14,7 +14,7 @@ const (
 	thinnest = 1e-12
 	// infinity is the bits of the drag that closes a face.
 	infinity = 0x7f800000
-	// carried is how much of the water's speed counts toward a wave's. With 0.4, one made-up valley in seven was unstable.
+	// carried is how much of the water's speed counts toward a wave's. With 0.4, fast rivers are unstable.
 	carried = 0.7
 )
 
@@ -95,8 +95,8 @@ func (f *face) wet(near, far vec.F) vec.Mask {
 }
 
 // findFriction fills in the open faces of one axis, on which the next cell is ahead and the
-// one beside it aside.
-func (s *solver) findFriction(axis int, ahead, aside int) {
+// one beside it aside. It also notes the fastest wave, and the deepest water that was kept waiting.
+func (s *solver) findFriction(axis, ahead, aside int) {
 	depth, drag, speeds, cross := vec.Over(s.depth), vec.Over(s.drag), vec.Over(s.speed[axis]), vec.Over(s.speed[1-axis])
 	step, push := vec.Of(float32(s.dt)), vec.Of(float32(-gravity*s.dt/s.terrain.CellSize))
 	floor, fastest := vec.Of(thinnest), vec.Of(0)

@@ -26,7 +26,7 @@ const Baseline = "baseline"
 const (
 	// maxYears keeps a year's number exact as an f64.
 	maxYears = 1e15
-	// maxYearsPerShard keeps a shard's candidates for the worst years in memory.
+	// maxYearsPerShard keeps a shard short, and its row of years' losses small.
 	maxYearsPerShard = 100_000
 	// usualYearsPerShard makes a fast shard's work many times its start-up.
 	usualYearsPerShard = 5000

@@ -61,9 +61,6 @@ func (p Plane) Store(at int, x F) {
 // GetElem returns one lane.
 func (x F) GetElem(lane uint8) float32 { return [Lanes]float32{x.a, x.b, x.c, x.d}[lane] }
 
-// GetElem returns one lane.
-func (x U) GetElem(lane uint8) uint32 { return [Lanes]uint32{x.a, x.b, x.c, x.d}[lane] }
-
 // Add returns x + y.
 func (x F) Add(y F) F { return F{x.a + y.a, x.b + y.b, x.c + y.c, x.d + y.d} }
 
@@ -106,9 +103,6 @@ func (x U) Mul(y U) U { return U{x.a * y.a, x.b * y.b, x.c * y.c, x.d * y.d} }
 
 // And returns x & y.
 func (x U) And(y U) U { return U{x.a & y.a, x.b & y.b, x.c & y.c, x.d & y.d} }
-
-// Or returns x | y.
-func (x U) Or(y U) U { return U{x.a | y.a, x.b | y.b, x.c | y.c, x.d | y.d} }
 
 // Xor returns x ^ y.
 func (x U) Xor(y U) U { return U{x.a ^ y.a, x.b ^ y.b, x.c ^ y.c, x.d ^ y.d} }
