@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -27,8 +28,8 @@ const (
 	// promisePatience is how long a holder may be away, or take to send its value, before another is asked to run the block.
 	promisePatience = 15 * time.Second
 	// One review looks at so many parked values, and lets up to unparkedAtOnce be on their way.
-	parkedPerReview = 2048
-	unparkedAtOnce  = 1024
+	parkedPerReview = 4096
+	unparkedAtOnce  = 512
 	// heldBytes is as much as one agent is asked to keep, unless there is no room at all.
 	heldBytes = 128 << 20
 )
@@ -45,7 +46,7 @@ func (r *reign) holdValue(now time.Duration, vote *schema.Vote) (holds bool) {
 	case u.state == receiving:
 		r.askForWindow(now, u)
 	case u.state != fresh:
-	case r.mayFetch(u):
+	case len(r.uploads.all) < unparkedAtOnce && r.mayFetch(u):
 		r.enqueue(now, u)
 	default:
 		r.park(u)
@@ -68,12 +69,17 @@ func (r *reign) mayFetch(u *upload) bool {
 	return s.job.Decided(reduce.Block{Start: span.Start >> level << level, Level: level})
 }
 
-// reviewParked goes round the parked values, some at a time.
+// reviewParked goes round the parked values, some at a time. Each round is in the order of
+// the shards, so that neighbours are fetched together, and can be merged at once.
 func (r *reign) reviewParked(now time.Duration) {
 	all := &r.uploads
-	for range min(len(all.parked), parkedPerReview) {
+	if all.leftInRound == 0 {
+		slices.SortFunc(all.parked, func(a, b *upload) int { return cmp.Compare(a.vote.Start, b.vote.Start) })
+		all.leftInRound = len(all.parked)
+	}
+	for range min(all.leftInRound, parkedPerReview) {
 		u := all.parked[0]
-		all.parked = all.parked[1:]
+		all.parked, all.leftInRound = all.parked[1:], all.leftInRound-1
 		if r.sessionOf(u.worker()) != nil {
 			u.heard = now
 		}

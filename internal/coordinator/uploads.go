@@ -95,6 +95,7 @@ func (u *upload) valueKey() valueKey { return valueKey{u.block().Key(), contract
 type uploads struct {
 	// all has those that are not parked, oldest first.
 	all, parked      []*upload
+	leftInRound      int                          // of the parked
 	parkedWith       map[ledger.WorkerID]int      // bytes
 	withdrawn        map[uint64][]*schema.Subtree // promises, by job
 	oldPromisesEnded bool

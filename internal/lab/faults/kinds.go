@@ -163,7 +163,7 @@ func damageObjects(s *strike) (err error) {
 	s.Detail = fmt.Sprint(len(paths), " files")
 	victim.start()
 	for began := time.Now(); len(spoilt) > 0 && time.Since(began) < scrubTime && wait.For(s.striking, probeEvery); {
-		maps.DeleteFunc(spoilt, func(path string, damaged os.FileInfo) bool { return replaced(path, damaged) })
+		maps.DeleteFunc(spoilt, replaced)
 	}
 	wait.For(s.striking, refetchTime)
 	return err
