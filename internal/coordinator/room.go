@@ -31,9 +31,9 @@ const (
 
 const (
 	// The job's stored bytes for each free byte, from which its room is scarce, and used.
-	scarceRatio, usedRatio = 0.5, 8
+	scarceRatio, usedRatio = 0.5, 16
 	// From groupRatio on it stores a block only together with its sibling. Its groups double twice each time that the ratio does.
-	groupRatio = 1
+	groupRatio = 2
 	// crawlShards is how many shards a job runs at once when it has used its room.
 	crawlShards = 256
 	// roomInterval is how often the leader looks at the disks, and quotaInterval how often it adds up what analysts store.

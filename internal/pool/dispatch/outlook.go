@@ -70,7 +70,11 @@ func (d *Dispatcher) assess(w *work) {
 		// Copies would take the place of other jobs' work, so a job that has taken long can take a little longer.
 		least = max(least, (d.now-w.began-urgentHorizon*o.shardTime)/2)
 	}
-	o.deadline = min(max(o.horizon/w.throughput.share, least), maxWait*max(o.shardTime, 1))
+	longest := maxWait * max(o.shardTime, 1)
+	if w.job.Bulky() {
+		longest /= 2 // its neighbours' values wait for each open block
+	}
+	o.deadline = min(max(o.horizon/w.throughput.share, least), longest)
 	if cost == 0 {
 		o.deadline = 0 // it may be a tiny job, and has drawn for only a few blocks
 	}
