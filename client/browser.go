@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/x509"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httputil"
@@ -41,7 +42,17 @@ func (c *Client) Proxy() http.Handler {
 		proxy.Transport = c.http.Transport
 		proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) {
 			c.passOver(gateway)
-			http.Error(w, ErrUnavailable.Error(), http.StatusBadGateway)
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(http.StatusBadGateway)
+			_ = json.NewEncoder(w).Encode(Error{Message: ErrUnavailable.Error()})
+		}
+		// Some browsers refuse a secure cookie over plain HTTP, even from this machine.
+		proxy.ModifyResponse = func(response *http.Response) error {
+			for i, cookie := range response.Cookies() {
+				cookie.Secure = r.TLS != nil
+				response.Header["Set-Cookie"][i] = cookie.String()
+			}
+			return nil
 		}
 		r.Host = c.config.Gateways[gateway]
 		proxy.ServeHTTP(w, r)

@@ -161,8 +161,10 @@ type JobPage struct {
 type JobFilter struct {
 	State State
 	Label string
-	After string
-	Limit int
+	// Search is part of a name, a label or an id, in any case.
+	Search string
+	After  string
+	Limit  int
 }
 
 // A Change alters the settings that are not nil. None of them affects a result.

@@ -68,7 +68,7 @@ func (c *Client) Wait(ctx context.Context, id string, onProgress func(Job)) (Job
 
 // Jobs lists the jobs that this analyst submitted, and those shared with them.
 func (c *Client) Jobs(ctx context.Context, f JobFilter) (JobPage, error) {
-	path := "/jobs" + query("state", f.State, "label", f.Label, "after", f.After, "limit", f.Limit)
+	path := "/jobs" + query("state", f.State, "label", f.Label, "search", f.Search, "after", f.After, "limit", f.Limit)
 	return call[JobPage](ctx, c, request{method: http.MethodGet, path: path})
 }
 

@@ -63,6 +63,7 @@ func newJobListCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&filter.State), "state", "", "only running, paused, sealed, screened, failed or cancelled jobs")
 	flags.StringVar(&filter.Label, "label", "", "only jobs with this label")
+	flags.StringVar(&filter.Search, "search", "", "only jobs with this `text` in their name, a label or their id")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 	flags.IntVar(&filter.Limit, "limit", 50, "the most jobs on a page")
 	flags.StringVar(&filter.After, "after", "", "go on where an earlier page ended")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/web"
 )
 
 func newWebCommand() *cobra.Command {
@@ -24,7 +25,7 @@ func newWebCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			server := &http.Server{Handler: pool.Proxy(), ReadHeaderTimeout: time.Minute}
+			server := &http.Server{Handler: web.Handler(pool.Proxy()), ReadHeaderTimeout: time.Minute}
 			defer server.Close()
 			url := fmt.Sprintf("http://%s/", listener.Addr())
 			if err := cli.Print(cmd, map[string]string{"url": url}, func(w io.Writer) {

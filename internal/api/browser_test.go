@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/web"
 )
 
 type browser struct {
@@ -75,7 +76,7 @@ func (b browser) shows(wants ...string) {
 func serve(t *testing.T, pool *client.Client) (url string, planted *atomic.Int64) {
 	planted = new(atomic.Int64)
 	mux := http.NewServeMux()
-	mux.Handle("/", pool.Proxy())
+	mux.Handle("/", web.Handler(pool.Proxy()))
 	mux.HandleFunc("/planted", func(http.ResponseWriter, *http.Request) { planted.Add(1) })
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -147,7 +148,7 @@ func TestThePageInABrowser(t *testing.T) {
 	b.signIn(p.Operator.Token)
 	b.shows("Coordinators", "leader", "none is disputed", "Agent versions")
 	p.Stop()
-	b.shows("The pool does not answer")
+	b.shows("Accepted work is safe")
 }
 
 var screenshots = flag.String("screenshots", "", "save pictures of a busy pool's page in this folder")
@@ -190,6 +191,11 @@ func TestScreenshots(t *testing.T) {
 	save("web.png", "higher-levee")
 	b.do(chromedp.Navigate(url + "/#job=" + finished[0]))
 	save("job.png", "Result hash")
+	b.do(chromedp.EmulateViewport(375, 700))
+	save("phone-job.png", "Result hash")
+	b.do(chromedp.Navigate(url))
+	save("phone.png", "higher-levee")
+	b.do(chromedp.EmulateViewport(1240, 600))
 	b.do(chromedp.Navigate(url))
 	b.click("#sign-out")
 	b.signIn(p.Operator.Token)

@@ -27,6 +27,9 @@ func (s *server) admit(c *call) error {
 	if !hasToken && (cookie == nil || c.rights&page == 0) {
 		return errNoToken
 	}
+	if !hasToken && c.Method != http.MethodGet && c.Header.Get(pageHeader) == "" {
+		return errNoToken
+	}
 	tokenHash := contract.HashOf([]byte(token))
 	if !s.limits.allow(tokenHash, c.Request) {
 		return errTooFast

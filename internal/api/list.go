@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -18,6 +19,7 @@ func (s *server) listJobs(c *call) (any, error) {
 	if !slices.Contains([]client.State{"", client.Running, client.Paused, client.Sealed, client.Screened, client.Failed, client.Cancelled}, state) {
 		return nil, invalid("state is %.40q, but must be running, paused, sealed, screened, failed or cancelled", state)
 	}
+	search := strings.ToLower(c.parameter("search"))
 	left, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (int, error) {
 		older, err := jobsBefore(l, c.account.Name, after)
 		return len(older), err
@@ -30,6 +32,7 @@ func (s *server) listJobs(c *call) (any, error) {
 		left--
 		switch j := l.Jobs()[left]; {
 		case !mayRead(c.account.Name, j) || state != "" && stateOf(j) != state || label != "" && !slices.Contains(j.Settings().Labels, label):
+		case search != "" && !mentions(j, search):
 		case len(list.Jobs) == size:
 			list.Next = list.Jobs[size-1].ID
 		default:
@@ -40,6 +43,12 @@ func (s *server) listJobs(c *call) (any, error) {
 		return list.Next == "" && left > 0
 	})
 	return list, err
+}
+
+// mentions reports whether a job's id, name or labels contain a text in lower case.
+func mentions(j *ledger.Job, text string) bool {
+	contains := func(word string) bool { return strings.Contains(strings.ToLower(word), text) }
+	return contains(ledger.JobName(j.ID())) || contains(j.Settings().Name) || slices.ContainsFunc(j.Settings().Labels, contains)
 }
 
 // jobsBefore returns the jobs submitted before the one with a name, or all if the name is empty.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,6 +32,8 @@ func TestEveryRouteRefusesMissingWrongRevokedAndWrongRoleCredentials(t *testing.
 	p := startPool(t, smallPool(0))
 	exAnalyst, exOperator, renewed := p.addAccount("gone"), p.addAccount("retired", "--role", "operator"), p.addAccount("renewed")
 	revokedCookies := []string{exAnalyst.cookie(), exOperator.cookie(), renewed.cookie()}
+	revokedCookies = append(revokedCookies, p.analyst.cookie())
+	p.analyst.send(http.MethodDelete, "/session", "")
 	p.operator.run("account", "revoke", "gone")
 	p.operator.run("account", "revoke", "retired")
 	p.operator.run("account", "token", "renewed")
@@ -57,7 +60,7 @@ func TestEveryRouteRefusesMissingWrongRevokedAndWrongRoleCredentials(t *testing.
 			expect(http.StatusUnauthorized, revoked)
 		}
 		for _, cookie := range revokedCookies {
-			expect(http.StatusUnauthorized, p.analyst, "Authorization", "", "Cookie", cookie)
+			expect(http.StatusUnauthorized, p.analyst, "Authorization", "", "Cookie", cookie, "Tidepool-Page", "yes")
 		}
 		for _, role := range []struct {
 			allowed bool
@@ -68,9 +71,12 @@ func TestEveryRouteRefusesMissingWrongRevokedAndWrongRoleCredentials(t *testing.
 				expect(http.StatusForbidden, role.user)
 			}
 			if !route.Page {
-				expect(http.StatusUnauthorized, role.user, "Authorization", "", "Cookie", role.cookie)
+				expect(http.StatusUnauthorized, role.user, "Authorization", "", "Cookie", role.cookie, "Tidepool-Page", "yes")
 			} else if !role.allowed {
-				expect(http.StatusForbidden, role.user, "Authorization", "", "Cookie", role.cookie)
+				expect(http.StatusForbidden, role.user, "Authorization", "", "Cookie", role.cookie, "Tidepool-Page", "yes")
+			}
+			if route.Method != http.MethodGet { // as another site's form would send it
+				expect(http.StatusUnauthorized, role.user, "Authorization", "", "Cookie", role.cookie)
 			}
 		}
 	}
@@ -86,7 +92,8 @@ func TestTheRouteTableKeepsRightsApartAndIsDocumented(t *testing.T) {
 		area := strings.Split(route.Path, "/")[1]
 		everyones := area == "me" || area == "session" || area == "fleet"
 		analysts := area == "jobs" || area == "blobs" || area == "estimate"
-		if route.Analysts != (everyones || analysts) || route.Operators == analysts || route.Page && route.Method != http.MethodGet && area != "session" {
+		control := slices.Contains([]string{"PATCH /jobs/{job}", "POST /jobs/{job}/cancel", "POST /jobs/{job}/extend", "DELETE /session"}, route.Method+" "+route.Path)
+		if route.Analysts != (everyones || analysts) || route.Operators == analysts || route.Page && route.Method != http.MethodGet && !control {
 			t.Errorf("%+v has the wrong rights", route)
 		}
 		if !strings.Contains(docs, fmt.Sprintf("`%s %s`", route.Method, route.Path)) {

@@ -8,7 +8,7 @@ type rights uint8
 const (
 	analysts rights = 1 << iota
 	operators
-	// page lets the web page's session cookie stand in for a token. No such route changes the pool.
+	// page lets the web page's session cookie stand in for a token.
 	page
 )
 
@@ -33,11 +33,11 @@ var routes = []route{
 	{http.MethodPost, "/jobs", analysts, (*server).submitJob},
 	{http.MethodGet, "/jobs", analysts | page, (*server).listJobs},
 	{http.MethodGet, "/jobs/{job}", analysts | page, (*server).getJob},
-	{http.MethodPatch, "/jobs/{job}", analysts, (*server).changeJob},
+	{http.MethodPatch, "/jobs/{job}", analysts | page, (*server).changeJob},
 	{http.MethodDelete, "/jobs/{job}", analysts, (*server).deleteJob},
-	{http.MethodPost, "/jobs/{job}/cancel", analysts, (*server).cancelJob},
+	{http.MethodPost, "/jobs/{job}/cancel", analysts | page, (*server).cancelJob},
 	{http.MethodPost, "/jobs/{job}/seal", analysts, (*server).sealJob},
-	{http.MethodPost, "/jobs/{job}/extend", analysts, (*server).extendJob},
+	{http.MethodPost, "/jobs/{job}/extend", analysts | page, (*server).extendJob},
 	{http.MethodGet, "/jobs/{job}/contract", analysts, (*server).getContract},
 	{http.MethodGet, "/jobs/{job}/outputs", analysts | page, (*server).getOutputs},
 	{http.MethodGet, "/jobs/{job}/preview", analysts | page, (*server).getPreview},
@@ -61,6 +61,7 @@ var routes = []route{
 	{http.MethodDelete, "/workers/{id}/vouch", operators, (*server).setVouched},
 	{http.MethodGet, "/pool", operators | page, (*server).getPool},
 	{http.MethodPatch, "/pool", operators, (*server).setHeartbeat},
+	{http.MethodGet, "/pool/activity", operators | page, (*server).getActivity},
 	{http.MethodGet, "/pool/jobs", operators, (*server).listLoads},
 	{http.MethodPost, "/pool/jobs/{job}/cancel", operators, (*server).cancelAnyJob},
 	{http.MethodPost, "/pool/epoch", operators, (*server).raiseEpoch},

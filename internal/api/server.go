@@ -7,6 +7,7 @@
 package api
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
@@ -35,16 +36,19 @@ type server struct {
 	admissions  *admissions
 	fleet       reused[client.Fleet]
 	workerPages reused[client.WorkerPage]
+	owners      reused[[]ownerActivity]
+	samples     samples
 	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
 	editing sync.Mutex
 }
 
-// New returns the handler of /api/ and of the web page.
-func New(node *coordinator.Coordinator, options Options) http.Handler {
+// New returns the handler of /api/ and of the web page. It keeps a record of the pool's activity until ctx ends.
+func New(ctx context.Context, node *coordinator.Coordinator, options Options) http.Handler {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &server{Options: options, node: node, limits: newLimits(), admissions: newAdmissions(node)}
+	go s.keepSampling(ctx)
 	mux := http.NewServeMux()
 	for _, route := range routes {
 		mux.Handle(route.method+" "+client.Prefix+route.path, s.handler(route))
@@ -53,7 +57,7 @@ func New(node *coordinator.Coordinator, options Options) http.Handler {
 	mux.HandleFunc("/api/", func(w http.ResponseWriter, r *http.Request) {
 		s.writeError(w, refuse(http.StatusNotFound, "the API has no endpoint %.20s %.200q", r.Method, r.URL.Path))
 	})
-	mux.Handle("/", web.Handler())
+	mux.Handle("/", web.Handler(http.NotFoundHandler()))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'")

@@ -16,15 +16,18 @@ import (
 
 const (
 	sessionCookie = "tidepool_session"
+	// pageHeader must come with a cookie on any request that changes something. A browser lets another
+	// site add it only with our leave, which we never give. SameSite would not stop another local port.
+	pageHeader = "Tidepool-Page"
 	// sessionLife is a working day.
 	sessionLife = 12 * time.Hour
 )
 
-// session returns the cookie "expiry:MAC:name". The MAC covers the token's
-// hash, so a session ends with its token, and the pool stores no sessions.
+// session returns the cookie "expiry:MAC:name". The MAC covers the token's hash and the
+// count of sign-outs, so a session ends with either, and the pool stores no sessions.
 func session(l *ledger.Ledger, account *schema.Account, expires int64) string {
 	mac := hmac.New(sha256.New, l.Pool().Secret)
-	fmt.Fprintf(mac, "tidepool/1/session/%d/%x/%s", expires, account.TokenHash, account.Name)
+	fmt.Fprintf(mac, "tidepool/2/session/%d/%x/%d/%s", expires, account.TokenHash, account.SignOuts, account.Name)
 	return fmt.Sprintf("%d:%x:%s", expires, mac.Sum(nil), account.Name)
 }
 
@@ -52,7 +55,11 @@ func (s *server) signIn(c *call) (any, error) {
 	})
 }
 
+// signOut ends all the account's sessions, so that a copy of the cookie is worthless too.
 func (s *server) signOut(c *call) (any, error) {
+	if _, err := s.do(c, &schema.Command{Op: &schema.Command_SignOut{SignOut: c.account.Name}}); err != nil {
+		return nil, err
+	}
 	c.setSession("", -1)
 	return struct{}{}, nil
 }

@@ -54,7 +54,7 @@ func (s *server) startCoordinator() error {
 		return identity.Adopt(leaf)
 	})
 
-	public := api.New(c, api.Options{SigningKey: authority.SigningKey, Keys: authority.History, Logger: s.log})
+	public := api.New(s.ctx, c, api.Options{SigningKey: authority.SigningKey, Keys: authority.History, Logger: s.log})
 	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: coordinatorRoutes(c, authority, s.withTunnels(identity, public))})
 	s.parts.Go(func() error { return c.Run(s.ctx) }) // even after an error, as it closes the disk
 	return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/web"
 )
 
 const (
@@ -52,9 +53,9 @@ func (s *server) startGateway() error {
 	s.keepRenewed(identity, renewer.renew)
 
 	mux := s.healthMux()
-	mux.Handle("/", g.Handler())
-	web := &http.Server{Handler: mux, ReadTimeout: strangerTimeout, WriteTimeout: strangerTimeout}
-	if err := s.serve("gateway", s.config.Gateway.Listen, identity.PublicTLS(), web); err != nil {
+	mux.Handle("/", web.Handler(g.Handler()))
+	public := &http.Server{Handler: mux, ReadTimeout: strangerTimeout, WriteTimeout: strangerTimeout}
+	if err := s.serve("gateway", s.config.Gateway.Listen, identity.PublicTLS(), public); err != nil {
 		return err
 	}
 	s.parts.Go(func() error { g.Run(s.ctx); return nil })

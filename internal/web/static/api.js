@@ -4,7 +4,7 @@
  * @typedef {{name: string, role: "analyst" | "operator"}} Account
  * @typedef {{
  *   job: string, name?: string, state: string, analyst: string, assurance: string, group?: string,
- *   labels?: string[], shared_with?: string[], extends?: string, has_report?: boolean,
+ *   labels?: string[], shared_with?: string[], extends?: string, has_report?: boolean, work_kept?: boolean,
  *   shards: number, accepted: number, screened: number, runs: number,
  *   contract_hash: string, result_hash?: string, waiting?: string, seconds_left?: number,
  *   failed_shard?: number, failure?: string, log?: string, dispute?: {first_shard: number, shards: number},
@@ -17,7 +17,11 @@
  * }} Fleet
  * @typedef {{name: string, address: string, role: string, reachable: boolean}} Coordinator
  * @typedef {{severity: string, subject: string, message: string}} Finding
- * @typedef {{id: number, name: string, owner: string, why: string}} Worker
+ * @typedef {{id: number, name: string, owner: string, why: string, verdicts?: {job: string, time: string}[]}} Worker
+ * @typedef {{
+ *   owners: {name: string, workers: number, connected: number, slots: number, caught: number}[],
+ *   samples: {time: string, shards_per_second: number, stored_bytes: number}[]
+ * }} Activity
  */
 
 export const prefix = "api/v1";
@@ -47,3 +51,9 @@ export async function call(path, options) {
   if (!response.ok) throw new Refusal(response.status, body.error);
   return body;
 }
+
+/**
+ * Asks for a change. The header shows that the request is this page's, and not another site's.
+ * @type {(method: string, path: string, body?: object) => Promise<any>}
+ */
+export const change = (method, path, body) => call(path, { method, headers: { "Tidepool-Page": "yes" }, body: body && JSON.stringify(body) });

@@ -29,6 +29,31 @@ export function link(href, content, spec = "a") {
 }
 
 /**
+ * @param {"text" | "search" | "hidden"} type
+ * @param {string} label
+ * @param {string} [value]
+ * @returns {HTMLElement}
+ */
+export function input(type, label, value = "") {
+  const made = element("input");
+  Object.entries({ type, value, name: "value", placeholder: label, "aria-label": label }).forEach(([name, text]) => made.setAttribute(name, text));
+  return made;
+}
+
+/**
+ * A form has no listener of its own, since a refresh keeps the element that it finds.
+ * @param {string} action
+ * @param {Child[]} caption its button's
+ * @param {Child} [field]
+ * @returns {HTMLElement}
+ */
+export function form(action, caption, field) {
+  const made = element("form.control", field, element("button", ...caption));
+  made.dataset.action = action;
+  return made;
+}
+
+/**
  * Isolates someone else's text, so that its direction cannot reorder ours.
  * @param {string | undefined} text
  * @returns {Child}
@@ -76,6 +101,22 @@ export function bar(parts, whole) {
 }
 
 /**
+ * Draws a column from each low to its high, on a scale that includes zero.
+ * @type {(low: number[], high: number[]) => HTMLElement}
+ */
+export function chart(low, high) {
+  // Halves, since the range of two finite values can overflow.
+  const top = Math.max(0, ...high) / 2;
+  const span = top - Math.min(0, ...low) / 2 || 1;
+  return element("div.chart", ...high.map((value, i) => {
+    const column = element("span");
+    column.style.top = `${100 * ((top - Math.max(value, 0) / 2) / span)}%`;
+    column.style.height = `${100 * ((Math.max(value, 0) / 2 - Math.min(low[i], 0) / 2) / span)}%`;
+    return column;
+  }));
+}
+
+/**
  * @param {string} label
  * @param {string} figure
  * @param {...Child} notes
@@ -86,6 +127,12 @@ export const tile = (label, figure, ...notes) =>
 
 /** @type {(n: number) => string} */
 export const count = (n) => n.toLocaleString("en");
+
+/** @type {(n: number) => string} */
+export function bytes(n) {
+  const power = Math.min(Math.floor(Math.log2(Math.max(n, 1)) / 10), 4);
+  return `${(n / 1024 ** power).toFixed(Math.min(power, 1))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
 
 /**
  * Rounds down, so that 100% means all.

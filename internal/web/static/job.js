@@ -1,7 +1,8 @@
 // One job, with its results.
 
 import { call, prefix } from "./api.js";
-import { card, count, element, foreign, link, percent, table, tile, when } from "./dom.js";
+import { controls } from "./controls.js";
+import { card, chart, count, element, foreign, link, percent, table, tile, when } from "./dom.js";
 import { outlook, progressBar, runsPerShard, shardsDone, stateBadges } from "./jobs.js";
 
 /** @typedef {import("./api.js").Job} Job */
@@ -22,30 +23,17 @@ async function previewsOf(job) {
   return cached.previews;
 }
 
-/**
- * Draws the range of an output's values, with a column for each stretch of them.
- * @type {(output: Preview) => HTMLElement}
- */
-function chart(output) {
-  // Halves, since the range of two finite values can overflow.
-  const top = Math.max(0, ...output.high) / 2;
-  const span = top - Math.min(0, ...output.low) / 2 || 1;
-  return element("div.chart", ...output.high.map((high, i) => {
-    const column = element("span");
-    column.style.top = `${100 * ((top - Math.max(high, 0) / 2) / span)}%`;
-    column.style.height = `${100 * ((Math.max(high, 0) / 2 - Math.min(output.low[i], 0) / 2) / span)}%`;
-    return column;
-  }));
-}
-
 /** @type {(output: Preview) => HTMLElement} */
 function outputCard(output) {
   const headings = ["Row", ...(output.cells[0] ?? []).map((_, i) => `${i} `)];
   const along = output.rows === 1 ? "The values in order." : "The first value of each row.";
+  const [rows, columns] = [output.cells.length, headings.length - 1];
+  const cut = [rows < output.rows && `${rows} of ${count(output.rows)} rows`, rows > 0 && columns < output.length && `${columns} of ${count(output.length)} columns`];
   return element("section.card.output",
     element("h2", element("code", output.name), ` ${count(output.rows)} × ${count(output.length)}`),
-    output.high.length > 1 && element("figure", chart(output), element("figcaption", along)),
-    table(headings, output.cells.map((cells, row) => [String(row), ...cells])));
+    output.high.length > 1 && element("figure", chart(output.low, output.high), element("figcaption", along)),
+    table(headings, output.cells.map((cells, row) => [String(row), ...cells])),
+    cut.some(Boolean) && element("small", `This is the first ${cut.filter(Boolean).join(" and ")}. The CSV and JSON have them all.`));
 }
 
 /** @type {(job: Job, previews: Previews) => import("./dom.js").Child[]} */
@@ -82,16 +70,17 @@ function facts(job) {
 
 /**
  * @param {string} id
+ * @param {string} analyst who is signed in
  * @returns {Promise<HTMLElement[]>}
  */
-export async function jobView(id) {
+export async function jobView(id, analyst) {
   /** @type {Job} */
   const job = await call(`/jobs/${encodeURIComponent(id)}`);
   const previews = await previewsOf(job);
   const path = `${prefix}/jobs/${job.job}`;
   const downloads = element("nav",
     job.has_report && link(`${path}/report`, "Open the report", "a.button.primary"),
-    job.result_hash && link(`${path}/export`, "Export for replay", "a.button"),
+    job.result_hash && !job.dispute && link(`${path}/export`, "Export for replay", "a.button"),
     previews.outputs.length > 0 && link(`${path}/outputs?format=csv`, "CSV", "a.button"),
     previews.outputs.length > 0 && link(`${path}/outputs?format=json`, "JSON", "a.button"));
   return [
@@ -102,6 +91,7 @@ export async function jobView(id) {
       tile("Shards done", count(shardsDone(job)), element("small", `of ${count(job.shards)}`)),
       tile("Runs a shard", runsPerShard(job), element("small", `${count(job.runs)} runs`)),
       tile("Assurance", job.assurance)),
+    element("div.stack", job.analyst === analyst && controls(job)),
     card("Record", facts(job)),
     element("div.stack",
       job.log && card(`The end of shard ${job.failed_shard}'s log`, element("pre", job.log)),

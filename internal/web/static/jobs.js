@@ -1,7 +1,7 @@
 // The list of jobs.
 
 import { call } from "./api.js";
-import { badge, bar, card, count, duration, element, foreign, link, percent, table, when } from "./dom.js";
+import { badge, bar, card, count, duration, element, foreign, form, input, link, percent, table, when } from "./dom.js";
 
 /** @typedef {import("./api.js").Job} Job */
 
@@ -43,16 +43,31 @@ function row(job) {
   ];
 }
 
+const states = ["", "running", "paused", "sealed", "screened", "failed", "cancelled"];
+
 /**
- * @param {string} after where the page starts
- * @returns {Promise<HTMLElement[]>}
+ * @param {URLSearchParams} address
+ * @param {Record<string, string>} changes
+ * @returns {string} the address of the first page of a list, with some of its terms changed
  */
-export async function jobList(after) {
+export function listAddress(address, changes) {
+  const terms = { search: address.get("search") ?? "", state: address.get("state") ?? "", ...changes };
+  return `#${new URLSearchParams(Object.entries(terms).filter(([, value]) => value))}`;
+}
+
+/** @type {(address: URLSearchParams) => Promise<HTMLElement[]>} */
+export async function jobList(address) {
+  const [search, state, after] = ["search", "state", "after"].map((term) => address.get(term) ?? "");
   /** @type {{jobs: Job[], next?: string}} */
-  const page = await call(`/jobs?${new URLSearchParams({ after, limit: "25" })}`);
+  const page = await call(`/jobs?${new URLSearchParams({ search, state, after, limit: "25" })}`);
+  const filters = element("div.controls",
+    form("search", ["Search"], input("search", "Name, label or id", search)),
+    element("nav", ...states.map((word) => link(listAddress(address, { state: word }), word || "all", word === state ? "a.chip.chosen" : "a.chip"))));
+  const none = search || state ? ["No job matches."] : ["No jobs yet. Start one with ", element("code", "tidepool submit job.toml"), "."];
   const list = page.jobs.length === 0
-    ? element("p.empty", "No jobs yet. Start one with ", element("code", "tidepool submit job.toml"), ".")
-    : table(["Job", "State", "Progress", "Shards ", "Runs a shard ", "Submitted"], page.jobs.map(row));
-  const pages = element("nav", after && link("#", "Newest", "a.button"), page.next && link(`#after=${page.next}`, "Older", "a.button"));
-  return [card("Jobs", list, pages)];
+    ? element("p.empty", ...none)
+    : element("div.jobs", table(["Job", "State", "Progress", "Shards ", "Runs a shard ", "Submitted"], page.jobs.map(row)));
+  const pages = element("nav",
+    after && link(listAddress(address, {}), "Newest", "a.button"), page.next && link(listAddress(address, { after: page.next }), "Older", "a.button"));
+  return [card("Jobs", filters, list, pages)];
 }

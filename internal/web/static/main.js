@@ -1,11 +1,17 @@
 // Signs in, and keeps the view that the address names up to date.
 
-import { call, Refusal } from "./api.js";
-import { fleetFigures, fleetMakeUp, operatorCards } from "./fleet.js";
+import { call, change, Refusal } from "./api.js";
+import { act } from "./controls.js";
+import { fleetFigures, fleetMakeUp } from "./fleet.js";
 import { jobView } from "./job.js";
-import { jobList } from "./jobs.js";
+import { jobList, listAddress } from "./jobs.js";
+import { operatorCards } from "./operator.js";
 
 const refreshMs = 2000;
+// Stored from a click on "Sign out" until the pool has confirmed it, so that an outage or a reload cannot undo it.
+const signingOut = "signing-out";
+
+const currentAddress = () => new URLSearchParams(location.hash.slice(1));
 
 /** @type {(id: string) => HTMLElement} */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -15,12 +21,12 @@ const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
  * @returns {Promise<HTMLElement[]>}
  */
 async function build(account) {
-  const address = new URLSearchParams(location.hash.slice(1));
+  const address = currentAddress();
   const job = address.get("job");
-  if (job) return jobView(job);
+  if (job) return jobView(job, account.name);
   const [fleet, middle] = await Promise.all([
     call("/fleet"),
-    account.role === "operator" ? operatorCards() : jobList(address.get("after") ?? ""),
+    account.role === "operator" ? operatorCards(address) : jobList(address),
   ]);
   return [fleetFigures(fleet), ...middle, fleetMakeUp(fleet)];
 }
@@ -47,36 +53,81 @@ function showAccount(account) {
   byId("sign-in").hidden = !!account;
 }
 
+/** @type {(id: string, text: string) => void} */
+function notify(id, text) {
+  byId(id).textContent = text;
+  byId(id).hidden = !text;
+}
+
+/** @type {(error: unknown) => string} */
+function describeOutage(error) {
+  if (localStorage.getItem(signingOut)) return "You are not signed out yet, because the pool does not answer. Keep this page open: it is still trying.";
+  const cause = error instanceof Refusal ? "The pool is paused, because it cannot reach a majority of its coordinators." : "The pool does not answer.";
+  return `${cause} Accepted work is safe, and jobs will go on by themselves. This page is still trying.`;
+}
+
 let latest = 0;
 let timer = 0;
+let shownHash = location.hash;
 
 async function refresh() {
   const turn = ++latest;
   clearTimeout(timer);
   let outage = "";
   try {
+    if (localStorage.getItem(signingOut)) await change("DELETE", "/session");
     const account = await call("/me");
     showAccount(account);
     const view = await build(account);
     // A slow answer must not paint over a newer one: progress would seem to fall.
     if (turn !== latest) return;
+    if (shownHash !== location.hash) startAfresh();
     update(byId("view"), view);
   } catch (error) {
     if (turn !== latest) return;
     const refusal = error instanceof Refusal && error.status < 500 ? error : undefined;
-    if (refusal) update(byId("view"), []);
+    // An analyst's figures stay true, if old. An operator's "all are up" would not.
+    if (refusal || byId("view").querySelector(".badge.ok")) update(byId("view"), []);
     if (refusal?.status === 401) {
-      byId("outage").hidden = true;
+      localStorage.removeItem(signingOut);
+      notify("outage", "");
       showAccount();
       return;
     }
-    outage = refusal?.message ?? "The pool does not answer, so this page may be out of date. Still trying.";
+    outage = refusal?.message ?? describeOutage(error);
   }
-  byId("outage").textContent = outage;
-  byId("outage").hidden = !outage;
+  notify("outage", outage);
+  byId("view").classList.toggle("stale", !!outage);
   if (!document.hidden) timer = setTimeout(refresh, refreshMs);
 }
 
+// A new view keeps neither the last one's place, nor what was typed into it.
+function startAfresh() {
+  shownHash = location.hash;
+  update(byId("view"), []);
+  notify("failure", "");
+  scrollTo(0, 0);
+}
+
+byId("view").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const form = /** @type {HTMLFormElement} */ (event.target);
+  const [action, value, address] = [form.dataset.action ?? "", String(new FormData(form).get("value") ?? "").trim(), currentAddress()];
+  if (action === "search") {
+    location.hash = listAddress(address, { search: value });
+    return;
+  }
+  try {
+    const job = await act(action, address.get("job") ?? "", value);
+    form.reset();
+    notify("failure", "");
+    if (job) location.hash = `job=${job.job}`;
+    refresh();
+  } catch (error) {
+    notify("failure", error instanceof Refusal || error instanceof RangeError ? error.message : "The pool did not answer, so that may or may not have been done.");
+    scrollTo(0, 0);
+  }
+});
 byId("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
   const field = /** @type {HTMLInputElement} */ (byId("token"));
@@ -88,7 +139,11 @@ byId("sign-in").addEventListener("submit", async (event) => {
     byId("refusal").textContent = error instanceof Refusal ? error.message : "The pool does not answer.";
   }
 });
-byId("sign-out").addEventListener("click", () => call("/session", { method: "DELETE" }).finally(refresh));
+byId("sign-out").addEventListener("click", () => {
+  localStorage.setItem(signingOut, "yes");
+  startAfresh();
+  refresh();
+});
 addEventListener("hashchange", refresh);
 document.addEventListener("visibilitychange", refresh);
 refresh();

@@ -1,0 +1,108 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+const (
+	// The leader keeps an hour of samples, in memory. Longer records are for the metrics' collector.
+	sampleEvery = 10 * time.Second
+	maxSamples  = 360
+	// shownOwners is as many of the largest as fit a page.
+	shownOwners = 20
+)
+
+// activity is what an operator's page shows beyond the fleet's totals.
+type activity struct {
+	Owners  []ownerActivity `json:"owners"`
+	Samples []sample        `json:"samples"`
+}
+
+type ownerActivity struct {
+	Name      string `json:"name"`
+	Workers   int    `json:"workers"`
+	Connected int    `json:"connected"`
+	Slots     int    `json:"slots"`
+	Caught    int    `json:"caught"`
+}
+
+type sample struct {
+	Time            time.Time `json:"time"`
+	ShardsPerSecond float64   `json:"shards_per_second"`
+	StoredBytes     uint64    `json:"stored_bytes"`
+
+	accepted uint64 // by all jobs
+}
+
+// samples are those since this coordinator began to lead.
+type samples struct {
+	mu   sync.Mutex
+	kept []sample
+}
+
+func (s *server) keepSampling(ctx context.Context) {
+	for gap := time.Second; wait.For(ctx, gap); {
+		next, notLeading := read(s, takeSample)
+		s.samples.mu.Lock()
+		if kept := s.samples.kept; notLeading != nil {
+			s.samples.kept, gap = nil, time.Second
+		} else {
+			if len(kept) > 0 {
+				last := kept[len(kept)-1]
+				// Deleting a job takes its shards out of the count.
+				next.ShardsPerSecond = float64(next.accepted-min(last.accepted, next.accepted)) / next.Time.Sub(last.Time).Seconds()
+			}
+			s.samples.kept, gap = append(kept[max(len(kept)+1-maxSamples, 0):], next), sampleEvery
+		}
+		s.samples.mu.Unlock()
+	}
+}
+
+func takeSample(l *ledger.Ledger, _ *dispatch.Dispatcher) (sample, error) {
+	taken := sample{Time: time.Now()}
+	for _, j := range l.Jobs() {
+		taken.accepted += j.Accepted()
+		taken.StoredBytes += j.StoredBytes()
+	}
+	for _, account := range l.Accounts() {
+		taken.StoredBytes += l.HeldBytes(account.Name)
+	}
+	return taken, nil
+}
+
+func (s *server) getActivity(*call) (any, error) {
+	owners, err := s.owners.get(s, "", s.largestOwners)
+	s.samples.mu.Lock()
+	defer s.samples.mu.Unlock()
+	return activity{owners, append([]sample{}, s.samples.kept...)}, err
+}
+
+func (s *server) largestOwners() ([]ownerActivity, error) {
+	byName := map[string]ownerActivity{}
+	err := s.walkWorkers(0, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+		owner := byName[w.OwnerName()]
+		owner.Name, owner.Workers = w.OwnerName(), owner.Workers+1
+		if presence, _, connected := d.Presence(w.ID()); connected {
+			owner.Connected, owner.Slots = owner.Connected+1, owner.Slots+presence.Capacity.Slots
+		}
+		if l.Standing(w) == ledger.Caught {
+			owner.Caught++
+		}
+		byName[owner.Name] = owner
+		return true
+	})
+	owners := slices.AppendSeq([]ownerActivity{}, maps.Values(byName))
+	slices.SortFunc(owners, func(a, b ownerActivity) int {
+		return cmp.Or(b.Slots-a.Slots, b.Workers-a.Workers, cmp.Compare(a.Name, b.Name))
+	})
+	return slices.Clone(owners[:min(len(owners), shownOwners)]), err
+}
