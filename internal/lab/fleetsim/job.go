@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -47,7 +48,10 @@ type Job struct {
 	answered []bool
 	frontier uint64
 
-	wrongPages map[int]bool
+	screened     uint64
+	contract     *contract.Contract
+	contractHash contract.Hash
+	right        value
 }
 
 // Submit starts a job.
@@ -55,7 +59,7 @@ func (s *Sim) Submit(order Order) *Job {
 	order.Analyst, order.Cost = cmp.Or(order.Analyst, "analyst"), cmp.Or(order.Cost, 1)
 	j := &Job{
 		Order: order, ID: uint64(len(s.jobs) + 1), Submitted: s.now,
-		sim: s, seconds: make([]float32, order.Shards), answered: make([]bool, order.Shards), wrongPages: map[int]bool{},
+		sim: s, seconds: make([]float32, order.Shards), answered: make([]bool, order.Shards),
 	}
 	profile := s.config.Fleet
 	profile.Seed = s.random.Int64() // so that each job has its own costs

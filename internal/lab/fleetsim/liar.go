@@ -1,22 +1,15 @@
 package fleetsim
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
 
 // A twist stands for a block's value: zero for the right one, and the same for liars who agree.
 type twist uint64
-
-func (t twist) hash() (hash contract.Hash) {
-	binary.BigEndian.PutUint64(hash[:], uint64(t))
-	return hash
-}
 
 // lie may twist the shard that a liar is about to run, and returns how long it takes over it.
 func (m *machine) lie(r *run, takes time.Duration) time.Duration {

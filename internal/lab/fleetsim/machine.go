@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // never is when a machine that has left wakes up.
@@ -17,7 +18,8 @@ const never = time.Duration(math.MaxInt64 / 2)
 type machine struct {
 	sim *Sim
 	*seat
-	id ledger.WorkerID
+	id  ledger.WorkerID
+	key *wire.VoteKey
 
 	runs    []*run
 	running int
@@ -72,12 +74,12 @@ func (m *machine) workingTime() time.Duration {
 
 func (m *machine) frozen() bool { return m.sim.now < m.frozenUntil }
 
-func (m *machine) presence() dispatch.Presence {
-	capacity := dispatch.Capacity{Slots: m.Slots, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxInt64}
+func (m *machine) capacity() *wire.Capacity {
+	capacity := &wire.Capacity{Slots: uint32(m.Slots), MemoryBytes: math.MaxUint32, DiskBytes: math.MaxInt64}
 	if m.paused {
 		capacity.Slots = 0
 	}
-	return dispatch.Presence{Capacity: capacity, Cached: m.sim.config.Fleet.Links.HasCache(m.Seat), Platform: m.PlatformName()}
+	return capacity
 }
 
 func (m *machine) find(lease dispatch.Lease) *run {

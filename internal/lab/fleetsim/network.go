@@ -47,7 +47,7 @@ func (s *Sim) deliver(msg message) {
 	case !m.attached || msg.session != m.session:
 	case msg.kind == answerMessage:
 		s.job(msg.lease.Job).answered[msg.lease.Span.Start] = true
-		s.server.answer(m, dispatch.Answer{Lease: msg.lease, Hash: msg.run.twist.hash(), Seconds: msg.run.seconds, LongestSeconds: msg.run.longest})
+		s.server.answer(m, msg.lease, msg.run)
 	case msg.kind == releaseMessage:
 		s.server.release(m, msg.lease)
 	case msg.kind == loadingMessage || msg.kind == loadedMessage:
@@ -61,7 +61,7 @@ func (s *Sim) deliver(msg message) {
 
 // connect opens a connection, on which the machine reports its leases and repeats its answers.
 func (m *machine) connect() {
-	if m.attached || m.sim.leader != nil && m.sim.leader.dispatcher == nil {
+	if m.attached || m.sim.leader != nil && m.sim.leader.link == nil {
 		return
 	}
 	m.attached, m.session = true, m.session+1

@@ -61,8 +61,7 @@ type unit struct {
 
 type result struct {
 	host  *host
-	right bool
-	hash  [32]byte
+	twist twist
 }
 
 func newRival(s *Sim) *rival { return &rival{sim: s} }
@@ -157,13 +156,13 @@ func (r *rival) copy(u *unit, copies int) {
 	}
 }
 
-func (r *rival) answer(m *machine, answer dispatch.Answer) {
-	h, u := r.hosts[m.id-1], r.open[answer.Lease.Span.Start]
-	m.send(ackMessage, answer.Lease, nil)
-	r.sim.job(answer.Lease.Job).Runs++
-	if at := slices.Index(h.held, u); at >= 0 && answer.Lease.Job == r.job.ID {
+func (r *rival) answer(m *machine, lease dispatch.Lease, answered *run) {
+	h, u := r.hosts[m.id-1], r.open[lease.Span.Start]
+	m.send(ackMessage, lease, nil)
+	r.sim.job(lease.Job).Runs++
+	if at := slices.Index(h.held, u); at >= 0 && lease.Job == r.job.ID {
 		h.held = slices.Delete(h.held, at, at+1)
-		r.count(u, result{h, answer.Hash == twist(0).hash(), answer.Hash})
+		r.count(u, result{h, answered.twist})
 	}
 	r.fill(h)
 	r.feedIdle()
@@ -174,7 +173,7 @@ func (r *rival) count(u *unit, latest result) {
 	u.results = append(u.results, latest)
 	matching := 0
 	for _, other := range u.results {
-		if other.hash == latest.hash {
+		if other.twist == latest.twist {
 			matching++
 		}
 	}
@@ -186,7 +185,7 @@ func (r *rival) count(u *unit, latest result) {
 	}
 
 	for _, other := range u.results {
-		if other.hash != latest.hash {
+		if other.twist != latest.twist {
 			other.host.streak = 0
 		} else if u.quorum > 1 {
 			other.host.streak++
@@ -201,7 +200,7 @@ func (r *rival) count(u *unit, latest result) {
 		}
 	}
 	r.turnarounds += r.sim.now - u.lastSent
-	r.job.Wrong = r.job.Wrong || !latest.right
+	r.job.Wrong = r.job.Wrong || latest.twist != 0
 	r.done++
 	if r.job.progress(r.sim.now, r.done); r.done == r.job.Shards {
 		r.job.end(r.sim.now)

@@ -1,7 +1,7 @@
-// Package fleetsim runs the pool's own rules against a simulated fleet.
+// Package fleetsim runs a coordinator's own core against a simulated fleet.
 //
-// A [Sim] drives a real [ledger.Ledger] and [dispatch.Dispatcher]. What it makes up is
-// the world around them: the clock, the network, the log, and machines that
+// A [Sim] drives a real [coordinator.Core]. What it makes up is
+// the world around that: the clock, the network, the log, and machines that
 // compute nothing but take as long, and fail and lie as often, as their fleet
 // file says. One seed gives one run, exactly.
 package fleetsim
@@ -33,7 +33,7 @@ type Config struct {
 	Rules  ledger.Rules
 	Tuning dispatch.Tuning
 	Delays Delays
-	// Durable keeps checkpoints, so that a new leader loads its ledger from them.
+	// Durable has a new leader load its ledger from the store.
 	Durable bool
 	// Cancelled, if set, stops time once it returns an error.
 	Cancelled func() error
@@ -42,10 +42,10 @@ type Config struct {
 // Delays are the times that the world around the rules takes.
 type Delays struct {
 	RoundTrip time.Duration
-	// Commit is a log entry's way to a majority of disks. Votes that come meanwhile share the next entry.
+	// Commit is a log entry's way to a majority of disks.
 	Commit time.Duration
-	// Seal is the time to fold a job's root and sign it.
-	Seal time.Duration
+	// Fold is the time that the leader takes over each step of folding a job, or over signing it.
+	Fold time.Duration
 	// Load is an agent's time to fetch and compile a job's kernel.
 	Load time.Duration
 	// Jitter is the mean of a random delay that a busy machine adds to each shard.
@@ -61,9 +61,9 @@ func NewConfig(profile fleet.Profile) Config {
 	return Config{
 		Fleet: profile, Tactics: Repertoire()[0], Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 		Delays: Delays{
-			RoundTrip: 4 * time.Millisecond, Commit: 8 * time.Millisecond, Seal: 50 * time.Millisecond,
+			RoundTrip: 4 * time.Millisecond, Commit: 8 * time.Millisecond, Fold: 10 * time.Millisecond,
 			Load: 20 * time.Millisecond, Jitter: time.Millisecond, Silence: 30 * time.Second, Election: time.Second,
-			Tick: max(20*time.Millisecond, profile.ShardTime.Duration/50),
+			Tick: max(20*time.Millisecond, min(profile.ShardTime.Duration/100, time.Second)),
 		},
 	}
 }
@@ -74,7 +74,7 @@ type server interface {
 	attach(m *machine, held []dispatch.Lease)
 	detach(m *machine)
 	setCapacity(m *machine)
-	answer(m *machine, answer dispatch.Answer)
+	answer(m *machine, lease dispatch.Lease, r *run)
 	loading(m *machine, lease dispatch.Lease, loading bool)
 	release(m *machine, lease dispatch.Lease)
 	submit(j *Job)
@@ -88,6 +88,7 @@ type Sim struct {
 	server server
 	leader *leader // nil with a rival
 
+	begun  bool // once the first fleet has connected
 	now    time.Duration
 	timers timers
 	// Messages all take half a round trip, so they arrive in the order that they were sent.
@@ -116,8 +117,8 @@ func New(config Config) *Sim {
 		s.server = s.leader
 	}
 	s.seatFleet()
-	if s.leader != nil {
-		s.leader.dispatcher.Start(s.now)
+	if s.begun = true; s.leader != nil {
+		s.leader.report()
 	}
 	s.every(config.Delays.Tick, s.server.tick)
 	if s.downloads = fleet.NewDownloads(config.Fleet.Links); config.Fleet.Links.Limited() {
@@ -130,10 +131,13 @@ func New(config Config) *Sim {
 func (s *Sim) Now() time.Duration { return s.now }
 
 // Ledger returns the leader's ledger.
-func (s *Sim) Ledger() *ledger.Ledger { return s.leader.ledger }
+func (s *Sim) Ledger() *ledger.Ledger { return s.leader.core.Ledger() }
 
 // Dispatcher returns the leader's dispatcher, or nil during an election.
-func (s *Sim) Dispatcher() *dispatch.Dispatcher { return s.leader.dispatcher }
+func (s *Sim) Dispatcher() *dispatch.Dispatcher {
+	_, dispatcher, _ := s.leader.core.Leader()
+	return dispatcher
+}
 
 // After calls act once a time has passed.
 func (s *Sim) After(delay time.Duration, act func()) {

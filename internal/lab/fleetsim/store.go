@@ -2,40 +2,51 @@ package fleetsim
 
 import (
 	"bytes"
-	"maps"
-	"slices"
 	"strings"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
-// Store is a ledger's store in memory. A nil one forgets all that it is given.
-type Store map[string][]byte
-
-// Set implements [ledger.Writer].
-func (s Store) Set(key, value []byte) {
-	if s != nil {
-		s[string(key)] = bytes.Clone(value)
-	}
+// A store is a coordinator's disk, in memory. It never fails: the pool simulator is for that.
+type store struct {
+	records *btreemap.BTreeMap[string, []byte]
 }
 
-// Delete implements [ledger.Writer].
-func (s Store) Delete(key []byte) { delete(s, string(key)) }
-
-// DeletePrefix implements [ledger.Writer].
-func (s Store) DeletePrefix(prefix []byte) {
-	maps.DeleteFunc(s, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
+func newStore() store {
+	const degree = 16
+	return store{btreemap.New[string, []byte](degree, strings.Compare)}
 }
 
-// Scan implements [ledger.Reader].
-func (s Store) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	var keys []string
-	for key := range s {
-		if strings.HasPrefix(key, string(prefix)) {
-			keys = append(keys, key)
-		}
-	}
-	slices.Sort(keys)
+func (s store) Set(key, value []byte) { s.records.ReplaceOrInsert(string(key), bytes.Clone(value)) }
+
+func (s store) Delete(key []byte) { s.records.Delete(string(key)) }
+
+func (s store) DeletePrefix(prefix []byte) {
+	var keys [][]byte
+	_ = s.Scan(prefix, func(key, _ []byte) error {
+		keys = append(keys, key)
+		return nil
+	})
 	for _, key := range keys {
-		if err := visit([]byte(key), s[key]); err != nil {
+		s.Delete(key)
+	}
+}
+
+func (s store) Get(key []byte) ([]byte, error) {
+	if _, value, found := s.records.Get(string(key)); found {
+		return bytes.Clone(value), nil
+	}
+	return nil, replica.ErrNotFound
+}
+
+func (s store) Scan(prefix []byte, visit func(key, value []byte) error) error {
+	for key, value := range s.records.Ascend(btreemap.GE(string(prefix)), btreemap.Max[string]()) {
+		if !strings.HasPrefix(key, string(prefix)) {
+			break
+		}
+		if err := visit([]byte(key), value); err != nil {
 			return err
 		}
 	}

@@ -212,10 +212,10 @@ func (s *Sim) submitParts(order Order, parts int) *Job {
 }
 
 func (s *Sim) losses() (expiredShards, lateAnswers uint64) {
-	if s.leader == nil || s.leader.dispatcher == nil {
+	if s.leader == nil || s.Dispatcher() == nil {
 		return 0, 0
 	}
-	return s.leader.dispatcher.Losses()
+	return s.Dispatcher().Losses()
 }
 
 func (s *Sim) befall(upset Upset) {

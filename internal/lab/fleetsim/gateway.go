@@ -1,0 +1,90 @@
+package fleetsim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// This file turns what machines do into a gateway's frames, and the leader's frames into messages for machines.
+
+func (m *machine) publicKey() []byte { return binary.BigEndian.AppendUint32(nil, uint32(m.id)) }
+
+// tell hands the leader an event of a machine's connection.
+func (l *leader) tell(m *machine, event *wire.Event) {
+	event.Session = uint64(m.id)<<32 | uint64(m.session)
+	l.core.Receive(l.link, &wire.FromGateway{Term: l.term, Events: []*wire.Event{event}})
+	l.flush()
+}
+
+func (l *leader) attach(m *machine, held []dispatch.Lease) {
+	hello := &wire.Hello{
+		Protocol: wire.Protocol, PublicKey: m.publicKey(), Capacity: m.capacity(),
+		Platform: m.PlatformName(), Cached: m.sim.config.Fleet.Links.HasCache(m.Seat),
+	}
+	for _, lease := range held {
+		hello.Held = append(hello.Held, wireLease(lease))
+	}
+	l.tell(m, &wire.Event{Attach: hello})
+}
+
+func (l *leader) detach(m *machine) { l.tell(m, &wire.Event{Detach: true}) }
+
+func (l *leader) setCapacity(m *machine) { l.tell(m, &wire.Event{Capacity: m.capacity()}) }
+
+func (l *leader) loading(m *machine, lease dispatch.Lease, loading bool) {
+	l.tell(m, &wire.Event{Progress: []*wire.Progress{{Block: wireLease(lease).Block, Loading: loading}}})
+}
+
+func (l *leader) release(m *machine, lease dispatch.Lease) {
+	l.tell(m, &wire.Event{Released: []*wire.Block{wireLease(lease).Block}})
+}
+
+func (l *leader) answer(m *machine, lease dispatch.Lease, r *run) {
+	j := l.sim.job(lease.Job)
+	value := j.valueOf(r.twist)
+	answer := &wire.Answer{
+		Lease: wireLease(lease), Kind: wire.Answer_KIND_VALUE, Hash: value.hash[:], Value: value.encoded,
+		RunSeconds: float32(r.seconds), LongestSeconds: float32(r.longest),
+	}
+	m.key.Sign(j.contractHash, answer)
+	l.tell(m, &wire.Event{Answers: []*wire.Answer{answer}})
+}
+
+func wireLease(lease dispatch.Lease) *wire.Lease {
+	return &wire.Lease{Block: &wire.Block{Job: lease.Job, Start: lease.Span.Start, Level: uint32(lease.Span.Level)}, Ticket: lease.Ticket}
+}
+
+func leaseOf(block *wire.Block) dispatch.Lease {
+	return dispatch.Lease{Job: block.Job, Span: reduce.Block{Start: block.Start, Level: uint8(block.Level)}}
+}
+
+// flush sends machines what the leader has for them, in the order that an agent reads a frame.
+func (l *leader) flush() {
+	for _, delivery := range l.link.Take().GetDeliveries() {
+		m, frame := l.sim.machine(ledger.WorkerID(delivery.Session>>32)), delivery.Frame
+		if frame.Refusal != nil {
+			panic(fmt.Sprintf("worker %d was refused: %s", m.id, frame.Refusal.Message))
+		}
+		for _, ack := range frame.Acks {
+			if ack.Outcome == wire.Ack_OUTCOME_DONE {
+				m.send(ackMessage, leaseOf(ack.Block), nil)
+			} else {
+				l.sim.After(time.Duration(ack.RetryAfterMs)*time.Millisecond, func() { m.send(resendMessage, leaseOf(ack.Block), nil) })
+			}
+		}
+		for _, block := range frame.Cancelled {
+			m.send(cancelMessage, leaseOf(block), nil)
+		}
+		for _, granted := range frame.Leases {
+			lease := leaseOf(granted.Block)
+			lease.Ticket, lease.Urgent = granted.Ticket, granted.Urgent
+			m.send(leaseMessage, lease, nil)
+		}
+	}
+}

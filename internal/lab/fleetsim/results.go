@@ -1,0 +1,81 @@
+package fleetsim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A value is a block's one sum. The right one is zero and every wrong one is more, so any of those shows in the result.
+type value struct {
+	encoded []byte
+	hash    contract.Hash
+}
+
+func (j *Job) valueOf(t twist) value {
+	if t == 0 && j.right.encoded != nil {
+		return j.right
+	}
+	leaf, err := reduce.Leaf(j.contract, 0, [][]byte{binary.LittleEndian.AppendUint64(nil, uint64(t)&math.MaxInt64)})
+	if err != nil {
+		panic(err)
+	}
+	encoded := leaf.Encode()
+	return value{encoded, contract.HashOf(encoded)}
+}
+
+func (l *leader) submit(j *Job) {
+	j.contract = &contract.Contract{
+		Kernel: kernel, Shards: j.Shards, MemoryBytes: contract.PageBytes,
+		Outputs: []contract.Output{{Name: "loss", Type: contract.I64, Length: 1, Reduce: contract.Sum}},
+	}
+	if j.InputBytes > 0 {
+		hash := contract.HashOf(fmt.Append(nil, "input ", j.ID))
+		j.contract.Inputs = []contract.Input{{Name: "terrain", Hash: hash, Size: j.InputBytes}}
+		l.sim.Do(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: hash[:]}}})
+	}
+	j.contractHash, j.right = j.contract.Hash(), j.valueOf(0)
+	order := &schema.Order{
+		Id: j.ID, Analyst: j.Analyst, Contract: j.contract.Encode(), SubmittedKernel: kernel[:], Assurance: j.Assurance, MaxBlock: j.MaxBlock, Vouched: j.Vouched,
+	}
+	l.start(j, &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
+}
+
+// Seal buys the votes that a screened job lacks.
+func (s *Sim) Seal(j *Job) {
+	j.Ended = 0
+	s.leader.start(j, &schema.Command{Op: &schema.Command_Seal{Seal: j.ID}})
+}
+
+func (l *leader) start(j *Job, command *schema.Command) {
+	l.request(command, func(outcome ledger.Outcome) {
+		mustSucceed(outcome)
+		l.running = append(l.running, j)
+	})
+}
+
+// followJobs notes how far the running jobs have come, and panics if one has gone backward.
+func (l *leader) followJobs() {
+	var ended []*Job
+	l.running = slices.DeleteFunc(l.running, func(j *Job) bool {
+		record := l.core.Ledger().Job(j.ID)
+		if record.Accepted() < j.Accepted || record.Screened() < j.screened || record.Screened() > j.Shards {
+			panic(fmt.Sprintf("progress went from %d and %d to %d and %d", j.Accepted, j.screened, record.Accepted(), record.Screened()))
+		}
+		j.Accepted, j.screened, j.Runs = record.Accepted(), record.Screened(), record.Runs()
+		if j.progress(l.sim.now, j.screened); !record.Running() {
+			j.Wrong, ended = !bytes.Equal(record.Result().GetRoot(), j.right.hash[:]), append(ended, j)
+		}
+		return !record.Running()
+	})
+	for _, j := range ended {
+		j.end(l.sim.now)
+	}
+}
