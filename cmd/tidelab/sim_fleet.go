@@ -109,6 +109,9 @@ func newSimStretchCommand() *cobra.Command {
 			if race.Upset, err = oneOf("upset", upset, "", fleetsim.LeaderDies, fleetsim.ManyVanish, fleetsim.LongStalls); err != nil {
 				return err
 			}
+			race.OnJob = func(seed int64, name string, stretch, runs float64) {
+				cmd.PrintErrf("seed %d, %s: stretch %.3f at %.3f runs a shard\n", seed, name, stretch, runs)
+			}
 			laps, err := race.Repeat(cmd.Context(), flags.seed, seeds)
 			if err != nil {
 				return err
@@ -128,10 +131,10 @@ func newSimStretchCommand() *cobra.Command {
 
 func printLaps(w io.Writer, laps []fleetsim.Lap) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "job\tseconds\t99% to end\truns a shard\tmessages\tat peak\texpired\tlate\tGB in\twrong\tstretch: median\tmean\tworst")
+	fmt.Fprintln(table, "job\tseconds\t99% to end\truns a shard\tmessages\tat peak\texpired\tlate\tGB in\twrong\tbound\tstretch: median\tmean\tworst")
 	for _, l := range laps {
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%d\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean,
-			l.RunsPerShard.Mean, l.Messages.Mean, l.PeakMessages.Mean, l.ExpiredShards.Mean, l.LateAnswers.Mean, l.DownloadBytes.Mean/1e9, l.Wrong,
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%d\t%.2f\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean,
+			l.RunsPerShard.Mean, l.Messages.Mean, l.PeakMessages.Mean, l.ExpiredShards.Mean, l.LateAnswers.Mean, l.DownloadBytes.Mean/1e9, l.Wrong, l.Bound.Median,
 			l.Stretch.Median, l.Stretch.Mean, l.Stretch.Worst)
 	}
 	table.Flush()

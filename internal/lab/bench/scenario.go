@@ -97,6 +97,7 @@ func (s Scenario) onRig(ctx context.Context, setup Setup, more func(*Rig, *Resul
 			return result, fmt.Errorf("the %s run: %w", step.Name, err)
 		}
 		result.Runs = append(result.Runs, run)
+		fmt.Fprintf(rig.setup.Progress, "%s: %.1f s, stretch %.3f at %.3f runs a shard\n", run.Name, run.WallSeconds, run.Stretch, run.RunsPerShard)
 	}
 	result.findWarmStretch()
 	if more != nil {

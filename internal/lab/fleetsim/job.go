@@ -2,6 +2,7 @@ package fleetsim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -91,6 +92,19 @@ func (j *Job) Took() time.Duration { return j.Ended - j.Submitted }
 
 // Stretch returns the work that the volunteers offered while the job ran, over the work in its shards.
 func (j *Job) Stretch() float64 { return j.sim.offered(j.Submitted, j.Ended) / j.work }
+
+// Bound returns a stretch that no pool with these trust rules can expect to beat. Each shard runs twice. And
+// the longest runs twice in a row: first on the fastest machine, and then on the best of the 16 that a draw may look at.
+func (j *Job) Bound() float64 {
+	const looks = 16
+	s, speeds := j.sim, make([]float64, len(j.sim.seats))
+	for i, seat := range s.seats {
+		speeds[i] = s.config.Fleet.Rhythm(seat.Seat).Work(j.Submitted, j.Ended) / j.Took().Seconds()
+	}
+	slices.Sort(speeds)
+	seconds := j.longest/speeds[len(speeds)-1] + j.longest/speeds[len(speeds)*looks/(looks+1)]
+	return max(2, seconds/j.Ideal.Seconds())
+}
 
 // RunsPerShard returns the job's cost.
 func (j *Job) RunsPerShard() float64 { return float64(j.Runs) / float64(j.Shards) }

@@ -21,6 +21,8 @@ type Race struct {
 	Tuning dispatch.Tuning
 	// AtOnce, if it is over 1, splits each job among so many analysts, each with an input of its own.
 	AtOnce int
+	// OnJob, if set, hears of each job as it ends. Seeds run at once.
+	OnJob func(seed int64, name string, stretch, runsPerShard float64)
 	// Screening adds a last job, at that assurance.
 	Screening bool
 	// Upset, if set, befalls the pool when half of each warm job is done.
@@ -50,7 +52,9 @@ const (
 type Lap struct {
 	Job string `json:"job"`
 	// Stretch is against the capacity that the volunteers offered from moment to moment.
-	Stretch      Spread `json:"stretch"`
+	Stretch Spread `json:"stretch"`
+	// Bound is the stretch that the job's longest shard alone forces. See [Job.Bound].
+	Bound        Spread `json:"bound"`
 	Seconds      Spread `json:"seconds"`
 	RunsPerShard Spread `json:"runs_per_shard"`
 	// TailSeconds is the time from 99% to the result.
@@ -115,6 +119,9 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 			if !t.Done() {
 				return stuck(seed)
 			}
+			if r.OnJob != nil {
+				r.OnJob(seed, name, t.stretch, t.RunsPerShard())
+			}
 			timings[seed-firstSeed] = append(timings[seed-firstSeed], t)
 		}
 		return nil
@@ -152,6 +159,7 @@ func lapOf(name string, timings []timing) Lap {
 	lap := Lap{
 		Job:           name,
 		Stretch:       spreadOf(timings, func(t timing) float64 { return t.stretch }),
+		Bound:         spreadOf(timings, timing.Bound),
 		Seconds:       spreadOf(timings, func(t timing) float64 { return t.Took().Seconds() }),
 		RunsPerShard:  spreadOf(timings, timing.RunsPerShard),
 		TailSeconds:   spreadOf(timings, func(t timing) float64 { return (t.Ended - t.Nearly).Seconds() }),
