@@ -63,7 +63,7 @@ type Fleet struct {
 	cacheDir  string
 	kernels   *agent.Kernels
 	network   *agent.Network
-	plot      *plot
+	plot      *conspiracy
 	downloads pacedDownloads
 	secrets   [][]byte // of the invitations: the one for machines with their own owner, and then each office's
 
@@ -117,7 +117,7 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 		return nil, err
 	}
 	f.ctx, f.stop = context.WithCancelCause(ctx)
-	f.size, f.plot = len(seats), newPlot(config.Profile)
+	f.size, f.plot = len(seats), newConspiracy()
 	f.paceDownloads()
 	f.waiting.Store(int64(len(seats)) + 1)
 	for _, s := range seats {

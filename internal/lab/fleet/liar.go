@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"context"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -37,7 +36,6 @@ func newLiar(in *standIn, generation int) *liar {
 	l.flakes = in.fleet.config.Profile.random(forFlakes, uint64(generation)<<32|uint64(in.seat.Number))
 	if in.seat.Kind() == Plotter {
 		l.plotter = in.fleet.plot.recruit()
-		context.AfterFunc(in.ctx, l.plotter.leave)
 	}
 	return l
 }
@@ -61,11 +59,8 @@ func (l *liar) rework(shard agent.Shard, outputs [][]byte) (hurry bool) {
 		chosen = firstFlakyTwist + twist(l.flakes.Int32())
 	case group.Kind == SameBug && l.in.fleet.config.Profile.random(forBug, shard.Index).Float64() < group.Rate:
 		chosen = bugTwist
-	case group.Kind == Plotter:
-		var lie bool
-		if lie, hurry = l.plotter.play(key, first); lie {
-			chosen = plotTwist
-		}
+	case group.Kind == Plotter && first && l.plotter.lies(key):
+		chosen, hurry = plotTwist, true
 	}
 	if first {
 		delete(l.spoiled, key) // from an earlier lease that was cancelled

@@ -3,8 +3,6 @@ package fleet
 import (
 	"encoding/binary"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -48,29 +46,28 @@ func blockWithLie(t *testing.T, output contract.Output, lie twist) []byte {
 }
 
 func TestPlottersGambleBackAndLieLow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		plot := newPlot(Profile{})
-		gambler, friend, novice := plot.recruit(), plot.recruit(), plot.recruit()
-		for _, p := range []*plotter{gambler, friend} {
-			p.watch(&wire.ToAgent{Welcome: &wire.Welcome{Standing: "trusted"}})
+	all := newConspiracy()
+	gambler, friend, other, dropper := all.recruit(), all.recruit(), all.recruit(), all.recruit()
+	want := func(p *plotter, job, start uint64, wantLie bool, why string) {
+		t.Helper()
+		block := &wire.Block{Job: job, Start: start}
+		p.watch(&wire.ToAgent{Leases: []*wire.Lease{{Block: block}}})
+		if lie := p.lies(block.Key()); lie != wantLie {
+			t.Fatalf("%s: lie is %v", why, lie)
 		}
-		want := func(p *plotter, job, start uint64, wantLie, wantHurry bool, why string) {
-			t.Helper()
-			block := &wire.Block{Job: job, Start: start}
-			p.watch(&wire.ToAgent{Leases: []*wire.Lease{{Block: block}}})
-			if lie, hurry := p.play(block.Key(), true); lie != wantLie || hurry != wantHurry {
-				t.Fatalf("%s: lie is %v, and hurry is %v", why, lie, hurry)
-			}
-			p.watch(&wire.ToAgent{Acks: []*wire.Ack{{Block: block}}})
-		}
-		want(novice, 1, 10, false, false, "a novice earns trust")
-		want(gambler, 1, 5, false, false, "an old block may be a confirmation")
-		want(gambler, 1, 20, true, true, "a fresh block is worth a gamble")
-		want(friend, 1, 30, false, true, "a friend makes room for it")
-		want(friend, 1, 20, true, true, "and backs it")
-		time.Sleep(2 * shortestGamble)
-		want(novice, 1, 20, false, false, "a late lease may be a hunt")
-		want(friend, 1, 40, false, false, "one win is enough")
-		want(friend, 2, 0, true, true, "until the next job")
-	})
+	}
+	want(gambler, 1, 10, false, "a novice earns trust")
+	for _, p := range []*plotter{gambler, friend, other} {
+		p.watch(&wire.ToAgent{Welcome: &wire.Welcome{Standing: "trusted"}})
+	}
+	want(gambler, 1, 5, false, "an old block may be a confirmation")
+	want(gambler, 1, 20, true, "a fresh block is worth a gamble")
+	if dropped := dropper.watch(&wire.ToAgent{Leases: []*wire.Lease{{Block: &wire.Block{Job: 1, Start: 30}}}}); len(dropped) != 1 {
+		t.Error("nobody fishes for the block")
+	}
+	want(friend, 1, 20, true, "a friend backs it")
+	want(other, 1, 40, false, "one win is enough")
+	gambler.watch(&wire.ToAgent{Welcome: &wire.Welcome{Standing: "caught"}})
+	want(other, 1, 20, false, "a caught friend's block may be a hunt")
+	want(other, 2, 0, true, "the next job is attacked afresh")
 }

@@ -27,7 +27,7 @@ func (s *Sim) seatFleet() {
 	for i, planned := range profile.Seats() {
 		seat := &s.seats[i]
 		if seat.Seat, seat.emptyFrom = planned, never; seat.plots() {
-			seat.Speed, seat.Slots = seat.Speed*s.plot.Speed, s.plot.Slots
+			seat.Speed, seat.Slots = seat.Speed*s.config.Tactics.Speed, s.config.Tactics.Slots
 		}
 		if s.config.Reseat != nil {
 			s.config.Reseat(&seat.Seat)

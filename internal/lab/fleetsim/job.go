@@ -45,9 +45,9 @@ type Job struct {
 	// The work in each shard, in all of them, and in the longest.
 	seconds       []float32
 	work, longest float64
-	// What plotters know: the blocks that have had an answer, by their starts, and how far leases have come.
-	answered []bool
-	frontier uint64
+	// What plotters know: the blocks that have had an answer or a lease, by their starts, and the shards of the latter.
+	answered, leased []bool
+	frontier         uint64
 
 	screened     uint64
 	contract     *contract.Contract
@@ -60,7 +60,7 @@ func (s *Sim) Submit(order Order) *Job {
 	order.Analyst, order.Cost = cmp.Or(order.Analyst, "analyst"), cmp.Or(order.Cost, 1)
 	j := &Job{
 		Order: order, ID: uint64(len(s.jobs) + 1), Submitted: s.now,
-		sim: s, seconds: make([]float32, order.Shards), answered: make([]bool, order.Shards),
+		sim: s, seconds: make([]float32, order.Shards), answered: make([]bool, order.Shards), leased: make([]bool, order.Shards),
 	}
 	profile := s.config.Fleet
 	profile.Seed = s.random.Int64() // so that each job has its own costs
@@ -70,6 +70,7 @@ func (s *Sim) Submit(order Order) *Job {
 	}
 	j.Ideal = scale(time.Second, j.work/s.capacity)
 	s.jobs = append(s.jobs, j)
+	s.plot.Attack(j.ID)
 	s.server.submit(j)
 	return j
 }

@@ -31,7 +31,7 @@ func (m *machine) lie(r *run, takes time.Duration) time.Duration {
 			r.twist += shared + 1
 		}
 	case fleet.Plotter:
-		return s.plot.play(r, takes)
+		return m.play(r, takes)
 	}
 	return takes
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/lab/plot"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -119,11 +120,13 @@ func (m *machine) take(held *run, lease dispatch.Lease) {
 			held.renewed = true
 			m.answer(held)
 		}
-	case m.plots() && m.sim.plot.drops(m, lease):
+	case m.plots() && m.sim.plot.Drops(int(m.id), plot.Block{Job: lease.Job, Span: lease.Span}):
 		m.send(releaseMessage, lease, nil)
 	default:
 		j := m.sim.job(lease.Job)
-		j.frontier = max(j.frontier, lease.Span.End())
+		if !j.leased[lease.Span.Start] {
+			j.leased[lease.Span.Start], j.frontier = true, j.frontier+lease.Span.Size()
+		}
 		m.runs = append(m.runs, &run{Lease: lease, machine: m, next: lease.Span.Start, first: !j.answered[lease.Span.Start]})
 	}
 }

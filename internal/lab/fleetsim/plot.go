@@ -4,90 +4,66 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/lab/plot"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// Tactics are the choices that plotters make. Whatever they choose, they share
-// all that they see, and know more than real ones could: whether a lease is a
-// first vote, how far the job has come, and their own standing.
-//
-// They stay honest until they are trusted. Then one lies on a first vote, any
-// friend who is leased that block backs it at once, and all lie low if one does.
+// Tactics are the choices that simulated plotters make. They know more than real ones
+// could: whether a lease is a first vote, how far the job has come, and their own standing.
 type Tactics struct {
 	Name string
 	// Their machines are Speed times as fast as others, and have Slots slots each.
 	Speed float64
 	Slots int
-	// They gamble once From of a job's shards have been leased: at least Gap shard
-	// times apart, and with at most Open gambles undecided, so that the rest can back one.
-	From, Gap float64
-	Open      int
+	// These are as in [plot.Tactics].
+	From, Gap   float64
+	Open        int
+	Dodge, Drop bool
 	// A gamble is answered after Linger times an honest machine's time. It sets what the
 	// pool expects of the confirmer, who is replaced if it seems late.
 	Linger float64
-	// Dodge has a gambler whom nobody backs get itself caught on another block first.
-	Dodge bool
-	// Drop has some give back their leases, and Reconnect has all reconnect, while a gamble is open.
-	Drop, Reconnect bool
+	// Reconnect has all reconnect while a gamble is open.
+	Reconnect bool
 	// Gambles, if set, says which of them may gamble. The others only back them.
 	Gambles func(fleet.Seat) bool
 }
 
-type blockID struct {
-	job  uint64
-	span reduce.Block
+func (t Tactics) newPlot(shardTime time.Duration) *plot.Plot {
+	return plot.New(plot.Tactics{From: t.From, Gap: t.Gap, Open: t.Open, Dodge: t.Dodge, Drop: t.Drop}, shardTime)
 }
 
-type gamble struct {
-	gambler *machine
-	backer  *machine
+const plotTwist twist = 1
+
+// Caught implements [plot.Plotter].
+func (m *machine) Caught() bool {
+	return m.sim.leader != nil && len(m.sim.Ledger().Worker(m.id).Verdicts()) > 0
 }
 
-// plot is what all plotters know.
-type plot struct {
-	Tactics
-	sim     *Sim
-	gambles map[blockID]*gamble
-	// The job under attack, and its gambles in order.
-	job  uint64
-	made []*gamble
-	next time.Duration // no gamble comes sooner
-}
-
-const (
-	plotTwist twist = 1
-	// One plotter in droppersOneIn fishes by giving leases back.
-	droppersOneIn = 4
-)
-
-func (p *plot) caught(m *machine) bool {
-	return p.sim.leader != nil && len(p.sim.Ledger().Worker(m.id).Verdicts()) > 0
-}
-
-func (p *plot) trusted(m *machine) bool {
-	return p.sim.leader == nil || p.sim.Ledger().Standing(p.sim.Ledger().Worker(m.id)) == ledger.Trusted
+// MayGamble implements [plot.Plotter].
+func (m *machine) MayGamble() bool {
+	s := m.sim
+	if gambles := s.config.Tactics.Gambles; gambles != nil && !gambles(m.Seat) {
+		return false
+	}
+	return s.leader == nil || s.Ledger().Standing(s.Ledger().Worker(m.id)) == ledger.Trusted
 }
 
 // play decides on a block at its first shard, and returns how long each shard takes.
-func (p *plot) play(r *run, takes time.Duration) time.Duration {
-	m, id := r.machine, blockID{r.Job, r.Span}
-	if r.Job > p.job {
-		p.job, p.made = r.Job, nil
-	}
-	switch g := p.gambles[id]; {
-	case r.next != r.Span.Start:
-	case g != nil && !p.caught(g.gambler):
-		if r.twist = plotTwist; !r.first && m != g.gambler {
-			g.backer = m
+func (m *machine) play(r *run, takes time.Duration) time.Duration {
+	s, j := m.sim, m.sim.job(r.Job)
+	if r.next == r.Span.Start {
+		lease := plot.Lease{Block: plot.Block{Job: r.Job, Span: r.Span}, First: r.first, Progress: float64(j.frontier) / float64(j.Shards)}
+		switch s.plot.Play(s.now, m, lease) {
+		case plot.Gamble:
+			r.twist = plotTwist
+			m.reconnectFriends()
+			return scale(takes, s.config.Tactics.Linger*m.Speed*float64(r.Span.Size()))
+		case plot.Back:
+			r.twist = plotTwist
+		case plot.Dodge:
+			r.twist = plotTwist + twist(m.id)
+		case plot.Honest:
 		}
-	case r.first && p.mayGamble(m):
-		r.twist = plotTwist
-		p.gamble(m, id)
-		return scale(takes, p.Linger*m.Speed*float64(r.Span.Size()))
-	case !r.first && p.Dodge && p.hasLost(m):
-		r.twist = plotTwist + twist(m.id)
 	}
 	if r.twist != 0 {
 		return 0
@@ -95,54 +71,14 @@ func (p *plot) play(r *run, takes time.Duration) time.Duration {
 	return takes
 }
 
-func (p *plot) mayGamble(m *machine) bool {
-	j := p.sim.job(p.job)
-	if p.sim.now < p.next || float64(j.frontier) < p.From*float64(j.Shards) {
-		return false
+func (m *machine) reconnectFriends() {
+	s := m.sim
+	if !s.config.Tactics.Reconnect {
+		return
 	}
-	if p.Gambles != nil && !p.Gambles(m.Seat) {
-		return false
-	}
-	open := 0
-	for _, g := range p.made {
-		switch {
-		case g.gambler == m || g.backer == m:
-			return false
-		case p.caught(g.gambler):
-		case g.backer != nil && !p.caught(g.backer):
-			return false
-		default:
-			open++
+	for number := range s.seats {
+		if seat := &s.seats[number]; seat.plots() && seat.occupant != nil && seat.occupant != m && seat.occupant.attached {
+			s.After(0, func() { s.Suffer(number, Reconnect, 0) })
 		}
 	}
-	return open < p.Open && p.trusted(m)
-}
-
-func (p *plot) gamble(m *machine, id blockID) {
-	g := &gamble{gambler: m}
-	p.gambles[id], p.made = g, append(p.made, g)
-	p.next = p.sim.now + scale(p.sim.config.Fleet.ShardTime.Duration, p.Gap)
-	if p.Reconnect {
-		for number := range p.sim.seats {
-			if seat := &p.sim.seats[number]; seat.plots() && seat.occupant != nil && seat.occupant != m && seat.occupant.attached {
-				p.sim.After(0, func() { p.sim.Suffer(number, Reconnect, 0) })
-			}
-		}
-	}
-}
-
-// hasLost reports whether a machine has made a gamble that nobody backs.
-func (p *plot) hasLost(m *machine) bool {
-	for _, g := range p.made {
-		if g.gambler == m {
-			return g.backer == nil && !p.caught(m)
-		}
-	}
-	return false
-}
-
-// drops reports whether a plotter gives a lease back, in the hope of a friend's block.
-func (p *plot) drops(m *machine, lease dispatch.Lease) bool {
-	return p.Drop && m.id%droppersOneIn == 0 && p.gambles[blockID{lease.Job, lease.Span}] == nil &&
-		len(p.made) > 0 && p.hasLost(p.made[len(p.made)-1].gambler)
 }

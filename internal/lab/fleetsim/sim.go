@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/lab/plot"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
@@ -99,7 +100,7 @@ type Sim struct {
 	seats     []seat
 	machines  []*machine // by worker id, from 1
 	jobs      []*Job     // by id, from 1
-	plot      plot
+	plot      *plot.Plot
 	downloads *fleet.Downloads
 	// messageCount is the answers, leases and cancellations that the server has handled.
 	messageCount uint64
@@ -109,7 +110,7 @@ type Sim struct {
 func New(config Config) *Sim {
 	s := &Sim{config: config, random: rand.New(rand.NewPCG(uint64(config.Fleet.Seed), 0))}
 	s.capacity = config.Fleet.SpeedAfter(-1)
-	s.plot = plot{sim: s, Tactics: config.Tactics, gambles: map[blockID]*gamble{}}
+	s.plot = config.Tactics.newPlot(config.Fleet.ShardTime.Duration)
 	if config.Rival != "" {
 		s.server = newRival(s)
 	} else {
