@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -99,7 +100,9 @@ func objectsOfFolder(ctx context.Context, data string) func(takeObject) error {
 		}
 		for _, name := range names {
 			object, err := objects.ReadChecked(ctx, folder, name)
-			if err == nil {
+			if errors.Is(err, objects.ErrDamaged) {
+				continue // the rest is still worth having, and doctor reports it if it is wanted
+			} else if err == nil {
 				err = take(name, object)
 			}
 			if err != nil {

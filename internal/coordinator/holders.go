@@ -56,7 +56,7 @@ func (r *reign) holdValue(now time.Duration, vote *schema.Vote) (holds bool) {
 
 // mayFetch reports whether a held value should be stored now.
 func (r *reign) mayFetch(u *upload) bool {
-	s, span := r.sealerOf(u.vote.Job), ledger.SpanOf(u.vote)
+	s, span := r.sealerOf[u.vote.Job], ledger.SpanOf(u.vote)
 	switch {
 	case s == nil || s.groupLevels == 0 || span.End() <= s.decidedTo:
 		return true

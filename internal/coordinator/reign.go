@@ -35,6 +35,7 @@ type reign struct {
 	sessions []*session // attached, by worker id
 	ballot   ballot
 	sealers  []*sealer // one for each running job
+	sealerOf map[uint64]*sealer
 	uploads  uploads
 	stamps   stamps
 	watch    watch
@@ -43,7 +44,7 @@ type reign struct {
 
 func newReign(c *Core) *reign {
 	now := c.config.Uptime()
-	r := &reign{Core: c, term: c.log.Status().Term, began: now, lastSweep: now, uploads: newUploads(), stamps: newStamps(c.ledger)}
+	r := &reign{Core: c, term: c.log.Status().Term, began: now, lastSweep: now, sealerOf: map[uint64]*sealer{}, uploads: newUploads(), stamps: newStamps(c.ledger)}
 	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j)

@@ -118,22 +118,15 @@ func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
 	return s.runsTo
 }
 
-func (r *reign) sealerOf(job uint64) *sealer {
-	if at := slices.IndexFunc(r.sealers, func(s *sealer) bool { return s.job.ID() == job }); at >= 0 {
-		return r.sealers[at]
-	}
-	return nil
-}
-
 // hasRoomFor reports whether a vote's value may be stored now. If not, its voter keeps it.
 func (r *reign) hasRoomFor(vote *schema.Vote) bool {
-	s := r.sealerOf(vote.Job)
+	s := r.sealerOf[vote.Job]
 	return s == nil || s.room < used || vote.Start < s.runsTo
 }
 
 // noteStoring remembers how the last try to store or read one of a job's objects went.
 func (r *reign) noteStoring(job uint64, err error) {
-	if s := r.sealerOf(job); s != nil {
+	if s := r.sealerOf[job]; s != nil {
 		if err != nil && s.storeErr == nil {
 			r.config.Logger.Warn("cannot store or read a job's values", "job", ledger.JobName(job), "error", err)
 		}

@@ -59,9 +59,11 @@ func (r *reign) trackSealing(j *ledger.Job) {
 	at := slices.IndexFunc(r.sealers, func(s *sealer) bool { return s.job == j })
 	switch {
 	case j.Running() && at < 0:
-		r.sealers = append(r.sealers, &sealer{job: j, root: reduce.NewFolder(j.Contract(), 0)})
+		s := &sealer{job: j, root: reduce.NewFolder(j.Contract(), 0)}
+		r.sealers, r.sealerOf[j.ID()] = append(r.sealers, s), s
 	case !j.Running() && at >= 0:
 		r.sealers = slices.Delete(r.sealers, at, at+1)
+		delete(r.sealerOf, j.ID())
 	}
 }
 

@@ -104,6 +104,14 @@ func (c *Config) validate() error {
 	return pki.CheckName(c.Name)
 }
 
+// mode keeps a bucket's secret key to the file's owner.
+func (c *Config) mode() os.FileMode {
+	if c.Coordinator != nil && c.Coordinator.Bucket != nil {
+		return 0o600
+	}
+	return 0o644
+}
+
 func splitAddress(address string) (host string, port uint16, err error) {
 	host, portText, err := net.SplitHostPort(address)
 	number, badPort := strconv.ParseUint(portText, 10, 16)
@@ -124,10 +132,10 @@ func readTOML(path string, into any) error {
 	return nil
 }
 
-func writeTOML(path string, value any) error {
+func writeTOML(path string, value any, mode os.FileMode) error {
 	text, err := toml.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(path, text, 0o644)
+	return atomicfile.Write(path, text, mode)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
@@ -157,12 +158,13 @@ func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 	if err := p.checkNew(coordinators, gateways); err != nil {
 		return err
 	}
+	bucket := p.bucket()
 	p.Coordinators, p.Gateways = append(p.Coordinators, coordinators...), append(p.Gateways, gateways...)
 
 	configs := map[string]*Config{}
 	for _, host := range coordinators {
 		configs[host.Name] = p.baseConfig(host)
-		configs[host.Name].Coordinator = &CoordinatorConfig{Listen: host.listen(), Founder: founders, OperatorTokenHash: p.OperatorTokenHash}
+		configs[host.Name].Coordinator = &CoordinatorConfig{Listen: host.listen(), Founder: founders, OperatorTokenHash: p.OperatorTokenHash, Bucket: bucket}
 		if err := p.saveAuthority(host); err != nil {
 			return err
 		}
@@ -177,11 +179,21 @@ func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 		}
 	}
 	for name, config := range configs {
-		if err := writeTOML(filepath.Join(p.Folder(name), ConfigFile), config); err != nil {
+		if err := writeTOML(filepath.Join(p.Folder(name), ConfigFile), config, config.mode()); err != nil {
 			return err
 		}
 	}
-	return writeTOML(filepath.Join(p.dir, planFile), p)
+	return writeTOML(filepath.Join(p.dir, planFile), p, 0o644)
+}
+
+// bucket returns the one that the newest coordinator's settings name, if any, so that the next has it too.
+func (p *Plan) bucket() *objects.BucketConfig {
+	for _, host := range slices.Backward(p.Coordinators) {
+		if config, err := LoadConfig(p.Folder(host.Name)); err == nil && config.Coordinator != nil {
+			return config.Coordinator.Bucket
+		}
+	}
+	return nil
 }
 
 func (p *Plan) checkNew(coordinators, gateways []Host) error {
