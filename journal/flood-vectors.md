@@ -33,12 +33,23 @@ Three things in the machine code were surprises:
 | Years sorted by flood, each building priced four years at a time | 5.1 to 7.1 |
 | No calls in the loops | 3.9 to 5.0 |
 | Loops that cannot panic, and a sparse table of depths (284 KB to 51) | 2.2 to 2.6 |
-| 5,000 years in a shard | see the docs |
 
-A third of a 1,000-year shard is now Go's start and the reset of its memory, which is why the default shard grew.
+A third of a 1,000-year shard is now Go's start and the reset of its memory, which is why the default shard grew to 5,000.
 
 A trial in C kept one call of Philox for each building and year, and took 1.6 ms. Go's vectors have no shuffle, so Philox's twenty wide multiplications would run two lanes at a time.
 I did not build it. Philox now gives each year and each building its own words, and two multiplications mix them. A draw has 16 bits, which lets one rational function of a fourth root serve as the normal quantile, tails included.
 
 A sampled curve may never fall, which needs every earlier point. Most points lie above all earlier ones for every draw, and the walk starts at the last such. Skipping must change no bit, or a
 year's loss would depend on which years share its shard. A sum of increments failed that on paper, so each piece is read from its own two ends. A test prices years together and alone.
+
+## Against release 0.2.0
+
+CPU time on a 32-core EPYC with no other work, old and new by turns, three runs each. A shard's time is the difference between a long and a short `tidepool run`, on one core.
+
+| What | 0.2.0 | Commit c757071 | Times as fast |
+|---|---|---|---|
+| One Muncie flood of 15,000 cfs, 12 hours | 1,617 to 1,746 ms | 226 to 249 ms | 6.5 to 7.7 |
+| One flood of 24 hours on 1,000 × 1,000 cells (commit e99ac9f) | 35.9 to 42.9 s | 6.3 to 7.3 s | 5.7 to 6.3 |
+| 1,000 years, in default shards | 10.4 to 11.9 ms | 1.75 to 2.06 ms | 5.8 to 6.0 |
+| 1,000 years, as a shard of their own | 10.3 to 11.1 ms | 2.6 to 3.1 ms | 3.6 to 4.0 |
+| The starting study, with its compiling | 153 to 184 s | 29 to 30 s | 5.2 to 6.1 |

@@ -199,3 +199,21 @@ func TestStormsPeakAlikeAtAQuarterOfTheStep(t *testing.T) {
 		})
 	}
 }
+
+// A sea's pools are swept from the start, even if they hold nothing.
+func TestSkippingDryCellsChangesNoBit(t *testing.T) {
+	for seed := range uint64(4) {
+		river, flow := valley(seed)
+		river.Seconds, river.Sea.Cells = river.Seconds/4, []int{river.Outlets[0].Cell} // high on a bank, so always dry
+		tracked := river.Flood(flow)
+		for cell, bed := range river.Terrain.Bed {
+			if bed < hydro.Wall {
+				river.Sea.Pools = append(river.Sea.Pools, cell)
+			}
+		}
+		whole := river.Flood(flow)
+		if apart := farthestApart(len(river.Terrain.Bed), tracked.Depth, whole.Depth); apart != 0 || tracked.Balance != whole.Balance || whole.Stored == 0 {
+			t.Errorf("seed %d: %v m apart, with %+v and %+v", seed, apart, tracked.Balance, whole.Balance)
+		}
+	}
+}

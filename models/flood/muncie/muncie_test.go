@@ -191,6 +191,10 @@ func TestLakeAt936FeetStaysAtRest(t *testing.T) {
 	_, s := central(t)
 	river := hydro.River{Terrain: s.Site.River.Terrain, Settings: s.Site.River.Settings, Seconds: 3600}
 	river.Sea = hydro.Sea{Cells: []int{s.Site.River.Outlets[0].Cell}, Level: hydro.Series{{Base: level}}}
+	river.Sea.PoolLevel = level
+	for cell := range river.Terrain.Bed {
+		river.Sea.Pools = append(river.Sea.Pools, cell)
+	}
 	flood, plain := river.Flood(0), oracle.New(&river)
 	for cell, bed := range river.Terrain.Bed {
 		plain.Depth[cell] = max(level-bed, 0)
@@ -198,12 +202,9 @@ func TestLakeAt936FeetStaysAtRest(t *testing.T) {
 	plain.Run(0)
 	for cell, bed := range river.Terrain.Bed {
 		want := max(level-bed, 0)
-		if depth := flood.Depth(cell); depth > 0 && math.Abs(depth-want) > 1e-4 || math.Abs(plain.Depth[cell]-want) > 1e-9*foot {
+		if depth := flood.Depth(cell); math.Abs(depth-want) > 1e-4 || math.Abs(plain.Depth[cell]-want) > 1e-9*foot {
 			t.Fatalf("cell %d has %v m, and %v m in the oracle; want %v", cell, depth, plain.Depth[cell], want)
 		}
-	}
-	if flood.Stored < 1e6 {
-		t.Errorf("the lake holds only %v m³", flood.Stored)
 	}
 }
 
