@@ -59,16 +59,23 @@ func (c *codec) word(w uint64) uint64 {
 	return binary.LittleEndian.Uint64(c.data[c.at-8:])
 }
 
-func (c *codec) int(v *int) { *v = int(c.word(uint64(*v))) }
+// store sets a field only when reading: scenarios share what they encode, and do so at once.
+func store[T any](c *codec, field *T, value T) {
+	if c.reading {
+		*field = value
+	}
+}
 
-func (c *codec) float(v *float64) { *v = math.Float64frombits(c.word(math.Float64bits(*v))) }
+func (c *codec) int(v *int) { store(c, v, int(c.word(uint64(*v)))) }
+
+func (c *codec) float(v *float64) { store(c, v, math.Float64frombits(c.word(math.Float64bits(*v)))) }
 
 func (c *codec) bool(v *bool) {
 	var word uint64
 	if *v {
 		word = 1
 	}
-	*v = c.word(word) != 0
+	store(c, v, c.word(word) != 0)
 }
 
 func (c *codec) floats(values ...*float64) {
@@ -167,12 +174,12 @@ func (c *codec) occupancy(o *damage.Occupancy) {
 func (c *codec) curve(curve *damage.Curve) {
 	list(c, &curve.Points, func(p *damage.Point) {
 		c.floats(&p.Depth, &p.Share.Min, &p.Share.Mode, &p.Share.Max, &p.SD)
-		curve.Normal = curve.Normal || p.SD > 0
+		store(c, &curve.Normal, curve.Normal || p.SD > 0)
 	})
 }
 
 func (c *codec) building(b *damage.Building) {
-	b.ID = c.word(b.ID)
+	store(c, &b.ID, c.word(b.ID))
 	c.int(&b.Occupancy)
 	c.floats(&b.Floor, &b.Onset, &b.Structure, &b.Contents)
 }

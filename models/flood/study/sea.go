@@ -151,7 +151,7 @@ func (l *loader) seaGauge() (gauge sim.Gauge, err error) {
 	if err != nil {
 		return gauge, err
 	}
-	common := gauge.Unit * gauge.Fitted().Flow(2)
+	common := float64(gauge.Unit * gauge.Fitted().Flow(2))
 	if highest := highestOf(l.baseline.Site.River.Sea.Level, common); highest > common+peakSlack {
 		return gauge, fmt.Errorf("sea: the 2-year level is %.2f %[2]s, but the tide alone reaches %.2[3]f %[2]s; use an ordinary tide, and check that both have one datum and unit",
 			common/l.elevation.SI, l.elevation.Name, highest/l.elevation.SI)
