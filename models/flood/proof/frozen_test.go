@@ -1,0 +1,127 @@
+package proof
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+)
+
+var (
+	freeze  = flag.Bool("freeze", false, "write the frozen exports of a method that no release has had")
+	onArm64 = flag.Bool("arm64", false, "also rebuild the frozen exports on an emulated arm64")
+)
+
+// frozenStudies is a ZIP of exports. Each job holds the kernel twice, which only a compressor with a long memory sees.
+var frozenStudies = fmt.Sprintf("testdata/method-%d.zip.zst", Method)
+
+func frozenExports(t *testing.T) exporttest.Entries {
+	t.Helper()
+	packed, err := os.ReadFile(frozenStudies)
+	if err != nil {
+		t.Fatal(err)
+	}
+	decoder, _ := zstd.NewReader(nil)
+	defer decoder.Close()
+	all, err := decoder.DecodeAll(packed, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return exporttest.Unpack(t, all)
+}
+
+func TestFrozenExportsVerify(t *testing.T) {
+	if *freeze {
+		freezeExports(t)
+	}
+	for _, export := range frozenExports(t) {
+		if _, err := verify(t, export.Data, os.Getenv("SKIP_SHARDS") == ""); err != nil {
+			t.Errorf("%s: %v\nRegulators hold files like it. After a new kernel, add the old one's hash to earlierKernels. "+
+				"Any other change needs a new method, with this one kept.", export.Name, err)
+		}
+	}
+}
+
+func TestFrozenExportsVerifyOnArm64(t *testing.T) {
+	qemu, err := exec.LookPath("qemu-aarch64-static")
+	if !*onArm64 || err != nil {
+		t.Skip("it needs -arm64 and qemu-user-static")
+	}
+	// The sandbox's own tests compare shards on arm64. These are all the other links.
+	test := exec.Command("go", "test", "-count=1", "-v", "-exec", qemu, "-run", "^TestFrozenExportsVerify$")
+	test.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0", "SKIP_SHARDS=1")
+	if said, err := test.CombinedOutput(); err != nil || !bytes.Contains(said, []byte("--- PASS")) {
+		t.Errorf("%v: %s", err, said)
+	}
+}
+
+// onEarth puts the brook in Web Mercator at 40° north, with GeoTIFFs for grids and GeoJSON in degrees for buildings.
+func onEarth(t *testing.T, site brook.Site, grids ...string) brook.Site {
+	const west, south = -9_500_000, 4_866_000
+	system, _ := crs.Lookup(3857)
+	for _, name := range grids {
+		g, err := grid.Parse(name, []byte(site[name]))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var tiff strings.Builder
+		g.West, g.South = west, south
+		_ = g.WriteTIFF(&tiff, system) // a builder takes anything
+		site[strings.Replace(name, "asc", "tif", 1)] = tiff.String()
+	}
+	toDegrees, _ := system.To(crs.WGS84)
+	var features []any
+	for _, line := range strings.Split(strings.TrimSpace(site["buildings.csv"]), "\n")[1:] {
+		var x, y float64
+		cells := strings.Split(line, ",")
+		_, _ = fmt.Sscan(cells[1]+" "+cells[2], &x, &y)
+		x, y = toDegrees(west+x, south+y)
+		features = append(features, map[string]any{
+			"geometry":   map[string]any{"type": "Point", "coordinates": []float64{x, y}},
+			"properties": map[string]string{"id": "b" + cells[0], "occtype": cells[4], "found_ht": cells[5], "val_struct": cells[6], "val_cont": cells[7]},
+		})
+	}
+	text, _ := json.Marshal(map[string]any{"features": features})
+	site["study.toml"] = strings.NewReplacer(".asc", ".tif", "buildings.csv", "b.geojson",
+		"from = 400\nto = 500", fmt.Sprintf("from = %d\nto = %d", south+400, south+500)).Replace(site["study.toml"])
+	return site.Append("b.geojson", string(text))
+}
+
+func freezeExports(t *testing.T) {
+	const scenario = "[[scenario]]\nname = 'stilts'\nraise_floors = 0.5\n"
+	river := onEarth(t, brook.New(), "terrain.asc").Replace("study.toml", "log_mean = 2.2\nlog_sd = 0.25\nlog_skew = -0.3", "peaks = 'peaks.csv'\nsizes = 6")
+	river.Append("peaks.csv", "peak_va,peak_cd\n40000,3\n3500,\n3900,2\n1600,\n7100,\n5600,\n5300,\n12400,\n5400,\n7700,\n4200,\n5900,\n")
+	var all exporttest.Entries
+	for _, study := range []struct {
+		name string
+		site brook.Site
+	}{
+		{"river.zip", river.Append("study.toml", scenario)},
+		{"maps.zip", onEarth(t, brook.Mapped("level"), "terrain.asc", "10.asc", "100.asc").Replace("study.toml", "years = 2000", "precision = 0.002")},
+		{"coast.zip", brook.Coast().Append("study.toml", "sizes = 4\nextra_sizes = 0\n[[scenario]]\nname = 'higher'\nsea_rise = 0.3\n")},
+	} {
+		file, err := seal(t, study.site, 0).export()
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = all.With(study.name, exporttest.Unpack(t, file).Pack(t, zip.Store))
+	}
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(32<<20))
+	if err := errors.Join(os.MkdirAll(filepath.Dir(frozenStudies), 0o755), os.WriteFile(frozenStudies, encoder.EncodeAll(all.Pack(t, zip.Store), nil), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+}
