@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -26,7 +27,7 @@ type census struct {
 	platforms    map[string]int // about how many agents report each
 	trustedShare float64
 	speeds       []float64 // sorted
-	// The speeds of an ordinary agent, and of the fastest that a draw is likely to find.
+	// The speeds of an ordinary agent, and of the fastest that a draw can hope for.
 	medianSpeed, topSpeed float64
 	queues                []queue
 	idleShare             float64 // of the slots
@@ -73,9 +74,10 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		if a.stoppedAt != never || !a.MayVote() {
 			continue
 		}
-		c.capacity += a.capacity() * standsFor
+		capacity := min(a.speed, maxSpeedRatio*cmp.Or(r.census.medianSpeed, 1)) * float64(a.slots) * standsFor
+		c.capacity += capacity
 		c.platforms[a.Platform] += int(math.Round(standsFor))
-		owners[a.Owner()] += a.capacity() * standsFor
+		owners[a.Owner()] += capacity
 		if slots += a.slots; d.ledger.Standing(a.Worker) == ledger.Trusted {
 			trusted++
 		}

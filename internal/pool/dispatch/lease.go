@@ -89,16 +89,17 @@ func (d *Dispatcher) newLease(a *agent, t *task, drawn draw.Purpose) *lease {
 	return l
 }
 
-// owe queues a lease for an agent that has been drawn: urgent ones first, and
-// then the longest, so that what is left to move at the end of a job is small.
+// owe queues a lease for an agent that has been drawn: urgent ones first, and then in turn.
+// Near a job's end its longest go first, so that what is left to move is small. Any sooner,
+// and its shortest would wait for ever on a busy agent, and hold up its finished first shards.
 func (d *Dispatcher) owe(picked pick, t *task) {
 	a := picked.agent
 	l := d.newLease(a, t, d.drawOf(t))
 	l.urgent, l.look = t.urgent(), picked.look
-	at := len(a.owed)
+	at, ending := len(a.owed), t.work.outlook.horizon < maxWait/2*t.work.outlook.shardTime
 	for ; at > 0; at-- {
 		other := a.owed[at-1]
-		if other.urgent && !l.urgent || other.urgent == l.urgent && (other.job != l.job || other.work >= l.work) {
+		if other.urgent && !l.urgent || other.urgent == l.urgent && (!ending || other.job != l.job || other.work >= l.work) {
 			break
 		}
 	}

@@ -13,7 +13,8 @@ const (
 	maxSpeedSurprise = 2
 	// A bias follows one answer for each biasWindow agents, and at least as many.
 	biasWindow = 16
-	// No agent is believed to be over maxSpeedRatio times as fast as the median.
+	// An agent's speed stays within maxSpeedRatio times that in the ledger, and counts in
+	// the fleet's capacity for at most as many times the median.
 	maxSpeedRatio = 16
 	// An agent in doubt is taken to be doubtFactor times as slow.
 	doubtFactor = 8
@@ -75,8 +76,12 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 // shortest. Speeds and costs are learnt from each other, so such a bias would feed on itself.
 func (d *Dispatcher) learnSpeed(a *agent, shown, gain float64, bias *float64) {
 	surprise := max(-maxSpeedSurprise, min(math.Log2(shown/a.timedSpeed)-*bias, maxSpeedSurprise))
-	*bias += surprise / float64(biasWindow+len(d.everyone.agents)/biasWindow)
-	a.timedSpeed = min(a.timedSpeed*math.Exp2(gain*surprise), maxSpeedRatio*d.everyone.census.medianSpeed)
+	learnt := a.timedSpeed * math.Exp2(gain*surprise)
+	a.timedSpeed = max(a.Speed()/maxSpeedRatio, min(learnt, a.Speed()*maxSpeedRatio))
+	if a.timedSpeed == learnt { // or the same surprise would come again and again
+		*bias += surprise / float64(biasWindow+len(d.everyone.agents)/biasWindow)
+		*bias = max(-maxSpeedSurprise, min(*bias, maxSpeedSurprise))
+	}
 	a.speed = a.timedSpeed
 }
 

@@ -25,7 +25,7 @@ const (
 	uncountedPerSlot = 4
 )
 
-// These shape a job's end. journal/the-tail.md has what each is worth.
+// These shape a job's end. journal/the-real-fleet.md has what each is worth.
 const (
 	// A first vote, whose cost is unknown, must be expected to take at most firstVoteShare of the horizon.
 	firstVoteShare = 0.18
@@ -42,7 +42,7 @@ const (
 	fastestQuantile = 0.98
 	// However near the horizon is, a lease has tailFloor shard times.
 	tailFloor = 0.5
-	// A draw looks at up to drawTries agents, so it is likely to find one faster than topQuantile of them.
+	// A draw looks at up to drawTries agents. It stops sooner only for one that is in time, or faster than topQuantile of them.
 	drawTries   = 8
 	topQuantile = 0.98
 	// Agents have equal chances in a draw, but for those so small that confirming would take over drawLoad of their time.
@@ -57,12 +57,14 @@ const (
 	// A third vote is worth buying for a run that is lateShardTimes late, or once idleEnough of the slots are idle.
 	lateShardTimes = 1.5
 	idleEnough     = 0.12
-	// A job ends with the latest of many runs, so each is forecast to take caution times what is
-	// expected. One that has done so, but is not overdue, should need lastStretch of that again.
-	lastStretch  = 0.5
+	// A lease that has outrun its estimate, but is not overdue, should need lastStretch of that again.
+	lastStretch = 0.5
+	// A shard of rarelyLong times the mean is one of so few that more runs of it cost next to nothing. While
+	// that is so, a late run gets one copy even from an agent that would take worthHedging times what it has left.
 	rarelyLong   = 2.5
 	worthHedging = 2.0
-	maxLooks     = 16
+	// Once a block's draws have passed over maxLooks agents, each further one looks at only one more.
+	maxLooks = 16
 	// A job's leases are looked at patrolsPerHorizon times in what is left of it, but at most patrolsPerShard times in a shard's time.
 	patrolsPerHorizon = 6.0
 	patrolsPerShard   = 8.0
