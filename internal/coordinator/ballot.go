@@ -76,7 +76,7 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 		vote.Value = &schema.Tail{Data: answer.Value}
 	default:
 		j := r.ledger.Job(vote.Job)
-		vote.Value = r.proposeParts(j.ID(), ledger.ValueKey(j.Serial(), vote.Start, contract.Hash(vote.Hash)), answer.Value)
+		vote.Value = r.proposeParts(j.ID(), ledger.ValueKey(j.ValueSerial(), vote.Start, contract.Hash(vote.Hash)), answer.Value)
 	}
 	r.cast(now, vote)
 }

@@ -92,7 +92,14 @@ func newRig(t *testing.T, shards uint64, columns uint32, changes ...func(*ledger
 	return r
 }
 
-func (r *rig) job() *ledger.Job { return r.core.Ledger().Job(testJob) }
+// job returns the rig's job, or the shorter one that has taken over from it.
+func (r *rig) job() *ledger.Job {
+	j := r.core.Ledger().Job(testJob)
+	for j.StoppedAs() != 0 {
+		j = r.core.Ledger().Job(j.StoppedAs())
+	}
+	return j
+}
 
 func (r *rig) do(command *schema.Command) {
 	r.Helper()

@@ -130,6 +130,8 @@ func (c *chaos) operate(id ledger.WorkerID) {
 	switch roll := c.random.IntN(20); {
 	case roll < 8 && c.dispatcher.Effort().Jobs < 2:
 		_ = c.submit(1+c.random.Uint64N(60), []string{"standard", "strict", "screening", "extends"}[c.random.IntN(4)]) // an extension may be refused
+	case roll < 4:
+		_ = c.stop(c.job, c.random.Uint64N(2)*c.random.Uint64N(40)) // it may have ended
 	case roll < 12:
 		c.finishAll()
 	case roll < 14:

@@ -32,7 +32,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
 //	submit SHARDS [strict|screening|extends|vouched]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [awaited] [no-value]
-//	finish, seal, delete, resume TIMEOUT, ban WORKER, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
+//	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban WORKER, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
@@ -121,6 +121,8 @@ func (s *script) step(verb string, args []string) {
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Seal{Seal: s.job}}).Err)
 	case "delete":
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Delete{Delete: s.job}}).Err)
+	case "stop":
+		s.sayRefusal(s.stop(s.job, number(args[0])))
 	case "recount":
 		s.apply(&schema.Command{Op: &schema.Command_Recount{Recount: true}})
 	case "version":
@@ -179,6 +181,15 @@ func (s *script) setVersion(version uint32) {
 		s.ledger.Pool().Rules = 1
 	}
 	s.apply(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: version}})
+}
+
+// stop goes on with the shorter job.
+func (r *rig) stop(job, shards uint64) error {
+	outcome := r.apply(&schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: job, NewId: uint64(len(r.ledger.Jobs()) + 1), Shards: shards}}})
+	if outcome.Err == nil {
+		r.job = outcome.Job
+	}
+	return outcome.Err
 }
 
 func (s *script) setRule(name string, value uint64) {

@@ -110,7 +110,7 @@ const (
 func (w *work) regionsToCut() (wanted, inOrder int) {
 	c, inOrder := &w.costs, w.uncut.regionOf(w.uncut.next())
 	switch scouted := w.cuts / 2 % len(c.regions); {
-	case w.cuts%2 == 0 || w.job.Bulky() || w.runsTo() < w.contract.Shards || w.uncut.skipsHoles():
+	case w.cuts%2 == 0 || w.job.Bulky() || w.job.Order().Abreast || w.runsTo() < w.contract.Shards || w.uncut.skipsHoles():
 	case c.regions[scouted].scouts < scoutsPerRegion && w.uncut.regions[scouted].shards > 0:
 		return scouted, inOrder
 	case w.uncut.regions[c.dearest].shards > 0 && w.shardSecondsIn(&c.regions[c.dearest]) > dearer*w.shardSecondsIn(&c.regions[inOrder]):

@@ -121,6 +121,9 @@ func (d *Dispatcher) cut(w *work, region int, level uint8) *task {
 	w.lastCut, w.analyst.lastCut, d.lastCost = d.now, d.now, cmp.Or(w.shardSeconds(), d.lastCost)
 	w.cuts++
 	t := d.addTask(w, w.uncut.cut(region, level))
+	if w.job.Order().Abreast {
+		w.analyst.sortWork()
+	}
 	if t.scout = t.region.scouts < scoutsPerRegion; t.scout {
 		t.region.scouts++
 	}

@@ -165,6 +165,15 @@ func compareWork(a, b *work) int {
 	return cmp.Or(
 		cmp.Compare(b.job.Settings().Priority, a.job.Settings().Priority),
 		cmp.Compare(a.contract.Shards, b.contract.Shards),
+		cmp.Compare(a.lead(), b.lead()),
 		cmp.Compare(a.job.Serial(), b.job.Serial()),
 	)
+}
+
+// lead returns how far a job has come, if it is to keep level with others.
+func (w *work) lead() uint64 {
+	if !w.job.Order().Abreast {
+		return 0
+	}
+	return w.contract.Shards - w.uncut.shards
 }

@@ -27,6 +27,8 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return fmt.Sprintf("changed %s of job %s", strings.Join(fields, ", "), JobName(op.Configure.Job))
 	case *schema.Command_Cancel:
 		return "cancelled job " + JobName(op.Cancel)
+	case *schema.Command_Stop:
+		return fmt.Sprintf("stopped job %s early, as job %s", JobName(op.Stop.Job), JobName(l.outcome.Job))
 	case *schema.Command_Delete:
 		return "deleted job " + JobName(op.Delete)
 	case *schema.Command_Seal:

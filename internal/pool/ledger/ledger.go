@@ -230,6 +230,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.withJob(op.Configure.Job, func(j *Job) error { return l.configure(j, op.Configure) })
 	case *schema.Command_Cancel:
 		return l.withJob(op.Cancel, l.cancel)
+	case *schema.Command_Stop:
+		return l.withJob(op.Stop.Job, func(j *Job) error { return l.stop(j, op.Stop) })
 	case *schema.Command_Delete:
 		return l.withJob(op.Delete, l.delete)
 	case *schema.Command_Seal:

@@ -121,7 +121,7 @@ func (j *Job) pieceOf(b *block, inherited []Piece) Piece {
 		return Piece{Span: spanOf(b), Object: winner.Object}
 	}
 	hash := contract.Hash(winner.Hash)
-	return Piece{Span: spanOf(b), Key: ValueKey(j.record.Serial, b.Start, hash), Hash: hash}
+	return Piece{Span: spanOf(b), Key: ValueKey(j.ValueSerial(), b.Start, hash), Hash: hash}
 }
 
 // settledPieces returns the page's subtrees, and the values of its other settled blocks, in order.

@@ -67,7 +67,7 @@ func (l *Ledger) runsAlone(j *Job, b *block, t quorum.Tally) bool {
 // spotChecked picks blocks by the pool's secret, so no worker can tell which.
 func (l *Ledger) spotChecked(j *Job, b *block) bool {
 	var text [16]byte
-	binary.BigEndian.PutUint64(text[:8], j.ID())
+	binary.BigEndian.PutUint64(text[:8], j.firstID())
 	binary.BigEndian.PutUint64(text[8:], b.Start)
 	l.secret.Encrypt(text[:], text[:])
 	return binary.BigEndian.Uint64(text[:])%l.rules.SpotCheckEvery == 0

@@ -101,7 +101,7 @@ func (l *Ledger) keepValue(j *Job, answer *schema.PageAnswer, v *schema.Vote) {
 	var bytes uint64
 	switch {
 	case v.Value != nil:
-		l.storeTail(ValueKey(j.record.Serial, v.Start, contract.Hash(v.Hash)), v.Value)
+		l.storeTail(ValueKey(j.ValueSerial(), v.Start, contract.Hash(v.Hash)), v.Value)
 		answer.Unlogged, bytes = false, tailBytes(v.Value)
 	case l.admits(v.Object):
 		answer.Unlogged, answer.Object, bytes = true, v.Object.CloneVT(), v.Object.Size
@@ -145,14 +145,14 @@ func (l *Ledger) dropValue(j *Job, b *block, answer *schema.PageAnswer) {
 		j.objectBytes -= name.Size
 		l.releaseObject(answer.Object)
 	case !answer.Unlogged:
-		l.store.Delete(PartKey(ValueKey(j.record.Serial, b.Start, contract.Hash(answer.Hash)), 0)) // any other parts go with the job
+		l.store.Delete(PartKey(ValueKey(j.ValueSerial(), b.Start, contract.Hash(answer.Hash)), 0)) // any other parts go with the job
 	}
 	answer.Unlogged, answer.Object, answer.Promised = true, nil, false
 }
 
 // dropValues lets go of the values of all blocks of a job that has ended.
 func (l *Ledger) dropValues(j *Job) {
-	l.store.DeletePrefix(numberKey(valueKind, j.record.Serial))
+	l.store.DeletePrefix(numberKey(valueKind, j.ValueSerial()))
 	for name, references := range j.values {
 		j.objectBytes -= name.Size * uint64(references)
 		l.releaseName(name, references)

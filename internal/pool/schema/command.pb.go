@@ -48,6 +48,7 @@ type Command struct {
 	//	*Command_Cancel
 	//	*Command_Delete
 	//	*Command_Seal
+	//	*Command_Stop
 	//	*Command_Enrol
 	//	*Command_PutAccount
 	//	*Command_PutInvitation
@@ -272,6 +273,15 @@ func (x *Command) GetSeal() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetStop() *Stop {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Stop); ok {
+			return x.Stop
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetEnrol() *Enrol {
@@ -504,6 +514,10 @@ type Command_Seal struct {
 	Seal uint64 `protobuf:"fixed64,16,opt,name=seal,proto3,oneof"`
 }
 
+type Command_Stop struct {
+	Stop *Stop `protobuf:"bytes,70,opt,name=stop,proto3,oneof"`
+}
+
 type Command_Enrol struct {
 	Enrol *Enrol `protobuf:"bytes,20,opt,name=enrol,proto3,oneof"`
 }
@@ -616,6 +630,8 @@ func (*Command_Cancel) isCommand_Op() {}
 func (*Command_Delete) isCommand_Op() {}
 
 func (*Command_Seal) isCommand_Op() {}
+
+func (*Command_Stop) isCommand_Op() {}
 
 func (*Command_Enrol) isCommand_Op() {}
 
@@ -1604,6 +1620,69 @@ func (x *Configure) GetTimeoutMs() uint64 {
 	return 0
 }
 
+// Cancels a job, and makes a shorter one that takes over its first blocks.
+type Stop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Chosen at random by the leader.
+	NewId uint64 `protobuf:"fixed64,2,opt,name=new_id,json=newId,proto3" json:"new_id,omitempty"`
+	// Zero means as many first shards as are all settled.
+	Shards        uint64 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_command_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Stop) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Stop) GetNewId() uint64 {
+	if x != nil {
+		return x.NewId
+	}
+	return 0
+}
+
+func (x *Stop) GetShards() uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 type Enrol struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey      []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -1615,7 +1694,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1706,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1719,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -1674,7 +1753,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1765,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1778,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -1726,7 +1805,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1817,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1830,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -1782,7 +1861,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1873,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1886,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -1851,7 +1930,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1942,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1955,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -1904,7 +1983,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xb7\v\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xe4\v\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -1925,7 +2004,8 @@ const file_command_proto_rawDesc = "" +
 	"\tconfigure\x18\r \x01(\v2\x1a.tidepool.schema.ConfigureH\x00R\tconfigure\x12\x18\n" +
 	"\x06cancel\x18\x0e \x01(\x06H\x00R\x06cancel\x12\x18\n" +
 	"\x06delete\x18\x0f \x01(\x06H\x00R\x06delete\x12\x14\n" +
-	"\x04seal\x18\x10 \x01(\x06H\x00R\x04seal\x12.\n" +
+	"\x04seal\x18\x10 \x01(\x06H\x00R\x04seal\x12+\n" +
+	"\x04stop\x18F \x01(\v2\x15.tidepool.schema.StopH\x00R\x04stop\x12.\n" +
 	"\x05enrol\x18\x14 \x01(\v2\x16.tidepool.schema.EnrolH\x00R\x05enrol\x12;\n" +
 	"\vput_account\x18\x15 \x01(\v2\x18.tidepool.schema.AccountH\x00R\n" +
 	"putAccount\x12D\n" +
@@ -2018,7 +2098,11 @@ const file_command_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
 	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\"c\n" +
+	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\"G\n" +
+	"\x04Stop\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x15\n" +
+	"\x06new_id\x18\x02 \x01(\x06R\x05newId\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\x04R\x06shards\"c\n" +
 	"\x05Enrol\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12'\n" +
@@ -2052,7 +2136,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),    // 0: tidepool.schema.Command
 	(*Votes)(nil),      // 1: tidepool.schema.Votes
@@ -2069,21 +2153,22 @@ var file_command_proto_goTypes = []any{
 	(*Chunk)(nil),      // 12: tidepool.schema.Chunk
 	(*Submit)(nil),     // 13: tidepool.schema.Submit
 	(*Configure)(nil),  // 14: tidepool.schema.Configure
-	(*Enrol)(nil),      // 15: tidepool.schema.Enrol
-	(*Ban)(nil),        // 16: tidepool.schema.Ban
-	(*Vouch)(nil),      // 17: tidepool.schema.Vouch
-	(*Close)(nil),      // 18: tidepool.schema.Close
-	(*Found)(nil),      // 19: tidepool.schema.Found
-	(*Blob)(nil),       // 20: tidepool.schema.Blob
-	(*Pack)(nil),       // 21: tidepool.schema.Pack
-	(*Account)(nil),    // 22: tidepool.schema.Account
-	(*Invitation)(nil), // 23: tidepool.schema.Invitation
-	(*Failure)(nil),    // 24: tidepool.schema.Failure
-	(*Object)(nil),     // 25: tidepool.schema.Object
-	(*Subtree)(nil),    // 26: tidepool.schema.Subtree
-	(*Result)(nil),     // 27: tidepool.schema.Result
-	(*Order)(nil),      // 28: tidepool.schema.Order
-	(*Settings)(nil),   // 29: tidepool.schema.Settings
+	(*Stop)(nil),       // 15: tidepool.schema.Stop
+	(*Enrol)(nil),      // 16: tidepool.schema.Enrol
+	(*Ban)(nil),        // 17: tidepool.schema.Ban
+	(*Vouch)(nil),      // 18: tidepool.schema.Vouch
+	(*Close)(nil),      // 19: tidepool.schema.Close
+	(*Found)(nil),      // 20: tidepool.schema.Found
+	(*Blob)(nil),       // 21: tidepool.schema.Blob
+	(*Pack)(nil),       // 22: tidepool.schema.Pack
+	(*Account)(nil),    // 23: tidepool.schema.Account
+	(*Invitation)(nil), // 24: tidepool.schema.Invitation
+	(*Failure)(nil),    // 25: tidepool.schema.Failure
+	(*Object)(nil),     // 26: tidepool.schema.Object
+	(*Subtree)(nil),    // 27: tidepool.schema.Subtree
+	(*Result)(nil),     // 28: tidepool.schema.Result
+	(*Order)(nil),      // 29: tidepool.schema.Order
+	(*Settings)(nil),   // 30: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
@@ -2091,41 +2176,42 @@ var file_command_proto_depIdxs = []int32{
 	5,  // 2: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
 	10, // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
 	11, // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	18, // 5: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	19, // 5: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
 	7,  // 6: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
 	9,  // 7: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
 	12, // 8: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	20, // 9: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	21, // 10: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	21, // 9: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	22, // 10: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
 	13, // 11: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
 	14, // 12: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	15, // 13: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	22, // 14: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	23, // 15: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	16, // 16: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	17, // 17: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	19, // 18: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	2,  // 19: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	24, // 20: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	3,  // 21: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	25, // 22: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	6,  // 23: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	3,  // 24: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	8,  // 25: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	26, // 26: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	26, // 27: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	27, // 28: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	3,  // 29: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	24, // 30: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	28, // 31: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	29, // 32: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	29, // 33: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	22, // 34: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	15, // 13: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	16, // 14: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	23, // 15: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	24, // 16: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	17, // 17: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	18, // 18: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	20, // 19: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	2,  // 20: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	25, // 21: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	3,  // 22: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	26, // 23: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	6,  // 24: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	3,  // 25: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	8,  // 26: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	27, // 27: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	27, // 28: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	28, // 29: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	3,  // 30: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	25, // 31: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	29, // 32: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	30, // 33: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	30, // 34: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	23, // 35: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2152,6 +2238,7 @@ func file_command_proto_init() {
 		(*Command_Cancel)(nil),
 		(*Command_Delete)(nil),
 		(*Command_Seal)(nil),
+		(*Command_Stop)(nil),
 		(*Command_Enrol)(nil),
 		(*Command_PutAccount)(nil),
 		(*Command_PutInvitation)(nil),
@@ -2177,7 +2264,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1304,7 +1304,9 @@ type Order struct {
 	// The packs that hold the chunks which its inputs' indexes name.
 	Packs []uint64 `protobuf:"varint,30,rep,packed,name=packs,proto3" json:"packs,omitempty"`
 	// Every block needs a vouched machine's vote.
-	Vouched       bool `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched bool `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// It keeps level with its analyst's other such jobs of its size, as a sweep's variants do.
+	Abreast       bool `protobuf:"varint,70,opt,name=abreast,proto3" json:"abreast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,6 +1425,13 @@ func (x *Order) GetVouched() bool {
 	return false
 }
 
+func (x *Order) GetAbreast() bool {
+	if x != nil {
+		return x.Abreast
+	}
+	return false
+}
+
 // What an analyst can change afterwards.
 type Settings struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1433,7 +1442,8 @@ type Settings struct {
 	Priority int32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	Paused   bool  `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The hash of a blob that holds an HTML report.
-	Report        []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	Report        []byte     `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	Columns       []*Columns `protobuf:"bytes,70,rep,name=columns,proto3" json:"columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,6 +1520,66 @@ func (x *Settings) GetReport() []byte {
 	return nil
 }
 
+func (x *Settings) GetColumns() []*Columns {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+// What an analyst calls the columns of one output.
+type Columns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Output        string                 `protobuf:"bytes,1,opt,name=output,proto3" json:"output,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Columns) Reset() {
+	*x = Columns{}
+	mi := &file_record_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Columns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Columns) ProtoMessage() {}
+
+func (x *Columns) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Columns.ProtoReflect.Descriptor instead.
+func (*Columns) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Columns) GetOutput() string {
+	if x != nil {
+		return x.Output
+	}
+	return ""
+}
+
+func (x *Columns) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type Job struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Order    *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
@@ -1558,13 +1628,18 @@ type Job struct {
 	Allowance *uint32 `protobuf:"varint,50,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
 	// The shards that were accepted on the votes of a single class of machine.
 	OneClassShards uint64 `protobuf:"varint,51,opt,name=one_class_shards,json=oneClassShards,proto3" json:"one_class_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It was stopped early, and this shorter job has taken over its first blocks.
+	StoppedAs uint64 `protobuf:"fixed64,70,opt,name=stopped_as,json=stoppedAs,proto3" json:"stopped_as,omitempty"`
+	// The id that picks its spot checks, and the serial under which its blocks' values are stored, if they are not its own.
+	FirstId       uint64 `protobuf:"fixed64,71,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	ValueSerial   uint64 `protobuf:"varint,72,opt,name=value_serial,json=valueSerial,proto3" json:"value_serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1651,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1664,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -1788,6 +1863,27 @@ func (x *Job) GetOneClassShards() uint64 {
 	return 0
 }
 
+func (x *Job) GetStoppedAs() uint64 {
+	if x != nil {
+		return x.StoppedAs
+	}
+	return 0
+}
+
+func (x *Job) GetFirstId() uint64 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
+func (x *Job) GetValueSerial() uint64 {
+	if x != nil {
+		return x.ValueSerial
+	}
+	return 0
+}
+
 // The blocks of a job that must be counted again, for one of three reasons.
 type Recount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1805,7 +1901,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1913,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1926,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -1874,7 +1970,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1982,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1995,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -1934,7 +2030,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2042,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2055,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -1990,7 +2086,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2098,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2111,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Page) GetFolded() bool {
@@ -2058,7 +2154,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2166,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2179,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -2168,7 +2264,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2276,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2289,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -2233,7 +2329,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2341,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2354,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -2318,7 +2414,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2426,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2439,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -2441,7 +2537,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2549,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2562,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -2596,7 +2692,7 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vidle_sweeps\x18\x03 \x01(\rR\n" +
-	"idleSweeps\"\xe0\x02\n" +
+	"idleSweeps\"\xfa\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aanalyst\x18\x02 \x01(\tR\aanalyst\x12\x10\n" +
@@ -2611,7 +2707,8 @@ const file_record_proto_rawDesc = "" +
 	"\aextends\x18\n" +
 	" \x01(\x06R\aextends\x12\x14\n" +
 	"\x05packs\x18\x1e \x03(\x04R\x05packs\x12\x18\n" +
-	"\avouched\x18\x19 \x01(\bR\avouched\"\xa3\x01\n" +
+	"\avouched\x18\x19 \x01(\bR\avouched\x12\x18\n" +
+	"\aabreast\x18F \x01(\bR\aabreast\"\xd7\x01\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1f\n" +
@@ -2619,7 +2716,11 @@ const file_record_proto_rawDesc = "" +
 	"sharedWith\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x16\n" +
-	"\x06report\x18\x06 \x01(\fR\x06report\"\x84\b\n" +
+	"\x06report\x18\x06 \x01(\fR\x06report\x122\n" +
+	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
+	"\aColumns\x12\x16\n" +
+	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xe1\b\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -2651,7 +2752,11 @@ const file_record_proto_rawDesc = "" +
 	"\rformer_report\x18* \x01(\fR\fformerReport\x124\n" +
 	"\brecounts\x18+ \x03(\v2\x18.tidepool.schema.RecountR\brecounts\x12!\n" +
 	"\tallowance\x182 \x01(\rH\x00R\tallowance\x88\x01\x01\x12(\n" +
-	"\x10one_class_shards\x183 \x01(\x04R\x0eoneClassShardsB\f\n" +
+	"\x10one_class_shards\x183 \x01(\x04R\x0eoneClassShards\x12\x1d\n" +
+	"\n" +
+	"stopped_as\x18F \x01(\x06R\tstoppedAs\x12\x19\n" +
+	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +
+	"\fvalue_serial\x18H \x01(\x04R\vvalueSerialB\f\n" +
 	"\n" +
 	"_allowance\"c\n" +
 	"\aRecount\x12\x12\n" +
@@ -2740,7 +2845,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_record_proto_goTypes = []any{
 	(Role)(0),          // 0: tidepool.schema.Role
 	(Assurance)(0),     // 1: tidepool.schema.Assurance
@@ -2759,16 +2864,17 @@ var file_record_proto_goTypes = []any{
 	(*Upload)(nil),     // 14: tidepool.schema.Upload
 	(*Order)(nil),      // 15: tidepool.schema.Order
 	(*Settings)(nil),   // 16: tidepool.schema.Settings
-	(*Job)(nil),        // 17: tidepool.schema.Job
-	(*Recount)(nil),    // 18: tidepool.schema.Recount
-	(*Result)(nil),     // 19: tidepool.schema.Result
-	(*Failure)(nil),    // 20: tidepool.schema.Failure
-	(*Page)(nil),       // 21: tidepool.schema.Page
-	(*PageBlock)(nil),  // 22: tidepool.schema.PageBlock
-	(*Closing)(nil),    // 23: tidepool.schema.Closing
-	(*PageAnswer)(nil), // 24: tidepool.schema.PageAnswer
-	(*PageVote)(nil),   // 25: tidepool.schema.PageVote
-	(*AuditEntry)(nil), // 26: tidepool.schema.AuditEntry
+	(*Columns)(nil),    // 17: tidepool.schema.Columns
+	(*Job)(nil),        // 18: tidepool.schema.Job
+	(*Recount)(nil),    // 19: tidepool.schema.Recount
+	(*Result)(nil),     // 20: tidepool.schema.Result
+	(*Failure)(nil),    // 21: tidepool.schema.Failure
+	(*Page)(nil),       // 22: tidepool.schema.Page
+	(*PageBlock)(nil),  // 23: tidepool.schema.PageBlock
+	(*Closing)(nil),    // 24: tidepool.schema.Closing
+	(*PageAnswer)(nil), // 25: tidepool.schema.PageAnswer
+	(*PageVote)(nil),   // 26: tidepool.schema.PageVote
+	(*AuditEntry)(nil), // 27: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
@@ -2777,24 +2883,25 @@ var file_record_proto_depIdxs = []int32{
 	12, // 3: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
 	12, // 4: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
 	1,  // 5: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	15, // 6: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	16, // 7: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 8: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	19, // 9: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	20, // 10: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	8,  // 11: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	18, // 12: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	22, // 13: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	24, // 14: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	25, // 15: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	23, // 16: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	20, // 17: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	12, // 18: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 6: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	15, // 7: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	16, // 8: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 9: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	20, // 10: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	21, // 11: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	8,  // 12: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	19, // 13: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	23, // 14: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	25, // 15: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	26, // 16: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	24, // 17: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	21, // 18: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	12, // 19: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2802,15 +2909,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[14].OneofWrappers = []any{}
-	file_record_proto_msgTypes[17].OneofWrappers = []any{}
+	file_record_proto_msgTypes[15].OneofWrappers = []any{}
+	file_record_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// Stopping early changes no job's contract. It cancels the job, which keeps its
+// counts, so that no progress falls and every receipt stays true. In the same step it
+// makes a shorter job, and moves to it the first blocks with their votes and values.
+//
+// The shorter job is an ordinary running one. It folds and seals as any other, and a
+// voter who is caught later has its blocks rechecked. Nothing is taken on trust: a
+// block that still lacks votes goes on collecting them, and shards whose block or
+// subtree fits none of the shorter job's pages are simply run again.
+
+// StoppedAs returns the shorter job that took over from this one, or zero.
+func (j *Job) StoppedAs() uint64 { return j.record.StoppedAs }
+
+// ValueSerial returns the serial for the [ValueKey] of the job's blocks.
+func (j *Job) ValueSerial() uint64 { return cmp.Or(j.record.ValueSerial, j.record.Serial) }
+
+func (j *Job) firstID() uint64 { return cmp.Or(j.record.FirstId, j.ID()) }
+
+func (l *Ledger) stop(j *Job, request *schema.Stop) error {
+	name := JobName(j.ID())
+	if shorter := l.Job(j.StoppedAs()); shorter != nil {
+		if shorter.Deleted() || request.Shards != 0 && request.Shards != shorter.contract.Shards {
+			return refuse("job %s has already been stopped, as job %s", name, JobName(shorter.ID()))
+		}
+		l.outcome.Job = shorter.ID()
+		return nil
+	}
+	if !j.Running() && !j.WorkKept() {
+		return refuse("job %s has already ended", name)
+	}
+	shards := cmp.Or(request.Shards, j.SettledPrefix())
+	switch base := l.Job(j.record.Order.Extends); {
+	case j.record.Dispute != nil:
+		return refuse("job %s is disputed", name)
+	case shards == 0:
+		return refuse("job %s has not finished its first shard: wait, name a number of shards, or cancel it", name)
+	case shards > j.contract.Shards:
+		return refuse("job %s has only %d shards", name, j.contract.Shards)
+	case base != nil && shards <= base.contract.Shards:
+		return refuse("job %s must keep more than the %d shards of job %s, which it extends", name, base.contract.Shards, JobName(base.ID()))
+	case shards == j.contract.Shards:
+		l.outcome.Job = j.ID()
+		return l.configure(j, &schema.Configure{Fields: []string{"paused"}}) // there is nothing to cut, so it only has to end
+	case request.NewId == 0 || l.Job(request.NewId) != nil:
+		return refuse("a job needs a new id")
+	}
+
+	shorter, err := newJob(l.shortened(j, request.NewId, shards))
+	if err != nil {
+		return Refusal(err.Error())
+	}
+	l.indexJob(shorter)
+	l.moveBlocks(j, shorter)
+	l.moveSubtrees(j, shorter)
+	shorter.findLowestFailure()
+	// The two swap their places in the store, so that the one which ends deletes no values.
+	j.record.StoppedAs, j.record.ValueSerial = shorter.ID(), shorter.record.Serial
+	l.end(j, schema.State_STATE_CANCELLED)
+	l.announce(shorter)
+	l.finishReviews()
+	l.failIfDecided(shorter)
+	l.outcome.Job = shorter.ID()
+	return nil
+}
+
+// shortened returns the record of a job like j, with all that the count of j's votes depends on.
+func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
+	terms, r := *j.contract, j.record.CloneVT()
+	terms.Shards = shards
+	r.Order.Id, r.Order.Key, r.Order.Contract = id, "", terms.Encode()
+	r.Serial, r.Submitted, r.FirstId, r.ValueSerial = l.index, l.time, j.firstID(), j.ValueSerial()
+	r.State, r.Ended, r.Failure, r.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
+	r.Settings.Paused, r.Settings.Report = false, nil
+	r.Accepted, r.Screened, r.OneClassShards, r.KeptBytes = 0, 0, 0, 0
+	for _, recount := range r.Recounts {
+		recount.Page = 0
+	}
+	return r
+}
+
+// fits reports whether a span lies within one of the job's pages.
+func (j *Job) fits(span reduce.Block) bool {
+	return span.End() <= j.contract.Shards && span.Level <= j.pages[0].span.Level
+}
+
+func (l *Ledger) moveBlocks(from, to *Job) {
+	for _, old := range from.pages[:from.pageOf(to.contract.Shards-1).number+1] {
+		for _, b := range old.blocks() {
+			if to.fits(spanOf(b)) {
+				p := to.pageOf(b.Start)
+				p.record.Blocks = append(p.record.Blocks, b)
+				l.saveBlock(p, b)
+				l.carryOver(from, to, b)
+			}
+		}
+	}
+	for _, p := range to.pages {
+		l.restore(p, p.record)
+	}
+}
+
+// carryOver moves what is noted of a block outside it.
+func (l *Ledger) carryOver(from, to *Job, b *block) {
+	size := spanOf(b).Size()
+	if b.Screened {
+		to.record.Screened += size
+	}
+	if b.Accepted {
+		to.record.Accepted += size
+		if from.record.OneClassShards > 0 && !b.Inherited && l.tally(from, b).OneClass {
+			to.record.OneClassShards += size
+		}
+	}
+	for _, answer := range b.Answers {
+		answer.Promised = false // its voter knows only the old job
+	}
+	for _, v := range b.Votes {
+		w := l.voter(v)
+		for _, verdict := range w.record.Verdicts {
+			if verdict.Job == from.ID() && verdict.Start == b.Start {
+				verdict.Job = to.ID() // so that the worker can still be acquitted
+				l.saveWorker(w)
+			}
+		}
+	}
+}
+
+func (l *Ledger) moveSubtrees(from, to *Job) {
+	for _, s := range from.subtrees {
+		span := subtreeSpan(s)
+		if to.fits(span) {
+			l.indexSubtree(to, s)
+			l.save(to.subtreeKey(s), s)
+			if p := to.pageOf(span.Start); p.span == span {
+				p.setFolded(true)
+			}
+			continue
+		}
+		// Its blocks now lack their values, and ask for one run each.
+		for next := span.Start; next < min(span.End(), to.contract.Shards); next = to.pageOf(next).span.End() {
+			l.reviewInPage(to.pageOf(next), func(b *block) bool { return b.Start >= span.Start && b.Start < span.End() })
+		}
+	}
+}
