@@ -22,7 +22,7 @@ import (
 func newAgentCommand() *cobra.Command {
 	var word, wordFile string
 	var slots uint16
-	var toFile, detach bool
+	var toFile, detach, service bool
 	cmd := &cobra.Command{
 		Use:   "agent",
 		Short: "Run this machine's agent in the foreground, or control it",
@@ -38,7 +38,8 @@ func newAgentCommand() *cobra.Command {
 	cmd.Flags().Uint16Var(&slots, "slots", 0, "shards to run at once, whatever the settings say")
 	cmd.Flags().BoolVar(&toFile, "log-file", false, "log to agent.log in the agent's folder")
 	cmd.Flags().BoolVar(&detach, "detach", false, "run with no window, as Windows does at log-in")
-	_ = cmd.Flags().MarkHidden("detach")
+	cmd.Flags().BoolVar(&service, "service", false, "answer Windows's service manager")
+	_, _ = cmd.Flags().MarkHidden("detach"), cmd.Flags().MarkHidden("service")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if detach {
 			return home.Detach()
@@ -46,7 +47,8 @@ func newAgentCommand() *cobra.Command {
 		if toFile {
 			cmd.Root().SetErr(home.Log())
 		}
-		options := agentOptions(cmd, int(slots))
+		options := agentOptions(cmd)
+		options.Slots, options.Service = int(slots), service
 		if word != "" || wordFile != "" {
 			invite, err := readInvitation(word, wordFile)
 			if err != nil {
@@ -90,8 +92,8 @@ func homeFlag(cmd *cobra.Command) *volunteer.Home {
 	return (*volunteer.Home)(cmd.PersistentFlags().String("dir", string(volunteer.DefaultHome()), "the agent's folder"))
 }
 
-func agentOptions(cmd *cobra.Command, slots int) volunteer.Options {
-	return volunteer.Options{Slots: slots, Log: cmd.ErrOrStderr(), Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+func agentOptions(cmd *cobra.Command) volunteer.Options {
+	return volunteer.Options{Log: cmd.ErrOrStderr(), Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
 }
 
 // newSelfTestCommand is also how an installed agent tests an update, and it looks for the version between spaces.

@@ -58,7 +58,7 @@ func newJoinCommand() *cobra.Command {
 		if err != nil || !foreground {
 			return err
 		}
-		if err := home.Serve(cmd.Context(), agentOptions(cmd, 0)); err != nil {
+		if err := home.Serve(cmd.Context(), agentOptions(cmd)); err != nil {
 			return cli.AfterResult(err)
 		}
 		return nil

@@ -135,7 +135,7 @@ func (k *Kernels) load(ctx context.Context, shard Shard) (sandbox.Runner, error)
 // fail a job that others can compile. It gives the lease back, as for any shortage.
 func (k *Kernels) excuse(err error) error {
 	if errors.Is(err, sandbox.ErrOutOfMemory) && k.limits.Load().MemoryBytes < sandbox.CompileLimits.MemoryBytes {
-		return fmt.Errorf("%w: %s", sandbox.ErrHost, err.Error())
+		return fmt.Errorf("%w: compiling its kernel takes over %d MiB, which is all that is on offer", sandbox.ErrHost, k.limits.Load().MemoryBytes>>20)
 	}
 	return err
 }

@@ -84,9 +84,6 @@ func (h Home) owner() int {
 	return int(info.Sys().(*syscall.Stat_t).Uid)
 }
 
-// isOurs reports whether only this account, or an administrator, can have put a program in the home.
-func (h Home) isOurs() bool { return h.owner() == os.Geteuid() }
-
 // serviceIDs returns those of the service's account, if we are root and the home is that account's.
 func (h Home) serviceIDs() (uid, gid int, ok bool) {
 	if !isAdministrator() || h.owner() <= 0 {
@@ -122,7 +119,7 @@ func (h Home) Serve(ctx context.Context, options Options) error {
 			return fmt.Errorf("cannot become %s: %w", serviceAccount, err)
 		}
 	}
-	return h.runNewest(ctx, options)
+	return h.runNewest(ctx, options, h.owner() < 0 || h.owner() == os.Geteuid())
 }
 
 // Detach is for Windows, where no service manager serves a user.

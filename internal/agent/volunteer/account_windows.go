@@ -10,7 +10,6 @@ import (
 	"strings"
 	"unicode/utf16"
 
-	"github.com/kardianos/service"
 	"golang.org/x/sys/windows"
 )
 
@@ -85,9 +84,6 @@ func (h Home) isServices() bool {
 	in, _ := h.installation()
 	return err == nil && strings.Contains(access.String(), serviceSID(in.name))
 }
-
-// isOurs reports whether only this account, or an administrator, can have put a program in the home.
-func (h Home) isOurs() bool { return !service.Interactive() || !h.isServices() }
 
 // share opens one of a service's files to whoever is logged in, so that status and pause need no administrator.
 func (h Home) share(name string) {

@@ -46,16 +46,16 @@ func (h Home) updates() (_ update.Store, ok bool) {
 	return update.Store{Channel: channel, Dir: h.path(updatesDir), Running: agent.Version()}, ok
 }
 
-func (h Home) runNewest(ctx context.Context, options Options) error {
+// runNewest makes no use of updates in a home that is not ours, or an
+// administrator would run whatever the service's account had put there.
+func (h Home) runNewest(ctx context.Context, options Options, ours bool) error {
 	store, updating := h.updates()
 	if os.Getenv(launchedVariable) != "" {
 		options.mayUpdate = updating
 		return h.runAsLaunched(ctx, options)
 	}
+	options.mayUpdate = updating && ours
 	for crashes := 0; ctx.Err() == nil; options.Invite = nil {
-		// An administrator's run must not start what the service's account has put there.
-		_, absent := os.Stat(string(h))
-		options.mayUpdate = updating && (absent != nil || h.isOurs())
 		version, ok := store.Newest()
 		if !ok || !options.mayUpdate {
 			if err := h.Run(ctx, options); !errors.Is(err, errUpdated) {

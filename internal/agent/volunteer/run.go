@@ -36,6 +36,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Log is what Logger writes to, for a newer version that runs in this one's place.
 	Log io.Writer
+	// Service says that Windows's service manager has started the process.
+	Service bool
 
 	mayUpdate bool
 }

@@ -67,6 +67,9 @@ func (in installation) config() *service.Config {
 	if runtime.GOOS != "linux" {
 		config.Arguments = append(config.Arguments, "--log-file")
 	}
+	if runtime.GOOS == "windows" {
+		config.Arguments = append(config.Arguments, "--service")
+	}
 	return config
 }
 

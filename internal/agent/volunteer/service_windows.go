@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"sync"
 	"syscall"
 	"unsafe"
 
 	"github.com/kardianos/service"
 	"golang.org/x/sys/windows"
 	"golang.org/x/sys/windows/registry"
+	"golang.org/x/sys/windows/svc"
 	"golang.org/x/sys/windows/svc/mgr"
 )
 
@@ -128,44 +128,41 @@ func (h Home) Detach() error {
 
 // Serve is [Home.Run] for the newest version that the home has. It answers the service manager, if that started it.
 func (h Home) Serve(ctx context.Context, options Options) error {
-	if service.Interactive() {
-		return h.runNewest(ctx, options)
+	if !options.Service && service.Interactive() {
+		return h.runNewest(ctx, options, !h.isServices())
 	}
-	in, err := h.installation()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s, err := service.New(&servant{run: func() error { return h.runNewest(ctx, options) }, ctx: ctx, cancel: cancel}, in.config())
-	if err != nil {
-		return err
-	}
-	return s.Run()
-}
-
-// A servant runs the agent for the service manager.
-type servant struct {
-	run    func() error
-	ctx    context.Context
-	cancel func()
-	done   sync.WaitGroup
-}
-
-func (v *servant) Start(s service.Service) error {
-	v.done.Go(func() {
-		if err := v.run(); err != nil && v.ctx.Err() == nil {
-			if eventLog, logErr := s.SystemLogger(nil); logErr == nil {
-				_ = eventLog.Error(err)
-			}
+	// A process that has one service may give it any name.
+	return svc.Run(defaultService, servant(func(ctx context.Context) {
+		if err := h.runNewest(ctx, options, true); err != nil && ctx.Err() == nil {
+			options.Logger.Error("stopping", "error", err)
 			os.Exit(1) // the manager restarts only a service that dies
 		}
-	})
-	return nil
+	}))
 }
 
-func (v *servant) Stop(service.Service) error {
-	v.cancel()
-	v.done.Wait()
-	return nil
+// A servant runs for the service manager, until that ends its context.
+type servant func(context.Context)
+
+func (run servant) Execute(_ []string, requests <-chan svc.ChangeRequest, status chan<- svc.Status) (bool, uint32) {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		run(ctx)
+	}()
+	status <- svc.Status{State: svc.Running, Accepts: svc.AcceptStop | svc.AcceptShutdown}
+	for {
+		select {
+		case <-ended:
+			return false, 0
+		case request := <-requests:
+			if request.Cmd == svc.Interrogate {
+				status <- request.CurrentStatus
+			} else {
+				status <- svc.Status{State: svc.StopPending, WaitHint: uint32(stopPatience.Milliseconds())}
+				stop()
+			}
+		}
+	}
 }

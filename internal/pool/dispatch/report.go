@@ -72,6 +72,9 @@ func (d *Dispatcher) TimeLeft(job uint64) (time.Duration, bool) {
 	return time.Duration(max(w.outlook.horizon, w.outlook.shardTime) * float64(time.Second)), true
 }
 
+// compileBytes is what a compiler may take. An agent that offers less gives back a kernel that needs more, and so cannot fail its job.
+const compileBytes = 1 << 30
+
 // Waiting says in words what a running job waits for, or nothing if it is getting on.
 func (d *Dispatcher) Waiting(job uint64) string {
 	j, w := d.ledger.Job(job), d.workByID[job]
@@ -103,12 +106,14 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 		}
 	}
 	const unableAfter = 3 // leases given back in a row
-	owners, tooSmall, unable := map[uint32]bool{}, 0, 0
+	owners, tooSmall, unable, cramped := map[uint32]bool{}, 0, 0, 0
 	for _, a := range d.attached(j.Order().Group) {
 		switch {
 		case len(owners) >= needed:
 			return ""
 		case !a.MayVote() || a.Capacity.Slots == 0:
+		case w.rests[a.ID()].releases >= unableAfter && a.Capacity.MemoryBytes < compileBytes:
+			cramped++
 		case w.rests[a.ID()].releases >= unableAfter:
 			unable++
 		case a.mayRun(w):
@@ -126,6 +131,9 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	}
 	if tooSmall > 0 {
 		why += fmt.Sprintf("; %d more agents lack the memory or disk for it", tooSmall)
+	}
+	if cramped > 0 {
+		why += fmt.Sprintf("; %d more agents keep giving its work back, and offer under 1 GiB of memory, which may be too little to compile its kernel", cramped)
 	}
 	if unable > 0 {
 		why += fmt.Sprintf("; %d more agents keep giving its work back, and their logs say why", unable)

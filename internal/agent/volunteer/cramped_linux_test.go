@@ -1,0 +1,55 @@
+package volunteer
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// costlyJob has a kernel that takes about 500 MiB to compile: many locals, all live across as many branches.
+func costlyJob(t *testing.T) string {
+	const locals = 4000
+	var sets, branches, stores strings.Builder
+	for i := range locals {
+		fmt.Fprintf(&sets, "(local.set %d (i32.load offset=%d (i32.const 0)))", i, 4*i)
+		fmt.Fprintf(&branches, "(if (i32.load offset=%d (i32.const 0)) (then (local.set %d (i32.add (local.get %[2]d) (i32.const 1)))))", 4*i, i)
+		fmt.Fprintf(&stores, "(i32.store offset=%d (i32.const 0) (local.get %d))", 4*i, i)
+	}
+	path := filepath.Join(t.TempDir(), "job.toml")
+	assemble := exec.Command("wat2wasm", "-", "-o", filepath.Join(filepath.Dir(path), "kernel.wasm"))
+	assemble.Stdin = strings.NewReader(fmt.Sprintf(`(module (memory (export "memory") 1) (func (export "_start") (local%s) %s %s %s))`,
+		strings.Repeat(" i32", locals), &sets, &branches, &stores))
+	if err := assemble.Run(); err != nil {
+		t.Skip("this needs wat2wasm: ", err)
+	}
+	const job = "kernel = 'kernel.wasm'\nseed = 1\nshards = 20\nlimits.memory = '64MiB'\noutputs.v = {type = 'i64', length = 1, reduce = 'sum'}"
+	if err := os.WriteFile(path, []byte(job), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestAJobThatNoAgentHasTheMemoryToCompileSaysSoAndSoDoThey(t *testing.T) {
+	v, homes := newVillage(t, 0), []Home{Home(t.TempDir()), Home(t.TempDir()), Home(t.TempDir())}
+	for i, home := range homes {
+		v.start(home, nil, "join", v.invite(fmt.Sprint("owner", i)).Word, "--foreground", "--memory", "128MiB", "--busy-percent", "0", "--mains-only=false")
+	}
+	id := must(v.analyst.Submit(t.Context(), must(jobfile.Load(costlyJob(t))), client.SubmitOptions{})).ID
+	pooltest.Eventually(t, "the job said why it waits", func() bool {
+		return strings.Contains(must(v.analyst.Status(t.Context(), id)).Waiting, "too little to compile its kernel")
+	})
+	awaitStatus(t, homes[0], Troubled, "compiling its kernel takes over 256 MiB")
+
+	for _, home := range homes {
+		v.do(home, "agent", "set", "--memory", "2GiB")
+	}
+	// Once it has been compiled, it fails for its own reason.
+	pooltest.Eventually(t, "the job ended", func() bool { return must(v.analyst.Status(t.Context(), id)).State == client.Failed })
+}
