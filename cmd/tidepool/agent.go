@@ -24,10 +24,9 @@ func newAgentCommand() *cobra.Command {
 	var slots uint16
 	var toFile, detach, service bool
 	cmd := &cobra.Command{
-		Use:   "agent",
-		Short: "Run this machine's agent in the foreground, or control it",
-		Long: "With no command, run the agent here, on the terms given to tidepool join.\n" +
-			"With only an invitation, it uses every core at all times.",
+		Use:     "agent",
+		Short:   "Run this machine's agent in the foreground, or control it",
+		Long:    "With no command, run the agent here. With only an invitation, it always uses every core.",
 		Example: "  tidepool agent status\n  tidepool agent --dir /var/lib/tidepool-agent --invitation-file invitation",
 		Args:    cobra.NoArgs,
 	}
@@ -39,7 +38,9 @@ func newAgentCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&toFile, "log-file", false, "log to agent.log in the agent's folder")
 	cmd.Flags().BoolVar(&detach, "detach", false, "run with no window, as Windows does at log-in")
 	cmd.Flags().BoolVar(&service, "service", false, "answer Windows's service manager")
-	_, _ = cmd.Flags().MarkHidden("detach"), cmd.Flags().MarkHidden("service")
+	for _, forServices := range []string{"log-file", "detach", "service"} {
+		_ = cmd.Flags().MarkHidden(forServices)
+	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if detach {
 			return home.Detach()

@@ -70,10 +70,13 @@ func newGatewayIdentity() (*pki.Authority, *pki.Identity) {
 
 var welcome = &wire.ToAgent{Welcome: &wire.Welcome{Worker: 1, Owner: "owner", HeartbeatMs: 600_000}}
 
-func runMember(t *testing.T, invite pki.Invite) Home {
+func runMember(t *testing.T, invite pki.Invite, prepare ...func(Home)) Home {
 	home := Home(t.TempDir())
 	if _, _, err := home.accept(invite); errors.Join(err, home.saveSettings(Settings{})) != nil {
 		t.Fatal(err)
+	}
+	for _, step := range prepare {
+		step(home)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup

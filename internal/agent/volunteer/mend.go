@@ -1,6 +1,7 @@
 package volunteer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,15 +30,17 @@ func (d *daemon) mend() error {
 	} else if err == nil {
 		d.membership = m // its pin moves with the pool's keys
 	}
-	return errors.Join(d.lock.renew(), mendFolder(d.home.path(spoolDir)), mendFolder(d.home.path(cacheDir)))
+	// Writing for no cause would keep a resting laptop's disk awake.
+	suspect := d.sensedAt.IsZero() || d.broken != nil || d.runner.trouble() != ""
+	return cmp.Or(d.lock.renew(), mendFolder(d.home.path(spoolDir), suspect), mendFolder(d.home.path(cacheDir), suspect))
 }
 
-// mendFolder makes dir a folder that the agent can write in, or says why it cannot.
-func mendFolder(dir string) error {
+// mendFolder makes dir a folder. If it is suspect, it also sees to it that the agent can write there, or says why not.
+func mendFolder(dir string, suspect bool) error {
 	if info, err := os.Lstat(dir); err == nil && info.Mode().IsRegular() {
 		_ = os.Remove(dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil || !suspect {
 		return err
 	}
 	probe := filepath.Join(dir, ".probe")

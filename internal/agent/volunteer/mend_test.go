@@ -45,16 +45,12 @@ func TestARunningAgentPutsBackWhatIsTakenFromItsFolder(t *testing.T) {
 func TestAFolderThatCannotBeMendedIsNamed(t *testing.T) {
 	t.Parallel()
 	_, identity := newGatewayIdentity()
-	home := runMember(t, fakeGateway(t, identity, welcome))
-	awaitStatus(t, home, Waiting, "")
-	obstacle := home.path(spoolDir + "/.probe/held")
-	if err := os.MkdirAll(obstacle, 0o700); err != nil {
-		t.Fatal(err)
-	}
+	const obstacle = spoolDir + "/.probe/held" // permissions would not stop root
+	home := runMember(t, fakeGateway(t, identity, welcome), func(h Home) { _ = os.MkdirAll(h.path(obstacle), 0o700) })
 	if status := awaitStatus(t, home, Resting, "cannot use its folder"); status.Slots != 0 {
 		t.Errorf("it still offers %d slots", status.Slots)
 	}
-	if err := os.Remove(obstacle); err != nil {
+	if err := os.Remove(home.path(obstacle)); err != nil {
 		t.Fatal(err)
 	}
 	awaitStatus(t, home, Waiting, "")

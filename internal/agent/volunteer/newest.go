@@ -52,7 +52,11 @@ func (h Home) runNewest(ctx context.Context, options Options, ours bool) error {
 	store, updating := h.updates()
 	if os.Getenv(launchedVariable) != "" {
 		options.mayUpdate = updating
-		return h.runAsLaunched(ctx, options)
+		err := h.runAsLaunched(ctx, options)
+		if errors.Is(err, errUpdated) {
+			os.Exit(exitUpdated)
+		}
+		return err
 	}
 	options.mayUpdate = updating && ours
 	for crashes := 0; ctx.Err() == nil; options.Invite = nil {
@@ -72,7 +76,8 @@ func (h Home) runNewest(ctx context.Context, options Options, ours bool) error {
 			crashes = 1
 		}
 		switch {
-		case err == nil || ctx.Err() != nil:
+		case ctx.Err() != nil: // it was asked to stop, so however it ended is no fault
+		case err == nil:
 			return nil
 		case errors.Is(err, errUpdated):
 			crashes = 0
@@ -141,9 +146,5 @@ func (h Home) runAsLaunched(ctx context.Context, options Options) error {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		stop()
 	}()
-	err := h.Run(ctx, options)
-	if errors.Is(err, errUpdated) {
-		os.Exit(exitUpdated)
-	}
-	return err
+	return h.Run(ctx, options)
 }

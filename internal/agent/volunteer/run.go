@@ -242,7 +242,8 @@ func (d *daemon) review() {
 func (d *daemon) decide() decision {
 	settings, err := d.home.settings()
 	if time.Since(d.sensedAt) >= senseEvery {
-		d.sensedAt, d.broken = time.Now(), d.mend()
+		d.broken = d.mend()
+		d.sensedAt = time.Now()
 		d.governor.observe(d.sensors.read(settings))
 	}
 	if err == nil && d.broken != nil {

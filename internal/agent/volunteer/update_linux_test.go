@@ -59,8 +59,8 @@ func (p publisher) build(env []string, versions ...string) []string {
 	return programs
 }
 
-func (p publisher) publish(version string, percent int, key string, programs map[string][]byte) {
-	if err := update.Publish(p.served, version, percent, programs, key); err != nil {
+func (p publisher) publish(version, key string, programs map[string][]byte) {
+	if err := update.Publish(p.served, version, 100, programs, key); err != nil {
 		p.Fatal(err)
 	}
 }
@@ -137,18 +137,18 @@ func TestAFleetTakesOnlyASoundUpdateAndWorksThroughout(t *testing.T) {
 	forgers, _, _ := note.GenerateKey(rand.Reader, "test")
 	// It passes its self-test, and then dies as it starts.
 	const liar = "#!/bin/sh\n[ $2 = self-test ] && echo 'Tidepool %s computes'"
-	p.publish("v1.0.1", 100, forgers, forLinux(fmt.Appendf(nil, liar, "v1.0.1")))
+	p.publish("v1.0.1", forgers, forLinux(fmt.Appendf(nil, liar, "v1.0.1")))
 	awaitAll(t, homes, "a forged release was refused", hears("not signed"))
-	p.publish("v0.9.0", 100, p.secret, forLinux(fmt.Appendf(nil, liar, "v0.9.0")))
+	p.publish("v0.9.0", p.secret, forLinux(fmt.Appendf(nil, liar, "v0.9.0")))
 	awaitAll(t, homes, "an older one was passed over", func(s Status) bool { return s.Update == "" && runs("v1.0.0")(s) })
-	p.publish("v1.0.2", 100, p.secret, forLinux([]byte("#!/bin/sh\nexit 1")))
+	p.publish("v1.0.2", p.secret, forLinux([]byte("#!/bin/sh\nexit 1")))
 	awaitAll(t, homes, "a broken one failed its self-test", hears("v1.0.2 is set aside for a day: it failed its self-test"))
-	p.publish("v1.0.3", 100, p.secret, forLinux(fmt.Appendf(nil, liar, "v1.0.3")))
+	p.publish("v1.0.3", p.secret, forLinux(fmt.Appendf(nil, liar, "v1.0.3")))
 	awaitAll(t, homes, "one that crashes was rolled back", hears("v1.0.3 is set aside for a day: exit status 1"))
 
-	p.publish("v1.1.0", 100, p.secret, forLinux(must(os.ReadFile(programs[1]))))
+	p.publish("v1.1.0", p.secret, forLinux(must(os.ReadFile(programs[1]))))
 	awaitAll(t, homes, "all ran the new version", runs("v1.1.0"))
-	p.publish("v1.1.1", 100, p.secret, forLinux(fmt.Appendf(nil, liar, "v1.1.1")))
+	p.publish("v1.1.1", p.secret, forLinux(fmt.Appendf(nil, liar, "v1.1.1")))
 	awaitAll(t, homes, "all went back to it", func(s Status) bool { return strings.Contains(s.Update, "v1.1.1 is set aside") && runs("v1.1.0")(s) })
 	finish()
 
@@ -163,7 +163,7 @@ func TestAFleetTakesOnlyASoundUpdateAndWorksThroughout(t *testing.T) {
 	awaitStatus(t, unwilling, Offline, "asks for version v1.1.0 or later")
 	awaitAll(t, homes, "the others stayed", runs("v1.1.0"))
 	v.do(unwilling, "agent", "set", "--no-updates=false")
-	p.publish("v1.1.0", 100, p.secret, forLinux(must(os.ReadFile(programs[1]))))
+	p.publish("v1.1.0", p.secret, forLinux(must(os.ReadFile(programs[1]))))
 	awaitAll(t, []Home{unwilling}, "the one that was turned away came back by itself", runs("v1.1.0"))
 	v.do(homes[0], "leave")
 }

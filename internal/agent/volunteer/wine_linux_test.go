@@ -62,7 +62,7 @@ func TestWineAndLinuxAgentsSealJobsThroughAKillAPauseAndAnUpdate(t *testing.T) {
 	await("it paused", func(s Status) bool { return s.State == Resting }, homes[1])
 	v.wine(programs[0], "agent", "resume", "--dir", string(homes[1]))
 	await("it worked again", working, homes[1])
-	p.publish("v1.1.0", 100, p.secret, map[string][]byte{"windows_amd64": must(os.ReadFile(programs[1]))})
+	p.publish("v1.1.0", p.secret, map[string][]byte{"windows_amd64": must(os.ReadFile(programs[1]))})
 	await("they worked with the new version", func(s Status) bool { return s.Program == "v1.1.0" && working(s) }, homes...)
 	finish()
 	for _, home := range homes {

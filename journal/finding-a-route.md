@@ -1,0 +1,30 @@
+# Finding a way to the pool
+
+## The problem
+
+An agent saved `HTTPS_PROXY` when it joined, and used it for ever. A laptop that joined at the office was offline at home, and one that joined at home was offline at the office.
+Office desktops have no such variable: they have a PAC file, and a proxy that wants NTLM.
+
+## Choosing the way
+
+| Option | Verdict |
+|---|---|
+| Follow the system's settings, as a browser does | A service cannot see the user's settings, and a fixed proxy is still wrong at home. |
+| Tell which network this is, and remember a way for each | Needs code for each system, and a VPN changes the answer without changing the network. |
+| Try each way in turn | Firewalls drop packets in silence, so each wrong way costs a whole time-out. |
+| **Race them, each with a second's head start** | Chosen. A silent way costs a second, once in ten minutes, and a refusing one nothing. |
+
+The race ends with the TLS handshake and not with the connection. Otherwise a hotel's portal, which answers at once, would always win. Since the pool's pin decides, no source of proxies needs to be trusted.
+The price is that a volunteer's proxy is a preference, and does not hide the machine.
+
+## PAC files
+
+A PAC file is JavaScript. Windows runs it for us. Elsewhere it would take an interpreter in every agent, running a script from the local network in the process that holds the key, with
+a dozen helper functions of our own. But a race needs only candidates, so the agent reads the proxies' names out of the text and tries them all, the last first.
+That misses a name that the script computes, and `--proxy` covers that. I did not build the interpreter, and have no count of how common such scripts are.
+
+## NTLM
+
+Go's transport cannot log in to a proxy in several rounds on one connection, so the agent sends `CONNECT` itself. It first sends no password, because Basic would show the domain password that NTLM hides.
+
+The first test used squid's `ntlm_fake_auth`, whose challenge the NTLM library rejected as malformed. Samba's `ntlm_auth` takes a fixed password without a domain. It accepts our log-in and refuses a wrong password, which the fake could not have shown.
