@@ -49,21 +49,31 @@ type samples struct {
 	kept []sample
 }
 
+func (s *samples) add(next sample) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.kept) > 0 {
+		last := s.kept[len(s.kept)-1]
+		// Deleting a job takes its shards out of the count.
+		next.ShardsPerSecond = float64(next.accepted-min(last.accepted, next.accepted)) / next.Time.Sub(last.Time).Seconds()
+	}
+	s.kept = append(s.kept, next)
+	s.kept = s.kept[max(len(s.kept)-maxSamples, 0):]
+}
+
+func (s *samples) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.kept = nil
+}
+
 func (s *server) keepSampling(ctx context.Context) {
-	for gap := time.Second; wait.For(ctx, gap); {
-		next, notLeading := read(s, takeSample)
-		s.samples.mu.Lock()
-		if kept := s.samples.kept; notLeading != nil {
-			s.samples.kept, gap = nil, time.Second
+	for wait.For(ctx, sampleEvery) {
+		if next, notLeading := read(s, takeSample); notLeading == nil {
+			s.samples.add(next)
 		} else {
-			if len(kept) > 0 {
-				last := kept[len(kept)-1]
-				// Deleting a job takes its shards out of the count.
-				next.ShardsPerSecond = float64(next.accepted-min(last.accepted, next.accepted)) / next.Time.Sub(last.Time).Seconds()
-			}
-			s.samples.kept, gap = append(kept[max(len(kept)+1-maxSamples, 0):], next), sampleEvery
+			s.samples.clear()
 		}
-		s.samples.mu.Unlock()
 	}
 }
 
