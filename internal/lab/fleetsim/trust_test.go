@@ -106,8 +106,10 @@ func TestPlottersWinNothingAgainstVouchedVotes(t *testing.T) {
 		t.Errorf("they spoil nothing without, so the trial shows nothing: %+v", risk)
 	}
 	trial.Vouched, trial.EveryBlock = 0.3, true
-	if risk := riskOf(t, trial, 8); risk.Wrong+risk.Stuck+risk.Framed > 0 {
-		t.Errorf("%+v", risk)
+	for _, trial.Tactics.Open = range []int{1, Repertoire()[0].Open} {
+		if risk := riskOf(t, trial, 8); risk.Wrong+risk.Stuck+risk.Framed > 0 {
+			t.Errorf("with %d gambles open: %+v", trial.Tactics.Open, risk)
+		}
 	}
 }
 
