@@ -139,19 +139,16 @@ func TestUpsetsCostLittle(t *testing.T) {
 
 func TestAnalystsGetEqualShares(t *testing.T) {
 	t.Parallel()
-	// No job is so small, and no agent so wrong, that some analysts' shards take more votes than others'.
-	run := small(400)
-	run.Shards, run.Fleet.Liars = 60_000, nil
-	const seeds = 5
-	smallP99 := 0.0 // of one seed, it is the second slowest job, and so mostly luck
-	for seed := range int64(seeds) {
-		shares, err := Crowd{Run: run, Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: dispatch.DefaultTuning()}.Watch(t.Context(), seed)
-		if err != nil || min(shares.Least, shares.LeastTime) < 0.9 || max(shares.Most, shares.MostTime) > 1.1 || shares.Busy < 0.9 {
-			t.Errorf("seed %d: %+v, %v", seed, shares, err)
+	// Shares are of the fleet's time. They give equal work only if no job is so small, and no agent so wrong, that it takes more votes.
+	equalVotes := small(400)
+	equalVotes.Shards, equalVotes.Fleet.Liars = 60_000, nil
+	for _, run := range []Run{small(400), equalVotes} {
+		for seed := range int64(3) {
+			shares, err := Crowd{Run: run, Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: dispatch.DefaultTuning()}.Watch(t.Context(), seed)
+			unequalWork := run.Fleet.Liars == nil && (shares.Least < 0.9 || shares.Most > 1.1)
+			if err != nil || unequalWork || shares.LeastTime < 0.9 || shares.MostTime > 1.1 || shares.Busy < 0.9 || shares.SmallP99 > 10 {
+				t.Errorf("seed %d: %+v, %v", seed, shares, err)
+			}
 		}
-		smallP99 += shares.SmallP99 / seeds
-	}
-	if smallP99 > 10 {
-		t.Errorf("small jobs take %.1f median shard times at p99", smallP99)
 	}
 }

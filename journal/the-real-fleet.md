@@ -1,0 +1,73 @@
+# Dispatching to the real fleet
+
+## The problem
+
+Stretch was 2.13 on machines that had one slot and their own owner, and never paused. We gave the lab offices, slots, pauses and
+drift (44c2785), and measured the same dispatcher on 40,000 simulated agents. These are medians of five seeds.
+
+| Run | Cold | Warm | Runs a shard | 99% to sealed, in shard times |
+|---|---|---|---|---|
+| `full` | 2.34 | 2.13 | 2.02 | 4.4 |
+| `offices` | 3.08 | 2.72 | 2.39 | 6.1 |
+| `field` | 4.09 | 3.37 | 2.26 | 7.3 |
+
+A pause threw running shards away, and each redraw used up the job's chances. With several slots the job is only ten shard times
+long, so each shard time of tail adds 0.1. And the dispatcher guessed at every agent's timing from when answers came.
+
+## The design
+
+The bookkeeping of tasks and leases stayed. The policy was written again (688341e) around three things.
+
+- **Agents time their own shards.** That removed the guesses about urgent leases, compiling and reconnections.
+- **One forecast.** A lease ends after its agent's absence, its download, its place in the queue and its own run. A pause, a lost
+  connection and a download are each a wait with a usual length, so none needs its own rule: the lease stays until its job needs it.
+- **One outlook for each job**, worked out at each tick: its horizon, its deadline and the share of its capacity that it really gets.
+  That last figure covers a group with one large owner, a slow leader and slow downloads alike.
+
+`Tuning` went from 18 fields to 3. About twenty constants remain, so the numbers are fewer only in part.
+
+## What the tail is made of
+
+We expected long shards on slow machines. Listing the last open blocks showed mostly errors of our own.
+
+| Found | Mended by |
+|---|---|
+| Each try that failed got another 1.5 shard times, so a chain of bad luck never ended | a floor of half a shard time: 2.59 to 2.43 |
+| Most looks went to rescues that found nobody better: 44,000 vain draws in one shard time | asking the census first, which looks at nobody; and trying again those that a draw had passed over |
+| The mean cost followed the last 10,000 answers, which are the longest, and so seemed 60% too high | a mean that forgets nothing |
+| A region's mean was that of its cheapest shards while it was being run | counting only its scouts |
+| Speeds and costs, each learnt from the other, drifted together by a factor of 60 in four minutes | leaving out what all answers have in common |
+
+We tried holding speeds to the ledger's by their mean ratio (688341e). In a new pool the ledger's own scale moves, and the horizon doubled
+in one step. The bias that replaced it had its own fault. Three machines that ran a thousand times as fast as the rest were held at a limit,
+so they surprised it for ever, and all other speeds fell until no lease seemed late. A fault run found that (91e60f8).
+
+## Tuning
+
+Single runs differ by more than most changes do. So we drew 1,204 settings of 26 numbers at random, ran each on `field` with 10,000
+honest agents, and fitted the effect of each number. Then we drew 662 more near the best, on 20,000 agents.
+
+| Number | From its worst quarter to its best, on `field` |
+|---|---|
+| Buy third votes once 12% of the slots are idle, and not 70% | 0.32 |
+| A head start of 6 shard times, and not 3 | 0.15 |
+| First votes for slower agents | 0.15, but `offices` loses 0.07 past a fifth of the horizon |
+| Stop a draw only for the fastest 2% | 0.09 |
+| Forecast each run 1.5 times as long; leave time to run it again | 0.08 and 0.07 **worse**: both were removed (62e49a5 has them) |
+| How much better a move must be; the patience for known and unknown costs; how fast speeds are learnt | under 0.03 each |
+
+A second copy of a late run while slots are idle, and more runs for the few longest shards, are each worth about 0.02.
+
+The search had no liars, and that misled us. With a long head start, liars are caught only when most blocks have had their first vote,
+on blocks that have been moved several times, so one catch can use up a job's chances. With 80 liars among 4,000 agents, 3 of 12 warm jobs
+took over 2.9 at a head start of 6, and none at 3.5. We chose 4.5.
+
+Confirming the longest blocks first also had a price that stretch does not show: a job's shortest blocks waited until its end, and its
+finished first shards hardly grew. It now applies only to a job's last 16 shard times.
+
+## What is left
+
+- **A new pool.** About twenty flaky machines earn trust and are then caught in its first job, which no allowance of nine chances survives.
+  Most of that job takes three votes.
+- **Shards of hours.** With 2% of the machines leaving each hour, half of them never have ten blocks confirmed. Two-hour shards take 2.6 runs.
+- **Heavy tails.** The longest shard must be confirmed by a machine that a draw finds, and nobody knows where in the job it is.
