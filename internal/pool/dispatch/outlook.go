@@ -75,6 +75,9 @@ func (d *Dispatcher) assess(w *work) {
 		longest /= 2 // its neighbours' values wait for each open block
 	}
 	o.deadline = min(max(o.horizon/w.throughput.share, least), longest)
+	if w.uncut.shards+w.backlog.shards == 0 && len(w.tasks) < census.slots && census.idleShare > 0.5 && !census.hasDominant && w.job.Running() {
+		o.deadline = least // whatever the forecasts say, work that waits while most slots idle is late
+	}
 	if cost == 0 {
 		o.deadline = 0 // it may be a tiny job, and has drawn for only a few blocks
 	}

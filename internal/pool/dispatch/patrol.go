@@ -106,6 +106,10 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	}
 	l.late = true // so that another machine of its owner may be drawn
 	other := d.choose(t)
+	if other.agent == nil && l.agent.stoppedAt != never {
+		d.supply(t) // which searches harder, and goes on trying
+		return false
+	}
 	// With no cost to go by, many copies are worth only agents that have nothing to do.
 	onlyIdle := blind && !w.nearlyEmpty()
 	if b := other.agent; b == nil || other.finish > worthwhile || blind && d.blindlyOverdue(b) || onlyIdle && b.busySlots >= b.slots {

@@ -27,4 +27,7 @@ func (d *Dispatcher) observeRecount(command *schema.Command, outcome ledger.Outc
 			d.reconsider(ref)
 		}
 	}
+	if command.GetRecount() {
+		d.askForRecount() // a job that is all but sealed waits for the last step
+	}
 }
