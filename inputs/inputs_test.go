@@ -203,6 +203,16 @@ func TestNoWrongByteIsEverRead(t *testing.T) {
 	}
 }
 
+func TestAnInputInMemoryMustHaveItsSize(t *testing.T) {
+	c := &contract.Contract{Inputs: []contract.Input{{Name: "terrain", Size: 3}}}
+	for _, data := range []string{"", "ab", "abc", "abcd"} {
+		reader := Memory(c, map[string][]byte{"terrain": []byte(data)}).NewReader()
+		if err := reader.ReadAt(t.Context(), 0, make([]byte, 1), 0); (err == nil) != (len(data) == 3) {
+			t.Errorf("with %d bytes: %v", len(data), err)
+		}
+	}
+}
+
 func TestReadingAheadFetchesLittleMore(t *testing.T) {
 	const start, size = 5 << 20, 24 << 20
 	local := describe(FromBytes(noise(40<<20, 1)), false)

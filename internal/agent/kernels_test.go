@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime/debug"
+	"strings"
 	"sync"
 	"testing"
 	"testing/iotest"
@@ -140,15 +142,16 @@ func TestWrongDownloadIsNeverRunOrKept(t *testing.T) {
 	wantRightResult(t, k, job, source)
 }
 
-func TestDiskLevelsOffOverManyJobs(t *testing.T) {
+func TestDiskAndOpenFilesLevelOffOverManyJobs(t *testing.T) {
 	const limit = 3.5 * inputBytes
 	dir := t.TempDir()
 	k := openKernels(t, dir, limit)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // or finalizers would close the files that leak
 	for number := range 30 {
 		job, source := jobWithInput(number)
 		wantRightResult(t, k, job, source)
-		if used := diskUse(t, dir); used > limit {
-			t.Fatalf("after job %d: %d bytes on disk", number, used)
+		if used, open := diskUse(t, dir), openFilesIn(dir); used > limit || open > 4 {
+			t.Fatalf("after job %d: %d bytes on disk, and %d files open", number, used, open)
 		}
 	}
 	if k.SetCacheBytes(inputBytes - 1); diskUse(t, dir) >= inputBytes {
@@ -158,6 +161,17 @@ func TestDiskLevelsOffOverManyJobs(t *testing.T) {
 	if _, err := runOn(t, k, job, source); !errors.Is(err, errCacheFull) {
 		t.Errorf("a job over the cap gave %v", err)
 	}
+}
+
+// openFilesIn counts this process's, deleted ones too. It finds none on a system without /proc.
+func openFilesIn(dir string) (count int) {
+	descriptors, _ := filepath.Glob("/proc/self/fd/*")
+	for _, descriptor := range descriptors {
+		if target, _ := os.Readlink(descriptor); strings.HasPrefix(target, dir) {
+			count++
+		}
+	}
+	return count
 }
 
 func diskUse(t *testing.T, dir string) (size int64) {
