@@ -91,7 +91,7 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 		return nil, b.explain(err)
 	}
 	defer body.Close()
-	if info.Size < int64(part.Length) {
+	if info.Size >= 0 && info.Size < int64(part.Length) { // it is -1 for an answer that comes in chunks
 		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
 	}
 	data := make([]byte, part.Length)

@@ -52,6 +52,9 @@ type Store struct {
 	mu      sync.Mutex
 	trouble error // of the last write to home
 	reports map[string]Report
+	// damaged are on the shelf, but were wrong when last read. They are never deleted for that:
+	// the read may have been at fault, and there may be no other copy. A sound one replaces them.
+	damaged set
 }
 
 const (
@@ -68,7 +71,7 @@ func patienceFor(bytes uint64) time.Duration {
 
 // Open returns the store. It mends and deletes once it is [Store.Run].
 func Open(ctx context.Context, config Config) (*Store, error) {
-	s := &Store{Config: config, home: config.Folder, client: newPeerClient(config.TLS), reports: map[string]Report{}}
+	s := &Store{Config: config, home: config.Folder, client: newPeerClient(config.TLS), reports: map[string]Report{}, damaged: set{}}
 	s.routes = s.newRoutes()
 	if s.Bucket != nil {
 		s.home, s.Bucket.epoch = s.Bucket, s.Inventory.currentEpoch
@@ -156,6 +159,7 @@ func (s *Store) finishLate(writers *sync.WaitGroup, bytes int64, stop func()) {
 func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
 	err := s.home.Write(ctx, name, data)
 	if err == nil {
+		s.setDamaged(name, false)
 		s.Inventory.SetHeld(true, name)
 	}
 	s.noteTrouble(err)
@@ -206,12 +210,26 @@ func (s *Store) readHome(ctx context.Context, name Name, part Range) ([]byte, er
 	data, err := readPart(ctx, s.home, name, part)
 	if errors.Is(err, ErrDamaged) {
 		s.Logger.Warn("an object is damaged, and will be fetched again", "error", err)
-		_ = s.home.Delete(ctx, name) // a sound copy would replace it anyway
+		s.setDamaged(name, true)
 	}
 	if lacks(err) {
 		s.Inventory.SetHeld(false, name)
 	}
 	return data, err
+}
+
+func (s *Store) setDamaged(name Name, damaged bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.damaged, name); damaged {
+		s.damaged.add(name)
+	}
+}
+
+func (s *Store) isDamaged(name Name) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.damaged.has(name)
 }
 
 // readOthers tries every place but this coordinator's own shelf, which failed with homeErr.

@@ -51,6 +51,7 @@ func (s *Store) survey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	listed = slices.DeleteFunc(listed, func(name Name) bool { return s.isDamaged(name) && s.Inventory.isMissing(name) })
 	slices.SortFunc(listed, compareNames)
 	s.Inventory.SetHeld(true, listed...)
 	s.Inventory.SetHeld(false, slices.DeleteFunc(before, func(name Name) bool {
@@ -75,6 +76,7 @@ func (s *Store) deleteDead(ctx context.Context) {
 	}
 	each(s.Inventory.Dead(), func(name Name) {
 		if s.home.Delete(ctx, name) == nil {
+			s.setDamaged(name, false)
 			s.Inventory.SetHeld(false, name)
 		}
 	})
@@ -113,6 +115,13 @@ func (m *mender) round(ctx context.Context) {
 func (s *Store) fetch(ctx context.Context, name Name) {
 	if !s.Inventory.isMissing(name) {
 		return
+	}
+	if s.isDamaged(name) {
+		if _, err := readPart(ctx, s.home, name, name.Whole()); err == nil { // it was the read that failed
+			s.setDamaged(name, false)
+			s.Inventory.SetHeld(true, name)
+			return
+		}
 	}
 	if space, err := s.Folder.Space(); s.Bucket == nil && err == nil && space.Room() < name.Size {
 		return
