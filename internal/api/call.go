@@ -59,7 +59,8 @@ func (s *server) do(c *call, command *schema.Command) (ledger.Outcome, error) {
 func (c *call) decode(into any) error { return c.decodeUpTo(maxJSONBytes, into) }
 
 func (c *call) decodeUpTo(limit int64, into any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(c.response, c.Body, limit))
+	// Given the response, the reader would set a header while [call.showLife] reads them.
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, c.Body, limit))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(into)
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
