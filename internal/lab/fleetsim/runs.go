@@ -22,9 +22,6 @@ func RunOf(day fleet.Run) Run {
 	return Run{Fleet: day.Fleet.SpedUp(day.SpeedUp), Shards: day.Shards, InputBytes: day.InputBytes, Jobs: day.JobNames()}
 }
 
-// Full returns the run of [fleet.Full].
-func Full() Run { return RunOf(fleet.Full()) }
-
 // Quick returns the run of [fleet.Quick].
 func Quick() Run { return RunOf(fleet.Quick()) }
 
