@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, what failed, and why one won.
-An entry records what was known when it was written. [The docs](../README.md#docs) have today's behaviour and figures.
+An entry records what was known when it was written, and one that was overtaken says so under its title. [The docs](../README.md#docs) have today's behaviour and figures.
 
 "The starting design" is the plan from before any of this code. Its figures came from throw-away trials, and entries say when they quote one.
 [first-working.md](first-working.md) records the first pool that ran, against which speed work is measured.
@@ -16,32 +16,66 @@ An entry records what was known when it was written. [The docs](../README.md#doc
 | | [instance-reset](instance-reset.md) | How does each shard get a fresh state in microseconds? |
 | | [reading-the-engines](reading-the-engines.md) | What did reading wazero and wasmtime turn up? |
 | | [go-dispatch-loops](go-dispatch-loops.md) | Why were Go kernels slow? |
+| | [child-processes](child-processes.md) | What bounds a costly kernel, and holds one that breaks out? |
+| | [kept-code](kept-code.md) | How is compiled code kept, when it runs unchecked? |
+| | [suspending-a-shard](suspending-a-shard.md) | How does a pause lose no work? |
 | Replay | [export-archive](export-archive.md) | What file will still open in years? |
 | | [audit-sampling](audit-sampling.md) | What can 1% of a replay show? |
 | | [second-replayer](second-replayer.md) | Is the specification enough for a stranger? |
+| | [the-submitted-kernel](the-submitted-kernel.md) | Is the kernel that was reviewed the one that ran? |
 | Trust | [trust-and-risk](trust-and-risk.md) | How much safety does each run buy? |
 | | [the-draw](the-draw.md) | Who confirms a vote, and how do plotters game that? |
+| | [pricing-the-looks](pricing-the-looks.md) | How many gambles should a job allow? |
+| | [classes-of-machine](classes-of-machine.md) | What if a whole kind of machine is wrong? |
+| | [owners-accounts](owners-accounts.md) | What should one machine's fault cost its office? |
+| | [small-pools](small-pools.md) | How do three owners finish a job, and get it right? |
+| | [vouched-machines](vouched-machines.md) | Who decides when most owners lie? |
 | | [hunts](hunts.md) | How are machines that share a bug found? |
 | | [blaming-a-crash](blaming-a-crash.md) | Did the shard kill the agent, or did the volunteer? |
-| | [authentication](authentication.md) | How does each role prove itself? |
+| | [disputes-that-cannot-hide](disputes-that-cannot-hide.md) | When is a sealed job marked as wrong? |
+| Keys | [authentication](authentication.md) | How does each role prove itself? |
+| | [proof-of-votes](proof-of-votes.md) | What stops a gateway from voting, or from using a token? |
+| | [replacing-keys](replacing-keys.md) | How does a pool change keys that 40,000 machines have pinned? |
 | Scheduling | [cuts-logged-by-the-first-vote](cuts-logged-by-the-first-vote.md) | How do votes compare, if blocks are cut on the fly? |
+| | [tickets](tickets.md) | How do leases outlast a leader, unlogged? |
 | | [block-sizing](block-sizing.md) | How large is a block? |
 | | [the-tail](the-tail.md) | How does a job end without idling the fleet? |
-| | [tickets](tickets.md) | How do leases outlast a leader, unlogged? |
 | | [fair-share](fair-share.md) | Whose job gets the next free slot? |
+| | [the-real-fleet](the-real-fleet.md) | How is work given to machines that have slots, pauses and offices? |
+| | [crews](crews.md) | Which agents should download a large input? |
 | Coordinators | [raft-library](raft-library.md) | Which Raft, and how is it driven? |
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
 | | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
-| | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
-| | [throughput](throughput.md) | What limits durable votes a second? |
-| | [overload](overload.md) | Why did a command time out on a pool that kept working? |
-| | [sealing-at-scale](sealing-at-scale.md) | Why did a job with all its votes wait 30 s? |
 | | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
 | | [receipts](receipts.md) | Who notices if all disks go back in time? |
+| | [splitting-the-rules](splitting-the-rules.md) | How is tuning kept away from what decides an answer? |
+| | [rule-versions](rule-versions.md) | How do the rules change while the pool runs? |
+| | [comparing-states](comparing-states.md) | Who notices if coordinators' ledgers differ? |
+| The leader's load | [throughput](throughput.md) | What limits durable votes a second? |
+| | [overload](overload.md) | Why did a command time out on a pool that kept working? |
+| | [sealing-at-scale](sealing-at-scale.md) | Why did a job with all its votes wait 30 s? |
+| | [long-steps](long-steps.md) | How does no command hold the leader's lock for long? |
+| Bulk data | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
+| | [large-values](large-values.md) | Where do large values go, if not through the log? |
+| | [room](room.md) | How much disk does a job of maps need? |
+| | [inputs-in-chunks](inputs-in-chunks.md) | How does an agent fetch only what its shards read? |
+| | [office-caches](office-caches.md) | How can a cache serve what it may not read? |
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |
 | | [idle-agent-memory](idle-agent-memory.md) | How small can an idle agent be? |
+| | [finding-a-route](finding-a-route.md) | How does a laptop reach the pool from any network? |
+| | [service-accounts](service-accounts.md) | Under which account does the service run? |
+| | [self-updates](self-updates.md) | How are agents updated, without the pool having that power? |
 | Floods | [flood-study-design](flood-study-design.md) | How does a study become jobs? |
+| | [flood-inputs](flood-inputs.md) | Which files can be refused without refusing sound ones? |
+| | [flood-scheme](flood-scheme.md) | Which scheme gives a loss that does not depend on its time step? |
+| | [flood-sense-checks](flood-sense-checks.md) | How is a flood that makes no sense told from a bad one? |
 | | [flood-sizes](flood-sizes.md) | Which floods does fast mode solve? |
+| | [flood-stratified-years](flood-stratified-years.md) | How do fewer years give the same error, and a true one? |
+| | [flood-maps](flood-maps.md) | How do another model's maps become years? |
+| | [flood-proof](flood-proof.md) | What proves a whole study, and not only its jobs? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |
+| | [flood-vectors](flood-vectors.md) | How does one source in Go use vectors? |
+| | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
+| | [testing-under-wine](testing-under-wine.md) | What can be learnt of the Windows build without Windows? |

@@ -1,5 +1,7 @@
 # Who trusts whom
 
+Since changed: a gateway can no longer vote or read a token ([proof-of-votes](proof-of-votes.md)), and keys can be replaced ([replacing-keys](replacing-keys.md)).
+
 Agents are installed once, on machines that nobody tends, with clocks that may be wrong. BOINC's clients once stopped when a
 certificate in their bundle expired. Nodes must come back alone after any absence. Nothing here was a matter of speed, but for one
 figure from the starting design's trials: a core checks 25,000 Ed25519 signatures a second, fewer than the answers that a

@@ -1,5 +1,7 @@
 # Block sizing
 
+Since changed: the dispatcher's policy was written again, as [the-real-fleet](the-real-fleet.md) tells.
+
 ## The problem
 
 A block of n shards costs the coordinators one nth as much. But it is also n times as long to run again, to confirm

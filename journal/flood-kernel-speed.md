@@ -1,5 +1,7 @@
 # The flood kernel's speed
 
+Since changed: this solver, which is in commit 3b59861, was replaced. See [flood-scheme](flood-scheme.md) and [flood-vectors](flood-vectors.md).
+
 The kernel's speed multiplies the whole fleet's, so it was measured as WebAssembly in the real sandbox
 (wasmtime), not natively. Figures are process CPU time for one shard, with rivals run alternately. The machine was
 a 32-core Xeon that other work kept at a load of 10 to 140, which can double any one run; each cell is the range seen.

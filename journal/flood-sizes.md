@@ -1,5 +1,7 @@
 # Where fast mode puts its floods
 
+Since changed: extra floods are now placed by the water alone, not by the buildings, and these losses are from the solver before [flood-scheme](flood-scheme.md).
+
 ## The problem
 
 Fast mode solves a ladder of flows and interpolates between them. At Muncie a levee overtops near 19,000 cfs, and the

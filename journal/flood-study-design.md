@@ -1,5 +1,7 @@
 # The shape of a flood study
 
+Since changed: a flood now runs until it has settled ([flood-sense-checks](flood-sense-checks.md)), and years are stratified ([flood-stratified-years](flood-stratified-years.md)).
+
 ## A scenario is its own job
 
 One job for all scenarios could share each draw's cost and sum the paired differences directly. But adding a scenario

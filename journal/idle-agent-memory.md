@@ -1,5 +1,7 @@
 # An idle agent in under 50 MiB
 
+Since changed: kernels now do run in [child-processes](child-processes.md).
+
 ## The problem
 
 A volunteer judges the agent by what `top` shows while it does nothing. The target is 50 MiB. The first agent

@@ -1,5 +1,7 @@
 # Where an overload waits
 
+Since changed: catching a liar no longer holds the lock for long. See [long-steps](long-steps.md).
+
 ## The problem, and how we knew
 
 With 40,000 agents on the servers' own machine, `tidepool job cancel` once got no answer in 3.6 s. We guessed at one long step under

@@ -1,6 +1,6 @@
 # Allowances, the price of a look, and large owners
 
-This changes the numbers of `trust-and-risk.md` and `the-draw.md`, whose reasoning still holds.
+This changes the numbers of [trust-and-risk](trust-and-risk.md) and [the-draw](the-draw.md), whose reasoning still holds.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Checkpoints and sealing at 40,000 agents
 
+Since changed: reopening blocks is no longer one long step. See [long-steps](long-steps.md).
+
 ## The problem, and how we knew
 
 The quick run and the simulator both gave a warm stretch of 2.12 to 2.2. The first full run on separate machines

@@ -1,6 +1,6 @@
 # The draw, and counting its looks
 
-The numbers here are those of the first release. `pricing-the-looks.md` says how they changed.
+Since changed: the numbers here are those of the first release, and [pricing-the-looks](pricing-the-looks.md) has the new ones.
 
 ## The problem
 

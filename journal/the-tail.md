@@ -1,5 +1,7 @@
 # The tail
 
+Since changed: the dispatcher's policy was written again, as [the-real-fleet](the-real-fleet.md) tells.
+
 ## The problem
 
 A warm job needs 2.02 runs a shard, so all stretch above that is idle time, and nearly all of it comes at the end. The

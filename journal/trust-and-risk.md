@@ -1,6 +1,6 @@
 # The trust rules, and risk against cost
 
-The numbers here are those of the first release. `pricing-the-looks.md` says how they changed.
+Since changed: the numbers here are those of the first release. See [pricing-the-looks](pricing-the-looks.md), [classes-of-machine](classes-of-machine.md), [owners-accounts](owners-accounts.md) and [small-pools](small-pools.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Values, kernels and inputs go through the log
 
+Since changed: only small values still do. See [large-values](large-values.md) and [inputs-in-chunks](inputs-in-chunks.md).
+
 ## The problem
 
 A block may be accepted only once its value is on a majority of disks, and a member has caught up only once it has every live value, kernel and input.
