@@ -38,3 +38,6 @@ and they have at most two owners. One more pool in 20,000 then stuck, because ne
 excused. They are now drawn.
 
 A class is kept coarse on purpose. If it named the processor's model, an engine's bug would be confirmed by "another class".
+
+Shares were first taken from the agents that a job draws from. For a job with large inputs that is its crew, which offices with caches fill first, so a
+class with two fifths of the fleet confirmed itself there. They are now always taken from the whole fleet.

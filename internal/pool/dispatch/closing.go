@@ -38,7 +38,7 @@ func (d *Dispatcher) closeIfAllHeard(t *task) {
 	unheard := func(a *agent) bool { return d.isPresent(a, w) && !t.hasHeard(a) }
 	switch {
 	case n.closable == 0 || !d.started || d.now < n.closeAgainAt || d.ledger.RulesVersion() < 2:
-	case slices.ContainsFunc(w.roster.agents, unheard) || slices.ContainsFunc(d.away, unheard):
+	case slices.ContainsFunc(w.fleet(), unheard) || slices.ContainsFunc(d.away, unheard):
 	case n.otherClass && !d.odds(w).Dominant(n.firstClass) && !d.otherClassesAreOutvoted(t):
 	case n.missingVouched > 0 && slices.ContainsFunc(d.arbiters, func(a *agent) bool { return d.couldArbitrate(a, t) }):
 	case d.now >= d.ledSince+presentFor && (n.closable >= quorum.Full || d.twoWillDo(t)) || d.heardEveryWorker(t):
@@ -70,7 +70,7 @@ func (d *Dispatcher) stopAwaitingTheAbsent(t *task) {
 // have too few owners to be told from liars. One large machine that lies could otherwise stop a small pool.
 func (d *Dispatcher) otherClassesAreOutvoted(t *task) bool {
 	b, owners := t.work.job.Block(t.span), map[uint32]bool{}
-	for _, a := range t.work.roster.agents {
+	for _, a := range t.work.fleet() {
 		if a.offer.class == t.need.firstClass || !d.countsForClass(a, t.work) {
 			continue
 		}

@@ -79,10 +79,27 @@ type survey struct {
 
 // odds returns the job's odds, from a survey of the agents that can run it.
 func (d *Dispatcher) odds(w *work) *draw.Odds {
-	s, agents := &w.survey, w.roster.agents
+	s := &w.survey
 	if s.odds != nil && d.now < s.takenAt+surveyLife && float64(d.offerChanges-s.offerChanges) <= surveyDrift*float64(len(d.everyone.agents)) {
 		return s.odds
 	}
+	*s = survey{d.surveyOf(w.roster.agents, w), d.now, d.offerChanges}
+	if w.crew != nil {
+		// One office may fill a crew. Its class is no larger in the fleet for that, and others can be let in to check it.
+		s.odds.TakeDominant(d.surveyOf(w.fleet(), w))
+	}
+	return s.odds
+}
+
+// fleet returns the attached agents that may see the job, in its crew or not.
+func (w *work) fleet() []*agent {
+	if w.crew != nil {
+		return w.crew.from.agents
+	}
+	return w.roster.agents
+}
+
+func (d *Dispatcher) surveyOf(agents []*agent, w *work) *draw.Odds {
 	// Steps of a large prime meet every agent once, in an order that follows no pattern of the list.
 	const step = 1_000_003
 	members, met := make([]draw.Member, 0, min(len(agents), surveySample)), 0
@@ -92,8 +109,7 @@ func (d *Dispatcher) odds(w *work) *draw.Odds {
 			members = append(members, a.asMember())
 		}
 	}
-	*s = survey{draw.Survey(members, met < len(agents), drawLoad), d.now, d.offerChanges}
-	return s.odds
+	return draw.Survey(members, met < len(agents), drawLoad)
 }
 
 func (d *Dispatcher) countsForClass(a *agent, w *work) bool {

@@ -118,6 +118,11 @@ func (o *Odds) findDominant(members []Member, limit float64, sampled bool) {
 // runs is on a block with the dominant one already.
 func (o *Odds) Dominant(class uint32) bool { return o.hasDominant && class == o.dominant }
 
+// TakeDominant is for draws from a part of a fleet. It has the whole fleet's odds say which class is dominant.
+func (o *Odds) TakeDominant(whole *Odds) {
+	o.dominant, o.hasDominant = whole.dominant, whole.hasDominant
+}
+
 // Weight returns a member's chance in a draw, from 0 to 1. A pair is a quorum of two.
 func (o *Odds) Weight(m Member, pair bool) float64 {
 	if !pair {
