@@ -68,7 +68,9 @@ type Job struct {
 	SharedWith []string `json:"shared_with,omitempty"`
 	Priority   int32    `json:"priority,omitempty"`
 	Extends    string   `json:"extends,omitempty"`
-	HasReport  bool     `json:"has_report,omitempty"`
+	// StoppedAs is the shorter job that took over when this one was stopped early.
+	StoppedAs string `json:"stopped_as,omitempty"`
+	HasReport bool   `json:"has_report,omitempty"`
 
 	Submitted time.Time `json:"submitted,omitzero"`
 	Ended     time.Time `json:"ended,omitzero"`
@@ -79,6 +81,8 @@ type Job struct {
 	// cover this many of its first shards, and may yet change.
 	ProvisionalShards uint64         `json:"provisional_shards,omitempty"`
 	Outputs           reduce.Outputs `json:"outputs,omitempty"`
+	// Columns comes with Outputs, and names the columns of some.
+	Columns map[string][]string `json:"columns,omitempty"`
 }
 
 // A Dispute says that a block of a sealed job gave another answer when it was run again.
@@ -116,6 +120,8 @@ func (j Job) Progress() uint64 {
 // Err says why a failed or cancelled job has no result. It is nil for any other.
 func (j Job) Err() error {
 	switch {
+	case j.StoppedAs != "":
+		return fmt.Errorf("job %s was stopped early: its first shards are job %s", j.ID, j.StoppedAs)
 	case j.State == Cancelled:
 		return fmt.Errorf("job %s was cancelled", j.ID)
 	case j.State != Failed:
@@ -180,6 +186,12 @@ type Change struct {
 	// Share and Unshare name analysts who may read the job. Only its own may change it.
 	Share   []string `json:"share,omitempty"`
 	Unshare []string `json:"unshare,omitempty"`
+}
+
+// A Stop cuts a job short.
+type Stop struct {
+	// Shards is how many first shards to keep. Those that are not done yet are run. Zero keeps as many as are all done.
+	Shards uint64 `json:"shards,omitempty"`
 }
 
 // An Estimate is a forecast for a job that has not been submitted.

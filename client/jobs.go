@@ -87,6 +87,12 @@ func (c *Client) Cancel(ctx context.Context, id string) (Job, error) {
 	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/cancel"})
 }
 
+// Stop cancels a job, and returns a new one of only its first shards, which takes over their
+// work. That has the result of the shorter job submitted whole. A retry returns the same job.
+func (c *Client) Stop(ctx context.Context, id string, stop Stop) (Job, error) {
+	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/stop", body: stop})
+}
+
 // Seal raises a screening job to standard assurance, and buys only the missing votes.
 func (c *Client) Seal(ctx context.Context, id string) (Job, error) {
 	return c.job(ctx, request{method: http.MethodPost, path: jobPath(id) + "/seal"})

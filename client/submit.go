@@ -47,6 +47,8 @@ type Output struct {
 	Length uint32           `json:"length"`
 	Reduce contract.Reducer `json:"reduce"`
 	Keep   uint32           `json:"keep,omitempty"`
+	// Columns names them, outside the contract.
+	Columns []string `json:"columns,omitempty"`
 }
 
 // Scalar is a text. In JSON it may also be an integer, which stands for its decimal text.
@@ -70,6 +72,8 @@ type SubmitOptions struct {
 	Priority int32    `json:"priority,omitempty"`
 	// MaxBlock is the most shards that a worker gets in one block. Zero leaves it to the pool.
 	MaxBlock uint64 `json:"max_block,omitempty"`
+	// Abreast runs the job level with the analyst's other such jobs of its size, and not after them.
+	Abreast bool `json:"abreast,omitempty"`
 	// OnUpload, if not nil, hears how many bytes of the missing files have been sent, or were there already.
 	OnUpload func(sent, total uint64) `json:"-"`
 }
@@ -136,7 +140,7 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) Submission {
 		}
 	}
 	for _, o := range terms.Outputs {
-		s.Outputs[o.Name] = Output{Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep}
+		s.Outputs[o.Name] = Output{Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep, Columns: file.Columns[o.Name]}
 	}
 	return s
 }

@@ -31,7 +31,8 @@ type Runner struct {
 	// Progress, if set, is told how many shards of the current call have run. Calls do not overlap.
 	Progress func(shards uint64)
 
-	spent sync.Pool // of *sandbox.Result, which have been folded
+	spent    sync.Pool // of *sandbox.Result, which have been folded
+	sameness sameness
 }
 
 // Load compiles an admitted kernel, unless this user's cache has its code. The caller closes the runner.
@@ -103,6 +104,7 @@ func (r *Runner) addShard(ctx context.Context, folder *reduce.Folder) error {
 	if *last = result; err != nil {
 		return err
 	}
+	r.sameness.note(result.Outputs)
 	err = folder.AddShard(result.Outputs)
 	if err != nil && !errors.Is(err, reduce.ErrOverflow) {
 		return &Failure{shard, err.Error(), result.Log}

@@ -50,16 +50,19 @@ type Spec struct {
 	WholeInputs bool
 	// Outputs may come in any order.
 	Outputs []contract.Output
+	// Columns names the columns of some outputs.
+	Columns map[string][]string
 }
 
 // Job is all that is needed to run or submit a job.
 type Job struct {
-	// These five are no part of the contract.
+	// These six are no part of the contract.
 	Name      string
 	Assurance string
 	Timeout   time.Duration
 	Group     string // keeps the job to a named group of machines
 	Vouched   bool   // asks for a vouched machine's vote on every block
+	Columns   map[string][]string
 
 	Contract            *contract.Contract
 	Submitted, Admitted []byte
@@ -76,13 +79,15 @@ func New(spec Spec) (*Job, error) {
 		Timeout:    cmp.Or(spec.Timeout, DefaultTimeout),
 		Group:      spec.Group,
 		Vouched:    spec.Vouched,
+		Columns:    spec.Columns,
 		Submitted:  spec.Kernel,
 		InputPaths: spec.InputPaths,
 		Contract:   spec.Outline(),
 	}
 	// The outline is checked first, since hashing and admission can take seconds.
 	describeInputs := func() error { return job.describeInputs(spec) }
-	for _, step := range []func() error{job.checkLabels, job.Contract.Validate, describeInputs, job.admit, job.Contract.Validate} {
+	checkColumns := func() error { return CheckColumns(job.Contract, job.Columns) }
+	for _, step := range []func() error{job.checkLabels, job.Contract.Validate, checkColumns, describeInputs, job.admit, job.Contract.Validate} {
 		if err := step(); err != nil {
 			return nil, err
 		}

@@ -176,8 +176,9 @@ func TestAnInputThatChangesIsNoticed(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(sample))
+	f.Add([]byte(sample + "\n[[sweep]]\nrate = [1, 0.5, \"a\"]\nwall = true\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		spec, _, err := parse(text, ".")
+		spec, err := parseFile(text, "job.toml")
 		if err == nil {
 			err = spec.Outline().Validate()
 		}

@@ -20,42 +20,61 @@ const maxFileBytes = 512 << 10
 
 // Load reads a job file, and checks it as [New] does.
 func Load(path string) (*Job, error) {
+	return loadWith(path, func(text []byte) (*Job, error) { return load(text, path) })
+}
+
+func loadWith[T any](path string, load func(text []byte) (T, error)) (loaded T, err error) {
 	text, err := readFile(path, maxFileBytes)
 	if err != nil {
-		return nil, fmt.Errorf("job file: %w", err)
+		return loaded, fmt.Errorf("job file: %w", err)
 	}
-	job, err := load(text, path)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if loaded, err = load(text); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
 	}
-	return job, nil
+	return loaded, err
 }
 
 func load(text []byte, path string) (*Job, error) {
-	spec, kernelPath, err := parse(text, filepath.Dir(path))
+	file, err := parseFile(text, path)
 	if err != nil {
 		return nil, err
 	}
-	spec.Name = cmp.Or(spec.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
-	if spec.Kernel, err = readFile(kernelPath, contract.MaxKernelBytes); err != nil {
-		return nil, fmt.Errorf("kernel: %w", err)
+	if len(file.sweep) > 0 {
+		return nil, ErrSweep
 	}
-	return New(spec)
+	return file.job(filepath.Dir(path))
 }
 
-// parse reads no other file. Relative paths start from dir.
-func parse(text []byte, dir string) (spec Spec, kernelPath string, err error) {
+// A file is a job file as it was written. Its kernel's and inputs' paths may still be relative.
+type file struct {
+	Spec
+	kernelPath string
+	sweep      []map[string]string
+}
+
+func (f file) job(dir string) (job *Job, err error) {
+	if f.Kernel, err = readFile(resolve(dir, f.kernelPath), contract.MaxKernelBytes); err != nil {
+		return nil, fmt.Errorf("kernel: %w", err)
+	}
+	for name, path := range f.InputPaths {
+		f.InputPaths[name] = resolve(dir, path)
+	}
+	return New(f.Spec)
+}
+
+// parseFile reads no other file.
+func parseFile(text []byte, path string) (f file, err error) {
 	values, err := decodeTOML(text)
 	if err != nil {
-		return Spec{}, "", err
+		return f, err
 	}
 	top := table{values: values, err: &err}
-	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs")
+	top.allow("name", "kernel", "args", "seed", "shards", "assurance", "timeout", "group", "vouched", "inputs", "whole_inputs", "limits", "outputs", "sweep")
 	top.require("kernel", "seed", "shards", "outputs")
 	limits := top.table("limits")
 	limits.allow("memory")
-	spec = Spec{
-		Name:        top.text("name"),
+	f.Spec = Spec{
+		Name:        cmp.Or(top.text("name"), strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))),
 		Assurance:   top.text("assurance"),
 		Timeout:     readTimeout(top),
 		Group:       top.text("group"),
@@ -65,11 +84,11 @@ func parse(text []byte, dir string) (spec Spec, kernelPath string, err error) {
 		Shards:      top.count("shards", contract.MaxShards),
 		MemoryBytes: readMemory(limits),
 		WholeInputs: top.flag("whole_inputs"),
-		Outputs:     readOutputs(top.table("outputs")),
 	}
-	spec.InputPaths, spec.InputResults = readInputs(top.table("inputs"), dir)
-	kernelPath = resolve(dir, top.text("kernel"))
-	return spec, kernelPath, err
+	f.Outputs, f.Columns = readOutputs(top.table("outputs"))
+	f.InputPaths, f.InputResults = readInputs(top.table("inputs"), filepath.Dir(path))
+	f.kernelPath, f.sweep = top.text("kernel"), readSweep(top)
+	return f, err
 }
 
 func decodeTOML(text []byte) (values map[string]any, err error) {
@@ -146,15 +165,19 @@ func readInputs(t table, dir string) (paths map[string]string, results map[strin
 		} else if isTable {
 			t.refuse(name, `a path (put a name with a dot in quotes: "terrain.asc" = …)`)
 		}
-		paths[name] = resolve(dir, t.text(name))
+		paths[name] = t.text(name)
 	}
 	return paths, results
 }
 
-func readOutputs(t table) (outputs []contract.Output) {
+func readOutputs(t table) (outputs []contract.Output, columns map[string][]string) {
+	columns = map[string][]string{}
 	for _, name := range t.keys() {
 		o := t.table(name)
-		o.allow("type", "length", "reduce", "keep")
+		o.allow("type", "length", "reduce", "keep", "columns")
+		if names := o.texts("columns"); len(names) > 0 {
+			columns[name] = names
+		}
 		o.require("type", "length", "reduce")
 		outputs = append(outputs, contract.Output{
 			Name:   name,
@@ -164,5 +187,5 @@ func readOutputs(t table) (outputs []contract.Output) {
 			Keep:   uint32(o.count("keep", contract.MaxOutputValues)),
 		})
 	}
-	return outputs
+	return outputs, columns
 }

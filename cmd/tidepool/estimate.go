@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -19,7 +20,7 @@ func newEstimateCommand() *cobra.Command {
 	var shardTime time.Duration
 	cmd := poolCommand("estimate JOB.toml", "Forecast a job's time and cost, from a few shards run here", "tidepool estimate job.toml",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			file, err := jobfile.Load(args[0])
+			file, jobs, err := loadFirstVariant(args[0])
 			if err != nil {
 				return err
 			}
@@ -32,15 +33,30 @@ func newEstimateCommand() *cobra.Command {
 				if err := cmp.Or(err, tried.checkConcats(file.Contract)); err != nil {
 					return err
 				}
+				if tried.allSame {
+					warnOfSameness(cmd, fmt.Sprint(tried.shards, " shards that were tried"))
+				}
 				shardTime = tried.took / time.Duration(tried.shards)
 			}
 			return show(cmd, writeEstimate)(pool.Estimate(cmd.Context(), client.EstimateRequest{
-				Shards: file.Contract.Shards, ShardSeconds: shardTime.Seconds(), Assurance: file.Assurance, Group: file.Group,
-				ResultBytes: reduce.MaxKeptBytes(file.Contract),
+				Shards: jobs * file.Contract.Shards, ShardSeconds: shardTime.Seconds(), Assurance: file.Assurance, Group: file.Group,
+				ResultBytes: jobs * reduce.MaxKeptBytes(file.Contract),
 			}))
 		})
 	cmd.Flags().DurationVar(&shardTime, "shard-time", 0, "take this for a shard's time, and run none")
 	return cmd
+}
+
+// loadFirstVariant lets one job stand for all of a sweep's.
+func loadFirstVariant(path string) (file *jobfile.Job, jobs uint64, err error) {
+	if file, err = jobfile.Load(path); !errors.Is(err, jobfile.ErrSweep) {
+		return file, 1, err
+	}
+	variants, err := jobfile.LoadSweep(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	return variants[0].Job, uint64(len(variants)), nil
 }
 
 func writeEstimate(w io.Writer, e client.Estimate) {

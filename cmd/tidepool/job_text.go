@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sheet"
 )
 
 // A job as text fits one screen. All of it is in --json.
@@ -61,6 +62,7 @@ func writeJob(w io.Writer, job client.Job) {
 	writeField(w, "shared with", strings.Join(job.SharedWith, ", "))
 	writeField(w, "group", job.Group)
 	writeField(w, "extends", job.Extends)
+	writeField(w, "stopped as", job.StoppedAs)
 	if job.Priority != 0 {
 		writeField(w, "priority", fmt.Sprint(job.Priority))
 	}
@@ -72,7 +74,7 @@ func writeJob(w io.Writer, job client.Job) {
 		writeField(w, "provisional", fmt.Sprintf("these outputs cover only the first %s shards, and may change", count(job.ProvisionalShards)))
 	}
 	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {
-		writeTable(w, name, job.Outputs[name])
+		writeOutput(w, name, job.Outputs[name], job.Columns[name])
 	}
 	if log := strings.TrimRight(job.Log, "\n"); log != "" {
 		lines := strings.Split(cli.Lines(log), "\n")
@@ -94,8 +96,25 @@ func describeState(job client.Job) string {
 	return string(job.State)
 }
 
-func writeTable(w io.Writer, name string, table reduce.Table) {
+// writeOutput shows means and histograms as what they stand for.
+func writeOutput(w io.Writer, name string, table reduce.Table, columns []string) {
+	const shownMeans = 10
+	if h := sheet.ReadHistogram(name, table); h != nil {
+		fmt.Fprintf(w, "\n%s (%s values)\n", cli.Line(name), count(uint64(h.Total)))
+		writeSheet(w, h.Quantiles(sheet.DefaultQuantiles), len(sheet.DefaultQuantiles), shownColumns)
+	} else if sheet.Means(name, table) != nil {
+		fmt.Fprintf(w, "\n%s\n", cli.Line(name))
+		writeSheet(w, sheet.Of(name, table, columns), shownMeans, shownColumns)
+	} else {
+		writeTable(w, name, table, columns...)
+	}
+}
+
+func writeTable(w io.Writer, name string, table reduce.Table, columns ...string) {
 	fmt.Fprintf(w, "\n%s (%d × %d)\n", cli.Line(name), table.Rows(), table.Length())
+	if len(columns) > 0 {
+		writeSheet(w, sheet.Sheet{Header: columns}, 0, shownColumns)
+	}
 	for row := range min(table.Rows(), shownRows) {
 		for column := range min(table.Length(), shownColumns) {
 			fmt.Fprint(w, "  ", table.Text(row, column))

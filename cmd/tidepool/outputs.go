@@ -2,47 +2,106 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
+type outputsCommand struct {
+	path, folder, name, columnsPath string
+	quantiles                       quantilesFlag
+	pin                             poolKeyFlag
+}
+
 func newOutputsCommand() *cobra.Command {
-	var path, name string
-	cmd := poolCommand("outputs JOB", "Show or save a job's outputs, which are provisional while it runs",
-		"tidepool outputs 5f0c2a9be1d4773a -o losses.csv --name building_loss",
-		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			format := strings.ToLower(filepath.Ext(path))
-			if path != "" && format != ".csv" && format != ".json" {
-				return fmt.Errorf("%s must end in .csv or .json", path)
-			}
-			job, err := pool.Outputs(cmd.Context(), args[0])
-			if err == nil && name != "" {
-				err = job.KeepOutput(name)
-			}
-			switch {
-			case err != nil:
-				return err
-			case path == "":
-				return printJob(cmd, job)
-			case job.Outputs == nil:
-				return job.NoOutputs()
-			case job.State == client.Screened:
-				cmd.PrintErrln("warning: these outputs are screened, not sealed")
-			case job.State != client.Sealed:
-				cmd.PrintErrf("warning: these outputs are provisional, and cover the first %s shards\n", count(job.ProvisionalShards))
-			}
-			if format == ".csv" {
-				return saveJob(cmd, job, path, job.WriteCSV)
-			}
-			return saveJob(cmd, job, path, func(w io.Writer) error { return json.NewEncoder(w).Encode(job) })
-		})
-	cmd.Flags().StringVarP(&path, "output", "o", "", "write this .csv or .json file")
-	cmd.Flags().StringVar(&name, "name", "", "only this output")
+	var o outputsCommand
+	cmd := &cobra.Command{
+		Use:   "outputs JOB|EXPORT",
+		Short: "Show or save the outputs of a job, which are provisional while it runs, or of an export",
+		Example: `  tidepool outputs 5f0c2a9be1d4773a --tables results
+  tidepool outputs study.zip -o losses.csv --name building_loss`,
+		Args: cobra.ExactArgs(1),
+		RunE: o.run,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.folder, "tables", "", "write each output as a table, NAME.csv, into this `folder`")
+	flags.StringVarP(&o.path, "output", "o", "", "write this .json `file`, or .csv with a line for each value")
+	flags.StringVar(&o.name, "name", "", "only this output")
+	flags.StringVar(&o.columnsPath, "columns", "", "name an export's columns as this job `file` does")
+	o.quantiles.register(cmd)
+	o.pin.register(cmd)
+	cmd.MarkFlagsMutuallyExclusive("tables", "output")
 	return cmd
+}
+
+func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
+	format := strings.ToLower(filepath.Ext(o.path))
+	if o.path != "" && format != ".csv" && format != ".json" {
+		return fmt.Errorf("%s must end in .csv or .json", o.path)
+	}
+	job, err := o.read(cmd, args[0])
+	if err == nil && o.name != "" {
+		err = job.KeepOutput(o.name)
+	}
+	switch {
+	case err != nil:
+		return err
+	case o.path == "" && o.folder == "":
+		return printJob(cmd, job)
+	case job.Outputs == nil:
+		return job.NoOutputs()
+	case job.State == client.Screened:
+		cmd.PrintErrln("warning: these outputs are screened, not sealed")
+	case !job.State.Ended():
+		cmd.PrintErrf("warning: these outputs are provisional, and cover the first %s shards\n", count(job.ProvisionalShards))
+	}
+	switch {
+	case o.folder != "":
+		return saveTables(cmd, job, o.folder, o.quantiles.shares)
+	case format == ".csv":
+		return saveJob(cmd, job, o.path, job.WriteCSV)
+	}
+	return saveJob(cmd, job, o.path, func(w io.Writer) error { return json.NewEncoder(w).Encode(job) })
+}
+
+func (o *outputsCommand) read(cmd *cobra.Command, word string) (client.Job, error) {
+	if info, err := os.Stat(word); strings.ContainsAny(word, `./\`) || err == nil && !info.IsDir() {
+		return o.readExport(cmd, word)
+	}
+	if o.columnsPath != "" || cmd.Flags().Changed("pool-key") || cmd.Flags().Changed("pool-keys") {
+		return client.Job{}, errors.New("--columns, --pool-key and --pool-keys are for an export")
+	}
+	pool, err := connect()
+	if err != nil {
+		return client.Job{}, err
+	}
+	defer pool.Close()
+	return pool.Outputs(cmd.Context(), word)
+}
+
+func (o *outputsCommand) readExport(cmd *cobra.Command, path string) (job client.Job, err error) {
+	export, err := o.pin.open(path)
+	if err != nil {
+		return job, err
+	}
+	defer export.Close()
+	job = client.Computed(export.Seal.Name, export.Contract, export.Root)
+	if job.ID, job.Runs = export.Seal.Job, 0; export.Seal.PoolKey == nil {
+		job.State = unsignedState
+	}
+	if o.columnsPath != "" {
+		if job.Columns, err = jobfile.LoadColumns(o.columnsPath, export.Contract); err != nil {
+			return job, err
+		}
+	}
+	cmd.PrintErrln("these outputs are as the export has them: `tidepool replay` computes them again")
+	return job, nil
 }

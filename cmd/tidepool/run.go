@@ -36,7 +36,9 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return printFailure(cmd, job.Name, job.Contract, err)
 			}
-			return printJob(cmd, client.Computed(job.Name, job.Contract, root))
+			result := client.Computed(job.Name, job.Contract, root)
+			result.Columns = job.Columns
+			return printJob(cmd, result)
 		},
 	}
 	local.register(cmd)
@@ -50,6 +52,11 @@ func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportP
 		return nil, err
 	}
 	defer runner.Close()
+	defer func() {
+		if err == nil && runner.AllSame() {
+			warnOfSameness(cmd, "shards")
+		}
+	}()
 	defer showProgress(cmd, runner, 0, job.Contract.Shards).Close()
 	if exportPath == "" {
 		return runner.Job(cmd.Context())
@@ -83,7 +90,14 @@ func runAndExport(ctx context.Context, w io.Writer, runner *compute.Runner, job 
 
 // printFailure prints a failed job if err is the job's own fault, and otherwise returns err.
 func printFailure(cmd *cobra.Command, name string, c *contract.Contract, err error) error {
-	job := client.Job{ID: client.LocalID, Name: name, State: client.Failed, Shards: c.Shards, ContractHash: c.Hash()}
+	if job, ownFault := failedJob(name, c, err); ownFault {
+		return printJob(cmd, job)
+	}
+	return err
+}
+
+func failedJob(name string, c *contract.Contract, err error) (job client.Job, ownFault bool) {
+	job = client.Job{ID: client.LocalID, Name: name, State: client.Failed, Shards: c.Shards, ContractHash: c.Hash()}
 	if failure, ok := errors.AsType[*compute.Failure](err); ok {
 		job.FailedShard, job.Failure, job.Log = &failure.Shard, failure.Reason, string(failure.Log)
 	} else if timeout, ok := errors.AsType[*compute.Timeout](err); ok {
@@ -91,10 +105,14 @@ func printFailure(cmd *cobra.Command, name string, c *contract.Contract, err err
 	} else if errors.Is(err, reduce.ErrOverflow) {
 		job.Failure = err.Error()
 	} else {
-		return err
+		return client.Job{}, false
 	}
 	if job.FailedShard != nil {
 		job.Accepted, job.Screened, job.Runs = *job.FailedShard, *job.FailedShard, *job.FailedShard+1
 	}
-	return printJob(cmd, job)
+	return job, true
+}
+
+func warnOfSameness(cmd *cobra.Command, shards string) {
+	cmd.PrintErrf("warning: all %s gave the same output. If they should differ, seed the kernel from TIDEPOOL_SEED: the clock, as in srand(time(0)), is the same in every shard\n", shards)
 }

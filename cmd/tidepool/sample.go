@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -16,7 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-// A sample ends at whichever comes first, but has at least one shard.
+// A sample ends at whichever comes first, but has at least two shards, to compare.
 const (
 	sampleTime   = 3 * time.Second
 	sampleShards = 200
@@ -28,6 +29,8 @@ type sample struct {
 	took   time.Duration
 	// fewestRows is the least that any of them wrote to each output.
 	fewestRows map[string]int
+	// allSame says that they were several, and wrote the same.
+	allSame bool
 }
 
 // takeSample returns what it has so far with any error.
@@ -38,10 +41,18 @@ func takeSample(ctx context.Context, file *jobfile.Job, patience time.Duration) 
 	}
 	defer runner.Close()
 	s.fewestRows = map[string]int{}
-	for began := time.Now(); s.shards < sampleShards && s.took < patience; s.shards, s.took = s.shards+1, time.Since(began) {
-		leaf, err := compute.Shard(ctx, runner.Program, file.Contract, rand.N(file.Contract.Shards), file.Timeout)
+	shard := rand.N(file.Contract.Shards)
+	var first []byte
+	for began := time.Now(); s.shards < 2 || s.shards < sampleShards && s.took < patience; s.shards, s.took = s.shards+1, time.Since(began) {
+		shard = (shard + 1 + rand.N(max(file.Contract.Shards-1, 1))) % file.Contract.Shards // never the one before
+		leaf, err := compute.Shard(ctx, runner.Program, file.Contract, shard, file.Timeout)
 		if err != nil {
 			return s, err
+		}
+		if s.shards == 0 {
+			first = leaf.Encode()
+		} else if s.shards == 1 || s.allSame {
+			s.allSame = file.Contract.Shards > 1 && bytes.Equal(leaf.Encode(), first)
 		}
 		for name, table := range leaf.Outputs() {
 			if s.shards == 0 || table.Rows() < s.fewestRows[name] {

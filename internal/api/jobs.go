@@ -117,6 +117,9 @@ func (s *server) viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
 	if j.Order().Extends != 0 {
 		job.Extends = ledger.JobName(j.Order().Extends)
 	}
+	if j.StoppedAs() != 0 {
+		job.StoppedAs = ledger.JobName(j.StoppedAs())
+	}
 	job.Dispute = viewDispute(j)
 	return job
 }

@@ -28,7 +28,7 @@ func (s *server) jobWithOutputs(c *call) (client.Job, error) {
 		case valueErr != nil:
 			return client.Job{}, valueErr
 		case value != nil:
-			job.view.Outputs, job.view.ProvisionalShards = value.Outputs(), provisional
+			job.view.Outputs, job.view.Columns, job.view.ProvisionalShards = value.Outputs(), viewColumns(job.record.Settings), provisional
 		}
 		return s.withReceipt(job), nil
 	}

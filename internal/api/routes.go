@@ -36,6 +36,7 @@ var routes = []route{
 	{http.MethodPatch, "/jobs/{job}", analysts | page, (*server).changeJob},
 	{http.MethodDelete, "/jobs/{job}", analysts, (*server).deleteJob},
 	{http.MethodPost, "/jobs/{job}/cancel", analysts | page, (*server).cancelJob},
+	{http.MethodPost, "/jobs/{job}/stop", analysts, (*server).stopJob},
 	{http.MethodPost, "/jobs/{job}/seal", analysts, (*server).sealJob},
 	{http.MethodPost, "/jobs/{job}/extend", analysts | page, (*server).extendJob},
 	{http.MethodGet, "/jobs/{job}/contract", analysts, (*server).getContract},

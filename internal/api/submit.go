@@ -37,6 +37,9 @@ func (s *server) submitJob(c *call) (any, error) {
 	if err := checkSettings(settings); err != nil {
 		return nil, err
 	}
+	if settings.Columns, err = columnsFor(submission, terms); err != nil {
+		return nil, err
+	}
 	if terms.Version() > 1 {
 		if err := s.checkTakesChunks(); err != nil {
 			return nil, err
@@ -97,7 +100,7 @@ func orderFor(submission client.Submission) (*schema.Order, error) {
 	return &schema.Order{
 		Key: submission.Key, SubmittedKernel: submission.Kernel[:], Assurance: assurance,
 		TimeoutMs: uint64(max(timeout.Milliseconds(), 1)),
-		Group:     submission.Group, Vouched: submission.Vouched, MaxBlock: submission.MaxBlock,
+		Group:     submission.Group, Vouched: submission.Vouched, MaxBlock: submission.MaxBlock, Abreast: submission.Abreast,
 	}, checkText("group", submission.Group)
 }
 
@@ -166,7 +169,7 @@ func (s *server) extendJob(c *call) (any, error) {
 	}
 	terms, order := *parent.contract, parent.record.Order
 	terms.Shards, order.Key, order.Extends = extension.Shards, extension.Key, parent.id
-	return s.submit(c, &terms, order, &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority})
+	return s.submit(c, &terms, order, &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority, Columns: parent.record.Settings.Columns})
 }
 
 func earlierExtension(l *ledger.Ledger, c *call, extension client.Extension) (id uint64) {

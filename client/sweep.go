@@ -1,0 +1,146 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// A pool knows a sweep only as ordinary jobs with labels: sweep:ID, variant:3/50, and NAME=VALUE for each parameter.
+const (
+	sweepLabel   = "sweep:"
+	variantLabel = "variant:%d/%d"
+)
+
+// A Variant is one job of a sweep.
+type Variant struct {
+	// Number counts from 1, in the order of the sweep's file.
+	Number     int               `json:"variant"`
+	Parameters map[string]string `json:"parameters"`
+	Job
+
+	// stopped says that the job has taken the place of a longer one.
+	stopped bool
+}
+
+var sweepPattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}$`)
+
+// SubmitSweep submits each variant, to run level with the others. A second call with the same id makes only the jobs that are missing.
+func (c *Client) SubmitSweep(ctx context.Context, id string, variants []jobfile.Variant, options SubmitOptions) (submitted []Variant, err error) {
+	if !sweepPattern.MatchString(id) {
+		return nil, errors.New("a sweep's id is up to 64 letters, digits, _, . and -, and starts with neither of the last two")
+	}
+	options.Abreast = true
+	for i, v := range variants {
+		options.Key = fmt.Sprintf("%s%s:%d", sweepLabel, id, i+1)
+		own := options
+		own.Labels = slices.Concat(options.Labels, []string{sweepLabel + id, fmt.Sprintf(variantLabel, i+1, len(variants))}, jobfile.Assignments(v.Parameters))
+		job, err := c.Submit(ctx, v.Job, own)
+		if err != nil {
+			return submitted, err
+		}
+		submitted = append(submitted, Variant{Number: i + 1, Parameters: v.Parameters, Job: job})
+	}
+	return submitted, nil
+}
+
+// Sweep returns the newest job of each variant, in order and without outputs, and how many variants the sweep should have.
+func (c *Client) Sweep(ctx context.Context, id string) (variants []Variant, total int, err error) {
+	jobs, err := c.sweepJobs(ctx, id)
+	if err != nil {
+		return nil, 0, err
+	}
+	newest := map[int]Variant{}
+	for _, job := range slices.Backward(jobs) {
+		v := Variant{Parameters: map[string]string{}, Job: job}
+		for _, label := range job.Labels {
+			if name, value, ok := strings.Cut(label, "="); ok {
+				v.Parameters[name] = value
+			} else {
+				_, _ = fmt.Sscanf(label, variantLabel, &v.Number, &total) // other labels do not match
+			}
+		}
+		if v.Number > 0 {
+			_, v.stopped = newest[v.Number]
+			newest[v.Number] = v
+		}
+	}
+	if len(newest) == 0 {
+		return nil, 0, fmt.Errorf("there is no sweep %.80q: `tidepool job list` shows each sweep's id after %q", id, sweepLabel)
+	}
+	return slices.SortedFunc(maps.Values(newest), func(a, b Variant) int { return cmp.Compare(a.Number, b.Number) }), total, nil
+}
+
+// sweepJobs returns one analyst's jobs, since anybody can share a job that has the sweep's label.
+func (c *Client) sweepJobs(ctx context.Context, id string) ([]Job, error) {
+	me, err := c.Me(ctx)
+	if err != nil {
+		return nil, err
+	}
+	byAnalyst := map[string][]Job{}
+	for filter := (JobFilter{Label: sweepLabel + id, Limit: jobfile.MaxVariants}); ; {
+		page, err := c.Jobs(ctx, filter)
+		if err != nil {
+			return nil, err
+		}
+		for _, job := range page.Jobs {
+			byAnalyst[job.Analyst] = append(byAnalyst[job.Analyst], job)
+		}
+		if filter.After = page.Next; page.Next == "" {
+			break
+		}
+	}
+	names := slices.Sorted(maps.Keys(byAnalyst))
+	switch {
+	case len(names) == 1:
+		return byAnalyst[names[0]], nil
+	case len(names) > 1 && byAnalyst[me.Name] == nil:
+		return nil, fmt.Errorf("%s have each shared a sweep %.80q with you: ask all but one to unshare theirs", strings.Join(names, " and "), id)
+	}
+	return byAnalyst[me.Name], nil
+}
+
+// StopSweep cuts every variant that has not failed or been cancelled to the same first shards. If shards
+// is zero, that is as many as the slowest has done. After an error, a second call finishes the work.
+func (c *Client) StopSweep(ctx context.Context, id string, shards uint64) (variants []Variant, kept uint64, err error) {
+	variants, _, err = c.Sweep(ctx, id)
+	if err != nil {
+		return nil, 0, err
+	}
+	live := slices.DeleteFunc(slices.Clone(variants), func(v Variant) bool { return v.Err() != nil && !v.WorkKept })
+	if len(live) == 0 {
+		return nil, 0, fmt.Errorf("every variant of sweep %s has failed or been cancelled", id)
+	}
+	if shards = cmp.Or(shards, commonShards(live)); shards == 0 {
+		return nil, 0, fmt.Errorf("a variant of sweep %s has not finished any shard: wait, or name a number of shards", id)
+	}
+	for _, v := range live {
+		if v.Shards == shards && v.State != Paused {
+			continue
+		}
+		at := slices.IndexFunc(variants, func(other Variant) bool { return other.Number == v.Number })
+		if variants[at].Job, err = c.Stop(ctx, v.ID, Stop{Shards: shards}); err != nil {
+			return nil, 0, fmt.Errorf("variant %d: %w", v.Number, err)
+		}
+	}
+	return variants, shards, nil
+}
+
+// commonShards keeps to the choice of an earlier stop, if some variants have had it.
+func commonShards(variants []Variant) uint64 {
+	shortest, longest, done := variants[0].Shards, variants[0].Shards, variants[0].Progress()
+	for _, v := range variants {
+		shortest, longest, done = min(shortest, v.Shards), max(longest, v.Shards), min(done, v.Progress())
+	}
+	if shortest < longest || variants[0].stopped {
+		return shortest
+	}
+	return done
+}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+func newSweepCommand() *cobra.Command {
+	return parentCommand("sweep", "Run variants of a job on the same random numbers, and compare them",
+		newSweepRunCommand(), newSweepSubmitCommand(), newSweepTableCommand(), newSweepStopCommand(), newSweepCancelCommand())
+}
+
+// A sweepJobs is what a command that changes a sweep prints.
+type sweepJobs struct {
+	ID       string           `json:"sweep"`
+	Variants []client.Variant `json:"variants"`
+}
+
+func newSweepSubmitCommand() *cobra.Command {
+	var options client.SubmitOptions
+	var id string
+	cmd := poolCommand("submit SWEEP.toml", "Give all variants to the pool", "tidepool sweep submit sweep.toml --id levees",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			files, err := jobfile.LoadSweep(args[0])
+			if err == nil {
+				err = tryConcats(cmd.Context(), files[0].Job)
+			}
+			if err != nil {
+				return err
+			}
+			id = cmp.Or(id, strings.ToLower(rand.Text()[:12]))
+			variants, err := pool.SubmitSweep(cmd.Context(), id, files, options)
+			if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
+				err = errors.New("contact with the pool was lost") // its own text names one variant's key
+			} else if err != nil && len(variants) == 0 {
+				return err
+			}
+			if err != nil {
+				return fmt.Errorf("%d of %d variants are submitted, and the same command with --id %s makes only the rest: %w", len(variants), len(files), id, err)
+			}
+			return cli.Print(cmd, sweepJobs{id, variants}, func(w io.Writer) {
+				writeField(w, "sweep", id)
+				writeField(w, "variants", fmt.Sprintf("%d of %s shards each", len(variants), count(variants[0].Shards)))
+				writeField(w, "next", "tidepool sweep table "+id+" --wait")
+			})
+		})
+	flags := cmd.Flags()
+	flags.StringVar(&id, "id", "", "what to call it; submissions with one id make one sweep (default: random)")
+	flags.StringArrayVar(&options.Labels, "label", nil, "a label for each variant's job (repeatable)")
+	flags.Int32Var(&options.Priority, "priority", 0, "of your own jobs, the highest runs first")
+	return cmd
+}
+
+func newSweepTableCommand() *cobra.Command {
+	var table sweepTable
+	var wait bool
+	cmd := poolCommand("table SWEEP", "Compare the variants, provisionally while they run", "tidepool sweep table levees --wait -o levees.csv",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			variants, total, err := pool.Sweep(cmd.Context(), args[0])
+			if err == nil && wait {
+				variants, err = waitForSweep(cmd, pool, variants)
+			}
+			if err != nil {
+				return err
+			}
+			if len(variants) < total {
+				cmd.PrintErrf("warning: the pool shows you only %d of this sweep's %d variants\n", len(variants), total)
+			}
+			terms, err := pool.Contract(cmd.Context(), variants[0].ID)
+			if err == nil {
+				err = table.check(terms)
+			}
+			for i := 0; i < len(variants) && err == nil && !wait; i++ {
+				variants[i].Job, err = pool.Outputs(cmd.Context(), variants[i].ID)
+			}
+			if err != nil {
+				return err
+			}
+			return table.print(cmd, args[0], terms, variants)
+		})
+	table.register(cmd)
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every variant has ended")
+	return cmd
+}
+
+// waitForSweep goes on with the shorter job of a variant that is stopped meanwhile.
+func waitForSweep(cmd *cobra.Command, pool *client.Client, variants []client.Variant) (_ []client.Variant, err error) {
+	bar := cli.NewProgress(cmd.ErrOrStderr(), "shards of the first unfinished variant")
+	defer bar.Close()
+	for i := range variants {
+		v := &variants[i]
+		for id := v.ID; id != ""; id = v.StoppedAs {
+			v.Job, err = pool.Wait(cmd.Context(), id, func(job client.Job) { bar.Set(job.Progress(), job.Shards, cli.Line(job.Waiting)) })
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return variants, nil
+}
+
+func newSweepStopCommand() *cobra.Command {
+	var shards uint64
+	cmd := poolCommand("stop SWEEP", "Cut every variant to the same first shards, and seal those", "tidepool sweep stop levees",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			variants, kept, err := pool.StopSweep(cmd.Context(), args[0], shards)
+			if err != nil {
+				return err
+			}
+			return cli.Print(cmd, sweepJobs{args[0], variants}, func(w io.Writer) {
+				writeField(w, "stopped", fmt.Sprintf("each variant keeps its first %s shards", count(kept)))
+				writeField(w, "next", "tidepool sweep table "+args[0]+" --wait")
+			})
+		})
+	cmd.Flags().Uint64Var(&shards, "shards", 0, "how many to keep (default: as many as the slowest variant has done)")
+	return cmd
+}
+
+func newSweepCancelCommand() *cobra.Command {
+	return poolCommand("cancel SWEEP", "Stop every unfinished variant for good", "tidepool sweep cancel levees",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			variants, _, err := pool.Sweep(cmd.Context(), args[0])
+			cancelled := 0
+			for i := 0; i < len(variants) && err == nil; i++ {
+				if v := &variants[i]; !v.State.Ended() || v.WorkKept {
+					v.Job, err = pool.Cancel(cmd.Context(), v.ID)
+					cancelled++
+				}
+			}
+			if err != nil {
+				return err
+			}
+			return cli.Print(cmd, sweepJobs{args[0], variants}, func(w io.Writer) { fmt.Fprintf(w, "cancelled %d of %d variants\n", cancelled, len(variants)) })
+		})
+}

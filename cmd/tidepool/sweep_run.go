@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+func newSweepRunCommand() *cobra.Command {
+	var local localFlags
+	var table sweepTable
+	var shards uint64
+	cmd := &cobra.Command{
+		Use:     "run SWEEP.toml",
+		Short:   "Compute all variants on this machine; Ctrl-C keeps what all have done",
+		Example: "  tidepool sweep run sweep.toml --shards 100 -o trial.csv",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			files, err := jobfile.LoadSweep(args[0])
+			if err != nil {
+				return err
+			}
+			terms := files[0].Contract
+			if err := table.check(terms); err != nil {
+				return err
+			}
+			if _, err := os.Stat(filepath.Dir(table.path)); err != nil {
+				return err // now, so that a bad path does not cost a whole run
+			}
+			if shards > terms.Shards {
+				return fmt.Errorf("the sweep has only %d shards", terms.Shards)
+			} else if shards == 0 {
+				shards = terms.Shards
+			}
+			variants, err := runSweep(cmd, &local, files, shards)
+			if err != nil {
+				return err
+			}
+			return table.print(cmd, client.LocalID, terms, variants)
+		},
+	}
+	local.register(cmd)
+	table.register(cmd)
+	cmd.Flags().Uint64Var(&shards, "shards", 0, "stop after so many first shards of each variant")
+	return cmd
+}
+
+// A localVariant is one variant as far as all have come.
+type localVariant struct {
+	jobfile.Variant
+	folder *reduce.Folder
+	failed *client.Job
+	varies bool
+}
+
+// runSweep gives each variant the same block in turn, so that it can stop after any round.
+// A round is at most a quarter of what came before it, once that fills the cores.
+func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, shards uint64) ([]client.Variant, error) {
+	variants := make([]*localVariant, len(files))
+	for i, file := range files {
+		variants[i] = &localVariant{Variant: file, folder: reduce.NewFolder(file.Contract, 0)}
+	}
+	bar := cli.NewProgress(cmd.ErrOrStderr(), "shards")
+	defer bar.Close()
+	each, done := uint64(len(files)), uint64(0)
+	for done < shards {
+		block := reduce.Largest(done, shards, uint8(bits.Len64(max(done/8, uint64(runtime.GOMAXPROCS(0))))))
+		err := runRound(cmd.Context(), local, variants, block, func(ran uint64) { bar.Set(done*each+ran, shards*each, "") })
+		if cmd.Context().Err() != nil && err != nil && done > 0 {
+			cmd.PrintErrf("stopped early: each variant keeps its first %s shards\n", count(done))
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		done = block.End()
+	}
+	results := make([]client.Variant, len(variants))
+	warned := false
+	for i, v := range variants {
+		job, err := v.result(done)
+		if err != nil {
+			return nil, err
+		}
+		if job.Err() == nil && done > 1 && !v.varies && !warned {
+			warned = true
+			warnOfSameness(cmd, fmt.Sprintf("shards of variant %d", i+1))
+		}
+		results[i] = client.Variant{Number: i + 1, Parameters: v.Parameters, Job: job}
+	}
+	return results, nil
+}
+
+// runRound adds the block to every variant, or after an error to none.
+func runRound(ctx context.Context, local *localFlags, variants []*localVariant, block reduce.Block, progress func(uint64)) error {
+	values, errs := make([]*reduce.Value, len(variants)), make([]error, len(variants))
+	for i, v := range variants {
+		if v.failed != nil {
+			continue
+		}
+		runner, err := local.loadJob(v.Job)
+		if err != nil {
+			return err
+		}
+		runner.Progress = func(ran uint64) { progress(uint64(i)*block.Size() + ran) }
+		errs[i] = runner.Blocks(ctx, []reduce.Block{block}, func(_ int, value *reduce.Value) error { values[i] = value; return nil })
+		v.varies = v.varies || block.Size() > 1 && !runner.AllSame()
+		runner.Close()
+		if _, ownFault := failedJob(v.Name, v.Contract, errs[i]); errs[i] != nil && !ownFault {
+			return errs[i]
+		}
+	}
+	for i, v := range variants {
+		if v.failed == nil && errs[i] == nil {
+			errs[i] = v.folder.Add(block, values[i])
+		}
+		if job, ownFault := failedJob(v.Name, v.Contract, errs[i]); ownFault {
+			v.failed = &job
+		} else if errs[i] != nil {
+			return errs[i]
+		}
+	}
+	return nil
+}
+
+func (v *localVariant) result(shards uint64) (client.Job, error) {
+	if v.failed != nil {
+		return *v.failed, nil
+	}
+	terms := *v.Contract
+	terms.Shards = shards
+	root, err := v.folder.Value()
+	if job, ownFault := failedJob(v.Name, &terms, err); ownFault {
+		return job, nil
+	} else if err != nil {
+		return job, err
+	}
+	job := client.Computed(v.Name, &terms, root)
+	job.Columns = v.Columns
+	return job, nil
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/sheet"
+)
+
+// quantilesFlag is the shares at which histograms are read.
+type quantilesFlag struct{ shares []float64 }
+
+func (f *quantilesFlag) register(cmd *cobra.Command) {
+	f.shares = sheet.DefaultQuantiles
+	cmd.Flags().Var(f, "quantiles", "those to read from each histogram")
+}
+
+func (f *quantilesFlag) Type() string { return "list" }
+
+func (f *quantilesFlag) String() string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(f.shares), "[]"), " ", ",")
+}
+
+func (f *quantilesFlag) Set(text string) error {
+	f.shares = nil
+	for item := range strings.SplitSeq(text, ",") {
+		share, err := strconv.ParseFloat(strings.TrimSpace(item), 64)
+		if err != nil || !(share > 0 && share < 1) {
+			return fmt.Errorf("%.40q is not a number between 0 and 1, as in 0.5,0.995", item)
+		}
+		f.shares = append(f.shares, share)
+	}
+	return nil
+}
+
+// saveTables writes a file for each output, and one more for each histogram's quantiles.
+func saveTables(cmd *cobra.Command, job client.Job, folder string, quantiles []float64) error {
+	var paths []string
+	var sheets []sheet.Sheet
+	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {
+		paths, sheets = append(paths, filepath.Join(folder, name+".csv")), append(sheets, sheet.Of(name, job.Outputs[name], job.Columns[name]))
+		if h := sheet.ReadHistogram(name, job.Outputs[name]); h != nil {
+			paths, sheets = append(paths, filepath.Join(folder, strings.TrimSuffix(name, "histogram")+"quantiles.csv")), append(sheets, h.Quantiles(quantiles))
+		}
+	}
+	for i, path := range paths {
+		if filepath.Dir(path) != filepath.Clean(folder) || slices.ContainsFunc(paths[:i], func(other string) bool { return strings.EqualFold(other, path) }) {
+			return fmt.Errorf("%q cannot be a table's own file: save one output at a time, with --name", path)
+		}
+	}
+	if err := os.MkdirAll(folder, 0o755); err != nil {
+		return err
+	}
+	for i, path := range paths {
+		if _, err := atomicfile.Stream(path, 0o644, sheets[i].WriteCSV); err != nil {
+			return err
+		}
+	}
+	if job.Dispute != nil {
+		warnOfDispute(cmd, job)
+	}
+	job.Outputs = nil
+	saved := struct {
+		client.Job
+		Files []string `json:"files"`
+	}{job, paths}
+	return cli.Print(cmd, saved, func(w io.Writer) {
+		for _, path := range paths {
+			fmt.Fprintln(w, "wrote", cli.Line(path))
+		}
+	})
+}
+
+// writeSheet writes a sheet's first rows and columns, aligned, and marks what it leaves out.
+func writeSheet(w io.Writer, s sheet.Sheet, rows, columns int) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, row := range append([][]string{s.Header}, s.Rows[:min(len(s.Rows), rows)]...) {
+		for _, cell := range row[:min(len(row), columns)] {
+			fmt.Fprint(table, "\t", cli.Line(cell))
+		}
+		if len(row) > columns {
+			fmt.Fprint(table, "\t…")
+		}
+		fmt.Fprintln(table)
+	}
+	table.Flush()
+	if len(s.Rows) > rows {
+		fmt.Fprintln(w, "  …")
+	}
+}
