@@ -25,6 +25,7 @@ func TestImportsPointOneWay(t *testing.T) {
 		"contract":             {},
 		"kernel":               {},
 		"client":               append([]string{"internal/pki"}, deciding...),
+		"sheet":                append([]string{"client"}, deciding...),
 		"models/flood":         append([]string{"client", "kernel"}, deciding...),
 		"internal/pool/quorum": {},
 		"internal/pool/draw":   {"reduce"},
@@ -75,7 +76,7 @@ func TestReplayNeedsNoNetwork(t *testing.T) {
 }
 
 func TestPublicPackagesExposeNoInternalTypes(t *testing.T) {
-	for _, pkg := range load(t, packages.NeedTypes, "./client", "./kernel") {
+	for _, pkg := range load(t, packages.NeedTypes, "./client", "./kernel", "./sheet") {
 		for _, name := range pkg.Types.Scope().Names() {
 			for _, object := range exposedBy(pkg.Types.Scope().Lookup(name)) {
 				if text := types.TypeString(types.Unalias(object.Type()), nil); strings.Contains(text, module+"internal/") {
