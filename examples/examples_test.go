@@ -4,13 +4,16 @@ package examples_test
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/sandbox"
+	"github.com/tidepool-compute/tidepool/sheet"
 )
 
 func must[T any](value T, err error) T {
@@ -20,8 +23,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// firstOutput builds an example beside a copy of its job file, and runs shard 0.
-func firstOutput(t *testing.T, name, compiler string, args ...string) []byte {
+// build builds an example beside a copy of its job file, and returns that file's path.
+func build(t *testing.T, name, file, compiler string, args ...string) string {
 	if _, err := exec.LookPath(compiler); err != nil {
 		t.Skipf("%s is not installed", compiler)
 	}
@@ -31,11 +34,16 @@ func firstOutput(t *testing.T, name, compiler string, args ...string) []byte {
 	if text, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, text)
 	}
-	path := filepath.Join(dir, "job.toml")
-	if err := os.WriteFile(path, must(os.ReadFile(filepath.Join(name, "job.toml"))), 0o644); err != nil {
+	path := filepath.Join(dir, file)
+	if err := os.WriteFile(path, must(os.ReadFile(filepath.Join(name, file))), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	job := must(jobfile.Load(path))
+	return path
+}
+
+// firstOutput runs an example's shard 0.
+func firstOutput(t *testing.T, name, compiler string, args ...string) []byte {
+	job := must(jobfile.Load(build(t, name, "job.toml", compiler, args...)))
 	p := must(sandbox.Load(sandbox.DefaultEngine, job.Contract, job.Admitted, nil))
 	defer p.Close()
 	return must(p.Run(t.Context(), 0, sandbox.RunOptions{})).Outputs[0]
@@ -55,5 +63,41 @@ func TestHeat(t *testing.T) {
 	// One spot alone would have cooled to 1000 ÷ (2π × 200), or 0.8 degrees.
 	if hottest := math.Float64frombits(binary.LittleEndian.Uint64(row)); hottest < 0.79 || hottest > 20*0.8 {
 		t.Errorf("the hottest cell is at %v", hottest)
+	}
+}
+
+// TestClaims works the first variant out again from the same random numbers, keeping every year.
+func TestClaims(t *testing.T) {
+	variants := must(jobfile.LoadSweep(build(t, "claims", "sweep.toml", "go", "build")))
+	job := variants[0].Job
+	job.Contract.Shards = 20
+	runner := must(job.Runner(sandbox.DefaultEngine))
+	defer runner.Close()
+	outputs := must(runner.Job(t.Context())).Outputs()
+
+	var years []float64
+	var mean, variance float64
+	for shard := range job.Contract.Shards {
+		random := rand.New(rand.NewChaCha8(job.Contract.ShardSeed(shard)))
+		for range 1000 {
+			paid := 0.0
+			for range 20 {
+				paid += min(2000*math.Exp(1.5*random.NormFloat64()), 25_000)
+			}
+			years, mean = append(years, paid), mean+paid/20_000
+		}
+	}
+	for _, paid := range years {
+		variance += (paid - mean) * (paid - mean) / 19_999
+	}
+	near := func(got, want, within float64) bool { return math.Abs(got/want-1) < within }
+	if m := sheet.Means("paid.mean", outputs["paid.mean"])[0]; len(variants) != 50 || !near(m.Mean, mean, 1e-9) || !near(m.Error, math.Sqrt(variance/20_000), 1e-9) {
+		t.Errorf("the first of %d variants has %+v, want a mean of %v and a variance of %v", len(variants), m, mean, variance)
+	}
+	slices.Sort(years)
+	for _, share := range sheet.DefaultQuantiles {
+		if got, want := sheet.ReadHistogram("paid.histogram", outputs["paid.histogram"]).Quantile(share), years[int(share*20_000)]; !near(got, want, 0.024) {
+			t.Errorf("quantile %v is %v, want %v", share, got, want)
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func newJobCommand() *cobra.Command {
-	return parentCommand("job", "List, label, pause, share, extend, stop and delete jobs",
+	return parentCommand("job", "List, label, pause, share, extend and delete jobs",
 		newJobListCommand(),
 		changeCommand("rename JOB NAME", "Give a job another name", "muncie-levee",
 			func(words []string) client.Change { return client.Change{Name: &words[0]} }),
@@ -28,7 +28,7 @@ func newJobCommand() *cobra.Command {
 			func(words []string) client.Change { return client.Change{Share: words} }),
 		changeCommand("unshare JOB ANALYST...", "Stop sharing a job", "reviewer",
 			func(words []string) client.Change { return client.Change{Unshare: words} }),
-		newPrioritiseCommand(), newExtendCommand(), newStopCommand(), newLogCommand(), newCancelCommand(), newDeleteCommand(),
+		newPrioritiseCommand(), newExtendCommand(), newLogCommand(), newCancelCommand(), newDeleteCommand(),
 	)
 }
 
@@ -112,17 +112,6 @@ func newExtendCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&extension.Shards, "shards", 0, "the new total")
 	cmd.Flags().StringVar(&extension.Key, "key", "", "submissions with one key make one job (default: random)")
 	cobra.CheckErr(cmd.MarkFlagRequired("shards"))
-	return cmd
-}
-
-func newStopCommand() *cobra.Command {
-	var stop client.Stop
-	cmd := poolCommand("stop JOB", "Cut a job to its finished first shards, and seal those as a new job",
-		"tidepool job stop 5f0c2a9be1d4773a\ntidepool job stop 5f0c2a9be1d4773a --shards 500_000",
-		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			return showJob(cmd)(pool.Stop(cmd.Context(), args[0], stop))
-		})
-	cmd.Flags().Uint64Var(&stop.Shards, "shards", 0, "keep so many first shards, and run those of them that are not done")
 	return cmd
 }
 

@@ -113,7 +113,7 @@ func writeOutput(w io.Writer, name string, table reduce.Table, columns []string)
 func writeTable(w io.Writer, name string, table reduce.Table, columns ...string) {
 	fmt.Fprintf(w, "\n%s (%d × %d)\n", cli.Line(name), table.Rows(), table.Length())
 	if len(columns) > 0 {
-		writeSheet(w, sheet.Sheet{Header: columns}, 0, shownColumns)
+		fmt.Fprintln(w, " ", cli.Line(strings.Join(columns[:min(len(columns), shownColumns)], ", "))+":")
 	}
 	for row := range min(table.Rows(), shownRows) {
 		for column := range min(table.Length(), shownColumns) {

@@ -84,3 +84,14 @@ func newSealCommand() *cobra.Command {
 			return showJob(cmd)(pool.Seal(cmd.Context(), args[0]))
 		})
 }
+
+func newStopCommand() *cobra.Command {
+	var stop client.Stop
+	cmd := poolCommand("stop JOB", "Cut a job to its finished first shards, and seal those as a new job",
+		"tidepool stop 5f0c2a9be1d4773a\ntidepool stop 5f0c2a9be1d4773a --shards 500_000",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			return showJob(cmd)(pool.Stop(cmd.Context(), args[0], stop))
+		})
+	cmd.Flags().Uint64Var(&stop.Shards, "shards", 0, "keep so many first shards, and run those of them that are not done")
+	return cmd
+}

@@ -60,8 +60,8 @@ func (t *sweepTable) print(cmd *cobra.Command, id string, c *contract.Contract, 
 			fmt.Fprintf(w, "wrote %s (%d × %d)\n", t.path, len(table.Rows), len(table.Header))
 			return
 		}
-		const frameColumns = 3
-		writeSheet(w, table, jobfile.MaxVariants, min(len(variants[0].Parameters)+frameColumns+shownColumns, len(table.Header)-2))
+		const frameColumns, valueColumns = 3, 8
+		writeSheet(w, table, jobfile.MaxVariants, min(len(variants[0].Parameters)+frameColumns+valueColumns, len(table.Header)-2))
 		fmt.Fprintln(w, "-o FILE.csv saves every column, with each variant's job and result hash")
 	})
 	if err != nil {

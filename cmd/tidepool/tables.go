@@ -83,12 +83,22 @@ func saveTables(cmd *cobra.Command, job client.Job, folder string, quantiles []f
 	})
 }
 
+// shorten rounds a long decimal number for the screen.
+func shorten(cell string) string {
+	const longest, digits = 12, 7
+	number, err := strconv.ParseFloat(cell, 64)
+	if err != nil || len(cell) <= longest || !strings.Contains(cell, ".") {
+		return cell
+	}
+	return strconv.FormatFloat(number, 'g', digits, 64)
+}
+
 // writeSheet writes a sheet's first rows and columns, aligned, and marks what it leaves out.
 func writeSheet(w io.Writer, s sheet.Sheet, rows, columns int) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, row := range append([][]string{s.Header}, s.Rows[:min(len(s.Rows), rows)]...) {
 		for _, cell := range row[:min(len(row), columns)] {
-			fmt.Fprint(table, "\t", cli.Line(cell))
+			fmt.Fprint(table, "\t", cli.Line(shorten(cell)))
 		}
 		if len(row) > columns {
 			fmt.Fprint(table, "\t…")

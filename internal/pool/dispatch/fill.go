@@ -120,10 +120,8 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 func (d *Dispatcher) cut(w *work, region int, level uint8) *task {
 	w.lastCut, w.analyst.lastCut, d.lastCost = d.now, d.now, cmp.Or(w.shardSeconds(), d.lastCost)
 	w.cuts++
-	t := d.addTask(w, w.uncut.cut(region, level))
-	if w.job.Order().Abreast {
-		w.analyst.sortWork()
-	}
+	t := d.addTask(w, w.uncut.cut(region, w.keptLevel(level)))
+	w.takeTurns()
 	if t.scout = t.region.scouts < scoutsPerRegion; t.scout {
 		t.region.scouts++
 	}

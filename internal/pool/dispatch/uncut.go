@@ -124,10 +124,6 @@ func (u *uncut) cut(region int, maxLevel uint8) reduce.Block {
 	page := u.regions[region].page
 	first := &u.gaps[page][0]
 	span := reduce.Largest(first.start, first.end, maxLevel)
-	// A larger block would have to be run again if the job were stopped just after it.
-	for span.Level > 0 && span.Level > reduce.KeptLevel(u.job.Contract(), span.End()) {
-		span.Level--
-	}
 	u.count(page, -span.Size())
 	if span.End() < first.end {
 		first.start = span.End()

@@ -33,6 +33,9 @@ type work struct {
 	// unconfirmed is the shards of its tasks that have a first vote.
 	unconfirmed int64
 
+	// lead is how many shards it had cut when its last turn ended, if it runs abreast.
+	lead uint64
+
 	costs      costs
 	throughput throughput
 	outlook    outlook
@@ -86,6 +89,9 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	w.diskBytes = d.ledger.DiskNeeded(j)
 	d.work = append(d.work, w)
 	d.workByID[w.id] = w
+	if j.Order().Abreast {
+		w.lead = w.contract.Shards - w.uncut.shards
+	}
 	d.enlist(w)
 	if isHeavy(w.contract) {
 		w.crew = d.newCrew(w)
@@ -165,15 +171,7 @@ func compareWork(a, b *work) int {
 	return cmp.Or(
 		cmp.Compare(b.job.Settings().Priority, a.job.Settings().Priority),
 		cmp.Compare(a.contract.Shards, b.contract.Shards),
-		cmp.Compare(a.lead(), b.lead()),
+		cmp.Compare(a.lead, b.lead),
 		cmp.Compare(a.job.Serial(), b.job.Serial()),
 	)
-}
-
-// lead returns how far a job has come, if it is to keep level with others.
-func (w *work) lead() uint64 {
-	if !w.job.Order().Abreast {
-		return 0
-	}
-	return w.contract.Shards - w.uncut.shards
 }

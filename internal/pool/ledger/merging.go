@@ -191,7 +191,7 @@ func (p *page) doneTo(span reduce.Block, done func(*block) bool) uint64 {
 // FirstPieces returns the values of as many of a job's first shards as are all done.
 func (l *Ledger) FirstPieces(j *Job) []Piece {
 	pieces := j.KeptPieces()
-	if !j.Running() || !j.Bulky() {
+	if !j.Running() {
 		return pieces
 	}
 	inherited := l.inheritedBy(j)

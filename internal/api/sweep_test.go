@@ -1,0 +1,142 @@
+package api_test
+
+import (
+	"encoding/csv"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+func TestAStoppedJobIsTheShorterJobSubmittedWhole(t *testing.T) {
+	p, ctx := startPool(t, smallPool(3)), t.Context()
+	for _, terms := range []kernels.Job{{Sums: 3, Top: true}, {Sums: kernels.Map, Wet: kernels.MapWet / 10}} {
+		terms.Shards = 2_000_000
+		long := p.analyst.submit(terms)
+		pooltest.Eventually(t, "the first shards were done", func() bool {
+			job := must(p.analyst.Outputs(ctx, long.ID))
+			return job.ProvisionalShards >= 40 && job.ProvisionalShards > job.Accepted/3
+		})
+		before := p.analyst.job("job", "pause", long.ID)
+		short := p.analyst.job("wait", p.analyst.job("stop", long.ID).ID)
+
+		terms.Shards = short.Shards
+		if whole := p.analyst.job("run", writeJob(t, terms)); short.Shards < 40 || short.ResultHash != whole.ResultHash || short.ContractHash != whole.ContractHash {
+			t.Errorf("%d shards were sealed as %v, and run whole as %v", short.Shards, short.ResultHash, whole.ResultHash)
+		}
+		export := p.analyst.export(short.ID)
+		if replayed := p.analyst.job("replay", export, "--record", export+".record"); replayed.ResultHash != short.ResultHash {
+			t.Errorf("it replays to %v", replayed.ResultHash)
+		}
+		// The commands have shown the pool each receipt, and it has not halted.
+		if old := must(p.analyst.Status(ctx, long.ID)); old.Accepted < before.Accepted || old.StoppedAs != short.ID || old.State != client.Cancelled {
+			t.Errorf("the long job was %+v, and is %+v", before, old)
+		}
+		if got := p.analyst.send(http.MethodGet, "/jobs/"+short.ID, "", client.ReceiptHeader, before.Receipt); got.StatusCode != http.StatusOK {
+			t.Errorf("the long job's receipt gave %s", got.body)
+		}
+		if again := p.analyst.job("stop", long.ID); again.ID != short.ID {
+			t.Errorf("a retry made job %s", again.ID)
+		}
+	}
+}
+
+func TestAStoppedJobIsDisputedOnceItsVotersAreOutvoted(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
+	long := p.analyst.submit(kernels.Job{Shards: 2_000_000})
+	p.analyst.await(long.ID, func(job client.Job) bool { return job.Accepted > 10 })
+	short := p.analyst.job("wait", p.analyst.job("stop", long.ID, "--shards", "2").ID)
+	p.operator.run("worker", "ban", "1")
+	p.join(fleet.Profile{Agents: 3, Seed: 1}, "")
+	p.analyst.await(short.ID, func(job client.Job) bool { return job.Dispute != nil })
+}
+
+// writeSweep has texts that a spreadsheet would run. The kernel ignores a word that it does not know.
+func writeSweep(t *testing.T, shards int) string {
+	dir := t.TempDir()
+	text := fmt.Sprintf(`kernel = "sums.wasm"
+args = ["2", "x{note}", "x{shift}"]
+seed = 1
+shards = %d
+sweep = { note = ["=1+1", "a;@b"], shift = [-0.5, 2] }
+outputs.sums = { type = "i64", length = 2, reduce = "sum", columns = ["=cmd()", "b;-c"] }
+`, shards)
+	for name, data := range map[string][]byte{"sums.wasm": kernels.Sums, "sweep.toml": []byte(text)} {
+		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return filepath.Join(dir, "sweep.toml")
+}
+
+// table returns the CSV that a command writes, without the column of jobs' ids.
+func (u user) table(args ...string) (rows [][]string) {
+	path := filepath.Join(u.t.TempDir(), "table.csv")
+	u.run(append(args, "-o", path)...)
+	for _, row := range must(csv.NewReader(strings.NewReader(string(must(os.ReadFile(path))))).ReadAll()) {
+		rows = append(rows, slices.Delete(row, len(row)-2, len(row)-1))
+	}
+	return rows
+}
+
+func TestASweepIsStoppedAtTheSameShardsAndMatchesALocalOne(t *testing.T) {
+	p, ctx := startPool(t, smallPool(3)), t.Context()
+	path := writeSweep(t, 2_000_000)
+	for range 2 {
+		p.analyst.run("sweep", "submit", path, "--id", "walls")
+	}
+	if jobs := must(p.analyst.Jobs(ctx, client.JobFilter{})).Jobs; len(jobs) != 4 {
+		t.Fatalf("submitting twice made %d jobs", len(jobs))
+	}
+	pooltest.Eventually(t, "every variant had begun", func() bool {
+		variants, _, err := p.analyst.Sweep(ctx, "walls")
+		return err == nil && !slices.ContainsFunc(variants, func(v client.Variant) bool { return v.Accepted < 10 })
+	})
+	for range 2 {
+		p.analyst.run("sweep", "stop", "walls")
+	}
+	got := p.analyst.table("sweep", "table", "walls", "--wait")
+	if want := p.analyst.table("sweep", "run", path, "--shards", got[1][4]); fmt.Sprint(got) != fmt.Sprint(want) || len(got) != 5 {
+		t.Errorf("the pool's table is\n%v\nand this machine's\n%v", got, want)
+	}
+	contains(t, fmt.Sprint(got), "[variant note shift state shards sums.=cmd() sums.b;'-c result_hash] [1 '=1+1 -0.5 sealed", "[4 a;'@b 2 sealed")
+
+	// These have ended by now, so they are run again.
+	p.analyst.run("sweep", "stop", "walls", "--shards", "3")
+	if got, want := p.analyst.table("sweep", "table", "walls", "--wait"), p.analyst.table("sweep", "run", path, "--shards", "3"); fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("the pool's table is\n%v\nand this machine's\n%v", got, want)
+	}
+}
+
+func TestAnotherAnalystCanNeitherStopASweepNorSlipAJobIntoIt(t *testing.T) {
+	p, ctx := startPool(t, smallPool(0)), t.Context()
+	rival, path := p.addAccount("rival"), writeSweep(t, 10)
+	p.analyst.run("sweep", "submit", path, "--id", "walls")
+	for _, verb := range []string{"table", "stop", "cancel"} {
+		rival.refused("no sweep", "sweep", verb, "walls")
+	}
+	for _, job := range must(p.analyst.Jobs(ctx, client.JobFilter{})).Jobs {
+		p.analyst.run("job", "share", job.ID, "rival")
+	}
+	rival.run("sweep", "table", "walls")
+	rival.refused("only analyst can change it", "sweep", "stop", "walls", "--shards", "5")
+	rival.refused("only analyst can change it", "sweep", "cancel", "walls")
+
+	for _, v := range must(rival.SubmitSweep(ctx, "walls", must(jobfile.LoadSweep(path)), client.SubmitOptions{})) {
+		rival.run("job", "share", v.ID, "analyst")
+	}
+	variants, _, err := p.analyst.Sweep(ctx, "walls")
+	if err != nil || len(variants) != 4 || slices.ContainsFunc(variants, func(v client.Variant) bool { return v.Analyst != "analyst" || v.State != client.Running }) {
+		t.Errorf("the sweep is %+v: %v", variants, err)
+	}
+}
