@@ -17,7 +17,7 @@ const (
 	maxColumnBytes = 64 << 10
 )
 
-// HoldsMeans reports whether an output is declared as package kernel writes means.
+// HoldsMeans reports whether an output is declared as package kernel/summary writes means.
 func HoldsMeans(o contract.Output) bool {
 	return strings.HasSuffix(o.Name, MeanSuffix) && o.Type == contract.F64 && o.Reduce == contract.Sum && o.Length%MeanValues == 0
 }

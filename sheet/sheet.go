@@ -1,5 +1,5 @@
 // Package sheet turns jobs' outputs into tables that a spreadsheet or pandas opens
-// as they are. It also reads the means and histograms that package kernel writes.
+// as they are. It also reads the means and histograms that package kernel/summary writes.
 package sheet
 
 import (

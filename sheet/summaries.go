@@ -10,7 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// Mean is what a job found of the values that its shards gave a kernel.Mean. What too few values cannot tell is NaN.
+// Mean is what a job found of the values that its shards gave a summary.Mean. What too few values cannot tell is NaN.
 type Mean struct {
 	Count, Mean float64
 	// Deviation is the values' standard deviation, and Error the standard error of their mean.
@@ -20,7 +20,7 @@ type Mean struct {
 // rounding bounds the relative error of a sum of squares: half a unit in the last place for each level of the tree.
 const rounding = 0x1p-48
 
-// Means reads an output that kernel.WriteMeans wrote, or returns nil for any other.
+// Means reads an output that summary.WriteMeans wrote, or returns nil for any other.
 func Means(name string, table reduce.Table) (means []Mean) {
 	shape := contract.Output{Name: name, Type: table.Type(), Length: uint32(table.Length()), Reduce: contract.Sum}
 	if table.Rows() != 1 || !jobfile.HoldsMeans(shape) {
@@ -39,7 +39,7 @@ func Means(name string, table reduce.Table) (means []Mean) {
 	return means
 }
 
-// Histogram is what a job found of the values that its shards gave a kernel.Histogram.
+// Histogram is what a job found of the values that its shards gave a summary.Histogram.
 type Histogram struct {
 	// Counts[i] is of the values from Edges[i] up to Edges[i+1]. The first and last edges are infinite.
 	Edges, Counts []float64
@@ -48,7 +48,7 @@ type Histogram struct {
 	logarithmic bool
 }
 
-// ReadHistogram reads an output that kernel.Histogram wrote, or returns nil for any other.
+// ReadHistogram reads an output that summary.Histogram wrote, or returns nil for any other.
 func ReadHistogram(name string, table reduce.Table) *Histogram {
 	const header, outside = 4, 2
 	if !strings.HasSuffix(name, ".histogram") || table.Type() != contract.F64 || table.Rows() != 1 || table.Length() <= header+outside {

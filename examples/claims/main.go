@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/kernel"
+	"github.com/tidepool-compute/tidepool/kernel/summary"
 )
 
 const years, claimsPerYear = 1000, 20
@@ -17,8 +18,8 @@ const years, claimsPerYear = 1000, 20
 func main() {
 	deductible, limit := argument(1), argument(2)
 	random := kernel.Rand()
-	var mean kernel.Mean
-	histogram := kernel.NewLogHistogram(1e3, 1e7, 400)
+	var mean summary.Mean
+	histogram := summary.NewLogHistogram(1e3, 1e7, 400)
 	worst := 0.0
 	for range years {
 		paid := 0.0
@@ -30,7 +31,7 @@ func main() {
 		histogram.Add(paid)
 		worst = max(worst, paid)
 	}
-	kernel.WriteMeans("paid.mean", mean)
+	summary.WriteMeans("paid.mean", mean)
 	histogram.Write("paid.histogram")
 	kernel.WriteF64("worst", worst, float64(kernel.Shard()))
 }

@@ -61,6 +61,25 @@ func BenchmarkBan(b *testing.B) {
 	}
 }
 
+// BenchmarkStop measures the one step that cuts that job in half, and the checkpoint after it.
+func BenchmarkStop(b *testing.B) {
+	for range b.N {
+		m := newMill(b, 256, 64, largestJob, schema.Assurance_ASSURANCE_STANDARD)
+		m.voteWhile(func(j *ledger.Job) bool { return j.Accepted() < largestJob/2 })
+		m.fold()
+		m.ledger.Checkpoint(discard{})
+		runtime.GC()
+		began := time.Now()
+		if err := m.ledger.Apply(m.ledger.Pool().Applied+1, &schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: 1, NewId: 2, Shards: largestJob / 2}}}, discard{}).Err; err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/stop")
+		began = time.Now()
+		m.ledger.Checkpoint(discard{})
+		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/checkpoint")
+	}
+}
+
 // timeRecount applies a command, and times the steps of the recount that it starts, with a leader's ticks and checkpoints.
 func (m *mill) timeRecount(b *testing.B, command *schema.Command) {
 	const tick, ticksPerCheckpoint = 10 * time.Millisecond, 100

@@ -1,6 +1,13 @@
-package kernel
+// Package summary lets a kernel sum up many values as means and histograms, which
+// package sheet reads. It stands apart because any addition to package kernel
+// changes the bytes of every kernel that is built with it, and so their contracts.
+package summary
 
-import "math"
+import (
+	"math"
+
+	"github.com/tidepool-compute/tidepool/kernel"
+)
 
 // Mean gathers independent values, so that a job can give their mean with its error. The zero Mean has none.
 type Mean struct {
@@ -24,7 +31,7 @@ func WriteMeans(name string, means ...Mean) {
 	for _, m := range means {
 		row = append(row, m.count, m.count*m.mean, m.spread+m.count*m.mean*m.mean)
 	}
-	WriteF64(name, row...)
+	kernel.WriteF64(name, row...)
 }
 
 // Histogram counts values in bins, from which a job also gives quantiles. Every shard must make it alike.
@@ -37,7 +44,7 @@ type Histogram struct {
 // NewHistogram returns bins of equal width from low up to high.
 func NewHistogram(low, high float64, bins int) *Histogram {
 	if !(low < high) || math.IsInf(high-low, 0) || bins < 1 {
-		Fail("a histogram needs a finite low below a finite high, and at least one bin")
+		kernel.Fail("a histogram needs a finite low below a finite high, and at least one bin")
 	}
 	return &Histogram{low: low, high: high, counts: make([]float64, bins+2)}
 }
@@ -45,7 +52,7 @@ func NewHistogram(low, high float64, bins int) *Histogram {
 // NewLogHistogram returns bins that each end at the same multiple of where they start. They suit values of many sizes, such as losses.
 func NewLogHistogram(low, high float64, bins int) *Histogram {
 	if low <= 0 {
-		Fail("a logarithmic histogram needs a low above 0")
+		kernel.Fail("a logarithmic histogram needs a low above 0")
 	}
 	h := NewHistogram(low, high, bins)
 	h.logarithmic = 1
@@ -57,7 +64,7 @@ func (h *Histogram) Add(value float64) {
 	bins := len(h.counts) - 2
 	switch {
 	case math.IsNaN(value):
-		Fail("a histogram was given a NaN")
+		kernel.Fail("a histogram was given a NaN")
 	case value < h.low:
 		h.counts[0]++
 	case value >= h.high:
@@ -73,5 +80,5 @@ func (h *Histogram) Add(value float64) {
 // all shards still tells where the bins lie. The output's name must end in ".histogram", and
 // it must be an f64 sum whose length is 6 more than the bins.
 func (h *Histogram) Write(name string) {
-	WriteF64(name, append([]float64{1, h.low, h.high, h.logarithmic}, h.counts...)...)
+	kernel.WriteF64(name, append([]float64{1, h.low, h.high, h.logarithmic}, h.counts...)...)
 }
