@@ -130,13 +130,19 @@ func (a *admissions) admit(ctx context.Context, key admissionKey) (contract.Hash
 		return contract.Hash{}, err
 	}
 	hash, stored := contract.HashOf(module), false
-	err = a.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		blob := heldBlob(l, key.analyst, hash)
-		stored = blob != nil && blob.IdleSweeps == 0 // an idle one may soon be swept
-		return nil
-	})
-	if err == nil && !stored {
-		_, _, err = a.node.PutBlob(ctx, key.analyst, bytes.NewReader(module))
+	// If the pool has lost another analyst's copy, the first upload makes this one a holder, and the second replaces it.
+	for range 2 {
+		err = a.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+			blob := heldBlob(a.node, l, key.analyst, hash)
+			stored = blob != nil && blob.IdleSweeps == 0 // an idle one may soon be swept
+			return nil
+		})
+		if err == nil && !stored {
+			_, _, err = a.node.PutBlob(ctx, key.analyst, bytes.NewReader(module))
+		}
+		if err != nil || stored {
+			break
+		}
 	}
 	return hash, err
 }

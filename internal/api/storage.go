@@ -52,7 +52,7 @@ func checkDisks(health *coordinator.Health, reports []objects.Report) client.Fin
 		case report.Trouble != "":
 			problems = append(problems, fmt.Sprintf("%s cannot store: %s", report.Name, report.Trouble))
 		case report.Lost > 0:
-			problems = append(problems, fmt.Sprintf("%s finds no copy of %d objects: a running job computes its own again, and a sealed job's need a backup", report.Name, report.Lost))
+			problems = append(problems, fmt.Sprintf("%s finds no copy of %d objects: a running job computes its own again, inputs come back when their job is next submitted, and sealed outputs need a backup", report.Name, report.Lost))
 		case measured && report.Room() < report.Reserve()/2:
 			warnings = append(warnings, fmt.Sprintf("%s's disk is nearly full (%s)", report.Name, free))
 		}

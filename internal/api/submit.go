@@ -113,10 +113,10 @@ func parseAssurance(name string) (schema.Assurance, error) {
 	return 0, invalid(`assurance is %.40q, but must be "screening", "standard" or "strict"`, name)
 }
 
-// heldBlob returns a file only if the analyst has uploaded it. Otherwise a hash
-// would fetch another's data, or show that they have it.
-func heldBlob(l *ledger.Ledger, analyst string, hash contract.Hash) *schema.Blob {
-	if blob := l.Blob(hash); slices.Contains(blob.GetHolders(), analyst) {
+// heldBlob returns a file only if the analyst has uploaded it. Otherwise a hash would fetch
+// another's data, or show that they have it. One that the pool has lost must be uploaded again.
+func heldBlob(node *coordinator.Coordinator, l *ledger.Ledger, analyst string, hash contract.Hash) *schema.Blob {
+	if blob := l.Blob(hash); slices.Contains(blob.GetHolders(), analyst) && !l.BlobIsLost(blob, node.IsLost) {
 		return blob
 	}
 	return nil
@@ -127,7 +127,7 @@ func (s *server) sizeFiles(c *call, kernel contract.Hash, terms *contract.Contra
 	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		var missing []contract.Hash
 		sizeOf := func(hash contract.Hash) uint64 {
-			blob := heldBlob(l, c.account.Name, hash)
+			blob := heldBlob(s.node, l, c.account.Name, hash)
 			if blob == nil && !slices.Contains(missing, hash) {
 				missing = append(missing, hash)
 			}

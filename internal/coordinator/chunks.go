@@ -58,12 +58,17 @@ func (c *Coordinator) PutPack(ctx context.Context, analyst string, p *Pack) (*sc
 	return &schema.Extent{Pack: outcome.Pack, Count: uint32(p.chunks)}, err
 }
 
+// IsLost reports whether no copy of an object has been found. What it held then counts as not uploaded, so that it can be sent again.
+func (c *Coordinator) IsLost(object *schema.Object) bool {
+	return c.objects.Inventory.IsLost(nameOf(object))
+}
+
 // FindChunks returns the places of the chunks that an analyst has uploaded, in order, and the hashes of the others.
 func (c *Coordinator) FindChunks(analyst string, hashes []contract.Hash) (places []ledger.Place, missing []contract.Hash, err error) {
 	for batch := range slices.Chunk(hashes, lookupsAtOnce) {
 		err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 			for _, hash := range batch {
-				if place, ok := l.Chunk(analyst, hash); ok {
+				if place, ok := l.Chunk(analyst, hash, c.IsLost); ok {
 					places = append(places, place)
 				} else {
 					missing = append(missing, hash)
@@ -83,7 +88,7 @@ func (c *Coordinator) ReadChunk(ctx context.Context, hash contract.Hash) ([]byte
 	var place ledger.Place
 	err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) (err error) {
 		var ok bool
-		if place, ok = l.AnyChunk(hash); !ok {
+		if place, ok = l.AnyChunk(hash, c.IsLost); !ok {
 			return fmt.Errorf("chunk %s: %w", hash, replica.ErrNotFound)
 		}
 		return nil

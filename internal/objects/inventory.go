@@ -111,6 +111,13 @@ func (v *Inventory) SetLost(name Name) {
 	}
 }
 
+// IsLost reports whether [Inventory.SetLost] still holds for an object.
+func (v *Inventory) IsLost(name Name) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.lost.has(name)
+}
+
 // Held returns what the shelf has, oldest first.
 func (v *Inventory) Held() []Name {
 	v.mu.Lock()

@@ -49,6 +49,8 @@ func (l *Ledger) addBlob(holder string, added *schema.Blob) error {
 	}
 	if !slices.Contains(blob.Holders, holder) {
 		blob.Holders = append(blob.Holders, holder)
+	} else if len(blob.Extents) > 0 && len(added.Extents) > 0 {
+		blob.Extents = added.Extents // a holder is asked for it again if its packs are lost
 	}
 	blob.IdleSweeps = 0
 	l.save(nameKey(blobKind, blob.Hash), blob)

@@ -84,22 +84,31 @@ type shelf struct {
 	bytes  uint64
 }
 
-// Chunk finds a chunk that an analyst has uploaded.
-func (l *Ledger) Chunk(analyst string, hash contract.Hash) (Place, bool) {
-	if s := l.shelves[analyst]; s != nil && len(s.places[hash]) > 0 {
-		return s.places[hash][0], true
+// Chunk finds a chunk that an analyst has uploaded, in a pack that is not lost.
+func (l *Ledger) Chunk(analyst string, hash contract.Hash, isLost func(*schema.Object) bool) (Place, bool) {
+	if s := l.shelves[analyst]; s != nil {
+		for _, p := range s.places[hash] {
+			if !isLost(p.Object()) {
+				return p, true
+			}
+		}
 	}
 	return Place{}, false
 }
 
 // AnyChunk finds a chunk whoever uploaded it, for a caller that has checked who may have it.
-func (l *Ledger) AnyChunk(hash contract.Hash) (Place, bool) {
+func (l *Ledger) AnyChunk(hash contract.Hash, isLost func(*schema.Object) bool) (Place, bool) {
 	for analyst := range l.shelves {
-		if p, ok := l.Chunk(analyst, hash); ok {
+		if p, ok := l.Chunk(analyst, hash, isLost); ok {
 			return p, true
 		}
 	}
 	return Place{}, false
+}
+
+// BlobIsLost reports whether any of a blob's packs is.
+func (l *Ledger) BlobIsLost(blob *schema.Blob, isLost func(*schema.Object) bool) bool {
+	return slices.ContainsFunc(blob.Extents, func(extent *schema.Extent) bool { return isLost(l.pack(extent.Pack).Object) })
 }
 
 // PlacesOf returns the chunks that extents stand for, or false if some are gone.

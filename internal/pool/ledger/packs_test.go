@@ -82,7 +82,7 @@ func (r *packRig) wantHeld(analyst, want string) {
 	r.Helper()
 	var held []byte
 	for letter := byte('a'); letter <= 'z'; letter++ {
-		if _, ok := r.Chunk(analyst, contract.HashOf([]byte{letter})); ok {
+		if _, ok := r.Chunk(analyst, contract.HashOf([]byte{letter}), func(*schema.Object) bool { return false }); ok {
 			held = append(held, letter)
 		}
 	}
