@@ -17,8 +17,8 @@ import (
 // manyCaught is ten times the share of liars that a fleet is expected to have.
 const manyCaught = 0.02
 
-func (s *server) getDiagnosis(*call) (any, error) {
-	status := s.node.Replica().Status()
+func (s *server) getDiagnosis(c *call) (any, error) {
+	status := s.node.Replica().RollCall(c.Context())
 	coordinators, health, reports := viewCoordinators(status), s.node.Health(), s.node.Objects().Reports()
 	fleet, fleetErr := s.readFleet()
 	jobs, jobsErr := s.checkJobs()

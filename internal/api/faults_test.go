@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -153,4 +154,15 @@ func TestAReceiptHaltsAPoolThatWasRolledBack(t *testing.T) {
 	p.analyst.refused("there is no job", "status", lost.ID)
 	p.analyst.run("status", kept.ID)
 	contains(t, p.operator.run("audit-log"), "halted the pool", "raised the epoch")
+}
+
+func TestDoctorGivesNoAllClearJustAfterACoordinatorHasDied(t *testing.T) {
+	p := startPool(t, launch.Options{})
+	allClear := func() bool {
+		return slices.ContainsFunc(must(p.operator.Diagnose(t.Context())).Findings, func(f client.Finding) bool { return strings.Contains(f.Message, "all 3 are up") })
+	}
+	pooltest.Eventually(t, "all were up", allClear)
+	if kill(t, p.withRole("follower")); allClear() {
+		t.Error("an operator would now stop a second")
+	}
 }

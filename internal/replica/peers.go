@@ -12,6 +12,7 @@ type peer struct {
 	stamp         Stamp
 	hello         Hello
 	heardAt       int64 // the tick of its last hello, or idle
+	hellos        uint64
 }
 
 // meet returns the named peer. The address counts only if the peer is new.
@@ -118,6 +119,7 @@ func (n *Node) stepHello(m Message) {
 	news := m.Stamp.Nonce != p.stamp.Nonce || m.Group != p.group
 	resigned := p.hello.Leads && !m.Hello.Leads
 	p.address, p.group, p.stamp, p.hello, p.heardAt = m.Hello.Address, m.Group, m.Stamp, *m.Hello, n.now
+	p.hellos++
 	if m.Group == n.state.Group && m.Group != 0 {
 		n.learnRoster(m.Hello.Roster)
 		n.noteMark(m.Stamp)

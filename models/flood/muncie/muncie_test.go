@@ -116,8 +116,8 @@ func TestRiverLevelsAreNearThoseOfHECRAS(t *testing.T) {
 			}
 			rmse := math.Sqrt(squares / float64(len(xs)))
 			t.Logf("RMSE %.2f ft after %d steps; mass error %.1e", rmse, flood.Steps, flood.Lost())
-			if rmse > 1.3 || math.Abs(flood.Lost()) > 1e-5 {
-				t.Error("want at most 1.3 ft and 1e-5")
+			if rmse > 1.3 || math.Abs(flood.Lost()) > 1e-6 {
+				t.Error("want at most 1.3 ft and 1e-6")
 			}
 		})
 	}
