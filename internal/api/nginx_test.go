@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -35,7 +36,8 @@ func startNginx(t *testing.T, gateway string) (url, folder string, stop func()) 
 	dir, address := t.TempDir(), free.Addr().String()
 	_, lines, _ := strings.Cut(string(must(os.ReadFile("../../docs/inputs.md"))), "```nginx\n")
 	lines, _, _ = strings.Cut(lines, "```")
-	lines = strings.NewReplacer("/var/cache/tidepool", dir+"/cache", "gateway1.example.org:443", gateway, "listen 8080", "listen "+address).Replace(lines)
+	lines = strings.NewReplacer("/var/cache/tidepool", dir+"/cache", "listen 8080", "listen "+address).Replace(lines)
+	lines = regexp.MustCompile(`server \S+;`).ReplaceAllString(lines, "server "+gateway+";")
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		lines += fmt.Sprintf("%s_temp_path %s;\n", kind, dir)
 	}
