@@ -185,7 +185,13 @@ func TestThoseWhoLieAreCaughtAndNobodyElse(t *testing.T) {
 	path := writeJob(t, kernels.Job{Shards: 20 * uint64(agents), Sums: kernels.SmallValue})
 	s.wantSealed(t, s.submit(t, path), hashFrom(t, "run", path))
 
-	workers, liars := s.workers(t), f.Report().Liars
+	// A spare copy's lie may be sent as the job is sealed, and is judged only afterwards.
+	var workers []client.Worker
+	var liars []fleet.Liar
+	pooltest.Eventually(t, "every lie that was sent has been judged", func() bool {
+		workers, liars = s.workers(t), f.Report().Liars
+		return !slices.ContainsFunc(liars, func(l fleet.Liar) bool { return len(workers[l.Worker-1].Verdicts) == 0 })
+	})
 	kinds := map[fleet.Kind]int{}
 	for _, worker := range workers {
 		i := slices.IndexFunc(liars, func(l fleet.Liar) bool { return l.Worker == worker.ID })
