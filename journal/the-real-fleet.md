@@ -62,6 +62,13 @@ The search had no liars, and that misled us. With a long head start, liars are c
 on blocks that have been moved several times, so one catch can use up a job's chances. With 80 liars among 4,000 agents, 3 of 12 warm jobs
 took over 2.9 at a head start of 6, and none at 3.5. We chose 4.5.
 
+Real pools of 2,000 agents then showed the same for a job of 100,000 shards, whose allowance pays for one look. There the new dispatcher (9b1fb5c)
+lost to the old on `field`, 2.70 to 2.58, because every move cost a third vote: 2.3 runs a shard against 2.02. Such jobs now get a head start of 2.5,
+which in the simulator took their runs from 2.26 to 2.19.
+
+At full size a new pool's first job took 3.5 to 5.0, though a quarter of the fleet took 3.1. After a catch the ledger counts blocks again in steps, and the next
+step waited for a tick. Asked for at once, the same seeds take 3.4.
+
 Confirming the longest blocks first also had a price that stretch does not show: a job's shortest blocks waited until its end, and its
 finished first shards hardly grew. It now applies only to a job's last 16 shard times.
 
@@ -71,3 +78,4 @@ finished first shards hardly grew. It now applies only to a job's last 16 shard 
   Most of that job takes three votes.
 - **Shards of hours.** With 2% of the machines leaving each hour, half of them never have ten blocks confirmed. Two-hour shards take 2.6 runs.
 - **Heavy tails.** The longest shard must be confirmed by a machine that a draw finds, and nobody knows where in the job it is.
+- **A catch near the end.** Its hunt holds the seal back for three or four shard times, which is a third of what a `field` job may lose.

@@ -1,6 +1,10 @@
 package dispatch
 
-import "math"
+import (
+	"math"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+)
 
 const (
 	// recheckHorizon is the time that rechecks of a sealed job may take, in seconds. Nobody waits for them.
@@ -87,9 +91,17 @@ func (d *Dispatcher) assess(w *work) {
 	openShards := float64(int64(w.uncut.shards+w.backlog.shards)*d.runsPerShard(w) + int64(len(w.tasks)))
 	o.urgent = d.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon
 	// Until most workers are trusted, confirmations are what earns that trust.
-	o.headStart = d.running == 1 && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart
+	o.headStart = d.running == 1 && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < w.headStart()
 	needed := float64(w.urgentAhead+w.uncut.shards) / float64(max(census.slots, 1))
 	o.fastEnough = quantile(census.speeds, max(fastQuantile, min(1-needed, fastestQuantile)))
+}
+
+// headStart is shorter for a job with few chances. Confirmations that pile up must later be moved, and each move would cost it a third vote.
+func (w *work) headStart() float64 {
+	if chances, priced := w.job.Allowance(); priced && chances < fewChances*draw.FairLook {
+		return shortHeadStart
+	}
+	return headStart
 }
 
 // throughput finds the share of its capacity that a job really gets. That is

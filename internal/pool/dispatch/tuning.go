@@ -35,6 +35,9 @@ const (
 	// times. An agent takes part until it owes headStartLoad of the horizon.
 	headStart     = 4.5
 	headStartLoad = 0.8
+	// With an allowance of under fewChances fair looks, it is shortHeadStart.
+	fewChances     = 5
+	shortHeadStart = 2.5
 	// A job within urgentHorizon shard times of its end goes ahead of other jobs.
 	urgentHorizon = 8.0
 	// From fastQuantile to fastestQuantile of the agents are slower than those that get a job's last first votes.
