@@ -205,6 +205,8 @@ type Estimate struct {
 	// Seconds is the time from submission to the end, or zero if the job would wait.
 	Seconds float64 `json:"seconds,omitempty"`
 	Waiting string  `json:"waiting,omitempty"`
+	// Advice says if the shards are too long or too uneven for the fleet.
+	Advice string `json:"advice,omitempty"`
 }
 
 // An EstimateRequest describes the job to forecast.
@@ -214,6 +216,8 @@ type EstimateRequest struct {
 	ShardSeconds float64 `json:"shard_seconds"`
 	Assurance    string  `json:"assurance,omitempty"`
 	Group        string  `json:"group,omitempty"`
+	// LongestSeconds, if set, is the longest of the shards that were timed.
+	LongestSeconds float64 `json:"longest_seconds,omitempty"`
 	// ResultBytes, if set, has the estimate refused unless the pool has room for so much. [reduce.MaxKeptBytes] gives it.
 	ResultBytes uint64 `json:"result_bytes,omitempty"`
 }

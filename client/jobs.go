@@ -122,6 +122,7 @@ func (c *Client) AttachReport(ctx context.Context, id string, html []byte) (Job,
 
 // Estimate forecasts a job's time and cost on the fleet as it is now.
 func (c *Client) Estimate(ctx context.Context, job EstimateRequest) (Estimate, error) {
-	path := "/estimate" + query("shards", job.Shards, "shard_seconds", job.ShardSeconds, "assurance", job.Assurance, "group", job.Group, "result_bytes", job.ResultBytes)
+	path := "/estimate" + query("shards", job.Shards, "shard_seconds", job.ShardSeconds, "longest_seconds", job.LongestSeconds,
+		"assurance", job.Assurance, "group", job.Group, "result_bytes", job.ResultBytes)
 	return call[Estimate](ctx, c, request{method: http.MethodGet, path: path})
 }

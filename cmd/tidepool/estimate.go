@@ -27,6 +27,7 @@ func newEstimateCommand() *cobra.Command {
 			if _, err := pool.Me(cmd.Context()); err != nil {
 				return err
 			}
+			var longest time.Duration
 			if shardTime == 0 {
 				cmd.PrintErrln("timing a few shards on this machine")
 				tried, err := takeSample(cmd.Context(), file, sampleTime)
@@ -36,11 +37,11 @@ func newEstimateCommand() *cobra.Command {
 				if tried.allSame {
 					warnOfSameness(cmd, fmt.Sprint(tried.shards, " shards that were tried"))
 				}
-				shardTime = tried.took / time.Duration(tried.shards)
+				shardTime, longest = tried.took/time.Duration(tried.shards), tried.longest
 			}
 			return show(cmd, writeEstimate)(pool.Estimate(cmd.Context(), client.EstimateRequest{
 				Shards: jobs * file.Contract.Shards, ShardSeconds: shardTime.Seconds(), Assurance: file.Assurance, Group: file.Group,
-				ResultBytes: jobs * reduce.MaxKeptBytes(file.Contract),
+				LongestSeconds: longest.Seconds(), ResultBytes: jobs * reduce.MaxKeptBytes(file.Contract),
 			}))
 		})
 	cmd.Flags().DurationVar(&shardTime, "shard-time", 0, "take this for a shard's time, and run none")
@@ -66,4 +67,5 @@ func writeEstimate(w io.Writer, e client.Estimate) {
 	if e.Waiting == "" {
 		writeField(w, "time", fmt.Sprintf("about %v on your share of %.0f slots, if they are as fast as this machine", roughly(e.Seconds), e.Slots))
 	}
+	writeField(w, "advice", e.Advice)
 }

@@ -27,6 +27,8 @@ const (
 type sample struct {
 	shards int
 	took   time.Duration
+	// longest leaves out the first, which also warms the engine up.
+	longest time.Duration
 	// fewestRows is the least that any of them wrote to each output.
 	fewestRows map[string]int
 	// allSame says that they were several, and wrote the same.
@@ -53,6 +55,9 @@ func takeSample(ctx context.Context, file *jobfile.Job, patience time.Duration) 
 			first = leaf.Encode()
 		} else if s.shards == 1 || s.allSame {
 			s.allSame = file.Contract.Shards > 1 && bytes.Equal(leaf.Encode(), first)
+		}
+		if s.shards > 0 {
+			s.longest = max(s.longest, time.Since(began)-s.took)
 		}
 		for name, table := range leaf.Outputs() {
 			if s.shards == 0 || table.Rows() < s.fewestRows[name] {

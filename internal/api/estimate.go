@@ -30,6 +30,10 @@ func (s *server) getEstimate(c *call) (any, error) {
 	} else if shards < 1 || seconds == 0 {
 		return nil, invalid("an estimate needs shards and shard_seconds")
 	}
+	longest, err := c.number("longest_seconds", maxShardSeconds)
+	if err != nil {
+		return nil, err
+	}
 	resultBytes, err := c.number("result_bytes", math.MaxInt64)
 	if err != nil {
 		return nil, err
@@ -40,7 +44,9 @@ func (s *server) getEstimate(c *call) (any, error) {
 	}
 	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
 		job := client.Estimate{Shards: uint64(shards), ShardSeconds: seconds}
-		return forecast(job, assurance, d.Fleet(c.parameter("group")), fairShare(l, c.account)), s.checkStorage(l, c.account.Name, theResult, uint64(resultBytes))
+		job = forecast(job, assurance, d.Fleet(c.parameter("group")), fairShare(l, c.account))
+		job.Advice = advise(job, longest)
+		return job, s.checkStorage(l, c.account.Name, theResult, uint64(resultBytes))
 	})
 }
 
@@ -84,4 +90,27 @@ func forecast(job client.Estimate, assurance schema.Assurance, fleet dispatch.Fl
 	// A shard's votes come one after another, so the last shard's are not shared out.
 	job.Seconds = work/job.Slots + job.ShardSeconds*job.RunsPerShard
 	return job
+}
+
+// advise says whether a job would wait for its longest shards while the fleet idles, and what would help.
+func advise(job client.Estimate, longest float64) string {
+	const (
+		// Log-normal costs with a sigma of 0.5 do no harm, and the longest of 200 is under unevenRatio times the mean.
+		unevenRatio = 5
+		// Times under noticeable seconds are mostly noise, and nobody minds a wait of under patience.
+		noticeable, patience = 0.05, 600
+		// Past longShard seconds so many machines leave in mid-job that most blocks need a newcomer's third vote.
+		longShard = 3600
+		// A job ends with about tailShards shard times in which most slots are idle.
+		tailShards = 4
+	)
+	switch tail := tailShards * job.ShardSeconds; {
+	case longest > max(unevenRatio*job.ShardSeconds, noticeable):
+		return fmt.Sprintf("the shards are too uneven: one took %.0f times the mean, and the job's longest must run twice in a row. Split the dear ones, or mix them with cheap ones", longest/job.ShardSeconds)
+	case job.ShardSeconds > longShard:
+		return "the shards are too long: machines leave before they finish them or earn trust, which costs up to a third more runs. Aim for 1 to 10 minutes each"
+	case job.Seconds > 0 && tail > patience && tail > job.Seconds/2:
+		return "the shards are too long for so many slots, which would mostly wait for the last of them. More and shorter shards would end sooner"
+	}
+	return ""
 }
