@@ -77,7 +77,10 @@ func Terrain() Run {
 }
 
 // The name of a new pool's first job is Cold. Those of the jobs that give its warm stretch start with Warm.
-const Cold, Warm = "cold", "warm"
+const (
+	Cold = "cold"
+	Warm = "warm"
+)
 
 // JobNames names the run's jobs. Of two, the second is warm. Of more, those from the third on are.
 func (r Run) JobNames() []string {
