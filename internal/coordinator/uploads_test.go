@@ -402,15 +402,21 @@ func (m *mapsRig) newLeader() {
 	m.core.Lead()
 }
 
-// shortOfRoom leaves a job room for its kept subtrees and little else.
+// shortOfRoom returns a job that has just had a value parked, for want of room that it has now got back.
 func shortOfRoom(t *testing.T) *mapsRig {
 	m := newMapsRig(t, 1600)
 	m.add(1, 2, 3)
 	m.job().Order().MaxBlock = 1
-	m.diskBytes, m.delays = 56<<20, holdBack(parkedShard-1)
+	m.delays = func(lease *wire.Lease) bool {
+		return holdBack(parkedShard-1)(lease) || holdBack(parkedShard)(lease) && m.core.reign.sealerOf[testJob].groupLevels == 0
+	}
 	m.until("a value was parked", func() bool {
-		return m.job().Block(reduce.Block{Start: parkedShard}).Promised() && len(m.core.reign.uploads.parked) > 0
+		if m.job().SettledPrefix() >= 768 { // a third as much as it stores is free, beside the reserve
+			m.diskBytes = (m.inventory.Counts().HeldBytes + m.job().StoredBytes()/3) * 8 / 7
+		}
+		return len(m.core.reign.uploads.parked) > 0 && m.job().Block(reduce.Block{Start: parkedShard}).Promised()
 	})
+	m.diskBytes = 1 << 30
 	m.delays = holdBack(m.contract.Shards)
 	return m
 }
