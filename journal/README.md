@@ -65,6 +65,8 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [finding-a-route](finding-a-route.md) | How does a laptop reach the pool from any network? |
 | | [service-accounts](service-accounts.md) | Under which account does the service run? |
 | | [self-updates](self-updates.md) | How are agents updated, without the pool having that power? |
+| Analysts | [stopping-early](stopping-early.md) | How does a job end early, and keep its votes? |
+| | [sweeps](sweeps.md) | How are many variants of a job run and compared? |
 | Floods | [flood-study-design](flood-study-design.md) | How does a study become jobs? |
 | | [flood-inputs](flood-inputs.md) | Which files can be refused without refusing sound ones? |
 | | [flood-scheme](flood-scheme.md) | Which scheme gives a loss that does not depend on its time step? |
