@@ -67,7 +67,8 @@ lost to the old on `field`, 2.70 to 2.58, because every move cost a third vote: 
 which in the simulator took their runs from 2.26 to 2.19.
 
 At full size a new pool's first job took 3.5 to 5.0, though a quarter of the fleet took 3.1. After a catch the ledger counts blocks again in steps, and the next
-step waited for a tick. Asked for at once, the same seeds take 3.4.
+step waited for a tick. Asked for at once, three of those seeds take 3.4. Before that change, five seeds' third jobs took 2.41, 2.53, 3.18, 3.30 and 3.36, and the three
+slow ones had spent 2.3 to 2.5 runs a shard. So the allowance, and no longer the tail, decides whether a job on `field` is quick.
 
 Confirming the longest blocks first also had a price that stretch does not show: a job's shortest blocks waited until its end, and its
 finished first shards hardly grew. It now applies only to a job's last 16 shard times.
