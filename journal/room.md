@@ -31,6 +31,15 @@ The first rule fetched only whole groups of 16 shards (commit bcd8d99). In a you
 parked, while those already stored waited for the parked ones. On real machines `accepted` stood still at 10,000, and the stand-in fleet died, most likely for want of memory.
 A value now waits only for its sibling at first. That parks one value for each that it keeps off the disk, and the groups grow only if the disk still fills.
 
+Fetching parked values in the order of their shards, so that neighbours arrive together, cut the simulated peak from 9 to 10 GB to 4.2 to 4.8 GB.
+
+## On a cluster
+
+One run of 200,000 shards on 4,000 agents and 8 GiB disks (commit cd76df6), after a warm-up job. Through 128,000 shards the leader and one follower peaked at 3.6 GB, and the job kept its pace.
+It slowed later: 178,000 shards after ten minutes.
+The first leader was deposed 27 s into the job. From then on its link to the new leader was congested (round trips of 175 ms, retransmissions, timeouts), it fell behind
+the log, and its disk filled to the reserve with objects that it could not know to be dead. We did not find out whether our own puts caused the congestion. The next thing to try is to send no objects to a follower that lags.
+
 ## Against what is free
 
 A fixed share for each job wastes the disk when there is one job, and needs an arbiter when there are sixty. Comparing a job's bytes with the free bytes needs neither.
