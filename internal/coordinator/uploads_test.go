@@ -402,7 +402,7 @@ func (m *mapsRig) newLeader() {
 	m.core.Lead()
 }
 
-// shortOfRoom returns a job that has just had a value parked, for want of room that it has now got back.
+// shortOfRoom returns a job that has just had a value parked, and now has room for its kept subtrees and little else.
 func shortOfRoom(t *testing.T) *mapsRig {
 	m := newMapsRig(t, 1600)
 	m.add(1, 2, 3)
@@ -416,7 +416,7 @@ func shortOfRoom(t *testing.T) *mapsRig {
 		}
 		return len(m.core.reign.uploads.parked) > 0 && m.job().Block(reduce.Block{Start: parkedShard}).Promised()
 	})
-	m.diskBytes = 1 << 30
+	m.diskBytes = 56 << 20
 	m.delays = holdBack(m.contract.Shards)
 	return m
 }
