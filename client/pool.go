@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -124,10 +123,10 @@ func (c *Client) AddCoordinator(ctx context.Context, coordinator NewCoordinator)
 	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators", body: coordinator})
 }
 
-// RemoveCoordinator takes a coordinator out of the group.
+// RemoveCoordinator takes a coordinator out of the group. One that is up is refused until the rest hold its objects.
 func (c *Client) RemoveCoordinator(ctx context.Context, name string) (Pool, error) {
 	// A leader that removes itself may not live to answer.
-	if err := c.do(ctx, request{method: http.MethodDelete, path: "/coordinators" + segment(name), removes: true}); err != nil {
+	if err := c.do(ctx, request{method: http.MethodDelete, path: "/coordinators" + segment(name), removes: true, lively: true}); err != nil {
 		return Pool{}, err
 	}
 	return c.Pool(ctx)
@@ -167,11 +166,6 @@ func (c *Client) Drain(ctx context.Context, name string) (Pool, error) {
 // RevokeGateway shuts a gateway out for good. It must be asked through another gateway.
 func (c *Client) RevokeGateway(ctx context.Context, name string) (Pool, error) {
 	return call[Pool](ctx, c, request{method: http.MethodDelete, path: "/gateways" + segment(name)})
-}
-
-// Backup writes a consistent copy of all that the pool stores. After an error, what was written is incomplete.
-func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	return c.download(ctx, "/backup", &download{to: w})
 }
 
 // AuditLog returns the last limit entries.

@@ -67,8 +67,9 @@ func (s *server) removeCoordinator(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.changeMembers(c, "remove coordinator "+removed.Name, func(host *replica.Host) error {
-		return host.RemoveMember(c.Context(), removed.Name)
+	return s.changeMembers(c, "remove coordinator "+removed.Name, func(*replica.Host) error {
+		defer c.showLife()()
+		return s.node.RemoveMember(c.Context(), removed.Name)
 	})
 }
 

@@ -13,6 +13,54 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/objects"
 )
 
+func TestABackupSaysThatItLacksObjectsAndReplacesNoOther(t *testing.T) {
+	p := startPool(t, smallPool(3))
+	p.analyst.finish(kernels.Job{Shards: 1, Input: noise(1<<20, 1)})
+	whole, lacking := filepath.Join(p.Dir, "whole.backup"), filepath.Join(p.Dir, "lacking.backup")
+	p.operator.run("backup", whole)
+	must(0, os.RemoveAll(filepath.Join(p.Nodes[0].Data, objects.FolderName)))
+	before := must(os.ReadFile(whole))
+	p.operator.refused("has lost", "backup", whole)
+	if !bytes.Equal(must(os.ReadFile(whole)), before) {
+		t.Error("the last copy of the lost objects was overwritten")
+	}
+
+	p.operator.refused("has lost", "backup", lacking)
+	p.Stop()
+	must(0, os.RemoveAll(p.Nodes[0].Data))
+	p.operator.run("restore", lacking, "--config", filepath.Join(p.Dir, launch.ConfigDir, p.Nodes[0].Name))
+}
+
+// poolWithALaggard has three coordinators, of which the first can store no object while obstacle is there.
+func poolWithALaggard(t *testing.T) (p testPool, obstacle string) {
+	p = startPool(t, launch.Options{Coordinators: 3, Agents: 3})
+	obstacle = filepath.Join(p.Nodes[0].Data, objects.FolderName)
+	must(0, os.WriteFile(obstacle, nil, 0o600))
+	p.analyst.finish(kernels.Job{Shards: 1, Input: noise(1<<20, 1)})
+	return p, obstacle
+}
+
+func (p testPool) awaitRemoval(name string) {
+	pooltest.Eventually(p.t, "it was removed", func() bool {
+		_, _ = p.operator.RemoveCoordinator(p.t.Context(), name) // its answer may be lost with its leadership
+		pool, err := p.operator.Pool(p.t.Context())
+		return err == nil && len(pool.Coordinators) == 2
+	})
+}
+
+func TestACoordinatorIsNotRemovedUntilTheRestHaveItsObjects(t *testing.T) {
+	p, obstacle := poolWithALaggard(t)
+	p.operator.refused("not yet copied", "pool", "remove-coordinator", p.Nodes[1].Name)
+	must(0, os.Remove(obstacle))
+	p.awaitRemoval(p.Nodes[1].Name)
+}
+
+func TestADeadCoordinatorIsRemovedThoughTheRestLackObjects(t *testing.T) {
+	p, _ := poolWithALaggard(t)
+	kill(t, p.Nodes[1])
+	p.awaitRemoval(p.Nodes[1].Name)
+}
+
 func TestFilesThatThePoolHasLostAreUploadedAgain(t *testing.T) {
 	p, job := startPool(t, smallPool(3)), kernels.Job{Shards: 1, Input: noise(5<<20, 1)}
 	first := p.analyst.finish(job)

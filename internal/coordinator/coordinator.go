@@ -42,6 +42,8 @@ type Coordinator struct {
 	metrics *metrics
 	health  atomic.Pointer[Health]
 
+	// removing is held through [Coordinator.RemoveMember], so that two leavers never count on each other.
+	removing sync.Mutex
 	// walking is held through each step of a [Coordinator.Walk].
 	walking sync.Mutex
 	// mu guards the core. No disk or socket is ever waited for under it.

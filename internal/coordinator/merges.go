@@ -95,7 +95,9 @@ func merge(c *contract.Contract, source valueSource, plan ledger.MergePlan, stam
 	}
 	packed := wire.Pack(value.Encode())
 	name := objects.NameOf(stamp, packed)
-	if err := source.objects.Put(name, packed); err != nil {
+	if err := source.objects.Put(name, packed); errors.Is(err, objects.ErrTooLarge) {
+		return nil, tooLarge(plan.Span)
+	} else if err != nil {
 		return nil, objectError{err: err}
 	}
 	merged.Subtree.Object = objectOf(name)

@@ -139,6 +139,9 @@ func (r *reign) hindrance(s *sealer) string {
 	switch j := s.job; {
 	case r.rooms.Full:
 		return "the coordinators' disks are full: it goes on once an operator has made room, or jobs are deleted"
+	case r.config.Uptime() < s.orphanedUntil:
+		return fmt.Sprintf("the pool has lost outputs of job %s, which it extends: cancel it and submit all its shards as a new job, or ask an operator to restore a backup",
+			ledger.JobName(j.Order().Extends))
 	case s.room == used && r.rooms.overQuota[j.Order().Analyst]:
 		return fmt.Sprintf("it runs slowly, because %s's storage quota is used up: delete old jobs, or ask an operator for more", j.Order().Analyst)
 	case errors.Is(s.storeErr, objects.ErrFull), r.rooms.RoomBytes < spendShare && !r.rooms.InBucket:

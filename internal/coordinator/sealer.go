@@ -19,6 +19,8 @@ const (
 	// While votes are missing, a job's pages are folded every foldInterval, and its root every rootInterval.
 	foldInterval = 50 * time.Millisecond
 	rootInterval = 500 * time.Millisecond
+	// orphanedFor outlasts the time between two tries to read a lost value.
+	orphanedFor = 30 * time.Second
 )
 
 // A sealer folds one running job as its blocks are settled: blocks into pages,
@@ -39,6 +41,8 @@ type sealer struct {
 	decidedTo   uint64
 	storeErr    error
 	moved       mark
+	// Until orphanedUntil, the job counts as lacking a value that it inherits. Each try that finds none renews that.
+	orphanedUntil time.Duration
 
 	// The pages that root holds so far. Only the chore under way touches these.
 	root     *reduce.Folder
@@ -141,6 +145,8 @@ func (r *reign) foldingFailed(s *sealer, errs ...error) {
 			return
 		case !errors.Is(err, objects.ErrNotFound):
 			r.noteStoring(s.job.ID(), err)
+		case r.inherits(s.job, failed.piece):
+			s.orphanedUntil = r.config.Uptime() + orphanedFor
 		case r.ledger.Holds(ledger.NameOf(failed.piece.Object)):
 			span := failed.piece.Span
 			r.config.Logger.Error("a value is lost, so its shards are run again", "job", ledger.JobName(s.job.ID()), "shards", span.String())
@@ -150,6 +156,14 @@ func (r *reign) foldingFailed(s *sealer, errs ...error) {
 	if len(lost.Pieces) > 0 {
 		r.Propose(&schema.Command{Op: &schema.Command_Lose{Lose: lost}}, nil)
 	}
+}
+
+// inherits reports whether a piece is one of the job that j extends. No run of j can bring that back.
+func (r *reign) inherits(j *ledger.Job, piece ledger.Piece) bool {
+	parent := r.ledger.Job(j.Order().Extends)
+	return parent != nil && slices.ContainsFunc(parent.KeptPieces(), func(kept ledger.Piece) bool {
+		return kept.Span == piece.Span && kept.Object != nil && nameOf(kept.Object) == nameOf(piece.Object)
+	})
 }
 
 // judgeOverflow fails a job only for values that have their quorum, since a liar can make any sum overflow.

@@ -317,6 +317,8 @@ func (r *reign) storingChore(u *upload) *Chore {
 			return errMalformed
 		case len(value) <= loggedValueBytes:
 			small = &schema.Tail{Data: bytes.Clone(value)}
+		case len(packed) > objects.MaxBytes:
+			packed = wire.Pack(value) // or one voter could fail the job, by packing badly
 		}
 		return nil
 	}
@@ -356,6 +358,8 @@ func (r *reign) finishStoring(u *upload, small *schema.Tail, object *schema.Obje
 		if r.endUpload(u); s != nil {
 			r.returnLease(now, s, u.block())
 		}
+	case errors.Is(err, objects.ErrTooLarge):
+		r.judgeTooLarge(u)
 	default:
 		r.noteStoring(u.vote.Job, err)
 		u.state, u.retryAt = received, now+storeRetry

@@ -11,6 +11,9 @@ import (
 )
 
 // An archive is a backup's objects: each is a heading and its bytes. An empty line ends it.
+// If lost objects were left out, a note follows, which readers skip. It has no newline at
+// its end, so no archive without it ends the same way.
+const lostNote = "lacks %d lost objects."
 
 // heading is the name and its CRC-32, since the hash does not cover the stamp.
 func heading(name Name) string {
@@ -20,10 +23,12 @@ func heading(name Name) string {
 // WriteArchive writes the objects to w. It leaves out those that are lost, since
 // a pool that has lost one needs a backup of the rest all the more.
 func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names []Name) error {
+	lost := 0
 	for _, name := range names {
 		data, err := s.Get(ctx, name)
 		if errors.Is(err, ErrNotFound) {
 			s.Logger.Error("a backup lacks an object that is lost", "object", name)
+			lost++
 			continue
 		}
 		if err == nil {
@@ -37,6 +42,9 @@ func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names []Name) err
 		}
 	}
 	_, err := fmt.Fprintln(w)
+	if err == nil && lost > 0 {
+		_, err = fmt.Fprintf(w, lostNote, lost)
+	}
 	return err
 }
 

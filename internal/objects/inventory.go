@@ -149,6 +149,18 @@ func (v *Inventory) currentEpoch() uint64 {
 	return v.epoch
 }
 
+func (v *Inventory) allWanted() []Name {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Collect(maps.Keys(v.wanted))
+}
+
+func (v *Inventory) isWanted(name Name) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.wanted.has(name)
+}
+
 func (v *Inventory) isMissing(name Name) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -32,6 +32,8 @@ var (
 	ErrNotFound = errors.New("no such object")
 	// ErrDamaged means that an object's bytes are not those that its name stands for.
 	ErrDamaged = errors.New("the object does not match its hash")
+	// ErrTooLarge refuses an object of more than MaxBytes.
+	ErrTooLarge = fmt.Errorf("the pool stores no value of more than %d MiB, compressed", MaxBytes>>20)
 	// ErrFull means that there is no room for the object.
 	ErrFull = errors.New("the coordinators' disks are full")
 )

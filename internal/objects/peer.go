@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
@@ -20,9 +21,10 @@ import (
 //	PUT NAME                      stores the body, and answers once it is durable
 //	GET NAME?offset=0&length=100  reads from this coordinator's own shelf
 //	GET report                    is its [Report], in JSON
+//	GET held                      names the objects on its shelf, one a line
 const PathPrefix = "/objects/1/"
 
-const reportName = "report"
+const reportName, heldName = "report", "held"
 
 // The errors that callers branch on. A plain 404 comes from a program that has no objects yet.
 var statuses = map[int]error{http.StatusGone: ErrNotFound, http.StatusInsufficientStorage: ErrFull}
@@ -36,6 +38,11 @@ func (s *Store) newRoutes() *http.ServeMux {
 	routes.Handle("GET "+PathPrefix+"{name}", objectHandler(s.serveGet))
 	routes.HandleFunc("GET "+PathPrefix+reportName, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(s.Report()) // the peer asks again
+	})
+	routes.HandleFunc("GET "+PathPrefix+heldName, func(w http.ResponseWriter, _ *http.Request) {
+		for _, name := range s.Inventory.Held() {
+			fmt.Fprintln(w, name)
+		}
 	})
 	return routes
 }
@@ -173,4 +180,19 @@ func (p peer) Read(ctx context.Context, name Name, part Range) (data []byte, err
 func (p peer) report(ctx context.Context) (report Report, err error) {
 	err = p.call(ctx, http.MethodGet, reportName, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&report) })
 	return report, err
+}
+
+func (p peer) held(ctx context.Context) (names []Name, err error) {
+	err = p.call(ctx, http.MethodGet, heldName, nil, func(body io.Reader) error {
+		lines := bufio.NewScanner(body)
+		for lines.Scan() {
+			name, err := ParseName(lines.Text())
+			if err != nil {
+				return err
+			}
+			names = append(names, name)
+		}
+		return lines.Err()
+	})
+	return names, err
 }

@@ -100,6 +100,9 @@ func (m *Majority) Count(stored bool) (decided, safe bool) {
 // Put returns once the object is on a majority of the voters' disks, or in the
 // bucket. It is sent to all coordinators, and the caller must not change data.
 func (s *Store) Put(ctx context.Context, name Name, data []byte) error {
+	if name.Size > MaxBytes {
+		return ErrTooLarge
+	}
 	writing, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceFor(name.Size))
 	if s.Bucket != nil {
 		defer stop()

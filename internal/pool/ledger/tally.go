@@ -55,6 +55,16 @@ func (l *Ledger) tally(j *Job, b *block) tally {
 	return tally{t, decided, decided && j.stored(b, int(b.Votes[t.First].Answer))}
 }
 
+// HasQuorum reports whether the votes that stand are enough for a vote's answer, whether or not its value is stored.
+func (l *Ledger) HasQuorum(j *Job, v *schema.Vote) bool {
+	b, _ := j.lookup(SpanOf(v))
+	if b == nil {
+		return false
+	}
+	t := l.tally(j, b)
+	return t.Reached() && int(b.Votes[t.First].Answer) == placeOf(b, v)
+}
+
 // runsAlone reports whether a screening job takes the block's first vote on trust.
 func (l *Ledger) runsAlone(j *Job, b *block, t quorum.Tally) bool {
 	if !j.Screening() || t.First < 0 || t.Contested() {
