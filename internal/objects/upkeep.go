@@ -86,6 +86,7 @@ func (s *Store) deleteDead(ctx context.Context) {
 type mender struct {
 	*Store
 	surveyed, soughtLost time.Time
+	surveyFailed         bool
 	epoch                uint64
 }
 
@@ -96,7 +97,10 @@ func (m *mender) round(ctx context.Context) {
 	}
 	if epoch := m.Inventory.currentEpoch(); epoch != m.epoch || time.Since(m.surveyed) > surveyInterval {
 		err := m.survey(ctx)
-		if m.noteTrouble(err); err != nil {
+		if err != nil || m.surveyFailed { // a listing that works says nothing of a write that did not
+			m.noteTrouble(err)
+		}
+		if m.surveyFailed = err != nil; m.surveyFailed {
 			return
 		}
 		m.surveyed, m.epoch = time.Now(), epoch
