@@ -40,11 +40,11 @@ type agent struct {
 	slots, busySlots int
 	aside            int // of its held leases, which wait for a load
 
-	held      []*lease // sent and not answered, in the order that they run
-	owed      []*lease // drawn for it and not sent, in the order that they will be
-	uncounted []*lease // answered, and not yet applied
-	owedWork  float64
-	loads     []load
+	held               []*lease // sent and not answered, in the order that they run
+	owed               []*lease // drawn for it and not sent, in the order that they will be
+	uncounted          []*lease // answered, and not yet applied
+	heldWork, owedWork float64
+	loads              []load
 
 	// timedSpeed is what its last answers have shown, and speed what it is expected to have now.
 	timedSpeed, speed float64

@@ -65,8 +65,8 @@ func (a *agent) hasMemoryFor(w *work) bool {
 	}
 	var booked uint64
 	for _, l := range a.held {
-		if other := l.task.work.contract.MemoryBytes; other >= w.contract.MemoryBytes {
-			booked += other * uint64(l.width())
+		if l.memory >= w.contract.MemoryBytes {
+			booked += l.memory * uint64(l.width())
 		}
 	}
 	return booked <= a.Capacity.MemoryBytes
@@ -158,8 +158,11 @@ func (d *Dispatcher) fits(a *agent, w *work, cost float64) bool {
 	if cost/a.speed > allowed+latency/2 {
 		return false
 	}
+	if o.urgent || d.longestWait(a) <= 2*allowed {
+		return true
+	}
 	wait, _ := d.firstFreeSlot(a)
-	return o.urgent || wait <= 2*allowed
+	return wait <= 2*allowed
 }
 
 // fitsBlindly reports whether the agent should get a shard of a job whose cost is not known yet.

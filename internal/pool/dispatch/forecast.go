@@ -128,6 +128,28 @@ func (d *Dispatcher) firstFreeSlot(a *agent) (seconds, ifUrgent float64) {
 	return absence + seconds, absence + ifUrgent
 }
 
+// longestWait returns no less than [Dispatcher.firstFreeSlot] does, from a look at one lease and not at all of them.
+func (d *Dispatcher) longestWait(a *agent) float64 {
+	if a.busySlots < a.slots {
+		return d.absence(a)
+	}
+	for _, l := range slices.Backward(a.held[:min(a.slots, len(a.held))]) {
+		if l.running() && !l.standsAside() {
+			return d.absence(a) + d.remaining(l)
+		}
+	}
+	return never
+}
+
+// surelyInTime reports whether the agent could do all that it has, and then some work of a task, in half
+// the seconds allowed. That holds for most of a job, and saves working out its queue.
+func (d *Dispatcher) surelyInTime(a *agent, t *task, work, allowed float64) bool {
+	return d.loadLeft(a, t.work)+d.longestWait(a)+(a.heldWork+a.owedWork)/a.capacity()+work/a.speed < allowed/2
+}
+
+// stepsToQueue is what a draw pays for a look at the agent.
+func (a *agent) stepsToQueue() float64 { return float64(4 + 2*len(a.held)) }
+
 // A queue is what a new lease would meet at an agent.
 type queue struct {
 	// In how many seconds it could start, ahead of what the agent is owed.
@@ -137,7 +159,7 @@ type queue struct {
 }
 
 func (d *Dispatcher) queueOf(a *agent) queue {
-	d.steps += float64(4 + 2*len(a.held))
+	d.steps += a.stepsToQueue()
 	q := queue{owedWork: a.owedWork, speed: a.speed, slots: a.slots}
 	q.wait, q.waitIfUrgent = d.firstFreeSlot(a)
 	for _, l := range a.held {

@@ -108,7 +108,7 @@ func (d *Dispatcher) narrow(h *hunt) {
 			return
 		}
 		for range partWitnesses {
-			if other := d.choose(&task{work: h.work, span: span, region: h.work.regionOf(span), side: true, chances: 1, barred: []uint32{h.liar.Owner()}}).agent; other != nil {
+			if other := d.choose(&task{work: h.work, span: span, region: h.work.regionOf(span), side: true, chances: 1, barred: []uint32{h.liar.Owner()}}, false).agent; other != nil {
 				h.track(d.probe(h, other, span, draw.Probe))
 			}
 		}

@@ -24,8 +24,8 @@ type lease struct {
 	job  uint64
 	span reduce.Block
 
-	task  *task
-	agent *agent
+	// What a pass over an agent's leases reads comes next, so that it shares a cache line.
+	memory uint64 // that each of its shards may use
 	// startedAt is when a slot came free for it, or never, and then when it was answered.
 	// It moves on by the time that the lease has stood still, which excused adds up.
 	startedAt float64
@@ -44,6 +44,8 @@ type lease struct {
 	// late is set once another lease has been drawn to take its place.
 	late bool
 
+	task   *task
+	agent  *agent
 	drawn  draw.Purpose
 	ticket draw.TicketID // of the last that it was sent with
 	// seconds is how long its shards took in all.
@@ -56,9 +58,9 @@ type lease struct {
 func (l *lease) running() bool { return l.state == held && l.startedAt != never }
 
 // width returns how many of its agent's slots the lease can use at once.
-func (l *lease) width() int { return l.agent.widthOf(l.task) }
+func (l *lease) width() int { return l.agent.widthOf(l.span) }
 
-func (a *agent) widthOf(t *task) int { return int(min(t.span.Size(), uint64(a.slots))) }
+func (a *agent) widthOf(span reduce.Block) int { return int(min(span.Size(), uint64(a.slots))) }
 
 func (a *agent) hasLease(job uint64, span reduce.Block) bool {
 	return find(a.held, job, span) != nil || find(a.owed, job, span) != nil || find(a.uncounted, job, span) != nil
@@ -83,7 +85,7 @@ func without(leases []*lease, l *lease) []*lease {
 // newLease returns a lease that the caller must put in one of its agent's lists.
 func (d *Dispatcher) newLease(a *agent, t *task, drawn draw.Purpose) *lease {
 	l := t.blankLease()
-	*l = lease{job: t.work.id, span: t.span, task: t, agent: a, drawn: drawn, startedAt: never}
+	*l = lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: a, drawn: drawn, startedAt: never}
 	l.work, t.leases = cmp.Or(t.seconds(), d.lastCost), append(t.leases, l)
 	l.charge(l.work)
 	return l
@@ -113,7 +115,9 @@ func (a *agent) addOwed(at int, l *lease) {
 
 func (a *agent) takeOwed(at int) {
 	a.owedWork -= a.owed[at].work
-	if a.owed = slices.Delete(a.owed, at, at+1); len(a.owed) == 0 {
+	if at == 0 && len(a.owed) > a.slots {
+		a.owed[0], a.owed = nil, a.owed[1:] // a long line is not moved up for each lease
+	} else if a.owed = slices.Delete(a.owed, at, at+1); len(a.owed) == 0 {
 		a.owedWork = 0 // whatever rounding has left
 	}
 }
@@ -129,7 +133,11 @@ func (d *Dispatcher) send(l *lease) {
 	if w := l.task.work; w.crew.mustLoad(a) {
 		d.beginLoad(a, w)
 	}
-	d.startNext(a)
+	if a.isFull() {
+		a.heldWork += l.work
+	} else {
+		d.startNext(a)
+	}
 	d.transmit(l)
 }
 
@@ -140,27 +148,33 @@ func (d *Dispatcher) transmit(l *lease) {
 	d.out.Lease(l.agent.ID(), Lease{Job: job, Span: span, Ticket: ticket, Urgent: l.urgent})
 }
 
+// isFull reports whether a further lease would only wait in line.
+func (a *agent) isFull() bool { return a.busySlots >= a.slots && a.aside == 0 && len(a.loads) == 0 }
+
 // startNext follows the agent as it fills its free slots, as far as its memory goes.
 func (d *Dispatcher) startNext(a *agent) {
 	var booked uint64
-	a.busySlots, a.aside = 0, 0
-	for _, wasRunning := range []bool{true, false} {
-		for _, l := range a.held {
-			if l.running() != wasRunning {
-				continue
-			}
-			memory := l.task.work.contract.MemoryBytes
-			if !wasRunning {
-				if a.busySlots >= a.slots || a.busySlots > 0 && booked+memory > a.Capacity.MemoryBytes {
-					continue
-				}
-				l.startedAt = min(d.now, a.stoppedAt)
-			}
-			if l.standsAside() {
-				a.aside++
-				continue
-			}
-			a.busySlots, booked = a.busySlots+l.width(), booked+memory*uint64(l.width())
+	seat := func(l *lease) {
+		if len(a.loads) > 0 && l.standsAside() {
+			a.aside++
+			return
+		}
+		width := a.widthOf(l.span)
+		a.busySlots, booked = a.busySlots+width, booked+l.memory*uint64(width)
+	}
+	a.busySlots, a.aside, a.heldWork = 0, 0, 0
+	for _, l := range a.held {
+		if a.heldWork += l.work; l.running() {
+			seat(l)
+		}
+	}
+	for _, l := range a.held {
+		if a.busySlots >= a.slots {
+			return
+		}
+		if !l.running() && (a.busySlots == 0 || booked+l.memory <= a.Capacity.MemoryBytes) {
+			l.startedAt = min(d.now, a.stoppedAt)
+			seat(l)
 		}
 	}
 }

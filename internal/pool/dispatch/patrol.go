@@ -105,7 +105,7 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 		l.agent.doubt()
 	}
 	l.late = true // so that another machine of its owner may be drawn
-	other := d.choose(t)
+	other := d.choose(t, true)
 	if other.agent == nil && l.agent.stoppedAt != never {
 		d.supply(t) // which searches harder, and goes on trying
 		return false

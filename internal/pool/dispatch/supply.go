@@ -45,7 +45,7 @@ func (d *Dispatcher) drawFor(t *task) (done bool) {
 		if d.now < t.work.retryAt || t.span.Start >= t.work.runsTo() {
 			return false
 		}
-		picked := d.choose(t)
+		picked := d.choose(t, false)
 		if picked.agent == nil {
 			if picked.agent = d.anyEligible(t, d.urn(t)); picked.agent == nil {
 				picked.agent = d.anyEligible(t, draw.Urn[*agent]{Agents: t.work.roster.agents, Eligible: func(a *agent) bool { return d.lastResort(a, t) }})
@@ -100,7 +100,8 @@ type pick struct {
 // the ledger is told of every look, and counts each as a chance for plotters.
 //
 // Those that were passed over are paid for, and may have time by now. So they come first in the task's next draw.
-func (d *Dispatcher) choose(t *task) (best pick) {
+// Unless the caller needs it, the pick's finish may be left out.
+func (d *Dispatcher) choose(t *task, needsFinish bool) (best pick) {
 	work, maxTries := cmp.Or(d.likelySeconds(t), d.lastCost), drawTries
 	allowed, urn := d.allowed(t, work), d.urn(t)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
@@ -136,6 +137,10 @@ func (d *Dispatcher) choose(t *task) (best pick) {
 	for a, look := range urn.Sample(samplesPerTry * max(maxTries, drawTries)) {
 		if !d.preferred(a, t) {
 			continue
+		}
+		if !needsFinish && best.agent == nil && d.surelyInTime(a, t, work, allowed) {
+			d.steps += a.stepsToQueue()
+			return pick{agent: a, look: look}
 		}
 		consider(pick{agent: a, look: look})
 		if tries++; goodEnough() || tries == maxTries {

@@ -11,6 +11,9 @@ import (
 
 // A task is a block that needs runs.
 type task struct {
+	// Room for the usual task's leases, so that all lie together in memory.
+	ownLeases [quorum.Trusted]lease
+
 	work   *work
 	span   reduce.Block
 	region *region
@@ -49,8 +52,7 @@ type task struct {
 	side bool
 	hunt *hunt
 
-	// Room for the usual task's leases and lists, so that all lie together in memory.
-	ownLeases   [quorum.Trusted]lease
+	// Room for the usual task's lists.
 	leaseSpace  [2]*lease
 	barredSpace [2]uint32
 }
