@@ -108,6 +108,12 @@ func (p *page) search(span reduce.Block) (b *block, at int, free bool) {
 	if p.record == nil {
 		spans = spansOf(blocks)
 	}
+	if len(spans) > 0 {
+		// Among blocks of one size with no gaps, its start says where it lies.
+		if guess := (span.Start - spans[0].unpack().Start) >> span.Level; guess < uint64(len(spans)) && spans[guess] == pack(span) {
+			return blocks[guess], int(guess), false
+		}
+	}
 	at, found := slices.BinarySearch(spans, pack(span))
 	if found {
 		return blocks[at], at, false
