@@ -107,3 +107,23 @@ And the ledger's checkpoint holds the lock for 7 to 14 ms each second. Checkpoin
 
 The first run before had a busy host, so the calm figures show no gain. Most of the earlier miss was the shared machine that it was measured on.
 The same goes for the peak rate: in turn with NATS, the pool made 2.25 to 2.3 times its records before, and 2.3 to 2.4 after.
+
+## After the dispatcher that forecasts
+
+The rate fell by 29% from release 0.2.0. A profile from a busy machine showed the lock 31% busy, so we suspected too few leases sent ahead,
+third votes, or the agents. That was wrong. On a quiet machine the leader spent 5.5 to 5.7 s of every 6 under the lock, and a shard took 2.002 runs.
+
+Over half of that was the dispatcher. An agent with 16 slots holds 32 leases, and each vote read them all several times, with their tasks:
+to start the next one, to see whether a first vote fits, and to forecast the queue of the agent drawn. Now a bound from one lease answers
+the last two when the agent is surely in time, and the first reads one cache line of each lease. No decision changed, nor any transcript.
+The ledger also finds a block in an even page without a search. We did not time these apart.
+
+| In turn on one host | Votes a second | NATS JetStream |
+|---|---|---|
+| First host: 0.2.0 | 141,700, 148,300, 148,700 | |
+| before (both profiled for 6 s) | 104,800, 107,900, 101,200 | 60,100, 61,200, 65,000 |
+| Second host: before | 91,800, 91,600, 97,000 | |
+| **after** | **108,400, 109,100, 109,700** | 55,200, 58,000, 53,200 |
+
+That is 19% more, and 1.9 to 2.1 times NATS, so the aim is not safely met. What is left under the lock is spread thinly. The next step
+would be to check each answer's MAC and hash before taking the lock, where they took 9% of the time on a busy machine.
