@@ -73,8 +73,19 @@ slow ones had spent 2.3 to 2.5 runs a shard. So the allowance, and no longer the
 Confirming the longest blocks first also had a price that stretch does not show: a job's shortest blocks waited until its end, and its
 finished first shards hardly grew. It now applies only to a job's last 16 shard times.
 
+## At full size
+
+Five seeds, each the median of its third to fifth jobs: `field` went from 3.37 to 2.57, `offices` from 2.72 to 2.19, and `full` from 2.13 to 2.12.
+
+Then we ran `field` on 40,000 real agents with the flood model, and got 5.3 cold and 4.3 for the second job. Our wrong guess was that the leader's CPU
+did not matter, because `tidelab bench votes` takes over 100,000 votes a second. There, a few agents send batches of tiny values. Here each vote
+comes alone, with a wide value, and causes a draw among 40,000 agents. The leader's lock was always busy at 12,000 votes a second, where 20,400 were needed:
+45% in the dispatcher, 13% in the ledger, 12% in checking values and 4% in MACs. We had tuned on a simulator whose leader is free, and ran the real thing too late
+to do more than cheapen the forecasts (71d8d7f).
+
 ## What is left
 
+- **The leader's lock.** Values and MACs can be checked before it is taken, and the simulator should charge for the leader's time.
 - **A new pool.** About twenty flaky machines earn trust and are then caught in its first job, which no allowance of nine chances survives.
   Most of that job takes three votes.
 - **Shards of hours.** With 2% of the machines leaving each hour, half of them never have ten blocks confirmed. Two-hour shards take 2.6 runs.
