@@ -50,3 +50,15 @@ with a third, which was then emptied. No seed lost a write that way, but one cou
 
 One early failure was the simulator's mistake. It damaged a disk before the founding, and expected a pool. But a damaged disk is not an empty one, and may hold
 the only copy of something. The coordinators were right to wait and name the file.
+
+## Removing a coordinator that is down
+
+100,000 seeds of the simulator broke promise 2 seven times and stalled once, where the first 6,000 were clean. Our first guess was that a learner was promoted
+before it held its objects, because each report followed a promotion. It was wrong: printing every write of the lost object showed it on the old coordinator and one other.
+The old one was removed, and then the other lost its disk (four seeds).
+
+The simulated operator skipped the check that a real removal passes, so we added it there. A reviewer found that this hid a real hole: the real check
+let a coordinator that is down go at once. Documenting that was the other option, but a removal must not turn one more lost disk into lost data. It now waits until
+all that the others hold is on a majority of them.
+
+The other four were the simulator's own. It never scrubbed a restored copy that had a flipped bit (three), and waited for an idle pool to collect an unused object (one).

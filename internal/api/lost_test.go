@@ -55,9 +55,14 @@ func TestACoordinatorIsNotRemovedUntilTheRestHaveItsObjects(t *testing.T) {
 	p.awaitRemoval(p.Nodes[1].Name)
 }
 
-func TestADeadCoordinatorIsRemovedThoughTheRestLackObjects(t *testing.T) {
-	p, _ := poolWithALaggard(t)
+func TestADeadCoordinatorIsRemovedOnceTheRestShareTheirObjects(t *testing.T) {
+	p, obstacle := poolWithALaggard(t)
 	kill(t, p.Nodes[1])
+	pooltest.Eventually(t, "its removal was refused", func() bool {
+		_, err := p.operator.RemoveCoordinator(t.Context(), p.Nodes[1].Name)
+		return err != nil && strings.Contains(err.Error(), "not yet copied")
+	})
+	must(0, os.Remove(obstacle))
 	p.awaitRemoval(p.Nodes[1].Name)
 }
 

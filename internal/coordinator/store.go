@@ -56,14 +56,14 @@ func (c *Coordinator) group() objects.Group {
 }
 
 // RemoveMember takes a coordinator out of the pool, once the rest hold its objects.
-// One that is down has nothing to give them, and goes at once.
 func (c *Coordinator) RemoveMember(ctx context.Context, name string) error {
 	c.removing.Lock()
 	defer c.removing.Unlock()
 	members := c.host.Status().Members
-	// The last one is refused below, for a better reason.
-	if len(members) > 1 && slices.ContainsFunc(members, func(m replica.Member) bool { return m.Name == name && m.Reachable }) {
-		if err := c.objects.CheckLeaving(ctx, name); err != nil {
+	// The last one, or an unknown one, is refused below for a better reason.
+	if len(members) > 1 && slices.ContainsFunc(members, func(m replica.Member) bool { return m.Name == name }) {
+		up := slices.ContainsFunc(members, func(m replica.Member) bool { return m.Name == name && m.Reachable })
+		if err := c.objects.CheckLeaving(ctx, name, up); err != nil {
 			return fmt.Errorf("%w: %s cannot leave yet: %w", replica.ErrRefused, name, err)
 		}
 	}

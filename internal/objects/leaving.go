@@ -14,7 +14,11 @@ var ErrNeeded = errors.New("the others have not yet copied all its objects")
 
 // CheckLeaving returns [ErrNeeded] unless each wanted object that a coordinator holds is also on a majority
 // of the other voters' disks, or in the bucket. It is for the leader. The error is another if that coordinator does not answer.
-func (s *Store) CheckLeaving(ctx context.Context, leaver string) error {
+// One that is not up is not asked: it is taken to hold all that any other voter does.
+func (s *Store) CheckLeaving(ctx context.Context, leaver string, up bool) error {
+	if !up && s.Bucket != nil { // nothing more can be copied from it
+		return nil
+	}
 	// On a busy pool, the last copies of the newest objects are always on their way.
 	const rounds = 8
 	names := s.Inventory.allWanted()
@@ -24,7 +28,7 @@ func (s *Store) CheckLeaving(ctx context.Context, leaver string) error {
 		} else if round > 0 && !wait.For(ctx, roundPause) {
 			return ctx.Err()
 		}
-		unsafe, err := s.unsafeWithout(ctx, leaver, names)
+		unsafe, err := s.unsafeWithout(ctx, leaver, up, names)
 		if err != nil {
 			return err
 		}
@@ -33,12 +37,15 @@ func (s *Store) CheckLeaving(ctx context.Context, leaver string) error {
 	return nil
 }
 
-func (s *Store) unsafeWithout(ctx context.Context, leaver string, names []Name) ([]Name, error) {
+func (s *Store) unsafeWithout(ctx context.Context, leaver string, up bool, names []Name) ([]Name, error) {
 	if s.Bucket != nil { // the leader may still be copying the disks into it
 		return slices.DeleteFunc(names, func(name Name) bool { return !s.Inventory.isMissing(name) || s.Inventory.IsLost(name) }), nil
 	}
 	voters, copies, leaving := 0, map[Name]int{}, set{}
 	for _, member := range s.Group().Members {
+		if member.Name == leaver && !up {
+			continue
+		}
 		held, err := s.heldBy(ctx, member)
 		switch {
 		case member.Name == leaver && err != nil:
@@ -51,6 +58,9 @@ func (s *Store) unsafeWithout(ctx context.Context, leaver string, names []Name) 
 			voters++
 			for _, name := range held {
 				copies[name]++
+				if !up {
+					leaving.add(name)
+				}
 			}
 		}
 	}

@@ -182,7 +182,7 @@ func (s *sim) stepReplacement(leader *replica.Node, old, fresh *member) (done bo
 	switch {
 	case !listed(fresh):
 		leader.AddMember(fresh.name, fresh.address(), func(error) {})
-	case listed(old) && fresh.whole():
+	case listed(old) && fresh.whole() && s.mayLeave(old):
 		leader.RemoveMember(old.name, func(error) {})
 	}
 	return !listed(old) && listed(fresh) && !slices.ContainsFunc(s.members, func(m *member) bool { return m != old && !m.whole() })

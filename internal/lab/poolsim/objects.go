@@ -143,6 +143,11 @@ func (h *shelf) Reports() (reports []objects.Report) {
 
 func (h *shelf) keepUp() {
 	s := h.p.s
+	if s.healed { // the store's scrub, which also meets the flipped bits of a restored copy
+		for _, name := range h.inventory.Held() {
+			_, _ = h.read(name)
+		}
+	}
 	for _, name := range h.inventory.Dead() {
 		if h.folder.Delete(forever, name) == nil {
 			h.inventory.SetHeld(false, name)
@@ -189,7 +194,9 @@ func (s *sim) rotObject(m *member) bool {
 	scrub = func() {
 		if p := m.process; p != nil && m.whole() {
 			l := p.core().Ledger()
-			if _, _ = p.shelf.read(name); m.disk.has(name) || name.Stamp < l.Pool().ObjectFloor && !l.Holds(ledger.ObjectName(name)) {
+			// Nothing raises the floor of an idle pool.
+			unused := !l.Holds(ledger.ObjectName(name)) && (name.Stamp < l.Pool().ObjectFloor || s.healed && s.work.unfinished() == "")
+			if _, _ = p.shelf.read(name); m.disk.has(name) || unused {
 				m.rotten--
 				return
 			}
@@ -221,11 +228,34 @@ func (s *sim) checkObjects(l *ledger.Ledger, index uint64) {
 	}
 }
 
+// mayLeave stands in for [objects.Store.CheckLeaving], which an operator's removal of a coordinator must pass.
+func (s *sim) mayLeave(old *member) bool {
+	leader, ok := s.leader().app.(*coreApp)
+	if !ok {
+		return true
+	}
+	for held := range leader.Ledger().Objects() {
+		name, copies := objects.Name(held), 0
+		for _, m := range s.members {
+			if m != old && m.disk.has(name) {
+				copies++
+			}
+		}
+		if old.disk.has(name) && 2*copies <= s.size {
+			return false
+		}
+	}
+	return true
+}
+
 // untidy says which shelf does not yet hold exactly what its ledger wants.
 func (s *sim) untidy() string {
 	for _, m := range s.members {
-		if inventory := m.process.shelf.inventory; len(inventory.Missing(1, true))+len(inventory.Dead()) > 0 {
+		inventory := m.process.shelf.inventory
+		if len(inventory.Missing(1, true))+len(inventory.Dead()) > 0 {
 			return m.name + " lacks an object, or keeps a dead one"
+		} else if slices.ContainsFunc(inventory.Held(), func(name objects.Name) bool { return !m.disk.has(name) }) {
+			return m.name + " has a damaged object"
 		}
 	}
 	return ""
