@@ -95,6 +95,7 @@ type Agent struct {
 
 	session  *session      // nil until a connection has said Hello
 	welcomed chan struct{} // closed while the session has had a Welcome
+	ended    chan struct{} // closed once it will never connect again
 
 	leases      map[wire.BlockKey]*lease // every lease held, answered or not
 	unfinished  []*lease                 // in the order that they came
@@ -119,6 +120,7 @@ func New(config Config) *Agent {
 		instance: rand.Uint64(),
 		capacity: config.Capacity,
 		welcomed: make(chan struct{}),
+		ended:    make(chan struct{}),
 		leases:   make(map[wire.BlockKey]*lease),
 	}
 }
@@ -128,6 +130,7 @@ func New(config Config) *Agent {
 func (a *Agent) Run(ctx context.Context) {
 	a.resume()
 	defer a.stop()
+	defer close(a.ended)
 	a.stayConnected(ctx)
 }
 

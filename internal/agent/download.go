@@ -43,6 +43,8 @@ func (a *Agent) FetchBlob(ctx context.Context, hash contract.Hash, offset int64)
 		a.mu.Unlock()
 		select {
 		case <-welcomed:
+		case <-a.ended: // agents that share its kernels may be waiting for this download
+			return nil, 0, fmt.Errorf("%w to an agent that has stopped", ErrNoBlob)
 		case <-ctx.Done():
 			return nil, 0, errOffline
 		}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"io"
 	"path/filepath"
 	"strings"
@@ -46,4 +47,18 @@ func TestADownloadFollowsItsAgentThroughAnyOutage(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADownloadEndsWithItsAgent(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.down = true
+		w.start()
+		time.AfterFunc(time.Minute, w.stop)
+		ctx, cancel := context.WithTimeout(w.Context(), time.Hour)
+		defer cancel()
+		job := download{path: filepath.Join(w.TempDir(), "part"), maxBytes: 3}
+		if err := job.run(ctx, origin{gateway: w.agent, turns: make(chan struct{}, 1)}); !errors.Is(err, ErrNoBlob) {
+			w.Errorf("others who share its kernels would wait for ever: %v", err)
+		}
+	})
 }
