@@ -9,7 +9,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const (
@@ -36,13 +35,13 @@ type ballot struct {
 	underWay    int // entries
 }
 
-func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
+func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer, found finding) {
 	block := answer.GetLease().GetBlock()
 	if r.ledger.Pool().Halted != "" || r.rooms.Full {
 		s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
 		return
 	}
-	if !r.proves(s, answer) {
+	if !r.proves(s, answer, &found) {
 		return
 	}
 	if answer.Kind == wire.Answer_KIND_TIMED_OUT && answer.TimeoutMs < r.ledger.Job(block.Job).Order().TimeoutMs {
@@ -67,9 +66,10 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer) {
 	case answer.Value == nil:
 		r.askForValue(s, block)
 		return
-	case !r.provesValue(s, answer):
+	case !found.hashed:
+		r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
 		return
-	case reduce.Check(r.ledger.Job(vote.Job).Contract(), ledger.SpanOf(vote), answer.Value) != nil:
+	case !found.wellFormed:
 		r.returnLease(now, s, block)
 		return
 	case tiny:

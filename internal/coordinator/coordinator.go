@@ -47,7 +47,7 @@ type Coordinator struct {
 	// walking is held through each step of a [Coordinator.Walk].
 	walking sync.Mutex
 	// mu guards the core. No disk or socket is ever waited for under it.
-	mu       sync.Mutex
+	mu       timedLock
 	core     *Core
 	relieved *sync.Cond // the core may no longer be congested
 	watchers map[uint64]chan struct{}
@@ -57,6 +57,7 @@ type Coordinator struct {
 func Open(config Config) (*Coordinator, error) {
 	c := &Coordinator{logger: config.Logger, watchers: map[uint64]chan struct{}{}}
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
+	c.mu.held = c.metrics.steps
 	began, inventory := time.Now(), objects.NewInventory()
 	c.core = NewCore(CoreConfig{
 		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),

@@ -83,12 +83,14 @@ const eventsAtOnce = 256
 
 // receive hands the core a frame in parts, so that commits and requests get their turns between them.
 func (c *Coordinator) receive(link *Link, frame *wire.FromGateway) {
+	var findings []finding
 	take := func(part *wire.FromGateway) {
+		findings = link.check(findings[:0], part.Events)
 		c.locked(func() {
 			for c.core.Congested() && !link.Closed() {
 				c.relieved.Wait()
 			}
-			c.core.Receive(link, part)
+			c.core.receive(link, part, findings)
 		})
 	}
 	for ; len(frame.Events) > eventsAtOnce; frame.Events = frame.Events[eventsAtOnce:] {

@@ -21,6 +21,7 @@ type Link struct {
 	reported  bool
 	sessions  map[uint64]*session
 	announced map[uint64]bool
+	keyring   keyring
 }
 
 // OpenLink adds a gateway. wake is called whenever there comes to be something
@@ -86,6 +87,7 @@ func (c *Core) announceLeadership() {
 func (c *Core) greet(l *Link) {
 	l.Take()
 	l.reported, l.sessions, l.announced = false, map[uint64]*session{}, map[uint64]bool{}
+	l.keyring.change(func() { l.keyring.keys, l.keyring.jobs = map[uint64]*wire.VoteKey{}, map[uint64]terms{} })
 	l.frame().Leadership = c.leadership()
 	if c.reign != nil {
 		for _, s := range c.reign.sealers {
@@ -99,6 +101,7 @@ func (l *Link) announce(j *ledger.Job) {
 		return
 	}
 	l.announced[j.ID()] = true
+	l.keyring.change(func() { l.keyring.jobs[j.ID()] = termsOf(j) })
 	frame := l.frame()
 	frame.Jobs = append(frame.Jobs, &wire.Job{
 		Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: j.Order().TimeoutMs,
@@ -111,6 +114,7 @@ func (l *Link) announce(j *ledger.Job) {
 func (l *Link) retire(job uint64) {
 	if l.announced[job] {
 		delete(l.announced, job)
+		l.keyring.change(func() { delete(l.keyring.jobs, job) })
 		frame := l.frame()
 		frame.EndedJobs = append(frame.EndedJobs, job)
 	}
@@ -118,12 +122,19 @@ func (l *Link) retire(job uint64) {
 
 // Receive handles a gateway's frame, and keeps parts of it.
 func (c *Core) Receive(l *Link, frame *wire.FromGateway) {
+	var space [1]finding
+	c.receive(l, frame, l.check(space[:0], frame.Events))
+}
+
+// receive takes what [Link.check] has found in the frame.
+func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
 	r := c.reign
 	if r == nil || l.closed || frame.Term != r.term {
 		return
 	}
 	for _, event := range frame.Events {
-		r.handle(l, event)
+		r.handle(l, event, findings)
+		findings = findings[len(event.Answers):]
 	}
 	if frame.Reported {
 		r.noteReport(l)

@@ -14,6 +14,7 @@ type metrics struct {
 	c        *Coordinator
 	votes    prometheus.Counter
 	voteWait prometheus.Histogram
+	steps    prometheus.Histogram
 }
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
@@ -58,6 +59,10 @@ func newMetrics(c *Coordinator) *metrics {
 			Name: "tidepool_vote_commit_seconds", Help: "From a batch's first vote arriving to its acknowledgement.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}),
+		steps: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidepool_step_seconds", Help: "How long each step kept the coordinator from all others. The sum grows by 1 a second at its limit.",
+			Buckets: []float64{0.001, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1},
+		}),
 	}
 }
 
@@ -79,7 +84,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			differed[member.Name] = true
 		}
 	}
-	collected := []prometheus.Metric{m.votes, m.voteWait, gauge(differedDesc, len(differed))}
+	collected := []prometheus.Metric{m.votes, m.voteWait, m.steps, gauge(differedDesc, len(differed))}
 	collected = append(collected, storageMetrics(m.c.objects.Report(), m.c.Health())...)
 	m.c.locked(func() {
 		l, dispatcher, err := m.c.core.Leader()

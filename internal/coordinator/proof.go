@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -10,23 +9,17 @@ const unprovenMessage = "what arrived is not what this agent sent: a gateway may
 
 // proves reports whether an answer is its worker's, whatever the gateway did to it.
 // If not, it sends the agent to look for another gateway, and holds nothing against it.
-func (r *reign) proves(s *session, answer *wire.Answer) bool {
+// It replaces a finding that was not made with the session's key and the job's contract.
+func (r *reign) proves(s *session, answer *wire.Answer, found *finding) bool {
 	j := r.ledger.Job(answer.GetLease().GetBlock().GetJob())
 	if j == nil || j.Contract() == nil {
 		s.acknowledge(answer.GetLease().GetBlock(), wire.Ack_OUTCOME_DONE)
 		return false
 	}
-	if !s.voteKey.Signed(j.ContractHash(), answer) {
-		r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
-		return false
+	if found.key != s.voteKey || found.contract != j.Contract() {
+		*found = checkAnswer(answer, s.voteKey, termsOf(j))
 	}
-	return true
-}
-
-// provesValue is [reign.proves] for the value of an answer that has passed it.
-// Most values are never stored, so only those that will be are hashed.
-func (r *reign) provesValue(s *session, answer *wire.Answer) bool {
-	if contract.HashOf(answer.Value) != contract.Hash(answer.Hash) {
+	if !found.signed {
 		r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
 		return false
 	}

@@ -33,9 +33,8 @@ type session struct {
 	pending *wire.ToAgent
 	// window is how much of a value it is asked for at once.
 	window uint64
+	ended  bool
 }
-
-func (s *session) open() bool { return s.link.sessions[s.id] == s }
 
 // frame returns what will next be sent to the agent.
 func (s *session) frame() *wire.ToAgent {
@@ -55,7 +54,7 @@ func (r *reign) sessionOf(worker ledger.WorkerID) *session {
 	return r.sessions[worker]
 }
 
-func (r *reign) handle(l *Link, event *wire.Event) {
+func (r *reign) handle(l *Link, event *wire.Event, findings []finding) {
 	if event.Attach != nil && l.sessions[event.Session] == nil {
 		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach, window: firstWindow}
 		l.sessions[s.id] = s
@@ -67,7 +66,7 @@ func (r *reign) handle(l *Link, event *wire.Event) {
 	case s == nil:
 		return
 	case s.worker != nil:
-		r.hear(s, event)
+		r.hear(s, event, findings)
 	case event.Capacity != nil:
 		s.hello.Capacity = event.Capacity
 	}
@@ -76,10 +75,10 @@ func (r *reign) handle(l *Link, event *wire.Event) {
 	}
 }
 
-func (r *reign) hear(s *session, event *wire.Event) {
+func (r *reign) hear(s *session, event *wire.Event, findings []finding) {
 	now := r.config.Uptime()
-	for _, answer := range event.Answers {
-		if r.takeAnswer(now, s, answer); !s.open() {
+	for i, answer := range event.Answers {
+		if r.takeAnswer(now, s, answer, findings[i]); s.ended {
 			return
 		}
 	}
@@ -132,7 +131,7 @@ func (r *reign) admit(s *session) {
 	enrol := &schema.Enrol{PublicKey: s.hello.PublicKey, InvitationHash: invitation.Hash, Name: s.hello.Name}
 	r.Propose(&schema.Command{Op: &schema.Command_Enrol{Enrol: enrol}}, func(outcome ledger.Outcome) {
 		switch {
-		case r.over() || !s.open():
+		case r.over() || s.ended:
 		case outcome.Err == nil:
 			r.attach(s, r.ledger.Worker(outcome.Worker))
 		case errors.As(outcome.Err, new(ledger.Refusal)):
@@ -174,6 +173,7 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 	}
 	hello := s.hello
 	r.sessions[w.ID()], s.worker, s.hello = s, w, nil
+	s.link.keyring.change(func() { s.link.keyring.keys[s.id] = s.voteKey })
 	r.welcome(s)
 	s.frame().Welcome.VoteKey = encryptedKey
 
@@ -205,7 +205,9 @@ func (r *reign) refuse(s *session, reason wire.Refusal_Reason, message string) {
 }
 
 func (r *reign) detach(s *session) {
+	s.ended = true
 	delete(s.link.sessions, s.id)
+	s.link.keyring.change(func() { delete(s.link.keyring.keys, s.id) })
 	if s.worker != nil {
 		r.dispatcher.Detach(r.config.Uptime(), s.worker.ID())
 		r.sessions[s.worker.ID()], s.worker = nil, nil

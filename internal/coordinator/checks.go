@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"sync"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// Checking an answer's MAC and value costs about as much as all else that the leader does with it, and needs
+// only a key and a contract. So each link's reader does it while the core is busy with other links.
+//
+// By the time that the core sees the answer, its session may have another key, or the job
+// another contract. So a finding names those that it was made with, and is no good for others.
+
+// A finding is what the checks of one answer have shown.
+type finding struct {
+	key      *wire.VoteKey
+	contract *contract.Contract
+
+	signed bool
+	// hashed says that the answer's value has its hash, and wellFormed also that it is a value of its block.
+	hashed, wellFormed bool
+}
+
+func checkAnswer(answer *wire.Answer, key *wire.VoteKey, t terms) finding {
+	f := finding{key: key, contract: t.contract, signed: key.Signed(t.hash, answer)}
+	if f.signed && answer.Kind == wire.Answer_KIND_VALUE && answer.Value != nil {
+		hash := contract.HashOf(answer.Value)
+		f.hashed = string(hash[:]) == string(answer.Hash)
+		f.wellFormed = f.hashed && reduce.Check(t.contract, poolSpan(answer.GetLease().GetBlock()), answer.Value) == nil
+	}
+	return f
+}
+
+// terms are a job's contract and its hash. They never change.
+type terms struct {
+	contract *contract.Contract
+	hash     contract.Hash
+}
+
+func termsOf(j *ledger.Job) terms { return terms{j.Contract(), j.ContractHash()} }
+
+// A keyring is the part of a link that its reader may use at any time.
+type keyring struct {
+	mu   sync.Mutex
+	keys map[uint64]*wire.VoteKey // by session
+	jobs map[uint64]terms
+}
+
+func (k *keyring) change(do func()) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	do()
+}
+
+// find returns a nil key or contract if it has none.
+func (k *keyring) find(session, job uint64) (*wire.VoteKey, terms) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.keys[session], k.jobs[job]
+}
+
+// check appends a finding for each answer in the events, in order. It may run while the core
+// does, but not while that receives from this link, since a vote key is not safe for concurrent use.
+func (l *Link) check(findings []finding, events []*wire.Event) []finding {
+	for _, event := range events {
+		for _, answer := range event.Answers {
+			var f finding
+			if key, t := l.keyring.find(event.Session, answer.GetLease().GetBlock().GetJob()); key != nil && t.contract != nil {
+				f = checkAnswer(answer, key, t)
+			}
+			findings = append(findings, f)
+		}
+	}
+	return findings
+}
