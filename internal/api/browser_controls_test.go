@@ -18,9 +18,10 @@ import (
 
 // submit fills in the form with an action, if it has a field, and presses its button.
 func (b browser) submit(action, value string) {
+	b.t.Helper()
 	form := fmt.Sprintf("form[data-action=%s]", action)
 	if value != "" {
-		b.do(chromedp.SetValue(chromedp.CSS(form+" input"), value))
+		b.fill(form+" input", value)
 	}
 	b.click(form + " button")
 }
@@ -82,6 +83,56 @@ func TestSearchingAndManagingJobsInABrowser(t *testing.T) {
 	b.shows("1.5 is not a whole number")
 	b.submit("extend", "12")
 	b.shows("Extends", "of 12")
+}
+
+// holdAnswer keeps the pool's answer to the next request for a path from the page, until release.
+// The page has dealt with the answer when release returns.
+func (b browser) holdAnswer(method, path string, ask func()) (release func()) {
+	b.t.Helper()
+	b.evaluate(fmt.Sprintf(`((usual) => {
+		window.release = undefined;
+		window.fetch = async (url, options) => {
+			if ((options.method ?? "GET") !== %q || !url.endsWith(%q)) return usual(url, options);
+			window.fetch = usual;
+			const response = await usual(url, options), body = await response.json();
+			await new Promise((resolve) => window.release = resolve);
+			return { ok: response.ok, status: response.status, json: async () => body };
+		};
+	})(fetch)`, method, path))
+	ask()
+	b.finds("typeof release", "function")
+	return func() { b.evaluate("release()") }
+}
+
+func TestALateAnswerUndoesNothingInABrowser(t *testing.T) {
+	p, b := startPool(t, smallPool(0)), openBrowser(t)
+	job := p.analyst.submit(kernels.Job{Name: "coast", Shards: 1})
+	p.addAccount("reviewer")
+	url, _ := serve(t, p.analyst.Client)
+	b.do(chromedp.Navigate(url + "/#job=" + job.ID))
+	b.signIn(p.Analyst.Token)
+	b.shows("Manage")
+
+	release := b.holdAnswer("PATCH", job.ID, func() { b.submit("share", "reviewer") })
+	b.submit("share", "nobody")
+	b.finds(`document.querySelector("#failure").hidden`, "false")
+	if release(); b.evaluate(`document.querySelector("#failure").hidden`) != "false" {
+		t.Error("an earlier success hid a later failure")
+	}
+
+	release = b.holdAnswer("PATCH", job.ID, func() { b.submit("pause", "") })
+	b.click(".title > a")
+	b.finds(listedNames, "coast")
+	if release(); b.evaluate("location.hash") != "" {
+		t.Error("the page went back to a job that the analyst had left")
+	}
+
+	release = b.holdAnswer("GET", "/me", func() {})
+	b.click("#sign-out")
+	b.shows("Paste the token")
+	if release(); b.evaluate(`document.querySelector("#sign-in").hidden`) != "false" {
+		t.Error("the page shows an account that has signed out")
+	}
 }
 
 func TestThePageThroughAnOutageInABrowser(t *testing.T) {

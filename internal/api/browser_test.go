@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"flag"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -34,7 +35,7 @@ func openBrowser(t *testing.T) browser {
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 900),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 900), chromedp.WSURLReadTimeout(pooltest.Patience),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
@@ -51,10 +52,30 @@ func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
 	}
 }
 
-func (b browser) click(selector string) { b.do(chromedp.Click(chromedp.CSS(selector))) }
+// click waits until a pointer could reach an element, and clicks it. Both happen in one
+// step of the page, since a refresh may move or replace the element between any two.
+func (b browser) click(selector string) {
+	b.t.Helper()
+	pooltest.Eventually(b.t, selector+" could be clicked", func() bool {
+		return b.evaluate(fmt.Sprintf(`((target) => {
+			target.scrollIntoView({ block: "nearest" });
+			const { x, y, width, height } = target.getClientRects()[0];
+			return target.contains(document.elementFromPoint(x + width / 2, y + height / 2)) && (target.click(), true);
+		})(document.querySelector(%q))`, selector)) == "true"
+	})
+}
+
+func (b browser) fill(selector, text string) {
+	b.t.Helper()
+	pooltest.Eventually(b.t, selector+" could be filled in", func() bool {
+		return b.evaluate(fmt.Sprintf("document.querySelector(%q).value = %q", selector, text)) == text
+	})
+}
 
 func (b browser) signIn(token string) {
-	b.do(chromedp.SetValue(chromedp.CSS("#token"), token), chromedp.Click(chromedp.CSS("#sign-in button")))
+	b.t.Helper()
+	b.fill("#token", token)
+	b.click("#sign-in button")
 }
 
 // evaluate returns an empty text while a page is loading.

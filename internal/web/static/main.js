@@ -77,6 +77,7 @@ async function refresh() {
   try {
     if (localStorage.getItem(signingOut)) await change("DELETE", "/session");
     const account = await call("/me");
+    if (turn !== latest) return;
     showAccount(account);
     const view = await build(account);
     // A slow answer must not paint over a newer one: progress would seem to fall.
@@ -117,11 +118,12 @@ byId("view").addEventListener("submit", async (event) => {
     location.hash = listAddress(address, { search: value });
     return;
   }
+  // By the time of the answer, the analyst may have tried something else, or left the job.
+  notify("failure", "");
   try {
     const job = await act(action, address.get("job") ?? "", value);
     form.reset();
-    notify("failure", "");
-    if (job) location.hash = `job=${job.job}`;
+    if (job && currentAddress().get("job") === address.get("job")) location.hash = `job=${job.job}`;
     refresh();
   } catch (error) {
     notify("failure", error instanceof Refusal || error instanceof RangeError ? error.message : "The pool did not answer, so that may or may not have been done.");
