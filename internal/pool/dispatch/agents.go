@@ -38,7 +38,8 @@ type agent struct {
 	stoppedAt float64
 	// slots is what it has when it works. Its running leases fill busySlots of them, or could use more.
 	slots, busySlots int
-	aside            int // of its held leases, which wait for a load
+	aside            int    // of its held leases, which wait for a load
+	booked           uint64 // the memory of those that run
 
 	held               []*lease // sent and not answered, in the order that they run
 	owed               []*lease // drawn for it and not sent, in the order that they will be
@@ -120,6 +121,7 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	}
 	hadPaused := a.attached && a.Capacity.Slots == 0
 	a.Presence, a.speed = presence, a.timedSpeed
+	d.shortenRests(a)
 	if !a.attached {
 		a.attached = true
 		for _, r := range d.rostersOf(a) {
@@ -235,6 +237,7 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity
 	a := d.agent(id)
 	hadPaused := a.Capacity.Slots == 0
 	a.Capacity, a.speed = capacity, a.timedSpeed
+	d.shortenRests(a)
 	d.noteOffer(a)
 	d.fit(a, hadPaused)
 	d.visit(a)

@@ -152,8 +152,10 @@ func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, 
 		return
 	}
 	w := l.task.work
-	inARow := w.rests[id].releases
-	w.rests[id] = rest{until: d.now + releaseRest*float64(int(1)<<min(inARow, maxReleaseDoublings)), releases: inARow + 1}
+	// All that it held when the trouble began will come back, and counts as once.
+	if last := w.rests[id]; last.releases == 0 || l.sentAt > last.since {
+		w.rests[id] = rest{since: d.now, until: d.now + releaseRest*float64(int(1)<<min(last.releases, maxReleaseDoublings)), releases: last.releases + 1}
+	}
 	l.task.troubled().released = append(l.task.troubled().released, id)
 	d.drop(l)
 	d.reassign(slices.DeleteFunc(slices.Clone(a.owed), func(owed *lease) bool { return owed.task.work != w }))
@@ -161,8 +163,18 @@ func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, 
 
 // A rest keeps an agent from one job, and no other: a job that no machine can load must not stop the pool.
 type rest struct {
-	until    float64
-	releases int // in a row
+	since, until float64
+	releases     int // in a row
+}
+
+// shortenRests follows a new connection or offer, which may have mended what made the agent give work back.
+func (d *Dispatcher) shortenRests(a *agent) {
+	for _, w := range d.work {
+		if r, rests := w.rests[a.ID()]; rests {
+			r.until = min(r.until, d.now+releaseRest)
+			w.rests[a.ID()] = r
+		}
+	}
 }
 
 // mayTake reports whether the agent can be given some of the job now.

@@ -19,7 +19,7 @@ const bulkyBlockShards = 8
 
 // fill sends an agent leases until it has enough.
 func (d *Dispatcher) fill(a *agent) {
-	for d.started && d.available(a) && len(a.uncounted) < uncountedPerSlot*a.slots {
+	for d.started && d.available(a) && !a.isBackedUp() {
 		hasRoom := a.hasRoom()
 		if !hasRoom && !a.hasUrgentRoom() {
 			return
@@ -32,6 +32,8 @@ func (d *Dispatcher) fill(a *agent) {
 	}
 	d.markHungry(a)
 }
+
+func (a *agent) isBackedUp() bool { return len(a.uncounted) >= uncountedPerSlot*a.slots }
 
 // hasRoom reports whether the agent should be sent another lease. It needs one for each slot, and
 // enough besides that no slot waits for the network. More would only tie work to it too early.

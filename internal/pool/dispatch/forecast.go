@@ -110,9 +110,14 @@ func (d *Dispatcher) absence(a *agent) float64 {
 // An urgent one need not wait for the end of a block, but only for the end of a shard.
 func (d *Dispatcher) firstFreeSlot(a *agent) (seconds, ifUrgent float64) {
 	absence := d.absence(a)
-	if a.busySlots < a.slots {
-		return absence, absence
+	if a.busySlots >= a.slots {
+		seconds, ifUrgent = d.firstEnd(a)
 	}
+	return absence + seconds, absence + ifUrgent
+}
+
+// firstEnd returns how much longer the first of the agent's running leases should take, and the first of their shards.
+func (d *Dispatcher) firstEnd(a *agent) (seconds, ifUrgent float64) {
 	seconds, ifUrgent = never, never
 	for _, l := range a.held {
 		if !l.running() || l.standsAside() {
@@ -125,7 +130,23 @@ func (d *Dispatcher) firstFreeSlot(a *agent) (seconds, ifUrgent float64) {
 		}
 		ifUrgent = min(ifUrgent, left)
 	}
-	return absence + seconds, absence + ifUrgent
+	return seconds, ifUrgent
+}
+
+// holdUp returns how much longer the agent could start nothing of the job, even in a free slot.
+//
+// Whatever makes [Dispatcher.fill] keep a lease back must show here, and grow while it lasts. Otherwise two agents
+// that never answer could each be owed the other's late leases, which would seem about to start for ever.
+func (d *Dispatcher) holdUp(a *agent, w *work) float64 {
+	seconds := d.loadLeft(a, w)
+	if a.busySlots < a.slots && !a.hasSpareMemory(w.contract.MemoryBytes) {
+		untilFreed, _ := d.firstEnd(a)
+		seconds += untilFreed
+	}
+	if a.isBackedUp() {
+		seconds += overdueFactor * max(d.now-a.uncounted[0].startedAt-valuePatience, 0)
+	}
+	return seconds
 }
 
 // longestWait returns no less than [Dispatcher.firstFreeSlot] does, from a look at one lease and not at all of them.
@@ -144,7 +165,7 @@ func (d *Dispatcher) longestWait(a *agent) float64 {
 // surelyInTime reports whether the agent could do all that it has, and then some work of a task, in half
 // the seconds allowed. That holds for most of a job, and saves working out its queue.
 func (d *Dispatcher) surelyInTime(a *agent, t *task, work, allowed float64) bool {
-	return d.loadLeft(a, t.work)+d.longestWait(a)+(a.heldWork+a.owedWork)/a.capacity()+work/a.speed < allowed/2
+	return d.holdUp(a, t.work)+d.longestWait(a)+(a.heldWork+a.owedWork)/a.capacity()+work/a.speed < allowed/2
 }
 
 // stepsToQueue is what a draw pays for a look at the agent.

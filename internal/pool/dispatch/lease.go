@@ -151,18 +151,21 @@ func (d *Dispatcher) transmit(l *lease) {
 // isFull reports whether a further lease would only wait in line.
 func (a *agent) isFull() bool { return a.busySlots >= a.slots && a.aside == 0 && len(a.loads) == 0 }
 
+func (a *agent) hasSpareMemory(bytes uint64) bool {
+	return a.busySlots == 0 || a.booked+bytes <= a.Capacity.MemoryBytes
+}
+
 // startNext follows the agent as it fills its free slots, as far as its memory goes.
 func (d *Dispatcher) startNext(a *agent) {
-	var booked uint64
 	seat := func(l *lease) {
 		if len(a.loads) > 0 && l.standsAside() {
 			a.aside++
 			return
 		}
 		width := a.widthOf(l.span)
-		a.busySlots, booked = a.busySlots+width, booked+l.memory*uint64(width)
+		a.busySlots, a.booked = a.busySlots+width, a.booked+l.memory*uint64(width)
 	}
-	a.busySlots, a.aside, a.heldWork = 0, 0, 0
+	a.busySlots, a.booked, a.aside, a.heldWork = 0, 0, 0, 0
 	for _, l := range a.held {
 		if a.heldWork += l.work; l.running() {
 			seat(l)
@@ -172,7 +175,7 @@ func (d *Dispatcher) startNext(a *agent) {
 		if a.busySlots >= a.slots {
 			return
 		}
-		if !l.running() && (a.busySlots == 0 || booked+l.memory <= a.Capacity.MemoryBytes) {
+		if !l.running() && a.hasSpareMemory(l.memory) {
 			l.startedAt = min(d.now, a.stoppedAt)
 			seat(l)
 		}

@@ -59,7 +59,11 @@ func (d *Dispatcher) loadLeft(a *agent, w *work) float64 {
 	case since != never:
 		return w.usualLoad.left(d.now - since)
 	case w.crew.mustLoad(a):
-		return w.usualLoad.seconds * float64(1+len(a.loads))
+		seconds := w.usualLoad.seconds
+		for _, ahead := range a.loads {
+			seconds += max(ahead.work.usualLoad.left(d.now-ahead.since), w.usualLoad.seconds)
+		}
+		return seconds
 	}
 	return 0
 }

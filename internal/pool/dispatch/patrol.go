@@ -64,8 +64,8 @@ func (d *Dispatcher) visit(a *agent) {
 			d.rescue(l, absence+d.loadLeft(a, l.task.work)+d.remaining(l))
 		case l.state != held && l.state != owed:
 		case l.urgent:
-			d.rescue(l, firstIfUrgent+a.expects(l.task))
-		case !d.rescue(l, d.loadLeft(a, l.task.work)+firstFree+ahead/a.capacity()+a.expects(l.task)):
+			d.rescue(l, d.holdUp(a, l.task.work)+firstIfUrgent+a.expects(l.task))
+		case !d.rescue(l, d.holdUp(a, l.task.work)+firstFree+ahead/a.capacity()+a.expects(l.task)):
 			ahead += l.work
 		}
 	}

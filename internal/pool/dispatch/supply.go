@@ -109,7 +109,7 @@ func (d *Dispatcher) choose(t *task, needsFinish bool) (best pick) {
 	}
 	consider := func(p pick) {
 		q := d.queueOf(p.agent)
-		if p.finish = d.loadLeft(p.agent, t.work) + q.finish(t, work); best.agent == nil || p.finish < best.finish {
+		if p.finish = d.holdUp(p.agent, t.work) + q.finish(t, work); best.agent == nil || p.finish < best.finish {
 			best, p = p, best
 		}
 		if p.agent != nil && t.firstIndex != 0 {
