@@ -42,6 +42,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [the-tail](the-tail.md) | How does a job end without idling the fleet? |
 | | [fair-share](fair-share.md) | Whose job gets the next free slot? |
 | | [the-real-fleet](the-real-fleet.md) | How is work given to machines that have slots, pauses and offices? |
+| | [leases-that-never-start](leases-that-never-start.md) | Why did a job wait for ever beside idle agents? |
 | | [crews](crews.md) | Which agents should download a large input? |
 | Coordinators | [raft-library](raft-library.md) | Which Raft, and how is it driven? |
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
