@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/loopback"
 )
 
 // background runs a program until stop is called, or the test ends.
@@ -32,8 +33,7 @@ func background(t *testing.T, program string, args ...string) (stop func()) {
 
 // startNginx runs the lines that the guide gives, and returns the cache's URL and folder.
 func startNginx(t *testing.T, gateway string) (url, folder string, stop func()) {
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
-	dir, address := t.TempDir(), free.Addr().String()
+	dir, address := t.TempDir(), must(loopback.FreeAddress())
 	_, lines, _ := strings.Cut(string(must(os.ReadFile("../../docs/inputs.md"))), "```nginx\n")
 	lines, _, _ = strings.Cut(lines, "```")
 	lines = strings.NewReplacer("/var/cache/tidepool", dir+"/cache", "listen 8080", "listen "+address).Replace(lines)
@@ -43,7 +43,6 @@ func startNginx(t *testing.T, gateway string) (url, folder string, stop func()) 
 	}
 	config := filepath.Join(dir, "nginx.conf")
 	must(0, os.WriteFile(config, fmt.Appendf(nil, "daemon off; master_process off; pid %s/pid; events {}\nhttp { access_log off;\n%s}", dir, lines), 0o600))
-	free.Close()
 	stop = background(t, "nginx", "-e", "stderr", "-c", config)
 	pooltest.Eventually(t, "nginx listened", func() bool {
 		conn, err := net.Dial("tcp", address)

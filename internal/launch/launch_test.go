@@ -17,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/loopback"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
@@ -99,6 +100,9 @@ func TestAPoolSurvivesRestartsOfEachKindOfNodeAndResumes(t *testing.T) {
 	_ = syscall.Kill(nodes[1].PID, syscall.SIGSTOP)
 	if err := stop(); err != nil || slices.ContainsFunc(nodes, alive) {
 		t.Fatalf("up ended with %v, or left a node running", err)
+	}
+	for _, n := range nodes[:4] { // another test's pool must not take the ports before this one resumes
+		_, _ = loopback.Claim(n.Address), loopback.Claim(n.Monitor)
 	}
 	for _, process := range restarted {
 		_ = process.Signal(syscall.SIGTERM)

@@ -10,10 +10,3 @@ func endWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsi
 
 // wake lets a paused process see the signal that was sent to it.
 func wake(process *os.Process) { _ = process.Signal(syscall.SIGCONT) }
-
-// holdForks starts no process until release. One that started would keep a copy of
-// any socket until it had loaded its program, and so hold a port that seemed free.
-func holdForks() (release func()) {
-	syscall.ForkLock.RLock()
-	return syscall.ForkLock.RUnlock
-}

@@ -10,5 +10,3 @@ import (
 func endWithParent() *syscall.SysProcAttr { return nil }
 
 func wake(*os.Process) {}
-
-func holdForks() (release func()) { return func() {} }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/loopback"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
@@ -45,7 +46,7 @@ func (p *Pool) plan(isNew bool) (*node.Plan, error) {
 	}
 	for _, host := range slices.Concat(plan.Coordinators, plan.Gateways) {
 		// This process may hold them already, and a node says so itself if its port is in use.
-		_, _ = claim(host.Address), claim(host.Monitor)
+		_, _ = loopback.Claim(host.Address), loopback.Claim(host.Monitor)
 	}
 	return plan, nil
 }

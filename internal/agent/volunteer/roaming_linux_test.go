@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/loopback"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
@@ -62,20 +63,20 @@ func startTinyproxy(t *testing.T, from net.IP) string {
 	if err != nil {
 		t.Skip("this needs tinyproxy")
 	}
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
-	free.Close()
+	address := must(loopback.FreeAddress())
+	_, port, _ := net.SplitHostPort(address)
 	config := filepath.Join(t.TempDir(), "tinyproxy.conf")
-	err = os.WriteFile(config, fmt.Appendf(nil, "Listen 127.0.0.1\nPort %d\nBind %s\nBasicAuth ann sesame\n", free.Addr().(*net.TCPAddr).Port, from), 0o600)
+	err = os.WriteFile(config, fmt.Appendf(nil, "Listen 127.0.0.1\nPort %s\nBind %s\nBasicAuth ann sesame\n", port, from), 0o600)
 	proxy := exec.Command(program, "-d", "-c", config)
 	if err != nil || proxy.Start() != nil {
 		t.Fatal("tinyproxy did not start", err)
 	}
 	t.Cleanup(func() { kill(proxy) })
 	pooltest.Eventually(t, "tinyproxy listened", func() bool {
-		conn, err := net.Dial("tcp", free.Addr().String())
+		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	})
-	return free.Addr().String()
+	return address
 }
 
 func TestALaptopMovesBetweenOfficeAndHomeWithNoHelp(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/tidepool-compute/tidepool/internal/loopback"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -54,15 +55,14 @@ func start(ctx context.Context, dir string) (server *exec.Cmd, address string, e
 	server = exec.CommandContext(ctx, "weed", "server", "-s3", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
 		"-dir=.", "-s3.config=s3.json", "-s3.port.iceberg=0", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 		"-master.volumeSizeLimitMB=64", "-volume.max=100", "-master.electionTimeout=1s")
-	flags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	ports, err := freePorts(len(flags))
-	if err != nil {
-		return nil, "", err
+	// The last is where clients connect.
+	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
+		if address, err = loopback.FreeAddress(); err != nil {
+			return nil, "", err
+		}
+		_, port, _ := net.SplitHostPort(address)
+		server.Args = append(server.Args, fmt.Sprintf("-%s=%s", flag, port))
 	}
-	for i, flag := range flags {
-		server.Args = append(server.Args, fmt.Sprintf("-%s=%d", flag, ports[i]))
-	}
-	address = fmt.Sprint("127.0.0.1:", ports[0])
 	log, err := os.Create(filepath.Join(dir, "log"))
 	if err != nil {
 		return nil, "", err
@@ -70,18 +70,6 @@ func start(ctx context.Context, dir string) (server *exec.Cmd, address string, e
 	defer log.Close()
 	server.Dir, server.Stdout, server.Stderr = dir, log, log
 	return server, address, errors.Join(os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600), server.Start())
-}
-
-func freePorts(count int) (ports []int, err error) {
-	for range count {
-		free, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer free.Close() // only once all are chosen, so that they differ
-		ports = append(ports, free.Addr().(*net.TCPAddr).Port)
-	}
-	return ports, nil
 }
 
 // makeBucket returns once the bucket has taken a few objects. After the first, a new server stalls for 15 s.

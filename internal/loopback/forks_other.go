@@ -1,0 +1,5 @@
+//go:build !linux
+
+package loopback
+
+func holdForks() (release func()) { return func() {} }
