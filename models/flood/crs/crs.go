@@ -46,12 +46,18 @@ type datum struct {
 	shifted bool
 }
 
-// oldDatumsOnNewEllipsoids lie tens of metres from WGS 84, although they share its shape.
-var oldDatumsOnNewEllipsoids = regexp.MustCompile(`(?i)greek|ggrs|israel`)
+// oldDatumsOnNewEllipsoids lie from 4 to 320 m from WGS 84, although they share its shape. They are
+// all in the EPSG dataset that PROJ moves by over 3 m, under their names in every dialect.
+var oldDatumsOnNewEllipsoids = regexp.MustCompile(`greek|ggrs|israel|ig05|vietnam|vn2000|kuwaitutility|kudams|^ngn$|^nationalgeodeticnetwork$|cyprus|cgrs93|xrail`)
 
 func (d datum) isModern() bool {
 	return d.radius == WGS84.datum.radius && math.Abs(d.flattening-WGS84.datum.flattening) < 1e-9 &&
-		!d.shifted && !oldDatumsOnNewEllipsoids.MatchString(d.name)
+		!d.shifted && !oldDatumsOnNewEllipsoids.MatchString(plain(d.name))
+}
+
+// differsFrom reports whether two datums are surely not the same. Names cannot show that, since each dialect has its own.
+func (d datum) differsFrom(other datum) bool {
+	return d.flattening > 0 && other.flattening > 0 && (math.Abs(d.radius-other.radius) > 1 || d.isModern() != other.isModern())
 }
 
 // A Transform moves a point from one system to another. It gives NaN where there is no such point.
@@ -91,7 +97,7 @@ func (s *System) SamePlane(other *System) bool {
 
 // Contradicts reports whether two systems surely disagree on where a point of the first lies.
 func (s *System) Contradicts(other *System, x, y float64) bool {
-	if s.Geographic != other.Geographic || math.Abs(s.Unit.Metres-other.Unit.Metres) > 1e-5 {
+	if s.Geographic != other.Geographic || math.Abs(s.Unit.Metres-other.Unit.Metres) > 1e-5 || s.datum.differsFrom(other.datum) {
 		return true
 	}
 	if s.projection == nil || other.projection == nil {

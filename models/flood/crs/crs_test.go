@@ -53,6 +53,7 @@ func TestRefusalsNameTheProjectionOrDatum(t *testing.T) {
 	for code, want := range map[string]string{
 		"EPSG:28992": "Oblique_Stereographic", "EPSG:3035": "Lambert_Azimuthal_Equal_Area", "EPSG:2053": "South_Orientated",
 		"EPSG:27700": "Great_Britain_1936", "EPSG:26715": "Datum_1927", "EPSG:2100": "Greek", "EPSG:4807": "Paris",
+		"EPSG:3405": "Vietnam", "EPSG:6991": "IG05", "EPSG:4319": "Kuwait", "EPSG:4318": "National_Geodetic_Network", "EPSG:6312": "Cyprus", "EPSG:10993": "Xrail",
 	} {
 		s := named(t, code)
 		if _, err := WGS84.To(s); err == nil || !strings.Contains(err.Error(), want) {
@@ -60,6 +61,42 @@ func TestRefusalsNameTheProjectionOrDatum(t *testing.T) {
 		}
 		if _, err := s.To(named(t, code)); err != nil {
 			t.Errorf("%s to itself: %v", code, err)
+		}
+	}
+}
+
+func TestAWithdrawnCodeStandsForItsSuccessor(t *testing.T) {
+	// The dataset's own 2244 lies 635 m from Indiana's grid.
+	if old, corrected := named(t, "EPSG:2244"), named(t, "EPSG:2965"); !old.SamePlane(corrected) {
+		t.Errorf("got %s", old.WKT)
+	}
+}
+
+func TestAStatedShiftIsHeededInBothEditions(t *testing.T) {
+	const local = `GEOGCS["x",DATUM["local",SPHEROID["GRS 80",6378137,298.257222101]%s],UNIT["degree",0.0174532925199433]]`
+	for _, text := range []string{
+		fmt.Sprintf(local, ",TOWGS84[0,90,0]"),
+		`BOUNDCRS[SOURCECRS[` + fmt.Sprintf(local, "") + `],ABRIDGEDTRANSFORMATION["t",PARAMETER["X-axis translation",0],PARAMETER["Y-axis translation",90]]]`,
+	} {
+		s, err := Parse(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := WGS84.To(s); err == nil {
+			t.Errorf("no shift was seen in %s", text)
+		}
+	}
+}
+
+func TestAnotherDatumIsAContradiction(t *testing.T) {
+	for pair, want := range map[[2]string]bool{{"4326", "4301"}: true, {"32648", "3405"}: true, {"4326", "4269"}: false, {"26916", "32616"}: false} {
+		s := named(t, "EPSG:"+pair[0])
+		x, y := 140.0, 36.0
+		if !s.Geographic {
+			x, y = 500_000, 2_000_000
+		}
+		if s.Contradicts(named(t, "EPSG:"+pair[1]), x, y) != want {
+			t.Errorf("%v: want %v", pair, want)
 		}
 	}
 }

@@ -17,7 +17,8 @@ import (
 //go:embed epsg.txt.gz
 var epsg []byte
 
-// Lookup returns the system with an EPSG code.
+// Lookup returns the system with an EPSG code. A withdrawn code stands for its successor,
+// as in GDAL: many were withdrawn for a wrong parameter, and files still carry them.
 func Lookup(code int) (*System, error) {
 	text, err := gzip.NewReader(bytes.NewReader(epsg))
 	if err != nil {
@@ -25,6 +26,9 @@ func Lookup(code int) (*System, error) {
 	}
 	for lines := bufio.NewScanner(text); lines.Scan(); {
 		if wkt, ok := bytes.CutPrefix(lines.Bytes(), fmt.Appendf(nil, "%d\t", code)); ok {
+			if successor, err := strconv.Atoi(string(wkt)); err == nil {
+				return Lookup(successor)
+			}
 			s, err := Parse(string(wkt))
 			if err == nil && !bytes.HasPrefix(wkt, []byte("COMPD_CS")) {
 				s.Code = code

@@ -29,7 +29,7 @@ func Parse(text string) (*System, error) {
 	} else if plane == nil {
 		return s, nil
 	}
-	s.Name, s.datum = plane.text(0), datumOf(plane)
+	s.Name, s.datum = plane.text(0), datumOf(plane, statedShift(root))
 	if id := plane.child("AUTHORITY", "ID"); strings.EqualFold(id.text(0), "EPSG") && id.number(1) > 0 && id.number(1) < 1e6 {
 		s.Code = int(id.number(1))
 	}
@@ -57,17 +57,28 @@ func heightUnit(vertical *node) (Unit, error) {
 	return unitOf(vertical), nil
 }
 
-func datumOf(plane *node) datum {
+// statedShift returns the longest side of the shift to WGS 84 that either edition gives, in metres.
+func statedShift(root *node) (longest float64) {
+	for axis := range 3 {
+		longest = max(longest, math.Abs(root.find("TOWGS84").number(axis)))
+	}
+	for _, parameter := range root.find("ABRIDGEDTRANSFORMATION").all("PARAMETER") {
+		if strings.HasSuffix(plain(parameter.text(0)), "axistranslation") {
+			longest = max(longest, math.Abs(parameter.number(1)))
+		}
+	}
+	return longest
+}
+
+func datumOf(plane *node, shiftMetres float64) datum {
 	shape := plane.find("SPHEROID", "ELLIPSOID")
 	d := datum{name: plane.find("DATUM", "ENSEMBLE").text(0)}
 	if d.radius = float64(shape.number(1) * cmp.Or(unitOf(shape).Metres, 1)); shape.number(2) > 1 {
 		d.flattening = 1 / shape.number(2)
 	}
 	const modernShiftMetres = 3
-	shift := plane.find("TOWGS84")
 	angle := cmp.Or(plane.find("GEOGCS").child("UNIT"), plane.find("ANGLEUNIT")).number(1)
-	d.shifted = max(math.Abs(shift.number(0)), math.Abs(shift.number(1)), math.Abs(shift.number(2))) > modernShiftMetres ||
-		plane.find("PRIMEM").number(1) != 0 || math.Abs(cmp.Or(angle, degree)-degree) > 1e-9
+	d.shifted = shiftMetres > modernShiftMetres || plane.find("PRIMEM").number(1) != 0 || math.Abs(cmp.Or(angle, degree)-degree) > 1e-9
 	return d
 }
 
@@ -108,7 +119,7 @@ func (s *System) parametersOf(plane *node) (p parameters, parallels int, ok bool
 }
 
 // webMercator is how WKT 1 shows that a Mercator treats the ellipsoid as a sphere: only by its name, or an extension.
-var webMercator = regexp.MustCompile(`(?i)(pseudo|web|google|visuali[sz]ation)\W?_?(maps )?mercator|\+a=6378137 \+b=6378137`)
+var webMercator = regexp.MustCompile(`(?i)(pseudo|web|google|visuali[sz]ation)\W?_?(maps )?(global )?mercator|\+a=6378137 \+b=6378137`)
 
 func (s *System) projectionOf(plane *node) projection {
 	p, parallels, ok := s.parametersOf(plane)

@@ -87,8 +87,13 @@ func (d directory) geoKeys() geoKeys {
 	return keys
 }
 
-// code returns a key's EPSG code, or 0.
-func (k geoKeys) code(key int) int { return k.codes[key] % userDefined }
+// code returns a key's code, or 0 if it has none.
+func (k geoKeys) code(key int) int {
+	if k.codes[key] == userDefined {
+		return 0
+	}
+	return k.codes[key]
+}
 
 // describe gives the raster its system and its unit of heights.
 func (k geoKeys) describe(r *Raster) (err error) {
@@ -154,8 +159,10 @@ func (k geoKeys) geographicWKT() (string, error) {
 		inverseFlattening = radius / (radius - minor)
 	}
 	name := k.texts[keyDatumCitation]
-	if _, datum, ok := strings.Cut(name, "Datum = "); ok {
-		name, _, _ = strings.Cut(datum, "|")
+	for _, label := range []string{"GCS Name = ", "Datum = "} { // GDAL lists several names, of which the last is the best
+		if _, rest, ok := strings.Cut(k.texts[keyDatumCitation], label); ok {
+			name, _, _ = strings.Cut(rest, "|")
+		}
 	}
 	return fmt.Sprintf(`GEOGCS["%[1]s",DATUM["%[1]s",SPHEROID["unnamed",%v,%v]],PRIMEM["unnamed",%v],UNIT["degree",0.0174532925199433]]`,
 		quotable(cmp.Or(name, "unnamed")), radius, inverseFlattening, k.numbers[keyPrimeMeridian]), nil

@@ -12,6 +12,9 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 )
 
+// slackCells is how far two edges may lie apart and be the same, since GIS programs round sizes differently.
+const slackCells = 0.01
+
 // Raster is a grid whose cells are read on demand. They need not be square.
 type Raster struct {
 	Columns, Rows int
@@ -23,6 +26,7 @@ type Raster struct {
 	// Cells are stored in blocks, which are numbered row by row from the north-west.
 	blockColumns, blockRows int
 	readBlock               func(block int, visit rowVisitor) error
+	tiff                    *tiffCells // nil for an ASCII grid
 }
 
 // A rowVisitor is given each row of a block, from the top, and may ask for its values.
@@ -71,7 +75,6 @@ func (r *Raster) blocks() int { return r.blocksAcross() * ceilDiv(r.Rows, r.bloc
 
 // Read returns every cell. They must be square, and at most MaxCells.
 func (r *Raster) Read() (*Grid, error) {
-	const slackCells = 0.01 // at the far edge: GIS programs round the two sizes differently
 	if math.Abs(r.cellWidth-r.cellHeight)*float64(r.Rows) > slackCells*r.cellWidth {
 		return nil, &ConvertError{fmt.Sprintf("cells of %v by %v are not square", r.cellWidth, r.cellHeight), fmt.Sprintf("gdalwarp -tr %[1]v %[1]v", r.CellSize())}
 	}

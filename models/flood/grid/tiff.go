@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
@@ -20,6 +19,8 @@ const (
 	translate = "gdal_translate -co COMPRESS=DEFLATE"
 	warp      = "gdalwarp -co COMPRESS=DEFLATE"
 )
+
+var errMasked = &ConvertError{"it marks missing data with a mask", warp + " -ot Float32 -dstnodata -9999"}
 
 // OpenTIFF opens a GeoTIFF of one band, whose rows run from north to south. It refuses
 // whatever it could misread. The raster reads from r for as long as it is used.
@@ -37,6 +38,7 @@ func OpenTIFF(r io.ReaderAt, size int64) (*Raster, error) {
 		d.checkImage,
 		func() error { return d.place(raster, keys) },
 		func() error { return cells.describe(d) },
+		func() error { return d.readHeightScale(cells, keys) },
 		func() error { return d.readMetadata(cells) },
 		func() error { return keys.describe(raster) },
 	} {
@@ -44,7 +46,7 @@ func OpenTIFF(r io.ReaderAt, size int64) (*Raster, error) {
 			return nil, cmp.Or(d.err, err)
 		}
 	}
-	raster.readBlock = cells.readBlock
+	raster.readBlock, raster.tiff = cells.readBlock, cells
 	return raster, nil
 }
 
@@ -60,7 +62,7 @@ func (d directory) checkImage() error {
 	}
 	for image, i := d, 0; image.next != 0 && i < mostImages; i++ {
 		if image = d.directoryAt(image.next); image.integer(tagSubfileType, 0)&maskBit != 0 {
-			return &ConvertError{"it marks missing data with a mask", warp + " -ot Float32 -dstnodata -9999"}
+			return errMasked
 		}
 	}
 	return nil
@@ -95,6 +97,20 @@ func (d directory) place(r *Raster, keys geoKeys) error {
 	return nil
 }
 
+// readHeightScale reads the third axis of the grid's placing. In a file that has a system
+// for heights, GDAL puts the values' scale and offset there, and not in its own tag.
+func (d directory) readHeightScale(cells *tiffCells, keys geoKeys) error {
+	scale, tie := d.doubles(tagPixelScale), d.doubles(tagTiepoints)
+	if keys.codes[keyVertical] == 0 || len(scale) < 3 || len(tie) != 6 || scale[2] == 0 {
+		return nil
+	}
+	cells.scale, cells.offset = scale[2], tie[5]-float64(tie[2]*scale[2])
+	if sum := cells.scale + cells.offset; math.IsNaN(sum) || math.IsInf(sum, 0) {
+		return errDamagedTIFF
+	}
+	return nil
+}
+
 // readMetadata reads what GDAL records of the values: their scale, offset and unit.
 func (d directory) readMetadata(cells *tiffCells) (err error) {
 	var metadata struct {
@@ -107,22 +123,34 @@ func (d directory) readMetadata(cells *tiffCells) (err error) {
 		return errDamagedTIFF
 	}
 	for _, item := range metadata.Items {
-		switch value := strings.ToLower(strings.TrimSpace(item.Value)); {
-		case item.Role == "scale":
+		switch value := strings.TrimSpace(item.Value); item.Role {
+		case "scale":
 			cells.scale, err = parseValue(value)
-		case item.Role == "offset":
+		case "offset":
 			cells.offset, err = parseValue(value)
-		case item.Role != "unittype":
-		case slices.Contains([]string{"m", "metre", "meter", "metres", "meters"}, value):
-			cells.raster.HeightUnit = linearUnits[metre]
-		case slices.Contains([]string{"ft", "foot", "feet", "us survey foot", "ftus", "foot_us"}, value):
-			cells.raster.HeightUnit = linearUnits[foot]
-		case value == "cm" || value == "mm":
-			cells.raster.HeightUnit = crs.Unit{Name: value, Metres: map[string]float64{"cm": 0.01, "mm": 0.001}[value]}
+		case "unittype":
+			cells.raster.HeightUnit = unitNamed(value)
 		}
 		if err != nil {
 			return fmt.Errorf("its %s: %w", item.Role, err)
 		}
 	}
 	return nil
+}
+
+// unitNamed reads the free text in which GDAL keeps a band's unit. It is zero for one that it does not know.
+func unitNamed(text string) crs.Unit {
+	switch strings.NewReplacer("meters", "metre", "meter", "metre", "metres", "metre").Replace(strings.ToLower(strings.TrimSpace(text))) {
+	case "m", "metre":
+		return linearUnits[metre]
+	case "ft", "foot", "feet", "international foot", "us survey foot", "us survey feet", "us-ft", "ftus", "foot_us":
+		return linearUnits[foot]
+	case "dm", "decimetre":
+		return crs.Unit{Name: "dm", Metres: 0.1}
+	case "cm", "centimetre":
+		return crs.Unit{Name: "cm", Metres: 0.01}
+	case "mm", "millimetre":
+		return crs.Unit{Name: "mm", Metres: 0.001}
+	}
+	return crs.Unit{}
 }

@@ -2,6 +2,7 @@ package grid
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -154,4 +155,16 @@ func FuzzTIFF(f *testing.F) {
 			t.Errorf("sampled %v, %v, but read %v", sampled, sampleErr, g.Values[0])
 		}
 	})
+}
+
+func TestAPrivateCodeIsNotTakenForAnother(t *testing.T) {
+	entry := func(code uint16) []byte {
+		data, _ := binary.Append(nil, binary.LittleEndian, []uint16{keyProjected, 0, 1, code})
+		return data
+	}
+	const webMercatorByESRI = 102100 % (1 << 16)
+	data := bytes.Replace(fileBytes(t, "testdata/good-strips.tif"), entry(26916), entry(webMercatorByESRI), 1)
+	if raster, _, err := readTIFF(data); err == nil {
+		t.Errorf("it was read in %s", raster.System.Name)
+	}
 }

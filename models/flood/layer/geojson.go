@@ -16,7 +16,10 @@ import (
 // maxColumns is SQLite's usual limit, and so a GeoPackage's.
 const maxColumns = 2000
 
-var errNoCollection = errors.New("it is not a GeoJSON FeatureCollection")
+var (
+	errNoCollection = errors.New("it is not a GeoJSON FeatureCollection")
+	errPartial      = errors.New("it is one page of a longer reply; download it again with a higher limit, or with ogr2ogr, which gets every page")
+)
 
 // ReadGeoJSON reads a FeatureCollection, one feature at a time. Errors start with name.
 func ReadGeoJSON(name string, r io.Reader) (*Layer, error) {
@@ -34,6 +37,26 @@ type collection struct {
 	columns map[string]int
 	header  []string
 	rows    [][]string
+	paging  paging
+}
+
+// paging is the members by which a web service says that it has sent only some of the features.
+type paging struct {
+	Links                        []struct{ Rel string } // OGC's APIs
+	NumberMatched, TotalFeatures float64                // WFS, and GeoServer
+	ExceededTransferLimit        bool                   // ArcGIS, in either place
+	Properties                   struct{ ExceededTransferLimit bool }
+}
+
+// note reads one member. Others may use the same names for other things, so a wrong type is no error.
+func (p *paging) note(name json.Token, value json.RawMessage) {
+	member, _ := json.Marshal(map[string]json.RawMessage{fmt.Sprint(name): value})
+	_ = json.Unmarshal(member, p)
+}
+
+func (p *paging) hasMoreThan(features int) bool {
+	return slices.Contains(p.Links, struct{ Rel string }{"next"}) || max(p.NumberMatched, p.TotalFeatures) > float64(features) ||
+		p.ExceededTransferLimit || p.Properties.ExceededTransferLimit
 }
 
 func (c *collection) expect(delimiter json.Delim) error {
@@ -53,16 +76,17 @@ func (c *collection) read() error {
 			hasFeatures, err = true, c.readFeatures()
 		case "crs":
 			err = c.readSystem()
-		case "links":
-			var links []struct{ Rel string }
-			err = c.decoder.Decode(&links)
-			c.Partial = slices.Contains(links, struct{ Rel string }{"next"})
 		default:
-			err = c.decoder.Decode(new(json.RawMessage))
+			var value json.RawMessage
+			err = c.decoder.Decode(&value)
+			c.paging.note(member, value)
 		}
 	}
 	if err == nil && (!hasFeatures || c.expect('}') != nil || c.decoder.More()) {
 		return errNoCollection
+	}
+	if err == nil && c.paging.hasMoreThan(len(c.rows)) {
+		return errPartial
 	}
 	return err
 }

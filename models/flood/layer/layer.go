@@ -18,8 +18,6 @@ type Layer struct {
 	*table.Table
 	X, Y   []float64   // NaN for a feature with no geometry
 	System *crs.System // nil if the file does not say
-	// Partial is true for one page of a longer reply from a web service.
-	Partial bool
 }
 
 var errGeometry = errors.New("its geometry is neither a point nor a footprint")

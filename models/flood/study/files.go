@@ -209,6 +209,9 @@ func (f *folder) raster(key, name string, use func(*grid.Raster) error) error {
 		r.System.Source = "the file itself"
 	}
 	if err == nil {
+		err = r.CheckSidecars(file.Name())
+	}
+	if err == nil {
 		err = use(r)
 	}
 	if refusal, ok := errors.AsType[*grid.ConvertError](err); ok {

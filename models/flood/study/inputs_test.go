@@ -211,3 +211,56 @@ func TestPeaksFromTheWaterDataAPI(t *testing.T) {
 		`feature 1: unit_of_measure is "m`: reply("").Replace("p", "ft^3/s", "m^3/s"),
 	})
 }
+
+func TestOnePageOfTheBuildingsIsRefused(t *testing.T) {
+	const building = `{"geometry": {"type": "Point", "coordinates": [350, 150]},
+		"properties": {"id": 1, "occtype": "HOME", "found_ht": 0, "val_struct": 1000, "val_cont": 500}}`
+	reply := func(member string) brook.Site {
+		site := brook.New()
+		site["buildings.csv"] = `{` + member + `, "features": [` + building + `]}`
+		return site
+	}
+	for _, member := range []string{
+		`"links": [{"rel": "next"}]`, `"exceededTransferLimit": true`, `"properties": {"exceededTransferLimit": true}`, `"numberMatched": 2`, `"totalFeatures": 2`,
+	} {
+		checkRefusals(t, map[string]brook.Site{"one page of a longer reply": reply(member)})
+	}
+	for _, member := range []string{`"links": [{"rel": "self"}]`, `"properties": ["x"]`, `"numberMatched": 1`, `"totalFeatures": "unknown"`} {
+		load(t, reply(member))
+	}
+}
+
+func TestASidecarThatChangesTheGridIsRefused(t *testing.T) {
+	ascii := brook.New()
+	g, err := grid.Parse("", []byte(ascii["terrain.asc"]))
+	system, _ := crs.Lookup(3395)
+	var written bytes.Buffer
+	if err != nil || g.WriteTIFF(&written, system) != nil {
+		t.Fatal(err)
+	}
+	tiff := func(extension, sidecar string) brook.Site {
+		return edited("study.toml", "terrain.asc", "t.tif").Append("t.tif", written.String()).Append("t.tif"+extension, sidecar)
+	}
+	dataset := func(members string) string { return "<PAMDataset>" + members + "</PAMDataset>" }
+	band := func(members string) string { return dataset(`<PAMRasterBand band="1">` + members + "</PAMRasterBand>") }
+	place := func(west float64) string {
+		return dataset(fmt.Sprintf("<GeoTransform> %v, %v, 0, %v, 0, %v</GeoTransform>", west, g.CellSize, g.North(), -g.CellSize))
+	}
+	checkRefusals(t, map[string]brook.Site{
+		"another scale":                   ascii.Append("terrain.asc.aux.xml", band("<Scale>0.01</Scale>")),
+		"another offset":                  tiff(".aux.xml", band("<Offset>5</Offset>")),
+		"another marker for missing data": tiff(".aux.xml", band("<NoDataValue>1.02E+02</NoDataValue>")),
+		"another place":                   tiff(".aux.xml", place(g.West+30)),
+		"another coordinate system":       tiff(".aux.xml", dataset("<SRS>"+wktOf(t, 26916)+"</SRS>")),
+		`unit of heights as "foot"`:       tiff(".aux.xml", band("<UnitType>ft</UnitType>")),
+		"with a mask":                     tiff(".msk", "II*"),
+	})
+	for _, harmless := range []string{
+		"", place(g.West), dataset("<SRS>" + system.WKT + "</SRS>"),
+		band(`<NoDataValue>-9.999E+03</NoDataValue><Scale>1</Scale><Metadata><MDI key="STATISTICS_MEAN">3</MDI></Metadata>`),
+	} {
+		if s := load(t, tiff(".aux.xml", harmless)); len(s.Sources) != len(load(t, brook.New()).Sources) {
+			t.Errorf("it read %v", s.Sources)
+		}
+	}
+}

@@ -37,9 +37,6 @@ func (l *loader) readPeaks() ([]float64, error) {
 	if err != nil {
 		return nil, err
 	}
-	if features.Partial {
-		return nil, fmt.Errorf("%s is one page of a longer reply; download it again with a higher limit", features.Name())
-	}
 	r := record{&columns{Table: features.Table}, "peak_va", "peak_cd"}
 	if !r.Has(r.flow) && r.Has("parameter_code") {
 		r.flow, r.flags = "value", "qualifier"

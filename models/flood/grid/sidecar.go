@@ -1,0 +1,86 @@
+package grid
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
+)
+
+// maxSidecarBytes allows for histograms and tables of attributes.
+const maxSidecarBytes = 64 << 20
+
+// A sidecar is the file NAME.aux.xml, in which GIS programs keep what they were told of a grid.
+type sidecar struct {
+	SRS, GeoTransform string
+	Band              struct{ NoDataValue, Scale, Offset, UnitType string } `xml:"PAMRasterBand"`
+}
+
+// CheckSidecars refuses the raster at path if the files beside it make a GIS show another grid than we read.
+//
+// They are not read as part of the grid. A GIS rewrites them with statistics whenever
+// it opens one, and that must not change which files a study consists of.
+func (r *Raster) CheckSidecars(path string) error {
+	if _, err := os.Stat(path + ".msk"); err == nil {
+		return errMasked
+	}
+	file, err := os.Open(path + ".aux.xml")
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	var s sidecar
+	if xml.NewDecoder(io.LimitReader(file, maxSidecarBytes)).Decode(&s) != nil {
+		return nil // a GIS ignores it too
+	}
+	if what := r.differenceFrom(s); what != "" {
+		return &ConvertError{fmt.Sprintf("the .aux.xml file beside it gives it another %s", what), translate}
+	}
+	r.HeightUnit = cmp.Or(unitNamed(s.Band.UnitType), r.HeightUnit)
+	return nil
+}
+
+func (r *Raster) differenceFrom(s sidecar) string {
+	own := cmp.Or(r.tiff, &tiffCells{scale: 1})
+	differs := func(text string, ours float64) bool {
+		theirs, err := parseValue(strings.TrimSpace(text))
+		return err == nil && !math.IsNaN(theirs) && !isMissing(theirs, ours)
+	}
+	switch {
+	case differs(s.Band.Scale, own.scale):
+		return "scale"
+	case differs(s.Band.Offset, own.offset):
+		return "offset"
+	case r.tiff == nil: // an ASCII grid's header has the last word on the rest
+	case differs(s.Band.NoDataValue, own.missing):
+		return "marker for missing data"
+	case s.GeoTransform != "" && !r.liesAt(s.GeoTransform):
+		return "place"
+	case s.SRS != "" && !r.isIn(s.SRS):
+		return "coordinate system"
+	}
+	return ""
+}
+
+// liesAt takes GDAL's six numbers: the west edge and how x grows with a column and a row, then the north edge and the same for y.
+func (r *Raster) liesAt(transform string) bool {
+	var west, width, xByRow, north, yByColumn, height float64
+	_, err := fmt.Sscan(strings.ReplaceAll(transform, ",", " "), &west, &width, &xByRow, &north, &yByColumn, &height)
+	east, south := west+float64(width*float64(r.Columns)), north+float64(height*float64(r.Rows))
+	apart := max(math.Abs(west-r.West), math.Abs(north-r.North), math.Abs(east-r.East), math.Abs(south-r.South))
+	return err == nil && xByRow == 0 && yByColumn == 0 && apart <= slackCells*r.CellSize()
+}
+
+func (r *Raster) isIn(wkt string) bool {
+	system, err := crs.Parse(wkt)
+	return err == nil && r.System != nil && !r.System.Contradicts(system, r.West, r.North)
+}
