@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"path"
 	"strconv"
@@ -14,13 +15,14 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-// BucketConfig says where an S3-compatible bucket is. Nothing is taken from the
-// environment, or asked of any other address.
+// BucketConfig says where an S3-compatible bucket is. No credentials are taken from the
+// environment, or asked of any other address. HTTPS_PROXY and SSL_CERT_FILE are heeded.
 type BucketConfig struct {
 	URL       string `toml:"url" comment:"The server, the bucket and an optional prefix, as in https://s3.example.org/bucket/prefix."`
-	Region    string `toml:"region" comment:"Empty is us-east-1."`
+	Region    string `toml:"region" comment:"Empty is the one in an Amazon url, or else us-east-1."`
 	AccessKey string `toml:"access_key"`
 	SecretKey string `toml:"secret_key"`
 }
@@ -53,11 +55,17 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = idleConnections
+	region := cmp.Or(config.Region, s3utils.GetRegionFromURL(*at), "us-east-1")
 	b.client, err = minio.New(at.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
-		Secure: at.Scheme == "https", Region: cmp.Or(config.Region, "us-east-1"), Transport: transport, MaxRetries: tries,
+		Secure: at.Scheme == "https", Region: region, Transport: transport, MaxRetries: tries,
 	})
-	return b, err
+	if err != nil {
+		return nil, err
+	}
+	// Or the client swaps Amazon's host for another, which a firewall or a private endpoint does not know.
+	b.client.SetS3EnableDualstack(strings.Contains(at.Host, ".dualstack."))
+	return b, nil
 }
 
 func (b *Bucket) folder() string {
@@ -84,15 +92,25 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 			return nil, err
 		}
 	}
-	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, folder+name.String(), options)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	body, info, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, folder+name.String(), options)
+	switch refusal := minio.ToErrorResponse(err); {
+	case refusal.Code == minio.NoSuchKey:
 		return nil, fmt.Errorf("%s: %w", name, ErrNotFound)
-	} else if err != nil {
+	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
+	case err != nil:
 		return nil, b.explain(err)
 	}
 	defer body.Close()
-	if info.Size >= 0 && info.Size < int64(part.Length) { // it is -1 for an answer that comes in chunks
+	var before int64
+	if header.Get("Content-Range") == "" { // a proxy may answer a range with the whole
+		before = int64(part.Offset)
+	}
+	if info.Size >= 0 && info.Size < before+int64(part.Length) { // it is -1 for an answer that comes in chunks
 		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
+	}
+	if _, err := io.CopyN(io.Discard, body, before); err != nil {
+		return nil, b.explain(err)
 	}
 	data := make([]byte, part.Length)
 	_, err = io.ReadFull(body, data)

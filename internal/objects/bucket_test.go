@@ -3,10 +3,13 @@ package objects
 import (
 	"crypto/rand"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/seaweed"
 )
@@ -63,6 +66,48 @@ func TestBucketSettingsAreChecked(t *testing.T) {
 	} {
 		if _, err := OpenBucket(config); err == nil {
 			t.Errorf("took %+v", config)
+		}
+	}
+}
+
+// Signing an address sends nothing, and shows where a request would go.
+func TestABucketAtAmazonIsAskedAtTheHostInItsURL(t *testing.T) {
+	for _, host := range []string{"s3.eu-west-1.amazonaws.com", "s3.dualstack.eu-west-1.amazonaws.com"} {
+		b, err := OpenBucket(BucketConfig{URL: "https://" + host + "/floods", AccessKey: "a", SecretKey: "s"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		signed, err := b.client.PresignedGetObject(t.Context(), b.bucket, "x", time.Minute, nil)
+		if err != nil || signed.Host != "floods."+host || !strings.Contains(signed.RawQuery, "eu-west-1") {
+			t.Errorf("%s: %v, %v", host, signed, err)
+		}
+	}
+}
+
+func TestAPartFromABucketIsThatPartOrAnError(t *testing.T) {
+	const whole = "0123456789"
+	read := func(stored string, heedsRange bool) ([]byte, error) {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !heedsRange {
+				r.Header.Del("Range")
+			}
+			http.ServeContent(w, r, "", time.Now(), strings.NewReader(stored))
+		}))
+		defer server.Close()
+		b, err := OpenBucket(BucketConfig{URL: server.URL + "/floods", AccessKey: "a", SecretKey: "s"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return b.Read(t.Context(), NameOf(1, []byte(whole)), Range{Offset: 6, Length: 3})
+	}
+	for _, heedsRange := range []bool{true, false} {
+		if part, err := read(whole, heedsRange); string(part) != "678" || err != nil {
+			t.Errorf("heeds ranges %v: got %q, %v", heedsRange, part, err)
+		}
+		for _, cut := range []int{4, 8} {
+			if _, err := read(whole[:cut], heedsRange); !errors.Is(err, ErrDamaged) {
+				t.Errorf("heeds ranges %v, cut to %d bytes: %v", heedsRange, cut, err)
+			}
 		}
 	}
 }
