@@ -41,6 +41,9 @@ type Channel struct {
 	URL string
 	// Keys may each sign a release.
 	Keys []string
+	// LauncherKeys are those of the installed program, if that started this one. One of them must sign too,
+	// or it would refuse the release, and this program would fetch it and stop for it again every hour.
+	LauncherKeys []string
 	// Interval is the mean time between two looks.
 	Interval time.Duration
 }
@@ -51,7 +54,7 @@ func Built() (_ Channel, ok bool) {
 	if err != nil || every <= 0 {
 		every = time.Hour
 	}
-	return Channel{strings.TrimSuffix(source, "/"), strings.Split(keys, ","), every}, source != "" && keys != ""
+	return Channel{URL: strings.TrimSuffix(source, "/"), Keys: strings.Split(keys, ","), Interval: every}, source != "" && keys != ""
 }
 
 // A Release is one version of the program, for each system.
@@ -92,18 +95,27 @@ func (r Release) includes(machine []byte) bool {
 	return int(binary.BigEndian.Uint64(draw[:])%100) < r.Percent
 }
 
-func (c Channel) open(signed []byte) (r Release, err error) {
+func openSigned(signed []byte, keys []string) (*note.Note, error) {
 	var verifiers []note.Verifier
-	for _, key := range c.Keys {
+	for _, key := range keys {
 		verifier, err := note.NewVerifier(key)
 		if err != nil {
-			return r, fmt.Errorf("this build's release key is unusable: %w", err)
+			return nil, fmt.Errorf("that key is unusable: %w", err)
 		}
 		verifiers = append(verifiers, verifier)
 	}
-	opened, err := note.Open(signed, note.VerifierList(verifiers...))
+	return note.Open(signed, note.VerifierList(verifiers...))
+}
+
+func (c Channel) open(signed []byte) (r Release, err error) {
+	opened, err := openSigned(signed, c.Keys)
 	if err != nil {
 		return r, fmt.Errorf("the release is not signed by this build's release key: %w", err)
+	}
+	if len(c.LauncherKeys) > 0 {
+		if _, err := openSigned(signed, c.LauncherKeys); err != nil {
+			return r, fmt.Errorf("the release is not signed by the installed program's release key, so it must be installed by hand: %w", err)
+		}
 	}
 	if err = json.Unmarshal([]byte(opened.Text), &r); err == nil {
 		err = r.validate()

@@ -83,6 +83,22 @@ func TestForgedOlderAndBrokenReleasesAreRefused(t *testing.T) {
 	}
 }
 
+func TestNoReleaseIsFetchedThatTheInstalledProgramWouldRefuse(t *testing.T) {
+	newSecret, newPublic, _ := note.GenerateKey(rand.Reader, "releases")
+	r := newRig(t)
+	r.Keys, r.LauncherKeys = []string{newPublic}, []string{public}
+	for _, alone := range []string{newSecret, secret} {
+		r.publish("v1.1.0", "good", alone)
+		if version, err := r.fetch(); err == nil {
+			t.Errorf("it took %q", version)
+		}
+	}
+	r.publish("v1.1.0", "good", newSecret, secret)
+	_, err := r.fetch()
+	r.check(err)
+	r.wantNewest("v1.1.0")
+}
+
 func TestAStoreFallsBackPastWhatIsRejectedOrRotten(t *testing.T) {
 	r := newRig(t)
 	for _, version := range []string{"v1.2.0", "v1.9.0", "v1.10.0", "v1.11.0"} {

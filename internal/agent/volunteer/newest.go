@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
@@ -18,8 +19,8 @@ import (
 
 // The installed program runs any newer version as its child, and stays to go back if that fails.
 // Programs installed years ago will launch today's, so none of this may change: the child is
-// `tidepool agent --dir HOME`, with launchedVariable set. It reads [orders] from its standard input,
-// stops when that closes, and exits with exitUpdated to be replaced by a newer one still.
+// `tidepool agent --dir HOME`, with the launcher's release keys in launchedVariable. It reads [orders] from its
+// standard input, stops when that closes, and exits with exitUpdated to be replaced by a newer one still.
 const (
 	launchedVariable = "TIDEPOOL_AGENT_LAUNCHED"
 	exitUpdated      = 75
@@ -43,6 +44,7 @@ type orders struct {
 
 func (h Home) updates() (_ update.Store, ok bool) {
 	channel, ok := update.Built()
+	channel.LauncherKeys = strings.Fields(os.Getenv(launchedVariable))
 	return update.Store{Channel: channel, Dir: h.path(updatesDir), Running: agent.Version()}, ok
 }
 
@@ -98,7 +100,7 @@ func (h Home) launch(ctx context.Context, store update.Store, version string, op
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	child := exec.CommandContext(ctx, store.Program(version), "agent", "--dir", string(h))
-	child.Env, child.Stderr, child.WaitDelay = append(os.Environ(), launchedVariable+"=1"), options.Log, stopPatience
+	child.Env, child.Stderr, child.WaitDelay = append(os.Environ(), launchedVariable+"="+strings.Join(store.Keys, " ")), options.Log, stopPatience
 	input, err := child.StdinPipe()
 	if err != nil {
 		return err
