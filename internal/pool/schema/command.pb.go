@@ -753,7 +753,9 @@ type Vote struct {
 	Dominant      bool   `protobuf:"varint,26,opt,name=dominant,proto3" json:"dominant,omitempty"`
 	ArbiterAtHand bool   `protobuf:"varint,27,opt,name=arbiter_at_hand,json=arbiterAtHand,proto3" json:"arbiter_at_hand,omitempty"`
 	// The job's allowance, which its first vote sets.
-	Allowance     *uint32 `protobuf:"varint,28,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
+	Allowance *uint32 `protobuf:"varint,28,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
+	// The most of that allowance that may be spent to confirm this vote at a quorum of two.
+	Stake         uint32 `protobuf:"varint,29,opt,name=stake,proto3" json:"stake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +912,13 @@ func (x *Vote) GetArbiterAtHand() bool {
 func (x *Vote) GetAllowance() uint32 {
 	if x != nil && x.Allowance != nil {
 		return *x.Allowance
+	}
+	return 0
+}
+
+func (x *Vote) GetStake() uint32 {
+	if x != nil {
+		return x.Stake
 	}
 	return 0
 }
@@ -2029,7 +2038,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xa4\x04\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xba\x04\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -2050,7 +2059,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05class\x18\x19 \x01(\aR\x05class\x12\x1a\n" +
 	"\bdominant\x18\x1a \x01(\bR\bdominant\x12&\n" +
 	"\x0farbiter_at_hand\x18\x1b \x01(\bR\rarbiterAtHand\x12!\n" +
-	"\tallowance\x18\x1c \x01(\rH\x00R\tallowance\x88\x01\x01B\f\n" +
+	"\tallowance\x18\x1c \x01(\rH\x00R\tallowance\x88\x01\x01\x12\x14\n" +
+	"\x05stake\x18\x1d \x01(\rR\x05stakeB\f\n" +
 	"\n" +
 	"_allowance\"2\n" +
 	"\x04Tail\x12\x16\n" +

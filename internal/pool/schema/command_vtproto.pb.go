@@ -411,6 +411,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.Class = m.Class
 	r.Dominant = m.Dominant
 	r.ArbiterAtHand = m.ArbiterAtHand
+	r.Stake = m.Stake
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1600,6 +1601,13 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stake != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stake))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Allowance != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Allowance))
@@ -3189,6 +3197,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.Allowance != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Allowance))
+	}
+	if m.Stake != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stake))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5401,6 +5412,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Allowance = &v
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stake", wireType)
+			}
+			m.Stake = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stake |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9391,6 +9421,25 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Allowance = &v
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stake", wireType)
+			}
+			m.Stake = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stake |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2408,6 +2408,7 @@ type PageVote struct {
 	Dominant      bool   `protobuf:"varint,10,opt,name=dominant,proto3" json:"dominant,omitempty"`
 	Vouched       bool   `protobuf:"varint,11,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	ArbiterAtHand bool   `protobuf:"varint,12,opt,name=arbiter_at_hand,json=arbiterAtHand,proto3" json:"arbiter_at_hand,omitempty"`
+	Stake         uint32 `protobuf:"varint,13,opt,name=stake,proto3" json:"stake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2524,6 +2525,13 @@ func (x *PageVote) GetArbiterAtHand() bool {
 		return x.ArbiterAtHand
 	}
 	return false
+}
+
+func (x *PageVote) GetStake() uint32 {
+	if x != nil {
+		return x.Stake
+	}
+	return 0
 }
 
 type AuditEntry struct {
@@ -2797,7 +2805,7 @@ const file_record_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x18.tidepool.schema.FailureR\afailure\x12\x1a\n" +
 	"\bunlogged\x18\x03 \x01(\bR\bunlogged\x12/\n" +
 	"\x06object\x18\x04 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x1a\n" +
-	"\bpromised\x18\x05 \x01(\bR\bpromised\"\xbc\x02\n" +
+	"\bpromised\x18\x05 \x01(\bR\bpromised\"\xd2\x02\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -2811,7 +2819,8 @@ const file_record_proto_rawDesc = "" +
 	"\bdominant\x18\n" +
 	" \x01(\bR\bdominant\x12\x18\n" +
 	"\avouched\x18\v \x01(\bR\avouched\x12&\n" +
-	"\x0farbiter_at_hand\x18\f \x01(\bR\rarbiterAtHand\"N\n" +
+	"\x0farbiter_at_hand\x18\f \x01(\bR\rarbiterAtHand\x12\x14\n" +
+	"\x05stake\x18\r \x01(\rR\x05stake\"N\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +

@@ -709,6 +709,7 @@ func (m *PageVote) CloneVT() *PageVote {
 	r.Dominant = m.Dominant
 	r.Vouched = m.Vouched
 	r.ArbiterAtHand = m.ArbiterAtHand
+	r.Stake = m.Stake
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2721,6 +2722,11 @@ func (m *PageVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stake != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stake))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.ArbiterAtHand {
 		i--
 		if m.ArbiterAtHand {
@@ -3704,6 +3710,9 @@ func (m *PageVote) SizeVT() (n int) {
 	}
 	if m.ArbiterAtHand {
 		n += 2
+	}
+	if m.Stake != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stake))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9021,6 +9030,25 @@ func (m *PageVote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ArbiterAtHand = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stake", wireType)
+			}
+			m.Stake = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stake |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14496,6 +14524,25 @@ func (m *PageVote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ArbiterAtHand = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stake", wireType)
+			}
+			m.Stake = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stake |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
