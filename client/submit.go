@@ -91,10 +91,9 @@ type Blob struct {
 	Size uint64        `json:"size"`
 }
 
-// Submit makes a new job, and returns once it is on a majority of disks. It
-// uploads only the chunks that this analyst has not uploaded before, so it resumes any earlier upload.
-// After an
-// [*UnknownOutcomeError], submit again with that error's key.
+// Submit makes a new job, and returns once it is on a majority of disks. It uploads
+// only the chunks that this analyst has not uploaded before, so it resumes any earlier
+// upload. After an [*UnknownOutcomeError], submit again with that error's key.
 func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
 	submission := newSubmission(file, options)

@@ -34,18 +34,18 @@ func (a *Agent) standAside(r *run, ready <-chan struct{}) {
 		a.fillSlots()
 		a.session.sendProgress()
 	}
-	seated := make(chan struct{})
+	hasSlot := make(chan struct{})
 	change(func() { a.runs, a.aside = without(a.runs, r), append(a.aside, r) })
 	if awaitClosed(r.lease.ctx, ready); r.lease.ctx.Err() == nil {
-		change(func() { r.seated = seated })
-		awaitClosed(r.lease.ctx, seated)
+		change(func() { r.hasSlot = hasSlot })
+		awaitClosed(r.lease.ctx, hasSlot)
 	}
 }
 
-// seatReturning gives slots to the shards whose kernels are ready, and reports whether none still waits. It needs the lock held.
-func (a *Agent) seatReturning() (all bool) {
+// resumeAside gives slots to the shards whose kernels are ready, and reports whether none still waits. It needs the lock held.
+func (a *Agent) resumeAside() (all bool) {
 	for {
-		i := slices.IndexFunc(a.aside, func(r *run) bool { return r.seated != nil })
+		i := slices.IndexFunc(a.aside, func(r *run) bool { return r.hasSlot != nil })
 		if i < 0 {
 			return true
 		}
@@ -56,8 +56,8 @@ func (a *Agent) seatReturning() (all bool) {
 		if r.guest != nil {
 			r.guest.Open() // its new watch is not held
 		}
-		close(r.seated)
-		r.seated, r.watch = nil, startStopwatch()
+		close(r.hasSlot)
+		r.hasSlot, r.watch = nil, startStopwatch()
 		a.runs, a.aside = append(a.runs, r), without(a.aside, r)
 		a.session.sendProgress()
 	}

@@ -21,22 +21,22 @@ const (
 	starvedFor = 2 * time.Second
 )
 
-// watchHunger judges after a while whether a run is starved: whether it has spent most of
+// watchStarvation judges after a while whether a run is starved: whether it has spent most of
 // that time waiting for data. The pool is told, so that it sends other work. Like all below, it needs the lock held.
-func (a *Agent) watchHunger(r *run, after time.Duration) {
+func (a *Agent) watchStarvation(r *run, after time.Duration) {
 	ranBefore := r.watch.elapsed()
-	r.hunger = time.AfterFunc(after, func() {
+	r.starvationCheck = time.AfterFunc(after, func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if r.hunger = nil; !slices.Contains(a.runs, r) {
+		if r.starvationCheck = nil; !slices.Contains(a.runs, r) {
 			r.starved = false // it has ended, or stands aside
 			return
 		}
 		starved := r.watch.elapsed()-ranBefore < after/2 && (r.waited || r.loading > 0)
 		if r.waited = false; starved {
-			a.watchHunger(r, starvedFor)
+			a.watchStarvation(r, starvedFor)
 		} else if r.loading > 0 {
-			a.watchHunger(r, lendAfter)
+			a.watchStarvation(r, lendAfter)
 		}
 		if starved != r.starved {
 			r.starved = starved

@@ -47,8 +47,8 @@ func (a *Agent) noteLoading(r *run, change int) {
 	defer a.mu.Unlock()
 	r.loading += change
 	r.watch.hold(change)
-	if r.waited = true; r.hunger == nil && r.loading > 0 {
-		a.watchHunger(r, lendAfter)
+	if r.waited = true; r.starvationCheck == nil && r.loading > 0 {
+		a.watchStarvation(r, lendAfter)
 	}
 	if r.starved {
 		a.fillSlots()

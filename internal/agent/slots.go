@@ -19,11 +19,12 @@ type run struct {
 	booked uint64 // the memory that it may use
 	// watch stands still while the agent is paused, and while the run waits for data.
 	watch   stopwatch
-	loading int
-	// seated is set while it stands aside and is ready to run, and closed when it has a slot.
-	seated chan struct{}
-	// hunger, unless it is nil, will judge whether it is starved. waited is set if it has waited for data since the last verdict.
-	hunger          *time.Timer
+	loading int // the downloads that it waits for
+	// hasSlot is set while it stands aside and is ready to run, and closed when it has a slot.
+	hasSlot chan struct{}
+	// A run is starved while it spends most of its time waiting for data. starvationCheck, unless it
+	// is nil, will judge that again. waited is set if it has waited since the last verdict.
+	starvationCheck *time.Timer
 	starved, waited bool
 	// guest, unless it is nil, suspends a run that started on a lent core. It never changes.
 	guest *sandbox.Gate
@@ -40,7 +41,7 @@ func (a *Agent) fillSlots() {
 
 // claim picks the shard that runs next, and books a slot for it.
 func (a *Agent) claim() *run {
-	if !a.seatReturning() {
+	if !a.resumeAside() {
 		return nil
 	}
 	asGuest := len(a.runs) >= a.capacity.Slots
@@ -169,8 +170,8 @@ func (a *Agent) nextAfter(r *run, answer *wire.Answer, ran bool) *run {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.runs, a.aside = without(a.runs, r), without(a.aside, r)
-	if r.hunger != nil {
-		r.hunger.Stop()
+	if r.starvationCheck != nil {
+		r.starvationCheck.Stop()
 	}
 	if r.starved {
 		a.session.sendProgress()

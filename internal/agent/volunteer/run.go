@@ -1,30 +1,16 @@
 package volunteer
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/pki"
-	"github.com/tidepool-compute/tidepool/internal/wire"
-	"github.com/tidepool-compute/tidepool/sandbox"
-)
-
-const (
-	// reviewEvery makes a pause feel immediate, at the cost of reading one small file.
-	reviewEvery = time.Second
-	// senseEvery is long enough that a moment's load does not count as a busy machine.
-	senseEvery = 5 * time.Second
-	// idleKernels stay compiled, for a pool that takes turns among jobs.
-	idleKernels = 4
 )
 
 // Options adjust one run of the agent.
@@ -57,13 +43,14 @@ func (h Home) Run(ctx context.Context, options Options) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	d := &daemon{home: h, lock: lock, options: options, stop: stop, links: make(chan agent.Link), before: h.lastStatus()}
+	d.updater.home, d.updater.log = h, options.Logger
 	if err := d.open(); err != nil {
 		return err
 	}
 	defer d.kernels.Close()
 	var updating sync.WaitGroup
 	defer updating.Wait()
-	if d.updater.home, d.updater.log = h, options.Logger; options.mayUpdate {
+	if options.mayUpdate {
 		key := ed25519.NewKeyFromSeed(d.membership.KeySeed).Public().(ed25519.PublicKey)
 		updating.Go(func() {
 			if d.updater.run(ctx, d.agent, key) {
@@ -79,225 +66,4 @@ func (h Home) Run(ctx context.Context, options Options) error {
 		return explain(refusal)
 	}
 	return nil
-}
-
-// daemon holds an agent to its volunteer's terms, and reports on it.
-type daemon struct {
-	home    Home
-	lock    *homeLock
-	options Options
-	stop    context.CancelCauseFunc
-	links   chan agent.Link
-
-	membership membership
-	agent      *agent.Agent
-	kernels    *agent.Kernels
-	runner     watchedRunner
-	updater    updater
-	sensors    sensors
-	governor   governor
-	sensedAt   time.Time
-	broken     error // what is wrong with the folder, and could not be mended
-
-	link     agent.Link
-	welcome  *wire.Welcome
-	decision decision
-	before   Status // at the end of the last run
-	saved    Status
-	savedAt  time.Time
-	unsaved  bool
-}
-
-func (d *daemon) open() (err error) {
-	if invite := d.options.Invite; invite != nil {
-		d.membership, _, err = d.home.accept(*invite)
-	} else {
-		d.membership, err = d.home.membership()
-	}
-	if err != nil {
-		return err
-	}
-	settings, err := d.startingSettings()
-	if err != nil {
-		return err
-	}
-	if settings.LowPriority {
-		if err := lowerPriority(); err != nil {
-			d.options.Logger.Warn("cannot lower the agent's priority", "error", err)
-		}
-	}
-	d.decision = d.decide()
-
-	config := d.home.agentConfig(d.membership, settings.Proxy)
-	if config.Spool, err = agent.OpenSpool(d.home.path(spoolDir)); err != nil {
-		return err
-	}
-	d.kernels, err = agent.OpenKernels(agent.KernelsConfig{
-		Engine:     sandbox.DefaultEngine,
-		CacheDir:   d.home.path(cacheDir),
-		CacheBytes: d.decision.capacity.DiskBytes,
-		MaxIdle:    idleKernels,
-		Logger:     d.options.Logger,
-	})
-	if err != nil {
-		return err
-	}
-	d.kernels.SetCapacity(d.decision.capacity)
-	d.runner.Runner = d.kernels
-	config.Runner, config.Capacity, config.Logger = &d.runner, d.decision.capacity, d.options.Logger
-	config.Office = agent.NewOfficeCache(d.membership.Cache, d.options.Logger)
-	config.OnLink = func(link agent.Link) { d.links <- link }
-	d.agent = agent.New(config)
-	return nil
-}
-
-// startingSettings gives a machine that is started with an invitation, and has no terms, those of a dedicated one.
-func (d *daemon) startingSettings() (Settings, error) {
-	settings, err := d.home.settings()
-	switch {
-	case !errors.Is(err, errNoSettings):
-		return settings, err
-	case d.options.Invite != nil:
-		return Settings{}, d.home.saveSettings(Settings{})
-	}
-	return settings, nil // it rests, and its status says why
-}
-
-func (d *daemon) run(ctx context.Context) {
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		d.agent.Run(ctx)
-	}()
-	reviews := time.NewTicker(reviewEvery)
-	defer reviews.Stop()
-	for {
-		d.report()
-		select {
-		case link := <-d.links:
-			d.noteLink(link)
-		case <-reviews.C:
-			d.review()
-		case <-stopped:
-			d.savedAt = time.Time{}
-			d.report()
-			return
-		}
-	}
-}
-
-func (d *daemon) noteLink(link agent.Link) {
-	known := d.link.Err != nil && link.Err != nil && d.link.Err.Error() == link.Err.Error()
-	d.link = link
-	joining := d.membership.Invitation != nil
-	if refusal, ok := errors.AsType[*agent.Refusal](link.Err); ok && refusal.Lasting() && d.options.Invite != nil && joining {
-		if d.before.Owner != "" { // it can go on as it was, without the invitation
-			d.dropInvitation()
-		}
-		d.stop(refusal) // somebody has just typed the invitation, and should hear at once
-		return
-	}
-	if link.Err != nil {
-		if !known {
-			d.options.Logger.Warn("not connected; trying again", "error", explain(link.Err))
-		}
-		return
-	}
-	d.welcome = link.Welcome
-	if store, ok := d.home.updates(); ok {
-		store.Prove()
-	}
-	d.options.Logger.Info("connected", "gateway", link.Gateway, "worker", d.welcome.Worker, "owner", d.welcome.Owner, "standing", d.welcome.Standing)
-	if joining {
-		d.dropInvitation()
-	}
-}
-
-func (d *daemon) dropInvitation() {
-	d.membership.Invitation = nil
-	if err := d.home.dropInvitation(); err != nil {
-		d.options.Logger.Warn("the invitation stays on disk", "error", err)
-	}
-}
-
-func (d *daemon) review() {
-	if errors.Is(d.home.checkJoined(), ErrNotJoined) {
-		d.options.Logger.Info("stopping, because this machine has left the pool")
-		d.stop(nil)
-		return
-	}
-	if _, err := os.Stat(d.home.path(stopFile)); err == nil {
-		d.stop(nil)
-	}
-	next := d.decide()
-	if next == d.decision {
-		return
-	}
-	d.options.Logger.Info("the offer has changed", "slots", next.capacity.Slots, "resting", next.resting)
-	d.decision = next
-	d.agent.SetCapacity(next.capacity)
-	d.kernels.SetCapacity(next.capacity)
-}
-
-func (d *daemon) decide() decision {
-	settings, err := d.home.settings()
-	if time.Since(d.sensedAt) >= senseEvery {
-		d.broken = d.mend()
-		d.sensedAt = time.Now()
-		d.governor.observe(d.sensors.read(settings))
-	}
-	if err == nil && d.broken != nil {
-		err = fmt.Errorf("the agent cannot use its folder: %w", d.broken)
-	}
-	if err != nil {
-		rest := d.governor.decide(settings, time.Now())
-		rest.capacity.Slots, rest.resting = 0, err.Error()
-		rest.capacity.DiskBytes = cmp.Or(d.decision.capacity.DiskBytes, rest.capacity.DiskBytes) // or the cache might shrink
-		return rest
-	}
-	settings.Cores = cmp.Or(d.options.Slots, settings.Cores)
-	return d.governor.decide(settings, time.Now())
-}
-
-// report saves the status if it has changed: at once for a new state, and now and then for new counts.
-func (d *daemon) report() {
-	status := d.status()
-	sameState := status.State == d.saved.State && status.Why == d.saved.Why && status.Slots == d.saved.Slots
-	if status == d.saved || sameState && time.Since(d.savedAt) < senseEvery {
-		return
-	}
-	err := d.home.saveJSON(statusFile, status)
-	if err == nil {
-		d.saved, d.savedAt = status, time.Now()
-	} else if !d.unsaved {
-		d.options.Logger.Warn("cannot save the status; trying again", "error", err)
-	}
-	d.unsaved = err != nil
-}
-
-func (d *daemon) status() Status {
-	s, work, offer := d.before, d.agent.Work(), d.decision.capacity
-	s.Program, s.Update = agent.Version(), d.updater.latestNews()
-	s.Shards += work.Shards
-	s.CoreSeconds += work.Busy.Seconds()
-	s.Running, s.Undelivered = work.Running, work.Undelivered
-	s.Slots, s.MemoryBytes, s.DiskBytes, s.Gateway = offer.Slots, offer.MemoryBytes, offer.DiskBytes, d.link.Gateway
-	if w := d.welcome; w != nil {
-		s.Worker, s.Owner, s.Standing, s.ConfirmedShards = w.Worker, w.Owner, w.Standing, w.ConfirmedShards
-	}
-	switch trouble := d.runner.trouble(); {
-	case d.link.Err != nil:
-		s.State, s.Why = Offline, explain(d.link.Err).Error()
-	case d.decision.resting != "":
-		s.State, s.Why = Resting, d.decision.resting
-	case d.link.Welcome == nil:
-		s.State, s.Why = Offline, "connecting"
-	case trouble != "":
-		s.State, s.Why = Troubled, trouble
-	case work.Running == 0:
-		s.State, s.Why = Waiting, "the pool has sent no work that fits this machine's caps"
-	default:
-		s.State, s.Why = Working, ""
-	}
-	return s
 }

@@ -1,5 +1,11 @@
 package volunteer
 
+import (
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/agent"
+)
+
 // State is what an agent is doing, in a word.
 type State string
 
@@ -66,4 +72,47 @@ func (h Home) lastStatus() Status {
 	status := Status{Version: formatVersion, State: Offline, Why: "connecting"}
 	_ = h.loadJSON(statusFile, &status)
 	return status
+}
+
+// report saves the status if it has changed: at once for a new state, and now and then for new counts.
+func (d *daemon) report() {
+	status := d.status()
+	sameState := status.State == d.saved.State && status.Why == d.saved.Why && status.Slots == d.saved.Slots
+	if status == d.saved || sameState && time.Since(d.savedAt) < senseEvery {
+		return
+	}
+	err := d.home.saveJSON(statusFile, status)
+	if err == nil {
+		d.saved, d.savedAt = status, time.Now()
+	} else if !d.unsaved {
+		d.options.Logger.Warn("cannot save the status; trying again", "error", err)
+	}
+	d.unsaved = err != nil
+}
+
+func (d *daemon) status() Status {
+	s, work, offer := d.before, d.agent.Work(), d.decision.capacity
+	s.Program, s.Update = agent.Version(), d.updater.latestNews()
+	s.Shards += work.Shards
+	s.CoreSeconds += work.Busy.Seconds()
+	s.Running, s.Undelivered = work.Running, work.Undelivered
+	s.Slots, s.MemoryBytes, s.DiskBytes, s.Gateway = offer.Slots, offer.MemoryBytes, offer.DiskBytes, d.link.Gateway
+	if w := d.welcome; w != nil {
+		s.Worker, s.Owner, s.Standing, s.ConfirmedShards = w.Worker, w.Owner, w.Standing, w.ConfirmedShards
+	}
+	switch trouble := d.runner.trouble(); {
+	case d.link.Err != nil:
+		s.State, s.Why = Offline, explain(d.link.Err).Error()
+	case d.decision.resting != "":
+		s.State, s.Why = Resting, d.decision.resting
+	case d.link.Welcome == nil:
+		s.State, s.Why = Offline, "connecting"
+	case trouble != "":
+		s.State, s.Why = Troubled, trouble
+	case work.Running == 0:
+		s.State, s.Why = Waiting, "the pool has sent no work that fits this machine's caps"
+	default:
+		s.State, s.Why = Working, ""
+	}
+	return s
 }

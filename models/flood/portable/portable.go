@@ -46,9 +46,6 @@ func Log(x float64) float64 {
 	return float64(k*ln2High) + (half + half + float64(k*ln2Low))
 }
 
-// Log10 returns the decimal logarithm.
-func Log10(x float64) float64 { return Log(x) / math.Ln10 }
-
 // Exp returns eˣ.
 func Exp(x float64) float64 {
 	const beyondRange = 800

@@ -14,7 +14,7 @@ func TestFunctionsAgreeWithPackageMath(t *testing.T) {
 		ours, theirs func(float64) float64
 		from, to     float64
 	}{
-		"Log": {Log, math.Log, 1e-300, 1e300}, "Log near 1": {Log, math.Log, 0.1, 10}, "Log10": {Log10, math.Log10, 1e-9, 1e9},
+		"Log": {Log, math.Log, 1e-300, 1e300}, "Log near 1": {Log, math.Log, 0.1, 10},
 		"Exp": {Exp, math.Exp, -700, 700}, "Sin": {sin, math.Sin, -100, 100}, "Cos": {cos, math.Cos, -100, 100},
 		"Atan": {Atan, math.Atan, -50, 50}, "Atanh": {Atanh, math.Atanh, -0.999, 0.999},
 		"Pow": {func(y float64) float64 { return Pow(3, y) }, func(y float64) float64 { return math.Pow(3, y) }, -4, 4},

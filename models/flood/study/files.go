@@ -125,31 +125,12 @@ func (f rawFile) text() ([]byte, error) {
 	return []byte(lineEnds.Replace(string(data))), err
 }
 
-func gridCommand(command, path string) string {
-	return fmt.Sprint(command, " ", ShellQuote(path), " ", ShellQuote(withExtension(path, "-converted.tif")))
-}
-
-func layerCommand(options, path string) string {
-	return fmt.Sprint("ogr2ogr -f GPKG ", options, ShellQuote(withExtension(path, "-converted.gpkg")), " ", ShellQuote(path))
-}
-
 // withExtension treats both kinds of slash alike, so that it gives the same on every system.
 func withExtension(path, extension string) string {
 	if dot := strings.LastIndexAny(path, `./\`); dot >= 0 && path[dot] == '.' {
 		path = path[:dot]
 	}
 	return path + extension
-}
-
-// ShellQuote returns a path as one word of a command that a user can paste.
-func ShellQuote(path string) string {
-	if strings.HasPrefix(path, "-") {
-		path = "./" + path
-	}
-	if !strings.ContainsAny(path, " \t\n'\"`$&|;<>()[]{}*?!#~\\") {
-		return path
-	}
-	return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
 }
 
 const sqliteMagic = "SQLite format 3\x00"

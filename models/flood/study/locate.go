@@ -131,22 +131,6 @@ func (l *loader) gridKey() string {
 	return "terrain"
 }
 
-// projectionHint returns the command that puts the buildings in the grid's system.
-func (l *loader) projectionHint(features *layer.Layer) string {
-	if l.System == nil {
-		return ""
-	}
-	target := cmp.Or(l.System.WKT, l.CRS)
-	if l.System.Code != 0 {
-		target = fmt.Sprint("EPSG:", l.System.Code)
-	}
-	options := "-t_srs " + ShellQuote(target) + " "
-	if features.X == nil {
-		options += "-s_srs " + cmp.Or(l.file.Buildings.CRS, "EPSG:4326") + " -oo X_POSSIBLE_NAMES=longitude,lon,x -oo Y_POSSIBLE_NAMES=latitude,lat,y "
-	}
-	return "; project the buildings with: " + layerCommand(options, l.folder.locate(l.file.Buildings.File))
-}
-
 // checkDegreesAgree refuses a row whose longitude and latitude put it somewhere else.
 func (l *loader) checkDegreesAgree(c *columns, degrees points) error {
 	again, err := l.project(degrees)

@@ -76,15 +76,6 @@ func (l *loader) adoptSystem(key, name string, r *grid.Raster) error {
 	return nil
 }
 
-// warpToUTM returns the command that projects a grid in degrees onto its zone.
-func warpToUTM(b grid.Bounds) string {
-	code := 32601 + int(math.Mod(b.West+180, 360)/6)
-	if b.North < 0 {
-		code += 100
-	}
-	return fmt.Sprintf("gdalwarp -r bilinear -dstnodata -9999 -t_srs EPSG:%d", code)
-}
-
 // scaleOf returns how many map units stand for one on the ground. In Web Mercator it is 1.3 at 40° north.
 func scaleOf(system *crs.System, b grid.Bounds) (float64, error) {
 	if system == nil {

@@ -1,0 +1,159 @@
+package study
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+const (
+	// In metres: no flood stands deeper at a building, and no building stands higher above its own cell's water.
+	maxMapDepth, maxFreeboard = 50, 30
+	// maxMapDistance, in metres, allows for the inventory of a county around the maps of a town.
+	maxMapDistance = 200_000
+)
+
+// onMaps reads what the baseline's maps say of each building.
+func (l *loader) onMaps(c *columns) (err error) {
+	for row, b := range l.Buildings {
+		if !(l.Length.toSI(l.Frame.Bounds().Distance(b.X, b.Y)) <= maxMapDistance) {
+			return c.Errorf(row, "building %q at (%.10g, %.10g) is far from the maps, which cover %s%s", b.ID, b.X, b.Y, l.Frame.Extent(), degreesHint(b))
+		}
+		if l.Frame.Bounds().Distance(b.X, b.Y) > 0 {
+			l.OffMaps++
+		}
+	}
+	if l.OffMaps == len(l.Buildings) {
+		return fmt.Errorf("%s: no building lies on the maps, which cover %s", c.Name(), l.Frame.Extent())
+	}
+	if l.holdsLevels() {
+		var column string
+		if l.grounds, column, _ = readGrounds(c); c.err != nil {
+			return c.err
+		} else if column == "" && l.file.Terrain.File == "" {
+			return errors.New("maps of levels need the ground: give the buildings a column ground_ft or ground_m, or give a [terrain]")
+		}
+	}
+	if l.file.Terrain.File != "" {
+		if err := l.sampleTerrain(c); err != nil {
+			return err
+		}
+	}
+	l.baseline.Maps, err = l.readMaps("maps.files", l.file.Maps.Files)
+	return err
+}
+
+// sample returns a raster's values in metres, at the buildings and at the cells of the study's frame.
+func (l *loader) sample(r *grid.Raster, unit Unit) (atBuildings, atCells []float64, err error) {
+	if err := l.checkSamePlane(r); err != nil {
+		return nil, nil, err
+	}
+	count := len(l.Buildings) + l.Frame.Columns*l.Frame.Rows
+	xs, ys := make([]float64, 0, count), make([]float64, 0, count)
+	for _, b := range l.Buildings {
+		xs, ys = append(xs, b.X), append(ys, b.Y)
+	}
+	for cell := range l.Frame.Columns * l.Frame.Rows {
+		x, y := l.Frame.Centre(cell%l.Frame.Columns, cell/l.Frame.Columns)
+		xs, ys = append(xs, x), append(ys, y)
+	}
+	values, err := r.Sample(xs, ys)
+	if err != nil {
+		return nil, nil, err
+	}
+	values = converted(values, unit, metre)
+	return slices.Clone(values[:len(l.Buildings)]), values[len(l.Buildings):], nil
+}
+
+// sampleTerrain reads the terrain for the report's picture, and for the ground under maps of levels.
+func (l *loader) sampleTerrain(c *columns) error {
+	f := l.file.Terrain
+	unit, err := lengthUnit("terrain.elevation_unit", cmp.Or(f.ElevationUnit, f.Unit))
+	if err != nil {
+		return err
+	}
+	var beds, overview []float64
+	if err := l.folder.raster("terrain.file", f.File, func(r *grid.Raster) (err error) {
+		beds, overview, err = l.sample(r, unit)
+		return cmp.Or(err, checkHeightUnit("terrain.elevation_unit", unit, r))
+	}); err != nil {
+		return err
+	}
+	for cell, bed := range overview {
+		overview[cell] = orElse(bed, hydro.Wall)
+	}
+	l.baseline.Site.River.Terrain.Bed = overview
+	for row, ground := range l.grounds {
+		if gap := math.Abs(ground - beds[row]); gap > maxTypicalGap+maxGroundGap || ground == 0 && gap > maxGroundGap {
+			return c.Errorf(row, "the ground of building %q lies %.0f %s from %s; correct it, or empty it to use the terrain", l.Buildings[row].ID, gap/unit.SI, unit.Name, f.File)
+		}
+		l.grounds[row] = orElse(ground, beds[row])
+	}
+	return nil
+}
+
+func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {
+	floods, err := floodsNamed(key, files)
+	if err != nil {
+		return nil, err
+	}
+	m := &Maps{Floods: floods, WetChance: make([]float64, l.Frame.Columns*l.Frame.Rows)}
+	for i := range floods {
+		if err := l.folder.raster(key, floods[i].File, func(r *grid.Raster) error { return l.readMap(r, &floods[i], m.WetChance) }); err != nil {
+			return nil, err
+		}
+		// Models disagree with themselves at a few buildings, which is kept. They do not lose half their water.
+		if i > 0 && sum(floods[i].Depths) < sum(floods[i-1].Depths)/2 {
+			return nil, fmt.Errorf("%s: the %v-year map puts less than half as much water at the buildings as the %v-year map; check their periods and units",
+				key, floods[i].Period, floods[i-1].Period)
+		}
+	}
+	return m, nil
+}
+
+func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, wetChance []float64) error {
+	depths, cells, err := l.sample(r, l.elevation)
+	if err = cmp.Or(err, checkHeightUnit("maps.unit", l.elevation, r)); err != nil {
+		return err
+	}
+	for row, value := range depths {
+		if depths[row], err = l.depthAt(row, value); err != nil {
+			return l.inventory.Errorf(row, "building %q: %w", l.Buildings[row].ID, err)
+		}
+	}
+	flood.Depths = depths
+	bed := l.baseline.Site.River.Terrain.Bed
+	for cell, value := range cells {
+		wet := value > 0
+		if l.holdsLevels() {
+			wet = !math.IsNaN(value) && (bed == nil || value > bed[cell])
+		}
+		if wet {
+			wetChance[cell] = max(wetChance[cell], 1/flood.Period)
+		}
+	}
+	return nil
+}
+
+// depthAt turns a map's value at a building into the water above its ground.
+func (l *loader) depthAt(row int, value float64) (float64, error) {
+	unit, depth := l.elevation, value
+	switch {
+	case math.IsNaN(value):
+		return 0, nil
+	case l.holdsLevels() && math.IsNaN(l.grounds[row]):
+		return 0, errors.New("it has no ground to measure the level from")
+	case l.holdsLevels():
+		depth -= l.grounds[row]
+	}
+	if depth > maxMapDepth || depth < -maxFreeboard && l.holdsLevels() {
+		return 0, fmt.Errorf("the value %.6g puts the water %.0f %s from its ground; check maps.holds, maps.unit and the map's marker for missing data",
+			value/unit.SI, math.Abs(depth)/unit.SI, unit.Name)
+	}
+	return max(depth, 0), nil
+}
