@@ -18,8 +18,20 @@ func (m *machine) publicKey() []byte { return binary.BigEndian.AppendUint32(nil,
 // tell hands the leader an event of a machine's connection.
 func (l *leader) tell(m *machine, event *wire.Event) {
 	event.Session = uint64(m.id)<<32 | uint64(m.session)
-	l.core.Receive(l.link, &wire.FromGateway{Term: l.term, Events: []*wire.Event{event}})
-	l.flush()
+	l.gathered = append(l.gathered, event)
+	if gather := l.sim.config.Delays.Gather; gather == 0 || !l.sim.begun {
+		l.sendFrame()
+	} else if len(l.gathered) == 1 {
+		l.sim.After(gather, l.sendFrame)
+	}
+}
+
+func (l *leader) sendFrame() {
+	frame := &wire.FromGateway{Term: l.term, Events: l.gathered}
+	if l.gathered = nil; len(frame.Events) > 0 {
+		l.step("receive", func() { l.core.Receive(l.link, frame) })
+		l.flush()
+	}
 }
 
 func (l *leader) attach(m *machine, held []dispatch.Lease) {

@@ -34,6 +34,10 @@ type leader struct {
 	// requests wait for a leader. Analysts and agents repeat theirs until they are in the log.
 	requests []request
 	running  []*Job
+	// gathered are the events of the gateway's next frame.
+	gathered []*wire.Event
+	// storing is the real time that the store has taken, which a real leader spends outside its lock.
+	storing time.Duration
 }
 
 type entry struct {
@@ -110,9 +114,11 @@ func (l *leader) Status() replica.Status { return replica.Status{Term: l.term} }
 // commit applies the oldest entry that is on its way.
 func (l *leader) commit() {
 	e := l.uncommitted.pop()
-	if result := l.core.Apply(l.core.Ledger().Pool().Applied+1, e.bytes, l.store); e.done != nil {
-		e.done(result, nil)
-	}
+	l.step("apply", func() {
+		if result := l.core.Apply(l.core.Ledger().Pool().Applied+1, e.bytes, l); e.done != nil {
+			e.done(result, nil)
+		}
+	})
 }
 
 // Do puts a command in the log, as an analyst or operator would.
@@ -140,7 +146,7 @@ func (s *Sim) FailOver() {
 	}
 	l.core.Follow()
 	l.core.CloseLink(l.link)
-	l.link, l.term = nil, l.term+1
+	l.link, l.term, l.gathered = nil, l.term+1, nil
 	for l.uncommitted.peek() != nil {
 		if e := l.uncommitted.pop(); e.done != nil {
 			e.done(nil, replica.ErrUnknown)
@@ -199,14 +205,18 @@ func (l *leader) tick() {
 	if l.link == nil {
 		return
 	}
-	l.core.Tick()
-	for _, chore := range l.core.Chores() {
+	var chores []*coordinator.Chore
+	l.step("tick", func() {
+		l.core.Tick()
+		chores = l.core.Chores()
+	})
+	for _, chore := range chores {
 		chore.Run(l.store)
 		l.sim.After(l.sim.config.Delays.Fold, func() { l.core.FinishChore(chore) })
 	}
 	l.flush()
 	l.followJobs()
 	if l.ticks++; l.ticks%checkpointTicks == 0 {
-		l.core.Checkpoint(l.store)
+		l.step("checkpoint", func() { l.core.Checkpoint(l) })
 	}
 }

@@ -47,6 +47,7 @@ func (s *Sim) deliver(msg message) {
 	case !m.attached || msg.session != m.session:
 	case msg.kind == answerMessage:
 		s.job(msg.lease.Job).answered[msg.lease.Span.Start] = true
+		s.answerCount++
 		s.server.answer(m, msg.lease, msg.run)
 	case msg.kind == releaseMessage:
 		s.server.release(m, msg.lease)

@@ -38,11 +38,15 @@ type Config struct {
 	Durable bool
 	// Cancelled, if set, stops time once it returns an error.
 	Cancelled func() error
+	// OnStep, if set, is told how long each step of the leader's core really took. Simulated time does not pass for that.
+	OnStep func(kind string, took time.Duration)
 }
 
 // Delays are the times that the world around the rules takes.
 type Delays struct {
 	RoundTrip time.Duration
+	// Gather, if set, is how long the gateway lets events gather in one frame.
+	Gather time.Duration
 	// Commit is a log entry's way to a majority of disks.
 	Commit time.Duration
 	// Fold is the time that the leader takes over each step of folding a job, or over signing it.
@@ -102,8 +106,8 @@ type Sim struct {
 	jobs      []*Job     // by id, from 1
 	plot      *plot.Plot
 	downloads *fleet.Downloads
-	// messageCount is the answers, leases and cancellations that the server has handled.
-	messageCount uint64
+	// messageCount is the answers, leases and cancellations that the server has handled, and answerCount the first of those.
+	messageCount, answerCount uint64
 }
 
 // New returns a pool whose fleet has just connected.
