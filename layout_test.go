@@ -18,7 +18,7 @@ const module = "github.com/tidepool-compute/tidepool/"
 var deciding = []string{"contract", "inputs", "reduce", "sandbox", "compute", "bundle", "jobfile", "replay"}
 
 // plumbing knows nothing of Tidepool, so any package may import it.
-var plumbing = []string{"internal/atomicfile", "internal/loopback", "internal/tomltext", "internal/wait"}
+var plumbing = []string{"internal/atomicfile", "internal/loopback", "internal/prefetch", "internal/tomltext", "internal/wait"}
 
 func TestImportsPointOneWay(t *testing.T) {
 	may := map[string][]string{
@@ -126,7 +126,7 @@ func checkPurity(t *testing.T, rules *packages.Package) {
 		"time":         {"Unix"},
 	}
 	for path := range rules.Imports {
-		if !within(path, "contract", "reduce", "internal/pool") && !slices.Contains(pure, path) {
+		if !within(path, "contract", "reduce", "internal/pool", "internal/prefetch") && !slices.Contains(pure, path) {
 			t.Errorf("the rules import %s", path)
 		}
 	}

@@ -165,6 +165,7 @@ func (r *reign) proposeBallot() {
 }
 
 func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
+	r.prefetchVoters(votes)
 	blocks, now := make([]wire.Block, len(votes)), r.config.Uptime()
 	for i, vote := range votes {
 		s, block := r.sessionOf(ledger.WorkerID(vote.Worker)), &blocks[i]

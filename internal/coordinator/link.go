@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -132,9 +133,12 @@ func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
 	if r == nil || l.closed || frame.Term != r.term {
 		return
 	}
-	for _, event := range frame.Events {
-		r.handle(l, event, findings)
-		findings = findings[len(event.Answers):]
+	for events := range slices.Chunk(frame.Events, prefetch.Batch) {
+		r.prefetchEvents(l, events)
+		for _, event := range events {
+			r.handle(l, event, findings)
+			findings = findings[len(event.Answers):]
+		}
 	}
 	if frame.Reported {
 		r.noteReport(l)

@@ -33,9 +33,8 @@ func (m machine) Apply(index uint64, entry []byte, store replica.Writer) any {
 }
 
 func (m machine) Checkpoint(store replica.Writer) {
-	var writes laterWrites
-	m.c.locked(func() { m.c.core.Checkpoint(&writes) })
-	writes.writeTo(store)
+	// Only the machine changes the ledger, so it may read it at any time.
+	m.c.locked(m.c.core.ledger.WriteCheckpoint(store))
 }
 
 func (m machine) Lead() { m.c.locked(m.c.core.Lead) }

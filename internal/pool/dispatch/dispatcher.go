@@ -46,6 +46,7 @@ type Dispatcher struct {
 	out    Outbox
 	// random is for draws and tickets, and sampler for whatever needs no secrecy.
 	random, sampler *rand.Rand
+	lookahead       *lookahead // random's source
 	// The tickets of the secret that the pool had at an epoch.
 	tickets *draw.Tickets
 	epoch   uint64
@@ -93,8 +94,9 @@ type Dispatcher struct {
 // New returns the dispatcher of a new leader. The seed keys its
 // draws, so it must be secret, and never be used again.
 func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher {
+	source := newLookahead(rand.NewChaCha8(seed))
 	d := &Dispatcher{
-		ledger: l, tuning: tuning, out: out, random: rand.New(rand.NewChaCha8(seed)),
+		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
 		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, machines: map[uint32]int{}, stepLimit: never,
 	}
@@ -132,9 +134,11 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, j := range outcome.Changed {
 		d.follow(j)
 	}
-	freed := make([]*agent, 0, len(command.GetVotes().GetVotes()))
+	votes := command.GetVotes().GetVotes()
+	freed := make([]*agent, 0, len(votes))
 	if outcome.Err == nil {
-		for i, v := range command.GetVotes().GetVotes() {
+		for i, v := range votes {
+			d.prefetchVoters(due(d, votes, i))
 			if a := d.agent(ledger.WorkerID(v.Worker)); a != nil && !slices.Contains(outcome.NeedValue, i) && d.closeLease(a, v) {
 				freed = append(freed, a)
 			}
@@ -149,13 +153,15 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, c := range outcome.Caught {
 		d.dismiss(d.agent(c.Worker.ID()))
 	}
-	for _, ref := range outcome.Reviewed {
+	for i, ref := range outcome.Reviewed {
+		d.prefetchReviewed(due(d, outcome.Reviewed, i))
 		d.reconsider(ref)
 	}
 	for _, c := range outcome.Caught {
 		d.startHunt(c)
 	}
-	for _, a := range freed {
+	for i, a := range freed {
+		prefetchAgents(due(d, freed, i), toSend)
 		d.fill(a)
 	}
 	if len(outcome.Changed) > 0 && d.started {

@@ -30,6 +30,7 @@ func (d *Dispatcher) patrol(w *work, elapsed float64, maxSteps float64) {
 	defer func() { d.stepLimit = never }()
 	for ; w.patrolDebt >= 1 && len(w.tasks) > 0 && d.steps <= d.stepLimit; w.patrolDebt-- {
 		w.patrolNext = (w.patrolNext + 1) % len(w.tasks)
+		d.prefetchPatrol(due(d, w.tasks, w.patrolNext), d.now-period*0.9)
 		t := w.tasks[w.patrolNext]
 		d.steps++
 		for i := 0; i < len(t.leases); i++ {

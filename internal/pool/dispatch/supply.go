@@ -134,7 +134,9 @@ func (d *Dispatcher) choose(t *task, needsFinish bool) (best pick) {
 	if t.firstIndex != 0 {
 		maxTries = max(min(maxTries, maxLooks-len(t.passedOver)), 1)
 	}
+	d.prefetchDraws(urn.Agents)
 	for a, look := range urn.Sample(samplesPerTry * max(maxTries, drawTries)) {
+		d.prefetchDraws(urn.Agents)
 		if !d.preferred(a, t) {
 			continue
 		}

@@ -11,9 +11,6 @@ import (
 
 // A task is a block that needs runs.
 type task struct {
-	// Room for the usual task's leases, so that all lie together in memory.
-	ownLeases [quorum.Trusted]lease
-
 	work   *work
 	span   reduce.Block
 	region *region
@@ -52,7 +49,8 @@ type task struct {
 	side bool
 	hunt *hunt
 
-	// Room for the usual task's lists.
+	// Room for the usual task's leases and lists, so that all lie together in memory.
+	ownLeases   [quorum.Trusted]lease
 	leaseSpace  [2]*lease
 	barredSpace [2]uint32
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
 )
 
 // A Reader reads what [Ledger.Checkpoint] wrote.
@@ -60,7 +61,11 @@ func (l *Ledger) saveWorker(w *Worker) {
 }
 
 // Checkpoint writes the records that have changed since the last one.
-func (l *Ledger) Checkpoint(store Writer) {
+func (l *Ledger) Checkpoint(store Writer) { l.WriteCheckpoint(store)() }
+
+// WriteCheckpoint is the slow part of a checkpoint. It changes nothing that a view shows, so others
+// may read the ledger meanwhile. Once they have stopped, and before the next command, the caller calls finish.
+func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 	store.Set([]byte{poolKind}, marshal(l.pool))
 	for _, key := range slices.Sorted(maps.Keys(l.unsaved.records)) {
 		if r := l.unsaved.records[key]; r != nil {
@@ -69,17 +74,21 @@ func (l *Ledger) Checkpoint(store Writer) {
 			store.Delete([]byte(key))
 		}
 	}
-	for _, w := range l.unsaved.workers {
-		store.Set(numberKey(workerKind, uint64(w.id)), marshal(w.record))
-		w.unsaved = false
+	for workers := range slices.Chunk(l.unsaved.workers, prefetch.Batch) {
+		prefetchWorkers(workers)
+		for _, w := range workers {
+			store.Set(numberKey(workerKind, uint64(w.id)), marshal(w.record))
+			w.unsaved = false
+		}
 	}
 	for _, j := range l.unsaved.jobs {
 		store.Set(numberKey(jobKind, j.record.Serial), marshal(j.record))
 		j.unsaved = false
 	}
-	for _, p := range l.unsaved.pages {
+	pages, wholes := l.unsaved.pages, make([][]byte, len(l.unsaved.pages))
+	for i, p := range pages {
 		if !p.job.record.VotesDropped {
-			p.checkpoint(store)
+			wholes[i] = p.checkpoint(store)
 		}
 		p.unsaved = false
 	}
@@ -87,6 +96,13 @@ func (l *Ledger) Checkpoint(store Writer) {
 		store.DeletePrefix(numberKey(pageKind, j.record.Serial))
 	}
 	l.unsaved = unsaved{records: map[string]record{}}
+	return func() {
+		for i, p := range pages {
+			if wholes[i] != nil && p.done() {
+				p.freeze(wholes[i])
+			}
+		}
+	}
 }
 
 // Load returns the ledger as it was at the store's last checkpoint.

@@ -39,7 +39,9 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) error {
 		if p := j.pages[fold.Page]; j.foldable[p.number] && p.version == fold.Version {
 			l.thaw(p)
 			p.setFolded(true)
-			p.encode() // now, so that a checkpoint has little left to do
+			if p.done() {
+				p.freeze(p.encode()) // now, so that a checkpoint has little left to do
+			}
 			l.keepTail(j, j.KeptKey(p.number), fold.Value)
 		}
 	}

@@ -41,7 +41,9 @@ func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
 		}
 		p := j.pages[number]
 		plan := FoldPlan{Page: p.number, Version: p.version, Span: p.span}
-		for _, b := range p.blocks() {
+		blocks := p.blocks()
+		prefetchBlocks(blocks)
+		for _, b := range blocks {
 			if b.Inherited && inherited == nil {
 				inherited = l.inheritedBy(j)
 			}

@@ -89,17 +89,17 @@ func (l *Ledger) thaw(p *page) {
 
 func (p *page) done() bool { return p.folded && p.settled == p.span.Size() }
 
-// encode returns the page's record as it is stored. If the page is done, it keeps only that.
+// encode returns the page's record as it is stored.
 func (p *page) encode() []byte {
 	if p.record == nil {
 		return p.frozen
 	}
-	encoded := marshal(p.record)
-	if p.done() {
-		p.record, p.spans, p.frozen = nil, nil, encoded
-	}
-	return encoded
+	prefetchBlocks(p.record.Blocks)
+	return marshal(p.record)
 }
+
+// freeze has a page that is done keep only its encoding.
+func (p *page) freeze(encoded []byte) { p.record, p.spans, p.frozen = nil, nil, encoded }
 
 // search returns the block that is span, or else where it would go, and
 // whether it can go there without overlapping another.

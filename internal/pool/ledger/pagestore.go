@@ -26,23 +26,27 @@ func (l *Ledger) saveBlock(p *page, b *block) {
 	l.savePage(p)
 }
 
-func (p *page) checkpoint(store Writer) {
+// checkpoint returns the page's encoding if it has written it whole.
+func (p *page) checkpoint(store Writer) (whole []byte) {
 	changed := slices.Compact(slices.Sorted(slices.Values(p.changed)))
 	p.changed = nil
 	if p.done() || p.patches == maxPatches {
-		store.Set(p.key(0), p.encode())
+		whole = p.encode()
+		store.Set(p.key(0), whole)
 		for ; p.patches > 0; p.patches-- {
 			store.Delete(p.key(p.patches))
 		}
-		return
+		return whole
 	}
 	patch := &schema.Page{Folded: p.folded, Version: p.version, Blocks: make([]*block, len(changed))}
 	for i, span := range changed {
 		at, _ := slices.BinarySearch(p.spans, span)
 		patch.Blocks[i] = p.record.Blocks[at]
 	}
+	prefetchBlocks(patch.Blocks)
 	p.patches++
 	store.Set(p.key(p.patches), marshal(patch))
+	return nil
 }
 
 // loadPages merges each page's records, which come in order. It restores one
@@ -54,7 +58,7 @@ func (l *Ledger) loadPages(store Reader) error {
 		if p != nil {
 			l.restore(p, merged)
 			if p.done() {
-				p.encode()
+				p.freeze(p.encode())
 			}
 		}
 	}

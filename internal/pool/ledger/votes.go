@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -14,6 +15,9 @@ func (l *Ledger) countVotes(votes *schema.Votes) {
 	}
 	l.outcome.Reviewed = make([]BlockRef, 0, len(votes.Votes))
 	for i, v := range votes.Votes {
+		if i%prefetch.Batch == 0 {
+			l.prefetchVotes(votes.Votes[i:])
+		}
 		if l.lacksValue(v) {
 			l.outcome.NeedValue = append(l.outcome.NeedValue, i)
 			continue
@@ -119,9 +123,12 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 
 // reviewInPage has the page's blocks that match counted again.
 func (l *Ledger) reviewInPage(p *page, match func(*block) bool) {
-	for _, b := range p.blocks() {
-		if match(b) {
-			l.toReview = append(l.toReview, BlockRef{p.job, spanOf(b)})
+	for blocks := range slices.Chunk(p.blocks(), prefetch.Batch) {
+		l.prefetchCounts(blocks)
+		for _, b := range blocks {
+			if match(b) {
+				l.toReview = append(l.toReview, BlockRef{p.job, spanOf(b)})
+			}
 		}
 	}
 }

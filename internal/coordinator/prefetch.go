@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+// Nothing in this file changes anything but the time. Package prefetch explains it.
+
+// prefetchEvents asks for what handling some events will read.
+func (r *reign) prefetchEvents(l *Link, events []*wire.Event) {
+	if !r.dispatcher.Prefetches() {
+		return
+	}
+	sessions := make([]*session, 0, prefetch.Batch)
+	for _, event := range events {
+		sessions = append(sessions, l.sessions[event.Session])
+		prefetch.Of(sessions[len(sessions)-1])
+	}
+	for _, s := range sessions {
+		if s != nil {
+			prefetch.Of(s.worker)
+		}
+	}
+	hints := make([]dispatch.Hint, 0, prefetch.Batch)
+	for i, s := range sessions {
+		if s == nil || s.worker == nil {
+			continue
+		}
+		hint := dispatch.Hint{Worker: s.worker.ID()}
+		if answers := events[i].Answers; len(answers) > 0 {
+			block := answers[0].GetLease().GetBlock()
+			hint.Block = ledger.BlockRef{Job: r.ledger.Job(block.GetJob()), Span: poolSpan(block)}
+		}
+		hints = append(hints, hint)
+	}
+	r.dispatcher.Prefetch(hints)
+}
+
+// prefetchVoters asks for the sessions of some votes.
+func (r *reign) prefetchVoters(votes []*schema.Vote) {
+	for _, vote := range votes {
+		prefetch.Of(r.sessionOf(ledger.WorkerID(vote.Worker)))
+	}
+}

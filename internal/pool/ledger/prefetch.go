@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
+)
+
+// Nothing in this file changes anything but the time. Package prefetch explains it.
+
+// Prefetch asks for the worker's record and its owner's.
+func (w *Worker) Prefetch() {
+	prefetch.Of(w.record)
+	prefetch.Of(w.owner)
+}
+
+func prefetchWorkers(workers []*Worker) {
+	for _, w := range workers {
+		prefetch.Of(w)
+	}
+	for _, w := range workers {
+		w.Prefetch()
+	}
+}
+
+// prefetchVotes asks for what counting some of a batch's first votes will read.
+func (l *Ledger) prefetchVotes(votes []*schema.Vote) {
+	votes = votes[:min(len(votes), prefetch.Batch)]
+	refs, workers := make([]BlockRef, 0, prefetch.Batch), make([]*Worker, 0, prefetch.Batch)
+	for _, v := range votes {
+		if j, w := l.Job(v.Job), l.Worker(WorkerID(v.Worker)); j != nil && w != nil {
+			refs, workers = append(refs, BlockRef{j, SpanOf(v)}), append(workers, w)
+		}
+	}
+	prefetchWorkers(workers)
+	for _, w := range workers {
+		prefetch.Items(w.votedIn[max(len(w.votedIn)-1, 0):])
+	}
+	l.PrefetchBlocks(refs)
+}
+
+// PrefetchBlocks asks for some blocks, their votes and their voters. The blocks need not exist.
+func (l *Ledger) PrefetchBlocks(refs []BlockRef) {
+	for _, ref := range refs {
+		prefetch.Of(ref.page())
+	}
+	for _, ref := range refs {
+		if p := ref.page(); p != nil {
+			prefetch.Of(p.record)
+			prefetch.Items(p.spans[:min(len(p.spans), prefetchedSpans)])
+		}
+	}
+	blocks := make([]*block, 0, prefetch.Batch)
+	for _, ref := range refs {
+		if p := ref.page(); p != nil && p.record != nil {
+			if b, _, _ := p.search(ref.Span); b != nil {
+				blocks = append(blocks, b)
+			}
+		}
+	}
+	l.prefetchCounts(blocks)
+}
+
+// prefetchCounts asks for what counting some blocks' votes will read.
+func (l *Ledger) prefetchCounts(blocks []*block) {
+	prefetchBlocks(blocks)
+	for _, b := range blocks {
+		for _, v := range b.Votes {
+			prefetch.Of(l.voter(v))
+		}
+	}
+	for _, b := range blocks {
+		for _, v := range b.Votes {
+			l.voter(v).Prefetch()
+		}
+	}
+}
+
+// prefetchedSpans are as many as a page has in a job of two million blocks.
+const prefetchedSpans = 512
+
+// page returns nil if the job has no such page.
+func (r BlockRef) page() *page {
+	if len(r.Job.pages) == 0 || r.Span.Start >= r.Job.contract.Shards {
+		return nil
+	}
+	return r.Job.pageOf(r.Span.Start)
+}
+
+// prefetchBlocks takes each to be a [roomyBlock], as most are.
+func prefetchBlocks(blocks []*block) {
+	for _, b := range blocks {
+		prefetch.As[roomyBlock](b)
+	}
+}
