@@ -53,6 +53,7 @@ func serverCommand(role, short string, fits func(*node.Config) bool) *cobra.Comm
 		logger := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 		if config.Coordinator != nil {
 			heap.Allow(coordinatorGarbageBytes, coordinatorGarbagePercent)
+			go heap.KeepInHugePages(cmd.Context())
 		} else {
 			heap.Allow(gatewayGarbageBytes, gatewayGarbagePercent)
 		}
