@@ -175,6 +175,36 @@ func (d *Dispatcher) prefetchPatrol(tasks []*task, visitedBefore float64) {
 		}
 	}
 	prefetchAgents(agents, toVisit)
+
+	// A visit also asks how far the other runs of each task have come.
+	others := make([]*lease, 0, prefetch.Batch)
+	for _, a := range agents {
+		for _, leases := range [...][]*lease{a.held, a.owed} {
+			for _, l := range leases {
+				if len(l.task.leases) > 1 {
+					others = append(others, l.task.leases...)
+				}
+			}
+		}
+	}
+	for _, l := range others {
+		prefetch.Of(l)
+	}
+	for _, l := range others {
+		prefetch.Of(l.agent)
+	}
+}
+
+// prefetchPicks asks for the agents that a task's earlier draws have passed over.
+func (d *Dispatcher) prefetchPicks(picks []pick) {
+	if len(picks) == 0 || !d.Prefetches() {
+		return
+	}
+	agents := make([]*agent, 0, maxLooks)
+	for _, p := range picks {
+		agents = append(agents, p.agent)
+	}
+	prefetchAgents(agents, toQueue)
 }
 
 // A lookahead is a source of random numbers that knows its next few. They are as secret as before.

@@ -122,6 +122,7 @@ func (d *Dispatcher) choose(t *task, needsFinish bool) (best pick) {
 
 	earlier := t.passedOver
 	t.passedOver = earlier[:0]
+	d.prefetchPicks(earlier)
 	for _, p := range earlier {
 		if urn.Eligible(p.agent) {
 			consider(p)
