@@ -14,9 +14,20 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
+// A persistence says when to give up on a source: after so many requests in a row that each brought under leastBytes.
+type persistence struct {
+	attempts   int
+	leastBytes int64
+}
+
+var (
+	// The gateway is the last resort, so any progress will do. Its waits outlast a fail-over.
+	withGateway = persistence{attempts: 6, leastBytes: 1}
+	// A cache that only trickles would hold a download for ever.
+	withOffice = persistence{attempts: 1, leastBytes: fetchStepBytes}
+)
+
 const (
-	// fetchAttempts in a row that get no further end a download. Their waits outlast a fail-over.
-	fetchAttempts = 6
 	// A request that brings less than fetchStepBytes in fetchPatience is made again from where it is.
 	fetchStepBytes = 16 << 10
 	fetchPatience  = 30 * time.Second
@@ -82,7 +93,7 @@ func (d *download) run(ctx context.Context, from origin) error {
 	}
 	if len(from.secret) > 0 && from.office.usable() {
 		began := time.Now()
-		err := d.from(ctx, from.office.source(from.secret), 1)
+		err := d.from(ctx, from.office.source(from.secret), withOffice)
 		if ctx.Err() != nil || isLocal(err) {
 			return err
 		}
@@ -91,10 +102,10 @@ func (d *download) run(ctx context.Context, from origin) error {
 		}
 	}
 	d.furthest = 0
-	err := d.from(ctx, from.gateway, fetchAttempts)
+	err := d.from(ctx, from.gateway, withGateway)
 	if errors.Is(err, errWrongHash) { // the first part may have come from elsewhere, or rotted
 		d.furthest = 0
-		err = d.from(ctx, from.gateway, fetchAttempts)
+		err = d.from(ctx, from.gateway, withGateway)
 	}
 	return err
 }
@@ -105,8 +116,8 @@ func isLocal(err error) bool {
 	return onDisk || errors.Is(err, errCacheFull)
 }
 
-// from asks one source until so many requests in a row have got no further.
-func (d *download) from(ctx context.Context, source BlobSource, attempts int) error {
+// from asks one source until the file is whole, or that source is not worth asking again.
+func (d *download) from(ctx context.Context, source BlobSource, p persistence) error {
 	var waits backoff
 	for failures := 1; ; failures++ {
 		before := d.furthest
@@ -114,10 +125,10 @@ func (d *download) from(ctx context.Context, source BlobSource, attempts int) er
 		if err == nil {
 			return d.check()
 		}
-		if d.furthest > before || errors.Is(err, errOffline) { // an outage must not cost a shard its work
+		if d.furthest >= before+p.leastBytes || errors.Is(err, errOffline) { // an outage must not cost a shard its work
 			failures, waits = 0, backoff{}
 		}
-		if failures == attempts || isLocal(err) || errors.Is(err, ErrNoBlob) {
+		if failures == p.attempts || isLocal(err) || errors.Is(err, ErrNoBlob) {
 			return err
 		}
 		if !wait.For(ctx, waits.after(0, err)) {

@@ -146,7 +146,10 @@ func TestTheGatewayStandsInForAnOfficeCacheThatIsAwayOrWrong(t *testing.T) {
 			}
 			serve(slices.Clone)(w, r)
 		}, true},
-		"away":       {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, false},
+		"away": {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, false},
+		"trickling": {func(w http.ResponseWriter, r *http.Request) {
+			serve(slices.Clone)(trickleWriter{w}, r)
+		}, false},
 		"empty":      {http.NotFound, false},
 		"flipping":   {serve(func(b []byte) []byte { return slices.Concat(b[1:2], b[:1], b[2:]) }), false},
 		"short":      {serve(func(b []byte) []byte { return b[:len(b)/2] }), false},
@@ -161,6 +164,15 @@ func TestTheGatewayStandsInForAnOfficeCacheThatIsAwayOrWrong(t *testing.T) {
 			t.Errorf("%s: got %v and %v, with %d bytes from the gateway", name, got.Outputs, err, gateway.sent)
 		}
 	}
+}
+
+// A trickleWriter breaks the connection after two bytes.
+type trickleWriter struct{ http.ResponseWriter }
+
+func (w trickleWriter) Write(p []byte) (int, error) {
+	_, _ = w.ResponseWriter.Write(p[:min(len(p), 2)])
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
+	panic(http.ErrAbortHandler)
 }
 
 // A cutWriter breaks the connection after an answer's first piece.
