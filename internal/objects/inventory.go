@@ -8,6 +8,14 @@ import (
 
 type set map[Name]struct{}
 
+func setOf(names []Name) set {
+	s := make(set, len(names))
+	for _, name := range names {
+		s.add(name)
+	}
+	return s
+}
+
 func (s set) has(name Name) bool { _, ok := s[name]; return ok }
 func (s set) add(name Name)      { s[name] = struct{}{} }
 func (s set) sorted() []Name     { return slices.SortedFunc(maps.Keys(s), compareNames) }
@@ -20,11 +28,11 @@ type Inventory struct {
 	// The two differences, kept up to date so that a large idle store costs nothing.
 	missing, unwanted set
 	// lost are those of the missing that no other holder has either.
-	lost      set
-	heldBytes uint64
-	floor     uint64
-	epoch     uint64
-	pins      map[*Pin]bool
+	lost                     set
+	heldBytes, unwantedBytes uint64
+	floor                    uint64
+	epoch                    uint64
+	pins                     map[*Pin]bool
 }
 
 // NewInventory returns one that wants and holds nothing.
@@ -72,6 +80,9 @@ func (v *Inventory) follow(change Change) {
 }
 
 func (v *Inventory) compare(name Name) {
+	if v.unwanted.has(name) {
+		v.unwantedBytes -= name.Size
+	}
 	delete(v.missing, name)
 	delete(v.unwanted, name)
 	delete(v.lost, name)
@@ -80,6 +91,7 @@ func (v *Inventory) compare(name Name) {
 		v.missing.add(name)
 	case held && !wanted:
 		v.unwanted.add(name)
+		v.unwantedBytes += name.Size
 	}
 }
 
@@ -141,6 +153,13 @@ func (v *Inventory) Missing(limit int, lostToo bool) []Name {
 	}
 	slices.SortFunc(names, compareNames)
 	return names
+}
+
+// unclaimedBytes is the size of what the shelf has and the ledger does not want, or not yet.
+func (v *Inventory) unclaimedBytes() uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.unwantedBytes
 }
 
 func (v *Inventory) currentEpoch() uint64 {

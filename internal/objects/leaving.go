@@ -9,69 +9,96 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
-// ErrNeeded means that a coordinator holds objects which would not be safe without it.
+// ErrNeeded means that some objects would not be safe without a coordinator.
 var ErrNeeded = errors.New("the others have not yet copied all its objects")
 
-// CheckLeaving returns [ErrNeeded] unless each wanted object that a coordinator holds is also on a majority
-// of the other voters' disks, or in the bucket. It is for the leader. The error is another if that coordinator does not answer.
-// One that is not up is not asked: it is taken to hold all that any other voter does.
-func (s *Store) CheckLeaving(ctx context.Context, leaver string, up bool) error {
-	if !up && s.Bucket != nil { // nothing more can be copied from it
-		return nil
+// A Holding is what one coordinator says of its disk. That of one that is silent is empty.
+type Holding struct {
+	Held  []Name
+	Space Space
+}
+
+// Stranded returns those of some objects that must be copied before a coordinator may leave the other voters.
+//
+// An object must be on a majority of the voters that stay, unless nobody has it any more. Waiting
+// is in vain if all that lack it are full. Half of them are then enough, as no minority has all of
+// those, so long as the leaver does not take a copy with it.
+func Stranded(names []Name, leaver Holding, staying []Holding) []Name {
+	leaving, stayers := setOf(leaver.Held), make([]set, len(staying))
+	for i, voter := range staying {
+		stayers[i] = setOf(voter.Held)
 	}
+	return slices.DeleteFunc(slices.Clone(names), func(name Name) bool {
+		copies, mayCome := 0, false
+		for i, voter := range staying {
+			if stayers[i].has(name) {
+				copies++
+			} else if voter.Space.TotalBytes == 0 || voter.Space.Room() >= name.Size {
+				mayCome = true
+			}
+		}
+		return 2*copies > len(staying) || !leaving.has(name) && (copies == 0 || 2*copies == len(staying) && !mayCome)
+	})
+}
+
+// CheckLeaving returns [ErrNeeded] while wanted objects that are not in the bucket are [Stranded]. It is for the leader.
+// A leaver that is not up is not asked what it holds. If it is up and does not answer, the error is another.
+func (s *Store) CheckLeaving(ctx context.Context, leaver string, up bool) error {
 	// On a busy pool, the last copies of the newest objects are always on their way.
 	const rounds = 8
 	names := s.Inventory.allWanted()
-	for round := 0; len(names) > 0; round++ {
-		if round == rounds {
-			return fmt.Errorf("%w (%d to go): try again later, or see `tidepool doctor`", ErrNeeded, len(names))
-		} else if round > 0 && !wait.For(ctx, roundPause) {
-			return ctx.Err()
+	for round := 1; ; round++ {
+		names = slices.DeleteFunc(names, func(name Name) bool {
+			return !s.Inventory.isWanted(name) || s.Bucket != nil && !s.Inventory.isMissing(name)
+		})
+		if len(names) == 0 {
+			return nil
 		}
-		unsafe, err := s.unsafeWithout(ctx, leaver, up, names)
+		going, staying, err := s.holdings(ctx, leaver, up)
 		if err != nil {
 			return err
+		} else if names = Stranded(names, going, staying); len(names) == 0 {
+			return nil
+		} else if round == rounds {
+			return fmt.Errorf("%w (%d to go): try again later, or see `tidepool doctor`", ErrNeeded, len(names))
+		} else if !wait.For(ctx, roundPause) {
+			return ctx.Err()
 		}
-		names = slices.DeleteFunc(unsafe, func(name Name) bool { return !s.Inventory.isWanted(name) })
 	}
-	return nil
 }
 
-func (s *Store) unsafeWithout(ctx context.Context, leaver string, up bool, names []Name) ([]Name, error) {
-	if s.Bucket != nil { // the leader may still be copying the disks into it
-		return slices.DeleteFunc(names, func(name Name) bool { return !s.Inventory.isMissing(name) || s.Inventory.IsLost(name) }), nil
-	}
-	voters, copies, leaving := 0, map[Name]int{}, set{}
+func (s *Store) holdings(ctx context.Context, leaver string, up bool) (going Holding, staying []Holding, err error) {
 	for _, member := range s.Group().Members {
-		if member.Name == leaver && !up {
-			continue
-		}
-		held, err := s.heldBy(ctx, member)
 		switch {
-		case member.Name == leaver && err != nil:
-			return nil, err
-		case member.Name == leaver:
-			for _, name := range held {
-				leaving.add(name)
-			}
-		case member.Voter: // one that does not answer counts as holding nothing
-			voters++
-			for _, name := range held {
-				copies[name]++
-				if !up {
-					leaving.add(name)
-				}
-			}
+		case member.Name != leaver && member.Voter:
+			holding, _ := s.holdingOf(ctx, member)
+			staying = append(staying, holding)
+		case member.Name == leaver && up:
+			going, err = s.holdingOf(ctx, member)
 		}
 	}
-	return slices.DeleteFunc(names, func(name Name) bool { return !leaving.has(name) || 2*copies[name] > voters }), nil
+	return going, staying, err
 }
 
-func (s *Store) heldBy(ctx context.Context, member Member) ([]Name, error) {
-	if member.Name == s.Name {
-		return s.Inventory.Held(), nil
-	}
+func (s *Store) holdingOf(ctx context.Context, member Member) (Holding, error) {
 	ctx, stop := context.WithTimeout(ctx, transferPatience)
 	defer stop()
-	return s.peer(member).held(ctx)
+	report, err := s.reportOf(ctx, member)
+	if err != nil {
+		return Holding{}, err
+	}
+	list := s.peer(member).held
+	if member.Name == s.Name {
+		list = s.onOwnDisk
+	}
+	held, err := list(ctx)
+	return Holding{Held: held, Space: report.Space}, err
+}
+
+// onOwnDisk lists this coordinator's folder. With a bucket, that has what the leader may still have to copy in.
+func (s *Store) onOwnDisk(ctx context.Context) ([]Name, error) {
+	if s.Bucket != nil {
+		return s.Folder.List(ctx)
+	}
+	return s.Inventory.Held(), nil
 }

@@ -2,23 +2,78 @@ package objects
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 )
 
+func TestWhichObjectsALeaverWouldStrand(t *testing.T) {
+	name := NameOf(1, []byte("depths"))
+	// A disk has the object (y), lacks it (n), lacks it and is full (f), or is silent (?).
+	disks := map[rune]Holding{
+		'y': {Held: []Name{name}}, 'n': {Space: Space{8 << 30, 8 << 30}}, 'f': {Space: Space{8 << 30, 1 << 30}}, '?': {},
+	}
+	for pool, stranded := range map[string]bool{
+		"y yy": false, "y yyn": false, "? yyf": false, "n nn": false, "? nn": false, "? yf": false, "? yyff": false,
+		"y nn": true, "y yn": true, "y yf": true, "? yn": true, "? y?": true, "n ynn": true, "? yff": true, "? yyfn": true,
+	} {
+		var all []Holding
+		for _, letter := range strings.ReplaceAll(pool, " ", "") {
+			all = append(all, disks[letter])
+		}
+		if got := len(Stranded([]Name{name}, all[0], all[1:])) > 0; got != stranded {
+			t.Errorf("the leaver and the rest are %q: stranded is %v", pool, got)
+		}
+	}
+}
+
+// leftOut returns three holders, of which the last has been left out of an object's put, and cannot fetch it.
+func leftOut(t *testing.T) (leader, leaver, late *holder) {
+	holders, data := startHolders(t, 3, nil), []byte("depths")
+	holders[2].disk.full.Store(true)
+	if err := holders[0].Put(t.Context(), NameOf(1, data), data); err != nil {
+		t.Fatal(err)
+	}
+	follow(holders, Change{Added: []Name{NameOf(1, data)}})
+	return holders[0], holders[1], holders[2]
+}
+
 func TestNoCoordinatorLeavesAnObjectOnAMinority(t *testing.T) {
 	for _, up := range []bool{true, false} {
-		holders, data := startHolders(t, 3, nil), []byte("depths")
-		leader, leaver, late, name := holders[0], holders[1], holders[2], NameOf(1, data)
-		late.disk.full.Store(true)
-		if err := leader.Put(t.Context(), name, data); err != nil {
-			t.Fatal(err)
-		}
-		follow(holders, Change{Added: []Name{name}})
+		leader, leaver, late := leftOut(t)
 		leaver.down.Store(!up)
+		late.down.Store(!up) // or else its being full would let a dead leaver go
 		if err := leader.CheckLeaving(t.Context(), leaver.Name, up); !errors.Is(err, ErrNeeded) {
 			t.Fatalf("up %v: only one of the other two has the object: %v", up, err)
 		}
 		late.disk.full.Store(false)
+		late.down.Store(false)
 		eventually(t, "the leaver was no longer needed", func() bool { return leader.CheckLeaving(t.Context(), leaver.Name, up) == nil })
+	}
+}
+
+func TestAFullDiskDoesNotKeepADeadCoordinatorInThePool(t *testing.T) {
+	leader, leaver, _ := leftOut(t)
+	leaver.down.Store(true)
+	if err := leader.CheckLeaving(t.Context(), leaver.Name, false); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestADeadCoordinatorWaitsForWhatTheBucketLacks(t *testing.T) {
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	t.Cleanup(refusing.Close)
+	holders, data := startHolders(t, 3, &BucketConfig{URL: refusing.URL + "/floods", AccessKey: "a", SecretKey: "s"}), []byte("depths")
+	name := NameOf(1, data)
+	follow(holders, Change{Added: []Name{name}})
+	holders[1].down.Store(true)
+	for i, want := range []error{ErrNeeded, nil} {
+		if err := holders[2*i].Folder.Write(t.Context(), name, data); err != nil {
+			t.Fatal(err)
+		}
+		if err := holders[0].CheckLeaving(t.Context(), holders[1].Name, false); !errors.Is(err, want) {
+			t.Errorf("it is on %d of the two disks that stay: %v", i+1, err)
+		}
 	}
 }

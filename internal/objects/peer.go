@@ -21,7 +21,7 @@ import (
 //	PUT NAME                      stores the body, and answers once it is durable
 //	GET NAME?offset=0&length=100  reads from this coordinator's own shelf
 //	GET report                    is its [Report], in JSON
-//	GET held                      names the objects on its shelf, one a line
+//	GET held                      names the objects on its own disk, one a line
 const PathPrefix = "/objects/1/"
 
 const reportName, heldName = "report", "held"
@@ -39,8 +39,13 @@ func (s *Store) newRoutes() *http.ServeMux {
 	routes.HandleFunc("GET "+PathPrefix+reportName, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(s.Report()) // the peer asks again
 	})
-	routes.HandleFunc("GET "+PathPrefix+heldName, func(w http.ResponseWriter, _ *http.Request) {
-		for _, name := range s.Inventory.Held() {
+	routes.HandleFunc("GET "+PathPrefix+heldName, func(w http.ResponseWriter, r *http.Request) {
+		names, err := s.onOwnDisk(r.Context())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		for _, name := range names {
 			fmt.Fprintln(w, name)
 		}
 	})
@@ -77,6 +82,11 @@ func (s *Store) servePut(r *http.Request, name Name) ([]byte, error) {
 	}
 	if err := name.Check(data); err != nil {
 		return nil, err
+	}
+	// A coordinator that lags behind the log cannot tell which objects have died. So those that its
+	// ledger does not know take at most half of its room. It fetches the live ones as it catches up.
+	if space, err := s.Folder.Space(); err == nil && s.Bucket == nil && s.Inventory.unclaimedBytes() > space.Room() {
+		return nil, ErrFull
 	}
 	return nil, s.keep(r.Context(), name, data)
 }

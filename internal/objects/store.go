@@ -52,6 +52,8 @@ type Store struct {
 	mu      sync.Mutex
 	trouble error // of the last write to home
 	reports map[string]Report
+	// turns has a token for each copy that is on its way to a coordinator.
+	turns map[string]chan struct{}
 	// damaged are on the shelf, but were wrong when last read. They are never deleted for that:
 	// the read may have been at fault, and there may be no other copy. A sound one replaces them.
 	damaged set
@@ -63,6 +65,9 @@ const (
 	slowestBytes     = 1 << 20
 	// maxLateBytes bounds the memory that a slow coordinator costs the leader. It fetches the rest itself.
 	maxLateBytes = 128 << 20
+	// copiesAtOnce is how many objects are on their way to one coordinator. Each takes a connection,
+	// and hundreds of those on a slow link leave nothing for the log's own.
+	copiesAtOnce = 16
 )
 
 func patienceFor(bytes uint64) time.Duration {
@@ -71,7 +76,7 @@ func patienceFor(bytes uint64) time.Duration {
 
 // Open returns the store. It mends and deletes once it is [Store.Run].
 func Open(ctx context.Context, config Config) (*Store, error) {
-	s := &Store{Config: config, home: config.Folder, client: newPeerClient(config.TLS), reports: map[string]Report{}, damaged: set{}}
+	s := &Store{Config: config, home: config.Folder, client: newPeerClient(config.TLS), reports: map[string]Report{}, turns: map[string]chan struct{}{}, damaged: set{}}
 	s.routes = s.newRoutes()
 	if s.Bucket != nil {
 		s.home, s.Bucket.epoch = s.Bucket, s.Inventory.currentEpoch
@@ -146,7 +151,26 @@ func (s *Store) writeTo(ctx context.Context, member Member, name Name, data []by
 	if member.Name == s.Name {
 		return s.keep(ctx, name, data)
 	}
+	turns := s.turnsOf(member)
+	select {
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
+	case <-ctx.Done():
+		return fmt.Errorf("%s is too slow: %w", member.Name, ctx.Err())
+	}
+	// A copy that has begun is not given up with its put. That would close its connection, with the bytes still queued.
+	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceFor(name.Size))
+	defer stop()
 	return s.peer(member).write(ctx, name, data)
+}
+
+func (s *Store) turnsOf(member Member) chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.turns[member.Name] == nil {
+		s.turns[member.Name] = make(chan struct{}, copiesAtOnce)
+	}
+	return s.turns[member.Name]
 }
 
 func (s *Store) finishLate(writers *sync.WaitGroup, bytes int64, stop func()) {

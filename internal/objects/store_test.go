@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,15 +24,27 @@ type holder struct {
 	*Store
 	down atomic.Bool
 	disk *sizedDisk
+	// Puts wait while slow is locked.
+	slow sync.RWMutex
+	puts atomic.Int64
 }
 
 type sizedDisk struct {
 	vfs.FS
 	full atomic.Bool
+	room atomic.Pointer[sizedRoom]
+}
+
+// A sizedRoom is so many bytes, less what an inventory holds.
+type sizedRoom struct {
+	bytes     uint64
+	inventory *Inventory
 }
 
 func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if d.full.Load() {
+	if room := d.room.Load(); room != nil {
+		return vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: 1<<30 + room.bytes - room.inventory.Counts().HeldBytes}, nil
+	} else if d.full.Load() {
 		return vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: 1 << 30}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: 8 << 30}, nil
@@ -46,6 +59,11 @@ func startHolders(t testing.TB, count int, bucket *BucketConfig) []*holder {
 		servers[i] = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if h.down.Load() {
 				panic(http.ErrAbortHandler)
+			}
+			if r.Method == http.MethodPut {
+				h.puts.Add(1)
+				h.slow.RLock()
+				defer h.slow.RUnlock()
 			}
 			h.ServeHTTP(w, r)
 		}))

@@ -160,7 +160,7 @@ func (s *sim) replace(old *member) bool {
 	fresh.start()
 	var step func()
 	step = func() {
-		if p := s.leader(); p != nil && p.awake() && s.stepReplacement(p.node, old, fresh) {
+		if p := s.leader(); p != nil && p.awake() && s.stepReplacement(p, old, fresh) {
 			old.stop(false)
 			old.retired, s.replacing = true, false
 			s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m == old })
@@ -174,7 +174,8 @@ func (s *sim) replace(old *member) bool {
 	return true
 }
 
-func (s *sim) stepReplacement(leader *replica.Node, old, fresh *member) (done bool) {
+func (s *sim) stepReplacement(p *process, old, fresh *member) (done bool) {
+	leader := p.node
 	members := leader.Status().Members
 	listed := func(m *member) bool {
 		return slices.ContainsFunc(members, func(listed replica.Member) bool { return listed.Name == m.name })
@@ -182,7 +183,7 @@ func (s *sim) stepReplacement(leader *replica.Node, old, fresh *member) (done bo
 	switch {
 	case !listed(fresh):
 		leader.AddMember(fresh.name, fresh.address(), func(error) {})
-	case listed(old) && fresh.whole() && s.mayLeave(old):
+	case listed(old) && fresh.whole() && p.mayLeave(old):
 		leader.RemoveMember(old.name, func(error) {})
 	}
 	return !listed(old) && listed(fresh) && !slices.ContainsFunc(s.members, func(m *member) bool { return m != old && !m.whole() })

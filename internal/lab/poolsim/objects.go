@@ -129,16 +129,20 @@ func (h *shelf) Reports() (reports []objects.Report) {
 	addresses, _ := h.seats()
 	for _, address := range addresses {
 		if other := h.reach(address); other != nil {
-			space := objects.Space{TotalBytes: 1 << 40, FreeBytes: 1 << 40}
-			if other.full() {
-				space.FreeBytes = 0
-			} else if h.p.s.now < h.p.s.tightUntil {
-				space.FreeBytes = space.Reserve() + h.p.s.tightRoom
-			}
-			reports = append(reports, objects.Report{Space: space})
+			reports = append(reports, objects.Report{Space: other.space()})
 		}
 	}
 	return reports
+}
+
+func (h *shelf) space() objects.Space {
+	s, space := h.p.s, objects.Space{TotalBytes: 1 << 40, FreeBytes: 1 << 40}
+	if h.full() {
+		space.FreeBytes = 0
+	} else if s.now < s.tightUntil {
+		space.FreeBytes = space.Reserve() + s.tightRoom
+	}
+	return space
 }
 
 func (h *shelf) keepUp() {
@@ -217,7 +221,7 @@ func (s *sim) checkObjects(l *ledger.Ledger, index uint64) {
 	}
 	for held := range l.Objects() {
 		name, copies := objects.Name(held), 0
-		for _, m := range s.byAddress {
+		for _, m := range s.members {
 			if m.forgetful || m.disk.has(name) {
 				copies++
 			}
@@ -228,24 +232,31 @@ func (s *sim) checkObjects(l *ledger.Ledger, index uint64) {
 	}
 }
 
-// mayLeave stands in for [objects.Store.CheckLeaving], which an operator's removal of a coordinator must pass.
-func (s *sim) mayLeave(old *member) bool {
-	leader, ok := s.leader().app.(*coreApp)
+// mayLeave stands in for [objects.Store.CheckLeaving], and sees only what that can: the lists of those that answer the leader.
+func (p *process) mayLeave(old *member) bool {
+	leader, ok := p.app.(*coreApp)
 	if !ok {
 		return true
 	}
-	for held := range leader.Ledger().Objects() {
-		name, copies := objects.Name(held), 0
-		for _, m := range s.members {
-			if m != old && m.disk.has(name) {
-				copies++
-			}
+	var wanted []objects.Name
+	for name := range leader.Ledger().Objects() {
+		wanted = append(wanted, objects.Name(name))
+	}
+	var going objects.Holding
+	var staying []objects.Holding
+	addresses, votes := p.shelf.seats()
+	for _, address := range addresses {
+		var holding objects.Holding
+		if other := p.shelf.reach(address); other != nil {
+			holding = objects.Holding{Held: other.inventory.Held(), Space: other.space()}
 		}
-		if old.disk.has(name) && 2*copies <= s.size {
-			return false
+		if address == old.address() {
+			going = holding
+		} else if votes[address] {
+			staying = append(staying, holding)
 		}
 	}
-	return true
+	return len(objects.Stranded(wanted, going, staying)) == 0
 }
 
 // untidy says which shelf does not yet hold exactly what its ledger wants.
