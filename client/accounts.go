@@ -21,7 +21,7 @@ type Account struct {
 	Role Role   `json:"role"`
 	// Share is an analyst's weight when the fleet is divided among those with work.
 	Share float64 `json:"share,omitempty"`
-	// QuotaBytes is the most that an analyst may store, in files, results and running jobs. StoredBytes is given only in lists.
+	// QuotaBytes is the most that an analyst may store, in files, results and running jobs. StoredBytes is how much they do.
 	QuotaBytes  uint64    `json:"quota_bytes,omitempty"`
 	StoredBytes uint64    `json:"stored_bytes,omitempty"`
 	Revoked     bool      `json:"revoked,omitempty"`

@@ -126,7 +126,7 @@ func writeAccounts(w io.Writer, accounts ...client.Account) {
 		if a.Role == client.Analyst {
 			share, quota = fmt.Sprint(a.Share), humanize.IBytes(a.QuotaBytes)
 		}
-		if a.StoredBytes > 0 {
+		if a.Role == client.Analyst || a.StoredBytes > 0 {
 			stored = humanize.IBytes(a.StoredBytes)
 		}
 		if a.Revoked {

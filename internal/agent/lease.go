@@ -54,6 +54,8 @@ func (l *lease) answerFrame(withValue bool) *wire.Answer {
 	}
 	if withValue || len(l.answer.Value) <= wire.InlineValueBytes {
 		frame.Value = l.answer.Value
+	} else {
+		frame.ValueBytes = uint64(len(l.answer.Value))
 	}
 	return frame
 }

@@ -91,7 +91,15 @@ func (s *server) readAccount(name string) (*schema.Account, error) {
 func (s *server) putAccount(c *call, account *schema.Account, token string) (any, error) {
 	view := viewAccount(account)
 	view.Token = token
-	_, err := s.do(c, &schema.Command{Op: &schema.Command_PutAccount{PutAccount: account}})
+	// This comes first, since nothing may fail once a token has been replaced.
+	err := s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		view.StoredBytes = l.StoredBy(account.Name)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.do(c, &schema.Command{Op: &schema.Command_PutAccount{PutAccount: account}})
 	return view, err
 }
 

@@ -59,8 +59,9 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer, f
 		return
 	case !tiny && !r.ledger.NeedsValue(vote):
 	case answer.Value == nil && r.ledger.Job(vote.Job).Bulky(), !r.hasRoomFor(vote):
-		vote.ValueLater = true
+		vote.ValueLater, vote.ValueBytes = true, answer.ValueBytes
 	case answer.Value == nil && r.usesObjects():
+		vote.ValueBytes = answer.ValueBytes
 		r.awaitValue(now, vote)
 		return
 	case answer.Value == nil:

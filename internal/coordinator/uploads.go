@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -76,7 +77,11 @@ func (u *upload) worker() ledger.WorkerID { return ledger.WorkerID(u.vote.Worker
 
 func (u *upload) block() *wire.Block { return wireBlock(u.vote.Job, ledger.SpanOf(u.vote)) }
 
-func (u *upload) rawBytes() int { return reduce.MaxEncodedBytes(u.contract, ledger.SpanOf(u.vote)) }
+// rawBytes bounds the value. A contract's own bound is 64 MiB for each concat, so its worker's word lowers that, and is held to.
+func (u *upload) rawBytes() int {
+	most := uint64(reduce.MaxEncodedBytes(u.contract, ledger.SpanOf(u.vote)))
+	return int(min(cmp.Or(u.vote.ValueBytes, most), most))
+}
 
 type voterKey struct {
 	worker ledger.WorkerID
@@ -120,6 +125,7 @@ func newUploads() uploads {
 func (r *reign) uploadFor(now time.Duration, vote *schema.Vote) *upload {
 	u := &upload{vote: vote, contract: r.ledger.Job(vote.Job).Contract(), heard: now}
 	if earlier := r.uploads.byVoter[u.voterKey()]; earlier != nil && bytes.Equal(earlier.vote.Hash, vote.Hash) {
+		vote.ValueBytes = earlier.vote.ValueBytes // its room is booked by that
 		return earlier
 	} else if earlier != nil {
 		r.endUpload(earlier)

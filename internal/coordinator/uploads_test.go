@@ -121,7 +121,7 @@ func (m *mapsRig) run(session uint64, lease *wire.Lease) {
 
 func (m *mapsRig) answerWith(session uint64, lease *wire.Lease, value []byte) {
 	hash := contract.HashOf(value)
-	held := &heldValue{&wire.Answer{Lease: lease, Hash: hash[:]}, wire.Pack(value)}
+	held := &heldValue{&wire.Answer{Lease: lease, Hash: hash[:], ValueBytes: uint64(len(value))}, wire.Pack(value)}
 	m.held[session][lease.Block.Key()] = held
 	m.reply(session, held.answer)
 }
@@ -524,5 +524,16 @@ func TestAPoolWithWorkAndNoProgressIsNoticed(t *testing.T) {
 	}
 	if !strings.Contains(m.health.Stall, "log") {
 		t.Errorf("a log that commits nothing gave %q", m.health.Stall)
+	}
+}
+
+func TestAnUploadClaimsRoomForItsOwnSize(t *testing.T) {
+	t.Parallel()
+	c := &contract.Contract{Outputs: []contract.Output{{Name: "rows", Type: contract.F64, Length: 1, Reduce: contract.Concat}}}
+	most := reduce.MaxEncodedBytes(c, reduce.Block{})
+	for stated, want := range map[uint64]int{100_000: 100_000, 0: most, 1 << 63: most} {
+		if got := (&upload{contract: c, vote: &schema.Vote{ValueBytes: stated}}).rawBytes(); got != want {
+			t.Errorf("a concat that is said to have %d bytes claims %d", stated, got)
+		}
 	}
 }

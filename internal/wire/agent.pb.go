@@ -1177,6 +1177,8 @@ type Answer struct {
 	// The time that the block's shards ran, in all, and that of the longest, as in Progress.
 	RunSeconds     float32 `protobuf:"fixed32,8,opt,name=run_seconds,json=runSeconds,proto3" json:"run_seconds,omitempty"`
 	LongestSeconds float32 `protobuf:"fixed32,10,opt,name=longest_seconds,json=longestSeconds,proto3" json:"longest_seconds,omitempty"`
+	// The size of a value that is left out, so that the leader can make room for it.
+	ValueBytes uint64 `protobuf:"varint,20,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	// The hash of the contract that the agent ran. It is kept in the spool, and not sent.
 	ContractHash  []byte `protobuf:"bytes,9,opt,name=contract_hash,json=contractHash,proto3" json:"contract_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1272,6 +1274,13 @@ func (x *Answer) GetRunSeconds() float32 {
 func (x *Answer) GetLongestSeconds() float32 {
 	if x != nil {
 		return x.LongestSeconds
+	}
+	return 0
+}
+
+func (x *Answer) GetValueBytes() uint64 {
+	if x != nil {
+		return x.ValueBytes
 	}
 	return 0
 }
@@ -1522,7 +1531,7 @@ const file_agent_proto_rawDesc = "" +
 	"\vrun_seconds\x18\x04 \x01(\x02R\n" +
 	"runSeconds\x12'\n" +
 	"\x0flongest_seconds\x18\x05 \x01(\x02R\x0elongestSeconds\x12\x18\n" +
-	"\aloading\x18\x06 \x01(\bR\aloading\"\xbb\x03\n" +
+	"\aloading\x18\x06 \x01(\bR\aloading\"\xdc\x03\n" +
 	"\x06Answer\x12*\n" +
 	"\x05lease\x18\x01 \x01(\v2\x14.tidepool.wire.LeaseR\x05lease\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.tidepool.wire.Answer.KindR\x04kind\x12\x12\n" +
@@ -1535,7 +1544,9 @@ const file_agent_proto_rawDesc = "" +
 	"\vrun_seconds\x18\b \x01(\x02R\n" +
 	"runSeconds\x12'\n" +
 	"\x0flongest_seconds\x18\n" +
-	" \x01(\x02R\x0elongestSeconds\x12#\n" +
+	" \x01(\x02R\x0elongestSeconds\x12\x1f\n" +
+	"\vvalue_bytes\x18\x14 \x01(\x04R\n" +
+	"valueBytes\x12#\n" +
 	"\rcontract_hash\x18\t \x01(\fR\fcontractHash\"f\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +

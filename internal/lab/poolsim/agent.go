@@ -228,7 +228,7 @@ func (a *agent) trusted() bool {
 
 func (a *agent) send(answer *wire.Answer, withValue bool) {
 	if !withValue || a.f.analystOf(answer.Lease.Block.Job).large {
-		answer = &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Mac: answer.Mac}
+		answer = &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Mac: answer.Mac, ValueBytes: uint64(len(answer.Value))}
 	}
 	if a.session != nil {
 		a.session.send(&wire.Event{Answers: []*wire.Answer{answer}})

@@ -748,6 +748,8 @@ type Vote struct {
 	Object *Object `protobuf:"bytes,20,opt,name=object,proto3" json:"object,omitempty"`
 	// The vote counts though its value is still with its worker. Its block does not settle until that is stored.
 	ValueLater bool `protobuf:"varint,21,opt,name=value_later,json=valueLater,proto3" json:"value_later,omitempty"`
+	// The size of that value as its worker states it, or zero. Only the leader reads it.
+	ValueBytes uint64 `protobuf:"varint,22,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	// What the leader saw as it took the answer. Package quorum explains these three.
 	Class         uint32 `protobuf:"fixed32,25,opt,name=class,proto3" json:"class,omitempty"`
 	Dominant      bool   `protobuf:"varint,26,opt,name=dominant,proto3" json:"dominant,omitempty"`
@@ -886,6 +888,13 @@ func (x *Vote) GetValueLater() bool {
 		return x.ValueLater
 	}
 	return false
+}
+
+func (x *Vote) GetValueBytes() uint64 {
+	if x != nil {
+		return x.ValueBytes
+	}
+	return 0
 }
 
 func (x *Vote) GetClass() uint32 {
@@ -2038,7 +2047,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xba\x04\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xdb\x04\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -2055,7 +2064,9 @@ const file_command_proto_rawDesc = "" +
 	"\x05looks\x18\f \x01(\rR\x05looks\x12/\n" +
 	"\x06object\x18\x14 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x1f\n" +
 	"\vvalue_later\x18\x15 \x01(\bR\n" +
-	"valueLater\x12\x14\n" +
+	"valueLater\x12\x1f\n" +
+	"\vvalue_bytes\x18\x16 \x01(\x04R\n" +
+	"valueBytes\x12\x14\n" +
 	"\x05class\x18\x19 \x01(\aR\x05class\x12\x1a\n" +
 	"\bdominant\x18\x1a \x01(\bR\bdominant\x12&\n" +
 	"\x0farbiter_at_hand\x18\x1b \x01(\bR\rarbiterAtHand\x12!\n" +

@@ -408,6 +408,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.Looks = m.Looks
 	r.Object = m.Object.CloneVT()
 	r.ValueLater = m.ValueLater
+	r.ValueBytes = m.ValueBytes
 	r.Class = m.Class
 	r.Dominant = m.Dominant
 	r.ArbiterAtHand = m.ArbiterAtHand
@@ -1647,6 +1648,13 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xcd
+	}
+	if m.ValueBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ValueLater {
 		i--
@@ -3185,6 +3193,9 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.ValueLater {
 		n += 3
+	}
+	if m.ValueBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValueBytes))
 	}
 	if m.Class != 0 {
 		n += 6
@@ -5342,6 +5353,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ValueLater = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueBytes", wireType)
+			}
+			m.ValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
@@ -9351,6 +9381,25 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ValueLater = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueBytes", wireType)
+			}
+			m.ValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
