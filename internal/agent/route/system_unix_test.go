@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/loopback"
 )
 
 func TestDesktopsSettingsAreRead(t *testing.T) {
@@ -49,8 +50,7 @@ func TestSquidTakesOurNTLM(t *testing.T) {
 		t.Skip("this needs squid and winbind")
 	}
 	o := newOffice(t)
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
-	free.Close()
+	address := must(loopback.FreeAddress())
 	config := filepath.Join(t.TempDir(), "squid.conf")
 	err = os.WriteFile(config, fmt.Appendf(nil, `http_port %s
 auth_param ntlm program %s --helper-protocol=squid-2.5-ntlmssp --domain=OFFICE --username=ann --password=sesame
@@ -62,14 +62,14 @@ pinger_enable off
 pid_filename none
 access_log none
 cache_log /dev/null
-`, free.Addr(), helper), 0o600)
+`, address, helper), 0o600)
 	proxy := exec.Command(squid, "-N", "-n", fmt.Sprint("test", os.Getpid()), "-f", config)
 	if proxy.Stderr = t.Output(); err != nil || proxy.Start() != nil {
 		t.Fatal("squid did not start", err)
 	}
 	defer func() { _, _ = proxy.Process.Kill(), proxy.Wait() }()
 	through := func(login string) error {
-		conn, err := tunnel(t.Context(), must(url.Parse("http://"+login+free.Addr().String())), o.server.Listener.Addr().String())
+		conn, err := tunnel(t.Context(), must(url.Parse("http://"+login+address)), o.server.Listener.Addr().String())
 		if err == nil {
 			if conn, err = secure(t.Context(), conn, o.finder("").config, "127.0.0.1:0"); err == nil {
 				conn.Close()
