@@ -63,6 +63,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Votes take over 500 ms to commit. Look at the coordinators' disks and network."}
+      - alert: TidepoolLeaderBusy
+        expr: rate(tidepool_step_seconds_sum[5m]) > 0.9
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The leader is what limits the pool. Give jobs longer shards, or the coordinators faster cores."}
       - alert: TidepoolJobsWaiting
         expr: tidepool_waiting_jobs > 0
         for: 30m

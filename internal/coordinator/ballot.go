@@ -57,7 +57,7 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer, f
 	case vote == nil:
 		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
 		return
-	case !tiny && !r.ledger.NeedsValue(vote):
+	case !tiny && !r.ledger.NeedsValue(vote): // an earlier vote has brought it
 	case answer.Value == nil && r.ledger.Job(vote.Job).Bulky(), !r.hasRoomFor(vote):
 		vote.ValueLater, vote.ValueBytes = true, answer.ValueBytes
 	case answer.Value == nil && r.usesObjects():
@@ -67,7 +67,7 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer, f
 	case answer.Value == nil:
 		r.askForValue(s, block)
 		return
-	case !found.hashed:
+	case !found.valueMatchesHash:
 		r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
 		return
 	case !found.wellFormed:

@@ -21,16 +21,16 @@ type finding struct {
 	contract *contract.Contract
 
 	signed bool
-	// hashed says that the answer's value has its hash, and wellFormed also that it is a value of its block.
-	hashed, wellFormed bool
+	// wellFormed says that the value also is one that its block can have.
+	valueMatchesHash, wellFormed bool
 }
 
 func checkAnswer(answer *wire.Answer, key *wire.VoteKey, t terms) finding {
 	f := finding{key: key, contract: t.contract, signed: key.Signed(t.hash, answer)}
 	if f.signed && answer.Kind == wire.Answer_KIND_VALUE && answer.Value != nil {
 		hash := contract.HashOf(answer.Value)
-		f.hashed = string(hash[:]) == string(answer.Hash)
-		f.wellFormed = f.hashed && reduce.Check(t.contract, poolSpan(answer.GetLease().GetBlock()), answer.Value) == nil
+		f.valueMatchesHash = string(hash[:]) == string(answer.Hash)
+		f.wellFormed = f.valueMatchesHash && reduce.Check(t.contract, poolSpan(answer.GetLease().GetBlock()), answer.Value) == nil
 	}
 	return f
 }
@@ -43,24 +43,24 @@ type terms struct {
 
 func termsOf(j *ledger.Job) terms { return terms{j.Contract(), j.ContractHash()} }
 
-// A keyring is the part of a link that its reader may use at any time.
-type keyring struct {
+// references are what a link's reader checks answers against. It may use them at any time.
+type references struct {
 	mu   sync.Mutex
 	keys map[uint64]*wire.VoteKey // by session
 	jobs map[uint64]terms
 }
 
-func (k *keyring) change(do func()) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (r *references) change(do func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	do()
 }
 
 // find returns a nil key or contract if it has none.
-func (k *keyring) find(session, job uint64) (*wire.VoteKey, terms) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.keys[session], k.jobs[job]
+func (r *references) find(session, job uint64) (*wire.VoteKey, terms) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.keys[session], r.jobs[job]
 }
 
 // check appends a finding for each answer in the events, in order. It may run while the core
@@ -69,7 +69,7 @@ func (l *Link) check(findings []finding, events []*wire.Event) []finding {
 	for _, event := range events {
 		for _, answer := range event.Answers {
 			var f finding
-			if key, t := l.keyring.find(event.Session, answer.GetLease().GetBlock().GetJob()); key != nil && t.contract != nil {
+			if key, t := l.references.find(event.Session, answer.GetLease().GetBlock().GetJob()); key != nil && t.contract != nil {
 				f = checkAnswer(answer, key, t)
 			}
 			findings = append(findings, f)

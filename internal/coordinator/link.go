@@ -19,10 +19,10 @@ type Link struct {
 	closed  bool
 
 	// Of the current reign.
-	reported  bool
-	sessions  map[uint64]*session
-	announced map[uint64]bool
-	keyring   keyring
+	reported   bool
+	sessions   map[uint64]*session
+	announced  map[uint64]bool
+	references references
 }
 
 // OpenLink adds a gateway. wake is called whenever there comes to be something
@@ -88,7 +88,7 @@ func (c *Core) announceLeadership() {
 func (c *Core) greet(l *Link) {
 	l.Take()
 	l.reported, l.sessions, l.announced = false, map[uint64]*session{}, map[uint64]bool{}
-	l.keyring.change(func() { l.keyring.keys, l.keyring.jobs = map[uint64]*wire.VoteKey{}, map[uint64]terms{} })
+	l.references.change(func() { l.references.keys, l.references.jobs = map[uint64]*wire.VoteKey{}, map[uint64]terms{} })
 	l.frame().Leadership = c.leadership()
 	if c.reign != nil {
 		for _, s := range c.reign.sealers {
@@ -102,7 +102,7 @@ func (l *Link) announce(j *ledger.Job) {
 		return
 	}
 	l.announced[j.ID()] = true
-	l.keyring.change(func() { l.keyring.jobs[j.ID()] = termsOf(j) })
+	l.references.change(func() { l.references.jobs[j.ID()] = termsOf(j) })
 	frame := l.frame()
 	frame.Jobs = append(frame.Jobs, &wire.Job{
 		Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: j.Order().TimeoutMs,
@@ -115,7 +115,7 @@ func (l *Link) announce(j *ledger.Job) {
 func (l *Link) retire(job uint64) {
 	if l.announced[job] {
 		delete(l.announced, job)
-		l.keyring.change(func() { delete(l.keyring.jobs, job) })
+		l.references.change(func() { delete(l.references.jobs, job) })
 		frame := l.frame()
 		frame.EndedJobs = append(frame.EndedJobs, job)
 	}

@@ -173,7 +173,7 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 	}
 	hello := s.hello
 	r.sessions[w.ID()], s.worker, s.hello = s, w, nil
-	s.link.keyring.change(func() { s.link.keyring.keys[s.id] = s.voteKey })
+	s.link.references.change(func() { s.link.references.keys[s.id] = s.voteKey })
 	r.welcome(s)
 	s.frame().Welcome.VoteKey = encryptedKey
 
@@ -207,7 +207,7 @@ func (r *reign) refuse(s *session, reason wire.Refusal_Reason, message string) {
 func (r *reign) detach(s *session) {
 	s.ended = true
 	delete(s.link.sessions, s.id)
-	s.link.keyring.change(func() { delete(s.link.keyring.keys, s.id) })
+	s.link.references.change(func() { delete(s.link.references.keys, s.id) })
 	if s.worker != nil {
 		r.dispatcher.Detach(r.config.Uptime(), s.worker.ID())
 		r.sessions[s.worker.ID()], s.worker = nil, nil
