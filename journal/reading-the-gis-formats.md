@@ -14,7 +14,8 @@ Every fault below gave a wrong figure with no message.
 | Only gauge records come in pages | ArcGIS, WFS and OGC's APIs send buildings so too, each with its own sign | The loss of the first page alone | Any GeoJSON that says so is refused |
 | A key's code is below 32,768 | Private codes lie above, and we took their remainder | ESRI's Web Mercator became a grid of Quebec | Refused as unknown |
 
-Afterwards no form of any system that we accept is over 4 m from PROJ.
+Afterwards no form of any system that we accept is over 4 m from PROJ. Cells were right in 814 GeoTIFFs of every type, compression, predictor and layout.
+The 18 others were big-endian with the predictor for floats, which this GDAL cannot read back itself. Layers with heights showed two needless refusals: EPSG:4979, and GeoJSON's name for a compound system.
 
 ## Sidecars: read them, or refuse
 

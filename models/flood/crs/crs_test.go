@@ -72,6 +72,16 @@ func TestAWithdrawnCodeStandsForItsSuccessor(t *testing.T) {
 	}
 }
 
+func TestTheNamesThatGDALGivesLayersWithHeights(t *testing.T) {
+	for name, plane := range map[string]string{
+		"EPSG:4979": "EPSG:4326", "EPSG:6319": "EPSG:6318", "urn:ogc:def:crs,crs:EPSG::26916,crs:EPSG::5703": "EPSG:26916",
+	} {
+		if s := named(t, name); !s.SamePlane(named(t, plane)) {
+			t.Errorf("%s is %s", name, s.Name)
+		}
+	}
+}
+
 func TestAStatedShiftIsHeededInBothEditions(t *testing.T) {
 	const local = `GEOGCS["x",DATUM["local",SPHEROID["GRS 80",6378137,298.257222101]%s],UNIT["degree",0.0174532925199433]]`
 	for _, text := range []string{

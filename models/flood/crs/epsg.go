@@ -19,6 +19,7 @@ var epsg []byte
 
 // Lookup returns the system with an EPSG code. A withdrawn code stands for its successor,
 // as in GDAL: many were withdrawn for a wrong parameter, and files still carry them.
+// A geographic system with heights stands for the one without.
 func Lookup(code int) (*System, error) {
 	text, err := gzip.NewReader(bytes.NewReader(epsg))
 	if err != nil {
@@ -40,7 +41,7 @@ func Lookup(code int) (*System, error) {
 }
 
 // epsgName matches EPSG:2965, EPSG:2965+5703 with a system for heights, and OGC's URNs.
-var epsgName = regexp.MustCompile(`(?i)^(?:urn:ogc:def:crs:)?EPSG:(?:[\d.]*:)?\s*(\d{1,6})(?:\+(\d{1,6}))?$`)
+var epsgName = regexp.MustCompile(`(?i)^(?:urn:ogc:def:(?:crs,)?crs:)?EPSG:(?:[\d.]*:)?\s*(\d{1,6})(?:(?:\+|,crs:EPSG:[\d.]*:)(\d{1,6}))?$`)
 
 // Named returns the system with a name such as EPSG:2965, or nil if the name has another form.
 func Named(name string) (*System, error) {
