@@ -103,6 +103,16 @@ func (r *reign) returnPermit(p permit) (safe bool) {
 	return slices.Equal(p.disks, diskIDs(r.log.Status()))
 }
 
+// Fence returns a floor that the ledger will soon reach. By then it names each object
+// whose put has begun so far, or never will. It is false unless this coordinator leads.
+func (c *Core) Fence() (floor uint64, ok bool) {
+	if c.reign == nil || !c.usesObjects() {
+		return 0, c.reign != nil
+	}
+	c.reign.stamps.used = true
+	return c.reign.stamps.current + 1, true
+}
+
 func diskIDs(status replica.Status) (ids []uint64) {
 	for _, member := range status.Members {
 		ids = append(ids, member.ID)

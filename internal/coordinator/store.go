@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // ErrNotStored means that too few coordinators could take an object just now.
@@ -63,11 +65,34 @@ func (c *Coordinator) RemoveMember(ctx context.Context, name string) error {
 	// The last one, or an unknown one, is refused below for a better reason.
 	if len(members) > 1 && slices.ContainsFunc(members, func(m replica.Member) bool { return m.Name == name }) {
 		up := slices.ContainsFunc(members, func(m replica.Member) bool { return m.Name == name && m.Reachable })
+		if err := c.awaitFence(ctx); err != nil {
+			return err
+		}
 		if err := c.objects.CheckLeaving(ctx, name, up); err != nil {
 			return fmt.Errorf("%w: %s cannot leave yet: %w", replica.ErrRefused, name, err)
 		}
 	}
 	return c.host.RemoveMember(ctx, name)
+}
+
+// awaitFence lets the ledger name the objects that are on their way to it. They may have been put on
+// a majority of fewer voters than there are now, which need not be one once a coordinator has left.
+func (c *Coordinator) awaitFence(ctx context.Context) error {
+	ctx, stop := context.WithTimeout(ctx, time.Minute)
+	defer stop()
+	var fence uint64
+	var leads, passed bool
+	c.locked(func() { fence, leads = c.core.Fence() })
+	for leads && !passed {
+		if !wait.For(ctx, TickInterval) {
+			return fmt.Errorf("%w: objects are still being stored: try again later", replica.ErrRefused)
+		}
+		c.locked(func() { leads, passed = c.core.reign != nil, c.core.ledger.Pool().ObjectFloor >= fence })
+	}
+	if !leads {
+		return replica.ErrNotLeader
+	}
+	return nil
 }
 
 // Objects returns the coordinator's store of bulk data.

@@ -26,6 +26,8 @@ type member struct {
 	// rotten counts flipped bits that it may not have met yet.
 	rotten  int
 	retired bool
+	// Its removal waits for the floor to reach fence, which the leader of term fencedIn has set.
+	fence, fencedIn uint64
 	// earlier is a copy of its disk, for putting back.
 	earlier *disk
 

@@ -232,11 +232,21 @@ func (s *sim) checkObjects(l *ledger.Ledger, index uint64) {
 	}
 }
 
-// mayLeave stands in for [objects.Store.CheckLeaving], and sees only what that can: the lists of those that answer the leader.
+// mayLeave stands in for [coordinator.Coordinator.RemoveMember], and sees only what that can: the lists of those that answer the leader.
 func (p *process) mayLeave(old *member) bool {
 	leader, ok := p.app.(*coreApp)
 	if !ok {
 		return true
+	}
+	term := p.node.Status().Term
+	if old.fencedIn != term {
+		if old.fence, ok = leader.Fence(); !ok {
+			return false
+		}
+		old.fencedIn = term
+	}
+	if leader.Ledger().Pool().ObjectFloor < old.fence {
+		return false
 	}
 	var wanted []objects.Name
 	for name := range leader.Ledger().Objects() {
