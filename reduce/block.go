@@ -30,6 +30,11 @@ func (b Block) Size() uint64 { return 1 << b.Level }
 // End returns the first shard after the block.
 func (b Block) End() uint64 { return b.Start + b.Size() }
 
+// IsLeftOf reports whether b and right are the two halves of one subtree, in that order.
+func (b Block) IsLeftOf(right Block) bool {
+	return b.Level == right.Level && b.End() == right.Start && b.Start%(2*b.Size()) == 0
+}
+
 func (b Block) String() string {
 	if b.Level == 0 {
 		return fmt.Sprintf("shard %d", b.Start)

@@ -81,7 +81,7 @@ func (f *Folder) add(b Block, fill func(*Value) error) error {
 func (f *Folder) joinSiblings() error {
 	for n := len(f.stack); n >= 2; n-- {
 		left, right := &f.stack[n-2], f.stack[n-1]
-		if left.Level != right.Level || left.Start%(2*left.Size()) != 0 {
+		if !left.IsLeftOf(right.Block) {
 			break
 		}
 		if err := left.value.absorb(right.value); err != nil {

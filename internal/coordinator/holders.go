@@ -1,12 +1,10 @@
 package coordinator
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -15,11 +13,11 @@ import (
 // A bulky job's votes are counted without their values. The voter whose vote decides
 // a block becomes its holder: it gets no final Ack, and so keeps the value until it is asked.
 //
-// That is at once, while the job has room. But a stored block takes room until its
-// neighbours are done, and among thousands of volunteers some neighbour is always
-// slow: several blocks wait for each agent at work. So when room is short, values stay
-// parked with their holders until their neighbours are decided too. The group
-// is then fetched and merged into one. No run is lost, and no agent idles.
+// That is at once, while the job has room and the leader has time. But a stored block takes
+// room until its neighbours are done, and among thousands of volunteers some neighbour is always
+// slow: several blocks wait for each agent at work. So when room is short, or values come
+// fast, they stay parked with their holders until their neighbours are decided too. The group
+// is then fetched and stored as one: see gather.go. No run is lost, and no agent idles.
 //
 // The ledger notes that the value is promised, and asks for no other run. If the holder
 // leaves or is too slow, the leader withdraws the promise, and anybody runs the block again.
@@ -42,31 +40,44 @@ func (r *reign) holdValue(now time.Duration, vote *schema.Vote) (holds bool) {
 	u := r.uploadFor(now, vote)
 	vote.ValueLater, vote.Awaited = false, false // for when it is cast again, with the value
 	u.vote, u.counted, u.promiseEnds = vote, true, now+promisePatience
-	switch {
-	case u.state == receiving:
+	if u.state == receiving {
 		r.askForWindow(now, u)
-	case u.state != fresh:
-	case len(r.uploads.all) < unparkedAtOnce && r.mayFetch(u):
-		r.enqueue(now, u)
-	default:
-		r.park(u)
+	} else if u.state == fresh {
+		r.uploads.inflow.bytes += u.rawBytes()
+		// Even the last of a group is parked, so that it comes together with the rest.
+		if r.groupOf(u) == u.span() && len(r.uploads.all) < unparkedAtOnce && r.mayFetch(u) {
+			r.enqueue(now, u)
+		} else {
+			r.park(u)
+		}
 	}
 	return true
 }
 
+// groupOf returns the subtree that must be decided before a held value is fetched.
+func (r *reign) groupOf(u *upload) reduce.Block {
+	s, span := r.sealerOf[u.vote.Job], u.span()
+	if s == nil || span.End() <= s.decidedTo {
+		return span
+	}
+	level := min(span.Level+s.groupLevels, s.job.PageOf(span.Start).Span().Level)
+	if r.uploads.inflow.fast {
+		level = max(level, min(gatherLevel, s.job.MergeLevel(span)))
+	}
+	return reduce.Block{Start: span.Start >> level << level, Level: level}
+}
+
 // mayFetch reports whether a held value should be stored now.
 func (r *reign) mayFetch(u *upload) bool {
-	s, span := r.sealerOf[u.vote.Job], ledger.SpanOf(u.vote)
+	s := r.sealerOf[u.vote.Job]
 	switch {
-	case s == nil || s.groupLevels == 0 || span.End() <= s.decidedTo:
+	case s == nil || u.span().End() <= s.decidedTo:
 		return true
 	case s.room == used:
 		return false
-	case r.uploads.parkedWith[u.worker()] > heldBytes:
-		return true
 	}
-	level := min(span.Level+s.groupLevels, s.job.PageOf(span.Start).Span().Level)
-	return s.job.Decided(reduce.Block{Start: span.Start >> level << level, Level: level})
+	group := r.groupOf(u)
+	return group == u.span() || r.uploads.parkedWith[u.worker()] > heldBytes || s.job.Decided(group)
 }
 
 // reviewParked goes round the parked values, some at a time. Each round is in the order of
@@ -74,7 +85,7 @@ func (r *reign) mayFetch(u *upload) bool {
 func (r *reign) reviewParked(now time.Duration) {
 	all := &r.uploads
 	if all.leftInRound == 0 {
-		slices.SortFunc(all.parked, func(a, b *upload) int { return cmp.Compare(a.vote.Start, b.vote.Start) })
+		slices.SortFunc(all.parked, compareUploads)
 		all.leftInRound = len(all.parked)
 	}
 	for range min(all.leftInRound, parkedPerReview) {

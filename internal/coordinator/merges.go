@@ -89,6 +89,15 @@ func merge(c *contract.Contract, source valueSource, plan ledger.MergePlan, stam
 			return nil, err
 		}
 	}
+	var err error
+	if merged.Subtree.Object, err = putFolded(source, folder, plan.Span, stamp); err != nil {
+		return nil, err
+	}
+	return merged, nil
+}
+
+// putFolded makes an object of the value of the span that a folder has been given.
+func putFolded(source valueSource, folder *reduce.Folder, span reduce.Block, stamp uint64) (*schema.Object, error) {
 	value, err := folder.Value()
 	if err != nil {
 		return nil, err
@@ -96,10 +105,9 @@ func merge(c *contract.Contract, source valueSource, plan ledger.MergePlan, stam
 	packed := wire.Pack(value.Encode())
 	name := objects.NameOf(stamp, packed)
 	if err := source.objects.Put(name, packed); errors.Is(err, objects.ErrTooLarge) {
-		return nil, tooLarge(plan.Span)
+		return nil, tooLarge(span)
 	} else if err != nil {
 		return nil, objectError{err: err}
 	}
-	merged.Subtree.Object = objectOf(name)
-	return merged, nil
+	return objectOf(name), nil
 }

@@ -107,7 +107,10 @@ func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
 		s.room = scarce
 	}
 	if ratio >= groupRatio {
-		s.groupLevels, s.decidedTo = 1+uint8(2*math.Log2(min(ratio, usedRatio)/groupRatio)), j.DecidedPrefix()
+		s.groupLevels = 1 + uint8(2*math.Log2(min(ratio, usedRatio)/groupRatio))
+	}
+	if s.groupLevels > 0 || r.uploads.inflow.fast && j.Bulky() {
+		s.decidedTo = j.DecidedPrefix()
 	}
 	if ratio >= usedRatio {
 		s.room, s.runsTo = used, j.SettledPrefix()+crawlShards

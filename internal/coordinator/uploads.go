@@ -3,13 +3,11 @@ package coordinator
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -28,11 +26,8 @@ const (
 	windowTime                           = 400 * time.Millisecond
 	firstWindow, leastWindow, mostWindow = 128 << 10, 16 << 10, 2 << 20
 
-	// loggedValueBytes is the largest value that goes in the log. Up to here that costs less than a file on each disk.
-	loggedValueBytes = 64 << 10
-	// receivingBytes bounds the packed values in the leader's memory, and storingBytes those that it is unpacking.
+	// receivingBytes bounds the packed values in the leader's memory.
 	receivingBytes = 512 << 20
-	storingBytes   = 256 << 20
 
 	// rivalPatience is how long one voter has to bring a value before another is asked too.
 	rivalPatience = 3 * time.Second
@@ -40,8 +35,6 @@ const (
 	claimPatience = 10 * time.Second
 	// silencePatience is how long an upload is kept for an agent that sends nothing.
 	silencePatience = 5 * time.Minute
-	// storeRetry is the wait after too few disks have taken a value.
-	storeRetry = time.Second
 	// uploadReview is how often all uploads are looked at.
 	uploadReview = 50 * time.Millisecond
 )
@@ -66,6 +59,8 @@ type upload struct {
 	// counted says that its vote is in the log already. The ledger may then count on it until promiseEnds.
 	counted     bool
 	promiseEnds time.Duration
+	// alone says that it could not be stored together with its neighbours.
+	alone bool
 	// size is an upper bound until the first piece has come.
 	size, askedTo uint64
 	packed        []byte
@@ -75,11 +70,13 @@ type upload struct {
 
 func (u *upload) worker() ledger.WorkerID { return ledger.WorkerID(u.vote.Worker) }
 
-func (u *upload) block() *wire.Block { return wireBlock(u.vote.Job, ledger.SpanOf(u.vote)) }
+func (u *upload) span() reduce.Block { return ledger.SpanOf(u.vote) }
+
+func (u *upload) block() *wire.Block { return wireBlock(u.vote.Job, u.span()) }
 
 // rawBytes bounds the value. A contract's own bound is 64 MiB for each concat, so its worker's word lowers that, and is held to.
 func (u *upload) rawBytes() int {
-	most := uint64(reduce.MaxEncodedBytes(u.contract, ledger.SpanOf(u.vote)))
+	most := uint64(reduce.MaxEncodedBytes(u.contract, u.span()))
 	return int(min(cmp.Or(u.vote.ValueBytes, most), most))
 }
 
@@ -109,6 +106,7 @@ type uploads struct {
 	ofValue  map[valueKey]*upload
 	ofWorker map[ledger.WorkerID]*upload
 
+	inflow       inflow
 	claimedBytes uint64
 	storingBytes int
 	due          time.Duration
@@ -156,7 +154,7 @@ func (r *reign) advance(now time.Duration, u *upload) {
 		u.promiseEnds = now + promisePatience
 	} else if u.promiseEnds > 0 && now > u.promiseEnds {
 		u.promiseEnds = 0
-		r.withdrawPromise(u.vote.Job, ledger.SpanOf(u.vote))
+		r.withdrawPromise(u.vote.Job, u.span())
 	}
 	switch {
 	case u.state == storing || u.state == ended:
@@ -193,6 +191,7 @@ func (r *reign) reviewUploads(now time.Duration) {
 		return
 	}
 	all.due, all.claimedBytes = now+uploadReview, 0
+	all.inflow.review(now)
 	maps.DeleteFunc(all.ofValue, func(_ valueKey, u *upload) bool { return u.state == ended && now-u.heard > rivalPatience })
 	for _, u := range all.all {
 		if now-u.began < claimPatience {
@@ -275,7 +274,7 @@ func (r *reign) endUpload(u *upload) {
 		r.unpark(u)
 	}
 	if u.counted && u.vote.Value == nil && u.vote.Object == nil {
-		r.withdrawPromise(u.vote.Job, ledger.SpanOf(u.vote))
+		r.withdrawPromise(u.vote.Job, u.span())
 	}
 	u.state, u.size, u.packed = ended, 0, nil
 	delete(r.uploads.byVoter, u.voterKey())
@@ -292,82 +291,4 @@ func (r *reign) castUpload(u *upload) {
 		u.heard, r.uploads.ofValue[u.valueKey()] = r.config.Uptime(), u // rivals wait while its vote commits
 	}
 	r.cast(r.config.Uptime(), u.vote)
-}
-
-var (
-	errNotTheValue = errors.New("the bytes are not those of the value that was voted for")
-	errMalformed   = errors.New("no run of the block gives such a value")
-)
-
-// storingChores check and put the values that have come whole.
-func (r *reign) storingChores() (chores []*Chore) {
-	now := r.config.Uptime()
-	for _, u := range r.uploads.all {
-		if u.state == received && now >= u.retryAt && r.uploads.storingBytes < storingBytes {
-			chores = append(chores, r.storingChore(u))
-		}
-	}
-	return chores
-}
-
-func (r *reign) storingChore(u *upload) *Chore {
-	p, packed, span, hash, rawBytes := r.takePermit(), u.packed, ledger.SpanOf(u.vote), contract.Hash(u.vote.Hash), u.rawBytes()
-	u.state, r.uploads.storingBytes = storing, r.uploads.storingBytes+rawBytes
-	var small *schema.Tail
-	var object *schema.Object
-	check := func(value []byte) error {
-		switch {
-		case contract.HashOf(value) != hash:
-			return errNotTheValue
-		case reduce.Check(u.contract, span, value) != nil:
-			return errMalformed
-		case len(value) <= loggedValueBytes:
-			small = &schema.Tail{Data: bytes.Clone(value)}
-		case len(packed) > objects.MaxBytes:
-			packed = wire.Pack(value) // or one voter could fail the job, by packing badly
-		}
-		return nil
-	}
-	run := func(source valueSource) error {
-		if err := wire.Unpack(packed, rawBytes, check); err != nil || small != nil {
-			return err
-		}
-		name := objects.NameOf(p.stamp, packed)
-		object = objectOf(name)
-		return source.objects.Put(name, packed)
-	}
-	finish := func(err error) {
-		r.uploads.storingBytes -= rawBytes
-		if safe := r.returnPermit(p); u.state != ended {
-			if err == nil && !safe {
-				err = ErrNotStored
-			}
-			r.finishStoring(u, small, object, err)
-		}
-	}
-	return &Chore{reign: r, run: run, finish: finish}
-}
-
-func (r *reign) finishStoring(u *upload, small *schema.Tail, object *schema.Object, err error) {
-	now, s := r.config.Uptime(), r.sessionOf(u.worker())
-	switch {
-	case err == nil:
-		r.noteStoring(u.vote.Job, nil)
-		u.vote.Value, u.vote.Object = small, object
-		r.castUpload(u)
-		r.proposeVotes()
-	case errors.Is(err, errNotTheValue), errors.Is(err, wire.ErrNotPacked):
-		if r.endUpload(u); s != nil {
-			r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
-		}
-	case errors.Is(err, errMalformed):
-		if r.endUpload(u); s != nil {
-			r.returnLease(now, s, u.block())
-		}
-	case errors.Is(err, objects.ErrTooLarge):
-		r.judgeTooLarge(u)
-	default:
-		r.noteStoring(u.vote.Job, err)
-		u.state, u.retryAt = received, now+storeRetry
-	}
 }

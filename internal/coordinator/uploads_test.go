@@ -40,7 +40,7 @@ type mapsRig struct {
 	delays func(lease *wire.Lease) bool
 	later  map[uint64][]*wire.Lease
 
-	uploadedBytes, uploads int
+	uploadedBytes, uploads, puts int
 }
 
 type heldValue struct {
@@ -73,6 +73,7 @@ func (m *mapsRig) add(sessions ...uint64) {
 func (m *mapsRig) Put(name objects.Name, data []byte) error {
 	if m.failPuts == nil {
 		m.shelf[name] = data
+		m.puts++
 		m.inventory.SetHeld(true, name)
 		m.peakBytes = max(m.peakBytes, m.inventory.Counts().HeldBytes)
 	}
@@ -535,5 +536,22 @@ func TestAnUploadClaimsRoomForItsOwnSize(t *testing.T) {
 		if got := (&upload{contract: c, vote: &schema.Vote{ValueBytes: stated}}).rawBytes(); got != want {
 			t.Errorf("a concat that is said to have %d bytes claims %d", stated, got)
 		}
+	}
+}
+
+func TestAFenceIsPassedOnlyOnceEarlierPutsAreInTheLedger(t *testing.T) {
+	t.Parallel()
+	m := newMapsRig(t, 1, 1)
+	m.sendWindow(1, m.firstWindowOf(1))
+	chore := m.core.Chores()[0]
+	chore.Run(m.store)
+	fence, _ := m.core.Fence()
+	passed := func() bool { return m.core.ledger.Pool().ObjectFloor >= fence }
+	if m.pass(5 * floorInterval); passed() {
+		t.Fatal("it was passed while a put was under way")
+	}
+	m.core.FinishChore(chore)
+	if m.until("it was passed", passed); m.job().ObjectBytes() == 0 {
+		t.Error("the ledger does not name the object")
 	}
 }

@@ -60,6 +60,11 @@ func (l *Ledger) MergePlans(j *Job, limit int, eager bool) []MergePlan {
 	return plans
 }
 
+// MergeLevel returns the level of the largest subtree around a span that may be merged, whatever else is settled.
+func (j *Job) MergeLevel(span reduce.Block) uint8 {
+	return min(reduce.KeptLevel(j.contract, span.End()), j.pageOf(span.Start).span.Level)
+}
+
 // A merger groups a page's pieces into the largest subtrees that they fill.
 type merger struct {
 	job    *Job
@@ -88,7 +93,7 @@ func (m *merger) add(piece Piece) {
 }
 
 func (m *merger) mayJoin(left, right group) bool {
-	if left.span.Level != right.span.Level || left.span.End() != right.span.Start || left.span.Start%(2*left.span.Size()) != 0 {
+	if !left.span.IsLeftOf(right.span) {
 		return false
 	}
 	tooMuch := left.count+right.count > mostPieces || left.bytes+right.bytes > mostBytes

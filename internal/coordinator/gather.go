@@ -1,0 +1,141 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A value that is stored by itself is sent to every coordinator, read back, merged and sent
+// again. Towards the end of a job, when blocks are single shards, no link carries all that. So
+// the values of decided neighbours that arrive together are gathered: they are merged in
+// the leader's memory, and only their subtree is stored. Their blocks are accepted when
+// that merge commits. If anything goes wrong, each is tried alone, which finds the culprit.
+
+const (
+	// From fastInflow bytes a second, values wait with their holders for a subtree of gatherLevel.
+	fastInflow  = 64 << 20
+	gatherLevel = 3
+	// gatherBytes bounds the values of one gathering, which is one goroutine's work.
+	gatherBytes = 32 << 20
+)
+
+// inflow measures the values that are decided and held, for all jobs together.
+type inflow struct {
+	bytes int
+	since time.Duration
+	fast  bool
+}
+
+func (f *inflow) review(now time.Duration) {
+	if passed := now - f.since; passed >= time.Second {
+		*f = inflow{since: now, fast: float64(f.bytes) > fastInflow*passed.Seconds()}
+	}
+}
+
+// A gathering is uploads that make up a subtree, in order.
+type gathering struct {
+	span    reduce.Block
+	uploads []*upload
+	bytes   int
+}
+
+func compareUploads(a, b *upload) int {
+	return cmp.Or(cmp.Compare(a.vote.Job, b.vote.Job), cmp.Compare(a.vote.Start, b.vote.Start))
+}
+
+// gatherings joins the uploads that have come, or are coming, into the largest subtrees that they fill.
+// Nobody waits for one that has gone silent, or is so slow that its promise has ended.
+func (r *reign) gatherings(now time.Duration) []gathering {
+	var lone, joined []gathering
+	var held []*upload
+	for _, u := range r.uploads.all {
+		coming := (u.state == queued || u.state == receiving) && u.promiseEnds > 0 && now-u.heard < rivalPatience
+		if u.counted && !u.alone && (coming || u.state == received) && r.sealerOf[u.vote.Job] != nil && r.ledger.AwaitsValue(u.vote) {
+			held = append(held, u)
+		} else if u.state == received {
+			lone = append(lone, gathering{uploads: []*upload{u}})
+		}
+	}
+	slices.SortStableFunc(held, compareUploads)
+	for i, u := range held {
+		g := gathering{u.span(), held[i : i+1], u.rawBytes()}
+		for last := len(joined) - 1; last >= 0 && r.mayJoin(joined[last], g); last-- {
+			left := joined[last]
+			left.span.Level++
+			g, joined = gathering{left.span, left.uploads[:len(left.uploads)+len(g.uploads)], left.bytes + g.bytes}, joined[:last]
+		}
+		joined = append(joined, g)
+	}
+	// The jobs take turns, in the order in which their values were asked for.
+	all := append(lone, joined...)
+	slices.SortStableFunc(all, func(a, b gathering) int { return cmp.Compare(a.uploads[0].began, b.uploads[0].began) })
+	return all
+}
+
+func (r *reign) mayJoin(left, right gathering) bool {
+	job := left.uploads[0].vote.Job
+	return job == right.uploads[0].vote.Job && left.span.IsLeftOf(right.span) &&
+		left.bytes+right.bytes <= gatherBytes && left.span.Level < r.ledger.Job(job).MergeLevel(right.span)
+}
+
+func (r *reign) gatheringChore(g gathering) *Chore {
+	j := r.ledger.Job(g.uploads[0].vote.Job)
+	p, c, overturns := r.takePermit(), j.Contract(), j.Overturns()
+	folder := reduce.NewFolder(c, g.span.Start)
+	var additions []func() error
+	for _, u := range g.uploads {
+		packed, span, hash, rawBytes := u.packed, u.span(), contract.Hash(u.vote.Hash), u.rawBytes()
+		additions = append(additions, func() error {
+			return wire.Unpack(packed, rawBytes, func(value []byte) error {
+				if contract.HashOf(value) != hash {
+					return errNotTheValue
+				}
+				return folder.AddEncoded(span, value)
+			})
+		})
+		u.state = storing
+	}
+	r.uploads.storingBytes += g.bytes
+
+	subtree := &schema.Subtree{Start: g.span.Start, Level: uint32(g.span.Level)}
+	run := func(source valueSource) (err error) {
+		for _, add := range additions {
+			if err := add(); err != nil {
+				return err
+			}
+		}
+		subtree.Object, err = putFolded(source, folder, g.span, p.stamp)
+		return err
+	}
+	finish := func(err error) {
+		r.uploads.storingBytes -= g.bytes
+		if safe := r.returnPermit(p); err != nil || !safe {
+			r.finishGathering(g)
+			return
+		}
+		r.noteStoring(j.ID(), nil)
+		merges := &schema.Merges{Job: j.ID(), Overturns: overturns, Merges: []*schema.Merge{{Subtree: subtree}}}
+		r.Propose(&schema.Command{Op: &schema.Command_Merges{Merges: merges}}, func(ledger.Outcome) { r.finishGathering(g) })
+	}
+	return &Chore{reign: r, run: run, finish: finish}
+}
+
+// finishGathering lets the holders go whose values are now stored.
+func (r *reign) finishGathering(g gathering) {
+	for _, u := range g.uploads {
+		switch {
+		case r.over() || u.state == ended:
+		case r.ledger.AwaitsValue(u.vote):
+			u.state, u.alone = received, true
+		default:
+			r.dismiss(u)
+		}
+	}
+}
