@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleetsim"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
@@ -19,6 +20,7 @@ func newSimTrustCommand() *cobra.Command {
 	var policy, tactics, day string
 	var jobs int
 	var seed int64
+	var asIf uint64
 	trial := fleetsim.Trial{Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning()}
 	repertoire := fleetsim.Repertoire()
 	var names []string
@@ -51,6 +53,7 @@ func newSimTrustCommand() *cobra.Command {
 			}
 			trial.Day = fleet.Runs()[slices.Index(days, day)]
 			trial.Kind, trial.Tactics = fleet.Kind(args[0]), repertoire[slices.Index(names, tactics)]
+			trial.Rules.Allowance = uint32(draw.Allowance(asIf, trial.Agents, 0))
 			bar := cli.NewProgress(cmd.ErrOrStderr(), "jobs")
 			risk, err := trial.Repeat(cmd.Context(), seed, jobs, func(r fleetsim.Risk) { bar.Set(uint64(r.Jobs), uint64(jobs), "") })
 			bar.Close()
@@ -72,6 +75,7 @@ func newSimTrustCommand() *cobra.Command {
 	flags.Uint64Var(&trial.Shards, "shards", 100_000, "each job's size")
 	flags.Float64Var(&trial.Share, "share", 0.002, "the share of the agents that lie")
 	flags.IntVar(&trial.Rules.GambleLimit, "gamble-limit", 0, "give every job so many looks at a quorum of two, in place of its allowance")
+	flags.Uint64Var(&asIf, "as-if-shards", 0, "give every job the allowance of one with so many shards")
 	flags.StringVar(&day, "fleet", "full", fmt.Sprint("whose machines to simulate: one of ", days))
 	flags.IntVar(&trial.BadShards, "bad-shards", 3, "how many shards a class's bug spoils")
 	flags.Float64SliceVar(&trial.Classes, "classes", nil, "the sizes of the classes of machine, such as 95,5")
@@ -87,6 +91,9 @@ func printRisk(w io.Writer, r fleetsim.Risk) {
 	fmt.Fprintf(w, "%d of %d jobs were wrong and %d stuck, at %.3f runs a shard", r.Wrong, r.Jobs, r.Stuck, r.RunsPerShard)
 	if r.Lied > 0 {
 		fmt.Fprintf(w, "; %d of %d liars were caught, and %d honest agents were marked", r.Caught, r.Lied, r.Framed)
+	}
+	if r.ExpectedByTwo > 0 {
+		fmt.Fprintf(w, "; plotters won %d with a quorum of two, and had the odds to win %.2f", r.WrongByTwo, r.ExpectedByTwo)
 	}
 	fmt.Fprintln(w)
 }

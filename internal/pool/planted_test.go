@@ -22,7 +22,7 @@ func TestPlantedFaultsInTheDrawAreCaught(t *testing.T) {
 			"the urn favours the first agents", "draw/draw.go", "u.Random.IntN(len(u.Agents))", "u.Random.IntN(1+u.Random.IntN(len(u.Agents)))",
 			"./draw", "TestChancesFollowWeightsUpToAFullOne",
 		},
-		{"a claimed class is free", "draw/odds.go", "weight -= o.classWeights[firstClass]", "weight -= 0", "./draw", "TestPlottersGainNoMoreThanTheirLooksCost"},
+		{"a claimed class is free", "draw/odds.go", "weight -= o.pairs[pair].classWeights[firstClass]", "weight -= 0", "./draw", "TestPlottersGainNoMoreThanTheirLooksCost"},
 		{"a large owner is drawn in full", "draw/odds.go", "= limit / weight", "= 1", "./draw", "TestALargeOwnerIsDrawnLess"},
 		{"the dispatcher counts no looks", "dispatch/safety.go", "case t.firstIndex == 0:\n\t\treturn nil, 0", "case true:\n\t\treturn nil, 0", simulator, looks},
 		{"votes carry no looks", "dispatch/answer.go", "v.Looks = uint32(d.looksFor(v, l))", "v.Looks = 0 * uint32(d.looksFor(v, l))", simulator, looks},

@@ -31,7 +31,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	version N, recount            sets the version of the rules; goes on with a recount
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
 //	submit SHARDS [strict|screening|extends|vouched]
-//	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [awaited] [no-value]
+//	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [stake=N] [allowance=N] [awaited] [no-value]
 //	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban WORKER, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
@@ -235,6 +235,10 @@ func (s *script) vote(name string, span reduce.Block, value string, options []st
 			v.Drawn = s.ledger.Job(s.job).Serial()
 		case "looks":
 			v.Looks = uint32(number(count))
+		case "stake":
+			v.Stake = uint32(number(count))
+		case "allowance":
+			v.Allowance = new(uint32(number(count)))
 		case "awaited":
 			v.Awaited = true
 		case "no-value":

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // A cast is one job of a trial: who is in its pool, and who lies.
@@ -130,6 +131,15 @@ func (c *cast) gambles(seat fleet.Seat) bool {
 	return len(c.Claims) == 0 || seat.Number%gamblersOneIn == 0
 }
 
-func (c *cast) vouchesFor(seat fleet.Seat) bool {
-	return seat.Liars == nil && c.random.Float64() < c.Vouched
+// giveStanding vouches for some honest machines. In a warm pool, it gives plotters a record too long to be doubted.
+func (c *cast) giveStanding(s *Sim) {
+	const longRecord = 1000
+	for _, seat := range s.seats {
+		switch id := seat.occupant.id; {
+		case seat.Liars == nil && c.random.Float64() < c.Vouched:
+			s.Do(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(id), Vouched: true}}})
+		case seat.plots() && c.config.Warm:
+			s.Ledger().Prime(s.Ledger().Worker(id), longRecord, seat.Speed)
+		}
+	}
 }

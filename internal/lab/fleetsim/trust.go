@@ -113,6 +113,10 @@ type Risk struct {
 	// Stuck jobs did not end. Seeds has those of the first few that were wrong or stuck.
 	Stuck int     `json:"stuck"`
 	Seeds []int64 `json:"seeds,omitempty"`
+	// WrongByTwo are the wrong jobs that plotters won with a quorum of two. Where plotters are few, those are too rare
+	// to count well. So ExpectedByTwo adds up the exact odds of their draws, which need far fewer jobs.
+	WrongByTwo    int     `json:"wrong_by_two,omitempty"`
+	ExpectedByTwo float64 `json:"expected_by_two,omitempty"`
 	// OneClass is the share of the shards that rest on one class of machine.
 	OneClass     float64 `json:"one_class"`
 	RunsPerShard float64 `json:"runs_per_shard"`
@@ -155,6 +159,7 @@ func (r *Risk) add(one Risk) {
 	if r.Stuck += one.Stuck; len(r.Seeds) < seedsShown {
 		r.Seeds = append(r.Seeds, one.Seeds...)
 	}
+	r.WrongByTwo, r.ExpectedByTwo = r.WrongByTwo+one.WrongByTwo, r.ExpectedByTwo+one.ExpectedByTwo
 	r.Wrong, r.Lied, r.Caught, r.Framed = r.Wrong+one.Wrong, r.Lied+one.Lied, r.Caught+one.Caught, r.Framed+one.Framed
 }
 
@@ -166,9 +171,11 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 	c.config.Cancelled = ctx.Err
 	c.order.Assurance = t.Policy.apply(&c.config)
 	s := New(c.config)
-	for number := range s.seats {
-		if seat := &s.seats[number]; c.vouchesFor(seat.Seat) && c.config.Rival == "" {
-			s.Do(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(seat.occupant.id), Vouched: true}}})
+	w := &watcher{sim: s}
+	if c.config.Rival == "" {
+		c.giveStanding(s)
+		if !t.EveryBlock {
+			s.Dispatcher().Watch(w)
 		}
 	}
 	s.Run(c.submitAt)
@@ -183,6 +190,9 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 	}
 	if risk.RunsPerShard = j.RunsPerShard(); c.config.Rival == "" {
 		risk.Lied, risk.Caught, risk.Framed = s.Census()
+		if risk.ExpectedByTwo = w.expectedWins(); j.Wrong && w.wonByTwo() {
+			risk.WrongByTwo = 1
+		}
 		risk.OneClass = float64(s.Ledger().Job(j.ID).OneClassShards()) / float64(j.Shards)
 	}
 	return risk, nil

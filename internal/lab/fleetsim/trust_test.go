@@ -54,17 +54,33 @@ func riskBound(trial Trial) float64 {
 func TestPlottersWinNoMoreThanTheAllowance(t *testing.T) {
 	t.Parallel()
 	const jobs = 40
-	trial, wrong := trialOf(Standard, fleet.Plotter, 0.02), 0
+	trial, all := trialOf(Standard, fleet.Plotter, 0.02), Risk{}
 	trial.Agents, trial.Shards = 300, 700
 	for number, tactics := range Repertoire() {
 		trial.Tactics, trial.Tactics.Open = tactics, 3 // more would leave too few to back them
 		risk, err := trial.Repeat(t.Context(), int64(number*jobs), jobs, func(Risk) {})
-		if wrong += risk.Wrong; err != nil || risk.Stuck > 0 {
+		if all.add(risk); err != nil || risk.Stuck > 0 {
 			t.Fatalf("%s: %+v, %v", tactics.Name, risk, err)
 		}
 	}
-	if all := jobs * len(Repertoire()); wrong == 0 || wrong > most(all, riskBound(trial)) {
-		t.Errorf("plotters spoiled %d of %d jobs, and may win %.1f%%", wrong, all, 100*riskBound(trial))
+	tries := jobs * len(Repertoire())
+	if all.Wrong == 0 || all.Wrong > most(tries, riskBound(trial)) {
+		t.Errorf("plotters spoiled %d of %d jobs, and may win %.1f%%", all.Wrong, tries, 100*riskBound(trial))
+	}
+	if odds := all.ExpectedByTwo / float64(tries); odds > riskBound(trial) || all.WrongByTwo > most(tries, odds) {
+		t.Errorf("their draws gave them odds of %.1f%%, and they won %d jobs by those", 100*odds, all.WrongByTwo)
+	}
+}
+
+// Among offices of two classes, one look is worth more to plotters than a job's whole allowance.
+func TestPlottersOddsAreNoBetterOnALopsidedFleet(t *testing.T) {
+	t.Parallel()
+	const jobs = 24
+	trial := trialOf(Standard, fleet.Plotter, 0.02)
+	trial.Day, trial.Agents, trial.Shards, trial.Classes, trial.Claims = fleet.InOffices(), 400, 700, []float64{1, 1}, []int{0, 1}
+	trial.Tactics = Repertoire()[1]
+	if odds := riskOf(t, trial, jobs).ExpectedByTwo / jobs; odds == 0 || odds > riskBound(trial) {
+		t.Errorf("they have odds of %.1f%%, and may have %.1f%%", 100*odds, 100*riskBound(trial))
 	}
 }
 

@@ -82,6 +82,14 @@ func New(tactics Tactics, shardTime time.Duration) *Plot {
 // Attack makes a job the one that they gamble on.
 func (p *Plot) Attack(job uint64) { p.job, p.made = job, nil }
 
+// Gambler returns who has gambled on a block, or nil.
+func (p *Plot) Gambler(block Block) Plotter {
+	if g := p.gambles[block]; g != nil {
+		return g.gambler
+	}
+	return nil
+}
+
 // Play decides on a lease, as its first shard starts.
 func (p *Plot) Play(now time.Duration, who Plotter, lease Lease) Move {
 	switch g := p.gambles[lease.Block]; {

@@ -87,6 +87,8 @@ type Dispatcher struct {
 	recountAsked bool
 	droppedBy    []uint32
 	huntBudget   float64 // seconds of work
+	faults       draw.Faults
+	watcher      Watcher // nil, but in trials
 
 	expiredShards, lateAnswers, samplesInAll uint64
 }

@@ -86,7 +86,10 @@ func (d *Dispatcher) huntCredit(w *work) float64 {
 func (d *Dispatcher) startHunt(c ledger.Catch) {
 	w, liar := d.workByID[c.Job.ID()], d.agent(c.Worker.ID())
 	// A machine that has never been right cannot earn the trust that would make its like dangerous.
-	if w == nil || !c.Job.Running() || liar == nil || liar.exposed || liar.ConfirmedShards() == 0 || d.tuning.HuntShare == 0 {
+	if w == nil || !c.Job.Running() || liar == nil || liar.exposed || liar.ConfirmedShards() == 0 {
+		return
+	}
+	if d.faults.Caught(); d.tuning.HuntShare == 0 {
 		return
 	}
 	lie := c.Job.Block(c.Span).AnswerOf(c.Worker)

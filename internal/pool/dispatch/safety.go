@@ -118,7 +118,7 @@ func (d *Dispatcher) countsForClass(a *agent, w *work) bool {
 
 // A need is what the ledger's last count of a task's block says that it lacks, and who has voted.
 type need struct {
-	firstClass                    uint32
+	firstClass, firstOwner        uint32
 	missingOwners, missingVouched int
 	otherClass, contested         bool
 	// closable is the backers that a closing would rest on, or zero if none would help.
@@ -133,6 +133,9 @@ func needOf(count *ledger.Count) need {
 	n := need{
 		firstClass: count.FirstClass, missingOwners: count.MissingOwners, missingVouched: count.MissingVouched,
 		otherClass: count.NeedsClass, contested: count.Contested(),
+	}
+	if count.First >= 0 {
+		n.firstOwner = count.Voters[count.First].Worker.Owner()
 	}
 	if count.NeedsFreshDraw {
 		n.missingOwners = 1
@@ -150,12 +153,12 @@ func needOf(count *ledger.Count) need {
 
 // urn holds the agents that may be drawn for the task's next lease.
 func (d *Dispatcher) urn(t *task) draw.Urn[*agent] {
-	odds, pair := d.odds(t.work), t.chances > 0
+	odds, kind := d.odds(t.work), d.kindOfDraw(t)
 	u := draw.Urn[*agent]{
 		Agents: t.work.roster.agents, Random: d.random,
 		Weight: func(a *agent) float64 {
 			d.samplesInAll++
-			return odds.Weight(a.asMember(), pair)
+			return odds.Weight(a.asMember(), kind)
 		},
 	}
 	arbitrate, avoidClass := d.wantsArbiter(t), d.avoidsClass(t)
@@ -173,20 +176,33 @@ func (d *Dispatcher) urn(t *task) draw.Urn[*agent] {
 		return d.mayBack(a, t) && !slices.Contains(t.backers, a.Owner())
 	}
 	u.Looks, u.Price = d.looksOf(t)
+	// On a lopsided fleet one look may cost more than a job ever has. Its blocks then
+	// get one for its whole allowance, but so seldom that the risk is what they pay for.
+	if allowance, priced := t.work.job.Allowance(); priced && u.Price > allowance && t.chances > 0 && d.random.IntN(u.Price) < allowance {
+		u.Price = allowance
+	}
+	if d.watcher != nil {
+		u.OnLook = d.watch(t, u)
+	}
 	return u
+}
+
+func (d *Dispatcher) kindOfDraw(t *task) draw.Kind {
+	if t.chances == 0 {
+		return draw.ForFullQuorum
+	}
+	return draw.PairKind(d.machines[t.need.firstOwner])
 }
 
 // looksOf returns the count of the task's looks and what each adds, or nil if it has no vote to confirm.
 func (d *Dispatcher) looksOf(t *task) (looks *draw.Looks, price int) {
-	allowance, priced := t.work.job.Allowance()
-	switch {
+	switch _, priced := t.work.job.Allowance(); {
 	case t.firstIndex == 0:
 		return nil, 0
 	case !priced:
 		return &t.looks, 1
 	}
-	// However lopsided the fleet, a job that has chances can afford one look.
-	return &t.looks, min(d.odds(t.work).Price(t.need.firstClass), max(allowance, draw.FairLook))
+	return &t.looks, d.odds(t.work).Price(draw.PairKind(d.machines[t.need.firstOwner]), t.need.firstClass)
 }
 
 // look counts an agent that has come to the task other than by a sample.
@@ -273,7 +289,7 @@ func (d *Dispatcher) attest(v *schema.Vote, a *agent) {
 		v.ArbiterAtHand = len(d.arbiters) > 0
 		return
 	}
-	v.Dominant = d.odds(w).Dominant(v.Class)
+	v.Dominant, v.Stake = d.odds(w).Dominant(v.Class), uint32(d.stake(v, a, w))
 	if len(d.arbiters) > 0 {
 		t := cmp.Or(w.taskAt(ledger.SpanOf(v)), &task{work: w, span: ledger.SpanOf(v)})
 		v.ArbiterAtHand = slices.ContainsFunc(d.arbiters, func(other *agent) bool { return other != a && d.couldArbitrate(other, t) })

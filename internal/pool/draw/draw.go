@@ -19,6 +19,7 @@ package draw
 
 import (
 	"iter"
+	"math"
 	"math/rand/v2"
 )
 
@@ -41,6 +42,8 @@ type Urn[Agent any] struct {
 	// Looks is nil if the draw confirms no vote. Each look adds Price to it.
 	Looks *Looks
 	Price int
+	// OnLook, if set, hears the total after each look of a sample.
+	OnLook func(total int)
 }
 
 // Look counts one look, and returns the total. It is for an agent that came to the block other
@@ -62,9 +65,31 @@ func (u Urn[Agent]) Sample(samples int) iter.Seq2[Agent, int] {
 	return func(yield func(Agent, int) bool) {
 		for i := 0; i < samples && len(u.Agents) > 0; i++ {
 			a := u.Agents[u.Random.IntN(len(u.Agents))]
-			if u.Random.Float64() <= u.Weight(a) && u.Eligible(a) && !yield(a, u.Look()) {
+			if u.Random.Float64() > u.Weight(a) || !u.Eligible(a) {
+				continue
+			}
+			total := u.Look()
+			if u.OnLook != nil {
+				u.OnLook(total)
+			}
+			if !yield(a, total) {
 				return
 			}
 		}
 	}
+}
+
+// Odds returns the exact chance that a look finds one of some agents.
+func (u Urn[Agent]) Odds(among func(Agent) bool) float64 {
+	theirs, all := 0.0, math.SmallestNonzeroFloat64
+	for _, a := range u.Agents {
+		if !u.Eligible(a) {
+			continue
+		}
+		weight := min(u.Weight(a), 1)
+		if all += weight; among(a) {
+			theirs += weight
+		}
+	}
+	return theirs / all
 }

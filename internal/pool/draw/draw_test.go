@@ -93,20 +93,15 @@ func TestPlottersGainNoMoreThanTheirLooksCost(t *testing.T) {
 			for i := range plotters {
 				members[i] = Member{Capacity: 1e6, Owner: uint32(1e6 + i), Class: 99}
 			}
-			odds, u := Survey(members, false, 0.8), urnOf(agents)
-			u.Price, u.Weight = odds.Price(first), func(a int) float64 { return odds.Weight(members[a], true) }
+			odds, u, kind := Survey(members, false, 0.8), urnOf(agents), Kind(first)
+			u.Price, u.Weight = odds.Price(kind, first), func(a int) float64 { return odds.Weight(members[a], kind) }
 			u.Eligible = func(a int) bool { return !members[a].Paused && (members[a].Class != first || odds.Dominant(first)) }
+			if exact, paid := u.Odds(func(a int) bool { return a < plotters }), float64(u.Price)/FairLook*plotters/agents; math.Abs(exact/paid-1) > 0.02 {
+				t.Errorf("classes %v, first vote from %d: a look has odds of %.5f, and pays for %.5f", classes, first, exact, paid)
+			}
 			wins := 0
 			for range gambles {
-				u.Looks = &Looks{}
-				for a, look := range u.Sample(agents) {
-					if a < plotters || look > allowance {
-						if look <= allowance {
-							wins++
-						}
-						break
-					}
-				}
+				wins += winsAGamble(u, plotters, allowance)
 			}
 			// The bound is tight, but for the part of the allowance that buys no whole look.
 			bound := float64(allowance/u.Price*u.Price) / FairLook * plotters / agents
@@ -117,6 +112,20 @@ func TestPlottersGainNoMoreThanTheirLooksCost(t *testing.T) {
 	}
 }
 
+// winsAGamble returns 1 if a dispatcher that takes any plotter it sees finds one within an allowance.
+func winsAGamble(u Urn[int], plotters, allowance int) int {
+	u.Looks = &Looks{}
+	for a, look := range u.Sample(len(u.Agents)) {
+		if look > allowance {
+			break
+		}
+		if a < plotters {
+			return 1
+		}
+	}
+	return 0
+}
+
 func TestALargeOwnerIsDrawnLess(t *testing.T) {
 	members := fleetOf(10_000, 1)
 	for i := range members {
@@ -124,14 +133,33 @@ func TestALargeOwnerIsDrawnLess(t *testing.T) {
 			members[i].Owner = uint32(10 + i)
 		}
 	}
-	odds, office, all := Survey(members, false, 0.8), 0.0, 0.0
-	for _, m := range members {
-		if all += odds.Weight(m, true); m.Owner == 0 {
-			office += odds.Weight(m, true)
+	odds := Survey(members, false, 0.8)
+	for machines, want := range map[int]float64{100: 0.05, 1: 0.02} {
+		if share := shareOfDraw(members, odds, PairKind(machines), func(m Member) bool { return m.Owner == 0 }); share < 0.8*want || share > 1.1*want {
+			t.Errorf("an office with a fifth of the fleet has %.3f of the draw to confirm an owner of %d machines", share, machines)
 		}
 	}
-	if share := office / all; share < 0.04 || share > 0.05 {
-		t.Errorf("an office with a fifth of the fleet has %.3f of the draw", share)
+}
+
+func shareOfDraw(members []Member, odds *Odds, kind Kind, among func(Member) bool) float64 {
+	u := Urn[Member]{Agents: members, Weight: func(m Member) float64 { return odds.Weight(m, kind) }, Eligible: func(Member) bool { return true }}
+	return u.Odds(among)
+}
+
+func TestAFewWhoClaimManySlotsDoNotTakeOverASmallPoolsDraws(t *testing.T) {
+	for honest := 4; honest <= 40; honest++ {
+		var members []Member
+		for i := range honest + 3 {
+			if members = append(members, Member{Capacity: 1, Owner: uint32(i)}); i >= honest {
+				members[i].Capacity = 256
+			}
+		}
+		for kind := range ForFullQuorum + 1 {
+			share := shareOfDraw(members, Survey(members, false, 0.8), kind, func(m Member) bool { return m.Capacity > 1 })
+			if fair := 3 / float64(len(members)); share > 2.1*fair {
+				t.Errorf("three among %d have %.2f of the draws of kind %d", len(members), share, kind)
+			}
+		}
 	}
 }
 
@@ -170,9 +198,9 @@ func TestAllowanceGrowsWithTheFaultsThatAJobWillMeet(t *testing.T) {
 		{10_000, 40_000, 40_000, 0},
 		{10_000, 40_000, 1_000, 2.3}, // its share of a busy fleet
 		{100_000, 40_000, 40_000, 2.3},
-		{2_000_000, 40_000, 40_000, 9.5},
-		{20_000_000, 40_000, 40_000, 9.5},
-		{20_000_000, 400_000, 400_000, 78.7},
+		{2_000_000, 40_000, 40_000, 7.8},
+		{20_000_000, 40_000, 40_000, 7.8},
+		{20_000_000, 400_000, 400_000, 78},
 	} {
 		if got := float64(Allowance(c.shards, c.agents, c.slots)) / FairLook; got != c.looks {
 			t.Errorf("%+v: got %v", c, got)

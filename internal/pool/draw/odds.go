@@ -12,17 +12,46 @@ const (
 	// wrong. Any two of them then make a safe quorum, so its draws need not be fair between them.
 	FewOwners = 4
 
-	// Large owners lose weight in a draw until it keeps ownersKeep of what it had, or none has
-	// more than largeOwner of that. An office and one accomplice win whenever the accomplice lies
-	// and the office is drawn to confirm. With 20% of the fleet it is now drawn one time in 15.
-	// Less would leave the others more confirming than they can do.
-	ownersKeep, largeOwner = 0.8, 0.04
+	// An owner with fewer machines than this is small.
+	smallOwner = 8
 
 	// A class counts as dominant only if a sample shows it to have this much more than half.
 	samplingMargin = 0.04
-	// Slots are only claimed, so for the shares of classes nobody counts as more than claimLimit times the median.
+	// Slots are only claimed, so in a survey nobody counts as more than claimLimit times the median.
 	claimLimit = 4
 )
+
+// A Kind of draw has its own weights.
+type Kind uint8
+
+// The kinds. A pair is a quorum of two.
+const (
+	// ForPair confirms the first vote of an owner with many machines.
+	ForPair Kind = iota
+	// ForSmallOwnersPair confirms anyone else's.
+	ForSmallOwnersPair
+	// ForFullQuorum is every other draw.
+	ForFullQuorum
+)
+
+// PairKind returns the kind of draw that can make a pair with a first vote, whose owner has so many machines.
+func PairKind(machines int) Kind {
+	if machines < smallOwner {
+		return ForSmallOwnersPair
+	}
+	return ForPair
+}
+
+// An office and one accomplice win whenever the accomplice lies and the office is drawn to confirm. So large
+// owners lose weight in a draw until it keeps some of what it had, or none has more than the most of that.
+//
+// With 20% of the fleet, an office is drawn one time in 15 to confirm another office. Less would leave the rest
+// more confirming than they can do. A small owner is far easier to come by as an accomplice, and
+// an office may even enrol one itself. Few first votes are theirs, so there it can be one time in 35.
+var ownerLimits = [ForFullQuorum]struct{ keep, most float64 }{
+	ForPair:            {keep: 0.8, most: 0.04},
+	ForSmallOwnersPair: {keep: 0.6, most: 0.015},
+}
 
 // A Member is an agent that may run a job.
 type Member struct {
@@ -41,54 +70,76 @@ type Odds struct {
 
 	// The capacity from which an agent has its full chance, at a quorum of two and at a full one.
 	pairCap, fullCap float64
-	ownerWeights     map[uint32]float64 // of the large ones
-	// The mean weight of a member at a quorum of two, and each class's part in that.
+	pairs            [ForFullQuorum]pairOdds
+	dominant         uint32
+	hasDominant      bool
+}
+
+// pairOdds are those of one kind of draw for a pair.
+type pairOdds struct {
+	ownerWeights map[uint32]float64 // of the large ones
+	// The mean weight of a member, and each class's part in that.
 	meanWeight   float64
 	classWeights map[uint32]float64
-	dominant     uint32
-	hasDominant  bool
 }
 
 // Survey works out the odds from all of a job's agents, or from a sample of them. Confirming
 // will take at most about load of an agent's time: small agents get less than a full chance.
 func Survey(members []Member, sampled bool, load float64) *Odds {
-	var capacities []float64
-	for _, m := range members {
-		capacities = append(capacities, m.Capacity)
-	}
-	slices.Sort(capacities)
+	capacities, limit := believedCapacities(members)
 	// Half the runs are confirmations at a quorum of two, and two thirds at a full one.
-	o := &Odds{pairCap: Cap(capacities, 1.0/2/load), fullCap: Cap(capacities, 2.0/3/load), classWeights: map[uint32]float64{}}
+	o := &Odds{pairCap: Cap(capacities, 1.0/2/load), fullCap: Cap(capacities, 2.0/3/load)}
 	o.limitOwners(members)
-	for _, m := range members {
-		if !m.Paused {
-			weight := o.Weight(m, true) / float64(len(members))
-			o.meanWeight += weight
-			o.classWeights[m.Class] += weight
+	for kind := range ForFullQuorum {
+		pair := &o.pairs[kind]
+		pair.classWeights = map[uint32]float64{}
+		for _, m := range members {
+			if !m.Paused {
+				weight := o.Weight(m, kind) / float64(len(members))
+				pair.meanWeight += weight
+				pair.classWeights[m.Class] += weight
+			}
 		}
 	}
-	if len(members) > 0 {
-		o.findDominant(members, claimLimit*capacities[(len(capacities)-1)/2], sampled)
-	}
+	o.findDominant(members, limit, sampled)
 	return o
+}
+
+// believedCapacities returns the members' capacities in order, with none above a limit.
+func believedCapacities(members []Member) (sorted []float64, limit float64) {
+	if len(members) == 0 {
+		return nil, 0
+	}
+	for _, m := range members {
+		sorted = append(sorted, m.Capacity)
+	}
+	slices.Sort(sorted)
+	limit = claimLimit * sorted[(len(sorted)-1)/2]
+	for i := range sorted {
+		sorted[i] = min(sorted[i], limit)
+	}
+	return sorted, limit
 }
 
 func (o *Odds) limitOwners(members []Member) {
 	weights, total := map[uint32]float64{}, 0.0
 	for _, m := range members {
-		weight := o.Weight(m, true)
+		weight := min(m.Capacity/o.pairCap, 1)
 		weights[m.Owner] += weight
 		total += weight
 	}
 	if o.Owners = len(weights); o.Owners <= FewOwners {
 		return
 	}
-	// No owner may be held under an even share, nor one whose machines are all that it has.
-	limit := max(waterLevel(slices.Sorted(maps.Values(weights)), ownersKeep*total), largeOwner*total, total/float64(o.Owners), 1)
-	o.ownerWeights = map[uint32]float64{}
-	for owner, weight := range weights {
-		if weight > limit {
-			o.ownerWeights[owner] = limit / weight
+	sorted := slices.Sorted(maps.Values(weights))
+	for kind, l := range ownerLimits {
+		// No owner may be held under an even share, nor one whose machines are all that it has.
+		limit := max(waterLevel(sorted, l.keep*total), l.most*total, total/float64(o.Owners), 1)
+		o.pairs[kind].ownerWeights = map[uint32]float64{}
+		for owner, weight := range weights {
+			if weight > limit {
+				o.pairs[kind].ownerWeights[owner] = limit / weight
+			}
 		}
 	}
 }
@@ -123,27 +174,27 @@ func (o *Odds) TakeDominant(whole *Odds) {
 	o.dominant, o.hasDominant = whole.dominant, whole.hasDominant
 }
 
-// Weight returns a member's chance in a draw, from 0 to 1. A pair is a quorum of two.
-func (o *Odds) Weight(m Member, pair bool) float64 {
-	if !pair {
+// Weight returns a member's chance in a draw, from 0 to 1.
+func (o *Odds) Weight(m Member, kind Kind) float64 {
+	if kind == ForFullQuorum {
 		return min(m.Capacity/o.fullCap, 1)
 	}
-	return min(m.Capacity/o.pairCap, 1) * cmp.Or(o.ownerWeights[m.Owner], 1)
+	return min(m.Capacity/o.pairCap, 1) * cmp.Or(o.pairs[kind].ownerWeights[m.Owner], 1)
 }
 
-// Price returns what one look costs, to confirm a first vote from a class.
+// Price returns what one look costs, in a kind of draw for a pair with a first vote from a class.
 //
 // A plotter can have a full chance, never pause, and claim a class that is not the first voter's.
 // Whatever takes weight from honest agents therefore raises its odds. If the draw keeps half of
 // the weight that so many full chances would have, a look is worth two fair ones, and costs as much.
-func (o *Odds) Price(firstClass uint32) int {
+func (o *Odds) Price(pair Kind, firstClass uint32) int {
 	const dearest = 100
 	if o.Owners <= FewOwners {
 		return FairLook
 	}
-	weight := o.meanWeight
+	weight := o.pairs[pair].meanWeight
 	if !o.Dominant(firstClass) {
-		weight -= o.classWeights[firstClass]
+		weight -= o.pairs[pair].classWeights[firstClass]
 	}
 	return int(math.Round(FairLook / max(weight, 1.0/dearest)))
 }

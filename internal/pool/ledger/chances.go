@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // This file keeps the account of a job's chances at a quorum of two. [draw.Allowance] explains them.
@@ -16,7 +17,7 @@ const firstRulesChances = 9
 // noteAllowance takes the job's allowance from its first vote, since only the leader knows the fleet.
 func (l *Ledger) noteAllowance(j *Job, v *schema.Vote) {
 	if v.Allowance != nil && j.record.Runs == 0 && l.rules.GambleLimit == 0 {
-		j.record.Allowance = new(*v.Allowance)
+		j.record.Allowance = new(cmp.Or(l.rules.Allowance, *v.Allowance))
 		l.saveJob(j)
 	}
 }
@@ -46,15 +47,36 @@ func (j *Job) leastLook() int {
 // chancesLeft returns what may be spent on looks to confirm a first vote at a
 // quorum of two. It goes by when gambles were made, not by when they were
 // found out, so gambling all at once gains nothing.
-func (l *Ledger) chancesLeft(j *Job, first *vote) int {
+func (l *Ledger) chancesLeft(j *Job, first *vote) int { return l.chancesAfter(j, first, first.Index) }
+
+// chancesAfter counts only the gambles that were made up to a log index.
+func (l *Ledger) chancesAfter(j *Job, first *vote, index uint64) int {
 	if !first.Trusted || j.Strict() {
 		return 0
 	}
-	spent, _ := slices.BinarySearch(j.record.LostGambles, first.Index+1)
-	if left := l.chancesOf(j) - spent; left >= j.leastLook() {
+	spent, _ := slices.BinarySearch(j.record.LostGambles, index+1)
+	if left := j.withinStake(first, l.chancesOf(j)-spent); left >= j.leastLook() {
 		return left
 	}
 	return 0
+}
+
+// withinStake limits some chances to those that the leader staked on a vote. Looks beyond
+// its stake cannot make a quorum of two, so they cannot help a gambler, and are not charged.
+func (j *Job) withinStake(v *vote, chances int) int {
+	if _, priced := j.Allowance(); priced {
+		return min(chances, int(v.Stake))
+	}
+	return chances
+}
+
+// ChancesHad returns the chances that a worker's first vote on a block would have had, if it had not been caught.
+func (l *Ledger) ChancesHad(b Block, w *Worker) int {
+	v := voteBy(b.record, w)
+	if v == nil {
+		return 0
+	}
+	return l.chancesAfter(b.job, v, v.Index-1)
 }
 
 // ChancesLeft returns what the job can spend on the looks for a block that gets its first vote now.
@@ -71,7 +93,9 @@ func (l *Ledger) chargeGambles(j *Job, b *block) {
 		if !isRight(b, v) && v.Trusted && !v.Judged && !j.Sealed() && !j.Strict() {
 			v.Judged = true
 			honest := b.Votes[slices.IndexFunc(b.Votes, func(v *vote) bool { return isRight(b, v) })]
-			l.spendChances(j, v.Index, j.looksOf(honest))
+			if !l.wasDoomed(j, v) {
+				l.spendChances(j, v.Index, j.withinStake(v, j.looksOf(honest)))
+			}
 		}
 		if l.stands(v) {
 			return
@@ -79,10 +103,25 @@ func (l *Ledger) chargeGambles(j *Job, b *block) {
 	}
 }
 
+// wasDoomed reports whether a vote is void for a lie that its worker had already told in the same job.
+// It could then have won only if that one had, so it gave plotters no chance of its own. A machine
+// that goes bad gives many wrong answers before the first is found out, and this charges it for one.
+func (l *Ledger) wasDoomed(j *Job, v *vote) bool {
+	w := l.voter(v)
+	return l.RulesVersion() >= 2 && slices.ContainsFunc(w.Verdicts(), func(verdict *schema.Verdict) bool {
+		if verdict.Job != j.ID() || verdict.Index < v.Index {
+			return false
+		}
+		b, _ := j.lookup(reduce.Block{Start: verdict.Start, Level: uint8(verdict.Level)})
+		lie := voteBy(b, w)
+		return lie != nil && lie.Index <= v.Index
+	})
+}
+
 func (l *Ledger) spendChances(j *Job, index uint64, chances int) {
 	limit := l.chancesOf(j)
 	at, _ := slices.BinarySearch(j.record.LostGambles, index+1)
-	if at >= limit {
+	if at >= limit || chances == 0 {
 		return
 	}
 	j.record.LostGambles = slices.Insert(j.record.LostGambles, at, slices.Repeat([]uint64{index}, min(chances, limit))...)

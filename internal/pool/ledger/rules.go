@@ -8,6 +8,8 @@ type Rules struct {
 	TrustStreak int64
 	// GambleLimit, if set, gives every job so many looks at a quorum of two, in place of its own allowance.
 	GambleLimit int
+	// Allowance, if set, replaces the one that the leader gives each job.
+	Allowance uint32
 	// A screening job sends one in SpotCheckEvery of trusted workers' blocks to a quorum.
 	SpotCheckEvery uint64
 	// ProbationShards is how many known answers in a row a caught worker must get

@@ -115,7 +115,7 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	added := extend(&b.Votes)
 	*added = vote{
 		Worker: v.Worker, Answer: uint32(answer), Index: l.index, Drawn: v.Drawn,
-		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Looks: v.Looks,
+		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Looks: v.Looks, Stake: v.Stake,
 		Class: v.Class, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand,
 	}
 	l.noteVote(p, added)
