@@ -46,7 +46,7 @@ func (g *Gateway) dialAll(learnt []string) {
 		if g.dialers[address] == nil {
 			ctx, stop := context.WithCancel(g.ctx)
 			g.dialers[address] = stop
-			go g.keepLink(ctx, address)
+			g.dialling.Go(func() { g.keepLink(ctx, address) })
 		}
 	}
 }

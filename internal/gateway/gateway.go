@@ -77,9 +77,10 @@ type Gateway struct {
 
 	mu          sync.Mutex
 	dialers     map[string]context.CancelFunc // by address
-	links       map[string]*link              // by coordinator's name
-	leader      *leader                       // nil while there is none
-	elected     chan struct{}                 // closed and replaced when leader changes
+	dialling    sync.WaitGroup
+	links       map[string]*link // by coordinator's name
+	leader      *leader          // nil while there is none
+	elected     chan struct{}    // closed and replaced when leader changes
 	sessions    map[uint64]*session
 	byToken     map[string]*session
 	lastSession uint64
@@ -166,6 +167,7 @@ func (g *Gateway) shutDown() {
 	g.stop()
 	g.upstream.CloseIdleConnections()
 	g.cache.wait()
+	g.dialling.Wait() // or a link might still write to the gateway's folders
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, s := range g.sessions {

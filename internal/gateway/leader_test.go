@@ -85,8 +85,10 @@ func TestCoordinatorsAreLearntAndRemembered(t *testing.T) {
 	r.start(gateway.Config{Dir: dir}, c1)
 	alias := strings.Replace(c1.address, "127.0.0.1", "localhost", 1)
 	receive(t, c1.links).lead(1, alias, c2.address)
+	if known := r.gateway.Coordinators(); len(known) != 3 {
+		t.Errorf("it follows the leader, and after a restart it would know only %v", known)
+	}
 	receive(t, c2.links)
-	pooltest.Eventually(t, "all are remembered", func() bool { return len(r.gateway.Coordinators()) == 3 })
 	if len(c1.links) > 0 {
 		t.Error("the gateway linked to one coordinator under two addresses")
 	}

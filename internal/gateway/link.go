@@ -106,18 +106,24 @@ func (g *Gateway) readLink(l *link) error {
 }
 
 func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
+	// First, since an operator who sees the gateway work with the new coordinators may stop the old ones, and restart it.
+	if news.Leading && len(news.Coordinators) > 0 && !g.followsLaterTerm(news.Term) {
+		g.rememberCoordinators(news.Coordinators)
+	}
 	g.mu.Lock()
+	defer g.mu.Unlock()
 	l.leading, l.term = news.Leading, news.Term
 	g.chooseLeader()
 	// A follower's list may be old, so it counts only while there is no better one.
-	believed := len(news.Coordinators) > 0 && (g.leader == nil || g.leader.link == l)
-	if believed {
+	if len(news.Coordinators) > 0 && (g.leader == nil || g.leader.link == l) {
 		g.dialAll(news.Coordinators)
 	}
-	g.mu.Unlock()
-	if believed && news.Leading {
-		g.rememberCoordinators(news.Coordinators)
-	}
+}
+
+func (g *Gateway) followsLaterTerm(term uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.leader != nil && g.leader.term > term
 }
 
 // hearLeader acts on a frame, unless it is from a coordinator that the gateway does not follow.
