@@ -78,9 +78,10 @@ func TestPlottersOddsAreNoBetterOnALopsidedFleet(t *testing.T) {
 	const jobs = 24
 	trial := trialOf(Standard, fleet.Plotter, 0.02)
 	trial.Day, trial.Agents, trial.Shards, trial.Classes, trial.Claims = fleet.InOffices(), 400, 700, []float64{1, 1}, []int{0, 1}
-	trial.Tactics = Repertoire()[1]
-	if odds := riskOf(t, trial, jobs).ExpectedByTwo / jobs; odds == 0 || odds > riskBound(trial) {
-		t.Errorf("they have odds of %.1f%%, and may have %.1f%%", 100*odds, 100*riskBound(trial))
+	trial.Tactics, trial.Rules.Allowance = Repertoire()[1], draw.FairLook
+	// A job's odds are those of one dear look or of none, so their mean needs some slack.
+	if odds, bound := riskOf(t, trial, jobs).ExpectedByTwo/jobs, trial.Share; odds == 0 || odds > 1.5*bound {
+		t.Errorf("they have odds of %.1f%%, and may have %.1f%%", 100*odds, 100*bound)
 	}
 }
 

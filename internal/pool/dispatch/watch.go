@@ -19,7 +19,7 @@ type Watcher interface {
 func (d *Dispatcher) Watch(watcher Watcher) { d.watcher = watcher }
 
 func (d *Dispatcher) watch(t *task, u draw.Urn[*agent]) func(total int) {
-	if u.Looks == nil || t.chances == 0 || !d.watcher.Watches(t.work.id, t.span) {
+	if u.Looks == nil || t.chances == 0 || t.need.contested || !d.watcher.Watches(t.work.id, t.span) {
 		return nil
 	}
 	odds := u.Odds(func(a *agent) bool { return d.watcher.Plots(a.ID()) })
