@@ -139,15 +139,15 @@ func TestUpsetsCostLittle(t *testing.T) {
 
 func TestAnalystsGetEqualShares(t *testing.T) {
 	t.Parallel()
-	// Shares are of the fleet's time. They give equal work only if no job is so small, and no agent so wrong, that it takes more votes.
+	// Shares are of accepted work. They take equal time only if no job is so small, and no agent so wrong, that it takes more votes.
 	equalVotes := small(400)
 	equalVotes.Shards, equalVotes.Fleet.Liars = 60_000, nil
 	meanP99 := 0.0 // that of one seed is its second slowest job, and so mostly luck
 	for _, run := range []Run{small(400), equalVotes} {
 		for seed := range int64(3) {
 			shares, err := Crowd{Run: run, Analysts: 6, SmallShards: 10, ShardTimes: 100, Tuning: dispatch.DefaultTuning()}.Watch(t.Context(), seed)
-			unequalWork := run.Fleet.Liars == nil && (shares.Least < 0.9 || shares.Most > 1.1)
-			if err != nil || unequalWork || shares.LeastTime < 0.9 || shares.MostTime > 1.1 || shares.Busy < 0.9 || shares.SmallP99 > 12 {
+			unequalTime := run.Fleet.Liars == nil && (shares.LeastTime < 0.9 || shares.MostTime > 1.1)
+			if err != nil || unequalTime || shares.Least < 0.9 || shares.Most > 1.1 || shares.Busy < 0.9 || shares.SmallP99 > 12 {
 				t.Errorf("seed %d: %+v, %v", seed, shares, err)
 			}
 			meanP99 += shares.SmallP99 / 6

@@ -43,6 +43,8 @@ type lease struct {
 	reclaimed bool
 	// late is set once another lease has been drawn to take its place.
 	late bool
+	// extra is set if its analyst is not charged for it.
+	extra bool
 
 	task   *task
 	agent  *agent
@@ -85,7 +87,7 @@ func without(leases []*lease, l *lease) []*lease {
 // newLease returns a lease that the caller must put in one of its agent's lists.
 func (d *Dispatcher) newLease(a *agent, t *task, drawn draw.Purpose) *lease {
 	l := t.blankLease()
-	*l = lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: a, drawn: drawn, startedAt: never}
+	*l = lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: a, drawn: drawn, startedAt: never, extra: t.isExtra()}
 	l.work, t.leases = cmp.Or(t.seconds(), d.lastCost), append(t.leases, l)
 	l.charge(l.work)
 	return l

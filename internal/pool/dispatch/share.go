@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
 
 // An analyst is a party to the fair share. Fresh work goes to whoever has been
@@ -24,9 +25,19 @@ type analyst struct {
 // slot ahead of the others, so that a small job starts all at once.
 const burstShare = 1.0 / 16
 
-// charge sets what a lease costs its analyst. The pool's own checks are free.
+// isExtra reports whether a further lease of the task would be one more than its job's assurance takes when all goes well.
+// The pool pays for those, and for its own checks: an analyst cannot help it if liars or slow machines meet one job and not another.
+func (t *task) isExtra() bool {
+	runs := quorum.Trusted
+	if t.work.job.Strict() {
+		runs = quorum.Full
+	}
+	return t.side || t.firstIndex != 0 && len(t.barred)+len(t.backers)+len(t.leases) >= runs
+}
+
+// charge sets what a lease costs its analyst.
 func (l *lease) charge(seconds float64) {
-	if l.task.side {
+	if l.extra {
 		return
 	}
 	l.task.work.analyst.served += (seconds - l.charged) / l.task.fraction
