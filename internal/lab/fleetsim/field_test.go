@@ -67,7 +67,7 @@ func TestThreeUnequalOwnersAreNearTheirFloor(t *testing.T) {
 			others += seat.Speed
 		}
 	}
-	if j := finish(t, s, s.Submit(Order{Shards: 30_000})); j.Stretch() > 1.15*all/others {
+	if j := finish(t, s, s.Submit(Order{Shards: 15_000})); j.Stretch() > 1.1*all/others {
 		t.Errorf("the stretch is %.2f, and its floor %.2f", j.Stretch(), all/others)
 	}
 }

@@ -34,6 +34,8 @@ type census struct {
 	// dominant is an owner with most of the capacity, if hasDominant is set. The others cannot keep up with its first votes.
 	dominant    uint32
 	hasDominant bool
+	// mostMachines says that it has most of the machines too. Capacity is only claimed.
+	mostMachines bool
 
 	takenAt float64
 	stale   int // agents that have come or gone since
@@ -66,6 +68,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	sample := min(len(r.agents), censusSample)
 	standsFor := float64(len(r.agents)) / float64(sample)
 	var speeds []float64
+	machines := map[uint32]int{}
 	slots, idle, trusted, owners := 0, 0, 0, map[uint32]float64{}
 	for i := range sample {
 		// One at random from each stretch of the roster: a fixed stride could fall in step with how machines were enrolled.
@@ -78,6 +81,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		c.capacity += capacity
 		c.platforms[a.Platform] += int(math.Round(standsFor))
 		owners[a.Owner()] += capacity
+		machines[a.Owner()]++
 		if slots += a.slots; d.ledger.Standing(a.Worker) == ledger.Trusted {
 			trusted++
 		}
@@ -94,7 +98,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	slices.Sort(speeds)
 	for owner, capacity := range owners {
 		if capacity > c.capacity/quorum.Trusted {
-			c.dominant, c.hasDominant = owner, true
+			c.dominant, c.hasDominant, c.mostMachines = owner, true, machines[owner]*quorum.Trusted > len(speeds)
 		}
 	}
 	working := float64(max(len(speeds), 1))

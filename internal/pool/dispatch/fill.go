@@ -105,7 +105,7 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 	d.sortAnalysts()
 	for _, analyst := range d.analysts {
 		for _, w := range analyst.work {
-			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.isReadyFor(w) || w.mustAwaitConfirmers(a) {
+			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.isReadyFor(w) || d.mustAwaitConfirmers(a, w) {
 				continue
 			}
 			wanted, inOrder := w.regionsToCut()
@@ -128,20 +128,6 @@ func (d *Dispatcher) cut(w *work, region int, level uint8) *task {
 		t.region.scouts++
 	}
 	return t
-}
-
-// mustAwaitConfirmers keeps first votes from running far ahead of the owners who must confirm them.
-// An owner with most of the fleet stops first, so that the others are never idle.
-func (w *work) mustAwaitConfirmers(a *agent) bool {
-	census := &w.roster.census
-	limit := maxWait * float64(census.slots)
-	if cost := w.shardSeconds(); cost > 0 {
-		limit = max(limit, maxWait*census.capacity/cost)
-	}
-	if census.hasDominant && a.Owner() == census.dominant {
-		limit /= 8
-	}
-	return float64(w.unconfirmed) > max(limit, minReopened/8)
 }
 
 // fits reports whether the agent should get a first vote of the job, for a shard of some mean cost. The

@@ -153,11 +153,13 @@ func needOf(count *ledger.Count) need {
 
 // urn holds the agents that may be drawn for the task's next lease.
 func (d *Dispatcher) urn(t *task) draw.Urn[*agent] {
-	odds, kind := d.odds(t.work), d.kindOfDraw(t)
+	odds, kind, toChecker := d.odds(t.work), d.kindOfDraw(t), d.awaitsChecker(t)
 	u := draw.Urn[*agent]{
 		Agents: t.work.roster.agents, Random: d.random,
 		Weight: func(a *agent) float64 {
-			d.samplesInAll++
+			if d.samplesInAll++; toChecker && a.Owner() != t.work.roster.census.dominant {
+				return 0
+			}
 			return odds.Weight(a.asMember(), kind)
 		},
 	}
