@@ -81,3 +81,17 @@ shard to need at most the job's mean, even when it was known to be long.
 | And copies to fast agents (see [the-tail](the-tail.md)) | 6.3, 6.1, 6.3 | 9.5, 10.0, 8.9 |
 
 The p99 of 100 jobs is the second worst, and is noisy. The worst jobs now are those in which a liar is caught, and its votes are cast again.
+
+## Who pays for a third vote
+
+On `field`, analysts got 0.91 to 1.21 of an equal share of time and 0.67 to 1.15 of equal work, and we did not know why. There were two causes.
+A hunt that sweeps the fleet is a quarter of what one of 60 analysts gets in 50 shard times. It is free, but the simulator counted it as that analyst's time.
+And a job that had used up its chances took three runs a shard, all of them charged, while its neighbours took two.
+
+| Option | Verdict |
+|---|---|
+| Equal time | An analyst whose job met a liar gets a third less done, for nothing that it did. On 400 agents work was 0.79 to 1.23. |
+| Charge each shard at a fixed price when it is cut | Its cost is not known then. Not built. |
+| **Charge the first vote and one confirmation, or two at `strict`** | Chosen. Third votes and copies of confirmations come out of everybody's time, as hunts do. |
+
+Time is then unequal wherever votes are, so the measure of a share is accepted work.
