@@ -94,6 +94,7 @@ func newSimStretchCommand() *cobra.Command {
 	var flags simRunFlags
 	var policy, upset string
 	var seeds int
+	var diskGiB float64
 	race := fleetsim.Race{Tuning: dispatch.DefaultTuning()}
 	cmd := &cobra.Command{
 		Use:     "stretch",
@@ -109,6 +110,7 @@ func newSimStretchCommand() *cobra.Command {
 			if race.Upset, err = oneOf("upset", upset, "", fleetsim.LeaderDies, fleetsim.ManyVanish, fleetsim.LongStalls); err != nil {
 				return err
 			}
+			race.MapDiskBytes = uint64(max(diskGiB, 0) * (1 << 30))
 			race.OnJob = func(seed int64, name string, stretch, runs float64) {
 				cmd.PrintErrf("seed %d, %s: stretch %.3f at %.3f runs a shard\n", seed, name, stretch, runs)
 			}
@@ -125,16 +127,17 @@ func newSimStretchCommand() *cobra.Command {
 	cmd.Flags().StringVar(&upset, "upset", "", "a fault in each warm job: fail-over, exodus or long-stalls")
 	cmd.Flags().IntVar(&flags.jobs, "jobs", 0, "how many jobs each fleet runs, in place of the run's own")
 	cmd.Flags().IntVar(&race.AtOnce, "at-once", 1, "split each job among this many analysts, each with an input of its own")
+	cmd.Flags().Float64Var(&diskGiB, "maps", 0, "have each shard write a flood map, on coordinators with disks of so many `GiB`")
 	cmd.Flags().BoolVar(&race.Screening, "screening", false, "end with one more job, at screening")
 	return cmd
 }
 
 func printLaps(w io.Writer, laps []fleetsim.Lap) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "job\tseconds\t99% to end\truns a shard\tmessages\tat peak\texpired\tlate\tGB in\twrong\tbound\tstretch: median\tmean\tworst")
+	fmt.Fprintln(table, "job\tseconds\t99% to end\truns a shard\tmessages\tat peak\texpired\tlate\tGB in\tGiB stored\twrong\tbound\tstretch: median\tmean\tworst")
 	for _, l := range laps {
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%d\t%.2f\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean,
-			l.RunsPerShard.Mean, l.Messages.Mean, l.PeakMessages.Mean, l.ExpiredShards.Mean, l.LateAnswers.Mean, l.DownloadBytes.Mean/1e9, l.Wrong, l.Bound.Median,
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%d\t%.2f\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean,
+			l.RunsPerShard.Mean, l.Messages.Mean, l.PeakMessages.Mean, l.ExpiredShards.Mean, l.LateAnswers.Mean, l.DownloadBytes.Mean/1e9, l.DiskBytes.Worst/(1<<30), l.Wrong, l.Bound.Median,
 			l.Stretch.Median, l.Stretch.Mean, l.Stretch.Worst)
 	}
 	table.Flush()

@@ -19,23 +19,23 @@ import (
 // that merge commits. If anything goes wrong, each is tried alone, which finds the culprit.
 
 const (
-	// From fastInflow bytes a second, values wait with their holders for a subtree of gatherLevel.
-	fastInflow  = 64 << 20
+	// From fastInflow values a second, they wait with their holders for a subtree of gatherLevel.
+	fastInflow  = 32
 	gatherLevel = 3
 	// gatherBytes bounds the values of one gathering, which is one goroutine's work.
 	gatherBytes = 32 << 20
 )
 
-// inflow measures the values that are decided and held, for all jobs together.
+// inflow counts the values that are decided and held, for all jobs together.
 type inflow struct {
-	bytes int
-	since time.Duration
-	fast  bool
+	values int
+	since  time.Duration
+	fast   bool
 }
 
 func (f *inflow) review(now time.Duration) {
 	if passed := now - f.since; passed >= time.Second {
-		*f = inflow{since: now, fast: float64(f.bytes) > fastInflow*passed.Seconds()}
+		*f = inflow{since: now, fast: float64(f.values) > fastInflow*passed.Seconds()}
 	}
 }
 

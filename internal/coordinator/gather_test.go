@@ -55,8 +55,8 @@ func TestOneWrongValueCostsItsNeighboursNoRun(t *testing.T) {
 func TestTheInflowIsFastOnlyWhileValuesCome(t *testing.T) {
 	var f inflow
 	for second, fast := range []bool{false, true, true, false} {
-		if f.bytes += fastInflow / 2; fast {
-			f.bytes += fastInflow
+		if f.values += fastInflow / 2; fast {
+			f.values += fastInflow
 		}
 		if f.review(time.Duration(second+1) * time.Second); f.fast != fast {
 			t.Errorf("in second %d, fast is %v", second, f.fast)

@@ -43,7 +43,7 @@ func (r *reign) holdValue(now time.Duration, vote *schema.Vote) (holds bool) {
 	if u.state == receiving {
 		r.askForWindow(now, u)
 	} else if u.state == fresh {
-		r.uploads.inflow.bytes += u.rawBytes()
+		r.uploads.inflow.values++
 		// Even the last of a group is parked, so that it comes together with the rest.
 		if r.groupOf(u) == u.span() && len(r.uploads.all) < unparkedAtOnce && r.mayFetch(u) {
 			r.enqueue(now, u)

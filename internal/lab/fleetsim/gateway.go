@@ -59,10 +59,13 @@ func (l *leader) release(m *machine, lease dispatch.Lease) {
 
 func (l *leader) answer(m *machine, lease dispatch.Lease, r *run) {
 	j := l.sim.job(lease.Job)
-	value := j.valueOf(r.twist)
-	answer := &wire.Answer{
-		Lease: wireLease(lease), Kind: wire.Answer_KIND_VALUE, Hash: value.hash[:], Value: value.encoded,
-		RunSeconds: float32(r.seconds), LongestSeconds: float32(r.longest),
+	answer := &wire.Answer{Lease: wireLease(lease), Kind: wire.Answer_KIND_VALUE, RunSeconds: float32(r.seconds), LongestSeconds: float32(r.longest)}
+	if j.maps != nil {
+		value := j.mapOf(lease.Span, r.twist)
+		answer.Hash, answer.ValueBytes = value.hash[:], uint64(len(value.encoded))
+	} else {
+		value := j.valueOf(r.twist)
+		answer.Hash, answer.Value = value.hash[:], value.encoded
 	}
 	m.key.Sign(j.contractHash, answer)
 	l.tell(m, &wire.Event{Answers: []*wire.Answer{answer}})
@@ -84,9 +87,12 @@ func (l *leader) flush() {
 			panic(fmt.Sprintf("worker %d was refused: %s", m.id, frame.Refusal.Message))
 		}
 		for _, ack := range frame.Acks {
-			if ack.Outcome == wire.Ack_OUTCOME_DONE {
+			switch ack.Outcome {
+			case wire.Ack_OUTCOME_DONE:
 				m.send(ackMessage, leaseOf(ack.Block), nil)
-			} else {
+			case wire.Ack_OUTCOME_SEND_VALUE:
+				m.send(fetchMessage, leaseOf(ack.Block), nil)
+			default:
 				l.sim.After(time.Duration(ack.RetryAfterMs)*time.Millisecond, func() { m.send(resendMessage, leaseOf(ack.Block), nil) })
 			}
 		}

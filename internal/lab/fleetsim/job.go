@@ -53,6 +53,7 @@ type Job struct {
 	contract     *contract.Contract
 	contractHash contract.Hash
 	right        value
+	maps         map[mapKey]floodMap // nil unless it writes them
 }
 
 // Submit starts a job.

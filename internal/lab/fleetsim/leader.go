@@ -25,6 +25,7 @@ type leader struct {
 	sim   *Sim
 	core  *coordinator.Core
 	store store
+	shelf *shelf            // nil unless jobs write maps
 	link  *coordinator.Link // nil during an election
 	term  uint64
 	ticks int
@@ -62,12 +63,17 @@ func newLeader(s *Sim) *leader {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], s.random.Uint64())
 	l := &leader{sim: s, store: newStore(), term: 1}
-	l.core = coordinator.NewCore(coordinator.CoreConfig{
+	config := coordinator.CoreConfig{
 		Rules: s.config.Rules, Tuning: s.config.Tuning, SigningKey: ed25519.NewKeyFromSeed(seed[:]),
 		Uptime: s.Now, Date: func() time.Time { return time.Unix(0, 0).Add(s.now) },
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
 		OnDamage: func(err error) { panic(err) },
-	})
+	}
+	if s.config.MapDiskBytes > 0 {
+		l.shelf = newShelf(s.config.MapDiskBytes)
+		config.Objects, config.Inventory = l.shelf, l.shelf.inventory
+	}
+	l.core = coordinator.NewCore(config)
 	l.core.SetLog(l)
 	l.core.Lead()
 	l.commit()
@@ -213,6 +219,9 @@ func (l *leader) tick() {
 	for _, chore := range chores {
 		chore.Run(l.store)
 		l.sim.After(l.sim.config.Delays.Fold, func() { l.core.FinishChore(chore) })
+	}
+	if l.shelf != nil {
+		l.shelf.deleteDead()
 	}
 	l.flush()
 	l.followJobs()

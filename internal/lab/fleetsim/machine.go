@@ -97,7 +97,7 @@ func (m *machine) receive(msg message) {
 	case msg.kind == leaseMessage:
 		m.take(r, msg.lease)
 	case r == nil:
-		if msg.kind == resendMessage {
+		if msg.kind == resendMessage || msg.kind == fetchMessage {
 			m.send(releaseMessage, msg.lease, nil)
 		}
 	case msg.kind == cancelMessage && !r.finished():
@@ -109,6 +109,8 @@ func (m *machine) receive(msg message) {
 		r.renewed = false
 	case msg.kind == resendMessage && r.finished():
 		m.answer(r)
+	case msg.kind == fetchMessage && r.finished():
+		m.send(mapMessage, r.Lease, r)
 	}
 	m.fillSlots()
 }

@@ -14,8 +14,10 @@ const (
 	cancelMessage
 	ackMessage
 	resendMessage
+	fetchMessage
 	// From a machine.
 	answerMessage
+	mapMessage
 	releaseMessage
 	loadingMessage
 	loadedMessage
@@ -49,6 +51,8 @@ func (s *Sim) deliver(msg message) {
 		s.job(msg.lease.Job).answered[msg.lease.Span.Start] = true
 		s.answerCount++
 		s.server.answer(m, msg.lease, msg.run)
+	case msg.kind == mapMessage:
+		s.leader.sendMap(m, msg.lease, msg.run)
 	case msg.kind == releaseMessage:
 		s.server.release(m, msg.lease)
 	case msg.kind == loadingMessage || msg.kind == loadedMessage:

@@ -1,13 +1,13 @@
 package fleetsim
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -23,7 +23,11 @@ func (j *Job) valueOf(t twist) value {
 	if t == 0 && j.right.encoded != nil {
 		return j.right
 	}
-	leaf, err := reduce.Leaf(j.contract, 0, [][]byte{binary.LittleEndian.AppendUint64(nil, uint64(t)&math.MaxInt64)})
+	return j.leaf(t)
+}
+
+func (j *Job) leaf(t twist, more ...[]byte) value {
+	leaf, err := reduce.Leaf(j.contract, 0, append([][]byte{binary.LittleEndian.AppendUint64(nil, uint64(t)&math.MaxInt64)}, more...))
 	if err != nil {
 		panic(err)
 	}
@@ -41,7 +45,12 @@ func (l *leader) submit(j *Job) {
 		j.contract.Inputs = []contract.Input{{Name: "terrain", Hash: hash, Size: j.InputBytes}}
 		l.sim.Do(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: hash[:]}}})
 	}
-	j.contractHash, j.right = j.contract.Hash(), j.valueOf(0)
+	if l.shelf != nil {
+		j.contract.Outputs, j.maps = append(j.contract.Outputs, mapOutputs...), map[mapKey]floodMap{}
+	} else {
+		j.right = j.valueOf(0)
+	}
+	j.contractHash = j.contract.Hash()
 	order := &schema.Order{
 		Id: j.ID, Analyst: j.Analyst, Contract: j.contract.Encode(), SubmittedKernel: kernel[:], Assurance: j.Assurance, MaxBlock: j.MaxBlock, Vouched: j.Vouched,
 	}
@@ -71,7 +80,8 @@ func (l *leader) followJobs() {
 		}
 		j.Accepted, j.screened, j.Runs = record.Accepted(), record.Screened(), record.Runs()
 		if j.progress(l.sim.now, j.screened); !record.Running() {
-			j.Wrong, ended = !bytes.Equal(record.Result().GetRoot(), j.right.hash[:]), append(ended, j)
+			root, err := coordinator.ReadValue(l.store, record.RootKey())
+			j.Wrong, ended = err != nil || root[0] != 0, append(ended, j) // the first byte is zero only if the sum is
 		}
 		return !record.Running()
 	})

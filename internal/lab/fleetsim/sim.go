@@ -34,6 +34,8 @@ type Config struct {
 	Rules  ledger.Rules
 	Tuning dispatch.Tuning
 	Delays Delays
+	// MapDiskBytes, if set, has every shard write a flood map, and is the size of a coordinator's disk.
+	MapDiskBytes uint64
 	// Durable has a new leader load its ledger from the store.
 	Durable bool
 	// Cancelled, if set, stops time once it returns an error.

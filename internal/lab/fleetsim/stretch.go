@@ -23,6 +23,8 @@ type Race struct {
 	AtOnce int
 	// OnJob, if set, hears of each job as it ends. Seeds run at once.
 	OnJob func(seed int64, name string, stretch, runsPerShard float64)
+	// MapDiskBytes is as in [Config].
+	MapDiskBytes uint64
 	// Screening adds a last job, at that assurance.
 	Screening bool
 	// Upset, if set, befalls the pool when half of each warm job is done.
@@ -66,7 +68,9 @@ type Lap struct {
 	LateAnswers   Spread `json:"late_answers"`
 	// DownloadBytes are those of the inputs that the gateways sent.
 	DownloadBytes Spread `json:"download_bytes"`
-	Wrong         int    `json:"wrong"`
+	// DiskBytes is the most that a coordinator's objects took.
+	DiskBytes Spread `json:"disk_bytes"`
+	Wrong     int    `json:"wrong"`
 }
 
 // Spread sums up one figure over seeds.
@@ -89,8 +93,8 @@ func spreadOf[T any](items []T, figure func(T) float64) (s Spread) {
 
 type timing struct {
 	*Job
-	stretch, downloaded           float64
-	messages, peak, expired, late uint64
+	stretch, downloaded                 float64
+	messages, peak, expired, late, disk uint64
 }
 
 // Repeat runs the race once for each of some seeds.
@@ -106,6 +110,9 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 	err := forSeeds(ctx, firstSeed, seeds, func(seed int64) error {
 		config := NewConfig(r.Fleet)
 		config.Fleet.Seed, config.Tuning, config.Cancelled = seed, r.Tuning, ctx.Err
+		if config.MapDiskBytes = r.MapDiskBytes; r.MapDiskBytes > 0 {
+			config.Delays.Tick = mapTick
+		}
 		order := Order{Shards: r.Shards, InputBytes: r.InputBytes, Assurance: r.Policy.apply(&config)}
 		s := New(config)
 		for _, name := range names {
@@ -167,6 +174,7 @@ func lapOf(name string, timings []timing) Lap {
 		PeakMessages:  spreadOf(timings, func(t timing) float64 { return float64(t.peak) }),
 		ExpiredShards: spreadOf(timings, func(t timing) float64 { return float64(t.expired) }),
 		DownloadBytes: spreadOf(timings, func(t timing) float64 { return t.downloaded }),
+		DiskBytes:     spreadOf(timings, func(t timing) float64 { return float64(t.disk) }),
 		LateAnswers:   spreadOf(timings, func(t timing) float64 { return float64(t.late) }),
 	}
 	for _, t := range timings {
@@ -190,7 +198,7 @@ func (s *Sim) time(order Order, parts int, upset Upset) timing {
 		s.RunUntil(s.config.Fleet.ShardTime.Duration, t.Done)
 		t.messages, t.peak = t.messages+s.messageCount-before, max(t.peak, s.messageCount-before)
 	}
-	t.stretch, t.downloaded = t.Stretch(), t.downloaded+s.downloads.Bytes
+	t.stretch, t.downloaded, t.disk = t.Stretch(), t.downloaded+s.downloads.Bytes, s.takeDiskPeak()
 	if upset != LeaderDies { // a new leader counts afresh
 		t.expired, t.late = s.losses()
 		t.expired, t.late = t.expired-expired, t.late-late
