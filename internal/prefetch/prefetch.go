@@ -29,3 +29,6 @@ func As[Whole, T any](record *T) {
 
 // Batch is how many votes or agents to ask for at a time. More would push each other out of the caches.
 const Batch = 32
+
+// Few agents stay in the caches anyway, with all that they work on.
+const Few = 1024

@@ -27,7 +27,7 @@ func (d *Dispatcher) checkWork(w *work) error {
 		if t.firstIndex != 0 && !t.side {
 			unconfirmed += int64(t.span.Size())
 		}
-		if t.place != place || !t.side && w.byStart[t.span.Start] != t {
+		if t.place != place || !t.side && w.byStart.at(t.span.Start) != t {
 			return fmt.Errorf("the task for %v is misfiled", t.span)
 		}
 		if d.started && !t.side && !t.waiting && t.lacking() > 0 {
@@ -51,8 +51,12 @@ func (d *Dispatcher) checkCuts(w *work) error {
 	for _, g := range gaps {
 		uncut -= g.end - g.start
 	}
-	for _, t := range w.byStart {
-		gaps = append(gaps, wholeGap(t.span))
+	for _, n := range w.byStart {
+		for _, t := range n.tasks {
+			if t != nil {
+				gaps = append(gaps, wholeGap(t.span))
+			}
+		}
 	}
 	for number := range w.job.Pages() {
 		for b := range w.job.Page(number).Blocks() {

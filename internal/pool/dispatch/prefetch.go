@@ -11,11 +11,8 @@ import (
 
 // Nothing in this file changes anything but the time. Package prefetch explains it.
 
-// cachedAgents, with their leases, stay in a processor's caches anyway.
-const cachedAgents = 1024
-
 // Prefetches reports whether the fleet is so large that prefetching pays.
-func (d *Dispatcher) Prefetches() bool { return len(d.agents) > cachedAgents }
+func (d *Dispatcher) Prefetches() bool { return len(d.agents) > prefetch.Few }
 
 // A reach says how much of an agent's work is about to be read.
 type reach int
@@ -147,7 +144,7 @@ func (d *Dispatcher) prefetchReviewed(refs []ledger.BlockRef) {
 	}
 	if w := d.workByID[refs[0].Job.ID()]; w != nil {
 		for _, ref := range refs {
-			prefetch.Of(w.byStart[ref.Span.Start])
+			prefetch.Of(w.byStart.at(ref.Span.Start))
 		}
 	}
 	d.ledger.PrefetchBlocks(refs)
@@ -237,7 +234,7 @@ func (l *lookahead) Uint64() uint64 {
 func (d *Dispatcher) prefetchDraws(among []*agent) {
 	const samples, low = prefetch.Batch / 2, 3
 	l := d.lookahead
-	if len(among) <= cachedAgents || l.prefetched >= l.used+2*low && (l.prefetched-l.used)%2 == 0 {
+	if len(among) <= prefetch.Few || l.prefetched >= l.used+2*low && (l.prefetched-l.used)%2 == 0 {
 		return
 	}
 	if l.prefetched < l.used || (l.prefetched-l.used)%2 != 0 {

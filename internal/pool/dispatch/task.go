@@ -84,7 +84,7 @@ func (t *task) lacking() int {
 }
 
 func (w *work) taskAt(span reduce.Block) *task {
-	if t := w.byStart[span.Start]; t != nil && t.span == span {
+	if t := w.byStart.at(span.Start); t != nil && t.span == span {
 		return t
 	}
 	return nil
@@ -101,7 +101,7 @@ func (w *work) list(t *task) *task {
 
 func (d *Dispatcher) addTask(w *work, span reduce.Block) *task {
 	t := w.list(&task{span: span, missing: 1, fraction: w.analyst.fraction})
-	w.byStart[span.Start] = t
+	w.byStart.put(span.Start, t)
 	t.book(+1)
 	return t
 }
@@ -116,7 +116,7 @@ func (w *work) removeTask(t *task) {
 	w.tasks[len(w.tasks)-1] = nil
 	w.tasks, t.place = w.tasks[:len(w.tasks)-1], -1
 	if !t.side {
-		delete(w.byStart, t.span.Start)
+		w.byStart.put(t.span.Start, nil)
 	} else if w.sideSpans[t.span]--; w.sideSpans[t.span] == 0 {
 		delete(w.sideSpans, t.span)
 	}
@@ -179,7 +179,7 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 func (d *Dispatcher) yield(w *work, span reduce.Block) {
 	page := w.job.PageOf(span.Start)
 	giveWay := func(start uint64) {
-		if t := w.byStart[start]; t != nil && t.span.End() > span.Start {
+		if t := w.byStart.at(start); t != nil && t.span.End() > span.Start {
 			d.dropTask(t)
 			w.uncut.putBack(t.span)
 		}

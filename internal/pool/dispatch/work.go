@@ -28,7 +28,7 @@ type work struct {
 	began, lastCut float64
 	cuts           int
 	tasks          []*task
-	byStart        map[uint64]*task     // leaves out side tasks
+	byStart        taskIndex            // leaves out side tasks
 	sideSpans      map[reduce.Block]int // counts the side tasks
 	// unconfirmed is the shards of its tasks that have a first vote.
 	unconfirmed int64
@@ -80,7 +80,7 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 }
 
 func (d *Dispatcher) addWork(j *ledger.Job) *work {
-	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: map[uint64]*task{}, uncut: findUncut(j), began: d.now, lastCut: d.now, roster: d.roster(j.Order().Group)}
+	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, uncut: findUncut(j), began: d.now, lastCut: d.now, roster: d.roster(j.Order().Group)}
 	w.confinedTo = math.MaxUint64
 	w.sideSpans = map[reduce.Block]int{}
 	w.rests = map[ledger.WorkerID]rest{}

@@ -24,6 +24,9 @@ func prefetchWorkers(workers []*Worker) {
 
 // prefetchVotes asks for what counting some of a batch's first votes will read.
 func (l *Ledger) prefetchVotes(votes []*schema.Vote) {
+	if len(l.workers) <= prefetch.Few {
+		return
+	}
 	votes = votes[:min(len(votes), prefetch.Batch)]
 	refs, workers := make([]BlockRef, 0, prefetch.Batch), make([]*Worker, 0, prefetch.Batch)
 	for _, v := range votes {
