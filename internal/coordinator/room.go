@@ -140,6 +140,7 @@ func (r *reign) noteStoring(job uint64, err error) {
 // hindrance says why a running job is slowed or stopped by storage, or returns "".
 func (r *reign) hindrance(s *sealer) string {
 	switch j := s.job; {
+	case r.rooms.due == 0: // the disks have not been looked at
 	case r.rooms.Full:
 		return "the coordinators' disks are full: it goes on once an operator has made room, or jobs are deleted"
 	case r.config.Uptime() < s.orphanedUntil:

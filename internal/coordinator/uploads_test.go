@@ -555,3 +555,12 @@ func TestAFenceIsPassedOnlyOnceEarlierPutsAreInTheLedger(t *testing.T) {
 		t.Error("the ledger does not name the object")
 	}
 }
+
+func TestNoJobIsSaidToLackRoomUnderRulesThatKnowNoObjects(t *testing.T) {
+	r := newRig(t, 1, 1)
+	var health *Health
+	r.core.config.OnHealth, r.core.reign.watch.due = func(h *Health) { health = h }, 0
+	if r.tick(); len(health.Hindrances) > 0 {
+		t.Errorf("with no disk measured: %v", health.Hindrances)
+	}
+}
