@@ -134,7 +134,7 @@ func needOf(count *ledger.Count) need {
 		firstClass: count.FirstClass, missingOwners: count.MissingOwners, missingVouched: count.MissingVouched,
 		otherClass: count.NeedsClass, contested: count.Contested(),
 	}
-	if count.First >= 0 {
+	if count.First >= 0 && len(count.Voters) > 0 { // a block that lacks only its value lists no voters
 		n.firstOwner = count.Voters[count.First].Worker.Owner()
 	}
 	if count.NeedsFreshDraw {
