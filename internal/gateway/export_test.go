@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -42,3 +43,6 @@ func canTake(from *semaphore.Weighted, bytes int64) bool {
 	}
 	return free
 }
+
+// SetUpstream has answer stand in for the connection over which requests reach the leader.
+func (g *Gateway) SetUpstream(answer http.RoundTripper) { g.upstream.RegisterProtocol("https", answer) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"testing"
 	"time"
@@ -162,5 +163,25 @@ func TestALongPollEndsWithItsLeader(t *testing.T) {
 				t.Errorf("got %v", got)
 			}
 		})
+	}
+}
+
+// partingWord is a leader that ends its answer because the gateway hung up, fast enough for that to be heard.
+type partingWord struct{ asked chan struct{} }
+
+func (p partingWord) RoundTrip(request *http.Request) (*http.Response, error) {
+	httptrace.ContextClientTrace(request.Context()).GotConn(httptrace.GotConnInfo{})
+	close(p.asked)
+	<-request.Context().Done()
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestAnAnswerToTheGatewaysHangingUpIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	leader := partingWord{make(chan struct{})}
+	r, _, l := withLimits(t, func(g *gateway.Gateway) { g.SetUpstream(leader) })
+	go func() { <-leader.asked; _ = l.conn.CloseNow() }()
+	if got := r.get("/api/jobs/1"); got.status != http.StatusBadGateway {
+		t.Errorf("got %v", got)
 	}
 }

@@ -77,7 +77,9 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 			}
 			p.Out.Header.Set(PublicHeader, "yes")
 		},
-		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
+		// A leader may end its answer because we hung up, and that end can still reach us.
+		ModifyResponse: func(*http.Response) error { return ctx.Err() },
+		ErrorLog:       slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
 			reason := "the pool lost its leader"
 			if e.stalled.Load() {
