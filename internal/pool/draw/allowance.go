@@ -10,7 +10,7 @@ const (
 	// Every other job gets leastChances, and a large one baseChances and one for each shardsPerChance.
 	leastChances, baseChances, shardsPerChance = 2.3, 1.8, 260_000
 	// A job gets at most mostChances for each fullFleet agents, or on a smaller fleet.
-	mostChances, fullFleet = 7.8, 40_000
+	mostChances, fullFleet = 7.5, 40_000
 )
 
 // Allowance returns a job's chances: the looks that it can lose before all its later blocks need a full quorum.

@@ -198,9 +198,9 @@ func TestAllowanceGrowsWithTheFaultsThatAJobWillMeet(t *testing.T) {
 		{10_000, 40_000, 40_000, 0},
 		{10_000, 40_000, 1_000, 2.3}, // its share of a busy fleet
 		{100_000, 40_000, 40_000, 2.3},
-		{2_000_000, 40_000, 40_000, 7.8},
-		{20_000_000, 40_000, 40_000, 7.8},
-		{20_000_000, 400_000, 400_000, 78},
+		{2_000_000, 40_000, 40_000, 7.5},
+		{20_000_000, 40_000, 40_000, 7.5},
+		{20_000_000, 400_000, 400_000, 75},
 	} {
 		if got := float64(Allowance(c.shards, c.agents, c.slots)) / FairLook; got != c.looks {
 			t.Errorf("%+v: got %v", c, got)
