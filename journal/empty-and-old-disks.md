@@ -62,3 +62,11 @@ let a coordinator that is down go at once. Documenting that was the other option
 all that the others hold is on a majority of them.
 
 The other four were the simulator's own. It never scrubbed a restored copy that had a flipped bit (three), and waited for an idle pool to collect an unused object (one).
+
+The simulated check was kinder than the real one, though: it saw damage that nobody had read, and its invariant still counted the disks of coordinators that had left.
+Both now call one pure rule on the same lists. With that, 1 seed in 4,000 broke promise 2 again, and the hole was real. A value was put on two of three voters, a fourth
+was promoted, the check passed on a ledger that did not name the value yet, and one of its two disks left. Voiding puts at a promotion would not have covered votes that
+were already waiting for the log. The floor under objects' stamps covers both: once it has passed the stamp of the moment, every earlier put is in the ledger or dead. A removal now waits for that, which takes about half a second.
+
+Waiting for a majority also kept a dead coordinator in a pool of three for as long as one survivor's disk was full. Nothing could come of that wait, and one of two disks
+is all that promise 2 needs, so it may now go. A leaver that is up and has a copy is still refused, since there the operator can do better.

@@ -38,7 +38,7 @@ Fetching parked values in the order of their shards, so that neighbours arrive t
 One run of 200,000 shards on 4,000 agents and 8 GiB disks (commit cd76df6), after a warm-up job. Through 128,000 shards the leader and one follower peaked at 3.6 GB, and the job kept its pace.
 It then slowed to about 170 shards a second, and they peaked at 5.4 GB. It had 185,000 shards after 11 minutes, when this was written.
 The first leader was deposed 27 s into the job. From then on its link to the new leader was congested (round trips of 175 ms, retransmissions, timeouts), it fell behind
-the log, and its disk filled to the reserve with objects that it could not know to be dead. We did not find out whether our own puts caused the congestion. The next thing to try is to send no objects to a follower that lags.
+the log, and its disk filled to the reserve with objects that it could not know to be dead. Our own puts caused that: see [gathering-values](gathering-values.md).
 
 ## Against what is free
 
