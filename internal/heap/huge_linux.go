@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/metrics"
 	"slices"
 	"time"
 	"unsafe"
@@ -16,7 +17,7 @@ import (
 
 const (
 	hugePageBytes = 2 << 20
-	// A heap under smallHeapBytes gains little. A larger one is looked over every gatherInterval.
+	// A heap with under smallHeapBytes in use gains less than it costs. A larger one is looked over every gatherInterval.
 	smallHeapBytes = 256 << 20
 	gatherInterval = 2 * time.Second
 )
@@ -30,10 +31,11 @@ const (
 // It takes only ranges that are wholly in memory, so the process grows no larger. And it
 // asks afterwards, not in advance, so that no allocation waits for Linux to find a huge page.
 func KeepInHugePages(ctx context.Context) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
 	for bytes.Contains(setting, []byte("[madvise]")) && wait.For(ctx, gatherInterval) {
-		if start, end := heapRange(); end-start >= smallHeapBytes {
-			gather(start, end)
+		if metrics.Read(live); live[0].Value.Uint64() >= smallHeapBytes {
+			gather(heapRange())
 		}
 	}
 }
