@@ -1,6 +1,7 @@
 # Allowances, the price of a look, and large owners
 
 This changes the numbers of [trust-and-risk](trust-and-risk.md) and [the-draw](the-draw.md), whose reasoning still holds.
+Since changed: [stakes](stakes.md) lowers the largest allowance, and ends the limit on a look's price.
 
 ## The problem
 
