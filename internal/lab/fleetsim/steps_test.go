@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/heap"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
 
@@ -12,6 +13,7 @@ import (
 // is cut to a quarter, since the fleet's size decides what a vote costs. Values are small, as a
 // real leader checks them outside its lock.
 func BenchmarkLeader(b *testing.B) {
+	go heap.KeepInHugePages(b.Context()) // as a coordinator does
 	run := RunOf(fleet.Field())
 	total, longest, all := map[string]time.Duration{}, map[string]time.Duration{}, time.Duration(0)
 	config := NewConfig(run.Fleet)
