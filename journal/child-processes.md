@@ -70,3 +70,7 @@ namespaces, which many distributions turn off. The filter is forty lines, so it 
 falls back from `clone3`, whose flags a filter cannot read, to `clone`.
 
 On Windows and macOS the child is only a separate process, with no key in its memory. I had no such machine on which to test a restricted token or a sandbox profile.
+
+## The losers' code
+
+Commit 3b59861 runs kernels in the agent, and 7960279 asks the child for one shard at a time. A process for each slot and a trial compilation on the leader were never committed.

@@ -41,3 +41,7 @@ A class is kept coarse on purpose. If it named the processor's model, an engine'
 
 Shares were first taken from the agents that a job draws from. For a job with large inputs that is its crew, which offices with caches fill first, so a
 class with two fifths of the fleet confirmed itself there. They are now always taken from the whole fleet.
+
+## The losers' code
+
+Commit 3b59861 has no classes. The version that stopped small pools is b1d7bcb, and 53fa6a4 is the last to take shares from a crew. The table's other two options and the logged census were never committed.

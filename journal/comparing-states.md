@@ -43,3 +43,7 @@ but would turn one fault and one restart into an outage.
 
 A rebuilt member with the same faulty program would be elected again, and answer until the next digest. Keeping it out of elections can leave a pool without a
 leader, if it has the longest log. So it may win, but never serves, and hands over at once. After a second difference it stays out, or it would copy the store for ever.
+
+## The losers' code
+
+Commit eedc7e1 has the sample alone, without the running hash.

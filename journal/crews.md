@@ -28,3 +28,7 @@ for 45 shard times, and the stretch was 3.47. A crew that its offices have fille
 
 The model of the links counts a cache as one connection among all those to the gateways. A real cache opens several, and does better.
 It gives an agent all of its 50 Mbit/s, or 160 s for 1 GB. Two hundred real agents behind one cache took 200 s.
+
+## The losers' code
+
+Commit b77ebb0 starts with a window of 256 downloads.

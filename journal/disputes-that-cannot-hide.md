@@ -31,3 +31,7 @@ A report is the analyst's own HTML, so the pool cannot edit its green badge. A b
 
 A job that ran out of time could have been paused, with a reason. But then `wait` would never end on a kernel that loops, which 0.2.0 promised that it does. So the job still
 fails, and keeps its blocks as a screened job does. Resuming starts the dispatcher's work on it afresh, which also forgets who ran out of time.
+
+## The losers' code
+
+Commit 3b59861 marks a job only when a block is overturned. In 6b93a78 a closing can still uphold a sealed answer. The other options were never committed.

@@ -57,14 +57,14 @@ the only copy of something. The coordinators were right to wait and name the fil
 before it held its objects, because each report followed a promotion. It was wrong: printing every write of the lost object showed it on the old coordinator and one other.
 The old one was removed, and then the other lost its disk (four seeds).
 
-The simulated operator skipped the check that a real removal passes, so we added it there. A reviewer found that this hid a real hole: the real check
+The simulated operator skipped the check that a real removal passes, so we added it there. A second reading showed that this hid a real hole: the real check (commit 9de7302)
 let a coordinator that is down go at once. Documenting that was the other option, but a removal must not turn one more lost disk into lost data. It now waits until
 all that the others hold is on a majority of them.
 
 The other four were the simulator's own. It never scrubbed a restored copy that had a flipped bit (three), and waited for an idle pool to collect an unused object (one).
 
-The simulated check was kinder than the real one, though: it saw damage that nobody had read, and its invariant still counted the disks of coordinators that had left.
-Both now call one pure rule on the same lists. With that, 1 seed in 4,000 broke promise 2 again, and the hole was real. A value was put on two of three voters, a fourth
+The simulated check (commit 6070b78) was kinder than the real one, though: it saw damage that nobody had read, and its invariant still counted the disks of coordinators that had left.
+Both now call one pure rule on the same lists. With that (commit 0695252), 1 seed in 4,000 broke promise 2 again, and the hole was real. A value was put on two of three voters, a fourth
 was promoted, the check passed on a ledger that did not name the value yet, and one of its two disks left. Voiding puts at a promotion would not have covered votes that
 were already waiting for the log. The floor under objects' stamps covers both: once it has passed the stamp of the moment, every earlier put is in the ledger or dead. A removal now waits for that, which takes about half a second.
 

@@ -64,7 +64,7 @@ so that cure has no test that fails without it. reading-the-engines.md has five 
 
 ## wasmtime 48, and two rewrites at load time
 
-Release 44 was out of support, and 48 is a long-term release. Every frozen vector kept its hash. Cranelift still had two slow spots on amd64. Its conversion of an
+Release 44, which commit 3b59861 uses, was out of support, and 48 is a long-term release. Every frozen vector kept its hash. Cranelift still had two slow spots on amd64. Its conversion of an
 unsigned 64-bit integer waits for whatever its register held, and it compiles a `select` of floats to a branch. The first now tests the top bit and converts
 as signed, and the second selects the floats' bits as integers. Both happen as a kernel is loaded, so no admitted kernel changes. Median milliseconds, on a quiet machine:
 

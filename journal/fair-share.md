@@ -90,7 +90,7 @@ And a job that had used up its chances took three runs a shard, all of them char
 
 | Option | Verdict |
 |---|---|
-| Equal time | An analyst whose job met a liar gets a third less done, for nothing that it did. On 400 agents work was 0.79 to 1.23. |
+| Equal time (commit 6c7415c) | An analyst whose job met a liar gets a third less done, for nothing that it did. On 400 agents work was 0.79 to 1.23. |
 | Charge each shard at a fixed price when it is cut | Its cost is not known then. Not built. |
 | **Charge the first vote and one confirmation, or two at `strict`** | Chosen. Third votes and copies of confirmations come out of everybody's time, as hunts do. |
 

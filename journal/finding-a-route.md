@@ -28,3 +28,7 @@ That misses a name that the script computes, and `--proxy` covers that. I did no
 Go's transport cannot log in to a proxy in several rounds on one connection, so the agent sends `CONNECT` itself. It first sends no password, because Basic would show the domain password that NTLM hides.
 
 The first test used squid's `ntlm_fake_auth`, whose challenge the NTLM library rejected as malformed. Samba's `ntlm_auth` takes a fixed password without a domain. It accepts our log-in and refuses a wrong password, which the fake could not have shown.
+
+## The losers' code
+
+Commit 3b59861 keeps one proxy for ever, and 82d4c92 has the test with `ntlm_fake_auth`. The table's other three options were never committed.

@@ -55,3 +55,7 @@ points are within 0.7 mm of PROJ in three systems, which is the rounding of the 
 
 A GeoTIFF's blocks are decoded row by row, and a predictor is undone only in rows that hold a building. So even a grid stored as one strip
 takes one row of memory. With two maps of 36 million cells, the 250,000 buildings' 30 columns are most of the time and memory.
+
+## The losers' code
+
+Commit 3b59861 has the wide ranges and the median. In 81d4e2f, `7.0` draws differently from `7`. The other losing tests, and the other two ways to project, were never committed.

@@ -24,3 +24,7 @@ We expected the 10-year loss of the exceedance curve to be the 10-year map's. It
 less ($3,490,057 against $3,515,486), and a curve ranks losses. Both are right, and an analyst will compare each map with another tool. So the results also give
 each map's own loss. Pricing the maps again outside the kernel would have been a second damage model. But the mean loss is a line between two maps, so
 a least-squares line through the simulated years ends at both. That is within $2 of the reference on all four.
+
+## The losers' code
+
+Neither trapezoids nor the interpolation of depths between maps was ever committed.

@@ -43,3 +43,7 @@ report is the `srcdoc` of a sandboxed frame, under the pool's own notice.
 
 One report with all scenarios used to go on every years job, so sharing one job showed them all. Each now gets a report of its own scenario.
 Shared floods get none. The pool finds a dispute of theirs by the job names in the report.
+
+## The losers' code
+
+Commit 3b59861 has the PNGs, and one report for all scenarios. A checker for each link, and the table's other two options, were never committed.

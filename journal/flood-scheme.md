@@ -57,3 +57,7 @@ With no tuning at all, this scheme is within 9 mm of SFINCS at Charleston's seve
 Friction takes one step of Newton's method from the last speed, so a face at rest gets none. No river minded. But rain on hills of 45 and 96 m cells sent a film down at hundreds of metres a second,
 and two of 80 made-up storms blew up. A survey now starts a newly wet face at about the speed that it will have. All of 100 storms then peak within 2 cm of a quarter of the step.
 On 80 harsher ones, with slopes up to 1 in 1 and inflows that start at once in one cell, none blew up. In 17 some cell's peak moved by over 3 cm, and in two the 99th percentile did.
+
+## The losers' code
+
+The other schemes, and the earlier stages of the second table, were trials that were never committed. Commit b1d24e2 is the last in which a newly wet face starts at rest.

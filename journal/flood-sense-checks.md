@@ -46,3 +46,7 @@ Either default is silently wrong somewhere, and no rule on the terrain tells a r
 
 They used to go where the buildings' depths bent most, so one building's loss changed by 1% with its company. They now follow the water in 256 tiles of the grid. At Muncie that is within 0.3% of 249 even floods for the average,
 and 2% for the 1,000-year loss, where following the buildings had 0.1% and 0.2%. That is the price of a loss that belongs to its building.
+
+## The losers' code
+
+Commit 3b59861 has no such checks, and places the extra floods by the buildings. The other rules that lost here were never committed.

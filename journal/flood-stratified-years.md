@@ -46,3 +46,7 @@ But a refit changes only how often each flood comes. So one small job follows 41
 and gives a difference its range too. On HEC-FDA's example it gives 16.0 to 25.1, where integrating each refit gives 16.0 to 25.2.
 
 Bulletin 17B's limits for the flows ignore the error of the skew, and are narrower than the refits'. Analysts check against them, so the table of peaks has them, and the losses have the refits.
+
+## The losers' code
+
+Commit 3b59861 has independent years, and e5c5d19 has both losing estimators of the error. The other ways to stratify were trials or estimates, and were never committed.

@@ -53,3 +53,7 @@ CPU time on a 32-core EPYC with no other work, old and new by turns, three runs 
 | 1,000 years, in default shards | 10.4 to 11.9 ms | 1.75 to 2.06 ms | 5.8 to 6.0 |
 | 1,000 years, as a shard of their own | 10.3 to 11.1 ms | 2.6 to 3.1 ms | 3.6 to 4.0 |
 | The starting study, with its compiling | 153 to 184 s | 29 to 30 s | 5.2 to 6.1 |
+
+## The losers' code
+
+The old kernel is in commit 3b59861. Commit e5c5d19 has the square root, and the years' loops before they were made unable to panic. The tables' other stages, and the trial in C, were never committed.

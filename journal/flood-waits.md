@@ -29,3 +29,7 @@ Each round needs the last one's outputs, and takes a slow shard run twice. Solvi
 contracts in both places. An analyst with a large pool can choose that: raise `flows.sizes` and set `flows.extra_sizes = 0`.
 
 Locally two jobs run at once, so that one fills the cores that the other's last floods leave idle.
+
+## The losers' code
+
+Commit 3b59861 has all three waits, and e03e325 has the second and third alone.

@@ -77,3 +77,7 @@ Every coordinator keeps the table in memory, at roughly 150 bytes a chunk.
 A new part in the export could have named the earlier job, but nothing would have tied it to the later result. Using the bytes that a result hash is
 made of as the input would have made the input's hash the result hash itself, but every kernel would then have to decode our integers. So the input
 is a plain folder with both: the outputs as kernels write them, and the earlier contract and root. No format changed, and agents fetch only the outputs that are read.
+
+## The losers' code
+
+Commit 3b59861 has one blob for each input. Commit 6d38013 is the last that reads ahead too far, and whose child keeps no input. The other options were never committed.

@@ -91,4 +91,4 @@ Three more ways, for 6,000 empty Go shards on each core, before that cure:
 | neither, which is wrong, and shows the floor | 2.2 | 2.3 | 4.0 |
 
 I had expected processes to win, since they share no addresses. Checks in code did win, but added a tenth or more to the kernel's own time. To use them only for the
-shortest shards would take a second compilation and a rule to choose, so I left them. Each of these losers was a patch of two or three lines.
+shortest shards would take a second compilation and a rule to choose, so I left them. Each of these losers was a patch of two or three lines, and none was committed. Commit b18ca23 is the last before the cure.

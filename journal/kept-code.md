@@ -18,3 +18,7 @@ wazero hands out machine code only as the files of its cache, so its code passes
 trouble because the build for macOS has no other engine.
 
 docs/performance.md has the time from a submission to a first shard.
+
+## The losers' code
+
+Commit 3b59861 compiles for each job. The table's other three ways were never committed.

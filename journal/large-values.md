@@ -40,3 +40,7 @@ On links of 100 kB/s that broke every 15 s, a 2 MB answer had cost 37 MB and nev
 
 The pool simulator runs the real folder, inventory and count of a majority. In its first 2,000 seeds it gave a vote to an emptied coordinator that had none of
 its objects. A snapshot counts as applied a moment before it is loaded, and in that moment the ledger wanted nothing, so nothing was missing.
+
+## The losers' code
+
+Commit 3b59861 sends every value through the log, and 9f75b3a sends it with the second vote. The other options were never committed.

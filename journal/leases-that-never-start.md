@@ -36,3 +36,7 @@ The third also makes forecasts true for honest machines with many cores and litt
 An agent that gives work back rests from that job, twice as long each time. One that held fifteen leases of a kernel that it could not compile
 gave back all fifteen, and so rested for 256 s, even after its owner had given it more memory. Leases that were out together now count as once,
 and a new offer or connection cuts a rest short.
+
+## The losers' code
+
+Commit bcfcf86 is the last with both stalls. The table's other two options were never committed.

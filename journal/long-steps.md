@@ -28,3 +28,7 @@ which is far less than its runs do. The longest command took 20, 25 and 96 ms fo
 A copy of the ledger for readers would double its memory. Counting standings as they change is harder than it looks, since one catch changes the standing of all an owner's workers.
 Instead a long read lets go of the lock each millisecond, and long reads queue among themselves, so that a short one waits for one step and not for sixty.
 Answers about every worker are reused for a second in large pools. `status` then took 11 ms at the median, 25 ms at the 99th percentile, and 47 ms at worst.
+
+## The losers' code
+
+Commit 3b59861 takes each of these steps whole, and 911ddc9 has the quicker pace of recounts. The other options were never committed.

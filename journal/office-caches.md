@@ -37,5 +37,5 @@ It did not come to that. We did not find out whether it explains the missing fif
 
 ## What failed
 
-The first nginx lines did not work at all: Debian's nginx offers its upstream no TLS 1.3 unless told to, and gateways speak nothing else. The job still sealed, since
+The first nginx lines, which were never committed, did not work at all: Debian's nginx offers its upstream no TLS 1.3 unless told to, and gateways speak nothing else. The job still sealed, since
 every agent fell back to the gateway, and only the test's count of bytes showed it. So that test reads the lines out of the guide, and counts.

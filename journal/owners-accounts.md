@@ -24,3 +24,7 @@ plot. An owner with one machine can save nothing, so its record is written only 
 They cost standing so that nobody could leaf through leases for a friend's block. That reason had gone when draws began to count
 their looks: a plotter who is always idle is no likelier to be looked at. We deleted the rule. The `fish` tactics, which do just
 that, are among those that `docs/trust.md` measures.
+
+## The losers' code
+
+Commit 3b59861 has the old penalty, and charges for returned leases. The table's other three options were never committed.

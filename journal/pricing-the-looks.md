@@ -59,3 +59,7 @@ to spend the chances later, by asking for a longer streak. The early third votes
 These are not limited by the rules, and the dispatcher takes up to 16. On paper that could give 80 plotters 1.3%, and we meant to bound it.
 Measured at `strict` with ten times their share, where this risk is a hundred times as large, the best tactics won 45 of 1,024 jobs, and 13 of 512 on `field`. That is
 0.04% at the real odds, because most draws stop at the first agent who is soon enough. So there is no rule, and the trial must be repeated when the dispatcher changes.
+
+## The losers' code
+
+Commit 3b59861 gives every job nine chances, and draws a large office by its size. The other two ways to pay, and the longer streaks, were never committed.

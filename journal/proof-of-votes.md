@@ -54,3 +54,7 @@ Bare requests still work, for browsers and scripts. Refusing an operator's would
 ## What is left
 
 A gateway still says which agents are present and what platform they claim. In league with plotters, it can hide honest agents from the draw. Several gateways under separate control dilute that, and a vouched vote on every block ends it.
+
+## The losers' code
+
+Commit 3b59861 takes a gateway's word, and 47b435e drops the spooled answers of 0.2.0. The other options for tokens were never committed.

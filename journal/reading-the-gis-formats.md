@@ -26,3 +26,7 @@ whenever it opens the grid, so looking at a map would change the study. We only 
 
 PostGIS and pyproj take such a code literally, so a file could mean either. Refusing was our first choice, but the remedy that we print is a GDAL
 command, which would have given a system that we then refuse too. Following GDAL puts each building where the analyst's GIS shows it.
+
+## The losers' code
+
+Commit 8b3d279 is the last with these faults. Applying a sidecar, and refusing withdrawn codes, were never committed.

@@ -39,3 +39,7 @@ that came through a tunnel, and an existing test caught it: an export that was s
 ## What it does not do
 
 An agent that has not connected since the change still trusts the old key. No design can help that without a second root of trust, which could leak in its turn.
+
+## The losers' code
+
+Neither the pin that moved at once, nor the mend that trusted any answer through a tunnel, nor a chain of signing keys was ever committed.

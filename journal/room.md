@@ -44,3 +44,7 @@ the log, and its disk filled to the reserve with objects that it could not know 
 
 A fixed share for each job wastes the disk when there is one job, and needs an arbiter when there are sixty. Comparing a job's bytes with the free bytes needs neither.
 n jobs at a ratio of r leave 1/(nr + 1) of the room free, so a small job always finds some.
+
+## The losers' code
+
+Commit 3acbb3c has blocks of up to 32 shards, and c757071 is the last to fetch parked values in the order of their coming. The other rows of the table that name no commit were trials in the simulator, and no commit has just their settings.

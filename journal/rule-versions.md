@@ -41,3 +41,7 @@ beside old followers, snapshots go both ways, and one coordinator stays old unti
 then compare what the old code counted with what the new code counted. So the test also guards version 1's behaviour, which no transcript does any more.
 
 A first draft picked its leader by killing leaders until the right one led. Members stand in the order of their names, so the third never did.
+
+## The losers' code
+
+Commit 3b59861 has rules without versions. The table's other three options were never committed.

@@ -46,3 +46,7 @@ Stopping at once would have thrown away running shards, which may be an hour's w
 | A later one that dies at start | rolled back to the sound one | 13 s |
 
 All four jobs had the hash of a local run, and no worker was caught.
+
+## The losers' code
+
+None of the losing options was committed, nor was the first design, which trusted the folder of updates.

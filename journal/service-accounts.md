@@ -40,3 +40,7 @@ a second process with none; and the flag library refuses to run when Explorer is
 ## Not known
 
 None of this has run on Windows or macOS. Wine runs the service, but enforces no access list.
+
+## The losers' code
+
+Commit 3b59861 runs the service as LocalSystem or root. The other accounts, the plan with `chown` and the socket for commands were never committed.

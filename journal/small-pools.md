@@ -34,3 +34,7 @@ Two dissenters who were drawn together do not confirm each other, and neither co
 answer's early votes were. With three owners the one liar could then lead for ever. Any vote that came too early may now be repeated.
 
 Our first trial replaced a liar who left with a new owner who lied, and so found a "wrong seal" by three liars. Liars now stay in that trial.
+
+## The losers' code
+
+Commit 3b59861 has the rules that sealed wrong and stuck. Commit 69420a3 has the trial that replaced its liars. The table's other three options were never committed.

@@ -35,3 +35,7 @@ coordinator that did would differ from its peers, which their digests show.
 ## The cost
 
 `tidelab bench quick`, three times each in turn on a quiet machine: warm stretch was 2.106, 2.141 and 2.151 before, and 2.159, 2.114 and 2.130 after.
+
+## The losers' code
+
+Commit 714bf4f is the last with one package. The table's other three options were never committed.

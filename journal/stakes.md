@@ -70,3 +70,7 @@ Telling 1.5% from 1.6% by counting would take a core-year. So the simulator now 
 We tried the same for wins at a full quorum, as the product of the odds of two draws. It gave 18 where at most 3 happened, because a plotter who is looked at is often busy, or is caught on a gamble of its own.
 Those wins are counted instead, at ten times the plotters' share, and divided by 100. That also explained the rates at ten times the share that had looked too high: most of their wins were of this kind.
 They have grown with the dispatcher's rescues, and are now up to a quarter of the risk in a job of 100,000 shards. No rule bounds them.
+
+## The losers' code
+
+Commit 41bdfea is the last without stakes, and has the three gaps in the draw. The ideas of the first table, the rough model and the other rules for stakes were never committed.

@@ -34,3 +34,7 @@ each place while voters are being caught, and we chose the pause.
 - **One slow, early shard can make the finished first shards very few.** A stop cannot be undone, so without a number it is refused if it would keep under a quarter of the work.
 
 A stop ends the job's hunts, as a pause does. A machine that is caught later still leads to a recheck.
+
+## The losers' code
+
+Commit abe71bc bounds each block by its own place. The table's first two options were never built.

@@ -1,6 +1,6 @@
 # Suspending a shard in place
 
-A volunteer's pause used to cancel the running shards. With a pause every five minutes, stretch was 4.0.
+A volunteer's pause used to cancel the running shards (commit 3b59861). With a pause every five minutes, stretch was 4.0.
 
 A kernel already looks at a word of memory in every loop, to see whether it must stop. It traps if so, and a trap cannot be undone.
 

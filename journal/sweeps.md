@@ -34,3 +34,7 @@ The helpers began in package `kernel`. The flood kernel, which calls none of the
 of every kernel that is rebuilt, so they have a package of their own.
 
 Columns' names are the analyst's to choose and decide nothing, so a pool keeps them with a job's settings, and an export takes them from a job file.
+
+## The losers' code
+
+Commit e908506 changes variant at every block, and has the means and histograms in package `kernel`. The table's other three options were never committed.

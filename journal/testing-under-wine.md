@@ -12,7 +12,7 @@ Most volunteers run Windows, and no test had run that build. CI has only Linux. 
 | No Go program starts | Wine lacks `bcryptprimitives.dll` | The script builds one function of it |
 | `os.RemoveAll` fails | Wine's error for a newer call is not one that Go expects | An overlay turns on Go's own fallback, for tests only |
 | The test of pausing a compile never ends | It waits for a child to use up its processor time. Asked for another process's times, Wine gives the caller's, as a FIXME in its `ProcessTimes` says. | That test stays on Linux. I had suspected the pause itself, but the stacks showed the test waiting before it. |
-| The service times out as it starts | The agent guessed from its parent process whether it was a service, and under Wine it did not answer the manager | The service is told so by a flag |
+| The service times out as it starts | The agent guessed from its parent process whether it was a service (commit cec347c), and under Wine it did not answer the manager | The service is told so by a flag |
 | Dropping privileges gives "Invalid level" | Wine lacks that setting | That one error is let pass |
 | A test passes and `go test` still fails | Wine's own services inherit the test's pipe | Output goes to a file |
 

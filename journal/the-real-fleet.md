@@ -16,7 +16,7 @@ long, so each shard time of tail adds 0.1. And the dispatcher guessed at every a
 
 ## The design
 
-The bookkeeping of tasks and leases stayed. The policy was written again (688341e) around three things.
+The old policy is in commit 44c2785. The bookkeeping of tasks and leases stayed. The policy was written again (688341e) around three things.
 
 - **Agents time their own shards.** That removed the guesses about urgent leases, compiling and reconnections.
 - **One forecast.** A lease ends after its agent's absence, its download, its place in the queue and its own run. A pause, a lost
@@ -45,7 +45,7 @@ so they surprised it for ever, and all other speeds fell until no lease seemed l
 ## Tuning
 
 Single runs differ by more than most changes do. So we drew 1,204 settings of 26 numbers at random, ran each on `field` with 10,000
-honest agents, and fitted the effect of each number. Then we drew 662 more near the best, on 20,000 agents.
+honest agents, and fitted the effect of each number. Then we drew 662 more near the best, on 20,000 agents. The drawn settings were not committed.
 
 | Number | From its worst quarter to its best, on `field` |
 |---|---|

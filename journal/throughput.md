@@ -110,7 +110,7 @@ The same goes for the peak rate: in turn with NATS, the pool made 2.25 to 2.3 ti
 
 ## After the dispatcher that forecasts
 
-The rate fell by 29% from release 0.2.0. A profile from a busy machine showed the lock 31% busy, so we suspected too few leases sent ahead,
+The rate fell by 29% from release 0.2.0. Commit 8facbeb is the last before the changes below. A profile from a busy machine showed the lock 31% busy, so we suspected too few leases sent ahead,
 third votes, or the agents. That was wrong. On a quiet machine the leader spent 5.5 to 5.7 s of every 6 under the lock, and a shard took 2.002 runs.
 
 Over half of that was the dispatcher. An agent with 16 slots holds 32 leases, and each vote read them all several times, with their tasks:

@@ -28,3 +28,7 @@ and a contested block waits only while the latest vote says so.
 
 At first only votes that were cast while a machine was vouched for counted as vouched. A job on a real pool then waited for good: the operator
 vouched for a machine that had already voted on some of its blocks, and a machine votes only once. Vouching now covers earlier votes too.
+
+## The losers' code
+
+In commit 050daed, vouching does not cover earlier votes. The two other ways to wait for an arbiter were never committed.
