@@ -50,6 +50,8 @@ The simulator gave much less. On 4,000 agents with as many flaky machines as 40,
 
 The last three rows differ by no more than their noise. With one charge for a machine, 14 other seeds gave 2.70 to 2.62 on `full`, and no gain on `field`: 3.24 to 3.29, though its runs fell from 2.90 to 2.81.
 
+The model and the losing rules were never committed. The last commit without stakes is a883a86.
+
 The model had no queues. On `field` a confirmation comes several shard times after its first vote, in a job that is eleven long. So novices cast two fifths
 of the first votes, whatever we stake, and records and catches come too late to steer by. We expected the first job to come within 0.5 of a warm one, and on `field` it cannot.
 
@@ -57,7 +59,7 @@ of the first votes, whatever we stake, and records and catches come too late to 
 
 - **A look never cost more than the whole allowance.** On a lopsided fleet plotters got more than the job paid for: 3.7% where the bound was 2%, in a trial with one chance.
   Such a look is now sold only to a share of the blocks.
-- **Claimed slots.** Chances were capped at the 95th percentile of capacity. In a pool of under 40 that is the second largest machine, so two who claimed 256 slots won nearly every draw.
+- **Claimed slots.** Chances were capped at the 95th percentile of capacity. In a pool of under 30 that is one of the two largest machines, so two who claimed 256 slots won nearly every draw.
   Capacity now counts up to four times the median. A small pool with a few true servers pays with more looks.
 - **An office and one accomplice.** Drawing offices less for everyone would raise the price of every look by 14% to get from 6.7% to 4.1%. Drawing only the largest less is no use, since it can pause
   machines until it is second. But the accomplice that an office can make for itself is a small owner, and those cast few of the first votes. For them alone the draw keeps 60% of its weight.
@@ -65,11 +67,11 @@ of the first votes, whatever we stake, and records and catches come too late to 
 ## Measuring a risk of one in 200
 
 A trial costs what the leader would spend, over half of it in rescues near the job's end. A job of 2 million single shards takes four minutes and 4.5 GB, and trials ran one on each core, which is why they ran out of memory.
-Telling 1.5% from 1.6% by counting would take a core-year. So the simulator now adds up the exact odds of each look for a gamble, which a few jobs settle.
+Telling 1.5% from 1.6% by counting would take half a core-year. So the simulator now adds up the exact odds of each look for a gamble, which a few jobs settle.
 
 We tried the same for wins at a full quorum, as the product of the odds of two draws. It gave 18 where at most 3 happened, because a plotter who is looked at is often busy, or is caught on a gamble of its own.
 Those wins are counted instead, at ten times the plotters' share, and divided by 100. That also explained the rates at ten times the share that had looked too high: most of their wins were of this kind.
-They have grown with the dispatcher's rescues, and are now up to a quarter of the risk in a job of 100,000 shards. No rule bounds them.
+They are up to a quarter of the risk in a job of 100,000 shards. No rule bounds them.
 
 ## The losers' code
 
