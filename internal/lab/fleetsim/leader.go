@@ -226,6 +226,6 @@ func (l *leader) tick() {
 	l.flush()
 	l.followJobs()
 	if l.ticks++; l.ticks%checkpointTicks == 0 {
-		l.step("checkpoint", func() { l.core.Checkpoint(l) })
+		l.core.Checkpoint(l.store) // no step, since a real leader writes it outside its lock
 	}
 }

@@ -108,19 +108,24 @@ func (p *page) search(span reduce.Block) (b *block, at int, free bool) {
 	if p.record == nil {
 		spans = spansOf(blocks)
 	}
-	if len(spans) > 0 {
-		// Among blocks of one size with no gaps, its start says where it lies.
-		if guess := (span.Start - spans[0].unpack().Start) >> span.Level; guess < uint64(len(spans)) && spans[guess] == pack(span) {
-			return blocks[guess], int(guess), false
-		}
+	from, to := p.likelyPlaces(span, len(spans))
+	if from == to || pack(span) < spans[from] || pack(span) > spans[to-1] {
+		from, to = 0, len(spans)
 	}
-	at, found := slices.BinarySearch(spans, pack(span))
-	if found {
+	at, found := slices.BinarySearch(spans[from:to], pack(span))
+	if at += from; found {
 		return blocks[at], at, false
 	}
 	clearBefore := at == 0 || spans[at-1].unpack().End() <= span.Start
 	clearAfter := at == len(spans) || span.End() <= spans[at].unpack().Start
 	return nil, at, clearBefore && clearAfter
+}
+
+// likelyPlaces returns about where a span would lie among so many that are spread evenly over the page.
+func (p *page) likelyPlaces(span reduce.Block, count int) (from, to int) {
+	const margin = 16
+	at := int(float64(span.Start-p.span.Start) / float64(p.span.Size()) * float64(count))
+	return min(max(at-margin, 0), count), min(at+margin, count)
 }
 
 // A packedSpan is a span's start above its level, and so sorts by start.

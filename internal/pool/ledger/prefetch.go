@@ -49,7 +49,13 @@ func (l *Ledger) PrefetchBlocks(refs []BlockRef) {
 	for _, ref := range refs {
 		if p := ref.page(); p != nil {
 			prefetch.Of(p.record)
-			prefetch.Items(p.spans[:min(len(p.spans), prefetchedSpans)])
+		}
+	}
+	for _, ref := range refs {
+		if p := ref.page(); p != nil && p.record != nil {
+			from, to := p.likelyPlaces(ref.Span, len(p.spans))
+			prefetch.Items(p.spans[from:to])
+			prefetch.Items(p.record.Blocks[from:to])
 		}
 	}
 	blocks := make([]*block, 0, prefetch.Batch)
@@ -77,9 +83,6 @@ func (l *Ledger) prefetchCounts(blocks []*block) {
 		}
 	}
 }
-
-// prefetchedSpans are as many as a page has in a job of two million blocks.
-const prefetchedSpans = 512
 
 // page returns nil if the job has no such page.
 func (r BlockRef) page() *page {
