@@ -85,16 +85,13 @@ func (d *demo) say(format string, args ...any) {
 	d.cmd.PrintErrf("%5.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
-// withExtras adds the floods that a study places where the depths jump.
-func withExtras(sizes int) int { return sizes + sizes/2 }
-
 func (d *demo) run() error {
 	if err := muncie.Write(d.dir); err != nil {
 		return err
 	}
+	var fullYears int
 	s, err := study.Load(filepath.Join(d.dir, muncie.StudyFile), func(f *study.File) {
-		d.result.Note = fmt.Sprintf("The demo solves %d flood sizes and simulates %s years; the full study has %d and %s. "+
-			"Its data is a teaching example, not Muncie's real risk.", withExtras(demoSizes), count(demoYears), withExtras(f.Flows.Sizes), count(int(f.Years)))
+		fullYears = int(f.Years)
 		f.Years, f.Flows.Sizes = demoYears, demoSizes
 	})
 	if err != nil {
@@ -103,6 +100,8 @@ func (d *demo) run() error {
 	if err := d.runOnPool(s); err != nil {
 		return err
 	}
+	d.result.Note = fmt.Sprintf("The demo solves %d flood sizes and simulates %s years; the full study has more floods, and %s years. "+
+		"Its data is a teaching example, not Muncie's real risk.", len(d.result.Scenarios[0].Floods), count(demoYears), count(fullYears))
 	for _, job := range d.result.Jobs() {
 		d.say("replaying %s from its export, with the pool stopped", job.Label)
 		bar := cli.NewProgress(d.cmd.ErrOrStderr(), job.Label)

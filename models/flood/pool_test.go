@@ -2,6 +2,7 @@ package flood
 
 import (
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -80,8 +81,11 @@ func TestDemo(t *testing.T) {
 		ResultHash contract.Hash `json:"result_hash"`
 		ReplayHash contract.Hash `json:"replay_hash"`
 	}](t, "", "demo")
-	if !demo.Sealed || demo.ResultHash == (contract.Hash{}) || demo.ResultHash != demo.ReplayHash || !strings.Contains(demo.Note, "18 flood sizes") {
+	if !demo.Sealed || demo.ResultHash == (contract.Hash{}) || demo.ResultHash != demo.ReplayHash {
 		t.Errorf("%+v", demo)
+	}
+	if want := fmt.Sprintf("solves %d flood sizes", len(demo.Scenarios[0].Floods)); !strings.Contains(demo.Note, want) {
+		t.Errorf("the note is %q, and should say that the demo %s", demo.Note, want)
 	}
 	if loss := demo.Scenarios[0].AverageAnnualLoss; loss < 2.5e6 || loss > 4.5e6 {
 		t.Errorf("an average annual loss of $%.0f; want $2.5 to $4.5 million", loss)
