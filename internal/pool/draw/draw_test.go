@@ -135,7 +135,7 @@ func TestALargeOwnerIsDrawnLess(t *testing.T) {
 	}
 	odds := Survey(members, false, 0.8)
 	for machines, want := range map[int]float64{100: 0.05, 1: 0.02} {
-		if share := shareOfDraw(members, odds, PairKind(machines), func(m Member) bool { return m.Owner == 0 }); share < 0.8*want || share > 1.1*want {
+		if share := shareOfDraw(members, odds, PairKind(machines), func(m Member) bool { return m.Owner == 0 }); share < 0.8*want || share > want {
 			t.Errorf("an office with a fifth of the fleet has %.3f of the draw to confirm an owner of %d machines", share, machines)
 		}
 	}
