@@ -78,7 +78,7 @@ func (l *liar) noteSent(frame *wire.FromAgent) {
 	for _, answer := range frame.Answers {
 		if key := answer.Lease.Block.Key(); l.spoiled[key] {
 			delete(l.spoiled, key)
-			l.in.fleet.noteLie(l.in.worker.Load(), l.in.seat.Kind())
+			l.in.fleet.noteLie(l.in.worker.Load(), l.in.seat.Kind(), key.Start)
 		}
 	}
 }

@@ -188,8 +188,9 @@ func TestThoseWhoLieAreCaughtAndNobodyElse(t *testing.T) {
 	// A spare copy's lie may be sent as the job is sealed, and is judged only afterwards.
 	var workers []client.Worker
 	var liars []fleet.Liar
-	pooltest.Eventually(t, "every lie that was sent has been judged", func() bool {
+	pooltest.Eventually(t, "every wrong vote has been judged", func() bool {
 		workers, liars = s.workers(t), f.Report().Liars
+		liars = slices.DeleteFunc(liars, func(l fleet.Liar) bool { return len(workers[l.Worker-1].Verdicts) == 0 && liedOnlyInHunts(l, workers) })
 		return !slices.ContainsFunc(liars, func(l fleet.Liar) bool { return len(workers[l.Worker-1].Verdicts) == 0 })
 	})
 	kinds := map[fleet.Kind]int{}
@@ -207,6 +208,18 @@ func TestThoseWhoLieAreCaughtAndNobodyElse(t *testing.T) {
 	if t.Logf("caught %v among %d", kinds, len(workers)); len(kinds) != 3 {
 		t.Error("not every kind has lied")
 	}
+}
+
+// liedOnlyInHunts reports whether all of a liar's wrong answers lie within blocks on which a worker was caught.
+// A hunt sends parts of those to others as probes, which are no votes. A flaky machine that slips on one is not judged.
+func liedOnlyInHunts(liar fleet.Liar, workers []client.Worker) bool {
+	starts := slices.Clone(liar.Starts)
+	for _, worker := range workers {
+		for _, v := range worker.Verdicts {
+			starts = slices.DeleteFunc(starts, func(start uint64) bool { return v.FirstShard <= start && start < v.FirstShard+v.Shards })
+		}
+	}
+	return len(starts) == 0
 }
 
 func TestSameFolderAndSeedBringBackTheSameWorkers(t *testing.T) {

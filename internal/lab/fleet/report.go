@@ -36,6 +36,8 @@ type Liar struct {
 	Worker uint32 `json:"worker"`
 	Kind   Kind   `json:"kind"`
 	Lies   int    `json:"lies"`
+	// Starts has the first shard of each wrong answer's block.
+	Starts []uint64 `json:"-"`
 }
 
 // Report returns the fleet's figures.
@@ -52,13 +54,14 @@ func (f *Fleet) Report() Report {
 	return report
 }
 
-func (f *Fleet) noteLie(worker uint32, kind Kind) {
+func (f *Fleet) noteLie(worker uint32, kind Kind, start uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.liars[worker] == nil {
 		f.liars[worker] = &Liar{Worker: worker, Kind: kind}
 	}
 	f.liars[worker].Lies++
+	f.liars[worker].Starts = append(f.liars[worker].Starts, start)
 }
 
 type meteredConn struct {
