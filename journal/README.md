@@ -26,6 +26,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | Trust | [trust-and-risk](trust-and-risk.md) | How much safety does each run buy? |
 | | [the-draw](the-draw.md) | Who confirms a vote, and how do plotters game that? |
 | | [pricing-the-looks](pricing-the-looks.md) | How many gambles should a job allow? |
+| | [stakes](stakes.md) | What should an honest fault cost a job? |
 | | [classes-of-machine](classes-of-machine.md) | What if a whole kind of machine is wrong? |
 | | [owners-accounts](owners-accounts.md) | What should one machine's fault cost its office? |
 | | [small-pools](small-pools.md) | How do three owners finish a job, and get it right? |
@@ -59,6 +60,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | Bulk data | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
 | | [large-values](large-values.md) | Where do large values go, if not through the log? |
 | | [room](room.md) | How much disk does a job of maps need? |
+| | [gathering-values](gathering-values.md) | Why did flood maps overload the leader's links? |
 | | [inputs-in-chunks](inputs-in-chunks.md) | How does an agent fetch only what its shards read? |
 | | [office-caches](office-caches.md) | How can a cache serve what it may not read? |
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |
@@ -70,6 +72,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [sweeps](sweeps.md) | How are many variants of a job run and compared? |
 | Floods | [flood-study-design](flood-study-design.md) | How does a study become jobs? |
 | | [flood-inputs](flood-inputs.md) | Which files can be refused without refusing sound ones? |
+| | [reading-the-gis-formats](reading-the-gis-formats.md) | Do we read grids and projections as GDAL does? |
 | | [flood-scheme](flood-scheme.md) | Which scheme gives a loss that does not depend on its time step? |
 | | [flood-sense-checks](flood-sense-checks.md) | How is a flood that makes no sense told from a bad one? |
 | | [flood-sizes](flood-sizes.md) | Which floods does fast mode solve? |
