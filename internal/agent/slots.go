@@ -165,6 +165,10 @@ func (a *Agent) giveUp(l *lease, why error) (released bool) {
 	return true
 }
 
+func (l *lease) countShard(took time.Duration) {
+	l.finished, l.ranFor, l.longest = l.finished+1, l.ranFor+took, max(l.longest, took)
+}
+
 // nextAfter frees the slot of a shard that has ended, and claims the next in one step.
 func (a *Agent) nextAfter(r *run, answer *wire.Answer, ran bool) *run {
 	a.mu.Lock()
@@ -176,12 +180,17 @@ func (a *Agent) nextAfter(r *run, answer *wire.Answer, ran bool) *run {
 	if r.starved {
 		a.session.sendProgress()
 	}
-	if l, took := r.lease, r.watch.elapsed(); ran {
+	if took := r.watch.elapsed(); ran {
 		a.shardsRun++
 		a.busy += took
-		l.finished, l.ranFor, l.longest = l.finished+1, l.ranFor+took, max(l.longest, took)
+		r.lease.countShard(took)
 	}
 	if answer != nil && a.holds(r.lease) {
+		for _, other := range a.runs { // its result is in the answer, but it has yet to get the lock
+			if other.lease == r.lease && answer.Kind == wire.Answer_KIND_VALUE {
+				r.lease.countShard(other.watch.elapsed())
+			}
+		}
 		a.finish(r.lease, answer)
 	}
 	next := a.claim()

@@ -26,6 +26,19 @@ func TestOneBlockUsesEverySlot(t *testing.T) {
 	})
 }
 
+func TestShardsThatEndTogetherAreAllTimed(t *testing.T) {
+	for range 100 {
+		inBubble(t, func(w *world) {
+			w.start(withSlots(64))
+			p, l := w.welcome(), leaseOf(0, 6)
+			p.lease(l)
+			if w.pass(shardTime); p.wantAnswers(l)[0].RunSeconds != 64 {
+				w.Fatal("the answer leaves out the time of a shard")
+			}
+		})
+	}
+}
+
 func TestTheOrderInWhichShardsEndChangesNoAnswer(t *testing.T) {
 	for seed := range uint64(20) {
 		inBubble(t, func(w *world) {
