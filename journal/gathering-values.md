@@ -42,3 +42,15 @@ and all are fetched. Neighbours that happen to arrive together are gathered at a
 a small object costs three syncs as a large one does, and the simulator can then use small maps.
 
 The last value of a group to be decided must be parked like the others. Fetched at once, it would be stored alone before they were asked for.
+
+## What it gained, and what it first cost
+
+One quiet machine ran `tidelab bench maps --agents 800 --faster 5 --shards 16000 --jobs 1` three times on each commit in turn. That is the full rate, in a new pool, with no link to fill.
+
+| | Leader's CPU | Objects at their peak | From 99% to sealed | Stretch |
+|---|---|---|---|---|
+| Each value stored (cad8235) | 391, 324, 315 s | 1.6, 1.8, 1.8 GiB | 11.7, 13.1, 2.0 s | 4.54, 3.28, 2.62 |
+| Gathered (41bdfea) | 177, 165, 178 s | 0.46, 0.49, 0.46 GiB | 14.6, 15.7, 16.4 s | 3.57, 3.43, 3.53 |
+
+So it halved the CPU and quartered the disk, but was no faster there. With thousands of values parked, some holder has always vanished just before the end, and the job sat out its promise of 15 s.
+In a job's last 2%, a holder now gets 3 s of silence. Giving it so little throughout would run blocks twice whenever a gateway hiccups.

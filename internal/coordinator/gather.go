@@ -74,7 +74,7 @@ func (r *reign) gatherings(now time.Duration) []gathering {
 		joined = append(joined, g)
 	}
 	// The jobs take turns, in the order in which their values were asked for.
-	all := append(lone, joined...)
+	all := slices.Concat(lone, joined)
 	slices.SortStableFunc(all, func(a, b gathering) int { return cmp.Compare(a.uploads[0].began, b.uploads[0].began) })
 	return all
 }

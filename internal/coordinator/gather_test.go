@@ -63,3 +63,20 @@ func TestTheInflowIsFastOnlyWhileValuesCome(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentHolderDoesNotLongHoldUpTheEndOfAJob(t *testing.T) {
+	t.Parallel()
+	const shards = 128
+	m := newMapsRig(t, shards)
+	m.job().Order().MaxBlock = 1
+	m.add(1, 2, 3, 4)
+	last := reduce.Block{Start: shards - 1}
+	m.until("the last value was promised", func() bool { return m.job().Block(last).Promised() })
+	for _, held := range m.held {
+		delete(held, wireBlock(testJob, last).Key())
+	}
+	began := m.now
+	if m.wantSealedRight(); m.now-began > promisePatience/2 {
+		t.Errorf("that took %v", m.now-began)
+	}
+}

@@ -40,9 +40,10 @@ func (r *reign) holdValue(now time.Duration, vote *schema.Vote) (holds bool) {
 	u := r.uploadFor(now, vote)
 	vote.ValueLater, vote.Awaited = false, false // for when it is cast again, with the value
 	u.vote, u.counted, u.promiseEnds = vote, true, now+promisePatience
-	if u.state == receiving {
+	switch u.state {
+	case receiving:
 		r.askForWindow(now, u)
-	} else if u.state == fresh {
+	case fresh:
 		r.uploads.inflow.values++
 		// Even the last of a group is parked, so that it comes together with the rest.
 		if r.groupOf(u) == u.span() && len(r.uploads.all) < unparkedAtOnce && r.mayFetch(u) {
@@ -80,6 +81,14 @@ func (r *reign) mayFetch(u *upload) bool {
 	return group == u.span() || r.uploads.parkedWith[u.worker()] > heldBytes || s.job.Decided(group)
 }
 
+// holdsUpTheEnd reports whether a holder is silent while its job has next to nothing else left.
+// Its block is then run again without waiting out the promise, since the job has no other use for the fleet.
+func (r *reign) holdsUpTheEnd(now time.Duration, u *upload) bool {
+	const lastOneIn = 50
+	s := r.sealerOf[u.vote.Job]
+	return s != nil && now-max(u.heard, u.began) > rivalPatience && lastOneIn*s.job.Unsettled() <= u.contract.Shards
+}
+
 // reviewParked goes round the parked values, some at a time. Each round is in the order of
 // the shards, so that neighbours are fetched together, and can be merged at once.
 func (r *reign) reviewParked(now time.Duration) {
@@ -98,7 +107,7 @@ func (r *reign) reviewParked(now time.Duration) {
 		case u.state != parked:
 		case !r.ledger.AwaitsValue(u.vote):
 			r.dismiss(u)
-		case now-u.heard > promisePatience:
+		case now-u.heard > promisePatience, r.holdsUpTheEnd(now, u):
 			r.endUpload(u)
 		case len(all.all) < unparkedAtOnce && r.mayFetch(u):
 			r.unpark(u)

@@ -152,7 +152,7 @@ func (r *reign) enqueue(now time.Duration, u *upload) {
 func (r *reign) advance(now time.Duration, u *upload) {
 	if waitsForPool := u.state > receiving || u.state == queued && r.sessionOf(u.worker()) != nil; u.promiseEnds > 0 && waitsForPool {
 		u.promiseEnds = now + promisePatience
-	} else if u.promiseEnds > 0 && now > u.promiseEnds {
+	} else if u.promiseEnds > 0 && (now > u.promiseEnds || r.holdsUpTheEnd(now, u)) {
 		u.promiseEnds = 0
 		r.withdrawPromise(u.vote.Job, u.span())
 	}
