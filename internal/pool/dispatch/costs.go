@@ -69,8 +69,11 @@ func (t *task) seconds() float64 {
 	if t.measured > 0 {
 		return t.measured
 	}
-	return float64(t.span.Size()) * t.work.shardSecondsIn(t.region)
+	return t.meanSeconds()
 }
+
+// meanSeconds returns the work in an ordinary block of the task's size and region.
+func (t *task) meanSeconds() float64 { return float64(t.span.Size()) * t.work.shardSecondsIn(t.region) }
 
 // book adds the runs that the task needs to its region's totals, or with -1 takes them out.
 func (t *task) book(sign int64) {

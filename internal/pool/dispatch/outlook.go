@@ -1,10 +1,6 @@
 package dispatch
 
-import (
-	"math"
-
-	"github.com/tidepool-compute/tidepool/internal/pool/draw"
-)
+import "math"
 
 const (
 	// recheckHorizon is the time that rechecks of a sealed job may take, in seconds. Nobody waits for them.
@@ -91,17 +87,9 @@ func (d *Dispatcher) assess(w *work) {
 	openShards := float64(int64(w.uncut.shards+w.backlog.shards)*d.runsPerShard(w) + int64(len(w.tasks)))
 	o.urgent = d.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon
 	// Until most workers are trusted, confirmations are what earns that trust.
-	o.headStart = d.running == 1 && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < w.headStart()
+	o.headStart = d.running == 1 && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart
 	needed := float64(w.urgentAhead+w.uncut.shards) / float64(max(census.slots, 1))
 	o.fastEnough = quantile(census.speeds, max(fastQuantile, min(1-needed, fastestQuantile)))
-}
-
-// headStart is shorter for a job with few chances. Confirmations that pile up must later be moved, and each move would cost it a third vote.
-func (w *work) headStart() float64 {
-	if chances, priced := w.job.Allowance(); priced && chances < fewChances*draw.FairLook {
-		return shortHeadStart
-	}
-	return headStart
 }
 
 // throughput finds the share of its capacity that a job really gets. That is
@@ -126,9 +114,12 @@ func (t *throughput) update(now float64, o *outlook, hasUncut bool) {
 }
 
 // urgent reports whether a task should go ahead of other leases: because it is
-// pressing, or because its job could otherwise end sooner than their blocks do.
+// pressing or long, or because its job could otherwise end sooner than their blocks do.
+//
+// A job ends when its longest blocks do, and those need its fastest agents, who are owed the most. So a long
+// block is drawn as if only other long ones were in line. The short ones that it makes late can go to anybody.
 func (t *task) urgent() bool {
-	return t.pressing || !t.side && (t.work.outlook.urgent || t.work.failsAt() < math.MaxUint64)
+	return t.pressing || t.long || !t.side && (t.work.outlook.urgent || t.work.failsAt() < math.MaxUint64)
 }
 
 // allowed returns in how many seconds a run of the task must end so as not to hold its job up.

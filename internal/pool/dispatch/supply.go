@@ -103,6 +103,8 @@ type pick struct {
 // Unless the caller needs it, the pick's finish may be left out.
 func (d *Dispatcher) choose(t *task, needsFinish bool) (best pick) {
 	work, maxTries := cmp.Or(d.likelySeconds(t), d.lastCost), drawTries
+	mean := t.meanSeconds()
+	t.long = t.work.outlook.headStart && !t.side && mean > 0 && work > longShare*mean
 	allowed, urn := d.allowed(t, work), d.urn(t)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
 		allowed, maxTries = min(allowed, t.atBest(work)), maxTries*freeTries // a second try at a first vote is pressing
@@ -162,7 +164,7 @@ func (d *Dispatcher) affordsLook(t *task) bool {
 // runsAreCheap reports whether more runs of the task would cost the job next to nothing:
 // because slots are idle, or because it is one of the few longest.
 func (t *task) runsAreCheap(work float64) bool {
-	return t.work.roster.census.idleShare > idleEnough || work > rarelyLong*float64(t.span.Size())*t.work.shardSecondsIn(t.region)
+	return t.work.roster.census.idleShare > idleEnough || work > rarelyLong*t.meanSeconds()
 }
 
 // worthAThirdVote returns how late a run must be for that to cost more than another vote would.

@@ -42,6 +42,7 @@ type task struct {
 
 	trouble           *trouble
 	waiting, pressing bool
+	long              bool // as of its last draw, and only from the head start on
 	scout             bool
 	fromBacklog       bool
 

@@ -33,11 +33,10 @@ const (
 	firstShare = 0.5
 	// A job's head start begins once its uncut shards would take the fleet headStart shard
 	// times. An agent takes part until it owes headStartLoad of the horizon.
-	headStart     = 4.5
-	headStartLoad = 0.8
-	// With an allowance of under fewChances fair looks, it is shortHeadStart.
-	fewChances     = 5
-	shortHeadStart = 2.5
+	headStart     = 5.5
+	headStartLoad = 0.6
+	// From then on, a block of over longShare times the mean goes ahead of the others.
+	longShare = 1.25
 	// A job within urgentHorizon shard times of its end goes ahead of other jobs.
 	urgentHorizon = 8.0
 	// From fastQuantile to fastestQuantile of the agents are slower than those that get a job's last first votes.
@@ -59,7 +58,7 @@ const (
 	unknownGain = 0.2
 	// A third vote is worth buying for a run that is lateShardTimes late, or once idleEnough of the slots are idle.
 	lateShardTimes = 1.5
-	idleEnough     = 0.12
+	idleEnough     = 0.2
 	// A lease that has outrun its estimate, but is not overdue, should need lastStretch of that again.
 	lastStretch = 0.5
 	// A shard of rarelyLong times the mean is one of so few that more runs of it cost next to nothing. While
