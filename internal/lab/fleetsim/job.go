@@ -95,17 +95,26 @@ func (j *Job) Took() time.Duration { return j.Ended - j.Submitted }
 // Stretch returns the work that the volunteers offered while the job ran, over the work in its shards.
 func (j *Job) Stretch() float64 { return j.sim.offered(j.Submitted, j.Ended) / j.work }
 
-// Bound returns a stretch that no pool with these trust rules can expect to beat. Each shard runs twice. And
-// the longest runs twice in a row: first on the fastest machine, and then on the best of the 16 that a draw may look at.
+// Bound returns a stretch that no pool with these trust rules can expect to beat. Each shard runs twice. And a long one runs
+// twice in a row: first on the fastest machine, and then on the best of the 16 that a draw may look at. Nobody
+// knows it to be long beforehand, so it starts at its turn, once the fleet has had time to run those before it once.
 func (j *Job) Bound() float64 {
 	const looks = 16
-	s, speeds := j.sim, make([]float64, len(j.sim.seats))
+	s, speeds, slots := j.sim, make([]float64, len(j.sim.seats)), 0
 	for i, seat := range s.seats {
 		speeds[i] = s.config.Fleet.Rhythm(seat.Seat).Work(j.Submitted, j.Ended) / j.Took().Seconds()
+		slots += seat.Slots
 	}
 	slices.Sort(speeds)
-	seconds := j.longest/speeds[len(speeds)-1] + j.longest/speeds[len(speeds)*looks/(looks+1)]
-	return max(2, seconds/j.Ideal.Seconds())
+	pace, capacity := 1/speeds[len(speeds)-1]+1/speeds[len(speeds)*looks/(looks+1)], s.offered(j.Submitted, j.Ended)/j.Took().Seconds()
+	bound, before := 2.0, 0.0
+	for shard, seconds := range j.seconds {
+		if shard >= slots { // so many may still be running
+			before += float64(j.seconds[shard-slots])
+		}
+		bound = max(bound, (before+float64(seconds)*pace*capacity)/j.work)
+	}
+	return bound
 }
 
 // RunsPerShard returns the job's cost.
