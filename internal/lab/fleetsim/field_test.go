@@ -118,3 +118,17 @@ func TestAFewVeryFastMachinesLeaveForecastsSound(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatIsShortOfRoomDoesNotSeemToLackAClass(t *testing.T) {
+	t.Parallel()
+	s := warmPool(fleet.InOffices(), 40, 1, func(*fleet.Profile) {})
+	j := s.Submit(Order{Shards: 2000})
+	s.Run(10 * time.Second)
+	s.RunUntil(10*time.Second, func() bool {
+		s.Dispatcher().Confine(j.ID, 0)
+		return false
+	})
+	if why := s.Dispatcher().Waiting(j.ID); why != "" {
+		t.Errorf("with eight classes at work, %s", why)
+	}
+}

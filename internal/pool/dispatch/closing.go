@@ -129,11 +129,17 @@ func (d *Dispatcher) waitsForVoters(w *work) string {
 		case t.place < 0 || len(t.leases) > 0:
 		case n.contested && len(n.arbiters) > 0:
 			return fmt.Sprintf("nobody agrees with a vouched machine on %v: it needs another owner or another vouched machine, or a ban of the faulty one", t.span)
-		case d.avoidsClass(t):
+		case d.avoidsClass(t) && !d.otherClassIsAtWork(t):
 			return fmt.Sprintf("%v needs a vote from another class of machine, and none is at work", t.span)
 		case n.contested:
 			return fmt.Sprintf("its voters disagree on %v, and it needs agents of more owners to decide", t.span)
 		}
 	}
 	return ""
+}
+
+func (d *Dispatcher) otherClassIsAtWork(t *task) bool {
+	return slices.ContainsFunc(t.work.fleet(), func(a *agent) bool {
+		return a.offer.open && a.offer.class != t.need.firstClass && d.isPresent(a, t.work)
+	})
 }
