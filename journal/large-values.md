@@ -44,3 +44,11 @@ its objects. A snapshot counts as applied a moment before it is loaded, and in t
 ## The losers' code
 
 Commit 3b59861 sends every value through the log, and 9f75b3a sends it with the second vote. The other options were never committed.
+
+## What separate machines found
+
+A backup that was taken while only the leader's disk was full said that 151 objects were lost. Its pin held back deleting only on the leader, and the others
+had merged and deleted the values that the leader lacked. Pinning by name would leave a gap between the snapshot and the request. So before the snapshot, the others
+are asked to keep every stamp up to a little beyond the newest, for as long as the request stays open. A leader that dies thus leaves no pin behind.
+
+A follower that lagged reported objects as lost which the others had rightly deleted. Only the leader's ledger is sure to be current, so only it reports losses now.

@@ -24,6 +24,7 @@ const backupLine = "tidepool backup 2\n"
 
 // Backup writes everything that was committed before the call, on the leader, which goes on working meanwhile.
 func (c *Coordinator) Backup(ctx context.Context, w io.Writer) error {
+	defer c.objects.PinOnOthers(ctx)()
 	// The snapshot is taken between now and its first byte, so the pin has all its objects.
 	pin := c.objects.Inventory.PinAll()
 	defer pin.Release()

@@ -192,7 +192,7 @@ func (v *Inventory) Dead() []Name {
 	defer v.mu.Unlock()
 	return slices.DeleteFunc(v.unwanted.sorted(), func(name Name) bool {
 		for pin := range v.pins {
-			if pin.names.has(name) {
+			if pin.names.has(name) || name.Stamp < pin.below {
 				return true
 			}
 		}
@@ -213,35 +213,4 @@ func (v *Inventory) Counts() Counts {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return Counts{HeldBytes: v.heldBytes, Missing: len(v.missing) - len(v.lost), Lost: len(v.lost)}
-}
-
-// A Pin keeps objects on the shelf for a reader, after the ledger has dropped them.
-type Pin struct {
-	inventory *Inventory
-	names     set
-	open      bool
-}
-
-// PinAll pins all that is wanted at any moment until [Pin.Names] is called.
-func (v *Inventory) PinAll() *Pin {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	pin := &Pin{inventory: v, names: maps.Clone(v.wanted), open: true}
-	v.pins[pin] = true
-	return pin
-}
-
-// Names returns what is pinned, oldest first. No more is added after that.
-func (p *Pin) Names() []Name {
-	p.inventory.mu.Lock()
-	p.open = false
-	p.inventory.mu.Unlock()
-	return p.names.sorted()
-}
-
-// Release lets the objects go.
-func (p *Pin) Release() {
-	p.inventory.mu.Lock()
-	defer p.inventory.mu.Unlock()
-	delete(p.inventory.pins, p)
 }

@@ -22,9 +22,10 @@ import (
 //	GET NAME?offset=0&length=100  reads from this coordinator's own shelf
 //	GET report                    is its [Report], in JSON
 //	GET held                      names the objects on its own disk, one a line
+//	GET pin?below=7               has it delete nothing with a lower stamp, until the request is ended
 const PathPrefix = "/objects/1/"
 
-const reportName, heldName = "report", "held"
+const reportName, heldName, pinName = "report", "held", "pin"
 
 // The errors that callers branch on. A plain 404 comes from a program that has no objects yet.
 var statuses = map[int]error{http.StatusGone: ErrNotFound, http.StatusInsufficientStorage: ErrFull}
@@ -49,6 +50,7 @@ func (s *Store) newRoutes() *http.ServeMux {
 			fmt.Fprintln(w, name)
 		}
 	})
+	routes.HandleFunc("GET "+PathPrefix+pinName, s.servePin)
 	return routes
 }
 

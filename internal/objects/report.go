@@ -25,6 +25,9 @@ func (s *Store) Report() Report {
 	if s.inCharge() {
 		report.Counts = s.Inventory.Counts()
 	}
+	if !s.Group().Leading {
+		report.Lost = 0 // it may lag, and seek what the others have rightly deleted
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.trouble != nil && !errors.Is(s.trouble, ErrFull) {

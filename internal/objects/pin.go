@@ -1,0 +1,102 @@
+package objects
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// A Pin keeps objects on the shelf for a reader, after the ledger has dropped them.
+type Pin struct {
+	inventory *Inventory
+	names     set
+	open      bool
+	// It also keeps every object whose stamp is less than below.
+	below uint64
+}
+
+// PinAll pins all that is wanted at any moment until [Pin.Names] is called.
+func (v *Inventory) PinAll() *Pin {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	pin := &Pin{inventory: v, names: maps.Clone(v.wanted), open: true}
+	v.pins[pin] = true
+	return pin
+}
+
+// Names returns what is pinned, oldest first. No more is added after that.
+func (p *Pin) Names() []Name {
+	p.inventory.mu.Lock()
+	p.open = false
+	p.inventory.mu.Unlock()
+	return p.names.sorted()
+}
+
+// Release lets the objects go.
+func (p *Pin) Release() {
+	p.inventory.mu.Lock()
+	defer p.inventory.mu.Unlock()
+	delete(p.inventory.pins, p)
+}
+
+// PinOnOthers has the other coordinators delete nothing that is wanted now, or will be in the next
+// seconds, until release is called. A backup needs that for whatever its leader's own disk lacks.
+// It returns once each has agreed, or has had time to.
+func (s *Store) PinOnOthers(ctx context.Context) (release func()) {
+	const patience, stampsAhead = 2 * time.Second, 10
+	ctx, stop := context.WithCancel(ctx)
+	path := fmt.Sprintf("%s?"+pinQuery, pinName, s.Inventory.newestStamp()+stampsAhead)
+	var pinning sync.WaitGroup
+	var agreed []context.Context
+	for _, member := range s.Group().Members {
+		if member.Name == s.Name || s.Bucket != nil {
+			continue
+		}
+		answered, answer := context.WithTimeout(ctx, patience)
+		agreed = append(agreed, answered)
+		pinning.Go(func() {
+			defer answer()
+			// One that fails is no reason to stop, since the backup counts what it lacks.
+			_ = s.peer(member).call(ctx, http.MethodGet, path, nil, func(body io.Reader) error {
+				answer()
+				_, err := io.Copy(io.Discard, body)
+				return err
+			})
+		})
+	}
+	for _, answered := range agreed {
+		<-answered.Done()
+	}
+	return func() { stop(); pinning.Wait() }
+}
+
+const pinQuery = "below=%d"
+
+func (s *Store) servePin(w http.ResponseWriter, r *http.Request) {
+	pin := &Pin{inventory: s.Inventory}
+	if _, err := fmt.Sscanf(r.URL.RawQuery, pinQuery, &pin.below); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	s.Inventory.mu.Lock()
+	s.Inventory.pins[pin] = true
+	s.Inventory.mu.Unlock()
+	defer pin.Release()
+	if http.NewResponseController(w).Flush() == nil {
+		<-r.Context().Done()
+	}
+}
+
+func (v *Inventory) newestStamp() uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	newest := v.floor
+	for name := range v.wanted {
+		newest = max(newest, name.Stamp)
+	}
+	return newest
+}
