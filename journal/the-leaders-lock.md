@@ -41,15 +41,30 @@ The rates are those of the benchmark above. Each pair ran side by side on a mach
 Prefetching has one property that none of the redesigns has: it cannot change a decision. The same seed gave the same run, to the last digit of its stretch.
 Even the draws are prefetched. Their random numbers are made a little early, in the same order, so the agents that they will pick are known.
 
+## What it gave
+
+On a quiet machine, three times in turn, with a real pool of 40,000 agents that offered 51,000 votes a second:
+
+| | Before (05d44a7) | After (290fd2c) |
+|---|---|---|
+| Votes a second, over the job | 12,500, 13,400, 13,300 | 22,200, 23,200, 23,200 |
+| In the best 10 s | 28,000 to 29,000 | 36,000 to 37,000 |
+| Median time from a vote to its acknowledgement | 5.1 to 6.0 s | 1.8 to 1.9 s |
+
+The dispatcher's policy and the trust rules also changed between those commits. The benchmark of the core went from 21,400 to 39,900, as medians of three (36afbe4 to 7ffc695).
+We had wanted 45,000 on the real pool.
+
 ## Wrong guesses
 
 - **That a prefetch is free to write.** `prefetch.Of(&t.work)` first reads `t`, for Go's check for nil, and so waits for the very miss that it should hide. That was 6% of the first form's time.
 - **That huge pages always pay.** With a small heap, moving it took 7% of a coordinator's time for nothing (5b4421b to 9b95060). Asking in advance is worse: touching a fresh gigabyte took 4 s, and not 0.8 s, and that wait would fall under the lock. So a background loop moves what is already in use.
 - **That shorter turns at the lock would keep more stages busy.** Each turn has a fixed cost, and the log's one goroutine needs two for each entry.
-- **That this machine could stand in for a cluster.** Under a load of 200 to 600, whoever holds the lock is often not running at all.
+- **That the lock also limited `bench votes`.** It stayed 10 to 15% under release 0.2.0 through all of this, and the lock was held for only two thirds of that run. Each agent holds two leases a slot, so the round trip from lease to answer may be the limit. We have not tested that.
+- **That a shared machine could stand in for a cluster.** Under a load of 200 to 600, whoever holds the lock is often not running at all.
 
 ## What is left
 
+- **The end of a job, behind a leader that is overloaded.** The rate then halves. In the simulator's profile that time goes on draws for late leases, which the patrols budget in steps and not in seconds.
 - **Stopping a large job** is still one step of over a second, since every block moves to the shorter job's pages.
 - **Checkpoints** no longer hold the lock, but they do hold up the next log entry, and so any request that waits for it.
 - **The collector** takes about as much of the leader's other cores as all else together. Each value is copied several times on its way to the disk.

@@ -85,7 +85,7 @@ to do more than cheapen the forecasts (71d8d7f).
 
 ## What is left
 
-- **The leader's lock.** Values and MACs can be checked before it is taken, and the simulator should charge for the leader's time.
+- **The leader's lock** has [an entry of its own](the-leaders-lock.md). The simulator still charges nothing for the leader's time.
 - **A new pool.** About twenty flaky machines earn trust and are then caught in its first job, which no allowance of nine chances survives.
   Most of that job takes three votes.
 - **Shards of hours.** With 2% of the machines leaving each hour, half of them never have ten blocks confirmed. Two-hour shards take 2.6 runs.
