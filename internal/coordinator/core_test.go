@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -197,5 +198,23 @@ func TestDamagedValueIsNeverSealed(t *testing.T) {
 	r.work(1, 2, 3)
 	if j := r.job(); !j.Running() || j.Accepted() != 1 || r.damage == nil {
 		t.Fatalf("the job is %v with %d accepted, and the damage is %v", j.State(), j.Accepted(), r.damage)
+	}
+}
+
+func TestALeaderStartsWithoutAGatewaysReportOnAClockThatNeverStandsStill(t *testing.T) {
+	r := newRig(t, 100, 1)
+	r.core.config.Uptime = func() time.Duration {
+		r.now += TickInterval
+		return r.now
+	}
+	r.depose()
+	r.term++
+	r.core.Lead()
+	for !r.core.reign.started {
+		r.tick()
+	}
+	r.core.Receive(r.link, &wire.FromGateway{Term: r.term, Reported: true})
+	if r.join(1); len(r.inbox(1).Leases) == 0 {
+		t.Error("it gave out no work")
 	}
 }

@@ -55,10 +55,10 @@ func newReign(c *Core) *reign {
 func (r *reign) over() bool { return r.reign != r }
 
 func (r *reign) tick() {
-	now := r.config.Uptime()
-	if !r.started && now-r.began >= reportPatience {
+	if !r.started && r.config.Uptime()-r.began >= reportPatience {
 		r.start()
 	}
+	now := r.config.Uptime() // only now, since the dispatcher's time must not go back from its start
 	r.dispatcher.Tick(now)
 	r.reviewRoom(now)
 	r.reviewHealth(now)
