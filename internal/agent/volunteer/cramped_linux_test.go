@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
@@ -39,7 +40,13 @@ func costlyJob(t *testing.T) string {
 func TestAJobThatNoAgentHasTheMemoryToCompileSaysSoAndSoDoThey(t *testing.T) {
 	v, homes := newVillage(t, 0), []Home{Home(t.TempDir()), Home(t.TempDir()), Home(t.TempDir())}
 	for i, home := range homes {
-		v.start(home, nil, "join", v.invite(fmt.Sprint("owner", i)).Word, "--foreground", "--memory", "128MiB", "--busy-percent", "0", "--mains-only=false")
+		// At the usual low priority, a compiler gets almost no processor time while other tests run.
+		must(home.Join(t.Context(), must(pki.ParseInvite(v.invite(fmt.Sprint("owner", i)).Word)), func(s *Settings) error {
+			s.BusyPercent, s.MainsOnly, s.LowPriority = 0, false, false
+			return nil
+		}))
+		v.do(home, "agent", "set", "--memory", "128MiB")
+		v.start(home, nil, "agent")
 	}
 	id := must(v.analyst.Submit(t.Context(), must(jobfile.Load(costlyJob(t))), client.SubmitOptions{})).ID
 	pooltest.Eventually(t, "the job said why it waits", func() bool {
