@@ -1,5 +1,7 @@
 # Dispatching to the real fleet
 
+Since changed: [long-blocks-first](long-blocks-first.md) replaces the head starts that are given here.
+
 ## The problem
 
 Stretch was 2.13 on machines that had one slot and their own owner, and never paused. We gave the lab offices, slots, pauses and
