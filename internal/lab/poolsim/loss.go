@@ -33,6 +33,11 @@ func (s *sim) forget(m *member, d *disk) bool {
 	}
 	s.crash(m, s.chance(0.5))
 	m.disk, m.forgetful = d, true
+	for _, name := range m.everRotted {
+		if d.live[objectPath(name)] != nil && !d.has(name) {
+			s.awaitScrub(m, name)
+		}
+	}
 	s.dropImages()
 	return true
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
@@ -26,8 +27,10 @@ type member struct {
 	// rotten counts flipped bits that it may not have met yet.
 	rotten  int
 	retired bool
-	// Its removal waits for the floor to reach fence, which the leader of term fencedIn has set.
-	fence, fencedIn uint64
+	// everRotted are the objects that have had a bit flipped. A copy of its disk may bring that back.
+	everRotted []objects.Name
+	// Its removal waits for the floor to reach fence.
+	fence uint64
 	// earlier is a copy of its disk, for putting back.
 	earlier *disk
 

@@ -1,6 +1,7 @@
 package poolsim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -192,7 +193,13 @@ func (s *sim) rotObject(m *member) bool {
 	name := pick(&s.world, m.process.shelf.inventory.Held()...)
 	node := m.disk.live[objectPath(name)]
 	node.data[s.rand.IntN(len(node.data))] ^= 1 << s.rand.IntN(8)
-	m.forgetful = true
+	m.forgetful, m.everRotted = true, append(m.everRotted, name)
+	s.awaitScrub(m, name)
+	return true
+}
+
+// awaitScrub counts a member as having lost data until it has mended a damaged object, or has no use for it.
+func (s *sim) awaitScrub(m *member, name objects.Name) {
 	m.rotten++
 	var scrub func()
 	scrub = func() {
@@ -210,7 +217,6 @@ func (s *sim) rotObject(m *member) bool {
 		s.after(100*time.Millisecond, scrub)
 	}
 	s.after(s.outage(), scrub)
-	return true
 }
 
 // checkObjects runs when an entry is applied for the first time. Whatever the ledger then counts
@@ -238,14 +244,8 @@ func (p *process) mayLeave(old *member) bool {
 	if !ok {
 		return true
 	}
-	term := p.node.Status().Term
-	if old.fencedIn != term {
-		if old.fence, ok = leader.Fence(); !ok {
-			return false
-		}
-		old.fencedIn = term
-	}
-	if leader.Ledger().Pool().ObjectFloor < old.fence {
+	fence, ok := leader.Fence() // each time, since a new leader must raise the floor too
+	if old.fence = cmp.Or(old.fence, fence); !ok || leader.Ledger().Pool().ObjectFloor < old.fence {
 		return false
 	}
 	var wanted []objects.Name
