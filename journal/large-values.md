@@ -52,3 +52,10 @@ had merged and deleted the values that the leader lacked. Pinning by name would 
 are asked to keep every stamp up to a little beyond the newest, for as long as the request stays open. A leader that dies thus leaves no pin behind.
 
 A follower that lagged reported objects as lost which the others had rightly deleted. Only the leader's ledger is sure to be current, so only it reports losses now.
+
+## What 100,000 seeds found
+
+Three failed. In one, a job waited for ever for its last shard. The block's value was promised, but the vote that brought it had not counted, and no upload stood for the promise
+any more. A leader looked for such promises only once, 15 s after its election. It now looks every 15 s, whatever left them behind.
+
+The other two were the simulator's. It restored a copy of a disk that had a damaged object, and counted that disk as sound. And it asked a deposed leader to raise the floor for a removal.

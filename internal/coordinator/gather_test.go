@@ -80,3 +80,19 @@ func TestASilentHolderDoesNotLongHoldUpTheEndOfAJob(t *testing.T) {
 		t.Errorf("that took %v", m.now-began)
 	}
 }
+
+func TestAPromiseThatNoUploadStandsForIsWithdrawnLateInAReign(t *testing.T) {
+	t.Parallel()
+	const shards = 16
+	m := newMapsRig(t, shards)
+	m.job().Order().MaxBlock = 1
+	m.pass(2 * promisePatience)
+	m.add(1, 2, 3, 4)
+	last := reduce.Block{Start: shards - 1}
+	m.until("the last value was promised", func() bool { return m.job().Block(last).Promised() })
+	for _, u := range m.core.reign.uploads.byVoter {
+		u.counted = false // so that it ends as if it had brought its value, in a vote that the log then lost
+		m.core.reign.endUpload(u)
+	}
+	m.wantSealedRight()
+}

@@ -148,8 +148,9 @@ func (r *reign) proposeWithdrawals() {
 	clear(r.uploads.withdrawn)
 }
 
-// withdrawOldPromises ends those to an earlier leader, whose holders have had time to come back and have not.
-func (r *reign) withdrawOldPromises() {
+// withdrawEmptyPromises ends those that no upload stands for. They may have been made to an earlier
+// leader. Or the log may have refused the vote that brought the value, and its holder have left since.
+func (r *reign) withdrawEmptyPromises() {
 	held := map[wire.BlockKey]bool{}
 	for key := range r.uploads.byVoter {
 		held[key.block] = true

@@ -100,7 +100,7 @@ type uploads struct {
 	leftInRound      int                          // of the parked
 	parkedWith       map[ledger.WorkerID]int      // bytes
 	withdrawn        map[uint64][]*schema.Subtree // promises, by job
-	oldPromisesEnded bool
+	promisesReviewed time.Duration
 	byVoter          map[voterKey]*upload
 	// The latest to have started, for each value and for each worker.
 	ofValue  map[valueKey]*upload
@@ -205,9 +205,9 @@ func (r *reign) reviewUploads(now time.Duration) {
 	}
 	all.all = slices.DeleteFunc(all.all, func(u *upload) bool { return u.state == ended || u.state == parked })
 	r.reviewParked(now)
-	if !all.oldPromisesEnded && now-r.began > promisePatience {
-		all.oldPromisesEnded = true
-		r.withdrawOldPromises()
+	if now-max(r.began, all.promisesReviewed) > promisePatience {
+		all.promisesReviewed = now
+		r.withdrawEmptyPromises()
 	}
 	r.proposeWithdrawals()
 }
