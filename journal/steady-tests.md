@@ -1,0 +1,36 @@
+# Tests that failed by chance
+
+## The problem
+
+A run of `.ci/run` took 850 s on 32 cores, and failed in three tests that usually pass. It ran its checks one after another, so
+the machine was overloaded while all packages were tested at once, and nearly idle for the rest.
+
+## How the causes were found
+
+Single tests were drawn at random, the cheap ones more often, with and without the race detector, on 2, 8 or 32 cores of a busy machine.
+About 12,000 such runs showed four causes, and three whole runs of `.ci/run` showed two more. Reading found the last two.
+
+| Symptom | Cause | Whose fault |
+|---|---|---|
+| A restarted gateway never found its pool | It followed a new leader before it had stored the address | Product |
+| A cut-off request came back as an empty success | The leader's reply to the gateway's hanging up was passed on | Product |
+| A new leader panicked | It read the clock before it started the dispatcher, so time went back | Product |
+| A block of 8 shards had run for 7 s | The slot with the answer got the lock before another had counted its time | Product |
+| A liar was never judged | Its only lie answered a hunt's probe, which is no vote | Test |
+| A costly kernel was never compiled | Its agents had the lowest priority, and starved beside other tests | Test |
+| A browser test failed once, and its output was lost | Probably a late success that hid a later failure. It never failed again, but a held answer shows the fault | Product |
+| None seen | Other servers got a port by listening and closing, so anyone could take it first | Test |
+
+The starved compiler looked like a stall of the dispatcher, which had failed the same test before. Busy loops told them apart:
+with three on each core the test made no step until they ended, and at ordinary priority it passed in 12 s.
+
+## How the checks share the machine
+
+| Option | Outcome |
+|---|---|
+| One check after another (`05d44a7`) | 850 s on an idle machine. Simulations compete with tests that depend on the clock. |
+| Everything at once | Not tried. A client gives up after 3.6 s of silence, so more load means more failures. |
+| Computing checks at nice 19 | Not tried. Volunteers' agents have that priority too, and would share with them. |
+| Computing checks in the idle class, and real pools a few packages at a time | Chosen. 600 to 870 s on a machine whose load from other work was 200 to 400. |
+
+A run needs about 100 minutes of processor time, so 32 cores cannot do it in much under 200 s.
