@@ -113,7 +113,7 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 	p := k.programs.acquire(ctx, shard)
 	defer k.programs.release(p)
 	if err := p.await(ctx); err != nil {
-		return sandbox.Result{}, k.excuse(err)
+		return sandbox.Result{}, err
 	}
 	return p.Run(ctx, shard.Index, sandbox.RunOptions{Timeout: shard.Job.Timeout, Gate: shard.Gate, WantedUpTo: shard.Block.End()})
 }
@@ -128,14 +128,16 @@ func (k *Kernels) load(ctx context.Context, shard Shard) (sandbox.Runner, error)
 		return loader.Load(ctx, c, files.kernel(c.Kernel), set)
 	}
 	loader.Gate = shard.Paused
-	return loader.Isolate(ctx, c, files.kernel(c.Kernel), set)
+	offered := k.limits.Load().MemoryBytes
+	runner, err := loader.Isolate(ctx, c, files.kernel(c.Kernel), set)
+	return runner, excuse(err, min(offered, k.limits.Load().MemoryBytes))
 }
 
-// excuse keeps a machine that offers little memory from abstaining, which could
-// fail a job that others can compile. It gives the lease back, as for any shortage.
-func (k *Kernels) excuse(err error) error {
-	if errors.Is(err, sandbox.ErrOutOfMemory) && k.limits.Load().MemoryBytes < sandbox.CompileLimits.MemoryBytes {
-		return fmt.Errorf("%w: compiling its kernel takes over %d MiB, which is all that is on offer", sandbox.ErrHost, k.limits.Load().MemoryBytes>>20)
+// excuse keeps a machine that offered little memory from abstaining, which could fail a job that others can
+// compile. It gives the lease back, as for any shortage, and tries again with the next, when it may offer more.
+func excuse(err error, offered uint64) error {
+	if errors.Is(err, sandbox.ErrOutOfMemory) && offered < sandbox.CompileLimits.MemoryBytes {
+		return fmt.Errorf("%w: compiling its kernel takes over %d MiB, which is all that is on offer", sandbox.ErrHost, offered>>20)
 	}
 	return err
 }

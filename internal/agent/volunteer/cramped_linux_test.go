@@ -57,6 +57,8 @@ func TestAJobThatNoAgentHasTheMemoryToCompileSaysSoAndSoDoThey(t *testing.T) {
 	for _, home := range homes {
 		v.do(home, "agent", "set", "--memory", "2GiB")
 	}
-	// Once it has been compiled, it fails for its own reason.
 	pooltest.Eventually(t, "the job ended", func() bool { return must(v.analyst.Status(t.Context(), id)).State == client.Failed })
+	if failure := must(v.analyst.Status(t.Context(), id)).Failure; strings.Contains(failure, "owners") {
+		t.Errorf("once it has been compiled, it should fail for its own reason, and not because agents gave up: %s", failure)
+	}
 }
