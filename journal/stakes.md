@@ -76,3 +76,11 @@ They are up to a quarter of the risk in a job of 100,000 shards. No rule bounds 
 ## The losers' code
 
 Commit 41bdfea is the last without stakes, and has the three gaps in the draw. The ideas of the first table, the rough model and the other rules for stakes were never committed.
+
+They also move with the dispatcher. On `field` they were 4 of 90 jobs at 6c7415c, and 22 of 203 at 25ed61a, whose tail policy differs. With classes of 95% and 5%, one batch had 10 of 90
+(as many without stakes, on the same seeds) and another 9 of 301. The next step would be to limit a full quorum's looks as we do a pair's.
+
+## One wrong job
+
+With classes of 95% and 5%, `same-bug` sealed one job of 1,000 wrong, and does so without stakes too. The fleet's two faulty machines were both of the large class, and
+met on the only bad shard that either ran. By calculation that happens in one to four jobs of 10,000, at any size. Only a third vote on every block of the large class would lower it, and we did not pay that.
