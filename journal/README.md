@@ -43,6 +43,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [the-tail](the-tail.md) | How does a job end without idling the fleet? |
 | | [fair-share](fair-share.md) | Whose job gets the next free slot? |
 | | [the-real-fleet](the-real-fleet.md) | How is work given to machines that have slots, pauses and offices? |
+| | [long-blocks-first](long-blocks-first.md) | Which blocks go first at a job's end, and who confirms in a lopsided group? |
 | | [leases-that-never-start](leases-that-never-start.md) | Why did a job wait for ever beside idle agents? |
 | | [crews](crews.md) | Which agents should download a large input? |
 | Coordinators | [raft-library](raft-library.md) | Which Raft, and how is it driven? |
@@ -57,6 +58,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [overload](overload.md) | Why did a command time out on a pool that kept working? |
 | | [sealing-at-scale](sealing-at-scale.md) | Why did a job with all its votes wait 30 s? |
 | | [long-steps](long-steps.md) | How does no command hold the leader's lock for long? |
+| | [the-leaders-lock](the-leaders-lock.md) | Why was a real leader slower than the fleet? |
 | Bulk data | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
 | | [large-values](large-values.md) | Where do large values go, if not through the log? |
 | | [room](room.md) | How much disk does a job of maps need? |
@@ -84,4 +86,5 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
+| | [steady-tests](steady-tests.md) | Why did tests fail by chance? |
 | | [testing-under-wine](testing-under-wine.md) | What can be learnt of the Windows build without Windows? |

@@ -17,12 +17,14 @@ About 12,000 such runs showed four causes, and three whole runs of `.ci/run` sho
 | A new leader panicked | It read the clock before it started the dispatcher, so time went back | Product |
 | A block of 8 shards had run for 7 s | The slot with the answer got the lock before another had counted its time | Product |
 | A liar was never judged | Its only lie answered a hunt's probe, which is no vote | Test |
-| A costly kernel was never compiled | Its agents had the lowest priority, and starved beside other tests | Test |
+| A costly kernel's job never ended | An agent kept a failure to compile after it was given more memory. The agents also starved, at the lowest priority | Both |
 | A browser test failed once, and its output was lost | Probably a late success that hid a later failure. It never failed again, but a held answer shows the fault | Product |
 | None seen | Other servers got a port by listening and closing, so anyone could take it first | Test |
 
-The starved compiler looked like a stall of the dispatcher, which had failed the same test before. Busy loops told them apart:
-with three on each core the test made no step until they ended, and at ordinary priority it passed in 12 s.
+We explained the costly kernel wrongly twice. First we blamed the dispatcher's rests, which were indeed too long. Then we blamed starvation, since beside
+three busy loops on each core the test made no step. But in both failures only one agent had run out of memory before the offer rose, and the log then fell silent.
+That agent abstained with its old failure, and the other two could not end the job. In passing runs all three abstained, so the job failed for the wrong reason,
+and the test did not look. It now does, and the old agent fails it every time.
 
 ## How the checks share the machine
 
