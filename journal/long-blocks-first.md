@@ -45,6 +45,8 @@ Now it counts only the other long blocks, and the patrol moves the short ones th
 The last row does not show a gain. There a third of the jobs end on a late catch or its hunt, which no order of work prevents.
 On `offices` and `quick` nothing changed. Jobs with few chances had a shorter head start (05d44a7), which no longer paid, and is gone.
 
+On a busy pool each accepted shard takes 2.14 runs' worth of offered time. Letting an old job wait longer before it buys a third vote gave 2.13, and was not kept.
+
 ## Heavy tails
 
 At a Pareto index of 2, a job's longest shard runs for hundreds of shard times. The confirmers that a draw picks are those in a fast spell, and a spell lasts 15.

@@ -87,9 +87,13 @@ to do more than cheapen the forecasts (71d8d7f).
 
 ## What is left
 
+[long-blocks-first](long-blocks-first.md) has the later changes to a job's end.
+
 - **The leader's lock** has [an entry of its own](the-leaders-lock.md). The simulator still charges nothing for the leader's time.
 - **A new pool.** About twenty flaky machines earn trust and are then caught in its first job, which no allowance of nine chances survives.
   Most of that job takes three votes.
-- **Shards of hours.** With 2% of the machines leaving each hour, half of them never have ten blocks confirmed. Two-hour shards take 2.6 runs.
+- **Shards of hours.** With 2% of the machines leaving each hour, half of them never have ten blocks confirmed. Two-hour shards take 2.8 runs.
+- **Newcomers in a draw.** A novice that a draw finds is passed over, and still costs a look. With ten-minute shards one agent in fifteen is a novice.
+  Leaving novices out of the draw, and raising the price of a look to match, was not tried.
 - **Heavy tails.** The longest shard must be confirmed by a machine that a draw finds, and nobody knows where in the job it is.
 - **A catch near the end.** Its hunt holds the seal back for three or four shard times, which is a third of what a `field` job may lose.
