@@ -75,3 +75,8 @@ unevenly over the small owners. Each move then cost a third vote, and with three
 
 First votes reach an agent as it comes free, so the scarce machines are never idle or overloaded, and the draws fall on an owner with time to spare.
 This prefers one owner in a draw, so it is only for pools of up to four owners, which withstand one liar whoever is drawn. That owner must have most of the machines, because slots are only claimed.
+
+## At full size
+
+Over five seeds, `field` went from 2.57 to 2.51. But `offices` went from 2.19 to 2.24, and `terrain` from 2.55 to 2.60, each at 0.03 more runs a shard.
+The largest allowance fell from 9.5 chances to 7.5 in the same commits, and we did not measure the two changes apart at full size. On 2,000 agents the order of blocks made no difference to `offices`.
