@@ -54,3 +54,7 @@ One quiet machine ran `tidelab bench maps --agents 800 --faster 5 --shards 16000
 
 So it halved the CPU and quartered the disk, but was no faster there. With thousands of values parked, some holder has always vanished just before the end, and the job sat out its promise of 15 s.
 In a job's last 2%, a holder now gets 3 s of silence. Giving it so little throughout would run blocks twice whenever a gateway hiccups.
+
+On separate machines, with both cures, the full job took a stretch of 2.28 with a leader of eight cores, as the 2.86 had. No leader was lost, and no disk passed 2.1 GiB.
+A leader of four cores took 2.44. It sent as many bytes as it took in, where it had sent over three times as many, and was now short of CPU alone. The next thing to try is to
+decode, check and add a value in one pass.
