@@ -118,3 +118,14 @@ The small pool has 40 agents and a sealed job of 200 shards. The large one has 4
 | `tidepool backup` | 15 (18) | 93 (101) |
 | `tidepool audit`, the slowest | 43 (46) | 387 (399) |
 | Renaming a job, while the large pool is offered more votes than it can take | 1.6 (2.3) | 1.8 (364) |
+
+### Faults on separate machines
+
+Two pools of release 0.2.0 on separate virtual machines were recorded for 32 minutes, each with two gateways and 200 agents. They met 131 faults: power loss that drops unsynced writes
+(on one coordinator, on two, on all, and on gateways), partitions both ways and one way, killed leaders, pauses, lost and late packets, slow and full disks,
+clocks set 30 days ahead, and a coordinator's machine replaced by an empty one. 18 of them left no majority.
+
+| Coordinators | Calls | Jobs sealed | Violations | Slowest `status` | Work resumed after 15 leaders were killed: median, slowest |
+|---|---|---|---|---|---|
+| 3 | 221,348 | 5,800 | 0 | 4.3 s | 0.23 s, 1.75 s |
+| 5 | 226,507 | 5,819 | 0 | 4.3 s | 0.28 s, 0.33 s |

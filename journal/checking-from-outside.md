@@ -79,3 +79,13 @@ Now a quiet download asks its gateway for `/healthz`, and an export is fetched a
 | **1.4 s from the break, with a quick request before each new attempt** | 4.5 s | A long transfer now rides out only a fail-over of up to 1.4 s. |
 
 An upload does not ask after its gateway: it may fill a slow link, and would then be cut off each time.
+
+## Large values on separate machines
+
+A checker that was written from the docs alone ran flood maps on nine machines, under power loss, partitions and full disks. The five promises held, but two things that
+one machine had never shown did not. With only the leader's disk full, `backup` left out 151 objects and called them lost. And a coordinator that lagged reported losses that
+were none. [large-values.md](large-values.md) has both cures, and the repeat passed.
+
+One map job also stood on its last shard for 45 s, through several changes of leader. It moved 15 s after the last, which is when a new leader first gives up on a promised value.
+That may be the cause, but it was not seen again. Two of the checker's claims failed because the docs were wrong: `stop` makes no new job if all shards are done,
+and `doctor` names the coordinators that an upgrade waits for only once an upgraded one leads.
