@@ -54,6 +54,9 @@ On a quiet machine, three times in turn, with a real pool of 40,000 agents that 
 The dispatcher's policy and the trust rules also changed between those commits. The benchmark of the core went from 21,400 to 39,900, as medians of three (36afbe4 to 7ffc695).
 We had wanted 45,000 on the real pool.
 
+That was enough for `field` at its own pace, on one such machine: 3.15 cold, and then 2.53 and 2.60, where the simulator gives 3.26 and 2.51.
+We could get no cluster to run it again with the flood model. Its cores were about half as fast, so its leader may still be at its limit.
+
 ## Wrong guesses
 
 - **That a prefetch is free to write.** `prefetch.Of(&t.work)` first reads `t`, for Go's check for nil, and so waits for the very miss that it should hide. That was 6% of the first form's time.
@@ -65,6 +68,9 @@ We had wanted 45,000 on the real pool.
 ## What is left
 
 - **The end of a job, behind a leader that is overloaded.** The rate then halves. In the simulator's profile that time goes on draws for late leases, which the patrols budget in steps and not in seconds.
+- **A new leader in mid-job.** It took 3 s to begin its reign, and was then silent for 11 s, so the gateways closed their links. By the code, the first step makes a task for every open block,
+  and the second draws for all that lack a lease. `Start` should leave those draws to the ticks. We found this only in the last run.
+- **Memory.** Of a live heap of 2.1 GB, open blocks took 0.8 and their tasks 0.5.
 - **Stopping a large job** is still one step of over a second, since every block moves to the shorter job's pages.
 - **Checkpoints** no longer hold the lock, but they do hold up the next log entry, and so any request that waits for it.
 - **The collector** takes about as much of the leader's other cores as all else together. Each value is copied several times on its way to the disk.
