@@ -19,6 +19,15 @@ On 40,000 simulated agents, warm `field` went from 3.37 to 2.51, `offices` from 
 |---|---|---|---|
 | 117,400, 125,200, 130,800 | **1.81, 2.06, 2.10** | 134,300, 150,800, 153,900 | 64,800, 60,800, 62,300 |
 
+Four more benchmarks ran three times each on a quiet machine. Where the leader is the limit, this release takes 1.2 to 1.4 times as long, and we have not found why.
+
+| `tidelab bench` | 0.2.0 | This release |
+|---|---|---|
+| `failover`: the job whose leader is killed, in seconds | 18.1, 18.2, 18.2 | 18.3, 18.2, 18.0 |
+| `exodus`: time ÷ what the lost speed explains | 1.06, 1.16, 1.08 | 1.40, 1.03, 1.05 |
+| `empty`: the second job, in seconds | 5.3, 5.2, 5.5 | 7.1, 7.1, 7.6 |
+| `votes --sums 682 --shards 500000`: blocks a second | 43,200, 42,500, 42,700 | 32,200, 34,200, 34,900 |
+
 ## Last measured on 0.2.0
 
 | Where | Meaning |
@@ -60,12 +69,10 @@ On 88 machines progress never paused for over 1.1 s, and the killed gateway got 
 
 ### Faults in mid-job
 
-All ran on a quiet machine, but that two runs of `exodus` overlapped the calm half of `stalls`.
+Both ran on a quiet machine, though other runs overlapped the calm half of `stalls`.
 
 | `tidelab bench` | Result |
 |---|---|
-| `failover`, three runs | With the leader and a gateway killed the job takes 18.1, 18.3 and 18.0 s, at 2.01 runs a shard. The calm job before it took 18.5, 18.3 and 18.3 s, at 2.01 to 2.03. Progress pauses for 0.20 to 0.24 s. |
-| `exodus`, three runs | When 30% of the agents vanish, the job takes 1.095, 1.075 and 1.034 times what the lost speed explains. The coordinators' mean load is 0.87 to 0.94 of a calm job's, and their busiest second 1.42, 1.16 and 1.02, at under one core. |
 | `stalls` | 281,679 shards' leases expire and 21,232 answers come late. The hash is the calm pool's. Against it, the coordinators' CPU time is 1.13, their mean load 0.93 and their busiest second 0.74. |
 | `reconnect`, three runs | After all gateways are killed and restarted, 99% of 40,000 agents are back in 5.4 to 5.5 s. Some then move to their first gateway, so all are counted at once after 17 to 18 s. A coordinator peaks at 1.2 GiB, and a gateway at 49 KiB a connection before, and 54 to 61 after. |
 
@@ -74,8 +81,6 @@ All ran on a quiet machine, but that two runs of `exodus` overlapped the calm ha
 | What | Command | Where | Result |
 |---|---|---|---|
 | 22,000 blocks of 64 bytes offered a second, for five minutes | `tidelab bench steady` | quiet B, three runs | **21,920** a second. Vote to acknowledgement: p50 12 ms, p99 **47 ms** in each. A killed leader pauses progress for 0.14 to 0.27 s. A coordinator peaks at 1.4 GiB. On the faster host p99 is 30 ms. |
-| Single-shard blocks of 682 sums | `tidelab bench votes --sums 682 --shards 500000` | quiet B, three runs | 37,600, 39,700 and 45,800 blocks a second |
-| 2,000,000 near-empty shards | `tidelab bench empty` | quiet B, three runs | sealed in 6.7-7.0 s cold, and 5.7-6.3 s warm |
 | Committing 20 and 100 MB a second | `go test ./internal/replica -bench Commit -benchtime 12000x` | 4 busy cores, three runs | p99 5-7 ms, and 6-11 ms |
 | An emptied member of a 1 GB group votes again | `go test ./internal/replica -bench Rejoin -benchtime 3x` | load 50 | 10.6 s |
 | Raising 2,000,000 screened blocks to `standard` | `go test ./internal/pool -bench Seal -benchtime 1x` | load 130 | the leader is held for 1.3 s |
