@@ -14,8 +14,8 @@ import (
 
 const defaultNodeConfig = "/etc/tidepool"
 
-// How much garbage may gather between collections. With 40,000 agents, this keeps
-// a coordinator under 2 GiB, and a gateway near 64 KiB a connection.
+// How much garbage may gather between collections. With 40,000 agents of several slots,
+// this keeps a coordinator near 4 GiB, and a gateway near 64 KiB a connection.
 const (
 	coordinatorGarbageBytes, coordinatorGarbagePercent = 256 << 20, 40
 	gatewayGarbageBytes, gatewayGarbagePercent         = 64 << 20, 50
