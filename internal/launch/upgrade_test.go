@@ -130,13 +130,14 @@ func TestALeaderWithOtherRulesIsFoundAndAnswersNoMore(t *testing.T) {
 	}
 	t.Parallel()
 	today := pooltest.Program(t, "tidepool")
-	planted := pooltest.Planted(t, "internal/pool/ledger/rules.go", `TrustStreak:\s+(\d+)`, "TrustStreak: 1 + $1")
+	planted := pooltest.Planted(t, "internal/pool/ledger/trust.go", `w\.CurrentStreak\(\)\+1`, "w.CurrentStreak()+2")
 	p := startRolling(t, today)
+	p.awaitFinding("rules", "version 2 is in force") // earlier rules keep no hash of how votes are counted
 	p.restart("c1", planted)
 	p.awaitCoordinators()
 	p.makeLeader("c1")
 
-	// The rules part ways once a worker votes with a streak of exactly the right length.
+	// The rules part ways at the first block that is confirmed.
 	began := time.Now()
 	pooltest.Eventually(t, "the difference was found", func() bool {
 		p.inMidJob("counting votes by two sets of rules", func() {})
