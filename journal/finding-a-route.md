@@ -26,6 +26,8 @@ That misses a name that the script computes, and `--proxy` covers that. I did no
 ## NTLM
 
 Go's transport cannot log in to a proxy in several rounds on one connection, so the agent sends `CONNECT` itself. It first sends no password, because Basic would show the domain password that NTLM hides.
+That was not enough: at home, anyone who answers at the proxy's name can ask for Basic. At first the manual only warned of it. Remembering each proxy's strongest scheme would need a stored
+state, and would not cover a first contact. So a name with a domain never goes by Basic, unless TLS has proved the proxy. A proxy that knows only Basic still works with a plain name.
 
 The first test used squid's `ntlm_fake_auth`, whose challenge the NTLM library rejected as malformed. Samba's `ntlm_auth` takes a fixed password without a domain. It accepts our log-in and refuses a wrong password, which the fake could not have shown.
 

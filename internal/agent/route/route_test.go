@@ -3,6 +3,8 @@ package route
 import (
 	"context"
 	"crypto/tls"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -103,6 +105,15 @@ func TestAPasswordIsAskedForTriedAndNeverShown(t *testing.T) {
 		if !strings.Contains(got, want) || strings.Contains(got, "guess") {
 			t.Errorf("%q gave %s", login, got)
 		}
+	}
+}
+
+func TestADomainPasswordIsNeverSentInTheClear(t *testing.T) {
+	o := newOffice(t)
+	o.password = "Basic " + base64.StdEncoding.EncodeToString([]byte(`OFFICE\ann:sesame`))
+	_, err := tunnel(t.Context(), must(url.Parse("http://OFFICE%5Cann:sesame@"+o.proxy.Listener.Addr().String())), o.server.Listener.Addr().String())
+	if !errors.Is(err, errDomainPasswordExposed) || o.tunnels.Load() > 0 {
+		t.Errorf("the proxy saw the password %d times, and the error is %v", o.tunnels.Load(), err)
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 	maxReplyBytes = 256 << 10
 )
 
+var errDomainPasswordExposed = errors.New("that would send a domain's password in the clear: use an https proxy, or an account that opens nothing else")
+
 // A login proves the machine to a proxy, in one of HTTP's schemes.
 type login struct {
 	scheme string
@@ -82,7 +84,13 @@ func loginFor(proxy *url.URL, schemes wantsLogin) *login {
 			return ntlmssp.NewAuthenticateMessage(challenge, name, password, nil)
 		}, func() {}}
 	case schemes.takes("Basic"):
-		return &login{"Basic", func([]byte) ([]byte, error) { return []byte(name + ":" + password), nil }, func() {}}
+		return &login{"Basic", func([]byte) ([]byte, error) {
+			// Away from the office, anyone may answer at the proxy's name and ask for Basic.
+			if strings.Contains(name, `\`) && proxy.Scheme != "https" {
+				return nil, errDomainPasswordExposed
+			}
+			return []byte(name + ":" + password), nil
+		}, func() {}}
 	}
 	return nil
 }
