@@ -62,15 +62,29 @@ func newReleaseCommand() *cobra.Command {
 			}
 			secrets = append(secrets, string(secret))
 		}
-		platforms, err := os.ReadDir(args[0])
-		programs := map[string][]byte{}
-		for i := 0; i < len(platforms) && err == nil; i++ {
-			programs[platforms[i].Name()], err = os.ReadFile(filepath.Join(args[0], platforms[i].Name()))
-		}
+		programs, err := readPrograms(args[0])
 		if err != nil {
 			return err
 		}
 		return update.Publish(args[1], filepath.Base(args[0]), *percent, programs, secrets...)
 	}
 	return cmd
+}
+
+// readPrograms returns each file of dir under its name, which is its platform.
+func readPrograms(dir string) (map[string][]byte, error) {
+	platforms, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(platforms) == 0 {
+		return nil, fmt.Errorf("%s holds no programs: build them with packaging/release", dir)
+	}
+	programs := map[string][]byte{}
+	for _, platform := range platforms {
+		if programs[platform.Name()], err = os.ReadFile(filepath.Join(dir, platform.Name())); err != nil {
+			return nil, err
+		}
+	}
+	return programs, nil
 }
