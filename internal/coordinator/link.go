@@ -140,8 +140,8 @@ func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
 			findings = findings[len(event.Answers):]
 		}
 	}
-	if frame.Reported {
-		r.noteReport(l)
+	if !l.reported {
+		r.noteReport(l, frame)
 	}
 	r.proposeVotes()
 }

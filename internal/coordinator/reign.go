@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	// reportPatience is how long a new leader waits for gateways to report the leases that their agents hold.
+	// A new leader gives out no work until the gateways have reported their agents, and the leases that those hold.
+	// Sooner, it would repeat those leases, and draw from only the first few agents. It gives up on
+	// the reports once none has gone on for reportPatience, or they have taken longestReports in all.
 	reportPatience = 500 * time.Millisecond
+	longestReports = 10 * time.Second
 	// sweepInterval is how often unused blobs age.
 	sweepInterval = 10 * time.Minute
 	// DefaultHeartbeat holds until an operator sets another.
@@ -28,6 +31,7 @@ type reign struct {
 	term       uint64
 	dispatcher *dispatch.Dispatcher
 	began      time.Duration
+	lastReport time.Duration
 	started    bool
 	lastSweep  time.Duration
 	comparison comparison
@@ -43,19 +47,20 @@ type reign struct {
 }
 
 func newReign(c *Core) *reign {
-	now := c.config.Uptime()
-	r := &reign{Core: c, term: c.log.Status().Term, began: now, lastSweep: now, sealerOf: map[uint64]*sealer{}, uploads: newUploads(), stamps: newStamps(c.ledger)}
+	r := &reign{Core: c, term: c.log.Status().Term, sealerOf: map[uint64]*sealer{}, uploads: newUploads(), stamps: newStamps(c.ledger)}
 	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j)
 	}
+	now := c.config.Uptime() // only now, since no gateway has yet been asked to report
+	r.began, r.lastReport, r.lastSweep = now, now, now
 	return r
 }
 
 func (r *reign) over() bool { return r.reign != r }
 
 func (r *reign) tick() {
-	if !r.started && r.config.Uptime()-r.began >= reportPatience {
+	if now := r.config.Uptime(); !r.started && (now-r.lastReport >= reportPatience || now-r.began >= longestReports) {
 		r.start()
 	}
 	now := r.config.Uptime() // only now, since the dispatcher's time must not go back from its start
@@ -71,8 +76,11 @@ func (r *reign) tick() {
 	}
 }
 
-func (r *reign) noteReport(l *Link) {
-	l.reported = true
+// noteReport takes a frame from a gateway that has yet to end its report.
+func (r *reign) noteReport(l *Link, frame *wire.FromGateway) {
+	if l.reported = frame.Reported; len(frame.Events) > 0 {
+		r.lastReport = r.config.Uptime()
+	}
 	if !r.started && !slices.ContainsFunc(r.links, func(l *Link) bool { return !l.reported }) {
 		r.start()
 	}

@@ -132,6 +132,7 @@ func (m *mill) voteWhile(unfinished func(*ledger.Job) bool) {
 type mill struct {
 	*rig
 	queue                []milled
+	cancelled            int
 	longest, longestTick time.Duration
 }
 
@@ -190,7 +191,7 @@ func (m *mill) fold() {
 func (m *mill) Lease(id ledger.WorkerID, lease dispatch.Lease) {
 	m.queue = append(m.queue, milled{id, lease})
 }
-func (m *mill) Cancel(ledger.WorkerID, uint64, reduce.Block) {}
+func (m *mill) Cancel(ledger.WorkerID, uint64, reduce.Block) { m.cancelled++ }
 
 type discard struct{}
 

@@ -172,7 +172,7 @@ func (l *leader) takeOver() {
 			panic(err)
 		}
 	}
-	l.core.Lead()
+	l.step("lead", l.core.Lead)
 	l.link = l.core.OpenLink(func() {})
 	requests := l.requests
 	l.requests = nil
@@ -189,7 +189,8 @@ func (l *leader) takeOver() {
 
 // report says that the gateway has told the leader of all its agents.
 func (l *leader) report() {
-	l.core.Receive(l.link, &wire.FromGateway{Term: l.term, Reported: true})
+	l.sendFrame()
+	l.step("report", func() { l.core.Receive(l.link, &wire.FromGateway{Term: l.term, Reported: true}) })
 	l.flush()
 }
 

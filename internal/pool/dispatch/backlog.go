@@ -12,9 +12,13 @@ const (
 	minReopened = 2048
 )
 
-// A backlog is the blocks that were screened on one vote and now need more, in
-// order. Sealing reopens millions at once. To draw for them all would stop the
-// leader for a minute, so they become tasks only as fast as they are settled.
+// A backlog is the blocks that need more votes and have no task yet, in order. A new leader
+// may find a million, as may a job that is resumed, and sealing a screened job reopens as many.
+// To draw for them all at once would stop the leader for seconds. So each tick makes
+// tasks of a few, and only as fast as the earlier ones are settled.
+//
+// A block does not wait for its turn if an agent reports a lease of it, or votes on it.
+// It gets its task then, before any draw, and its place here is passed over.
 type backlog struct {
 	spans  []reduce.Block
 	shards uint64
@@ -33,33 +37,39 @@ func (q *backlog) startsBefore(shard uint64) bool {
 	return len(q.spans) > 0 && q.spans[0].Start < shard
 }
 
-// findUnsettled gives each unsettled block a task, or a place in the backlog.
-func (d *Dispatcher) findUnsettled(w *work) {
-	w.backlog.spans, w.backlog.shards = nil, 0
-	for number := range w.job.Pages() {
-		p := w.job.Page(number)
+func findBacklog(j *ledger.Job) (q backlog) {
+	for number := range j.Pages() {
+		p := j.Page(number)
 		if p.Settled() {
 			continue
 		}
 		for b := range p.Blocks() {
-			switch {
-			case b.Settled() || w.taskAt(b.Span()) != nil:
-			case reopened(b):
-				w.backlog.add(b.Span())
-			default:
-				d.recount(d.addTask(w, b.Span()), b)
+			if !b.Settled() {
+				q.add(b.Span())
 			}
 		}
 	}
-	d.admitBacklog(w)
+	return q
 }
 
-func (d *Dispatcher) admitBacklog(w *work) {
-	q, room := &w.backlog, max(minReopened, reopenedPerSlot*w.roster.census.slots)
-	for range leasesPerCall {
-		if len(q.spans) == 0 || q.open >= room {
-			return
+// catchUp draws for some of the blocks that wait, or are in a backlog. The jobs that have any share one call's worth.
+func (d *Dispatcher) catchUp() {
+	var behind []*work
+	for _, w := range d.work {
+		if len(w.waiting)+len(w.backlog.spans) > 0 {
+			behind = append(behind, w)
 		}
+	}
+	for _, w := range behind {
+		most := max(leasesPerCall/len(behind), maxFailedDraws)
+		d.retryWaiting(w, most)
+		d.admitBacklog(w, most)
+	}
+}
+
+func (d *Dispatcher) admitBacklog(w *work, most int) {
+	q, room := &w.backlog, max(minReopened, reopenedPerSlot*w.roster.census.slots)
+	for ; most > 0 && len(q.spans) > 0 && q.open < room; most-- {
 		span := q.spans[0]
 		q.spans, q.shards = q.spans[1:], q.shards-span.Size()
 		if t := d.reopen(w, span); t != nil {
@@ -72,8 +82,11 @@ func (d *Dispatcher) admitBacklog(w *work) {
 
 // reopen makes the task for a block of the backlog. It returns nil if a late answer or an adopted lease came first.
 func (d *Dispatcher) reopen(w *work, span reduce.Block) *task {
+	if w.taskAt(span) != nil {
+		return nil
+	}
 	b := w.job.Block(span)
-	if !reopened(b) || w.taskAt(span) != nil {
+	if !b.Exists() || b.Settled() {
 		return nil
 	}
 	t := d.addTask(w, span)

@@ -123,8 +123,8 @@ func (d *Dispatcher) Start(now time.Duration) {
 	d.assessAll()
 	for _, w := range d.work {
 		w.uncut.skipHoles(d.now + ReconnectSeconds)
-		d.supplyAll(w)
 	}
+	d.catchUp()
 	d.toFeed = float64(len(d.hungry))
 	d.feedHungry(leasesPerCall)
 }
@@ -191,15 +191,14 @@ func (d *Dispatcher) Tick(now time.Duration) {
 
 	steps, tasks, feedPeriod := stepsPerSecond*d.stride, 0, never
 	for _, w := range d.work {
-		tasks += len(w.tasks)
-	}
-	for _, w := range slices.Clone(d.work) {
 		if d.now >= w.uncut.rewindAt {
 			w.uncut.rewind()
 		}
 		d.recruit(w)
-		d.retryWaiting(w)
-		d.admitBacklog(w)
+		tasks += len(w.tasks)
+	}
+	d.catchUp()
+	for _, w := range slices.Clone(d.work) {
 		d.advanceHunts(w)
 		d.giveUpIfHopeless(w)
 		// Half the steps are shared equally, so that a large job leaves a small one its part.
@@ -207,7 +206,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		if w.hasFreshWork() {
 			feedPeriod = min(feedPeriod, max(w.outlook.shardTime/patrolsPerShard, retryInterval))
 		}
-		if w.job.Sealed() && len(w.tasks) == 0 {
+		if w.job.Sealed() && len(w.tasks)+len(w.backlog.spans) == 0 {
 			d.retire(w)
 		}
 	}

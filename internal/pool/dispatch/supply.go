@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -24,25 +23,16 @@ const (
 	maxFailedDraws = 8
 )
 
-func (d *Dispatcher) supplyAll(w *work) {
-	for _, t := range slices.Clone(w.tasks) {
-		d.supply(t)
-	}
-}
-
 // supply draws agents for a task until it has as many leases as it needs votes.
 func (d *Dispatcher) supply(t *task) {
-	if !d.started || t.waiting {
-		return
-	}
-	if !d.drawFor(t) {
+	if !t.waiting && !d.drawFor(t) {
 		t.waiting, t.work.waiting = true, append(t.work.waiting, t)
 	}
 }
 
 func (d *Dispatcher) drawFor(t *task) (done bool) {
 	for t.place >= 0 && !t.side && t.lacking() > 0 {
-		if d.now < t.work.retryAt || t.span.Start >= t.work.runsTo() {
+		if !d.started || d.now < t.work.retryAt || t.span.Start >= t.work.runsTo() {
 			return false
 		}
 		picked := d.choose(t, false)
@@ -62,11 +52,11 @@ func (d *Dispatcher) drawFor(t *task) (done bool) {
 	return true
 }
 
-func (d *Dispatcher) retryWaiting(w *work) {
+func (d *Dispatcher) retryWaiting(w *work, most int) {
 	if d.now < w.retryAt {
 		return
 	}
-	for tries, failures := len(w.waiting), 0; tries > 0 && failures < maxFailedDraws; tries-- {
+	for tries, failures := min(len(w.waiting), most), 0; tries > 0 && failures < maxFailedDraws; tries-- {
 		t := w.waiting[0]
 		w.waiting, t.waiting, w.retryAt = w.waiting[1:], false, 0
 		t.readmit()

@@ -48,7 +48,7 @@ type work struct {
 	// confinedTo is where its leases end while it is short of room.
 	confinedTo uint64
 
-	// waiting holds tasks for which nobody could be drawn. No draw is tried before retryAt.
+	// waiting holds tasks for which nobody could be drawn, or that came before the start. No draw is tried before retryAt.
 	waiting []*task
 	retryAt float64
 	// waitsFor is what it was last found to wait for, which is good until waitsUntil.
@@ -71,7 +71,7 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 	wanted := j.Running() && !j.Settings().Paused || j.Sealed() && j.Unsettled() > 0
 	switch {
 	case wanted && w == nil:
-		d.supplyAll(d.addWork(j))
+		d.addWork(j)
 	case wanted:
 		w.analyst.sortWork()
 	case w != nil:
@@ -79,8 +79,9 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 	}
 }
 
-func (d *Dispatcher) addWork(j *ledger.Job) *work {
+func (d *Dispatcher) addWork(j *ledger.Job) {
 	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, uncut: findUncut(j), began: d.now, lastCut: d.now, roster: d.roster(j.Order().Group)}
+	w.backlog = findBacklog(j)
 	w.confinedTo = math.MaxUint64
 	w.sideSpans = map[reduce.Block]int{}
 	w.rests = map[ledger.WorkerID]rest{}
@@ -103,8 +104,9 @@ func (d *Dispatcher) addWork(j *ledger.Job) *work {
 	}
 	d.anyUncut = true
 	d.assessAll()
-	d.findUnsettled(w)
-	return w
+	if d.started {
+		d.admitBacklog(w, leasesPerCall)
+	}
 }
 
 func (d *Dispatcher) retire(w *work) {
