@@ -167,7 +167,7 @@ func awaitOutcome(ctx context.Context, done <-chan ledger.Outcome) (ledger.Outco
 	}
 }
 
-// Read calls visit with a state that holds all that was committed before the
+// Read calls visit with a state that holds all that anyone had been told before the
 // call. The whole coordinator waits for visit, so it must copy and leave.
 func (c *Coordinator) Read(ctx context.Context, visit func(*ledger.Ledger, *dispatch.Dispatcher) error) error {
 	done := make(chan error, 1)
@@ -186,8 +186,12 @@ func (c *Coordinator) Read(ctx context.Context, visit func(*ledger.Ledger, *disp
 // Peek is [Coordinator.Read] without asking the other coordinators, so a leader
 // that has been deposed unawares may show an old state.
 func (c *Coordinator) Peek(visit func(*ledger.Ledger, *dispatch.Dispatcher) error) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mu.lockAhead()
+	defer c.mu.unlockAhead()
+	return c.show(visit)
+}
+
+func (c *Coordinator) show(visit func(*ledger.Ledger, *dispatch.Dispatcher) error) error {
 	l, dispatcher, err := c.core.Leader()
 	if err != nil {
 		return err
@@ -198,8 +202,8 @@ func (c *Coordinator) Peek(visit func(*ledger.Ledger, *dispatch.Dispatcher) erro
 // Changed returns a channel that is closed when the job's state or settings next
 // change, or this coordinator stops leading. Get it before reading the job. It is nil if the job has ended for good.
 func (c *Coordinator) Changed(job uint64) <-chan struct{} {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mu.lockAhead()
+	defer c.mu.unlockAhead()
 	if j := c.core.ledger.Job(job); j == nil || !j.Open() {
 		return nil // nobody waits for this job, and nothing would ever forget its channel
 	}

@@ -16,12 +16,14 @@ const walkStep = time.Millisecond
 func (c *Coordinator) Walk(next func(*ledger.Ledger, *dispatch.Dispatcher) (more bool)) error {
 	for more := true; more; {
 		c.walking.Lock()
-		err := c.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
+		c.mu.Lock()
+		err := c.show(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
 			for began := time.Now(); more && time.Since(began) < walkStep; {
 				more = next(l, d)
 			}
 			return nil
 		})
+		c.mu.Unlock()
 		if c.walking.Unlock(); err != nil {
 			return err
 		}

@@ -75,7 +75,6 @@ func (n *Node) queueApply(m *pb.Message) {
 			n.runner.flush()
 		}
 	})
-	n.releaseReads()
 }
 
 func (r *runner) applyAll(entries []*pb.Entry, proposals []proposal) (changes []*pb.ConfChangeV2) {

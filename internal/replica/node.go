@@ -18,8 +18,9 @@ type Lane int
 // The lanes.
 const (
 	DiskLane    Lane = iota // appends to the log, and syncs
-	MachineLane             // calls the machine and every done callback
+	MachineLane             // calls the machine, and every done callback but that of a read which succeeds
 	ChoreLane               // flushes the store, and deletes files
+	ReadLane                // answers reads
 	LaneCount
 )
 
@@ -184,6 +185,10 @@ func (n *Node) Work(lane Lane) {
 	case ChoreLane:
 		for _, chore := range take(n, &n.chores) {
 			n.check(chore())
+		}
+	case ReadLane:
+		for _, done := range take(n, &n.office.readsConfirmed) {
+			done(nil)
 		}
 	}
 }

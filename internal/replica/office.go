@@ -15,10 +15,9 @@ type office struct {
 	term      uint64
 	proposals []proposal
 
-	// Reads wait for the next round of heartbeats, then for its answer, then for the machine.
-	readsWaiting, readsAsked []func(error)
-	readsConfirmed           []confirmedReads
-	readRound                uint64
+	// Reads wait for the next round of heartbeats, then for its answer, then for their lane.
+	readsWaiting, readsAsked, readsConfirmed []func(error)
+	readRound                                uint64
 
 	successor  uint64 // set while draining, before a handover
 	drainUntil int64
@@ -117,11 +116,7 @@ func (n *Node) resign() {
 		for _, p := range was.proposals {
 			p.done(nil, ErrUnknown)
 		}
-		reads := slices.Concat(was.readsAsked, was.readsWaiting)
-		for _, confirmed := range was.readsConfirmed {
-			reads = append(reads, confirmed.done...)
-		}
-		for _, done := range reads {
+		for _, done := range slices.Concat(was.readsConfirmed, was.readsAsked, was.readsWaiting) {
 			done(ErrNotLeader)
 		}
 		for _, request := range was.requests {

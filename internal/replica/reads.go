@@ -6,12 +6,12 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-type confirmedReads struct {
-	index uint64
-	done  []func(error)
-}
-
 // Read implements [Log].
+//
+// Raft would have it wait until the machine holds all that is committed, which under load is many
+// entries more. But an entry has no effect that a caller could know of until a leader has applied it.
+// This leader applied all of its predecessors' before it began to serve, and the round of
+// heartbeats shows that it had no successor. So its machine already holds whatever anyone has seen.
 func (n *Node) Read(done func(err error)) {
 	n.do(func() {
 		if !n.office.open() {
@@ -43,27 +43,9 @@ func (n *Node) confirmReads(rounds []raft.ReadState) {
 	o := &n.office
 	for _, round := range rounds {
 		if binary.LittleEndian.Uint64(round.RequestCtx) == o.readRound && len(o.readsAsked) > 0 {
-			o.readsConfirmed = append(o.readsConfirmed, confirmedReads{round.Index, o.readsAsked})
-			o.readsAsked = nil
-			n.releaseReads()
+			o.readsConfirmed, o.readsAsked = append(o.readsConfirmed, o.readsAsked...), nil
+			n.env.Wake(ReadLane)
 			n.askForReads()
 		}
-	}
-}
-
-// releaseReads queues the reads whose entries are on the machine lane ahead of them.
-func (n *Node) releaseReads() {
-	for o := &n.office; len(o.readsConfirmed) > 0 && o.readsConfirmed[0].index <= n.dispatched; {
-		reads := o.readsConfirmed[0].done
-		o.readsConfirmed = o.readsConfirmed[1:]
-		n.addTask(func() {
-			var err error
-			if !n.runner.sound {
-				err = ErrNotLeader
-			}
-			for _, done := range reads {
-				done(err)
-			}
-		})
 	}
 }

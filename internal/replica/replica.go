@@ -52,8 +52,8 @@ type Writer interface {
 	DeletePrefix(prefix []byte)
 }
 
-// A Machine is the replicated state. Its methods, and the done callbacks of the
-// [Log], are never called concurrently with one another.
+// A Machine is the replicated state. Its methods, and the done callbacks of
+// proposals, are never called concurrently with one another.
 //
 // After a restart, or on a member that fell far behind, the machine is loaded
 // from a checkpoint and the entries after it are applied again. The store may
@@ -72,8 +72,8 @@ type Machine interface {
 	Checkpoint(w Writer)
 	// Lead says that this member leads, and has applied every earlier entry.
 	Lead()
-	// Follow says that it no longer leads. Every proposal and read accepted
-	// since Lead is done by then.
+	// Follow says that it no longer leads. Every proposal accepted since Lead
+	// is done by then.
 	Follow()
 }
 
@@ -87,6 +87,7 @@ type Log interface {
 	// bounds the bytes that it has under way.
 	Propose(entry []byte, done func(result any, err error))
 	// Read is a linearizable barrier: done gets nil once the machine holds every
-	// entry that was committed before the call, or else ErrNotLeader.
+	// entry that any leader had applied before the call, or else ErrNotLeader. So
+	// only a leader's machine may show its state. done may run during an Apply.
 	Read(done func(err error))
 }

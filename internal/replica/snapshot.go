@@ -44,16 +44,23 @@ func (r *runner) takeSnapshot(finished func(error)) *Snapshot {
 	}}
 }
 
-// Backup passes done a snapshot with every entry that was committed before the call.
+// Backup passes done a snapshot with every entry that a read would find.
 func (n *Node) Backup(done func(*Snapshot, error)) {
 	n.Read(func(err error) {
-		var s *Snapshot
-		if err == nil {
-			if s = n.runner.takeSnapshot(func(error) {}); s == nil {
-				err = ErrNoStore
+		n.do(func() {
+			if !n.office.serving { // its store may be replaced before the machine lane comes to this
+				err = ErrNotLeader
 			}
-		}
-		done(s, err)
+			n.addTask(func() {
+				var s *Snapshot
+				if err == nil {
+					if s = n.runner.takeSnapshot(func(error) {}); s == nil {
+						err = ErrNoStore
+					}
+				}
+				done(s, err)
+			})
+		})
 	})
 }
 

@@ -129,7 +129,7 @@ func (p *process) keepTime() {
 
 func (p *process) wake(lane replica.Lane) {
 	delay := p.s.upTo(200 * time.Microsecond)
-	if lane != replica.MachineLane {
+	if lane == replica.DiskLane || lane == replica.ChoreLane {
 		delay = max(p.s.upTo(p.syncTime), p.stalledUntil-p.s.now)
 	} else if p.s.chance(p.s.hiccups) {
 		delay = p.s.upTo(100 * time.Millisecond)
