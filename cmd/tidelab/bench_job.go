@@ -17,6 +17,7 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	var profileFile string
 	var jobs int
 	var faster float64
+	var faults bool
 	cmd := &cobra.Command{
 		Use:   scenario.Name,
 		Short: short,
@@ -36,6 +37,12 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 			}
 			if jobs > 0 {
 				scenario.Steps = scenario.Steps[:min(jobs, len(scenario.Steps))]
+			}
+			if faults {
+				var err error
+				if scenario, err = scenario.Disturbed(); err != nil {
+					return err
+				}
 			}
 			setup.Progress = cmd.ErrOrStderr()
 			result, err := scenario.Run(cmd.Context(), setup)
@@ -59,6 +66,8 @@ func newScenarioCommand(scenario bench.Scenario, short string) *cobra.Command {
 	flags.IntSliceVar(&scenario.Fleet.Slots, "slots", scenario.Fleet.Slots, "shards that an agent runs at once; each draws one of these")
 	flags.Float64Var(&faster, "faster", 1, "make all the fleet's times shorter by this factor")
 	flags.Int64Var(&scenario.Fleet.Seed, "seed", scenario.Fleet.Seed, "seed of the fleet and the jobs")
+	flags.BoolVar(&faults, "faults", false, "at 40% of the last job, kill the leader and freeze a gateway for 20 s")
+	flags.IntVar(&setup.Pages, "pages", 0, "web pages to keep open")
 	flags.IntVar(&setup.Coordinators, "coordinators", 3, "coordinators to start")
 	flags.IntVar(&setup.Gateways, "gateways", 0, "gateways to start (default: one for 10,000 agents, and at least 2)")
 	flags.StringVar(&setup.Dir, "dir", "", "keep the pool's data and logs in this new `folder`")

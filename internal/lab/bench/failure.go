@@ -2,16 +2,20 @@ package bench
 
 import (
 	"errors"
-	"io"
-	"net/http"
-	"os"
+	"fmt"
 	"slices"
-	"strconv"
-	"strings"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/launch"
-	"github.com/tidepool-compute/tidepool/internal/node"
+)
+
+const (
+	// busiest is the share of a job at which faults strike.
+	busiest   = 0.4
+	frozenFor = 20 * time.Second
 )
 
 var errPoolElsewhere = errors.New("this scenario watches or kills nodes, so it needs a pool and a fleet of its own")
@@ -19,10 +23,22 @@ var errPoolElsewhere = errors.New("this scenario watches or kills nodes, so it n
 // Failover runs a day's job again, and kills the leader and a gateway when it is at its busiest.
 func Failover(day Scenario) Scenario {
 	day.Name = "failover"
-	day.Steps = append(day.Steps, Step{Name: "killed", During: atShare(0.4, func(r *Rig) error {
+	day.Steps = append(day.Steps, Step{Name: "killed", During: atShare(busiest, func(r *Rig) error {
 		return errors.Join(r.KillLeader(), r.KillGateway())
 	})})
 	return day
+}
+
+// Disturbed kills the leader and freezes a gateway when the scenario's last job is at its busiest.
+func (s Scenario) Disturbed() (Scenario, error) {
+	if s.study != nil || s.Steps[len(s.Steps)-1].During != nil {
+		return s, fmt.Errorf("%s is no plain series of jobs, so it takes no faults", s.Name)
+	}
+	s.Steps = slices.Clone(s.Steps)
+	s.Steps[len(s.Steps)-1] = Step{Name: "disturbed", During: atShare(busiest, func(r *Rig) error {
+		return errors.Join(r.KillLeader(), r.FreezeGateway())
+	})}
+	return s, nil
 }
 
 // atShare acts once, when a share of the job is done.
@@ -39,51 +55,35 @@ func atShare(share float64, act func(*Rig) error) func(*Rig, client.Job) error {
 
 // KillLeader sends SIGKILL to the coordinator that leads.
 func (r *Rig) KillLeader() error {
-	return r.kill(func(n launch.Node) bool {
-		return n.Role == launch.Coordinator && metric(n, "tidepool_coordinator_leading") == 1
-	})
+	return r.strike(isLeader, (*process.Process).Kill)
 }
 
 // KillGateway sends SIGKILL to a gateway.
 func (r *Rig) KillGateway() error {
-	return r.kill(func(n launch.Node) bool { return n.Role == launch.Gateway })
+	return r.strike(isGateway, (*process.Process).Kill)
 }
 
-func (r *Rig) kill(match func(launch.Node) bool) error {
+// FreezeGateway stops a gateway for a while, with its connections open.
+func (r *Rig) FreezeGateway() error {
+	return r.strike(isGateway, func(p *process.Process) error {
+		time.AfterFunc(frozenFor, func() { _ = p.Resume() }) // the pool may have ended
+		return p.Suspend()
+	})
+}
+
+func isGateway(n launch.Node) bool { return n.Role == launch.Gateway }
+
+func isLeader(n launch.Node) bool {
+	return n.Role == launch.Coordinator && metric(n, "tidepool_coordinator_leading") == 1
+}
+
+func (r *Rig) strike(match func(launch.Node) bool, act func(*process.Process) error) error {
 	if r.Pool == nil {
 		return errPoolElsewhere
 	}
 	at := slices.IndexFunc(r.Pool.Nodes, match)
 	if at < 0 {
-		return errors.New("there is no such node to kill")
+		return errors.New("there is no such node to strike")
 	}
-	process, err := os.FindProcess(r.Pool.Nodes[at].PID)
-	if err != nil {
-		return err
-	}
-	return process.Kill()
-}
-
-// total adds up a metric over the nodes of a role.
-func (r *Rig) total(role, name string) (sum float64) {
-	for _, n := range r.Pool.Nodes {
-		if n.Role == role {
-			sum += metric(n, name)
-		}
-	}
-	return sum
-}
-
-// metric returns one of a node's unlabelled metrics, or zero if it does not report it.
-func metric(n launch.Node, name string) float64 {
-	response, err := http.Get("http://" + n.Monitor + node.MetricsPath)
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
-	_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
-	figure, _, _ := strings.Cut(rest, "\n")
-	value, _ := strconv.ParseFloat(figure, 64)
-	return value
+	return act(&process.Process{Pid: int32(r.Pool.Nodes[at].PID)})
 }

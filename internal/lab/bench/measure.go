@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -52,6 +53,12 @@ type Run struct {
 	ShardsPerSecond float64 `json:"shards_per_second"`
 	// PauseSeconds is the longest that progress stood still, between 10% and 90%.
 	PauseSeconds float64 `json:"pause_seconds"`
+	// The polls of the job's status took at most StatusP50Seconds for half of them, and StatusP99Seconds for 99%.
+	StatusP50Seconds float64 `json:"status_p50_seconds"`
+	StatusP99Seconds float64 `json:"status_p99_seconds"`
+	// LongSteps of the leader's Steps held its lock for over 50 ms.
+	Steps     uint64 `json:"steps,omitempty"`
+	LongSteps uint64 `json:"long_steps"`
 	// Connections were opened by newcomers, and by agents that had lost theirs.
 	Connections uint64  `json:"connections"`
 	Usage       []Usage `json:"usage,omitempty"`
@@ -64,6 +71,7 @@ type Run struct {
 
 	job   kernels.Job
 	began time.Time
+	polls []float64 // seconds
 }
 
 // Measure submits a job, and follows it to its end.
@@ -79,6 +87,8 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 	defer usage()
 	storage := r.watchStorage(ctx)
 	defer storage(&run)
+	steps := r.watchSteps()
+	defer r.openPages(ctx)()
 	run.began = time.Now()
 	submitted, err := r.Analyst.Submit(ctx, file, options)
 	if err != nil {
@@ -89,6 +99,10 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 		return Run{}, err
 	}
 	run.Usage = usage()
+	run.Steps, run.LongSteps = steps()
+	if slices.Sort(run.polls); len(run.polls) > 0 {
+		run.StatusP50Seconds, run.StatusP99Seconds = run.polls[len(run.polls)/2], run.polls[len(run.polls)*99/100]
+	}
 	time.Sleep(fleet.ReportEvery)
 	storage(&run)
 	fleetAfter, shards := r.FleetReport(), float64(job.Shards)
@@ -173,7 +187,9 @@ func (r *Rig) follow(ctx context.Context, job client.Job, step Step, run *Run) (
 		}
 
 		time.Sleep(jobPoll)
+		asked := time.Now()
 		next, err := r.Analyst.Status(ctx, job.ID)
+		run.polls = append(run.polls, time.Since(asked).Seconds())
 		if errors.Is(err, client.ErrUnavailable) {
 			next, err = job, nil
 		}

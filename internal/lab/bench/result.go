@@ -93,6 +93,11 @@ func (r Result) writeRuns(table io.Writer) {
 	figure("votes a second", "%.0f", func(run Run) float64 { return run.VotesPerSecond })
 	figure("vote to ack, p50", "%.1f ms", func(run Run) float64 { return 1000 * run.AckP50Seconds })
 	figure("vote to ack, p99", "%.1f ms", func(run Run) float64 { return 1000 * run.AckP99Seconds })
+	figure("status, p50", "%.1f ms", func(run Run) float64 { return 1000 * run.StatusP50Seconds })
+	figure("status, p99", "%.1f ms", func(run Run) float64 { return 1000 * run.StatusP99Seconds })
+	if r.Runs[0].Steps > 0 {
+		row("steps over 50 ms", func(run Run) string { return fmt.Sprintf("%d of %d", run.LongSteps, run.Steps) })
+	}
 	figure("runs a shard", "%.3f", func(run Run) float64 { return run.RunsPerShard })
 	figure("with lost runs", "%.3f", func(run Run) float64 { return run.ComputedPerShard })
 	figure("bytes a shard", "%.0f", func(run Run) float64 { return run.BytesPerShard })

@@ -42,6 +42,9 @@ type Setup struct {
 	// ReplayLater leaves each export in Dir, for a replay on a larger machine.
 	ReplayLater bool
 
+	// Pages is how many web pages are open during each job.
+	Pages int
+
 	// Progress may be nil.
 	Progress io.Writer
 }
