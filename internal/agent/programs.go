@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -29,6 +30,9 @@ type programs struct {
 
 	mu         sync.Mutex
 	byContract map[contract.Hash]*program
+	// latest is the one in byContract that was last acquired, or nil. Slots that run
+	// short shards would queue for the lock, so they join and leave a busy program without it.
+	latest atomic.Pointer[program]
 }
 
 type program struct {
@@ -38,7 +42,8 @@ type program struct {
 	sandbox.Runner
 	err error
 
-	users     int
+	// users moves to or from zero only under the lock.
+	users     atomic.Int64
 	idleSince time.Time
 	expiry    *time.Timer
 }
@@ -51,6 +56,9 @@ func newPrograms(load func(context.Context, Shard) (sandbox.Runner, error), maxI
 
 // acquire returns the shard's program, which may still be loading. The caller releases it.
 func (ps *programs) acquire(ctx context.Context, shard Shard) *program {
+	if p := ps.latest.Load(); p != nil && p.contract == shard.Job.ContractHash && p.addIfBusy(+1) {
+		return p
+	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.byContract[shard.Job.ContractHash]
@@ -61,8 +69,28 @@ func (ps *programs) acquire(ctx context.Context, shard Shard) *program {
 		ps.byContract[p.contract] = p
 		go ps.fill(ctx, p, shard)
 	}
-	p.users++
+	p.users.Add(1)
+	ps.latest.Store(p)
 	return p
+}
+
+// addIfBusy changes the number of users, unless that is or would become zero.
+func (p *program) addIfBusy(change int64) bool {
+	for {
+		users := p.users.Load()
+		if users == 0 || users+change == 0 {
+			return false
+		}
+		if p.users.CompareAndSwap(users, users+change) {
+			return true
+		}
+	}
+}
+
+// forget needs the lock held.
+func (ps *programs) forget(p *program) {
+	delete(ps.byContract, p.contract)
+	ps.latest.CompareAndSwap(p, nil)
 }
 
 func (ps *programs) fill(ctx context.Context, p *program, shard Shard) {
@@ -70,13 +98,13 @@ func (ps *programs) fill(ctx context.Context, p *program, shard Shard) {
 	p.Runner, p.err = ps.load(ctx, shard)
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	close(p.loaded)
 	// Any other error may pass, so the next shard tries again.
 	if p.err != nil && !errors.Is(p.err, sandbox.ErrTooCostly) && ps.byContract[p.contract] == p {
-		delete(ps.byContract, p.contract)
-	} else if p.users == 0 {
+		ps.forget(p)
+	} else if p.users.Load() == 0 {
 		p.expiry.Reset(programLinger)
 	}
+	close(p.loaded)
 }
 
 func (p *program) isLoaded() bool {
@@ -116,9 +144,12 @@ func (p *program) await(ctx context.Context) error {
 }
 
 func (ps *programs) release(p *program) {
+	if p.addIfBusy(-1) {
+		return
+	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if p.users--; p.users == 0 {
+	if p.users.Add(-1) == 0 {
 		p.idleSince = time.Now()
 		p.expiry.Reset(p.linger())
 	}
@@ -138,14 +169,14 @@ func (ps *programs) closeIdle(keep int, due func(*program) bool) (left int) {
 	ps.mu.Lock()
 	var idle []*program
 	for _, p := range ps.byContract {
-		if p.users == 0 && due(p) {
+		if p.users.Load() == 0 && due(p) {
 			idle = append(idle, p)
 		}
 	}
 	slices.SortFunc(idle, func(a, b *program) int { return b.idleSince.Compare(a.idleSince) })
 	idle = idle[min(keep, len(idle)):]
 	for _, p := range idle {
-		delete(ps.byContract, p.contract)
+		ps.forget(p)
 		p.expiry.Stop()
 		p.stop()
 	}
