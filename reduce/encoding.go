@@ -75,14 +75,14 @@ func decodeNew(c *contract.Contract, shards uint64, encoded []byte) (*Value, err
 
 var scratchValues = sync.Pool{New: func() any { return new(Value) }}
 
-// Check returns the error that [Decode] would, without allocating.
+// Check refuses exactly what [Decode] does. It allocates nothing, and is several times as fast on long rows of integers.
 func Check(c *contract.Contract, b Block, encoded []byte) error {
 	if err := b.Validate(c); err != nil {
 		return err
 	}
 	v := scratchValues.Get().(*Value)
 	defer scratchValues.Put(v)
-	return v.decode(c, b.Size(), encoded)
+	return v.read(c, b.Size(), encoded, true)
 }
 
 // MaxEncodedBytes returns a size that no encoding of the block's value exceeds.
@@ -108,9 +108,19 @@ func maxRows(o contract.Output) int {
 	return int(max(o.Keep, 1))
 }
 
-func (v *Value) decode(c *contract.Contract, shards uint64, rest []byte) (err error) {
+func (v *Value) decode(c *contract.Contract, shards uint64, encoded []byte) error {
+	return v.read(c, shards, encoded, false)
+}
+
+// read decodes a value. If it is only to check it, it leaves out numbers that are plainly sound.
+func (v *Value) read(c *contract.Contract, shards uint64, rest []byte, onlyCheck bool) (err error) {
 	v.shape(c.Outputs)
 	for i, output := range c.Outputs {
+		if onlyCheck && output.Type == contract.I64 && output.Reduce.OneRow() {
+			var skipped int
+			skipped, rest = skipShortVarints(int(output.Length)-1, rest)
+			output.Length -= uint32(skipped)
+		}
 		if rest, err = v.tables[i].decode(output, shards, rest); err != nil {
 			return fmt.Errorf("output %s %w", output.Name, err)
 		}

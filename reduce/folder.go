@@ -93,6 +93,18 @@ func (f *Folder) joinSiblings() error {
 	return nil
 }
 
+// Encode is [Folder.Value] and [Value.Encode]. For a whole block it makes no copy in between.
+func (f *Folder) Encode() ([]byte, error) {
+	if f.err == nil && len(f.stack) == 1 {
+		return f.stack[0].value.Encode(), nil
+	}
+	value, err := f.Value()
+	if err != nil {
+		return nil, err
+	}
+	return value.Encode(), nil
+}
+
 // Value returns the tree's value over all that was added: a block, or the first
 // shards of one. More may be added afterwards.
 func (f *Folder) Value() (*Value, error) {

@@ -109,3 +109,21 @@ func readShortVarints(values []uint64, encoded []byte) (count int, rest []byte) 
 	}
 	return count, encoded[at:]
 }
+
+// skipShortVarints passes over up to most numbers, while they are in their shortest form and
+// take at most 9 bytes, and so fit an i64. It looks at eight bytes at once, and may stop early.
+func skipShortVarints(most int, encoded []byte) (count int, rest []byte) {
+	const topBits, lowBits = 0x8080808080808080, 0x7f7f7f7f7f7f7f7f
+	at, begun := 0, 0 // bytes of the number that is under way
+	for ; count+8 <= most && at+8 <= len(encoded); at += 8 {
+		word := binary.LittleEndian.Uint64(encoded[at : at+8])
+		// Each of these has the top bit set in the bytes that it names.
+		lastBytes, zeros := ^word&topBits, ^(word&lowBits+lowBits|word)&topBits
+		laterBytes := word<<8 | uint64(-begun)&0x80
+		if lastBytes == 0 || begun+bits.TrailingZeros64(lastBytes)>>3 > 8 || zeros&laterBytes != 0 {
+			break
+		}
+		count, begun = count+bits.OnesCount64(lastBytes), bits.LeadingZeros64(lastBytes)>>3
+	}
+	return count, encoded[at-begun:]
+}

@@ -75,11 +75,10 @@ func foldBlock(c *contract.Contract, folder *reduce.Folder, b reduce.Block, shar
 			return nil, err
 		}
 	}
-	value, err := folder.Value()
+	encoded, err := folder.Encode()
 	if err != nil {
 		return nil, err
 	}
-	encoded := value.Encode()
 	if len(encoded) > reduce.MaxEncodedBytes(c, b) {
 		return nil, fmt.Errorf("%d bytes pass MaxEncodedBytes", len(encoded))
 	}

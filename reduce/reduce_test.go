@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -117,6 +118,39 @@ func TestDecodeRefuses(t *testing.T) {
 		_, err := reduce.Decode(test.c, reduce.Block{Level: 1}, test.encoded)
 		wantError(t, err, test.want)
 		wantError(t, reduce.Check(test.c, reduce.Block{Level: 1}, test.encoded), test.want)
+	}
+}
+
+func TestCheckAgreesWithDecodeOnLongRows(t *testing.T) {
+	r, block := rand.New(rand.NewPCG(5, 6)), reduce.Block{Level: 1}
+	var refused int
+	const rows = 50_000
+	for range rows {
+		c := job(2, contract.I64, 1+r.Uint32N(40), []contract.Reducer{contract.Sum, contract.Max}[r.IntN(2)])
+		var encoded []byte
+		widest := r.IntN(64)
+		for range c.Outputs[0].Length {
+			encoded = binary.AppendVarint(encoded, int64(r.Uint64())>>(63-r.IntN(widest+1)))
+		}
+		switch at := r.IntN(len(encoded)); r.IntN(5) {
+		case 0:
+			encoded[at] = []byte{0, 1, 0x7f, 0x80, 0xff}[r.IntN(5)]
+		case 1: // a zero that may end a number
+			encoded = slices.Replace(encoded, at, at+1, encoded[at]|0x80, 0)
+		case 2: // a number that may be out of range, or too long
+			encoded = slices.Insert(encoded, at, bytes.Repeat([]byte{0xff}, r.IntN(16))...)
+		case 3:
+			encoded = encoded[:at]
+		}
+		_, err := reduce.Decode(c, block, encoded)
+		if checkErr := reduce.Check(c, block, encoded); (err == nil) != (checkErr == nil) {
+			t.Fatalf("of %x as %v, Decode says %v, and Check %v", encoded, c.Outputs[0], err, checkErr)
+		} else if err != nil {
+			refused++
+		}
+	}
+	if refused < rows/4 || refused > rows*3/4 {
+		t.Errorf("%d of %d rows were refused, so the test is one-sided", refused, rows)
 	}
 }
 

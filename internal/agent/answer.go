@@ -17,11 +17,11 @@ func fold(folder *reduce.Folder, block reduce.Block, result sandbox.Result) *wir
 	} else if err == nil && folder.Next() < block.End() {
 		return nil
 	}
-	value, err := folder.Value()
+	value, err := folder.Encode()
 	if err != nil {
 		return answerOf(wire.Answer_KIND_OVERFLOW, []byte(err.Error()))
 	}
-	return answerOf(wire.Answer_KIND_VALUE, value.Encode())
+	return answerOf(wire.Answer_KIND_VALUE, value)
 }
 
 func answerOf(kind wire.Answer_Kind, value []byte) *wire.Answer {
