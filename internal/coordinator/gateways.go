@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -68,14 +69,27 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 			return err
 		}
 		silence.Stop()
-		// One copy of the frame, which its values then point into.
-		frame := new(wire.FromGateway)
-		if err := frame.UnmarshalVTUnsafe(bytes.Clone(buffer.Bytes())); err != nil {
+		frame, err := decodeFrame(buffer.Bytes())
+		if err != nil {
 			return err
 		}
 		c.receive(link, frame)
 		silence.Reset(wire.LinkSilence)
 	}
+}
+
+// decodeFrame returns a frame that points into data, but for its hellos. The core keeps no other bytes, so data may then be used again.
+func decodeFrame(data []byte) (*wire.FromGateway, error) {
+	frame := new(wire.FromGateway)
+	if err := frame.UnmarshalVTUnsafe(data); err != nil {
+		return nil, err
+	}
+	for _, event := range frame.Events {
+		if event.Attach != nil {
+			event.Attach = proto.CloneOf(event.Attach)
+		}
+	}
+	return frame, nil
 }
 
 // eventsAtOnce take a millisecond or two. An overloaded gateway's frame has tens of thousands.
