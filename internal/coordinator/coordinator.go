@@ -64,7 +64,7 @@ func Open(config Config) (*Coordinator, error) {
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
 		Objects: coreObjects{c}, Inventory: inventory, OnHealth: c.health.Store,
-		Folders: runtime.GOMAXPROCS(0), OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
+		Folders: runtime.GOMAXPROCS(0), Aside: c.unlocked, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
 	})
 	config.Replica.Version = schema.Version
 	config.Replica.Incomplete = func() bool { return config.Bucket == nil && inventory.Counts().Missing > 0 }
@@ -115,6 +115,13 @@ func (c *Coordinator) Run(ctx context.Context) error {
 func (c *Coordinator) locked(do func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	do()
+}
+
+// unlocked is for a caller that holds the lock.
+func (c *Coordinator) unlocked(do func()) {
+	c.mu.Unlock()
+	defer c.mu.Lock()
 	do()
 }
 

@@ -53,6 +53,9 @@ type CoreConfig struct {
 	// Folders is how many goroutines a chore may use. A simulator leaves it zero, for none.
 	Folders int
 
+	// Aside, if set, is for [ledger.Ledger.SetAside]. Meanwhile the caller may call all but the methods of [replica.Machine].
+	Aside func(work func())
+
 	// OnChange, if set, is called when a job's state or settings change.
 	OnChange func(job uint64)
 	// OnVotes, if set, is called when votes are durable, with how long the first of them waited.
@@ -97,7 +100,15 @@ const (
 // NewCore returns a core with an empty ledger.
 func NewCore(config CoreConfig) *Core {
 	config.Uptime = withoutLeaps(config.Uptime)
-	return &Core{config: config, ledger: ledger.New(config.Rules)}
+	c := &Core{config: config}
+	c.setLedger(ledger.New(config.Rules))
+	return c
+}
+
+func (c *Core) setLedger(l *ledger.Ledger) {
+	if c.ledger = l; c.config.Aside != nil {
+		l.SetAside(c.config.Aside)
+	}
 }
 
 // withoutLeaps leaves out time in which the core did not run, as when its machine

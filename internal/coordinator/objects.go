@@ -33,7 +33,7 @@ func (c *Core) usesObjects() bool { return c.config.Objects != nil && c.ledger.R
 
 // useLedger starts from a ledger that was loaded.
 func (c *Core) useLedger(l *ledger.Ledger) {
-	c.ledger = l
+	c.setLedger(l)
 	if c.config.Inventory == nil {
 		return
 	}

@@ -61,7 +61,7 @@ func BenchmarkBan(b *testing.B) {
 	}
 }
 
-// BenchmarkStop measures the one step that cuts that job in half, and the checkpoint after it.
+// BenchmarkStop measures the command that cuts that job in half, the part of it that needs the leader's lock, and the checkpoint after it.
 func BenchmarkStop(b *testing.B) {
 	for range b.N {
 		m := newMill(b, 256, 64, largestJob, schema.Assurance_ASSURANCE_STANDARD)
@@ -69,11 +69,18 @@ func BenchmarkStop(b *testing.B) {
 		m.fold()
 		m.ledger.Checkpoint(discard{})
 		runtime.GC()
+		var aside time.Duration
+		m.ledger.SetAside(func(work func()) {
+			began := time.Now()
+			work()
+			aside += time.Since(began)
+		})
 		began := time.Now()
 		if err := m.ledger.Apply(m.ledger.Pool().Applied+1, &schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: 1, NewId: 2, Shards: largestJob / 2}}}, discard{}).Err; err != nil {
 			b.Fatal(err)
 		}
 		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/stop")
+		b.ReportMetric((time.Since(began)-aside).Seconds()*1000, "ms/locked")
 		began = time.Now()
 		m.ledger.Checkpoint(discard{})
 		b.ReportMetric(time.Since(began).Seconds()*1000, "ms/checkpoint")

@@ -58,11 +58,23 @@ func (r *rig) apply(command *schema.Command) ledger.Outcome {
 	if r.onApply != nil {
 		r.onApply(command)
 	}
+	r.ledger.SetAside(r.aside)
 	outcome := r.ledger.Apply(r.ledger.Pool().Applied+1, command, r.store)
 	if r.dispatcher != nil {
 		r.dispatcher.Observe(r.now, command, outcome)
 	}
 	return outcome
+}
+
+// aside checks that others could go on reading the ledger.
+func (r *rig) aside(work func()) {
+	shown := func() string {
+		return fmt.Sprint(r.ledger.Digest(0), len(r.ledger.Jobs()), len(slices.Collect(r.ledger.Objects())), r.ledger.CheckBooks())
+	}
+	before := shown()
+	if work(); shown() != before {
+		r.t.Fatal("work that was set aside has changed what the ledger shows")
+	}
 }
 
 func (r *rig) must(command *schema.Command) ledger.Outcome {

@@ -107,6 +107,7 @@ type Ledger struct {
 	recheckBlocks int
 
 	unsaved unsaved
+	aside   func(work func())
 
 	// The command being applied.
 	index    uint64
@@ -135,8 +136,13 @@ func New(rules Rules) *Ledger {
 		jobsByID:    map[uint64]*Job{},
 		jobsByKey:   map[submissionKey]*Job{},
 		unsaved:     unsaved{records: map[string]record{}},
+		aside:       func(work func()) { work() },
 	}
 }
+
+// SetAside gives the ledger a way to do the slow part of a command. aside must call work, which
+// changes nothing that a view shows. So others may read the ledger meanwhile, as it was before the command.
+func (l *Ledger) SetAside(aside func(work func())) { l.aside = aside }
 
 // Pool returns the pool's own record.
 func (l *Ledger) Pool() *schema.Pool { return l.pool }

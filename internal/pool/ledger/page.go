@@ -239,7 +239,9 @@ func (l *Ledger) noteVote(p *page, v *vote) {
 	}
 	if len(w.votedIn) == cap(w.votedIn) {
 		slices.Sort(w.votedIn)
-		w.votedIn = slices.DeleteFunc(slices.Compact(w.votedIn), func(r pageRef) bool { return l.page(r) == nil })
+		// The page's own job is not listed yet while it takes over from one that is stopped.
+		forgotten := func(r pageRef) bool { return r.serial() != ref.serial() && l.page(r) == nil }
+		w.votedIn = slices.DeleteFunc(slices.Compact(w.votedIn), forgotten)
 		w.votedIn = slices.Grow(w.votedIn, max(len(w.votedIn), minVotedIn))
 	}
 	w.votedIn, w.votedInOrder = append(w.votedIn, ref), false
@@ -266,10 +268,14 @@ func (l *Ledger) restore(p *page, r *schema.Page) {
 		for _, v := range b.Votes {
 			l.noteVote(p, v)
 		}
-		for _, answer := range b.Answers {
-			if answer.Object != nil && p.job.Open() {
-				l.holdValue(p.job, answer.Object)
-			}
+	}
+}
+
+// holdValues holds the objects of a block that is new to the job.
+func (l *Ledger) holdValues(j *Job, b *block) {
+	for _, answer := range b.Answers {
+		if answer.Object != nil && j.Open() {
+			l.holdValue(j, answer.Object)
 		}
 	}
 }

@@ -57,6 +57,9 @@ func (l *Ledger) loadPages(store Reader) error {
 	finish := func() {
 		if p != nil {
 			l.restore(p, merged)
+			for _, b := range merged.Blocks {
+				l.holdValues(p.job, b)
+			}
 			if p.done() {
 				p.freeze(p.encode())
 			}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -57,10 +58,13 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 	if err != nil {
 		return Refusal(err.Error())
 	}
+	var entangled []*block
+	l.aside(func() { entangled = l.moveBlocks(j, shorter) })
 	l.indexJob(shorter)
-	l.moveBlocks(j, shorter)
+	for _, b := range entangled {
+		l.carryOver(j, shorter, b)
+	}
 	l.moveSubtrees(j, shorter)
-	shorter.findLowestFailure()
 	// The two swap their places in the store, so that the one which ends deletes no values.
 	j.record.StoppedAs, j.record.ValueSerial = shorter.ID(), shorter.record.Serial
 	l.end(j, schema.State_STATE_CANCELLED)
@@ -91,24 +95,31 @@ func (j *Job) fits(span reduce.Block) bool {
 	return span.End() <= j.contract.Shards && span.Level <= j.pages[0].span.Level
 }
 
-func (l *Ledger) moveBlocks(from, to *Job) {
+// moveBlocks fills a job that no view shows yet, and changes nothing that one does. It
+// returns the few blocks that are noted elsewhere too, for [Ledger.carryOver].
+func (l *Ledger) moveBlocks(from, to *Job) (entangled []*block) {
 	for _, old := range from.pages[:from.pageOf(to.contract.Shards-1).number+1] {
 		for _, b := range old.blocks() {
-			if to.fits(spanOf(b)) {
-				p := to.pageOf(b.Start)
-				p.record.Blocks = append(p.record.Blocks, b)
-				l.saveBlock(p, b)
-				l.carryOver(from, to, b)
+			if !to.fits(spanOf(b)) {
+				continue
+			}
+			p := to.pageOf(b.Start)
+			p.record.Blocks = append(p.record.Blocks, b)
+			l.saveBlock(p, b)
+			l.addProgress(from, to, b)
+			if l.isEntangled(b) {
+				entangled = append(entangled, b)
 			}
 		}
 	}
 	for _, p := range to.pages {
 		l.restore(p, p.record)
 	}
+	to.findLowestFailure()
+	return entangled
 }
 
-// carryOver moves what is noted of a block outside it.
-func (l *Ledger) carryOver(from, to *Job, b *block) {
+func (l *Ledger) addProgress(from, to *Job, b *block) {
 	size := spanOf(b).Size()
 	if b.Screened {
 		to.record.Screened += size
@@ -119,6 +130,16 @@ func (l *Ledger) carryOver(from, to *Job, b *block) {
 			to.record.OneClassShards += size
 		}
 	}
+}
+
+func (l *Ledger) isEntangled(b *block) bool {
+	return slices.ContainsFunc(b.Answers, func(a *schema.PageAnswer) bool { return a.Promised || a.Object != nil }) ||
+		slices.ContainsFunc(b.Votes, func(v *vote) bool { return len(l.voter(v).record.Verdicts) > 0 })
+}
+
+// carryOver moves what is noted of a block outside it.
+func (l *Ledger) carryOver(from, to *Job, b *block) {
+	l.holdValues(to, b)
 	for _, answer := range b.Answers {
 		answer.Promised = false // its voter knows only the old job
 	}
