@@ -36,20 +36,17 @@ func (s *server) getFleet(*call) (any, error) { return s.readFleet() }
 
 func (s *server) readFleet() (client.Fleet, error) {
 	return s.fleet.get(s, "", func() (client.Fleet, error) {
-		attached, err := read(s, func(_ *ledger.Ledger, d *dispatch.Dispatcher) (dispatch.Fleet, error) { return d.Fleet(""), nil })
-		if err != nil {
-			return client.Fleet{}, err
-		}
-		fleet := client.Fleet{
-			Connected: attached.Agents, Owners: attached.Owners, Slots: attached.Slots, Busy: attached.BusySlots,
-			Standings: map[client.Standing]int{}, Versions: commonest(attached.Versions), Platforms: commonest(attached.Platforms),
-		}
-		err = s.walkWorkers(0, func(l *ledger.Ledger, _ *dispatch.Dispatcher, w *ledger.Worker) bool {
-			fleet.Enrolled++
-			fleet.Standings[client.Standing(l.Standing(w))]++
+		attached, enrolled, standings := dispatch.NewFleet(), 0, map[client.Standing]int{}
+		err := s.walkWorkers(0, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+			enrolled++
+			standings[client.Standing(l.Standing(w))]++
+			d.AddToFleet(&attached, w.ID())
 			return true
 		})
-		return fleet, err
+		return client.Fleet{
+			Enrolled: enrolled, Connected: attached.Agents, Owners: attached.Owners, Slots: attached.Slots, Busy: attached.BusySlots,
+			Standings: standings, Versions: commonest(attached.Versions), Platforms: commonest(attached.Platforms),
+		}, err
 	})
 }
 

@@ -17,28 +17,44 @@ type Fleet struct {
 	Standings map[ledger.Standing]int
 	Versions  map[string]int
 	Platforms map[string]int
+
+	counted []bool // by owner
+}
+
+// NewFleet returns the figures for no agents.
+func NewFleet() Fleet {
+	return Fleet{Standings: map[ledger.Standing]int{}, Versions: map[string]int{}, Platforms: map[string]int{}}
 }
 
 // Fleet returns the figures for a group's agents, or for all if group is empty.
 func (d *Dispatcher) Fleet(group string) Fleet {
-	fleet := Fleet{Standings: map[ledger.Standing]int{}, Versions: map[string]int{}, Platforms: map[string]int{}}
-	owners := make([]bool, d.ledger.Owners())
+	fleet := NewFleet()
 	for _, a := range d.attached(group) {
-		fleet.Agents++
-		fleet.Slots += a.Capacity.Slots
-		fleet.BusySlots += min(len(a.held), a.Capacity.Slots)
-		fleet.Standings[d.ledger.Standing(a.Worker)]++
-		fleet.Versions[a.Version]++
-		fleet.Platforms[a.Platform]++
-		if a.MayVote() && a.Capacity.Slots > 0 {
-			fleet.Capacity += a.capacity()
-			if !owners[a.Owner()] {
-				owners[a.Owner()] = true
-				fleet.Owners++
-			}
-		}
+		d.AddToFleet(&fleet, a.ID())
 	}
 	return fleet
+}
+
+// AddToFleet counts a worker, if it is attached. So a caller can count a large fleet in steps.
+func (d *Dispatcher) AddToFleet(fleet *Fleet, id ledger.WorkerID) {
+	a := d.agent(id)
+	if a == nil || !a.attached {
+		return
+	}
+	fleet.Agents++
+	fleet.Slots += a.Capacity.Slots
+	fleet.BusySlots += min(len(a.held), a.Capacity.Slots)
+	fleet.Standings[d.ledger.Standing(a.Worker)]++
+	fleet.Versions[a.Version]++
+	fleet.Platforms[a.Platform]++
+	if a.MayVote() && a.Capacity.Slots > 0 {
+		fleet.Capacity += a.capacity()
+		fleet.counted = append(fleet.counted, make([]bool, max(d.ledger.Owners()-len(fleet.counted), 0))...)
+		if !fleet.counted[a.Owner()] {
+			fleet.counted[a.Owner()] = true
+			fleet.Owners++
+		}
+	}
 }
 
 // attached adds no roster, so that questions about unknown groups leave nothing behind.
