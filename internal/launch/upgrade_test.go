@@ -130,14 +130,15 @@ func TestALeaderWithOtherRulesIsFoundAndAnswersNoMore(t *testing.T) {
 	}
 	t.Parallel()
 	today := pooltest.Program(t, "tidepool")
-	planted := pooltest.Planted(t, "internal/pool/ledger/trust.go", `w\.CurrentStreak\(\)\+1`, "w.CurrentStreak()+2")
+	planted := pooltest.Planted(t, "internal/pool/ledger/trust.go", `w\.CurrentStreak\(\) >= l\.StreakNeeded\(w\)`, "$0 || w.CurrentStreak() == 0")
 	p := startRolling(t, today)
 	p.awaitFinding("rules", "version 2 is in force") // earlier rules keep no hash of how votes are counted
 	p.restart("c1", planted)
 	p.awaitCoordinators()
 	p.makeLeader("c1")
 
-	// The rules part ways at the first block that is confirmed.
+	// The rules part ways at each worker's first votes, and at no later ones.
+	// So c1 is a voter again once it is rebuilt, and could be handed the lead.
 	began := time.Now()
 	pooltest.Eventually(t, "the difference was found", func() bool {
 		p.inMidJob("counting votes by two sets of rules", func() {})
