@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -39,9 +40,23 @@ func (p *Pool) connect(plan *node.Plan) (*client.Client, error) {
 	return client.New(p.Operator)
 }
 
+// insist repeats a step whose answer was lost, as it may be while a busy machine starts
+// many processes. The lost attempt may still have its effect, and conflict with the next.
+// What it leaves behind is harmless: an invitation or a token that nobody has seen.
+func insist[T any](ctx context.Context, step func() (T, error)) (result T, err error) {
+	err = poll(ctx, func() (waiting, fatal error) {
+		result, err = step()
+		if refusal, ok := errors.AsType[*client.Error](err); errors.Is(err, client.ErrUnavailable) || ok && refusal.Status == http.StatusConflict {
+			return err, nil
+		}
+		return nil, err
+	})
+	return result, err
+}
+
 // admitAnalyst writes the analyst's configuration, with the token that it had if that still works.
 func (p *Pool) admitAnalyst(ctx context.Context, plan *node.Plan, operator *client.Client) error {
-	token, err := analystToken(ctx, plan, operator, p.path(AnalystFile))
+	token, err := insist(ctx, func() (string, error) { return analystToken(ctx, plan, operator, p.path(AnalystFile)) })
 	if err != nil {
 		return fmt.Errorf("making the analyst's account: %w", err)
 	}
@@ -86,9 +101,8 @@ func (p *Pool) invitations(ctx context.Context, operator *client.Client) ([]stri
 		return words, nil
 	}
 	for len(words) < p.options.Agents {
-		invitation, err := operator.Invite(ctx, client.NewInvitation{
-			Owner: agentName(len(words)), MaxUses: invitationUses, ValidSeconds: int64(invitationLife.Seconds()),
-		})
+		terms := client.NewInvitation{Owner: agentName(len(words)), MaxUses: invitationUses, ValidSeconds: int64(invitationLife.Seconds())}
+		invitation, err := insist(ctx, func() (client.Invitation, error) { return operator.Invite(ctx, terms) })
 		if err != nil {
 			return nil, fmt.Errorf("inviting an agent: %w", err)
 		}

@@ -51,6 +51,7 @@ func TestAPoolKeepsItsPromisesUnderFaults(t *testing.T) {
 		Dir: t.TempDir(), Program: pooltest.Program(t, "tidepool"), Coordinators: 3, Gateways: 2,
 		Only: []string{"empty-disk", "cut-from-peers", "no-majority", "gateway-kill"},
 	}
+	t.Cleanup(func() { pooltest.ShowLogsIfFailed(t, options.Dir) })
 	figures := recorded(t, func(record *history.Recorder) error { return Run(t.Context(), options, record) })
 	if len(figures.Faults) == 0 || figures.Jobs[client.Sealed] == 0 {
 		t.Errorf("the run shows too little: %+v", figures)
