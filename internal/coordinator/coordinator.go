@@ -41,6 +41,8 @@ type Coordinator struct {
 	logger  *slog.Logger
 	metrics *metrics
 	health  atomic.Pointer[Health]
+	stepper *stepper
+	entries decodings
 
 	// removing is held through [Coordinator.RemoveMember], so that two leavers never count on each other.
 	removing sync.Mutex
@@ -57,14 +59,14 @@ type Coordinator struct {
 func Open(config Config) (*Coordinator, error) {
 	c := &Coordinator{logger: config.Logger, watchers: map[uint64]chan struct{}{}}
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
-	c.mu.held = c.metrics.steps
+	c.mu.held, c.stepper = c.metrics.steps, newStepper(&c.mu)
 	began, inventory := time.Now(), objects.NewInventory()
 	c.core = NewCore(CoreConfig{
 		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
 		Objects: coreObjects{c}, Inventory: inventory, OnHealth: c.health.Store,
-		Folders: runtime.GOMAXPROCS(0), Aside: c.unlocked, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
+		Folders: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
 	})
 	config.Replica.Version = schema.Version
 	config.Replica.Incomplete = func() bool { return config.Bucket == nil && inventory.Counts().Missing > 0 }
@@ -86,6 +88,7 @@ func (c *Coordinator) Replica() *replica.Host { return c.host }
 func (c *Coordinator) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	c.running = ctx
+	group.Go(func() error { c.stepper.run(ctx); return nil })
 	group.Go(func() error { return c.host.Run(ctx) })
 	group.Go(func() error { c.objects.Run(ctx); return nil })
 	ticker := time.NewTicker(TickInterval)
@@ -112,18 +115,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	}
 }
 
-func (c *Coordinator) locked(do func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	do()
-}
-
-// unlocked is for a caller that holds the lock.
-func (c *Coordinator) unlocked(do func()) {
-	c.mu.Unlock()
-	defer c.mu.Lock()
-	do()
-}
+func (c *Coordinator) locked(do func()) { c.stepper.do(do) }
 
 // stepAside lets a coordinator with a sound disk lead.
 func (c *Coordinator) stepAside(cause error) {

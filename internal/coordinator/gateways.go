@@ -100,17 +100,34 @@ func (c *Coordinator) receive(link *Link, frame *wire.FromGateway) {
 	var findings []finding
 	take := func(part *wire.FromGateway) {
 		findings = link.check(findings[:0], part.Events)
-		c.locked(func() {
-			for c.core.Congested() && !link.Closed() {
-				c.relieved.Wait()
-			}
-			c.core.receive(link, part, findings)
-		})
+		for !c.offer(link, part, findings) {
+			c.awaitRelief(link)
+		}
 	}
 	for ; len(frame.Events) > eventsAtOnce; frame.Events = frame.Events[eventsAtOnce:] {
 		take(&wire.FromGateway{Term: frame.Term, Events: frame.Events[:eventsAtOnce]})
 	}
 	take(frame)
+}
+
+func (c *Coordinator) offer(link *Link, part *wire.FromGateway, findings []finding) (taken bool) {
+	c.locked(func() {
+		if taken = !c.holdsBack(link); taken {
+			c.core.receive(link, part, findings)
+		}
+	})
+	return taken
+}
+
+func (c *Coordinator) holdsBack(link *Link) bool { return c.core.Congested() && !link.Closed() }
+
+// awaitRelief is no step, since it waits for others.
+func (c *Coordinator) awaitRelief(link *Link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.holdsBack(link) {
+		c.relieved.Wait()
+	}
 }
 
 var errLinkClosed = errors.New("the coordinator closed it")

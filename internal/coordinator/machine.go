@@ -21,7 +21,7 @@ func (m machine) Load(store replica.Reader) error {
 }
 
 func (m machine) Apply(index uint64, entry []byte, store replica.Writer) any {
-	command, err := decodeCommand(entry)
+	command, err := m.c.entries.decode(entry)
 	if err != nil {
 		return replica.NotUnderstood{Reason: err}
 	}
@@ -72,15 +72,20 @@ func (w *laterWrites) writeTo(store replica.Writer) {
 	}
 }
 
-// A lockedLog is the log as the core sees it: its callbacks run under the lock.
+// A lockedLog is the log as the core sees it: its callbacks run under the lock,
+// before the machine's next step. The log does not wait for them, and prepares that step meanwhile.
 type lockedLog struct {
 	*replica.Host
 	c *Coordinator
 }
 
 func (l lockedLog) Propose(entry []byte, done func(any, error)) {
+	forget := l.c.entries.begin(entry)
 	l.Host.Propose(entry, func(result any, err error) {
-		l.c.locked(func() { done(result, err) })
-		l.c.relieved.Broadcast()
+		forget()
+		l.c.stepper.post(func() {
+			done(result, err)
+			l.c.relieved.Broadcast()
+		})
 	})
 }

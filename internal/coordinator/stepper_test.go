@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"testing"
+)
+
+func TestStepsAreTakenOnceAndInOrderWhileAStepperStartsAndStops(t *testing.T) {
+	const callers, steps = 4, 200
+	for range 50 {
+		s := newStepper(new(sync.Mutex))
+		ctx, stop := context.WithCancel(t.Context())
+		var taken [callers]int
+		var total int
+		var group sync.WaitGroup
+		for caller := range callers {
+			group.Go(func() {
+				for number := range steps {
+					step := func() {
+						if taken[caller] != number {
+							t.Errorf("step %d came after %d others", number, taken[caller])
+						}
+						if taken[caller], total = taken[caller]+1, total+1; total == callers*steps/2 {
+							stop()
+						}
+					}
+					if number%3 == 0 {
+						s.do(step)
+					} else {
+						s.post(step)
+					}
+				}
+			})
+		}
+		s.run(ctx)
+		group.Wait()
+		if stop(); total != callers*steps {
+			t.Fatalf("%d steps were taken, not %d", total, callers*steps)
+		}
+	}
+}
+
+func TestOtherStepsAreTakenWhileOneWorksAside(t *testing.T) {
+	s := newStepper(new(sync.Mutex))
+	ctx, stop := context.WithCancel(t.Context())
+	s.keepRunning(ctx)
+	var other bool
+	s.post(func() {
+		s.aside(func() { s.do(func() { other = true }) }) // or it would hang
+		stop()
+	})
+	if s.run(ctx); !other {
+		t.Error("the other step was lost")
+	}
+}
