@@ -83,6 +83,10 @@ func (f *simRunFlags) run(name string) (run fleetsim.Run, err error) {
 	return run, run.Validate()
 }
 
+func addVoteTime(cmd *cobra.Command, voteTime *time.Duration) {
+	cmd.Flags().DurationVar(voteTime, "vote-time", 0, "the leader's time for each vote, such as 25us (default: its time is free)")
+}
+
 func oneOf[T ~string](flag, value string, choices ...T) (T, error) {
 	if !slices.Contains(choices, T(value)) {
 		return "", fmt.Errorf("--%s is %q, but must be one of %q", flag, value, choices)
@@ -123,6 +127,7 @@ func newSimStretchCommand() *cobra.Command {
 	}
 	flags.add(cmd)
 	cmd.Flags().IntVar(&seeds, "seeds", 5, "how many fleets to try")
+	addVoteTime(cmd, &race.VoteTime)
 	cmd.Flags().StringVar(&policy, "policy", "standard", "an assurance, or a rival's rule: fixed-2, fixed-3 or boinc")
 	cmd.Flags().StringVar(&upset, "upset", "", "a fault in each warm job: fail-over, exodus or long-stalls")
 	cmd.Flags().IntVar(&flags.jobs, "jobs", 0, "how many jobs each fleet runs, in place of the run's own")

@@ -83,6 +83,7 @@ func newSimTrustCommand() *cobra.Command {
 	flags.Float64Var(&trial.Vouched, "vouched", 0, "the share of the agents that the operator vouches for")
 	flags.BoolVar(&trial.EveryBlock, "every-block", false, "ask for a vouched vote on every block")
 	flags.Float64Var(&trial.Tuning.HuntShare, "hunt-share", trial.Tuning.HuntShare, "the share of the fleet's time that hunts may take")
+	addVoteTime(cmd, &trial.VoteTime)
 	flags.Int64Var(&seed, "seed", 1, "the first seed")
 	return cmd
 }

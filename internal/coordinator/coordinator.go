@@ -93,6 +93,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	group.Go(func() error { c.objects.Run(ctx); return nil })
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
+	var told time.Duration // of the lock's total
 	for {
 		select {
 		case <-ctx.Done():
@@ -104,6 +105,9 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		c.locked(func() {
 			c.core.Tick()
 			chores = c.core.Chores()
+			inTick := time.Since(c.mu.since)
+			c.core.Spent(inTick, max(c.mu.total-told, 0))
+			told = c.mu.total + inTick
 		})
 		for _, chore := range chores {
 			group.Go(func() error {

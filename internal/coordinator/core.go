@@ -244,6 +244,13 @@ func (c *Core) Tick() {
 	}
 }
 
+// Spent says how long the core has really worked since the last call: in the last tick, and on all else.
+func (c *Core) Spent(inTick, besides time.Duration) {
+	if c.reign != nil {
+		c.reign.dispatcher.Spent(inTick, besides)
+	}
+}
+
 func memberAddresses(status replica.Status) []string {
 	var addresses []string
 	for _, member := range status.Members {

@@ -18,6 +18,7 @@ type timedLock struct {
 	turns    sync.RWMutex
 	requests sync.Mutex
 	since    time.Time
+	total    time.Duration // of all earlier holders
 	held     prometheus.Observer
 }
 
@@ -28,6 +29,7 @@ func (l *timedLock) Lock() {
 
 func (l *timedLock) Unlock() {
 	held := time.Since(l.since)
+	l.total += held
 	l.turns.Unlock()
 	l.held.Observe(held.Seconds())
 }
@@ -40,6 +42,7 @@ func (l *timedLock) lockAhead() {
 
 func (l *timedLock) unlockAhead() {
 	held := time.Since(l.since)
+	l.total += held
 	l.requests.Unlock()
 	l.turns.RUnlock()
 	l.held.Observe(held.Seconds())

@@ -37,6 +37,7 @@ func (t Trial) cast(seed int64) (*cast, error) {
 	}
 
 	c.config = NewConfig(profile)
+	c.config.Delays.Vote = t.VoteTime
 	c.config.Warm, c.config.Tactics, c.config.Rules, c.config.Tuning = warm, t.Tactics, t.Rules, t.Tuning
 	c.config.Reseat, c.config.Tactics.Gambles, c.config.LiarsStay = c.reseat, c.gambles, t.Kind == SmallPool
 	for c.Kind == ClassBug && len(c.config.BadShards) < c.BadShards {

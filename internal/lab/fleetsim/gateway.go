@@ -27,11 +27,28 @@ func (l *leader) tell(m *machine, event *wire.Event) {
 }
 
 func (l *leader) sendFrame() {
+	if t := &l.turns; !t.frameWaits && len(l.gathered) > 0 {
+		t.frameWaits = true
+		l.inTurn(l.takeFrame)
+	}
+}
+
+func (l *leader) takeFrame() (votes int) {
 	frame := &wire.FromGateway{Term: l.term, Events: l.gathered}
-	if l.gathered = nil; len(frame.Events) > 0 {
+	l.gathered = nil
+	if most := l.eventsInTurn(); l.sim.config.Delays.Vote > 0 && len(frame.Events) > most {
+		frame.Events, l.gathered = frame.Events[:most], frame.Events[most:]
+	}
+	for _, event := range frame.Events {
+		votes += len(event.Answers)
+	}
+	if len(frame.Events) > 0 {
 		l.step("receive", func() { l.core.Receive(l.link, frame) })
 		l.flush()
 	}
+	l.turns.frameWaits = false
+	l.sendFrame()
+	return votes
 }
 
 func (l *leader) attach(m *machine, held []dispatch.Lease) {

@@ -29,6 +29,7 @@ type leader struct {
 	link  *coordinator.Link // nil during an election
 	term  uint64
 	ticks int
+	votes int // that have been committed
 
 	// uncommitted are the entries on their way to a majority of disks.
 	uncommitted queue[entry]
@@ -39,6 +40,7 @@ type leader struct {
 	gathered []*wire.Event
 	// storing is the real time that the store has taken, which a real leader spends outside its lock.
 	storing time.Duration
+	turns   turns
 }
 
 type entry struct {
@@ -67,6 +69,7 @@ func newLeader(s *Sim) *leader {
 		Rules: s.config.Rules, Tuning: s.config.Tuning, SigningKey: ed25519.NewKeyFromSeed(seed[:]),
 		Uptime: s.Now, Date: func() time.Time { return time.Unix(0, 0).Add(s.now) },
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
+		OnVotes:  func(count int, _ time.Duration) { l.votes += count },
 		OnDamage: func(err error) { panic(err) },
 	}
 	if s.config.MapDiskBytes > 0 {
@@ -103,10 +106,13 @@ func (l *leader) Propose(bytes []byte, done func(result any, err error)) {
 	l.uncommitted.push(entry{bytes, done})
 	if term := l.term; l.sim.begun {
 		l.sim.After(l.sim.config.Delays.Commit, func() {
-			if l.term == term {
-				l.commit()
-				l.flush()
-			}
+			l.inTurn(func() (votes int) {
+				if l.term == term {
+					votes = l.commit()
+					l.flush()
+				}
+				return votes
+			})
 		})
 	}
 }
@@ -118,13 +124,14 @@ func (*leader) Read(done func(error)) { done(nil) }
 func (l *leader) Status() replica.Status { return replica.Status{Term: l.term} }
 
 // commit applies the oldest entry that is on its way.
-func (l *leader) commit() {
-	e := l.uncommitted.pop()
+func (l *leader) commit() (votes int) {
+	e, before := l.uncommitted.pop(), l.votes
 	l.step("apply", func() {
 		if result := l.core.Apply(l.core.Ledger().Pool().Applied+1, e.bytes, l); e.done != nil {
 			e.done(result, nil)
 		}
 	})
+	return l.votes - before
 }
 
 // Do puts a command in the log, as an analyst or operator would.
@@ -209,14 +216,29 @@ func (l *leader) enrol(m *machine) {
 }
 
 func (l *leader) tick() {
+	if t := &l.turns; !t.tickWaits {
+		t.tickWaits = true
+		l.inTurn(func() int {
+			t.tickWaits = false
+			l.takeTick()
+			return 0
+		})
+	}
+}
+
+func (l *leader) takeTick() {
 	if l.link == nil {
 		return
 	}
 	var chores []*coordinator.Chore
+	before := l.looks()
 	l.step("tick", func() {
 		l.core.Tick()
 		chores = l.core.Chores()
 	})
+	onTick := l.timeOfLooks(before)
+	l.core.Spent(onTick, l.turns.spent)
+	l.turns.spent = -onTick // which its turn is about to add
 	for _, chore := range chores {
 		chore.Run(l.store)
 		l.sim.After(l.sim.config.Delays.Fold, func() { l.core.FinishChore(chore) })

@@ -25,6 +25,8 @@ type Race struct {
 	OnJob func(seed int64, name string, stretch, runsPerShard float64)
 	// MapDiskBytes is as in [Config].
 	MapDiskBytes uint64
+	// VoteTime is [Delays.Vote].
+	VoteTime time.Duration
 	// Screening adds a last job, at that assurance.
 	Screening bool
 	// Upset, if set, befalls the pool when half of each warm job is done.
@@ -109,7 +111,7 @@ func (r Race) Repeat(ctx context.Context, firstSeed int64, seeds int) ([]Lap, er
 	timings := make([][]timing, max(seeds, 0)) // by seed, and then by job
 	err := forSeeds(ctx, firstSeed, seeds, func(seed int64) error {
 		config := NewConfig(r.Fleet)
-		config.Fleet.Seed, config.Tuning, config.Cancelled = seed, r.Tuning, ctx.Err
+		config.Fleet.Seed, config.Tuning, config.Cancelled, config.Delays.Vote = seed, r.Tuning, ctx.Err, r.VoteTime
 		if config.MapDiskBytes = r.MapDiskBytes; r.MapDiskBytes > 0 {
 			config.Delays.Tick = mapTick
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,7 +103,9 @@ type Trial struct {
 	EveryBlock bool
 	Tactics    Tactics
 	Rules      ledger.Rules
-	Tuning     dispatch.Tuning
+	// VoteTime is [Delays.Vote].
+	VoteTime time.Duration
+	Tuning   dispatch.Tuning
 }
 
 // Risk is what came of many trials.

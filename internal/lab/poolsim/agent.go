@@ -74,7 +74,7 @@ func (a *agent) hello() *wire.Hello {
 	key := a.publicKey()
 	hello := &wire.Hello{
 		Protocol: wire.Protocol, PublicKey: key, InvitationProof: wire.ProveInvitation(invitation, key), Instance: a.instance,
-		Capacity: &wire.Capacity{Slots: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}, Held: slices.Clone(a.leases),
+		Capacity: &wire.Capacity{Slots: a.f.slots, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}, Held: slices.Clone(a.leases),
 	}
 	for _, answer := range a.answers {
 		hello.Held = append(hello.Held, answer.Lease)

@@ -26,6 +26,9 @@ type fullPool struct {
 	shardTime time.Duration
 	// inline says that agents send values with their answers, as they do small ones.
 	inline bool
+	// busy is the share of its time that a leader is told that it works, and slots what each agent claims.
+	busy  float64
+	slots uint32
 	// applied is the highest index that any coordinator has applied.
 	applied uint64
 }
@@ -34,6 +37,7 @@ func newFullPool(s *sim) *fullPool {
 	w := &s.world
 	f := &fullPool{s: s, rules: ledger.DefaultRules(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), inline: s.chance(0.7)}
 	f.rules.TrustStreak = pick[int64](w, 2, f.rules.TrustStreak)
+	f.busy, f.slots = pick(w, 0, 0, 0.5, 1), pick[uint32](w, 1, 1, 1, 4)
 	for range 1 + s.rand.IntN(2) {
 		f.gateways = append(f.gateways, newGateway(f))
 	}
@@ -138,6 +142,8 @@ func (c *coreApp) Apply(index uint64, entry []byte, store replica.Writer) any {
 
 func (c *coreApp) tick() {
 	c.Tick()
+	spent := time.Duration(c.f.busy * float64(c.p.tick))
+	c.Spent(spent/4, spent-spent/4)
 	for _, chore := range c.Chores() {
 		c.p.after(c.f.s.upTo(5*time.Millisecond), func() {
 			// A deposed leader's store may have moved on, and its core then ignores the chore.

@@ -58,6 +58,7 @@ type Dispatcher struct {
 	// steps counts the looks at leases. The patrol that is under way stops at stepLimit.
 	steps, stepLimit float64
 	started          bool
+	pace             pace
 
 	agents   []*agent           // by worker id
 	rosters  map[string]*roster // of attached agents, by group; "" has them all
@@ -137,6 +138,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 		d.follow(j)
 	}
 	votes := command.GetVotes().GetVotes()
+	d.pace.votes += float64(len(votes))
 	freed := make([]*agent, 0, len(votes))
 	if outcome.Err == nil {
 		for i, v := range votes {
@@ -181,7 +183,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		return
 	}
 	elapsed := d.now - d.lastTick
-	d.lastTick, d.stride = d.now, min(elapsed, 2*d.stride+latency)
+	d.lastTick, d.stride = d.now, d.pace.pass(elapsed, min(elapsed, 2*d.stride+latency))
 	d.askForRecount()
 	d.fundHunts(elapsed)
 	d.forgetAway()

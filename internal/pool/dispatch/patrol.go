@@ -26,6 +26,9 @@ func (d *Dispatcher) patrolPeriod(w *work) float64 {
 func (d *Dispatcher) patrol(w *work, elapsed float64, maxSteps float64) {
 	period, all := d.patrolPeriod(w), float64(len(w.tasks))
 	w.patrolDebt = min(w.patrolDebt+all*elapsed/period, all)
+	if d.pace.yields {
+		return
+	}
 	d.stepLimit = d.steps + maxSteps
 	defer func() { d.stepLimit = never }()
 	for ; w.patrolDebt >= 1 && len(w.tasks) > 0 && d.steps <= d.stepLimit; w.patrolDebt-- {
