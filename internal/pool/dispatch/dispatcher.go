@@ -118,6 +118,7 @@ func (d *Dispatcher) Start(now time.Duration) {
 		d.takeCensus(r)
 	}
 	for _, w := range d.work {
+		w.begin(d.now)
 		d.recruit(w)
 	}
 	d.refreshCensus()

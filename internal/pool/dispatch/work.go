@@ -80,12 +80,12 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 }
 
 func (d *Dispatcher) addWork(j *ledger.Job) {
-	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, uncut: findUncut(j), began: d.now, lastCut: d.now, roster: d.roster(j.Order().Group)}
+	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, uncut: findUncut(j), roster: d.roster(j.Order().Group)}
 	w.backlog = findBacklog(j)
 	w.confinedTo = math.MaxUint64
 	w.sideSpans = map[reduce.Block]int{}
 	w.rests = map[ledger.WorkerID]rest{}
-	w.throughput = throughput{share: 1, since: d.now}
+	w.begin(d.now)
 	w.costs = costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, regions: make([]region, len(w.uncut.regions))}
 	w.diskBytes = d.ledger.DiskNeeded(j)
 	d.work = append(d.work, w)
@@ -107,6 +107,12 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 	if d.started {
 		d.admitBacklog(w, leasesPerCall)
 	}
+}
+
+// begin starts the job's clocks. A new leader starts them again when it first gives out work. Otherwise
+// it would take its few answers for all that the fleet has done since it booted, and see no lease as late.
+func (w *work) begin(now float64) {
+	w.began, w.lastCut, w.throughput = now, now, throughput{share: 1, since: now}
 }
 
 func (d *Dispatcher) retire(w *work) {
