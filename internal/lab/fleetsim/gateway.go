@@ -3,6 +3,7 @@ package fleetsim
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -33,6 +34,9 @@ func (l *leader) sendFrame() {
 	}
 }
 
+// eventsInStep is as many as a real coordinator hands its core at once.
+const eventsInStep = 256
+
 func (l *leader) takeFrame() (votes int) {
 	frame := &wire.FromGateway{Term: l.term, Events: l.gathered}
 	l.gathered = nil
@@ -42,8 +46,8 @@ func (l *leader) takeFrame() (votes int) {
 	for _, event := range frame.Events {
 		votes += len(event.Answers)
 	}
-	if len(frame.Events) > 0 {
-		l.step("receive", func() { l.core.Receive(l.link, frame) })
+	for part := range slices.Chunk(frame.Events, eventsInStep) {
+		l.step("receive", func() { l.core.Receive(l.link, &wire.FromGateway{Term: l.term, Events: part}) })
 		l.flush()
 	}
 	l.turns.frameWaits = false

@@ -113,7 +113,7 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	if missing := int(w.ID()) + 1 - len(d.agents); missing > 0 {
 		d.agents = append(d.agents, make([]*agent, missing)...)
 	}
-	a := d.agents[w.ID()]
+	a := d.heardFrom(w.ID())
 	if a == nil {
 		a = &agent{Worker: w, owner: w.Owner(), slots: 1, stoppedAt: never}
 		d.machines[w.Owner()]++
@@ -225,7 +225,7 @@ func (d *Dispatcher) forgetAway() {
 
 // dismiss gives all of an agent's leases to others.
 func (d *Dispatcher) dismiss(a *agent) {
-	if a != nil {
+	if d.shed(a); a != nil {
 		d.reassign(slices.Concat(a.owed, a.held, a.uncounted))
 		d.markHungry(a)
 	}

@@ -35,7 +35,7 @@ const (
 // says so. It may get the value first, and give the same answer again.
 func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer) *schema.Vote {
 	d.now = now.Seconds()
-	a, job, span := d.agent(id), answer.Lease.Job, answer.Lease.Span
+	a, job, span := d.heardFrom(id), answer.Lease.Job, answer.Lease.Span
 	drawn, valid := d.openTicket(id, answer.Lease)
 	if !valid || !answer.fits(span) {
 		return nil
@@ -143,7 +143,7 @@ func (d *Dispatcher) closeLease(a *agent, v *schema.Vote) bool {
 // Release says that an attached worker gives a lease back without an answer.
 func (d *Dispatcher) Release(now time.Duration, id ledger.WorkerID, job uint64, span reduce.Block) {
 	d.now = now.Seconds()
-	a := d.agent(id)
+	a := d.heardFrom(id)
 	l := find(a.held, job, span)
 	if l == nil {
 		l = find(a.uncounted, job, span)

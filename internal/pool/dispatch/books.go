@@ -86,7 +86,7 @@ func (d *Dispatcher) checkAgent(a *agent) error {
 	leases := slices.Concat(a.owed, a.held, a.uncounted)
 	for _, l := range leases {
 		t := l.task
-		if t.place < 0 || !slices.Contains(t.leases, l) || d.workByID[t.work.id] != t.work || find(leases, t.work.id, t.span) != l {
+		if t.place < 0 || !slices.Contains(t.leases, l) || cmp.Or(d.workByID[t.work.id], d.retiringWork(t.work.id)) != t.work || find(leases, t.work.id, t.span) != l {
 			return fmt.Errorf("worker %d has a stray or second lease of %v", a.ID(), t.span)
 		}
 	}

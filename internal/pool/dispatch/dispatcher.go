@@ -76,6 +76,8 @@ type Dispatcher struct {
 
 	work    []*work // in order of submission
 	running int     // of those jobs
+	// retiring are no longer among them, and still have tasks.
+	retiring []*work
 	// anyUncut is false only if no job has fresh work.
 	anyUncut bool
 	workByID map[uint64]*work
@@ -144,7 +146,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	if outcome.Err == nil {
 		for i, v := range votes {
 			d.prefetchVoters(due(d, votes, i))
-			if a := d.agent(ledger.WorkerID(v.Worker)); a != nil && !slices.Contains(outcome.NeedValue, i) && d.closeLease(a, v) {
+			if a := d.heardFrom(ledger.WorkerID(v.Worker)); a != nil && !slices.Contains(outcome.NeedValue, i) && d.closeLease(a, v) {
 				freed = append(freed, a)
 			}
 		}
@@ -188,6 +190,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.askForRecount()
 	d.fundHunts(elapsed)
 	d.forgetAway()
+	d.goOnRetiring()
 	d.weighAnalysts()
 	d.refreshCensus()
 	d.assessAll()

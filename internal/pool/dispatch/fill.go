@@ -19,6 +19,7 @@ const bulkyBlockShards = 8
 
 // fill sends an agent leases until it has enough.
 func (d *Dispatcher) fill(a *agent) {
+	d.shed(a)
 	for d.started && d.available(a) && !a.isBackedUp() {
 		hasRoom := a.hasRoom()
 		if !hasRoom && !a.hasUrgentRoom() {

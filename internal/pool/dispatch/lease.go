@@ -213,7 +213,7 @@ func (d *Dispatcher) end(l *lease) {
 
 // withdraw ends a lease, and tells its agent if it is working on it.
 func (d *Dispatcher) withdraw(l *lease) {
-	if expected := l.agent.expects(l.task); l.running() && expected > 0 && d.overdueBy(l, expected) > 0 {
+	if expected := l.agent.expects(l.task); l.running() && !l.task.work.retired && expected > 0 && d.overdueBy(l, expected) > 0 {
 		l.agent.doubt()
 	}
 	if l.state == held && !l.agent.attached {

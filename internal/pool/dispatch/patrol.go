@@ -47,6 +47,7 @@ func (d *Dispatcher) patrol(w *work, elapsed float64, maxSteps float64) {
 
 // visit finds the agent's leases that would hold their jobs up, and has others take them.
 func (d *Dispatcher) visit(a *agent) {
+	d.shed(a)
 	a.visitedAt = d.now
 	for _, l := range slices.Backward(a.uncounted) {
 		if !l.late && d.now-l.startedAt > valuePatience {

@@ -134,7 +134,7 @@ func (d *Dispatcher) excuse(l *lease, seconds float64) {
 // for data. It tells a new leader what an adopted lease has done, and the old one what a lost connection hid.
 func (d *Dispatcher) Progress(now time.Duration, id ledger.WorkerID, job uint64, span reduce.Block, seconds float64, loading bool) {
 	d.now = now.Seconds()
-	a := d.agent(id)
+	a := d.heardFrom(id)
 	l := find(a.held, job, span)
 	if l == nil || !(seconds >= 0) {
 		return

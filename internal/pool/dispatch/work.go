@@ -3,7 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -60,6 +59,7 @@ type work struct {
 	hunts    []*hunt
 	hopeless *task // the first that too many have given up on
 	givenUp  bool
+	retired  bool
 }
 
 // maxWaitingTasks stops first votes from running far ahead of confirmations that nobody can give.
@@ -80,6 +80,7 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 }
 
 func (d *Dispatcher) addWork(j *ledger.Job) {
+	d.finishRetiring(j.ID())
 	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, uncut: findUncut(j), roster: d.roster(j.Order().Group)}
 	w.backlog = findBacklog(j)
 	w.confinedTo = math.MaxUint64
@@ -113,16 +114,6 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 // it would take its few answers for all that the fleet has done since it booted, and see no lease as late.
 func (w *work) begin(now float64) {
 	w.began, w.lastCut, w.throughput = now, now, throughput{share: 1, since: now}
-}
-
-func (d *Dispatcher) retire(w *work) {
-	for len(w.tasks) > 0 {
-		d.dropTask(w.tasks[len(w.tasks)-1])
-	}
-	d.work = slices.DeleteFunc(d.work, func(other *work) bool { return other == w })
-	delete(d.workByID, w.id)
-	d.discharge(w)
-	d.out.Retire(w.id)
 }
 
 // runsPerShard returns how many runs an uncut shard will take, if all goes well.
