@@ -32,7 +32,7 @@ func TestSealingALargeJobDrawsForFewBlocksAtOnce(t *testing.T) {
 }
 
 func TestANewLeaderDrawsForFewBlocksAtOnceAndRepeatsNoLease(t *testing.T) {
-	const agents, slots, shards, mostAtOnce = 100, 100, 10_000, 2048
+	const agents, slots, shards, mostAtOnce = 100, 100, 10_000, 1024
 	m := newMill(t, agents, slots, shards, schema.Assurance_ASSURANCE_STRICT)
 	m.voteWhile(func(j *ledger.Job) bool { return j.Runs() < shards })
 	m.queue = m.queue[:shards/10] // the other leases never left the old leader
@@ -49,7 +49,7 @@ func TestANewLeaderDrawsForFewBlocksAtOnceAndRepeatsNoLease(t *testing.T) {
 		t.Errorf("for %d running leases it made %d tasks, and cancelled %d", len(m.queue), tasks, m.cancelled)
 	}
 	m.dispatcher.Start(m.now)
-	if samples := m.dispatcher.Effort().Samples; samples > 4*mostAtOnce {
+	if samples := m.dispatcher.Effort().Samples; samples > 8*mostAtOnce {
 		t.Errorf("its start sampled %d agents", samples)
 	}
 	m.voteWhile(func(j *ledger.Job) bool { return j.Unsettled() > 0 && m.now < time.Minute })

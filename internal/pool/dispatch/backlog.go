@@ -10,6 +10,8 @@ const (
 	reopenedPerSlot = 4
 	// minReopened does the same for a small fleet of short blocks, between two ticks.
 	minReopened = 2048
+	// drawsPerCall take 5 to 10 ms on a large fleet.
+	drawsPerCall = 1024
 )
 
 // A backlog is the blocks that need more votes and have no task yet, in order. A new leader
@@ -61,7 +63,7 @@ func (d *Dispatcher) catchUp() {
 		}
 	}
 	for _, w := range behind {
-		most := max(leasesPerCall/len(behind), maxFailedDraws)
+		most := max(drawsPerCall/len(behind), maxFailedDraws)
 		d.retryWaiting(w, most)
 		d.admitBacklog(w, most)
 	}

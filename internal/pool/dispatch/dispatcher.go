@@ -4,6 +4,7 @@
 package dispatch
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -129,8 +130,7 @@ func (d *Dispatcher) Start(now time.Duration) {
 		w.uncut.skipHoles(d.now + ReconnectSeconds)
 	}
 	d.catchUp()
-	d.toFeed = float64(len(d.hungry))
-	d.feedHungry(leasesPerCall)
+	d.offerWork()
 }
 
 // Observe tells the dispatcher about a command that the ledger has just applied.
@@ -174,9 +174,14 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	if len(outcome.Changed) > 0 && d.started {
 		d.refreshCensus()
 		d.assessAll()
-		d.toFeed = float64(len(d.hungry))
-		d.feedHungry(leasesPerCall)
+		d.offerWork()
 	}
+}
+
+// offerWork is for when there may be work for all who have room. Those that it does not reach get theirs at the next ticks.
+func (d *Dispatcher) offerWork() {
+	d.toFeed = float64(len(d.hungry))
+	d.feedHungry(int(math.Ceil(leasesPerCall / max(d.everyone.census.meanSlots, 1))))
 }
 
 // Tick lets time pass.

@@ -42,9 +42,9 @@ func findUncut(j *ledger.Job) uncut {
 			continue
 		}
 		next := p.Span().Start
-		for b := range p.Blocks() {
-			u.add(p.Number(), gap{next, b.Span().Start})
-			next = b.Span().End()
+		for span := range p.Spans() {
+			u.add(p.Number(), gap{next, span.Start})
+			next = span.End()
 		}
 		u.add(p.Number(), gap{next, p.Span().End()})
 	}

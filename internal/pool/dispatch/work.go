@@ -106,7 +106,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 	d.anyUncut = true
 	d.assessAll()
 	if d.started {
-		d.admitBacklog(w, leasesPerCall)
+		d.admitBacklog(w, drawsPerCall)
 	}
 }
 
