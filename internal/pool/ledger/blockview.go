@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -33,7 +34,9 @@ func (p Page) Settled() bool { return p.page.settled == p.page.span.Size() }
 // Blocks returns the page's blocks in order.
 func (p Page) Blocks() iter.Seq[Block] {
 	return func(yield func(Block) bool) {
-		for _, b := range p.page.blocks() {
+		blocks := p.page.blocks()
+		for i, b := range blocks {
+			prefetch.Of(blocks[min(i+prefetch.Batch, len(blocks)-1)])
 			if !yield(Block{p.page.job, b}) {
 				return
 			}
