@@ -73,6 +73,7 @@ func TestTheAgentsOfRelease010KeepTheirAnswersTermsAndRecord(t *testing.T) {
 }
 
 // unpack returns a folder with the archive's files, whose settings name free ports.
+// Its agents get the usual priority, since at the lowest they would wait for all other tests to end.
 func unpack(t *testing.T, path string) (dir string) {
 	archive := must(zip.OpenReader(path))
 	defer archive.Close()
@@ -81,7 +82,7 @@ func unpack(t *testing.T, path string) (dir string) {
 		t.Fatal(err)
 	}
 	plan := must(node.LoadPlan(filepath.Join(dir, "pool", launch.ConfigDir)))
-	var moves []string
+	moves := []string{"low_priority = true", "low_priority = false"}
 	for _, old := range slices.Concat(plan.Coordinators, plan.Gateways) {
 		free := must(launch.LoopbackHosts(old.Name))[0]
 		moves = append(moves, old.Address, free.Address, old.Monitor, free.Monitor)

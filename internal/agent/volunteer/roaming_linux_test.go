@@ -88,6 +88,8 @@ func TestALaptopMovesBetweenOfficeAndHomeWithNoHelp(t *testing.T) {
 	toOffice := func() { proxy.admit(anyone); gateway.admit(proxysAddress.Equal) }
 	toHome := func() { proxy.admit(nil); gateway.admit(anyone) }
 
+	// At the lowest priority it would wait for all other tests to end.
+	must(0, home.saveSettings(Settings{LowPriority: false}))
 	toOffice()
 	v.start(home, nil, "join", invite.String(), "--proxy", "http://ann:sesame@"+proxy.Addr().String(),
 		"--foreground", "--busy-percent", "0", "--mains-only=false")
