@@ -144,14 +144,14 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 		case <-heartbeat.C:
 		}
 		pacer.Wait(ctx)
-		var frame *wire.ToGateway
+		var taken *letter
 		var closed bool
-		c.locked(func() { frame, closed = link.Take(), link.Closed() })
+		c.locked(func() { taken, closed = link.take(), link.Closed() })
 		if closed {
 			return errLinkClosed
 		}
-		data, err := frame.MarshalVT()
-		if err != nil {
+		data, err := taken.frame().MarshalVT()
+		if taken.recycle(); err != nil {
 			return err
 		}
 		// A gateway that stops reading would make its frames pile up.

@@ -14,7 +14,7 @@ import (
 type Link struct {
 	core    *Core
 	wake    func()
-	pending *wire.ToGateway
+	pending *letter
 	spoken  []*session // those with a delivery in pending
 	closed  bool
 
@@ -53,19 +53,21 @@ func (c *Core) CloseLink(l *Link) {
 func (l *Link) Closed() bool { return l.closed }
 
 // Take returns what is to be sent to the gateway, or nil.
-func (l *Link) Take() *wire.ToGateway {
-	frame := l.pending
+func (l *Link) Take() *wire.ToGateway { return l.take().frame() }
+
+func (l *Link) take() *letter {
+	taken := l.pending
 	for _, s := range l.spoken {
 		s.pending = nil
 	}
 	clear(l.spoken)
 	l.pending, l.spoken = nil, l.spoken[:0]
-	return frame
+	return taken
 }
 
-func (l *Link) frame() *wire.ToGateway {
+func (l *Link) frame() *letter {
 	if l.pending == nil {
-		l.pending = new(wire.ToGateway)
+		l.pending = letters.Get().(*letter)
 		l.wake()
 	}
 	return l.pending
@@ -121,7 +123,7 @@ func (l *Link) retire(job uint64) {
 	}
 }
 
-// Receive handles a gateway's frame, and keeps parts of it.
+// Receive handles a gateway's frame. It keeps the hellos in it, but no other bytes.
 func (c *Core) Receive(l *Link, frame *wire.FromGateway) {
 	var space [1]finding
 	c.receive(l, frame, l.check(space[:0], frame.Events))

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -39,15 +38,7 @@ type session struct {
 // frame returns what will next be sent to the agent.
 func (s *session) frame() *wire.ToAgent {
 	if s.pending == nil {
-		d := new(struct { // one allocation for the usual frame
-			wire.Delivery
-			frame  wire.ToAgent
-			acks   [1]*wire.Ack
-			leases [1]*wire.Lease
-		})
-		d.Session, d.Frame, d.frame.Acks, d.frame.Leases = s.id, &d.frame, d.acks[:0], d.leases[:0]
-		batch := s.link.frame()
-		s.pending, batch.Deliveries = d.Frame, append(batch.Deliveries, &d.Delivery)
+		s.pending = s.link.frame().addDelivery(s.id)
 		s.link.spoken = append(s.link.spoken, s)
 	}
 	return s.pending
@@ -64,7 +55,7 @@ func (r *reign) handle(l *Link, event *wire.Event, findings []finding) {
 	if event.Attach != nil && l.sessions[event.Session] == nil {
 		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach, window: firstWindow}
 		l.sessions[s.id] = s
-		s.version = strings.Clone(s.hello.Version)
+		s.version = s.hello.Version
 		r.admit(s)
 	}
 	s := l.sessions[event.Session]
@@ -187,9 +178,8 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 	for i, lease := range hello.Held {
 		held[i] = poolLease(lease)
 	}
-	// Copies, since these outlive the frame that they came in.
 	presence := dispatch.Presence{
-		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: s.version,
+		Capacity: poolCapacity(hello.Capacity), Platform: hello.Platform, Version: s.version,
 		Cached: hello.Cached,
 	}
 	r.dispatcher.Attach(r.config.Uptime(), w, presence, held)
