@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/heap"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleetsim"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -114,6 +115,7 @@ func newSimStretchCommand() *cobra.Command {
 			if race.Upset, err = oneOf("upset", upset, "", fleetsim.LeaderDies, fleetsim.ManyVanish, fleetsim.LongStalls); err != nil {
 				return err
 			}
+			go heap.KeepInHugePages(cmd.Context()) // as a coordinator does
 			race.MapDiskBytes = uint64(max(diskGiB, 0) * (1 << 30))
 			race.OnJob = func(seed int64, name string, stretch, runs float64) {
 				cmd.PrintErrf("seed %d, %s: stretch %.3f at %.3f runs a shard\n", seed, name, stretch, runs)

@@ -61,6 +61,21 @@ type agent struct {
 // Owner returns the number of whoever answers for the agent.
 func (a *agent) Owner() uint32 { return a.owner }
 
+// machines counts those that each owner has attached, by the owner's number.
+type machines []int32
+
+func (m *machines) add(owner uint32) {
+	*m = append(*m, make(machines, max(int(owner)+1-len(*m), 0))...)
+	(*m)[owner]++
+}
+
+func (m machines) of(owner uint32) int {
+	if int(owner) >= len(m) {
+		return 0
+	}
+	return int(m[owner])
+}
+
 // A roster lists agents so that one can be picked at random.
 type roster struct {
 	agents []*agent
@@ -116,12 +131,11 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	a := d.heardFrom(w.ID())
 	if a == nil {
 		a = &agent{Worker: w, owner: w.Owner(), slots: 1, stoppedAt: never}
-		d.machines[w.Owner()]++
+		d.machines.add(w.Owner())
 		a.timedSpeed, d.agents[w.ID()] = d.recordedSpeed(a), a
 	}
 	hadPaused := a.attached && a.Capacity.Slots == 0
 	a.Presence, a.speed = presence, a.timedSpeed
-	d.shortenRests(a)
 	if !a.attached {
 		a.attached = true
 		for _, r := range d.rostersOf(a) {
@@ -237,13 +251,13 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity
 	a := d.agent(id)
 	hadPaused := a.Capacity.Slots == 0
 	a.Capacity, a.speed = capacity, a.timedSpeed
-	d.shortenRests(a)
 	d.noteOffer(a)
 	d.fit(a, hadPaused)
 	d.visit(a)
 }
 
 func (d *Dispatcher) fit(a *agent, hadPaused bool) {
+	d.shortenRests(a)
 	if a.Capacity.Slots == 0 {
 		d.stop(a)
 		return

@@ -88,7 +88,9 @@ func (c *crew) join(a *agent) {
 	}
 }
 
-func (d *Dispatcher) hasCache(a *agent) bool { return a.Cached && d.machines[a.Owner()] >= minOffice }
+func (d *Dispatcher) hasCache(a *agent) bool {
+	return a.Cached && d.machines.of(a.Owner()) >= minOffice
+}
 
 // noteLoaded widens the window while downloads are as quick as ever, and narrows it once they are not.
 func (c *crew) noteLoaded(a *agent, seconds float64) {

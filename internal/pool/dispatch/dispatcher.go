@@ -72,7 +72,7 @@ type Dispatcher struct {
 	// The errors, in doublings, that all answers have lately had in common: with a known cost, and with only a mean.
 	knownBias, unknownBias float64
 	usualPause             usual
-	machines               map[uint32]int // that each owner has attached
+	machines               machines
 	everyone               *roster
 
 	work    []*work // in order of submission
@@ -104,7 +104,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	d := &Dispatcher{
 		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
-		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, machines: map[uint32]int{}, stepLimit: never,
+		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, stepLimit: never,
 	}
 	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
@@ -165,10 +165,13 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 		d.reconsider(ref)
 	}
 	for _, c := range outcome.Caught {
-		d.startHunt(c)
+		if d.isNewFault(c) {
+			d.faults.Caught()
+			d.startHunt(c)
+		}
 	}
 	for i, a := range freed {
-		prefetchAgents(due(d, freed, i), toSend)
+		prefetchAgents(due(d, freed, i), toGlance)
 		d.fill(a)
 	}
 	if len(outcome.Changed) > 0 && d.started {

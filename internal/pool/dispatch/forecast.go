@@ -180,7 +180,6 @@ type queue struct {
 }
 
 func (d *Dispatcher) queueOf(a *agent) queue {
-	d.steps += a.stepsToQueue()
 	q := queue{owedWork: a.owedWork, speed: a.speed, slots: a.slots}
 	q.wait, q.waitIfUrgent = d.firstFreeSlot(a)
 	for _, l := range a.held {

@@ -83,15 +83,18 @@ func (d *Dispatcher) huntCredit(w *work) float64 {
 	return d.tuning.HuntShare * w.roster.census.capacity * min(w.outlook.horizon, huntSavings)
 }
 
+// isNewFault reports whether a catch tells a running job of a fault that no hunt had found.
+// A machine that has never been right cannot earn the trust that would make its like dangerous.
+func (d *Dispatcher) isNewFault(c ledger.Catch) bool {
+	liar := d.agent(c.Worker.ID())
+	return d.workByID[c.Job.ID()] != nil && c.Job.Running() && liar != nil && !liar.exposed && liar.ConfirmedShards() > 0
+}
+
 func (d *Dispatcher) startHunt(c ledger.Catch) {
+	if d.tuning.HuntShare == 0 {
+		return
+	}
 	w, liar := d.workByID[c.Job.ID()], d.agent(c.Worker.ID())
-	// A machine that has never been right cannot earn the trust that would make its like dangerous.
-	if w == nil || !c.Job.Running() || liar == nil || liar.exposed || liar.ConfirmedShards() == 0 {
-		return
-	}
-	if d.faults.Caught(); d.tuning.HuntShare == 0 {
-		return
-	}
 	lie := c.Job.Block(c.Span).AnswerOf(c.Worker)
 	h := &hunt{work: w, liar: liar, block: c.Span, span: c.Span, lie: lie.Hash, probed: map[ledger.WorkerID]bool{}}
 	w.hunts = append(w.hunts, h)
@@ -111,7 +114,7 @@ func (d *Dispatcher) narrow(h *hunt) {
 			return
 		}
 		for range partWitnesses {
-			if other := d.choose(&task{work: h.work, span: span, region: h.work.regionOf(span), side: true, chances: 1, barred: []uint32{h.liar.Owner()}}, false).agent; other != nil {
+			if other := d.choose(&task{work: h.work, span: span, region: h.work.regionOf(span), side: true, chances: 1, barred: []uint32{h.liar.Owner()}}).agent; other != nil {
 				h.track(d.probe(h, other, span, draw.Probe))
 			}
 		}

@@ -101,6 +101,9 @@ func (d *Dispatcher) owe(picked pick, t *task) {
 	l := d.newLease(a, t, d.drawOf(t))
 	l.urgent, l.look = t.urgent(), picked.look
 	at, ending := len(a.owed), t.work.outlook.horizon < maxWait/2*t.work.outlook.shardTime
+	if ending {
+		prefetchLeases(a.owed)
+	}
 	for ; at > 0; at-- {
 		other := a.owed[at-1]
 		if other.urgent && !l.urgent || other.urgent == l.urgent && (!ending || other.job != l.job || other.work >= l.work) {

@@ -81,7 +81,7 @@ func (d *Dispatcher) visit(a *agent) {
 // lease goes on, and the first answer wins. It reports whether the lease is gone.
 func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	t, w := l.task, l.task.work
-	blind, work := w.outlook.horizon == never, d.likelySeconds(t)
+	blind := w.outlook.horizon == never
 	switch {
 	case t.side:
 		return d.dropIfAbandoned(l)
@@ -92,17 +92,21 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 		return false
 	case blind:
 		finish = never
-	case finish <= d.allowed(t, work):
+	case finish <= d.allowed(t, 0): // as most are, which saves a look at the task's other runs
 		return false
 	}
-	if l.late || d.steps > d.stepLimit+stepsToFinish {
+	if l.late || d.now < t.rescueAt || d.steps > d.stepLimit+stepsToFinish {
+		return false
+	}
+	work := d.likelySeconds(t)
+	if !blind && finish <= d.allowed(t, work) {
 		return false
 	}
 	worthwhile := finish - latency/2
 	if l.running() && t.runsAreCheap(work) && !d.hasSpare(t) {
 		worthwhile *= worthHedging
 	}
-	if d.now < t.rescueAt || !blind && !d.worthADraw(t, work, finish, worthwhile) {
+	if !blind && !d.worthADraw(t, work, finish, worthwhile) {
 		return false
 	}
 
@@ -110,14 +114,14 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 		l.agent.doubt()
 	}
 	l.late = true // so that another machine of its owner may be drawn
-	other := d.choose(t, true)
+	other := d.choose(t)
 	if other.agent == nil && l.agent.stoppedAt != never {
 		d.supply(t) // which searches harder, and goes on trying
 		return false
 	}
 	// With no cost to go by, many copies are worth only agents that have nothing to do.
 	onlyIdle := blind && !w.nearlyEmpty()
-	if b := other.agent; b == nil || other.finish > worthwhile || blind && d.blindlyOverdue(b) || onlyIdle && b.busySlots >= b.slots {
+	if b := other.agent; b == nil || d.finishOn(b, t, d.workToPlace(t)) > worthwhile || blind && d.blindlyOverdue(b) || onlyIdle && b.busySlots >= b.slots {
 		if b != nil && t.firstIndex != 0 {
 			t.passedOver = append(t.passedOver, other)
 		}

@@ -18,62 +18,74 @@ func (d *Dispatcher) Prefetches() bool { return len(d.agents) > prefetch.Few }
 type reach int
 
 const (
-	toQueue reach = iota // how long its running leases will take
-	toSend               // also the next lease that it is owed
-	toVisit              // all its leases, and all of their tasks
+	toGlance reach = iota // the leases that it got last, which show whether it has room or time
+	toSend                // all that it holds, and the next that it is owed
+	toQueue               // how long all that it holds will take
+	toVisit               // all its leases, and all of their tasks
+)
+
+// leases returns those of the agent's that the reach covers.
+func (r reach) leases(a *agent) (held, owed []*lease) {
+	switch r {
+	case toGlance:
+		return a.held[max(min(a.slots, len(a.held))-1, 0):], a.owed[max(len(a.owed)-1, 0):]
+	case toSend, toQueue:
+		return a.held, a.owed[:min(len(a.owed), 1)]
+	}
+	return a.held, a.owed
+}
+
+// The heads of a lease and a task are as large as their first fields, which are all that a forecast reads. A patrol reads the task's front.
+type (
+	leaseHead [72]byte
+	taskHead  [48]byte
+	taskFront [128]byte
 )
 
 func prefetchAgents(agents []*agent, reach reach) {
-	owedOf := func(a *agent) []*lease {
-		if reach == toVisit {
-			return a.owed
-		}
-		return a.owed[:min(len(a.owed), 1)]
-	}
 	for _, a := range agents {
 		prefetch.Of(a)
 	}
 	for _, a := range agents {
+		held, _ := reach.leases(a)
 		prefetch.Of(a.Worker)
-		prefetch.Items(a.held)
-		prefetch.Items(a.uncounted[:cap(a.uncounted)])
-		prefetch.Items(owedOf(a))
-		if reach == toQueue {
-			prefetch.Items(a.owed)
+		prefetch.Items(held)
+		prefetch.Items(a.owed)
+		if reach == toSend {
+			prefetch.Items(a.uncounted[:cap(a.uncounted)])
 		}
 	}
 	for _, a := range agents {
 		a.Prefetch()
-		for _, leases := range [...][]*lease{a.held, a.uncounted, owedOf(a)} {
-			for _, l := range leases {
-				prefetch.Of(l)
-			}
-		}
-		if reach == toQueue && len(a.owed) > 1 {
-			prefetch.Of(a.owed[len(a.owed)-1])
-		}
+		held, owed := reach.leases(a)
+		prefetchLeases(held)
+		prefetchLeases(owed)
 	}
 	for _, a := range agents {
-		for _, l := range a.held {
-			l.task.prefetch(reach == toVisit)
-		}
-		if reach != toQueue {
-			for _, l := range owedOf(a) {
-				l.task.prefetch(true)
-			}
+		switch held, owed := reach.leases(a); reach {
+		case toGlance:
+			prefetchLeases(a.owed[:min(len(a.owed), 1)])
+			prefetchTasks[taskHead](held[:min(len(held), 1)])
+		case toSend:
+			prefetchTasks[task](owed)
+		case toQueue:
+			prefetchTasks[taskHead](held)
+		case toVisit:
+			prefetchTasks[taskFront](held)
+			prefetchTasks[taskFront](owed)
 		}
 	}
 }
 
-// A taskHead is as large as a task's first fields, which say how long it takes.
-type taskHead [64]byte
+func prefetchLeases(leases []*lease) {
+	for _, l := range leases {
+		prefetch.As[leaseHead](l)
+	}
+}
 
-// prefetch asks for the whole task, or for what says how long it takes.
-func (t *task) prefetch(whole bool) {
-	if whole {
-		prefetch.Of(t)
-	} else {
-		prefetch.As[taskHead](t)
+func prefetchTasks[Part any](leases []*lease) {
+	for _, l := range leases {
+		prefetch.As[Part](l.task)
 	}
 }
 
@@ -86,18 +98,22 @@ type Hint struct {
 // Prefetch asks for what hearing some attached workers will read.
 func (d *Dispatcher) Prefetch(hints []Hint) {
 	agents, blocks := make([]*agent, 0, prefetch.Batch), make([]ledger.BlockRef, 0, prefetch.Batch)
+	others := make([]*agent, 0, prefetch.Batch) // most have paused or resumed
 	for _, hint := range hints {
-		if agents = append(agents, d.agents[hint.Worker]); hint.Block.Job != nil {
-			blocks = append(blocks, hint.Block)
+		if hint.Block.Job == nil {
+			others = append(others, d.agents[hint.Worker])
+		} else {
+			agents, blocks = append(agents, d.agents[hint.Worker]), append(blocks, hint.Block)
 		}
 	}
 	prefetchAgents(agents, toSend)
-	for i, hint := range hints {
-		if j := hint.Block.Job; j != nil {
-			if l := find(agents[i].held, j.ID(), hint.Block.Span); l != nil {
-				prefetch.Of(l.task)
-			}
+	prefetchAgents(others, toVisit)
+	for i, a := range agents {
+		if l := find(a.held, blocks[i].Job.ID(), blocks[i].Span); l != nil {
+			prefetch.Of(l.task)
 		}
+		held, _ := toGlance.leases(a)
+		prefetchTasks[taskHead](held)
 	}
 	d.ledger.PrefetchBlocks(blocks)
 }
@@ -156,7 +172,10 @@ func (d *Dispatcher) prefetchPatrol(tasks []*task, visitedBefore float64) {
 		return
 	}
 	for _, t := range tasks {
-		prefetch.Of(t)
+		prefetch.As[taskFront](t)
+	}
+	for _, t := range tasks {
+		prefetchLeases(t.leases)
 	}
 	for _, t := range tasks {
 		for _, l := range t.leases {
@@ -172,24 +191,6 @@ func (d *Dispatcher) prefetchPatrol(tasks []*task, visitedBefore float64) {
 		}
 	}
 	prefetchAgents(agents, toVisit)
-
-	// A visit also asks how far the other runs of each task have come.
-	others := make([]*lease, 0, prefetch.Batch)
-	for _, a := range agents {
-		for _, leases := range [...][]*lease{a.held, a.owed} {
-			for _, l := range leases {
-				if len(l.task.leases) > 1 {
-					others = append(others, l.task.leases...)
-				}
-			}
-		}
-	}
-	for _, l := range others {
-		prefetch.Of(l)
-	}
-	for _, l := range others {
-		prefetch.Of(l.agent)
-	}
 }
 
 // prefetchPicks asks for the agents that a task's earlier draws have passed over.
@@ -210,6 +211,8 @@ type lookahead struct {
 	next   [4 * prefetch.Batch]uint64 // a ring
 	// used counts the numbers that it has given out, and prefetched those whose agents have been asked for.
 	used, prefetched uint
+	// glances counts the last looks in a row that needed no more than a glance at their agents.
+	glances int
 }
 
 func newLookahead(source rand.Source) *lookahead {
@@ -230,8 +233,8 @@ func (l *lookahead) Uint64() uint64 {
 }
 
 // prefetchDraws asks for the agents that the next samples will meet. A sample takes two numbers,
-// and the first, as a fraction, is its place among the agents. A ticket takes two as well, so some are asked for in vain.
-func (d *Dispatcher) prefetchDraws(among []*agent) {
+// as fractions: its place among the agents, and the weight that it needs. A ticket takes two as well, so some are asked for in vain.
+func (d *Dispatcher) prefetchDraws(t *task, among []*agent) {
 	const samples, low = prefetch.Batch / 2, 3
 	l := d.lookahead
 	if len(among) <= prefetch.Few || l.prefetched >= l.used+2*low && (l.prefetched-l.used)%2 == 0 {
@@ -240,10 +243,24 @@ func (d *Dispatcher) prefetchDraws(among []*agent) {
 	if l.prefetched < l.used || (l.prefetched-l.used)%2 != 0 {
 		l.prefetched = l.used
 	}
-	var agents [samples]*agent
-	for i := range agents {
+	var met [samples]*agent
+	var needs [samples]float64
+	for i := range met {
 		place, _ := bits.Mul64(*l.at(l.prefetched), uint64(len(among)))
-		agents[i], l.prefetched = among[place], l.prefetched+2
+		met[i], needs[i] = among[place], float64(*l.at(l.prefetched + 1)%(1<<53))/(1<<53)
+		l.prefetched += 2
 	}
-	prefetchAgents(agents[:], toQueue)
+	for _, a := range met {
+		prefetch.Of(a)
+	}
+	agents, kind, reach := met[:0], d.kindOfDraw(t), toQueue
+	for i, a := range met {
+		if needs[i] <= t.work.survey.odds.Weight(a.asMember(), kind) {
+			agents = append(agents, a)
+		}
+	}
+	if l.glances > low {
+		reach = toGlance
+	}
+	prefetchAgents(agents, reach)
 }

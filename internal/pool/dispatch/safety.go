@@ -193,7 +193,7 @@ func (d *Dispatcher) kindOfDraw(t *task) draw.Kind {
 	if t.chances == 0 {
 		return draw.ForFullQuorum
 	}
-	return draw.PairKind(d.machines[t.need.firstOwner])
+	return draw.PairKind(d.machines.of(t.need.firstOwner))
 }
 
 // looksOf returns the count of the task's looks and what each adds, or nil if it has no vote to confirm.
@@ -204,7 +204,7 @@ func (d *Dispatcher) looksOf(t *task) (looks *draw.Looks, price int) {
 	case !priced:
 		return &t.looks, 1
 	}
-	return &t.looks, d.odds(t.work).Price(draw.PairKind(d.machines[t.need.firstOwner]), t.need.firstClass)
+	return &t.looks, d.odds(t.work).Price(draw.PairKind(d.machines.of(t.need.firstOwner)), t.need.firstClass)
 }
 
 // look counts an agent that has come to the task other than by a sample.

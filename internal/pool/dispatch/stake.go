@@ -19,7 +19,7 @@ func (d *Dispatcher) stake(v *schema.Vote, a *agent, w *work) int {
 	if left == 0 {
 		return 0
 	}
-	price := min(d.odds(w).Price(draw.PairKind(d.machines[a.Owner()]), v.Class), allowance)
+	price := min(d.odds(w).Price(draw.PairKind(d.machines.of(a.Owner())), v.Class), allowance)
 	expected := d.faults.Expected(a.ConfirmedShards(), w.contract.Shards-w.job.Screened(), len(w.roster.agents))
 	return draw.Stake(left, price, expected)
 }

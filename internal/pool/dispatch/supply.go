@@ -35,7 +35,7 @@ func (d *Dispatcher) drawFor(t *task) (done bool) {
 		if !d.started || d.now < t.work.retryAt || t.span.Start >= t.work.runsTo() {
 			return false
 		}
-		picked := d.choose(t, false)
+		picked := d.choose(t)
 		if picked.agent == nil {
 			if picked.agent = d.anyEligible(t, d.urn(t)); picked.agent == nil {
 				picked.agent = d.anyEligible(t, draw.Urn[*agent]{Agents: t.work.roster.agents, Eligible: func(a *agent) bool { return d.lastResort(a, t) }})
@@ -77,11 +77,10 @@ func (d *Dispatcher) drawOf(t *task) draw.Purpose {
 	return draw.Purpose(d.ledger.Pool().Applied)
 }
 
-// A pick is an agent that a draw has found, at which of its task's looks, and in how many seconds it should finish.
+// A pick is an agent that a draw has found, and at which of its task's looks.
 type pick struct {
-	agent  *agent
-	look   int
-	finish float64
+	agent *agent
+	look  int
 }
 
 // choose picks an agent for a task at random, from busy and idle ones alike. For
@@ -90,9 +89,8 @@ type pick struct {
 // the ledger is told of every look, and counts each as a chance for plotters.
 //
 // Those that were passed over are paid for, and may have time by now. So they come first in the task's next draw.
-// Unless the caller needs it, the pick's finish may be left out.
-func (d *Dispatcher) choose(t *task, needsFinish bool) (best pick) {
-	work, maxTries := cmp.Or(d.likelySeconds(t), d.lastCost), drawTries
+func (d *Dispatcher) choose(t *task) (best pick) {
+	work, maxTries, bestFinish := d.workToPlace(t), drawTries, never
 	mean := t.meanSeconds()
 	t.long = t.work.outlook.headStart && !t.side && mean > 0 && work > longShare*mean
 	allowed, urn := d.allowed(t, work), d.urn(t)
@@ -100,16 +98,16 @@ func (d *Dispatcher) choose(t *task, needsFinish bool) (best pick) {
 		allowed, maxTries = min(allowed, t.atBest(work)), maxTries*freeTries // a second try at a first vote is pressing
 	}
 	consider := func(p pick) {
-		q := d.queueOf(p.agent)
-		if p.finish = d.holdUp(p.agent, t.work) + q.finish(t, work); best.agent == nil || p.finish < best.finish {
-			best, p = p, best
+		d.steps += p.agent.stepsToQueue()
+		if finish := d.finishOn(p.agent, t, work); best.agent == nil || finish < bestFinish {
+			best, bestFinish, p = p, finish, best
 		}
 		if p.agent != nil && t.firstIndex != 0 {
 			t.passedOver = append(t.passedOver, p)
 		}
 	}
 	goodEnough := func() bool {
-		return best.agent != nil && (best.finish <= allowed || !d.affordsLook(t) && best.look <= t.chances && best.finish <= d.worthAThirdVote(t, work))
+		return best.agent != nil && (bestFinish <= allowed || !d.affordsLook(t) && best.look <= t.chances && bestFinish <= d.worthAThirdVote(t, work))
 	}
 
 	earlier := t.passedOver
@@ -127,22 +125,32 @@ func (d *Dispatcher) choose(t *task, needsFinish bool) (best pick) {
 	if t.firstIndex != 0 {
 		maxTries = max(min(maxTries, maxLooks-len(t.passedOver)), 1)
 	}
-	d.prefetchDraws(urn.Agents)
+	d.prefetchDraws(t, urn.Agents)
 	for a, look := range urn.Sample(samplesPerTry * max(maxTries, drawTries)) {
-		d.prefetchDraws(urn.Agents)
+		d.prefetchDraws(t, urn.Agents)
 		if !d.preferred(a, t) {
 			continue
 		}
-		if !needsFinish && best.agent == nil && d.surelyInTime(a, t, work, allowed) {
+		if best.agent == nil && d.surelyInTime(a, t, work, allowed) {
+			d.lookahead.glances++
 			d.steps += a.stepsToQueue()
 			return pick{agent: a, look: look}
 		}
+		d.lookahead.glances = 0
 		consider(pick{agent: a, look: look})
 		if tries++; goodEnough() || tries == maxTries {
 			break
 		}
 	}
 	return best
+}
+
+func (d *Dispatcher) workToPlace(t *task) float64 { return cmp.Or(d.likelySeconds(t), d.lastCost) }
+
+// finishOn returns in how many seconds the agent would have done some work of a task.
+func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
+	q := d.queueOf(a)
+	return d.holdUp(a, t.work) + q.finish(t, work)
 }
 
 // affordsLook reports whether one more look would leave the task's quorum as it is.

@@ -21,6 +21,15 @@ type task struct {
 	fraction float64 // its analyst's, when it was cut
 	place    int     // in work.tasks, or -1 once it is dropped
 	leases   []*lease
+	// leaseSpace is room for the usual task's list.
+	leaseSpace [2]*lease
+
+	waiting, pressing bool
+	long              bool // as of its last draw, and only from the head start on
+	scout             bool
+	fromBacklog       bool
+	// A side task is one lease, for a hunt or a probation, on shards that need no more votes.
+	side bool
 
 	// From the ledger's last tally. firstIndex is zero while no vote stands.
 	firstIndex uint64
@@ -40,19 +49,11 @@ type task struct {
 	// passedOver are those of them that have had no lease. A new first vote or a dissent needs a fresh draw, and clears it.
 	passedOver []pick
 
-	trouble           *trouble
-	waiting, pressing bool
-	long              bool // as of its last draw, and only from the head start on
-	scout             bool
-	fromBacklog       bool
+	trouble *trouble
+	hunt    *hunt // that a side task is for
 
-	// A side task is one lease, for a hunt or a probation, on shards that need no more votes.
-	side bool
-	hunt *hunt
-
-	// Room for the usual task's leases and lists, so that all lie together in memory.
+	// Room for the usual task's leases and owners, so that all lie together in memory.
 	ownLeases   [quorum.Trusted]lease
-	leaseSpace  [2]*lease
 	barredSpace [2]uint32
 }
 
