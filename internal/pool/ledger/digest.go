@@ -107,11 +107,7 @@ func (d *digest) addJobs(jobs []*Job, most, pages int) {
 			d.add(0, s)
 		}
 		for _, p := range sample(j.pages, pages/min(len(jobs), most), lap) {
-			encoded := p.frozen
-			if p.record != nil {
-				encoded = marshal(p.record)
-			}
-			d.addEncoded(j.Serial(), p.record, encoded)
+			d.addEncoded(j.Serial(), p.record, p.encode())
 		}
 	}
 }

@@ -39,8 +39,9 @@ type page struct {
 	// and holds no pointers. Exactly one of these two is set.
 	record *schema.Page
 	frozen []byte
-	// spans has that of each of record's blocks, so that a search follows no pointers.
-	spans []packedSpan
+	spans  []packedSpan // of record's blocks
+	// late has the blocks that are yet to join the record's. See [page.add].
+	late blockList
 
 	// Shards in blocks that are settled, and in blocks whose winner is a value.
 	settled, valued uint64
@@ -65,7 +66,7 @@ func (j *Job) pageOf(shard uint64) *page {
 // blocks returns the page's blocks in order, for reading.
 func (p *page) blocks() []*block {
 	if p.record != nil {
-		return p.record.Blocks
+		return p.listed().join(p.late).blocks
 	}
 	return p.decode().Blocks
 }
@@ -82,7 +83,7 @@ func (p *page) decode() *schema.Page {
 func (l *Ledger) thaw(p *page) {
 	if p.record == nil {
 		p.record, p.frozen = p.decode(), nil
-		p.spans = spansOf(p.record.Blocks)
+		p.spans = listOf(p.record.Blocks).spans
 	}
 	l.savePage(p)
 }
@@ -94,56 +95,27 @@ func (p *page) encode() []byte {
 	if p.record == nil {
 		return p.frozen
 	}
-	prefetchBlocks(p.record.Blocks)
-	return marshal(p.record)
+	blocks := p.blocks()
+	prefetchBlocks(blocks)
+	return marshal(&schema.Page{Folded: p.record.Folded, Version: p.record.Version, Blocks: blocks})
 }
 
 // freeze has a page that is done keep only its encoding.
-func (p *page) freeze(encoded []byte) { p.record, p.spans, p.frozen = nil, nil, encoded }
+func (p *page) freeze(encoded []byte) {
+	p.record, p.spans, p.late, p.frozen = nil, nil, blockList{}, encoded
+}
 
-// search returns the block that is span, or else where it would go, and
-// whether it can go there without overlapping another.
-func (p *page) search(span reduce.Block) (b *block, at int, free bool) {
-	blocks, spans := p.blocks(), p.spans
+// search returns the block that is span, or else whether it can be cut without overlapping another.
+func (p *page) search(span reduce.Block) (b *block, free bool) {
 	if p.record == nil {
-		spans = spansOf(blocks)
+		b, _, free = listOf(p.blocks()).search(p.span, span)
+	} else if b, _, free = p.listed().search(p.span, span); free {
+		b, _, free = p.late.search(p.span, span)
 	}
-	from, to := p.likelyPlaces(span, len(spans))
-	if from == to || pack(span) < spans[from] || pack(span) > spans[to-1] {
-		from, to = 0, len(spans)
-	}
-	at, found := slices.BinarySearch(spans[from:to], pack(span))
-	if at += from; found {
-		return blocks[at], at, false
-	}
-	clearBefore := at == 0 || spans[at-1].unpack().End() <= span.Start
-	clearAfter := at == len(spans) || span.End() <= spans[at].unpack().Start
-	return nil, at, clearBefore && clearAfter
+	return b, free
 }
 
-// likelyPlaces returns about where a span would lie among so many that are spread evenly over the page.
-func (p *page) likelyPlaces(span reduce.Block, count int) (from, to int) {
-	const margin = 16
-	at := int(float64(span.Start-p.span.Start) / float64(p.span.Size()) * float64(count))
-	return min(max(at-margin, 0), count), min(at+margin, count)
-}
-
-// A packedSpan is a span's start above its level, and so sorts by start.
-type packedSpan uint64
-
-func pack(span reduce.Block) packedSpan { return packedSpan(span.Start<<8 | uint64(span.Level)) }
-
-func (s packedSpan) unpack() reduce.Block {
-	return reduce.Block{Start: uint64(s >> 8), Level: uint8(s)}
-}
-
-func spansOf(blocks []*block) []packedSpan {
-	spans := make([]packedSpan, len(blocks))
-	for i, b := range blocks {
-		spans[i] = pack(spanOf(b))
-	}
-	return spans
-}
+func (p *page) listed() blockList { return blockList{p.record.Blocks, p.spans} }
 
 // lookup returns the job's block at span for reading. If there is none, free
 // says whether a vote could still make it.
@@ -152,7 +124,7 @@ func (j *Job) lookup(span reduce.Block) (b *block, free bool) {
 		return nil, false
 	}
 	p := j.pageOf(span.Start)
-	b, _, free = p.search(span)
+	b, free = p.search(span)
 	return b, free && span.Level <= p.span.Level
 }
 
@@ -169,15 +141,30 @@ type roomyBlock struct {
 
 // cut adds a block at a free span of a thawed page.
 func (p *page) cut(span reduce.Block) *block {
-	_, at, _ := p.search(span)
 	r := &roomyBlock{}
 	r.answer.Hash = r.hash[:0]
 	r.answerSpace[0], r.voteSpace[0], r.voteSpace[1] = &r.answer, &r.votes[0], &r.votes[1]
 	r.Start, r.Level, r.Answers, r.Votes = span.Start, uint32(span.Level), r.answerSpace[:0], r.voteSpace[:0]
-	p.record.Blocks = slices.Insert(p.record.Blocks, at, &r.block)
-	p.spans = slices.Insert(p.spans, at, pack(span))
+	p.add(&r.block)
 	p.job.blocks++
 	return &r.block
+}
+
+// add puts a block in its place. First votes come in no order, and a large job's page has thousands of blocks. So
+// one that would move over mostMoved of them waits with others that are late, until mostLate can all join at once.
+func (p *page) add(b *block) {
+	const mostMoved, mostLate = 512, 128
+	listed := p.listed()
+	if _, at, _ := listed.search(p.span, spanOf(b)); len(listed.blocks)-at <= mostMoved {
+		listed.insert(at, b)
+	} else {
+		_, at, _ = p.late.search(p.span, spanOf(b))
+		p.late.insert(at, b)
+	}
+	if len(p.late.blocks) == mostLate {
+		listed, p.late = listed.join(p.late), blockList{}
+	}
+	p.record.Blocks, p.spans = listed.blocks, listed.spans
 }
 
 // extend adds an empty item to a list, and returns it. It uses one that [page.cut] left ready, if it can.
@@ -260,7 +247,7 @@ func (l *Ledger) page(r pageRef) *page {
 
 // restore fills an empty page, and its job's totals, from a stored record.
 func (l *Ledger) restore(p *page, r *schema.Page) {
-	p.record, p.spans, p.version = r, spansOf(r.Blocks), r.Version
+	p.record, p.spans, p.version = r, listOf(r.Blocks).spans, r.Version
 	p.setFolded(r.Folded)
 	p.job.blocks += len(r.Blocks)
 	for _, b := range r.Blocks {

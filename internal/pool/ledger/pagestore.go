@@ -40,8 +40,7 @@ func (p *page) checkpoint(store Writer) (whole []byte) {
 	}
 	patch := &schema.Page{Folded: p.folded, Version: p.version, Blocks: make([]*block, len(changed))}
 	for i, span := range changed {
-		at, _ := slices.BinarySearch(p.spans, span)
-		patch.Blocks[i] = p.record.Blocks[at]
+		patch.Blocks[i], _ = p.search(span.unpack())
 	}
 	prefetchBlocks(patch.Blocks)
 	p.patches++

@@ -53,7 +53,7 @@ func (l *Ledger) PrefetchBlocks(refs []BlockRef) {
 	}
 	for _, ref := range refs {
 		if p := ref.page(); p != nil && p.record != nil {
-			from, to := p.likelyPlaces(ref.Span, len(p.spans))
+			from, to := p.listed().likelyPlaces(p.span, ref.Span)
 			prefetch.Items(p.spans[from:to])
 			prefetch.Items(p.record.Blocks[from:to])
 		}
@@ -61,7 +61,7 @@ func (l *Ledger) PrefetchBlocks(refs []BlockRef) {
 	blocks := make([]*block, 0, prefetch.Batch)
 	for _, ref := range refs {
 		if p := ref.page(); p != nil && p.record != nil {
-			if b, _, _ := p.search(ref.Span); b != nil {
+			if b, _ := p.search(ref.Span); b != nil {
 				blocks = append(blocks, b)
 			}
 		}

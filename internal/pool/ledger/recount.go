@@ -96,9 +96,9 @@ func (l *Ledger) recountPage(r *schema.Recount, p *page) int {
 		l.unsettleScreened(p)
 	case r.Worker != 0:
 		w := l.Worker(WorkerID(r.Worker))
-		l.reviewInPage(p, func(b *block) bool { return voteBy(b, w) != nil })
+		l.reviewInPage(p, prefetchBlocks, func(b *block) bool { return voteBy(b, w) != nil })
 	default:
-		l.reviewInPage(p, func(b *block) bool { return !b.Settled || !l.tally(p.job, b).settled })
+		l.reviewInPage(p, l.prefetchCounts, func(b *block) bool { return !b.Settled || !l.tally(p.job, b).settled })
 	}
 	return len(p.blocks())
 }

@@ -167,7 +167,7 @@ func (l *Ledger) moveSubtrees(from, to *Job) {
 		}
 		// Its blocks now lack their values, and ask for one run each.
 		for next := span.Start; next < min(span.End(), to.contract.Shards); next = to.pageOf(next).span.End() {
-			l.reviewInPage(to.pageOf(next), func(b *block) bool { return b.Start >= span.Start && b.Start < span.End() })
+			l.reviewInPage(to.pageOf(next), l.prefetchCounts, func(b *block) bool { return b.Start >= span.Start && b.Start < span.End() })
 		}
 	}
 }

@@ -121,10 +121,10 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	l.noteVote(p, added)
 }
 
-// reviewInPage has the page's blocks that match counted again.
-func (l *Ledger) reviewInPage(p *page, match func(*block) bool) {
+// reviewInPage has the page's blocks that match counted again. ahead asks for what match will read.
+func (l *Ledger) reviewInPage(p *page, ahead func([]*block), match func(*block) bool) {
 	for blocks := range slices.Chunk(p.blocks(), prefetch.Batch) {
-		l.prefetchCounts(blocks)
+		ahead(blocks)
 		for _, b := range blocks {
 			if match(b) {
 				l.toReview = append(l.toReview, BlockRef{p.job, spanOf(b)})
