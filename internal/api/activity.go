@@ -98,7 +98,7 @@ func (s *server) getActivity(*call) (any, error) {
 
 func (s *server) largestOwners() ([]ownerActivity, error) {
 	byName := map[string]ownerActivity{}
-	err := s.walkWorkers(0, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+	err := s.node.WalkWorkers(0, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
 		owner := byName[w.OwnerName()]
 		owner.Name, owner.Workers = w.OwnerName(), owner.Workers+1
 		if presence, _, connected := d.Presence(w.ID()); connected {

@@ -98,7 +98,7 @@ func (c crowd) get(account, path string) []byte {
 
 func TestLongListsAreWholeThoughTheyAreReadInSteps(t *testing.T) {
 	t.Parallel()
-	const enrolled, jobs = manyWorkers + workersAtOnce + 1, 50
+	const enrolled, jobs = manyWorkers + 257, 50
 	c := newCrowd(t, enrolled, 3000, jobs)
 	var fleet client.Fleet
 	var workers client.WorkerPage

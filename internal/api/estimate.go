@@ -42,9 +42,13 @@ func (s *server) getEstimate(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return read(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
+	fleet, err := s.node.Fleet(c.parameter("group"))
+	if err != nil {
+		return nil, err
+	}
+	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (any, error) {
 		job := client.Estimate{Shards: uint64(shards), ShardSeconds: seconds}
-		job = forecast(job, assurance, d.Fleet(c.parameter("group")), fairShare(l, c.account))
+		job = forecast(job, assurance, fleet, fairShare(l, c.account))
 		job.Advice = advise(job, longest)
 		return job, s.checkStorage(l, c.account.Name, theResult, uint64(resultBytes))
 	})

@@ -17,27 +17,12 @@ import (
 // maxKinds bounds the versions and platforms that are told apart, since agents can claim any.
 const maxKinds = 50
 
-// workersAtOnce is how many workers a walk looks at between two readings of the clock.
-const workersAtOnce = 256
-
-// walkWorkers visits the workers after one, until visit returns false.
-func (s *server) walkWorkers(after int, visit func(*ledger.Ledger, *dispatch.Dispatcher, *ledger.Worker) (more bool)) error {
-	return s.node.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
-		for end := min(after+workersAtOnce, len(l.Workers())); after < end; after++ {
-			if !visit(l, d, l.Workers()[after]) {
-				return false
-			}
-		}
-		return after < len(l.Workers())
-	})
-}
-
 func (s *server) getFleet(*call) (any, error) { return s.readFleet() }
 
 func (s *server) readFleet() (client.Fleet, error) {
 	return s.fleet.get(s, "", func() (client.Fleet, error) {
 		attached, enrolled, standings := dispatch.NewFleet(), 0, map[client.Standing]int{}
-		err := s.walkWorkers(0, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+		err := s.node.WalkWorkers(0, func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
 			enrolled++
 			standings[client.Standing(l.Standing(w))]++
 			d.AddToFleet(&attached, w.ID())
@@ -106,7 +91,7 @@ func (s *server) listWorkers(c *call) (any, error) {
 	}
 	return s.workerPages.get(s, c.URL.RawQuery, func() (client.WorkerPage, error) {
 		list := client.WorkerPage{Workers: []client.Worker{}}
-		err := s.walkWorkers(int(last), func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+		err := s.node.WalkWorkers(int(last), func(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
 			switch {
 			case standing != "" && l.Standing(w) != standing || owner != "" && w.OwnerName() != owner:
 			case len(list.Workers) == size:

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -94,9 +95,22 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			collected = append(collected, leaderMetrics(l, dispatcher)...)
 		}
 	})
-	for _, metric := range append(collected, m.jobMetrics()...) {
+	for _, metric := range slices.Concat(collected, m.fleetMetrics(), m.jobMetrics()) {
 		out <- metric
 	}
+}
+
+// fleetMetrics returns none unless this coordinator leads.
+func (m *metrics) fleetMetrics() []prometheus.Metric {
+	fleet, err := m.c.Fleet("")
+	if err != nil {
+		return nil
+	}
+	collected := []prometheus.Metric{gauge(slotsDesc, fleet.Slots), gauge(busyDesc, fleet.BusySlots)}
+	for _, standing := range []ledger.Standing{ledger.Novice, ledger.Trusted, ledger.Caught} {
+		collected = append(collected, gauge(agentsDesc, fleet.Standings[standing], string(standing)))
+	}
+	return collected
 }
 
 // jobMetrics returns none unless this coordinator leads.
@@ -125,18 +139,12 @@ func leaderMetrics(l *ledger.Ledger, dispatcher *dispatch.Dispatcher) []promethe
 			disputed++
 		}
 	}
-	fleet := dispatcher.Fleet("")
 	expired, late := dispatcher.Losses()
-	collected := []prometheus.Metric{
-		gauge(slotsDesc, fleet.Slots), gauge(busyDesc, fleet.BusySlots),
+	return []prometheus.Metric{
 		gauge(disputedDesc, disputed),
 		prometheus.MustNewConstMetric(expiredDesc, prometheus.CounterValue, float64(expired)),
 		prometheus.MustNewConstMetric(lateDesc, prometheus.CounterValue, float64(late)),
 	}
-	for _, standing := range []ledger.Standing{ledger.Novice, ledger.Trusted, ledger.Caught} {
-		collected = append(collected, gauge(agentsDesc, fleet.Standings[standing], string(standing)))
-	}
-	return collected
 }
 
 func storageMetrics(report objects.Report, health *Health) []prometheus.Metric {

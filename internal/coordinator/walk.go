@@ -7,8 +7,12 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
-// walkStep is how long a walk keeps the lock at a time, apart from its last call.
-const walkStep = time.Millisecond
+const (
+	// walkStep is how long a walk keeps the lock at a time, apart from its last call.
+	walkStep = time.Millisecond
+	// workersAtOnce is how many workers a walk looks at between two readings of the clock.
+	workersAtOnce = 256
+)
 
 // Walk is [Coordinator.Peek] for a look at many jobs or workers. It calls next until that
 // returns false, and lets the coordinator work in between, so next keeps its place as a number.
@@ -29,6 +33,30 @@ func (c *Coordinator) Walk(next func(*ledger.Ledger, *dispatch.Dispatcher) (more
 		}
 	}
 	return nil
+}
+
+// WalkWorkers visits the workers after one, until visit returns false.
+func (c *Coordinator) WalkWorkers(after int, visit func(*ledger.Ledger, *dispatch.Dispatcher, *ledger.Worker) (more bool)) error {
+	return c.Walk(func(l *ledger.Ledger, d *dispatch.Dispatcher) bool {
+		for end := min(after+workersAtOnce, len(l.Workers())); after < end; after++ {
+			if !visit(l, d, l.Workers()[after]) {
+				return false
+			}
+		}
+		return after < len(l.Workers())
+	})
+}
+
+// Fleet is [dispatch.Dispatcher.Fleet] as a walk.
+func (c *Coordinator) Fleet(group string) (dispatch.Fleet, error) {
+	fleet := dispatch.NewFleet()
+	err := c.WalkWorkers(0, func(_ *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {
+		if _, _, attached := d.Presence(w.ID()); attached && (group == "" || group == w.Group()) {
+			d.AddToFleet(&fleet, w.ID())
+		}
+		return true
+	})
+	return fleet, err
 }
 
 // WalkJobs visits the jobs that are open when it starts, until visit returns false.

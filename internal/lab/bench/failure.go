@@ -63,9 +63,17 @@ func (r *Rig) KillGateway() error {
 	return r.strike(isGateway, (*process.Process).Kill)
 }
 
-// FreezeGateway stops a gateway for a while, with its connections open.
+// FreezeGateway stops a gateway for a while, with its connections open. It spares the
+// first, which the analyst uses, so that a run's pause is the pool's and not that client's.
 func (r *Rig) FreezeGateway() error {
-	return r.strike(isGateway, func(p *process.Process) error {
+	gateways := 0
+	isSecond := func(n launch.Node) bool {
+		if isGateway(n) {
+			gateways++
+		}
+		return gateways == 2
+	}
+	return r.strike(isSecond, func(p *process.Process) error {
 		time.AfterFunc(frozenFor, func() { _ = p.Resume() }) // the pool may have ended
 		return p.Suspend()
 	})
