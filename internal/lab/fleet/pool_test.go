@@ -23,7 +23,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/pki"
-	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
@@ -62,14 +61,13 @@ func writeJob(t *testing.T, job kernels.Job) string {
 	return path
 }
 
+// submit uses the command, since a client in this process would queue behind thousands of agents, and take that for the pool's silence.
 func (s *site) submit(t *testing.T, path string) string {
-	file, err := jobfile.Load(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	job, err := s.analyst.Submit(t.Context(), file, client.SubmitOptions{})
-	if err != nil {
-		t.Fatal(err)
+	t.Helper()
+	result := pooltest.Run(t, filepath.Join(s.Dir, launch.AnalystFile), "submit", path, "--json")
+	var job client.Job
+	if result.Code != 0 || json.Unmarshal([]byte(result.Stdout), &job) != nil {
+		t.Fatalf("submitting gave %+v", result)
 	}
 	return job.ID
 }
