@@ -55,8 +55,12 @@ func (c *census) shareWithin(t *task, work, seconds float64) float64 {
 
 func (d *Dispatcher) refreshCensus() {
 	for _, w := range d.work {
+		life := d.patrolPeriod(w)
+		if w.hasShortShards() {
+			life = min(life, maxWait*w.outlook.shardTime) // its agents earn trust, and so larger blocks, long before a patrol is due
+		}
 		for _, r := range []*roster{d.everyone, w.roster} {
-			if d.now-r.census.takenAt >= max(d.patrolPeriod(w), minCensusLife) || float64(r.census.stale) > censusDrift*float64(len(r.agents)) {
+			if d.now-r.census.takenAt >= max(life, minCensusLife) || float64(r.census.stale) > censusDrift*float64(len(r.agents)) {
 				d.takeCensus(r)
 			}
 		}

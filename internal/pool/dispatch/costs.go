@@ -25,7 +25,8 @@ func (m *mean) add(seconds, shards float64) {
 
 // A region is a run of a job's pages. Neighbouring shards often cost alike, as when each is a larger
 // flood than the last. So a few blocks of each region, its scouts, are cut early. Only they
-// count in its mean: while a region is being run, its cheap shards are the first to come in.
+// count in its mean: while a region is being run, its cheap shards are the first to come in. That is not so
+// if shards are shorter than the way to their agents. All count then, or one slow start would mark a region for good.
 type region struct {
 	mean
 	scouts int
@@ -55,6 +56,8 @@ func (w *work) shardSeconds() float64 {
 	}
 	return 0
 }
+
+func (w *work) hasShortShards() bool { return 0 < w.outlook.shardTime && w.outlook.shardTime < latency }
 
 // shardSecondsIn returns the same for a region.
 func (w *work) shardSecondsIn(r *region) float64 {

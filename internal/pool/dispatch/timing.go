@@ -55,7 +55,7 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 		return
 	}
 	w.costs.all.add(seconds*speed, shards)
-	if t.scout {
+	if t.scout || w.hasShortShards() {
 		t.region.add(seconds*speed, shards)
 	}
 	t.book(-1)
