@@ -40,6 +40,30 @@ func (r *reign) prefetchEvents(l *Link, events []*wire.Event) {
 	r.dispatcher.Prefetch(hints)
 }
 
+// prefetchAnswers asks for what taking the first of an agent's answers will read, if it has sent several. Another processor has decoded them.
+func (r *reign) prefetchAnswers(answers []*wire.Answer) {
+	if len(answers) < 2 {
+		return
+	}
+	answers = answers[:min(len(answers), prefetch.Batch)]
+	for _, answer := range answers {
+		prefetch.Of(answer)
+	}
+	for _, answer := range answers {
+		prefetch.Of(answer.Lease)
+		prefetch.Items(answer.Hash)
+		prefetch.Items(answer.Value[:min(len(answer.Value), tinyValueBytes)])
+	}
+	refs := make([]ledger.BlockRef, 0, prefetch.Batch)
+	for _, answer := range answers {
+		block := answer.GetLease().GetBlock()
+		if j := r.ledger.Job(block.GetJob()); j != nil {
+			refs = append(refs, ledger.BlockRef{Job: j, Span: poolSpan(block)})
+		}
+	}
+	r.dispatcher.PrefetchBlocks(refs)
+}
+
 // prefetchVoters asks for the sessions of some votes.
 func (r *reign) prefetchVoters(votes []*schema.Vote) {
 	for _, vote := range votes {

@@ -145,7 +145,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	freed := make([]*agent, 0, len(votes))
 	if outcome.Err == nil {
 		for i, v := range votes {
-			d.prefetchVoters(due(d, votes, i))
+			d.prefetchVoted(dueBlocks(d, votes, i))
 			if a := d.heardFrom(ledger.WorkerID(v.Worker)); a != nil && !slices.Contains(outcome.NeedValue, i) && d.closeLease(a, v) {
 				freed = append(freed, a)
 			}
@@ -161,7 +161,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 		d.dismiss(d.agent(c.Worker.ID()))
 	}
 	for i, ref := range outcome.Reviewed {
-		d.prefetchReviewed(due(d, outcome.Reviewed, i))
+		d.PrefetchBlocks(dueBlocks(d, outcome.Reviewed, i))
 		d.reconsider(ref)
 	}
 	for _, c := range outcome.Caught {

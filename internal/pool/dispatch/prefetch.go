@@ -153,19 +153,6 @@ func (d *Dispatcher) prefetchVoters(votes []*schema.Vote) {
 	}
 }
 
-// prefetchReviewed asks for some blocks and their tasks.
-func (d *Dispatcher) prefetchReviewed(refs []ledger.BlockRef) {
-	if len(refs) == 0 {
-		return
-	}
-	if w := d.workByID[refs[0].Job.ID()]; w != nil {
-		for _, ref := range refs {
-			prefetch.Of(w.byStart.at(ref.Span.Start))
-		}
-	}
-	d.ledger.PrefetchBlocks(refs)
-}
-
 // prefetchPatrol asks for some tasks, and for all that the visits to their agents will read.
 func (d *Dispatcher) prefetchPatrol(tasks []*task, visitedBefore float64) {
 	if len(tasks) == 0 {

@@ -24,7 +24,7 @@ func prefetchWorkers(workers []*Worker) {
 
 // prefetchVotes asks for what counting some of a batch's first votes will read.
 func (l *Ledger) prefetchVotes(votes []*schema.Vote) {
-	if len(l.workers) <= prefetch.Few {
+	if len(l.workers) <= prefetch.Few && len(votes) < prefetch.Batch {
 		return
 	}
 	votes = votes[:min(len(votes), prefetch.Batch)]
