@@ -6,10 +6,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/coder/websocket"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -69,7 +69,7 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 			return err
 		}
 		silence.Stop()
-		frame, err := decodeFrame(buffer.Bytes())
+		frame, err := DecodeFrame(buffer.Bytes())
 		if err != nil {
 			return err
 		}
@@ -78,18 +78,18 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 	}
 }
 
-// decodeFrame returns a frame that points into data, but for its hellos. The core keeps no other bytes, so data may then be used again.
-func decodeFrame(data []byte) (*wire.FromGateway, error) {
+// DecodeFrame returns a frame for [Core.Receive], after which data may be used again.
+//
+// A frame with a hello is a copy, since a hello may wait for its enrolment, and its labels are kept. Any other
+// points into data. The core only reads its tickets and MACs, and copies hashes, values, pieces and failures' texts.
+func DecodeFrame(data []byte) (*wire.FromGateway, error) {
 	frame := new(wire.FromGateway)
-	if err := frame.UnmarshalVTUnsafe(data); err != nil {
-		return nil, err
+	err := frame.UnmarshalVTUnsafe(data)
+	if err == nil && slices.ContainsFunc(frame.Events, func(event *wire.Event) bool { return event.Attach != nil }) {
+		frame = new(wire.FromGateway)
+		err = frame.UnmarshalVT(data)
 	}
-	for _, event := range frame.Events {
-		if event.Attach != nil {
-			event.Attach = proto.CloneOf(event.Attach)
-		}
-	}
-	return frame, nil
+	return frame, err
 }
 
 // eventsAtOnce take a millisecond or two. An overloaded gateway's frame has tens of thousands.

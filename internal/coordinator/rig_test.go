@@ -145,7 +145,7 @@ func (r *rig) send(event *wire.Event) {
 		r.keys[event.Session] = wire.DeriveVoteKey(r.core.Ledger().Pool().Secret, event.Attach.PublicKey)
 	}
 	data, _ := (&wire.FromGateway{Term: r.term, Events: []*wire.Event{event}}).MarshalVT()
-	frame, err := decodeFrame(data)
+	frame, err := DecodeFrame(data)
 	if err != nil {
 		r.Fatal(err)
 	}
