@@ -175,9 +175,10 @@ func (r *reign) proposeBallot() {
 
 func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
 	r.prefetchVoters(votes)
-	now := r.config.Uptime()
+	blocks, now := make([]wire.Block, len(votes)), r.config.Uptime()
 	for i, vote := range votes {
-		s, block := r.sessionOf(ledger.WorkerID(vote.Worker)), &wire.Block{Job: vote.Job, Start: vote.Start, Level: vote.Level}
+		s, block := r.sessionOf(ledger.WorkerID(vote.Worker)), &blocks[i]
+		block.Job, block.Start, block.Level = vote.Job, vote.Start, vote.Level
 		switch {
 		case outcome.Err == nil && r.holdValue(now, vote), s == nil:
 		case outcome.Err != nil, r.usesObjects() && slices.Contains(outcome.NeedValue, i):
@@ -197,8 +198,8 @@ func (r *reign) askForValue(s *session, block *wire.Block) {
 }
 
 func (s *session) acknowledge(block *wire.Block, outcome wire.Ack_Outcome) {
-	ack := s.link.frame().newAck(block.Key())
-	if ack.Outcome = outcome; outcome == wire.Ack_OUTCOME_RETRY {
+	ack := &wire.Ack{Block: block, Outcome: outcome}
+	if outcome == wire.Ack_OUTCOME_RETRY {
 		ack.RetryAfterMs = uint32(retryAfter.Milliseconds())
 	}
 	frame := s.frame()

@@ -144,14 +144,14 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 		case <-heartbeat.C:
 		}
 		pacer.Wait(ctx)
-		var taken *letter
+		var frame *wire.ToGateway
 		var closed bool
-		c.locked(func() { taken, closed = link.take(), link.Closed() })
+		c.locked(func() { frame, closed = link.Take(), link.Closed() })
 		if closed {
 			return errLinkClosed
 		}
-		data, err := taken.frame().MarshalVT()
-		if taken.recycle(); err != nil {
+		data, err := frame.MarshalVT()
+		if err != nil {
 			return err
 		}
 		// A gateway that stops reading would make its frames pile up.

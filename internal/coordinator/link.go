@@ -14,7 +14,7 @@ import (
 type Link struct {
 	core    *Core
 	wake    func()
-	pending *letter
+	pending *wire.ToGateway
 	spoken  []*session // those with a delivery in pending
 	closed  bool
 
@@ -53,21 +53,19 @@ func (c *Core) CloseLink(l *Link) {
 func (l *Link) Closed() bool { return l.closed }
 
 // Take returns what is to be sent to the gateway, or nil.
-func (l *Link) Take() *wire.ToGateway { return l.take().frame() }
-
-func (l *Link) take() *letter {
-	taken := l.pending
+func (l *Link) Take() *wire.ToGateway {
+	frame := l.pending
 	for _, s := range l.spoken {
 		s.pending = nil
 	}
 	clear(l.spoken)
 	l.pending, l.spoken = nil, l.spoken[:0]
-	return taken
+	return frame
 }
 
-func (l *Link) frame() *letter {
+func (l *Link) frame() *wire.ToGateway {
 	if l.pending == nil {
-		l.pending = letters.Get().(*letter)
+		l.pending = new(wire.ToGateway)
 		l.wake()
 	}
 	return l.pending

@@ -136,9 +136,8 @@ type outbox struct{ *reign }
 func (o outbox) Lease(worker ledger.WorkerID, lease dispatch.Lease) {
 	s := o.sessionOf(worker)
 	s.link.announce(o.ledger.Job(lease.Job))
-	frame, sent := s.frame(), s.link.frame().newLease(wireBlock(lease.Job, lease.Span).Key())
-	sent.Ticket, sent.Urgent = lease.Ticket, lease.Urgent
-	frame.Leases = append(frame.Leases, sent)
+	frame := s.frame()
+	frame.Leases = append(frame.Leases, &wire.Lease{Block: wireBlock(lease.Job, lease.Span), Ticket: lease.Ticket, Urgent: lease.Urgent})
 }
 
 func (o outbox) Cancel(worker ledger.WorkerID, job uint64, span reduce.Block) {

@@ -39,7 +39,15 @@ type session struct {
 // frame returns what will next be sent to the agent.
 func (s *session) frame() *wire.ToAgent {
 	if s.pending == nil {
-		s.pending = s.link.frame().addDelivery(s.id)
+		d := new(struct { // one allocation for the usual frame
+			wire.Delivery
+			frame  wire.ToAgent
+			acks   [1]*wire.Ack
+			leases [1]*wire.Lease
+		})
+		d.Session, d.Frame, d.frame.Acks, d.frame.Leases = s.id, &d.frame, d.acks[:0], d.leases[:0]
+		batch := s.link.frame()
+		s.pending, batch.Deliveries = d.Frame, append(batch.Deliveries, &d.Delivery)
 		s.link.spoken = append(s.link.spoken, s)
 	}
 	return s.pending
