@@ -14,6 +14,8 @@ const (
 	// One chore folds at most foldPages pages, and takes no more once their values have foldBytes.
 	foldPages = 256
 	foldBytes = 4 << 20
+	// To plan foldBlocks blocks takes the leader about 15 ms. So does an entry with entryBlocks, since its pages are encoded.
+	foldBlocks, entryBlocks = 48 << 10, 12 << 10
 	// A goroutine is worth starting for piecesPerFolder values.
 	piecesPerFolder = 256
 )
@@ -31,13 +33,20 @@ func (r *reign) planFolds(s *sealer, plans []ledger.FoldPlan) *folding {
 	return &folding{
 		run: func(source valueSource) error { return f.run(c, source, folders) },
 		propose: func(done func(ledger.Outcome)) {
-			if len(f.values) < len(plans) || len(plans) == foldPages {
+			if len(f.values) < len(plans) || len(plans) == foldPages || blocksIn(plans) >= foldBlocks {
 				s.nextFold = 0 // there are more
 			}
 			f.propose(r, s.job, done)
 		},
 		upheld: func() bool { return s.job.Upholds([]ledger.Piece{{Span: f.failed.Span, Version: f.failed.Version}}) },
 	}
+}
+
+func blocksIn(plans []ledger.FoldPlan) (blocks int) {
+	for _, plan := range plans {
+		blocks += len(plan.Pieces)
+	}
+	return blocks
 }
 
 func (f *folds) run(c *contract.Contract, source valueSource, folders int) error {
@@ -79,16 +88,16 @@ func inParallel(goroutines int, work func()) {
 
 // propose calls done with the outcome of the last of its entries.
 func (f *folds) propose(r *reign, j *ledger.Job, done func(ledger.Outcome)) {
-	entry, bytes := &schema.Folds{Job: j.ID()}, 0
+	entry, bytes, blocks := &schema.Folds{Job: j.ID()}, 0, 0
 	for i, value := range f.values {
-		if bytes >= ledger.PartBytes {
+		if bytes >= ledger.PartBytes || blocks >= entryBlocks {
 			r.Propose(&schema.Command{Op: &schema.Command_Folds{Folds: entry}}, nil)
-			entry, bytes = &schema.Folds{Job: j.ID()}, 0
+			entry, bytes, blocks = &schema.Folds{Job: j.ID()}, 0, 0
 		}
 		plan := f.plans[i]
 		tail := r.proposeParts(j.ID(), j.KeptKey(plan.Page), value)
 		entry.Pages = append(entry.Pages, &schema.Fold{Page: uint32(plan.Page), Version: plan.Version, Value: tail})
-		bytes += len(tail.Data)
+		bytes, blocks = bytes+len(tail.Data), blocks+len(plan.Pieces)
 	}
 	r.Propose(&schema.Command{Op: &schema.Command_Folds{Folds: entry}}, done)
 }

@@ -106,7 +106,7 @@ func (r *reign) planFolding(s *sealer) *folding {
 	if s.job.Bulky() || s.room >= scarce {
 		return r.planMerges(s)
 	}
-	if plans := r.ledger.FoldPlans(s.job, foldPages); len(plans) > 0 {
+	if plans := r.ledger.FoldPlans(s.job, foldPages, foldBlocks); len(plans) > 0 {
 		return r.planFolds(s, plans)
 	}
 	return nil

@@ -157,7 +157,7 @@ func (r *rig) submit(shards uint64, options ...string) error {
 // finish folds what it can of the job, and asks for it to end.
 func (r *rig) finish() error {
 	j, folds := r.ledger.Job(r.job), &schema.Folds{Job: r.job}
-	for _, plan := range r.ledger.FoldPlans(j, math.MaxInt) {
+	for _, plan := range r.ledger.FoldPlans(j, math.MaxInt, math.MaxInt) {
 		for _, piece := range plan.Pieces {
 			if _, stored := r.store[string(ledger.PartKey(piece.Key, 0))]; !stored {
 				r.t.Fatalf("the value of %v is not in the store", piece.Span)

@@ -27,9 +27,9 @@ type FoldPlan struct {
 	Pieces  []Piece
 }
 
-// FoldPlans returns up to limit pages of a running job that are ready to be folded.
+// FoldPlans returns pages of a running job that are ready to be folded, until they are so many or have so many blocks.
 // That is for jobs whose values are all small, and stay until the job ends.
-func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
+func (l *Ledger) FoldPlans(j *Job, mostPages, enoughBlocks int) []FoldPlan {
 	if !j.Running() || j.Bulky() {
 		return nil
 	}
@@ -49,7 +49,8 @@ func (l *Ledger) FoldPlans(j *Job, limit int) []FoldPlan {
 			}
 			plan.Pieces = append(plan.Pieces, j.pieceOf(b, inherited))
 		}
-		if plans = append(plans, plan); len(plans) == limit {
+		plans, enoughBlocks = append(plans, plan), enoughBlocks-len(blocks)
+		if len(plans) == mostPages || enoughBlocks <= 0 {
 			break
 		}
 	}
