@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -64,8 +65,9 @@ func (r *references) find(session, job uint64) (*wire.VoteKey, terms) {
 }
 
 // check appends a finding for each answer in the events, in order. It may run while the core
-// does, but not while that receives from this link, since a vote key is not safe for concurrent use.
+// does, but one at a time for each link, since a vote key is not safe for concurrent use.
 func (l *Link) check(findings []finding, events []*wire.Event) []finding {
+	findings = slices.Grow(findings, countAnswers(events))
 	for _, event := range events {
 		for _, answer := range event.Answers {
 			var f finding
@@ -76,4 +78,11 @@ func (l *Link) check(findings []finding, events []*wire.Event) []finding {
 		}
 	}
 	return findings
+}
+
+func countAnswers(events []*wire.Event) (count int) {
+	for _, event := range events {
+		count += len(event.Answers)
+	}
+	return count
 }

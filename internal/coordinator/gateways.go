@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coder/websocket"
@@ -52,18 +53,19 @@ func (c *Coordinator) serveLink(w http.ResponseWriter, r *http.Request) {
 	c.logger.Info("a gateway's link ended", "address", r.RemoteAddr, "cause", context.Cause(ctx))
 }
 
+// readLink reads and checks each frame while the core takes the one before, and so has two buffers.
 func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 	silence := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
 	defer silence.Stop()
-	var buffer bytes.Buffer
-	for {
+	var receiving sync.WaitGroup
+	for buffer, other := new(bytes.Buffer), new(bytes.Buffer); ; buffer, other = other, buffer {
 		_, body, err := conn.Reader(context.Background())
 		if err != nil {
 			return err
 		}
 		// A frame with a large value may take longer than a link may be silent.
 		for buffer.Reset(); err == nil; silence.Reset(wire.LinkSilence) {
-			_, err = io.CopyN(&buffer, body, ledger.PartBytes)
+			_, err = io.CopyN(buffer, body, ledger.PartBytes)
 		}
 		if !errors.Is(err, io.EOF) {
 			return err
@@ -73,7 +75,9 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 		if err != nil {
 			return err
 		}
-		c.receive(link, frame)
+		findings := link.check(nil, frame.Events)
+		receiving.Wait()
+		receiving.Go(func() { c.receive(link, frame, findings) })
 		silence.Reset(wire.LinkSilence)
 	}
 }
@@ -96,13 +100,12 @@ func DecodeFrame(data []byte) (*wire.FromGateway, error) {
 const eventsAtOnce = 256
 
 // receive hands the core a frame in parts, so that commits and requests get their turns between them.
-func (c *Coordinator) receive(link *Link, frame *wire.FromGateway) {
-	var findings []finding
+func (c *Coordinator) receive(link *Link, frame *wire.FromGateway, findings []finding) {
 	take := func(part *wire.FromGateway) {
-		findings = link.check(findings[:0], part.Events)
 		for !c.offer(link, part, findings) {
 			c.awaitRelief(link)
 		}
+		findings = findings[countAnswers(part.Events):]
 	}
 	for ; len(frame.Events) > eventsAtOnce; frame.Events = frame.Events[eventsAtOnce:] {
 		take(&wire.FromGateway{Term: frame.Term, Events: frame.Events[:eventsAtOnce]})

@@ -17,7 +17,7 @@ func (r *reign) proves(s *session, answer *wire.Answer, found *finding) bool {
 		return false
 	}
 	if found.key != s.voteKey || found.contract != j.Contract() {
-		*found = checkAnswer(answer, s.voteKey, termsOf(j))
+		*found = checkAnswer(answer, s.voteKey.Copy(), termsOf(j)) // the link's reader may be using the key
 	}
 	if !found.signed {
 		r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)

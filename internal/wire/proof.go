@@ -67,6 +67,9 @@ func DeriveVoteKey(poolSecret, publicKey []byte) *VoteKey {
 	return &VoteKey{secret: macOf(poolSecret, voteKeyPrefix, publicKey)}
 }
 
+// Copy returns the same key for another goroutine. It may be called while this one is in use.
+func (k *VoteKey) Copy() *VoteKey { return &VoteKey{secret: k.secret} }
+
 func recipientOf(identity ed25519.PrivateKey) hpke.PrivateKey {
 	recipient, err := kem.DeriveKeyPair(macOf(identity.Seed(), recipientPrefix, nil))
 	if err != nil {
