@@ -69,7 +69,7 @@ We could get no cluster to run it again with the flood model. Its cores were abo
 
 [A later entry](a-new-leader.md) deals with a new leader, with stopping and with requests.
 
-- **The end of a job, behind a leader that is overloaded.** The rate then halves. In the simulator's profile that time goes on draws for late leases, which the patrols budget in steps and not in seconds.
+- **The end of a job, behind a leader that is overloaded.** The rate then halves. In the simulator's profile that time goes on draws for late leases, which the patrols budget in steps and not in seconds. See [a-busy-leader](a-busy-leader.md).
 - **A new leader in mid-job.** It took 3 s to begin its reign, and was then silent for 11 s, so the gateways closed their links. By the code, the first step makes a task for every open block,
   and the second draws for all that lack a lease. `Start` should leave those draws to the ticks. We found this only in the last run.
 - **Memory.** Of a live heap of 2.1 GB, open blocks took 0.8 and their tasks 0.5.
