@@ -62,7 +62,7 @@ We could get no cluster to run it again with the flood model. Its cores were abo
 - **That a prefetch is free to write.** `prefetch.Of(&t.work)` first reads `t`, for Go's check for nil, and so waits for the very miss that it should hide. That was 6% of the first form's time.
 - **That huge pages always pay.** With a small heap, moving it took 7% of a coordinator's time for nothing (5b4421b to 9b95060). Asking in advance is worse: touching a fresh gigabyte took 4 s, and not 0.8 s, and that wait would fall under the lock. So a background loop moves what is already in use.
 - **That shorter turns at the lock would keep more stages busy.** Each turn has a fixed cost, and the log's one goroutine needs two for each entry.
-- **That the lock also limited `bench votes`.** It stayed 10 to 15% under release 0.2.0 through all of this, and the lock was held for only two thirds of that run. Each agent holds two leases a slot, so the round trip from lease to answer may be the limit. We have not tested that.
+- **That less work under the lock would speed up `bench votes` too.** It stayed 10 to 15% under release 0.2.0 through all of this. [A later entry](votes-a-second.md) has the cause.
 - **That a shared machine could stand in for a cluster.** Under a load of 200 to 600, whoever holds the lock is often not running at all.
 
 ## What is left
