@@ -57,6 +57,7 @@ ticks took 8 to 13% less, and the core as a whole 3 to 4%. What remains is still
 ## What is left
 
 - **A new pool on a slow leader.** Novices get single shards, since trust is earned by the block. At 46 µs two cold jobs took 4.6 and 5.0, where a free leader takes 3.3. Their third jobs took 2.8 and 2.9.
+- **One tick's patrols are still bounded in looks.** With an absurd 500 ms for a vote, a simulated tick takes minutes, and 34 of 1,000 small jobs were too slow to count as ended. At 50 ms, none of 3,000 was.
 - **Draws on a late fleet** look at more agents, and are not in any budget.
 - **A catch on a job's last block.** That is usually one of its longest shards, and the hunt then waits for 900 of 1,000 agents to run it. This seems to have been 36 s of one real job's 349.
   Asking more agents and taking the first 900 answers would be quicker, but would miss a bug that slow machines share. We did not try it.
