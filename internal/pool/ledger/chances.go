@@ -127,5 +127,5 @@ func (l *Ledger) spendChances(j *Job, index uint64, chances int) {
 	j.record.LostGambles = slices.Insert(j.record.LostGambles, at, slices.Repeat([]uint64{index}, min(chances, limit))...)
 	j.record.LostGambles = j.record.LostGambles[:min(len(j.record.LostGambles), limit)]
 	l.saveJob(j)
-	l.recount(j, &schema.Recount{Since: index})
+	l.recountSince(j, index)
 }

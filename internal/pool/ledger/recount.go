@@ -46,6 +46,19 @@ func (l *Ledger) recount(j *Job, r *schema.Recount) {
 	}
 }
 
+// recountSince has the pages with votes from a log index on counted again. If an earlier such pass is not over, one new pass
+// serves for both. A large fleet loses dozens of gambles in a job, and a pass for each would take far longer than the job.
+func (l *Ledger) recountSince(j *Job, index uint64) {
+	at := slices.IndexFunc(j.record.Recounts, func(r *schema.Recount) bool { return r.Worker == 0 && !r.Raised })
+	if at < 0 {
+		l.recount(j, &schema.Recount{Since: index})
+		return
+	}
+	both := &schema.Recount{Since: min(index, j.record.Recounts[at].Since)}
+	j.record.Recounts = append(slices.Delete(j.record.Recounts, at, at+1), both)
+	l.saveJob(j)
+}
+
 // goOnRecounting serves running jobs first, since they wait for it.
 func (l *Ledger) goOnRecounting() {
 	for l.recountBudget > 0 && l.Recounting() {
