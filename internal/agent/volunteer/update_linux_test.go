@@ -167,3 +167,13 @@ func TestAFleetTakesOnlyASoundUpdateAndWorksThroughout(t *testing.T) {
 	awaitAll(t, []Home{unwilling}, "the one that was turned away came back by itself", runs("v1.1.0"))
 	v.do(homes[0], "leave")
 }
+
+func TestASelfTestWaitsForAProgramThatIsStillOpenForWriting(t *testing.T) {
+	t.Parallel()
+	program := must(os.OpenFile(filepath.Join(t.TempDir(), "tidepool"), os.O_WRONLY|os.O_CREATE, 0o700))
+	must(program.WriteString("#!/bin/sh\necho 'Tidepool v1.0.0 computes'"))
+	time.AfterFunc(200*time.Millisecond, func() { program.Close() })
+	if err := selfTest(t.Context(), program.Name(), "v1.0.0"); err != nil {
+		t.Error(err)
+	}
+}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"os/exec"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
@@ -23,6 +25,7 @@ const (
 	fetchPatience = time.Hour
 	// selfTestPatience allows for a busy machine, on which an agent gets little time.
 	selfTestPatience = 5 * time.Minute
+	busyFilePause    = 50 * time.Millisecond
 	// drainPatience is how long an update waits for the blocks that have been started.
 	drainPatience = 30 * time.Minute
 )
@@ -79,9 +82,16 @@ func (u *updater) latestNews() string {
 func selfTest(ctx context.Context, program, version string) error {
 	ctx, cancel := context.WithTimeout(ctx, selfTestPatience)
 	defer cancel()
-	test := exec.CommandContext(ctx, program, "agent", "self-test")
-	test.WaitDelay = time.Second
-	output, err := test.CombinedOutput()
+	run := func() ([]byte, error) {
+		test := exec.CommandContext(ctx, program, "agent", "self-test")
+		test.WaitDelay = time.Second
+		return test.CombinedOutput()
+	}
+	output, err := run()
+	// A sandbox that was forked during the download holds the file open for writing until it has loaded its own program.
+	for errors.Is(err, syscall.ETXTBSY) && wait.For(ctx, busyFilePause) {
+		output, err = run()
+	}
 	if err != nil {
 		return fmt.Errorf("it failed its self-test (%w): %.200q", err, bytes.TrimSpace(output))
 	}
