@@ -39,6 +39,7 @@ type pool struct {
 	authority *pki.Authority
 	token     string // the operator's
 	stops     map[string]func()
+	log       *slog.Logger
 }
 
 // newPool plans hosts, of which the first few are coordinators.
@@ -47,9 +48,20 @@ func newPool(t *testing.T, coordinators int, names ...string) *pool {
 	hosts, dir := must(launch.LoopbackHosts(names...)), filepath.Join(t.TempDir(), "plan")
 	return &pool{
 		Plan: must(node.NewPlan(dir, hosts[:coordinators], hosts[coordinators:])), t: t, dir: dir,
-		authority: must(pki.LoadAuthority(dir)), stops: map[string]func(){},
+		authority: must(pki.LoadAuthority(dir)), stops: map[string]func(){}, log: newLog(t),
 		token: must(client.LoadConfig(filepath.Join(dir, node.OperatorFile))).Token,
 	}
+}
+
+// newLog is shown if the test fails. It is a file, since a request may outlive its node, and nothing may write to a test that has ended.
+func newLog(t *testing.T) *slog.Logger {
+	file := must(os.CreateTemp(t.TempDir(), "log"))
+	t.Cleanup(func() {
+		if file.Close(); t.Failed() {
+			t.Logf("%s", must(os.ReadFile(file.Name())))
+		}
+	})
+	return slog.New(slog.NewTextHandler(file, nil))
 }
 
 func (p *pool) config(name string) *node.Config { return must(node.LoadConfig(p.Folder(name))) }
@@ -59,7 +71,7 @@ func (p *pool) start(names ...string) {
 		ctx, cancel := context.WithCancel(p.t.Context())
 		var running sync.WaitGroup
 		running.Go(func() {
-			if err := node.Run(ctx, p.config(name), slog.New(slog.NewTextHandler(p.t.Output(), nil))); err != nil {
+			if err := node.Run(ctx, p.config(name), p.log); err != nil {
 				p.t.Error(err)
 			}
 		})

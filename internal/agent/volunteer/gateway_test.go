@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log"
 	"log/slog"
 	"net/http"
@@ -47,7 +48,7 @@ func awaitStatus(t *testing.T, home Home, state State, why string) Status {
 // fakeGateway answers every Hello with reply.
 func fakeGateway(t *testing.T, identity *pki.Identity, reply *wire.ToAgent) pki.Invite {
 	listener := must(tls.Listen("tcp", "127.0.0.1:0", identity.PublicTLS()))
-	server := &http.Server{ErrorLog: log.New(t.Output(), "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn, err := websocket.Accept(w, r, nil)
 		if err != nil {
 			return
