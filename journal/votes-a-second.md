@@ -40,7 +40,7 @@ varied with it. So we also compared rates times the CPU time of a process that t
 | Prefetch blocks and tasks for a small fleet's batches too (0d0a482) | Quiet: 121,000 and 134,000 became 134,000 and 144,000. | chosen |
 | Check a row of integers eight bytes at a time, without decoding it (9b84408) | 682 sums take 0.9 µs, for about 3.3. Gateways gain as much. | chosen |
 | A reader checks its next frame while the core takes the last (47911d8) | Wide values: faster in five of six pairs, by 15% as the median | chosen |
-| Read a link's frames into the same memory, and copy only the values that are logged (16e8b2b) | Garbage falls from 10.4 to 7.9 KB for a wide vote. The rate does not change. | chosen, see below |
+| Read a link's frames into the same memory, and copy only the values that are logged (16e8b2b) | Garbage falls from 10.4 to 7.9 KB for a wide vote. The rate does not change. | removed, see below |
 | Recycle the frames that the leader sends (4550940) | About 2% of the core's time | removed |
 | Slots join a busy program without its lock (33535a3) | `bench empty`, warm and quiet: 8.7 s became 3.1, together with the first row | chosen |
 | For shards under 40 ms, count agents sooner, and learn a region's cost from all its blocks (a7e90a8) | `bench empty`, cold: 7.2 s became 2.3, with 10,000 votes for 78,000 | chosen |
@@ -56,11 +56,10 @@ The first form of reading frames into the same memory cloned each hello with `pr
 a platform made of whatever came next, and with it a class of its own. Machines with one bug could then confirm each other, and a test of just that sealed a wrong hash, within half an hour of the change.
 The coordinator's own tests had overwritten every frame from the start, but their hellos had no labels.
 
-Now a frame with a hello is decoded as a copy (29c1149). A test lists the six fields that can still point into a frame, and fails on a seventh. The pool simulator overwrites each frame after use, and
-finds a missing copy of a value within 50 seeds.
+We mended that by decoding any frame with a hello as a copy (29c1149). A test listed the six fields that could still point into a frame, and the pool simulator overwrote each frame after use (e6ad411).
 
-We kept the change, since collecting is 29% of a real `field` leader's CPU time, and frames had been 29% of its garbage. We have not timed that gain by itself.
-We removed the recycling of outgoing frames, which had the same kind of risk and less to gain.
+The case for keeping it was that collecting is 29% of a real `field` leader's CPU time, and frames were 29% of its garbage. But no timing showed a gain, that leader had cores to spare,
+and every later change would have had to remember the rule, on pain of a wrong seal. So each frame has its own memory again. The recycling of outgoing frames went for the same reason.
 
 ## Wrong guesses
 

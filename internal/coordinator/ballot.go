@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -30,9 +29,7 @@ const (
 
 // A ballot gathers votes for one log entry.
 type ballot struct {
-	votes []*schema.Vote
-	// values has copies of their values, so that no vote points into a gateway's frame.
-	values      []byte
+	votes       []*schema.Vote
 	bytes       int
 	opened, due time.Duration
 	underWay    int // entries
@@ -97,10 +94,6 @@ func (r *reign) cast(now time.Duration, vote *schema.Vote) {
 	if len(b.votes) == 0 {
 		b.opened = now
 	}
-	if value := vote.Value; value != nil {
-		b.values = append(b.values, value.Data...)
-		value.Data = b.values[len(b.values)-len(value.Data):]
-	}
 	b.votes = append(b.votes, vote)
 	b.bytes += voteBytes + len(vote.Value.GetData()) + len(vote.Failure.GetText())
 	if b.bytes >= ballotBytes || len(b.votes) >= ballotVotes {
@@ -111,14 +104,14 @@ func (r *reign) cast(now time.Duration, vote *schema.Vote) {
 func poolAnswer(answer *wire.Answer) (said dispatch.Answer, wellFormed bool) {
 	said.Lease = poolLease(answer.Lease)
 	said.Seconds, said.LongestSeconds = float64(answer.RunSeconds), float64(answer.LongestSeconds)
-	text := func() []byte { return bytes.Clone(answer.Value[:min(len(answer.Value), wire.MaxFailureBytes)]) }
+	text := answer.Value[:min(len(answer.Value), wire.MaxFailureBytes)]
 	switch answer.Kind {
 	case wire.Answer_KIND_VALUE:
 		return said, copy(said.Hash[:], answer.Hash) == len(said.Hash)
 	case wire.Answer_KIND_SHARD_FAILED:
-		said.Failure = &schema.Failure{Shard: new(answer.Shard), Text: text()}
+		said.Failure = &schema.Failure{Shard: new(answer.Shard), Text: text}
 	case wire.Answer_KIND_OVERFLOW:
-		said.Failure = &schema.Failure{Text: text()}
+		said.Failure = &schema.Failure{Text: text}
 	case wire.Answer_KIND_TIMED_OUT:
 		said.Failure, said.Abstains = &schema.Failure{Shard: new(answer.Shard), Text: []byte("the shard ran out of time")}, true
 	case wire.Answer_KIND_CRASHED:
@@ -168,9 +161,8 @@ func (r *reign) proposeBallot() {
 		r.proposeVotes()
 	})
 	for _, vote := range votes {
-		vote.Value = nil // the log has a copy
+		vote.Value = nil // the log has a copy, so let go of the gateway's frame
 	}
-	b.values = b.values[:0]
 }
 
 func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -53,26 +52,28 @@ func (c *Coordinator) serveLink(w http.ResponseWriter, r *http.Request) {
 	c.logger.Info("a gateway's link ended", "address", r.RemoteAddr, "cause", context.Cause(ctx))
 }
 
-// readLink reads and checks each frame while the core takes the one before, and so has two buffers.
+// readLink reads and checks each frame while the core takes the one before.
 func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 	silence := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
 	defer silence.Stop()
 	var receiving sync.WaitGroup
-	for buffer, other := new(bytes.Buffer), new(bytes.Buffer); ; buffer, other = other, buffer {
+	var buffer bytes.Buffer
+	for {
 		_, body, err := conn.Reader(context.Background())
 		if err != nil {
 			return err
 		}
 		// A frame with a large value may take longer than a link may be silent.
 		for buffer.Reset(); err == nil; silence.Reset(wire.LinkSilence) {
-			_, err = io.CopyN(buffer, body, ledger.PartBytes)
+			_, err = io.CopyN(&buffer, body, ledger.PartBytes)
 		}
 		if !errors.Is(err, io.EOF) {
 			return err
 		}
 		silence.Stop()
-		frame, err := DecodeFrame(buffer.Bytes())
-		if err != nil {
+		// One copy of the frame, which its values then point into.
+		frame := new(wire.FromGateway)
+		if err := frame.UnmarshalVTUnsafe(bytes.Clone(buffer.Bytes())); err != nil {
 			return err
 		}
 		findings := link.check(nil, frame.Events)
@@ -80,20 +81,6 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 		receiving.Go(func() { c.receive(link, frame, findings) })
 		silence.Reset(wire.LinkSilence)
 	}
-}
-
-// DecodeFrame returns a frame for [Core.Receive], after which data may be used again.
-//
-// A frame with a hello is a copy, since a hello may wait for its enrolment, and its labels are kept. Any other
-// points into data. The core only reads its tickets and MACs, and copies hashes, values, pieces and failures' texts.
-func DecodeFrame(data []byte) (*wire.FromGateway, error) {
-	frame := new(wire.FromGateway)
-	err := frame.UnmarshalVTUnsafe(data)
-	if err == nil && slices.ContainsFunc(frame.Events, func(event *wire.Event) bool { return event.Attach != nil }) {
-		frame = new(wire.FromGateway)
-		err = frame.UnmarshalVT(data)
-	}
-	return frame, err
 }
 
 // eventsAtOnce take a millisecond or two. An overloaded gateway's frame has tens of thousands.

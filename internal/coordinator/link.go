@@ -121,7 +121,7 @@ func (l *Link) retire(job uint64) {
 	}
 }
 
-// Receive handles a gateway's frame. It keeps the hellos in it, but no other bytes.
+// Receive handles a gateway's frame, and keeps parts of it.
 func (c *Core) Receive(l *Link, frame *wire.FromGateway) {
 	var space [1]finding
 	c.receive(l, frame, l.check(space[:0], frame.Events))

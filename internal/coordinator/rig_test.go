@@ -144,13 +144,7 @@ func (r *rig) send(event *wire.Event) {
 	if event.Attach != nil {
 		r.keys[event.Session] = wire.DeriveVoteKey(r.core.Ledger().Pool().Secret, event.Attach.PublicKey)
 	}
-	data, _ := (&wire.FromGateway{Term: r.term, Events: []*wire.Event{event}}).MarshalVT()
-	frame, err := DecodeFrame(data)
-	if err != nil {
-		r.Fatal(err)
-	}
-	r.core.Receive(r.link, frame)
-	clear(data) // as the link's next frame would overwrite it
+	r.core.Receive(r.link, &wire.FromGateway{Term: r.term, Events: []*wire.Event{event}})
 }
 
 // hello returns the greeting of one run of the agent with a key.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -64,7 +65,7 @@ func (r *reign) handle(l *Link, event *wire.Event, findings []finding) {
 	if event.Attach != nil && l.sessions[event.Session] == nil {
 		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach, window: firstWindow}
 		l.sessions[s.id] = s
-		s.version = s.hello.Version
+		s.version = strings.Clone(s.hello.Version)
 		r.admit(s)
 	}
 	s := l.sessions[event.Session]
@@ -190,8 +191,9 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 	for i, lease := range hello.Held {
 		held[i] = poolLease(lease)
 	}
+	// Copies, since these outlive the frame that they came in.
 	presence := dispatch.Presence{
-		Capacity: poolCapacity(hello.Capacity), Platform: hello.Platform, Version: s.version,
+		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: s.version,
 		Cached: hello.Cached,
 	}
 	r.dispatcher.Attach(r.config.Uptime(), w, presence, held)

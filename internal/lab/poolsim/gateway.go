@@ -134,19 +134,8 @@ func (g *gateway) chooseLeader() {
 func (g *gateway) send(frame *wire.FromGateway) {
 	if l := g.leader; l != nil {
 		frame.Term = g.term
-		data, _ := frame.MarshalVT() // it cannot fail
-		l.up.send(l.p.after, g.f.s.delay(), func() { l.receive(data) })
+		l.up.send(l.p.after, g.f.s.delay(), func() { l.p.core().Receive(l.far, frame) })
 	}
-}
-
-// receive is the coordinator's side. Like a real one it overwrites the frame's bytes afterwards.
-func (l *link) receive(data []byte) {
-	frame, err := coordinator.DecodeFrame(data)
-	if err != nil {
-		panic(err)
-	}
-	l.p.core().Receive(l.far, frame)
-	clear(data)
 }
 
 func (s *session) send(event *wire.Event) {
