@@ -43,8 +43,9 @@ We logged the CPU time of each step of a real leader with 40,000 agents, since w
 | Resuming it | 1.7 s, simulated | The backlog, as for a new leader. |
 | Stopping a job of a million blocks | 960 ms, two thirds of it to decode finished pages | See below. |
 | Counting the fleet for a web page, an estimate or the metrics | 25 to 32 ms | It is a walk, in steps of 1 ms. |
+| Folding, near a job's end | up to 97 ms, to encode the pages | An entry folds about 12,000 blocks at most. |
 
-We had suspected the collector, catches and seals. No command, catches among them, took 25 ms of CPU.
+We had suspected the collector, catches and seals. No entry of votes, catches and all, took over 33 ms of CPU.
 
 **Stopping** could have been spread over many commands, as recounts are. But then a half-moved job is a state that is stored, and that catches, cancelling, deleting and a second stop must all understand.
 Instead the shorter job is built while nobody can see it, without the lock, and listed in 1 ms. The log's next entries still wait for that second, as they do for a checkpoint.
@@ -58,3 +59,19 @@ The pool simulator's check had always been the right one: a read must hold whate
 
 For the second, requests take the reading side of a `sync.RWMutex`. That lets all who wait in after the current step, and then lets the next step in, so neither side starves.
 Publishing a copy of each job's status would have needed no lock at all. But tokens, receipts and rights are read from the ledger too, so it would have been a second copy of most of it.
+
+## What it gave
+
+On a real `field` pool on one machine, one run of each:
+
+| | Before (25772f7) | After (6ad7720) |
+|---|---|---|
+| The longest pause, with the leader killed and a gateway frozen | 14.8 s | 1.2 s |
+| That job's stretch, and that of the calm one before it | 2.75 and 2.60 | 2.60 and 2.68 |
+| Steps over 50 ms in three calm jobs | over 70 | 49, with 60 pages open |
+| `status` at p99 on an overloaded pool | 1.0 to 1.2 s | 54 ms, with 60 pages open |
+
+The later runs shared the machine with a little other work, and the dispatcher had [changed](a-busy-leader.md) too. Their calm jobs were slower, 2.74 and 2.68 for 2.53 and 2.60, mostly in their last 1%. We have not found out why.
+
+Some steps still pass 50 ms. In the overloaded run none of those used over 37 ms of CPU, so the rest was waiting, for a core or for the collector.
+A new leader's first step, and a resumed job's, still look at every block of each open page, which takes 50 ms for 350,000.
