@@ -59,6 +59,9 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [sealing-at-scale](sealing-at-scale.md) | Why did a job with all its votes wait 30 s? |
 | | [long-steps](long-steps.md) | How does no command hold the leader's lock for long? |
 | | [the-leaders-lock](the-leaders-lock.md) | Why was a real leader slower than the fleet? |
+| | [votes-a-second](votes-a-second.md) | Why had votes become slower than in the last release? |
+| | [a-busy-leader](a-busy-leader.md) | What does a leader give up when it is short of CPU? |
+| | [a-new-leader](a-new-leader.md) | Why did a change of leader stop a large job? |
 | Bulk data | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
 | | [large-values](large-values.md) | Where do large values go, if not through the log? |
 | | [room](room.md) | How much disk does a job of maps need? |
