@@ -55,7 +55,7 @@ The dispatcher's policy and the trust rules also changed between those commits. 
 We had wanted 45,000 on the real pool.
 
 That was enough for `field` at its own pace, on one such machine: 3.15 cold, and then 2.53 and 2.60, where the simulator gives 3.26 and 2.51.
-We could get no cluster to run it again with the flood model. Its cores were about half as fast, so its leader may still be at its limit.
+[A later entry](field-on-many-machines.md) has it on separate machines, with the flood model.
 
 ## Wrong guesses
 
