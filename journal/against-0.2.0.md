@@ -15,18 +15,17 @@ Real pools of 2,000 agents ran seeds 1 to 3, in turn with that release's dispatc
 The old dispatcher allowed such a job nine looks, at four times the risk from plotters. That is why `offices` gained nothing at this size.
 On 40,000 simulated agents, warm `field` went from 3.37 to 2.51, `offices` from 2.72 to 2.24, and `full` stayed at 2.13.
 
-| Durable votes, or single records, a second | Tidepool ÷ NATS | Release 0.2.0 | NATS JetStream |
-|---|---|---|---|
-| 117,400, 125,200, 130,800 | **1.81, 2.06, 2.10** | 134,300, 150,800, 153,900 | 64,800, 60,800, 62,300 |
-
-Four more benchmarks ran three times each on a quiet machine. Where the leader is the limit, this release takes 1.2 to 1.4 times as long, and we have not found why.
+The rest ran three times each: the first two on a quiet machine, and the others beside about five cores of other work.
+[Another entry](votes-a-second.md) tells how the last four were first slower than 0.2.0, and what mended that.
 
 | `tidelab bench` | 0.2.0 | This release |
 |---|---|---|
 | `failover`: the job whose leader is killed, in seconds | 18.1, 18.2, 18.2 | 18.3, 18.2, 18.0 |
 | `exodus`: time ÷ what the lost speed explains | 1.06, 1.16, 1.08 | 1.40, 1.03, 1.05 |
-| `empty`: the second job, in seconds | 5.3, 5.2, 5.5 | 7.1, 7.1, 7.6 |
-| `votes --sums 682 --shards 500000`: blocks a second | 43,200, 42,500, 42,700 | 32,200, 34,200, 34,900 |
+| `votes`: durable votes a second | 102,600, 117,800, 114,900 | 111,000, 137,600, 125,100 |
+| `votes --sums 682 --shards 500000`: blocks a second | 34,900, 33,200, 34,300 | 44,900, 39,400, 40,700 |
+| `empty`: the first job, in seconds | 6.4, 6.5, 6.1 | 2.1, 2.1, 2.1 |
+| `empty`: the second job, in seconds | 5.6, 5.7, 5.7 | 1.9, 2.0, 2.1 |
 
 ## Last measured on 0.2.0
 

@@ -48,7 +48,9 @@ varied with it. So we also compared rates times the CPU time of a process that t
 | Frames every 0.5 ms, not every 2 | A quarter slower, and gateways took twice the CPU time | never landed |
 | Frames every 4 ms | The same rate, with 15% less CPU time for gateways. Every lease would wait longer. | never landed |
 
-[performance.md](../docs/performance.md#coordinators) has the result, and [another entry](against-0.2.0.md) the comparison with the last release.
+[Timed in turn](against-0.2.0.md) with the last release, `bench votes` now gives 1.08 to 1.17 times its rate, wide values 1.18 to 1.29 times, and `bench empty` takes a third of its time.
+Before these changes a quiet machine gave 117,400, 125,200 and 130,800 votes a second, against 134,300, 150,800 and 153,900 for that release and 64,800, 60,800 and 62,300 for NATS.
+The same release was a fifth slower in our last runs, so the two sets cannot be mixed.
 
 ## A fault of our own
 
@@ -71,6 +73,7 @@ and every later change would have had to remember the rule, on pain of a wrong s
 
 ## What is left
 
+- A vote costs the coordinators about a fifth more CPU time than in 0.2.0, as it did. We made better use of the one core that limits the rate, and did little for the total.
 - The core takes about 5.4 µs for a vote of `bench votes`, and is busy for 90% of the time. Its profile is flat: no part that we could remove is over 5%.
 - A logged value is still copied into its entry, and again by Raft, and once more when it is folded. That is half of the leader's garbage with wide values.
 - On separate machines the `field` leader is [no longer the limit](../docs/performance.md#the-main-job), so we left its memory as it is.
