@@ -39,7 +39,7 @@ The cold job on 18 machines had every shard settled 37 s before it was sealed. A
 
 In the first run all four gateways shared a machine of 8 cores. The one process that carried that machine's traffic had a core to itself and used all of it, and the machine sent one packet in 18 again.
 An agent with a job leaves a gateway that has been silent for 3 s. So agents left, each at the price of a handshake with another gateway, and later of two more to go home.
-One part of the fleet, of 1,000 agents, opened 5,300 connections in two minutes. Votes fell from 20,000 a second to about 10,000, and up to 1,000 shards' leases expired each second.
+One part of the fleet, of 1,000 agents, opened 5,300 connections in 150 s. Votes fell from 20,000 a second to about 10,000, and up to 1,000 shards' leases expired each second.
 It recovered by itself, and then fell again near the job's end. With a machine for each gateway, that part opened 170 connections in eight minutes.
 
 | Option | Verdict |
