@@ -7,6 +7,17 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
 
+// Larger blocks cost stretch, so a leader that keeps up must not cut them.
+func TestALeaderThatKeepsUpCutsNoLargerBlocks(t *testing.T) {
+	t.Parallel()
+	const shards = 50_000
+	s := warmPool(fleet.Field(), 1000, 1, func(*fleet.Profile) {})
+	s.config.Delays.Vote = 40 * 33 * time.Microsecond
+	if j := finish(t, s, s.Submit(Order{Shards: shards})); float64(s.answerCount) < 0.98*float64(j.Runs) {
+		t.Errorf("%d runs took only %d votes", j.Runs, s.answerCount)
+	}
+}
+
 // The fleet is a fortieth of field's, so its leader stands for one that takes 60 µs over a vote.
 // Even with no patrols, that could count only four fifths of the votes on single shards.
 func TestASlowLeaderKeepsUpWithItsFleet(t *testing.T) {

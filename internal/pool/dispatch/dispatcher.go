@@ -141,7 +141,6 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 		d.follow(j)
 	}
 	votes := command.GetVotes().GetVotes()
-	d.pace.votes += float64(len(votes))
 	freed := make([]*agent, 0, len(votes))
 	if outcome.Err == nil {
 		for i, v := range votes {

@@ -177,7 +177,7 @@ func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
 	}
 	// Its confirmer may be slower than the median.
 	shards := horizon * firstVoteShare * min(a.speed, census.medianSpeed/2) / cost
-	shards = max(shards, min(shards*d.spread(a, cost), float64(d.tuning.BlockShards)))
+	shards = max(shards, min(shards*d.pace.spread(a), float64(d.tuning.BlockShards)))
 	if w.job.Bulky() {
 		shards = min(shards, bulkyBlockShards)
 	} else {
