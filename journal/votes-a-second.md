@@ -35,7 +35,7 @@ varied with it. So we also compared rates times the CPU time of a process that t
 | Option | Result | |
 |---|---|---|
 | One goroutine takes all the core's steps from a queue. Acknowledging does not hold up the log, and the leader decodes its entries while they are replicated (29d4562) | Quiet: 108,000 and 115,000 became 111,000 and 127,000, and the median wait for an acknowledgement fell from 40 ms to 26. The core was then busy for 97% of the time. | chosen |
-| Keep that goroutine on one thread (7122bde) | About 5% more, as the median of five pairs scaled by the followers' CPU time. A leader that is not busy spends 0.08 cores more on waking threads. | chosen |
+| Keep that goroutine on one thread (7122bde) | About 5% more, as the median of five pairs scaled by the followers' CPU time. A leader that is not busy spends 0.08 cores more on waking threads. With a whole pool squeezed onto one core, jobs crawled in the builds that had it, though the runs were too few to prove that it was the cause. | removed |
 | Start that goroutine only when steps queue up | No better than the lock | never landed |
 | Prefetch blocks and tasks for a small fleet's batches too (0d0a482) | Quiet: 121,000 and 134,000 became 134,000 and 144,000. | chosen |
 | Check a row of integers eight bytes at a time, without decoding it (9b84408) | 682 sums take 0.9 µs, for about 3.3. Gateways gain as much. | chosen |

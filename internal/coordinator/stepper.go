@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 )
@@ -62,8 +61,6 @@ func (s *stepper) take(step func()) {
 
 // run takes the steps until ctx has ended and none is left.
 func (s *stepper) run(ctx context.Context) {
-	runtime.LockOSThread() // which the system then keeps on one processor, as far as it can
-	defer runtime.UnlockOSThread()
 	for s.keepRunning(ctx) {
 		s.serve(ctx.Done())
 	}
