@@ -50,7 +50,9 @@ func (c *Client) do(ctx context.Context, r request) error {
 			if e.strangers == e.attempts {
 				return e.failure // no gateway is this pool's, so waiting will not help
 			}
-			pause(ctx)
+			if time.Now().Before(e.deadline) { // after it, a pause would only delay the refusal
+				pause(ctx)
+			}
 		}
 		if ctx.Err() != nil || !e.mayGoOn(time.Since(started)) {
 			return e.giveUp(cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrUnavailable, e.failure)))
