@@ -21,9 +21,10 @@ Each cell is the mean stretch of 3 or 6 jobs, and is good to about 0.03 where it
 | A budget in looks (c161b26) | 2.33 | 2.71 | 9.1 | not run |
 | Larger blocks when votes take over 60% of the time | 2.33 | 2.71 | 3.00 | 19 |
 | Patrols only in the time that votes leave | 2.39 | 2.37 | 2.46 | 3.40 |
-| **Both** (baf3400) | **2.38** | **2.39** | **2.46** | **2.56** |
+| Both (baf3400) | 2.38 | 2.39 | 2.46 | 2.56 |
+| **Those patrols, and blocks that grow only while the leader is really full** (21fb2e7) | **2.39** | **2.38** | **2.46** | **2.59** |
 
-The first column looked like a price, so we ran 18 more jobs of each on new seeds: 2.34 with the old budget, and 2.33 with both.
+The first column looked like a price, so we ran 18 more jobs of each on new seeds: 2.34 with the old budget, and 2.33 with both rules.
 Letting patrols fill 92% of the leader's time, and not 80%, changed nothing.
 
 Larger blocks are the only thing that removes work. A block of four shards on four slots takes little longer than one shard, and costs the gateways,
@@ -38,7 +39,16 @@ the log and the leader a quarter as much. But it is harder to place near a job's
 So the real leader measures itself, and tells the dispatcher. A dispatcher that is told nothing does exactly what it did before, and all earlier simulations still hold.
 Neither rule changes who can be drawn, or what a look costs.
 
-At full size, one warm job with no liars took 2.41 with a free leader, 2.45 at 23 µs, and 2.57 at 46 µs.
+At full size, on baf3400, one warm job with no liars took 2.41 with a free leader, 2.45 at 23 µs, and 2.57 at 46 µs.
+
+## When blocks should grow
+
+The first rule looked ahead: it multiplied the measured cost of a vote by the votes that the fleet could offer. The simulator liked it, and a real pool did not.
+With 60 web pages open on a shared machine, it cast 1.33 votes a shard while acknowledgements took only 16 ms, and two jobs took 2.74 and 2.68, where an earlier run had taken 2.53 and 2.60.
+A real leader has costs that do not depend on its votes, and small batches cost more for each. So the fewer the votes, the dearer each seemed. The simulated leader has no such costs.
+
+Blocks now double in each 3 s that the leader is over 80% busy without its patrols, and halve in each 15 s that it is not. That needs no estimate at all.
+With 4 s each way, or 4 and 12, a very slow leader's first job got its larger blocks too late.
 
 ## Making each vote cheaper
 
@@ -56,7 +66,7 @@ ticks took 8 to 13% less, and the core as a whole 3 to 4%. What remains is still
 
 ## What is left
 
-- **A new pool on a slow leader.** Novices get single shards, since trust is earned by the block. At 46 µs two cold jobs took 4.6 and 5.0, where a free leader takes 3.3. Their third jobs took 2.8 and 2.9.
+- **A new pool on a slow leader.** Novices get single shards, since trust is earned by the block. At 46 µs, on baf3400, two cold jobs took 4.6 and 5.0, where a free leader takes 3.3. Their third jobs took 2.8 and 2.9.
 - **One tick's patrols are still bounded in looks.** With an absurd 500 ms for a vote, a simulated tick takes minutes, and 34 of 1,000 small jobs were too slow to count as ended. At 50 ms, none of 3,000 was.
 - **Draws on a late fleet** look at more agents, and are not in any budget.
 - **A catch on a job's last block.** That is usually one of its longest shards, and the hunt then waits for 900 of 1,000 agents to run it. This seems to have been 36 s of one real job's 349.
