@@ -62,6 +62,8 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [votes-a-second](votes-a-second.md) | Why had votes become slower than in the last release? |
 | | [a-busy-leader](a-busy-leader.md) | What does a leader give up when it is short of CPU? |
 | | [a-new-leader](a-new-leader.md) | Why did a change of leader stop a large job? |
+| | [ten-times-the-fleet](ten-times-the-fleet.md) | What grows faster than the job? |
+| | [field-on-many-machines](field-on-many-machines.md) | What limits `field` on separate machines? |
 | Bulk data | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
 | | [large-values](large-values.md) | Where do large values go, if not through the log? |
 | | [room](room.md) | How much disk does a job of maps need? |
