@@ -6,7 +6,7 @@ The last run of `field` on separate machines had taken a stretch of 4.3, with th
 [taught to spare itself](a-busy-leader.md), but we had timed it only beside its own fleet. We expected it to be the limit still.
 
 It was not. At 20,000 votes a second it held its lock for 30 to 45% of the time, and for up to 80% or so while confirmations were drawn near a job's end.
-[performance.md](../docs/performance.md#on-separate-machines) has the method, and the figures of the last two rows.
+[performance.md](../docs/performance.md#on-separate-machines) has the method, and the figures of the last three rows.
 
 | Machines | Commit | Cold | Second | Later, calm | With the leader killed and a gateway frozen |
 |---|---|---|---|---|---|
@@ -14,13 +14,14 @@ It was not. At 20,000 votes a second it held its lock for 30 to 45% of the time,
 | 18 | e6ad411 | 3.55 | 2.65 | 2.49 | 2.70 |
 | 100 | d824585 | 3.23 | 2.65 | 2.56 | 2.48 |
 | 700 | ec1213b | | | 2.50 | 2.61 |
+| 18 again | 254a3ee | 3.25 | 2.61 | 2.47 | 2.61 |
 
 The simulator, whose leader is free and whose round trip is 4 ms, gives 3.26 cold and 2.51 warm. We had wanted 1,000 machines, but could not pay for so many.
 The 700 took over the pool of the 100, since the same pool and seed bring back the same workers. That saved two jobs of warming up.
 
 ## The last shards decide
 
-The six warm jobs all reached 90% after 214 to 220 s. What came after took 27 to 51 s.
+The eight warm jobs all reached 90% after 214 to 220 s. What came after took 27 to 51 s.
 
 | Job | At 90% | Sealed | What held it |
 |---|---|---|---|
@@ -30,8 +31,11 @@ The six warm jobs all reached 90% after 214 to 220 s. What came after took 27 to
 | 100 machines, with faults | 217 s | 244 s | |
 | 700 machines, calm | 214 s | 247 s | |
 | 700 machines, with faults | 218 s | 257 s | |
+| 18 again, calm | 214 s | 243 s | |
+| 18 again, with faults | 215 s | 257 s | Settled blocks were opened again near the end. |
 
-So the faults seem to cost 9%, -3% and 4% if whole jobs are compared, and 0%, -1% and 2% at 90%. One pair of jobs cannot test a limit of 3%.
+So the faults seem to cost 9%, -3%, 4% and 6% if whole jobs are compared, and 0%, -1%, 2% and 0% at 90%. One pair of jobs cannot test a limit of 3%.
+Both times that we saw blocks opened again, it was about 85 s after the leader was killed. We do not know whether that is chance.
 
 The cold job on 18 machines had every shard settled 37 s before it was sealed. About 1,100 slots got new work in that time, which fits [a hunt](hunts.md). No log says so.
 
