@@ -13,7 +13,7 @@ Real pools of 2,000 agents ran seeds 1 to 3, in turn with that release's dispatc
 | `field` | 3.05 (3.05) | 2.80 (2.97) | 2.59 (2.81) | **2.50** (2.52) | 2.28 |
 
 The old dispatcher allowed such a job nine looks, at four times the risk from plotters. That is why `offices` gained nothing at this size.
-On 40,000 simulated agents, warm `field` went from 3.37 to 2.51, `offices` from 2.72 to 2.24, and `full` stayed at 2.13.
+On 40,000 simulated agents, warm `field` went from 3.37 to 2.60, `offices` from 2.72 to 2.24, and `full` from 2.13 to 2.15.
 
 The rest ran three times each: the first two on a quiet machine, and the others beside about five cores of other work.
 [Another entry](votes-a-second.md) tells how the last four were first slower than 0.2.0, and what mended that.

@@ -16,7 +16,7 @@ It was not. At 20,000 votes a second it held its lock for 30 to 45% of the time,
 | 700 | ec1213b | | | 2.50 | 2.61 |
 | 18 again | 254a3ee | 3.25 | 2.61 | 2.47 | 2.61 |
 
-The simulator, whose leader is free and whose round trip is 4 ms, gives 3.26 cold and 2.51 warm. We had wanted 1,000 machines, but could not pay for so many.
+The simulator, whose leader is free and whose round trip is 4 ms, gives 3.33 cold and 2.60 warm. We had wanted 1,000 machines, but could not pay for so many.
 The 700 took over the pool of the 100, since the same pool and seed bring back the same workers. That saved two jobs of warming up.
 
 ## The last shards decide

@@ -52,6 +52,8 @@ varied with it. So we also compared rates times the CPU time of a process that t
 Before these changes a quiet machine gave 117,400, 125,200 and 130,800 votes a second, against 134,300, 150,800 and 153,900 for that release and 64,800, 60,800 and 62,300 for NATS.
 The same release was a fifth slower in our last runs, so the two sets cannot be mixed.
 
+At a load of 50 to 100, three more pairs gave 1.42, 2.66 and 2.68 times NATS. Other work had halved the first of those runs.
+
 ## A fault of our own
 
 The first form of reading frames into the same memory cloned each hello with `proto.Clone`. That copies bytes, but shares strings. So an agent that waited for its enrolment got
