@@ -73,5 +73,8 @@ On a real `field` pool on one machine, one run of each:
 
 The later runs shared the machine with a little other work, and the dispatcher had [changed](a-busy-leader.md) too. Their calm jobs were slower, 2.74 and 2.68 for 2.53 and 2.60, mostly in their last 1%. We have not found out why.
 
+Simulated `field` also seemed to have lost by these changes: seeds 1 to 5 gave 2.60 warm, where c161b26 had 2.51. But on seeds 6 to 10 that commit gave 2.58, and the new code 2.53.
+So we take it for chance. About one warm job in five takes 2.75 or more, and the 2.51 was probably a lucky five.
+
 Some steps still pass 50 ms. In the overloaded run none of those used over 37 ms of CPU, so the rest was waiting, for a core or for the collector.
 A new leader's first step, and a resumed job's, still look at every block of each open page, which takes 50 ms for 350,000.
