@@ -9,9 +9,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 )
 
-// Maps returns the scenario of [fleet.Maps], in which each shard writes a map that is a quarter wet.
-func Maps() Scenario {
-	s := Day(fleet.Maps())
+// Maps is a [Day] in which each shard writes a map that is a quarter wet.
+func Maps(run fleet.Run) Scenario {
+	s := Day(run)
 	s.Job = kernels.Job{Shards: s.Job.Shards, Sums: kernels.Map, Wet: kernels.MapWet}
 	return s
 }

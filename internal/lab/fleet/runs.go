@@ -20,7 +20,7 @@ type Run struct {
 }
 
 // Runs lists them all.
-func Runs() []Run { return []Run{Quick(), Full(), InOffices(), Field(), Terrain()} }
+func Runs() []Run { return []Run{Quick(), Full(), InOffices(), Field(), Brisk(), Noisy(), Terrain()} }
 
 // Full has shards of a minute, on machines with one slot and their own owner. Each
 // hour 2% of them leave and 10% stall for two minutes. One in 500 lies.
@@ -65,6 +65,27 @@ func InOffices() Run {
 func Field() Run {
 	r := InOffices()
 	r.Name, r.SpeedUp, r.Fleet.Slots = "field", 6, []int{2, 4, 4, 8}
+	return r
+}
+
+// Brisk is [Field] at its true pace, with shards as short as a flood at Muncie.
+func Brisk() Run {
+	r := Field()
+	r.Name, r.SpeedUp, r.Fleet.ShardTime = "brisk", 1, Duration{240 * time.Millisecond}
+	return r
+}
+
+// Noisy is [Field] with no liars, but every machine is wrong on one run in 500.
+func Noisy() Run {
+	r := Field()
+	r.Name, r.Fleet.Liars = "noisy", []Liars{{Kind: Flaky, Share: 1, Rate: 0.002}}
+	return r
+}
+
+// FieldMaps has the size and pace of [Maps], on the machines of [Field].
+func FieldMaps() Run {
+	r, maps := Field(), Maps()
+	r.Name, r.SpeedUp, r.Shards, r.Fleet.Agents = "field-maps", maps.SpeedUp, maps.Shards, maps.Fleet.Agents
 	return r
 }
 
