@@ -44,7 +44,11 @@ func addDisks(coordinators []client.Coordinator, reports []objects.Report) {
 // checkDisks names every coordinator whose storage needs an operator, and says what is left for them to do.
 func checkDisks(health *coordinator.Health, reports []objects.Report) client.Finding {
 	var problems, warnings []string
+	var bucket objects.Report
 	for _, report := range reports {
+		if report.BucketFolder != "" {
+			bucket = report
+		}
 		free := fmt.Sprintf("%s of %s free", humanize.IBytes(report.FreeBytes), humanize.IBytes(report.TotalBytes))
 		switch measured := report.TotalBytes > 0; {
 		case measured && report.Room() == 0:
@@ -66,8 +70,10 @@ func checkDisks(health *coordinator.Health, reports []objects.Report) client.Fin
 		return finding(client.Warning, "storage", "%s: make room, or have old jobs deleted", strings.Join(warnings, "; "))
 	case len(health.Hindrances) > 0:
 		return finding(client.Warning, "storage", "%d jobs are held back by their room or quota: `tidepool status` tells their analysts why", len(health.Hindrances))
-	case health.InBucket:
-		return finding(client.Fine, "storage", "bulk data is in the bucket, and no disk is near its reserve")
+	case bucket.Missing > 0:
+		return finding(client.Warning, "storage", "%d objects have yet to be copied to this pool's folder in the bucket, %s: delete no other folder", bucket.Missing, bucket.BucketFolder)
+	case bucket.BucketFolder != "":
+		return finding(client.Fine, "storage", "all bulk data is in the bucket's folder %s, and no disk is near its reserve", bucket.BucketFolder)
 	}
 	return finding(client.Fine, "storage", "no disk is near its reserve")
 }

@@ -3,6 +3,7 @@ package objects
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -135,4 +136,36 @@ func BenchmarkPut(b *testing.B) {
 	b.Run("bucket", func(b *testing.B) {
 		measure(b, &BucketConfig{URL: url, AccessKey: seaweed.AccessKey, SecretKey: seaweed.SecretKey})
 	})
+}
+
+func TestNothingCountsAsInANewEpochsFolderUntilItIsCopiedThere(t *testing.T) {
+	listed, late := NameOf(1, []byte("depths")), NameOf(1, []byte("losses"))
+	putBegan, epochRose := make(chan struct{}), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodPut:
+			close(putBegan)
+			<-epochRose
+		case r.URL.Query().Get("prefix") == "1/":
+			fmt.Fprintf(w, "<ListBucketResult><Contents><Key>1/%s</Key></Contents></ListBucketResult>", listed)
+		default:
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		}
+	}))
+	defer server.Close()
+	h := startHolders(t, 1, &BucketConfig{URL: server.URL + "/floods", AccessKey: "a", SecretKey: "s"})[0]
+	h.Inventory.Follow(Change{Added: []Name{listed}, Epoch: 1})
+	eventually(t, "the first folder was listed", func() bool { return h.Report().HeldBytes > 0 })
+
+	go func() {
+		<-putBegan
+		h.Inventory.Follow(Change{Added: []Name{late}, Epoch: 2})
+		close(epochRose)
+	}()
+	if err := h.Put(t.Context(), late, []byte("losses")); err != nil {
+		t.Fatal(err)
+	}
+	if report := h.Report(); report.Missing != 2 || report.BucketFolder != "2/" {
+		t.Errorf("both objects are only in the first folder, and the report is %+v", report)
+	}
 }

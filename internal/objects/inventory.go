@@ -33,6 +33,8 @@ type Inventory struct {
 	floor                    uint64
 	epoch                    uint64
 	pins                     map[*Pin]bool
+	// shelfPerEpoch says that a new epoch starts with an empty shelf, as in a bucket.
+	shelfPerEpoch bool
 }
 
 // NewInventory returns one that wants and holds nothing.
@@ -58,11 +60,14 @@ func (v *Inventory) Follow(change Change) {
 func (v *Inventory) Replace(wanted []Name, floor, epoch uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.follow(Change{Dropped: slices.Collect(maps.Keys(v.wanted))})
+	v.follow(Change{Dropped: slices.Collect(maps.Keys(v.wanted)), Epoch: epoch})
 	v.follow(Change{Added: wanted, Floor: floor, Epoch: epoch})
 }
 
 func (v *Inventory) follow(change Change) {
+	if v.shelfPerEpoch && change.Epoch != v.epoch {
+		v.setHeld(false, slices.Collect(maps.Keys(v.held)))
+	}
 	v.floor, v.epoch = change.Floor, change.Epoch
 	for _, name := range change.Added {
 		v.wanted.add(name)
@@ -99,6 +104,25 @@ func (v *Inventory) compare(name Name) {
 func (v *Inventory) SetHeld(held bool, names ...Name) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.setHeld(held, names)
+}
+
+// setHeldIn notes objects that were written or listed in an epoch, unless its shelf has been left since.
+func (v *Inventory) setHeldIn(epoch uint64, names ...Name) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.shelfPerEpoch || epoch == v.epoch {
+		v.setHeld(true, names)
+	}
+}
+
+func (v *Inventory) useShelfPerEpoch() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.shelfPerEpoch = true
+}
+
+func (v *Inventory) setHeld(held bool, names []Name) {
 	for _, name := range names {
 		switch {
 		case held == v.held.has(name):

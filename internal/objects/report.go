@@ -14,6 +14,8 @@ type Report struct {
 	Space
 	Counts
 	InBucket bool `json:"in_bucket,omitempty"`
+	// BucketFolder is the one that this pool uses. Only the leader, which looks after it, names it.
+	BucketFolder string `json:"bucket_folder,omitempty"`
 	// Trouble says why its last write of an object failed, unless that was for want of room.
 	Trouble string `json:"trouble,omitempty"`
 }
@@ -22,6 +24,9 @@ type Report struct {
 func (s *Store) Report() Report {
 	report := Report{Name: s.Name, InBucket: s.Bucket != nil}
 	report.Space, _ = s.Folder.Space() // zero then
+	if s.Bucket != nil && s.inCharge() {
+		report.BucketFolder = s.Bucket.folder() // before the counts, or those of the last folder could pass for its own
+	}
 	if s.inCharge() {
 		report.Counts = s.Inventory.Counts()
 	}

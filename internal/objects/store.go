@@ -80,6 +80,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	s.routes = s.newRoutes()
 	if s.Bucket != nil {
 		s.home, s.Bucket.epoch = s.Bucket, s.Inventory.currentEpoch
+		s.Inventory.useShelfPerEpoch()
 		return s, nil
 	}
 	return s, s.survey(ctx)
@@ -184,10 +185,11 @@ func (s *Store) finishLate(writers *sync.WaitGroup, bytes int64, stop func()) {
 
 // keep puts an object that has been checked on this coordinator's own shelf.
 func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
+	epoch := s.Inventory.currentEpoch()
 	err := s.home.Write(ctx, name, data)
 	if err == nil {
 		s.setDamaged(name, false)
-		s.Inventory.SetHeld(true, name)
+		s.Inventory.setHeldIn(epoch, name)
 	}
 	s.noteTrouble(err)
 	return err

@@ -46,6 +46,7 @@ func (s *Store) inCharge() bool { return s.Bucket == nil || s.Group().Leading }
 
 // survey makes the inventory agree with the shelf.
 func (s *Store) survey(ctx context.Context) error {
+	epoch := s.Inventory.currentEpoch()
 	before := s.Inventory.Held() // what is written during the listing may not be in it
 	listed, err := s.home.List(ctx)
 	if err != nil {
@@ -53,7 +54,7 @@ func (s *Store) survey(ctx context.Context) error {
 	}
 	listed = slices.DeleteFunc(listed, func(name Name) bool { return s.isDamaged(name) && s.Inventory.isMissing(name) })
 	slices.SortFunc(listed, compareNames)
-	s.Inventory.SetHeld(true, listed...)
+	s.Inventory.setHeldIn(epoch, listed...)
 	s.Inventory.SetHeld(false, slices.DeleteFunc(before, func(name Name) bool {
 		_, found := slices.BinarySearchFunc(listed, name, compareNames)
 		return found
@@ -121,9 +122,10 @@ func (s *Store) fetch(ctx context.Context, name Name) {
 		return
 	}
 	if s.isDamaged(name) {
+		epoch := s.Inventory.currentEpoch()
 		if _, err := readPart(ctx, s.home, name, name.Whole()); err == nil { // it was the read that failed
 			s.setDamaged(name, false)
-			s.Inventory.SetHeld(true, name)
+			s.Inventory.setHeldIn(epoch, name)
 			return
 		}
 	}
