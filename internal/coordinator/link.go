@@ -106,7 +106,7 @@ func (l *Link) announce(j *ledger.Job) {
 	frame := l.frame()
 	frame.Jobs = append(frame.Jobs, &wire.Job{
 		Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: j.Order().TimeoutMs,
-		CacheSecret: wire.DeriveCacheSecret(l.core.ledger.Pool().Secret, j.Order().Group),
+		CacheSecret: l.core.reign.cacheSecret(j.Order().Group),
 	})
 	// A gateway handles a frame's endings last.
 	frame.EndedJobs = slices.DeleteFunc(frame.EndedJobs, func(id uint64) bool { return id == j.ID() })

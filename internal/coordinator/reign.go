@@ -37,6 +37,7 @@ type reign struct {
 	comparison comparison
 
 	sessions []*session // attached, by worker id
+	lastBans lastBans
 	ballot   ballot
 	sealers  []*sealer // one for each running job
 	sealerOf map[uint64]*sealer
@@ -48,6 +49,7 @@ type reign struct {
 
 func newReign(c *Core) *reign {
 	r := &reign{Core: c, term: c.log.Status().Term, sealerOf: map[uint64]*sealer{}, uploads: newUploads(), stamps: newStamps(c.ledger)}
+	r.lastBans = lastBansOf(c.ledger.Workers())
 	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j)
@@ -108,8 +110,8 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 	}
 	switch op := command.Op.(type) {
 	case *schema.Command_Ban:
-		if s := r.sessionOf(outcome.Worker); s != nil && op.Ban.Banned {
-			r.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
+		if op.Ban.Banned {
+			r.shutOut(r.ledger.Worker(outcome.Worker))
 		}
 	case *schema.Command_OldestAgent:
 		for _, s := range r.sessions {

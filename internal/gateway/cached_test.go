@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"bytes"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -12,7 +14,7 @@ import (
 func TestCachesGetCiphertextAndOnlyByTheJobsSecret(t *testing.T) {
 	r, c, l := withLeader(t)
 	const chunk = "the heights of a confidential valley"
-	hash, secret := contract.HashOf([]byte(chunk)), wire.DeriveCacheSecret([]byte("pool"), "group")
+	hash, secret := contract.HashOf([]byte(chunk)), wire.DeriveCacheSecret([]byte("pool"), "group", 0)
 	index := (&inputs.Index{Chunks: []inputs.Chunk{{Hash: hash, Size: uint64(len(chunk))}}}).Encode()
 	j, old := newJob(1, 1), newJob(2, 1)
 	j.contract.Inputs = []contract.Input{{Name: "dem", Hash: contract.HashOf(index), Size: uint64(len(chunk)), Kind: contract.Chunked}}
@@ -40,7 +42,7 @@ func TestCachesGetCiphertextAndOnlyByTheJobsSecret(t *testing.T) {
 
 	for why, name := range map[string]wire.CacheName{
 		"its hash":               wire.CacheName(hash),
-		"another group's secret": wire.DeriveCacheSecret([]byte("pool"), "").Name(hash),
+		"another group's secret": wire.DeriveCacheSecret([]byte("pool"), "", 0).Name(hash),
 		"a file of no such job":  secret.Name(contract.HashOf([]byte("another's"))),
 		"a job with no secret":   wire.CacheSecret(nil).Name(old.contract.Kernel),
 	} {
@@ -52,5 +54,42 @@ func TestCachesGetCiphertextAndOnlyByTheJobsSecret(t *testing.T) {
 	a.next()
 	if got := r.get(path); got.status != http.StatusNotFound {
 		t.Errorf("after the job ended: got %v", got)
+	}
+}
+
+func TestANewSecretReachesOnlyThoseWhomTheLeaderStillLeasesWork(t *testing.T) {
+	r, c, l := withLeader(t)
+	j := newJob(1, 4)
+	old, fresh := wire.DeriveCacheSecret([]byte("pool"), "group", 0), wire.DeriveCacheSecret([]byte("pool"), "group", 9)
+	c.HandleFunc(wire.LinkBlobPath+j.contract.Kernel.String(), func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(j.kernel) })
+	j.CacheSecret = old
+	banned, unheardOf, sound := r.join(l), r.join(l), r.join(l)
+	for _, a := range []*agent{banned, unheardOf, sound} {
+		l.grant(a, j, 0)
+	}
+
+	j.CacheSecret, j.TimeoutMs = fresh, j.TimeoutMs+1
+	l.send(&wire.ToGateway{Jobs: []*wire.Job{j.Job}, Deliveries: []*wire.Delivery{
+		{Session: banned.session, Frame: &wire.ToAgent{Leases: []*wire.Lease{j.lease(1)}}},
+		{Session: banned.session, Frame: &wire.ToAgent{Refusal: &wire.Refusal{Reason: wire.Refusal_REASON_BANNED}}},
+		{Session: sound.session, Frame: &wire.ToAgent{Leases: []*wire.Lease{j.lease(2)}}},
+	}})
+	l.deliver(unheardOf, &wire.ToAgent{Refusal: &wire.Refusal{Reason: wire.Refusal_REASON_BANNED}})
+	l.deliver(sound, &wire.ToAgent{Refusal: &wire.Refusal{Reason: wire.Refusal_REASON_BUSY}})
+	for a, wantsFresh := range map[*agent]bool{banned: false, unheardOf: false, sound: true} {
+		heard := new(wire.ToAgent)
+		for heard.Refusal == nil {
+			frame := a.next()
+			heard.Jobs, heard.Refusal = append(heard.Jobs, frame.Jobs...), frame.Refusal
+		}
+		if gotFresh := slices.ContainsFunc(heard.Jobs, func(j *wire.Job) bool { return bytes.Equal(j.CacheSecret, fresh) }); gotFresh != wantsFresh {
+			t.Errorf("session %d was told the new secret: %v", a.session, gotFresh)
+		}
+	}
+	if got := r.get(wire.CachePath + old.Name(j.contract.Kernel).String()); got.status != http.StatusNotFound {
+		t.Errorf("under the old secret: got %v", got)
+	}
+	if got := r.get(wire.CachePath + fresh.Name(j.contract.Kernel).String()); got.status != http.StatusOK {
+		t.Errorf("under the new secret: got %v", got)
 	}
 }

@@ -21,7 +21,8 @@ type job struct {
 	message   *wire.Job
 	files     *listing
 	announcer *leader
-	told      map[*session]struct{}
+	// told has the secret that each session was last given.
+	told map[*session]wire.CacheSecret
 }
 
 func (g *Gateway) decodeJobs(messages []*wire.Job) (jobs []*job) {
@@ -31,7 +32,7 @@ func (g *Gateway) decodeJobs(messages []*wire.Job) (jobs []*job) {
 			g.log.Error("cannot read a job's contract: upgrade this gateway", "job", message.Id, "error", err)
 			continue
 		}
-		jobs = append(jobs, &job{contract: c, message: message, told: map[*session]struct{}{}})
+		jobs = append(jobs, &job{contract: c, message: message, told: map[*session]wire.CacheSecret{}})
 	}
 	return jobs
 }
@@ -45,26 +46,29 @@ func (g *Gateway) announceJob(fresh *job) {
 		j.files = g.holdListing(j.contract, j.message.CacheSecret)
 	}
 	j.announcer = g.leader
-	newSecret := !bytes.Equal(j.message.CacheSecret, fresh.message.CacheSecret)
-	if newSecret {
+	if !bytes.Equal(j.message.CacheSecret, fresh.message.CacheSecret) {
 		g.dropListing(j.files)
 		j.files = g.holdListing(j.contract, fresh.message.CacheSecret)
 	}
-	if newSecret || j.message.TimeoutMs != fresh.message.TimeoutMs {
-		j.message = fresh.message
-		for s := range j.told {
-			s.send(&wire.ToAgent{Jobs: []*wire.Job{j.message}})
+	if j.message.TimeoutMs != fresh.message.TimeoutMs {
+		for s, secret := range j.told {
+			news := &wire.Job{Id: j.message.Id, Contract: j.message.Contract, TimeoutMs: fresh.message.TimeoutMs, CacheSecret: secret}
+			s.send(&wire.ToAgent{Jobs: []*wire.Job{news}})
 		}
 	}
+	j.message = fresh.message
 }
 
-// tell adds a job to frame, unless the session has had it. The caller holds g.mu.
+// tell adds a job to frame, unless the session has had it with its present secret. The caller holds g.mu.
+//
+// A secret changes to shut out a machine that was banned, and the gateway may not have heard which.
+// So a session gets the new one only here, when the leader has just leased it work or welcomed it.
 func (g *Gateway) tell(s *session, id uint64, frame *wire.ToAgent) {
 	j := g.jobs[id]
-	if j == nil || s.jobs[id] != nil {
+	if j == nil || s.refused || s.jobs[id] != nil && bytes.Equal(j.told[s], j.message.CacheSecret) {
 		return
 	}
-	s.jobs[id], j.told[s] = j, struct{}{}
+	s.jobs[id], j.told[s] = j, j.message.CacheSecret
 	s.pulse.setBusy(true)
 	frame.Jobs = append(frame.Jobs, j.message)
 }

@@ -138,6 +138,11 @@ func (g *Gateway) hearLeader(l *link, frame *wire.ToGateway) {
 		g.announceJob(j)
 	}
 	for _, delivery := range frame.Deliveries {
+		if delivery.Frame.GetRefusal() != nil && g.sessions[delivery.Session] != nil {
+			g.sessions[delivery.Session].refused = true
+		}
+	}
+	for _, delivery := range frame.Deliveries {
 		if s := g.sessions[delivery.Session]; s != nil && delivery.Frame != nil {
 			g.deliver(s, delivery.Frame)
 		}

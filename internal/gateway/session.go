@@ -34,9 +34,11 @@ type session struct {
 	outbox outbox
 
 	// Guarded by Gateway.mu.
-	id         uint64
-	hello      *wire.Hello // without held; replaced, never changed
-	token      string      // for blobs; empty until the first Welcome
+	id    uint64
+	hello *wire.Hello // without held; replaced, never changed
+	token string      // for blobs; empty until the first Welcome
+	// refused is set before the leader's frame that refuses it is acted on, as that may bring a new secret too.
+	refused    bool
 	welcomedBy *leader
 	held       map[wire.BlockKey]heldLease
 	leases     uint64 // how many it has had

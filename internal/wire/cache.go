@@ -48,6 +48,8 @@ func (s CacheSecret) derive(purpose string, hash [sha256.Size]byte) []byte {
 }
 
 // DeriveCacheSecret returns the secret of a group's jobs. The empty group is the whole fleet.
-func DeriveCacheSecret(poolSecret []byte, group string) CacheSecret {
-	return CacheSecret(poolSecret).derive("tidepool/1/cache-secret/", sha256.Sum256([]byte(group)))
+// lastBan is the log index at which one of those machines was last banned, and so must know it no more.
+func DeriveCacheSecret(poolSecret []byte, group string, lastBan uint64) CacheSecret {
+	holders := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(group), lastBan))
+	return CacheSecret(poolSecret).derive("tidepool/1/cache-secret/", holders)
 }

@@ -22,6 +22,9 @@ func (w *Worker) Joined() int64 { return w.record.Joined }
 // Banned reports whether an operator has banned the worker.
 func (w *Worker) Banned() bool { return w.record.Banned }
 
+// BannedAt returns the log index of the worker's last ban, even if that was lifted, or zero.
+func (w *Worker) BannedAt() uint64 { return w.record.BannedAt }
+
 // Verdicts returns the blocks on which the worker was outvoted, oldest first.
 func (w *Worker) Verdicts() []*schema.Verdict { return w.record.Verdicts }
 
