@@ -34,7 +34,7 @@ func checkRules(l *ledger.Ledger, coordinators []client.Coordinator) client.Find
 }
 
 // checkStates reports a coordinator whose digest was not the others'.
-func checkStates(l *ledger.Ledger, status replica.Status) client.Finding {
+func checkStates(status replica.Status) client.Finding {
 	if at := slices.IndexFunc(status.Members, func(m replica.Member) bool { return m.Differences > 0 }); at >= 0 {
 		return finding(client.Problem, "state", "the state of %s differed from the others', so it serves no clients: "+
 			"read its log, check its program and its memory, and restart it", status.Members[at].Name)
@@ -43,9 +43,6 @@ func checkStates(l *ledger.Ledger, status replica.Status) client.Finding {
 		return finding(client.Problem, "state", "the states of %s and %s differ, and no majority shows which is right: start every coordinator. "+
 			"If all differ, restore the pool from the leader's data folder, and replay its newest results",
 			status.Name, status.Members[at].Name)
-	}
-	if l.RulesVersion() < 2 {
-		return finding(client.Fine, "state", "the coordinators compare their states from version 2 of the rules")
 	}
 	return finding(client.Fine, "state", "no coordinator's state has been found to differ")
 }

@@ -13,32 +13,16 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 // maxChunkListBytes holds the hashes of the largest whole input's chunks.
 const maxChunkListBytes = 4 << 20
 
-// errNoChunks has a client send its files whole.
-var errNoChunks = refuse(http.StatusNotImplemented, "the pool cannot take folders or large inputs until an operator has upgraded all its coordinators")
-
-func (s *server) checkTakesChunks() error {
-	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		if l.RulesVersion() < 2 {
-			return errNoChunks
-		}
-		return nil
-	})
-}
-
 // findChunks looks up the chunks that the request's body lists.
 func (s *server) findChunks(c *call) (places []ledger.Place, missing []contract.Hash, err error) {
 	var list client.ChunkList
 	if err := c.decodeUpTo(maxChunkListBytes, &list); err != nil {
-		return nil, nil, err
-	}
-	if err := s.checkTakesChunks(); err != nil {
 		return nil, nil, err
 	}
 	if list.Room > 0 {
@@ -64,9 +48,6 @@ func (s *server) putChunks(c *call) (any, error) {
 		return nil, invalid("%v", err)
 	case c.ContentLength < 0 || c.ContentLength > client.MaxBatchBytes:
 		return nil, refuse(http.StatusRequestEntityTooLarge, "a batch needs a Content-Length of at most %d", client.MaxBatchBytes)
-	}
-	if err := s.checkTakesChunks(); err != nil {
-		return nil, err
 	}
 	end, err := s.beginUpload(c)
 	if err != nil {

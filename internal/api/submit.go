@@ -40,11 +40,6 @@ func (s *server) submitJob(c *call) (any, error) {
 	if settings.Columns, err = columnsFor(submission, terms); err != nil {
 		return nil, err
 	}
-	if terms.Version() > 1 {
-		if err := s.checkTakesChunks(); err != nil {
-			return nil, err
-		}
-	}
 	if err := s.sizeFiles(c, submission.Kernel, terms); err != nil {
 		return nil, err
 	}

@@ -16,9 +16,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
-// uploadWindow is how many of one upload's chunks are on their way to disk at once.
-const uploadWindow = 4
-
 // partsInPack is how many megabytes of a streamed upload are stored at once.
 const partsInPack = 8
 
@@ -31,20 +28,6 @@ func NewID() uint64 {
 
 // PutBlob stores all of r on a majority of disks, and makes holder one of its holders.
 func (c *Coordinator) PutBlob(ctx context.Context, holder string, r io.Reader) (hash contract.Hash, size uint64, err error) {
-	put := c.putLoggedBlob
-	err = c.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error {
-		if c.core.usesObjects() {
-			put = c.putPackedBlob
-		}
-		return nil
-	})
-	if err != nil {
-		return hash, 0, err
-	}
-	return put(ctx, holder, r)
-}
-
-func (c *Coordinator) putPackedBlob(ctx context.Context, holder string, r io.Reader) (hash contract.Hash, size uint64, err error) {
 	var upload contract.Hash
 	rand.Read(upload[:])
 	blob, hasher, buffer, pack := new(schema.Blob), sha256.New(), make([]byte, ledger.PartBytes+bytes.MinRead), NewPack(upload, 0)
@@ -71,41 +54,7 @@ func (c *Coordinator) putPackedBlob(ctx context.Context, holder string, r io.Rea
 	return hash, blob.Size, err
 }
 
-// putLoggedBlob is for version 1 of the rules, which has no packs.
-func (c *Coordinator) putLoggedBlob(ctx context.Context, holder string, r io.Reader) (hash contract.Hash, size uint64, err error) {
-	upload, hasher, buffer := NewID(), sha256.New(), make([]byte, ledger.PartBytes+bytes.MinRead)
-	var underWay []<-chan ledger.Outcome
-	for {
-		// Not ReadFull, which cannot tell a short last chunk from a body that was cut off.
-		data, err := readChunk(r, buffer)
-		if err != nil {
-			return hash, 0, err
-		}
-		if len(data) == 0 {
-			break
-		}
-		hasher.Write(data)
-		chunk := &schema.Chunk{Upload: upload, Offset: size, Data: data}
-		underWay = append(underWay, c.propose(&schema.Command{Op: &schema.Command_Chunk{Chunk: chunk}}))
-		size += uint64(len(data))
-		if len(underWay) == uploadWindow {
-			if _, err := awaitOutcome(ctx, underWay[0]); err != nil {
-				return hash, 0, err
-			}
-			underWay = underWay[1:]
-		}
-	}
-	for _, done := range underWay {
-		if _, err := awaitOutcome(ctx, done); err != nil {
-			return hash, 0, err
-		}
-	}
-	hasher.Sum(hash[:0])
-	blob := &schema.Blob{Hash: hash[:], Size: size, Upload: upload}
-	_, err = c.Do(ctx, &schema.Command{Actor: holder, Op: &schema.Command_AddBlob{AddBlob: blob}})
-	return hash, size, err
-}
-
+// readChunk is not ReadFull, which cannot tell a short last chunk from a body that was cut off.
 func readChunk(r io.Reader, buffer []byte) ([]byte, error) {
 	chunk := bytes.NewBuffer(buffer[:0])
 	_, err := chunk.ReadFrom(io.LimitReader(r, ledger.PartBytes))

@@ -14,7 +14,7 @@ type comparison struct {
 // nothing has happened since the last time. The replicas then compare the digests.
 func (r *reign) compareStates() {
 	last, applied := &r.comparison, r.ledger.Pool().Applied
-	if len(r.members) < 2 || r.ledger.RulesVersion() < 2 || last.underWay || last.index == applied {
+	if len(r.members) < 2 || last.underWay || last.index == applied {
 		return
 	}
 	if last.round++; last.index == 0 {

@@ -194,10 +194,7 @@ func (c *Core) Lead() {
 	}
 	operator := &schema.Account{Name: FirstOperator, Role: schema.Role_ROLE_OPERATOR, TokenHash: c.config.OperatorTokenHash[:]}
 	secret := c.randomBytes()
-	found := &schema.Found{Secret: secret[:], Operator: operator}
-	if c.log.Status().AllSupport(schema.Version) {
-		found.Rules = schema.Version
-	}
+	found := &schema.Found{Secret: secret[:], Operator: operator, Rules: c.supportedRules()}
 	c.append(encodeCommand(&schema.Command{Op: &schema.Command_Found{Found: found}}, c.config.Date()), nil)
 }
 

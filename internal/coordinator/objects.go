@@ -28,8 +28,8 @@ func objectOf(name objects.Name) *schema.Object {
 	return &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}
 }
 
-// usesObjects reports whether the rules in force know them.
-func (c *Core) usesObjects() bool { return c.config.Objects != nil && c.ledger.RulesVersion() >= 2 }
+// usesObjects reports whether the coordinator has a store for them.
+func (c *Core) usesObjects() bool { return c.config.Objects != nil }
 
 // useLedger starts from a ledger that was loaded.
 func (c *Core) useLedger(l *ledger.Ledger) {

@@ -129,8 +129,6 @@ func (r *reign) admit(s *session) {
 	case w.Banned() || !w.IsInvitedToGroup(invitation):
 		r.attach(s, w)
 		return
-	case r.ledger.RulesVersion() < 2:
-		refusal = errors.New("a machine that has joined can enter a group only once the pool's upgrade is finished")
 	default:
 		refusal = w.CheckGroupInvitation(invitation, date)
 	}

@@ -8,18 +8,30 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
-// raiseRules starts this program's version of the rules, if every coordinator supports it.
+// supportedRules returns the newest version of the rules that every coordinator is known to support.
+func (c *Core) supportedRules() uint32 {
+	if c.log.Status().AllSupport(schema.Version) {
+		return schema.Version
+	}
+	return schema.ReleasedVersion
+}
+
+// raiseRules starts that version, if it is newer than the one in force.
 //
 // The reign ends first, and another begins once the raise is applied. So nothing that was
 // worked out under the old rules follows the raise in the log, and a dispatcher sees one
 // version all its life. To gateways and agents it is one more change of leader.
 func (c *Core) raiseRules() (proposed bool) {
-	if c.ledger.RulesVersion() >= schema.Version || !c.log.Status().AllSupport(schema.Version) {
+	if c.ledger.RulesVersion() == schema.Version {
 		return false
 	}
-	c.config.Logger.Info("every coordinator supports newer rules: starting them", "version", schema.Version)
+	version := c.supportedRules()
+	if version == c.ledger.RulesVersion() {
+		return false
+	}
+	c.config.Logger.Info("starting newer rules", "version", version)
 	c.endReign()
-	c.append(encodeCommand(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_RaiseRules{RaiseRules: schema.Version}}, c.config.Date()), nil)
+	c.append(encodeCommand(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_RaiseRules{RaiseRules: version}}, c.config.Date()), nil)
 	return true
 }
 

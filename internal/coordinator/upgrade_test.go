@@ -28,7 +28,7 @@ func TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem(t *testing.T) {
 	if got := r.core.Ledger().RulesVersion(); got != schema.Version {
 		t.Fatalf("a new pool has version %d", got)
 	}
-	log := &mixedLog{r, 1}
+	log := &mixedLog{r, schema.ReleasedVersion}
 	r.core = NewCore(r.core.config)
 	r.core.SetLog(log)
 	r.core.Lead()
@@ -37,14 +37,14 @@ func TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem(t *testing.T) {
 		r.tick()
 		return err
 	}
-	old := &schema.Command{Op: &schema.Command_Note{Note: "of version 1"}}
-	newer := &schema.Command{Op: &schema.Command_Found{Found: &schema.Found{Rules: 1}}} // a field that version 1 lacks
+	old := &schema.Command{Op: &schema.Command_Note{Note: "of the last release"}}
+	newer := &schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "ana", Role: 99}}} // which the last release lacks
 
-	for _, log.other = range []uint32{1, 0} {
+	for _, log.other = range []uint32{schema.ReleasedVersion, 0} {
 		for range 3 * memberTicks {
 			r.tick()
 		}
-		if err := propose(newer); !errors.As(err, new(ledger.Refusal)) || r.core.Ledger().RulesVersion() != 1 || propose(old) != nil {
+		if err := propose(newer); !errors.As(err, new(ledger.Refusal)) || r.core.Ledger().RulesVersion() != schema.ReleasedVersion || propose(old) != nil {
 			t.Fatalf("beside version %d the rules are at %d, and a newer command gave %v", log.other, r.core.Ledger().RulesVersion(), err)
 		}
 	}
@@ -56,7 +56,7 @@ func TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem(t *testing.T) {
 	if err := propose(old); !errors.Is(err, replica.ErrNotLeader) {
 		t.Errorf("a command behind the raise gave %v", err)
 	}
-	if err := propose(newer); err != nil || r.core.Ledger().RulesVersion() != schema.Version {
+	if err := r.core.mayLog(encodeCommand(newer, time.Unix(1, 0))); err != nil || r.core.Ledger().RulesVersion() != schema.Version {
 		t.Errorf("the rules are at %d, and a newer command gave %v", r.core.Ledger().RulesVersion(), err)
 	}
 }

@@ -62,7 +62,7 @@ func (g *Gateway) awaitCached(ctx context.Context, name wire.CacheName) (contrac
 		patience := newsPatience
 		for _, l := range listings {
 			switch hash, found, sure := l.find(name); {
-			case found && len(l.secret) > 0: // a leader of release 0.2.0 gives none
+			case found:
 				return hash, l.secret
 			case !sure:
 				patience = listingPatience

@@ -51,7 +51,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 		_ = syscall.Kill(p.nodes["c3"].PID, syscall.SIGCONT)
 	})
 	p.awaitCoordinators()
-	p.awaitFinding("rules", "version 1 is in force")
+	p.awaitFinding("rules", "version 2 is in force")
 
 	if job := p.status(long); job.State != client.Paused || job.Accepted == job.Shards {
 		t.Fatalf("the long job has not lasted: %+v", job)
@@ -59,7 +59,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	p.insist(new(client.Job), launch.AnalystFile, "job", "resume", long.id)
 	p.restart("c3", today)
 	p.restart("a1", today)
-	p.awaitFinding("rules", "version 2 is in force")
+	p.awaitFinding("rules", "version 3 is in force")
 	t.Logf("the long job had %d shards when the rules rose", p.status(long).Accepted)
 	p.restart(p.leader(), today)
 	p.finish(long)
@@ -84,7 +84,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	if after := p.workers(); len(before) != 4 || !slices.EqualFunc(before, after, kept) {
 		t.Errorf("the workers went from %+v to %+v", before, after)
 	}
-	// c2 and c3 counted by the release's code for longer than c1, so this shows that today's code counts version 1 alike.
+	// c2 and c3 counted by the release's code for longer than c1, so this shows that today's code counts version 2 alike.
 	if state := p.finding("state"); state.Severity != client.Fine {
 		t.Fatalf("doctor says %+v", state)
 	}
@@ -132,7 +132,7 @@ func TestALeaderWithOtherRulesIsFoundAndAnswersNoMore(t *testing.T) {
 	today := pooltest.Program(t, "tidepool")
 	planted := pooltest.Planted(t, "internal/pool/ledger/trust.go", `w\.CurrentStreak\(\) >= l\.StreakNeeded\(w\)`, "$0 || w.CurrentStreak() == 0")
 	p := startRolling(t, today)
-	p.awaitFinding("rules", "version 2 is in force") // earlier rules keep no hash of how votes are counted
+	p.awaitFinding("rules", "version 3 is in force")
 	p.restart("c1", planted)
 	p.awaitCoordinators()
 	p.makeLeader("c1")

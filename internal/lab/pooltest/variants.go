@@ -11,8 +11,8 @@ import (
 	"testing"
 )
 
-// lastRelease is the commit of release 0.2.0, from which a pool must be able to upgrade.
-const lastRelease = "3b59861"
+// lastRelease is the commit of release 0.3.0, from which a pool must be able to upgrade.
+const lastRelease = "9ee8d5f"
 
 // Released builds the last release's tidepool from the repository's history.
 // It skips the test in a copy that lacks the history.

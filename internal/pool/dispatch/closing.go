@@ -37,7 +37,7 @@ func (d *Dispatcher) closeIfAllHeard(t *task) {
 	n, w := &t.need, t.work
 	unheard := func(a *agent) bool { return d.isPresent(a, w) && !t.hasHeard(a) }
 	switch {
-	case n.closable == 0 || !d.started || d.now < n.closeAgainAt || d.ledger.RulesVersion() < 2:
+	case n.closable == 0 || !d.started || d.now < n.closeAgainAt:
 	case slices.ContainsFunc(w.fleet(), unheard) || slices.ContainsFunc(d.away, unheard):
 	case n.otherClass && !d.odds(w).Dominant(n.firstClass) && !d.otherClassesAreOutvoted(t):
 	case n.missingVouched > 0 && slices.ContainsFunc(d.arbiters, func(a *agent) bool { return d.couldArbitrate(a, t) }):

@@ -276,7 +276,7 @@ func (d *Dispatcher) lastResort(a *agent, t *task) bool {
 // attest adds to a vote what the ledger cannot know of the fleet.
 func (d *Dispatcher) attest(v *schema.Vote, a *agent) {
 	j, w := d.ledger.Job(v.Job), d.workByID[v.Job]
-	if j == nil || j.Contract() == nil || d.ledger.RulesVersion() < 2 {
+	if j == nil || j.Contract() == nil {
 		return
 	}
 	v.Class = a.offer.class

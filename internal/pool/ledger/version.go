@@ -5,14 +5,18 @@ package ledger
 // The version is part of the replicated state, and changes only at a logged command.
 // So every coordinator counts each entry by the same rules, whichever program it runs
 // and whenever it reads the entry. Whatever changes what Apply does, or what the log
-// may hold, must go under a new version. The old behaviour stays only as long as a
-// rolling upgrade from the last release needs it.
+// may hold, must go under a new version. The old behaviour stays, since a stored log
+// may end with entries that no checkpoint covers.
 func (l *Ledger) RulesVersion() uint32 { return l.pool.Rules }
 
 func (l *Ledger) raiseRules(version uint32) {
 	if l.pool.Rules == 1 && version >= 2 {
 		l.pool.Rules = 2
 		l.migrateTo2()
+	}
+	if l.pool.Rules == 2 && version >= 3 {
+		l.pool.Rules = 3
+		l.migrateTo3()
 	}
 }
 
@@ -21,4 +25,8 @@ func (l *Ledger) raiseRules(version uint32) {
 func (l *Ledger) migrateTo2() {
 	l.migrateOwners()
 	l.migrateDisputes()
+}
+
+// migrateTo3 does the same for the records of version 2.
+func (l *Ledger) migrateTo3() {
 }

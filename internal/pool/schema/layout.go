@@ -20,8 +20,8 @@ type field struct {
 	message  *layout
 	enum     protoreflect.EnumDescriptor
 	floating bool
-	// first says that version 1 of the rules had the field.
-	first bool
+	// released says that [ReleasedVersion] had the field.
+	released bool
 }
 
 var layouts = map[protoreflect.Name]*layout{}
@@ -44,7 +44,7 @@ func layoutOf(message protoreflect.MessageDescriptor) *layout {
 	for i := range message.Fields().Len() {
 		d := message.Fields().Get(i)
 		f := &field{FieldDescriptor: d, enum: d.Enum(), floating: d.Kind() == protoreflect.DoubleKind || d.Kind() == protoreflect.FloatKind}
-		f.first = slices.Contains(firstVersion[l.name], int32(d.Number()))
+		f.released = slices.Contains(released[l.name], int32(d.Number()))
 		if d.Message() != nil {
 			f.message = layoutOf(d.Message())
 		}
@@ -89,7 +89,7 @@ func (l *layout) check(data []byte, version uint32) error {
 		case err != nil:
 		case f == nil:
 			err = fmt.Errorf("field %d of %s", number, l.name)
-		case version < 2 && !f.first:
+		case version <= ReleasedVersion && !f.released:
 			err = fmt.Errorf("%s.%s", l.name, f.Name())
 		case f.message != nil:
 			err = f.message.check(value, version)
@@ -111,7 +111,7 @@ func checkEnum(enum protoreflect.EnumDescriptor, data []byte, version uint32) er
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		if enum.Values().ByNumber(protoreflect.EnumNumber(value)) == nil || version < 2 && !slices.Contains(firstVersion[enum.Name()], int32(value)) {
+		if enum.Values().ByNumber(protoreflect.EnumNumber(value)) == nil || version <= ReleasedVersion && !slices.Contains(released[enum.Name()], int32(value)) {
 			return fmt.Errorf("value %d of %s", value, enum.Name())
 		}
 		data = data[size:]

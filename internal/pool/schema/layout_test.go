@@ -17,14 +17,14 @@ func TestNoMessageHasAMap(t *testing.T) {
 	}
 }
 
-func TestEveryFieldOfTheFirstVersionIsStillRead(t *testing.T) {
-	for name, numbers := range firstVersion {
+func TestEveryFieldOfTheLastReleaseIsStillRead(t *testing.T) {
+	for name, numbers := range released {
 		if File_record_proto.Enums().ByName(name) != nil {
 			continue
 		}
 		for _, number := range numbers {
 			if l := layouts[name]; l == nil || int(number) >= len(l.fields) || l.fields[number] == nil {
-				t.Errorf("field %d of %s is gone, and a log of release 0.2.0 may hold it", number, name)
+				t.Errorf("field %d of %s is gone, and a stored log may hold it", number, name)
 			}
 		}
 	}
