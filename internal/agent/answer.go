@@ -21,7 +21,16 @@ func fold(folder *reduce.Folder, block reduce.Block, result sandbox.Result) *wir
 	if err != nil {
 		return answerOf(wire.Answer_KIND_OVERFLOW, []byte(err.Error()))
 	}
-	return answerOf(wire.Answer_KIND_VALUE, value)
+	return packedIfLarge(answerOf(wire.Answer_KIND_VALUE, value))
+}
+
+// packedIfLarge gives an answer the form in which an agent keeps it: a value that
+// goes only on request is packed, and ValueBytes is its size before that.
+func packedIfLarge(answer *wire.Answer) *wire.Answer {
+	if answer.ValueBytes == 0 && len(answer.Value) > wire.InlineValueBytes {
+		answer.Value, answer.ValueBytes = wire.Pack(answer.Value), uint64(len(answer.Value))
+	}
+	return answer
 }
 
 func answerOf(kind wire.Answer_Kind, value []byte) *wire.Answer {

@@ -278,3 +278,6 @@ func valueOf(l *wire.Lease) []byte {
 	}
 	return value.Encode()
 }
+
+// The compressor makes its channels when it is first used, which must not be in a bubble.
+var _ = wire.Pack([]byte{0})

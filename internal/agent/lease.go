@@ -31,9 +31,8 @@ type lease struct {
 	finished        uint64
 	ranFor, longest time.Duration // of the finished shards
 
-	answer *wire.Answer // its lease may yet be replaced
-	// packed is its value as pieces carry it, once they have been asked for.
-	packed func() []byte
+	// answer's lease may yet be replaced. A large value is packed, and is left in the spool until the pool asks for it.
+	answer *wire.Answer
 	// renewed is set until the pool has been sent the answer under its latest ticket.
 	renewed bool
 }
@@ -47,15 +46,13 @@ func (l *lease) canStartShard() bool {
 }
 
 // answerFrame returns the answer under the latest ticket. A large value goes only on request.
-func (l *lease) answerFrame(withValue bool) *wire.Answer {
+func (l *lease) answerFrame() *wire.Answer {
 	frame := &wire.Answer{
-		Lease: l.grant, Kind: l.answer.Kind, Hash: l.answer.Hash, Shard: l.answer.Shard,
+		Lease: l.grant, Kind: l.answer.Kind, Hash: l.answer.Hash, Shard: l.answer.Shard, ValueBytes: l.answer.ValueBytes,
 		TimeoutMs: l.answer.TimeoutMs, RunSeconds: l.answer.RunSeconds, LongestSeconds: l.answer.LongestSeconds,
 	}
-	if withValue || len(l.answer.Value) <= wire.InlineValueBytes {
+	if frame.ValueBytes == 0 {
 		frame.Value = l.answer.Value
-	} else {
-		frame.ValueBytes = uint64(len(l.answer.Value))
 	}
 	return frame
 }
@@ -91,7 +88,7 @@ func (a *Agent) finish(l *lease, answer *wire.Answer) {
 	answer.Lease, answer.ContractHash = l.grant, l.job.ContractHash[:]
 	answer.RunSeconds, answer.LongestSeconds = seconds(l.ranFor), seconds(l.longest)
 	l.answer = answer
-	a.warnOfSpool(a.config.Spool.saveAnswer(answer))
+	a.warnOfSpool(a.config.Spool.shelve(answer))
 	a.session.sendAnswer(l)
 }
 
@@ -101,7 +98,9 @@ func (a *Agent) forget(l *lease) {
 		a.dequeue(l)
 	}
 	delete(a.leases, l.key)
-	a.warnOfSpool(a.config.Spool.remove(l.key))
+	if a.config.Spool.keeps(l.answer) {
+		a.warnOfSpool(a.config.Spool.remove(l.key))
+	}
 }
 
 func (a *Agent) dequeue(l *lease) {

@@ -80,7 +80,7 @@ func (a *Agent) nextFrame(s *session) (_ *wire.FromAgent, heartbeat time.Duratio
 	var answers []*wire.Answer
 	for size := 0; len(s.answers) > 0 && size < batchBytes; s.answers = s.answers[1:] {
 		if l := s.answers[0]; a.holds(l) {
-			answer := a.signedAnswer(l, false)
+			answer := a.signed(l, l.answerFrame())
 			answers, size, l.renewed = append(answers, answer), size+answer.SizeVT(), false
 		}
 	}
@@ -96,6 +96,6 @@ func (a *Agent) nextFrame(s *session) (_ *wire.FromAgent, heartbeat time.Duratio
 	if frame := a.nextValue(s); frame != nil {
 		return frame, s.heartbeat
 	}
-	s.answers, s.values = nil, nil // lets go of the leases that the old arrays point to
+	s.answers, s.values = append([]*lease(nil), s.answers...), nil // lets go of the leases that the old arrays point to
 	return nil, s.heartbeat
 }

@@ -47,9 +47,8 @@ func (a *Agent) knowsContractOf(l *lease, job *Job) bool {
 	return true
 }
 
-// signedAnswer needs the lock held. Without a key the answer goes bare, for the pool to judge.
-func (a *Agent) signedAnswer(l *lease, withValue bool) *wire.Answer {
-	frame := l.answerFrame(withValue)
+// signed needs the lock held. Without a key the answer goes bare, for the pool to judge.
+func (a *Agent) signed(l *lease, frame *wire.Answer) *wire.Answer {
 	if a.voteKey == nil {
 		return frame
 	}

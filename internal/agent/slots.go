@@ -132,7 +132,7 @@ func (a *Agent) prepare(l *lease) {
 	switch {
 	case l.suspect:
 		crashed := &wire.Answer{Lease: l.grant, Kind: wire.Answer_KIND_CRASHED, Shard: l.next, ContractHash: l.job.ContractHash[:]}
-		a.warnOfSpool(a.config.Spool.saveAnswer(crashed))
+		a.warnOfSpool(a.config.Spool.shelve(crashed))
 	case fresh:
 		a.warnOfSpool(a.config.Spool.saveStarted(l.job, l.grant))
 	}

@@ -19,16 +19,31 @@ import (
 const (
 	startedTag = "tidepool/1/started\n" // a wire.ToAgent with one job and one lease
 	answerTag  = "tidepool/1/answer\n"  // a wire.Answer
+	packedTag  = "tidepool/1/packed\n"  // a wire.Answer whose value is packed
 )
 
 // Spool keeps a file for each lease that an agent has started, until the pool
 // has its answer. Writes are not synced: a power cut can only lose work that
 // the pool will lease again, and the checksum keeps a torn answer from being sent.
 // A nil Spool keeps nothing.
-type Spool struct{ dir string }
+type Spool struct {
+	dir, prefix string
+	onlyLarge   bool
+}
 
 // OpenSpool returns the spool in dir, which it makes if need be.
-func OpenSpool(dir string) (*Spool, error) { return &Spool{dir}, os.MkdirAll(dir, 0o700) }
+func OpenSpool(dir string) (*Spool, error) { return &Spool{dir: dir}, os.MkdirAll(dir, 0o700) }
+
+// SharedSpool is for one of many agents in a process, which never restart.
+// It keeps only their large values, to spare memory, in files that start with name.
+func SharedSpool(dir, name string) *Spool {
+	return &Spool{dir: dir, prefix: name + "-", onlyLarge: true}
+}
+
+// keeps reports whether a lease with this answer, which may be nil, has a file.
+func (s *Spool) keeps(answer *wire.Answer) bool {
+	return s != nil && (!s.onlyLarge || answer.GetValueBytes() > 0)
+}
 
 type startedLease struct {
 	job   *Job
@@ -36,17 +51,31 @@ type startedLease struct {
 }
 
 func (s *Spool) saveStarted(job *Job, grant *wire.Lease) error {
-	if s == nil {
+	if !s.keeps(nil) {
 		return nil
 	}
 	return s.save(grant, startedTag, &wire.ToAgent{Jobs: []*wire.Job{job.frame}, Leases: []*wire.Lease{grant}})
 }
 
-func (s *Spool) saveAnswer(answer *wire.Answer) error {
-	if s == nil {
+// shelve saves an answer, and then takes a packed value out of it.
+func (s *Spool) shelve(answer *wire.Answer) error {
+	switch {
+	case !s.keeps(answer):
 		return nil
+	case answer.ValueBytes == 0:
+		return s.save(answer.Lease, answerTag, answer)
 	}
-	return s.save(answer.Lease, answerTag, answer)
+	err := s.save(answer.Lease, packedTag, answer)
+	if err == nil {
+		answer.Value = nil
+	}
+	return err
+}
+
+// packedValue returns the value that shelve took, or nil if its file is lost or damaged.
+func (s *Spool) packedValue(key wire.BlockKey) []byte {
+	file, _ := os.ReadFile(s.path(key)) // an unreadable file is a damaged one
+	return readAnswer(file).GetValue()
 }
 
 func (s *Spool) save(grant *wire.Lease, tag string, message interface{ MarshalVT() ([]byte, error) }) error {
@@ -63,9 +92,6 @@ func (s *Spool) save(grant *wire.Lease, tag string, message interface{ MarshalVT
 }
 
 func (s *Spool) remove(key wire.BlockKey) error {
-	if s == nil {
-		return nil
-	}
 	if err := os.Remove(s.path(key)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -73,7 +99,7 @@ func (s *Spool) remove(key wire.BlockKey) error {
 }
 
 func (s *Spool) path(key wire.BlockKey) string {
-	return filepath.Join(s.dir, fmt.Sprintf("%016x-%d-%d", key.Job, key.Start, key.Level))
+	return filepath.Join(s.dir, fmt.Sprintf("%s%016x-%d-%d", s.prefix, key.Job, key.Start, key.Level))
 }
 
 // spoolName matches what [Spool.path] makes. The folder may be a link to one that has other files.
@@ -81,7 +107,7 @@ var spoolName = regexp.MustCompile(`^[0-9a-f]{16}-[0-9]+-[0-9]+$`)
 
 // load returns what the spool holds, and deletes those of its own files that it cannot read.
 func (s *Spool) load() (started []startedLease, answers []*wire.Answer, err error) {
-	if s == nil {
+	if !s.keeps(nil) {
 		return nil, nil, nil
 	}
 	entries, err := os.ReadDir(s.dir)
@@ -92,6 +118,9 @@ func (s *Spool) load() (started []startedLease, answers []*wire.Answer, err erro
 		path := filepath.Join(s.dir, entry.Name())
 		file, _ := os.ReadFile(path) // an unreadable file is a damaged one
 		if answer := readAnswer(file); answer != nil {
+			if answer.ValueBytes > 0 {
+				answer.Value = nil
+			}
 			answers = append(answers, answer)
 		} else if lease, ok := readStarted(file); ok {
 			started = append(started, lease)
@@ -104,10 +133,10 @@ func (s *Spool) load() (started []startedLease, answers []*wire.Answer, err erro
 
 func readAnswer(file []byte) *wire.Answer {
 	answer := new(wire.Answer)
-	if !unwrap(file, answerTag, answer) || answer.Lease.GetBlock() == nil {
+	if !unwrap(file, answerTag, answer) && !unwrap(file, packedTag, answer) || answer.Lease.GetBlock() == nil {
 		return nil
 	}
-	return answer
+	return packedIfLarge(answer)
 }
 
 func readStarted(file []byte) (_ startedLease, ok bool) {

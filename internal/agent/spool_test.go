@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -83,10 +84,10 @@ func TestSecondDeathNamesTheShardAndNoBystander(t *testing.T) {
 
 // A power cut can leave any part of a file, or the wrong bytes.
 func TestDamagedFileIsDroppedAndNeverSent(t *testing.T) {
-	spool, l := &Spool{t.TempDir()}, leaseOf(0, 1)
+	spool, l := &Spool{dir: t.TempDir()}, leaseOf(0, 1)
 	answer := answerOf(wire.Answer_KIND_VALUE, valueOf(l))
 	answer.Lease, answer.ContractHash = l, answer.Hash
-	if err := spool.saveAnswer(answer); err != nil {
+	if err := spool.shelve(answer); err != nil {
 		t.Fatal(err)
 	}
 	path := spool.path(l.Block.Key())
@@ -117,7 +118,7 @@ func TestASpoolThatLinksElsewhereDeletesNothingThere(t *testing.T) {
 	} else if _, err := os.Lstat(link); err != nil {
 		t.Skip("Wine only pretends to make links")
 	}
-	if _, _, err := (&Spool{link}).load(); err != nil {
+	if _, _, err := (&Spool{dir: link}).load(); err != nil {
 		t.Fatal(err)
 	}
 	for name := range own {
@@ -133,6 +134,60 @@ func FuzzSpoolFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if _, started := readStarted(file); started && readAnswer(file) != nil {
 			t.Fatal("one file is of both kinds")
+		}
+	})
+}
+
+func TestLargeValueWaitsOnDisk(t *testing.T) {
+	for name, spool := range map[string]func(dir string) *Spool{
+		"own":    func(dir string) *Spool { return &Spool{dir: dir} },
+		"shared": func(dir string) *Spool { return SharedSpool(dir, "seat") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(w *world) {
+				spool, kept, damaged := spool(w.TempDir()), leaseOf(0, 12), leaseOf(1<<11, 11)
+				w.start(func(c *Config) { c.Spool = spool })
+				p := w.welcome()
+				p.lease(kept, damaged)
+				w.pass(shardTime << 13)
+				p.wantAnswers(kept, damaged)
+				for _, l := range w.agent.leases {
+					if l.answer.Value != nil {
+						w.Fatalf("%d bytes stay in memory", len(l.answer.Value))
+					}
+				}
+				if err := os.Truncate(spool.path(damaged.Block.Key()), 100); err != nil {
+					w.Fatal(err)
+				}
+				p.ack(damaged, wire.Ack_OUTCOME_SEND_VALUE)
+				p.wantReleased(damaged)
+				p.ack(kept, wire.Ack_OUTCOME_SEND_VALUE)
+				if !bytes.Equal(p.wantAnswers(kept)[0].Value, valueOf(kept)) {
+					w.Fatal("the value is wrong")
+				}
+				p.ack(kept, wire.Ack_OUTCOME_DONE)
+				if left, _ := os.ReadDir(spool.dir); len(left) != 0 {
+					w.Fatalf("left %v", left)
+				}
+			})
+		})
+	}
+}
+
+func TestLargeValueThatWasSpooledUnpackedIsDelivered(t *testing.T) {
+	inBubble(t, func(w *world) {
+		spool, l := &Spool{dir: w.TempDir()}, leaseOf(0, 12)
+		answer := answerOf(wire.Answer_KIND_VALUE, valueOf(l))
+		answer.Lease, answer.ContractHash = l, make([]byte, 32)
+		if err := spool.save(l, answerTag, answer); err != nil {
+			w.Fatal(err)
+		}
+		w.startIn(spool.dir, 1)
+		p := w.welcome()
+		p.wantAnswers(l)
+		p.ack(l, wire.Ack_OUTCOME_SEND_VALUE)
+		if !bytes.Equal(p.wantAnswers(l)[0].Value, valueOf(l)) {
+			w.Fatal("the value is wrong")
 		}
 	})
 }

@@ -1,7 +1,7 @@
 package agent
 
 import (
-	"sync"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -13,33 +13,28 @@ type askedValue struct {
 }
 
 func (s *session) sendValue(l *lease, ack *wire.Ack) {
-	if l.packed == nil {
-		value := l.answer.Value
-		l.packed = sync.OnceValue(func() []byte { return wire.Pack(value) })
-	}
 	s.post(func() { s.values = append(s.values, askedValue{l, ack.Offset, ack.Length}) })
 }
 
-// nextValue returns a frame with one piece, so that all else can go between two
-// of them, or nil. It lets go of the agent's lock while it packs.
+// nextValue returns a frame with one piece, so that all else can go between two of them, or nil.
 func (a *Agent) nextValue(s *session) *wire.FromAgent {
-	for len(s.values) > 0 && !a.holds(s.values[0].lease) {
+	for len(s.values) > 0 && !a.unshelve(s.values[0].lease) {
 		s.values = s.values[1:]
 	}
 	if len(s.values) == 0 {
 		return nil
 	}
 	asked := s.values[0]
+	answer := asked.lease.answer
 	if asked.length == 0 {
 		s.values = s.values[1:]
-		return &wire.FromAgent{Answers: []*wire.Answer{a.signedAnswer(asked.lease, true)}}
+		return &wire.FromAgent{Answers: []*wire.Answer{a.signed(asked.lease, asked.lease.wholeAnswer())}}
 	}
 
-	block, pack := asked.lease.grant.Block, asked.lease.packed
-	a.mu.Unlock()
-	packed := pack()
-	a.mu.Lock()
-
+	packed := answer.Value
+	if answer.ValueBytes == 0 {
+		packed = wire.Pack(packed)
+	}
 	size := uint64(len(packed))
 	rest := packed[min(asked.offset, size):]
 	data := rest[:min(uint64(len(rest)), asked.length, wire.MaxPieceBytes)]
@@ -48,5 +43,32 @@ func (a *Agent) nextValue(s *session) *wire.FromAgent {
 	} else {
 		s.values[0] = askedValue{asked.lease, asked.offset + sent, asked.length - sent}
 	}
-	return &wire.FromAgent{Pieces: []*wire.Piece{{Block: block, Size: size, Offset: asked.offset, Data: data}}}
+	return &wire.FromAgent{Pieces: []*wire.Piece{{Block: asked.lease.grant.Block, Size: size, Offset: asked.offset, Data: data}}}
+}
+
+// unshelve reports whether the agent holds a lease, and has its value in memory. It lets go of the
+// agent's lock while it reads the spool. If the value is lost, the lease goes back, so that the pool asks another voter.
+func (a *Agent) unshelve(l *lease) bool {
+	if a.holds(l) && l.answer.ValueBytes > 0 && l.answer.Value == nil {
+		a.mu.Unlock()
+		packed := a.config.Spool.packedValue(l.key)
+		a.mu.Lock()
+		if l.answer.Value = packed; packed == nil && a.holds(l) {
+			a.release(l)
+		}
+	}
+	return a.holds(l)
+}
+
+// wholeAnswer returns the answer with its value, however large.
+func (l *lease) wholeAnswer() *wire.Answer {
+	frame := l.answerFrame()
+	if frame.ValueBytes > 0 {
+		// The agent packed it. If memory has failed since, the pool sees that the value is missing.
+		_ = wire.Unpack(l.answer.Value, int(frame.ValueBytes), func(value []byte) error {
+			frame.Value, frame.ValueBytes = slices.Clone(value), 0
+			return nil
+		})
+	}
+	return frame
 }

@@ -15,6 +15,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,7 +61,7 @@ type Fleet struct {
 	ctx       context.Context
 	stop      context.CancelCauseFunc
 	agents    sync.WaitGroup
-	cacheDir  string
+	dir       string
 	kernels   *agent.Kernels
 	network   *agent.Network
 	plot      *conspiracy
@@ -154,12 +155,12 @@ func (f *Fleet) inviteOffices(ctx context.Context) error {
 }
 
 func (f *Fleet) open() (err error) {
-	if f.cacheDir, err = os.MkdirTemp("", "tidelab-fleet-"); err != nil {
+	if f.dir, err = os.MkdirTemp("", "tidelab-fleet-"); err != nil {
 		return err
 	}
-	f.kernels, err = agent.OpenKernels(agent.KernelsConfig{Engine: sandbox.DefaultEngine, CacheDir: f.cacheDir, CacheBytes: cacheBytes, MaxIdle: idleKernels, InProcess: true})
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(f.cacheDir))
+	f.kernels, err = agent.OpenKernels(agent.KernelsConfig{Engine: sandbox.DefaultEngine, CacheDir: filepath.Join(f.dir, "cache"), CacheBytes: cacheBytes, MaxIdle: idleKernels, InProcess: true})
+	if err = errors.Join(err, os.Mkdir(f.spoolDir(), 0o700)); err != nil {
+		return errors.Join(err, os.RemoveAll(f.dir))
 	}
 	tlsConfig := pki.ClientTLS(f.config.Invite.CAPin)
 	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519} // the cheapest, for thousands of handshakes on one machine
@@ -175,6 +176,8 @@ func (f *Fleet) open() (err error) {
 	return nil
 }
 
+func (f *Fleet) spoolDir() string { return filepath.Join(f.dir, "spool") }
+
 // Err is nil while the fleet runs.
 func (f *Fleet) Err() error { return context.Cause(f.ctx) }
 
@@ -183,7 +186,7 @@ func (f *Fleet) Stop() {
 	f.stop(nil)
 	f.agents.Wait()
 	f.kernels.Close()
-	_ = os.RemoveAll(f.cacheDir)
+	_ = os.RemoveAll(f.dir)
 }
 
 func (f *Fleet) noteWelcomed() {

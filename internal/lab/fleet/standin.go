@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,15 +46,17 @@ func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *stan
 	if s.Liars != nil {
 		in.liar = newLiar(in, generation)
 	}
+	name := fmt.Sprintf("seat-%d.%d", s.Number, generation)
 	in.agent = agent.New(agent.Config{
 		Key:        key,
 		Invitation: f.secrets[s.Office],
-		Name:       fmt.Sprintf("seat-%d.%d", s.Number, generation),
+		Name:       name,
 		Version:    agent.Version(),
 		Capacity:   in.capacity(),
 		Gateways:   f.config.Invite.Gateways,
 		Dialer:     in,
 		Runner:     in,
+		Spool:      agent.SharedSpool(f.spoolDir(), name),
 		OnLink:     in.noteLink,
 	})
 	return in
@@ -142,8 +145,7 @@ func (in *standIn) noteLink(link agent.Link) {
 	}
 }
 
-// Run implements [agent.Runner]. The kernel runs at once, and then the stand-in
-// sleeps for the rest of the time that its seat would take.
+// Run implements [agent.Runner]. The kernel runs, and the stand-in sleeps for the rest of the time that its seat would take.
 func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, error) {
 	working := &in.clock
 	if in.fleet.config.Profile.StallNetworkOnly {
@@ -155,20 +157,16 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	// A pause is part of the seat's rhythm. It must not hold up the kernel, which all stand-ins share.
 	gate := shard.Gate
 	shard.Gate = nil
-	called := working.now()
-	result, err := in.fleet.kernels.Run(ctx, shard)
-	hurry := false
-	if err == nil && in.liar != nil {
-		hurry = in.liar.rework(shard, result.Outputs)
+	called, takes := working.now(), in.timeFor(shard)
+	if err := working.sleepUntil(ctx, called.Add(sleepFirst(shard.Job.Contract, takes))); err != nil {
+		return sandbox.Result{}, err
 	}
-
-	if profile := &in.fleet.config.Profile; profile.ShardTime.Duration > 0 {
-		takes := working.now().Sub(called)
-		if !hurry {
-			now, work := in.fleet.sinceReady(), profile.ShardTime.Seconds()*profile.Cost(shard.Index, shard.Job.Contract.Shards)
-			takes = max(takes, in.rhythm.Finish(now, work)-now)
-		}
-		if err := in.pace.wait(ctx, working, called, takes); err != nil {
+	result, err := in.fleet.kernels.Run(ctx, shard)
+	if err == nil && in.liar != nil && in.liar.rework(shard, result.Outputs) {
+		takes = 0
+	}
+	if in.fleet.config.Profile.ShardTime.Duration > 0 {
+		if err := in.pace.wait(ctx, working, called, max(takes, working.now().Sub(called))); err != nil {
 			return sandbox.Result{}, err
 		}
 	}
@@ -177,4 +175,24 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	}
 	in.fleet.shards.Add(1)
 	return result, err
+}
+
+// timeFor returns how long the stand-in's seat would take for a shard that starts now.
+func (in *standIn) timeFor(shard agent.Shard) time.Duration {
+	profile := &in.fleet.config.Profile
+	if profile.ShardTime.Duration == 0 {
+		return 0
+	}
+	now, work := in.fleet.sinceReady(), profile.ShardTime.Seconds()*profile.Cost(shard.Index, shard.Job.Contract.Shards)
+	return in.rhythm.Finish(now, work) - now
+}
+
+// sleepFirst returns the part of a shard's time that passes before its kernel runs. A kernel with
+// large outputs runs near the end, or every slot of the fleet would hold them while it sleeps.
+func sleepFirst(terms *contract.Contract, takes time.Duration) time.Duration {
+	const largeBytes, kernelTime = 256 << 10, 500 * time.Millisecond
+	if !slices.ContainsFunc(terms.Outputs, func(o contract.Output) bool { return o.RowBytes() > largeBytes }) {
+		return 0
+	}
+	return max(takes-kernelTime, 0)
 }
