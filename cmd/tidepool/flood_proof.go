@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -56,7 +57,9 @@ type verification struct {
 	// Chance is the least, over the jobs, of catching one forged subtree.
 	Chance float64 `json:"chance_to_catch_one"`
 	provenance
-	Results *flood.Results `json:"results"`
+	Results json.RawMessage `json:"results"`
+
+	losses *flood.Results
 }
 
 type verifyCommand struct {
@@ -92,7 +95,7 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer opened.Close()
-	found := verification{Verified: "full", Method: proof.Method, RawFiles: opened.RawFiles, Figures: len(opened.Figures), Chance: 1, Results: opened.Results}
+	found := verification{Verified: "full", Method: opened.Method, RawFiles: opened.RawFiles, Figures: len(opened.Figures), Chance: 1, Results: opened.ResultsJSON, losses: opened.Results}
 	if v.percent < 100 {
 		found.Verified, found.Seed = "sample", cmp.Or(v.seed, rand.Text())
 	}
@@ -118,9 +121,9 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 }
 
 func (v verification) write(w io.Writer) {
-	writeLosses(w, v.Results)
+	writeLosses(w, v.losses)
 	v.provenance.write(w)
-	writeField(w, "inputs", fmt.Sprintf("the %d raw files give the inputs of all %d jobs", v.RawFiles, len(v.Results.Jobs())))
+	writeField(w, "inputs", fmt.Sprintf("the %d raw files give the inputs of all %d jobs", v.RawFiles, len(v.losses.Jobs())))
 	writeField(w, "figures", fmt.Sprintf("the jobs' outputs give the report and %d other files, byte for byte", v.Figures-1))
 	writeField(w, "outputs", fmt.Sprintf("%s of %s shards were run again, and match", count(v.Runs), count(v.Shards)))
 	if v.Seed == "" {

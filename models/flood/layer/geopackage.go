@@ -33,14 +33,19 @@ func ReadGeoPackage(name, path, layerName string) (*Layer, error) {
 	return l, nil
 }
 
-func readGeoPackage(name, path, layerName string) (*Layer, error) {
+// OpenDatabase opens an SQLite file for reading.
+func OpenDatabase(path string) (*sql.DB, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
 	}
 	// As immutable, the file is never locked or written, and nothing beside it is read.
 	address := url.URL{Scheme: "file", Path: "/" + strings.TrimPrefix(filepath.ToSlash(path), "/"), RawQuery: "mode=ro&immutable=1&_pragma=trusted_schema(0)"}
-	db, err := sql.Open("sqlite", address.String())
+	return sql.Open("sqlite", address.String())
+}
+
+func readGeoPackage(name, path, layerName string) (*Layer, error) {
+	db, err := OpenDatabase(path)
 	if err != nil {
 		return nil, err
 	}

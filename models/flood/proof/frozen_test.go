@@ -7,14 +7,15 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
@@ -27,12 +28,14 @@ var (
 )
 
 // frozenStudies is a ZIP of exports. Each job holds the kernel twice, which only a compressor with a long memory sees.
-var frozenStudies = fmt.Sprintf("testdata/method-%d.zip.zst", Method)
+const frozenStudies = "testdata/method-%d.zip.zst"
 
-func frozenExports(t *testing.T) exporttest.Entries {
+func frozenExports(t *testing.T, method int) exporttest.Entries {
 	t.Helper()
-	packed, err := os.ReadFile(frozenStudies)
-	if err != nil {
+	packed, err := os.ReadFile(fmt.Sprintf(frozenStudies, method))
+	if errors.Is(err, fs.ErrNotExist) && method == Method {
+		t.Skip("this method is not released yet; -freeze writes its exports")
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	decoder, _ := zstd.NewReader(nil)
@@ -48,11 +51,32 @@ func TestFrozenExportsVerify(t *testing.T) {
 	if *freeze {
 		freezeExports(t)
 	}
-	for _, export := range frozenExports(t) {
-		if _, err := verify(t, export.Data, os.Getenv("SKIP_SHARDS") == ""); err != nil {
-			t.Errorf("%s: %v\nRegulators hold files like it. After a new kernel, add the old one's hash to earlierKernels. "+
-				"Any other change needs a new method, with this one kept.", export.Name, err)
+	for method := 1; method <= Method; method++ {
+		t.Run(fmt.Sprint("method ", method), func(t *testing.T) {
+			for _, export := range frozenExports(t, method) {
+				if _, err := verify(t, export.Data, os.Getenv("SKIP_SHARDS") == ""); err != nil {
+					t.Errorf("%s: %v\nRegulators hold files like it. Once a method is released, a change needs a new one.", export.Name, err)
+				}
+			}
+		})
+	}
+}
+
+func TestAChangedExportOfMethod1NamesItsLink(t *testing.T) {
+	parts := exporttest.Unpack(t, frozenExports(t, 1).Get("coast.zip"))
+	for link, changed := range map[string]exporttest.Entries{
+		"raw file terrain.asc":   parts.Flip("files/terrain.asc", 200),
+		"figures in report.html": parts.Flip("report.html", 200),
+		"job baseline-years":     parts.Without(jobPart("baseline-years")),
+	} {
+		_, err := verify(t, changed.Pack(t, zip.Store), false)
+		if found, ok := errors.AsType[*LinkError](err); !ok || found.Link != link {
+			t.Errorf("got %v, want a broken link %q", err, link)
 		}
+	}
+	_, err := Open(t.Context(), saved(t, parts.Pack(t, zip.Store)), make(bundle.PublicKey, 32))
+	if found, ok := errors.AsType[*LinkError](err); !ok || !strings.HasPrefix(found.Link, "job ") {
+		t.Errorf("with another pool's key: %v", err)
 	}
 }
 
@@ -121,7 +145,7 @@ func freezeExports(t *testing.T) {
 		all = all.With(study.name, exporttest.Unpack(t, file).Pack(t, zip.Store))
 	}
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(32<<20))
-	if err := errors.Join(os.MkdirAll(filepath.Dir(frozenStudies), 0o755), os.WriteFile(frozenStudies, encoder.EncodeAll(all.Pack(t, zip.Store), nil), 0o644)); err != nil {
+	if err := os.WriteFile(fmt.Sprintf(frozenStudies, Method), encoder.EncodeAll(all.Pack(t, zip.Store), nil), 0o644); err != nil {
 		t.Fatal(err)
 	}
 }

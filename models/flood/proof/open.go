@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/proof/method1"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -30,8 +31,11 @@ const maxManifestBytes = 1 << 20
 // Study is an export in which every link holds but one, which only running shards can
 // check: that each job's outputs follow from its inputs.
 type Study struct {
-	Results  *flood.Results
-	RawFiles int
+	Method int
+	// ResultsJSON is the results as that method writes them. Of an earlier method's, Results has the fields that remain.
+	ResultsJSON json.RawMessage
+	Results     *flood.Results
+	RawFiles    int
 	// Figures are the names of the files that were rebuilt.
 	Figures []string
 
@@ -61,15 +65,48 @@ func Open(ctx context.Context, path string, pinned bundle.PublicKey) (*Study, er
 		return nil, err
 	}
 	s := &Study{dir: dir, jobs: newSealedJobs(dir, pinned)}
-	if err := s.rebuild(ctx, a); err != nil {
+	if err := s.rebuild(ctx, a, path); err != nil {
 		_ = s.Close() // the broken link matters more
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *Study) rebuild(ctx context.Context, a *archive) error {
-	loaded, err := s.load(a)
+func (s *Study) rebuild(ctx context.Context, a *archive, path string) error {
+	m, err := a.manifest()
+	if err != nil {
+		return &LinkError{manifestPart, err}
+	}
+	s.Method = m.Method
+	if s.Method == 1 {
+		return s.rebuildByMethod1(ctx, path)
+	}
+	return s.rebuildByThisMethod(ctx, a, m)
+}
+
+func (s *Study) rebuildByMethod1(ctx context.Context, path string) error {
+	verdict, err := method1.Rebuild(ctx, path, s.dir)
+	if err != nil {
+		return err
+	}
+	if verdict.Link != "" {
+		return &LinkError{verdict.Link, errors.New(verdict.Problem)}
+	}
+	s.ResultsJSON, s.RawFiles, s.Figures = verdict.Results, verdict.RawFiles, verdict.Figures
+	if err := json.Unmarshal(s.ResultsJSON, &s.Results); err != nil {
+		return err
+	}
+	s.jobs.dir = verdict.Jobs // so that the shards which are run again are of the very files that it checked
+	for _, job := range s.Results.Jobs() {
+		if _, err := s.jobs.open(job.Label); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Study) rebuildByThisMethod(ctx context.Context, a *archive, m manifest) error {
+	loaded, err := s.load(a, m)
 	if err != nil {
 		return err
 	}
@@ -94,15 +131,14 @@ func (s *Study) rebuild(ctx context.Context, a *archive) error {
 			return broken("job "+label, "another key signed it than signed %s", first)
 		}
 	}
+	if s.ResultsJSON, err = json.Marshal(s.Results); err != nil {
+		return err
+	}
 	return s.checkFigures(a)
 }
 
 // load reads the study from the export's raw files, and from no others.
-func (s *Study) load(a *archive) (*study.Study, error) {
-	m, err := a.manifest()
-	if err != nil {
-		return nil, &LinkError{manifestPart, err}
-	}
+func (s *Study) load(a *archive, m manifest) (*study.Study, error) {
 	paths := map[string]string{}
 	for i, file := range m.Files {
 		hash := sha256.New()
@@ -241,10 +277,10 @@ func (a *archive) manifest() (m manifest, err error) {
 	decoder.DisallowUnknownFields()
 	switch err := decoder.Decode(&m); {
 	case m.Method > Method:
-		return m, fmt.Errorf("method %d needs a later release of Tidepool: this one knows method %d", m.Method, Method)
+		return m, fmt.Errorf("method %d needs a later release of Tidepool: this one knows methods up to %d", m.Method, Method)
 	case err != nil:
 		return m, err
-	case m.Method != Method || len(m.Files) == 0 || decoder.More():
+	case m.Method < 1 || len(m.Files) == 0 || decoder.More():
 		return m, errors.New("it must hold one object, with a method and a study file")
 	}
 	return m, nil

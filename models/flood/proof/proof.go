@@ -29,13 +29,9 @@ import (
 )
 
 // Method is the version of all that turns raw files into inputs, and outputs into
-// figures. An export names its method, and every later release must rebuild it
-// with the same bytes. The frozen export in testdata holds this one to that.
-const Method = 1
-
-// earlierKernels lists the hashes of the method's released kernels, but for the present
-// one. An export carries its kernel, and is believed only if that is one of ours.
-var earlierKernels = []string{}
+// figures. An export names its method, and every later release must rebuild it with
+// the same bytes. So a released method is frozen before it changes, as in package method1.
+const Method = 2
 
 // A LinkError says which link of the chain is broken.
 type LinkError struct {
@@ -89,17 +85,25 @@ func (s *sealedJobs) rebuild(ctx context.Context, loaded *study.Study) (results 
 	return results, nil
 }
 
-// Run implements flood.Runner.
-func (s *sealedJobs) Run(_ context.Context, job *flood.Job) error {
-	export, err := bundle.Open(s.path(job.Label), s.pinned)
+func (s *sealedJobs) open(label string) (*bundle.Export, error) {
+	export, err := bundle.Open(s.path(label), s.pinned)
 	if errors.Is(err, fs.ErrNotExist) {
-		return broken("job "+job.Label, "it is missing")
+		return nil, broken("job "+label, "it is missing")
 	} else if err != nil {
-		return &LinkError{"job " + job.Label, err}
+		return nil, &LinkError{"job " + label, err}
 	}
 	s.mu.Lock()
-	s.opened[job.Label] = export
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	s.opened[label] = export
+	return export, nil
+}
+
+// Run implements flood.Runner.
+func (s *sealedJobs) Run(_ context.Context, job *flood.Job) error {
+	export, err := s.open(job.Label)
+	if err != nil {
+		return err
+	}
 	if err := compare(job, export); err != nil {
 		return err
 	}
@@ -133,8 +137,8 @@ func compare(job *flood.Job, export *bundle.Export) error {
 	if export.Seal.PoolKey == nil {
 		return broken("job "+job.Label, "no pool signed it")
 	}
-	if kernel := export.Seal.Submitted; kernel != contract.HashOf(flood.Kernel) && !slices.Contains(earlierKernels, kernel.String()) {
-		return broken("kernel of job "+job.Label, "%v is not a flood kernel that this release of Tidepool knows", kernel)
+	if kernel := export.Seal.Submitted; kernel != contract.HashOf(flood.Kernel) {
+		return broken("kernel of job "+job.Label, "%v is not the flood kernel of method %d", kernel, Method)
 	}
 	for _, input := range rebuilt.Inputs {
 		if !slices.Contains(sealed.Inputs, input) {

@@ -111,14 +111,19 @@ func (s sealed) export() ([]byte, error) {
 	return file.Bytes(), err
 }
 
-// verify opens an export and, if asked, replays its jobs.
-func verify(t *testing.T, file []byte, replayed bool) (*flood.Results, error) {
+func saved(t *testing.T, file []byte) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "study.zip")
 	if err := os.WriteFile(path, file, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	opened, err := Open(t.Context(), path, nil)
+	return path
+}
+
+// verify opens an export and, if asked, replays its jobs.
+func verify(t *testing.T, file []byte, replayed bool) (*flood.Results, error) {
+	t.Helper()
+	opened, err := Open(t.Context(), saved(t, file), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -200,7 +205,7 @@ func TestEveryChangeNamesItsLink(t *testing.T) {
 		"contract of job":                       edited(manifestPart, `"years": 1000`, `"years": 2000`),
 		"figures in report.html":                edited("files/study.toml", "seed", "currency = 'EUR'\nseed"),
 		"raw files":                             edited("files/study.toml", `"curves.csv"`, "'"+filepath.Join(filepath.Dir(s.path), "curves.csv")+"'"),
-		manifestPart:                            edited(manifestPart, `"method": 1`, `"method": 2`),
+		manifestPart:                            edited(manifestPart, `"method": 2`, `"method": 3`),
 		"input depths of job baseline-years":    resigned(exporttest.Key, otherDepths),
 		"kernel of job baseline-years":          resigned(exporttest.Key, func(job *exporttest.Job) { job.Submitted = job.Admitted }),
 		"job baseline-years":                    resigned(nil, func(*exporttest.Job) {}),
