@@ -39,7 +39,7 @@ type reign struct {
 	sessions []*session // attached, by worker id
 	lastBans lastBans
 	ballot   ballot
-	sealers  []*sealer // one for each running job
+	sealers  []*sealer // one for each running job, but for those that only wait
 	sealerOf map[uint64]*sealer
 	uploads  uploads
 	stamps   stamps
@@ -50,10 +50,10 @@ type reign struct {
 func newReign(c *Core) *reign {
 	r := &reign{Core: c, term: c.log.Status().Term, sealerOf: map[uint64]*sealer{}, uploads: newUploads(), stamps: newStamps(c.ledger)}
 	r.lastBans = lastBansOf(c.ledger.Workers())
-	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
 	for _, j := range c.ledger.OpenJobs() {
-		r.trackSealing(j)
+		r.trackSealing(j, !j.Blank())
 	}
+	r.dispatcher = dispatch.New(c.ledger, c.config.Tuning, c.randomBytes(), outbox{r})
 	now := c.config.Uptime() // only now, since no gateway has yet been asked to report
 	r.began, r.lastReport, r.lastSweep = now, now, now
 	return r
@@ -96,9 +96,9 @@ func (r *reign) start() {
 func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 	r.dispatcher.Observe(r.config.Uptime(), command, outcome)
 	for _, j := range outcome.Changed {
-		r.trackSealing(j)
+		r.trackSealing(j, !j.Blank() || r.sealerOf[j.ID()] != nil)
 		for _, l := range r.links {
-			if j.Running() && !j.Settings().Paused {
+			if r.sealerOf[j.ID()] != nil && !j.Settings().Paused {
 				l.announce(j) // so that gateways fetch its blobs before agents ask
 			} else if !j.Running() && j.Unsettled() == 0 {
 				l.retire(j.ID())
@@ -152,7 +152,10 @@ func (o outbox) Cancel(worker ledger.WorkerID, job uint64, span reduce.Block) {
 	frame.Cancelled = append(frame.Cancelled, wireBlock(job, span))
 }
 
+func (o outbox) Begin(job uint64) { o.trackSealing(o.ledger.Job(job), true) }
+
 func (o outbox) Retire(job uint64) {
+	o.trackSealing(o.ledger.Job(job), !o.ledger.Job(job).Blank())
 	for _, l := range o.links {
 		l.retire(job)
 	}

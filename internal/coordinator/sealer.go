@@ -59,14 +59,13 @@ type folding struct {
 	upheld func() bool
 }
 
-func (r *reign) trackSealing(j *ledger.Job) {
-	at := slices.IndexFunc(r.sealers, func(s *sealer) bool { return s.job == j })
-	switch {
-	case j.Running() && at < 0:
-		s := &sealer{job: j, root: reduce.NewFolder(j.Contract(), 0)}
+func (r *reign) trackSealing(j *ledger.Job, begun bool) {
+	switch s, wanted := r.sealerOf[j.ID()], begun && j.Running(); {
+	case wanted && s == nil:
+		s = &sealer{job: j, root: reduce.NewFolder(j.Contract(), 0)}
 		r.sealers, r.sealerOf[j.ID()] = append(r.sealers, s), s
-	case !j.Running() && at >= 0:
-		r.sealers = slices.Delete(r.sealers, at, at+1)
+	case !wanted && s != nil:
+		r.sealers = slices.DeleteFunc(r.sealers, func(other *sealer) bool { return other == s })
 		delete(r.sealerOf, j.ID())
 	}
 }

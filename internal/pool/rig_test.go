@@ -263,6 +263,7 @@ func (r *rig) write(id ledger.WorkerID, what string, span reduce.Block) {
 	r.sent = append(r.sent, fmt.Sprintf("to %s: %s %v", r.ledger.Worker(id).Name(), what, span))
 }
 
+func (*rig) Begin(uint64)  {}
 func (*rig) Retire(uint64) {}
 
 func (r *rig) Propose(command *schema.Command) { r.proposals = append(r.proposals, command) }

@@ -176,6 +176,7 @@ func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 
 // adopt takes on a lease from an earlier leader, or one that had expired, if it is still of use.
 func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
+	d.wake(reported.Job)
 	w := d.workByID[reported.Job]
 	drawn, _ := d.openTicket(a.ID(), reported)
 	if w == nil || drawn == draw.Probe || !a.MayVote() || find(a.owed, reported.Job, reported.Span) != nil {

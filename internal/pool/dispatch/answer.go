@@ -40,6 +40,7 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 	if !valid || !answer.fits(span) {
 		return nil
 	}
+	d.wake(job)
 	v := answer.vote(id)
 	if v.Probe = drawn == draw.Probe; !v.Probe {
 		v.Drawn = uint64(drawn)

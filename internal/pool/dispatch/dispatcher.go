@@ -29,6 +29,8 @@ type Outbox interface {
 	// Lease and Cancel are only for workers that are attached.
 	Lease(ledger.WorkerID, Lease)
 	Cancel(worker ledger.WorkerID, job uint64, span reduce.Block)
+	// Begin says that a job may get leases from now on. Until then a blank one only waits, and needs no attention.
+	Begin(job uint64)
 	// Retire says that a job has no more leases, at least for now.
 	Retire(job uint64)
 	// Propose asks for a command to be put in the log.
@@ -82,7 +84,9 @@ type Dispatcher struct {
 	// anyUncut is false only if no job has fresh work.
 	anyUncut bool
 	workByID map[uint64]*work
-	analysts []*analyst // those with work, least served first
+	lines    []*line
+	lineOf   map[uint64]*line // of each job that waits behind another
+	analysts []*analyst       // those with work, least served first
 	accounts map[string]*analyst
 	// How far the analysts who get fresh work have been served, and the cost of a shard of the
 	// last such work. A shard of unknown cost is charged as much, until it has run for longer.
@@ -104,12 +108,14 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	d := &Dispatcher{
 		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
+		lineOf:  map[uint64]*line{},
 		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, stepLimit: never,
 	}
 	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
 		d.follow(j)
 	}
+	d.moveUpLines()
 	return d
 }
 
@@ -139,6 +145,9 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	d.observeRecount(command, outcome)
 	for _, j := range outcome.Changed {
 		d.follow(j)
+	}
+	if len(outcome.Changed) > 0 {
+		d.moveUpLines()
 	}
 	votes := command.GetVotes().GetVotes()
 	freed := make([]*agent, 0, len(votes))
@@ -198,6 +207,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.fundHunts(elapsed)
 	d.forgetAway()
 	d.goOnRetiring()
+	d.moveUpLines()
 	d.weighAnalysts()
 	d.refreshCensus()
 	d.assessAll()

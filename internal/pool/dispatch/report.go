@@ -99,6 +99,8 @@ func (d *Dispatcher) Waiting(job uint64) string {
 		return ""
 	case j.Settings().Paused:
 		return "it is paused"
+	case d.lineOf[job] != nil && d.lineOf[job].first != nil:
+		return d.Waiting(d.lineOf[job].first.id)
 	case w == nil || !d.started:
 		return ""
 	}

@@ -69,7 +69,10 @@ const maxWaitingTasks = 1024
 func (d *Dispatcher) follow(j *ledger.Job) {
 	w := d.workByID[j.ID()]
 	wanted := j.Running() && !j.Settings().Paused || j.Sealed() && j.Unsettled() > 0
+	d.leaveLine(j)
 	switch {
+	case wanted && w == nil && j.Blank():
+		d.joinLine(j)
 	case wanted && w == nil:
 		d.addWork(j)
 	case wanted:
@@ -81,6 +84,7 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 
 func (d *Dispatcher) addWork(j *ledger.Job) {
 	d.finishRetiring(j.ID())
+	d.out.Begin(j.ID())
 	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, uncut: findUncut(j), roster: d.roster(j.Order().Group)}
 	w.backlog = findBacklog(j)
 	w.confinedTo = math.MaxUint64

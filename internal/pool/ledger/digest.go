@@ -106,6 +106,7 @@ func (d *digest) addJobs(jobs []*Job, most, pages int) {
 		for _, s := range sample(j.subtrees, pages, lap) {
 			d.add(0, s)
 		}
+		d.addBlankPages(j, pages/min(len(jobs), most), lap)
 		for _, p := range sample(j.pages, pages/min(len(jobs), most), lap) {
 			d.addEncoded(j.Serial(), p.record, p.encode())
 		}

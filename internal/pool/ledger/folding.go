@@ -60,7 +60,7 @@ func (l *Ledger) FoldPlans(j *Job, mostPages, enoughBlocks int) []FoldPlan {
 // KeptPieces returns the job's first kept subtrees, as far as they are all
 // folded. For a job that has a result, that is all of them.
 func (j *Job) KeptPieces() []Piece {
-	if !j.mayHaveResult() {
+	if !j.mayHaveResult() || j.Blank() {
 		return nil
 	}
 	var pieces []Piece

@@ -22,7 +22,7 @@ type Job struct {
 	values      map[ObjectName]int
 	objectBytes uint64
 
-	// The rest is empty once VotesDropped.
+	// The rest is empty once VotesDropped, and pages also while the job is blank: see [Job.makePages].
 	pages   []*page
 	blocks  int
 	settled uint64 // shards in blocks that are settled now
@@ -93,12 +93,6 @@ func newJob(r *schema.Job) (*Job, error) {
 	j.contractHash = contract.HashOf(r.Order.GetContract())
 	if j.contract, err = contract.Decode(r.Order.GetContract()); err != nil {
 		return nil, err
-	}
-	if !r.VotesDropped {
-		for number, span := range reduce.Kept(j.contract) {
-			j.pages = append(j.pages, &page{job: j, number: number, span: span, record: &schema.Page{}})
-		}
-		j.foldable = make([]bool, len(j.pages))
 	}
 	return j, nil
 }

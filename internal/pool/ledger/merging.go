@@ -165,6 +165,9 @@ func (j *Job) SettledPrefix() uint64 {
 func (j *Job) DecidedPrefix() uint64 { return j.prefix(hasValue) }
 
 func (j *Job) prefix(done func(*block) bool) uint64 {
+	if j.Blank() {
+		return 0
+	}
 	for _, p := range j.pages {
 		if p.settled == p.span.Size() && p.valued == p.span.Size() {
 			continue

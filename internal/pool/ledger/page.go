@@ -55,6 +55,7 @@ type page struct {
 }
 
 func (j *Job) pageOf(shard uint64) *page {
+	j.makePages()
 	// Pages are of one size, but for a few smaller ones at the end.
 	at := int(shard >> j.pages[0].span.Level)
 	for j.pages[at].span.End() <= shard {
@@ -239,7 +240,7 @@ const minVotedIn = 8
 // page returns nil if the job's votes have been dropped.
 func (l *Ledger) page(r pageRef) *page {
 	at, found := slices.BinarySearchFunc(l.remembered, r.serial(), compareSerial)
-	if !found || r.number() >= len(l.remembered[at].pages) {
+	if !found || r.number() >= l.remembered[at].Pages() {
 		return nil
 	}
 	return l.remembered[at].pages[r.number()]

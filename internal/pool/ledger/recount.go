@@ -78,7 +78,7 @@ func (l *Ledger) goOnRecounting() {
 }
 
 func (l *Ledger) advanceRecount(j *Job, r *schema.Recount) (done bool) {
-	for ; int(r.Page) < len(j.pages); r.Page++ {
+	for ; int(r.Page) < j.Pages(); r.Page++ {
 		p := j.pages[r.Page]
 		if !l.concerns(r, p) {
 			continue

@@ -59,6 +59,8 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 		return Refusal(err.Error())
 	}
 	var entangled []*block
+	j.makePages()
+	shorter.makePages()
 	l.aside(func() { entangled = l.moveBlocks(j, shorter) })
 	l.indexJob(shorter)
 	for _, b := range entangled {

@@ -1,0 +1,89 @@
+package pool
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// order submits a job with small outputs, and so with as many pages as its shards allow.
+func (r *rig) order(analyst string, shards, memoryBytes uint64, priority int32) uint64 {
+	c := contract.Contract{
+		Kernel: testKernel, Shards: shards, MemoryBytes: memoryBytes,
+		Outputs: []contract.Output{{Name: "loss", Type: contract.I64, Length: 1, Reduce: contract.Sum}},
+	}
+	order := &schema.Order{Id: uint64(len(r.ledger.Jobs()) + 1), Analyst: analyst, Contract: c.Encode(), SubmittedKernel: testKernel[:]}
+	return r.must(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order, Settings: &schema.Settings{Priority: priority}}}}).Job
+}
+
+func (r *rig) jobsHeldBy(id ledger.WorkerID) (jobs []uint64) {
+	for _, lease := range r.holds[id] {
+		jobs = append(jobs, lease.Job)
+	}
+	return jobs
+}
+
+func heapBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestAJobThatWaitsCostsAFewKiB(t *testing.T) {
+	const jobs, mostBytes = 500, 16 << 10 // the first one's pages included
+	r := newRig(t, ledger.DefaultRules())
+	r.lead()
+	r.dispatcher.Start(r.now)
+	before := heapBytes()
+	for i := range jobs {
+		r.order("ana", 2_000_000, contract.PageBytes, int32(i)) // each goes ahead of all the others
+	}
+	for _, when := range []string{"as submitted", "under the next leader"} {
+		if each, works := (heapBytes()-before)/jobs, r.dispatcher.Effort().Jobs; each > mostBytes || works != 1 {
+			t.Errorf("%s: each job takes %d bytes, and the dispatcher looks at %d", when, each, works)
+		}
+		r.reload()
+		r.lead()
+	}
+}
+
+func TestAJobDoesNotWaitBehindOneThatNobodyCanRun(t *testing.T) {
+	r := newRig(t, ledger.DefaultRules())
+	r.order("ana", 1, 1<<30, 9)
+	want := []uint64{r.order("ana", 1, contract.PageBytes, 1), r.order("ana", 1, contract.PageBytes, 0), r.order("ana", 1, contract.PageBytes, 2)}
+	want[0], want[1], want[2] = want[2], want[0], want[1]
+	w := r.enrol("ann", "", true)
+	r.lead()
+	r.dispatcher.Attach(r.now, w, dispatch.Presence{Capacity: dispatch.Capacity{Slots: 4, MemoryBytes: 1 << 20, DiskBytes: math.MaxUint32}}, nil)
+	r.dispatcher.Start(r.now)
+	r.wait(time.Second)
+	if got := r.jobsHeldBy(w.ID()); !slices.Equal(got, want) {
+		t.Errorf("it was leased jobs %v, want %v", got, want)
+	}
+
+	// No job has a vote, so all are blank to the next leader.
+	r.reload()
+	r.lead()
+	r.dispatcher.Attach(r.now, r.ledger.Worker(w.ID()), dispatch.Presence{Capacity: dispatch.Capacity{Slots: 4, MemoryBytes: 1 << 20, DiskBytes: math.MaxUint32}}, slices.Clone(r.holds[w.ID()]))
+	if got := r.jobsHeldBy(w.ID()); !slices.Equal(got, want) {
+		t.Errorf("the next leader left it jobs %v, want %v", got, want)
+	}
+	r.checkBooks()
+}
+
+func TestLookingAtABlankJobChangesNoDigest(t *testing.T) {
+	r := newRig(t, ledger.DefaultRules())
+	j := r.ledger.Job(r.order("ana", 100_000, contract.PageBytes, 0))
+	before := r.ledger.Digest(3)
+	if j.SettledPrefix() != 0 || len(r.ledger.FirstPieces(j)) > 0 || j.Pages() == 0 || r.ledger.Digest(3) != before {
+		t.Error("a job without pages differs from one with empty pages")
+	}
+}
