@@ -51,6 +51,7 @@ type agent struct {
 	timedSpeed, speed float64
 	visitedAt         float64
 	lastProbation     ledger.BlockRef
+	shun              shun
 	restUntil         float64
 	isAway            bool
 	isHungry          bool

@@ -180,7 +180,7 @@ func (d *Dispatcher) shortenRests(a *agent) {
 
 // mayTake reports whether the agent can be given some of the job now.
 func (d *Dispatcher) mayTake(a *agent, w *work) bool {
-	return a.mayRun(w) && w.crew.admits(a) && d.now >= w.rests[a.ID()].until
+	return a.mayRun(w) && w.crew.admits(a) && d.now >= w.rests[a.ID()].until && !d.shuns(a, w)
 }
 
 // drop ends a lease that its agent did not see through.

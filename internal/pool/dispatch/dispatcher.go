@@ -92,6 +92,7 @@ type Dispatcher struct {
 	// last such work. A shard of unknown cost is charged as much, until it has run for longer.
 	servedUpTo, lastCost float64
 
+	reclaimAt    float64
 	recountAsked bool
 	droppedBy    []uint32
 	huntBudget   float64 // seconds of work
@@ -211,6 +212,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.weighAnalysts()
 	d.refreshCensus()
 	d.assessAll()
+	d.reclaim()
 
 	steps, tasks, feedPeriod := stepsPerSecond*d.stride, 0, never
 	for _, w := range d.work {

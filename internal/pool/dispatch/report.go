@@ -117,6 +117,10 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	if why := d.waitsForVoters(w); why != "" {
 		return why
 	}
+	if w.lostRun > 0 && j.Runs() == 0 {
+		return fmt.Sprintf("none of its shards has ended, and some were stopped after %v to give other analysts their share: cancel it if they cannot end",
+			time.Duration(w.lostRun)*time.Second)
+	}
 	needed := int(d.runsPerShard(w))
 	for _, t := range w.waiting[:min(len(w.waiting), maxFailedDraws)] {
 		if t.place >= 0 {

@@ -19,6 +19,9 @@ type analyst struct {
 	lastCut float64
 	// fraction is the part of the fleet that it can count on.
 	fraction float64
+	// slots is how many its leases had when they were last counted. It has had less than its fraction since shortSince.
+	slots      int
+	shortSince float64
 }
 
 // An analyst who has had no work may be served burstShare of a shard on every
@@ -52,7 +55,7 @@ func (d *Dispatcher) enlist(w *work) {
 		d.accounts[name] = a
 	}
 	if len(a.work) == 0 {
-		d.analysts = append(d.analysts, a)
+		d.analysts, a.shortSince = append(d.analysts, a), 0
 	}
 	w.analyst, a.work = a, append(a.work, w)
 	a.sortWork()

@@ -1,0 +1,124 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+)
+
+// The fair share is dealt out as slots come free, and a shard may run for as long as its job's time-out.
+// So an analyst who has long had less than their share gets slots back from leases that show no sign
+// of ending. Those runs are lost, so the youngest go first.
+//
+// A lease is safe from a job until it has run twice as long as any run which that job has lost in this way.
+// Otherwise two jobs of long shards could end each other's runs for ever.
+
+const (
+	reclaimInterval = 5.0
+	// An analyst must have been short for shortPatience seconds, and a lease must have run for longRun.
+	shortPatience, longRun = 30, 60
+	// A lease that is known to end within soonEnough seconds is left to do so.
+	soonEnough = 600
+)
+
+// A shun keeps an agent from the analyst whose lease it gave up, or that one would have the slot again
+// between a vote and its confirmation.
+type shun struct {
+	analyst *analyst
+	until   float64
+}
+
+func (d *Dispatcher) shuns(a *agent, w *work) bool {
+	return a.shun.analyst == w.analyst && d.now < a.shun.until && len(d.analysts) > 1
+}
+
+func (d *Dispatcher) reclaim() {
+	if d.now < d.reclaimAt || len(d.analysts) < 2 {
+		return
+	}
+	wasWatching := d.now < d.reclaimAt+reclaimInterval
+	d.reclaimAt = d.now + reclaimInterval
+	long := d.countSlots()
+	slices.SortStableFunc(long, func(a, b *lease) int { return cmp.Compare(b.startedAt, a.startedAt) })
+	budget := leasesPerCall
+	for _, short := range slices.Clone(d.analysts) {
+		if !wasWatching || d.surplus(short) >= 0 || short.shortSince == 0 {
+			short.shortSince = d.now
+		}
+		for i := 0; i < len(long) && budget > 0 && d.now-short.shortSince >= shortPatience && d.surplus(short) < 0; i++ {
+			if d.takeSlot(short, long[i]) {
+				budget--
+			}
+		}
+	}
+}
+
+// countSlots notes how many each analyst has, and returns the leases that show no sign of ending.
+func (d *Dispatcher) countSlots() (long []*lease) {
+	for _, analyst := range d.analysts {
+		analyst.slots = 0
+	}
+	for _, a := range d.everyone.agents {
+		for _, l := range a.held {
+			if !l.running() || l.task.work.retired {
+				continue
+			}
+			l.task.work.analyst.slots += l.width()
+			if d.ran(l) >= longRun && (l.task.seconds() == 0 || d.remaining(l) > soonEnough) {
+				long = append(long, l)
+			}
+		}
+	}
+	return long
+}
+
+// surplus returns how many more slots the analyst has than their share.
+func (d *Dispatcher) surplus(a *analyst) float64 {
+	return float64(a.slots) - a.fraction*float64(d.everyone.census.slots)
+}
+
+// takeSlot ends a long lease, if an analyst who is short has a use for its slot.
+func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
+	a, holder := long.agent, long.task.work.analyst
+	if !long.running() || holder == short || !d.available(a) || !a.MayVote() {
+		return false
+	}
+	outlasted := func(w *work) bool { return w.analyst == short && d.ran(long) >= 2*w.lostRun }
+	kept := func(l *lease) bool { return !l.running() && outlasted(l.task.work) }
+	// In a small pool, a quorum may need this very agent, however little its holder has.
+	waits := (slices.ContainsFunc(a.held, kept) || slices.ContainsFunc(a.owed, kept)) && (d.surplus(holder) >= 1 || short.slots == 0)
+	fresh := slices.IndexFunc(short.work, func(w *work) bool {
+		return outlasted(w) && w.hasFreshWork() && w.roster.census.idleShare < idleEnough && d.mayTake(a, w) && !d.mustAwaitConfirmers(a, w)
+	})
+	if !waits && (fresh < 0 || d.surplus(holder) < 1 && short.slots > 0) {
+		return false
+	}
+
+	holder.slots, short.slots = holder.slots-long.width(), short.slots+long.width()
+	a.shun, long.task.work.lostRun = shun{holder, d.now + longRun}, max(long.task.work.lostRun, d.ran(long))
+	long.charge(max(long.charged, d.ran(long)*a.speed*float64(long.width())))
+	behind := slices.DeleteFunc(slices.Concat(a.owed, a.held), func(l *lease) bool { return l.running() || l.task.work.analyst != holder })
+	for _, l := range append(behind, long) {
+		d.giveBack(l)
+	}
+	if !waits {
+		w := short.work[fresh]
+		_, inOrder := w.regionsToCut()
+		d.send(d.newLease(a, d.cut(w, inOrder, 0), draw.NotDrawn))
+	}
+	d.fill(a)
+	return true
+}
+
+// giveBack withdraws a lease. A block that nobody has voted on then waits for its analyst's turn, as fresh work does.
+func (d *Dispatcher) giveBack(l *lease) {
+	t := l.task
+	d.withdraw(l)
+	if t.place >= 0 && !t.side && t.trouble == nil && len(t.leases) == 0 && !t.work.job.Block(t.span).Exists() {
+		d.dropTask(t)
+		t.work.uncut.putBack(t.span)
+		d.anyUncut = true
+	}
+	d.supply(t)
+}

@@ -1,0 +1,117 @@
+package pool
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A crowd is agents that run the first of their leases, one in each slot, for as long as its job's shards take.
+type crowd struct {
+	*rig
+	slots   int
+	takes   map[uint64]time.Duration // by job
+	started map[string]time.Duration // by ticket
+}
+
+const endless = time.Duration(math.MaxInt64)
+
+func newCrowd(t *testing.T, agents, slots int) *crowd {
+	c := &crowd{newRig(t, ledger.DefaultRules()), slots, map[uint64]time.Duration{}, map[string]time.Duration{}}
+	c.lead()
+	for i := range agents {
+		capacity := dispatch.Capacity{Slots: slots, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}
+		c.dispatcher.Attach(c.now, c.enrol(fmt.Sprint("w", i), "", false), dispatch.Presence{Capacity: capacity}, nil)
+	}
+	c.dispatcher.Start(c.now)
+	return c
+}
+
+func (c *crowd) start(analyst string, shards uint64, takes time.Duration) *ledger.Job {
+	id := c.order(analyst, shards, contract.PageBytes, 0)
+	c.takes[id] = takes
+	return c.ledger.Job(id)
+}
+
+func (c *crowd) running(w *ledger.Worker) []dispatch.Lease {
+	return slices.Clone(c.holds[w.ID()][:min(c.slots, len(c.holds[w.ID()]))])
+}
+
+func (c *crowd) slotsOf(j *ledger.Job) (slots int) {
+	for _, w := range c.ledger.Workers() {
+		slots += len(slices.DeleteFunc(c.running(w), func(l dispatch.Lease) bool { return l.Job != j.ID() }))
+	}
+	return slots
+}
+
+func (c *crowd) work(duration time.Duration) {
+	for end := c.now + duration; c.now < end; c.wait(time.Second) {
+		for _, w := range c.ledger.Workers() {
+			for _, lease := range c.running(w) {
+				ticket := string(lease.Ticket)
+				if _, begun := c.started[ticket]; !begun {
+					c.started[ticket] = c.now
+				}
+				if (c.now-c.started[ticket])/time.Duration(lease.Span.Size()) >= c.takes[lease.Job] {
+					c.letGo(w.ID(), lease.Job, lease.Span)
+					v := c.dispatcher.Answer(c.now, w.ID(), dispatch.Answer{Lease: lease, Hash: testKernel})
+					v.Value = &schema.Tail{}
+					c.count(v)
+				}
+			}
+		}
+	}
+	c.checkBooks()
+}
+
+func TestEndlessShardsKeepNoOtherAnalystWaiting(t *testing.T) {
+	for _, size := range [][2]int{{3, 1}, {3, 4}, {20, 2}} {
+		t.Run(fmt.Sprintf("%d agents of %d slots", size[0], size[1]), func(t *testing.T) {
+			c := newCrowd(t, size[0], size[1])
+			for range 3 {
+				c.start("hog", 1000, endless)
+			}
+			c.work(3 * time.Second)
+			tiny := c.start("ana", 4, 0)
+			if c.work(110 * time.Second); tiny.Unsettled() > 0 {
+				t.Errorf("%d of a tiny job's shards still wait", tiny.Unsettled())
+			}
+		})
+	}
+}
+
+func TestSlotsAreTakenBackUpToTheFairShareAndNoFurther(t *testing.T) {
+	const agents, slots = 20, 2
+	c := newCrowd(t, agents, slots)
+	hog := c.start("hog", 1000, endless)
+	c.work(10 * time.Minute)
+	large := c.start("ana", 100_000, 5*time.Second)
+	c.work(time.Minute)
+	for range 10 {
+		if c.work(30 * time.Second); c.slotsOf(large) < agents*slots*2/5 || c.slotsOf(hog) < agents*slots*2/5 {
+			t.Fatalf("at %v the first analyst has %d slots, and the second %d", c.now, c.slotsOf(hog), c.slotsOf(large))
+		}
+	}
+	if why := c.dispatcher.Waiting(hog.ID()); !strings.Contains(why, "none of its shards has ended") {
+		t.Errorf("its analyst is told %q", why)
+	}
+}
+
+func TestTwoJobsOfLongShardsDoNotEndEachOthersRunsForEver(t *testing.T) {
+	c := newCrowd(t, 3, 1)
+	first := c.start("ana", 3, 20*time.Minute)
+	c.work(5 * time.Minute)
+	second := c.start("bo", 3, 20*time.Minute)
+	// The 18 runs would take two hours.
+	if c.work(4 * time.Hour); first.Unsettled()+second.Unsettled() > 0 {
+		t.Errorf("%d and %d shards are unsettled", first.Unsettled(), second.Unsettled())
+	}
+}
