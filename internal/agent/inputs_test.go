@@ -158,7 +158,7 @@ func TestTheGatewayStandsInForAnOfficeCacheThatIsAwayOrWrong(t *testing.T) {
 	} {
 		server, gateway := httptest.NewServer(cache), &shelf{blobs: all.blobs}
 		shard := shardOf(job, gateway)
-		shard.Office = NewOfficeCache(server.URL, slog.New(slog.DiscardHandler))
+		shard.Office = NewOfficeCache(server.URL, new(http.Transport), slog.New(slog.DiscardHandler))
 		got, err := openKernels(t, t.TempDir(), 64<<20).Run(t.Context(), shard)
 		if server.Close(); err != nil || !reflect.DeepEqual(got.Outputs, want.Outputs) || cache.enough != (gateway.sent == 0) {
 			t.Errorf("%s: got %v and %v, with %d bytes from the gateway", name, got.Outputs, err, gateway.sent)

@@ -5,7 +5,6 @@ import (
 	"crypto/cipher"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -16,8 +15,6 @@ import (
 )
 
 const (
-	// officeDialPatience is short, since a laptop that has left its office never gets an answer.
-	officeDialPatience = 3 * time.Second
 	// After a failure, the cache is left alone for restFactor times as long as that took, and
 	// for at least twice as long as last time. So a dead cache costs a small share of the time.
 	restFactor                            = 10
@@ -37,11 +34,10 @@ type OfficeCache struct {
 }
 
 // NewOfficeCache returns the cache at a URL such as "http://cache.example.org:8080", or nil for none.
-func NewOfficeCache(url string, log *slog.Logger) *OfficeCache {
+func NewOfficeCache(url string, transport *http.Transport, log *slog.Logger) *OfficeCache {
 	if url == "" {
 		return nil
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: officeDialPatience}).DialContext}
 	return &OfficeCache{url: strings.TrimSuffix(url, "/"), client: newClient(transport), log: log}
 }
 

@@ -1,12 +1,13 @@
 // Package route finds a way to a server from whatever network a machine is on now.
 //
 // It does not try to tell which network that is. For each connection it tries the way
-// that last worked, the volunteer's proxy, the system's proxies, and no proxy. Each has a
-// short head start on the next, and the first to finish a TLS handshake wins. So a hotel's
-// portal or a wrong proxy cannot win, and none of them needs to be trusted.
+// that last worked, the volunteer's proxy, the system's proxies, any that the network offers,
+// and no proxy. Each has a short head start on the next, and the first to finish a TLS handshake
+// wins. So a hotel's portal or a wrong proxy cannot win, and none of them needs to be trusted.
 package route
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -26,28 +27,81 @@ const (
 	patience = 14 * time.Second
 	// remembered is how long the way that worked goes first. Then the preferred ones have another chance.
 	remembered = 10 * time.Minute
+	// officePatience is short, since a laptop that has left its office never gets an answer.
+	officePatience = 3 * time.Second
 )
 
 // errNoWay is a source of proxies that named none, or none that is new.
 var errNoWay = errors.New("there is no such way")
 
-// NewTransport returns a transport for HTTPS. The volunteer's proxy may be
-// nil, or a PAC file's address with "pac+" before it. Plain HTTP goes direct.
-func NewTransport(config *tls.Config, chosen *url.URL) *http.Transport {
-	f := &finder{config: config, chosen: chosen, system: systemProxies}
+// A Network is a machine's ways out. It counts the bytes that its transports move.
+type Network struct {
+	// Proxy returns the volunteer's choice: nil, a proxy, or a PAC file's address with "pac+" before it.
+	Proxy func() *url.URL
+	bytes atomic.Uint64
+}
+
+// Bytes returns what has been sent and received so far.
+func (n *Network) Bytes() uint64 { return n.bytes.Load() }
+
+// Transport returns a transport for HTTPS. Plain HTTP goes direct.
+func (n *Network) Transport(config *tls.Config) *http.Transport {
+	f := &finder{Network: n, config: config, configured: configured, discovered: discovered, account: accountLogin}
 	return &http.Transport{DialTLSContext: f.dial}
 }
 
+// OfficeTransport returns a transport for a server that is nearby. It uses no proxy but the environment's.
+func (n *Network) OfficeTransport() *http.Transport {
+	return &http.Transport{
+		Proxy: func(request *http.Request) (*url.URL, error) {
+			proxy, err := http.ProxyFromEnvironment(request)
+			return proxy, cmp.Or(err, checkExposure(proxy))
+		},
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := (&net.Dialer{Timeout: officePatience}).DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return countedConn{conn, &n.bytes}, nil
+		},
+	}
+}
+
+type countedConn struct {
+	net.Conn
+	bytes *atomic.Uint64
+}
+
+func (c countedConn) Read(p []byte) (int, error)  { return c.count(c.Conn.Read(p)) }
+func (c countedConn) Write(p []byte) (int, error) { return c.count(c.Conn.Write(p)) }
+
+func (c countedConn) count(n int, err error) (int, error) {
+	c.bytes.Add(uint64(n))
+	return n, err
+}
+
+// A source names proxies for an address.
+type source func(ctx context.Context, address string) []*url.URL
+
 type finder struct {
-	config *tls.Config
-	chosen *url.URL
-	system func(ctx context.Context, address string) []*url.URL
-	last   atomic.Pointer[success]
+	*Network
+	config                 *tls.Config
+	configured, discovered source
+	account                account
+	last                   atomic.Pointer[success]
+}
+
+type way struct {
+	proxy *url.URL // nil is direct
+	// discovered says that the network named the proxy, and nobody on this machine did. Anyone in
+	// a café can answer that search, and could crack or relay the account's login if it were offered.
+	discovered bool
 }
 
 type success struct {
-	proxy *url.URL // nil is direct
-	at    time.Time
+	way
+	chosen string // the volunteer's proxy at the time
+	at     time.Time
 }
 
 type attempt func(context.Context) (net.Conn, error)
@@ -57,21 +111,21 @@ func (f *finder) dial(ctx context.Context, _, address string) (net.Conn, error) 
 	defer cancel()
 	s := &search{finder: f, address: address}
 	var attempts []attempt
-	last := f.last.Load()
-	fresh := last != nil && time.Since(last.at) < remembered
+	last, chosen := f.last.Load(), f.Proxy()
+	fresh := last != nil && time.Since(last.at) < remembered && last.chosen == fmt.Sprint(chosen)
 	if fresh {
-		attempts = append(attempts, s.through(last.proxy))
+		attempts = append(attempts, s.through(last.way))
 	}
-	if f.chosen != nil {
-		attempts = append(attempts, s.through(f.chosen))
+	if chosen != nil {
+		attempts = append(attempts, s.through(way{proxy: chosen}))
 	}
-	conn, err := race(ctx, append(attempts, s.throughAny(f.system), s.through(nil)))
+	conn, err := race(ctx, append(attempts, s.throughAny(f.configured, false), s.throughAny(f.discovered, true), s.through(way{})))
 	if err != nil {
 		return nil, err
 	}
 	won := conn.(routedConn)
-	if !fresh || won.proxy != last.proxy {
-		f.last.Store(&success{won.proxy, time.Now()})
+	if !fresh || won.way != last.way {
+		f.last.Store(&success{won.way, fmt.Sprint(chosen), time.Now()})
 	}
 	return won.Conn, nil
 }
@@ -85,36 +139,45 @@ type search struct {
 
 type routedConn struct {
 	net.Conn
-	proxy *url.URL
+	way way
 }
 
-func (s *search) throughAny(find func(context.Context, string) []*url.URL) attempt {
+func (s *search) throughAny(find source, discovered bool) attempt {
 	return func(ctx context.Context) (net.Conn, error) {
 		var attempts []attempt
 		for _, proxy := range find(ctx, s.address) {
-			attempts = append(attempts, s.through(proxy))
+			attempts = append(attempts, s.through(way{proxy, discovered}))
 		}
 		return race(ctx, attempts)
 	}
 }
 
-func (s *search) through(proxy *url.URL) attempt {
+func (s *search) through(w way) attempt {
 	return func(ctx context.Context) (net.Conn, error) {
-		if _, again := s.tried.LoadOrStore(fmt.Sprint(proxy), true); again {
+		if _, again := s.tried.LoadOrStore(fmt.Sprint(w.proxy, w.discovered), true); again {
 			return nil, errNoWay
 		}
-		if file, ok := pacAddress(proxy); ok {
-			return s.throughAny(func(ctx context.Context, address string) []*url.URL { return pacProxies(ctx, file, address) })(ctx)
+		if file, ok := pacAddress(w.proxy); ok {
+			if err := checkExposure(w.proxy); err != nil {
+				return nil, fmt.Errorf("fetching the PAC file from %s: %w", w.proxy.Host, err)
+			}
+			return s.throughAny(func(ctx context.Context, address string) []*url.URL { return pacProxies(ctx, file, address) }, w.discovered)(ctx)
 		}
-		conn, err := tunnel(ctx, proxy, s.address)
+		account := s.account
+		if w.discovered {
+			account = noAccount
+		}
+		conn, err := tunnel(ctx, w.proxy, s.address, account)
 		if err == nil {
-			conn, err = secure(ctx, conn, s.config, s.address)
+			conn, err = secure(ctx, countedConn{conn, &s.bytes}, s.config, s.address)
 		}
 		switch {
 		case err == nil:
-			return routedConn{conn, proxy}, nil
-		case proxy != nil:
-			return nil, fmt.Errorf("through the proxy %s: %w", proxy.Host, err)
+			return routedConn{conn, w}, nil
+		case w.discovered:
+			return nil, fmt.Errorf("through the proxy %s, which gets no login until you name it with tidepool agent set --proxy: %w", w.proxy.Host, err)
+		case w.proxy != nil:
+			return nil, fmt.Errorf("through the proxy %s: %w", w.proxy.Host, err)
 		}
 		return nil, err
 	}

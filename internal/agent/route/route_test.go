@@ -3,7 +3,6 @@ package route
 import (
 	"context"
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -28,8 +27,8 @@ type office struct {
 	*testing.T
 	server, proxy *httptest.Server
 	// wall takes connections and says nothing. It has the server's address, as those inside see it.
-	wall    net.Listener
-	tunnels atomic.Int32
+	wall            net.Listener
+	tunnels, logins atomic.Int32
 	// password, if set, is the header that the proxy wants.
 	password string
 }
@@ -43,6 +42,9 @@ func newOffice(t *testing.T) *office {
 }
 
 func (o *office) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Proxy-Authorization")+r.Header.Get("Authorization") != "" {
+		o.logins.Add(1)
+	}
 	if r.Header.Get("Proxy-Authorization") != o.password {
 		w.Header().Set("Proxy-Authenticate", `Basic realm="office"`)
 		http.Error(w, "who is it?", http.StatusProxyAuthRequired)
@@ -57,11 +59,15 @@ func (o *office) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.Copy(inside, outside)
 }
 
+func naming(proxies ...string) source {
+	return func(context.Context, string) []*url.URL { return parseAll(proxies...) }
+}
+
 func (o *office) finder(chosen string, system ...string) *finder {
 	return &finder{
-		config: o.server.Client().Transport.(*http.Transport).TLSClientConfig,
-		chosen: append(parseAll(chosen), nil)[0],
-		system: func(context.Context, string) []*url.URL { return parseAll(system...) },
+		Network:    &Network{Proxy: func() *url.URL { return append(parseAll(chosen), nil)[0] }},
+		config:     o.server.Client().Transport.(*http.Transport).TLSClientConfig,
+		configured: naming(system...), discovered: naming(), account: noAccount,
 	}
 }
 
@@ -82,7 +88,7 @@ func TestTheSystemsProxyIsFoundPastWaysThatHangOrLie(t *testing.T) {
 	if err := o.reach(f, o.wall); err != nil || f.last.Load().proxy.String() != o.proxy.URL {
 		t.Fatalf("got %v, by way of %+v", err, f.last.Load())
 	}
-	f.system = func(context.Context, string) []*url.URL { return nil }
+	f.configured = naming()
 	if err := o.reach(f, o.wall); err != nil {
 		t.Errorf("it forgot the way: %v", err)
 	}
@@ -110,10 +116,68 @@ func TestAPasswordIsAskedForTriedAndNeverShown(t *testing.T) {
 
 func TestADomainPasswordIsNeverSentInTheClear(t *testing.T) {
 	o := newOffice(t)
-	o.password = "Basic " + base64.StdEncoding.EncodeToString([]byte(`OFFICE\ann:sesame`))
-	_, err := tunnel(t.Context(), must(url.Parse("http://OFFICE%5Cann:sesame@"+o.proxy.Listener.Addr().String())), o.server.Listener.Addr().String())
-	if !errors.Is(err, errDomainPasswordExposed) || o.tunnels.Load() > 0 {
-		t.Errorf("the proxy saw the password %d times, and the error is %v", o.tunnels.Load(), err)
+	o.password = "never right"
+	plain := httptest.NewServer(http.NotFoundHandler())
+	defer plain.Close()
+	for _, name := range []string{"OFFICE%5Cann", "ann%40office.example", "ann@office.example"} {
+		for _, scheme := range []string{"http", "socks5", "pac+http"} {
+			err := o.reach(o.finder(scheme+"://"+name+":sesame@"+o.proxy.Listener.Addr().String()), plain.Listener)
+			if !errors.Is(err, errDomainPasswordExposed) || o.logins.Load() > 0 {
+				t.Errorf("%s, %s: the proxy saw %d logins, and the error is %v", scheme, name, o.logins.Load(), err)
+			}
+		}
+	}
+}
+
+func TestOnlyAProxyThatThisMachineNamesIsOfferedTheAccount(t *testing.T) {
+	o := newOffice(t)
+	plain := httptest.NewServer(http.NotFoundHandler())
+	defer plain.Close()
+	f := o.finder("")
+	f.discovered = naming(o.proxy.URL)
+	f.account = func(string, wantsLogin) *login {
+		return &login{"Basic", func([]byte) ([]byte, error) { return []byte("own"), nil }, func() {}}
+	}
+	if err := o.reach(f, plain.Listener); err != nil { // so that the way is remembered
+		t.Fatal(err)
+	}
+	o.password = "Basic b3du"
+	if err := o.reach(f, plain.Listener); !strings.Contains(fmt.Sprint(err), "until you name it") || o.logins.Load() > 0 {
+		t.Errorf("a discovered proxy saw %d logins, and the error is %v", o.logins.Load(), err)
+	}
+	f.configured = naming(o.proxy.URL)
+	if err := o.reach(f, plain.Listener); err != nil {
+		t.Errorf("once it is named: %v", err)
+	}
+}
+
+func TestANewChoiceOfProxyGoesFirstAndAllTrafficIsCounted(t *testing.T) {
+	o := newOffice(t)
+	f := o.finder("")
+	if err := o.reach(f, o.server.Listener); err != nil || f.Bytes() < 1000 {
+		t.Fatalf("a handshake gave %v, and counted %d bytes", err, f.Bytes())
+	}
+	f.Proxy = o.finder(o.proxy.URL).Proxy
+	if err := o.reach(f, o.server.Listener); err != nil || o.tunnels.Load() != 1 {
+		t.Errorf("got %v, and %d tunnels", err, o.tunnels.Load())
+	}
+	before := f.Bytes()
+	must((&http.Client{Transport: f.OfficeTransport()}).Head(strings.Replace(o.server.URL, "https", "http", 1))).Body.Close()
+	if f.Bytes() == before {
+		t.Error("a request to an office's cache was not counted")
+	}
+}
+
+func TestEveryProxyInAWindowsListIsKept(t *testing.T) {
+	for list, want := range map[string]string{
+		"":                                      "[]",
+		"a:80; b:80 c":                          "[http://a:80 http://b:80 http://c]",
+		"ftp=a:80;https=b:80;socks=c:1080":      "[http://b:80 socks5://c:1080]",
+		"http=http://a:80;HTTPS=https://b:8443": "[https://b:8443]",
+	} {
+		if got := fmt.Sprint(windowsProxies(list)); got != want {
+			t.Errorf("%q gave %s, want %s", list, got, want)
+		}
 	}
 }
 

@@ -18,22 +18,45 @@ func Configured(ctx context.Context, address string) *url.URL {
 }
 
 func configured(ctx context.Context, address string) []*url.URL {
-	proxies := desktopProxies(ctx, address)
+	if isLoopback(address) {
+		return nil
+	}
+	proxies := desktopProxies(ctx)
 	if proxy, _ := httpproxy.FromEnvironment().ProxyFunc()(&url.URL{Scheme: "https", Host: address}); proxy != nil {
 		return append([]*url.URL{proxy}, proxies...)
 	}
 	return proxies
 }
 
-func systemProxies(ctx context.Context, address string) []*url.URL {
-	host, _, _ := net.SplitHostPort(address)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+func discovered(ctx context.Context, address string) []*url.URL {
+	if isLoopback(address) {
 		return nil
 	}
-	if proxies := configured(ctx, address); len(proxies) > 0 {
-		return proxies
+	return searchNetwork(ctx, address)
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// windowsProxies reads a list as Windows writes it, such as "a:80; b:80" or "ftp=a:80;https=b:80;socks=c:1080".
+func windowsProxies(list string) []*url.URL {
+	var texts []string
+	for entry := range strings.FieldsSeq(strings.ReplaceAll(list, ";", " ")) {
+		protocol, server, named := strings.Cut(entry, "=")
+		if !named {
+			protocol, server = "https", entry
+		}
+		scheme, usable := map[string]string{"https": "http://", "socks": "socks5://"}[strings.ToLower(protocol)]
+		if strings.Contains(server, "://") {
+			scheme = ""
+		}
+		if usable {
+			texts = append(texts, scheme+server)
+		}
 	}
-	return discoveredProxies(ctx, address)
+	return parseAll(texts...)
 }
 
 func pacAddress(proxy *url.URL) (string, bool) {

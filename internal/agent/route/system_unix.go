@@ -12,7 +12,7 @@ import (
 )
 
 // desktopProxies asks macOS, or GNOME. A machine that has neither has no such settings.
-func desktopProxies(ctx context.Context, _ string) []*url.URL {
+func desktopProxies(ctx context.Context) []*url.URL {
 	if runtime.GOOS == "darwin" {
 		report, _ := exec.CommandContext(ctx, "/usr/sbin/scutil", "--proxy").Output()
 		return macProxies(string(report))
@@ -58,8 +58,8 @@ func gnomeProxies(report string) []*url.URL {
 	return nil
 }
 
-// discoveredProxies leaves searching the network to Windows, which does it by default.
-func discoveredProxies(context.Context, string) []*url.URL { return nil }
+// searchNetwork is left to Windows, which does it by default.
+func searchNetwork(context.Context, string) []*url.URL { return nil }
 
 // accountLogin is for Windows, which can prove an account without its password.
-func accountLogin(string, wantsLogin) *login { return nil }
+var accountLogin = noAccount

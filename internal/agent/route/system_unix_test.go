@@ -35,7 +35,7 @@ func TestDesktopsSettingsAreRead(t *testing.T) {
 func FuzzSettings(f *testing.F) {
 	f.Add("PROXY [::1]:80\nHTTPSEnable : 1\norg.gnome.system.proxy mode 'manual'")
 	f.Fuzz(func(t *testing.T, text string) {
-		_, _ = macProxies(text), gnomeProxies(text)
+		_, _, _ = macProxies(text), gnomeProxies(text), windowsProxies(text)
 		if proxies := proxiesNamedIn(text); len(proxies) > maxPACProxies {
 			t.Errorf("it names %d proxies", len(proxies))
 		}
@@ -69,7 +69,7 @@ cache_log /dev/null
 	}
 	defer func() { _, _ = proxy.Process.Kill(), proxy.Wait() }()
 	through := func(login string) error {
-		conn, err := tunnel(t.Context(), must(url.Parse("http://"+login+address)), o.server.Listener.Addr().String())
+		conn, err := tunnel(t.Context(), must(url.Parse("http://"+login+address)), o.server.Listener.Addr().String(), noAccount)
 		if err == nil {
 			if conn, err = secure(t.Context(), conn, o.finder("").config, "127.0.0.1:0"); err == nil {
 				conn.Close()

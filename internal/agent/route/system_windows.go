@@ -3,60 +3,105 @@ package route
 import (
 	"context"
 	"net/url"
-	"strings"
-	"sync"
+	"slices"
+	"unsafe"
 
 	"github.com/alexbrainman/sspi/negotiate"
 	"github.com/alexbrainman/sspi/ntlm"
-	"github.com/mattn/go-ieproxy"
+	"golang.org/x/sys/windows"
 )
 
-var settingsLock sync.Mutex
+var (
+	winHTTP          = windows.NewLazySystemDLL("winhttp.dll")
+	getAccountsProxy = winHTTP.NewProc("WinHttpGetIEProxyConfigForCurrentUser")
+	getMachinesProxy = winHTTP.NewProc("WinHttpGetDefaultProxyConfiguration")
+	getProxyForURL   = winHTTP.NewProc("WinHttpGetProxyForUrl")
+	openSession      = winHTTP.NewProc("WinHttpOpen")
+	closeSession     = winHTTP.NewProc("WinHttpCloseHandle")
+	globalFree       = windows.NewLazySystemDLL("kernel32.dll").NewProc("GlobalFree")
+)
 
-// settings are the account's, or else the machine's. They are read afresh, since a VPN or a policy may change them.
-func settings() ieproxy.ProxyConf {
-	settingsLock.Lock()
-	defer settingsLock.Unlock()
-	return ieproxy.ReloadConf()
+// take returns a string that WinHTTP has allocated, and frees it.
+func take(text *uint16) string {
+	defer globalFree.Call(uintptr(unsafe.Pointer(text))) //nolint:errcheck // it cannot fail
+	return windows.UTF16PtrToString(text)
 }
 
-func desktopProxies(context.Context, string) []*url.URL {
-	var texts []string
-	s := settings()
-	if s.Automatic.Active {
-		texts = append(texts, pacPrefix+s.Automatic.PreConfiguredURL)
-	}
-	if s.Static.Active {
-		texts = append(texts, withScheme(s.Static.Protocols["https"]), withScheme(s.Static.Protocols[""]))
-	}
-	return parseAll(texts...)
+// proxyInfo is WINHTTP_PROXY_INFO.
+type proxyInfo struct {
+	_            uint32
+	list, bypass *uint16
 }
 
-func withScheme(server string) string {
-	if strings.Contains(server, "://") {
-		return server
-	}
-	return "http://" + strings.TrimSpace(server)
+func (i *proxyInfo) proxies() []*url.URL {
+	take(i.bypass) // no proxy is tried in any case
+	return windowsProxies(take(i.list))
 }
 
-// discoveredProxies has Windows search the network for a PAC file, if it is set to.
-func discoveredProxies(ctx context.Context, address string) []*url.URL {
-	if !settings().Automatic.Active {
+// accountSettings are read afresh, since a VPN or a policy may change them. A service's account may have none.
+func accountSettings() (proxies []*url.URL, searches bool) {
+	var config struct { // WINHTTP_CURRENT_USER_IE_PROXY_CONFIG
+		autoDetect        int32
+		pac, list, bypass *uint16
+	}
+	_, _, _ = getAccountsProxy.Call(uintptr(unsafe.Pointer(&config)))
+	take(config.bypass)
+	return slices.Concat(parseAll(pacPrefix+take(config.pac)), windowsProxies(take(config.list))), config.autoDetect != 0
+}
+
+// desktopProxies returns the account's, and then the machine's, which "netsh winhttp" sets.
+func desktopProxies(context.Context) []*url.URL {
+	proxies, _ := accountSettings()
+	var machine proxyInfo
+	_, _, _ = getMachinesProxy.Call(uintptr(unsafe.Pointer(&machine)))
+	return append(proxies, machine.proxies()...)
+}
+
+// scriptOptions is WINHTTP_AUTOPROXY_OPTIONS.
+type scriptOptions struct {
+	flags, searchBy uint32
+	file            *uint16
+	_               uintptr
+	_               uint32
+	logsIn          int32
+}
+
+// searchNetwork has Windows look for a PAC file, if it is set to. Whoever serves that gets no login.
+func searchNetwork(ctx context.Context, address string) []*url.URL {
+	const autoDetect, dhcp, dns = 1, 1, 2
+	if _, searches := accountSettings(); !searches {
 		return nil
 	}
-	return pacProxies(ctx, "", address)
+	return scriptOptions{flags: autoDetect, searchBy: dhcp | dns}.run(ctx, address)
 }
 
-// pacProxies has Windows fetch and run a PAC file. That cannot be cancelled, only left to finish.
 func pacProxies(ctx context.Context, file, address string) []*url.URL {
-	found := make(chan string, 1)
+	const fromFile = 2
+	name, err := windows.UTF16PtrFromString(file)
+	if err != nil {
+		return nil
+	}
+	return scriptOptions{flags: fromFile, file: name, logsIn: 1}.run(ctx, address)
+}
+
+// run has Windows fetch and run a PAC file. That cannot be cancelled, only left to finish.
+func (o scriptOptions) run(ctx context.Context, address string) []*url.URL {
+	target, err := windows.UTF16PtrFromString("https://" + address + "/")
+	if err != nil {
+		return nil
+	}
+	found := make(chan []*url.URL, 1)
 	go func() {
-		script := ieproxy.ProxyScriptConf{Active: true, PreConfiguredURL: file}
-		found <- script.FindProxyForURL("https://" + address + "/")
+		const noProxy = 1
+		session, _, _ := openSession.Call(0, noProxy, 0, 0, 0)
+		defer closeSession.Call(session) //nolint:errcheck // nothing could be done
+		var info proxyInfo
+		_, _, _ = getProxyForURL.Call(session, uintptr(unsafe.Pointer(target)), uintptr(unsafe.Pointer(&o)), uintptr(unsafe.Pointer(&info)))
+		found <- info.proxies()
 	}()
 	select {
-	case server := <-found:
-		return parseAll(withScheme(server))
+	case proxies := <-found:
+		return proxies
 	case <-ctx.Done():
 		return nil
 	}

@@ -36,6 +36,20 @@ type login struct {
 	end    func()
 }
 
+// An account logs in to a proxy without a password, or returns nil.
+type account func(host string, schemes wantsLogin) *login
+
+func noAccount(string, wantsLogin) *login { return nil }
+
+// checkExposure comes before any password is sent as it is. It refuses that of a domain's account,
+// DOMAIN\name or name@domain, without TLS: away from the office, anyone may answer at the proxy's name.
+func checkExposure(proxy *url.URL) error {
+	if proxy != nil && strings.ContainsAny(proxy.User.Username(), `\@`) && !strings.HasSuffix(proxy.Scheme, "https") {
+		return errDomainPasswordExposed
+	}
+	return nil
+}
+
 // A wantsLogin lists the schemes that a proxy takes.
 type wantsLogin []string
 
@@ -48,11 +62,14 @@ func (w wantsLogin) takes(scheme string) bool {
 }
 
 // tunnel returns a TCP connection to address. The proxy, unless it is nil, looks up the name.
-func tunnel(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
+func tunnel(ctx context.Context, proxy *url.URL, address string, own account) (net.Conn, error) {
 	if proxy == nil {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
 	if strings.HasPrefix(proxy.Scheme, "socks") {
+		if err := checkExposure(proxy); err != nil {
+			return nil, err
+		}
 		dialer, err := socks.FromURL(proxy, socks.Direct)
 		if err != nil {
 			return nil, err
@@ -62,7 +79,7 @@ func tunnel(ctx context.Context, proxy *url.URL, address string) (net.Conn, erro
 	// No password is sent unasked, since Basic would show one that NTLM keeps hidden.
 	conn, err := connect(ctx, proxy, address, nil)
 	if schemes, ok := errors.AsType[wantsLogin](err); ok {
-		if l := loginFor(proxy, schemes); l != nil {
+		if l := loginFor(proxy, schemes, own); l != nil {
 			defer l.end()
 			return connect(ctx, proxy, address, l) // afresh, as most proxies have hung up
 		}
@@ -70,12 +87,12 @@ func tunnel(ctx context.Context, proxy *url.URL, address string) (net.Conn, erro
 	return conn, err
 }
 
-func loginFor(proxy *url.URL, schemes wantsLogin) *login {
+func loginFor(proxy *url.URL, schemes wantsLogin, own account) *login {
 	name := proxy.User.Username()
 	password, _ := proxy.User.Password()
 	switch {
 	case name == "":
-		return accountLogin(proxy.Hostname(), schemes)
+		return own(proxy.Hostname(), schemes)
 	case schemes.takes("NTLM"):
 		return &login{"NTLM", func(challenge []byte) ([]byte, error) {
 			if challenge == nil {
@@ -85,9 +102,8 @@ func loginFor(proxy *url.URL, schemes wantsLogin) *login {
 		}, func() {}}
 	case schemes.takes("Basic"):
 		return &login{"Basic", func([]byte) ([]byte, error) {
-			// Away from the office, anyone may answer at the proxy's name and ask for Basic.
-			if strings.Contains(name, `\`) && proxy.Scheme != "https" {
-				return nil, errDomainPasswordExposed
+			if err := checkExposure(proxy); err != nil {
+				return nil, err
 			}
 			return []byte(name + ":" + password), nil
 		}, func() {}}

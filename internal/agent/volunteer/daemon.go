@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/internal/agent/route"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -29,6 +30,7 @@ type daemon struct {
 	options Options
 	stop    context.CancelCauseFunc
 	links   chan agent.Link
+	network *route.Network
 
 	membership membership
 	agent      *agent.Agent
@@ -69,7 +71,7 @@ func (d *daemon) open() (err error) {
 	}
 	d.decision = d.decide()
 
-	config := d.home.agentConfig(d.membership, settings.Proxy)
+	config := d.home.agentConfig(d.membership, d.network)
 	if config.Spool, err = agent.OpenSpool(d.home.path(spoolDir)); err != nil {
 		return err
 	}
@@ -86,7 +88,7 @@ func (d *daemon) open() (err error) {
 	d.kernels.SetCapacity(d.decision.capacity)
 	d.runner.Runner = d.kernels
 	config.Runner, config.Capacity, config.Logger = &d.runner, d.decision.capacity, d.options.Logger
-	config.Office = agent.NewOfficeCache(d.membership.Cache, d.options.Logger)
+	config.Office = agent.NewOfficeCache(d.membership.Cache, d.network.OfficeTransport(), d.options.Logger)
 	config.OnLink = func(link agent.Link) { d.links <- link }
 	d.agent = agent.New(config)
 	return nil

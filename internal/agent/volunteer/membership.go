@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -104,8 +105,16 @@ func (h Home) movePin(from, to pki.Pin) {
 	_ = h.editMembership(func(m *membership) { m.CAPin, m.EarlierPins = to, append(m.EarlierPins, from) })
 }
 
+// network reads the volunteer's proxy for each connection.
+func (h Home) network() *route.Network {
+	return &route.Network{Proxy: func() *url.URL {
+		settings, _ := h.settings() // the status tells of broken ones
+		return settings.Proxy.url
+	}}
+}
+
 // agentConfig returns an agent's identity and its way to the pool.
-func (h Home) agentConfig(m membership, proxy Proxy) agent.Config {
+func (h Home) agentConfig(m membership, network *route.Network) agent.Config {
 	host, _ := os.Hostname() // only a label
 	return agent.Config{
 		Key:        ed25519.NewKeyFromSeed(m.KeySeed),
@@ -113,7 +122,7 @@ func (h Home) agentConfig(m membership, proxy Proxy) agent.Config {
 		Name:       strings.ToValidUTF8(host[:min(len(host), wire.MaxLabelBytes)], ""),
 		Version:    agent.Version(),
 		Gateways:   m.Gateways,
-		Dialer:     agent.NewNetwork(route.NewTransport(pki.Follow(m.CAPin, h.movePin).GatewayTLS(), proxy.url)),
+		Dialer:     agent.NewNetwork(network.Transport(pki.Follow(m.CAPin, h.movePin).GatewayTLS())),
 	}
 }
 
@@ -146,7 +155,7 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 	if err != nil {
 		return Joined{}, err
 	}
-	welcome, err := introduce(ctx, h.agentConfig(m, settings.Proxy))
+	welcome, err := introduce(ctx, h.agentConfig(m, h.network()))
 	// After any other error the pool may know the key, and the invitation may be used up.
 	if refusal, ok := errors.AsType[*agent.Refusal](err); ok && refusal.Lasting() {
 		if fresh {

@@ -42,8 +42,8 @@ func (h Home) Run(ctx context.Context, options Options) error {
 	_ = os.Remove(h.path(stopFile)) // it was meant for an earlier agent
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	d := &daemon{home: h, lock: lock, options: options, stop: stop, links: make(chan agent.Link), before: h.lastStatus()}
-	d.updater.home, d.updater.log = h, options.Logger
+	d := &daemon{home: h, lock: lock, options: options, stop: stop, links: make(chan agent.Link), network: h.network(), before: h.lastStatus()}
+	d.updater.home, d.updater.network, d.updater.log = h, d.network, options.Logger
 	if err := d.open(); err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ type Settings struct {
 	BusyPercent int   `toml:"busy_percent" json:"busy_percent" comment:"Step back while other programs use more of the processor. 0 is never."`
 	LowPriority bool  `toml:"low_priority" json:"low_priority" comment:"Takes effect when the agent starts."`
 	NoUpdates   bool  `toml:"no_updates,omitempty" json:"no_updates" comment:"Never look for a newer version."`
-	Proxy       Proxy `toml:"proxy" json:"-" comment:"Tried before the system's, and before none. Takes effect when the agent starts."`
+	Proxy       Proxy `toml:"proxy" json:"-" comment:"Tried before the system's, and before none."`
 }
 
 // Considerate returns the terms for a machine that somebody uses.

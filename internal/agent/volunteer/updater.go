@@ -32,9 +32,10 @@ const (
 
 // An updater looks for newer versions while the agent works.
 type updater struct {
-	home Home
-	log  *slog.Logger
-	news atomic.Pointer[string] // for the status
+	home    Home
+	network *route.Network
+	log     *slog.Logger
+	news    atomic.Pointer[string] // for the status
 }
 
 // run returns true once a newer version is ready, and the agent has finished what it had started.
@@ -47,7 +48,7 @@ func (u *updater) run(ctx context.Context, a *agent.Agent, key ed25519.PublicKey
 			u.news.Store(nil)
 			continue
 		}
-		client := &http.Client{Transport: route.NewTransport(pki.ClientTLS(pki.WebPKI), settings.Proxy.url), Timeout: fetchPatience}
+		client := &http.Client{Transport: u.network.Transport(pki.ClientTLS(pki.WebPKI)), Timeout: fetchPatience}
 		version, err := store.Fetch(ctx, client, key, func(program, version string) error { return selfTest(ctx, program, version) })
 		switch {
 		case err != nil:
