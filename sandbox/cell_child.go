@@ -16,6 +16,7 @@ import (
 
 // A servedRun is one run, as the cell holds it.
 type servedRun struct {
+	link    *child.Link
 	number  uint64
 	gate    Gate
 	cancel  context.CancelFunc
@@ -55,7 +56,7 @@ func serveRuns(link *child.Link) error {
 			run.(*servedRun).obey(o.Kind, parts)
 		} else if o.Kind == orderRun {
 			ctx, cancel := context.WithCancel(context.Background())
-			run := &servedRun{number: o.Run, cancel: cancel, answers: make(chan readAnswer)}
+			run := &servedRun{link: link, number: o.Run, cancel: cancel, answers: make(chan readAnswer)}
 			runs.Store(o.Run, run)
 			go func() {
 				defer runs.Delete(o.Run)
@@ -87,6 +88,10 @@ func openCell(link *child.Link) (*Program, error) {
 
 func (r *servedRun) compute(ctx context.Context, program *Program, o order) (_ reportKind, parts [][]byte) {
 	opts, began, size := RunOptions{Timeout: o.Timeout, Gate: &r.gate}, time.Now(), 0
+	opts.Room = func(outBytes uint64) error {
+		_, err := r.request(ctx, report{Kind: reportRoom, Length: outBytes})
+		return err
+	}
 	for i := range min(o.Count, child.MaxParts/uint64(2+len(program.contract.Outputs))) {
 		result, err := program.Run(ctx, o.Shard+i, opts)
 		if err != nil && i == 0 {
@@ -113,6 +118,24 @@ func (r *servedRun) obey(kind orderKind, parts [][]byte) {
 		r.gate.set(kind == orderSuspend)
 	default:
 		r.answers <- readAnswer{kind, parts}
+	}
+}
+
+// request waits for the parent, which answers even a run that is cancelled, and takes no other report from it until then.
+func (r *servedRun) request(ctx context.Context, asked report) ([]byte, error) {
+	asked.Run = r.number
+	if err := r.link.Send(asked); err != nil {
+		return nil, err
+	}
+	for {
+		switch answer := <-r.answers; answer.kind {
+		case orderData:
+			return answer.parts[0], nil
+		case orderNoData:
+			return nil, errors.New("the parent refused")
+		default:
+			inputs.SetWaiting(ctx, answer.kind == orderWait)
+		}
 	}
 }
 
@@ -171,7 +194,8 @@ func (r *parentReader) move(ctx context.Context, w *window, input int, offset, l
 	}
 	start, fileEnd := r.pages.find(input, offset)
 	pages := (offset - start + length + inputPageBytes - 1) / inputPageBytes
-	data, err := r.ask(ctx, input, start, min(pages*inputPageBytes, maxReadBytes, fileEnd-start))
+	data, err := ctx.Value(servedRunKey{}).(*servedRun).request(ctx,
+		report{Kind: reportRead, Input: input, Offset: start, Length: min(pages*inputPageBytes, maxReadBytes, fileEnd-start)})
 	if err != nil {
 		return err
 	}
@@ -179,22 +203,4 @@ func (r *parentReader) move(ctx context.Context, w *window, input int, offset, l
 	r.link.Recycle(w.data)
 	*w = window{input, start, data}
 	return nil
-}
-
-func (r *parentReader) ask(ctx context.Context, input int, offset, length uint64) ([]byte, error) {
-	run := ctx.Value(servedRunKey{}).(*servedRun)
-	if err := r.link.Send(report{Run: run.number, Kind: reportRead, Input: input, Offset: offset, Length: length}); err != nil {
-		return nil, err
-	}
-	// The parent answers even a run that is cancelled, and takes no other report from it until then.
-	for {
-		switch answer := <-run.answers; answer.kind {
-		case orderData:
-			return answer.parts[0], nil
-		case orderNoData:
-			return nil, errors.New("the input could not be read")
-		default:
-			inputs.SetWaiting(ctx, answer.kind == orderWait)
-		}
-	}
 }

@@ -33,8 +33,8 @@ const (
 	orderResume
 	orderWait   // the read has begun to wait for the network
 	orderGoOn   // and has stopped
-	orderData   // answers a read, with one part
-	orderNoData // answers a read that failed
+	orderData   // grants a request, with one part: a read's bytes
+	orderNoData // refuses a request
 )
 
 type order struct {
@@ -47,10 +47,11 @@ type order struct {
 
 type reportKind int
 
-// All but a read end the run. The parts of reportOutputs are, for each shard of
+// All but the first two, which are requests, end the run. The parts of reportOutputs are, for each shard of
 // the batch, its log and its outputs. Those of the others are a reason and the log.
 const (
 	reportRead reportKind = iota
+	reportRoom            // for Length bytes in /out
 	reportOutputs
 	reportFailure
 	reportTimeout

@@ -96,6 +96,8 @@ func (c *cell) isSound(m message) bool {
 		}
 		size := c.contract.Inputs[m.Input].Size
 		return m.Length <= min(size, maxReadBytes) && m.Offset <= size-m.Length
+	case reportRoom:
+		return m.Length <= MaxOutBytes
 	case reportOutputs:
 		return len(m.parts) > 0 && len(m.parts)%(1+len(c.contract.Outputs)) == 0
 	}
@@ -122,10 +124,10 @@ func (c *cell) Close() {
 // A remoteRun is one run, as the parent follows it.
 type remoteRun struct {
 	*cell
-	number uint64
-	reader inputs.Reader // made at the first read
-	buffer []byte
-	unread error
+	number  uint64
+	reader  inputs.Reader // made at the first read
+	buffer  []byte
+	refused error // why its last request was
 }
 
 // send ignores errors, since listen finds that the child has died.
@@ -148,7 +150,7 @@ func (c *cell) run(ctx context.Context, shard, count uint64, opts RunOptions) (r
 	defer close(ended)
 	defer context.AfterFunc(ctx, func() { r.cancel(ended) })()
 
-	end, alive := r.follow(ctx, reports, opts.Gate)
+	end, alive := r.follow(ctx, reports, opts)
 	if !alive {
 		return []Result{{}}, r.explain(ctx, crashed(c.process.End()))
 	} else if end.Kind != reportOutputs {
@@ -170,8 +172,8 @@ func (r *remoteRun) explain(ctx context.Context, err error) error {
 		return ctx.Err()
 	case r.closed.Load():
 		return hostError(errClosed)
-	case r.unread != nil:
-		return hostError(r.unread)
+	case r.refused != nil:
+		return hostError(r.refused)
 	}
 	return err
 }
@@ -182,19 +184,25 @@ func (r *remoteRun) cancel(ended <-chan struct{}) {
 	<-ended
 }
 
-func (r *remoteRun) follow(ctx context.Context, reports <-chan message, gate *Gate) (end message, alive bool) {
+func (r *remoteRun) follow(ctx context.Context, reports <-chan message, opts RunOptions) (end message, alive bool) {
 	for suspended := false; ; {
-		closed, changed := gate.watch()
+		closed, changed := opts.Gate.watch()
 		if closed != suspended {
 			r.send(map[bool]orderKind{true: orderSuspend, false: orderResume}[closed])
 			suspended = closed
 		}
 		select {
 		case m := <-reports:
-			if m.Kind != reportRead {
+			switch {
+			case m.Kind == reportRead:
+				r.answer(r.read(ctx, m.report))
+			case m.Kind != reportRoom:
 				return m, true
+			case opts.Room == nil:
+				r.answer(nil, nil)
+			default:
+				r.answer(nil, opts.Room(m.Length))
 			}
-			r.read(ctx, m.report)
 		case <-changed:
 		case <-r.dead:
 			return message{}, false
@@ -202,7 +210,15 @@ func (r *remoteRun) follow(ctx context.Context, reports <-chan message, gate *Ga
 	}
 }
 
-func (r *remoteRun) read(ctx context.Context, asked report) {
+func (r *remoteRun) answer(data []byte, err error) {
+	if r.refused = err; err != nil {
+		r.send(orderNoData)
+	} else {
+		r.send(orderData, data)
+	}
+}
+
+func (r *remoteRun) read(ctx context.Context, asked report) ([]byte, error) {
 	if r.reader == nil {
 		r.reader = r.inputs.NewReader()
 	}
@@ -210,11 +226,7 @@ func (r *remoteRun) read(ctx context.Context, asked report) {
 		r.buffer = make([]byte, asked.Length)
 	}
 	ctx = inputs.OnWait(ctx, func(waiting bool) { r.send(map[bool]orderKind{true: orderWait, false: orderGoOn}[waiting]) })
-	if r.unread = r.reader.ReadAt(ctx, asked.Input, r.buffer[:asked.Length], asked.Offset); r.unread != nil {
-		r.send(orderNoData)
-	} else {
-		r.send(orderData, r.buffer[:asked.Length])
-	}
+	return r.buffer[:asked.Length], r.reader.ReadAt(ctx, asked.Input, r.buffer[:asked.Length], asked.Offset)
 }
 
 func (r *remoteRun) release() {

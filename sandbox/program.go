@@ -19,6 +19,9 @@ import (
 // minSlots lets a few shards pass an endless one, even on a single core.
 const minSlots = 4
 
+// MaxOutBytes bounds one shard's files in /out, which are kept in memory.
+const MaxOutBytes = wasi.MaxOutBytes
+
 var errClosed = errors.New("the program is closed")
 
 // Program is a compiled kernel with its contract and inputs. It is safe for
@@ -61,6 +64,9 @@ type RunOptions struct {
 	Timeout time.Duration
 	// Gate, if not nil, suspends the run while it is closed.
 	Gate *Gate
+	// Room, if not nil, is asked for the memory that the files in /out will take, in steps of 4 MiB
+	// after the first 4. Its error ends the run, and is returned with [ErrHost].
+	Room func(outBytes uint64) error
 	// Reuse is the Outputs of an earlier run, which the caller no longer needs and this
 	// run may overwrite. It spares Go's collector, which otherwise slows short shards.
 	Reuse [][]byte
@@ -108,6 +114,7 @@ func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Resul
 
 func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOptions) (Result, error) {
 	s.system.Start(shard, opts.Reuse...)
+	s.system.Room = opts.Room
 	defer s.system.Finish()
 	s.reader.start(ctx)
 	defer s.reader.finish()
@@ -117,7 +124,7 @@ func (p *Program) runIn(ctx context.Context, s *slot, shard uint64, opts RunOpti
 	if stopped := s.unwatch(); stopped != nil && err != nil {
 		return Result{Log: s.system.Log()}, stopped
 	}
-	if err := s.system.Unread(); err != nil {
+	if err := s.system.HostFault(); err != nil {
 		return Result{}, cmp.Or(ctx.Err(), hostError(err))
 	}
 	return p.conclude(s.system, status, err, opts.Reuse[:0])

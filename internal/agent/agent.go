@@ -50,7 +50,7 @@ type Config struct {
 type Capacity struct {
 	// Slots is the number of shards that run at once.
 	Slots int
-	// MemoryBytes bounds the memory limits of all running shards together.
+	// MemoryBytes bounds all running shards together: their memory limits, and their files.
 	MemoryBytes uint64
 	// DiskBytes bounds a job's kernel and inputs.
 	DiskBytes uint64

@@ -26,7 +26,8 @@ func awaitClosed(ctx context.Context, c <-chan struct{}) {
 	}
 }
 
-func (a *Agent) standAside(r *run, ready <-chan struct{}) {
+// standAside comes back with room for outBytes of files, or for as many as the cap allows.
+func (a *Agent) standAside(r *run, ready <-chan struct{}, outBytes uint64) {
 	change := func(edit func()) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -35,7 +36,10 @@ func (a *Agent) standAside(r *run, ready <-chan struct{}) {
 		a.session.sendProgress()
 	}
 	hasSlot := make(chan struct{})
-	change(func() { a.runs, a.aside = without(a.runs, r), append(a.aside, r) })
+	change(func() {
+		a.runs, a.aside = without(a.runs, r), append(a.aside, r)
+		r.booked = max(r.booked, r.lease.job.Contract.MemoryBytes+min(outBytes, a.mostOutBytes(r.lease.job)))
+	})
 	if awaitClosed(r.lease.ctx, ready); r.lease.ctx.Err() == nil {
 		change(func() { r.hasSlot = hasSlot })
 		awaitClosed(r.lease.ctx, hasSlot)

@@ -30,6 +30,8 @@ type Shard struct {
 	Office *OfficeCache
 	// Gate is closed while the shard must stand still. Paused is closed while all the agent's work must.
 	Gate, Paused *sandbox.Gate
+	// Room is as in [sandbox.RunOptions].
+	Room func(outBytes uint64) error
 }
 
 // BlobSource downloads kernels, whole inputs, indexes and chunks.
@@ -38,7 +40,7 @@ type BlobSource interface {
 	FetchBlob(ctx context.Context, hash contract.Hash, offset int64) (body io.ReadCloser, size int64, err error)
 }
 
-// Job is what an agent knows of a job. Nothing changes it.
+// Job is what an agent knows of a job. Nothing changes its exported fields.
 type Job struct {
 	ID           uint64
 	Contract     *contract.Contract
@@ -47,6 +49,8 @@ type Job struct {
 	Timeout time.Duration
 
 	frame *wire.Job
+	// outBytes is the most that a shard has asked for its files. The agent's lock guards it.
+	outBytes uint64
 }
 
 func decodeJob(frame *wire.Job) (*Job, error) {

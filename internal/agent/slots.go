@@ -84,13 +84,6 @@ func (a *Agent) nextToRun(asGuest bool) *lease {
 	return nil
 }
 
-func (a *Agent) hasMemory(need uint64) bool {
-	for _, r := range a.runs {
-		need += r.booked
-	}
-	return len(a.runs) == 0 || need <= a.capacity.MemoryBytes
-}
-
 // inLine yields the leases that have a shard to start: the urgent ones, and then the others.
 func (a *Agent) inLine(yield func(*lease) bool) {
 	for _, urgent := range []bool{true, false} {
@@ -110,15 +103,6 @@ func (a *Agent) bookedBehind(l *lease) (booked uint64) {
 		}
 	}
 	return booked
-}
-
-// memoryFor gives a suspect all memory, so that it runs alone and a second
-// crash cannot be blamed on a bystander.
-func (a *Agent) memoryFor(l *lease) uint64 {
-	if l.suspect {
-		return max(a.capacity.MemoryBytes, l.job.Contract.MemoryBytes)
-	}
-	return l.job.Contract.MemoryBytes
 }
 
 // prepare writes down what the next start should do if the agent dies now: run
@@ -143,8 +127,8 @@ func (a *Agent) runSlot(r *run) {
 	for r != nil {
 		l := r.lease
 		ctx := context.WithValue(l.ctx, loadingKey{}, func(change int) { a.noteLoading(r, change) })
-		ctx = context.WithValue(ctx, asideKey{}, func(ready <-chan struct{}) { a.standAside(r, ready) })
-		result, err := a.config.Runner.Run(ctx, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: a.gateOf(r), Paused: &a.gate})
+		ctx = context.WithValue(ctx, asideKey{}, func(ready <-chan struct{}) { a.standAside(r, ready, 0) })
+		result, err := a.compute(ctx, r, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: a.gateOf(r), Paused: &a.gate})
 		answer, err := l.results.add(r.shard, result, err)
 		if err != nil && a.giveUp(l, err) {
 			time.Sleep(restAfterShortage)

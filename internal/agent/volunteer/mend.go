@@ -66,7 +66,7 @@ type trouble struct {
 func (w *watchedRunner) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, error) {
 	result, err := w.Runner.Run(ctx, shard)
 	switch {
-	case ctx.Err() != nil:
+	case ctx.Err() != nil, errors.Is(err, agent.ErrCrowded):
 	case agent.IsMachinesFault(err):
 		w.last.Store(&trouble{err, time.Now()})
 	default:

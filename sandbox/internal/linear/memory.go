@@ -106,3 +106,19 @@ func (m *Memory) Release() {
 	_ = release(m.guarded) // fails only for a range that was never reserved
 	*m = Memory{}
 }
+
+// Allocate returns zeros from outside Go's heap, which [Free] gives back at once.
+func Allocate(size int) ([]byte, error) {
+	b, err := reserve(size)
+	if err != nil {
+		return nil, err
+	}
+	if err := allow(b); err != nil {
+		Free(b)
+		return nil, err
+	}
+	return b, nil
+}
+
+// Free takes what [Allocate] returned.
+func Free(b []byte) { _ = release(b) }

@@ -153,7 +153,7 @@ func (s *System) fdWrite(d *descriptor, a *Args) Errno {
 			return len(buffer)
 		}
 		if d.appends {
-			d.position = uint64(len(d.node.data))
+			d.position = d.node.size()
 		}
 		return s.write(d.node, &d.position, buffer)
 	})
@@ -167,8 +167,8 @@ func (s *System) fdPwrite(d *descriptor, a *Args) Errno {
 func (s *System) write(file *node, position *uint64, buffer []byte) int {
 	// The min keeps the sum from wrapping, and resize refuses it all the same.
 	end := min(*position, MaxOutBytes) + uint64(len(buffer))
-	s.resize(file, max(end, uint64(len(file.data))))
-	copy(file.data[*position:], buffer)
+	s.resize(file, max(end, file.size()))
+	file.data.writeAt(buffer, *position)
 	*position = end
 	return len(buffer)
 }

@@ -29,7 +29,7 @@ type node struct {
 	kind     kind
 	inode    uint64
 	writable bool    // /out and its files; other nodes outlive the shard, and never change
-	data     []byte  // of a file in /out
+	data     content // of a file in /out
 	extent           // of a file in /in
 	entries  []*node // of a folder, sorted by name
 	holders  int     // of a writable file: its name and its descriptors
@@ -38,7 +38,7 @@ type node struct {
 // console is standard input, output and error.
 var console = &node{kind: characterDevice}
 
-func (n *node) size() uint64 { return uint64(len(n.data)) + n.length }
+func (n *node) size() uint64 { return n.data.size() + n.length }
 
 func (n *node) find(name string) (index int, found bool) {
 	return slices.BinarySearchFunc(n.entries, name, func(entry *node, name string) int {
@@ -62,22 +62,27 @@ func (s *System) release(n *node) {
 }
 
 func (s *System) resize(file *node, size uint64) {
-	old := uint64(len(file.data))
+	old := file.data.size()
 	if size > MaxOutBytes-(s.outBytes-old) {
 		fail("passed the limit of %d MiB in /out", MaxOutBytes>>20)
 	}
 	s.outBytes += size - old
-	if size >= old {
-		file.data = append(file.data, make([]byte, size-old)...)
-	} else if file.data = file.data[:size]; size < uint64(cap(file.data))/2 {
-		file.data = append([]byte(nil), file.data...) // so that the limit bounds real memory too
+	if size < old {
+		file.data.shrink(size)
+		return
 	}
+	if s.outBytes > s.roomBytes && s.Room != nil {
+		s.roomBytes = (s.outBytes + RoomStepBytes - 1) / RoomStepBytes * RoomStepBytes
+		abandonIf(s.Room(s.roomBytes))
+	}
+	abandonIf(file.data.grow(size))
 }
 
 func (s *System) create(name string) (file *node) {
 	i := slices.IndexFunc(s.contract.Outputs, func(o contract.Output) bool { return o.Name == name })
 	if i >= 0 && s.outputs[i].inode == 0 {
 		file = &s.outputs[i]
+		file.data.headBytes = 8 * uint64(s.contract.Outputs[i].Length) * max(1, uint64(s.contract.Outputs[i].Keep))
 	} else {
 		file = new(node)
 	}

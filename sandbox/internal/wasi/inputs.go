@@ -61,20 +61,15 @@ type extent struct {
 // A ReadFunc fills p with an input's bytes from offset on.
 type ReadFunc func(input int, p []byte, offset uint64) error
 
-// unread unwinds a call whose input could not be read. The kernel never hears of it.
-type unread struct{ error }
-
 // readAt copies as much as the node has from position on.
 func (s *System) readAt(n *node, buffer []byte, position uint64) int {
 	position = min(position, n.size())
 	if n.writable {
-		return copy(buffer, n.data[position:])
+		return n.data.readAt(buffer, position)
 	}
 	buffer = buffer[:min(uint64(len(buffer)), n.size()-position)]
 	if len(buffer) > 0 {
-		if err := s.readInput(n.input, buffer, n.offset+position); err != nil {
-			panic(unread{err})
-		}
+		abandonIf(s.readInput(n.input, buffer, n.offset+position))
 	}
 	return len(buffer)
 }

@@ -31,8 +31,14 @@ const (
 	LogBytes = 16 << 10
 )
 
+// RoomStepBytes is what /out may hold without asking, and the step in which it asks for more.
+const RoomStepBytes = 4 << 20
+
 // System serves one shard at a time. [System.Start] forgets the last.
 type System struct {
+	// Room, if set, is asked before the files in /out grow to so many bytes. An error is a [System.HostFault].
+	Room func(outBytes uint64) error
+
 	contract  *contract.Contract
 	args      [][]byte
 	in        *In
@@ -54,11 +60,12 @@ type shardState struct {
 	randomBytes uint64 // drawn so far
 	descriptors []descriptor
 	outBytes    uint64
+	roomBytes   uint64
 	inodes      uint64
 	log         []byte
 	ended       bool
 	failure     string
-	unread      error
+	hostFault   error
 }
 
 // New returns a system for c's shards.
@@ -77,14 +84,15 @@ func New(c *contract.Contract, in *In, read ReadFunc) *System {
 func (s *System) Start(shard uint64, reuse ...[]byte) {
 	s.Finish()
 	for i := range min(len(reuse), len(s.outputs)) {
-		s.outputs[i].data = reuse[i][:0]
+		s.outputs[i].data.head = reuse[i][:0]
 	}
 	seed := s.contract.ShardSeed(shard)
 	s.environ[0] = strconv.AppendUint(append(s.environ[0][:0], "TIDEPOOL_SHARD="...), shard, 10)
 	s.environ[2] = hex.AppendEncode(append(s.environ[2][:0], "TIDEPOOL_SEED="...), seed[:])
 	s.shardState = shardState{
-		seed:   seed,
-		inodes: s.in.lastInode,
+		seed:      seed,
+		roomBytes: RoomStepBytes,
+		inodes:    s.in.lastInode,
 		descriptors: append(s.descriptors[:0],
 			descriptor{node: console, readable: true},
 			descriptor{node: console, writable: true},
@@ -96,6 +104,14 @@ func (s *System) Start(shard uint64, reuse ...[]byte) {
 
 // Finish lets go of the shard's files, so that an idle system holds none.
 func (s *System) Finish() {
+	for _, d := range s.descriptors {
+		if d.node != nil && d.node.writable {
+			d.node.data.keepInBlocks(0)
+		}
+	}
+	for _, file := range s.out.entries {
+		file.data.keepInBlocks(0)
+	}
 	clear(s.descriptors)
 	clear(s.outputs)
 	clear(s.out.entries)
@@ -108,6 +124,15 @@ type ending string
 
 func fail(format string, args ...any) { panic(ending(fmt.Sprintf(format, args...))) }
 
+// A hostFault unwinds a call that this machine cannot serve. The kernel never hears of it.
+type hostFault struct{ error }
+
+func abandonIf(err error) {
+	if err != nil {
+		panic(hostFault{err})
+	}
+}
+
 // Call runs Calls[index] on the kernel's memory. If it returns false, the
 // kernel has ended and the engine must unwind it.
 func (s *System) Call(index int, memory []byte, args *Args) (errno Errno, goOn bool) {
@@ -116,8 +141,8 @@ func (s *System) Call(index int, memory []byte, args *Args) (errno Errno, goOn b
 		case nil:
 		case ending:
 			s.ended, s.failure = true, string(r)
-		case unread:
-			s.ended, s.unread = true, r.error
+		case hostFault:
+			s.ended, s.hostFault = true, r.error
 		default:
 			panic(r)
 		}
@@ -129,8 +154,8 @@ func (s *System) Call(index int, memory []byte, args *Args) (errno Errno, goOn b
 // Ended reports whether a call ended the kernel, and if that was a failure, why.
 func (s *System) Ended() (failure string, ended bool) { return s.failure, s.ended }
 
-// Unread returns the error of the read that ended the kernel, if one did. Then the shard has no answer.
-func (s *System) Unread() error { return s.unread }
+// HostFault returns the lack of an input or of memory that ended the kernel, if one did. Then the shard has no answer.
+func (s *System) HostFault() error { return s.hostFault }
 
 // Output hands over the file /out/name.
 func (s *System) Output(name string) (data []byte, ok bool) {
@@ -138,7 +163,7 @@ func (s *System) Output(name string) (data []byte, ok bool) {
 	if !ok {
 		return nil, false
 	}
-	return s.out.entries[i].data, true
+	return s.out.entries[i].data.whole(), true
 }
 
 // Log returns the end of what the kernel wrote to standard output and error.

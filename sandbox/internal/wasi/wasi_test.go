@@ -290,10 +290,10 @@ func TestRandomCalls(t *testing.T) {
 		var size uint64
 		for n, counts := range held {
 			if counts {
-				size += uint64(len(n.data))
+				size += n.data.size()
 			}
 		}
-		if size != g.outBytes || len(g.in.root.entries) != 2 || g.in.root.entries[0].size() != 6 || len(console.data) > 0 {
+		if size != g.outBytes || len(g.in.root.entries) != 2 || g.in.root.entries[0].size() != 6 || console.size() > 0 {
 			t.Fatalf("call %d broke the file system", i)
 		}
 	}

@@ -1,0 +1,75 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/sandbox"
+)
+
+// A shard's memory is its contract's limit, and whatever its files in /out hold. No contract says how
+// much that will be, so a shard asks as its files grow, and its job's later shards book as much at the start.
+//
+// A shard that is refused does not wait with what it holds, or two could wait for each other. It starts
+// again once there is room for the most that it could ask. The kernel never hears of any of this.
+
+// loneOutBytes lets a shard whose limit is the whole cap, and which so runs alone, write the largest outputs.
+const loneOutBytes = 8 * contract.MaxOutputValues
+
+// ErrCrowded ends a run that the agent will start again.
+var ErrCrowded = errors.New("other shards hold the memory that its files need")
+
+// compute runs a shard, a second time if it was crowded out.
+func (a *Agent) compute(ctx context.Context, r *run, shard Shard) (sandbox.Result, error) {
+	shard.Room = func(outBytes uint64) error { return a.bookOut(r, outBytes) }
+	result, err := a.config.Runner.Run(ctx, shard)
+	if !errors.Is(err, ErrCrowded) {
+		return result, err
+	}
+	now := make(chan struct{})
+	close(now)
+	a.standAside(r, now, sandbox.MaxOutBytes)
+	return a.config.Runner.Run(ctx, shard)
+}
+
+// bookOut books the memory for a running shard's files.
+func (a *Agent) bookOut(r *run, outBytes uint64) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	job := r.lease.job
+	if outBytes > a.mostOutBytes(job) {
+		return fmt.Errorf("its kernel may use %d MiB and keeps over %d MiB in /out, and only %d MiB of memory is on offer",
+			job.Contract.MemoryBytes>>20, a.mostOutBytes(job)>>20, a.capacity.MemoryBytes>>20)
+	}
+	job.outBytes = max(job.outBytes, outBytes)
+	need := job.Contract.MemoryBytes + outBytes
+	if need > r.booked && len(a.runs) > 1 && !a.hasMemory(need-r.booked) {
+		return ErrCrowded
+	}
+	r.booked = max(r.booked, need)
+	return nil
+}
+
+// mostOutBytes is the room for the files of a shard that runs alone. Like all below, it needs the lock held.
+func (a *Agent) mostOutBytes(job *Job) uint64 {
+	return max(a.capacity.MemoryBytes, job.Contract.MemoryBytes+loneOutBytes) - job.Contract.MemoryBytes
+}
+
+// memoryFor gives a suspect all memory, so that it runs alone and a second
+// crash cannot be blamed on a bystander.
+func (a *Agent) memoryFor(l *lease) uint64 {
+	need := l.job.Contract.MemoryBytes + l.job.outBytes
+	if l.suspect {
+		return max(a.capacity.MemoryBytes, need)
+	}
+	return need
+}
+
+func (a *Agent) hasMemory(need uint64) bool {
+	for _, r := range a.runs {
+		need += r.booked
+	}
+	return len(a.runs) == 0 || need <= a.capacity.MemoryBytes
+}
