@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
@@ -35,26 +38,51 @@ func (c *Client) Authority(ctx context.Context) (*x509.Certificate, error) {
 
 // Proxy passes requests to a gateway over the pinned connection, so that a
 // browser need not know the pool's authority. It adds no credentials.
+// If no gateway answers, its status is 504.
 func (c *Client) Proxy() http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		gateway := c.gateway.Load()
-		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: c.config.Gateways[gateway]})
-		proxy.Transport = c.http.Transport
-		proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) {
-			c.passOver(gateway)
-			w.Header().Set("Content-Type", "application/json")
-			w.WriteHeader(http.StatusBadGateway)
-			_ = json.NewEncoder(w).Encode(Error{Message: ErrUnavailable.Error()})
-		}
-		// Some browsers refuse a secure cookie over plain HTTP, even from this machine.
-		proxy.ModifyResponse = func(response *http.Response) error {
-			for i, cookie := range response.Cookies() {
-				cookie.Secure = r.TLS != nil
-				response.Header["Set-Cookie"][i] = cookie.String()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { c.forward(w, r, len(c.config.Gateways)) })
+}
+
+func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
+	// A browser gives one host's cookies to all its ports, so each port names its own.
+	_, port, _ := net.SplitHostPort(r.Host)
+	gateway, ownCookies := c.gateway.Load(), "_"+port
+	proxy := httputil.ReverseProxy{
+		Transport: c.http.Transport,
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.SetURL(&url.URL{Scheme: "https", Host: c.config.Gateways[gateway]})
+			p.Out.Header.Del("Cookie")
+			for _, cookie := range p.In.Cookies() {
+				if name, own := strings.CutSuffix(cookie.Name, ownCookies); own {
+					cookie.Name = name
+					p.Out.AddCookie(cookie)
+				}
+			}
+		},
+		ModifyResponse: func(response *http.Response) error {
+			cookies := response.Cookies()
+			response.Header.Del("Set-Cookie")
+			for _, cookie := range cookies {
+				// Some browsers refuse a secure cookie over plain HTTP, even from this machine.
+				cookie.Name, cookie.Secure = cookie.Name+ownCookies, r.TLS != nil
+				response.Header.Add("Set-Cookie", cookie.String())
 			}
 			return nil
-		}
-		r.Host = c.config.Gateways[gateway]
-		proxy.ServeHTTP(w, r)
-	})
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			c.passOver(gateway)
+			status, message := http.StatusBadGateway, ErrUnavailable.Error()
+			if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
+				if tries > 1 && r.Method == http.MethodGet {
+					c.forward(w, r, tries-1)
+					return
+				}
+				status, message = http.StatusGatewayTimeout, "the pool's gateway does not answer"
+			}
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(status)
+			_ = json.NewEncoder(w).Encode(Error{Message: message})
+		},
+	}
+	proxy.ServeHTTP(w, r)
 }

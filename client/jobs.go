@@ -116,8 +116,17 @@ func (c *Client) ExportEvenIfDisputed(ctx context.Context, id string, w io.Write
 
 // AttachReport stores a self-contained HTML page, which the pool's web page shows with the job.
 func (c *Client) AttachReport(ctx context.Context, id string, html []byte) (Job, error) {
+	return c.putReport(ctx, jobPath(id)+"/report", html)
+}
+
+// AttachPrivateReport stores a page that the job's own analyst sees in place of its report, until that is replaced.
+func (c *Client) AttachPrivateReport(ctx context.Context, id string, html []byte) (Job, error) {
+	return c.putReport(ctx, jobPath(id)+"/report"+query("private", true), html)
+}
+
+func (c *Client) putReport(ctx context.Context, path string, html []byte) (Job, error) {
 	page := &upload{size: uint64(len(html)), open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(html)), nil }}
-	return c.job(ctx, request{method: http.MethodPut, path: jobPath(id) + "/report", upload: page, bulk: true})
+	return c.job(ctx, request{method: http.MethodPut, path: path, upload: page, bulk: true})
 }
 
 // Estimate forecasts a job's time and cost on the fleet as it is now.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -127,7 +128,8 @@ func newFloodRunCommand() *cobra.Command {
 		})
 }
 
-// compute runs the study, writes its results, and shows the pool each scenario's own report.
+// compute runs the study, writes its results, and attaches its report to the pool's jobs.
+// The analyst sees the whole report with each scenario's job, and anyone else only that scenario's.
 func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	results, err := flood.Run(cmd.Context(), run.study, run.dir, run.runner)
 	if err != nil {
@@ -135,6 +137,10 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 	}
 	if err := report.Write(run.dir, results); err != nil || run.pool == nil {
 		return results, err
+	}
+	whole, err := os.ReadFile(filepath.Join(run.dir, report.PageFile))
+	if err != nil {
+		return nil, err
 	}
 	const uploadsAtOnce = 4
 	var group errgroup.Group
@@ -145,6 +151,9 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 			err := report.WriteScenarioPage(&page, results, i)
 			if err == nil {
 				_, err = run.pool.AttachReport(cmd.Context(), scenario.YearsJob().ID, page.Bytes())
+			}
+			if err == nil && len(results.Scenarios) > 1 {
+				_, err = run.pool.AttachPrivateReport(cmd.Context(), scenario.YearsJob().ID, whole)
 			}
 			return err
 		})

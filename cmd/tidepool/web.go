@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,7 +19,10 @@ func newWebCommand() *cobra.Command {
 	var port uint16
 	cmd := poolCommand("web", "Show the pool's web page at a local address, with no certificate warning", "tidepool web --port 8080",
 		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-			if _, err := pool.Me(cmd.Context()); err != nil {
+			switch _, err := pool.Me(cmd.Context()); {
+			case errors.Is(err, client.ErrUnavailable):
+				cmd.PrintErrf("%s. The page will show it once it is back.\n", cli.Line(err.Error()))
+			case err != nil:
 				return err
 			}
 			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))

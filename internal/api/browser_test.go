@@ -155,6 +155,16 @@ func TestThePageInABrowser(t *testing.T) {
 	b.shows(hostile, sealed.ResultHash.String(), sealed.Outputs["sums"].Text(0, 1), "Export for replay")
 	stayedText()
 	b.click("a.primary")
+	b.shows("Sealed")
+	if got := b.evaluate(`[document.title, origin]`); got != ",null" || planted.Load() > 0 {
+		t.Errorf("for its own analyst the report's title and origin are %s, and it made %d requests", got, planted.Load())
+	}
+	reviewer := p.addAccount("reviewer")
+	p.analyst.run("job", "share", sealed.ID, "reviewer")
+	b.do(chromedp.Navigate(url + "/#job=" + sealed.ID))
+	b.click("#sign-out")
+	b.signIn(reviewer.Config().Token)
+	b.click("a.primary")
 	b.shows("The pool has not checked this page")
 	if got := b.evaluate(`[document.title, origin, document.querySelectorAll("h1, img").length, frames.length]`); got != "Unchecked report,null,0,1" || planted.Load() > 0 {
 		t.Errorf("the report's title, origin, escaped elements and frames are %s, and it made %d requests", got, planted.Load())

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -24,6 +25,8 @@ type outputPreview struct {
 	Rows   int        `json:"rows"`
 	Length int        `json:"length"`
 	Cells  [][]string `json:"cells"`
+	// Columns names the cells of a row, if the job does.
+	Columns []string `json:"columns,omitempty"`
 	// Low and High bound equal stretches of the only row, or else of the first column.
 	Low  []float64 `json:"low"`
 	High []float64 `json:"high"`
@@ -33,13 +36,16 @@ func (s *server) getPreview(c *call) (any, error) {
 	job, err := s.jobWithOutputs(c)
 	result := preview{ProvisionalShards: job.ProvisionalShards, Outputs: []outputPreview{}}
 	for _, name := range slices.Sorted(maps.Keys(job.Outputs)) {
-		result.Outputs = append(result.Outputs, previewOf(name, job.Outputs[name]))
+		result.Outputs = append(result.Outputs, previewOf(name, job.Outputs[name], job.Columns[name]))
 	}
 	return result, err
 }
 
-func previewOf(name string, table reduce.Table) outputPreview {
+func previewOf(name string, table reduce.Table, columns []string) outputPreview {
 	p := outputPreview{Name: name, Rows: table.Rows(), Length: table.Length(), Cells: make([][]string, min(table.Rows(), previewRows))}
+	for column := 0; len(columns) > 0 && column < min(table.Length(), previewColumns); column++ {
+		p.Columns = append(p.Columns, columnTitle(columns, column, table.Length()))
+	}
 	for row := range p.Cells {
 		for column := range min(table.Length(), previewColumns) {
 			p.Cells[row] = append(p.Cells[row], table.Text(row, column))
@@ -59,4 +65,12 @@ func previewOf(name string, table reduce.Table) outputPreview {
 		}
 	}
 	return p
+}
+
+// columnTitle allows for an output of means, which has one name for each three values.
+func columnTitle(names []string, column, length int) string {
+	if len(names) == length {
+		return names[column]
+	}
+	return names[column/jobfile.MeanValues] + [jobfile.MeanValues]string{": count", ": sum", ": sum of squares"}[column%jobfile.MeanValues]
 }

@@ -40,6 +40,9 @@ func (s *server) putReport(c *call) (any, error) {
 		return nil, err
 	}
 	configure := &schema.Configure{Job: job.id, Settings: &schema.Settings{Report: blob.Hash[:]}, Fields: []string{"report"}}
+	if c.parameter("private") == "true" {
+		configure.Settings, configure.Fields = &schema.Settings{PrivateReport: blob.Hash[:]}, []string{"private_report"}
+	}
 	return s.command(c, job, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
 }
 
@@ -51,34 +54,57 @@ func (s *server) getReport(c *call) (any, error) {
 		return nil, refuse(http.StatusNotFound, "job %s has no report", job.view.ID)
 	}
 	c.response.Header().Set("Content-Security-Policy", reportPolicy)
-	notice, err := s.disputeNotice(c, job)
+	own, shown := job.view.Analyst == c.account.Name, contract.Hash(job.record.Settings.Report)
+	if private := job.record.Settings.PrivateReport; own && private != nil {
+		shown = contract.Hash(private)
+	}
+	notice, err := s.disputeNotice(c, job, shown)
 	if notice != "" && c.parameter("disputed") != "true" || err != nil {
 		return download{contentType: htmlType, write: func(w io.Writer) error {
 			_, err := io.WriteString(w, notice)
 			return err
 		}}, err
 	}
-	report, err := s.node.OpenBlob(c.Context(), contract.Hash(job.record.Settings.Report))
+	report, err := s.node.OpenBlob(c.Context(), shown)
 	if c.parameter("raw") == "true" {
 		return download{contentType: "application/octet-stream", filename: "report.html", write: func(w io.Writer) error {
 			_, err := io.Copy(w, report)
 			return err
 		}}, err
 	}
-	return download{contentType: htmlType, write: func(w io.Writer) error { return writeFramed(w, job.view, report) }}, err
+	write := writeFramed
+	if own {
+		write = writeWhole
+	}
+	return download{contentType: htmlType, write: func(w io.Writer) error { return write(w, job.view, report) }}, err
 }
 
 const htmlType = "text/html; charset=utf-8"
 
-// framePage puts the pool's own words above a report. The report is the value of an attribute, so
-// it is a document of its own, and none of its styles can hide or change those words.
-const framePage = `<!doctype html><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
-<title>Unchecked report</title>
-<body style="margin: 0; height: 100vh; display: flex; flex-direction: column; font: 14px/1.4 system-ui, sans-serif">
-<p style="margin: 0; padding: 10px 16px; background: #fff7e3; border-bottom: 1px solid #efd08c"><strong>The pool has not checked this page.</strong>
+const uncheckedNotice = `<p style="margin: 0; padding: 10px 16px; background: #fff7e3; color: #000; border-bottom: 1px solid #efd08c; font: 14px/1.4 system-ui, sans-serif">
+<strong>The pool has not checked this page.</strong>
 %s attached it to job %s, and can change it at any time. A seal covers a job's outputs, never a report's figures.
 To check a flood study's, ask for its export and run <code>tidepool flood verify</code>.</p>
+`
+
+// framePage puts the pool's own words above a report. The report is the value of an attribute, so
+// it is a document of its own, and none of its styles can hide or change those words.
+// A browser prints only what a frame shows, so on paper a sentence stands in for it.
+const framePage = `<!doctype html><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
+<title>Unchecked report</title>
+<style>@media print { iframe { display: none } } @media screen { .paper { display: none } }</style>
+<body style="margin: 0; height: 100vh; display: flex; flex-direction: column">` + uncheckedNotice + `
+<p class="paper">To print this report, download it from its job's page, and print that file.</p>
 <iframe sandbox title="The analyst's report" style="flex: 1; border: 0" srcdoc="`
+
+// writeWhole is for the analyst who attached a report, and so cannot be deceived by it. Without a frame it prints whole.
+func writeWhole(w io.Writer, job client.Job, report io.Reader) error {
+	_, err := fmt.Fprintf(w, `<!doctype html><meta charset="utf-8">`+uncheckedNotice, html.EscapeString(job.Analyst), job.ID)
+	if err == nil {
+		_, err = io.Copy(w, report)
+	}
+	return err
+}
 
 var inAttribute = strings.NewReplacer("&", "&amp;", `"`, "&quot;")
 
@@ -102,7 +128,7 @@ func (w attributeWriter) Write(text []byte) (int, error) {
 
 // disputeNotice looks for a disputed job that a report rests on: one of the analyst's that
 // has the same report, or that the report names, as a study's names all its jobs.
-func (s *server) disputeNotice(c *call, job snapshot) (string, error) {
+func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (string, error) {
 	type suspect struct {
 		name, notice string
 		sameReport   bool
@@ -118,7 +144,7 @@ func (s *server) disputeNotice(c *call, job snapshot) (string, error) {
 	if err != nil || len(suspects) == 0 {
 		return "", err
 	}
-	report, err := s.node.OpenBlob(c.Context(), contract.Hash(job.record.Settings.Report))
+	report, err := s.node.OpenBlob(c.Context(), shown)
 	if err != nil {
 		return "", err
 	}

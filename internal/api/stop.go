@@ -55,6 +55,6 @@ func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, err
 	terms, order := *job.contract, job.record.Order
 	terms.Shards, order.Key, order.Extends = shards, fmt.Sprintf("stop:%s:%d", job.view.ID, shards), 0
 	settings := job.record.Settings
-	settings.Report = nil
+	settings.Report, settings.PrivateReport = nil, nil
 	return s.submit(c, &terms, order, settings)
 }

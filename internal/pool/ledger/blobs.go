@@ -113,8 +113,10 @@ func (l *Ledger) sweep() {
 // blobsInUse returns the blobs that the job needs to run, or to be exported.
 func (j *Job) blobsInUse() []contract.Hash {
 	var hashes []contract.Hash
-	if report := j.record.Settings.GetReport(); isHash(report) {
-		hashes = append(hashes, contract.Hash(report))
+	for _, report := range [][]byte{j.record.Settings.GetReport(), j.record.Settings.GetPrivateReport()} {
+		if isHash(report) {
+			hashes = append(hashes, contract.Hash(report))
+		}
 	}
 	if !j.mayHaveResult() {
 		return hashes

@@ -24,9 +24,14 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 			}
 			settings.Paused = wanted.GetPaused()
 		case "report":
-			settings.Report = wanted.GetReport()
-			if !isHash(settings.Report) || l.blobs[contract.Hash(settings.Report)] == nil {
+			settings.Report, settings.PrivateReport = wanted.GetReport(), nil
+			if !l.hasReport(settings.Report) {
 				return refuse("the report has not been uploaded")
+			}
+		case "private_report":
+			settings.PrivateReport = wanted.GetPrivateReport()
+			if !l.hasReport(settings.Report) || !l.hasReport(settings.PrivateReport) {
+				return refuse("a private report must be uploaded, and follow one that others may see")
 			}
 		default:
 			return refuse("a job has no setting %q", field)
@@ -46,6 +51,10 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 		l.failIfDecided(j)
 	}
 	return nil
+}
+
+func (l *Ledger) hasReport(hash []byte) bool {
+	return isHash(hash) && l.blobs[contract.Hash(hash)] != nil
 }
 
 func (l *Ledger) cancel(j *Job) error {

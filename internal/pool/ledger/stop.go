@@ -84,7 +84,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.Order.Id, r.Order.Key, r.Order.Contract = id, "", terms.Encode()
 	r.Serial, r.Submitted, r.FirstId, r.ValueSerial = l.index, l.time, j.firstID(), j.ValueSerial()
 	r.State, r.Ended, r.Failure, r.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
-	r.Settings.Paused, r.Settings.Report = false, nil
+	r.Settings.Paused, r.Settings.Report, r.Settings.PrivateReport = false, nil, nil
 	r.Accepted, r.Screened, r.OneClassShards, r.KeptBytes = 0, 0, 0, 0
 	for _, recount := range r.Recounts {
 		recount.Page = 0

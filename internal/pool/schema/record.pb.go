@@ -1442,7 +1442,9 @@ type Settings struct {
 	Priority int32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	Paused   bool  `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The hash of a blob that holds an HTML report.
-	Report        []byte     `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	Report []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	// The hash of a fuller report, which only the job's analyst sees. It goes when the other is replaced.
+	PrivateReport []byte     `protobuf:"bytes,7,opt,name=private_report,json=privateReport,proto3" json:"private_report,omitempty"`
 	Columns       []*Columns `protobuf:"bytes,70,rep,name=columns,proto3" json:"columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1516,6 +1518,13 @@ func (x *Settings) GetPaused() bool {
 func (x *Settings) GetReport() []byte {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *Settings) GetPrivateReport() []byte {
+	if x != nil {
+		return x.PrivateReport
 	}
 	return nil
 }
@@ -2716,7 +2725,7 @@ const file_record_proto_rawDesc = "" +
 	" \x01(\x06R\aextends\x12\x14\n" +
 	"\x05packs\x18\x1e \x03(\x04R\x05packs\x12\x18\n" +
 	"\avouched\x18\x19 \x01(\bR\avouched\x12\x18\n" +
-	"\aabreast\x18F \x01(\bR\aabreast\"\xd7\x01\n" +
+	"\aabreast\x18F \x01(\bR\aabreast\"\xfe\x01\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x1f\n" +
@@ -2724,7 +2733,8 @@ const file_record_proto_rawDesc = "" +
 	"sharedWith\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x16\n" +
-	"\x06report\x18\x06 \x01(\fR\x06report\x122\n" +
+	"\x06report\x18\x06 \x01(\fR\x06report\x12%\n" +
+	"\x0eprivate_report\x18\a \x01(\fR\rprivateReport\x122\n" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +

@@ -405,6 +405,11 @@ func (m *Settings) CloneVT() *Settings {
 		copy(tmpBytes, rhs)
 		r.Report = tmpBytes
 	}
+	if rhs := m.PrivateReport; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PrivateReport = tmpBytes
+	}
 	if rhs := m.Columns; rhs != nil {
 		tmpContainer := make([]*Columns, len(rhs))
 		for k, v := range rhs {
@@ -1831,6 +1836,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if len(m.PrivateReport) > 0 {
+		i -= len(m.PrivateReport)
+		copy(dAtA[i:], m.PrivateReport)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PrivateReport)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Report) > 0 {
 		i -= len(m.Report)
@@ -3343,6 +3355,10 @@ func (m *Settings) SizeVT() (n int) {
 		n += 2
 	}
 	l = len(m.Report)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PrivateReport)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6714,6 +6730,40 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			m.Report = append(m.Report[:0], dAtA[iNdEx:postIndex]...)
 			if m.Report == nil {
 				m.Report = []byte{}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrivateReport", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrivateReport = append(m.PrivateReport[:0], dAtA[iNdEx:postIndex]...)
+			if m.PrivateReport == nil {
+				m.PrivateReport = []byte{}
 			}
 			iNdEx = postIndex
 		case 70:
@@ -12219,6 +12269,37 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Report = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrivateReport", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PrivateReport = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

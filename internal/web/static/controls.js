@@ -5,6 +5,16 @@ import { card, element, foreign, form, input } from "./dom.js";
 
 /** @typedef {import("./api.js").Job} Job */
 
+// An extension's key lasts until the pool has answered. So a retry makes no second job, and a later wish makes a new one.
+let extensions = crypto.randomUUID();
+
+/** @type {(path: string, shards: number) => Promise<Job>} */
+async function extend(path, shards) {
+  const job = await change("POST", `${path}/extend`, { shards, key: `page-${extensions}-${path}-${shards}` });
+  extensions = crypto.randomUUID();
+  return job;
+}
+
 /**
  * Each returns the job to show next.
  * @type {Record<string, (path: string, value: string) => Promise<Job | undefined>>}
@@ -13,7 +23,7 @@ const actions = {
   pause: (path) => change("PATCH", path, { paused: true }),
   resume: (path, timeout) => change("PATCH", path, { paused: false, timeout }),
   cancel: async (path) => (confirm("Cancel this job for good? Its work is lost.") ? change("POST", `${path}/cancel`) : undefined),
-  extend: (path, shards) => change("POST", `${path}/extend`, { shards: wholeNumber(shards), key: `page-${path}-${wholeNumber(shards)}` }),
+  extend: (path, shards) => extend(path, wholeNumber(shards)),
   share: (path, name) => change("PATCH", path, { share: [name] }),
   unshare: (path, name) => change("PATCH", path, { unshare: [name] }),
 };
@@ -35,12 +45,14 @@ export const act = (action, job, value) => actions[action](`/jobs/${encodeURICom
 /** @type {(job: Job) => HTMLElement} */
 export function controls(job) {
   const stopped = job.state === "paused" || job.work_kept;
-  const others = (job.shared_with ?? []).map((name) => form("unshare", ["Stop sharing with ", foreign(name)], input("hidden", "", name)));
+  /** @type {(action: string, caption: string, field?: import("./dom.js").Child) => HTMLElement} */
+  const control = (action, caption, field) => form({ action, job: job.job }, [caption], field);
+  const others = (job.shared_with ?? []).map((value) => form({ action: "unshare", job: job.job, value }, ["Stop sharing with ", foreign(value)]));
   return card("Manage", element("div.controls",
-    job.state === "running" && form("pause", ["Pause"]),
-    stopped && form("resume", ["Resume"], job.work_kept && input("text", "New time-out, such as 4h")),
-    (stopped || job.state === "running") && form("cancel", ["Cancel"]),
-    job.state === "sealed" && !job.dispute && form("extend", ["Extend"], input("text", "Shards in all")),
-    form("share", ["Share"], input("text", "An analyst's name")),
+    job.state === "running" && control("pause", "Pause"),
+    stopped && control("resume", "Resume", job.work_kept && input("text", "New time-out, such as 4h")),
+    (stopped || job.state === "running") && control("cancel", "Cancel"),
+    job.state === "sealed" && !job.dispute && control("extend", "Extend", input("text", "Shards in all")),
+    control("share", "Share", input("text", "An analyst's name")),
     ...others));
 }

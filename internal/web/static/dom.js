@@ -29,7 +29,7 @@ export function link(href, content, spec = "a") {
 }
 
 /**
- * @param {"text" | "search" | "hidden"} type
+ * @param {"text" | "search"} type
  * @param {string} label
  * @param {string} [value]
  * @returns {HTMLElement}
@@ -41,15 +41,16 @@ export function input(type, label, value = "") {
 }
 
 /**
- * A form has no listener of its own, since a refresh keeps the element that it finds.
- * @param {string} action
+ * A form has no listener of its own, since a refresh keeps the element that it finds. It says all that it
+ * will do, so it acts on what the screen shows, and a refresh replaces it when that changes.
+ * @param {{action: string, job?: string, value?: string}} deed
  * @param {Child[]} caption its button's
  * @param {Child} [field]
  * @returns {HTMLElement}
  */
-export function form(action, caption, field) {
+export function form(deed, caption, field) {
   const made = element("form.control", field, element("button", ...caption));
-  made.dataset.action = action;
+  Object.assign(made.dataset, deed);
   return made;
 }
 

@@ -3,7 +3,7 @@
 import { call, prefix } from "./api.js";
 import { controls } from "./controls.js";
 import { card, chart, count, element, foreign, link, percent, table, tile, when } from "./dom.js";
-import { outlook, progressBar, runsPerShard, shardsDone, stateBadges } from "./jobs.js";
+import { lastList, outlook, progressBar, runsPerShard, shardsDone, stateBadges } from "./jobs.js";
 
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Preview} Preview */
@@ -23,9 +23,12 @@ async function previewsOf(job) {
   return cached.previews;
 }
 
+/** @type {(id: string) => HTMLElement} */
+const jobLink = (id) => link(`#job=${id}`, element("code", id));
+
 /** @type {(output: Preview) => HTMLElement} */
 function outputCard(output) {
-  const headings = ["Row", ...(output.cells[0] ?? []).map((_, i) => `${i} `)];
+  const headings = ["Row", ...(output.cells[0] ?? []).map((_, i) => `${output.columns?.[i] ?? i} `)];
   const along = output.rows === 1 ? "The values in order." : "The first value of each row.";
   const [rows, columns] = [output.cells.length, headings.length - 1];
   const cut = [rows < output.rows && `${rows} of ${count(output.rows)} rows`, rows > 0 && columns < output.length && `${columns} of ${count(output.length)} columns`];
@@ -42,7 +45,8 @@ function notices(job, previews) {
   return [
     dispute && element("p.notice.problem",
       `Disputed: shards ${count(dispute.first_shard)} to ${count(dispute.first_shard + dispute.shards - 1)} gave another answer ` +
-      "when run again, so this result may be wrong. Replay the job, or submit it again."),
+      "when run again, so this result may be wrong. Export it as evidence and replay that, or submit it again."),
+    job.stopped_as && element("p.notice.warning", "This job was stopped early. Its work is kept in ", jobLink(job.stopped_as), "."),
     job.state === "failed" && element("p.notice.problem", "The job failed: ", foreign(job.failure)),
     job.state === "screened" && element("p.notice.warning",
       "This result is screened, not sealed. ", element("code", `tidepool seal ${job.job}`), " buys the missing votes."),
@@ -58,7 +62,7 @@ function facts(job) {
     ["Job", element("code", job.job)],
     ["Contract hash", element("code", job.contract_hash)],
     ["Result hash", job.result_hash && element("code", job.result_hash)],
-    ["Extends", job.extends && link(`#job=${job.extends}`, element("code", job.extends))],
+    ["Extends", job.extends && jobLink(job.extends)],
     ["Submitted", `${when(job.submitted)} by ${job.analyst}`],
     ["Ended", job.ended && when(job.ended)],
     ["Labels", foreign(job.labels?.join(", "))],
@@ -80,11 +84,12 @@ export async function jobView(id, analyst) {
   const path = `${prefix}/jobs/${job.job}`;
   const downloads = element("nav",
     job.has_report && link(`${path}/report`, "Open the report", "a.button.primary"),
-    job.result_hash && !job.dispute && link(`${path}/export`, "Export for replay", "a.button"),
+    job.has_report && !job.dispute && link(`${path}/report?raw=true`, "Download the report", "a.button"),
+    job.result_hash && link(`${path}/export${job.dispute ? "?disputed=true" : ""}`, job.dispute ? "Export as evidence" : "Export for replay", "a.button"),
     previews.outputs.length > 0 && link(`${path}/outputs?format=csv`, "CSV", "a.button"),
     previews.outputs.length > 0 && link(`${path}/outputs?format=json`, "JSON", "a.button"));
   return [
-    element("div.title", link("#", "← All jobs"), element("h1", foreign(job.name || job.job), stateBadges(job)), downloads),
+    element("div.title", link(lastList, "← All jobs"), element("h1", foreign(job.name || job.job), stateBadges(job)), downloads),
     element("div.stack", ...notices(job, previews)),
     element("div.tiles",
       tile("Progress", percent(shardsDone(job), job.shards), progressBar(job), element("small", outlook(job))),
@@ -94,7 +99,7 @@ export async function jobView(id, analyst) {
     element("div.stack", job.analyst === analyst && controls(job)),
     card("Record", facts(job)),
     element("div.stack",
-      job.log && card(`The end of shard ${job.failed_shard}'s log`, element("pre", job.log)),
+      job.log && card(`The end of shard ${job.failed_shard}'s log`, element("div.log", element("pre", job.log))),
       ...previews.outputs.map(outputCard)),
   ];
 }

@@ -55,13 +55,17 @@ export function listAddress(address, changes) {
   return `#${new URLSearchParams(Object.entries(terms).filter(([, value]) => value))}`;
 }
 
+/** The address of the list that was shown last, to go back to. */
+export let lastList = "#";
+
 /** @type {(address: URLSearchParams) => Promise<HTMLElement[]>} */
 export async function jobList(address) {
+  lastList = `#${address}`;
   const [search, state, after] = ["search", "state", "after"].map((term) => address.get(term) ?? "");
   /** @type {{jobs: Job[], next?: string}} */
   const page = await call(`/jobs?${new URLSearchParams({ search, state, after, limit: "25" })}`);
   const filters = element("div.controls",
-    form("search", ["Search"], input("search", "Name, label or id", search)),
+    form({ action: "search" }, ["Search"], input("search", "Name, label or id", search)),
     element("nav", ...states.map((word) => link(listAddress(address, { state: word }), word || "all", word === state ? "a.chip.chosen" : "a.chip"))));
   const none = search || state ? ["No job matches."] : ["No jobs yet. Start one with ", element("code", "tidepool submit job.toml"), "."];
   const list = page.jobs.length === 0

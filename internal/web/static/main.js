@@ -8,10 +8,15 @@ import { jobList, listAddress } from "./jobs.js";
 import { operatorCards } from "./operator.js";
 
 const refreshMs = 2000;
+// The status with which `tidepool web` says so.
+const gatewayDown = 504;
 // Stored from a click on "Sign out" until the pool has confirmed it, so that an outage or a reload cannot undo it.
 const signingOut = "signing-out";
 
 const currentAddress = () => new URLSearchParams(location.hash.slice(1));
+
+// Turning the pages of a table of workers leaves the view the same.
+const currentView = () => String(["job", "search", "state", "after"].map((term) => currentAddress().get(term)));
 
 /** @type {(id: string) => HTMLElement} */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -62,13 +67,16 @@ function notify(id, text) {
 /** @type {(error: unknown) => string} */
 function describeOutage(error) {
   if (localStorage.getItem(signingOut)) return "You are not signed out yet, because the pool does not answer. Keep this page open: it is still trying.";
-  const cause = error instanceof Refusal ? "The pool is paused, because it cannot reach a majority of its coordinators." : "The pool does not answer.";
+  let cause = "The pool does not answer.";
+  if (error instanceof Refusal) {
+    cause = error.status === gatewayDown ? "No gateway of the pool answers." : "The pool is paused, because it cannot reach a majority of its coordinators.";
+  }
   return `${cause} Accepted work is safe, and jobs will go on by themselves. This page is still trying.`;
 }
 
 let latest = 0;
 let timer = 0;
-let shownHash = location.hash;
+let shownView = currentView();
 
 async function refresh() {
   const turn = ++latest;
@@ -82,10 +90,11 @@ async function refresh() {
     const view = await build(account);
     // A slow answer must not paint over a newer one: progress would seem to fall.
     if (turn !== latest) return;
-    if (shownHash !== location.hash) startAfresh();
+    if (shownView !== currentView()) startAfresh();
     update(byId("view"), view);
   } catch (error) {
     if (turn !== latest) return;
+    if (shownView !== currentView()) startAfresh();
     const refusal = error instanceof Refusal && error.status < 500 ? error : undefined;
     // An analyst's figures stay true, if old. An operator's "all are up" would not.
     if (refusal || byId("view").querySelector(".badge.ok")) update(byId("view"), []);
@@ -104,30 +113,33 @@ async function refresh() {
 
 // A new view keeps neither the last one's place, nor what was typed into it.
 function startAfresh() {
-  shownHash = location.hash;
+  shownView = currentView();
   update(byId("view"), []);
   notify("failure", "");
   scrollTo(0, 0);
 }
 
+// The first click of a double click may have put another button under the second.
+byId("view").addEventListener("click", (event) => {
+  if (event.detail > 1 && /** @type {Element} */ (event.target).closest("button")) event.preventDefault();
+});
 byId("view").addEventListener("submit", async (event) => {
   event.preventDefault();
   const form = /** @type {HTMLFormElement} */ (event.target);
-  const [action, value, address] = [form.dataset.action ?? "", String(new FormData(form).get("value") ?? "").trim(), currentAddress()];
+  const { action = "", job: id = "", value = String(new FormData(form).get("value") ?? "").trim() } = form.dataset;
   if (action === "search") {
-    location.hash = listAddress(address, { search: value });
+    location.hash = listAddress(currentAddress(), { search: value });
     return;
   }
   // By the time of the answer, the analyst may have tried something else, or left the job.
   notify("failure", "");
   try {
-    const job = await act(action, address.get("job") ?? "", value);
+    const job = await act(action, id, value);
     form.reset();
-    if (job && currentAddress().get("job") === address.get("job")) location.hash = `job=${job.job}`;
+    if (job && currentAddress().get("job") === id) location.hash = `job=${job.job}`;
     refresh();
   } catch (error) {
     notify("failure", error instanceof Refusal || error instanceof RangeError ? error.message : "The pool did not answer, so that may or may not have been done.");
-    scrollTo(0, 0);
   }
 });
 byId("sign-in").addEventListener("submit", async (event) => {

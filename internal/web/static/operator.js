@@ -35,9 +35,11 @@ async function distrusted(standing, title, address) {
     const last = w.verdicts?.at(-1);
     return [String(w.id), foreign(w.name), foreign(w.owner), last && element("code", last.job), last && element("span.nowrap", when(last.time)), w.why];
   });
+  /** @type {(caption: string, after: string) => HTMLElement} */
+  const turn = (caption, after) => link(`#${new URLSearchParams({ ...Object.fromEntries(address), [standing]: after })}`, caption, "a.button");
   return card(title,
-    rows.length === 0 ? element("p.empty", "None.") : table(["Worker ", "Name", "Owner", "Last caught in", "When", "Why"], rows),
-    element("nav", after && link("#", "First", "a.button"), page.next && link(`#${standing}=${page.next}`, "More", "a.button")));
+    rows.length === 0 ? element("p.empty", "None.") : element("div.workers", table(["Worker ", "Name", "Owner", "Last caught in", "When", "Why"], rows)),
+    element("nav", after && turn("First", ""), page.next && turn("More", page.next)));
 }
 
 /** @type {(address: URLSearchParams) => Promise<HTMLElement[]>} */
