@@ -115,7 +115,7 @@ func (r *Rig) Measure(ctx context.Context, job kernels.Job, options client.Submi
 	waits := fleetAfter.Waits.Plus(-1, fleetBefore.Waits)
 	run.VotesPerSecond, run.ShardsPerSecond = float64(waits.Count())/run.WallSeconds, shards/run.WallSeconds
 	run.AckP50Seconds, run.AckP99Seconds = waits.Quantile(0.5).Seconds(), waits.Quantile(0.99).Seconds()
-	if work := r.Profile.Work(job.Shards); work > 0 {
+	if work := r.Profile.ForJob(file.Contract.Seed).Work(job.Shards); work > 0 {
 		began := run.began.Sub(r.readyAt)
 		run.Stretch = r.Profile.Offered(began, began+time.Duration(run.WallSeconds*float64(time.Second))) / work
 		run.IdealSeconds = run.WallSeconds / run.Stretch

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -40,9 +41,16 @@ func scramble(x uint64) uint64 {
 	return x ^ x>>31
 }
 
+// ForJob returns the fleet with costs of a job's own, which its seed decides.
+// Otherwise every job of a benchmark would end on the same long shards.
+func (p Profile) ForJob(seed string) Profile {
+	p.jobSalt = uint64(crc32.ChecksumIEEE([]byte(seed))) << 32
+	return p
+}
+
 // Cost returns the work in one of a job's shards, in shard times.
 func (p Profile) Cost(shard, shards uint64) float64 {
-	random := p.random(forCost, shard)
+	random := p.random(forCost, p.jobSalt^shard)
 	cost := math.Exp(p.CostSigma*random.NormFloat64() - p.CostSigma*p.CostSigma/2)
 	if index := p.CostPareto; index != 0 {
 		cost *= math.Exp(random.ExpFloat64()/index) * (index - 1) / index

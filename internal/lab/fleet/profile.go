@@ -65,6 +65,8 @@ type Profile struct {
 	Links   Links    `toml:"links,omitempty"`
 	Exodus  []Exodus `toml:"exodus,omitempty"`
 	Liars   []Liars  `toml:"liars,omitempty"`
+
+	jobSalt uint64 // see [Profile.ForJob]
 }
 
 // Offices are owners with many machines. All other agents have their own.

@@ -183,7 +183,8 @@ func (in *standIn) timeFor(shard agent.Shard) time.Duration {
 	if profile.ShardTime.Duration == 0 {
 		return 0
 	}
-	now, work := in.fleet.sinceReady(), profile.ShardTime.Seconds()*profile.Cost(shard.Index, shard.Job.Contract.Shards)
+	terms := shard.Job.Contract
+	now, work := in.fleet.sinceReady(), profile.ShardTime.Seconds()*profile.ForJob(terms.Seed).Cost(shard.Index, terms.Shards)
 	return in.rhythm.Finish(now, work) - now
 }
 
