@@ -107,30 +107,22 @@ func (d *Dispatcher) absence(a *agent) float64 {
 }
 
 // firstFreeSlot returns in how many seconds the agent could start a lease that was first in its line.
-// An urgent one need not wait for the end of a block, but only for the end of a shard.
-func (d *Dispatcher) firstFreeSlot(a *agent) (seconds, ifUrgent float64) {
-	absence := d.absence(a)
-	if a.busySlots >= a.slots {
-		seconds, ifUrgent = d.firstEnd(a)
+func (d *Dispatcher) firstFreeSlot(a *agent) float64 {
+	if a.busySlots < a.slots {
+		return d.absence(a)
 	}
-	return absence + seconds, absence + ifUrgent
+	return d.absence(a) + d.firstEnd(a)
 }
 
-// firstEnd returns how much longer the first of the agent's running leases should take, and the first of their shards.
-func (d *Dispatcher) firstEnd(a *agent) (seconds, ifUrgent float64) {
-	seconds, ifUrgent = never, never
+// firstEnd returns how much longer the first of the agent's running leases should take.
+func (d *Dispatcher) firstEnd(a *agent) float64 {
+	seconds := never
 	for _, l := range a.held {
-		if !l.running() || l.standsAside() {
-			continue
+		if l.running() && !l.standsAside() {
+			seconds = min(seconds, d.remaining(l))
 		}
-		left := d.remaining(l)
-		seconds = min(seconds, left)
-		if size := l.span.Size(); !l.urgent && size > 1 && left <= a.expects(l.task) {
-			left = min(left, l.task.seconds()/float64(size)/a.speed)
-		}
-		ifUrgent = min(ifUrgent, left)
 	}
-	return seconds, ifUrgent
+	return seconds
 }
 
 // holdUp returns how much longer the agent could start nothing of the job, even in a free slot.
@@ -140,8 +132,7 @@ func (d *Dispatcher) firstEnd(a *agent) (seconds, ifUrgent float64) {
 func (d *Dispatcher) holdUp(a *agent, w *work) float64 {
 	seconds := d.loadLeft(a, w)
 	if a.busySlots < a.slots && !a.hasSpareMemory(w.contract.MemoryBytes) {
-		untilFreed, _ := d.firstEnd(a)
-		seconds += untilFreed
+		seconds += d.firstEnd(a)
 	}
 	if a.isBackedUp() {
 		seconds += overdueFactor * max(d.now-a.uncounted[0].startedAt-valuePatience, 0)
@@ -180,8 +171,8 @@ type queue struct {
 }
 
 func (d *Dispatcher) queueOf(a *agent) queue {
-	q := queue{owedWork: a.owedWork, speed: a.speed, slots: a.slots}
-	q.wait, q.waitIfUrgent = d.firstFreeSlot(a)
+	wait := d.firstFreeSlot(a)
+	q := queue{wait: wait, waitIfUrgent: wait, owedWork: a.owedWork, speed: a.speed, slots: a.slots}
 	for _, l := range a.held {
 		if !l.running() {
 			if q.wait += l.work / a.capacity(); l.urgent {

@@ -59,7 +59,7 @@ func (d *Dispatcher) visit(a *agent) {
 	var space [32]*lease
 	line := append(append(space[:0], a.held...), a.owed...)
 	absence, ahead := d.absence(a), 0.0
-	firstFree, firstIfUrgent := d.firstFreeSlot(a)
+	firstFree := d.firstFreeSlot(a)
 	for _, l := range line {
 		switch d.steps++; {
 		case l.running():
@@ -69,7 +69,7 @@ func (d *Dispatcher) visit(a *agent) {
 			d.rescue(l, absence+d.loadLeft(a, l.task.work)+d.remaining(l))
 		case l.state != held && l.state != owed:
 		case l.urgent:
-			d.rescue(l, d.holdUp(a, l.task.work)+firstIfUrgent+a.expects(l.task))
+			d.rescue(l, d.holdUp(a, l.task.work)+firstFree+a.expects(l.task))
 		case !d.rescue(l, d.holdUp(a, l.task.work)+firstFree+ahead/a.capacity()+a.expects(l.task)):
 			ahead += l.work
 		}

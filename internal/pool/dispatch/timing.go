@@ -37,9 +37,6 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 	}
 	l.seconds = float32(seconds)
 	w.throughput.add(t.seconds(), shards)
-	if !l.running() {
-		a.interrupt(seconds)
-	}
 
 	speed := a.speed
 	switch {
@@ -96,15 +93,6 @@ func (d *Dispatcher) recordedSpeed(a *agent) float64 {
 // doubt takes an agent to be slow until it is next heard from. One that has gone
 // without a word would otherwise look idle, and attract the most pressing work.
 func (a *agent) doubt() { a.speed = a.timedSpeed / doubtFactor }
-
-// interrupt notes that a lease has used some of the agent's time while others seemed to run, as an urgent one does.
-func (a *agent) interrupt(seconds float64) {
-	for _, l := range a.held {
-		if l.running() && l.span.Size() > 1 {
-			l.startedAt += seconds / float64(a.slots)
-		}
-	}
-}
 
 // stop notes that an agent has paused, or lost its connection. It keeps its leases.
 func (d *Dispatcher) stop(a *agent) { a.stoppedAt = min(a.stoppedAt, d.now) }
