@@ -197,9 +197,9 @@ func (q *queue) finish(t *task, work float64) float64 {
 }
 
 // likelySeconds returns the work to allow for, in a further run of the task. A run that has outlasted its
-// estimate may have met a long shard. And a shard that seemed very short more likely met a fast spell.
+// estimate may have met a long shard.
 func (d *Dispatcher) likelySeconds(t *task) float64 {
-	seconds := max(t.seconds(), t.meanSeconds()/2)
+	seconds := t.seconds()
 	for _, l := range t.leases {
 		if l.running() && l.agent.attached {
 			done := d.ran(l) * l.agent.speed

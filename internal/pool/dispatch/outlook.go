@@ -65,19 +65,11 @@ func (d *Dispatcher) assess(w *work) {
 	default:
 		o.horizon = d.secondsLeft(w) / o.capacity
 	}
-	least := tailFloor * o.shardTime
-	if d.running > 1 && census.idleShare < idleEnough {
-		// Copies would take the place of other jobs' work, so a job that has taken long can take a little longer.
-		least = max(least, (d.now-w.began-urgentHorizon*o.shardTime)/2)
-	}
 	longest := maxWait * max(o.shardTime, 1)
 	if w.job.Bulky() {
 		longest /= 2 // its neighbours' values wait for each open block
 	}
-	o.deadline = min(max(o.horizon/w.throughput.share, least), longest)
-	if w.uncut.shards+w.backlog.shards == 0 && len(w.tasks) < census.slots && census.idleShare > 0.5 && !census.hasDominant && w.job.Running() {
-		o.deadline = least // whatever the forecasts say, work that waits while most slots idle is late
-	}
+	o.deadline = min(o.horizon/w.throughput.share, longest)
 	if cost == 0 {
 		o.deadline = 0 // it may be a tiny job, and has drawn for only a few blocks
 	}
@@ -124,12 +116,8 @@ func (t *task) urgent() bool {
 
 // allowed returns in how many seconds a run of the task must end so as not to hold its job up.
 // It always has as long as one of the fastest agents would take, since a draw is unlikely to do better.
-func (d *Dispatcher) allowed(t *task, work float64) float64 {
-	deadline := t.work.outlook.deadline
-	if t.firstIndex == 0 && !t.side && !t.work.job.Screening() {
-		deadline *= firstShare // its confirmation comes after it
-	}
-	return max(deadline, t.atBest(work)) + latency
+func (t *task) allowed(work float64) float64 {
+	return max(t.work.outlook.deadline, t.atBest(work)) + latency
 }
 
 func (t *task) atBest(work float64) float64 {

@@ -92,20 +92,17 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 		return false
 	case blind:
 		finish = never
-	case finish <= d.allowed(t, 0): // as most are, which saves a look at the task's other runs
+	case finish <= t.allowed(0): // as most are, which saves a look at the task's other runs
 		return false
 	}
 	if l.late || d.now < t.rescueAt || d.steps > d.stepLimit+stepsToFinish {
 		return false
 	}
 	work := d.likelySeconds(t)
-	if !blind && finish <= d.allowed(t, work) {
+	if !blind && finish <= t.allowed(work) {
 		return false
 	}
 	worthwhile := finish - latency/2
-	if l.running() && t.runsAreCheap(work) && !d.hasSpare(t) {
-		worthwhile *= worthHedging
-	}
 	if !blind && !d.worthADraw(t, work, finish, worthwhile) {
 		return false
 	}
@@ -134,13 +131,6 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	d.owe(other, t)
 	d.supply(t)
 	return moved
-}
-
-// hasSpare reports whether a late lease of the task may yet stand in for another.
-func (d *Dispatcher) hasSpare(t *task) bool {
-	return slices.ContainsFunc(t.leases, func(l *lease) bool {
-		return l.late && l.running() && l.agent.stoppedAt == never && d.overdueBy(l, l.agent.expects(t)) <= 0
-	})
 }
 
 // worthADraw reports whether a draw is likely to find an agent that would end a run of the task within some seconds.

@@ -93,7 +93,7 @@ func (d *Dispatcher) choose(t *task) (best pick) {
 	work, maxTries, bestFinish := d.workToPlace(t), drawTries, never
 	mean := t.meanSeconds()
 	t.long = t.work.outlook.headStart && !t.side && mean > 0 && work > longShare*mean
-	allowed, urn := d.allowed(t, work), d.urn(t)
+	allowed, urn := t.allowed(work), d.urn(t)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
 		allowed, maxTries = min(allowed, t.atBest(work)), maxTries*freeTries // a second try at a first vote is pressing
 	}
@@ -170,7 +170,7 @@ func (d *Dispatcher) worthAThirdVote(t *task, work float64) float64 {
 	if t.runsAreCheap(work) {
 		return 0
 	}
-	return d.allowed(t, work) + lateShardTimes*t.work.outlook.shardTime
+	return t.allowed(work) + lateShardTimes*t.work.outlook.shardTime
 }
 
 // anyEligible searches the agents from a random one, for when a draw has found nobody.

@@ -29,8 +29,6 @@ const (
 const (
 	// A first vote, whose cost is unknown, must be expected to take at most firstVoteShare of the horizon.
 	firstVoteShare = 0.18
-	// A first vote that is late has firstShare of the time to the deadline, and its confirmation the rest.
-	firstShare = 0.5
 	// A job's head start begins once its uncut shards would take the fleet headStart shard
 	// times. An agent takes part until it owes headStartLoad of the horizon.
 	headStart     = 5.5
@@ -42,8 +40,6 @@ const (
 	// From fastQuantile to fastestQuantile of the agents are slower than those that get a job's last first votes.
 	fastQuantile    = 0.7
 	fastestQuantile = 0.98
-	// However near the horizon is, a lease has tailFloor shard times.
-	tailFloor = 0.5
 	// A draw looks at up to drawTries agents. It stops sooner only for one that is in time, or faster than topQuantile of them.
 	drawTries   = 8
 	topQuantile = 0.98
@@ -61,10 +57,8 @@ const (
 	idleEnough     = 0.2
 	// A lease that has outrun its estimate, but is not overdue, should need lastStretch of that again.
 	lastStretch = 0.5
-	// A shard of rarelyLong times the mean is one of so few that more runs of it cost next to nothing. While
-	// that is so, a late run gets one copy even from an agent that would take worthHedging times what it has left.
-	rarelyLong   = 2.5
-	worthHedging = 2.0
+	// A shard of rarelyLong times the mean is one of so few that more runs of it cost next to nothing.
+	rarelyLong = 2.5
 	// Once a block's draws have passed over maxLooks agents, each further one looks at only one more.
 	maxLooks = 16
 	// A job's leases are looked at patrolsPerHorizon times in what is left of it, but at most patrolsPerShard times in a shard's time.
