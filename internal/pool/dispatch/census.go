@@ -26,11 +26,10 @@ type census struct {
 	meanSlots    float64
 	platforms    map[string]int // about how many agents report each
 	trustedShare float64
-	speeds       []float64 // sorted
-	// The speeds of an ordinary agent, and of the fastest that a draw can hope for.
-	medianSpeed, topSpeed float64
-	queues                []queue
-	idleShare             float64 // of the slots
+	// The speeds of an ordinary agent, of a fast one, and of the fastest that a draw can hope for.
+	medianSpeed, fastSpeed, topSpeed float64
+	queues                           []queue
+	idleShare                        float64 // of the slots
 	// dominant is an owner with most of the capacity, if hasDominant is set. The others cannot keep up with its first votes.
 	dominant    uint32
 	hasDominant bool
@@ -109,7 +108,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	working := float64(max(len(speeds), 1))
 	c.slots, c.meanSlots = int(float64(slots)*float64(len(r.agents))/float64(max(sample, 1))), max(float64(slots)/working, 1)
 	c.trustedShare = float64(trusted) / working
-	c.speeds, c.medianSpeed, c.topSpeed = speeds, quantile(speeds, 0.5), quantile(speeds, topQuantile)
+	c.medianSpeed, c.fastSpeed, c.topSpeed = quantile(speeds, 0.5), quantile(speeds, fastQuantile), quantile(speeds, topQuantile)
 	c.idleShare = float64(idle) / float64(max(slots, 1))
 	r.census = c
 }

@@ -124,7 +124,7 @@ func (d *Dispatcher) fits(a *agent, w *work, cost float64) bool {
 		share *= quorum.Trusted // few of its first votes are followed by another
 	}
 	// The longer that nobody has fitted, the slower an agent will do.
-	allowed := max(o.horizon*share, cost/o.fastEnough) + d.now - w.lastCut
+	allowed := max(o.horizon*share, cost/w.roster.census.fastSpeed) + d.now - w.lastCut
 	return cost/a.speed <= allowed+latency/2
 }
 
@@ -133,7 +133,7 @@ func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
 	nobodyElse := d.now > w.lastCut+retryInterval
 	switch {
 	case w.outlook.urgent:
-		return a.speed >= w.outlook.fastEnough || nobodyElse
+		return a.speed >= w.roster.census.fastSpeed || nobodyElse
 	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*len(w.roster.agents)) > w.contract.Shards:
 		// No lease can be overdue until some are answered, so one who only claims many slots must not get them all.
 		return false
@@ -203,7 +203,7 @@ func (d *Dispatcher) markHungry(a *agent) {
 // leasesPerCall keeps a new job or a hunt on a large fleet from holding up all else.
 const leasesPerCall = 2048
 
-// feedHungry offers fresh work to some of the agents that have room, the fastest of them first.
+// feedHungry offers fresh work to some of the agents that have room.
 func (d *Dispatcher) feedHungry(maxSteps int) {
 	count := min(int(d.toFeed), len(d.hungry), maxSteps)
 	if count == 0 || !d.anyUncut {
@@ -212,13 +212,8 @@ func (d *Dispatcher) feedHungry(maxSteps int) {
 	batch := d.hungry[:count]
 	d.hungry, d.toFeed = d.hungry[count:], d.toFeed-float64(count)
 	d.random.Shuffle(count, func(i, k int) { batch[i], batch[k] = batch[k], batch[i] })
-	fastSpeed := quantile(d.everyone.census.speeds, fastQuantile)
-	for _, fast := range []bool{true, false} {
-		for _, a := range batch {
-			if (a.speed >= fastSpeed) == fast {
-				a.isHungry = false
-				d.fill(a)
-			}
-		}
+	for _, a := range batch {
+		a.isHungry = false
+		d.fill(a)
 	}
 }

@@ -26,11 +26,8 @@ type outlook struct {
 	// headStart says that its last first votes go ahead of its confirmations. The job
 	// then ends on work whose cost is known, and that waits for nothing else.
 	headStart bool
-	// fastEnough is the speed of the agents that get its last shards. The fewer are left, the faster.
-	fastEnough float64
 }
 
-// assessAll goes through the jobs in the order that they get fresh work.
 func (d *Dispatcher) assessAll() {
 	d.running = 0
 	for _, w := range d.work {
@@ -38,14 +35,8 @@ func (d *Dispatcher) assessAll() {
 			d.running++
 		}
 	}
-	var urgentShards uint64
-	for _, a := range d.analysts {
-		for _, w := range a.work {
-			w.urgentAhead = urgentShards
-			if d.assess(w); w.outlook.urgent {
-				urgentShards += w.uncut.shards
-			}
-		}
+	for _, w := range d.work {
+		d.assess(w)
 	}
 }
 
@@ -80,8 +71,6 @@ func (d *Dispatcher) assess(w *work) {
 	o.urgent = d.running > 1 && !w.job.Sealed() && openShards*perShard < urgentHorizon
 	// Until most workers are trusted, confirmations are what earns that trust.
 	o.headStart = d.running == 1 && !w.job.Bulky() && d.mostlyTrusted(w) && float64(w.uncut.shards)*perShard < headStart
-	needed := float64(w.urgentAhead+w.uncut.shards) / float64(max(census.slots, 1))
-	o.fastEnough = quantile(census.speeds, max(fastQuantile, min(1-needed, fastestQuantile)))
 }
 
 // throughput finds the share of its capacity that a job really gets. That is

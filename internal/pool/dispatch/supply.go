@@ -4,12 +4,10 @@ import (
 	"cmp"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 const (
-	// Once trustedShare of the agents are trusted, novices are drawn only for blocks that
-	// need a full quorum anyway. Sooner, and the first to be trusted would check everything.
+	// A pool is warm once trustedShare of its agents are trusted.
 	trustedShare = 0.8
 	// samplesPerTry bounds the agents that a draw samples for each one that it may try.
 	samplesPerTry = 8
@@ -198,12 +196,9 @@ func (a *agent) holdsTwinOf(t *task) bool {
 	return (t.side || t.work.sideSpans[t.span] > 0) && a.hasLease(t.work.id, t.span)
 }
 
-// preferred reports whether drawing the agent would waste no run.
+// preferred reports whether the agent is fast enough to try a task on which others have run out of time.
 func (d *Dispatcher) preferred(a *agent, t *task) bool {
-	if t.trouble.wantedAtOnce() > 0 && a.speed < t.work.roster.census.medianSpeed {
-		return false
-	}
-	return t.chances == 0 || !d.mostlyTrusted(t.work) || d.ledger.Standing(a.Worker) == ledger.Trusted
+	return t.trouble.wantedAtOnce() == 0 || a.speed >= t.work.roster.census.medianSpeed
 }
 
 func (d *Dispatcher) mostlyTrusted(w *work) bool {

@@ -37,9 +37,8 @@ const (
 	longShare = 1.25
 	// A job within urgentHorizon shard times of its end goes ahead of other jobs.
 	urgentHorizon = 8.0
-	// From fastQuantile to fastestQuantile of the agents are slower than those that get a job's last first votes.
-	fastQuantile    = 0.7
-	fastestQuantile = 0.98
+	// A job's last first votes go to agents that are faster than fastQuantile of them.
+	fastQuantile = 0.8
 	// A draw looks at up to drawTries agents. It stops sooner only for one that is in time, or faster than topQuantile of them.
 	drawTries   = 8
 	topQuantile = 0.98

@@ -41,8 +41,6 @@ type work struct {
 	outlook    outlook
 	patrolNext int
 	patrolDebt float64
-	// urgentAhead is the uncut shards of the urgent jobs that come before it in the fair share.
-	urgentAhead uint64
 
 	backlog backlog
 	// confinedTo is where its leases end while it is short of room.
