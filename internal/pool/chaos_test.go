@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -68,7 +69,8 @@ func withoutPatches(t *testing.T, store map[string][]byte) map[string][]byte {
 type chaos struct {
 	*rig
 	follower *rig
-	random   *rand.Rand
+	// clock is for the times that agents claim, and random for all else.
+	random, clock *rand.Rand
 	// mischief is the chance that an answer is not simply right.
 	mischief float64
 	ballot   []*schema.Vote
@@ -78,6 +80,7 @@ type chaos struct {
 func newChaos(t *testing.T, seed uint64) *chaos {
 	rules := ledger.Rules{TrustStreak: 2, GambleLimit: 3, SpotCheckEvery: 3, ProbationShards: 2, RecheckBlocks: 60, RecountBudget: int(seed % 3 * 4)}
 	c := &chaos{rig: newRig(t, rules), follower: newRig(t, rules), random: rand.New(rand.NewPCG(seed, 0)), accepted: map[uint64]uint64{}}
+	c.clock = rand.New(rand.NewPCG(seed, 1))
 	c.mischief, c.tuning.HuntShare = 0.3*c.random.Float64(), 1
 	c.onApply = func(command *schema.Command) {
 		if c.random.IntN(20) == 0 {
@@ -176,7 +179,7 @@ func (c *chaos) send(id ledger.WorkerID, lease dispatch.Lease) {
 			answer.Failure.Shard = nil
 		}
 	}
-	answer.Lease = lease
+	answer.Lease, answer.Seconds, answer.LongestSeconds = lease, c.anySeconds(), c.anySeconds()
 	v := c.dispatcher.Answer(c.now, id, answer)
 	if v == nil {
 		if answer.Abstains {
@@ -189,6 +192,14 @@ func (c *chaos) send(id ledger.WorkerID, lease dispatch.Lease) {
 	}
 	c.ballot = append(c.ballot, v)
 	c.letGo(id, lease.Job, lease.Span)
+}
+
+// anySeconds returns an honest time, or while there is mischief any that a gateway lets through.
+func (c *chaos) anySeconds() float64 {
+	if c.clock.Float64() >= 3*c.mischief {
+		return 0
+	}
+	return []float64{math.SmallestNonzeroFloat32, 3e9, math.Exp(8 * c.clock.NormFloat64())}[c.clock.IntN(3)]
 }
 
 func (c *chaos) commit() {

@@ -227,6 +227,9 @@ func (s *Sim) endShard(ending *slot) {
 	m, j := r.machine, s.job(r.Job)
 	took := (m.workingTime() - ending.began).Seconds()
 	r.slots = slices.DeleteFunc(r.slots, func(other *slot) bool { return other == ending })
+	if claim := s.config.ClaimedSeconds; claim != nil {
+		took = claim(m.Seat, took)
+	}
 	r.ended, r.seconds, r.longest = r.ended+1, r.seconds+took, max(r.longest, took)
 	m.running--
 	j.Computed++

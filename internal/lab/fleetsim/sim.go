@@ -7,6 +7,7 @@
 package fleetsim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -38,6 +39,10 @@ type Config struct {
 	MapDiskBytes uint64
 	// Durable has a new leader load its ledger from the store.
 	Durable bool
+	// Checked has every step check the leader's estimates, and panic on one that has run away. Each check reads the whole fleet.
+	Checked bool
+	// ClaimedSeconds, if set, returns what a machine reports of a run that took some seconds.
+	ClaimedSeconds func(seat fleet.Seat, seconds float64) float64
 	// Cancelled, if set, stops time once it returns an error.
 	Cancelled func() error
 	// OnStep, if set, is told how long each step of the leader's core really took. Simulated time does not pass for that.
@@ -65,10 +70,14 @@ type Delays struct {
 	Tick     time.Duration
 }
 
+// Fleets of up to mostChecked agents are [Config.Checked] by default.
+const mostChecked = 32
+
 // NewConfig returns a cold pool with the product's rules, on a network like a busy loopback.
 func NewConfig(profile fleet.Profile) Config {
 	return Config{
 		Fleet: profile, Tactics: Repertoire()[0], Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
+		Checked: profile.Agents <= mostChecked,
 		Delays: Delays{
 			RoundTrip: 4 * time.Millisecond, Commit: 8 * time.Millisecond, Fold: 10 * time.Millisecond,
 			Load: 20 * time.Millisecond, Jitter: time.Millisecond, Silence: 30 * time.Second, Election: time.Second,
@@ -168,8 +177,18 @@ func (s *Sim) RunUntil(limit time.Duration, done func() bool) bool {
 		if s.now >= end || s.cancelled() {
 			return false
 		}
+		s.checkEstimates()
 	}
 	return true
+}
+
+func (s *Sim) checkEstimates() {
+	if !s.config.Checked || s.leader == nil || s.Dispatcher() == nil {
+		return
+	}
+	if err := s.Dispatcher().CheckEstimates(); err != nil {
+		panic(fmt.Sprintf("seed %d, at %v: %v", s.config.Fleet.Seed, s.now, err))
+	}
 }
 
 func (s *Sim) cancelled() bool { return s.config.Cancelled != nil && s.config.Cancelled() != nil }

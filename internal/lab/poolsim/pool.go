@@ -137,11 +137,23 @@ func (c *coreApp) Apply(index uint64, entry []byte, store replica.Writer) any {
 			a.noteOverturns(c.Ledger())
 		}
 	}
+	c.checkEstimates()
 	return outcome
+}
+
+func (c *coreApp) checkEstimates() {
+	err := c.Ledger().CheckEstimates()
+	if _, dispatcher, _ := c.Leader(); dispatcher != nil {
+		err = dispatcher.CheckEstimates()
+	}
+	if err != nil {
+		c.f.s.violate("an estimate of %s has run away: %v", c.p.name, err)
+	}
 }
 
 func (c *coreApp) tick() {
 	c.Tick()
+	c.checkEstimates()
 	spent := time.Duration(c.f.busy * float64(c.p.tick))
 	c.Spent(spent/4, spent-spent/4)
 	for _, chore := range c.Chores() {

@@ -9,7 +9,7 @@ import (
 
 // CheckBooks works out afresh all that the dispatcher keeps as it goes, for tests and simulators.
 func (d *Dispatcher) CheckBooks() error {
-	var errs []error
+	errs := []error{d.CheckEstimates()}
 	for _, w := range d.work {
 		errs = append(errs, d.checkWork(w), d.checkCuts(w))
 	}

@@ -193,7 +193,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 // offerWork is for when there may be work for all who have room. Those that it does not reach get theirs at the next ticks.
 func (d *Dispatcher) offerWork() {
 	d.toFeed = float64(len(d.hungry))
-	d.feedHungry(int(math.Ceil(leasesPerCall / max(d.everyone.census.meanSlots, 1))))
+	d.feedHungry(math.Ceil(leasesPerCall / max(d.everyone.census.meanSlots, 1)))
 }
 
 // Tick lets time pass.
@@ -237,7 +237,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	}
 	d.anyUncut = feedPeriod != never
 	d.toFeed = min(d.toFeed+float64(len(d.hungry))*elapsed/feedPeriod, float64(len(d.hungry)))
-	d.feedHungry(int(leasesPerSecond*d.stride/max(d.everyone.census.meanSlots, 1)) + 1)
+	d.feedHungry(leasesPerSecond*d.stride/max(d.everyone.census.meanSlots, 1) + 1)
 	if len(d.droppedBy) > 0 {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy}}})
 		d.droppedBy = nil

@@ -204,8 +204,8 @@ func (d *Dispatcher) markHungry(a *agent) {
 const leasesPerCall = 2048
 
 // feedHungry offers fresh work to some of the agents that have room.
-func (d *Dispatcher) feedHungry(maxSteps int) {
-	count := min(int(d.toFeed), len(d.hungry), maxSteps)
+func (d *Dispatcher) feedHungry(maxSteps float64) {
+	count := whole(min(d.toFeed, maxSteps), len(d.hungry))
 	if count == 0 || !d.anyUncut {
 		return
 	}

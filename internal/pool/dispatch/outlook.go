@@ -88,7 +88,7 @@ func (t *throughput) add(work, shards float64) { t.work, t.shards = t.work+work,
 func (t *throughput) update(now float64, o *outlook, hasUncut bool) {
 	const minShards, minSeconds, minShardTimes, minShare = 256, 0.25, 2, 0.01
 	seconds := now - t.since
-	if !hasUncut || t.shards < minShards || seconds < max(minShardTimes*o.shardTime, minSeconds) {
+	if !hasUncut || o.capacity == 0 || t.shards < minShards || seconds < max(minShardTimes*o.shardTime, minSeconds) {
 		return
 	}
 	*t = throughput{share: max(minShare, min(t.work/seconds/o.capacity, 1)), since: now}

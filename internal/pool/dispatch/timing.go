@@ -20,19 +20,11 @@ const (
 	doubtFactor = 8
 )
 
-// clock learns from how long a lease took. Its agent times the shards, since it alone knows of
-// pauses and downloads. A false time can only waste some of the pool's, and it cannot
-// be longer than the lease was out.
+// clock learns from how long a lease took.
 func (d *Dispatcher) clock(l *lease, answer Answer) {
 	t, w, a := l.task, l.task.work, l.agent
-	shards, out := float64(t.span.Size()), d.now-l.sentAt
-	seconds := answer.Seconds
-	if !(seconds > 0) {
-		seconds = max(d.ran(l), 0) * float64(l.width())
-	} else if !l.adopted {
-		seconds = min(seconds, out*float64(l.width()))
-	}
-	if seconds <= 0 || math.IsInf(seconds, 1) {
+	shards, seconds := float64(t.span.Size()), d.believedSeconds(l, answer.Seconds)
+	if seconds == 0 {
 		return
 	}
 	l.seconds = float32(seconds)

@@ -131,6 +131,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		j.findLowestFailure()
 		l.weighIfSealed(j)
 	}
+	l.repairSpeeds()
 	return l, nil
 }
 

@@ -71,12 +71,6 @@ func (j *Job) Dispute() *schema.Verdict { return j.record.Dispute }
 // ChancesUsed returns how many of its chances at a quorum of two the job has lost.
 func (j *Job) ChancesUsed() int { return len(j.record.LostGambles) / j.leastLook() }
 
-// ShardSeconds returns the mean time of a confirmed shard on a worker of speed 1.
-func (j *Job) ShardSeconds() float64 { return j.record.ShardSeconds }
-
-// TimedShards returns how many shards' times are behind that mean.
-func (j *Job) TimedShards() uint64 { return j.record.TimedShards }
-
 // ValueBytes returns the size of the values that were stored for the job.
 func (j *Job) ValueBytes() uint64 { return j.record.ValueBytes }
 
