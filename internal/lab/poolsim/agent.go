@@ -2,6 +2,7 @@ package poolsim
 
 import (
 	"crypto/ed25519"
+	"math"
 	"slices"
 	"time"
 
@@ -230,6 +231,7 @@ func (a *agent) send(answer *wire.Answer, withValue bool) {
 	if !withValue || a.f.analystOf(answer.Lease.Block.Job).large {
 		answer = &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Mac: answer.Mac, ValueBytes: uint64(len(answer.Value))}
 	}
+	answer.RunSeconds = float32(math.Exp2(float64(int8(answer.Mac[0])) / 4)) // noise, from a nanosecond to a century
 	if a.session != nil {
 		a.session.send(&wire.Event{Answers: []*wire.Answer{answer}})
 	}
