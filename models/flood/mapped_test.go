@@ -27,6 +27,22 @@ func TestLossIsLinearInTheLogarithmOfAMapsPeriod(t *testing.T) {
 	}
 }
 
+func TestABuildingLosesAsOftenAsItsCellIsWet(t *testing.T) {
+	t.Parallel()
+	s := load(t, brook.Mapped("depth"), func(f *study.File) { f.Years, f.Uncertainty = 100_000, false })
+	got, chances := run(t, s, t.TempDir(), nil).Scenarios[0], map[string]bool{}
+	for i, b := range s.Buildings {
+		column, row, _ := s.Frame.Locate(b.X, b.Y)
+		if wet := got.WetChance[row*s.Frame.Columns+column]; math.Abs(got.BuildingChance[i]-wet) > 1e-4 {
+			t.Errorf("building %s has a loss in %v of years, and is wet in %v", b.ID, got.BuildingChance[i], wet)
+		}
+		chances[fmt.Sprintf("%.3f", got.BuildingChance[i])] = true
+	}
+	if !chances["0.100"] || !chances["0.032"] {
+		t.Errorf("the chances are %v; want those of the first map, and of half way to the second", chances)
+	}
+}
+
 func TestPhiladelphiasMapsAsTheyCome(t *testing.T) {
 	t.Parallel()
 	dir := outside.Path(t, "grids-philadelphia")

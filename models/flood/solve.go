@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -65,18 +64,18 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, size f
 	one := &OneFlood{Flood: balances(s, job)[0]}
 	grid := job.Result.Outputs[sim.GridOutput]
 	for cell, bed := range terrain.Bed {
-		one.addCell(bed, sim.ReadGrid(grid.Int(0, cell/2).Int64(), cell), terrain.CellSize, s.Height.SI)
+		one.addCell(bed, sim.ReadGrid(grid.Int(0, cell/2).Int64(), cell), scenario.Site.WetDepth(), terrain.CellSize, s.Height.SI)
 	}
 	one.read(points, terrain.Bed, s.Height.SI)
 	return one, nil
 }
 
-func (f *OneFlood) addCell(bed, depth, cellSize, unit float64) {
+func (f *OneFlood) addCell(bed, depth, dry, cellSize, unit float64) {
 	level := bed + depth
 	switch {
 	case bed >= hydro.Wall:
 		depth, level = math.NaN(), math.NaN()
-	case depth <= damage.WetDepth:
+	case depth <= dry:
 		depth, level = 0, math.NaN()
 	case depth > landDepth && bed > 0:
 		f.LandArea += cellSize * cellSize / 1e6

@@ -54,6 +54,7 @@ func (f *Flood) Depth(cell int) float64 { return max(float64(f.highest[f.solver.
 
 // Flood runs the flood of one size, which scales the river's series.
 func (r *River) Flood(size float64) *Flood {
+	r = r.withSeaAt(size)
 	s := newSolver(r.Terrain, r.Settings)
 	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{longest: r.Seconds / fewestSurveys}}
 	if !r.Steady {

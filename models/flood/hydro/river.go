@@ -27,15 +27,6 @@ type Outlet struct {
 	Slope float64
 }
 
-// Sea is cells that are held at a level. A flood starts with all that they can reach filled to its first.
-type Sea struct {
-	Cells []int
-	Level Series
-	// Pools are other cells that start under water, at PoolLevel, such as a river that the grid's edge cuts off.
-	Pools     []int
-	PoolLevel float64
-}
-
 // Below reports which cells lie below a level and can be reached from some cells without leaving it.
 func (t *Terrain) Below(level float64, from []int) []bool {
 	below := make([]bool, len(t.Bed))

@@ -7,7 +7,7 @@ import "sort"
 type Series []Point
 
 // Point is the value Base + PerSize × the flood's size. So one series can be a fixed
-// inflow, a hydrograph that is scaled to each peak, or a surge on top of a tide.
+// inflow or a hydrograph that is scaled to each peak.
 type Point struct{ Seconds, Base, PerSize float64 }
 
 // At returns the value at a time.
@@ -15,7 +15,7 @@ func (s Series) At(seconds, size float64) float64 {
 	if len(s) == 0 {
 		return 0
 	}
-	value := func(p Point) float64 { return p.Base + p.PerSize*size }
+	value := func(p Point) float64 { return p.Base + float64(p.PerSize*size) }
 	next := sort.Search(len(s), func(i int) bool { return s[i].Seconds > seconds })
 	if next == 0 || next == len(s) {
 		return value(s[max(next-1, 0)])

@@ -60,7 +60,7 @@ func inTheSea(s *study.Study) (buildings int) {
 	if len(site.River.Sea.Cells) == 0 {
 		return 0
 	}
-	level := site.River.Sea.Level[0].Base
+	level := s.FirstSeaLevel(&site.River.Sea)
 	wet := site.River.Terrain.Below(level, site.River.Sea.Cells)
 	for _, plot := range site.Plots {
 		if wet[plot.Cell] && plot.Ground < level {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -33,7 +32,7 @@ func (f Flood) Depths() []float64 {
 	row := make([]float64, 1+len(f.site.Plots))
 	row[0] = f.size
 	for i, plot := range f.site.Plots {
-		if depth := f.Depth(plot.Cell); depth > damage.WetDepth {
+		if depth := f.Depth(plot.Cell); depth > f.site.WetDepth() {
 			row[1+i] = max(f.site.River.Terrain.Bed[plot.Cell]+depth-plot.Ground, 0)
 		}
 	}
@@ -45,7 +44,7 @@ func (f Flood) Extent() (wet []int64, tiles []float64) {
 	t := &f.site.River.Terrain
 	wet, tiles = make([]int64, WetWords(len(t.Bed))), make([]float64, TilesLength)
 	for cell := range t.Bed {
-		if depth := f.Depth(cell); depth > damage.WetDepth {
+		if depth := f.Depth(cell); depth > f.site.WetDepth() {
 			wet[cell/64] |= 1 << (cell % 64)
 			tiles[cell/t.Columns*Tiles/t.Rows*Tiles+cell%t.Columns*Tiles/t.Columns] += depth * t.CellSize * t.CellSize
 		}

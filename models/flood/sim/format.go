@@ -115,6 +115,7 @@ func (c *codec) input(input any) {
 	switch v := input.(type) {
 	case *Site:
 		c.river(&v.River)
+		c.float(&v.Film)
 		list(c, &v.Plots, func(p *Plot) { c.int(&p.Cell); c.float(&p.Ground) })
 	case *Ladder:
 		c.gauge(&v.Gauge)
@@ -145,6 +146,8 @@ func (c *codec) river(r *hydro.River) {
 	list(c, &r.Outlets, func(o *hydro.Outlet) { c.int(&o.Cell); c.float(&o.Slope) })
 	list(c, &r.Sea.Cells, c.int)
 	c.series(&r.Sea.Level)
+	c.series(&r.Sea.Surge)
+	c.float(&r.Sea.Rise)
 	list(c, &r.Sea.Pools, c.int)
 	c.float(&r.Sea.PoolLevel)
 	c.series(&r.Rain)

@@ -13,6 +13,7 @@ package sim
 
 import (
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -62,7 +63,12 @@ const TabledYears = 8_000_000
 type Site struct {
 	River hydro.River
 	Plots []Plot // in the portfolio's order
+	// Film is the depth of the runoff that rain puts on every cell, which is no flood.
+	Film float64
 }
+
+// WetDepth returns the depth up to which a cell counts as dry.
+func (s *Site) WetDepth() float64 { return max(s.Film, damage.WetDepth) }
 
 // Plot is the ground under a building.
 type Plot struct {

@@ -34,7 +34,7 @@ func (w *Solved) Arrange(sizes []float64) (order []int) {
 		}
 		flood := w.site.Solve(size)
 		for cell := range w.WetYears {
-			if flood.Depth(cell) > damage.WetDepth {
+			if flood.Depth(cell) > w.site.WetDepth() {
 				w.WetYears[cell]++
 			}
 		}

@@ -60,6 +60,9 @@ func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio
 			t.addYear(first+uint64(i), loss, sizes[i])
 		}
 	}
+	if mapped, ok := water.(*Mapped); ok {
+		mapped.recount(t)
+	}
 	return t
 }
 

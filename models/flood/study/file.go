@@ -60,6 +60,7 @@ type File struct {
 		Alpha         float64  `toml:"alpha"`
 		DryDepth      *float64 `toml:"dry_depth"`
 		HighestDam    float64  `toml:"highest_dam"`
+		LeastDepth    *float64 `toml:"least_depth"`
 		RampHours     float64  `toml:"ramp_hours"`
 		DurationHours *float64 `toml:"duration_hours"`
 	} `toml:"hydraulics"`

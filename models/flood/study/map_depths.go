@@ -104,7 +104,7 @@ func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {
 	}
 	m := &Maps{Floods: floods, WetChance: make([]float64, l.Frame.Columns*l.Frame.Rows)}
 	for i := range floods {
-		if err := l.folder.raster(key, floods[i].File, func(r *grid.Raster) error { return l.readMap(r, &floods[i], m.WetChance) }); err != nil {
+		if err := l.folder.raster(key, floods[i].File, func(r *grid.Raster) error { return l.readMap(r, &floods[i], nearestYears(floods, i), m.WetChance) }); err != nil {
 			return nil, err
 		}
 		// Models disagree with themselves at a few buildings, which is kept. They do not lose half their water.
@@ -116,7 +116,17 @@ func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {
 	return m, nil
 }
 
-func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, wetChance []float64) error {
+// nearestYears returns the share of years whose return period lies nearest to a map's, in logarithm. Those below the first map are dry.
+func nearestYears(floods []MappedFlood, i int) float64 {
+	beyondMiddle := func(a, b MappedFlood) float64 { return 1 / math.Sqrt(a.Period*b.Period) }
+	share := beyondMiddle(floods[max(i-1, 0)], floods[i])
+	if i+1 < len(floods) {
+		share -= beyondMiddle(floods[i], floods[i+1])
+	}
+	return share
+}
+
+func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetChance []float64) error {
 	depths, cells, err := l.sample(r, l.elevation)
 	if err = cmp.Or(err, checkHeightUnit("maps.unit", l.elevation, r)); err != nil {
 		return err
@@ -134,7 +144,7 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, wetChance []float64
 			wet = !math.IsNaN(value) && (bed == nil || value > bed[cell])
 		}
 		if wet {
-			wetChance[cell] = max(wetChance[cell], 1/flood.Period)
+			wetChance[cell] += share
 		}
 	}
 	return nil

@@ -34,7 +34,7 @@ type mapsFile struct {
 // Maps is a scenario's floods, as another model has mapped them.
 type Maps struct {
 	Floods []MappedFlood // the most frequent first
-	// WetChance is, for each cell of the study's frame, one over the shortest period in which it is wet.
+	// WetChance is, for each cell of the study's frame, the share of years in whose nearest map it is wet.
 	WetChance []float64
 }
 

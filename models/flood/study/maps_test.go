@@ -16,14 +16,14 @@ import (
 )
 
 func TestMapsOfDepthsAndOfLevelsAgree(t *testing.T) {
-	const want = "[0.00 0.00 0.00 0.00 0.00 0.00 0.00 0.20 0.00 0.40 0.20 0.60] [0.20 0.60 0.40 0.80 0.60 1.00 0.80 1.20 1.00 1.40 1.20 1.60] 0 0.01 0.1"
+	const want = "[0.00 0.00 0.00 0.00 0.00 0.00 0.00 0.20 0.00 0.40 0.20 0.60] [0.20 0.60 0.40 0.80 0.60 1.00 0.80 1.20 1.00 1.40 1.20 1.60] 0 0.0316 0.1"
 	for name, site := range map[string]brook.Site{
 		"depths":                  brook.Mapped("depth"),
 		"levels over the grounds": brook.Mapped("level").Replace("study.toml", "[terrain]\nfile = \"terrain.asc\"\nunit = \"m\"", ""),
 		"levels over the terrain": brook.Mapped("level").Replace("buildings.csv", "ground_m", "unread"),
 	} {
 		m := load(t, site).Scenarios[0].Maps
-		if got := fmt.Sprintf("%.2f %.2f %v %v %v", m.Floods[0].Depths, m.Floods[1].Depths, m.WetChance[0], m.WetChance[3*16], m.WetChance[4*16]); got != want {
+		if got := fmt.Sprintf("%.2f %.2f %.3g %.3g %.3g", m.Floods[0].Depths, m.Floods[1].Depths, m.WetChance[0], m.WetChance[3*16], m.WetChance[4*16]); got != want {
 			t.Errorf("%s:\n got %s\nwant %s", name, got, want)
 		}
 	}

@@ -34,7 +34,7 @@ func scaled(river *hydro.River) bool {
 	follows := func(series hydro.Series) bool {
 		return slices.ContainsFunc(series, func(p hydro.Point) bool { return p.PerSize != 0 })
 	}
-	return follows(river.Sea.Level) || slices.ContainsFunc(river.Inflows, func(in hydro.Inflow) bool { return follows(in.Flow) })
+	return len(river.Sea.Surge) > 0 || slices.ContainsFunc(river.Inflows, func(in hydro.Inflow) bool { return follows(in.Flow) })
 }
 
 // Point is a place at which to read a flood.

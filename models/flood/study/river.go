@@ -20,6 +20,8 @@ const (
 	smoothest, roughest = 0.005, 1
 	// usualDryDepth is 0.003 ft.
 	usualDryDepth = 0.0009144
+	// usualFilm, in metres, is more than the runoff of a cloudburst on a long, flat slope.
+	usualFilm = 0.1
 )
 
 func (l *loader) river() error {
@@ -38,7 +40,7 @@ func (l *loader) river() error {
 	if err := l.readSeries(); err != nil {
 		return err
 	}
-	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.duration} {
+	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.duration, l.film} {
 		if err := step(river); err != nil {
 			return err
 		}
@@ -63,6 +65,17 @@ func (l *loader) duration(river *hydro.River) error {
 		return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, hours})
 	}
 	return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, maxHours})
+}
+
+// film sets the depth up to which a cell counts as dry.
+func (l *loader) film(river *hydro.River) error {
+	site := &l.baseline.Site
+	if least := l.file.Hydraulics.LeastDepth; least != nil {
+		site.Film = l.elevation.toSI(*least)
+	} else if len(river.Rain) > 0 {
+		site.Film = usualFilm
+	}
+	return checkBounds(bound{"hydraulics.least_depth, in metres,", site.Film, 0, 0.5})
 }
 
 // roughness reads a grid of Manning's n. Where it has no data, manning_n holds.

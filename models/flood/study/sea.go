@@ -20,7 +20,7 @@ const (
 	maxSeaRise = 20
 	// fewHollows is so few cells that it does not matter whether they start wet.
 	fewHollows = 10
-	// peakSlack, in metres, is how far a flood's highest level may pass the one that it was scaled to.
+	// peakSlack, in metres, is the least that counts as a surge, or as a tide above a year's highest level.
 	peakSlack = 0.15
 )
 
@@ -42,12 +42,11 @@ func (l *loader) sea(river *hydro.River) error {
 	if f.Below != nil {
 		cells = slices.DeleteFunc(cells, func(cell int) bool { return river.Terrain.Bed[cell] >= l.elevation.toSI(*f.Below) })
 	}
-	level, err := l.seaLevel(f)
-	if err != nil {
+	river.Sea = hydro.Sea{Cells: cells}
+	if err := l.seaLevel(f, &river.Sea); err != nil {
 		return err
 	}
-	river.Sea = hydro.Sea{Cells: cells, Level: level}
-	highest := highestOf(level, *cmp.Or(l.SizeAsWritten, new(0.0)))
+	highest := highestOf(l.levelsAsWritten(&river.Sea))
 	if !slices.ContainsFunc(cells, func(cell int) bool { return river.Terrain.Bed[cell] < highest }) {
 		return fmt.Errorf("sea: no cell of that stretch lies below sea.below and the highest level, %.4g %s; check the stretch, and that the levels have the terrain's datum",
 			highest/l.elevation.SI, l.elevation.Name)
@@ -59,7 +58,7 @@ func (l *loader) sea(river *hydro.River) error {
 // river that the grid's edge cuts off, or a town behind a dike, and the terrain cannot say which.
 func (l *loader) cutOff(river *hydro.River) error {
 	sea := &river.Sea
-	level := sea.Level[0].Base + float64(sea.Level[0].PerSize**cmp.Or(l.SizeAsWritten, new(0.0)))
+	level := l.FirstSeaLevel(sea)
 	var cells []int
 	for cell, reached := range river.Terrain.Below(level, sea.Cells) {
 		if !reached && river.Terrain.Bed[cell] < level {
@@ -79,49 +78,56 @@ func (l *loader) cutOff(river *hydro.River) error {
 	return nil
 }
 
-func highestOf(series hydro.Series, size float64) float64 {
+func (s *Study) levelsAsWritten(sea *hydro.Sea) hydro.Series {
+	return sea.Levels(*cmp.Or(s.SizeAsWritten, new(0.0)))
+}
+
+// FirstSeaLevel returns the level before a storm begins.
+func (s *Study) FirstSeaLevel(sea *hydro.Sea) float64 { return s.levelsAsWritten(sea)[0].Base }
+
+func highestOf(fixed hydro.Series) float64 {
 	highest := math.Inf(-1)
-	for _, p := range series {
-		highest = max(highest, p.Base+float64(p.PerSize*size))
+	for _, p := range fixed {
+		highest = max(highest, p.Base)
 	}
 	return highest
 }
 
-func (l *loader) seaLevel(f *seaFile) (hydro.Series, error) {
+// seaLevel gives the sea its level, or its tide and surge.
+func (l *loader) seaLevel(f *seaFile, sea *hydro.Sea) error {
 	name, isColumn := f.Level.(string)
 	switch value, isNumber := number(f.Level); {
 	case f.Tide != "" && !l.file.seaDrives():
-		return nil, errors.New("sea.tide is for scaling a storm to each year's peak; give sea.maxima too, or leave it out")
+		return errors.New("sea.tide is for scaling a storm to each year's peak; give sea.maxima too, or leave it out")
 	case isNumber && !l.file.seaDrives():
-		return hydro.Series{{Base: l.elevation.toSI(value)}}, checkBounds(bound{"sea.level", value, minElevation, maxElevation})
+		sea.Level = hydro.Series{{Base: l.elevation.toSI(value)}}
+		return checkBounds(bound{"sea.level", value, minElevation, maxElevation})
 	case !isColumn:
-		return nil, errors.New("sea.level must name the column of hydraulics.series that holds a storm's water levels; only under a river's floods may it be a number")
+		return errors.New("sea.level must name the column of hydraulics.series that holds a storm's water levels; only under a river's floods may it be a number")
 	}
 	storm, err := l.levels("sea.level", name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if !l.file.seaDrives() {
-		return l.fixed(storm), nil
+		sea.Level = l.fixed(storm)
+		return nil
 	}
 	tide := slices.Repeat(storm[:1], len(storm))
 	if f.Tide != "" {
 		if tide, err = l.levels("sea.tide", f.Tide); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	// The surge is what the storm adds to the tide. It is scaled so that the storm's peak is the flood's size.
 	top := slices.Index(storm, slices.Max(storm))
-	if storm[top]-tide[top] < peakSlack {
-		return nil, fmt.Errorf("sea.level has no surge to scale: at its highest it is less than %v m above sea.tide, or else above its first row", peakSlack)
+	if storm[top]-tide[top] < peakSlack || storm[top] < slices.Max(tide) {
+		return fmt.Errorf("sea.level has no surge to scale: at its highest it is less than %v m above sea.tide, or else above its first row. It must hold tide and surge together", peakSlack)
 	}
-	series := l.fixed(tide)
-	for i := range series {
-		surge := (storm[i] - tide[i]) / (storm[top] - tide[top])
-		series[i].Base, series[i].PerSize = tide[i]-float64(surge*tide[top]), surge
+	sea.Level, sea.Surge, l.SizeAsWritten = l.fixed(tide), l.fixed(storm), &storm[top]
+	for i := range sea.Surge {
+		sea.Surge[i].Base -= tide[i]
 	}
-	l.SizeAsWritten = &storm[top]
-	return series, nil
+	return nil
 }
 
 func (l *loader) levels(key, name string) ([]float64, error) {
@@ -152,7 +158,7 @@ func (l *loader) seaGauge() (gauge sim.Gauge, err error) {
 		return gauge, err
 	}
 	common := float64(gauge.Unit * gauge.Fitted().Flow(2))
-	if highest := highestOf(l.baseline.Site.River.Sea.Level, common); highest > common+peakSlack {
+	if highest := highestOf(l.baseline.Site.River.Sea.Level); highest > common+peakSlack {
 		return gauge, fmt.Errorf("sea: the 2-year level is %.2f %[2]s, but the tide alone reaches %.2[3]f %[2]s; use an ordinary tide, and check that both have one datum and unit",
 			common/l.elevation.SI, l.elevation.Name, highest/l.elevation.SI)
 	}
@@ -198,10 +204,6 @@ func (l *loader) raiseSea(f scenarioFile, s *Scenario) error {
 	if l.file.Sea == nil {
 		return errors.New("sea_rise needs a [sea]")
 	}
-	level := slices.Clone(s.Site.River.Sea.Level)
-	for i := range level {
-		level[i].Base += l.elevation.toSI(f.SeaRise)
-	}
-	s.Site.River.Sea.Level, s.Changes = level, append(s.Changes, fmt.Sprintf("the sea %v %s higher", f.SeaRise, l.elevation.Name))
+	s.Site.River.Sea.Rise, s.Changes = l.elevation.toSI(f.SeaRise), append(s.Changes, fmt.Sprintf("the sea %v %s higher", f.SeaRise, l.elevation.Name))
 	return checkBounds(bound{"sea_rise", f.SeaRise, -l.elevation.about(maxSeaRise), l.elevation.about(maxSeaRise)})
 }

@@ -14,11 +14,11 @@ func TestSeriesFollowTheFloodsSize(t *testing.T) {
 	river, risen := &s.Scenarios[0].Site.River, &s.Scenarios[1].Site.River
 	flashy := &load(t, brook.Flashy()).Scenarios[0].Site.River
 	for name, c := range map[string]struct{ got, want float64 }{
-		"the storm's peak":        {river.Sea.Level.At(2*hour, 104), 104},
-		"half its surge":          {river.Sea.Level.At(1*hour, 104), 101.25 + (104-101.5)/2},
-		"the tide alone":          {river.Sea.Level.At(0, 104), 101},
-		"the storm as written":    {river.Sea.Level.At(1*hour, *s.SizeAsWritten), 102},
-		"a higher sea":            {risen.Sea.Level.At(2*hour, 104), 104.5},
+		"the storm's peak":        {river.Sea.Levels(104).At(2*hour, 0), 104},
+		"half its surge":          {river.Sea.Levels(104).At(1*hour, 0), 101.25 + (104-101.5)/2},
+		"the tide alone":          {river.Sea.Levels(104).At(0, 0), 101},
+		"the storm as written":    {river.Sea.Levels(*s.SizeAsWritten).At(1*hour, 0), 102},
+		"a higher sea":            {risen.Sea.Levels(104).At(2*hour, 0), 104.5},
 		"a fixed inflow":          {river.Inflows[0].Flow.At(3*hour, 104), 5},
 		"the hydrograph's peak":   {flashy.Inflows[0].Flow.At(2*hour, 300), 300},
 		"its rise":                {flashy.Inflows[0].Flow.At(1*hour, 300), 120},
