@@ -33,7 +33,8 @@ func TestImportsPointOneWay(t *testing.T) {
 		"internal/pool":        {"contract", "reduce"},
 		"internal/objects":     {"contract"},
 		"internal/replica":     {},
-		"internal/coordinator": {"contract", "inputs", "reduce", "bundle", "internal/objects", "internal/pool", "internal/replica", "internal/wire"},
+		"internal/keeper":      {"contract", "reduce", "bundle", "internal/objects", "internal/pool", "internal/replica", "internal/wire"},
+		"internal/coordinator": {"contract", "inputs", "reduce", "bundle", "internal/keeper", "internal/objects", "internal/pool", "internal/replica", "internal/wire"},
 		"internal/gateway":     {"contract", "inputs", "reduce", "internal/pki", "internal/wire"},
 		"internal/agent":       append([]string{"internal/pki", "internal/wire"}, deciding...),
 	}
@@ -116,7 +117,7 @@ func TestRulesArePure(t *testing.T) {
 
 func checkPurity(t *testing.T, rules *packages.Package) {
 	pure := []string{
-		"bytes", "cmp", "container/heap", "crypto/aes", "crypto/cipher", "crypto/sha256", "encoding/binary", "errors", "fmt",
+		"bytes", "cmp", "container/heap", "crypto/aes", "crypto/cipher", "crypto/ed25519", "crypto/sha256", "encoding/binary", "errors", "fmt",
 		"iter", "maps", "math", "math/bits", "math/rand/v2", "slices", "sort", "strconv", "strings", "time",
 	}
 	// Of these packages' functions, only the listed ones leave the world alone.

@@ -78,10 +78,10 @@ func SubtreesHash(values []contract.Hash) contract.Hash {
 func Sign(key ed25519.PrivateKey, seal Seal) []byte {
 	if key == nil {
 		seal.PoolKey = nil
-		return seal.text()
+		return seal.Text()
 	}
 	seal.PoolKey = PublicKey(key.Public().(ed25519.PublicKey))
-	text := seal.text()
+	text := seal.Text()
 	return append(text, ed25519.Sign(key, text)...)
 }
 
@@ -95,7 +95,8 @@ func splitSigned(signed []byte) (text, signature []byte) {
 	return signed[:size], signed[size:]
 }
 
-func (s Seal) text() []byte {
+// Text returns the lines that [Sign] signs.
+func (s Seal) Text() []byte {
 	key := noKey
 	if s.PoolKey != nil {
 		key = s.PoolKey.String()
@@ -134,7 +135,7 @@ func parseSeal(text []byte) (Seal, error) {
 		_ = hash.UnmarshalText(field[5+i])
 	}
 	_ = s.PoolKey.UnmarshalText(field[9])
-	if !bytes.Equal(s.text(), text) {
+	if !bytes.Equal(s.Text(), text) {
 		return Seal{}, errors.New("has a malformed line")
 	}
 	return s, nil

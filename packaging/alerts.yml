@@ -38,6 +38,10 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot write bulk data, or finds no copy of some. See `tidepool doctor`."}
+      - alert: TidepoolServerOverruled
+        expr: max(tidepool_overruled_servers) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A server has got a value wrong, and may have faulty memory. See `tidepool doctor`."}
       - alert: TidepoolStalled
         expr: max(tidepool_stalled) == 1
         for: 2m

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -45,4 +47,16 @@ func checkStates(status replica.Status) client.Finding {
 			status.Name, status.Members[at].Name)
 	}
 	return finding(client.Fine, "state", "no coordinator's state has been found to differ")
+}
+
+// checkArithmetic names the servers that have lately got a value wrong.
+func checkArithmetic(l *ledger.Ledger) client.Finding {
+	var faults []string
+	for _, f := range l.RecentKeeperFaults(time.Now().Unix()) {
+		faults = append(faults, fmt.Sprintf("%s was overruled at %s (%s; %d in all)", f.Keeper, time.Unix(f.Time, 0).UTC().Format(time.RFC3339), f.What, f.Count))
+	}
+	if len(faults) > 0 {
+		return finding(client.Warning, "arithmetic", "%s. No result is affected, but test its memory, or replace the machine", strings.Join(faults, "; "))
+	}
+	return finding(client.Fine, "arithmetic", "no server has got a value wrong in the last week")
 }

@@ -1,14 +1,23 @@
 package coordinator
 
-import "github.com/tidepool-compute/tidepool/internal/replica"
+import (
+	"slices"
 
-// A Chore is slow work on stored values. The caller gets it from [Core.Chores], may
+	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// A Chore is a task for the keepers. The caller gets it from [Core.Chores], may
 // run it on any goroutine, and then hands it to [Core.FinishChore].
 type Chore struct {
-	reign  *reign
-	run    func(valueSource) error
-	finish func(error)
-	err    error
+	reign   *reign
+	job     *ledger.Job
+	task    *keeper.Task
+	panel   keeper.Panel
+	permit  *permit
+	verdict keeper.Verdict
+	// finish gets the outcomes of the task's first plans. It must propose at once whatever names a new object.
+	finish func([]keeper.Agreed)
 }
 
 // Chores returns those that are due. The caller asks after each tick.
@@ -19,19 +28,38 @@ func (c *Core) Chores() []*Chore {
 	}
 	chores := r.storingChores()
 	for _, s := range r.sealers {
-		if chore := r.sealingChore(s); chore != nil {
-			chores = append(chores, chore)
-		}
+		chores = append(chores, r.sealingChores(s)...)
 	}
 	return chores
 }
 
-// Run does the chore. It touches nothing that the core does.
-func (c *Chore) Run(store replica.Reader) { c.err = c.run(valueSource{store, c.reign.config.Objects}) }
+func (r *reign) newChore(j *ledger.Job, product keeper.Product, plans []keeper.Plan, finish func([]keeper.Agreed)) *Chore {
+	task := &keeper.Task{Contract: j.Contract(), Product: product, Plans: plans}
+	if slices.ContainsFunc(plans, keeper.Plan.ReadsStore) {
+		task.Applied = r.ledger.Pool().Applied
+	}
+	chore := &Chore{reign: r, job: j, task: task, panel: r.panel(), finish: finish}
+	if product.MayPut() {
+		chore.permit = new(r.takePermit())
+		task.Stamp, task.Disks = chore.permit.stamp, chore.permit.disks
+	}
+	r.keepers.book(chore, +1)
+	return chore
+}
+
+// Run has the chore done. It touches nothing that the core does.
+func (c *Chore) Run(ask keeper.Ask) { c.verdict = keeper.Agree(c.task, c.panel, ask) }
 
 // FinishChore acts on what a chore has found.
 func (c *Core) FinishChore(chore *Chore) {
-	if !chore.reign.over() {
-		chore.finish(chore.err)
+	r := chore.reign
+	if r.over() {
+		return
 	}
+	r.keepers.book(chore, -1)
+	r.judgeKeepers(chore.job, chore.verdict)
+	if chore.permit != nil && !r.returnPermit(*chore.permit) {
+		chore.verdict.Plans = keeper.Failed(ErrNotStored)
+	}
+	chore.finish(chore.verdict.Plans)
 }

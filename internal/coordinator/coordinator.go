@@ -6,7 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"runtime"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +36,7 @@ type Config struct {
 type Coordinator struct {
 	host    *replica.Host
 	objects *objects.Store
+	peers   *http.Client
 	// running ends the transfers of chores.
 	running context.Context
 	logger  *slog.Logger
@@ -57,7 +58,7 @@ type Coordinator struct {
 
 // Open reads a coordinator's disk. It takes part in the pool once it is [Coordinator.Run].
 func Open(config Config) (*Coordinator, error) {
-	c := &Coordinator{logger: config.Logger, watchers: map[uint64]chan struct{}{}}
+	c := &Coordinator{logger: config.Logger, peers: objects.NewPeerClient(config.Replica.TLS), watchers: map[uint64]chan struct{}{}}
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
 	c.mu.held, c.stepper = c.metrics.steps, newStepper(&c.mu)
 	began, inventory := time.Now(), objects.NewInventory()
@@ -66,7 +67,7 @@ func Open(config Config) (*Coordinator, error) {
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
 		Objects: coreObjects{c}, Inventory: inventory, OnHealth: c.health.Store,
-		Folders: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes, OnDamage: c.stepAside,
+		Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
 	})
 	config.Replica.Version = schema.Version
 	config.Replica.Incomplete = func() bool { return config.Bucket == nil && inventory.Counts().Missing > 0 }
@@ -93,6 +94,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	group.Go(func() error { c.objects.Run(ctx); return nil })
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
+	defer c.peers.CloseIdleConnections()
 	var told time.Duration // of the lock's total
 	for {
 		select {
@@ -111,7 +113,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		})
 		for _, chore := range chores {
 			group.Go(func() error {
-				chore.Run(c.host.Store())
+				chore.Run(c.ask)
 				c.locked(func() { c.core.FinishChore(chore) })
 				return nil
 			})
@@ -120,18 +122,6 @@ func (c *Coordinator) Run(ctx context.Context) error {
 }
 
 func (c *Coordinator) locked(do func()) { c.stepper.do(do) }
-
-// stepAside lets a coordinator with a sound disk lead.
-func (c *Coordinator) stepAside(cause error) {
-	const patience = 10 * time.Second
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
-		defer cancel()
-		if err := c.host.TransferLeadership(ctx); err != nil {
-			c.logger.Error("cannot hand over the leadership", "cause", cause, "error", err)
-		}
-	}()
-}
 
 func (c *Coordinator) follow() {
 	c.core.Follow()

@@ -50,9 +50,6 @@ type CoreConfig struct {
 	Objects   Objects
 	Inventory *objects.Inventory
 
-	// Folders is how many goroutines a chore may use. A simulator leaves it zero, for none.
-	Folders int
-
 	// Aside, if set, is for [ledger.Ledger.SetAside]. Meanwhile the caller may call all but the methods of [replica.Machine].
 	Aside func(work func())
 
@@ -62,7 +59,7 @@ type CoreConfig struct {
 	OnVotes func(count int, waited time.Duration)
 	// OnHealth, if set, is called a few times a second while the core leads.
 	OnHealth func(*Health)
-	// OnDamage, if set, is called when the store lacks a value that was voted for.
+	// OnDamage, if set, is called when a value that went through the log must be made again.
 	OnDamage func(error)
 }
 

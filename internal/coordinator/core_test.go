@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -27,7 +28,7 @@ func TestSealsValuesOfEverySize(t *testing.T) {
 		r.join(1, 2, 3)
 		r.work(1.5, 1, 2, 3)
 
-		encoded, err := ReadValue(r.store, r.job().RootKey())
+		encoded, err := keeper.ReadValue(r.store, r.job().RootKey())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -186,7 +187,7 @@ func TestOverflowFailsTheJobAndNamesNoShard(t *testing.T) {
 	}
 }
 
-func TestDamagedValueIsNeverSealed(t *testing.T) {
+func TestADamagedValueIsRunAgainAndNeverSealed(t *testing.T) {
 	r := newRig(t, 1, 1)
 	r.join(1)
 	answer := r.answer(r.inbox(1).Leases[0], 1)
@@ -196,8 +197,8 @@ func TestDamagedValueIsNeverSealed(t *testing.T) {
 
 	r.join(2, 3)
 	r.work(1, 2, 3)
-	if j := r.job(); !j.Running() || j.Accepted() != 1 || r.damage == nil {
-		t.Fatalf("the job is %v with %d accepted, and the damage is %v", j.State(), j.Accepted(), r.damage)
+	if j := r.job(); !j.Sealed() || string(j.Result().Root) != string(answer.Hash) || j.Accepted() != 1 || r.damage == nil {
+		t.Fatalf("the job is %v, and the damage is %v", j.Snapshot(), r.damage)
 	}
 }
 

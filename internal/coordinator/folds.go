@@ -2,102 +2,98 @@ package coordinator
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 
-	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const (
-	// One chore folds at most foldPages pages, and takes no more once their values have foldBytes.
+	// One step folds at most foldPages pages.
 	foldPages = 256
-	foldBytes = 4 << 20
 	// To plan foldBlocks blocks takes the leader about 15 ms. So does an entry with entryBlocks, since its pages are encoded.
 	foldBlocks, entryBlocks = 48 << 10, 12 << 10
-	// A goroutine is worth starting for piecesPerFolder values.
-	piecesPerFolder = 256
+	// mergesAtOnce bounds one step, and so what is on the disks twice until it commits. It is shared out in tasks of mergesPerTask.
+	mergesAtOnce, mergesPerTask = 128, 16
 )
 
-// folds is a chore's pages. Most of a large job's pages wait for one slow block
-// until its last seconds, so they are folded on all cores.
-type folds struct {
-	plans  []ledger.FoldPlan
-	values [][]byte // of the first plans
-	failed ledger.FoldPlan
-}
-
-func (r *reign) planFolds(s *sealer, plans []ledger.FoldPlan) *folding {
-	f, c, folders := &folds{plans: plans}, s.job.Contract(), r.config.Folders
-	return &folding{
-		run: func(source valueSource) error { return f.run(c, source, folders) },
-		propose: func(done func(ledger.Outcome)) {
-			if len(f.values) < len(plans) || len(plans) == foldPages || blocksIn(plans) >= foldBlocks {
-				s.nextFold = 0 // there are more
-			}
-			f.propose(r, s.job, done)
-		},
-		upheld: func() bool { return s.job.Upholds([]ledger.Piece{{Span: f.failed.Span, Version: f.failed.Version}}) },
+// foldingChores fold the pages of a job of small values, which stay until it ends.
+func (r *reign) foldingChores(s *sealer) []*Chore {
+	plans := s.beforeOverflow(r.ledger.FoldPlans(s.job, foldPages, foldBlocks))
+	if len(plans) == 0 {
+		return nil
 	}
-}
-
-func blocksIn(plans []ledger.FoldPlan) (blocks int) {
-	for _, plan := range plans {
-		blocks += len(plan.Pieces)
-	}
-	return blocks
-}
-
-func (f *folds) run(c *contract.Contract, source valueSource, folders int) error {
-	values, errs := make([][]byte, len(f.plans)), make([]error, len(f.plans))
-	var taken, bytes atomic.Int64
-	fold := func() {
-		for bytes.Load() < foldBytes {
-			i := int(taken.Add(1) - 1)
-			if i >= len(f.plans) {
-				return
-			}
-			if value, err := foldPieces(c, source, f.plans[i].Pieces); err != nil {
-				errs[i] = err
-			} else {
-				values[i] = value.Encode()
-			}
-			bytes.Add(int64(len(values[i])))
+	return []*Chore{r.step(s, keeper.Page, plans, func(agreed []keeper.Agreed) {
+		if len(agreed) < len(plans) || len(plans) == foldPages || piecesIn(plans) >= foldBlocks {
+			s.nextFold = 0 // there are more
 		}
-	}
-	inParallel(min(folders, len(f.plans)*len(f.plans[0].Pieces)/piecesPerFolder), fold)
-
-	if at := slices.IndexFunc(errs, func(err error) bool { return err != nil }); at >= 0 {
-		f.failed = f.plans[at]
-		return errs[at]
-	}
-	f.values = values[:min(int(taken.Load()), len(values))]
-	return nil
+		r.proposeFolds(s, plans, agreed)
+	})}
 }
 
-// inParallel runs work on so many goroutines, of which the caller's is always one.
-func inParallel(goroutines int, work func()) {
-	var others sync.WaitGroup
-	for range goroutines - 1 {
-		others.Go(work)
+func piecesIn(plans []ledger.Plan) (pieces int) {
+	for _, plan := range plans {
+		pieces += len(plan.Pieces)
 	}
-	work()
-	others.Wait()
+	return pieces
 }
 
-// propose calls done with the outcome of the last of its entries.
-func (f *folds) propose(r *reign, j *ledger.Job, done func(ledger.Outcome)) {
+func (r *reign) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.Agreed) {
+	j := s.job
 	entry, bytes, blocks := &schema.Folds{Job: j.ID()}, 0, 0
-	for i, value := range f.values {
-		if bytes >= ledger.PartBytes || blocks >= entryBlocks {
-			r.Propose(&schema.Command{Op: &schema.Command_Folds{Folds: entry}}, nil)
+	for i, made := range agreed {
+		if made.Err() == nil {
+			page := j.PageOf(plans[i].Span.Start).Number()
+			fold := &schema.Fold{Page: uint32(page), Version: plans[i].Version, Value: r.proposeParts(j.ID(), j.KeptKey(page), made.Value)}
+			if r.witnessed() {
+				fold.Hash, fold.Witness = made.Hash[:], made.Witness
+			}
+			entry.Pages, bytes, blocks = append(entry.Pages, fold), bytes+len(fold.Value.Data), blocks+len(plans[i].Pieces)
+		}
+		if len(entry.Pages) > 0 && (bytes >= ledger.PartBytes || blocks >= entryBlocks || i == len(agreed)-1) {
+			r.proposeStep(s, &schema.Command{Op: &schema.Command_Folds{Folds: entry}})
 			entry, bytes, blocks = &schema.Folds{Job: j.ID()}, 0, 0
 		}
-		plan := f.plans[i]
-		tail := r.proposeParts(j.ID(), j.KeptKey(plan.Page), value)
-		entry.Pages = append(entry.Pages, &schema.Fold{Page: uint32(plan.Page), Version: plan.Version, Value: tail})
-		bytes, blocks = bytes+len(tail.Data), blocks+len(plan.Pieces)
 	}
-	r.Propose(&schema.Command{Op: &schema.Command_Folds{Folds: entry}}, done)
+}
+
+// mergingChores replace settled neighbours with their subtrees, in a job whose values are large or short of room.
+func (r *reign) mergingChores(s *sealer) (chores []*Chore) {
+	overturns := s.job.Overturns()
+	all := s.beforeOverflow(r.ledger.MergePlans(s.job, mergesAtOnce, s.room >= scarce))
+	if len(all) == mergesAtOnce {
+		s.nextFold = 0 // there are more
+	}
+	for plans := range slices.Chunk(all, mergesPerTask) {
+		chores = append(chores, r.step(s, keeper.Subtree, plans, func(agreed []keeper.Agreed) {
+			if command := r.mergesOf(s.job, overturns, plans, agreed); command != nil {
+				r.proposeStep(s, command)
+			}
+		}))
+	}
+	return chores
+}
+
+// mergesOf returns nil if no plan has given a subtree.
+func (r *reign) mergesOf(j *ledger.Job, overturns uint64, plans []ledger.Plan, agreed []keeper.Agreed) *schema.Command {
+	merges := &schema.Merges{Job: j.ID(), Overturns: overturns}
+	for i, made := range agreed {
+		if made.Err() != nil {
+			continue
+		}
+		merge := &schema.Merge{Subtree: subtreeOf(plans[i].Span), LoggedBytes: made.LoggedBytes}
+		if merge.Subtree.Object = made.Object; r.witnessed() {
+			merge.Subtree.Hash, merge.Witness = made.Hash[:], made.Witness
+		}
+		merges.Merges = append(merges.Merges, merge)
+	}
+	if len(merges.Merges) == 0 {
+		return nil
+	}
+	return &schema.Command{Op: &schema.Command_Merges{Merges: merges}}
+}
+
+func subtreeOf(span reduce.Block) *schema.Subtree {
+	return &schema.Subtree{Start: span.Start, Level: uint32(span.Level)}
 }

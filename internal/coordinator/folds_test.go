@@ -3,16 +3,17 @@ package coordinator
 import (
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
 func TestNoEntryFoldsManyBlocksAtOnce(t *testing.T) {
 	const pages, blocksPerPage = 96, 512
-	r, f := newRig(t, pages, 1), &folds{values: make([][]byte, pages)}
-	for page := range pages {
-		f.plans = append(f.plans, ledger.FoldPlan{Page: page, Pieces: make([]ledger.Piece, blocksPerPage)})
+	r, plans := newRig(t, pages, 1), make([]ledger.Plan, pages)
+	for page := range plans {
+		plans[page].Span.Start, plans[page].Pieces = uint64(page), make([]ledger.Piece, blocksPerPage)
 	}
-	f.propose(r.core.reign, r.job(), nil)
+	r.core.reign.proposeFolds(r.core.reign.sealerOf[testJob], plans, make([]keeper.Agreed, pages))
 	folded := 0
 	for _, proposal := range r.proposals {
 		command, _ := decodeCommand(proposal.entry)

@@ -5,17 +5,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A value that is stored by itself is sent to every coordinator, read back, merged and sent
 // again. Towards the end of a job, when blocks are single shards, no link carries all that. So
 // the values of decided neighbours that arrive together are gathered: they are merged in
-// the leader's memory, and only their subtree is stored. Their blocks are accepted when
+// the keepers' memory, and only their subtree is stored. Their blocks are accepted when
 // that merge commits. If anything goes wrong, each is tried alone, which finds the culprit.
 
 const (
@@ -87,44 +85,16 @@ func (r *reign) mayJoin(left, right gathering) bool {
 
 func (r *reign) gatheringChore(g gathering) *Chore {
 	j := r.ledger.Job(g.uploads[0].vote.Job)
-	p, c, overturns := r.takePermit(), j.Contract(), j.Overturns()
-	folder := reduce.NewFolder(c, g.span.Start)
-	var additions []func() error
-	for _, u := range g.uploads {
-		packed, span, hash, rawBytes := u.packed, u.span(), contract.Hash(u.vote.Hash), u.rawBytes()
-		additions = append(additions, func() error {
-			return wire.Unpack(packed, rawBytes, func(value []byte) error {
-				if contract.HashOf(value) != hash {
-					return errNotTheValue
-				}
-				return folder.AddEncoded(span, value)
-			})
-		})
-		u.state = storing
-	}
-	r.uploads.storingBytes += g.bytes
-
-	subtree := &schema.Subtree{Start: g.span.Start, Level: uint32(g.span.Level)}
-	run := func(source valueSource) (err error) {
-		for _, add := range additions {
-			if err := add(); err != nil {
-				return err
-			}
-		}
-		subtree.Object, err = putFolded(source, folder, g.span, p.stamp)
-		return err
-	}
-	finish := func(err error) {
-		r.uploads.storingBytes -= g.bytes
-		if safe := r.returnPermit(p); err != nil || !safe {
+	overturns := j.Overturns()
+	return r.sendingChore(keeper.Subtree, g.span, g.uploads, func(plan ledger.Plan, agreed []keeper.Agreed) {
+		command := r.mergesOf(j, overturns, []ledger.Plan{plan}, agreed)
+		if command == nil {
 			r.finishGathering(g)
 			return
 		}
 		r.noteStoring(j.ID(), nil)
-		merges := &schema.Merges{Job: j.ID(), Overturns: overturns, Merges: []*schema.Merge{{Subtree: subtree}}}
-		r.Propose(&schema.Command{Op: &schema.Command_Merges{Merges: merges}}, func(ledger.Outcome) { r.finishGathering(g) })
-	}
-	return &Chore{reign: r, run: run, finish: finish}
+		r.proposeAgreed(j, command, func() { r.finishGathering(g) })
+	})
 }
 
 // finishGathering lets the holders go whose values are now stored.

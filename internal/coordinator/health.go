@@ -25,6 +25,8 @@ type Health struct {
 	Hindrances map[uint64]string
 	// Stall is set if the pool has work and makes no progress, whatever the cause.
 	Stall string
+	// Overruled counts the servers that have lately got a value wrong.
+	Overruled int
 	// LoggedBytes is the size of all that this coordinator has proposed since it started.
 	LoggedBytes uint64
 }
@@ -64,6 +66,7 @@ func (r *reign) reviewHealth(now time.Duration) {
 	}
 	r.watch.due = now + healthInterval
 	health := &Health{Storage: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
+	health.Overruled = len(r.ledger.RecentKeeperFaults(r.config.Date().Unix()))
 	for _, s := range r.sealers {
 		if why := r.hindrance(s); why != "" {
 			health.Hindrances[s.job.ID()] = why

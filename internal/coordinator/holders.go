@@ -134,7 +134,7 @@ func (r *reign) unpark(u *upload) {
 // withdrawPromise has a block run again, if it counts on this holder or any other.
 func (r *reign) withdrawPromise(job uint64, span reduce.Block) {
 	if j := r.ledger.Job(job); j.Open() && j.Block(span).Promised() {
-		r.uploads.withdrawn[job] = append(r.uploads.withdrawn[job], &schema.Subtree{Start: span.Start, Level: uint32(span.Level)})
+		r.uploads.withdrawn[job] = append(r.uploads.withdrawn[job], subtreeOf(span))
 	}
 }
 

@@ -47,9 +47,10 @@ var (
 	lostDesc        = describe("lost_objects", "Objects of which it finds no copy anywhere.")
 	cannotStoreDesc = describe("cannot_store", "1 if its last write of an object failed, other than for want of room.")
 	// These are zero on all but the leader.
-	fullDesc     = describe("disks_full", "1 while all work is paused because the disks are full.")
-	stalledDesc  = describe("stalled", "1 while the pool has work and makes no progress.")
-	hinderedDesc = describe("hindered_jobs", "Running jobs that are slowed or stopped by storage.")
+	fullDesc      = describe("disks_full", "1 while all work is paused because the disks are full.")
+	stalledDesc   = describe("stalled", "1 while the pool has work and makes no progress.")
+	overruledDesc = describe("overruled_servers", "Servers that have got a value wrong in the last week.")
+	hinderedDesc  = describe("hindered_jobs", "Running jobs that are slowed or stopped by storage.")
 )
 
 func newMetrics(c *Coordinator) *metrics {
@@ -151,7 +152,7 @@ func storageMetrics(report objects.Report, health *Health) []prometheus.Metric {
 	return []prometheus.Metric{
 		gauge(diskDesc, int(report.TotalBytes)), gauge(roomDesc, int(report.Room())), gauge(objectBytesDesc, int(report.HeldBytes)),
 		gauge(missingDesc, report.Missing), gauge(lostDesc, report.Lost), flag(cannotStoreDesc, report.Trouble != ""),
-		flag(fullDesc, health.Full), flag(stalledDesc, health.Stall != ""), gauge(hinderedDesc, len(health.Hindrances)),
+		flag(fullDesc, health.Full), flag(stalledDesc, health.Stall != ""), gauge(hinderedDesc, len(health.Hindrances)), gauge(overruledDesc, health.Overruled),
 	}
 }
 

@@ -11,10 +11,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
-// Objects is where a [Core] keeps large values. Put and Get are as in [objects.Store], and only chores call them.
+// Objects tells a [Core] how the disks that keep large values stand.
 type Objects interface {
-	Put(objects.Name, []byte) error
-	Get(objects.Name) ([]byte, error)
 	// Reports must not block.
 	Reports() []objects.Report
 }

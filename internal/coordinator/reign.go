@@ -42,13 +42,14 @@ type reign struct {
 	sealers  []*sealer // one for each running job, but for those that only wait
 	sealerOf map[uint64]*sealer
 	uploads  uploads
+	keepers  keepers
 	stamps   stamps
 	watch    watch
 	rooms    rooms
 }
 
 func newReign(c *Core) *reign {
-	r := &reign{Core: c, term: c.log.Status().Term, sealerOf: map[uint64]*sealer{}, uploads: newUploads(), stamps: newStamps(c.ledger)}
+	r := &reign{Core: c, term: c.log.Status().Term, sealerOf: map[uint64]*sealer{}, uploads: newUploads(), keepers: newKeepers(), stamps: newStamps(c.ledger)}
 	r.lastBans = lastBansOf(c.ledger.Workers())
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j, !j.Blank())

@@ -10,11 +10,10 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
-	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -35,25 +34,32 @@ func (c *Coordinator) readJob(ctx context.Context, id uint64, visit func(*ledger
 func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error) {
 	var terms *contract.Contract
 	var key []byte
+	var pages []ledger.Piece
 	var hash contract.Hash
 	err := c.readJob(ctx, id, func(j *ledger.Job) error {
 		if j.Result() == nil {
 			return ErrNoResult
 		}
-		terms, key, hash = j.Contract(), j.RootKey(), contract.Hash(j.Result().Root)
+		terms, key, pages, hash = j.Contract(), j.RootKey(), j.KeptPieces(), contract.Hash(j.Result().Root)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := ReadValue(c.host.Store(), key)
+	encoded, err := keeper.ReadValue(c.host.Store(), key)
 	if err != nil {
 		return nil, err
 	}
-	if contract.HashOf(encoded) != hash {
+	if contract.HashOf(encoded) == hash {
+		return reduce.DecodeRoot(terms, encoded)
+	}
+	// The ledger checks the keepers' words for the hash, and never reads the value.
+	c.logger.Error("the stored outputs of a job do not match their hash, so they are added up again", "job", ledger.JobName(id))
+	root, err := c.keeper().Fold(terms, pages)
+	if err == nil && contract.HashOf(root.Encode()) != hash {
 		return nil, fmt.Errorf("the stored outputs of job %s do not match their hash", ledger.JobName(id))
 	}
-	return reduce.DecodeRoot(terms, encoded)
+	return root, err
 }
 
 // Provisional returns the outputs of a job's first shards, as far as they are
@@ -71,15 +77,13 @@ func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce
 		if err != nil || len(pieces) == 0 {
 			return nil, 0, err
 		}
-		value, err = foldPieces(terms, c.values(), pieces)
-		if !errors.Is(err, objects.ErrNotFound) && !errors.Is(err, replica.ErrNotFound) {
+		value, err = c.keeper().Fold(terms, pieces)
+		if !errors.Is(err, keeper.ErrLost) {
 			return value, pieces[len(pieces)-1].Span.End(), err
 		}
 	}
 	return nil, 0, err
 }
-
-func (c *Coordinator) values() valueSource { return valueSource{c.host.Store(), coreObjects{c}} }
 
 // Export returns what [bundle.Write] needs to write a sealed job's export.
 func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Source, err error) {
@@ -97,7 +101,7 @@ func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Sour
 	}
 	source.Chunk = func(_ int, chunk inputs.Chunk) ([]byte, error) { return c.ReadChunk(ctx, chunk.Hash) }
 	source.Subtree = func(index int, _ reduce.Block) (value []byte, err error) {
-		err = c.values().visit(pieces[index], func(encoded []byte) error { value = bytes.Clone(encoded); return nil })
+		err = c.keeper().Read(pieces[index], func(encoded []byte) error { value = bytes.Clone(encoded); return nil })
 		return value, err
 	}
 	return source, err

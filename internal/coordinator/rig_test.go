@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -134,10 +135,15 @@ func (r *rig) tick() {
 	r.now += TickInterval
 	r.core.Tick()
 	for _, chore := range r.core.Chores() {
-		chore.Run(r.store)
+		chore.Run(r.ask)
 		r.core.FinishChore(chore)
 	}
 	r.commit()
+}
+
+func (r *rig) ask(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
+	shelf, _ := r.core.config.Objects.(keeper.Objects)
+	return keeper.Keeper{Store: r.store, Objects: shelf}.Ask(name, task)
 }
 
 func (r *rig) send(event *wire.Event) {

@@ -1,37 +1,38 @@
 package coordinator
 
 import (
+	"crypto/ed25519"
 	"errors"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const (
-	// While votes are missing, a job's pages are folded every foldInterval, and its root every rootInterval.
-	foldInterval = 50 * time.Millisecond
-	rootInterval = 500 * time.Millisecond
+	// While votes are missing, a job's pages are folded every foldInterval, and tried together at most every trialInterval.
+	foldInterval  = 50 * time.Millisecond
+	trialInterval = 500 * time.Millisecond
 	// orphanedFor outlasts the time between two tries to read a lost value.
 	orphanedFor = 30 * time.Second
 )
 
-// A sealer folds one running job as its blocks are settled: blocks into pages,
-// and the first pages towards the root. So little is left when the last vote comes.
+// A sealer has one running job folded as its blocks are settled, so that little is left when the last vote comes.
+// It goes in steps: it plans some chores, and waits until what they have made is in the ledger.
 type sealer struct {
 	job *ledger.Job
-	// busy lasts from planning a chore until its proposal has finished.
-	busy               bool
-	nextFold, nextRoot time.Duration
-	retryAt            time.Duration
-	overflow           *overflow
+	// underWay counts the step's chores and proposals.
+	underWay                     int
+	nextFold, nextTrial, retryAt time.Duration
+	// triedPages is how many first pages the last trial added up.
+	triedPages int
+	overflow   *overflow
 
 	// The job runs only blocks that start before runsTo.
 	room   room
@@ -43,26 +44,19 @@ type sealer struct {
 	moved       mark
 	// Until orphanedUntil, the job counts as lacking a value that it inherits. Each try that finds none renews that.
 	orphanedUntil time.Duration
-
-	// The pages that root holds so far. Only the chore under way touches these.
-	root     *reduce.Folder
-	versions []uint64
-	hashes   []contract.Hash
 }
 
-// A folding is one step of a sealer.
-type folding struct {
-	run func(valueSource) error
-	// propose, if set, puts what run found in the log, and calls done once that has finished.
-	propose func(done func(ledger.Outcome))
-	// upheld reports whether the values that overflowed in run are still the job's, and all before them are settled.
-	upheld func() bool
+// An overflow says that the shards before end cannot be added up. A liar can make any sum overflow,
+// so it ends its job only once they are all settled, and only if no block has been overturned since.
+type overflow struct {
+	end, overturns uint64
+	err            error
 }
 
 func (r *reign) trackSealing(j *ledger.Job, begun bool) {
 	switch s, wanted := r.sealerOf[j.ID()], begun && j.Running(); {
 	case wanted && s == nil:
-		s = &sealer{job: j, root: reduce.NewFolder(j.Contract(), 0)}
+		s = &sealer{job: j}
 		r.sealers, r.sealerOf[j.ID()] = append(r.sealers, s), s
 	case !wanted && s != nil:
 		r.sealers = slices.DeleteFunc(r.sealers, func(other *sealer) bool { return other == s })
@@ -70,172 +64,146 @@ func (r *reign) trackSealing(j *ledger.Job, begun bool) {
 	}
 }
 
-// sealingChore returns nil if nothing is due.
-func (r *reign) sealingChore(s *sealer) *Chore {
-	if s.busy || r.rooms.Full || r.config.Uptime() < s.retryAt {
-		return nil
-	}
-	f := r.planFolding(s)
-	if f == nil {
-		return nil
-	}
-	s.busy = true
-	return &Chore{reign: r, run: f.run, finish: func(err error) { r.finishFolding(s, f, err) }}
-}
-
-func (r *reign) planFolding(s *sealer) *folding {
-	now := r.config.Uptime()
-	if version, complete := s.job.Complete(); complete {
-		if r.dispatcher.Hunting(s.job.ID()) {
-			return nil
-		}
-		return r.planFinish(s, version)
-	}
-	if now >= s.nextRoot {
-		s.nextRoot = now + rootInterval
-		if pieces := s.job.KeptPieces(); len(pieces) > len(s.versions) {
-			run := func(source valueSource) error { return s.foldRoot(source, pieces) }
-			return &folding{run: run, upheld: func() bool { return s.job.Upholds(pieces) }}
-		}
-	}
-	if now < s.nextFold && s.job.Unsettled() > 0 {
+// sealingChores starts the job's next step, if one is due.
+func (r *reign) sealingChores(s *sealer) []*Chore {
+	j, now := s.job, r.config.Uptime()
+	if s.underWay > 0 || r.rooms.Full || now < s.retryAt || now < s.nextFold && j.Unsettled() > 0 {
 		return nil
 	}
 	s.nextFold = now + foldInterval
-	if s.job.Bulky() || s.room >= scarce {
-		return r.planMerges(s)
+	if s.overflow != nil && s.overflow.overturns != j.Overturns() {
+		s.overflow, s.triedPages = nil, 0
 	}
-	if plans := r.ledger.FoldPlans(s.job, foldPages, foldBlocks); len(plans) > 0 {
-		return r.planFolds(s, plans)
+	switch version, complete := j.Complete(); {
+	case s.overflow != nil && j.Screening():
+		r.proposeStep(s, &schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}})
+	case s.overflow != nil && j.SettledTo(s.overflow.end):
+		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(s.overflow.err.Error() + "\n")}}
+		r.proposeStep(s, &schema.Command{Op: &schema.Command_Fail{Fail: fail}})
+	case complete && r.dispatcher.Hunting(j.ID()):
+	case complete:
+		return []*Chore{r.finishingChore(s, version)}
+	case j.Bulky() || s.room >= scarce:
+		return append(r.mergingChores(s), r.trialChores(s, now)...)
+	default:
+		return append(r.foldingChores(s), r.trialChores(s, now)...)
 	}
 	return nil
 }
 
-func (r *reign) finishFolding(s *sealer, f *folding, err error) {
-	done := func(ledger.Outcome) { s.busy = false }
-	switch {
-	case err == nil && f.propose != nil:
-		f.propose(done)
-	case errors.Is(err, reduce.ErrOverflow):
-		r.judgeOverflow(s, f, err, done)
-	default:
-		if s.busy = false; err != nil {
-			r.foldingFailed(s, err)
+// beforeOverflow leaves out the plans that are of no use while the job has an overflow.
+func (s *sealer) beforeOverflow(plans []ledger.Plan) []ledger.Plan {
+	return slices.DeleteFunc(plans, func(plan ledger.Plan) bool { return s.overflow != nil && plan.Span.End() >= s.overflow.end })
+}
+
+// step returns one chore of a step. Its errors are dealt with after propose, which must skip them.
+func (r *reign) step(s *sealer, product keeper.Product, plans []ledger.Plan, propose func([]keeper.Agreed)) *Chore {
+	overturns := s.job.Overturns()
+	s.underWay++
+	return r.newChore(s.job, product, keeper.Stored(plans), func(agreed []keeper.Agreed) {
+		if s.underWay--; s.job.Running() { // otherwise its values may have gone with it
+			propose(agreed)
+			r.mend(s, overturns, plans, agreed)
 		}
+	})
+}
+
+func (r *reign) proposeStep(s *sealer, command *schema.Command) {
+	s.underWay++
+	r.proposeAgreed(s.job, command, func() { s.underWay-- })
+}
+
+// mend notes overflows, and has lost values made again. All else is tried again after a while.
+func (r *reign) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed []keeper.Agreed) {
+	j, now := s.job, r.config.Uptime()
+	lost := &schema.Lose{Job: j.ID()}
+	var trouble error
+	for i, made := range agreed {
+		piece := plans[i].Pieces[made.Piece]
+		switch err := made.Err(); {
+		case err == nil:
+			continue
+		case errors.Is(err, reduce.ErrOverflow):
+			if s.overflow == nil || piece.Span.End() < s.overflow.end {
+				s.overflow = &overflow{piece.Span.End(), overturns, err}
+			}
+			continue
+		case !errors.Is(err, keeper.ErrLost):
+			trouble = err
+		case r.inherits(j, piece):
+			s.orphanedUntil = now + orphanedFor
+		case piece.Object != nil && !r.ledger.Holds(ledger.NameOf(piece.Object)): // it has been dropped meanwhile
+		case piece.Object != nil || r.witnessed():
+			r.config.Logger.Error("a value is lost, so it is made again", "job", ledger.JobName(j.ID()), "error", err)
+			gone := subtreeOf(piece.Span)
+			if gone.Object = piece.Object; piece.Object == nil {
+				gone.Hash = piece.Hash[:]
+				r.noteDamage(err)
+			}
+			lost.Pieces = append(lost.Pieces, gone)
+		default:
+			trouble = err
+		}
+		s.retryAt = now + storeRetry
+	}
+	r.noteStoring(j.ID(), trouble)
+	if len(lost.Pieces) > 0 {
+		r.proposeStep(s, &schema.Command{Op: &schema.Command_Lose{Lose: lost}})
 	}
 }
 
-// foldingFailed has lost values computed again, and leaves a damaged store to another leader. All else is tried again.
-func (r *reign) foldingFailed(s *sealer, errs ...error) {
-	if !s.job.Running() {
-		return // its values have gone with it
-	}
-	s.retryAt = r.config.Uptime() + storeRetry
-	lost := &schema.Lose{Job: s.job.ID()}
-	for _, err := range errs {
-		switch failed, ofObject := errors.AsType[objectError](err); {
-		case err == nil, errors.Is(err, reduce.ErrOverflow):
-		case !ofObject:
-			s.retryAt = math.MaxInt64
-			r.config.Logger.Error("cannot fold a job", "job", ledger.JobName(s.job.ID()), "error", err)
-			if r.config.OnDamage != nil {
-				r.config.OnDamage(err)
-			}
-			return
-		case !errors.Is(err, objects.ErrNotFound):
-			r.noteStoring(s.job.ID(), err)
-		case r.inherits(s.job, failed.piece):
-			s.orphanedUntil = r.config.Uptime() + orphanedFor
-		case r.ledger.Holds(ledger.NameOf(failed.piece.Object)):
-			span := failed.piece.Span
-			r.config.Logger.Error("a value is lost, so its shards are run again", "job", ledger.JobName(s.job.ID()), "shards", span.String())
-			lost.Pieces = append(lost.Pieces, &schema.Subtree{Start: span.Start, Level: uint32(span.Level), Object: failed.piece.Object})
-		}
-	}
-	if len(lost.Pieces) > 0 {
-		r.Propose(&schema.Command{Op: &schema.Command_Lose{Lose: lost}}, nil)
+func (r *reign) noteDamage(err error) {
+	if r.config.OnDamage != nil {
+		r.config.OnDamage(err)
 	}
 }
 
 // inherits reports whether a piece is one of the job that j extends. No run of j can bring that back.
 func (r *reign) inherits(j *ledger.Job, piece ledger.Piece) bool {
 	parent := r.ledger.Job(j.Order().Extends)
-	return parent != nil && slices.ContainsFunc(parent.KeptPieces(), func(kept ledger.Piece) bool {
+	return piece.Inherited || parent != nil && piece.Object != nil && slices.ContainsFunc(parent.KeptPieces(), func(kept ledger.Piece) bool {
 		return kept.Span == piece.Span && kept.Object != nil && nameOf(kept.Object) == nameOf(piece.Object)
 	})
 }
 
-// judgeOverflow fails a job only for values that have their quorum, since a liar can make any sum overflow.
-func (r *reign) judgeOverflow(s *sealer, f *folding, err error, done func(ledger.Outcome)) {
-	j := s.job
-	s.forgetRoot()
-	switch {
-	case !j.Running():
-	case j.Screening():
-		r.Propose(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}}, done)
-	case f.upheld():
-		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(err.Error() + "\n")}}
-		r.Propose(&schema.Command{Op: &schema.Command_Fail{Fail: fail}}, done)
-	default:
-		s.busy = false
-	}
-}
-
-func (s *sealer) forgetRoot() {
-	s.root.Reset(0)
-	s.versions, s.hashes = nil, nil
-}
-
-// foldRoot brings root up to pieces. It starts again if a page that it holds has been overturned.
-func (s *sealer) foldRoot(source valueSource, pieces []ledger.Piece) error {
-	for i, version := range s.versions {
-		if pieces[i].Version != version {
-			s.forgetRoot()
-			break
-		}
-	}
-	for _, piece := range pieces[len(s.versions):] {
-		hash, err := addPiece(s.root, source, piece)
-		if err != nil {
-			return err
-		}
-		s.versions, s.hashes = append(s.versions, piece.Version), append(s.hashes, hash)
-	}
-	return nil
-}
-
-func (r *reign) planFinish(s *sealer, version uint64) *folding {
-	j, c, pieces := s.job, s.job.Contract(), s.job.KeptPieces()
-	assurance, key := j.Order().Assurance, r.config.SigningKey
-	seal := bundle.Seal{
-		Job: ledger.JobName(j.ID()), Name: j.Settings().Name, Assurance: AssuranceName(assurance),
-		SealedAt: r.config.Date().UTC().Truncate(time.Second),
-		Contract: c.Hash(), Submitted: contract.Hash(j.Order().SubmittedKernel),
-	}
-	var encoded []byte
-	result := new(schema.Result)
-	run := func(source valueSource) error {
-		if err := s.foldRoot(source, pieces); err != nil {
-			return err
-		}
-		root, err := s.root.Value()
-		if err != nil {
-			return err
-		}
-		encoded = root.Encode()
-		rootHash := contract.HashOf(encoded)
-		result.Root = rootHash[:]
-		if assurance != schema.Assurance_ASSURANCE_SCREENING {
-			seal.Subtrees, seal.Result = bundle.SubtreesHash(s.hashes), reduce.ResultHash(c, root)
-			result.Hash, result.Seal = seal.Result[:], bundle.Sign(key, seal)
-		}
+// trialChores add up the job's first pages each time that they have doubled. So a job that must overflow ends early.
+func (r *reign) trialChores(s *sealer, now time.Duration) []*Chore {
+	if now < s.nextTrial || s.overflow != nil || s.job.Unsettled() == 0 || s.job.FoldedPages() <= 2*s.triedPages {
 		return nil
 	}
-	propose := func(done func(ledger.Outcome)) {
-		finish := &schema.Finish{Job: j.ID(), Version: version, Result: result, Root: r.proposeParts(j.ID(), j.RootKey(), encoded)}
-		r.Propose(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}, done)
+	s.nextTrial = now + trialInterval
+	pages := s.job.KeptPieces()
+	if len(pages) <= max(1, 2*s.triedPages) {
+		return nil
 	}
-	return &folding{run: run, propose: propose, upheld: func() bool { return j.Upholds(pieces) }}
+	s.triedPages = len(pages)
+	return []*Chore{r.step(s, keeper.Trial, []ledger.Plan{{Pieces: pages}}, func([]keeper.Agreed) {})}
+}
+
+func (r *reign) finishingChore(s *sealer, version uint64) *Chore {
+	j, key := s.job, r.config.SigningKey
+	chore := r.step(s, keeper.Root, []ledger.Plan{{Pieces: j.KeptPieces()}}, func(agreed []keeper.Agreed) {
+		made := agreed[0]
+		if made.Err() != nil {
+			return
+		}
+		finish := &schema.Finish{Job: j.ID(), Version: version, Result: &schema.Result{Root: made.Hash[:]}, Root: r.proposeParts(j.ID(), j.RootKey(), made.Value)}
+		if made.SealText != nil {
+			finish.Result.Hash, finish.Result.Seal = made.Result[:], slices.Concat(made.SealText, ed25519.Sign(key, made.SealText))
+		}
+		if r.witnessed() {
+			finish.Witness, finish.PoolKey = made.Witness, key.Public().(ed25519.PublicKey)
+		}
+		r.proposeStep(s, &schema.Command{Op: &schema.Command_Finish{Finish: finish}})
+	})
+	if !j.Screening() {
+		chore.task.Seal = &bundle.Seal{
+			Job: ledger.JobName(j.ID()), Name: j.Settings().Name, Assurance: AssuranceName(j.Order().Assurance),
+			SealedAt: r.config.Date().UTC().Truncate(time.Second), Submitted: contract.Hash(j.Order().SubmittedKernel),
+			PoolKey: bundle.PublicKey(key.Public().(ed25519.PublicKey)),
+		}
+	}
+	return chore
 }
 
 // AssuranceName returns an assurance as a job file spells it.

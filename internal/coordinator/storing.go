@@ -1,30 +1,24 @@
 package coordinator
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 const (
-	// loggedValueBytes is the largest value that goes in the log. Up to here that costs less than a file on each disk.
-	loggedValueBytes = 64 << 10
-	// storingBytes bounds the values that the leader is unpacking.
+	// storingBytes bounds the values that keepers are unpacking.
 	storingBytes = 256 << 20
 	// storeRetry is the wait after too few disks have taken a value.
 	storeRetry = time.Second
-)
-
-var (
-	errNotTheValue = errors.New("the bytes are not those of the value that was voted for")
-	errMalformed   = errors.New("no run of the block gives such a value")
 )
 
 // storingChores check and put the values that have come whole.
@@ -37,6 +31,7 @@ func (r *reign) storingChores() (chores []*Chore) {
 		switch {
 		case r.uploads.storingBytes >= storingBytes:
 			return chores
+		case r.ledger.Job(g.uploads[0].vote.Job).Contract() == nil: // it is deleted, and the next review ends its uploads
 		case slices.ContainsFunc(g.uploads, func(u *upload) bool { return u.state != received || now < u.retryAt }):
 		case len(g.uploads) == 1:
 			chores = append(chores, r.storingChore(g.uploads[0]))
@@ -47,57 +42,44 @@ func (r *reign) storingChores() (chores []*Chore) {
 	return chores
 }
 
-func (r *reign) storingChore(u *upload) *Chore {
-	p, packed, span, hash, rawBytes := r.takePermit(), u.packed, u.span(), contract.Hash(u.vote.Hash), u.rawBytes()
-	u.state, r.uploads.storingBytes = storing, r.uploads.storingBytes+rawBytes
-	var small *schema.Tail
-	var object *schema.Object
-	check := func(value []byte) error {
-		switch {
-		case contract.HashOf(value) != hash:
-			return errNotTheValue
-		case reduce.Check(u.contract, span, value) != nil:
-			return errMalformed
-		case len(value) <= loggedValueBytes:
-			small = &schema.Tail{Data: bytes.Clone(value)}
-		case len(packed) > objects.MaxBytes:
-			packed = wire.Pack(value) // or one voter could fail the job, by packing badly
-		}
-		return nil
+// sendingChore hands some uploads to the keepers.
+func (r *reign) sendingChore(product keeper.Product, span reduce.Block, uploads []*upload, finish func(ledger.Plan, []keeper.Agreed)) *Chore {
+	plan, rawBytes := keeper.Plan{Plan: ledger.Plan{Span: span}}, 0
+	for _, u := range uploads {
+		plan.Pieces = append(plan.Pieces, ledger.Piece{Span: u.span(), Hash: contract.Hash(u.vote.Hash)})
+		plan.Sent = append(plan.Sent, keeper.Sent{Packed: u.packed, RawBytes: u.rawBytes()})
+		u.state, rawBytes = storing, rawBytes+u.rawBytes()
 	}
-	run := func(source valueSource) error {
-		if err := wire.Unpack(packed, rawBytes, check); err != nil || small != nil {
-			return err
-		}
-		name := objects.NameOf(p.stamp, packed)
-		object = objectOf(name)
-		return source.objects.Put(name, packed)
-	}
-	finish := func(err error) {
+	r.uploads.storingBytes += rawBytes
+	return r.newChore(r.ledger.Job(uploads[0].vote.Job), product, []keeper.Plan{plan}, func(agreed []keeper.Agreed) {
 		r.uploads.storingBytes -= rawBytes
-		if safe := r.returnPermit(p); u.state != ended {
-			if err == nil && !safe {
-				err = ErrNotStored
-			}
-			r.finishStoring(u, small, object, err)
-		}
-	}
-	return &Chore{reign: r, run: run, finish: finish}
+		finish(plan.Plan, agreed)
+	})
 }
 
-func (r *reign) finishStoring(u *upload, small *schema.Tail, object *schema.Object, err error) {
+func (r *reign) storingChore(u *upload) *Chore {
+	return r.sendingChore(keeper.Intake, u.span(), []*upload{u}, func(_ ledger.Plan, agreed []keeper.Agreed) {
+		if u.state != ended {
+			r.finishStoring(u, agreed[0].Outcome)
+		}
+	})
+}
+
+func (r *reign) finishStoring(u *upload, made keeper.Outcome) {
 	now, s := r.config.Uptime(), r.sessionOf(u.worker())
-	switch {
+	switch err := made.Err(); {
 	case err == nil:
 		r.noteStoring(u.vote.Job, nil)
-		u.vote.Value, u.vote.Object = small, object
+		if u.vote.Object = made.Object; made.Object == nil {
+			u.vote.Value = &schema.Tail{Data: made.Value}
+		}
 		r.castUpload(u)
 		r.proposeVotes()
-	case errors.Is(err, errNotTheValue), errors.Is(err, wire.ErrNotPacked):
+	case errors.Is(err, keeper.ErrNotTheValue):
 		if r.endUpload(u); s != nil {
 			r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
 		}
-	case errors.Is(err, errMalformed):
+	case errors.Is(err, keeper.ErrMalformed):
 		if r.endUpload(u); s != nil {
 			r.returnLease(now, s, u.block())
 		}

@@ -544,7 +544,7 @@ func TestAFenceIsPassedOnlyOnceEarlierPutsAreInTheLedger(t *testing.T) {
 	m := newMapsRig(t, 1, 1)
 	m.sendWindow(1, m.firstWindowOf(1))
 	chore := m.core.Chores()[0]
-	chore.Run(m.store)
+	chore.Run(m.ask)
 	fence, _ := m.core.Fence()
 	passed := func() bool { return m.core.ledger.Pool().ObjectFloor >= fence }
 	if m.pass(5 * floorInterval); passed() {

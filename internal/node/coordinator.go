@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/api"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -77,6 +78,7 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 	nodes := http.NewServeMux()
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
 	nodes.Handle(objects.PathPrefix, pki.Only(pki.Coordinator, c.Objects()))
+	nodes.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, keeper.Handler(c.DoTask)))
 	nodes.Handle(wire.LinkPath, link)
 	nodes.Handle(wire.LinkBlobPath, link)
 	nodes.Handle("POST "+renewPath, renewalHandler(c, authority))

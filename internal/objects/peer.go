@@ -117,8 +117,8 @@ type peer struct {
 	base   string
 }
 
-// newPeerClient speaks HTTP/1.1, since one HTTP/2 connection would carry all objects on one core.
-func newPeerClient(config *tls.Config) *http.Client {
+// NewPeerClient speaks HTTP/1.1, since one HTTP/2 connection would carry all objects on one core.
+func NewPeerClient(config *tls.Config) *http.Client {
 	const dialPatience, idleConnections, bufferBytes = 2 * time.Second, 64, 64 << 10
 	if config != nil {
 		config = config.Clone()
@@ -130,12 +130,16 @@ func newPeerClient(config *tls.Config) *http.Client {
 	}}
 }
 
-func (s *Store) peer(member Member) peer {
-	scheme := "https://"
-	if s.TLS == nil {
-		scheme = "http://"
+// URLOf returns where a client with a configuration finds the server at an address.
+func URLOf(address string, config *tls.Config) string {
+	if config == nil {
+		return "http://" + address
 	}
-	return peer{member, s.client, scheme + member.Address + PathPrefix}
+	return "https://" + address
+}
+
+func (s *Store) peer(member Member) peer {
+	return peer{member, s.client, URLOf(member.Address, s.TLS) + PathPrefix}
 }
 
 // peers returns the other coordinators, those that are known to answer first.

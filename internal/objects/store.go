@@ -76,7 +76,7 @@ func patienceFor(bytes uint64) time.Duration {
 
 // Open returns the store. It mends and deletes once it is [Store.Run].
 func Open(ctx context.Context, config Config) (*Store, error) {
-	s := &Store{Config: config, home: config.Folder, client: newPeerClient(config.TLS), reports: map[string]Report{}, turns: map[string]chan struct{}{}, damaged: set{}}
+	s := &Store{Config: config, home: config.Folder, client: NewPeerClient(config.TLS), reports: map[string]Report{}, turns: map[string]chan struct{}{}, damaged: set{}}
 	s.routes = s.newRoutes()
 	if s.Bucket != nil {
 		s.home, s.Bucket.epoch = s.Bucket, s.Inventory.currentEpoch

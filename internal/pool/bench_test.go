@@ -190,7 +190,7 @@ func (m *mill) commit(command *schema.Command) {
 func (m *mill) fold() {
 	folds := &schema.Folds{Job: 1}
 	for _, plan := range m.ledger.FoldPlans(m.ledger.Job(1), math.MaxInt, math.MaxInt) {
-		folds.Pages = append(folds.Pages, &schema.Fold{Page: uint32(plan.Page), Version: plan.Version})
+		folds.Pages = append(folds.Pages, foldOf(m.ledger.Job(1), plan))
 	}
 	m.commit(&schema.Command{Op: &schema.Command_Folds{Folds: folds}})
 }

@@ -3,6 +3,7 @@ package pool
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"math"
@@ -163,15 +164,28 @@ func (r *rig) finish() error {
 				r.t.Fatalf("the value of %v is not in the store", piece.Span)
 			}
 		}
-		folds.Pages = append(folds.Pages, &schema.Fold{Page: uint32(plan.Page), Version: plan.Version})
+		folds.Pages = append(folds.Pages, foldOf(j, plan))
 	}
 	r.apply(&schema.Command{Op: &schema.Command_Folds{Folds: folds}})
 	version, _ := j.Complete()
-	finish := &schema.Finish{Job: r.job, Version: version, Result: &schema.Result{Seal: []byte("seal")}}
-	if j.Screening() {
-		finish.Result.Seal = nil
+	finish := &schema.Finish{Job: r.job, Version: version, Result: &schema.Result{}, Witness: witnessOf(j, j.KeptPieces())}
+	if !j.Screening() {
+		key, text := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("seal")
+		finish.Result.Seal, finish.PoolKey = append(text, ed25519.Sign(key, text)...), key.Public().(ed25519.PublicKey)
+		finish.Witness = witnessOf(j, j.KeptPieces(), j.Order().SubmittedKernel, text)
 	}
 	return r.apply(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}).Err
+}
+
+// foldOf stands in for the keepers, and makes an empty value.
+func foldOf(j *ledger.Job, plan ledger.Plan) *schema.Fold {
+	return &schema.Fold{Page: uint32(j.PageOf(plan.Span.Start).Number()), Version: plan.Version, Witness: witnessOf(j, plan.Pieces)}
+}
+
+func witnessOf(j *ledger.Job, pieces []ledger.Piece, outputs ...[]byte) *schema.Witness {
+	inputs := ledger.InputsHash(j.ContractHash(), pieces)
+	word := ledger.Word(inputs, outputs...)
+	return &schema.Witness{Inputs: inputs[:], Words: [][]byte{word[:], word[:]}}
 }
 
 func (r *rig) lead() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -240,7 +241,7 @@ func (l *leader) takeTick() {
 	l.core.Spent(onTick, l.turns.spent)
 	l.turns.spent = -onTick // which its turn is about to add
 	for _, chore := range chores {
-		chore.Run(l.store)
+		chore.Run(keeper.Keeper{Store: l.store, Objects: l.shelf}.Ask)
 		l.sim.After(l.sim.config.Delays.Fold, func() { l.core.FinishChore(chore) })
 	}
 	if l.shelf != nil {

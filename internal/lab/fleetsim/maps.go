@@ -72,7 +72,7 @@ func (l *leader) sendMap(m *machine, lease dispatch.Lease, r *run) {
 	l.tell(m, &wire.Event{Pieces: []*wire.Piece{{Block: wireLease(lease).Block, Size: uint64(len(packed)), Data: packed}}})
 }
 
-// A shelf is the objects on a coordinator's disk. It implements [coordinator.Objects].
+// A shelf is the objects on a coordinator's disk. It implements [coordinator.Objects] and [keeper.Objects].
 type shelf struct {
 	disk      objects.Space
 	inventory *objects.Inventory

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -80,7 +80,7 @@ func (l *leader) followJobs() {
 		}
 		j.Accepted, j.screened, j.Runs = record.Accepted(), record.Screened(), record.Runs()
 		if j.progress(l.sim.now, j.screened); !record.Running() {
-			root, err := coordinator.ReadValue(l.store, record.RootKey())
+			root, err := keeper.ReadValue(l.store, record.RootKey())
 			j.Wrong, ended = err != nil || root[0] != 0, append(ended, j) // the first byte is zero only if the sum is
 		}
 		return !record.Running()

@@ -35,6 +35,7 @@ var faults = []fault{
 	{"damaged file", (*sim).damage},
 	{"damage while running", (*sim).rot},
 	{"damaged object", (*sim).rotObject},
+	{"weak memory", (*sim).weakenMemory},
 	{"hard order", (*sim).hardOrder},
 	{"handover", func(_ *sim, m *member) bool {
 		return m.process != nil && m.process.awake() && m.process.node.HandOver()

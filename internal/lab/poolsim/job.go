@@ -2,18 +2,18 @@ package poolsim
 
 import (
 	"bytes"
-	"cmp"
+	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -101,16 +101,10 @@ func (f *fullPool) analystOf(job uint64) *analyst {
 	return f.analysts[slices.IndexFunc(f.analysts, func(a *analyst) bool { return slices.Contains(a.ids, job) })]
 }
 
-// addPiece reads only the process's own disk.
-func (p *process) addPiece(folder *reduce.Folder, piece ledger.Piece) error {
-	add := func(value []byte) error { return folder.AddEncoded(piece.Span, value) }
-	if piece.Object == nil {
-		value, err := coordinator.ReadValue(p.node.Store(), piece.Key)
-		return cmp.Or(err, add(value))
-	}
-	packed, err := p.shelf.read(objects.Name(ledger.NameOf(piece.Object)))
-	return cmp.Or(err, wire.Unpack(packed, math.MaxInt, add))
-}
+// ownShelf reads only the process's own disk.
+type ownShelf struct{ *shelf }
+
+func (h ownShelf) Get(name objects.Name) ([]byte, error) { return h.read(name) }
 
 // checkStored requires all that an export of the job needs.
 func (a *analyst) checkStored(p *process) {
@@ -124,13 +118,27 @@ func (a *analyst) checkStored(p *process) {
 	if !bytes.Equal(append(first, second...), a.kernel) {
 		a.s.violate("promise 2: %s has lost the bytes of %s's kernel", p.name, a.name)
 	}
-	folder := reduce.NewFolder(a.contract, 0)
+	var pages [][]byte
 	for _, piece := range j.KeptPieces() {
-		if err := p.addPiece(folder, piece); err != nil {
+		err := keeper.Keeper{Store: store, Objects: ownShelf{p.shelf}}.Read(piece, func(value []byte) error {
+			pages = append(pages, bytes.Clone(value))
+			return nil
+		})
+		if err != nil {
 			a.s.violate("promise 2: %s has lost a kept subtree of %s's job: %v", p.name, a.name, err)
 		}
 	}
-	if root, err := folder.Value(); err != nil || reduce.ResultHash(a.contract, root) != a.want {
-		a.s.violate("promise 1: the subtrees of %s's job on %s do not add up to its hash", a.name, p.name)
+	a.checkSeal(j, pages)
+}
+
+// checkSeal requires a seal to be signed, and to be that of the pages that it is stored with.
+func (a *analyst) checkSeal(j *ledger.Job, pages [][]byte) {
+	want, err := bundle.SealOf(a.contract, a.contract.Kernel, pages)
+	if err != nil || want.Result != a.want {
+		a.s.violate("promise 1: the subtrees of %s's job do not add up to its hash", a.name)
+	}
+	seal, err := bundle.Verify(j.Result().Seal)
+	if err != nil || !bytes.Equal(seal.PoolKey, signingKey().Public().(ed25519.PublicKey)) || seal.Result != want.Result || seal.Subtrees != want.Subtrees || seal.Contract != want.Contract {
+		a.s.violate("promise 1: the seal of %s's job is not that of its result: %v", a.name, err)
 	}
 }

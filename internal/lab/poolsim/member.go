@@ -29,6 +29,8 @@ type member struct {
 	retired bool
 	// everRotted are the objects that have had a bit flipped. A copy of its disk may bring that back.
 	everRotted []objects.Name
+	// weakAt has the stages at which a bit is yet to flip.
+	weakAt []stage
 	// Its removal waits for the floor to reach fence.
 	fence uint64
 	// earlier is a copy of its disk, for putting back.

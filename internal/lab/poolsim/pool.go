@@ -92,6 +92,7 @@ func (f *fullPool) verify(p *process) {
 	if jobs := len(l.Jobs()); jobs != len(f.analysts) {
 		f.s.violate("promise 2: %s has %d jobs for %d submissions", p.name, jobs, len(f.analysts))
 	}
+	f.s.checkBlame(l)
 	for _, a := range f.analysts {
 		a.checkStored(p)
 	}
@@ -118,9 +119,13 @@ func (f *fullPool) boot(p *process) app {
 		Date:   func() time.Time { return time.Unix(1<<31, 0).Add(s.now + p.dateError) },
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
 		Objects: p.shelf, Inventory: p.shelf.inventory,
-		OnDamage: func(err error) { s.violate("promise 2: %s lacks a value that was accepted: %v", p.name, err) },
+		OnDamage: func(err error) {
+			if !s.flipped {
+				s.violate("promise 2: %s lacks a value that was accepted: %v", p.name, err)
+			}
+		},
 	})
-	core.SetLog(p.watch)
+	core.SetLog(weakLog{p.watch})
 	p.after(s.outage(), p.shelf.keepUp)
 	return &coreApp{core, f, p}
 }
@@ -157,11 +162,7 @@ func (c *coreApp) tick() {
 	spent := time.Duration(c.f.busy * float64(c.p.tick))
 	c.Spent(spent/4, spent-spent/4)
 	for _, chore := range c.Chores() {
-		c.p.after(c.f.s.upTo(5*time.Millisecond), func() {
-			// A deposed leader's store may have moved on, and its core then ignores the chore.
-			chore.Run(c.p.node.Store())
-			c.p.after(c.f.s.upTo(5*time.Millisecond), func() { c.FinishChore(chore) })
-		})
+		c.runChore(chore)
 	}
 }
 

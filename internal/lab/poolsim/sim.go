@@ -47,6 +47,8 @@ type sim struct {
 	tightUntil time.Duration
 	tightRoom  uint64
 
+	// flipped says that a bit has flipped in some server's memory.
+	flipped           bool
 	replacing, healed bool
 }
 

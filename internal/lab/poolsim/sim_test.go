@@ -16,9 +16,14 @@ func sweep(t *testing.T, options Options) {
 	for _, violation := range summary.Violations {
 		t.Error(violation)
 	}
-	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned"}
+	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned", "task done by a follower", "keeper overruled"}
 	if options.LogOnly {
 		wanted = nil
+	}
+	for _, at := range stages {
+		if !options.LogOnly {
+			wanted = append(wanted, string(at))
+		}
 	}
 	for _, f := range faults {
 		if f.name != "damaged object" || !options.LogOnly {

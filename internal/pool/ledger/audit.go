@@ -65,6 +65,8 @@ func (l *Ledger) describe(command *schema.Command) string {
 		return fmt.Sprintf("set the heartbeat to %d ms", op.HeartbeatMs)
 	case *schema.Command_OldestAgent:
 		return fmt.Sprintf("set the oldest agent to %q", op.OldestAgent)
+	case *schema.Command_KeeperFault:
+		return fmt.Sprintf("overruled %s: %s", op.KeeperFault.Keeper, op.KeeperFault.What)
 	case *schema.Command_Note:
 		return op.Note
 	}

@@ -31,21 +31,29 @@ func (l *Ledger) storePart(j *Job, part *schema.Part) error {
 	return nil
 }
 
-func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) error {
+func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) (refused error) {
+	inherited := l.inheritedBy(j)
 	for _, fold := range folds.Pages {
 		if !j.Running() || int(fold.Page) >= len(j.pages) {
 			return ErrStale
 		}
-		if p := j.pages[fold.Page]; j.foldable[p.number] && p.version == fold.Version {
-			l.thaw(p)
-			p.setFolded(true)
-			if p.done() {
-				p.freeze(p.encode()) // now, so that a checkpoint has little left to do
-			}
-			l.keepTail(j, j.KeptKey(p.number), fold.Value)
+		p := j.pages[fold.Page]
+		if !j.foldable[p.number] || p.version != fold.Version {
+			continue
 		}
+		if err := l.checkWitness(j, fold.Witness, p.piecesIn(p.span, inherited), fold.Hash); err != nil {
+			refused = err
+			continue
+		}
+		l.thaw(p)
+		p.setFolded(true)
+		p.setHash(fold.Hash)
+		if p.done() {
+			p.freeze(p.encode()) // now, so that a checkpoint has little left to do
+		}
+		l.keepTail(j, j.KeptKey(p.number), fold.Value)
 	}
-	return nil
+	return refused
 }
 
 // complete reports whether every block has its votes, and every page its value.
@@ -65,6 +73,9 @@ func (j *Job) version() uint64 {
 func (l *Ledger) finish(j *Job, finish *schema.Finish) error {
 	if !j.complete() || j.version() != finish.Version || j.Screening() != (len(finish.Result.GetSeal()) == 0) {
 		return ErrStale
+	}
+	if err := l.checkResult(j, finish); err != nil {
+		return err
 	}
 	l.keepTail(j, j.RootKey(), finish.Root)
 	j.record.Result = finish.Result.CloneVT()

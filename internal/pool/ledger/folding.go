@@ -13,43 +13,40 @@ type Piece struct {
 	Span   reduce.Block
 	Key    []byte
 	Object *schema.Object
-	// A block has the hash that was voted for, and a running job's kept subtree has its page's version.
-	Hash    contract.Hash
-	Version uint64
+	// Hash is the value's: the one that was voted for, or that two keepers agreed on. It is zero if the ledger does not have it.
+	Hash contract.Hash
+	// Inherited says that it is a kept subtree of the job that this one extends. No run can bring that back.
+	Inherited bool
 }
 
-// A FoldPlan lists the values that make up one kept subtree. The ledger never
-// reads values, so the leader folds them and proposes the result.
-type FoldPlan struct {
-	Page    int
+// A Plan lists the values that make up a subtree. The ledger never reads
+// values, so keepers fold them, and the leader proposes the result.
+type Plan struct {
+	Span   reduce.Block
+	Pieces []Piece
+	// Version is the page's, in a plan for a [schema.Fold].
 	Version uint64
-	Span    reduce.Block
-	Pieces  []Piece
 }
 
 // FoldPlans returns pages of a running job that are ready to be folded, until they are so many or have so many blocks.
 // That is for jobs whose values are all small, and stay until the job ends.
-func (l *Ledger) FoldPlans(j *Job, mostPages, enoughBlocks int) []FoldPlan {
+func (l *Ledger) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
 	if !j.Running() || j.Bulky() {
 		return nil
 	}
-	var plans []FoldPlan
-	var inherited []Piece
+	var plans []Plan
+	inherited := l.inheritedBy(j)
 	for number, foldable := range j.foldable {
 		if !foldable {
 			continue
 		}
 		p := j.pages[number]
-		plan := FoldPlan{Page: p.number, Version: p.version, Span: p.span}
 		blocks := p.blocks()
 		prefetchBlocks(blocks)
-		for _, b := range blocks {
-			if b.Inherited && inherited == nil {
-				inherited = l.inheritedBy(j)
-			}
-			plan.Pieces = append(plan.Pieces, j.pieceOf(b, inherited))
+		if slices.ContainsFunc(blocks, func(b *block) bool { return !b.Inherited && !hasOwnValue(winnerOf(b)) }) {
+			continue // one is lost, and is being run again
 		}
-		plans, enoughBlocks = append(plans, plan), enoughBlocks-len(blocks)
+		plans, enoughBlocks = append(plans, Plan{p.span, p.piecesIn(p.span, inherited), p.version}), enoughBlocks-len(blocks)
 		if len(plans) == mostPages || enoughBlocks <= 0 {
 			break
 		}
@@ -65,29 +62,25 @@ func (j *Job) KeptPieces() []Piece {
 	}
 	var pieces []Piece
 	for number, span := range reduce.Kept(j.contract) {
-		piece := Piece{Span: span, Key: j.KeptKey(number)}
-		if s := j.subtreeOver(span); s != nil {
-			piece = Piece{Span: span, Object: s.Object}
+		if j.Running() && !j.pages[number].folded {
+			break
 		}
-		if j.Running() {
-			if !j.pages[number].folded {
-				break
-			}
-			piece.Version = j.pages[number].version
+		piece := Piece{Span: span}
+		if s := j.subtreeOver(span); s != nil {
+			piece = subtreePiece(s)
+		} else if piece.Key = j.KeptKey(number); j.pages != nil {
+			piece.Hash = j.pages[number].hash
 		}
 		pieces = append(pieces, piece)
 	}
 	return pieces
 }
 
-// Upholds reports whether some kept subtrees of a running job are still as they
-// were, and every shard up to their end is settled.
-func (j *Job) Upholds(pieces []Piece) bool {
-	last := j.pageOf(pieces[len(pieces)-1].Span.Start)
-	return !j.recounting() &&
-		!slices.ContainsFunc(pieces, func(piece Piece) bool { return j.pageOf(piece.Span.Start).version != piece.Version }) &&
-		!slices.ContainsFunc(j.pages[:last.number+1], func(p *page) bool { return p.settled < p.span.Size() })
-}
+// FoldedPages returns how many of an open job's pages have their values.
+func (j *Job) FoldedPages() int { return j.folded }
+
+// SettledTo reports whether all of a running job's shards before end are settled on values, and no recount may undo that.
+func (j *Job) SettledTo(end uint64) bool { return !j.recounting() && j.SettledPrefix() >= end }
 
 // Complete reports whether a running job has all its votes and folds, and the
 // version that a Finish must carry.

@@ -191,6 +191,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		l.raiseRules(op.RaiseRules)
 	case *schema.Command_Recount:
 		l.goOnRecounting()
+	case *schema.Command_KeeperFault:
+		l.noteKeeperFault(op.KeeperFault)
 	case *schema.Command_Note, *schema.Command_Compare:
 	default:
 		if l.pool.Halted != "" {

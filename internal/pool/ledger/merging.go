@@ -1,11 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-	"iter"
-	"slices"
-
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -18,12 +13,6 @@ const (
 	mostBytes  = 32 << 20
 )
 
-// A MergePlan lists settled neighbours whose values make up a subtree.
-type MergePlan struct {
-	Span   reduce.Block
-	Pieces []Piece
-}
-
 // Overturns returns the count that a [schema.Merges] must carry.
 func (j *Job) Overturns() uint64 { return j.record.Overturns }
 
@@ -33,11 +22,11 @@ func (j *Job) Overturns() uint64 { return j.record.Overturns }
 // No merge is larger than a kept subtree of the shortest job that it could belong
 // to: one that ends where the merge does, or where the settled first shards do. So
 // the job can always be cut short to those shards, and still be exported.
-func (l *Ledger) MergePlans(j *Job, limit int, eager bool) []MergePlan {
+func (l *Ledger) MergePlans(j *Job, limit int, eager bool) []Plan {
 	if !j.Running() {
 		return nil
 	}
-	var plans []MergePlan
+	var plans []Plan
 	m := merger{job: j, prefix: j.SettledPrefix(), eager: eager}
 	inherited := l.inheritedBy(j)
 	for _, p := range j.pages {
@@ -45,12 +34,12 @@ func (l *Ledger) MergePlans(j *Job, limit int, eager bool) []MergePlan {
 			continue
 		}
 		m.page, m.pieces, m.groups = p, nil, m.groups[:0]
-		for piece := range p.settledPieces(inherited) {
+		for piece := range p.pieces(p.span, inherited, settledOnValue) {
 			m.add(piece)
 		}
 		for _, g := range m.groups {
 			if m.worthMerging(g) {
-				plans = append(plans, MergePlan{g.span, m.pieces[g.first:][:g.count]})
+				plans = append(plans, Plan{Span: g.span, Pieces: m.pieces[g.first:][:g.count]})
 			}
 		}
 		if len(plans) >= limit {
@@ -107,59 +96,10 @@ func (m *merger) worthMerging(g group) bool {
 	return g.span == m.page.span && !m.page.folded || g.count >= worthPieces || g.count > 1 && (m.eager || g.bytes >= worthBytes)
 }
 
-// inheritedBy returns the kept subtrees of the job that j extends, if any.
-func (l *Ledger) inheritedBy(j *Job) []Piece {
-	if parent := l.Job(j.record.Order.Extends); parent != nil {
-		return parent.KeptPieces()
-	}
-	return nil
-}
-
-// pieceOf returns the value of a block that a value has won, and that is in no subtree.
-func (j *Job) pieceOf(b *block, inherited []Piece) Piece {
-	if b.Inherited {
-		at, _ := slices.BinarySearchFunc(inherited, b.Start, func(piece Piece, start uint64) int { return cmp.Compare(piece.Span.Start, start) })
-		return inherited[at]
-	}
-	winner := winnerOf(b)
-	if winner.Object != nil {
-		return Piece{Span: spanOf(b), Object: winner.Object}
-	}
-	hash := contract.Hash(winner.Hash)
-	return Piece{Span: spanOf(b), Key: ValueKey(j.ValueSerial(), b.Start, hash), Hash: hash}
-}
-
-// settledPieces returns the page's subtrees, and the values of its other settled blocks, in order.
-func (p *page) settledPieces(inherited []Piece) iter.Seq[Piece] {
-	return func(yield func(Piece) bool) {
-		j, next := p.job, p.span.Start
-		// between passes on the blocks up to end. It reads none where subtrees touch, as most do.
-		var blocks []*block
-		between := func(end uint64) bool {
-			if next < end && blocks == nil {
-				blocks = p.blocks()
-			}
-			for blocks = blocksFrom(blocks, next); len(blocks) > 0 && blocks[0].Start < end; blocks = blocks[1:] {
-				if b := blocks[0]; b.Settled && hasValue(b) && !yield(j.pieceOf(b, inherited)) {
-					return false
-				}
-			}
-			return true
-		}
-		for _, s := range j.subtrees[j.subtreesFrom(p.span.Start):j.subtreesFrom(p.span.End())] {
-			if !between(s.Start) || !yield(Piece{Span: subtreeSpan(s), Object: s.Object}) {
-				return
-			}
-			next = subtreeSpan(s).End()
-		}
-		between(p.span.End())
-	}
-}
-
 // SettledPrefix returns how many of an open job's first shards are all settled on values.
-func (j *Job) SettledPrefix() uint64 {
-	return j.prefix(func(b *block) bool { return b.Settled && hasValue(b) })
-}
+func (j *Job) SettledPrefix() uint64 { return j.prefix(settledOnValue) }
+
+func settledOnValue(b *block) bool { return b.Settled && hasValue(b) }
 
 // DecidedPrefix returns how many of them are in blocks that a value has won, stored or not.
 func (j *Job) DecidedPrefix() uint64 { return j.prefix(hasValue) }
@@ -205,7 +145,7 @@ func (l *Ledger) FirstPieces(j *Job) []Piece {
 	inherited := l.inheritedBy(j)
 	for _, p := range j.pages[len(pieces):] {
 		next := p.span.Start
-		for piece := range p.settledPieces(inherited) {
+		for piece := range p.pieces(p.span, inherited, settledOnValue) {
 			if piece.Span.Start != next {
 				return pieces
 			}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -48,6 +49,7 @@ type page struct {
 	lastVote        uint64 // its log index
 	version         uint64
 	folded          bool
+	hash            contract.Hash // of its value in the store, if that is known
 
 	unsaved bool
 	changed []packedSpan // blocks, since the last checkpoint
@@ -98,7 +100,7 @@ func (p *page) encode() []byte {
 	}
 	blocks := p.blocks()
 	prefetchBlocks(blocks)
-	return marshal(&schema.Page{Folded: p.record.Folded, Version: p.record.Version, Blocks: blocks})
+	return marshal(&schema.Page{Folded: p.record.Folded, Version: p.record.Version, Hash: p.record.Hash, Blocks: blocks})
 }
 
 // freeze has a page that is done keep only its encoding.
@@ -200,7 +202,13 @@ func (p *page) setFolded(folded bool) {
 		p.job.folded--
 	}
 	p.folded, p.record.Folded = folded, folded
+	p.setHash(nil)
 	p.markFoldable()
+}
+
+func (p *page) setHash(hash []byte) {
+	p.hash, p.record.Hash = contract.Hash{}, bytes.Clone(hash)
+	copy(p.hash[:], hash)
 }
 
 // outdate notes that an answer beneath the page has changed.
@@ -249,7 +257,9 @@ func (l *Ledger) page(r pageRef) *page {
 // restore fills an empty page, and its job's totals, from a stored record.
 func (l *Ledger) restore(p *page, r *schema.Page) {
 	p.record, p.spans, p.version = r, listOf(r.Blocks).spans, r.Version
+	hash := r.Hash
 	p.setFolded(r.Folded)
+	p.setHash(hash)
 	p.job.blocks += len(r.Blocks)
 	for _, b := range r.Blocks {
 		p.count(b, +1)

@@ -38,7 +38,7 @@ func (p *page) checkpoint(store Writer) (whole []byte) {
 		}
 		return whole
 	}
-	patch := &schema.Page{Folded: p.folded, Version: p.version, Blocks: make([]*block, len(changed))}
+	patch := &schema.Page{Folded: p.folded, Version: p.version, Hash: p.record.Hash, Blocks: make([]*block, len(changed))}
 	for i, span := range changed {
 		patch.Blocks[i], _ = p.search(span.unpack())
 	}

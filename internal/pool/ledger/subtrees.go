@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -74,17 +75,24 @@ func (p *page) blocksIn(span reduce.Block) []*block {
 	return blocks[:len(blocks)-len(blocksFrom(blocks, span.End()))]
 }
 
-func (l *Ledger) storeMerges(j *Job, merges *schema.Merges) error {
+func (l *Ledger) storeMerges(j *Job, merges *schema.Merges) (refused error) {
 	if !j.Running() || merges.Overturns != j.record.Overturns {
 		return ErrStale
 	}
+	inherited := l.inheritedBy(j)
 	for _, merge := range merges.Merges {
-		if s := merge.Subtree; l.admits(s.GetObject()) && j.mayMerge(subtreeSpan(s)) {
-			l.merge(j, s.CloneVT())
-			j.record.UnloggedBytes += merge.LoggedBytes
+		s := merge.Subtree
+		if !l.admits(s.GetObject()) || !j.mayMerge(subtreeSpan(s)) {
+			continue
 		}
+		if err := l.checkWitness(j, merge.Witness, j.pageOf(s.Start).piecesIn(subtreeSpan(s), inherited), s.Hash); err != nil {
+			refused = err
+			continue
+		}
+		l.merge(j, s.CloneVT())
+		j.record.UnloggedBytes += merge.LoggedBytes
 	}
-	return nil
+	return refused
 }
 
 func (j *Job) mayMerge(span reduce.Block) bool {
@@ -148,7 +156,7 @@ func (l *Ledger) overturn(p *page, b *block) {
 	}
 }
 
-// lose forgets values that no coordinator has any more, and promises that will not be kept, so that their shards are run again.
+// lose forgets values that are missing or damaged, and promises that will not be kept, so that their shards are run again.
 func (l *Ledger) lose(j *Job, lost *schema.Lose) error {
 	if !j.Open() {
 		return ErrStale
@@ -163,9 +171,14 @@ func (l *Ledger) lose(j *Job, lost *schema.Lose) error {
 			l.unmerge(p, span)
 		}
 		l.thaw(p)
+		logged := piece.Object == nil && piece.Hash != nil
+		if logged && span == p.span && p.folded && j.subtreeOver(span) == nil && j.Running() {
+			p.outdate() // its blocks still have their values
+			continue
+		}
 		b, _ := j.lookup(span)
 		for _, answer := range b.GetAnswers() {
-			if answer.Promised && piece.Object == nil || sameObject(answer.Object, piece.Object) {
+			if logged && bytes.Equal(answer.Hash, piece.Hash) && !answer.Unlogged || !logged && answer.Promised && piece.Object == nil || sameObject(answer.Object, piece.Object) {
 				l.dropValue(j, b, answer)
 				l.toReview = append(l.toReview, BlockRef{j, span})
 			}

@@ -40,6 +40,7 @@ type Command struct {
 	//	*Command_Merges
 	//	*Command_Lose
 	//	*Command_ObjectFloor
+	//	*Command_KeeperFault
 	//	*Command_Chunk
 	//	*Command_AddBlob
 	//	*Command_AddPack
@@ -201,6 +202,15 @@ func (x *Command) GetObjectFloor() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetKeeperFault() *KeeperFault {
+	if x != nil {
+		if x, ok := x.Op.(*Command_KeeperFault); ok {
+			return x.KeeperFault
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetChunk() *Chunk {
@@ -470,13 +480,17 @@ type Command_Merges struct {
 }
 
 type Command_Lose struct {
-	// Has some of a job's shards run again: no coordinator has their object, or, for a piece without one, no voter their value.
+	// Has some of a job's shards run again: their value is missing or damaged, or, for a piece that names none, no voter has it.
 	Lose *Lose `protobuf:"bytes,51,opt,name=lose,proto3,oneof"`
 }
 
 type Command_ObjectFloor struct {
 	// Raises the pool's object_floor.
 	ObjectFloor uint64 `protobuf:"varint,52,opt,name=object_floor,json=objectFloor,proto3,oneof"`
+}
+
+type Command_KeeperFault struct {
+	KeeperFault *KeeperFault `protobuf:"bytes,53,opt,name=keeper_fault,json=keeperFault,proto3,oneof"`
 }
 
 type Command_Chunk struct {
@@ -614,6 +628,8 @@ func (*Command_Merges) isCommand_Op() {}
 func (*Command_Lose) isCommand_Op() {}
 
 func (*Command_ObjectFloor) isCommand_Op() {}
+
+func (*Command_KeeperFault) isCommand_Op() {}
 
 func (*Command_Chunk) isCommand_Op() {}
 
@@ -1107,10 +1123,13 @@ func (x *Folds) GetPages() []*Fold {
 }
 
 type Fold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Page          uint32                 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Value         *Tail                  `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Page    uint32                 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Value   *Tail                  `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// The value's hash.
+	Hash          []byte   `protobuf:"bytes,50,opt,name=hash,proto3" json:"hash,omitempty"`
+	Witness       *Witness `protobuf:"bytes,51,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1185,73 @@ func (x *Fold) GetValue() *Tail {
 	return nil
 }
 
+func (x *Fold) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Fold) GetWitness() *Witness {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
+// Shows that two keepers have made the same of the same inputs. Package ledger defines both hashes.
+type Witness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inputs        []byte                 `protobuf:"bytes,1,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	Words         [][]byte               `protobuf:"bytes,2,rep,name=words,proto3" json:"words,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Witness) GetInputs() []byte {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
+func (x *Witness) GetWords() [][]byte {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
 // Replaces the values of neighbouring blocks with those of their subtrees.
 type Merges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,7 +1265,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1277,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1290,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -1232,14 +1318,15 @@ type Merge struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subtree *Subtree               `protobuf:"bytes,1,opt,name=subtree,proto3" json:"subtree,omitempty"`
 	// The size of those of its pieces that are in the coordinators' store.
-	LoggedBytes   uint64 `protobuf:"varint,2,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	LoggedBytes   uint64   `protobuf:"varint,2,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	Witness       *Witness `protobuf:"bytes,50,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1338,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1351,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -1281,6 +1368,13 @@ func (x *Merge) GetLoggedBytes() uint64 {
 	return 0
 }
 
+func (x *Merge) GetWitness() *Witness {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
 type Lose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1291,7 +1385,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1397,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1410,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -1338,16 +1432,19 @@ type Finish struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
 	// The sum of the pages' versions that the root was folded from.
-	Version       uint64  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Result        *Result `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	Root          *Tail   `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	Version uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Result  *Result  `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Root    *Tail    `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	Witness *Witness `protobuf:"bytes,50,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The public key that the seal names.
+	PoolKey       []byte `protobuf:"bytes,51,opt,name=pool_key,json=poolKey,proto3" json:"pool_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1456,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1469,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -1403,6 +1500,20 @@ func (x *Finish) GetRoot() *Tail {
 	return nil
 }
 
+func (x *Finish) GetWitness() *Witness {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
+func (x *Finish) GetPoolKey() []byte {
+	if x != nil {
+		return x.PoolKey
+	}
+	return nil
+}
+
 // Fails a job for what no single vote shows: an overflow, or a shard that nobody can finish.
 type Fail struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1414,7 +1525,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1537,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1550,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -1467,7 +1578,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1590,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1603,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -1526,7 +1637,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1649,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1662,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -1582,7 +1693,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1705,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1718,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -1652,7 +1763,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1775,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1788,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -1712,7 +1823,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1835,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1848,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -1771,7 +1882,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1894,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1907,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -1823,7 +1934,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1946,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1959,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -1879,7 +1990,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2002,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2015,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -1948,7 +2059,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2071,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2084,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -2001,7 +2112,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xe4\v\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xa7\f\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -2013,7 +2124,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05close\x188 \x01(\v2\x16.tidepool.schema.CloseH\x00R\x05close\x121\n" +
 	"\x06merges\x182 \x01(\v2\x17.tidepool.schema.MergesH\x00R\x06merges\x12+\n" +
 	"\x04lose\x183 \x01(\v2\x15.tidepool.schema.LoseH\x00R\x04lose\x12#\n" +
-	"\fobject_floor\x184 \x01(\x04H\x00R\vobjectFloor\x12.\n" +
+	"\fobject_floor\x184 \x01(\x04H\x00R\vobjectFloor\x12A\n" +
+	"\fkeeper_fault\x185 \x01(\v2\x1c.tidepool.schema.KeeperFaultH\x00R\vkeeperFault\x12.\n" +
 	"\x05chunk\x18\n" +
 	" \x01(\v2\x16.tidepool.schema.ChunkH\x00R\x05chunk\x122\n" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
@@ -2084,26 +2196,34 @@ const file_command_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"F\n" +
 	"\x05Folds\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12+\n" +
-	"\x05pages\x18\x02 \x03(\v2\x15.tidepool.schema.FoldR\x05pages\"a\n" +
+	"\x05pages\x18\x02 \x03(\v2\x15.tidepool.schema.FoldR\x05pages\"\xa9\x01\n" +
 	"\x04Fold\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12+\n" +
-	"\x05value\x18\x03 \x01(\v2\x15.tidepool.schema.TailR\x05value\"h\n" +
+	"\x05value\x18\x03 \x01(\v2\x15.tidepool.schema.TailR\x05value\x12\x12\n" +
+	"\x04hash\x182 \x01(\fR\x04hash\x122\n" +
+	"\awitness\x183 \x01(\v2\x18.tidepool.schema.WitnessR\awitness\"7\n" +
+	"\aWitness\x12\x16\n" +
+	"\x06inputs\x18\x01 \x01(\fR\x06inputs\x12\x14\n" +
+	"\x05words\x18\x02 \x03(\fR\x05words\"h\n" +
 	"\x06Merges\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x1c\n" +
 	"\toverturns\x18\x02 \x01(\x04R\toverturns\x12.\n" +
-	"\x06merges\x18\x03 \x03(\v2\x16.tidepool.schema.MergeR\x06merges\"^\n" +
+	"\x06merges\x18\x03 \x03(\v2\x16.tidepool.schema.MergeR\x06merges\"\x92\x01\n" +
 	"\x05Merge\x122\n" +
 	"\asubtree\x18\x01 \x01(\v2\x18.tidepool.schema.SubtreeR\asubtree\x12!\n" +
-	"\flogged_bytes\x18\x02 \x01(\x04R\vloggedBytes\"J\n" +
+	"\flogged_bytes\x18\x02 \x01(\x04R\vloggedBytes\x122\n" +
+	"\awitness\x182 \x01(\v2\x18.tidepool.schema.WitnessR\awitness\"J\n" +
 	"\x04Lose\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x120\n" +
-	"\x06pieces\x18\x02 \x03(\v2\x18.tidepool.schema.SubtreeR\x06pieces\"\x90\x01\n" +
+	"\x06pieces\x18\x02 \x03(\v2\x18.tidepool.schema.SubtreeR\x06pieces\"\xdf\x01\n" +
 	"\x06Finish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x06result\x18\x03 \x01(\v2\x17.tidepool.schema.ResultR\x06result\x12)\n" +
-	"\x04root\x18\x04 \x01(\v2\x15.tidepool.schema.TailR\x04root\"L\n" +
+	"\x04root\x18\x04 \x01(\v2\x15.tidepool.schema.TailR\x04root\x122\n" +
+	"\awitness\x182 \x01(\v2\x18.tidepool.schema.WitnessR\awitness\x12\x19\n" +
+	"\bpool_key\x183 \x01(\fR\apoolKey\"L\n" +
 	"\x04Fail\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x122\n" +
 	"\afailure\x18\x02 \x01(\v2\x18.tidepool.schema.FailureR\afailure\"K\n" +
@@ -2157,82 +2277,88 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_command_proto_goTypes = []any{
-	(*Command)(nil),    // 0: tidepool.schema.Command
-	(*Votes)(nil),      // 1: tidepool.schema.Votes
-	(*Vote)(nil),       // 2: tidepool.schema.Vote
-	(*Tail)(nil),       // 3: tidepool.schema.Tail
-	(*Part)(nil),       // 4: tidepool.schema.Part
-	(*Folds)(nil),      // 5: tidepool.schema.Folds
-	(*Fold)(nil),       // 6: tidepool.schema.Fold
-	(*Merges)(nil),     // 7: tidepool.schema.Merges
-	(*Merge)(nil),      // 8: tidepool.schema.Merge
-	(*Lose)(nil),       // 9: tidepool.schema.Lose
-	(*Finish)(nil),     // 10: tidepool.schema.Finish
-	(*Fail)(nil),       // 11: tidepool.schema.Fail
-	(*Chunk)(nil),      // 12: tidepool.schema.Chunk
-	(*Submit)(nil),     // 13: tidepool.schema.Submit
-	(*Configure)(nil),  // 14: tidepool.schema.Configure
-	(*Stop)(nil),       // 15: tidepool.schema.Stop
-	(*Enrol)(nil),      // 16: tidepool.schema.Enrol
-	(*Ban)(nil),        // 17: tidepool.schema.Ban
-	(*Vouch)(nil),      // 18: tidepool.schema.Vouch
-	(*Close)(nil),      // 19: tidepool.schema.Close
-	(*Found)(nil),      // 20: tidepool.schema.Found
-	(*Blob)(nil),       // 21: tidepool.schema.Blob
-	(*Pack)(nil),       // 22: tidepool.schema.Pack
-	(*Account)(nil),    // 23: tidepool.schema.Account
-	(*Invitation)(nil), // 24: tidepool.schema.Invitation
-	(*Failure)(nil),    // 25: tidepool.schema.Failure
-	(*Object)(nil),     // 26: tidepool.schema.Object
-	(*Subtree)(nil),    // 27: tidepool.schema.Subtree
-	(*Result)(nil),     // 28: tidepool.schema.Result
-	(*Order)(nil),      // 29: tidepool.schema.Order
-	(*Settings)(nil),   // 30: tidepool.schema.Settings
+	(*Command)(nil),     // 0: tidepool.schema.Command
+	(*Votes)(nil),       // 1: tidepool.schema.Votes
+	(*Vote)(nil),        // 2: tidepool.schema.Vote
+	(*Tail)(nil),        // 3: tidepool.schema.Tail
+	(*Part)(nil),        // 4: tidepool.schema.Part
+	(*Folds)(nil),       // 5: tidepool.schema.Folds
+	(*Fold)(nil),        // 6: tidepool.schema.Fold
+	(*Witness)(nil),     // 7: tidepool.schema.Witness
+	(*Merges)(nil),      // 8: tidepool.schema.Merges
+	(*Merge)(nil),       // 9: tidepool.schema.Merge
+	(*Lose)(nil),        // 10: tidepool.schema.Lose
+	(*Finish)(nil),      // 11: tidepool.schema.Finish
+	(*Fail)(nil),        // 12: tidepool.schema.Fail
+	(*Chunk)(nil),       // 13: tidepool.schema.Chunk
+	(*Submit)(nil),      // 14: tidepool.schema.Submit
+	(*Configure)(nil),   // 15: tidepool.schema.Configure
+	(*Stop)(nil),        // 16: tidepool.schema.Stop
+	(*Enrol)(nil),       // 17: tidepool.schema.Enrol
+	(*Ban)(nil),         // 18: tidepool.schema.Ban
+	(*Vouch)(nil),       // 19: tidepool.schema.Vouch
+	(*Close)(nil),       // 20: tidepool.schema.Close
+	(*Found)(nil),       // 21: tidepool.schema.Found
+	(*KeeperFault)(nil), // 22: tidepool.schema.KeeperFault
+	(*Blob)(nil),        // 23: tidepool.schema.Blob
+	(*Pack)(nil),        // 24: tidepool.schema.Pack
+	(*Account)(nil),     // 25: tidepool.schema.Account
+	(*Invitation)(nil),  // 26: tidepool.schema.Invitation
+	(*Failure)(nil),     // 27: tidepool.schema.Failure
+	(*Object)(nil),      // 28: tidepool.schema.Object
+	(*Subtree)(nil),     // 29: tidepool.schema.Subtree
+	(*Result)(nil),      // 30: tidepool.schema.Result
+	(*Order)(nil),       // 31: tidepool.schema.Order
+	(*Settings)(nil),    // 32: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
 	4,  // 1: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
 	5,  // 2: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	10, // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	11, // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	19, // 5: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	7,  // 6: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	9,  // 7: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	12, // 8: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	21, // 9: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	22, // 10: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	13, // 11: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	14, // 12: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	15, // 13: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	16, // 14: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	23, // 15: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	24, // 16: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	17, // 17: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	18, // 18: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	20, // 19: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	2,  // 20: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	25, // 21: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	3,  // 22: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	26, // 23: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	6,  // 24: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	3,  // 25: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	8,  // 26: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	27, // 27: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	27, // 28: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	28, // 29: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	3,  // 30: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	25, // 31: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	29, // 32: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	30, // 33: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	30, // 34: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	23, // 35: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	11, // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	12, // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	20, // 5: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	8,  // 6: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	10, // 7: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	22, // 8: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	13, // 9: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	23, // 10: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	24, // 11: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	14, // 12: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	15, // 13: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	16, // 14: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	17, // 15: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	25, // 16: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	26, // 17: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	18, // 18: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	19, // 19: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	21, // 20: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	2,  // 21: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	27, // 22: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	3,  // 23: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	28, // 24: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	6,  // 25: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	3,  // 26: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	7,  // 27: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	9,  // 28: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	29, // 29: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	7,  // 30: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	29, // 31: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	30, // 32: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	3,  // 33: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	7,  // 34: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	27, // 35: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	31, // 36: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	32, // 37: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	32, // 38: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	25, // 39: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2251,6 +2377,7 @@ func file_command_proto_init() {
 		(*Command_Merges)(nil),
 		(*Command_Lose)(nil),
 		(*Command_ObjectFloor)(nil),
+		(*Command_KeeperFault)(nil),
 		(*Command_Chunk)(nil),
 		(*Command_AddBlob)(nil),
 		(*Command_AddPack)(nil),
@@ -2285,7 +2412,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

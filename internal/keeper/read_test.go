@@ -1,13 +1,18 @@
-package coordinator
+package keeper
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -46,7 +51,7 @@ func TestFoldsPiecesOfEveryShape(t *testing.T) {
 			pieces, want = append(pieces, put(span, rows)), append(want, rows...)
 		}
 
-		value, err := foldPieces(c, valueSource{store: store}, pieces)
+		value, err := (Keeper{Store: store}).Fold(c, pieces)
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -60,8 +65,36 @@ func TestFoldsPiecesOfEveryShape(t *testing.T) {
 		}
 
 		store.DeletePrefix(pieces[random.IntN(len(pieces))].Key)
-		if _, err := foldPieces(c, valueSource{store: store}, pieces); err == nil {
+		if _, err := (Keeper{Store: store}).Fold(c, pieces); !errors.Is(err, ErrLost) {
 			t.Fatalf("seed %d: a missing value went unnoticed", seed)
 		}
 	}
+}
+
+type memoryStore map[string][]byte
+
+func (s memoryStore) Get(key []byte) ([]byte, error) {
+	value, found := s[string(key)]
+	if !found {
+		return nil, replica.ErrNotFound
+	}
+	return bytes.Clone(value), nil
+}
+
+func (s memoryStore) Scan(prefix []byte, visit func(key, value []byte) error) error {
+	for _, key := range slices.Sorted(maps.Keys(s)) {
+		if !strings.HasPrefix(key, string(prefix)) {
+			continue
+		}
+		if err := visit([]byte(key), s[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s memoryStore) Set(key, value []byte) { s[string(key)] = bytes.Clone(value) }
+
+func (s memoryStore) DeletePrefix(prefix []byte) {
+	maps.DeleteFunc(s, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
 }

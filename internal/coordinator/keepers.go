@@ -1,0 +1,109 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+const (
+	// A keeper is asked last for silentPause after it has given no outcome, and for faultPause after a wrong one.
+	silentPause = 5 * time.Second
+	faultPause  = 10 * time.Minute
+	// faultInterval is how often one keeper's faults are put in the log.
+	faultInterval = 10 * time.Second
+)
+
+// keepers is what a leader knows of the servers that do its chores, by name.
+type keepers struct {
+	tasks        map[string]int // under way
+	shunnedUntil map[string]time.Duration
+	nextFault    map[string]time.Duration
+	turn         int
+}
+
+func newKeepers() keepers {
+	return keepers{tasks: map[string]int{}, shunnedUntil: map[string]time.Duration{}, nextFault: map[string]time.Duration{}}
+}
+
+// book adds a chore to the tasks of those who are asked first, or with a sign of -1 takes it off.
+func (k *keepers) book(chore *Chore, sign int) {
+	for _, name := range chore.panel.Pick(chore.task.Product, 0) {
+		k.tasks[name] += sign
+	}
+}
+
+// panel returns the keepers that are up, the idlest first.
+func (r *reign) panel() keeper.Panel {
+	status, k, now := r.log.Status(), &r.keepers, r.config.Uptime()
+	names, voters := []string{status.Name}, 1
+	for _, m := range status.Members {
+		if m.Voter && m.Name != status.Name {
+			if voters++; m.Reachable && m.Version >= ledger.WitnessVersion {
+				names = append(names, m.Name)
+			}
+		}
+	}
+	k.turn++
+	names = slices.Concat(names[k.turn%len(names):], names[:k.turn%len(names)])
+	load := func(name string) int {
+		if name == status.Name {
+			return 2*k.tasks[name] + 1 // it has the votes to count too
+		}
+		return k.tasks[name]
+	}
+	slices.SortStableFunc(names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(max(k.shunnedUntil[a], now), max(k.shunnedUntil[b], now)), cmp.Compare(load(a), load(b)))
+	})
+	// During an upgrade, the others may not know tasks yet.
+	panel := keeper.Panel{Names: names, Twice: voters == 1 || !r.witnessed()}
+	if r.rooms.InBucket {
+		panel.Writer = status.Name // it alone keeps track of what the bucket holds
+	}
+	return panel
+}
+
+// witnessed reports whether the rules in force know keepers' words.
+func (r *reign) witnessed() bool { return r.ledger.RulesVersion() >= ledger.WitnessVersion }
+
+func (r *reign) judgeKeepers(j *ledger.Job, verdict keeper.Verdict) {
+	for _, name := range verdict.Silent {
+		r.keepers.shunnedUntil[name] = max(r.keepers.shunnedUntil[name], r.config.Uptime()+silentPause)
+	}
+	for _, fault := range verdict.Faults {
+		if j.Open() { // otherwise its values were being deleted
+			r.blame(fault.Keeper, j, fault.Err)
+		}
+	}
+}
+
+// blame tells the operator that a server has got a value wrong.
+func (r *reign) blame(name string, j *ledger.Job, fault error) {
+	k, now := &r.keepers, r.config.Uptime()
+	k.shunnedUntil[name] = now + faultPause
+	if now < k.nextFault[name] {
+		return
+	}
+	k.nextFault[name] = now + faultInterval
+	r.config.Logger.Error("a server got a value wrong, and was overruled: check its memory", "server", name, "job", ledger.JobName(j.ID()), "error", fault)
+	if r.witnessed() {
+		noted := &schema.KeeperFault{Keeper: name, What: fmt.Sprintf("in job %s, %v", ledger.JobName(j.ID()), fault)}
+		r.Propose(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_KeeperFault{KeeperFault: noted}}, nil)
+	}
+}
+
+// proposeAgreed is [Core.Propose] for what keepers have made. If the ledger finds that it has changed since, it has changed here.
+func (r *reign) proposeAgreed(j *ledger.Job, command *schema.Command, done func()) {
+	r.Propose(command, func(outcome ledger.Outcome) {
+		if errors.Is(outcome.Err, ledger.ErrUnwitnessed) && !r.over() {
+			r.blame(r.log.Status().Name, j, outcome.Err)
+		}
+		done()
+	})
+}

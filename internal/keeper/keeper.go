@@ -1,0 +1,186 @@
+package keeper
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const (
+	// A task of pages ends early once their values have pagesBytes, since they all go through the log.
+	pagesBytes = 4 << 20
+	// workingBytes bounds the values that one task's goroutines have in memory, each a few.
+	workingBytes = 128 << 20
+)
+
+// Objects is where large values are. Both methods are as in [objects.Store].
+type Objects interface {
+	Put(objects.Name, []byte) error
+	Get(objects.Name) ([]byte, error)
+}
+
+// A Keeper is one server's way to the pool's values. It is safe for concurrent use.
+type Keeper struct {
+	Store   replica.Reader
+	Objects Objects
+	// Goroutines is how many a task may use. A simulator leaves it zero, for none but the caller's.
+	Goroutines int
+}
+
+// Do returns the outcomes of the task's first plans: of all, unless it makes pages.
+func (k Keeper) Do(task *Task) []Outcome {
+	outcomes := make([]Outcome, len(task.Plans))
+	var taken, made atomic.Int64
+	terms := task.Contract.Hash()
+	work := func() {
+		folder := reduce.NewFolder(task.Contract, 0)
+		for task.Product != Page || made.Load() < pagesBytes {
+			i := int(taken.Add(1) - 1)
+			if i >= len(outcomes) {
+				return
+			}
+			outcomes[i].Inputs = ledger.InputsHash(terms, task.Plans[i].Pieces)
+			made.Add(int64(k.carryOut(task, task.Plans[i], folder, &outcomes[i])))
+		}
+	}
+	var others sync.WaitGroup
+	for range min(k.Goroutines, len(task.Plans), workingBytes/reduce.MaxEncodedBytes(task.Contract, task.Plans[0].Span)) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+	return outcomes[:min(int(taken.Load()), len(outcomes))]
+}
+
+// Fold returns the value of some pieces that start at a job's first shard. It has only this keeper's word.
+func (k Keeper) Fold(c *contract.Contract, pieces []ledger.Piece) (*reduce.Value, error) {
+	folder := reduce.NewFolder(c, 0)
+	_, err := k.readAll(Plan{Plan: ledger.Plan{Pieces: pieces}}, func(piece ledger.Piece, value []byte) error {
+		return folder.AddEncoded(piece.Span, value)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return folder.Value()
+}
+
+// carryOut fills in the rest of o, and returns the size of the value that it has made.
+func (k Keeper) carryOut(task *Task, plan Plan, folder *reduce.Folder, o *Outcome) (valueBytes int) {
+	var err error
+	switch first := plan.Pieces[0]; {
+	case task.Product == Intake:
+		err = k.takeIn(task, first, plan.Sent[0], o)
+	case task.Product == Subtree && len(plan.Pieces) == 1 && first.Object != nil:
+		o.Hash, o.Object, o.Word = first.Hash, first.Object, ledger.Word(o.Inputs, first.Hash[:])
+	default:
+		err = k.combine(task, plan, folder, o)
+	}
+	if errors.Is(err, reduce.ErrOverflow) && o.Word == (contract.Hash{}) {
+		o.Word = ledger.Word(o.Inputs, fmt.Append(nil, o.Piece, err))
+	}
+	if err != nil {
+		o.fail(err)
+	}
+	if valueBytes = len(o.Value); task.WordOnly {
+		o.Value = nil
+	}
+	return valueBytes
+}
+
+func (k Keeper) takeIn(task *Task, piece ledger.Piece, sent Sent, o *Outcome) error {
+	packed := sent.Packed
+	err := sent.read(piece, func(value []byte) error {
+		switch {
+		case reduce.Check(task.Contract, piece.Span, value) != nil:
+			return ErrMalformed
+		case len(value) <= LoggedValueBytes:
+			o.Value = bytes.Clone(value)
+		case len(packed) > objects.MaxBytes:
+			packed = wire.Pack(value) // or one voter could fail the job, by packing badly
+		}
+		return nil
+	})
+	if err == nil && o.Value == nil {
+		o.Object, err = k.put(task, packed)
+	}
+	return err
+}
+
+// combine is the one place where the pool adds values up.
+func (k Keeper) combine(task *Task, plan Plan, folder *reduce.Folder, o *Outcome) (err error) {
+	var hashes []contract.Hash
+	folder.Reset(plan.Pieces[0].Span.Start)
+	o.Piece, err = k.readAll(plan, func(piece ledger.Piece, value []byte) error {
+		if task.Product == Root {
+			hashes = append(hashes, hashOf(piece, value))
+		} else if piece.Object == nil && plan.Sent == nil && !piece.Inherited {
+			o.LoggedBytes += uint64(len(value))
+		}
+		return folder.AddEncoded(piece.Span, value)
+	})
+	if err != nil {
+		return err
+	}
+	o.Piece = len(plan.Pieces) - 1
+	if task.Product == Trial {
+		o.Word = ledger.Word(o.Inputs)
+		return nil
+	}
+	value, err := folder.Encode()
+	if err != nil {
+		return err
+	}
+	o.Hash = contract.HashOf(value)
+	o.Word = ledger.Word(o.Inputs, o.Hash[:])
+	switch {
+	case task.Product != Subtree:
+		o.Value = value
+	case !task.WordOnly:
+		o.Object, err = k.put(task, wire.Pack(value))
+	}
+	if errors.Is(err, objects.ErrTooLarge) {
+		return TooLarge(plan.Span)
+	} else if task.Seal != nil {
+		return o.writeSeal(task, folder, hashes)
+	}
+	return err
+}
+
+// hashOf returns the hash of a value that has been read, and so checked if its piece has one.
+func hashOf(piece ledger.Piece, value []byte) contract.Hash {
+	if piece.Hash == (contract.Hash{}) {
+		return contract.HashOf(value)
+	}
+	return piece.Hash
+}
+
+func (o *Outcome) writeSeal(task *Task, folder *reduce.Folder, pages []contract.Hash) error {
+	root, err := folder.Value()
+	if err != nil {
+		return err
+	}
+	seal := *task.Seal
+	seal.Contract, seal.Subtrees, seal.Result = task.Contract.Hash(), bundle.SubtreesHash(pages), reduce.ResultHash(task.Contract, root)
+	o.Result, o.SealText = seal.Result, seal.Text()
+	o.Word = ledger.Word(o.Inputs, o.Hash[:], o.Result[:], seal.Submitted[:], o.SealText)
+	return nil
+}
+
+func (k Keeper) put(task *Task, packed []byte) (*schema.Object, error) {
+	name := objects.NameOf(task.Stamp, packed)
+	if err := k.Objects.Put(name, packed); err != nil {
+		return nil, err
+	}
+	return &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}, nil
+}

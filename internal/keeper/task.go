@@ -1,0 +1,171 @@
+// Package keeper checks, combines and stores the values of blocks.
+//
+// Volunteers' votes fix the hash of each block's value. From there to the seal, a bit that flips in
+// one server would change the result unseen. So no server's arithmetic is believed by itself:
+//
+//   - The leader plans a [Task] from its ledger. That names every input by its hash.
+//   - [Agree] has two keepers do it. Each checks every input against that hash, and gives its word on what it has made.
+//   - The ledger, on every coordinator, takes the product only with both words. It notes the product's hash,
+//     which the keepers of the next task check in turn.
+//
+// A keeper remembers nothing between tasks, so any keeper can do any task whose inputs it can read.
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// LoggedValueBytes is the largest value of a block that goes in the log. Up to here that costs less than a file on each disk.
+const LoggedValueBytes = 64 << 10
+
+// A Product is what a task makes of each of its plans.
+type Product int
+
+const (
+	// Intake checks one value that a voter has sent, and puts it as it came, unless it is small enough for the log.
+	// One keeper is enough for that, since whoever uses the value checks it again.
+	Intake Product = iota
+	// Page is a value for the log.
+	Page
+	// Subtree is a value that is put as an object.
+	Subtree
+	// Trial makes nothing. It finds out early whether a job's first pages overflow.
+	Trial
+	// Root is the value of a whole job, and the text of its seal.
+	Root
+)
+
+// MayPut reports whether the product may be an object.
+func (p Product) MayPut() bool { return p == Intake || p == Subtree }
+
+// A Task is some plans of one job. Nothing changes it once it is made.
+type Task struct {
+	Contract *contract.Contract
+	Product  Product
+	Plans    []Plan
+	// Applied is the log index from which the coordinators' stores have the pieces.
+	Applied uint64
+	// New objects get Stamp. They must be put on a majority of Disks, and of no other group.
+	Stamp uint64
+	Disks []uint64
+	// Seal has the labels and the key for a Root, unless the job is only screened.
+	Seal *bundle.Seal
+	// WordOnly is set for the second keeper, which neither stores nor returns what it makes.
+	WordOnly bool
+}
+
+// A Plan is neighbouring pieces, in order.
+type Plan struct {
+	ledger.Plan
+	// Sent, if set, has a value for each piece. They have just come from their voters, and are stored nowhere.
+	Sent []Sent
+}
+
+// Stored returns plans whose pieces are all stored.
+func Stored(plans []ledger.Plan) []Plan {
+	stored := make([]Plan, len(plans))
+	for i, plan := range plans {
+		stored[i].Plan = plan
+	}
+	return stored
+}
+
+// ReadsStore reports whether a piece is one that only a coordinator's store has.
+func (p Plan) ReadsStore() bool {
+	return slices.ContainsFunc(p.Pieces, func(piece ledger.Piece) bool { return piece.Key != nil })
+}
+
+// InputBytes returns the size of the task's packed values.
+func (t *Task) InputBytes() (bytes uint64) {
+	for _, plan := range t.Plans {
+		for _, piece := range plan.Pieces {
+			bytes += piece.Object.GetSize()
+		}
+		for _, sent := range plan.Sent {
+			bytes += uint64(len(sent.Packed))
+		}
+	}
+	return bytes
+}
+
+// A Sent is a packed value, and the most that it may unpack to.
+type Sent struct {
+	Packed   []byte
+	RawBytes int
+}
+
+// An Outcome is what one keeper has made of one plan.
+type Outcome struct {
+	// Inputs and Word are from [ledger.InputsHash] and [ledger.Word]. Word is zero unless the value was made, or overflowed.
+	Inputs, Word contract.Hash
+	// Hash is that of the value, which is in Value or in Object.
+	Hash   contract.Hash
+	Value  []byte
+	Object *schema.Object
+	// LoggedBytes is the size of the blocks' values that were read from the coordinators' store.
+	LoggedBytes uint64
+	// Result and SealText are those of a [Root] that has a seal.
+	Result   contract.Hash
+	SealText []byte
+
+	// Trouble is an error in a form that can travel. Piece is the place of the piece that it arose at.
+	Trouble string
+	Cause   int
+	Piece   int
+}
+
+var (
+	// ErrNotTheValue means that a voter has sent other bytes than it voted for.
+	ErrNotTheValue = errors.New("the bytes are not those of the value that was voted for")
+	// ErrMalformed means that a voter has voted for what no kernel could give.
+	ErrMalformed = errors.New("no run of the block gives such a value")
+	// ErrLost means that a piece is missing, or does not have its hash.
+	ErrLost = errors.New("a stored value is missing or damaged")
+	// ErrDisagreed means that no two keepers made the same.
+	ErrDisagreed = errors.New("no two keepers agree on a value")
+
+	errOther = errors.New("a keeper could not do its task")
+)
+
+// causes are the errors that callers branch on. Their places are part of what keepers send each other.
+var causes = []error{errOther, ErrNotTheValue, ErrMalformed, ErrLost, ErrDisagreed, reduce.ErrOverflow, objects.ErrTooLarge, objects.ErrFull}
+
+// Err returns why the plan has no product, or nil.
+func (o *Outcome) Err() error {
+	if o.Trouble == "" {
+		return nil
+	}
+	return trouble{o.Trouble, causes[o.Cause]}
+}
+
+func (o *Outcome) fail(err error) {
+	o.Trouble, o.Cause = err.Error(), 0
+	for place, cause := range causes {
+		if errors.Is(err, cause) {
+			o.Cause = place
+			return
+		}
+	}
+}
+
+type trouble struct {
+	text  string
+	cause error
+}
+
+func (t trouble) Error() string { return t.text }
+func (t trouble) Unwrap() error { return t.cause }
+
+// TooLarge is the failure of a job whose concat outputs each keep their limit, but together pass that of an object.
+func TooLarge(span reduce.Block) error {
+	return fmt.Errorf("%w: the outputs of %v are too large together: %w", reduce.ErrOverflow, span, objects.ErrTooLarge)
+}

@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// An inheritance returns the kept subtrees of the job that another extends. Most pages have no use for them.
+type inheritance func() []Piece
+
+func (l *Ledger) inheritedBy(j *Job) inheritance {
+	var pieces []Piece
+	return func() []Piece {
+		if pieces == nil {
+			pieces = l.Job(j.record.Order.Extends).KeptPieces()
+		}
+		return pieces
+	}
+}
+
+// pieceOf returns the value of a block that a value has won, and that is in no subtree.
+func (j *Job) pieceOf(b *block, inherited inheritance) Piece {
+	if b.Inherited {
+		at, _ := slices.BinarySearchFunc(inherited(), b.Start, func(piece Piece, start uint64) int { return cmp.Compare(piece.Span.Start, start) })
+		piece := inherited()[at]
+		piece.Inherited = true
+		return piece
+	}
+	winner := winnerOf(b)
+	piece := Piece{Span: spanOf(b), Object: winner.Object, Hash: contract.Hash(winner.Hash)}
+	if piece.Object == nil {
+		piece.Key = ValueKey(j.ValueSerial(), b.Start, piece.Hash)
+	}
+	return piece
+}
+
+func subtreePiece(s *subtree) Piece {
+	piece := Piece{Span: subtreeSpan(s), Object: s.Object}
+	copy(piece.Hash[:], s.Hash)
+	return piece
+}
+
+// pieces returns, in order, the subtrees in a span of the page, and the values of its other blocks that are done.
+func (p *page) pieces(span reduce.Block, inherited inheritance, done func(*block) bool) iter.Seq[Piece] {
+	return func(yield func(Piece) bool) {
+		j, next := p.job, span.Start
+		// between passes on the blocks up to end. It reads none where subtrees touch, as most do.
+		var blocks []*block
+		between := func(end uint64) bool {
+			if next < end && blocks == nil {
+				blocks = p.blocks()
+			}
+			for blocks = blocksFrom(blocks, next); len(blocks) > 0 && blocks[0].Start < end; blocks = blocks[1:] {
+				if b := blocks[0]; done(b) && !yield(j.pieceOf(b, inherited)) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, s := range j.subtrees[j.subtreesFrom(span.Start):j.subtreesFrom(span.End())] {
+			if !between(s.Start) || !yield(subtreePiece(s)) {
+				return
+			}
+			next = subtreeSpan(s).End()
+		}
+		between(span.End())
+	}
+}
+
+// piecesIn returns what the value of a span that is [Job.Decided] is made of.
+func (p *page) piecesIn(span reduce.Block, inherited inheritance) []Piece {
+	return slices.AppendSeq(make([]Piece, 0, min(len(p.spans), int(span.Size()))), p.pieces(span, inherited, hasValue))
+}
