@@ -36,7 +36,7 @@ func newFloodSolveCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Float64Var(&o.size, "size", 0, "the peak flow or sea level, in the study's unit (default: the series as written)")
 	flags.Float64Var(&o.period, "period", 0, "or its return period, in years")
-	flags.StringVar(&o.scenario, "scenario", study.Baseline, "the scenario whose terrain and sea to use")
+	flags.StringVar(&o.scenario, "scenario", study.Baseline, "the scenario whose terrain, sea and flow_factor to use")
 	flags.StringVar(&o.points, "points", "", "a table of places at which to read the level")
 	flags.StringVar(&o.observed, "observed", "", "its column of observed levels (default: observed_ft or observed_m)")
 	flags.StringVarP(&o.dir, "output", "o", "", "the folder for the grids (default: STUDY-flood)")
@@ -50,6 +50,9 @@ func (o floodSolve) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	size, err := o.sizeOf(cmd, s)
+	if err == nil {
+		size, err = scenario.Scale(size)
+	}
 	if err != nil {
 		return err
 	}

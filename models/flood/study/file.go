@@ -29,6 +29,7 @@ type File struct {
 		Unit          string `toml:"unit"`
 		ElevationUnit string `toml:"elevation_unit"`
 		CRS           string `toml:"crs"`
+		Blocks        *bool  `toml:"blocks"`
 	} `toml:"terrain"`
 
 	Buildings struct {
@@ -157,7 +158,7 @@ type levee struct {
 // parseFile reads a study file over the defaults.
 func parseFile(text []byte) (*File, error) {
 	f := &File{Version: version, Mode: "fast", Uncertainty: true, Currency: "USD"}
-	f.Flows.Distribution, f.Flows.Sizes = "log-pearson-3", usualSizes
+	f.Flows.Sizes = usualSizes
 	h := &f.Hydraulics
 	h.ManningN, h.Alpha, h.RampHours = 0.035, 0.7, 1
 

@@ -102,19 +102,24 @@ func (s *Study) SizeName() string {
 
 // checkLadder refuses flood sizes that would leave the tabled losses to extrapolation.
 func (l *loader) checkLadder(section string) error {
-	gauge := &l.Ladder.Gauge
 	lowest, highest := l.Ladder.Size(l.Ladder.Under), l.Ladder.Size(l.Ladder.Rungs-1)
 	if !(lowest < highest) || l.Ladder.Lowest != 0 && l.Ladder.Lowest >= highest {
 		return fmt.Errorf("%[1]s.lowest must be below %[1]s.highest; set both", section)
 	}
-	if rare := gauge.Unit * gauge.Fitted().Flow(1000); highest < rare {
-		return fmt.Errorf("%s.highest is below the 1,000-year %s of %.5g %s; raise it, or leave it out", section, l.SizeName(), rare/l.Flow.SI, l.Flow.Name)
+	return l.checkLadderReaches(section, 1)
+}
+
+func (l *loader) checkLadderReaches(section string, factor float64) error {
+	gauge := &l.Ladder.Gauge
+	if rare := factor * gauge.Unit * gauge.Fitted().Flow(1000); l.Ladder.Size(l.Ladder.Rungs-1) < rare {
+		return fmt.Errorf("%s.highest is below the 1,000-year %s of %.5g %s; set it higher", section, l.SizeName(), rare/l.Flow.SI, l.Flow.Name)
 	}
 	return nil
 }
 
 func (l *loader) gauge() (sim.Gauge, error) {
 	f := l.file.Flows
+	f.Distribution = cmp.Or(f.Distribution, "log-pearson-3")
 	gauge := sim.Gauge{Unit: l.Flow.SI}
 	keys, given := "log_mean, log_sd and log_skew", []*float64{f.LogMean, f.LogSD, f.LogSkew}
 	others := []*float64{f.Location, f.Scale, f.Shape}

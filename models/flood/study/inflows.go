@@ -11,6 +11,19 @@ import (
 // maxShare is the largest that a tributary may be, in times the gauge's flow.
 const maxShare = 100
 
+func (f *File) inflows() []inflowFile {
+	if f.Inflow == nil {
+		return f.Tributaries
+	}
+	return append([]inflowFile{*f.Inflow}, f.Tributaries...)
+}
+
+// ramps reports whether an inflow rises and holds, for want of a column.
+func (f inflowFile) ramps() bool {
+	_, isColumn := f.Flow.(string)
+	return f.Hydrograph == "" && !isColumn
+}
+
 // inflows finds the cells and the flows of the [inflow] and each [[tributary]].
 func (l *loader) inflows(river *hydro.River) error {
 	river.Inflows = nil
@@ -46,7 +59,7 @@ func (l *loader) inflows(river *hydro.River) error {
 func (l *loader) inflowCells(f inflowFile, bed []float64) ([]int, error) {
 	switch {
 	case f.Point == nil:
-		return f.cells(l.Frame, bed)
+		return l.riverCells(f.stretch, bed)
 	case len(f.Point) != 2 || f.stretch != stretch{}:
 		return nil, errors.New("give either an edge, or point = [x, y]")
 	}

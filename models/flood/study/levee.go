@@ -12,10 +12,11 @@ func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
 	if len(f.Levees) == 0 {
 		return nil
 	}
-	bed := slices.Clone(s.Site.River.Terrain.Bed)
+	land := s.Site.River.Terrain.Bed
+	bed := slices.Clone(land)
 	s.Site.River.Terrain.Bed = bed
 	for i, levee := range f.Levees {
-		change, err := l.buildLevee(levee, bed)
+		change, err := l.buildLevee(levee, land, bed)
 		if err != nil {
 			return fmt.Errorf("levee %d: %w", i+1, err)
 		}
@@ -24,7 +25,8 @@ func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
 	return nil
 }
 
-func (l *loader) buildLevee(f levee, bed []float64) (change string, err error) {
+// buildLevee measures from the land, so that a cell where two levees meet is not raised twice.
+func (l *loader) buildLevee(f levee, land, bed []float64) (change string, err error) {
 	var raised func(bed float64) float64
 	switch {
 	case (f.Crest == nil) == (f.Raise == nil):
@@ -46,8 +48,8 @@ func (l *loader) buildLevee(f levee, bed []float64) (change string, err error) {
 	slices.Sort(cells)
 	count := 0
 	for _, cell := range slices.Compact(cells) {
-		if bed[cell] < hydro.Wall && raised(bed[cell]) > bed[cell] {
-			bed[cell] = raised(bed[cell])
+		if bed[cell] < hydro.Wall && raised(land[cell]) > land[cell] {
+			bed[cell] = max(bed[cell], raised(land[cell]))
 			count++
 		}
 	}
@@ -113,5 +115,23 @@ func (l *loader) cellsListed(f levee) ([]int, error) {
 		}
 		cells = append(cells, row*l.Frame.Columns+column)
 	}
-	return cells, nil
+	return cells, l.checkJoined(f.Cells, cells)
+}
+
+// checkJoined refuses points that are too far apart to make a levee, as those of a coarser grid are. A few may each close a gap.
+func (l *loader) checkJoined(name string, cells []int) error {
+	const fewGaps = 4
+	listed, alone := map[int]bool{}, 0
+	for _, cell := range cells {
+		listed[cell] = true
+	}
+	for cell := range listed {
+		if !slices.ContainsFunc(slices.Collect(around(l.Frame, cell)), func(near int) bool { return near != cell && listed[near] }) {
+			alone++
+		}
+	}
+	if alone > max(fewGaps, len(listed)/2) {
+		return fmt.Errorf("%d of the %d cells of %s touch no other, so water would pass between them; list every cell, or give the points as a line", alone, len(listed), name)
+	}
+	return nil
 }

@@ -32,10 +32,11 @@ func (l *loader) onMaps(c *columns) (err error) {
 		return fmt.Errorf("%s: no building lies on the maps, which cover %s", c.Name(), l.Frame.Extent())
 	}
 	if l.holdsLevels() {
-		var column string
-		if l.grounds, column, _ = readGrounds(c); c.err != nil {
+		l.grounds = readGrounds(c)
+		if c.err != nil {
 			return c.err
-		} else if column == "" && l.file.Terrain.File == "" {
+		}
+		if l.grounds.column == "" && l.file.Terrain.File == "" {
 			return errors.New("maps of levels need the ground: give the buildings a column ground_ft or ground_m, or give a [terrain]")
 		}
 	}
@@ -78,7 +79,9 @@ func (l *loader) sampleTerrain(c *columns) error {
 		return err
 	}
 	var beds, overview []float64
+	var cellMetres float64
 	if err := l.folder.raster("terrain.file", f.File, func(r *grid.Raster) (err error) {
+		cellMetres = l.Length.toSI(r.CellSize())
 		beds, overview, err = l.sample(r, unit)
 		return cmp.Or(err, checkHeightUnit("terrain.elevation_unit", unit, r))
 	}); err != nil {
@@ -88,11 +91,14 @@ func (l *loader) sampleTerrain(c *columns) error {
 		overview[cell] = orElse(bed, hydro.Wall)
 	}
 	l.baseline.Site.River.Terrain.Bed = overview
-	for row, ground := range l.grounds {
+	if err := l.checkGroundsAsAWhole(beds, cellMetres); err != nil {
+		return err
+	}
+	for row, ground := range l.grounds.metres {
 		if gap := math.Abs(ground - beds[row]); gap > maxTypicalGap+maxGroundGap || ground == 0 && gap > maxGroundGap {
 			return c.Errorf(row, "the ground of building %q lies %.0f %s from %s; correct it, or empty it to use the terrain", l.Buildings[row].ID, gap/unit.SI, unit.Name, f.File)
 		}
-		l.grounds[row] = orElse(ground, beds[row])
+		l.grounds.metres[row] = orElse(ground, beds[row])
 	}
 	return nil
 }
@@ -156,10 +162,10 @@ func (l *loader) depthAt(row int, value float64) (float64, error) {
 	switch {
 	case math.IsNaN(value):
 		return 0, nil
-	case l.holdsLevels() && math.IsNaN(l.grounds[row]):
+	case l.holdsLevels() && math.IsNaN(l.grounds.metres[row]):
 		return 0, errors.New("it has no ground to measure the level from")
 	case l.holdsLevels():
-		depth -= l.grounds[row]
+		depth -= l.grounds.metres[row]
 	}
 	if depth > maxMapDepth || depth < -maxFreeboard && l.holdsLevels() {
 		return 0, fmt.Errorf("the value %.6g puts the water %.0f %s from its ground; check maps.holds, maps.unit and the map's marker for missing data",

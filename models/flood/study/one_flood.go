@@ -1,6 +1,7 @@
 package study
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -103,4 +104,13 @@ func (s *Study) SizeOfPeriod(years float64) (float64, error) {
 		return 0, err
 	}
 	return gauge.Unit * gauge.Fitted().Flow(years), nil
+}
+
+// Scale returns the flow that the scenario makes of one of the baseline's.
+func (s *Scenario) Scale(size float64) (float64, error) {
+	factor := s.Peaks.Factor
+	if factor.Min != factor.Max {
+		return 0, fmt.Errorf("scenario %q draws a flow_factor for each year, so it has no one flood of a size; give it one number to solve that", s.Name)
+	}
+	return size * cmp.Or(factor.Mode, 1), nil
 }

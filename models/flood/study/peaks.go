@@ -60,7 +60,11 @@ func (l *loader) readPeaks() ([]float64, error) {
 func (r record) keepFlows() {
 	codes, units := r.texts("parameter_code"), r.optionalTexts("unit_of_measure")
 	isFlow := func(row int) bool { return strings.TrimLeft(codes[row], "0") == strings.TrimLeft(streamflow, "0") } // spreadsheets drop the zeros
+	statistics := r.optionalTexts("statistic_id")
 	for row := range codes {
+		if isFlow(row) && statistics[row] != "" {
+			r.fail(r.Errorf(row, "it is a daily or continuous value (statistic %s), not a year's peak; download the gauge's peaks instead", statistics[row]))
+		}
 		if isFlow(row) && !slices.Contains([]string{"", "ft^3/s", "ft3/s", "cfs"}, strings.ToLower(units[row])) {
 			r.fail(r.Errorf(row, "unit_of_measure is %q, but a flow must be in ft^3/s", units[row]))
 		}
@@ -81,7 +85,7 @@ func (r record) peaks() ([]float64, error) {
 	if last := len(written) - 1; last >= minPeaks && math.Abs(written[last]-sum(written[:last])) < 1 {
 		r.fail(r.Errorf(last, "%s is the sum of the rows above; delete it", r.flow))
 	}
-	r.fail(r.checkOnePeakAYear())
+	r.fail(cmp.Or(r.checkOnePeakAYear(), checkAnnual(r.Table)))
 	peaks := slices.Sorted(slices.Values(written))
 	if len(peaks) < minPeaks || peaks[0] == peaks[len(peaks)-1] {
 		r.fail(fmt.Errorf("%s: %d usable peaks; a fit needs at least %d, not all equal", r.Name(), len(peaks), minPeaks))

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
@@ -58,13 +56,17 @@ func (l *loader) duration(river *hydro.River) error {
 		return errors.New("nothing reads hydraulics.series; name one of its columns in a hydrograph, a flow, sea.level or rain.rate")
 	}
 	if h.DurationHours != nil {
+		if !river.Steady && *h.DurationHours < hours {
+			return fmt.Errorf("hydraulics.duration_hours is %v, which would cut off a series of %v hours; delete the key, so that a flood lasts as long as its series", *h.DurationHours, hours)
+		}
 		hours, most = *h.DurationHours, *h.DurationHours
 	}
 	river.Seconds, river.MostSeconds = hours*hour, most*hour
-	if river.Steady {
-		return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, hours})
+	longestRamp := float64(maxHours)
+	if slices.ContainsFunc(l.file.inflows(), inflowFile.ramps) {
+		longestRamp = hours // or the inflow would never reach its peak
 	}
-	return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, maxHours})
+	return checkBounds(bound{"hydraulics.duration_hours", hours, 0.01, maxHours}, bound{"hydraulics.ramp_hours", h.RampHours, 0.001, longestRamp})
 }
 
 // film sets the depth up to which a cell counts as dry.
@@ -126,7 +128,7 @@ func (l *loader) openEdges(river *hydro.River) error {
 	}
 	river.Outlets = nil
 	for i, out := range l.file.Outflows {
-		cells, err := out.cells(l.Frame, river.Terrain.Bed)
+		cells, err := l.riverCells(out.stretch, river.Terrain.Bed)
 		if err = cmp.Or(err, checkBounds(bound{"slope", out.Slope, 1e-6, 0.5})); err != nil {
 			return fmt.Errorf("outflow %d: %w", i+1, err)
 		}
@@ -141,45 +143,5 @@ func (l *loader) openEdges(river *hydro.River) error {
 			return fmt.Errorf("outflow %d: its cells already belong to an inflow, the sea or another outflow", i+1)
 		}
 	}
-	return nil
-}
-
-// cells returns the cells of the edge whose centres lie in the stretch. Where the
-// grid has a margin of missing data, the edge is the first cell with a value.
-func (s stretch) cells(frame grid.Frame, bed []float64) ([]int, error) {
-	from, to := math.Inf(-1), math.Inf(1)
-	if (s.From == nil) != (s.To == nil) {
-		return nil, errors.New("give both from and to, or neither for the whole edge")
-	}
-	if s.From != nil {
-		from, to = min(*s.From, *s.To), max(*s.From, *s.To)
-	}
-	columns, rows := frame.Columns, frame.Rows
-	edge := strings.ToLower(s.Edge)
-	walk, ok := map[string]struct{ first, along, count, inward, depth int }{
-		"north": {0, 1, columns, columns, rows},
-		"south": {(rows - 1) * columns, 1, columns, -columns, rows},
-		"west":  {0, columns, rows, 1, columns},
-		"east":  {columns - 1, columns, rows, -1, columns},
-	}[edge]
-	if !ok {
-		return nil, fmt.Errorf("edge is %q, but must be north, south, east or west", s.Edge)
-	}
-	var cells []int
-	for i := range walk.count {
-		position, y := frame.Centre(i, i)
-		if edge == "west" || edge == "east" {
-			position = y
-		}
-		for j := 0; j < walk.depth && position >= from && position <= to; j++ {
-			if cell := walk.first + i*walk.along + j*walk.inward; bed[cell] < hydro.Wall {
-				cells = append(cells, cell)
-				break
-			}
-		}
-	}
-	if len(cells) == 0 {
-		return nil, fmt.Errorf("no cell of the %s edge has its centre between %.10g and %.10g; the terrain covers %s", s.Edge, from, to, frame.Extent())
-	}
-	return cells, nil
+	return l.checkOutletsAreAshore(river)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
 // maxScenarios is enough for a sweep. Each keeps its years in memory until the report is written.
@@ -44,7 +45,7 @@ func (l *loader) scenario(f scenarioFile) (Scenario, error) {
 	if slices.ContainsFunc(l.Scenarios, func(other Scenario) bool { return strings.EqualFold(other.Name, f.Name) }) {
 		return s, errors.New("the name is taken")
 	}
-	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseFloors, l.raiseSea, scaleFlows} {
+	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseSea, l.reopenEdges, l.raiseFloors, l.scaleFlows} {
 		if err := change(f, &s); err != nil {
 			return s, err
 		}
@@ -67,13 +68,17 @@ func (l *loader) replaceTerrain(f scenarioFile, s *Scenario) error {
 	if err != nil {
 		return err
 	}
-	for row, plot := range s.Site.Plots {
-		if terrain.Bed[plot.Cell] >= hydro.Wall {
-			return l.inventory.Errorf(row, "building %q stands where %s has no data", l.Buildings[row].ID, f.Terrain)
-		}
-	}
 	s.Site.River.Terrain = terrain
 	s.Changes = append(s.Changes, "terrain from "+f.Terrain)
+	s.Site.Plots, err = l.plotsOn(&terrain)
+	return err
+}
+
+// reopenEdges finds the ways in and out again, and what starts under water, once the land and the sea are the scenario's.
+func (l *loader) reopenEdges(f scenarioFile, s *Scenario) error {
+	if f.Terrain == "" && len(f.Levees) == 0 && f.SeaRise == 0 {
+		return nil
+	}
 	return l.openEdges(&s.Site.River)
 }
 
@@ -109,7 +114,7 @@ func asText(where map[string]any) map[string]string {
 	return texts
 }
 
-func scaleFlows(f scenarioFile, s *Scenario) error {
+func (l *loader) scaleFlows(f scenarioFile, s *Scenario) error {
 	if f.FlowFactor == nil {
 		return nil
 	}
@@ -135,5 +140,22 @@ func scaleFlows(f scenarioFile, s *Scenario) error {
 		change += fmt.Sprintf(" (%v to %v)", factors[0], factors[2])
 	}
 	s.Changes = append(s.Changes, change)
+	mean := sum(factors) / 3
+	scaleFixedFlows(&s.Site.River, mean)
+	if l.Mode == sim.Fast {
+		return l.checkLadderReaches("flows", mean)
+	}
 	return nil
+}
+
+// scaleFixedFlows multiplies the flows that are the same in every flood.
+func scaleFixedFlows(river *hydro.River, factor float64) {
+	river.Inflows = slices.Clone(river.Inflows)
+	for i := range river.Inflows {
+		flow := slices.Clone(river.Inflows[i].Flow)
+		for at := range flow {
+			flow[at].Base *= factor
+		}
+		river.Inflows[i].Flow = flow
+	}
 }

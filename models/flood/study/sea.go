@@ -18,8 +18,6 @@ const (
 	maxLevelStep = 8
 	// maxSeaRise, in metres, is far beyond any projection.
 	maxSeaRise = 20
-	// fewHollows is so few cells that it does not matter whether they start wet.
-	fewHollows = 10
 	// peakSlack, in metres, is the least that counts as a surge, or as a tide above a year's highest level.
 	peakSlack = 0.15
 )
@@ -42,7 +40,7 @@ func (l *loader) sea(river *hydro.River) error {
 	if f.Below != nil {
 		cells = slices.DeleteFunc(cells, func(cell int) bool { return river.Terrain.Bed[cell] >= l.elevation.toSI(*f.Below) })
 	}
-	river.Sea = hydro.Sea{Cells: cells}
+	river.Sea = hydro.Sea{Cells: cells, Rise: river.Sea.Rise}
 	if err := l.seaLevel(f, &river.Sea); err != nil {
 		return err
 	}
@@ -51,31 +49,7 @@ func (l *loader) sea(river *hydro.River) error {
 		return fmt.Errorf("sea: no cell of that stretch lies below sea.below and the highest level, %.4g %s; check the stretch, and that the levels have the terrain's datum",
 			highest/l.elevation.SI, l.elevation.Name)
 	}
-	return l.cutOff(river)
-}
-
-// cutOff decides about cells that lie below the sea's first level but out of its reach. They may be a
-// river that the grid's edge cuts off, or a town behind a dike, and the terrain cannot say which.
-func (l *loader) cutOff(river *hydro.River) error {
-	sea := &river.Sea
-	level := l.FirstSeaLevel(sea)
-	var cells []int
-	for cell, reached := range river.Terrain.Below(level, sea.Cells) {
-		if !reached && river.Terrain.Bed[cell] < level {
-			cells = append(cells, cell)
-		}
-	}
-	switch answer := strings.ToLower(l.file.Sea.CutOff); {
-	case answer == "wet":
-		sea.Pools, sea.PoolLevel = cells, level
-	case answer != "" && answer != "dry":
-		return fmt.Errorf(`sea.cut_off is %q, but must be "wet" or "dry"`, l.file.Sea.CutOff)
-	case answer == "" && len(cells) > fewHollows:
-		lowest := slices.MinFunc(cells, func(a, b int) int { return cmp.Compare(river.Terrain.Bed[a], river.Terrain.Bed[b]) })
-		return fmt.Errorf(`sea: %d cells lie below its first level but out of its reach, the lowest at %s. Set sea.cut_off = "wet" `+
-			`if they hold water, like a river that the grid cuts off, or "dry" if they are land behind dikes`, len(cells), l.Place(lowest))
-	}
-	return nil
+	return cmp.Or(l.cutOff(river), l.checkShore(river))
 }
 
 func (s *Study) levelsAsWritten(sea *hydro.Sea) hydro.Series {
@@ -144,6 +118,9 @@ func (l *loader) levels(key, name string) ([]float64, error) {
 func (l *loader) seaGauge() (gauge sim.Gauge, err error) {
 	f := l.file.Sea
 	gauge = sim.Gauge{Frequency: chance.Frequency{Family: chance.GEV}, Unit: l.elevation.SI, Levels: true, Years: f.RecordYears}
+	if family := l.file.Flows.Distribution; family != "" && !strings.EqualFold(family, "gev") {
+		return gauge, fmt.Errorf("flows.distribution is %q, but the sea's levels follow a GEV; delete the key", family)
+	}
 	given := []*float64{f.Location, f.Scale, f.Shape}
 	switch {
 	case f.Maxima != nil && slices.Equal(given, make([]*float64, len(given))) && f.RecordYears == 0:
@@ -181,6 +158,7 @@ func (l *loader) readMaxima(f *maximaFile) ([]float64, error) {
 	c := &columns{Table: t, err: t.RefuseSummaries()}
 	written := c.numbers(f.Column, unit.about(waterLevel.least), unit.about(waterLevel.most))
 	levels := slices.Sorted(slices.Values(written))
+	c.fail(checkAnnual(t))
 	if len(levels) < minPeaks || len(levels) > maxRecordYears || levels[0] == levels[len(levels)-1] {
 		c.fail(fmt.Errorf("%s has %d levels; a fit needs one for each of %d to %d years, not all equal", t.Name(), len(levels), minPeaks, maxRecordYears))
 		return nil, c.err

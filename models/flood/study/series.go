@@ -1,7 +1,6 @@
 package study
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,6 +49,9 @@ func (l *loader) readSeries() error {
 	if t.Len() < 2 {
 		l.series.fail(fmt.Errorf("%s needs at least two rows", t.Name()))
 	}
+	if l.series.err == nil && l.hours[0] > 2*(l.hours[1]-l.hours[0]) {
+		return t.Errorf(0, "hours starts at %v, so this row would hold for that long; count the hours from the flood's start", l.hours[0])
+	}
 	return l.series.err
 }
 
@@ -90,10 +92,11 @@ func number(value any) (float64, bool) {
 
 // varies reports whether the study takes anything from its series.
 func (f *File) varies() bool {
-	inflows := slices.Concat([]inflowFile{*cmp.Or(f.Inflow, new(inflowFile))}, f.Tributaries)
-	isColumn := func(value any) bool { _, is := value.(string); return is }
-	return f.Rain != nil || f.Sea != nil && isColumn(f.Sea.Level) ||
-		slices.ContainsFunc(inflows, func(in inflowFile) bool { return in.Hydrograph != "" || isColumn(in.Flow) })
+	seaVaries := false
+	if f.Sea != nil {
+		_, seaVaries = f.Sea.Level.(string)
+	}
+	return f.Rain != nil || seaVaries || slices.ContainsFunc(f.inflows(), func(in inflowFile) bool { return !in.ramps() })
 }
 
 func (l *loader) rain(river *hydro.River) error {

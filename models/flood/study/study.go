@@ -81,7 +81,8 @@ type loader struct {
 	folder    *folder
 	elevation Unit
 	inventory *columns
-	grounds   []float64 // of the buildings, under maps of levels
+	grounds   grounds
+	underSea  []bool    // for each cell, as the baseline's floods start
 	series    *columns  // nil without hydraulics.series
 	hours     []float64 // of its rows
 	baseline  Scenario

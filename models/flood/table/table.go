@@ -140,6 +140,9 @@ func (t *Table) Errorf(row int, format string, args ...any) error {
 // Name returns what errors call the table.
 func (t *Table) Name() string { return t.name }
 
+// Columns returns the names in the header.
+func (t *Table) Columns() []string { return t.header }
+
 // Has reports whether there is such a column.
 func (t *Table) Has(column string) bool {
 	return slices.ContainsFunc(t.header, func(name string) bool { return plain(name) == plain(column) })
