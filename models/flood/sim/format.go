@@ -121,7 +121,7 @@ func (c *codec) input(input any) {
 		c.gauge(&v.Gauge)
 		c.int(&v.Rungs)
 		c.int(&v.Under)
-		c.floats(&v.Lowest, &v.Highest)
+		c.floats(&v.Lowest, &v.Highest, &v.Headroom)
 		list(c, &v.Chosen, c.float)
 	case *Peaks:
 		c.gauge(&v.Gauge)

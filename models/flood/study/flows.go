@@ -112,7 +112,7 @@ func (l *loader) checkLadder(section string) error {
 func (l *loader) checkLadderReaches(section string, factor float64) error {
 	gauge := &l.Ladder.Gauge
 	if rare := factor * gauge.Unit * gauge.Fitted().Flow(1000); l.Ladder.Size(l.Ladder.Rungs-1) < rare {
-		return fmt.Errorf("%s.highest is below the 1,000-year %s of %.5g %s; set it higher", section, l.SizeName(), rare/l.Flow.SI, l.Flow.Name)
+		return fmt.Errorf("%s.highest is below the 1,000-year %s of %.5g %s; raise it, or leave it out", section, l.SizeName(), rare/l.Flow.SI, l.Flow.Name)
 	}
 	return nil
 }

@@ -143,6 +143,7 @@ func (l *loader) scaleFlows(f scenarioFile, s *Scenario) error {
 	mean := sum(factors) / 3
 	scaleFixedFlows(&s.Site.River, mean)
 	if l.Mode == sim.Fast {
+		l.Ladder.MakeRoom(mean)
 		return l.checkLadderReaches("flows", mean)
 	}
 	return nil

@@ -120,7 +120,7 @@ func TestKeysThatWouldBeHalfAppliedAreRefused(t *testing.T) {
 		"the sea's levels follow a GEV":           brook.Coast().Replace(toml, "[flows]", "[flows]\ndistribution = 'lp3'"),
 		"lies in the sea, and would drain it":     brook.Coast().Append(toml, "[[outflow]]\nedge = 'north'\nslope = 0.01").Replace("series.csv", "0,101,101", "0,101,102.9").Replace("series.csv", ",103,", ",104,"),
 		"the east edge runs through missing data": slanted,
-		"highest is below the 1,000-year flow":    scenario("flow_factor = 3"),
+		"highest is below the 1,000-year flow":    scenario("flow_factor = 3").Replace(toml, "log_sd", "highest = 800\nlog_sd"),
 		"5 of the 5 cells of l.csv touch no":      scenario("[[scenario.levee]]\ncells = 'l.csv'\nraise = 1").Append("l.csv", "x,y\n50,550\n250,550\n450,550\n650,550\n850,550"),
 	} {
 		expectRefusal(t, site, want)
