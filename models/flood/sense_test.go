@@ -18,7 +18,7 @@ func TestFloodsThatAreStillRisingStopTheStudy(t *testing.T) {
 	}{
 		{early, "fast", "of the inflow is leaving, and the water stands deepest near ("},
 		{early, "full", "raise hydraulics.duration_hours"},
-		{brook.Flashy().Replace("study.toml", "[hydraulics]", "[hydraulics]\nduration_hours = 1.8"), "fast", "the peak has not passed"},
+		{brook.Flashy().Replace("series.csv", "2,101.5,103,100,10\n3,101.25,102,60,0\n8,101,101,0,0", "1.8,101,101,88,12"), "fast", "the peak has not passed"},
 	} {
 		_, err := Run(t.Context(), load(t, c.site, func(f *study.File) { f.Mode = c.mode }), t.TempDir(), Local{})
 		if err == nil || !strings.Contains(err.Error(), c.want) {

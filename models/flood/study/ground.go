@@ -93,7 +93,7 @@ func (l *loader) cellOf(terrain *hydro.Terrain, row int) (int, error) {
 	if top >= hydro.Wall {
 		return 0, errors.New("stands where the terrain has no data")
 	}
-	onTop := ground > top-wallHeight(terrain)/2
+	onTop := ground > top-float64(wallHeight(terrain)/2)
 	if blocks != nil && !*blocks || blocks == nil && onTop {
 		return cell, nil
 	}
