@@ -39,11 +39,12 @@ func byName() Ask {
 	asked := map[string]int{}
 	return func(name string, task *Task) func() ([]Outcome, error) {
 		asked[name]++
+		first := asked[name] == 1
 		return func() ([]Outcome, error) {
 			switch {
 			case name == "down":
 				return nil, errors.New("no route")
-			case name == "wrong", name == "wrong once" && asked[name] == 1:
+			case name == "wrong", name == "wrong once" && first:
 				task = sumOf(task.Product, 1, 2.5)
 			case name == "overflows":
 				task = sumOf(task.Product, math.MaxFloat64, math.MaxFloat64)
