@@ -47,7 +47,9 @@ func (j Job) WriteCSV(w io.Writer) error {
 		table := j.Outputs[name]
 		for row := range table.Rows() {
 			for column := range table.Length() {
-				_ = out.Write([]string{name, strconv.Itoa(row), strconv.Itoa(column), table.Text(row, column)})
+				if err := out.Write([]string{name, strconv.Itoa(row), strconv.Itoa(column), table.Text(row, column)}); err != nil {
+					return err
+				}
 			}
 		}
 	}

@@ -34,6 +34,8 @@ type call struct {
 	account *schema.Account
 	// changed is set once a command has been committed for it.
 	changed bool
+	// release, if set, frees the room that its answer has taken.
+	release func()
 }
 
 // read calls visit under the ledger's lock: copy and leave. The gate's

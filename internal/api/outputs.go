@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"io"
 	"net/http"
 
@@ -15,6 +14,9 @@ func (s *server) jobWithOutputs(c *call) (client.Job, error) {
 	for {
 		before, err := s.namedJob(c)
 		if err != nil {
+			return client.Job{}, err
+		}
+		if err := s.reserveOutputs(c, before); err != nil {
 			return client.Job{}, err
 		}
 		value, provisional, valueErr := s.valueOf(c, before)
@@ -49,14 +51,16 @@ func (s *server) getOutputs(c *call) (any, error) {
 	job, err := s.jobWithOutputs(c)
 	format := c.parameter("format")
 	switch {
-	case err != nil || format == "":
-		return job, err
+	case err != nil:
+		return nil, err
+	case format == "":
+		return download{"application/json", "", job.WriteJSON}, nil
 	case job.Outputs == nil:
 		return nil, refuse(http.StatusConflict, "%v", job.NoOutputs())
 	case format == "csv":
 		return download{"text/csv; charset=utf-8", filename(job, ".csv"), job.WriteCSV}, nil
 	case format == "json":
-		return download{"application/json", filename(job, ".json"), func(w io.Writer) error { return json.NewEncoder(w).Encode(job) }}, nil
+		return download{"application/json", filename(job, ".json"), job.WriteJSON}, nil
 	}
 	return nil, invalid(`format is %.40q, but must be "csv" or "json"`, format)
 }
@@ -84,6 +88,9 @@ func (s *server) getExport(c *call) (any, error) {
 	case job.view.Dispute != nil && c.parameter("disputed") != "true":
 		// The seal was signed before the dispute, so the file itself would look sound.
 		return nil, refuse(http.StatusConflict, "job %s is disputed: %v. To have the file as evidence, add --disputed", job.view.ID, job.view.Dispute)
+	}
+	if err := s.reserveOutputs(c, job); err != nil {
+		return nil, err
 	}
 	source, err := s.node.Export(c.Context(), job.id)
 	if err != nil {

@@ -9,12 +9,14 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 func refuse(status int, format string, args ...any) *client.Error {
@@ -80,12 +82,15 @@ type download struct {
 // downloadBuffer is how much of a download can fail and still get a proper refusal.
 const downloadBuffer = 64 << 10
 
+// downloadPatience is how long a client may take over a MiB. Until it has all, it holds memory, or a backup's files.
+const downloadPatience = time.Minute
+
 func (s *server) writeDownload(w http.ResponseWriter, file download) {
 	w.Header().Set("Content-Type", file.contentType)
 	if file.filename != "" {
 		w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": file.filename}))
 	}
-	sent := &startedWriter{Writer: w}
+	sent := &startedWriter{Writer: &wait.Impatient{To: w, SetDeadline: http.NewResponseController(w).SetWriteDeadline, Patience: downloadPatience}}
 	buffered := bufio.NewWriterSize(sent, downloadBuffer)
 	err := file.write(buffered)
 	if err == nil {

@@ -14,6 +14,8 @@ import (
 	"net/http"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pki"
@@ -38,6 +40,7 @@ type server struct {
 	workerPages reused[client.WorkerPage]
 	owners      reused[[]ownerActivity]
 	samples     samples
+	reading     readingRoom
 	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
 	editing sync.Mutex
 }
@@ -48,6 +51,7 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) ht
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &server{Options: options, node: node, limits: newLimits(), admissions: newAdmissions(node)}
+	s.reading.all = semaphore.NewWeighted(readingBytes)
 	go s.keepSampling(ctx)
 	mux := http.NewServeMux()
 	for _, route := range routes {
@@ -71,6 +75,11 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) ht
 func (s *server) handler(route route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &call{Request: r, response: w, rights: route.rights}
+		defer func() {
+			if c.release != nil {
+				c.release()
+			}
+		}()
 		var answer any
 		err := s.admit(c)
 		if err == nil {

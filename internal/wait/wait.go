@@ -1,4 +1,4 @@
-// Package wait has a sleep that a context can cut short.
+// Package wait bounds waiting: it has a sleep that a context can cut short, and a writer that gives up on a slow reader.
 package wait
 
 import (
