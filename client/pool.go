@@ -36,8 +36,10 @@ type Coordinator struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	// Role is "leader", "follower", or "learner" while it catches up.
-	Role      string `json:"role"`
-	Reachable bool   `json:"reachable"`
+	Role string `json:"role"`
+	// Behind says that it has yet to catch up with the leader.
+	Behind    bool `json:"behind,omitempty"`
+	Reachable bool `json:"reachable"`
 	// Rules is the newest version of the rules that its program supports, or zero while the leader does not hear it.
 	Rules uint32 `json:"rules,omitempty"`
 	// Disk is nil while the leader does not hear it.

@@ -15,7 +15,7 @@ const learner = string(replica.Learner)
 // viewCoordinators has one entry for each name, though a coordinator is two members while it changes disks.
 func viewCoordinators(status replica.Status) (coordinators []client.Coordinator) {
 	for _, member := range status.Members {
-		view := client.Coordinator{Name: member.Name, Address: member.Address, Role: learner, Reachable: member.Reachable, Rules: member.Version}
+		view := client.Coordinator{Name: member.Name, Address: member.Address, Role: learner, Reachable: member.Reachable, Behind: member.Behind, Rules: member.Version}
 		if member.Name == status.Leader {
 			view.Role = string(replica.Leader)
 		} else if member.Voter {

@@ -49,7 +49,7 @@ func checkCoordinators(coordinators []client.Coordinator) client.Finding {
 	for _, c := range coordinators {
 		if !c.Reachable {
 			down = append(down, c.Name)
-		} else if c.Role == learner {
+		} else if c.Role == learner || c.Behind {
 			learning = append(learning, c.Name)
 		}
 	}

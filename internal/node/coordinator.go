@@ -46,7 +46,7 @@ func (s *server) startCoordinator() error {
 		return err
 	}
 	s.registry.MustRegister(c.Collector())
-	s.checks = append(s.checks, func() error { return votes(c.Replica().Status()) })
+	s.checks = append(s.checks, func() error { return isReady(c.Replica().Status()) })
 	s.keepRenewed(identity, func(context.Context) error {
 		leaf, err := authority.Renew(identity.Certificate(), time.Now())
 		if err != nil {
@@ -65,11 +65,11 @@ func (c *Config) replica(logger *slog.Logger) replica.Config {
 	return replica.Config{Name: c.Name, Address: c.Coordinators[c.Name], Peers: maps.Clone(c.Coordinators), Dir: c.Data, Logger: logger}
 }
 
-func votes(status replica.Status) error {
-	if status.Role == replica.Leader || status.Role == replica.Follower {
+func isReady(status replica.Status) error {
+	if (status.Role == replica.Leader || status.Role == replica.Follower) && !status.Behind {
 		return nil
 	}
-	return fmt.Errorf("the coordinator does not vote yet: %s", cmp.Or(status.Why, string(status.Role)))
+	return fmt.Errorf("the coordinator is not ready: %s", cmp.Or(status.Why, string(status.Role)))
 }
 
 // coordinatorRoutes gives each path to the one role that needs it.

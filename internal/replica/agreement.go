@@ -51,7 +51,7 @@ func (n *Node) describe(m *Member) {
 	if m.Name == n.cfg.Name {
 		m.Version, m.Differences = n.cfg.Version, n.differences
 	} else if p := n.peerNamed(m.Name); n.present(p) {
-		m.Version, m.Differences = max(p.hello.Version, FirstVersion), p.hello.Differences
+		m.Version, m.Differences, m.Behind = max(p.hello.Version, FirstVersion), p.hello.Differences, p.hello.Behind
 		m.Disagrees = slices.ContainsFunc(n.fingerprints, func(own Fingerprint) bool {
 			digest, known := n.digestOf(p, own.Index)
 			return known && digest != own.Digest

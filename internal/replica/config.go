@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type Config struct {
 	Incomplete func() bool
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
 	RestoreRest func() error
+	// Patience is how long a peer may take over a MiB of a snapshot. Tests shorten it.
+	Patience time.Duration
 	// Sizes are for tests, which want to see much happen with little data.
 	Sizes Sizes
 }
@@ -93,6 +96,7 @@ func (c Config) withDefaults() (Config, error) {
 		c.Address = c.Peers[c.Name]
 	}
 	c.Version = max(c.Version, FirstVersion)
+	c.Patience = cmp.Or(c.Patience, 30*time.Second)
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 // PathPrefix is where a [Host] expects to be mounted. Let only coordinators in.
@@ -29,8 +32,9 @@ const (
 	pulseAlive, pulseStored = 0, 1
 	pulseInterval           = 250 * time.Millisecond
 	// After a partition TCP may back off for minutes, so a quiet link is dialled again.
-	linkTimeout = 2 * time.Second
-	redialPause = 50 * time.Millisecond
+	linkTimeout   = 2 * time.Second
+	redialPause   = 50 * time.Millisecond
+	snapshotRetry = 500 * time.Millisecond
 	// A link that has had nothing to send for this long is to a former member.
 	linkIdle = time.Minute
 	// Raft's own limit on messages in flight keeps a healthy link below this.
@@ -209,11 +213,20 @@ func (c *peerConn) upgrade(key linkKey) error {
 }
 
 func (h *Host) sendSnapshot(address string, s *Snapshot) {
-	if !h.spawn(func() { s.Finish(h.streamSnapshot(address, s)) }) {
+	send := func() {
+		err := h.streamSnapshot(address, s)
+		if err != nil {
+			wait.For(h.ctx, snapshotRetry) // Raft tries again as soon as it is told
+		}
+		s.Finish(err)
+	}
+	if !h.spawn(send) {
 		go s.Finish(errStopped)
 	}
 }
 
+// streamSnapshot does not go by the peer's pulse alone, which goes on while its disk hangs.
+// All the while, the snapshot keeps this member's old files from being deleted.
 func (h *Host) streamSnapshot(address string, s *Snapshot) error {
 	conn, err := h.dial(linkKey{address, snapshotPath})
 	if err != nil {
@@ -222,8 +235,13 @@ func (h *Host) streamSnapshot(address string, s *Snapshot) error {
 	defer conn.Close()
 	stored := make(chan error, 1)
 	go func() { stored <- conn.followPulse() }()
-	if err := s.Stream(conn); err != nil {
+	if err := s.Stream(&wait.Impatient{To: conn, SetDeadline: conn.SetWriteDeadline, Patience: h.cfg.Patience}); err != nil {
 		return err
 	}
-	return <-stored
+	select {
+	case err := <-stored:
+		return err
+	case <-time.After(h.cfg.Patience):
+		return errors.New("the peer has it all, but has not stored it")
+	}
 }

@@ -56,7 +56,7 @@ func FuzzStream(f *testing.F) {
 	f.Add(sound.Bytes()[:sound.Len()-1])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		chunks, _, err := openStream(bytes.NewReader(data))
-		if err == nil && chunks.copyTo(store) == nil && !bytes.HasPrefix(data, sound.Bytes()) {
+		if err == nil && chunks.copyTo(store, func(int) error { return nil }) == nil && !bytes.HasPrefix(data, sound.Bytes()) {
 			t.Error("a changed stream passed its checksums")
 		}
 	})

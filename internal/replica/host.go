@@ -204,7 +204,7 @@ func (h *Host) Store() Reader { return h.node.Store() }
 func (h *Host) Status() Status {
 	status := h.node.Status()
 	if err := h.fs.waiting.Load(); err != nil {
-		status.Why = fmt.Sprintf("it stores nothing until there is room: %v", *err)
+		status.Behind, status.Why = true, fmt.Sprintf("it stores nothing until there is room: %v", *err)
 	}
 	return status
 }

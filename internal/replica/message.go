@@ -50,6 +50,10 @@ type Hello struct {
 	Seen Mark `json:"seen"`
 	// Incomplete is as in [Config], and holds too until the sender has applied its own admission.
 	Incomplete bool `json:"incomplete,omitempty"`
+	// Applied is the last entry that the sender's machine holds.
+	Applied uint64 `json:"applied,omitempty"`
+	// Behind is as in [Status].
+	Behind bool `json:"behind,omitempty"`
 	// Version is the sender's [Config.Version].
 	Version uint32 `json:"version,omitempty"`
 	// Fingerprints are the sender's latest.

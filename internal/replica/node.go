@@ -84,6 +84,7 @@ type Node struct {
 	lastIndex    uint64
 	dispatched   uint64 // the last index handed to the machine lane
 	snapshot     receivedSnapshot
+	lag          lag
 	election     election
 	office       office
 	resignations int
@@ -152,6 +153,7 @@ func (n *Node) Tick() {
 			return
 		}
 		n.tickStore()
+		n.tickLag()
 		if n.leads() {
 			n.tickOffice()
 		} else if n.vetted {

@@ -103,7 +103,7 @@ func (n *Node) greet(p *peer) {
 	m := n.envelope()
 	m.Hello = &Hello{Address: n.cfg.Address, Standing: n.standing(), Leads: n.leads(), Roster: n.newest, Echo: p.stamp.Nonce}
 	m.Hello.Founding = n.wouldFound()
-	m.Hello.Incomplete = n.incomplete()
+	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
 	if seen := n.markOf(p.stamp.ID); seen != nil {
 		m.Hello.Seen = *seen

@@ -16,7 +16,7 @@ func (n *Node) startRaft() {
 		n.state.Term, n.state.Vote = n.applied.KnownIn, raft.None
 	}
 	n.lastIndex, _ = n.log.LastIndex()
-	n.election = election{ledTerm: n.state.Term}
+	n.election, n.lag = election{ledTerm: n.state.Term}, lag{}
 	n.storage = storage{Log: n.log, n: n}
 	var err error
 	n.raft, err = raft.NewRawNode(&raft.Config{

@@ -196,5 +196,5 @@ func (c Config) restoreStore(number uint64, at checkpoint, chunks *chunkReader) 
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.fillStore(store, at, chunks.copyTo), store.Close())
+	return errors.Join(c.fillStore(store, at, c.copyOf(chunks)), store.Close())
 }

@@ -16,11 +16,14 @@ func (h *Host) scrub() {
 		stepBytes, stepPause = 2 << 20, 100 * time.Millisecond
 	)
 	for pause := firstAfter; wait.For(h.ctx, pause); pause = interval {
-		bytes := 0
+		bytes, store := 0, h.node.served.Load()
 		// The reader itself reports damage to the node.
 		_ = h.Store().Scan(nil, func(key, value []byte) error {
 			if bytes += len(key) + len(value); bytes < stepBytes {
 				return nil
+			}
+			if h.node.served.Load() != store {
+				return ErrNoStore // or its files could not be deleted
 			}
 			bytes = 0
 			wait.For(h.ctx, stepPause)

@@ -103,6 +103,8 @@ func (n *Node) queueSnapshot(m *pb.Message) {
 // A receivedSnapshot is a peer's store, built beside this member's own.
 type receivedSnapshot struct {
 	receiving bool
+	// refusesUntil is a tick, and stays set from a snapshot that did not fit until one does.
+	refusesUntil int64
 	// store is on offer during one step of Raft, which takes it or leaves it.
 	store *sharedStore
 	at    checkpoint
@@ -118,7 +120,7 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 	}
 	var number uint64
 	n.do(func() {
-		if m.Raft.GetType() == pb.MsgSnap && !n.snapshot.receiving && n.accepts(m) {
+		if m.Raft.GetType() == pb.MsgSnap && !n.snapshot.receiving && n.now >= n.snapshot.refusesUntil && n.accepts(m) {
 			n.snapshot.receiving, number = true, n.newID()
 		}
 	})
@@ -132,12 +134,15 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("snapshot from %s: %w", m.From, err)
 	}
-	store, err := n.buildStore(number, at, chunks.copyTo)
+	store, err := n.buildStore(number, at, n.cfg.copyOf(chunks))
+	if errors.Is(err, errNoRoom) {
+		n.do(n.makeRoom)
+	}
 	if err != nil {
 		return fmt.Errorf("snapshot from %s: %w", m.From, err)
 	}
 	n.withStore(store, func() bool {
-		n.snapshot.store, n.snapshot.at = store, at
+		n.snapshot.store, n.snapshot.at, n.snapshot.refusesUntil = store, at, 0
 		n.stepRaft(m)
 		n.advance()
 		taken := n.snapshot.store == nil

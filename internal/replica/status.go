@@ -27,6 +27,8 @@ type Member struct {
 	Voter   bool   `json:"voter"`
 	// Reachable says that the reporting member has just heard from this disk.
 	Reachable bool `json:"reachable"`
+	// Behind is what it says of itself, as in [Status].
+	Behind bool `json:"behind,omitempty"`
 	// Version is the newest of the machine's rules that it supports, or zero while it is not heard.
 	Version uint32 `json:"version,omitempty"`
 	// Differences counts the times since its start that its state was not the majority's.
@@ -45,6 +47,8 @@ type Status struct {
 	Term          uint64   `json:"term"`
 	Committed     uint64   `json:"committed"`
 	Applied       uint64   `json:"applied"`
+	// Behind says that it has yet to catch up with its leader, and so is of no use to a majority.
+	Behind bool `json:"behind,omitempty"`
 	// Why says in words what the member waits for, if anything.
 	Why string `json:"why,omitempty"`
 }
@@ -55,7 +59,7 @@ func (n *Node) Status() Status {
 	defer n.mu.Unlock()
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
-		Term: n.state.Term, Committed: n.state.Commit, Applied: n.applied.Applied.Index,
+		Term: n.state.Term, Committed: n.state.Commit, Applied: n.applied.Applied.Index, Behind: n.behind(),
 	}
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)
@@ -80,8 +84,13 @@ func (n *Node) Status() Status {
 		s.Why = "it waits for a majority of the coordinators to elect a leader" + n.aboutPeers()
 	case !n.applied.Roster.seatOf(n.state.ID).votes(n.state.ID):
 		s.Role, s.Why = Learner, "it is catching up, and does not vote until then"
+	case s.Behind:
+		s.Role, s.Why = Follower, "it is catching up with "+leader.name
 	default:
 		s.Role = Follower
+	}
+	if s.Role == Learner && n.snapshot.refusesUntil != 0 {
+		s.Why = errNoRoom.Error() + ", and it tries again every few seconds"
 	}
 	if s.Why == "" && (n.applied.Roster.joint() || n.durable.Commit < n.applied.Roster.At.Index) {
 		s.Why = "the membership is changing"

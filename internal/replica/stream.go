@@ -118,11 +118,14 @@ func openStream(r io.Reader) (*chunkReader, checkpoint, error) {
 	return chunks, at, err
 }
 
-// copyTo stores the records.
-func (c *chunkReader) copyTo(store Store) error {
+// copyTo stores the records, as long as admit lets each chunk in.
+func (c *chunkReader) copyTo(store Store, admit func(bytes int) error) error {
 	for {
 		chunk, err := c.read()
 		if err != nil || len(chunk) == 0 {
+			return err
+		}
+		if err := admit(len(chunk)); err != nil {
 			return err
 		}
 		batch := store.NewBatch()

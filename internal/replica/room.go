@@ -1,0 +1,52 @@
+package replica
+
+import "errors"
+
+// A member builds a snapshot beside its own store, which holds what it has acknowledged. If both do
+// not fit, it gives up its disk as if that were damaged. The group then admits it under a new id,
+// and only after that are its old store and log deleted.
+
+var errNoRoom = errors.New("its disk has no room for a snapshot")
+
+// noRoomTicks is how long a member then takes no snapshot. By the next one the pool's state may have shrunk.
+const noRoomTicks = 5 * second
+
+// A roomGuard ends the filling of a store before the disk is full. After that, its writes
+// would wait for room, and the store could be neither closed nor deleted.
+type roomGuard struct {
+	cfg       Config
+	store     Store
+	unflushed uint64 // at most
+}
+
+// copyOf returns what fills a store with a snapshot's records, as far as there is room.
+func (c Config) copyOf(chunks *chunkReader) func(Store) error {
+	return func(store Store) error { return chunks.copyTo(store, (&roomGuard{cfg: c, store: store}).admit) }
+}
+
+// admit is asked before so many more bytes are stored.
+func (g *roomGuard) admit(bytes int) error {
+	if g.unflushed += uint64(bytes); g.fits() {
+		return nil
+	}
+	if err := g.store.Flush(); err != nil {
+		return err
+	}
+	if g.unflushed = uint64(bytes); g.fits() {
+		return nil
+	}
+	return errNoRoom
+}
+
+// fits allows for a compaction to copy what is flushed, and leaves the log a segment.
+func (g *roomGuard) fits() bool {
+	usage, unknown := g.cfg.FS.GetDiskUsage(g.cfg.Dir)
+	return unknown != nil || usage.AvailBytes >= 2*g.unflushed+min(uint64(g.cfg.Sizes.Segment), usage.TotalBytes/ballastShare)
+}
+
+func (n *Node) makeRoom() {
+	n.snapshot.refusesUntil = n.now + noRoomTicks
+	if n.state.Store != 0 {
+		n.condemn(errNoRoom)
+	}
+}
