@@ -116,13 +116,10 @@ func (u *uploader) sendBlob(ctx context.Context, hash contract.Hash, blob *input
 		if err == nil {
 			err = u.sendChunks(ctx, hash, blob, chunks)
 		}
-		if err == nil {
-			return u.do(ctx, request{method: http.MethodPost, path: path, body: ChunkList{Chunks: inputs.HashesOf(chunks)}, lively: true})
-		}
-		// A pool that is being upgraded takes only whole files.
-		if refused, ok := errors.AsType[*Error](err); !ok || refused.Status != http.StatusNotFound && refused.Status != http.StatusNotImplemented {
+		if err != nil {
 			return err
 		}
+		return u.do(ctx, request{method: http.MethodPost, path: path, body: ChunkList{Chunks: inputs.HashesOf(chunks)}, lively: true})
 	}
 	whole := &upload{size: blob.Size(), open: func() (io.ReadCloser, error) { return io.NopCloser(blob.Open()), nil }}
 	err := u.do(ctx, request{method: http.MethodPut, path: path, upload: whole, bulk: true})

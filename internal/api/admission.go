@@ -61,6 +61,7 @@ func newAdmissions(node *coordinator.Coordinator) *admissions {
 // admitted returns the hash of the admitted form of a kernel, once that is stored.
 func (a *admissions) admitted(ctx context.Context, analyst string, submitted contract.Hash) (contract.Hash, error) {
 	key := admissionKey{analyst, submitted}
+	a.forgetIfGone(key)
 	work := a.begin(context.WithoutCancel(ctx), key)
 	select {
 	case <-work.done:
@@ -71,6 +72,32 @@ func (a *admissions) admitted(ctx context.Context, analyst string, submitted con
 	case <-time.After(admissionWait):
 		return contract.Hash{}, errStillAdmitting
 	}
+}
+
+// forgetIfGone drops an outcome whose module has since been lost, or deleted with its last job.
+func (a *admissions) forgetIfGone(key admissionKey) {
+	a.mu.Lock()
+	work := a.recent[key]
+	a.mu.Unlock()
+	if work == nil {
+		return
+	}
+	select {
+	case <-work.done:
+		if stored, _ := a.isStored(key.analyst, work.admitted); !stored && work.err == nil {
+			a.forget(key, work)
+		}
+	default:
+	}
+}
+
+func (a *admissions) isStored(analyst string, module contract.Hash) (stored bool, err error) {
+	err = a.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		blob := heldBlob(a.node, l, analyst, module)
+		stored = blob != nil && blob.IdleSweeps == 0 // an idle one may soon be swept
+		return nil
+	})
+	return stored, err
 }
 
 func (a *admissions) begin(ctx context.Context, key admissionKey) *admission {
@@ -132,11 +159,7 @@ func (a *admissions) admit(ctx context.Context, key admissionKey) (contract.Hash
 	hash, stored := contract.HashOf(module), false
 	// If the pool has lost another analyst's copy, the first upload makes this one a holder, and the second replaces it.
 	for range 2 {
-		err = a.node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-			blob := heldBlob(a.node, l, key.analyst, hash)
-			stored = blob != nil && blob.IdleSweeps == 0 // an idle one may soon be swept
-			return nil
-		})
+		stored, err = a.isStored(key.analyst, hash)
 		if err == nil && !stored {
 			_, _, err = a.node.PutBlob(ctx, key.analyst, bytes.NewReader(module))
 		}

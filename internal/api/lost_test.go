@@ -2,6 +2,8 @@ package api_test
 
 import (
 	"bytes"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -84,5 +86,32 @@ func TestFilesThatThePoolHasLostAreUploadedAgain(t *testing.T) {
 	if err := p.analyst.Export(t.Context(), first.ID, &got); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
 		t.Errorf("the first job's export differs, or %v", err)
 	}
+	p.analyst.finish(job)
+}
+
+func TestSubmittingAJobAgainReplacesAllThatItLost(t *testing.T) {
+	p, job := startPool(t, smallPool(3)), kernels.Job{Shards: 1, Input: noise(10<<20, 1)}
+	first := p.analyst.finish(job)
+	folder := filepath.Join(p.Nodes[0].Data, objects.FolderName)
+	must(0, filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.Remove(path)
+	}))
+	p.operator.refused("has lost", "backup", filepath.Join(p.Dir, "lacking.backup")) // so the leader notices
+	pooltest.Eventually(t, "doctor named the loss", func() bool {
+		return strings.Contains(pooltest.Run(t, p.operator.path, "doctor").Stdout, "finds no copy")
+	})
+
+	p.analyst.finish(job)
+	must(0, p.analyst.Export(t.Context(), first.ID, io.Discard))
+	p.operator.run("backup", filepath.Join(p.Dir, "whole.backup"))
+}
+
+func TestAJobCanBeSubmittedAgainAtOnceAfterItsFilesWereDeleted(t *testing.T) {
+	p, job := startPool(t, smallPool(3)), kernels.Job{Shards: 1, Input: noise(1<<20, 1)}
+	p.analyst.run("job", "delete", p.analyst.finish(job).ID)
+	contains(t, p.operator.run("account", "quota", "analyst", "1GiB"), " 0 B ")
 	p.analyst.finish(job)
 }

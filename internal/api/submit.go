@@ -155,14 +155,30 @@ func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, 
 		return nil, err
 	}
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
-	if err := s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { return s.checkRoom(l, terms, order) }); err != nil {
+	submit, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (*schema.Submit, error) {
+		return &schema.Submit{Order: order, Settings: settings, LostPacks: s.lostPacks(l, order)}, s.checkRoom(l, terms, order)
+	})
+	if err != nil {
 		return nil, err
 	}
-	outcome, err := s.do(c, &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order, Settings: settings}}})
+	outcome, err := s.do(c, &schema.Command{Op: &schema.Command_Submit{Submit: submit}})
 	if err != nil {
 		return nil, err
 	}
 	return s.answerJob(c, outcome.Job)
+}
+
+// lostPacks returns those that a submission may replace. An extension's packs are its base's, and may be lost too.
+func (s *server) lostPacks(l *ledger.Ledger, order *schema.Order) []uint64 {
+	const most = 100_000 // which fit in a log entry
+	if l.RulesVersion() < 3 || order.Extends != 0 || s.node.Objects().Inventory.Counts().Lost == 0 {
+		return nil
+	}
+	lost := l.LostPacks(s.node.IsLost)
+	if slices.ContainsFunc(order.Packs, func(id uint64) bool { return slices.Contains(lost, id) }) {
+		return nil // found only just now
+	}
+	return lost[:min(len(lost), most)]
 }
 
 func (s *server) checkRoom(l *ledger.Ledger, terms *contract.Contract, order *schema.Order) error {

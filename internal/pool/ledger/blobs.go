@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -81,13 +82,8 @@ func (l *Ledger) sweep() {
 		}
 	}
 
-	used := map[contract.Hash]bool{}
-	for _, j := range l.jobs {
-		for _, hash := range j.blobsInUse() {
-			used[hash] = true
-		}
-	}
-	var unused []uint64
+	used := l.blobsInUse()
+	var unused []*schema.Blob
 	for hash, blob := range l.blobs {
 		switch {
 		case used[hash] && blob.IdleSweeps == 0:
@@ -98,30 +94,52 @@ func (l *Ledger) sweep() {
 			blob.IdleSweeps++
 			l.save(nameKey(blobKind, blob.Hash), blob)
 		default:
-			unused = append(unused, blob.Upload)
-			delete(l.blobs, hash)
-			l.save(nameKey(blobKind, blob.Hash), nil)
+			unused = append(unused, blob)
 		}
 	}
-	slices.Sort(unused) // so that a simulation repeats exactly
-	for _, upload := range unused {
-		l.deleteChunks(upload)
+	slices.SortFunc(unused, func(a, b *schema.Blob) int { return cmp.Compare(a.Upload, b.Upload) }) // so that a simulation repeats exactly
+	for _, blob := range unused {
+		l.dropBlob(blob)
 	}
 	l.sweepPacks()
 }
 
+func (l *Ledger) dropBlob(blob *schema.Blob) {
+	delete(l.blobs, contract.Hash(blob.Hash))
+	l.save(nameKey(blobKind, blob.Hash), nil)
+	l.deleteChunks(blob.Upload)
+}
+
+func (l *Ledger) blobsInUse() map[contract.Hash]bool {
+	used := map[contract.Hash]bool{}
+	for _, j := range l.jobs {
+		for _, hash := range j.blobsInUse() {
+			used[hash] = true
+		}
+	}
+	return used
+}
+
 // blobsInUse returns the blobs that the job needs to run, or to be exported.
 func (j *Job) blobsInUse() []contract.Hash {
-	var hashes []contract.Hash
+	if !j.mayHaveResult() {
+		return j.reports()
+	}
+	return append(j.sources(), j.reports()...)
+}
+
+func (j *Job) reports() (hashes []contract.Hash) {
 	for _, report := range [][]byte{j.record.Settings.GetReport(), j.record.Settings.GetPrivateReport()} {
 		if isHash(report) {
 			hashes = append(hashes, contract.Hash(report))
 		}
 	}
-	if !j.mayHaveResult() {
-		return hashes
-	}
-	hashes = append(hashes, j.contract.Kernel, contract.Hash(j.record.Order.SubmittedKernel))
+	return hashes
+}
+
+// sources returns the kernel, as admitted and as submitted, and the whole inputs and indexes.
+func (j *Job) sources() []contract.Hash {
+	hashes := []contract.Hash{j.contract.Kernel, contract.Hash(j.record.Order.SubmittedKernel)}
 	for _, input := range j.contract.Inputs {
 		hashes = append(hashes, input.Hash)
 	}

@@ -30,6 +30,8 @@ func (l *Ledger) delete(j *Job) error {
 		return nil
 	}
 
+	var freed files
+	freed.add(j)
 	j.record.Deleted, j.record.FormerReport, j.record.Settings = true, j.record.Settings.Report, &schema.Settings{}
 	l.dropResult(j)
 	l.announce(j)
@@ -38,6 +40,9 @@ func (l *Ledger) delete(j *Job) error {
 			l.end(j, schema.State_STATE_DELETED)
 			j.bury()
 		}
+	}
+	if l.RulesVersion() >= 3 {
+		l.free(freed)
 	}
 	return nil
 }

@@ -170,6 +170,9 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	}
 	l.indexJob(j)
 	l.announce(j)
+	if len(submit.LostPacks) > 0 {
+		l.replaceLostPacks(j, submit.LostPacks)
+	}
 	l.outcome.Job = j.ID()
 	return nil
 }

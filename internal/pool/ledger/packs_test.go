@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -93,9 +94,11 @@ func (r *packRig) wantHeld(analyst, want string) {
 
 func (r *packRig) submit(analyst string, id uint64, packs ...uint64) error {
 	kernel := contract.HashOf([]byte("k"))
-	r.must(analyst, &schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{
-		Hash: kernel[:], Size: 1, Extents: []*schema.Extent{{Pack: r.add(analyst, 99, "k"), Count: 1}},
-	}}})
+	if !slices.Contains(r.Blob(kernel).GetHolders(), analyst) {
+		r.must(analyst, &schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{
+			Hash: kernel[:], Size: 1, Extents: []*schema.Extent{{Pack: r.add(analyst, 99, "k"), Count: 1}},
+		}}})
+	}
 	c := contract.Contract{Kernel: kernel, Shards: 1, MemoryBytes: contract.PageBytes, Outputs: []contract.Output{{Name: "x", Type: contract.I64, Length: 1, Reduce: contract.Sum}}}
 	order := &schema.Order{Id: id, Analyst: analyst, Contract: c.Encode(), SubmittedKernel: kernel[:], Packs: packs}
 	return r.apply(analyst, &schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}}).Err
@@ -134,4 +137,18 @@ func TestALongUploadKeepsItsStart(t *testing.T) {
 	r.wantHeld("ann", "abcd")
 	r.sweep(1)
 	r.wantHeld("ann", "")
+}
+
+func TestDeletingTheLastJobThatUsesAFileFreesItAtOnce(t *testing.T) {
+	r := newPackRig(t)
+	shared, own := r.add("ann", 1, "ab"), r.add("ann", 2, "c")
+	r.add("ann", 3, "z") // for a job that is yet to come
+	if err := errors.Join(r.submit("ann", 1, shared, own), r.submit("ann", 2, shared)); err != nil {
+		t.Fatal(err)
+	}
+	for job, left := range []string{"abkz", "z"} {
+		r.must("ann", &schema.Command{Op: &schema.Command_Cancel{Cancel: uint64(job + 1)}})
+		r.must("ann", &schema.Command{Op: &schema.Command_Delete{Delete: uint64(job + 1)}})
+		r.wantHeld("ann", left)
+	}
 }

@@ -1628,9 +1628,11 @@ func (x *Chunk) GetData() []byte {
 }
 
 type Submit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Order    *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	Settings *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The packs of which the leader finds no copy. The order lists none of them.
+	LostPacks     []uint64 `protobuf:"varint,60,rep,packed,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1677,13 @@ func (x *Submit) GetOrder() *Order {
 func (x *Submit) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Submit) GetLostPacks() []uint64 {
+	if x != nil {
+		return x.LostPacks
 	}
 	return nil
 }
@@ -2230,10 +2239,12 @@ const file_command_proto_rawDesc = "" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\x06R\x06upload\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"m\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x8c\x01\n" +
 	"\x06Submit\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
-	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\"\x8b\x01\n" +
+	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x1d\n" +
+	"\n" +
+	"lost_packs\x18< \x03(\x04R\tlostPacks\"\x8b\x01\n" +
 	"\tConfigure\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +

@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A file that no job uses stays for some sweeps, since a job that needs it may be on its way.
+// But the files of a job that is deleted go at once, as do lost ones that have been sent again.
+
+// files are blobs and packs.
+type files struct {
+	blobs []contract.Hash
+	packs []uint64
+}
+
+// add takes all that the job has named, even if it has ended without a result.
+func (f *files) add(j *Job) {
+	f.blobs, f.packs = slices.Concat(f.blobs, j.reports(), j.sources()), append(f.packs, j.record.Order.Packs...)
+}
+
+// free drops those of the files that nothing uses.
+func (l *Ledger) free(f files) {
+	used := l.blobsInUse()
+	for _, hash := range f.blobs {
+		if blob := l.blobs[hash]; blob != nil && !used[hash] {
+			for _, extent := range blob.Extents {
+				f.packs = append(f.packs, extent.Pack)
+			}
+			l.dropBlob(blob)
+		}
+	}
+	listed := l.listedPacks()
+	slices.Sort(f.packs)
+	l.packs = slices.DeleteFunc(l.packs, func(pack *schema.Pack) bool {
+		_, named := slices.BinarySearch(f.packs, pack.Id)
+		if named && !listed[pack.Id] {
+			l.dropPack(pack)
+		}
+		return named && !listed[pack.Id]
+	})
+}
+
+// LostPacks returns the ids of the packs whose objects are lost, in order.
+func (l *Ledger) LostPacks(isLost func(*schema.Object) bool) (ids []uint64) {
+	for _, pack := range l.packs {
+		if isLost(pack.Object) {
+			ids = append(ids, pack.Id)
+		}
+	}
+	return ids
+}
+
+// replaceLostPacks gives a new job's packs to its analyst's jobs that have the same chunks in lost ones.
+// A job whose packs are sound is never moved, so a leader that has yet to notice a loss can do no harm.
+func (l *Ledger) replaceLostPacks(fresh *Job, lost []uint64) {
+	isLost := func(id uint64) bool {
+		_, found := slices.BinarySearch(lost, id)
+		return found
+	}
+	for _, j := range l.jobs {
+		order := j.record.Order
+		if order.Analyst == fresh.record.Order.Analyst && slices.ContainsFunc(order.Packs, isLost) && slices.Equal(j.indexes(), fresh.indexes()) {
+			order.Packs = slices.Clone(fresh.record.Order.Packs)
+			l.saveJob(j)
+		}
+	}
+	l.free(files{packs: lost})
+}
+
+// indexes returns those of the job's inputs that are cut into chunks.
+func (j *Job) indexes() (hashes []contract.Hash) {
+	for _, input := range j.contract.Inputs {
+		if input.Kind != contract.Whole {
+			hashes = append(hashes, input.Hash)
+		}
+	}
+	return hashes
+}
