@@ -20,8 +20,8 @@ type lease struct {
 
 	ctx    context.Context // ends with the lease, and stops its shards
 	cancel context.CancelFunc
-	// suspect marks a lease that was running when the agent last died.
-	suspect bool
+	// deaths counts the times that the agent has died while the lease ran.
+	deaths int
 	// withheld marks a lease that an agent which is draining will not start.
 	withheld bool
 	order    uint64 // in which leases came
@@ -36,6 +36,12 @@ type lease struct {
 	// renewed is set until the pool has been sent the answer under its latest ticket.
 	renewed bool
 }
+
+// Kernels run in other processes, so the agent's own death is nearly always a kill or a power cut, and
+// a long shard may well meet several. Only one that it dies on suspectDeaths times, and once more, is taken for the cause.
+const suspectDeaths = 7
+
+func (l *lease) suspect() bool { return l.deaths >= suspectDeaths }
 
 func (l *lease) block() reduce.Block {
 	return reduce.Block{Start: l.key.Start, Level: uint8(min(l.key.Level, math.MaxUint8))}
@@ -172,7 +178,7 @@ func (a *Agent) resume() {
 	}
 	for _, record := range started {
 		if l := a.take(record.grant, record.job); l != nil {
-			l.suspect = true
+			l.deaths = record.starts
 		}
 	}
 	a.fillSlots()

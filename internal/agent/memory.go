@@ -57,11 +57,11 @@ func (a *Agent) mostOutBytes(job *Job) uint64 {
 	return max(a.capacity.MemoryBytes, job.Contract.MemoryBytes+loneOutBytes) - job.Contract.MemoryBytes
 }
 
-// memoryFor gives a suspect all memory, so that it runs alone and a second
+// memoryFor gives a suspect all memory, so that it runs alone and its next
 // crash cannot be blamed on a bystander.
 func (a *Agent) memoryFor(l *lease) uint64 {
 	need := l.job.Contract.MemoryBytes + l.job.outBytes
-	if l.suspect {
+	if l.suspect() {
 		return max(a.capacity.MemoryBytes, need)
 	}
 	return need

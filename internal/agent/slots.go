@@ -106,19 +106,18 @@ func (a *Agent) bookedBehind(l *lease) (booked uint64) {
 }
 
 // prepare writes down what the next start should do if the agent dies now: run
-// the lease again, since the cause was most likely a kill or a power cut, and
-// after a second death name the shard to the pool.
+// the lease again, or, if it is a suspect, name the shard to the pool.
 func (a *Agent) prepare(l *lease) {
 	fresh := l.results == nil
 	if fresh {
 		l.results = newResults(l.job, l.block())
 	}
 	switch {
-	case l.suspect:
+	case l.suspect():
 		crashed := &wire.Answer{Lease: l.grant, Kind: wire.Answer_KIND_CRASHED, Shard: l.next, ContractHash: l.job.ContractHash[:]}
 		a.warnOfSpool(a.config.Spool.shelve(crashed))
 	case fresh:
-		a.warnOfSpool(a.config.Spool.saveStarted(l.job, l.grant))
+		a.warnOfSpool(a.config.Spool.saveStarted(l.job, l.grant, l.deaths+1))
 	}
 }
 

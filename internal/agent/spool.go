@@ -17,7 +17,7 @@ import (
 // A spool file is a tag, the SHA-256 of the rest, and one message. The tag
 // gives the format's version and the message's kind.
 const (
-	startedTag = "tidepool/1/started\n" // a wire.ToAgent with one job and one lease
+	startedTag = "tidepool/1/started\n" // a wire.ToAgent with one job, and one lease as often as it was started
 	answerTag  = "tidepool/1/answer\n"  // a wire.Answer
 	packedTag  = "tidepool/1/packed\n"  // a wire.Answer whose value is packed
 )
@@ -46,15 +46,16 @@ func (s *Spool) keeps(answer *wire.Answer) bool {
 }
 
 type startedLease struct {
-	job   *Job
-	grant *wire.Lease
+	job    *Job
+	grant  *wire.Lease
+	starts int
 }
 
-func (s *Spool) saveStarted(job *Job, grant *wire.Lease) error {
+func (s *Spool) saveStarted(job *Job, grant *wire.Lease, starts int) error {
 	if !s.keeps(nil) {
 		return nil
 	}
-	return s.save(grant, startedTag, &wire.ToAgent{Jobs: []*wire.Job{job.frame}, Leases: []*wire.Lease{grant}})
+	return s.save(grant, startedTag, &wire.ToAgent{Jobs: []*wire.Job{job.frame}, Leases: slices.Repeat([]*wire.Lease{grant}, starts)})
 }
 
 // shelve saves an answer, and then takes a packed value out of it.
@@ -141,11 +142,11 @@ func readAnswer(file []byte) *wire.Answer {
 
 func readStarted(file []byte) (_ startedLease, ok bool) {
 	frame := new(wire.ToAgent)
-	if !unwrap(file, startedTag, frame) || len(frame.Jobs) != 1 || len(frame.Leases) != 1 {
+	if !unwrap(file, startedTag, frame) || len(frame.Jobs) != 1 || len(frame.Leases) == 0 {
 		return startedLease{}, false
 	}
 	job, err := decodeJob(frame.Jobs[0])
-	return startedLease{job, frame.Leases[0]}, err == nil
+	return startedLease{job, frame.Leases[0], len(frame.Leases)}, err == nil
 }
 
 func unwrap(file []byte, tag string, into interface{ UnmarshalVT([]byte) error }) bool {

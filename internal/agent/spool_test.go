@@ -49,12 +49,17 @@ func TestRestartKeepsAnswersAndDropsTheRest(t *testing.T) {
 	})
 }
 
-// One death may be a kill or a power cut, which must not count against the shard.
-func TestLeaseRunsAgainAfterOneDeath(t *testing.T) {
+// A death may be a kill or a power cut, which must not count against the shard.
+func TestLeaseRunsAgainAfterSeveralDeaths(t *testing.T) {
 	inBubble(t, func(w *world) {
 		dir, l := w.TempDir(), leaseOf(0, 1)
 		w.startIn(dir, 1)
 		w.welcome().lease(l)
+		for range suspectDeaths - 1 {
+			dir = w.die(dir)
+			w.startIn(dir, 1)
+			w.welcome()
+		}
 		w.startIn(w.die(dir), 1)
 		p := w.welcome()
 		w.pass(2 * shardTime)
@@ -62,12 +67,17 @@ func TestLeaseRunsAgainAfterOneDeath(t *testing.T) {
 	})
 }
 
-func TestSecondDeathNamesTheShardAndNoBystander(t *testing.T) {
+func TestDeathAfterDeathNamesTheShardAndNoBystander(t *testing.T) {
 	inBubble(t, func(w *world) {
 		dir, killer, bystander := w.TempDir(), leaseOf(0, 2), leaseOf(4, 2)
 		w.startIn(dir, 8) // so that both blocks are running
 		w.welcome().lease(killer, bystander)
 		dir = w.die(dir)
+		for range suspectDeaths - 1 {
+			w.startIn(dir, 8)
+			w.welcome()
+			dir = w.die(dir)
+		}
 
 		w.startIn(dir, 2)
 		w.welcome()
