@@ -28,6 +28,9 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// Invitation is the secret that enrols a key which the pool does not know yet.
 	Invitation []byte
+	// FormerProof is that of the invitation which enrolled the key. It is shown only to a pool that has
+	// forgotten the key, as one has that was restored from an earlier backup.
+	FormerProof *wire.InvitationProof
 	// Name and Version are labels for the pool's operator.
 	Name, Version string
 	Capacity      Capacity
@@ -88,7 +91,7 @@ type Agent struct {
 
 	mu       sync.Mutex
 	capacity Capacity
-	enrolled bool
+	enrolled bool          // as far as it knows
 	voteKey  *wire.VoteKey // nil until a Welcome brings it
 	stopped  bool
 	draining bool
@@ -119,6 +122,7 @@ func New(config Config) *Agent {
 		config:   config,
 		instance: rand.Uint64(),
 		capacity: config.Capacity,
+		enrolled: config.Invitation == nil,
 		welcomed: make(chan struct{}),
 		ended:    make(chan struct{}),
 		leases:   make(map[wire.BlockKey]*lease),

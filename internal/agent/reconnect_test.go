@@ -24,6 +24,20 @@ func TestHelloProvesTheKeyAndShowsTheInvitationOnlyUntilWelcomed(t *testing.T) {
 	})
 }
 
+func TestTheFormerProofIsShownOnlyToAPoolThatHasForgottenTheKey(t *testing.T) {
+	inBubble(t, func(w *world) {
+		former := &wire.InvitationProof{Id: []byte("office")}
+		w.start(func(c *Config) { c.Invitation, c.FormerProof = nil, former })
+		first := w.challenge()
+		first.tell(&wire.ToAgent{Refusal: &wire.Refusal{Reason: wire.Refusal_REASON_NOT_INVITED, RetryAfterMs: 1}})
+		second := w.welcome()
+		second.close()
+		if third := w.challenge(); first.hello.InvitationProof != nil || string(second.hello.InvitationProof.GetId()) != "office" || third.hello.InvitationProof != nil {
+			w.Fatalf("the Hellos are %v, %v and %v", first.hello, second.hello, third.hello)
+		}
+	})
+}
+
 func TestLostGatewayCostsAMomentAndNoWork(t *testing.T) {
 	inBubble(t, func(w *world) {
 		w.start()

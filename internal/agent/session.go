@@ -101,6 +101,11 @@ func (a *Agent) receive(ctx context.Context, s *session) error {
 		if r.Reason == wire.Refusal_REASON_UNPROVEN {
 			a.distrustGateway()
 		}
+		if r.Reason == wire.Refusal_REASON_NOT_INVITED {
+			a.mu.Lock()
+			a.enrolled = false
+			a.mu.Unlock()
+		}
 		return &Refusal{r.Reason, r.Message, time.Duration(r.RetryAfterMs) * time.Millisecond}
 	}
 	a.obey(s, frame)
@@ -126,6 +131,8 @@ func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 	a.session = s // from here on, changes to what the Hello says wait in its outbox
 	if !a.enrolled && a.config.Invitation != nil {
 		hello.InvitationProof = wire.ProveInvitation(a.config.Invitation, hello.PublicKey)
+	} else if !a.enrolled {
+		hello.InvitationProof = a.config.FormerProof
 	}
 	if a.voteKey == nil {
 		hello.KeyRequest = wire.RequestVoteKey(a.config.Key)

@@ -15,6 +15,7 @@ import (
 
 const (
 	bannedMessage = "the pool's operator has banned this machine"
+	joinAgain     = ": ask the operator for a new invitation, and run `tidepool join` with that"
 	cloneMessage  = "another running agent has this machine's identity. If its disk was cloned, " +
 		"run `tidepool leave` on the copy and join again with an invitation"
 	// retryAfter is how long an agent waits when the pool can take neither it nor its answer now.
@@ -124,8 +125,12 @@ func (r *reign) admit(s *session) {
 	// Strangers are turned away here, so that they cannot fill the log.
 	var refusal error
 	switch date := r.config.Date().Unix(); {
+	case w == nil && s.hello.InvitationProof == nil:
+		refusal = errors.New("the pool does not know this machine, perhaps since it was restored from a backup" + joinAgain)
 	case w == nil:
-		refusal = ledger.CheckInvitation(invitation, date)
+		if err := ledger.CheckInvitation(invitation, date); err != nil {
+			refusal = fmt.Errorf("%w%s", err, joinAgain)
+		}
 	case w.Banned() || !w.IsInvitedToGroup(invitation):
 		r.attach(s, w)
 		return

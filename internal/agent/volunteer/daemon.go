@@ -135,7 +135,7 @@ func (d *daemon) noteLink(link agent.Link) {
 	joining := d.membership.Invitation != nil
 	if refusal, ok := errors.AsType[*agent.Refusal](link.Err); ok && refusal.Lasting() && d.options.Invite != nil && joining {
 		if d.before.Owner != "" { // it can go on as it was, without the invitation
-			d.dropInvitation()
+			d.dropInvitation(d.home.dropInvitation)
 		}
 		d.stop(refusal) // somebody has just typed the invitation, and should hear at once
 		return
@@ -152,13 +152,13 @@ func (d *daemon) noteLink(link agent.Link) {
 	}
 	d.options.Logger.Info("connected", "gateway", link.Gateway, "worker", d.welcome.Worker, "owner", d.welcome.Owner, "standing", d.welcome.Standing)
 	if joining {
-		d.dropInvitation()
+		d.dropInvitation(d.home.noteEnrolled)
 	}
 }
 
-func (d *daemon) dropInvitation() {
+func (d *daemon) dropInvitation(fromDisk func() error) {
 	d.membership.Invitation = nil
-	if err := d.home.dropInvitation(); err != nil {
+	if err := fromDisk(); err != nil {
 		d.options.Logger.Warn("the invitation stays on disk", "error", err)
 	}
 }

@@ -34,6 +34,8 @@ type membership struct {
 	EarlierPins []pki.Pin `json:"earlier_pins,omitempty"`
 	// Invitation is kept only until the pool knows the key.
 	Invitation []byte `json:"invitation,omitempty"`
+	// Proof then takes its place. It admits this key alone.
+	Proof *wire.InvitationProof `json:"proof,omitempty"`
 }
 
 func (h Home) errNotJoined() error {
@@ -100,6 +102,13 @@ func (h Home) dropInvitation() error {
 	return h.editMembership(func(m *membership) { m.Invitation = nil })
 }
 
+// noteEnrolled drops the invitation that the pool has taken, and keeps its proof.
+func (h Home) noteEnrolled() error {
+	return h.editMembership(func(m *membership) {
+		m.Invitation, m.Proof = nil, wire.ProveInvitation(m.Invitation, ed25519.NewKeyFromSeed(m.KeySeed).Public().(ed25519.PublicKey))
+	})
+}
+
 // movePin stores the pin of the pool's new keys. If it cannot, the next start finds them again.
 func (h Home) movePin(from, to pki.Pin) {
 	_ = h.editMembership(func(m *membership) { m.CAPin, m.EarlierPins = to, append(m.EarlierPins, from) })
@@ -117,12 +126,13 @@ func (h Home) network() *route.Network {
 func (h Home) agentConfig(m membership, network *route.Network) agent.Config {
 	host, _ := os.Hostname() // only a label
 	return agent.Config{
-		Key:        ed25519.NewKeyFromSeed(m.KeySeed),
-		Invitation: m.Invitation,
-		Name:       strings.ToValidUTF8(host[:min(len(host), wire.MaxLabelBytes)], ""),
-		Version:    agent.Version(),
-		Gateways:   m.Gateways,
-		Dialer:     agent.NewNetwork(network.Transport(pki.Follow(m.CAPin, h.movePin).GatewayTLS())),
+		Key:         ed25519.NewKeyFromSeed(m.KeySeed),
+		Invitation:  m.Invitation,
+		FormerProof: m.Proof,
+		Name:        strings.ToValidUTF8(host[:min(len(host), wire.MaxLabelBytes)], ""),
+		Version:     agent.Version(),
+		Gateways:    m.Gateways,
+		Dialer:      agent.NewNetwork(network.Transport(pki.Follow(m.CAPin, h.movePin).GatewayTLS())),
 	}
 }
 
@@ -167,7 +177,7 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 	if err != nil {
 		return Joined{}, err
 	}
-	return Joined{welcome.Worker, welcome.Owner, settings}, h.dropInvitation()
+	return Joined{welcome.Worker, welcome.Owner, settings}, h.noteEnrolled()
 }
 
 func (h Home) termsOfJoining(ctx context.Context, invite pki.Invite, change func(*Settings) error) (Settings, error) {
