@@ -17,6 +17,7 @@ import (
 // compiled is code that is ready to run in this process.
 type compiled struct {
 	engine.Kernel
+	engine     Engine
 	firstPages uint32
 }
 
@@ -60,7 +61,7 @@ func (e Engine) open(code []byte) (c compiled, err error) {
 	if e == Wazero {
 		open = engine.OpenWazero
 	}
-	c.firstPages = binary.LittleEndian.Uint32(code[end:])
+	c.engine, c.firstPages = e, binary.LittleEndian.Uint32(code[end:])
 	c.Kernel, err = open(code[:end])
 	return c, err
 }
@@ -71,7 +72,7 @@ func compileInMemory(admitted []byte) (c compiled, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.firstPages = m.Memory.Min
+	c.engine, c.firstPages = Wazero, m.Memory.Min
 	if c.Kernel, err = engine.Wazero(m); err != nil {
 		return c, fmt.Errorf("compiling the kernel: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -101,4 +102,25 @@ func TestASmallStackChangesNoAnswer(t *testing.T) {
 		return
 	}
 	TestDepthStopsAtTheSameFrameOnEveryEngine(t)
+}
+
+func TestFewAddressesMeanFewerShardsAtOnce(t *testing.T) {
+	if !inChild() {
+		execute(t, []string{childVariable + "=1", "GOMAXPROCS=4"}, "sh", "-c", `ulimit -v 16777216 && exec "$0" -test.run="^$1\$"`, os.Args[0], t.Name())
+		return
+	}
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		p := job{module: wat(t, endless)}.load(t, e)
+		var group sync.WaitGroup
+		for range 4 {
+			group.Go(func() {
+				if _, err := p.Run(t.Context(), 1, RunOptions{Timeout: 50 * time.Millisecond}); !errors.Is(err, ErrTimeout) {
+					t.Error(err)
+				}
+			})
+		}
+		if group.Wait(); e.MostShards() != map[Engine]int{Wasmtime: 2, Wazero: 1}[e] {
+			t.Errorf("16 GiB hold %d shards", e.MostShards())
+		}
+	})
 }

@@ -43,7 +43,7 @@ func newProgram(c *contract.Contract, kernel compiled, set inputs.Set, loadSpare
 	}
 	p := &Program{
 		contract: c, inputs: set, in: wasi.NewIn(c, set), kernel: kernel.Kernel, firstPages: kernel.firstPages,
-		slots: newSlots(max(minSlots, runtime.GOMAXPROCS(0))), spare: newSpare(loadSpare),
+		slots: newSlots(min(max(minSlots, runtime.GOMAXPROCS(0)), kernel.engine.MostShards())), spare: newSpare(loadSpare),
 	}
 	p.close = sync.OnceFunc(func() {
 		p.spare.close()

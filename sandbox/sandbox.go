@@ -16,6 +16,7 @@ import (
 	"fmt"
 
 	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/linear"
 )
 
 // Engine names a WebAssembly compiler. The choice changes speed, never an answer.
@@ -41,6 +42,14 @@ func Engines() []Engine {
 // Version names the engine with its release, such as "wasmtime-48". Machines that share it share its faults.
 func (e Engine) Version() string {
 	return string(e) + "-" + map[Engine]string{Wasmtime: engine.WasmtimeRelease, Wazero: engine.WazeroRelease}[e]
+}
+
+// MostShards returns how many of a job's shards can run at once, if the system limits a process's addresses.
+func (e Engine) MostShards() int {
+	if e == Wazero {
+		return linear.MostMemories(engine.WazeroAddresses)
+	}
+	return linear.MostMemories(engine.WasmtimeAddresses)
 }
 
 // Runner is a [*Program] or an [*Isolated].

@@ -143,6 +143,13 @@ func writeAgentStatus(w io.Writer, s volunteer.Status) {
 		fmt.Fprintf(w, "Caps         %s of memory, %s of disk\n", humanize.IBytes(s.MemoryBytes), humanize.IBytes(s.DiskBytes))
 	}
 	fmt.Fprintf(w, "Contributed  %s shards, in %v of a core's time\n", count(s.Shards), time.Duration(s.CoreSeconds)*time.Second)
+	today := humanize.IBytes(s.Traffic.DayBytes)
+	if s.TrafficCapBytes > 0 {
+		today += " of " + humanize.IBytes(s.TrafficCapBytes)
+	}
+	if s.Traffic.Day != "" {
+		fmt.Fprintf(w, "Traffic      %s on %s, and %s in all\n", today, s.Traffic.Day, humanize.IBytes(s.Traffic.Bytes))
+	}
 	if s.Program != "" {
 		fmt.Fprintf(w, "Version      %s\n", s.Program)
 	}

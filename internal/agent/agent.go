@@ -16,7 +16,6 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"sync"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -55,12 +54,12 @@ type Capacity struct {
 	Slots int
 	// MemoryBytes bounds all running shards together: their memory limits, and their files.
 	MemoryBytes uint64
-	// DiskBytes bounds a job's kernel and inputs.
+	// DiskBytes bounds kernels, inputs and compiled code. The pool hears only what is left for the first two.
 	DiskBytes uint64
 }
 
 func (c Capacity) frame() *wire.Capacity {
-	return &wire.Capacity{Slots: uint32(min(c.Slots, wire.MaxSlots)), MemoryBytes: c.MemoryBytes, DiskBytes: c.DiskBytes}
+	return &wire.Capacity{Slots: uint32(min(c.Slots, wire.MaxSlots)), MemoryBytes: c.MemoryBytes, DiskBytes: c.DiskBytes - bytesForCode(c.DiskBytes)}
 }
 
 // Link is the state of an agent's connection: exactly one of Welcome and Err is set.
@@ -75,8 +74,6 @@ type Work struct {
 	// Running counts shards, and the others count leases.
 	Running, Queued, Undelivered int
 	Shards                       uint64
-	// Busy is the time that those shards took.
-	Busy time.Duration
 }
 
 // Agent is one worker. Its methods are safe for concurrent use.
@@ -107,7 +104,6 @@ type Agent struct {
 	aside       []*run       // whose kernels are compiling
 	gate        sandbox.Gate // closed while there are no slots
 	shardsRun   uint64
-	busy        time.Duration
 }
 
 // New returns an agent that does nothing until it is run.
@@ -180,7 +176,6 @@ func (a *Agent) Work() Work {
 		Queued:      queued,
 		Undelivered: len(a.leases) - len(a.unfinished),
 		Shards:      a.shardsRun,
-		Busy:        a.busy,
 	}
 }
 

@@ -84,6 +84,12 @@ func (c *cache) setLimit(limit uint64) {
 	c.evict()
 }
 
+func (c *cache) usage() (bytes, limit uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes, c.limit
+}
+
 // open returns a file of at most maxBytes, downloading it if need be. Only
 // callers that want the same file wait for each other.
 func (c *cache) open(ctx context.Context, from origin, hash contract.Hash, maxBytes uint64) (*os.File, error) {
@@ -187,8 +193,14 @@ func (c *cache) claim(hash contract.Hash) (_ *cached, busy <-chan struct{}) {
 
 // fill downloads a claimed file, and opens it before anything can evict it.
 func (c *cache) fill(ctx context.Context, from origin, f *cached, maxBytes uint64) (file *os.File, err error) {
-	d := download{path: c.path(f.hash) + partSuffix, hash: f.hash, maxBytes: maxBytes, reserve: func(size uint64) error { return c.reserve(f, size) }}
-	if err = d.run(ctx, from); err == nil {
+	d := download{path: c.path(f.hash) + partSuffix, hash: f.hash, maxBytes: maxBytes, paused: from.paused, reserve: func(size uint64) error { return c.reserve(f, size) }}
+	_, limit := c.usage()
+	err = from.thrift.allow(from.job, limit)
+	if err == nil {
+		err = d.run(ctx, from)
+	}
+	if err == nil {
+		from.thrift.spend(from.job, uint64(d.furthest))
 		err = os.Rename(d.path, c.path(f.hash))
 	}
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wait"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // A persistence says when to give up on a source: after so many requests in a row that each brought under leastBytes.
@@ -35,6 +36,7 @@ const (
 
 var (
 	errWrongHash = errors.New("what came does not match its hash")
+	errPaused    = errors.New("the agent is paused")
 	errOffline   = errors.New("the agent is not connected")
 )
 
@@ -71,6 +73,10 @@ type origin struct {
 	// turns has a token for each of the job's requests that is under way. Each job has its own,
 	// so that none waits behind another's, and they share a slow link about equally.
 	turns chan struct{}
+	// paused is closed while the volunteer wants the network left alone.
+	paused *sandbox.Gate
+	job    *Job
+	thrift *thrift
 }
 
 // A download fills a partial file, from wherever an earlier one left off.
@@ -78,6 +84,7 @@ type download struct {
 	path     string
 	hash     contract.Hash
 	maxBytes uint64
+	paused   *sandbox.Gate
 	reserve  func(size uint64) error
 	// furthest is the most bytes that the file has had.
 	furthest int64
@@ -120,12 +127,15 @@ func isLocal(err error) bool {
 func (d *download) from(ctx context.Context, source BlobSource, p persistence) error {
 	var waits backoff
 	for failures := 1; ; failures++ {
+		if err := d.paused.Wait(ctx); err != nil {
+			return err
+		}
 		before := d.furthest
 		err := d.request(ctx, source)
 		if err == nil {
 			return d.check()
 		}
-		if d.furthest >= before+p.leastBytes || errors.Is(err, errOffline) { // an outage must not cost a shard its work
+		if d.furthest >= before+p.leastBytes || errors.Is(err, errOffline) || errors.Is(err, errPaused) { // an outage must not cost a shard its work
 			failures, waits = 0, backoff{}
 		}
 		if failures == p.attempts || isLocal(err) || errors.Is(err, ErrNoBlob) {
@@ -175,6 +185,9 @@ func (d *download) request(ctx context.Context, source BlobSource) error {
 	}
 	writer, buffer := io.NewOffsetWriter(part, offset), make([]byte, fetchStepBytes)
 	for offset < size {
+		if d.paused.IsClosed() {
+			return errPaused
+		}
 		n, broken := io.ReadFull(body, buffer[:min(size-offset, fetchStepBytes)])
 		if _, err := writer.Write(buffer[:n]); err != nil {
 			return err

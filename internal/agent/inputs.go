@@ -21,8 +21,9 @@ const (
 
 // jobFiles gets one job's kernel, indexes and chunks through the cache. It is an [inputs.Source].
 type jobFiles struct {
-	cache *cache
-	turns chan struct{}
+	cache  *cache
+	thrift *thrift
+	turns  chan struct{}
 
 	mu       sync.Mutex
 	expected []expectedChunk
@@ -34,8 +35,8 @@ type expectedChunk struct {
 	ctx context.Context // of the shard that will read it
 }
 
-func newJobFiles(c *cache) *jobFiles {
-	return &jobFiles{cache: c, turns: make(chan struct{}, requestsPerJob)}
+func newJobFiles(c *cache, t *thrift) *jobFiles {
+	return &jobFiles{cache: c, thrift: t, turns: make(chan struct{}, requestsPerJob)}
 }
 
 type shardKey struct{}
@@ -48,7 +49,10 @@ func fetchingFor(ctx context.Context, shard Shard) context.Context {
 
 func (f *jobFiles) origin(ctx context.Context) origin {
 	shard := ctx.Value(shardKey{}).(Shard)
-	return origin{gateway: shard.Blobs, office: shard.Office, secret: shard.Job.frame.GetCacheSecret(), turns: f.turns}
+	return origin{
+		gateway: shard.Blobs, office: shard.Office, secret: shard.Job.frame.GetCacheSecret(), turns: f.turns,
+		paused: shard.Paused, job: shard.Job, thrift: f.thrift,
+	}
 }
 
 // waitingForData stops the shard's clocks, the agent's and the sandbox's, until done is called.

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -181,4 +182,28 @@ type cutWriter struct{ http.ResponseWriter }
 func (w *cutWriter) Write(p []byte) (int, error) {
 	_, _ = w.ResponseWriter.Write(p)
 	panic(http.ErrAbortHandler)
+}
+
+func TestAThriftyMachineDownloadsAJobsInputsOnlyTwice(t *testing.T) {
+	const size = 4 * largeBytes // of which the child keeps the first 32 MiB
+	k := openKernels(t, t.TempDir(), 2*largeBytes/3)
+	job, source := jobWithChunks(noise(size))
+	k.SetThrifty(true)
+	var err error
+	for shard := 0; shard < 8 && err == nil; shard++ {
+		_, err = runOn(t, k, job, source)
+	}
+	if !IsMachinesFault(err) || !strings.Contains(err.Error(), "raise --disk") || source.sent > 2*size+requestsPerJob*inputs.MaxChunkBytes {
+		t.Fatalf("after %d bytes it gave %v", source.sent, err)
+	}
+	k.SetCacheBytes(2 * size)
+	wantRightResult(t, k, job, source)
+}
+
+func TestThePoolHearsOfNoMoreDiskThanAJobCanHave(t *testing.T) {
+	offer := Capacity{Slots: 1, DiskBytes: 16 << 20}
+	k := openKernels(t, t.TempDir(), offer.DiskBytes)
+	if _, room := k.cache.usage(); offer.frame().DiskBytes != room {
+		t.Errorf("it offers %d bytes, and has room for %d", offer.frame().DiskBytes, room)
+	}
 }

@@ -39,6 +39,7 @@ type KernelsConfig struct {
 type Kernels struct {
 	config   KernelsConfig
 	cache    *cache
+	thrift   thrift
 	loader   sandbox.Loader
 	programs *programs
 
@@ -88,9 +89,20 @@ func OpenKernels(config KernelsConfig) (*Kernels, error) {
 	return k, nil
 }
 
+func bytesForCode(diskBytes uint64) uint64 { return min(diskBytes/codeShare, maxCodeBytes) }
+
+// CachedBytes returns the size of the kernels and inputs on disk.
+func (k *Kernels) CachedBytes() uint64 {
+	bytes, _ := k.cache.usage()
+	return bytes
+}
+
+// SetThrifty says whether to give a job up, once it has downloaded its inputs twice over.
+func (k *Kernels) SetThrifty(on bool) { k.thrift.turn(on) }
+
 // SetCacheBytes changes the cache's limit.
 func (k *Kernels) SetCacheBytes(limit uint64) {
-	forCode := min(limit/codeShare, maxCodeBytes)
+	forCode := bytesForCode(limit)
 	k.codeBytes.Store(forCode)
 	k.loader.Cache.Trim()
 	k.cache.setLimit(limit - forCode)
@@ -109,6 +121,9 @@ func (k *Kernels) Close() { k.programs.close() }
 
 // Run implements [Runner].
 func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) {
+	if k.config.InProcess {
+		shard.Paused = nil // other agents may be waiting for what it loads
+	}
 	ctx = fetchingFor(ctx, shard)
 	p := k.programs.acquire(ctx, shard)
 	defer k.programs.release(p)
@@ -119,7 +134,7 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 }
 
 func (k *Kernels) load(ctx context.Context, shard Shard) (sandbox.Runner, error) {
-	c, files, loader := shard.Job.Contract, newJobFiles(k.cache), k.loader
+	c, files, loader := shard.Job.Contract, newJobFiles(k.cache, &k.thrift), k.loader
 	set, err := files.open(ctx, c)
 	if err != nil {
 		return nil, err

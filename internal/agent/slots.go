@@ -165,7 +165,6 @@ func (a *Agent) nextAfter(r *run, answer *wire.Answer, ran bool) *run {
 	}
 	if took := r.watch.elapsed(); ran {
 		a.shardsRun++
-		a.busy += took
 		r.lease.countShard(took)
 	}
 	if answer != nil && a.holds(r.lease) {

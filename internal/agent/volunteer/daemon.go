@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/agent/route"
+	"github.com/tidepool-compute/tidepool/internal/priority"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -65,10 +66,11 @@ func (d *daemon) open() (err error) {
 		return err
 	}
 	if settings.LowPriority {
-		if err := lowerPriority(); err != nil {
+		if err := priority.Lower(); err != nil {
 			d.options.Logger.Warn("cannot lower the agent's priority", "error", err)
 		}
 	}
+	d.governor.traffic.Traffic = d.before.Traffic
 	d.decision = d.decide()
 
 	config := d.home.agentConfig(d.membership, d.network)
@@ -86,6 +88,7 @@ func (d *daemon) open() (err error) {
 		return err
 	}
 	d.kernels.SetCapacity(d.decision.capacity)
+	d.kernels.SetThrifty(d.decision.trafficBytes > 0)
 	d.runner.Runner = d.kernels
 	config.Runner, config.Capacity, config.Logger = &d.runner, d.decision.capacity, d.options.Logger
 	config.Office = agent.NewOfficeCache(d.membership.Cache, d.network.OfficeTransport(), d.options.Logger)
@@ -123,6 +126,7 @@ func (d *daemon) run(ctx context.Context) {
 			d.review()
 		case <-stopped:
 			d.savedAt = time.Time{}
+			d.governor.traffic.update(d.network.Bytes(), localTime())
 			d.report()
 			return
 		}
@@ -180,6 +184,7 @@ func (d *daemon) review() {
 	d.decision = next
 	d.agent.SetCapacity(next.capacity)
 	d.kernels.SetCapacity(next.capacity)
+	d.kernels.SetThrifty(next.trafficBytes > 0)
 }
 
 func (d *daemon) decide() decision {
@@ -187,17 +192,23 @@ func (d *daemon) decide() decision {
 	if time.Since(d.sensedAt) >= senseEvery {
 		d.broken = d.mend()
 		d.sensedAt = time.Now()
-		d.governor.observe(d.sensors.read(settings))
+		machine := d.sensors.read(settings)
+		if d.kernels != nil {
+			machine.disk = readDisk(d.home.path(cacheDir), d.kernels.CachedBytes())
+		}
+		d.governor.observe(machine)
 	}
+	now := localTime()
+	d.governor.traffic.update(d.network.Bytes(), now)
 	if err == nil && d.broken != nil {
 		err = fmt.Errorf("the agent cannot use its folder: %w", d.broken)
 	}
 	if err != nil {
-		rest := d.governor.decide(settings, time.Now())
+		rest := d.governor.decide(settings, now)
 		rest.capacity.Slots, rest.resting = 0, err.Error()
 		rest.capacity.DiskBytes = cmp.Or(d.decision.capacity.DiskBytes, rest.capacity.DiskBytes) // or the cache might shrink
 		return rest
 	}
 	settings.Cores = cmp.Or(d.options.Slots, settings.Cores)
-	return d.governor.decide(settings, time.Now())
+	return d.governor.decide(settings, now)
 }

@@ -3,8 +3,11 @@ package volunteer
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -13,14 +16,21 @@ import (
 const (
 	// defaultDiskBytes holds the largest job's kernel and inputs.
 	defaultDiskBytes = 5 << 30
+	// defaultTrafficBytes fills the default cache four times a day.
+	defaultTrafficBytes = 20 << 30
+	// The cache leaves free spareDiskBytes, or an eighth of a smaller disk. It follows what is free in steps of diskStepBytes.
+	spareDiskBytes, diskStepBytes = 1 << 30, 16 << 20
 	// calmReadings in a row end a busy spell, so that work does not start in every lull.
 	calmReadings = 3
 )
 
 // reading is the state of a machine. An error means that it cannot be told.
 type reading struct {
-	cores       int
+	cores int
+	// mostShards, unless it is zero, is all that its limit on addresses holds.
+	mostShards  int
 	memoryBytes uint64
+	disk        diskReading
 	onBattery   bool
 	batteryErr  error
 	// othersPercent is the share of all cores that other programs used since the last reading.
@@ -28,9 +38,23 @@ type reading struct {
 	loadErr       error
 }
 
+// A diskReading is zero if it cannot be told. Its free bytes include the cache's own.
+type diskReading struct{ totalBytes, freeBytes uint64 }
+
+// room is the most that the cache may hold.
+func (d diskReading) room() uint64 {
+	if d.totalBytes == 0 {
+		return math.MaxUint64
+	}
+	spare := min(spareDiskBytes, d.totalBytes/8, d.freeBytes)
+	return (d.freeBytes - spare) / diskStepBytes * diskStepBytes
+}
+
 // decision is what a machine should offer now.
 type decision struct {
 	capacity agent.Capacity
+	// trafficBytes is the cap on a day's traffic, or zero for none.
+	trafficBytes uint64
 	// resting says why there are no slots.
 	resting string
 }
@@ -38,6 +62,7 @@ type decision struct {
 // governor applies a volunteer's terms to the readings of their machine.
 type governor struct {
 	machine reading
+	traffic trafficMeter
 	recent  [calmReadings]float64 // of othersPercent
 }
 
@@ -49,15 +74,19 @@ func (g *governor) observe(machine reading) {
 
 // decide never guesses in the pool's favour: what cannot be told counts as a reason to rest.
 func (g *governor) decide(s Settings, now time.Time) decision {
-	d := decision{capacity: agent.Capacity{
+	d := decision{trafficBytes: s.trafficBytes(), capacity: agent.Capacity{
 		MemoryBytes: min(cmp.Or(s.Memory.bytes, g.machine.memoryBytes/2), g.machine.memoryBytes),
-		DiskBytes:   cmp.Or(s.Disk.bytes, defaultDiskBytes),
+		DiskBytes:   min(cmp.Or(s.Disk.bytes, defaultDiskBytes), g.machine.disk.room()),
 	}}
 	switch {
 	case s.Paused:
 		d.resting = "paused until you run tidepool agent resume"
 	case !s.Hours.Include(now):
 		d.resting = "outside the hours " + s.Hours.String()
+	case d.trafficBytes > 0 && g.traffic.DayBytes >= d.trafficBytes:
+		d.resting = fmt.Sprintf("it has used today's %s of traffic; to go on before midnight, raise it with tidepool agent set --traffic", humanize.IBytes(d.trafficBytes))
+	case d.capacity.DiskBytes == 0:
+		d.resting = "the disk is nearly full"
 	case s.MainsOnly && g.machine.batteryErr != nil:
 		d.resting = fmt.Sprintf("cannot tell whether this machine is on battery (%v); to work anyway, run tidepool agent set --mains-only=false", g.machine.batteryErr)
 	case s.MainsOnly && g.machine.onBattery:
@@ -67,7 +96,7 @@ func (g *governor) decide(s Settings, now time.Time) decision {
 	case s.BusyPercent > 0 && slices.Max(g.recent[:]) > float64(s.BusyPercent):
 		d.resting = fmt.Sprintf("other programs are using over %d%% of the processor", s.BusyPercent)
 	default:
-		d.capacity.Slots = min(cmp.Or(s.Cores, g.machine.cores), wire.MaxSlots)
+		d.capacity.Slots = min(cmp.Or(s.Cores, g.machine.cores), cmp.Or(g.machine.mostShards, wire.MaxSlots), wire.MaxSlots)
 	}
 	return d
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/shirou/gopsutil/v4/cpu"
+	"github.com/shirou/gopsutil/v4/disk"
 	"github.com/shirou/gopsutil/v4/mem"
 	"github.com/shirou/gopsutil/v4/process"
 
@@ -18,13 +19,28 @@ const assumedMemoryBytes = 4 << 30
 
 // sensors read this machine. They judge whether it is in use by the processor's
 // load, which a service can see, and not by the keyboard, which it cannot.
-type sensors struct{ last cpuSeconds }
+type sensors struct {
+	last     cpuSeconds
+	yielders yielders
+}
 
 // cpuSeconds are totals over all cores.
-type cpuSeconds struct{ all, others float64 }
+type cpuSeconds struct {
+	all, busy float64
+	// yielding went to programs of low priority, such as another pool's agent. It may include our own.
+	own, yielding float64
+}
+
+// othersPercent is the share of all cores that went, since an earlier reading, to programs that somebody may be waiting for.
+func (now cpuSeconds) othersPercent(then cpuSeconds) float64 {
+	if then.all == 0 || now.all <= then.all {
+		return 0
+	}
+	return 100 * (now.busy - then.busy - max(now.own-then.own, now.yielding-then.yielding)) / (now.all - then.all)
+}
 
 func (s *sensors) read(settings Settings) reading {
-	r := reading{cores: runtime.GOMAXPROCS(0), memoryBytes: assumedMemoryBytes}
+	r := reading{cores: runtime.GOMAXPROCS(0), mostShards: sandbox.DefaultEngine.MostShards(), memoryBytes: assumedMemoryBytes}
 	if memory, err := mem.VirtualMemory(); err == nil {
 		r.memoryBytes = memory.Total
 	}
@@ -34,17 +50,14 @@ func (s *sensors) read(settings Settings) reading {
 	if settings.MainsOnly {
 		r.onBattery, r.batteryErr = onBattery()
 	}
-	now, err := readCPU()
+	now, err := s.readCPU()
 	if r.loadErr = err; err == nil {
-		if s.last.all > 0 && now.all > s.last.all {
-			r.othersPercent = 100 * (now.others - s.last.others) / (now.all - s.last.all)
-		}
-		s.last = now
+		r.othersPercent, s.last = now.othersPercent(s.last), now
 	}
 	return r
 }
 
-func readCPU() (cpuSeconds, error) {
+func (s *sensors) readCPU() (cpuSeconds, error) {
 	machine, err := cpu.Times(false)
 	if err != nil {
 		return cpuSeconds{}, err
@@ -58,5 +71,17 @@ func readCPU() (cpuSeconds, error) {
 	}
 	t := machine[0]
 	busy := t.User + t.Nice + t.System + t.Irq + t.Softirq
-	return cpuSeconds{all: busy + t.Idle + t.Iowait + t.Steal, others: busy - own.User - own.System - sandbox.ChildProcessorTime().Seconds()}, nil
+	return cpuSeconds{
+		all: busy + t.Idle + t.Iowait + t.Steal, busy: busy,
+		own: own.User + own.System + sandbox.ChildProcessorTime().Seconds(), yielding: s.yielders.seconds(t),
+	}, nil
+}
+
+// readDisk returns the size of the disk that holds a folder, and what it would have free without the cache.
+func readDisk(dir string, cachedBytes uint64) diskReading {
+	usage, err := disk.Usage(dir)
+	if err != nil {
+		return diskReading{}
+	}
+	return diskReading{totalBytes: usage.Total, freeBytes: usage.Free + cachedBytes}
 }

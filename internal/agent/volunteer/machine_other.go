@@ -5,5 +5,3 @@ package volunteer
 import "errors"
 
 func onBattery() (bool, error) { return false, errors.ErrUnsupported }
-
-func lowerPriority() error { return errors.ErrUnsupported }

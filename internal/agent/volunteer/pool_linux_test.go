@@ -3,6 +3,7 @@ package volunteer
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -19,6 +20,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
@@ -288,5 +291,31 @@ func TestCloneIsNoSecondVoterAndIsToldHowToBecomeOne(t *testing.T) {
 
 	v.do(clone, "leave")
 	v.start(clone, nil, "agent", "--invitation", v.invite("bob").Word)
+	wantSealed()
+}
+
+func TestAVolunteerCountsOnlyItsProcessorTimeAndStopsAtItsTraffic(t *testing.T) {
+	v, home := newVillage(t, 2), Home(t.TempDir())
+	agent := v.start(home, nil, "agent", "--slots", "1", "--invitation", v.invite("ann").Word)
+	awaitStatus(t, home, Waiting, "")
+	id, _ := v.submit(kernels.Job{Shards: 3, Loop: []uint64{0, 1, 2}})
+	if status := awaitStatus(t, home, Working, ""); status.Why != "" {
+		t.Errorf("it works, because %q", status.Why)
+	}
+	shards := awaitSandbox(t, agent)
+	pooltest.Eventually(t, "an unfinished shard's time was counted", func() bool {
+		used := must((&process.Process{Pid: int32(shards)}).Times())
+		return used.User > 1 && must(home.Status()).CoreSeconds >= 1
+	})
+	must(v.analyst.Cancel(t.Context(), id))
+
+	v.do(home, "agent", "set", "--traffic", "2MiB")
+	input := make([]byte, 3<<20)
+	_, _ = rand.Read(input)
+	_, wantSealed := v.submit(kernels.Job{Shards: 20, Input: input})
+	if status := awaitStatus(t, home, Resting, "today's 2.0 MiB of traffic"); status.Traffic.DayBytes < 2<<20 || !strings.Contains(v.do(home, "agent", "status"), "MiB of 2.0 MiB on 20") {
+		t.Errorf("the status is %+v", status)
+	}
+	v.do(home, "agent", "set", "--traffic", "1GiB")
 	wantSealed()
 }

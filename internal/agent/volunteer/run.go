@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // Options adjust one run of the agent.
@@ -44,6 +45,7 @@ func (h Home) Run(ctx context.Context, options Options) error {
 	defer stop(nil)
 	d := &daemon{home: h, lock: lock, options: options, stop: stop, links: make(chan agent.Link), network: h.network(), before: h.lastStatus()}
 	d.updater.home, d.updater.network, d.updater.log = h, d.network, options.Logger
+	d.before.CoreSeconds -= sandbox.ChildProcessorTime().Seconds() // which status adds
 	if err := d.open(); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 const serviceAccount = "tidepool-agent"
 
 // systemdUnit replaces the library's, which waits two minutes to restart and never starts a user's service.
+// Linux weighs a unit only against its neighbours, whatever its nice value. So this one sits at the top, beside people's programs.
 const systemdUnit = `[Unit]
 Description={{Description}}
 
@@ -17,6 +18,9 @@ ExecStart={{Path | cmd}}{{range Arguments}} {{. | cmd}}{{end}}
 Restart=on-failure
 RestartSec=5
 KillMode=mixed
+Slice=-.slice
+CPUWeight=1
+IOWeight=1
 IOSchedulingClass=idle
 OOMScoreAdjust=500
 NoNewPrivileges=yes

@@ -34,6 +34,9 @@ func TestSystemdAcceptsTheUnit(t *testing.T) {
 	if unit := string(must(os.ReadFile(path))); !strings.Contains(unit, `"agent" "--dir" "`+string(home)+`"`) {
 		t.Errorf("the unit does not run the agent:\n%s", unit)
 	}
+	if unit := string(must(os.ReadFile(path))); !strings.Contains(unit, "\nSlice=-.slice\nCPUWeight=1\n") {
+		t.Errorf("the unit would share the processor equally with its owner's programs:\n%s", unit)
+	}
 	if missing != nil {
 		return
 	}

@@ -23,6 +23,7 @@ type Settings struct {
 	Cores       int   `toml:"cores" json:"cores" comment:"Shards that run at once. 0 is one for each core."`
 	Memory      Size  `toml:"memory" json:"memory" comment:"For all running shards together. 0 is half of the machine's."`
 	Disk        Size  `toml:"disk" json:"disk" comment:"For kernels and inputs. 0 is 5 GiB."`
+	Traffic     Size  `toml:"traffic,omitempty" json:"traffic" comment:"Sent and received in a day. 0 is 20 GiB at low priority, and otherwise no cap."`
 	Hours       Hours `toml:"hours" json:"hours" comment:"Local times to work, such as \"22:00-07:00\". Empty is always."`
 	MainsOnly   bool  `toml:"mains_only" json:"mains_only" comment:"Stop while on battery."`
 	BusyPercent int   `toml:"busy_percent" json:"busy_percent" comment:"Step back while other programs use more of the processor. 0 is never."`
@@ -34,7 +35,15 @@ type Settings struct {
 // Considerate returns the terms for a machine that somebody uses.
 func Considerate() Settings {
 	const ordinaryUse = 25 // percent: typing and reading stay below it, a call or a build does not
-	return Settings{Cores: max(runtime.NumCPU()/2, 1), MainsOnly: true, BusyPercent: ordinaryUse, LowPriority: true}
+	return Settings{Cores: max(runtime.GOMAXPROCS(0)/2, 1), MainsOnly: true, BusyPercent: ordinaryUse, LowPriority: true}
+}
+
+// trafficBytes is zero for no cap. A machine that does not give way is a dedicated one, and has none unless it is set.
+func (s Settings) trafficBytes() uint64 {
+	if s.Traffic.bytes == 0 && s.LowPriority {
+		return defaultTrafficBytes
+	}
+	return s.Traffic.bytes
 }
 
 // String says when and how much a machine works, to follow "It works".
@@ -49,6 +58,7 @@ func (s Settings) String() string {
 	}{
 		{s.Memory.bytes > 0, "in " + humanize.IBytes(s.Memory.bytes) + " of memory"},
 		{s.Disk.bytes > 0, "with " + humanize.IBytes(s.Disk.bytes) + " of disk"},
+		{s.trafficBytes() > 0, "with " + humanize.IBytes(s.trafficBytes()) + " of traffic a day"},
 		{len(s.Hours.spans) > 0, "during " + s.Hours.String()},
 		{s.LowPriority, "at low priority"},
 		{s.MainsOnly, "never on battery"},

@@ -3,6 +3,7 @@ package volunteer
 import (
 	"errors"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +78,8 @@ func TestGovernor(t *testing.T) {
 		{settings: considerate + "paused = true", resting: "paused"},
 		{settings: considerate, machine: reading{onBattery: true}, resting: "on battery"},
 		{settings: considerate, machine: reading{othersPercent: 30}, resting: "other programs"},
+		{settings: considerate, machine: reading{cores: 8, mostShards: 1}, slots: 1},
+		{settings: considerate, machine: reading{disk: diskReading{100 << 30, 1 << 30}}, resting: "the disk is nearly full"},
 		// Silence from a sensor is not idleness.
 		{settings: considerate, machine: reading{loadErr: blind}, resting: "cannot tell whether this machine is busy"},
 		{settings: considerate, machine: reading{batteryErr: blind}, resting: "cannot tell whether this machine is on battery"},
@@ -97,5 +100,71 @@ func TestBusySpellEndsOnlyAfterACalm(t *testing.T) {
 		if working := g.decide(Settings{BusyPercent: 25}, time.Time{}).capacity.Slots > 0; working != (i == 6) {
 			t.Errorf("after reading %d, working is %v", i, working)
 		}
+	}
+}
+
+func TestTheCacheLeavesRoomOnTheDisk(t *testing.T) {
+	for disk, want := range map[diskReading]uint64{{}: 5 << 30, {100 << 30, 50 << 30}: 5 << 30, {100 << 30, 3 << 30}: 2 << 30, {1 << 30, 1 << 30}: 896 << 20} {
+		g := governor{machine: reading{disk: disk}}
+		if got := g.decide(Settings{}, time.Time{}).capacity.DiskBytes; got != want {
+			t.Errorf("with %+v it offers %d bytes, want %d", disk, got, want)
+		}
+	}
+	if disk := readDisk(t.TempDir(), 1<<60); disk.totalBytes == 0 || disk.freeBytes < 1<<60 {
+		t.Errorf("this disk reads as %+v", disk)
+	}
+}
+
+func TestAnotherAgentIsNotTheOwnersWork(t *testing.T) {
+	then := cpuSeconds{all: 100, busy: 50, own: 10, yielding: 10}
+	for now, want := range map[cpuSeconds]float64{
+		{all: 200, busy: 150, own: 60, yielding: 110}: 0,
+		{all: 200, busy: 150, own: 45, yielding: 80}:  30,
+		{all: 200, busy: 150, own: 60, yielding: 10}:  50, // at the usual priority
+	} {
+		if got := now.othersPercent(then); got != want {
+			t.Errorf("%+v gave %v%%, want %v%%", now, got, want)
+		}
+	}
+}
+
+func TestTrafficRestsTheAgentUntilMidnightEvenThroughARestart(t *testing.T) {
+	evening, terms := time.Date(2030, 1, 1, 23, 0, 0, 0, time.UTC), settingsOf(t, "traffic = '100MiB'")
+	g := governor{machine: reading{cores: 1}}
+	for _, step := range []struct {
+		movedMiB uint64
+		after    time.Duration
+		restart  bool
+		works    bool
+	}{{movedMiB: 99, works: true}, {movedMiB: 1, restart: true}, {movedMiB: 2, after: time.Minute}, {movedMiB: 3, after: time.Hour, works: true}} {
+		if step.restart {
+			g.traffic = trafficMeter{Traffic: g.traffic.Traffic}
+		}
+		g.traffic.update(step.movedMiB<<20+1000, evening.Add(step.after))
+		if d := g.decide(terms, evening); step.works != (d.capacity.Slots > 0) {
+			t.Errorf("after %+v it decides %+v", step, d)
+		}
+	}
+	if want := (Traffic{Bytes: 102 << 20, DayBytes: 1 << 20, Day: "2030-01-02"}); g.traffic.Traffic != want {
+		t.Errorf("it counted %+v", g.traffic)
+	}
+	if Considerate().trafficBytes() == 0 || (Settings{}).trafficBytes() > 0 {
+		t.Error("only a volunteer has a cap by default")
+	}
+}
+
+// An update that is undone leaves the last release to read them, and that refuses a key which it does not know.
+func TestTheDefaultTrafficIsNotSaved(t *testing.T) {
+	for traffic, saved := range map[uint64]bool{0: false, 1 << 30: true} {
+		if text := string(must(toml.Marshal(Settings{Traffic: Size{traffic}}))); strings.Contains(text, "traffic") != saved {
+			t.Errorf("%d bytes are saved as:\n%s", traffic, text)
+		}
+	}
+}
+
+func TestHalfOfTheCoresMeansAContainersShare(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * (runtime.NumCPU() + 1))) // as Go does for a container's quota
+	if cores := Considerate().Cores; cores != runtime.NumCPU()+1 {
+		t.Errorf("it takes %d cores", cores)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // State is what an agent is doing, in a word.
@@ -46,9 +47,13 @@ type Status struct {
 	// Undelivered counts answers that the pool has yet to acknowledge.
 	Undelivered int `json:"undelivered"`
 
-	// Shards and CoreSeconds count all work since the machine joined.
+	// Shards and CoreSeconds count all work since the machine joined. The time is what the processor gave its kernels.
 	Shards      uint64  `json:"shards"`
 	CoreSeconds float64 `json:"core_seconds"`
+
+	Traffic Traffic `json:"traffic"`
+	// TrafficCapBytes is for a day, or zero for none.
+	TrafficCapBytes uint64 `json:"traffic_cap_bytes"`
 }
 
 // Status returns the agent's last report.
@@ -67,10 +72,12 @@ func (s Status) stopped(why string) Status {
 	return s
 }
 
-// lastStatus starts afresh if the file is lost or damaged, since nothing depends on it.
+// lastStatus starts afresh if the file is lost or damaged, since only counts depend on it.
 func (h Home) lastStatus() Status {
-	status := Status{Version: formatVersion, State: Offline, Why: "connecting"}
-	_ = h.loadJSON(statusFile, &status)
+	var status Status
+	if h.loadJSON(statusFile, &status) != nil || status.State == "" {
+		return Status{Version: formatVersion, State: Offline, Why: "connecting"}
+	}
 	return status
 }
 
@@ -94,7 +101,8 @@ func (d *daemon) status() Status {
 	s, work, offer := d.before, d.agent.Work(), d.decision.capacity
 	s.Program, s.Update = agent.Version(), d.updater.latestNews()
 	s.Shards += work.Shards
-	s.CoreSeconds += work.Busy.Seconds()
+	s.CoreSeconds += sandbox.ChildProcessorTime().Seconds()
+	s.Traffic, s.TrafficCapBytes = d.governor.traffic.Traffic, d.decision.trafficBytes
 	s.Running, s.Undelivered = work.Running, work.Undelivered
 	s.Slots, s.MemoryBytes, s.DiskBytes, s.Gateway = offer.Slots, offer.MemoryBytes, offer.DiskBytes, d.link.Gateway
 	if w := d.welcome; w != nil {

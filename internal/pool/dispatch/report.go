@@ -155,7 +155,7 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 		why += fmt.Sprintf("; %d more agents lack the memory or disk for it", tooSmall)
 	}
 	if cramped > 0 {
-		why += fmt.Sprintf("; %d more agents keep giving its work back, and offer under 1 GiB of memory, which may be too little to compile its kernel", cramped)
+		why += fmt.Sprintf("; %d more agents keep giving its work back, and offer under 1 GiB of memory, which may be too little to compile its kernel or to hold its files", cramped)
 	}
 	if unable > 0 {
 		why += fmt.Sprintf("; %d more agents keep giving its work back, and their logs say why", unable)

@@ -18,6 +18,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/tidepool-compute/tidepool/internal/priority"
 )
 
 const (
@@ -57,6 +59,7 @@ func Serve(role string, serve func(*Link) error) {
 	}
 	// A terminal or a service manager signals the whole family. The parent decides when we end.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM)
+	priority.Follow()
 	widen(os.Stdin.Fd())
 	widen(os.Stdout.Fd())
 	err := errors.New("the program was replaced while it ran, and must be started again")

@@ -25,6 +25,9 @@ import (
 // HasWasmtime reports whether this build includes wasmtime.
 const HasWasmtime = true
 
+// WasmtimeAddresses are reserved for each machine.
+const WasmtimeAddresses = C.ADDRESS_BYTES + C.GUARD_BYTES + C.STOP_BYTES
+
 // maxCopiedBytes is the largest compiled module of which each machine gets its own copy.
 //
 // Every instance counts dozens of references to its engine, its module and its imports.
@@ -85,7 +88,7 @@ type wasmtimeMachine struct {
 }
 
 func (k wasmtimeKernel) NewMachine(system *wasi.System, pages uint32) (Machine, error) {
-	memory, err := linear.Reserve(C.ADDRESS_BYTES + C.GUARD_BYTES + C.STOP_BYTES)
+	memory, err := linear.Reserve(WasmtimeAddresses)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,9 @@ import (
 // HasWasmtime reports whether this build includes wasmtime.
 const HasWasmtime = false
 
+// WasmtimeAddresses needs cgo.
+const WasmtimeAddresses = 0
+
 var errNoWasmtime = errors.New("this program was built without cgo, so its only engine is wazero")
 
 // CompileWasmtime needs cgo.

@@ -110,9 +110,12 @@ type wazeroMachine struct {
 
 type wazeroMachineKey struct{}
 
+// WazeroAddresses are reserved for each machine. wazero checks bounds in code,
+// and should it omit a check, no address and offset reach past these.
+const WazeroAddresses = 2 << 32
+
 func (k *wazeroKernel) NewMachine(system *wasi.System, pages uint32) (Machine, error) {
-	// wazero checks bounds in code. Should it omit a check, no address and offset reach past these.
-	memory, err := linear.Reserve(2 << 32)
+	memory, err := linear.Reserve(WazeroAddresses)
 	if err != nil {
 		return nil, err
 	}

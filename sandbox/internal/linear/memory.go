@@ -5,7 +5,10 @@
 // addresses for life, and is wiped between shards with as few calls as can be.
 package linear
 
-import "fmt"
+import (
+	"fmt"
+	"runtime"
+)
 
 const (
 	// keepBytes is how much of a memory may be wiped in place, and so stay
@@ -36,6 +39,13 @@ func Reserve(bytes uint64) (*Memory, error) {
 		return nil, fmt.Errorf("reserving %d MiB of addresses: %w", (guardBytes+bytes)>>20, err)
 	}
 	return &Memory{guarded: guarded, reserved: guarded[guardBytes:]}, nil
+}
+
+// MostMemories returns how many of a size this process can reserve, and at least one. Clusters often set ulimit -v.
+func MostMemories(bytes uint64) int {
+	const forGo, forEachThread = 2 << 30, 128 << 20 // the C library gives each thread a heap
+	left := addressLimit() - min(addressLimit(), forGo+forEachThread*uint64(runtime.GOMAXPROCS(0)))
+	return int(max(1, left/(guardBytes+bytes)))
 }
 
 // Bytes returns the accessible part. It starts at the same address for life.

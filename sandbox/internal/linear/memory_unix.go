@@ -3,6 +3,7 @@
 package linear
 
 import (
+	"math"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,3 +23,11 @@ func discard(b []byte) error {
 }
 
 func release(b []byte) error { return unix.Munmap(b) }
+
+func addressLimit() uint64 {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_AS, &limit) != nil {
+		return math.MaxUint64
+	}
+	return limit.Cur
+}

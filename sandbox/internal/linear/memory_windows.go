@@ -1,6 +1,7 @@
 package linear
 
 import (
+	"math"
 	"unsafe"
 
 	"golang.org/x/sys/windows"
@@ -26,3 +27,5 @@ func discard(b []byte) error {
 }
 
 func release(b []byte) error { return windows.VirtualFree(address(b), 0, windows.MEM_RELEASE) }
+
+func addressLimit() uint64 { return math.MaxUint64 }
