@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -14,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
@@ -44,7 +44,7 @@ func takeSample(ctx context.Context, file *jobfile.Job, patience time.Duration) 
 	defer runner.Close()
 	s.fewestRows = map[string]int{}
 	shard := rand.N(file.Contract.Shards)
-	var first []byte
+	var first reduce.Outputs
 	for began := time.Now(); s.shards < 2 || s.shards < sampleShards && s.took < patience; s.shards, s.took = s.shards+1, time.Since(began) {
 		shard = (shard + 1 + rand.N(max(file.Contract.Shards-1, 1))) % file.Contract.Shards // never the one before
 		leaf, err := compute.Shard(ctx, runner.Program, file.Contract, shard, file.Timeout)
@@ -52,9 +52,9 @@ func takeSample(ctx context.Context, file *jobfile.Job, patience time.Duration) 
 			return s, err
 		}
 		if s.shards == 0 {
-			first = leaf.Encode()
+			first = leaf.Outputs()
 		} else if s.shards == 1 || s.allSame {
-			s.allSame = file.Contract.Shards > 1 && bytes.Equal(leaf.Encode(), first)
+			s.allSame = file.Contract.Shards > 1 && sameOutputs(leaf.Outputs(), first)
 		}
 		if s.shards > 0 {
 			s.longest = max(s.longest, time.Since(began)-s.took)

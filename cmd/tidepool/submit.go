@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -24,7 +26,11 @@ func newSubmitCommand() *cobra.Command {
 			job, err := submitJob(cmd, pool, file, options)
 			if err == nil && wait {
 				cmd.PrintErrf("submitted job %s\n", job.ID)
+				triedAlike := watchSameness(cmd.Context(), file)
 				job, err = waitForJob(cmd, pool, job.ID)
+				if tried := triedAlike(job.Outputs); tried > 0 {
+					warnOfSameness(cmd, fmt.Sprintf("%d shards that were tried", tried))
+				}
 			}
 			if err != nil {
 				return err
