@@ -3,6 +3,7 @@ package examples_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -99,5 +100,31 @@ func TestClaims(t *testing.T) {
 		if got, want := sheet.ReadHistogram("paid.histogram", outputs["paid.histogram"]).Quantile(share), years[int(share*20_000)]; !near(got, want, 0.024) {
 			t.Errorf("quantile %v is %v, want %v", share, got, want)
 		}
+	}
+}
+
+// TestStorms checks the losses against their exact means: a level is exponential, and damage rises evenly over 2 m.
+func TestStorms(t *testing.T) {
+	dir := t.TempDir()
+	python, err := os.ReadFile("/opt/python-wasi/python.wasm")
+	if err != nil || testing.Short() {
+		t.Skip("this compiles CPython for WASI, which .ci/install fetches")
+	}
+	if err := errors.Join(os.CopyFS(dir, os.DirFS("storms")), os.WriteFile(filepath.Join(dir, "python.wasm"), python, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	job := must(jobfile.Load(filepath.Join(dir, "job.toml")))
+	job.Contract.Shards = 20
+	runner := must(job.Runner(sandbox.DefaultEngine))
+	defer runner.Close()
+	result := must(runner.Job(t.Context()))
+	for i, building := range []struct{ floor, value float64 }{{0.5, 200_000}, {1, 350_000}, {2, 800_000}} {
+		want := 20_000 * building.value * math.Exp(-2*building.floor) * (1 - math.Exp(-4)) / 4
+		if got := result.Outputs()["building_loss"].Float(0, i); math.Abs(got/want-1) > 0.2 {
+			t.Errorf("building %d lost %v, want about %v", i, got, want)
+		}
+	}
+	if again := must(runner.Job(t.Context())); runner.AllSame() || !slices.Equal(again.Encode(), result.Encode()) {
+		t.Error("its shards are all the same, or a second run differs")
 	}
 }

@@ -4,7 +4,7 @@
     tidepool ca > ca.pem
     python3 submit.py ca.pem job.toml
 
-It needs only the standard library of Python 3.11, and TIDEPOOL_CONFIG.
+It needs only the standard library of Python 3.11, TIDEPOOL_CONFIG, and chunks.py beside it.
 """
 
 import hashlib
@@ -22,11 +22,14 @@ import uuid
 from pathlib import Path
 from typing import Any
 
+import chunks
+
 Json = dict[str, Any]
 
 # These pass by themselves: a busy pool, or a change of leader.
 PASSING = {429, 502, 503, 504}
 PATIENCE_SECONDS = 60
+MAX_BATCH_BYTES, MAX_BATCH_CHUNKS = 8 << 20, 1024
 
 
 class Pool:
@@ -55,17 +58,39 @@ class Pool:
             time.sleep(0.2)
         sys.exit(problem)
 
-    def upload(self, path: Path) -> str:
-        data = path.read_bytes()
+    def upload(self, data: bytes) -> str:
         digest = hashlib.sha256(data).hexdigest()
         self.call("PUT", f"/blobs/{digest}", data)
         return digest
 
+    def upload_in_chunks(self, path: Path) -> str:
+        """Upload an index, and then its chunks. Return the index's hash."""
+        index, sizes = chunks.index(path)
+        digest, batch, count = self.upload(index), bytearray(), 0
+        for chunk in chunks.read(path, sizes):
+            if len(batch) + 4 + len(chunk) > MAX_BATCH_BYTES or count == MAX_BATCH_CHUNKS:
+                self.call("POST", f"/blobs/{digest}/chunks", bytes(batch))
+                batch, count = bytearray(), 0
+            batch += len(chunk).to_bytes(4) + chunk
+            count += 1
+        if batch:
+            self.call("POST", f"/blobs/{digest}/chunks", bytes(batch))
+        return digest
+
     def submit(self, job_file: Path) -> Json:
         """A submission is a job file, with hashes in place of paths."""
-        job = tomllib.loads(job_file.read_text(encoding="utf-8"))
-        job["kernel"] = self.upload(job_file.parent / job["kernel"])
-        job["inputs"] = {name: self.upload(job_file.parent / path) for name, path in job.get("inputs", {}).items()}
+        job = read_toml(job_file)
+        job["kernel"] = self.upload((job_file.parent / job["kernel"]).read_bytes())
+        whole, job["input_kinds"] = job.pop("whole_inputs", False), {}
+        for name, source in job.get("inputs", {}).items():
+            if not isinstance(source, str):
+                sys.exit(f"the input {name} is an earlier result, which only `tidepool submit` can read")
+            path = job_file.parent / source
+            if path.is_dir() or path.stat().st_size > chunks.MAX_WHOLE_BYTES and not whole:
+                job["input_kinds"][name] = "folder" if path.is_dir() else "chunked"
+                job["inputs"][name] = self.upload_in_chunks(path)
+            else:
+                job["inputs"][name] = self.upload(path.read_bytes())
         job["key"] = str(uuid.uuid4())  # so that a retry makes no second job
         return self.call("POST", "/jobs", json.dumps(job).encode())
 
@@ -76,9 +101,16 @@ class Pool:
         return self.call("GET", f"/jobs/{job['job']}/outputs")
 
 
+def read_toml(path: Path) -> Json:
+    return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+
+
 def main(ca_file: str, job_file: str) -> int:
-    pool = Pool(tomllib.loads(Path(os.environ["TIDEPOOL_CONFIG"]).read_text(encoding="utf-8")), ca_file)
-    job = pool.wait(pool.submit(Path(job_file)))
+    try:
+        pool = Pool(read_toml(Path(os.environ["TIDEPOOL_CONFIG"])), ca_file)
+        job = pool.wait(pool.submit(Path(job_file)))
+    except (OSError, tomllib.TOMLDecodeError) as error:
+        sys.exit(str(error))
     print(json.dumps(job))
     return 0 if "outputs" in job else 1
 

@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"net/http"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -171,9 +172,22 @@ func TestThePythonExampleGetsTheHashOfRun(t *testing.T) {
 	}
 	p := startPool(t, smallPool(3))
 	path, authority := writeJob(t, kernels.Job{Shards: 20, Top: true, Input: []byte("terrain")}), filepath.Join(t.TempDir(), "ca.pem")
-	writeFile(t, path, "timeout = '5m'\nlimits.memory = '64MiB'\n"+string(must(os.ReadFile(path))))
+	noise := make([]byte, 10<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise[:9<<20]) // the zeros that end it have no cut
+	files := map[string][]byte{"large": noise, "tiles/a/1": noise[:300_000], "tiles/a-b": nil, "tiles/a/Thumbs.db": noise[:9], "tiles/é": noise[:5], "empty/file": nil}
+	for i := range 40 {
+		files[fmt.Sprint("tiles/B/", i)] = noise[i*i*1000:][:i*1000]
+	}
+	for name, data := range files {
+		name = filepath.Join(filepath.Dir(path), name)
+		_ = os.MkdirAll(filepath.Dir(name), 0o700)
+		writeFile(t, name, string(data))
+	}
+	text := strings.Replace(string(must(os.ReadFile(path))), "[inputs]\n", "[inputs]\nlarge = 'large'\ntiles = 'tiles'\nempty = 'empty'\n", 1)
+	contains(t, text, "tiles")
+	writeFile(t, path, "\ufefftimeout = '5m'\nlimits.memory = '64MiB'\n"+text)
 	writeFile(t, authority, p.analyst.run("ca"))
-	python := exec.CommandContext(t.Context(), "python3", "-I", "-S", "../../examples/python/submit.py", authority, path)
+	python := exec.CommandContext(t.Context(), "python3", "-E", "-S", "-B", "../../examples/python/submit.py", authority, path)
 	python.Env = append(os.Environ(), client.ConfigVariable+"="+p.analyst.path, "no_proxy=*")
 	output, err := python.CombinedOutput()
 	if err != nil {
