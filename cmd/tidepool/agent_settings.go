@@ -18,7 +18,7 @@ func settingsFlags(s *volunteer.Settings) *pflag.FlagSet {
 	flags.IntVar(&s.Cores, "cores", s.Cores, "shards to run at once; 0 is one for each core")
 	flags.TextVar(&s.Memory, "memory", s.Memory, "`size` of all running shards, such as 4GiB; 0 is half of the machine's")
 	flags.TextVar(&s.Disk, "disk", s.Disk, "`size` of the cache of kernels and inputs; 0 is 5GiB")
-	flags.TextVar(&s.Traffic, "traffic", s.Traffic, "`size` to send and receive in a day; 0 is 20GiB, or no cap on a dedicated machine")
+	flags.TextVar(&s.Traffic, "traffic", s.Traffic, "`size` to send and receive in a day; 0 is 20GiB; none if dedicated")
 	flags.TextVar(&s.Hours, "hours", s.Hours, "local `times` to work, such as 22:00-07:00, or always")
 	flags.BoolVar(&s.MainsOnly, "mains-only", s.MainsOnly, "stop while on battery")
 	flags.IntVar(&s.BusyPercent, "busy-percent", s.BusyPercent, "step back while other programs use more of the processor; 0 is never")

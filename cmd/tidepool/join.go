@@ -19,8 +19,7 @@ func newJoinCommand() *cobra.Command {
 		Use:   "join INVITATION",
 		Short: "Lend this machine's spare time to a pool",
 		Long: "Lend this machine's spare time to a pool.\n\n" +
-			"The agent is installed as a service at low priority. Where it cannot be, it runs\n" +
-			"here until you stop it. tidepool agent set changes the terms later.",
+			"It installs a service, or else runs here. tidepool agent set changes the terms later.",
 		Example: "  tidepool join INVITATION --cores 2 --hours 22:00-07:00",
 		Args:    cobra.ArbitraryArgs,
 	}
