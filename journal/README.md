@@ -17,6 +17,8 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [reading-the-engines](reading-the-engines.md) | What did reading wazero and wasmtime turn up? |
 | | [go-dispatch-loops](go-dispatch-loops.md) | Why were Go kernels slow? |
 | | [child-processes](child-processes.md) | What bounds a costly kernel, and holds one that breaks out? |
+| | [scratch-files](scratch-files.md) | How can a cap bound files that no contract declares? |
+| | [patching-the-engine](patching-the-engine.md) | How does wasmtime stay patched, when its Go module does not? |
 | | [kept-code](kept-code.md) | How is compiled code kept, when it runs unchecked? |
 | | [suspending-a-shard](suspending-a-shard.md) | How does a pause lose no work? |
 | Replay | [export-archive](export-archive.md) | What file will still open in years? |
@@ -72,6 +74,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [office-caches](office-caches.md) | How can a cache serve what it may not read? |
 | Agents | [wire-and-gateway](wire-and-gateway.md) | Which protocol, and what does a gateway spare the leader? |
 | | [idle-agent-memory](idle-agent-memory.md) | How small can an idle agent be? |
+| | [volunteers-terms](volunteers-terms.md) | What did the agent misread of its machine, and what caps its traffic? |
 | | [finding-a-route](finding-a-route.md) | How does a laptop reach the pool from any network? |
 | | [service-accounts](service-accounts.md) | Under which account does the service run? |
 | | [self-updates](self-updates.md) | How are agents updated, without the pool having that power? |

@@ -69,7 +69,9 @@ On Linux a seccomp filter allows about thirty system calls, none of which names 
 namespaces, which many distributions turn off. The filter is forty lines, so it is written out, and refuses with ENOSYS: the C library then
 falls back from `clone3`, whose flags a filter cannot read, to `clone`.
 
-On Windows and macOS the child is only a separate process, with no key in its memory. I had no such machine on which to test a restricted token or a sandbox profile.
+On macOS the child is only a separate process, with no key in its memory. So it was on Windows at first, which is nine tenths of a real fleet. It now gives up what a running process can: its privileges,
+its level of integrity, and by a job, the right to start another. An AppContainer or a restricted token would also stop it reading files and using the network. But both must be set before the program is loaded, both can keep it from loading,
+and Wine enforces neither, so I could not have seen it fail. For the same reason the level is "low", at which ordinary programs run, and not "untrusted".
 
 ## The losers' code
 

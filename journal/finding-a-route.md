@@ -34,3 +34,12 @@ The first test used squid's `ntlm_fake_auth`, whose challenge the NTLM library r
 ## The losers' code
 
 Commit 3b59861 keeps one proxy for ever, and 82d4c92 has the test with `ntlm_fake_auth`. The table's other three options were never committed.
+
+## Logins, and calling WinHTTP ourselves
+
+The rule against sending a domain's password by Basic knew only `DOMAIN\name`, and only one of four ways out. `name@domain`, SOCKS, a PAC file's own address and the proxy before an office's cache all sent it. One check now stands before each.
+
+Windows searches the network for a proxy by default, and we logged in to whatever it found. So anyone in a café could collect an NTLM response to crack or relay. A discovered proxy is still tried, but gets no login.
+An office that has only discovery and wants a login must now name its proxy. Trusting discovery on a domain's network alone would spare them that, but I could not have tested it.
+
+go-ieproxy hid the machine's proxy while the account's search was on, and kept only a PAC file's first proxy. Three calls to WinHTTP replace it, and tell Windows not to log in to a PAC file's server that it has discovered.
