@@ -28,7 +28,7 @@ func writeLosses(w io.Writer, results *flood.Results) {
 		fmt.Fprint(w, cli.Line(fmt.Sprintf("%s changes the average annual loss by %s (95%% confidence: %s to %s)",
 			s.Name, money.Exact(d.Mean), money.Exact(d.Low), money.Exact(d.High))))
 		if d.Range != nil {
-			fmt.Fprint(w, cli.Line(fmt.Sprintf("; the record's length leaves %s to %s", money.Short(d.Range.Low), money.Short(d.Range.High))))
+			fmt.Fprint(w, cli.Line("; the record's length leaves "+money.Span(d.Range)))
 		}
 		fmt.Fprintln(w)
 	}
@@ -54,7 +54,7 @@ func writeLossTable(w io.Writer, results *flood.Results, scenarios []flood.Scena
 	row("average annual loss", func(s flood.Scenario) string { return money.Exact(s.AverageAnnualLoss) })
 	if results.Scenarios[0].Range != nil {
 		row(fmt.Sprintf("90%% range from %d years of record", results.RecordYears), func(s flood.Scenario) string {
-			return money.Short(s.Range.Low) + " to " + money.Short(s.Range.High)
+			return money.Span(s.Range)
 		})
 	}
 	row("standard error of sampling", func(s flood.Scenario) string { return money.Exact(s.StandardError) })
@@ -76,23 +76,27 @@ func writeJobHash(w io.Writer, job flood.JobRecord) {
 	}
 }
 
-// jobBars shows the progress of one job at a time, and takes up another when that one is done.
+// jobBars shows the progress of one job at a time. It takes up another when that one is done, or has
+// not begun while the other has.
 type jobBars struct {
-	out io.Writer
-	mu  sync.Mutex
-	job *flood.Job
-	bar *cli.Progress
+	out   io.Writer
+	mu    sync.Mutex
+	job   *flood.Job
+	begun bool
+	bar   *cli.Progress
 }
 
 func (b *jobBars) set(job *flood.Job, done uint64, waiting string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.job == nil && done < job.File.Contract.Shards {
+	if done < job.File.Contract.Shards && (b.job == nil || b.job != job && !b.begun && done > 0) {
+		b.close()
 		b.job, b.bar = job, cli.NewProgress(b.out, job.Label)
 	}
 	if b.job != job {
 		return
 	}
+	b.begun = done > 0
 	b.bar.Set(done, job.File.Contract.Shards, cli.Line(waiting))
 	if done == job.File.Contract.Shards {
 		b.close()

@@ -164,5 +164,6 @@ func (p *Pool) wait(ctx context.Context, job *Job) error {
 		return errors.Join(err, os.Remove(job.note(poolNote))) // the next run starts afresh
 	}
 	job.Result = result
+	p.Progress.tell(job, job.File.Contract.Shards, "") // Wait tells only of a job that has not ended
 	return nil
 }

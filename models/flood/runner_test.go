@@ -100,3 +100,16 @@ func TestAJobThatRanOutOfTimeGoesOnWithALongerLimit(t *testing.T) {
 		t.Error("the job did not go on")
 	}
 }
+
+func TestProgressHearsThatAPoolsJobHasEnded(t *testing.T) {
+	t.Parallel()
+	var told uint64
+	sealed := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", State: client.Sealed})
+	})
+	runner := &Pool{Client: serve(t, sealed), Progress: func(_ *Job, done uint64, _ string) { told = done }}
+	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 7}}}
+	if err := runner.Run(t.Context(), job); err != nil || told != 7 {
+		t.Errorf("the last news was of %d shards of 7 (%v)", told, err)
+	}
+}
