@@ -8,6 +8,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
+
+	"github.com/tidepool-compute/tidepool/models/flood"
 )
 
 // Money writes amounts of one currency.
@@ -37,6 +39,19 @@ func (m Money) Short(amount float64) string {
 		size, suffixes = size/1000, suffixes[1:]
 	}
 	return fmt.Sprintf("%s%.4g%s", m.sign(amount), size, suffixes[0])
+}
+
+// Span writes a range. An end that is lost in the other's last digit is zero: $3.98 to $1.47M would read as millions.
+func (m Money) Span(r *flood.Range) string {
+	end := func(amount, other float64) string {
+		if 1000*math.Abs(amount) < math.Abs(other) {
+			amount = 0
+		} else if math.Abs(amount) < 1000 && math.Abs(other) >= 1000 {
+			return m.Exact(amount)
+		}
+		return m.Short(amount)
+	}
+	return end(r.Low, r.High) + " to " + end(r.High, r.Low)
 }
 
 func whole(number float64) string { return humanize.Commaf(math.Round(number)) }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 const (
@@ -63,6 +64,14 @@ func writePage(w io.Writer, results *flood.Results) error {
 		return err
 	}
 	return parsed.Execute(w, p)
+}
+
+// Title names the scenario too on a page that has no baseline, whose losses are not the place's own.
+func (p page) Title() string {
+	if p.Baseline.Name == study.Baseline {
+		return p.Name
+	}
+	return p.Name + ", scenario " + p.Baseline.Name
 }
 
 // Caveat says why results are not sealed, or nothing if they are.

@@ -154,6 +154,8 @@ func TestMoney(t *testing.T) {
 	for got, want := range map[string]string{
 		usd.Exact(1234567.5): "$1,234,568", usd.Exact(-0.2): "$0", report.Money("CHF").Exact(-1000): "−CHF 1,000",
 		usd.Short(999_600): "$1M", usd.Short(3_464_338): "$3.46M", usd.Short(120e9): "$120B", usd.Short(0.5): "$0.5",
+		usd.Span(&flood.Range{Low: 3.98, High: 1.47e6}): "$0 to $1.47M", usd.Span(&flood.Range{Low: 3.98, High: 1470}): "$4 to $1.47k",
+		usd.Span(&flood.Range{Low: -2.5e6, High: -12}): "−$2.5M to $0", usd.Span(&flood.Range{Low: 156e3, High: 2e6}): "$156k to $2M",
 	} {
 		if got != want {
 			t.Errorf("%s, want %s", got, want)
@@ -169,6 +171,9 @@ func TestAScenariosOwnPageTellsOfNoOther(t *testing.T) {
 		var page strings.Builder
 		if err := report.WriteScenarioPage(&page, results, i); err != nil {
 			t.Fatal(err)
+		}
+		if heading := regexp.MustCompile(`<h1>.*</h1>`).FindString(page.String()); strings.Contains(heading, results.Scenarios[i].Name) != (i > 0) {
+			t.Errorf("the page of %s has the heading %s", results.Scenarios[i].Name, heading)
 		}
 		for j, s := range results.Scenarios {
 			for _, secret := range []string{s.Name + "-", ">" + s.Name + "<", report.Money("USD").Exact(s.AverageAnnualLoss), s.YearsJob().ResultHash.String()} {
