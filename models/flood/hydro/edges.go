@@ -112,7 +112,7 @@ func (e *edges) afterStep(balance *Balance) {
 	depth := e.solver.depth
 	var entered, exited float64
 	for _, in := range e.inlets {
-		depth[in.at] += in.gain
+		e.solver.pour(in.at, in.gain)
 		entered += float64(in.gain)
 	}
 	for _, d := range e.drains {
@@ -120,7 +120,7 @@ func (e *edges) afterStep(balance *Balance) {
 		if d.loss < loss {
 			loss = d.loss
 		}
-		depth[d.at] -= loss
+		e.solver.pour(d.at, -loss)
 		exited += float64(loss)
 	}
 	e.level += e.levelRise

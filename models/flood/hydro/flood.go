@@ -118,13 +118,18 @@ func (f *Flood) advance(now float64, steps int) {
 	if !f.river.Steady {
 		span := float64(steps) * f.solver.dt
 		f.rain(f.river.Rain.At(now+span/2, f.size) * span)
-		f.keepHighest()
+		f.look(f.solver.reached.list(), now, span)
 	}
 }
 
-func (f *Flood) keepHighest() {
+// look does for some blocks what need not be done at every step. They have just been through span seconds from now.
+func (f *Flood) look(blocks []int32, _, _ float64) {
+	f.keepHighest(blocks)
+}
+
+func (f *Flood) keepHighest(blocks []int32) {
 	depth, highest := vec.Over(f.solver.depth), vec.Over(f.highest)
-	for _, block := range f.solver.reached.list() {
+	for _, block := range blocks {
 		at := int(block)
 		highest.Store(at, vec.Larger(highest.Load(at), depth.Load(at)))
 	}
@@ -144,7 +149,7 @@ func (f *Flood) rain(metres float64) {
 			}
 		}
 	}
-	depth, drag, fallen := vec.Over(s.depth), vec.Over(s.drag), vec.Of(float32(metres))
+	depth, drag, fallen := vec.Over(s.water), vec.Over(s.drag), vec.Of(float32(metres))
 	for _, block := range s.reached.list() {
 		at := int(block)
 		depth.Store(at, depth.Load(at).Add(vec.Keep(drag.Load(at).Greater(vec.Of(0)), fallen)))

@@ -61,6 +61,7 @@ type solver struct {
 
 	// A cell that gave more in one step than it had is a little below zero, and gives nothing until it is paid back.
 	depth               []float32
+	water               []float32    // what a cell holds, spread over all of it
 	speed, flow         [2][]float32 // through each axis's faces, positive to the east and south; flows are per unit width
 	eastRise, southRise []float32    // of the bed, or Wall beside a wall
 	drag                []float32    // half of g·n², so that a face sums its cells'
@@ -83,6 +84,7 @@ func newSolver(terrain Terrain, settings Settings) *solver {
 		stagger := 128 * i
 		*plane = make([]float32, stagger+size)[stagger:]
 	}
+	s.water = s.depth
 	for at := range size {
 		s.eastRise[at], s.southRise[at] = Wall, Wall
 	}
@@ -128,3 +130,6 @@ func (s *solver) setDepth(cell int, depth float64) {
 	s.depth[at] = float32(depth)
 	s.reached.add(at)
 }
+
+// pour adds to a cell's water, or takes from it.
+func (s *solver) pour(at int, metres float32) { s.water[at] += metres }
