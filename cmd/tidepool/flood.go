@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/basin"
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -28,20 +29,26 @@ func newFloodCommand() *cobra.Command {
 }
 
 func newFloodInitCommand() *cobra.Command {
-	return &cobra.Command{
+	var town bool
+	cmd := &cobra.Command{
 		Use: "init DIR", Short: "Write a starting study: the White River at Muncie, with its data",
-		Example: "  tidepool flood init muncie\n  tidepool flood run muncie/study.toml --local",
+		Example: "  tidepool flood init muncie\n  tidepool flood init town --basin\n  tidepool flood run muncie/study.toml --local",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := muncie.Write(args[0]); err != nil {
+			write, path := muncie.Write, filepath.Join(args[0], muncie.StudyFile)
+			if town {
+				write, path = basin.Small().Write, filepath.Join(args[0], basin.StudyFile)
+			}
+			if err := write(args[0]); err != nil {
 				return err
 			}
-			path := filepath.Join(args[0], muncie.StudyFile)
 			return cli.Print(cmd, map[string]string{"study": path}, func(w io.Writer) {
 				fmt.Fprintf(w, "wrote the study and its data; next: tidepool flood run %s --local\n", cli.Line(study.ShellQuote(path)))
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&town, "basin", false, "write a made-up town instead, whose years each draw a river, a sea, a storm and a levee's strength")
+	return cmd
 }
 
 func newFloodCheckCommand() *cobra.Command {
@@ -181,7 +188,11 @@ func newFloodJobsCommand() *cobra.Command {
 				}
 				return list
 			}
-			solved, years := paths(slices.Concat(plan.Flows...)), paths(plan.Years)
+			var earlier, last []*flood.Job
+			for _, jobs := range plan.Scenarios {
+				earlier, last = append(earlier, jobs.Solved()...), append(last, jobs.Years)
+			}
+			solved, years := paths(earlier), paths(last)
 			return cli.Print(cmd, map[string][]string{"flows_jobs": solved, "years_jobs": years}, func(w io.Writer) {
 				for _, path := range solved {
 					writeField(w, "solved", path)

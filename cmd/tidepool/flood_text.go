@@ -57,9 +57,16 @@ func writeLossTable(w io.Writer, results *flood.Results, scenarios []flood.Scena
 			return money.Span(s.Range)
 		})
 	}
+	if results.Scenarios[0].ExpectedAnnualLoss != nil {
+		row("expected over that doubt", func(s flood.Scenario) string { return money.Exact(*s.ExpectedAnnualLoss) })
+	}
 	row("standard error of sampling", func(s flood.Scenario) string { return money.Exact(s.StandardError) })
 	for i, loss := range results.Scenarios[0].Losses {
 		row(count(loss.ReturnPeriod)+"-year loss", func(s flood.Scenario) string { return money.Exact(s.Losses[i].Loss) })
+	}
+	for i, reach := range results.Scenarios[0].Reaches {
+		row(cli.Line(reach.Name)+" fails in a year", func(s flood.Scenario) string { return fmt.Sprintf("%.3g%%", 100*s.Reaches[i].Chance) })
+		row("and adds, a year", func(s flood.Scenario) string { return money.Exact(s.Reaches[i].Loss) })
 	}
 	table.Flush()
 	fmt.Fprintln(w)

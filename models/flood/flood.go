@@ -3,13 +3,14 @@
 //	study ─ flows jobs ─ depths ─ years job ─ Results ─ report
 //
 // Package study reads the analyst's files, and package report writes the answers.
-// In between, each scenario is three jobs in fast mode, two in full mode, and one if
-// it has flood maps. Their kernel is built from sim, hydro, damage and chance.
+// In between, each scenario has some jobs that solve a few dozen floods, unless it
+// has flood maps, and then one for its years. Their kernel is built from sim, hydro, damage and chance.
 package flood
 
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -19,18 +20,31 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
-// Plan is a study's jobs: one entry for each scenario.
+// Plan is a study's jobs.
 type Plan struct {
-	// Flows has the even flood sizes and then any extra ones. Full mode has only a few, which are
-	// checked before its years start. Scenarios on one terrain share their jobs.
-	Flows [][]*Job
-	Years []*Job
-	// Record is the study's one record job, or nil if the length of the gauge's record is unknown.
-	Record *Job
+	// Study has the number of years that reached its precision.
+	Study     *study.Study
+	Scenarios []ScenarioJobs
+	// Records has a job for each gauge, or none unless the length of every record is known.
+	Records []*Job
 	// Pilots is the baseline's years jobs that fell short of the study's precision.
 	Pilots []*Job
-	// Study has the number of years that reached it.
-	Study *study.Study
+}
+
+// ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.
+type ScenarioJobs struct {
+	// Flows has the even flood sizes and then any extra ones. Full mode has only a few, which are checked before its years start.
+	Flows []*Job
+	// Maps solves the reference floods.
+	Maps []*Job
+	// Control is nil unless years draw more than a peak.
+	Control *Job
+	Years   *Job
+}
+
+// Solved returns the jobs that come before the years.
+func (s ScenarioJobs) Solved() []*Job {
+	return slices.DeleteFunc(slices.Concat(s.Flows, s.Maps, []*Job{s.Control}), func(job *Job) bool { return job == nil })
 }
 
 // Run computes a study, keeping its job folders under dir.
@@ -56,54 +70,79 @@ type planner struct {
 	runner Runner
 }
 
-// plan takes each scenario through its jobs at its own pace.
+// plan takes each scenario through its jobs at its own pace. A job waits only for those whose outputs it reads.
 func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 	scenarios := p.study.Scenarios
-	plan := &Plan{Study: p.study, Flows: make([][]*Job, len(scenarios)), Years: make([]*Job, len(scenarios))}
+	plan := &Plan{Study: p.study, Scenarios: make([]ScenarioJobs, len(scenarios))}
 	group, ctx := errgroup.WithContext(ctx)
-	bySite, floods := map[contract.Hash]func() ([]*Job, error){}, make([]func() ([]*Job, error), len(scenarios))
+	group.Go(func() (err error) {
+		plan.Records, err = p.doubtRecords(ctx)
+		return err
+	})
+	floods, maps := shared{}, shared{}
+	prepare := make([]func() error, len(scenarios))
 	for i := range scenarios {
-		site := contract.HashOf(sim.Encode(&scenarios[i].Site))
-		if bySite[site] == nil { // the first scenario on a site gives its floods their label
-			bySite[site] = sync.OnceValues(func() ([]*Job, error) { return p.solveFloods(ctx, &scenarios[i]) })
+		scenario, jobs := &scenarios[i], &plan.Scenarios[i]
+		site := contract.HashOf(sim.Encode(&scenario.Site))
+		flows := floods.once(site, func() ([]*Job, error) { return p.solveFloods(ctx, scenario) })
+		references := maps.once(p.referencesKey(site, scenario), func() ([]*Job, error) { return p.solveReferences(ctx, scenario) })
+		if scenario.Maps != nil {
+			prepare[i] = func() error { return nil }
+			continue
 		}
-		floods[i] = bySite[site]
-	}
-	if p.study.Ladder.Gauge.RecordYears() > 0 {
-		group.Go(func() (err error) {
-			// It ends long before the years. Started at once, it would compile the kernel beside the first floods.
-			if _, err = floods[0](); err != nil {
-				return err
+		prepare[i] = sync.OnceValue(func() error {
+			var needed errgroup.Group
+			forMaps := &needed
+			if p.study.Mode == sim.Fast { // its years do not read them
+				forMaps = group
 			}
-			if plan.Record, err = recordJob(p.study, p.dir); err != nil {
-				return err
+			needed.Go(func() (err error) { jobs.Flows, err = flows(); return err })
+			forMaps.Go(func() (err error) { jobs.Maps, err = references(); return err })
+			if scenario.Site.Draws.Any() {
+				needed.Go(func() (err error) { jobs.Control, err = p.solveControl(ctx, scenario); return err })
 			}
-			return p.run(ctx, plan.Record)
+			return needed.Wait()
 		})
 	}
-	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, floods[0]) })
+	findYears := sync.OnceValue(func() error { return p.reachPrecision(ctx, plan, prepare[0]) })
 	for i := range scenarios {
 		group.Go(func() (err error) {
-			if plan.Flows[i], err = floods[i](); err != nil {
+			jobs := &plan.Scenarios[i]
+			if err = prepare[i](); err != nil {
 				return err
 			}
-			if err = findYears(); err != nil || plan.Years[i] != nil {
+			if err = findYears(); err != nil || jobs.Years != nil {
 				return err
 			}
-			if plan.Years[i], err = yearsJob(plan.Study, &scenarios[i], p.dir, "-years", floodsOf(plan.Flows[i])); err != nil || !runYears {
+			if jobs.Years, err = yearsJob(plan.Study, &scenarios[i], p.dir, "-years", jobs); err != nil || !runYears {
 				return err
 			}
-			return p.run(ctx, plan.Years[i])
+			return p.run(ctx, jobs.Years)
 		})
 	}
 	return plan, group.Wait()
 }
 
+// shared runs jobs once for all the scenarios that have the same inputs. The first of those gives them their label.
+type shared map[contract.Hash]func() ([]*Job, error)
+
+func (s shared) once(inputs contract.Hash, run func() ([]*Job, error)) func() ([]*Job, error) {
+	if s[inputs] == nil {
+		s[inputs] = sync.OnceValues(run)
+	}
+	return s[inputs]
+}
+
+func (p planner) referencesKey(site contract.Hash, scenario *study.Scenario) contract.Hash {
+	inputs := append(site[:], sim.Encode(&scenario.Peaks)...)
+	if p.study.Mode == sim.Full {
+		inputs = append(inputs, sim.Encode(&scenario.Portfolio)...)
+	}
+	return contract.HashOf(inputs)
+}
+
 // solveFloods runs a scenario's flows jobs.
 func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) (jobs []*Job, err error) {
-	if scenario.Maps != nil {
-		return nil, nil
-	}
 	solve := func(suffix string, ladder sim.Ladder) error {
 		job, err := flowsJob(p.study, p.dir, scenario, suffix, ladder)
 		if err != nil {
@@ -131,4 +170,12 @@ func (p planner) run(ctx context.Context, job *Job) error {
 		return fmt.Errorf("%s: %w", job.Label, err)
 	}
 	return nil
+}
+
+func (p planner) writeAndRun(ctx context.Context, label string, file jobFile, inputs map[string][]byte) (*Job, error) {
+	job, err := writeJob(p.study, p.dir, label, file, inputs)
+	if err != nil {
+		return nil, err
+	}
+	return job, p.run(ctx, job)
 }

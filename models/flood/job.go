@@ -2,6 +2,7 @@ package flood
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -67,21 +68,8 @@ func flowsJob(s *study.Study, dir string, scenario *study.Scenario, suffix strin
 	return writeJob(s, dir, scenario.Name+suffix, file, inputs)
 }
 
-// recordJob says how far the gauge's record can be trusted. Its seed is fixed too.
-func recordJob(s *study.Study, dir string) (*Job, error) {
-	file := jobFile{Args: []string{sim.Record}, Seed: "none", Shards: 1, Outputs: map[string]output{
-		sim.LimitsOutput: {Type: contract.F64, Length: sim.LimitsLength, Reduce: contract.Concat},
-		sim.RefitsOutput: {Type: contract.F64, Length: sim.Marks, Reduce: contract.Concat},
-	}}
-	return writeJob(s, dir, "record", file, map[string][]byte{sim.PeaksInput: sim.Encode(&sim.Peaks{Gauge: s.Ladder.Gauge})})
-}
-
-// yearsJob simulates the scenario's years. In fast mode, it interpolates between floods.
-func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, floods []solved) (*Job, error) {
-	if scenario.Maps != nil {
-		floods = mappedFloods(scenario.Maps)
-	}
-	sums := func(length int) output { return output{Type: contract.I64, Length: length, Reduce: contract.Sum} }
+// yearsJob simulates the scenario's years, from the outputs of its earlier jobs.
+func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earlier *ScenarioJobs) (*Job, error) {
 	file := jobFile{
 		Args: []string{s.Mode, strconv.FormatUint(s.YearsPerShard, 10)}, Seed: s.Seed, Shards: s.Years / s.YearsPerShard,
 		Outputs: map[string]output{
@@ -93,13 +81,46 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, floo
 		},
 	}
 	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio)}
-	if s.Mode == sim.Fast {
-		inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
-	} else {
-		inputs[sim.SiteInput], file.Outputs[sim.WetYearsOutput] = sim.Encode(&scenario.Site), sums(len(scenario.Site.River.Terrain.Bed))
-		file.Outputs[sim.BalanceOutput] = output{Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Top, Keep: leastSettled}
+	if s.Mode == sim.Full {
+		if err := solveYears(s, scenario, earlier, &file, inputs); err != nil {
+			return nil, err
+		}
+		return writeJob(s, dir, scenario.Name+suffix, file, inputs)
 	}
+	floods := floodsOf(earlier.Flows)
+	if scenario.Maps != nil {
+		floods = mappedFloods(scenario.Maps)
+	}
+	inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
 	return writeJob(s, dir, scenario.Name+suffix, file, inputs)
+}
+
+func sums(length int) output { return output{Type: contract.I64, Length: length, Reduce: contract.Sum} }
+
+// solveYears adds what full mode needs to a years job.
+func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs, file *jobFile, inputs map[string][]byte) error {
+	references, peaks, site := readReferences(earlier.Maps), scenario.Peaks, &scenario.Site
+	marks, err := references.marks(s, len(site.River.Terrain.Bed))
+	if err != nil {
+		return err
+	}
+	peaks.Harmless = references.harmless(&site.Draws)
+	inputs[sim.SiteInput], inputs[sim.PeaksInput], inputs[sim.MarksInput] = sim.Encode(site), sim.Encode(&peaks), marks
+	if earlier.Control != nil {
+		inputs[sim.ControlInput], _ = earlier.Control.Result.Outputs[sim.ControlOutput].File() // only a sum can pass 64 bits
+	}
+	perWord, reaches := sim.CountersPerWord(s.Years), max(len(site.Draws.Reaches), 1)
+	file.Args = append(file.Args, strconv.Itoa(perWord))
+	maps.Copy(file.Outputs, map[string]output{
+		sim.BalanceOutput:    {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Top, Keep: leastSettled},
+		sim.BandYearsOutput:  sums(sim.HarmlessBands),
+		sim.DepthYearsOutput: sums((len(marks)/2 + perWord - 1) / perWord),
+		sim.FloodsOutput:     sums(1),
+		sim.ReachYearsOutput: sums(reaches),
+		sim.ReachLossOutput:  sums(reaches),
+		sim.YearDrawsOutput:  {Type: contract.I64, Length: sim.YearDrawsLength, Reduce: contract.Concat},
+	})
+	return nil
 }
 
 // memoryLimit is the default, or a multiple of it for large inputs. A byte of

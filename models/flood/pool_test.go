@@ -41,7 +41,7 @@ func TestStudyOnAPool(t *testing.T) {
 	}
 	sealed := tidepool[Results](t, config, "flood", "run", path)
 	local := tidepool[Results](t, "", "flood", "run", path, "--local", "-o", t.TempDir())
-	if !sealed.Sealed || local.Sealed || len(sealed.Jobs()) != 3 {
+	if !sealed.Sealed || local.Sealed || len(sealed.Jobs()) != 4 {
 		t.Fatalf("on the pool: %+v; locally: %+v", sealed, local)
 	}
 	for i, job := range sealed.Jobs() {

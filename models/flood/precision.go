@@ -14,17 +14,16 @@ const spareYears = 1.2
 // reachPrecision runs the baseline with ever more years, until the 95% interval of its average annual
 // loss is as narrow as the study asks. The last round is the baseline's years job, and sets the other scenarios' years.
 // The rounds depend only on their outputs, so a check can follow them.
-func (p planner) reachPrecision(ctx context.Context, plan *Plan, floods func() ([]*Job, error)) error {
+func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare func() error) error {
 	if p.study.Precision == 0 {
 		return nil
 	}
-	flows, err := floods()
-	if err != nil {
+	if err := prepare(); err != nil {
 		return err
 	}
 	sized := new(*p.study)
 	for {
-		job, err := yearsJob(sized, &sized.Scenarios[0], p.dir, fmt.Sprint("-years", sized.Years), floodsOf(flows))
+		job, err := yearsJob(sized, &sized.Scenarios[0], p.dir, fmt.Sprint("-years", sized.Years), &plan.Scenarios[0])
 		if err == nil {
 			err = p.run(ctx, job)
 		}
@@ -34,12 +33,16 @@ func (p planner) reachPrecision(ctx context.Context, plan *Plan, floods func() (
 		found := readYears(sized, job.Result.Outputs, stratify(job.File.Contract.JobSeed(), int(min(sized.Years, sim.TabledYears))))
 		margin, wanted := z95*found.StandardError, sized.Precision*found.AverageAnnualLoss
 		if margin <= wanted {
-			plan.Study, plan.Years[0] = sized, job
+			plan.Study, plan.Scenarios[0].Years = sized, job
 			return nil
 		}
 		plan.Pilots = append(plan.Pilots, job)
 		needed := spareYears * float64(sized.Years) * (margin / wanted) * (margin / wanted)
-		if sized.Years = roundYears(needed); sized.Years/sized.YearsPerShard > contract.MaxShards {
+		sized.Years = roundYears(needed)
+		if sized.Scenarios[0].Site.Draws.Any() && sized.Years > sim.DrawnYears {
+			return fmt.Errorf("a precision of %v takes about %.2g years, and a study that solves so varied floods may have %d; raise precision", sized.Precision, needed, sim.DrawnYears)
+		}
+		if sized.Years/sized.YearsPerShard > contract.MaxShards {
 			return fmt.Errorf("a precision of %v takes about %.2g years, which are more shards than a job may have; raise precision or years_per_shard", sized.Precision, needed)
 		}
 	}

@@ -1,9 +1,14 @@
 package flood
 
 import (
+	"context"
 	"math"
+	"slices"
 	"sort"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
@@ -65,7 +70,7 @@ func stretch(chances []float64, mark int) (from, to float64) {
 // averages returns the average annual loss under each refit.
 func (r refits) averages(ranking ord.Ranking) []float64 {
 	averages := make([]float64, len(r.chances))
-	for mark := range sim.Marks + 1 {
+	for mark := range sim.RecordMarks + 1 {
 		loss := meanBetween(ranking, r.marks, mark)
 		for i, chances := range r.chances {
 			from, to := stretch(chances, mark)
@@ -104,25 +109,67 @@ func rangeOf(values []float64) *Range {
 	return &Range{low, high}
 }
 
-// addRanges gives the results the doubt that comes from the length of the gauge's record.
-func (r *Results) addRanges(record *Job) {
+// reweigh returns the average annual loss under each refit, and each of the scenario's return periods' losses.
+func (r refits) reweigh(s *Scenario) (averages []float64, periodLosses [][]float64) {
+	for _, loss := range s.Losses {
+		periodLosses = append(periodLosses, r.periodLosses(s.Ranking, float64(loss.ReturnPeriod)))
+	}
+	return r.averages(s.Ranking), periodLosses
+}
+
+// doubtRecords runs a job for each gauge, which says how far its record can be trusted. Its seed is fixed.
+func (p planner) doubtRecords(ctx context.Context) ([]*Job, error) {
+	gauges := p.study.Gauges()
+	if slices.ContainsFunc(gauges, func(g sim.Gauge) bool { return g.RecordYears() == 0 }) {
+		return nil, nil
+	}
+	jobs := make([]*Job, len(gauges))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, gauge := range gauges {
+		label, seed := "record", "none"
+		if i > 0 { // another seed, or every gauge would err the same way
+			label, seed = "record_"+string(p.study.Origins[i]), string(p.study.Origins[i])
+		}
+		file := jobFile{Args: []string{sim.Record}, Seed: seed, Shards: 1, Outputs: map[string]output{
+			sim.LimitsOutput: {Type: contract.F64, Length: sim.LimitsLength, Reduce: contract.Concat},
+			sim.RefitsOutput: {Type: contract.F64, Length: sim.RecordMarks, Reduce: contract.Concat},
+		}}
+		group.Go(func() (err error) {
+			jobs[i], err = p.writeAndRun(ctx, label, file, map[string][]byte{sim.PeaksInput: sim.Encode(&sim.Peaks{Gauge: gauge})})
+			return err
+		})
+	}
+	return jobs, group.Wait()
+}
+
+// addRanges gives the results the doubt that comes from the length of the gauges' records.
+func (r *Results) addRanges(records []*Job) {
 	r.RecordYears = r.Study.Ladder.Gauge.RecordYears()
-	r.Peaks = peakLimits(record.Result.Outputs[sim.LimitsOutput], r.Study.Flow.SI)
-	refits := readRefits(record.Result.Outputs[sim.RefitsOutput])
-	baseline := refits.averages(r.Scenarios[0].Ranking)
+	r.Peaks = peakLimits(records[0].Result.Outputs[sim.LimitsOutput], r.Study.Flow.SI)
+	var gauges []refits
+	for _, record := range records {
+		gauges = append(gauges, readRefits(record.Result.Outputs[sim.RefitsOutput]))
+	}
+	reweigh := gauges[0].reweigh
+	if draws := &r.Study.Scenarios[0].Site.Draws; draws.Any() {
+		reweigh = newJointRefits(gauges, draws.Companions, r.Scenarios[0].yearBands).reweigh
+	}
+	var baseline []float64
 	for i := range r.Scenarios {
 		s := &r.Scenarios[i]
-		averages := refits.averages(s.Ranking)
-		if s.Difference != nil {
+		averages, periodLosses := reweigh(s)
+		if s.Difference == nil {
+			baseline = slices.Clone(averages)
+		} else {
 			changes := make([]float64, len(averages))
 			for refit := range changes {
 				changes[refit] = averages[refit] - baseline[refit]
 			}
 			s.Difference.Range = rangeOf(changes)
 		}
-		s.Range = rangeOf(averages)
-		for j, loss := range s.Losses {
-			s.Losses[j].Range = rangeOf(refits.periodLosses(s.Ranking, float64(loss.ReturnPeriod)))
+		s.ExpectedAnnualLoss, s.Range = new(ord.MomentsOf(averages).Mean), rangeOf(averages)
+		for j := range s.Losses {
+			s.Losses[j].Range = rangeOf(periodLosses[j])
 		}
 	}
 }

@@ -34,7 +34,7 @@ func TestRangeFromTheRecordOnHECFDAsExample(t *testing.T) {
 	}
 	gauge := sim.Gauge{Frequency: chance.Frequency{Location: 3.537, Scale: 0.438, Shape: 0.075}, Years: 125, Unit: 1}
 	_, chances := gauge.Doubt(chance.Source{})
-	rows := slices.Collect(slices.Chunk(chances, sim.Marks))
+	rows := slices.Collect(slices.Chunk(chances, sim.RecordMarks))
 	others := refits{rows[0], rows[1:]}
 
 	var source chance.Source

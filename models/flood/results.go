@@ -14,6 +14,9 @@ import (
 // z95 is the half-width of a 95% confidence interval, in standard errors.
 const z95 = 1.959964
 
+// cents is how many of the kernel's units of money make one of the study's.
+const cents = 100
+
 // headlinePeriods are the return periods that a summary shows.
 var headlinePeriods = []int{10, 25, 50, 100, 200, 500, 1000}
 
@@ -38,28 +41,45 @@ type Results struct {
 
 // Scenario is the results of the baseline, or of one scenario.
 type Scenario struct {
-	Name              string       `json:"name"`
-	Changes           []string     `json:"changes,omitempty"`
-	AverageAnnualLoss float64      `json:"average_annual_loss"`
-	Range             *Range       `json:"range,omitempty"`
-	StandardError     float64      `json:"standard_error"`
-	StandardDeviation float64      `json:"standard_deviation"`
-	Losses            []PeriodLoss `json:"losses"`
-	Difference        *Difference  `json:"difference,omitempty"`
-	WorstYears        []Year       `json:"worst_years"`
+	Name              string   `json:"name"`
+	Changes           []string `json:"changes,omitempty"`
+	AverageAnnualLoss float64  `json:"average_annual_loss"`
+	// ExpectedAnnualLoss is the mean of that average over what the gauge's record leaves in doubt, as HEC-FDA gives it.
+	ExpectedAnnualLoss *float64     `json:"expected_annual_loss,omitempty"`
+	Range              *Range       `json:"range,omitempty"`
+	StandardError      float64      `json:"standard_error"`
+	StandardDeviation  float64      `json:"standard_deviation"`
+	Losses             []PeriodLoss `json:"losses"`
+	Difference         *Difference  `json:"difference,omitempty"`
+	WorstYears         []Year       `json:"worst_years"`
 	// YearsExtrapolated counts the years above the largest flood that fast mode solved.
 	YearsExtrapolated uint64 `json:"years_extrapolated"`
+	// FloodsSolved counts those of full mode's years. A harmless year has none, and one in which a levee fails has two.
+	FloodsSolved uint64     `json:"floods_solved,omitempty"`
+	Simulated    *Simulated `json:"simulated,omitempty"`
+	Reaches      []Reach    `json:"reaches,omitempty"`
 	// Floods has each solved flood, smallest first. Of full mode's years it has only the least settled.
 	Floods []Flood     `json:"floods,omitempty"`
 	Maps   []MapLoss   `json:"maps,omitempty"`
 	Jobs   []JobRecord `json:"jobs"`
 
 	Ranking        ord.Ranking `json:"-"`
-	BuildingLoss   []float64   `json:"-"` // average annual
+	BuildingLoss   []float64   `json:"-"` // average annual, over the simulated years
 	BuildingChance []float64   `json:"-"` // of any loss in a year
 	WetChance      []float64   `json:"-"` // for each cell, in a year
+	DepthMaps      []DepthMap  `json:"-"`
 
-	yearLoss []float64
+	yearLoss  []float64
+	yearValue []float64 // the loss, less any control
+	yearBands []int64   // see sim.Band
+}
+
+// Correction returns what the control variate multiplied the average by.
+func (s *Scenario) Correction() float64 {
+	if s.Simulated == nil {
+		return 1
+	}
+	return s.AverageAnnualLoss / s.Simulated.AverageAnnualLoss
 }
 
 // YearsJob returns the job that simulated the scenario's years.
@@ -94,31 +114,41 @@ func summarise(s *study.Study, plan *Plan) *Results {
 	r := &Results{Study: s, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(min(s.Years, sim.TabledYears))}
 	r.YearsOverride = s.YearsOverride
 	years := float64(s.Years)
-	strata := stratify(plan.Years[0].File.Contract.JobSeed(), r.RankedYears)
-	for i, job := range plan.Years {
-		outputs := job.Result.Outputs
+	strata := stratify(plan.Scenarios[0].Years.File.Contract.JobSeed(), r.RankedYears)
+	for i, jobs := range plan.Scenarios {
+		job, outputs := jobs.Years, jobs.Years.Result.Outputs
 		scenario := readYears(s, outputs, strata)
 		scenario.Name, scenario.Changes = s.Scenarios[i].Name, s.Scenarios[i].Changes
-		if plan.Record != nil {
-			scenario.Jobs = append(scenario.Jobs, plan.Record.Record())
-		}
-		record := job.Record()
+		record, references, cells := job.Record(), readReferences(jobs.Maps), len(s.Scenarios[i].Site.River.Terrain.Bed)
 		switch maps := s.Scenarios[i].Maps; {
 		case maps != nil:
 			scenario.WetChance, scenario.Maps = maps.WetChance, mapLosses(maps, job.File.Contract.JobSeed(), scenario.yearLoss)
 		case s.Mode == sim.Fast:
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
-			scenario.WetChance = wetChance(floodsOf(plan.Flows[i]), bands, years, s.Frame.Columns*s.Frame.Rows)
-			for _, flows := range plan.Flows[i] {
+			scenario.WetChance = wetChance(floodsOf(jobs.Flows), bands, years, s.Frame.Columns*s.Frame.Rows)
+			scenario.DepthMaps = mapsOf(s.Years, cells, func(period, cell int) float64 { return references.maps[period].At(cell).Depth() })
+			for _, flows := range jobs.Flows {
 				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
 			}
 		default:
-			scenario.WetChance = divided(outputs[sim.WetYearsOutput].Floats(0), years)
-			scenario.Floods = balances(s, job)
+			marks, _ := references.marks(s, cells) // as for the job
+			passed := readExceedance(outputs, sim.CountersPerWord(s.Years), marks, references)
+			scenario.DepthMaps = mapsOf(s.Years, cells, func(period, cell int) float64 { return passed.depth(cell, years/sim.MapPeriods[period]) })
+			for cell := range cells {
+				scenario.WetChance = append(scenario.WetChance, passed.passed(cell, 0)/years)
+			}
+			scenario.Floods, scenario.FloodsSolved = balances(s, job), uint64(outputs[sim.FloodsOutput].Float(0, 0))
+			for reach, name := range s.Reaches {
+				failures, lost := outputs[sim.ReachYearsOutput].Float(0, reach), outputs[sim.ReachLossOutput].Float(0, reach)
+				scenario.Reaches = append(scenario.Reaches, Reach{name, failures / years, scenario.Correction() * lost / cents / years})
+			}
 		}
-		for _, flows := range plan.Flows[i] {
-			scenario.Jobs, scenario.Floods = append(scenario.Jobs, flows.Record()), append(scenario.Floods, balances(s, flows)...)
+		for _, earlier := range slices.Concat(plan.Records, jobs.Solved()) {
+			scenario.Jobs = append(scenario.Jobs, earlier.Record())
+		}
+		for _, flows := range jobs.Flows {
+			scenario.Floods = append(scenario.Floods, balances(s, flows)...)
 		}
 		slices.SortStableFunc(scenario.Floods, func(a, b Flood) int { return cmp.Compare(a.Size, b.Size) })
 		for pilot := 0; i == 0 && pilot < len(plan.Pilots); pilot++ {
@@ -130,15 +160,14 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		}
 		r.Scenarios = append(r.Scenarios, scenario)
 	}
-	if plan.Record != nil {
-		r.addRanges(plan.Record)
+	if len(plan.Records) > 0 {
+		r.addRanges(plan.Records)
 	}
 	r.Sealed = !slices.ContainsFunc(r.Jobs(), func(job JobRecord) bool { return !job.SealedByPool() })
 	return r
 }
 
 func readYears(s *study.Study, outputs reduce.Outputs, strata strata) Scenario {
-	const cents = 100
 	years, byBuilding := float64(s.Years), outputs[sim.BuildingLossOutput]
 	exact := new(big.Int)
 	for building := range byBuilding.Length() {
@@ -158,6 +187,14 @@ func readYears(s *study.Study, outputs reduce.Outputs, strata strata) Scenario {
 		scenario.yearLoss[year] = byYear.Float(year, 0) / cents
 	}
 	scenario.Ranking, scenario.StandardError = ord.Rank(scenario.yearLoss), strata.standardError(scenario.yearLoss, years)
+	scenario.yearValue = scenario.yearLoss
+	if draws := outputs[sim.YearDrawsOutput]; s.Scenarios[0].Site.Draws.Any() {
+		controls := make([]float64, draws.Rows())
+		for year := range controls {
+			controls[year], scenario.yearBands = draws.Float(year, 0)/cents, append(scenario.yearBands, int64(draws.Float(year, 1)))
+		}
+		scenario.control(controls, strata)
+	}
 	for _, period := range headlinePeriods {
 		if period <= len(scenario.Ranking) {
 			scenario.Losses = append(scenario.Losses, PeriodLoss{
@@ -184,8 +221,8 @@ func divided(values []float64, by float64) []float64 {
 // share cancels, so the interval is narrower than their own errors would make it.
 func difference(baseline, scenario *Scenario, strata strata, years float64) *Difference {
 	changes := make([]float64, len(scenario.yearLoss))
-	for year, loss := range scenario.yearLoss {
-		changes[year] = loss - baseline.yearLoss[year]
+	for year, value := range scenario.yearValue {
+		changes[year] = value - baseline.yearValue[year]
 	}
 	mean := scenario.AverageAnnualLoss - baseline.AverageAnnualLoss
 	standardError := strata.standardError(changes, years)

@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // OneFlood is a flood by itself, for calibration. Its heights are in the study's unit.
@@ -18,10 +19,30 @@ type OneFlood struct {
 	LandArea float64   `json:"land_area_km2"`
 	Points   []Reading `json:"points,omitempty"`
 	Misfit   *Misfit   `json:"misfit,omitempty"`
+	Breaches []Passage `json:"breaches,omitempty"`
+	Culverts []Passage `json:"culverts,omitempty"`
 
+	// History has rows of the hour, each point's level, and the flow through each breach and then each culvert.
+	History [][]float64 `json:"-"`
+	// Speeds is in the study's unit of length a second, and zero where it is dry.
+	Speeds []float64 `json:"-"`
 	// Depths is zero where it is dry, and Levels NaN. Both are NaN where the terrain has no data.
 	Depths, Levels []float64 `json:"-"`
 }
+
+// Passage is the water that went through a breach or a culvert, in cubic metres, from its first end.
+type Passage struct {
+	Name     string  `json:"name"`
+	PeakFlow float64 `json:"peak_flow_m3s"`
+	Volume   float64 `json:"volume_m3"`
+	// Load is the highest level against a reach until it failed, and Chance what its fragility makes of that.
+	Load     *float64 `json:"load,omitempty"`
+	Chance   *float64 `json:"chance_of_failing,omitempty"`
+	FailedAt *float64 `json:"failed_at_hour,omitempty"`
+}
+
+// A flood's history has a row for each so many seconds, and at least so many rows.
+const historySeconds, fewestHistoryRows = 300, 100
 
 // landDepth, in metres, leaves out the film that rain puts everywhere.
 const landDepth = 0.1
@@ -41,20 +62,29 @@ type Misfit struct {
 	RMSE   float64 `json:"rmse"`
 }
 
-// Solve runs a scenario's flood of one size, in metres or cubic metres a second, just as a study would.
-func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, size float64, points []study.Point, dir string, runner Runner) (*OneFlood, error) {
+// Solve runs one of a scenario's floods, just as a study would.
+func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event sim.Event, points []study.Point, dir string, runner Runner) (*OneFlood, error) {
 	terrain := &scenario.Site.River.Terrain
 	words := sim.GridWords(len(terrain.Bed))
 	if words+sim.BalanceLength > contract.MaxOutputValues {
 		return nil, fmt.Errorf("one flood's grid may have at most %d cells", 2*(contract.MaxOutputValues-sim.BalanceLength))
 	}
+	site := scenario.Site
+	site.Plots = nil
+	watch, columns := &site.River.Watch, 1+len(points)+len(site.River.Breaches)+len(site.River.Culverts)
+	for _, point := range points {
+		watch.Cells = append(watch.Cells, point.Cell)
+	}
+	mostRows := contract.MaxConcatBytes / contract.ValueBytes / columns / 2 // with room for a hydrograph that is stretched
+	watch.Seconds = max(min(historySeconds, site.River.Seconds/fewestHistoryRows), site.River.MostSeconds*(1+event.Length)/float64(mostRows))
 	file := jobFile{Args: []string{sim.Grid}, Seed: "none", Shards: 1, Outputs: map[string]output{
-		sim.GridOutput:    {Type: contract.I64, Length: words, Reduce: contract.Concat},
+		sim.GridOutput:    {Type: contract.I64, Length: 1, Reduce: contract.Concat},
+		sim.SpeedOutput:   {Type: contract.I64, Length: 1, Reduce: contract.Concat},
+		sim.HistoryOutput: {Type: contract.F64, Length: columns, Reduce: contract.Concat},
+		sim.PassageOutput: {Type: contract.F64, Length: sim.PassageLength, Reduce: contract.Concat},
 		sim.BalanceOutput: {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Concat},
 	}}
-	job, err := writeJob(s, dir, scenario.Name+"-flood", file, map[string][]byte{
-		sim.SiteInput: sim.Encode(&sim.Site{River: scenario.Site.River}), sim.LadderInput: sim.Encode(&sim.Ladder{Rungs: 1, Chosen: []float64{size}}),
-	})
+	job, err := writeJob(s, dir, scenario.Name+"-flood", file, map[string][]byte{sim.SiteInput: sim.Encode(&site), sim.EventInput: sim.Encode(&event)})
 	if err == nil {
 		err = runner.Run(ctx, job)
 	}
@@ -62,12 +92,48 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, size f
 		return nil, err
 	}
 	one := &OneFlood{Flood: balances(s, job)[0]}
-	grid := job.Result.Outputs[sim.GridOutput]
+	outputs := job.Result.Outputs
+	depths, _ := outputs[sim.GridOutput].File() // only a sum can pass 64 bits
+	speeds, _ := outputs[sim.SpeedOutput].File()
 	for cell, bed := range terrain.Bed {
-		one.addCell(bed, sim.ReadGrid(grid.Int(0, cell/2).Int64(), cell), scenario.Site.WetDepth(), terrain.CellSize, s.Height.SI)
+		one.addCell(bed, sim.ReadGrid(depths, cell), site.WetDepth(), terrain.CellSize, s.Height.SI)
+		speed := one.Depths[cell] // zero or NaN, unless it is wet
+		if speed > 0 {
+			speed = sim.ReadGrid(speeds, cell) / s.Length.SI
+		}
+		one.Speeds = append(one.Speeds, speed)
 	}
 	one.read(points, terrain.Bed, s.Height.SI)
+	one.readHistory(outputs[sim.HistoryOutput], points, terrain.Bed, s.Height.SI)
+	one.readPassages(outputs[sim.PassageOutput], s, site.Draws.Reaches)
 	return one, nil
+}
+
+func (f *OneFlood) readHistory(table reduce.Table, points []study.Point, bed []float64, unit float64) {
+	for i := range table.Rows() {
+		row := table.Floats(i)
+		row[0] /= 3600
+		for j, point := range points {
+			row[1+j] = (bed[point.Cell] + row[1+j]) / unit
+		}
+		f.History = append(f.History, row)
+	}
+}
+
+func (f *OneFlood) readPassages(table reduce.Table, s *study.Study, reaches []sim.Fragility) {
+	for i := range table.Rows() {
+		row := table.Floats(i)
+		passage := Passage{Name: fmt.Sprint("culvert ", 1+i-len(reaches)), PeakFlow: row[0], Volume: row[1]}
+		if i >= len(reaches) {
+			f.Culverts = append(f.Culverts, passage)
+			continue
+		}
+		passage.Name, passage.Load, passage.Chance = s.Reaches[i], new(row[2]/s.Height.SI), new(reaches[i].Chance(row[2]))
+		if row[3] >= 0 {
+			passage.FailedAt = new(row[3] / 3600)
+		}
+		f.Breaches = append(f.Breaches, passage)
+	}
 }
 
 func (f *OneFlood) addCell(bed, depth, dry, cellSize, unit float64) {

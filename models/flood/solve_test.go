@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/outside"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -17,7 +18,7 @@ func TestKernelFloodsAsItsSourceDoesOnThisProcessor(t *testing.T) {
 	t.Parallel()
 	for _, site := range []brook.Site{brook.New(), brook.Flashy()} {
 		s := load(t, site, nil)
-		one, err := Solve(t.Context(), s, &s.Scenarios[0], 300, nil, t.TempDir(), Local{})
+		one, err := Solve(t.Context(), s, &s.Scenarios[0], sim.Event{Size: 300}, nil, t.TempDir(), Local{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -56,7 +57,7 @@ sea = { edge = "east", from = 3_623_000, to = 3_627_000, below = -1, cut_off = "
 		if err != nil {
 			t.Fatal(err)
 		}
-		one, err := Solve(t.Context(), s, &s.Scenarios[0], 0, points, t.TempDir(), Local{})
+		one, err := Solve(t.Context(), s, &s.Scenarios[0], sim.Event{}, points, t.TempDir(), Local{})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -76,3 +76,16 @@ func (f Frequency) Quantiles() func(u float64) float64 {
 		return f.ofFactor(t*(t-1)*((t+1)*k[3]-(t-2)*k[0])/6 + (t+1)*(t-2)*((t-1)*k[1]-t*k[2])/2)
 	}
 }
+
+// farthestScore is as far as a normal score can be turned into a chance and back.
+const farthestScore = 7
+
+// OfScore returns the peak that is as rare as a standard normal value.
+func (f Frequency) OfScore(z float64) float64 {
+	return f.Quantile(NormalAbove(-min(max(z, -farthestScore), farthestScore)))
+}
+
+// Score undoes OfScore.
+func (f Frequency) Score(peak float64) float64 {
+	return min(max(-Normal(f.Exceedance(peak)), -farthestScore), farthestScore)
+}

@@ -17,6 +17,12 @@ const (
 	Building  // a building's part of its draws
 	Buildings // a year's part of every building's draws
 	Record    // the peaks of a record that might have been
+	Companion // a peak that comes with the leading one
+	Roughness
+	Length
+	Shift
+	Infiltration
+	Strength // of a reach of levee
 )
 
 // IDBits is the width of a building's number. The low 32 bits are the counter's

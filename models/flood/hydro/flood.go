@@ -39,6 +39,9 @@ func (b Balance) Settled() bool { return math.Abs(b.Filling) <= settledShare }
 type Flood struct {
 	Balance
 	Steps int
+	Record
+	Breaches []Failure
+	Culverts []Passage
 
 	river   *River
 	size    float64
@@ -47,6 +50,8 @@ type Flood struct {
 	highest []float32 // for each place; the depths themselves in a steady flood
 	edges   edges
 	pace    pace
+
+	structures structures
 }
 
 // Depth returns the water in a cell: at the end of a steady flood, or else at its highest.
@@ -60,6 +65,7 @@ func (r *River) Flood(size float64) *Flood {
 	if !r.Steady {
 		f.highest = make([]float32, len(s.depth))
 	}
+	f.buildStructures()
 	f.fillFromSea()
 	f.atStart = f.volume(s.depth)
 	f.Entered = f.atStart
@@ -110,10 +116,11 @@ func (f *Flood) runUntil(end float64) {
 }
 
 func (f *Flood) advance(now float64, steps int) {
-	for range steps {
+	for step := range steps {
 		f.edges.beforeStep()
 		f.solver.step()
 		f.edges.afterStep(&f.Balance)
+		f.passStructures(now + float64(step+1)*f.solver.dt)
 	}
 	if !f.river.Steady {
 		span := float64(steps) * f.solver.dt

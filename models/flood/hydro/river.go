@@ -8,6 +8,9 @@ type River struct {
 	Outlets  []Outlet
 	Sea      Sea
 	Rain     Series // metres a second, on every cell, unless Steady
+	Breaches []Breach
+	Culverts []Culvert
+	Watch    Watch
 	// A flood lasts Seconds. A Steady one, whose inflows come to a constant, goes on
 	// until it has settled or until MostSeconds, and is read at its end. Any other
 	// is read at each cell's highest.

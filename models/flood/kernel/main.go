@@ -4,6 +4,7 @@ package main
 
 import (
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/kernel"
@@ -15,72 +16,99 @@ import (
 func main() {
 	switch args := os.Args[1:]; {
 	case len(args) == 1 && args[0] == sim.Flows:
-		flood := solveFlood()
-		wet, tiles := flood.Extent()
-		kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
-		kernel.WriteI64(sim.WetOutput, wet...)
-		kernel.WriteF64(sim.TilesOutput, tiles...)
+		solveRung()
 	case len(args) == 1 && args[0] == sim.Grid:
-		kernel.WriteI64(sim.GridOutput, solveFlood().Grid()...)
+		solveEvent()
+	case len(args) == 3 && args[0] == sim.Maps:
+		solveReference(args[1], number(args[2]))
+	case len(args) == 1 && args[0] == sim.Control:
+		site, peaks := read[sim.Site](sim.SiteInput), read[sim.Peaks](sim.PeaksInput)
+		kernel.WriteF64(sim.ControlOutput, sim.NewHazard(site, peaks).ControlRow(int(kernel.Shard()), read[damage.Portfolio](sim.BuildingsInput))...)
 	case len(args) == 1 && args[0] == sim.Record:
 		doubtRecord()
 	case len(args) == 2 && args[0] == sim.Fast:
-		fastYears(args[1])
-	case len(args) == 2 && args[0] == sim.Full:
-		fullYears(args[1])
+		fastYears(number(args[1]))
+	case len(args) == 3 && args[0] == sim.Full:
+		fullYears(number(args[1]), int(number(args[2])))
 	default:
-		kernel.Fail("the arguments must be one of: flows, grid, record, fast YEARS, full YEARS")
+		kernel.Fail("the arguments must be one of: flows, grid, maps MODE FIRST, control, record, fast YEARS, full YEARS COUNTERS")
 	}
 }
 
-func solveFlood() sim.Flood {
-	var site sim.Site
-	var ladder sim.Ladder
-	read(sim.SiteInput, &site)
-	read(sim.LadderInput, &ladder)
-	flood := site.Solve(ladder.Size(int(kernel.Shard())))
+func solveRung() {
+	flood := read[sim.Site](sim.SiteInput).Solve(read[sim.Ladder](sim.LadderInput).Size(int(kernel.Shard())))
+	wet, tiles := flood.Extent()
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
-	return flood
+	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
+	kernel.WriteI64(sim.WetOutput, wet...)
+	kernel.WriteF64(sim.TilesOutput, tiles...)
+}
+
+func solveEvent() {
+	flood := read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput))
+	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
+	kernel.WriteI64(sim.GridOutput, flood.Grid(flood.Depth)...)
+	kernel.WriteI64(sim.SpeedOutput, flood.Grid(flood.Speed)...)
+	kernel.WriteF64(sim.HistoryOutput, slices.Concat(flood.History...)...)
+	kernel.WriteF64(sim.PassageOutput, flood.Passages()...)
+}
+
+func solveReference(mode string, first uint64) {
+	site := read[sim.Site](sim.SiteInput)
+	reference := sim.References(mode, &site.Draws)[first+kernel.Shard()]
+	flood, harm := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveReference(reference), 0.0
+	if mode == sim.Full && flood.Harmful(read[damage.Portfolio](sim.BuildingsInput)) {
+		harm = 1
+	}
+	kernel.WriteI64(sim.MapOutput, flood.Map()...)
+	kernel.WriteF64(sim.HarmOutput, flood.Size, harm)
 }
 
 func doubtRecord() {
-	var peaks sim.Peaks
-	read(sim.PeaksInput, &peaks)
-	limits, refits := peaks.Gauge.Doubt(chance.NewSource(kernel.JobSeed()))
+	limits, refits := read[sim.Peaks](sim.PeaksInput).Gauge.Doubt(chance.NewSource(kernel.JobSeed()))
 	kernel.WriteF64(sim.LimitsOutput, limits...)
 	kernel.WriteF64(sim.RefitsOutput, refits...)
 }
 
-func fastYears(years string) {
-	peaks, portfolio := readExposure()
-	depths := kernel.Input(sim.DepthsInput)
+func fastYears(count uint64) {
+	peaks, portfolio, depths := read[sim.Peaks](sim.PeaksInput), read[damage.Portfolio](sim.BuildingsInput), kernel.Input(sim.DepthsInput)
+	simulate := func(water sim.Water) {
+		writeTally(sim.Simulate(chance.NewSource(kernel.JobSeed()), kernel.Shard()*count, count, peaks, portfolio, water))
+	}
 	if peaks.Mapped {
 		water, err := sim.NewMapped(depths, len(portfolio.Buildings))
 		check(sim.DepthsInput, err)
-		simulate(years, peaks, portfolio, water)
+		simulate(water)
 		kernel.WriteI64(sim.BandYearsOutput, water.BandYears...)
 		return
 	}
 	water, err := sim.NewInterpolated(depths, len(portfolio.Buildings))
 	check(sim.DepthsInput, err)
-	simulate(years, peaks, portfolio, water)
+	simulate(water)
 	kernel.WriteI64(sim.BandYearsOutput, water.BandYears...)
 }
 
-func fullYears(years string) {
-	peaks, portfolio := readExposure()
-	var site sim.Site
-	read(sim.SiteInput, &site)
-	water := sim.NewSolved(&site, peaks.DryBelow)
-	simulate(years, peaks, portfolio, water)
-	kernel.WriteI64(sim.WetYearsOutput, water.WetYears...)
-	kernel.WriteF64(sim.BalanceOutput, water.Balances...)
+func fullYears(count uint64, countersPerWord int) {
+	site, marks := read[sim.Site](sim.SiteInput), sim.Marks(kernel.Input(sim.MarksInput))
+	check(sim.MarksInput, marks.Check(len(site.River.Terrain.Bed)))
+	var control [][]float64
+	if site.Draws.Any() {
+		control = sim.ReadControl(kernel.Input(sim.ControlInput), &site.Draws)
+	}
+	hazard := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput))
+	years := sim.NewSolved(hazard, chance.NewSource(kernel.JobSeed()), read[damage.Portfolio](sim.BuildingsInput), marks, control, countersPerWord)
+	years.Simulate(kernel.Shard()*count, count)
+	writeTally(&years.Tally)
+	kernel.WriteF64(sim.BalanceOutput, years.Balances...)
+	kernel.WriteI64(sim.BandYearsOutput, years.BandYears...)
+	kernel.WriteI64(sim.DepthYearsOutput, years.DepthYears.Words...)
+	kernel.WriteI64(sim.FloodsOutput, years.Floods)
+	kernel.WriteI64(sim.ReachYearsOutput, years.ReachYears...)
+	kernel.WriteI64(sim.ReachLossOutput, years.ReachLoss...)
+	kernel.WriteI64(sim.YearDrawsOutput, years.YearDraws...)
 }
 
-func simulate(years string, peaks *sim.Peaks, portfolio *damage.Portfolio, water sim.Water) {
-	count, err := strconv.ParseUint(years, 10, 32)
-	check("years in a shard", err)
-	tally := sim.Simulate(chance.NewSource(kernel.JobSeed()), kernel.Shard()*count, count, peaks, portfolio, water)
+func writeTally(tally *sim.Tally) {
 	kernel.WriteI64(sim.BuildingLossOutput, tally.BuildingLoss...)
 	kernel.WriteI64(sim.BuildingYearsOutput, tally.BuildingYears...)
 	kernel.WriteI64(sim.YearLossOutput, tally.YearLoss...)
@@ -88,14 +116,17 @@ func simulate(years string, peaks *sim.Peaks, portfolio *damage.Portfolio, water
 	kernel.WriteF64(sim.WorstYearsOutput, tally.WorstYears...)
 }
 
-func readExposure() (*sim.Peaks, *damage.Portfolio) {
-	peaks, portfolio := new(sim.Peaks), new(damage.Portfolio)
-	read(sim.PeaksInput, peaks)
-	read(sim.BuildingsInput, portfolio)
-	return peaks, portfolio
+func read[T sim.Input](name string) *T {
+	input := new(T)
+	check(name, sim.Decode(kernel.Input(name), input))
+	return input
 }
 
-func read[T sim.Input](name string, input T) { check(name, sim.Decode(kernel.Input(name), input)) }
+func number(argument string) uint64 {
+	value, err := strconv.ParseUint(argument, 10, 32)
+	check("an argument", err)
+	return value
+}
 
 func check(what string, err error) {
 	if err != nil {

@@ -103,3 +103,12 @@ func Atanh(x float64) float64 {
 	}
 	return float64(Log((1+x)/(1-x)) / 2)
 }
+
+// Normal returns the standard normal value with probability u below it, to within 0.00045
+// (Abramowitz and Stegun, 26.2.23). It goes no further than 7 either way.
+func Normal(u float64) float64 {
+	t := math.Sqrt(-2 * Log(max(min(u, 1-u), 1e-12)))
+	above := 2.515517 + float64(t*(0.802853+float64(t*0.010328)))
+	below := 1 + float64(t*(1.432788+float64(t*(0.189269+float64(t*0.001308)))))
+	return math.Copysign(t-above/below, u-0.5)
+}

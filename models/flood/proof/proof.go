@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -54,10 +55,11 @@ type sealedJobs struct {
 
 	mu     sync.Mutex
 	opened map[string]*bundle.Export
+	failed map[string]error
 }
 
 func newSealedJobs(dir string, pinned bundle.PublicKey) *sealedJobs {
-	return &sealedJobs{dir: dir, pinned: pinned, opened: map[string]*bundle.Export{}}
+	return &sealedJobs{dir: dir, pinned: pinned, opened: map[string]*bundle.Export{}, failed: map[string]error{}}
 }
 
 func (s *sealedJobs) path(label string) string { return filepath.Join(s.dir, label+".zip") }
@@ -77,8 +79,8 @@ func (s *sealedJobs) rebuild(ctx context.Context, loaded *study.Study) (results 
 		}
 	}()
 	results, err = flood.Run(ctx, loaded, filepath.Join(s.dir, "rebuilt"), s)
-	if link, ok := errors.AsType[*LinkError](err); ok {
-		return nil, link
+	if len(s.failed) > 0 { // jobs run side by side, and an export must always give the same message
+		return nil, s.failed[slices.Min(slices.Collect(maps.Keys(s.failed)))]
 	} else if err != nil {
 		return nil, &LinkError{"the jobs' outputs", err}
 	}
@@ -100,6 +102,17 @@ func (s *sealedJobs) open(label string) (*bundle.Export, error) {
 
 // Run implements flood.Runner.
 func (s *sealedJobs) Run(_ context.Context, job *flood.Job) error {
+	err := s.find(job)
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.failed[job.Label] = err
+	}
+	return err
+}
+
+// find gives a job its sealed result.
+func (s *sealedJobs) find(job *flood.Job) error {
 	export, err := s.open(job.Label)
 	if err != nil {
 		return err
@@ -121,7 +134,7 @@ func checkRows(job *flood.Job) error {
 		if output.Name == sim.YearLossOutput {
 			yearsPerShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
 			want = min(c.Shards*yearsPerShard, sim.TabledYears)
-		} else if c.Args[0] != sim.Flows {
+		} else if !slices.Contains([]string{sim.Flows, sim.Maps, sim.Control}, c.Args[0]) {
 			continue
 		}
 		if rows := job.Result.Outputs[output.Name].Rows(); uint64(rows) != want {
@@ -158,6 +171,8 @@ func originOf(input string) string {
 		"buildings": "the tables of buildings, curves and occupancy",
 		"depths":    "the floods' outputs, or the flood maps,",
 		"ladder":    "the study's flows and the floods before it",
+		"marks":     "the reference floods' outputs",
+		"control":   "the control floods' outputs",
 		"peaks":     "the study's flows and gauge record",
 	}[input]; ok {
 		return origin

@@ -39,6 +39,7 @@ func Describe(s *study.Study) []Fact {
 		facts = append(facts, describeMaps(s)...)
 	} else {
 		facts = append(facts, Fact{"Peak " + s.SizeName(), describePeaks(s)}, Fact{"Terrain", describeTerrain(s)}, Fact{"Water", describeWater(s)})
+		facts = append(facts, describeDraws(s)...)
 		if drowned := inTheSea(s); drowned > 0 {
 			facts = append(facts, Fact{"In the sea", count(drowned) + " buildings are under water before a storm begins. If only their cells are low, give them a ground height."})
 		}
@@ -101,6 +102,11 @@ func describeFloods(results *flood.Results) (facts []Fact) {
 				told = unsettled
 			}
 		}
+		if plain := s.Simulated; plain != nil {
+			money := Money(results.Currency)
+			facts = append(facts, Fact{"Control variate", fmt.Sprintf("In %s, %s floods were solved. The years' plain average is %s, with a standard error of %s.",
+				s.Name, count(s.FloodsSolved), money.Exact(plain.AverageAnnualLoss), money.Exact(plain.StandardError))})
+		}
 		if s.YearsExtrapolated > 0 {
 			facts = append(facts, Fact{"Extrapolated", fmt.Sprintf("In %s, years above the largest solved flood: %s.", s.Name, count(s.YearsExtrapolated))})
 		}
@@ -141,7 +147,7 @@ func describePeaks(s *study.Study) string {
 	if gauge.Levels {
 		return fmt.Sprintf("%s. The 10-, 100- and 1,000-year levels are %.3f, %.3f and %.3f %s.", text, fit.Flow(10), fit.Flow(100), fit.Flow(1000), s.Flow.Name)
 	}
-	return fmt.Sprintf("%s. The 100-year flow is %s.", text, flowText(s, gauge.Unit*fit.Flow(100)))
+	return fmt.Sprintf("%s. The 100-year %s is %s.", text, s.SizeName(), flowText(s, gauge.Unit*fit.Flow(100)))
 }
 
 func describeWater(s *study.Study) string {
@@ -157,8 +163,11 @@ func describeWater(s *study.Study) string {
 	if cells := len(river.Sea.Cells); cells > 0 {
 		also += fmt.Sprintf(", %d that follow the sea", cells)
 	}
-	if len(river.Rain) > 0 {
+	if len(river.Rain) > 0 && !slices.Contains(s.Origins, study.Rain) {
 		also += ", the same rain in every flood"
+	}
+	if culverts := len(river.Culverts); culverts > 0 {
+		also += fmt.Sprintf(", %d culverts", culverts)
 	}
 	if !river.Steady {
 		read = "read at its highest in"
@@ -168,12 +177,9 @@ func describeWater(s *study.Study) string {
 		text += fmt.Sprintf(", or once the flood has settled (at most %v)", river.MostSeconds/3600)
 	}
 	text += ". "
-	switch {
-	case s.Mode == sim.Fast:
+	if s.Mode == sim.Fast {
 		return text + fmt.Sprintf("%d floods from %s to %s are solved, and each year's depths interpolated between them.",
 			s.Ladder.Rungs+s.ExtraSizes, flowText(s, s.Ladder.Size(0)), flowText(s, s.Ladder.Size(s.Ladder.Rungs-1)))
-	case baseline.Peaks.DryBelow > 0:
-		return text + fmt.Sprintf("Each year of %s or more is solved; the others count as dry, also on maps.", flowText(s, baseline.Peaks.DryBelow))
 	}
-	return text + "Every year is solved."
+	return text + "Every year that could do damage is solved."
 }

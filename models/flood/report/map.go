@@ -93,7 +93,7 @@ func newMaps(results *flood.Results) maps {
 	for i, s := range results.Scenarios[:min(len(results.Scenarios), drawnScenarios)] {
 		drawn := scenarioMap{Name: s.Name, Water: paintWater(results, i)}
 		for _, index := range byLoss(s.BuildingLoss, mappedBuildings) {
-			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]
+			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]*s.Correction()
 			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(1.8 + float64(32*math.Sqrt(loss/largest)))}
 			if loss > 0 {
 				d.Title = fmt.Sprintf("%s (%s): %s a year", b.ID, b.Occupancy, Money(results.Currency).Exact(loss))

@@ -5,6 +5,7 @@ package report
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -73,6 +74,11 @@ func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer)
 		"buildings.geojson":     func(w io.Writer) error { return writeBuildingsGeoJSON(w, results, scenario) },
 		"flood_probability.asc": func(w io.Writer) error { return chance().Write(w) },
 		"flood_probability.tif": func(w io.Writer) error { return chance().WriteTIFF(w, s.System) },
+	}
+	for _, depths := range scenario.DepthMaps {
+		files[fmt.Sprintf("depth_%d.tif", depths.ReturnPeriod)] = func(w io.Writer) error {
+			return (&grid.Grid{Frame: s.Frame, Values: results.Depths(index, depths)}).WriteTIFF(w, s.System)
+		}
 	}
 	if s.System != nil && s.System.WKT != "" {
 		files["flood_probability.prj"] = func(w io.Writer) error {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -21,16 +22,16 @@ func WetWords(cells int) int { return (cells + 63) / 64 }
 type Flood struct {
 	*hydro.Flood
 	site *Site
-	size float64
+	Size float64
 }
 
-// Solve floods the site.
-func (s *Site) Solve(size float64) Flood { return Flood{s.River.Flood(size), s, size} }
+// Solve floods the site with the likeliest flood of a size.
+func (s *Site) Solve(size float64) Flood { return s.SolveEvent(s.Draws.Likeliest(size)) }
 
 // Depths returns a row of DepthsOutput.
 func (f Flood) Depths() []float64 {
 	row := make([]float64, 1+len(f.site.Plots))
-	row[0] = f.size
+	row[0] = f.Size
 	for i, plot := range f.site.Plots {
 		if depth := f.Depth(plot.Cell); depth > f.site.WetDepth() {
 			row[1+i] = max(f.site.River.Terrain.Bed[plot.Cell]+depth-plot.Ground, 0)
@@ -55,23 +56,23 @@ func (f Flood) Extent() (wet []int64, tiles []float64) {
 // GridWords returns the length of a row of GridOutput.
 func GridWords(cells int) int { return (cells + 1) / 2 }
 
-// Grid returns a row of GridOutput.
-func (f Flood) Grid() []int64 {
+// Grid returns a row of GridOutput or SpeedOutput, which has a value for each cell.
+func (f Flood) Grid(value func(cell int) float64) []int64 {
 	words := make([]int64, GridWords(len(f.site.River.Terrain.Bed)))
 	for cell := range f.site.River.Terrain.Bed {
-		words[cell/2] |= int64(math.Float32bits(float32(f.Depth(cell)))) << (cell % 2 * 32)
+		words[cell/2] |= int64(math.Float32bits(float32(value(cell)))) << (cell % 2 * 32)
 	}
 	return words
 }
 
-// ReadGrid returns a cell's depth from its word.
-func ReadGrid(word int64, cell int) float64 {
-	return float64(math.Float32frombits(uint32(word >> (cell % 2 * 32))))
+// ReadGrid returns a cell's value from the bytes of such a row.
+func ReadGrid(data []byte, cell int) float64 {
+	return float64(math.Float32frombits(binary.LittleEndian.Uint32(data[4*cell:])))
 }
 
 // BalanceRow returns a row of BalanceOutput. It starts with what a top output should rank by.
 func (f Flood) BalanceRow() []float64 {
-	return []float64{math.Abs(f.Filling), f.size, f.Seconds, f.Entered, f.Exited, f.Stored, f.Filling}
+	return []float64{math.Abs(f.Filling), f.Size, f.Seconds, f.Entered, f.Exited, f.Stored, f.Filling}
 }
 
 // ReadBalance undoes BalanceRow.
@@ -83,4 +84,22 @@ func ReadBalance(row []float64) (size float64, balance hydro.Balance) {
 func FullestCell(tiles []float64, columns, rows int) int {
 	tile := slices.Index(tiles, slices.Max(tiles))
 	return (2*(tile/Tiles)+1)*rows/(2*Tiles)*columns + (2*(tile%Tiles)+1)*columns/(2*Tiles)
+}
+
+// PassageLength is the length of a row of PassageOutput.
+const PassageLength = 4
+
+// Passages returns a row for each breach and then each culvert: the greatest flow, the
+// volume, and for a breach its load and when it failed, or -1.
+func (f Flood) Passages() (rows []float64) {
+	for _, b := range f.Breaches {
+		if !b.Failed {
+			b.At = -1
+		}
+		rows = append(rows, b.Peak, b.Volume, b.Load, b.At)
+	}
+	for _, c := range f.Culverts {
+		rows = append(rows, c.Peak, c.Volume, 0, 0)
+	}
+	return rows
 }

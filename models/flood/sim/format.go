@@ -18,18 +18,18 @@ var errFormat = errors.New("not an input in the format flood/2")
 
 // Input is what can be handed to the kernel.
 type Input interface {
-	*Site | *Ladder | *Peaks | *damage.Portfolio
+	Site | Event | Ladder | Peaks | damage.Portfolio
 }
 
 // Encode returns an input's bytes.
-func Encode[T Input](input T) []byte {
+func Encode[T Input](input *T) []byte {
 	c := codec{data: []byte(header)}
 	c.input(input)
 	return c.data
 }
 
 // Decode fills in an input from its bytes.
-func Decode[T Input](data []byte, input T) error {
+func Decode[T Input](data []byte, input *T) error {
 	if len(data) < len(header) || string(data[:len(header)]) != header {
 		return errFormat
 	}
@@ -117,6 +117,10 @@ func (c *codec) input(input any) {
 		c.river(&v.River)
 		c.float(&v.Film)
 		list(c, &v.Plots, func(p *Plot) { c.int(&p.Cell); c.float(&p.Ground) })
+		c.draws(&v.Draws)
+	case *Event:
+		c.floats(&v.Size, &v.Companions[0], &v.Companions[1], &v.Roughness, &v.Length, &v.Shift, &v.Infiltration)
+		list(c, &v.Strengths, c.float)
 	case *Ladder:
 		c.gauge(&v.Gauge)
 		c.int(&v.Rungs)
@@ -126,7 +130,7 @@ func (c *codec) input(input any) {
 	case *Peaks:
 		c.gauge(&v.Gauge)
 		c.triangle(&v.Factor)
-		c.float(&v.DryBelow)
+		list(c, &v.Harmless, c.float)
 		c.bool(&v.Mapped)
 	case *damage.Portfolio:
 		list(c, &v.Occupancies, c.occupancy)
@@ -151,6 +155,7 @@ func (c *codec) river(r *hydro.River) {
 	list(c, &r.Sea.Pools, c.int)
 	c.float(&r.Sea.PoolLevel)
 	c.series(&r.Rain)
+	c.structures(r)
 }
 
 func (c *codec) series(s *hydro.Series) {
@@ -185,4 +190,34 @@ func (c *codec) building(b *damage.Building) {
 	store(c, &b.ID, c.word(b.ID))
 	c.int(&b.Occupancy)
 	c.floats(&b.Floor, &b.Onset, &b.Structure, &b.Contents)
+}
+
+func (c *codec) structures(r *hydro.River) {
+	link := func(l *hydro.Link) { c.int(&l.From); c.int(&l.To) }
+	list(c, &r.Breaches, func(b *hydro.Breach) {
+		list(c, &b.Links, link)
+		c.floats(&b.Width, &b.Crest, &b.Bottom, &b.Seconds, &b.Strength)
+	})
+	list(c, &r.Culverts, func(v *hydro.Culvert) {
+		link(&v.Link)
+		c.floats(&v.FromInvert, &v.ToInvert, &v.Width, &v.Height, &v.Barrels, &v.Length, &v.Manning)
+		c.bool(&v.Flap)
+	})
+	c.float(&r.Watch.Seconds)
+	list(c, &r.Watch.Cells, c.int)
+}
+
+func (c *codec) draws(d *Draws) {
+	c.gauge(&d.Lead)
+	list(c, &d.Companions, func(v *Companion) {
+		c.gauge(&v.Gauge)
+		c.floats(&v.Weights[0], &v.Weights[1], &v.Weights[2])
+	})
+	for _, spread := range [...]*Spread{&d.Roughness, &d.Length, &d.Shift, &d.Infiltration} {
+		c.triangle(&spread.Triangle)
+		c.bool(&spread.Even)
+	}
+	list(c, &d.Reaches, func(f *Fragility) {
+		list(c, (*[]FragilityPoint)(f), func(p *FragilityPoint) { c.floats(&p.Level, &p.Chance) })
+	})
 }

@@ -5,7 +5,9 @@
 // A flows job solves one flood size in each shard. A years job simulates a run
 // of years in each: in fast mode it reads their water from a flows job's table,
 // and in full mode it solves each year. A scenario is the same job with other
-// inputs and the same seed. A record job says how far to trust the gauge's record.
+// inputs and the same seed. A maps job solves the [References], and a control job
+// the floods that make [Solved]'s control variate. A record job says how far to
+// trust a gauge's record.
 //
 // The host only does plain arithmetic. Whatever needs a logarithm happens
 // here, in WebAssembly, so a study has the same contracts on every platform.
@@ -17,22 +19,28 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
-// The kernel's first argument. Fast and Full take the years in a shard as a second.
+// The kernel's first argument. Fast and Full take the years in a shard as a second, and Full the
+// counters in a word as a third. Maps takes the mode, and the number of its first reference.
 const (
-	Flows  = "flows"
-	Grid   = "grid"
-	Record = "record"
-	Fast   = "fast"
-	Full   = "full"
+	Flows   = "flows"
+	Grid    = "grid"
+	Record  = "record"
+	Maps    = "maps"
+	Control = "control"
+	Fast    = "fast"
+	Full    = "full"
 )
 
 // The kernel's inputs.
 const (
-	SiteInput      = "site"      // Site, for Flows, Grid and Full
-	LadderInput    = "ladder"    // Ladder, for Flows and Grid
-	PeaksInput     = "peaks"     // Peaks, for Fast, Full and Record
-	BuildingsInput = "buildings" // damage.Portfolio, for Fast and Full
+	SiteInput      = "site"      // Site, for all but Record and Fast
+	LadderInput    = "ladder"    // Ladder, for Flows
+	EventInput     = "event"     // Event, for Grid
+	PeaksInput     = "peaks"     // Peaks, for all but Flows and Grid
+	BuildingsInput = "buildings" // damage.Portfolio, for Fast, Full, Control, and Maps in full mode
 	DepthsInput    = "depths"    // for Fast: see EncodeDepths
+	MarksInput     = "marks"     // for Full: see Marks
+	ControlInput   = "control"   // for Full: ControlOutput as it is
 )
 
 // The kernel's outputs.
@@ -42,17 +50,28 @@ const (
 	TilesOutput   = "tiles"   // Flows: the cubic metres in each tile of the grid, north row first
 	BalanceOutput = "balance" // Flows, Grid and Full: see ReadBalance
 	GridOutput    = "grid"    // Grid: each cell's depth, as two f32 in a word, the first lowest
+	SpeedOutput   = "speed"   // Grid: each cell's speed, in the same way
+	HistoryOutput = "history" // Grid: see hydro.Record
+	PassageOutput = "passage" // Grid: see Flood.Passages
+
+	MapOutput     = "map"     // Maps: each cell's Code, four in a word, the first lowest
+	HarmOutput    = "harm"    // Maps: the flood's size, and 1 if it could do damage
+	ControlOutput = "control" // Control: the cents lost if the levees hold; then each reach's load, and the cents that its failure adds
 
 	LimitsOutput = "limits" // Record: a return period, its peak, that peak's low and high limit, and its expected chance
-	RefitsOutput = "refits" // Record: the chance of passing each of Marks peaks, by the gauge's own fit and then by each refit
+	RefitsOutput = "refits" // Record: the chance of passing each of RecordMarks peaks, by the gauge's own fit and then by each refit
 
 	BuildingLossOutput  = "building_loss"  // cents
 	BuildingYearsOutput = "building_years" // years in which each building lost something
 	YearLossOutput      = "year_loss"      // cents, for each of the first TabledYears
 	SquaresOutput       = "loss_squares"   // sum of each year's cents squared
 	WorstYearsOutput    = "worst_years"    // cents, year and flow
-	BandYearsOutput     = "band_years"     // Fast: years below the first flow, between each two, and above the last
-	WetYearsOutput      = "wet_years"      // Full: years in which each cell was wet
+	BandYearsOutput     = "band_years"     // Fast: years below the first flow, between each two, and above the last. Full: skipped years, by Peaks.Harmless
+	DepthYearsOutput    = "depth_years"    // Full: see Marks and Counters
+	FloodsOutput        = "floods"         // Full: how many were solved
+	ReachYearsOutput    = "reach_years"    // Full: years in which each reach failed
+	ReachLossOutput     = "reach_loss"     // Full: cents that its failures added
+	YearDrawsOutput     = "year_draws"     // Full, if Draws.Any: each year's control in cents, and a word for Band
 )
 
 // TabledYears is how many years' losses are kept one by one: as many as a
@@ -64,7 +83,8 @@ type Site struct {
 	River hydro.River
 	Plots []Plot // in the portfolio's order
 	// Film is the depth of the runoff that rain puts on every cell, which is no flood.
-	Film float64
+	Film  float64
+	Draws Draws
 }
 
 // WetDepth returns the depth up to which a cell counts as dry.
@@ -82,7 +102,7 @@ type Gauge struct {
 	Record    []float64        // annual peaks, sorted upward
 	Years     int              // that the Frequency rests on, if there is no Record; 0 if unknown
 	Unit      float64          // cubic metres a second, or metres, in that unit
-	Levels    bool             // whether the peaks are sea levels, and not flows
+	Levels    bool             // whether the peaks are sea levels, and not flows or depths of rain
 }
 
 // Fitted returns the distribution in the unit of its source.
@@ -97,6 +117,6 @@ func (g *Gauge) Fitted() chance.Frequency {
 type Peaks struct {
 	Gauge    Gauge
 	Factor   chance.Triangle // a scenario's change to every flow
-	DryBelow float64         // full mode takes smaller flows to be harmless
+	Harmless []float64       // the sizes of the first References, up to that of the HarmlessPeriod
 	Mapped   bool            // whether DepthsInput is flood maps, whose sizes are return periods; the rest is then unused
 }

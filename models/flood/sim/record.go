@@ -6,9 +6,9 @@ const (
 	// Refits is how many other records a record job imagines. The ends of a range are
 	// then good to about 1.5% of its width.
 	Refits = 2000
-	// Marks is how many peaks it follows through them: one at each fifth of a normal
+	// RecordMarks is how many peaks it follows through them: one at each fifth of a normal
 	// deviation, from 3 below the median to 5 above.
-	Marks = 41
+	RecordMarks, marksPerScore, lowestMark = 41, 5, -3
 
 	// LimitsLength is the length of a row of LimitsOutput.
 	LimitsLength = 5
@@ -28,10 +28,10 @@ func (g *Gauge) Doubt(source chance.Source) (limits, chances []float64) {
 		l := fitted.Limits(period, g.RecordYears(), refits)
 		limits = append(limits, period, g.Unit*fitted.Flow(period), g.Unit*l.Low, g.Unit*l.High, l.Expected)
 	}
-	var marks [Marks]float64
-	chances = make([]float64, 0, (1+Refits)*Marks)
+	var marks [RecordMarks]float64
+	chances = make([]float64, 0, (1+Refits)*RecordMarks)
 	for i := range marks {
-		above := chance.NormalAbove(float64(i)/5 - 3)
+		above := chance.NormalAbove(float64(i)/marksPerScore + lowestMark)
 		marks[i], chances = fitted.Quantile(1-above), append(chances, above)
 	}
 	for _, refit := range refits {

@@ -86,7 +86,10 @@ func TestFastAndFullModesAgree(t *testing.T) {
 	const years = 300
 	s := load(t, brook.New())
 	baseline := &s.Scenarios[0]
-	full := total(sim.Simulate(chance.Source{}, 0, years, &baseline.Peaks, &baseline.Portfolio, sim.NewSolved(&baseline.Site, 0)).YearLoss)
+	marks := sim.NewMarks(nil, len(baseline.Site.River.Terrain.Bed), 0)
+	solved := sim.NewSolved(sim.NewHazard(&baseline.Site, &baseline.Peaks), chance.Source{}, &baseline.Portfolio, marks, nil, 1)
+	solved.Simulate(0, years)
+	full := total(solved.YearLoss)
 	if got := total(fast(t, s, 0, 0, years).YearLoss); full == 0 || math.Abs(got/full-1) > 0.01 {
 		t.Errorf("fast mode loses %.0f cents, and full mode %.0f", got, full)
 	}
@@ -139,7 +142,7 @@ func TestYearsPastTheTableAreStillSummed(t *testing.T) {
 	}
 }
 
-func roundTrip[T sim.Input](t *testing.T, input, got T) {
+func roundTrip[T sim.Input](t *testing.T, input, got *T) {
 	t.Helper()
 	data := sim.Encode(input)
 	if err := sim.Decode(data, got); err != nil || !reflect.DeepEqual(got, input) {
@@ -158,7 +161,7 @@ func TestInputsSurviveEncoding(t *testing.T) {
 	roundTrip(t, &baseline.Site, new(sim.Site))
 	roundTrip(t, &baseline.Portfolio, new(damage.Portfolio))
 	roundTrip(t, &sim.Ladder{Gauge: gauge, Rungs: 7, Under: 1, Lowest: 8, Highest: 9, Chosen: []float64{10}}, new(sim.Ladder))
-	roundTrip(t, &sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 2, Max: 3}, DryBelow: 4, Mapped: true}, new(sim.Peaks))
+	roundTrip(t, &sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 2, Max: 3}, Harmless: []float64{4}, Mapped: true}, new(sim.Peaks))
 }
 
 func FuzzDecode(f *testing.F) {

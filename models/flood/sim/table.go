@@ -78,9 +78,6 @@ func newTable(data []byte, buildings, fewestRows int) (table, error) {
 	return t, nil
 }
 
-// Batch implements Water. So many years' numbers fit the processor's nearest cache.
-func (t *table) Batch() int { return 2000 }
-
 // arrange sorts the years by falling band, without those below the lowest band that matters.
 func (t *table) arrange(sizes []float64, lowest int) (order []int) {
 	lowest = max(lowest, t.firstWet)

@@ -15,10 +15,11 @@ const (
 	WorstYearsLength = 3
 )
 
+// batchYears are priced together. So many years' numbers fit the processor's nearest cache.
+const batchYears = 2000
+
 // Water says how deep the floods of a batch of years stand at each building.
 type Water interface {
-	// Batch returns the most years to take at once.
-	Batch() int
 	// Arrange takes the sizes of a batch's floods. It returns the indexes of those
 	// that may wet a building, roughly from the largest down.
 	Arrange(sizes []float64) []int
@@ -36,13 +37,17 @@ type Tally struct {
 	WorstYears    []float64
 }
 
-// Simulate runs count years, from the year numbered first.
+func newTally(portfolio *damage.Portfolio) Tally {
+	return Tally{BuildingLoss: make([]int64, len(portfolio.Buildings)), BuildingYears: make([]int64, len(portfolio.Buildings))}
+}
+
+// Simulate is fast mode. It runs count years, from the year numbered first.
 func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio *damage.Portfolio, water Water) *Tally {
-	buildings := len(portfolio.Buildings)
-	t := &Tally{BuildingLoss: make([]int64, buildings), BuildingYears: make([]int64, buildings), YearLoss: make([]int64, 0, count)}
+	t := new(newTally(portfolio))
+	t.YearLoss = make([]int64, 0, count)
 	pricer, size := damage.NewPricer(portfolio, source), peaks.sizes(source)
-	for end := first + count; first < end; first += uint64(water.Batch()) {
-		sizes := make([]float64, min(end-first, uint64(water.Batch())))
+	for end := first + count; first < end; first += batchYears {
+		sizes := make([]float64, min(end-first, batchYears))
 		for i := range sizes {
 			sizes[i] = size(first + uint64(i))
 		}

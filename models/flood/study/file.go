@@ -54,24 +54,27 @@ type File struct {
 	} `toml:"flows"`
 
 	Hydraulics struct {
-		ManningN      float64  `toml:"manning_n"`
-		Roughness     string   `toml:"roughness"`
-		Series        string   `toml:"series"`
-		Theta         float64  `toml:"theta"` // of release 0.2.0's smoothing; read and unused
-		Alpha         float64  `toml:"alpha"`
-		DryDepth      *float64 `toml:"dry_depth"`
-		HighestDam    float64  `toml:"highest_dam"`
-		LeastDepth    *float64 `toml:"least_depth"`
-		RampHours     float64  `toml:"ramp_hours"`
-		DurationHours *float64 `toml:"duration_hours"`
+		ManningN         any      `toml:"manning_n"`
+		HydrographLength any      `toml:"hydrograph_length"`
+		Roughness        string   `toml:"roughness"`
+		Series           string   `toml:"series"`
+		Theta            float64  `toml:"theta"` // of release 0.2.0's smoothing; read and unused
+		Alpha            float64  `toml:"alpha"`
+		DryDepth         *float64 `toml:"dry_depth"`
+		LeastDepth       *float64 `toml:"least_depth"`
+		HighestDam       float64  `toml:"highest_dam"`
+		RampHours        float64  `toml:"ramp_hours"`
+		DurationHours    *float64 `toml:"duration_hours"`
 	} `toml:"hydraulics"`
 
 	Maps *mapsFile `toml:"maps"`
 
-	Sea  *seaFile `toml:"sea"`
-	Rain *struct {
-		Rate string `toml:"rate"`
-	} `toml:"rain"`
+	Sea  *seaFile  `toml:"sea"`
+	Rain *rainFile `toml:"rain"`
+
+	Correlation correlationFile `toml:"correlation"`
+	Reaches     []reachFile     `toml:"reach"`
+	Culverts    []culvertFile   `toml:"culvert"`
 
 	Inflow      *inflowFile    `toml:"inflow"`
 	Tributaries []inflowFile   `toml:"tributary"`
@@ -104,7 +107,7 @@ type peaksFile struct {
 	ExtraSizes  *int     `toml:"extra_sizes"`
 	Lowest      float64  `toml:"lowest"`
 	Highest     float64  `toml:"highest"`
-	DryBelow    float64  `toml:"dry_below"`
+	DryBelow    float64  `toml:"dry_below"` // read and unused: full mode finds its harmless years itself
 }
 
 type inflowFile struct {
@@ -123,6 +126,8 @@ type seaFile struct {
 	Tide   string      `toml:"tide"`
 	Maxima *maximaFile `toml:"maxima"`
 	peaksFile
+
+	SurgeShiftHours any `toml:"surge_shift_hours"`
 }
 
 type maximaFile struct {
@@ -145,6 +150,9 @@ type scenarioFile struct {
 	RaiseWhere  map[string]any    `toml:"raise_where"`
 	SeaRise     float64           `toml:"sea_rise"`
 	FlowFactor  any               `toml:"flow_factor"`
+
+	Fragility map[string][][]float64 `toml:"fragility"`
+	Culverts  []culvertFile          `toml:"culvert"`
 }
 
 type levee struct {
@@ -157,7 +165,7 @@ type levee struct {
 
 // parseFile reads a study file over the defaults.
 func parseFile(text []byte) (*File, error) {
-	f := &File{Version: version, Mode: "fast", Uncertainty: true, Currency: "USD"}
+	f := &File{Version: version, Uncertainty: true, Currency: "USD"}
 	f.Flows.Sizes = usualSizes
 	h := &f.Hydraulics
 	h.ManningN, h.Alpha, h.RampHours = 0.035, 0.7, 1

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
@@ -31,22 +32,22 @@ func (f *File) hasRiverGauge() bool {
 	return flows.Peaks != "" || cmp.Or(flows.LogMean, flows.LogSD, flows.LogSkew) != nil || flows.peaksFile != peaksFile{Sizes: usualSizes}
 }
 
-// flows reads the distribution of each year's peak, which is the river's or the sea's.
+// flows reads the distribution of each year's leading peak.
 func (l *loader) flows() (err error) {
 	f := l.file
 	var gauge sim.Gauge
-	if f.seaDrives() {
-		if f.hasRiverGauge() {
-			return errors.New("a year draws one peak, so give the distribution of either [flows] or [sea], and let the other be the same in every flood")
-		}
+	if f.Sea != nil && !f.seaDrives() && (f.Sea.peaksFile != peaksFile{} || len(f.origins()) == 0) {
+		return errors.New("sea: a study needs the distribution of a year's peak; give sea.maxima, or else that of [flows]")
+	}
+	if f.leads(Rain) {
+		return l.rainLadder()
+	}
+	if f.leads(Sea) {
 		l.Flow, f.Sea.Sizes = l.elevation, cmp.Or(f.Sea.Sizes, usualSizes)
 		if gauge, err = l.seaGauge(); err != nil {
 			return err
 		}
 		return l.ladder("sea", gauge, f.Sea.peaksFile, waterLevel)
-	}
-	if f.Sea != nil && (f.Sea.peaksFile != peaksFile{} || !f.hasRiverGauge()) {
-		return errors.New("sea: a study needs the distribution of a year's peak; give sea.maxima, or else that of [flows]")
 	}
 	if l.Flow, err = flowUnit(f.Flows.Unit); err != nil {
 		return err
@@ -54,7 +55,7 @@ func (l *loader) flows() (err error) {
 	if gauge, err = l.gauge(); err != nil {
 		return err
 	}
-	if !scaled(&l.baseline.Site.River) {
+	if !scaled(&hydro.River{Inflows: l.baseline.Site.River.Inflows}) {
 		return errors.New("no inflow follows the peaks of [flows]; give an [inflow] that has no flow of its own")
 	}
 	return l.ladder("flows", gauge, f.Flows.peaksFile, flowRate)
@@ -70,7 +71,7 @@ func (l *loader) ladder(section string, gauge sim.Gauge, f peaksFile, size quant
 	if l.ExtraSizes = f.Sizes / 2; f.ExtraSizes != nil {
 		l.ExtraSizes = *f.ExtraSizes
 	}
-	l.baseline.Peaks = sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 1, Max: 1}, DryBelow: l.Flow.toSI(f.DryBelow)}
+	l.baseline.Peaks = sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 1, Max: 1}}
 
 	least, most := size.least/l.Flow.SI, size.most/l.Flow.SI
 	fitted := gauge.Fitted()
@@ -96,6 +97,9 @@ func (l *loader) ladder(section string, gauge sim.Gauge, f peaksFile, size quant
 func (s *Study) SizeName() string {
 	if s.Ladder.Gauge.Levels {
 		return "sea level"
+	}
+	if slices.Contains(rainDepth.units, s.Flow) {
+		return "rain"
 	}
 	return "flow"
 }

@@ -77,8 +77,8 @@ func (l *loader) inflowSeries(f inflowFile) (hydro.Series, error) {
 		return l.fixedFlow(f.Flow, ramp)
 	case f.Flow != nil || f.Share == nil:
 		return nil, errors.New("give either flow, which is the same in every flood, or share, which is its part of each year's peak")
-	case l.file.seaDrives():
-		return nil, errors.New("the sea sets the size of each year's flood, so give this a flow of its own")
+	case l.file.leads(Sea) || l.file.leads(Rain):
+		return nil, fmt.Errorf("the %s sets the size of each year's flood, so give this a flow of its own, or the river's peaks in [flows]", l.file.origins()[0])
 	}
 	if err := checkBounds(bound{"share", *f.Share, 1e-6, maxShare}); err != nil || f.Hydrograph == "" {
 		return hydro.Series{{}, {Seconds: ramp, PerSize: *f.Share}}, err

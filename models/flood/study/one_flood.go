@@ -21,10 +21,10 @@ func LoadWater(path string) (*Study, error) {
 			return []func() error{func() error { return errors.New("a study of [maps] has no flood to solve") }}
 		}
 		gauge := l.flows
-		if !f.seaDrives() && !f.hasRiverGauge() {
+		if len(f.origins()) == 0 {
 			gauge = func() error { l.Flow, _ = flowUnit(f.Flows.Unit); return nil } // a flood of fixed series needs no unit
 		}
-		return []func() error{l.terrain, l.river, gauge, func() error { l.Scenarios = []Scenario{l.baseline}; return nil }}
+		return []func() error{l.terrain, l.river, gauge, l.draws, func() error { l.Scenarios = []Scenario{l.baseline}; return nil }}
 	})
 }
 
@@ -35,7 +35,7 @@ func scaled(river *hydro.River) bool {
 	follows := func(series hydro.Series) bool {
 		return slices.ContainsFunc(series, func(p hydro.Point) bool { return p.PerSize != 0 })
 	}
-	return len(river.Sea.Surge) > 0 || slices.ContainsFunc(river.Inflows, func(in hydro.Inflow) bool { return follows(in.Flow) })
+	return len(river.Sea.Surge) > 0 || follows(river.Rain) || slices.ContainsFunc(river.Inflows, func(in hydro.Inflow) bool { return follows(in.Flow) })
 }
 
 // Point is a place at which to read a flood.

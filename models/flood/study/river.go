@@ -24,12 +24,15 @@ const (
 
 func (l *loader) river() error {
 	h, river := l.file.Hydraulics, &l.baseline.Site.River
-	l.Height, river.Settings = l.elevation, hydro.Settings{Manning: h.ManningN, Alpha: h.Alpha, DryDepth: usualDryDepth}
+	manning, err := l.manning()
+	if err != nil {
+		return err
+	}
+	l.Height, river.Settings = l.elevation, hydro.Settings{Manning: manning, Alpha: h.Alpha, DryDepth: usualDryDepth}
 	if h.DryDepth != nil {
 		river.Settings.DryDepth = l.elevation.toSI(*h.DryDepth)
 	}
 	if err := checkBounds(
-		bound{"hydraulics.manning_n", h.ManningN, smoothest, roughest},
 		bound{"hydraulics.alpha", h.Alpha, 0.05, 0.7},
 		bound{"hydraulics.dry_depth, in metres,", river.Settings.DryDepth, 0.00001, 0.1},
 	); err != nil {
@@ -38,7 +41,7 @@ func (l *loader) river() error {
 	if err := l.readSeries(); err != nil {
 		return err
 	}
-	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.duration, l.film} {
+	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.scaleRain, l.duration, l.film} {
 		if err := step(river); err != nil {
 			return err
 		}

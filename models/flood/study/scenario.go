@@ -45,13 +45,13 @@ func (l *loader) scenario(f scenarioFile) (Scenario, error) {
 	if slices.ContainsFunc(l.Scenarios, func(other Scenario) bool { return strings.EqualFold(other.Name, f.Name) }) {
 		return s, errors.New("the name is taken")
 	}
-	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseSea, l.reopenEdges, l.raiseFloors, l.scaleFlows} {
+	for _, change := range []func(scenarioFile, *Scenario) error{l.replaceMaps, l.replaceTerrain, l.buildLevees, l.raiseSea, l.reopenEdges, l.mendReaches, l.addCulverts, l.raiseFloors, l.scaleFlows} {
 		if err := change(f, &s); err != nil {
 			return s, err
 		}
 	}
 	if len(s.Changes) == 0 {
-		return s, errors.New("it changes nothing; give it a levee, terrain, maps, raise_floors, sea_rise or flow_factor")
+		return s, errors.New("it changes nothing; give it a levee, terrain, maps, raise_floors, fragility, a culvert, sea_rise or flow_factor")
 	}
 	return s, nil
 }
@@ -117,6 +117,9 @@ func asText(where map[string]any) map[string]string {
 func (l *loader) scaleFlows(f scenarioFile, s *Scenario) error {
 	if f.FlowFactor == nil {
 		return nil
+	}
+	if l.file.leads(Rain) {
+		return errors.New("flow_factor scales a river's peaks, and this study draws none")
 	}
 	if s.Peaks.Gauge.Levels {
 		return errors.New("flow_factor scales a river's peaks, and this study draws sea levels; use sea_rise")

@@ -118,7 +118,7 @@ func (l *loader) levels(key, name string) ([]float64, error) {
 func (l *loader) seaGauge() (gauge sim.Gauge, err error) {
 	f := l.file.Sea
 	gauge = sim.Gauge{Frequency: chance.Frequency{Family: chance.GEV}, Unit: l.elevation.SI, Levels: true, Years: f.RecordYears}
-	if family := l.file.Flows.Distribution; family != "" && !strings.EqualFold(family, "gev") {
+	if family := l.file.Flows.Distribution; l.file.leads(Sea) && family != "" && !strings.EqualFold(family, "gev") {
 		return gauge, fmt.Errorf("flows.distribution is %q, but the sea's levels follow a GEV; delete the key", family)
 	}
 	given := []*float64{f.Location, f.Scale, f.Shape}

@@ -45,7 +45,7 @@ func TestWaterThatCannotBeRightIsRefused(t *testing.T) {
 		"has no surge":                  brook.Coast().Replace(toml, `"storm_m"`, `"tide_m"`),
 		"the tide alone reaches":        brook.Coast().Replace(toml, "location = 102.5", "location = 100"),
 		"no cell of that stretch":       brook.Coast().Replace(toml, "[sea]", "[sea]\nbelow = 90"),
-		"a year draws one peak":         brook.Coast().Replace(toml, "[flows]", "[flows]\nlog_mean = 2"),
+		"flows: log-pearson-3 takes":    brook.Coast().Replace(toml, "[flows]", "[flows]\nlog_mean = 2"),
 		"a flow of its own":             brook.Coast().Replace(toml, "flow = 5", ""),
 		"use sea_rise":                  brook.Coast().Append(toml, "[[scenario]]\nname = 'x'\nflow_factor = 2"),
 		"would swallow it":              brook.Coast().Append(toml, "[[tributary]]\npoint = [1550, 450]\nflow = 1"),

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
@@ -30,8 +29,10 @@ const (
 	maxYearsPerShard = 100_000
 	// usualYearsPerShard makes a fast shard's work many times its start-up.
 	usualYearsPerShard = 5000
+	// fullYearsPerShard have one peak in each fifth of the distribution, so shards cost much the same, and few have only harmless years.
+	fullYearsPerShard = 5
 	// A study that asks for a precision starts with enough years to trust their standard error.
-	firstFastYears, firstFullYears = 10_000, 200
+	firstFastYears, firstFullYears, firstDrawnYears = 10_000, 200, 1000
 	// coarsestPrecision refuses a share that was meant as a percentage.
 	coarsestPrecision = 0.2
 	// maxShardCents keeps a shard's sums within an i64, with room for uncertain values.
@@ -54,6 +55,8 @@ type Study struct {
 	Length, Height      Unit
 	Flow                Unit     // of a flood's size, which on a coast is a sea level
 	SizeAsWritten       *float64 // at which a flood follows the series as they are, if any is scaled
+	Origins             []Origin // whose peaks a year draws
+	Reaches             []string // the names of a site's
 	Buildings           []Building
 	Ladder              sim.Ladder
 	ExtraSizes          int        // floods that fast mode adds where the ladder is too coarse
@@ -100,7 +103,7 @@ func LoadFrom(name string, locate func(name string) (path string), adjust func(*
 		if l.file.Maps != nil {
 			return []func() error{l.settings, l.mapFrame, l.buildings, l.fitsLimits, l.scenarios}
 		}
-		return []func() error{l.settings, l.terrain, l.river, l.flows, l.dams, l.buildings, l.fitsLimits, l.scenarios}
+		return []func() error{l.settings, l.terrain, l.river, l.flows, l.draws, l.dams, l.buildings, l.fitsLimits, l.scenarios}
 	})
 }
 
@@ -132,10 +135,11 @@ func (l *loader) settings() error {
 	f := l.file
 	l.Name, l.Currency, l.Pool = f.Name, f.Currency, f.Pool
 	l.YearsOverride = f.yearsOverride
-	l.Mode, l.UncertaintyIncluded = strings.ToLower(f.Mode), f.Uncertainty
-	if l.Mode != sim.Fast && l.Mode != sim.Full {
-		return fmt.Errorf(`mode is %q, but must be "fast" or "full"`, f.Mode)
+	mode, err := f.mode()
+	if err != nil {
+		return err
 	}
+	l.Mode, l.UncertaintyIncluded = mode, f.Uncertainty
 	switch seed := f.Seed.(type) {
 	case string:
 		l.Seed = seed
@@ -148,7 +152,9 @@ func (l *loader) settings() error {
 		if f.Years != 0 {
 			return errors.New("give either years or precision, not both")
 		}
-		if f.Years = firstFastYears; l.Mode == sim.Full {
+		if f.Years = firstFastYears; f.secondDraw() != "" {
+			f.Years = firstDrawnYears
+		} else if l.Mode == sim.Full {
 			f.Years = firstFullYears
 		}
 	}
@@ -172,7 +178,8 @@ func (l *loader) fitsLimits() error {
 	for _, b := range l.baseline.Portfolio.Buildings {
 		cents += b.Structure + b.Contents
 	}
-	for size := uint64(usualYearsPerShard); l.file.YearsPerShard == 0 && l.Mode == sim.Fast && size > l.YearsPerShard; size-- {
+	usual := map[string]uint64{sim.Fast: usualYearsPerShard, sim.Full: fullYearsPerShard}[l.Mode]
+	for size := usual; l.file.YearsPerShard == 0 && size > l.YearsPerShard; size-- {
 		if l.Years%size == 0 && cents*float64(size) <= maxShardCents {
 			l.YearsPerShard = size
 		}
@@ -184,6 +191,9 @@ func (l *loader) fitsLimits() error {
 		return errors.New("the buildings are worth too much to sum exactly over a shard; lower years_per_shard, or give values in thousands")
 	}
 	cells := l.Frame.Columns * l.Frame.Rows
+	if l.baseline.Site.Draws.Any() && l.Years > sim.DrawnYears {
+		return fmt.Errorf("years is %d, but a study that solves so varied floods takes at most %d", l.Years, sim.DrawnYears)
+	}
 	if l.Mode == sim.Full {
 		if most := contract.MaxOutputValues / 2; cells+2*len(l.Buildings) > most {
 			return fmt.Errorf("full mode takes at most %d cells and buildings; use fast mode", most)

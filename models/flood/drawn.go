@@ -1,0 +1,155 @@
+package flood
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/ord"
+	"github.com/tidepool-compute/tidepool/models/flood/portable"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// This file is for studies whose years draw more than one peak: see [sim.Draws].
+
+// solveControl runs the job that a scenario's control variate is made from.
+func (p planner) solveControl(ctx context.Context, scenario *study.Scenario) (*Job, error) {
+	draws := &scenario.Site.Draws
+	file := jobFile{Args: []string{sim.Control}, Seed: "none", Shards: uint64(sim.ControlShards(draws, &scenario.Peaks)), Outputs: map[string]output{
+		sim.ControlOutput: {Type: contract.F64, Length: sim.ControlLength(draws), Reduce: contract.Concat},
+	}}
+	return p.writeAndRun(ctx, scenario.Name+"-control", file, map[string][]byte{
+		sim.SiteInput: sim.Encode(&scenario.Site), sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio),
+	})
+}
+
+// Simulated is the plain average of a scenario's years, before the control variate has taken their luck out.
+type Simulated struct {
+	AverageAnnualLoss float64 `json:"average_annual_loss"`
+	StandardError     float64 `json:"standard_error"`
+}
+
+// control takes each year's control from its loss, and finds the average and its error from what is left.
+// Controls that are a poor guess would only add noise, so it takes the share of them that leaves the least error.
+func (s *Scenario) control(controls []float64, strata strata) {
+	years := float64(len(controls))
+	less := func(share float64) (values []float64, variance float64) {
+		for year, control := range controls {
+			values = append(values, s.yearLoss[year]-float64(share*control))
+		}
+		deviation := strata.standardError(values, years)
+		return values, float64(deviation * deviation)
+	}
+	// The variance is a parabola in the share.
+	_, none := less(0)
+	_, half := less(0.5)
+	_, all := less(1)
+	share := 0.0
+	if bend := all - half + (none - half); bend > 0 {
+		share = min(max(0.5+(none-all)/float64(4*bend), 0), 1)
+	}
+	values, variance := less(share)
+	mean := s.AverageAnnualLoss - float64(share*ord.MomentsOf(controls).Mean)
+	if s.AverageAnnualLoss == 0 || mean <= 0 { // too few years to have met a loss
+		return
+	}
+	s.Simulated = &Simulated{s.AverageAnnualLoss, s.StandardError}
+	s.AverageAnnualLoss, s.StandardError, s.yearValue = mean, math.Sqrt(variance), values
+}
+
+// Reach is what became of a reach of levee.
+type Reach struct {
+	Name string `json:"name"`
+	// Chance is that of its failing in a year, and Loss what its failures add to the average annual loss.
+	Chance float64 `json:"annual_chance_of_failing"`
+	Loss   float64 `json:"average_annual_loss"`
+}
+
+// jointRefits is [refits] for years whose loss does not follow one peak. Each year is weighted by how much
+// likelier its peaks are under a refit of every gauge. Years whose peaks lie between the same marks share a weight.
+type jointRefits struct {
+	gauges     []refits // the leading one first
+	companions []sim.Companion
+
+	groups  [][sim.MostPeaks]int // how many marks each peak has passed
+	groupOf []int32              // each year's
+	counts  []float64            // of each group's years
+	top     int                  // the last band, which takes in all that are too rare to have years of their own
+}
+
+func newJointRefits(gauges []refits, companions []sim.Companion, bands []int64) *jointRefits {
+	const fewestYears = 3
+	j := &jointRefits{gauges: gauges, companions: companions, top: 1}
+	for marks := gauges[0].marks; j.top < len(marks) && marks[j.top]*float64(len(bands)) >= fewestYears; {
+		j.top++
+	}
+	numbers := map[[sim.MostPeaks]int]int32{}
+	for _, word := range bands {
+		var group [sim.MostPeaks]int
+		for peak := range gauges {
+			group[peak] = min(sim.Band(word, peak), j.top)
+		}
+		if _, known := numbers[group]; !known {
+			numbers[group], j.groups, j.counts = int32(len(j.groups)), append(j.groups, group), append(j.counts, 0)
+		}
+		j.groupOf = append(j.groupOf, numbers[group])
+		j.counts[numbers[group]]++
+	}
+	return j
+}
+
+// densities returns a number for each group that goes with its chance, given each gauge's chance of passing its marks.
+// A refit leaves the correlations as they are, so that is the product of the bands' chances and the copula's density.
+func (j *jointRefits) densities(chances func(gauge *refits) []float64) []float64 {
+	var widths, scores [sim.MostPeaks][sim.RecordMarks + 1]float64
+	for peak := range j.gauges {
+		for band := range j.top + 1 {
+			from, to := stretch(chances(&j.gauges[peak])[:j.top], band)
+			widths[peak][band], scores[peak][band] = to-from, -portable.Normal((from+to)/2)
+		}
+	}
+	densities := make([]float64, len(j.groups))
+	for i, group := range j.groups {
+		independent, width, squares := [sim.MostPeaks]float64{scores[0][group[0]]}, widths[0][group[0]], 0.0
+		for c, companion := range j.companions {
+			score, weights := scores[1+c][group[1+c]], companion.Weights
+			own := (score - float64(weights[0]*independent[0]) - float64(weights[1]*independent[1])) / weights[1+c]
+			independent[1+c], width, squares = own, width*widths[1+c][group[1+c]], squares+float64(score*score)-float64(own*own)
+		}
+		densities[i] = width * portable.Exp(squares/2)
+	}
+	return densities
+}
+
+// reweigh returns the average annual loss under each refit, and each of the scenario's return periods' losses.
+func (j *jointRefits) reweigh(s *Scenario) (averages []float64, periodLosses [][]float64) {
+	sums, plain, byLoss := make([]float64, len(j.groups)), 0.0, make([]int32, len(s.yearLoss))
+	for year, loss := range s.yearLoss {
+		sums[j.groupOf[year]] += loss
+		plain, byLoss[year] = plain+loss, int32(year)
+	}
+	slices.SortStableFunc(byLoss, func(a, b int32) int { return cmp.Compare(s.yearLoss[b], s.yearLoss[a]) })
+	plain /= float64(len(s.yearLoss))
+	fitted := j.densities(func(gauge *refits) []float64 { return gauge.marks })
+	periodLosses = make([][]float64, len(s.Losses))
+	for refit := range j.gauges[0].chances {
+		weights := j.densities(func(gauge *refits) []float64 { return gauge.chances[refit] })
+		var total, loss float64
+		for group := range weights {
+			weights[group] /= fitted[group]
+			total, loss = total+float64(weights[group]*j.counts[group]), loss+float64(weights[group]*sums[group])
+		}
+		averages = append(averages, s.AverageAnnualLoss*(loss/total/math.Max(plain, math.SmallestNonzeroFloat64)))
+		rank, passed := 0, 0.0
+		for i, period := range slices.Backward(s.Losses) {
+			for ; rank < len(byLoss) && passed < total/float64(period.ReturnPeriod); rank++ {
+				passed += weights[j.groupOf[byLoss[rank]]]
+			}
+			periodLosses[i] = append(periodLosses[i], s.yearLoss[byLoss[max(rank-1, 0)]])
+		}
+	}
+	return averages, periodLosses
+}

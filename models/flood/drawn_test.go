@@ -1,0 +1,207 @@
+package flood
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/ord"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+var drawnSeeds = flag.Int("drawn-seeds", 0, "test the control variate's errors over so many seeds; 200 take some minutes")
+
+func TestARangeOfNoWidthGivesTheFixedValuesLoss(t *testing.T) {
+	t.Parallel()
+	with := func(n string, mode string, years int64) Scenario {
+		site := brook.New().Replace("study.toml", "[hydraulics]", "[hydraulics]\nmanning_n = "+n)
+		return run(t, load(t, site, func(f *study.File) { f.Mode, f.Years, f.Flows.Sizes = mode, years, 4 }), t.TempDir(), nil).Scenarios[0]
+	}
+	if fixed, ranged := with("0.04", "", 100), with("[0.04, 0.04, 0.04]", "", 100); fixed.YearsJob().ResultHash != ranged.YearsJob().ResultHash {
+		t.Errorf("a fixed roughness loses %v, and a range of no width %v", fixed.AverageAnnualLoss, ranged.AverageAnnualLoss)
+	}
+	fixed, narrow := with("0.04", sim.Full, 100), with("[0.039999, 0.04, 0.040001]", "", 100)
+	if narrow.Simulated == nil || math.Abs(narrow.Simulated.AverageAnnualLoss/fixed.AverageAnnualLoss-1) > 1e-4 ||
+		math.Abs(narrow.AverageAnnualLoss-fixed.AverageAnnualLoss) > fixed.StandardError {
+		t.Errorf("a fixed roughness loses %v ± %v, and a narrow range %v (%+v)", fixed.AverageAnnualLoss, fixed.StandardError, narrow.AverageAnnualLoss, narrow.Simulated)
+	}
+}
+
+// centralLoss prices a flood without uncertainty.
+func centralLoss(flood sim.Flood, portfolio *damage.Portfolio) (loss float64) {
+	pricer := damage.NewPricer(portfolio, chance.Source{})
+	pricer.SetYears([]uint64{0})
+	for building, depth := range flood.Depths()[1:] {
+		water := append(make([]float32, 0, 4), float32(depth))
+		pricer.Price(building, water)
+		loss += float64(water[0]) / cents
+	}
+	return loss
+}
+
+func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
+	t.Parallel()
+	const correlation, step = 0.5, 0.25
+	s := load(t, brook.Estuary(), func(f *study.File) { f.Uncertainty = false })
+	scenario, gauges := &s.Scenarios[0], s.Gauges()
+	type sample struct{ chance, depth float64 }
+	var truth float64
+	var samples []sample
+	const cell = 4*16 + 11 // in the channel, where the river meets the sea
+	for river := -3.0; river < 4.5; river += step {
+		for own := -3.0; own < 4.5; own += step {
+			sea := correlation*river + math.Sqrt(1-correlation*correlation)*own
+			flood := scenario.Site.SolveEvent(sim.Event{Size: gauges[0].Fitted().OfScore(river), Companions: [2]float64{gauges[1].Fitted().OfScore(sea)}})
+			weight := step * step * math.Exp(-(river*river+own*own)/2) / (2 * math.Pi)
+			truth, samples = truth+weight*centralLoss(flood, &scenario.Portfolio), append(samples, sample{weight, flood.Depth(cell)})
+		}
+	}
+	got := run(t, s, t.TempDir(), nil).Scenarios[0]
+	t.Logf("the grid gives %.0f, and the study %.0f ± %.0f, from %+v", truth, got.AverageAnnualLoss, got.StandardError, got.Simulated)
+	if math.Abs(got.AverageAnnualLoss-truth) > z95*got.StandardError || got.StandardError > got.Simulated.StandardError/math.Sqrt(5) {
+		t.Fail()
+	}
+	if !(got.Range.Low < truth && truth < got.Range.High && *got.ExpectedAnnualLoss > got.Range.Low && *got.ExpectedAnnualLoss < got.Range.High) {
+		t.Errorf("the record leaves %+v, and expects %v", got.Range, *got.ExpectedAnnualLoss)
+	}
+	mapped, passed := float64(got.DepthMaps[0].Depths[cell]), 0.0
+	for _, sample := range samples {
+		if sample.depth > mapped {
+			passed += sample.chance
+		}
+	}
+	if math.Abs(passed-0.1) > 0.025 {
+		t.Errorf("the 10-year depth of %v m is passed with a chance of %v", mapped, passed)
+	}
+}
+
+func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
+	t.Parallel()
+	for mode, years := range map[string]int64{sim.Fast: 10_000, sim.Full: 300} {
+		site := brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 1.8").Append("study.toml", "[[scenario]]\nname = 'wetter'\nflow_factor = 1.5\n")
+		s := load(t, site, func(f *study.File) { f.Mode, f.Years, f.Flows.Sizes = mode, years, 4 })
+		results := run(t, s, t.TempDir(), nil)
+		for i, factor := range []float64{1, 1.5} {
+			maps := results.Scenarios[i].DepthMaps
+			if want := map[string]int{sim.Fast: 7, sim.Full: 4}[mode]; len(maps) != want {
+				t.Fatalf("%s mode has %d maps", mode, len(maps))
+			}
+			for _, m := range maps {
+				alone := s.Scenarios[i].Site.Solve(factor * s.Ladder.Gauge.Fitted().Flow(float64(m.ReturnPeriod)))
+				for cell, depth := range results.Depths(i, m) {
+					if math.Abs(depth-alone.Depth(cell)) > 0.025 {
+						t.Fatalf("%s mode: cell %d is %v m deep on the %d-year map, and %v in that flood", mode, cell, depth, m.ReturnPeriod, alone.Depth(cell))
+					}
+				}
+			}
+		}
+	}
+}
+
+// everyYear simulates a study's baseline on this processor, and skips no year.
+func everyYear(t *testing.T, s *study.Study) func(seed [32]byte, years uint64) *sim.Solved {
+	t.Helper()
+	baseline := &s.Scenarios[0]
+	hazard := sim.NewHazard(&baseline.Site, &baseline.Peaks)
+	var control [][]float64
+	for i := range sim.ControlShards(&baseline.Site.Draws, &baseline.Peaks) {
+		control = append(control, hazard.ControlRow(i, &baseline.Portfolio))
+	}
+	marks := sim.NewMarks(nil, len(baseline.Site.River.Terrain.Bed), 0)
+	return func(seed [32]byte, years uint64) *sim.Solved {
+		solved := sim.NewSolved(hazard, chance.NewSource(seed), &baseline.Portfolio, marks, control, 1)
+		solved.Simulate(0, years)
+		return solved
+	}
+}
+
+func TestSkippedYearsAreHarmlessAndReachesAddTheirLoss(t *testing.T) {
+	t.Parallel()
+	site := brook.Leveed().Replace("study.toml", "log_mean = 2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'sound'\nfragility.weak = [[103, 0]]\n")
+	s := load(t, site, func(f *study.File) { f.Years = 200 })
+	results := run(t, s, t.TempDir(), nil)
+	weak, sound := results.Scenarios[0], results.Scenarios[1]
+	job := &contract.Contract{Seed: s.Seed}
+	for year, loss := range everyYear(t, s)(job.JobSeed(), s.Years).YearLoss {
+		if math.Abs(float64(loss)/cents-weak.yearLoss[year]) > 1+1e-3*weak.yearLoss[year] {
+			t.Errorf("year %d loses %v, but %d cents if none is skipped", year, weak.yearLoss[year], loss)
+		}
+	}
+	if weak.FloodsSolved > s.Years*9/10 || weak.WetChance[4*16+8] != 1 {
+		t.Errorf("%d floods were solved, and the channel is wet in %v of the years", weak.FloodsSolved, weak.WetChance[4*16+8])
+	}
+	// The scenario meets the same floods, so all that differs is what came through the breach.
+	reach, added := weak.Reaches[0], ord.MomentsOf(weak.yearLoss).Mean-ord.MomentsOf(sound.yearLoss).Mean
+	if reach.Chance == 0 || math.Abs(reach.Loss/weak.Correction()/added-1) > 1e-6 || sound.Reaches[0] != (Reach{Name: "weak"}) {
+		t.Errorf("failures added %v, but the reaches are %+v and %+v", added, reach, sound.Reaches[0])
+	}
+}
+
+func TestAStormThatIsTheOnlyPeakStaysInFastMode(t *testing.T) {
+	t.Parallel()
+	with := func(infiltration string) *Results {
+		return run(t, load(t, brook.Stormy().Replace("study.toml", "infiltration = 5", "sizes = 4\ninfiltration = "+infiltration), nil), t.TempDir(), nil)
+	}
+	clay, sand := with("5"), with("150")
+	if lost := sand.Scenarios[0].AverageAnnualLoss; clay.Mode != sim.Fast || lost == 0 || lost > 0.8*clay.Scenarios[0].AverageAnnualLoss {
+		t.Errorf("%s mode loses %v on clay, and %v on sand", clay.Mode, clay.Scenarios[0].AverageAnnualLoss, lost)
+	}
+}
+
+func TestJointRangeIsTheUsualOneWhereOnlyThePeakMatters(t *testing.T) {
+	t.Parallel()
+	with := func(n string) Scenario {
+		site := brook.New().Replace("study.toml", "[hydraulics]", "record_years = 30\n[hydraulics]\nmanning_n = "+n)
+		return run(t, load(t, site, func(f *study.File) { f.Years = 1000 }), t.TempDir(), nil).Scenarios[0]
+	}
+	usual, joint := with("0.035"), with("[0.0349, 0.035, 0.0351]")
+	for _, pair := range [][2]float64{
+		{usual.Range.Low, joint.Range.Low}, {usual.Range.High, joint.Range.High}, {*usual.ExpectedAnnualLoss, *joint.ExpectedAnnualLoss},
+		{usual.Losses[0].Range.Low, joint.Losses[0].Range.Low}, {usual.Losses[0].Range.High, joint.Losses[0].Range.High},
+	} {
+		if math.Abs(pair[1]/pair[0]-1) > 0.05 {
+			t.Errorf("by rank %v, and by weights %v", pair[0], pair[1])
+		}
+	}
+}
+
+func TestControlVariatesErrorsAreHonest(t *testing.T) {
+	if *drawnSeeds == 0 {
+		t.Skip("it needs -drawn-seeds")
+	}
+	const years = 1000
+	simulate, found := everyYear(t, load(t, brook.Leveed(), nil)), make([]Scenario, *drawnSeeds)
+	var group sync.WaitGroup
+	for i := range found {
+		group.Go(func() {
+			seed, s := contract.HashOf(fmt.Append(nil, i)), &found[i]
+			solved, strata := simulate(seed, years), stratify(seed, years)
+			var controls []float64
+			for year, loss := range solved.YearLoss {
+				s.yearLoss, controls = append(s.yearLoss, float64(loss)), append(controls, float64(solved.YearDraws[sim.YearDrawsLength*year]))
+			}
+			s.AverageAnnualLoss, s.StandardError = ord.MomentsOf(s.yearLoss).Mean, strata.standardError(s.yearLoss, years)
+			s.control(controls, strata)
+		})
+	}
+	group.Wait()
+	var controlled, plain []float64
+	for _, s := range found {
+		controlled, plain = append(controlled, s.AverageAnnualLoss), append(plain, s.Simulated.AverageAnnualLoss)
+	}
+	truth, unaided := ord.MomentsOf(controlled), ord.MomentsOf(plain)
+	held := slices.DeleteFunc(found, func(s Scenario) bool { return math.Abs(s.AverageAnnualLoss-truth.Mean) > z95*s.StandardError })
+	share, saving := float64(len(held))/float64(len(plain)), unaided.SD*unaided.SD/(truth.SD*truth.SD)
+	t.Logf("with the control %+v, and without %+v: %.1f times fewer years; the 95%% interval held the truth in %.1f%% of seeds", truth, unaided, saving, 100*share)
+	if share < 0.92 || share > 0.98 || math.Abs(truth.Mean-unaided.Mean) > 3*unaided.SD/math.Sqrt(float64(len(plain))) {
+		t.Error("want 92 to 98%, and the same mean")
+	}
+}

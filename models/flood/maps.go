@@ -1,0 +1,210 @@
+package flood
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+	"github.com/tidepool-compute/tidepool/models/flood/portable"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+const (
+	// closestMarks, in metres, is the least gap between two of a cell's marks that is worth a counter.
+	closestMarks = 0.02
+	// A map of a period past alwaysMapped is written only if so many years passed it.
+	alwaysMapped, yearsPastAMap = 100, 10
+)
+
+// DepthMap is the depth that each of the solver's cells reaches once in a return period, in metres.
+type DepthMap struct {
+	ReturnPeriod int
+	Depths       []float32
+}
+
+// Depths returns one of a scenario's maps on the terrain's cells, in the study's unit of heights. It is NaN where the terrain has no data.
+func (r *Results) Depths(scenario int, m DepthMap) []float64 {
+	bed := r.Study.Scenarios[scenario].Site.River.Terrain.Bed
+	depths := make([]float64, len(bed))
+	for cell := range depths {
+		if depths[cell] = float64(m.Depths[cell]) / r.Study.Height.SI; bed[cell] >= hydro.Wall {
+			depths[cell] = math.NaN()
+		}
+	}
+	return depths
+}
+
+// solveReferences runs a scenario's maps job, or several if one could not hold the floods of so large a grid.
+func (p planner) solveReferences(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
+	count, words := len(sim.References(p.study.Mode, &scenario.Site.Draws)), sim.MapWords(len(scenario.Site.River.Terrain.Bed))
+	perJob := contract.MaxConcatBytes / contract.ValueBytes / words
+	inputs := map[string][]byte{sim.SiteInput: sim.Encode(&scenario.Site), sim.PeaksInput: sim.Encode(&scenario.Peaks)}
+	if p.study.Mode == sim.Full {
+		inputs[sim.BuildingsInput] = sim.Encode(&scenario.Portfolio)
+	}
+	jobs := make([]*Job, (count+perJob-1)/perJob)
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range jobs {
+		label, first := scenario.Name+"-maps", i*perJob
+		if i > 0 {
+			label += strconv.Itoa(i + 1)
+		}
+		file := jobFile{Args: []string{sim.Maps, p.study.Mode, strconv.Itoa(first)}, Seed: "none", Shards: uint64(min(perJob, count-first)), Outputs: map[string]output{
+			sim.MapOutput:  {Type: contract.I64, Length: words, Reduce: contract.Concat},
+			sim.HarmOutput: {Type: contract.F64, Length: 2, Reduce: contract.Concat},
+		}}
+		group.Go(func() (err error) {
+			jobs[i], err = p.writeAndRun(ctx, label, file, inputs)
+			return err
+		})
+	}
+	return jobs, group.Wait()
+}
+
+// references is what a scenario's maps jobs found.
+type references struct {
+	maps    []sim.Map
+	sizes   []float64
+	harmful []bool
+}
+
+func readReferences(jobs []*Job) (r references) {
+	for _, job := range jobs {
+		maps, harm := job.Result.Outputs[sim.MapOutput], job.Result.Outputs[sim.HarmOutput]
+		file, _ := maps.File() // only a sum can pass 64 bits
+		for row := range slices.Chunk(file, contract.ValueBytes*maps.Length()) {
+			r.maps = append(r.maps, row)
+		}
+		for row := range harm.Rows() {
+			r.sizes, r.harmful = append(r.sizes, harm.Float(row, 0)), append(r.harmful, harm.Float(row, 1) != 0)
+		}
+	}
+	return r
+}
+
+// harmless returns Peaks.Harmless.
+func (r references) harmless(draws *sim.Draws) []float64 {
+	all := sim.References(sim.Full, draws)
+	period := sim.HarmlessPeriod(draws, all, r.harmful)
+	return r.sizes[:slices.IndexFunc(all, func(r sim.Reference) bool { return r.Period > period })]
+}
+
+// marks returns as close ones as fit a years job's outputs, beside its buildings'.
+func (r references) marks(s *study.Study, cells int) (sim.Marks, error) {
+	const otherValues = 1000
+	room := (contract.MaxOutputValues - 2*len(s.Buildings) - otherValues) * sim.CountersPerWord(s.Years)
+	if cells > room/2 {
+		return nil, fmt.Errorf("full mode takes at most %d of the solver's cells", room/2)
+	}
+	for gap := closestMarks; ; gap *= 2 {
+		if marks := sim.NewMarks(r.maps, cells, gap); len(marks)/2 <= room {
+			return marks, nil
+		}
+	}
+}
+
+// mapsOf returns the maps that so many years can bear, given each cell's depth for each of sim.MapPeriods.
+func mapsOf(years uint64, cells int, depth func(period, cell int) float64) (maps []DepthMap) {
+	for i, period := range sim.MapPeriods {
+		if period > alwaysMapped && period*yearsPastAMap > float64(years) || period > float64(years) {
+			break
+		}
+		depths := make([]float32, cells)
+		for cell := range depths {
+			depths[cell] = float32(depth(i, cell))
+		}
+		maps = append(maps, DepthMap{int(period), depths})
+	}
+	return maps
+}
+
+// exceedance is, for each of the solver's cells, in how many of full mode's years the water passed each of its marks.
+type exceedance struct {
+	marks  sim.Marks
+	starts []int32   // each cell's first counter
+	years  []float32 // for each counter: those that were wet at all, and then those above each mark
+}
+
+// readExceedance adds the skipped years to those that were solved. Each lies between two harmless references.
+func readExceedance(outputs reduce.Outputs, perWord int, marks sim.Marks, r references) exceedance {
+	counters := sim.NewCounters(len(marks)/2, perWord)
+	file, _ := outputs[sim.DepthYearsOutput].File()
+	for i := range min(len(counters.Words), len(file)/contract.ValueBytes) {
+		counters.Words[i] = int64(binary.LittleEndian.Uint64(file[contract.ValueBytes*i:]))
+	}
+	skipped := outputs[sim.BandYearsOutput].Floats(0)
+	e := exceedance{marks: marks, years: make([]float32, len(marks)/2)}
+	for first := 0; first < len(e.years); {
+		cell, own, above := len(e.starts), marks.Cell(first), 0.0
+		for mark := own.Len(); mark >= 0; mark-- {
+			above += float64(counters.At(first + mark))
+			years := above
+			for band, count := range skipped {
+				lower, upper := r.maps[max(band-1, 0)].At(cell), r.maps[band].At(cell)
+				if lower > 0 && (mark == 0 || lower >= own.At(mark-1)) {
+					years += count
+				} else if mark == 0 && upper > 0 {
+					years += float64(count / 2)
+				}
+			}
+			e.years[first+mark] = float32(years)
+		}
+		e.starts, first = append(e.starts, int32(first)), first+1+own.Len()
+	}
+	return e
+}
+
+// curve returns a cell's years, and a function for the depth of each.
+func (e exceedance) curve(cell int) (years []float32, depth func(mark int) float64) {
+	first := int(e.starts[cell])
+	own := e.marks.Cell(first)
+	return e.years[first:][:1+own.Len()], func(mark int) float64 {
+		if mark == 0 {
+			return 0
+		}
+		return own.At(mark - 1).Depth()
+	}
+}
+
+// depth returns what a cell's water passed in so many years. Between two marks it is linear in the logarithm of that number.
+func (e exceedance) depth(cell int, passed float64) float64 {
+	years, depth := e.curve(cell)
+	above := slices.IndexFunc(years, func(count float32) bool { return float64(count) < passed })
+	switch above {
+	case 0:
+		return 0
+	case -1:
+		return depth(len(years) - 1)
+	}
+	more, fewer := float64(years[above-1]), cmp.Or(float64(years[above]), passed/2)
+	along := portable.Log(more/passed) / portable.Log(more/fewer)
+	return depth(above-1) + float64(along*(depth(above)-depth(above-1)))
+}
+
+// passed undoes depth.
+func (e exceedance) passed(cell int, level float64) float64 {
+	years, depth := e.curve(cell)
+	for mark := 1; mark < len(years); mark++ {
+		if level < depth(mark) {
+			along, more := math.Max(level-depth(mark-1), 0)/(depth(mark)-depth(mark-1)), float64(years[mark-1])
+			if years[mark] == 0 {
+				return float64(more * (1 - along))
+			}
+			return more * portable.Pow(float64(years[mark])/more, along)
+		}
+	}
+	if level > 0 {
+		return 0
+	}
+	return float64(years[0])
+}

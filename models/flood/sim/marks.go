@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// Code is a depth in 16 bits. It goes with the root, so its step is 1 mm at a depth of 1 m, and it reaches 1,000 m.
+type Code uint16
+
+const codesPerRoot = 2048
+
+// code returns that of a cell's depth, which is 0 if it counts as dry.
+func (f Flood) code(cell int) Code {
+	depth := f.Depth(cell)
+	if depth <= f.site.WetDepth() {
+		return 0
+	}
+	return Code(min(math.Round(codesPerRoot*math.Sqrt(depth)), math.MaxUint16))
+}
+
+// Depth returns metres.
+func (c Code) Depth() float64 { return float64(c) * float64(c) / (codesPerRoot * codesPerRoot) }
+
+// MapWords returns the length of a row of MapOutput.
+func MapWords(cells int) int { return (cells + 3) / 4 }
+
+// Map returns a row of MapOutput.
+func (f Flood) Map() []int64 {
+	words := make([]int64, MapWords(len(f.site.River.Terrain.Bed)))
+	for cell := range f.site.River.Terrain.Bed {
+		words[cell/4] |= int64(f.code(cell)) << (cell % 4 * 16)
+	}
+	return words
+}
+
+// Map is the bytes of a row of MapOutput.
+type Map []byte
+
+// At returns a cell's depth.
+func (m Map) At(cell int) Code { return Code(binary.LittleEndian.Uint16(m[2*cell:])) }
+
+// Len returns the number of cells, rounded up.
+func (m Map) Len() int { return len(m) / 2 }
+
+// Marks is MarksInput: for each cell, the depths between which its years are counted.
+//
+// A histogram that was fine enough for every cell would be too large for a value. But a cell's depths in the
+// reference floods lie just where its own distribution does, and land that seldom floods has few that differ.
+//
+// A cell is the number of its marks and then those, rising, all as little-endian u16. It has one counter
+// for the years in which it was wet up to its first mark, and one for those above each.
+type Marks []byte
+
+// NewMarks takes the marks from some maps, and leaves out those within a gap of the one below.
+func NewMarks(maps []Map, cells int, gap float64) (marks Marks) {
+	codes := make([]Code, len(maps))
+	for cell := range cells {
+		for i, m := range maps {
+			codes[i] = m.At(cell)
+		}
+		slices.Sort(codes)
+		head, last := len(marks), 0.0
+		marks = append(marks, 0, 0)
+		for _, code := range codes {
+			if code.Depth() > last+gap {
+				marks, last = binary.LittleEndian.AppendUint16(marks, uint16(code)), code.Depth()
+				marks[head]++
+			}
+		}
+	}
+	return marks
+}
+
+var errMarks = errors.New("the marks are not for this terrain")
+
+// Check returns an error unless the marks are of so many cells.
+func (m Marks) Check(cells int) error {
+	at := 0
+	for ; cells > 0 && at < len(m); cells-- {
+		at += 2 + 2*int(m[at])
+	}
+	if cells > 0 || at != len(m) {
+		return errMarks
+	}
+	return nil
+}
+
+// Cell returns the marks of the cell whose first counter has a number. The next cell's is Len + 1 further.
+func (m Marks) Cell(counter int) Map { return Map(m[2*counter+2:][:2*int(m[2*counter])]) }
+
+// Counters is DepthYearsOutput. Sums are exact, so several counters share a word, as long as none can overflow.
+type Counters struct {
+	Words   []int64
+	perWord int
+}
+
+// CountersPerWord returns how many share a word in a job of so many years.
+func CountersPerWord(years uint64) int {
+	const most = 3 // leaves room to extend a job to two million years
+	return min(63/bits.Len64(years), most)
+}
+
+// NewCounters returns so many, at zero.
+func NewCounters(count, perWord int) Counters {
+	return Counters{make([]int64, (count+perWord-1)/perWord), perWord}
+}
+
+func (c Counters) shift(counter int) int { return counter % c.perWord * (63 / c.perWord) }
+
+// At returns a count.
+func (c Counters) At(counter int) int64 {
+	return c.Words[counter/c.perWord] >> c.shift(counter) & (1<<(63/c.perWord) - 1)
+}
+
+// count adds a year.
+func (c Counters) count(flood Flood, marks Marks) {
+	counter := 0
+	for cell := range flood.site.River.Terrain.Bed {
+		own := marks.Cell(counter)
+		if code := flood.code(cell); code > 0 {
+			bin := counter
+			for i := 0; i < own.Len() && own.At(i) < code; i++ {
+				bin++
+			}
+			c.Words[bin/c.perWord] += 1 << c.shift(bin)
+		}
+		counter += 1 + own.Len()
+	}
+}
