@@ -90,11 +90,16 @@ type Dispute struct {
 	FirstShard uint64    `json:"first_shard"`
 	Shards     uint64    `json:"shards"`
 	Found      time.Time `json:"found"`
+	// Source is set if the block is another job's, on whose result this one rests.
+	Source string `json:"source,omitempty"`
 }
 
 func (d Dispute) String() string {
-	return fmt.Sprintf("shards %d to %d gave another answer when run again, so the result may be wrong: replay the job or submit it again",
-		d.FirstShard, d.FirstShard+d.Shards-1)
+	shards := fmt.Sprintf("shards %d to %d", d.FirstShard, d.FirstShard+d.Shards-1)
+	if d.Source != "" {
+		shards += " of job " + d.Source + ", on which it rests,"
+	}
+	return shards + " gave another answer when run again, so the result may be wrong: replay the job or submit it again"
 }
 
 // LocalID is the id of a job that no pool ran.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -74,9 +75,15 @@ type SubmitOptions struct {
 	MaxBlock uint64 `json:"max_block,omitempty"`
 	// Abreast runs the job level with the analyst's other such jobs of its size, and not after them.
 	Abreast bool `json:"abreast,omitempty"`
+	// RestsOn has the result hashes of earlier jobs that went into this one's inputs. The pool seals it only while those
+	// are in no doubt, and passes their disputes on to it. Results that the job file names as inputs are added.
+	RestsOn []contract.Hash `json:"rests_on,omitempty"`
 	// OnUpload, if not nil, hears how many bytes of the missing files have been sent, or were there already.
 	OnUpload func(sent, total uint64) `json:"-"`
 }
+
+// MaxRestsOn bounds [SubmitOptions.RestsOn].
+const MaxRestsOn = 1024
 
 // An Extension asks for a longer job that reuses a sealed one's work.
 type Extension struct {
@@ -134,6 +141,9 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) Submission {
 		SubmitOptions: options,
 	}
 	for _, input := range terms.Inputs {
+		if result, named := file.InputResults[input.Name]; named {
+			s.RestsOn = append(slices.Clip(s.RestsOn), result.Hash)
+		}
 		if s.Inputs[input.Name] = input.Hash; input.Kind != contract.Whole {
 			s.InputKinds[input.Name] = input.Kind
 		}

@@ -69,20 +69,23 @@ type Job struct {
 	// InputPaths has only the inputs that are files or folders. Local reads any.
 	InputPaths map[string]string
 	Local      *inputs.Local
+	// InputResults has the inputs that are earlier results.
+	InputResults map[string]Result
 }
 
 // New checks a spec, hashes its inputs and admits its kernel.
 func New(spec Spec) (*Job, error) {
 	job := &Job{
-		Name:       spec.Name,
-		Assurance:  cmp.Or(spec.Assurance, DefaultAssurance),
-		Timeout:    cmp.Or(spec.Timeout, DefaultTimeout),
-		Group:      spec.Group,
-		Vouched:    spec.Vouched,
-		Columns:    spec.Columns,
-		Submitted:  spec.Kernel,
-		InputPaths: spec.InputPaths,
-		Contract:   spec.Outline(),
+		Name:         spec.Name,
+		Assurance:    cmp.Or(spec.Assurance, DefaultAssurance),
+		Timeout:      cmp.Or(spec.Timeout, DefaultTimeout),
+		Group:        spec.Group,
+		Vouched:      spec.Vouched,
+		Columns:      spec.Columns,
+		Submitted:    spec.Kernel,
+		InputPaths:   spec.InputPaths,
+		InputResults: spec.InputResults,
+		Contract:     spec.Outline(),
 	}
 	// The outline is checked first, since hashing and admission can take seconds.
 	describeInputs := func() error { return job.describeInputs(spec) }

@@ -1,7 +1,9 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 // checkSeal asks as a regulator would, with no account.
@@ -86,4 +89,28 @@ func TestTheCheckOfASealNeedsItsHashAndTrustsOnlyItsKey(t *testing.T) {
 	if got := p.analyst.send(http.MethodGet, "/seals/"+guess.Job+"/"+guess.Result.String()+"?nonce=a%0Ab", ""); got.StatusCode != http.StatusBadRequest {
 		t.Errorf("with a nonce of two lines: %s", got.body)
 	}
+}
+
+func TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
+	source := p.analyst.finish(kernels.Job{Shards: 1})
+	export := filepath.Join(t.TempDir(), "source.zip")
+	p.analyst.run("export", source.ID, "-o", export)
+	for _, id := range []string{"1", "2", "3"} {
+		p.operator.run("worker", "ban", id)
+	}
+	path := must(kernels.Job{Shards: 1, Seed: "later"}.Write(t.TempDir()))
+	input := fmt.Sprintf("inputs.earlier = { result = %q, export = %q }\n", source.ResultHash, export)
+	if err := os.WriteFile(path, append([]byte(input), must(os.ReadFile(path))...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	later := must(p.analyst.Submit(t.Context(), must(jobfile.Load(path)), client.SubmitOptions{}))
+
+	p.join(fleet.Profile{Agents: 8, Seed: 1}, "")
+	later = p.analyst.await(later.ID, func(job client.Job) bool { return job.State.Ended() })
+	if later.State != client.Failed || later.Dispute == nil || later.Dispute.Source != source.ID {
+		t.Errorf("got %+v", later)
+	}
+	p.analyst.refused("which is disputed", "submit", path)
 }

@@ -50,9 +50,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 			check.State = client.SealDeleted
 		default:
 			check.State = client.SealStands
-			for ; j != nil; j = l.Job(j.Order().Extends) {
-				check.Rechecking += j.Unsettled()
-			}
+			check.Rechecking = l.Rechecking(j)
 		}
 		return nil
 	})
@@ -69,5 +67,9 @@ func viewDispute(j *ledger.Job) *client.Dispute {
 	if verdict == nil {
 		return nil
 	}
-	return &client.Dispute{FirstShard: verdict.Start, Shards: 1 << verdict.Level, Found: timeOf(verdict.Time)}
+	dispute := &client.Dispute{FirstShard: verdict.Start, Shards: 1 << verdict.Level, Found: timeOf(verdict.Time)}
+	if verdict.Job != j.ID() {
+		dispute.Source = ledger.JobName(verdict.Job)
+	}
+	return dispute
 }

@@ -49,7 +49,26 @@ func (s *server) submitJob(c *call) (any, error) {
 	if order.Packs, err = s.findPacks(c, terms); err != nil {
 		return nil, err
 	}
+	if order.RestsOn, err = s.findSources(submission.RestsOn); err != nil {
+		return nil, err
+	}
 	return s.submit(c, terms, order, settings)
+}
+
+// findSources returns the jobs that have some results. It leaves out a result that was sealed elsewhere.
+func (s *server) findSources(results []contract.Hash) (jobs []uint64, err error) {
+	if len(results) > client.MaxRestsOn {
+		return nil, invalid("rests_on has %d results, but may have %d", len(results), client.MaxRestsOn)
+	}
+	for _, hash := range results { // one at a time, since each may take a look at all jobs
+		err = cmp.Or(err, s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+			if j := l.JobWithResult(hash); j != nil && l.RulesVersion() >= 3 {
+				jobs = append(jobs, j.ID())
+			}
+			return nil
+		}))
+	}
+	return jobs, err
 }
 
 // outline returns the submission's contract, without its kernel and its inputs' sizes.

@@ -142,6 +142,8 @@ func (r *rig) submit(shards uint64, options ...string) error {
 		switch option {
 		case "extends":
 			order.Extends = r.job
+		case "rests-on":
+			order.RestsOn = []uint64{r.job}
 		case "vouched":
 			order.Vouched = true
 		default:
@@ -172,7 +174,8 @@ func (r *rig) finish() error {
 	if !j.Screening() {
 		key, text := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("seal")
 		finish.Result.Seal, finish.PoolKey = append(text, ed25519.Sign(key, text)...), key.Public().(ed25519.PublicKey)
-		finish.Witness = witnessOf(j, j.KeptPieces(), j.Order().SubmittedKernel, text)
+		finish.Result.Hash = []byte("hash")
+		finish.Witness = witnessOf(j, j.KeptPieces(), finish.Result.Hash, j.Order().SubmittedKernel, text)
 	}
 	return r.apply(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}).Err
 }

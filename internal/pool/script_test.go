@@ -30,7 +30,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	rule NAME N                   changes a number of the rules or the tuning
 //	version N, recount            sets the version of the rules; goes on with a recount
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
-//	submit SHARDS [strict|screening|extends|vouched]
+//	submit SHARDS [strict|screening|extends|rests-on|vouched]
 //	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [stake=N] [allowance=N] [awaited] [no-value]
 //	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban WORKER, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
 //
@@ -175,11 +175,9 @@ func (s *script) dispatch(verb string, args []string) {
 	}
 }
 
-// setVersion goes back to version 1 as no pool can, and forwards as they do.
+// setVersion goes back as no pool can, and forwards as they do.
 func (s *script) setVersion(version uint32) {
-	if version == 1 {
-		s.ledger.Pool().Rules = 1
-	}
+	s.ledger.Pool().Rules = min(s.ledger.Pool().Rules, version)
 	s.apply(&schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: version}})
 }
 

@@ -98,6 +98,9 @@ type Pool struct {
 	Progress Progress
 
 	first sync.Once
+	// sealed has the results so far. A study's later jobs are made from them, and so rest on them.
+	mu     sync.Mutex
+	sealed []contract.Hash
 }
 
 // submitTurns hides the round trips of many scenarios, within a pool's limit on uploads at once.
@@ -139,7 +142,7 @@ func (p *Pool) submit(ctx context.Context, job *Job) error {
 		terms = append(terms, " vouched"...)
 	}
 	key := contract.HashOf(terms)
-	job.Result, err = p.Client.Submit(ctx, f, client.SubmitOptions{Key: key.String()[:32], Labels: []string{"flood"}})
+	job.Result, err = p.Client.Submit(ctx, f, client.SubmitOptions{Key: key.String()[:32], Labels: []string{"flood"}, RestsOn: p.sealedSoFar()})
 	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 		return fmt.Errorf("%w; run the study again, which repeats no job", unknown.Err)
 	}
@@ -165,5 +168,16 @@ func (p *Pool) wait(ctx context.Context, job *Job) error {
 	}
 	job.Result = result
 	p.Progress.tell(job, job.File.Contract.Shards, "") // Wait tells only of a job that has not ended
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if result.State == client.Sealed && len(p.sealed) < client.MaxRestsOn {
+		p.sealed = append(p.sealed, result.ResultHash)
+	}
 	return nil
+}
+
+func (p *Pool) sealedSoFar() []contract.Hash {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sealed
 }

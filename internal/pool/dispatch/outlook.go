@@ -47,7 +47,7 @@ func (d *Dispatcher) assess(w *work) {
 	w.compareRegions()
 
 	switch {
-	case w.job.Sealed():
+	case w.job.Sealed() && !d.ledger.Awaited(w.job):
 		o.horizon = recheckHorizon
 	case cost > 0 && w.failsAt() < math.MaxUint64 && !w.hasFreshWork():
 		o.horizon = 0 // all that it waits for is the few blocks before the failure

@@ -151,7 +151,7 @@ type Voter struct {
 func (l *Ledger) Count(b Block, space []Voter) Count {
 	var voteSpace [quorum.Full]quorum.Vote
 	votes := l.appendVotes(voteSpace[:0], b.job, b.record)
-	c := Count{Tally: countBlock(votes, b.job, b.record), Voters: space[:0]}
+	c := Count{Tally: l.countBlock(votes, b.job, b.record), Voters: space[:0]}
 	for place, v := range b.record.GetVotes() {
 		c.Voters = append(c.Voters, Voter{l.voter(v), c.RoleOf(votes, place), float64(v.Seconds)})
 		if place == c.First {

@@ -48,6 +48,7 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 	l.announce(j)
 	if resumes {
 		j.record.State, j.record.Ended, j.record.Failure, j.record.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
+		l.awaitSources(j)
 		l.failIfDecided(j)
 	}
 	return nil
@@ -76,12 +77,16 @@ func (l *Ledger) raiseAssurance(j *Job) error {
 	if !j.Screening() {
 		return nil
 	}
+	if j.record.Dispute != nil && l.RulesVersion() >= 3 {
+		return refuse("job %s rests on job %s, which is disputed, so it cannot be sealed", JobName(j.ID()), JobName(j.record.Dispute.Job))
+	}
 	if j.record.VotesDropped {
 		return refuse("job %s was screened so many jobs ago that its votes are gone: submit it again at standard assurance", JobName(j.ID()))
 	}
 	j.record.Order.Assurance = schema.Assurance_ASSURANCE_STANDARD
 	j.record.State, j.record.Ended, j.record.Result = schema.State_STATE_RUNNING, 0, nil
 	l.recount(j, &schema.Recount{Raised: true})
+	l.awaitSources(j)
 	l.announce(j)
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 // went with the base, a voter who is caught later would no longer get the blocks run
 // again, and the extension could never be disputed. So a base loses its result and
 // settings at once, and counts as deleted for everyone outside, but stays sealed
-// inside the ledger until no extension needs it or its votes are dropped for their age.
+// inside the ledger until no job rests on it or its votes are dropped for their age.
 func (l *Ledger) delete(j *Job) error {
 	if j.Running() {
 		return refuse("job %s is running: cancel it first", JobName(j.ID()))
@@ -35,8 +35,8 @@ func (l *Ledger) delete(j *Job) error {
 	j.record.Deleted, j.record.FormerReport, j.record.Settings = true, j.record.Settings.Report, &schema.Settings{}
 	l.dropResult(j)
 	l.announce(j)
-	for ; j != nil; j = l.Job(j.record.Order.Extends) {
-		if j.record.Deleted && !l.upholdsExtensions(j) {
+	for _, j := range append([]*Job{j}, l.sourcesOf(j)...) {
+		if j.record.Deleted && !l.upholdsOthers(j) {
 			l.end(j, schema.State_STATE_DELETED)
 			j.bury()
 		}
@@ -47,9 +47,9 @@ func (l *Ledger) delete(j *Job) error {
 	return nil
 }
 
-func (l *Ledger) upholdsExtensions(j *Job) bool {
+func (l *Ledger) upholdsOthers(j *Job) bool {
 	return j.Sealed() && !j.record.VotesDropped &&
-		slices.ContainsFunc(l.extensionsOf(j), func(extension *Job) bool { return !extension.Deleted() && extension.mayHaveResult() })
+		slices.ContainsFunc(l.dependantsOf(j), func(other *Job) bool { return !other.Deleted() && other.mayHaveResult() })
 }
 
 // bury leaves of a job what receipts and retries need, and what tells the holder of an export or a report of a dispute.
@@ -57,7 +57,7 @@ func (j *Job) bury() {
 	was := j.record
 	j.contract = nil
 	j.record = &schema.Job{
-		Order:    &schema.Order{Id: j.ID(), Analyst: was.Order.Analyst, Key: was.Order.Key, Extends: was.Order.Extends},
+		Order:    &schema.Order{Id: j.ID(), Analyst: was.Order.Analyst, Key: was.Order.Key, Extends: was.Order.Extends, RestsOn: was.Order.RestsOn},
 		Settings: &schema.Settings{},
 		Serial:   was.Serial, State: schema.State_STATE_DELETED, Ended: was.Ended, VotesDropped: true,
 		Dispute: was.Dispute, FormerReport: was.FormerReport,

@@ -45,29 +45,17 @@ func (l *Ledger) disputeBlock(j *Job, b *block) {
 		return
 	}
 	verdict := &schema.Verdict{Job: j.ID(), Start: b.Start, Level: b.Level, Index: l.index, Time: l.time}
-	for _, marked := range append(l.extensionsOf(j), j) {
+	for _, marked := range append(l.dependantsOf(j), j) {
 		if marked.record.Dispute != nil || marked.record.State == schema.State_STATE_DELETED && marked.record.Result == nil {
 			continue
 		}
 		marked.record.Dispute = verdict
-		l.disputed = enlist(l.disputed, marked)
+		l.disputed, l.newDispute = enlist(l.disputed, marked), true
 		l.announce(marked)
 		if l.RulesVersion() >= 2 {
 			l.auditDispute(marked)
 		}
 	}
-}
-
-// extensionsOf returns the jobs that extend a job, directly or through others.
-func (l *Ledger) extensionsOf(j *Job) (extensions []*Job) {
-	family := []uint64{j.ID()}
-	at, _ := slices.BinarySearchFunc(l.jobs, j.Serial(), compareSerial)
-	for _, later := range l.jobs[at+1:] {
-		if base := later.record.Order.Extends; base != 0 && slices.Contains(family, base) {
-			family, extensions = append(family, later.ID()), append(extensions, later)
-		}
-	}
-	return extensions
 }
 
 func (l *Ledger) auditDispute(j *Job) {

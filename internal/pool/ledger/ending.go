@@ -56,9 +56,9 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 	return refused
 }
 
-// complete reports whether every block has its votes, and every page its value.
+// complete reports whether every block has its votes, its sources' too, and every page its value.
 func (j *Job) complete() bool {
-	return j.Running() && !j.recounting() && j.settled == j.contract.Shards && j.folded == len(j.pages)
+	return j.Running() && !j.recounting() && j.settled == j.contract.Shards && j.folded == len(j.pages) && j.SourceInDoubt() == nil
 }
 
 // version changes whenever any of the job's answers does.
@@ -105,7 +105,7 @@ func (l *Ledger) end(j *Job, state schema.State) {
 	j.record.WorkKept = j.record.WorkKept && state == schema.State_STATE_FAILED
 	l.announce(j)
 	if !j.Open() {
-		l.open = unlist(l.open, j)
+		l.open, j.restsOn = unlist(l.open, j), nil
 		l.dropValues(j)
 	}
 	if !j.mayHaveResult() {
@@ -117,12 +117,7 @@ func (l *Ledger) end(j *Job, state schema.State) {
 		l.forgetOldestIdle(j)
 	}
 	l.weighIfSealed(j)
-	for l.recheckBlocks > l.rules.RecheckBlocks {
-		oldest := l.remembered[slices.IndexFunc(l.remembered, (*Job).Sealed)]
-		if l.dropVotes(oldest); oldest.Deleted() {
-			oldest.bury()
-		}
-	}
+	l.forgetOldestSealed()
 }
 
 // mostIdleJobs bounds the ended jobs that can be made to run again, however small they are.

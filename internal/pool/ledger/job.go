@@ -17,6 +17,8 @@ type Job struct {
 	contract     *contract.Contract
 	contractHash contract.Hash
 
+	restsOn []*Job // its sources, while it is open
+
 	subtrees []*subtree // in order
 	// values has the objects of an open job's blocks, and objectBytes the size of those and of its subtrees.
 	values      map[ObjectName]int
@@ -108,6 +110,7 @@ func (l *Ledger) indexJob(j *Job) {
 	}
 	if j.Open() {
 		l.open = append(l.open, j)
+		l.linkSources(j)
 	}
 	if j.recounting() {
 		l.recounting = append(l.recounting, j)
@@ -160,7 +163,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 			return refuse("the file with hash %s has not been uploaded", hash)
 		}
 	}
-	if err := l.checkPacks(order); err != nil {
+	if err := cmp.Or(l.checkPacks(order), l.checkSources(order)); err != nil {
 		return err
 	}
 	if order.Extends != 0 {
@@ -173,6 +176,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	if len(submit.LostPacks) > 0 {
 		l.replaceLostPacks(j, submit.LostPacks)
 	}
+	l.awaitSources(j)
 	l.outcome.Job = j.ID()
 	return nil
 }

@@ -110,11 +110,12 @@ type Ledger struct {
 	aside   func(work func())
 
 	// The command being applied.
-	index    uint64
-	time     int64
-	store    Writer
-	outcome  Outcome
-	toReview []BlockRef
+	index      uint64
+	time       int64
+	store      Writer
+	outcome    Outcome
+	toReview   []BlockRef
+	newDispute bool
 	// recountBudget is what it may still spend on recounts.
 	recountBudget int
 }
@@ -158,6 +159,10 @@ func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) Outc
 	l.pool.Applied, l.recountBudget = index, l.fullRecountBudget()
 	err := l.carryOut(command)
 	l.finishReviews()
+	if l.newDispute {
+		l.newDispute = false
+		l.failDisputed()
+	}
 	if err == nil && command.Actor != "" {
 		l.audit(command)
 	}

@@ -71,6 +71,7 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 	j.record.StoppedAs, j.record.ValueSerial = shorter.ID(), shorter.record.Serial
 	l.end(j, schema.State_STATE_CANCELLED)
 	l.announce(shorter)
+	l.awaitSources(shorter)
 	l.finishReviews()
 	l.failIfDecided(shorter)
 	l.outcome.Job = shorter.ID()

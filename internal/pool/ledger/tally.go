@@ -42,15 +42,16 @@ func termsOf(j *Job, b *block) quorum.Terms {
 
 // countBlock lets no closing uphold a sealed answer. Nobody waits for a recheck, so it can wait
 // for another owner. Or else the friends of a banned liar would confirm their own lie for good.
-func countBlock(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
+// A running job that rests on the block does wait, and takes a closing there as it would on its own blocks.
+func (l *Ledger) countBlock(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
 	t := quorum.Count(votes, termsOf(j, b))
-	t.Closable = t.Closable && (!j.Sealed() || votes[t.First].Answer != b.Winner-1)
+	t.Closable = t.Closable && (!j.Sealed() || votes[t.First].Answer != b.Winner-1 || l.Awaited(j))
 	return t
 }
 
 func (l *Ledger) tally(j *Job, b *block) tally {
 	var space [quorum.Full]quorum.Vote
-	t := countBlock(l.appendVotes(space[:0], j, b), j, b)
+	t := l.countBlock(l.appendVotes(space[:0], j, b), j, b)
 	decided := t.Reached() || l.runsAlone(j, b, t)
 	return tally{t, decided, decided && j.stored(b, int(b.Votes[t.First].Answer))}
 }

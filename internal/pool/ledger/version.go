@@ -29,4 +29,5 @@ func (l *Ledger) migrateTo2() {
 
 // migrateTo3 does the same for the records of version 2.
 func (l *Ledger) migrateTo3() {
+	l.migrateSources()
 }

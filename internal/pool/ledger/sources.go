@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A job's sources are the sealed jobs that its result rests on: the one that it extends, those whose
+// results went into its inputs, and their sources in turn. It is only as right as they are. So it
+// is not sealed while a source has blocks to recheck, and it fails if a source is disputed.
+
+// directSources returns the ids that the job's own order names.
+func (j *Job) directSources() []uint64 {
+	order := j.record.Order
+	if order.Extends == 0 {
+		return order.RestsOn
+	}
+	return append(slices.Clip(order.RestsOn), order.Extends)
+}
+
+// sourcesOf returns all of a job's sources, each once.
+func (l *Ledger) sourcesOf(j *Job) []*Job {
+	found, seen := []*Job{j}, map[uint64]bool{}
+	for i := 0; i < len(found); i++ {
+		for _, id := range found[i].directSources() {
+			if !seen[id] {
+				seen[id], found = true, append(found, l.Job(id))
+			}
+		}
+	}
+	return found[1:]
+}
+
+// linkSources is for a job that may yet be sealed.
+func (l *Ledger) linkSources(j *Job) {
+	if l.RulesVersion() >= 3 && len(j.directSources()) > 0 {
+		j.restsOn = l.sourcesOf(j)
+	}
+}
+
+// dependantsOf returns the jobs that have a job among their sources.
+func (l *Ledger) dependantsOf(j *Job) (dependants []*Job) {
+	family := map[uint64]bool{j.ID(): true}
+	at, _ := slices.BinarySearchFunc(l.jobs, j.Serial(), compareSerial)
+	for _, later := range l.jobs[at+1:] {
+		if slices.ContainsFunc(later.directSources(), func(id uint64) bool { return family[id] }) {
+			family[later.ID()], dependants = true, append(dependants, later)
+		}
+	}
+	return dependants
+}
+
+// JobWithResult returns the newest job that was sealed with a result hash, even if it is deleted, or nil.
+func (l *Ledger) JobWithResult(hash contract.Hash) *Job {
+	for _, j := range slices.Backward(l.jobs) {
+		if bytes.Equal(j.Result().GetHash(), hash[:]) {
+			return j
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) checkSources(order *schema.Order) error {
+	for _, id := range order.RestsOn {
+		switch source := l.Job(id); {
+		case source == nil || len(source.Result().GetHash()) == 0:
+			return refuse("job %s has no sealed result to rest on", JobName(id))
+		case source.Dispute() != nil:
+			return refuse("it rests on the result of job %s, which is disputed: submit that job again, and use its new result", JobName(id))
+		}
+	}
+	return nil
+}
+
+// inDoubt reports whether a sealed job has blocks to recheck, or may have once its recounts are done.
+func (j *Job) inDoubt() bool { return j.Sealed() && (j.Unsettled() > 0 || j.recounting()) }
+
+// SourceInDoubt returns a source whose recheck the job must wait for, or nil.
+func (j *Job) SourceInDoubt() *Job {
+	if at := slices.IndexFunc(j.restsOn, (*Job).inDoubt); at >= 0 {
+		return j.restsOn[at]
+	}
+	return nil
+}
+
+// Rechecking returns how many shards of a sealed job and of its sources are being checked again.
+func (l *Ledger) Rechecking(j *Job) uint64 {
+	shards := j.Unsettled()
+	for _, source := range l.sourcesOf(j) {
+		shards += source.Unsettled()
+	}
+	return shards
+}
+
+// Awaited reports whether a running job has this one among its sources.
+func (l *Ledger) Awaited(source *Job) bool {
+	return slices.ContainsFunc(l.open, func(j *Job) bool { return j.Running() && slices.Contains(j.restsOn, source) })
+}
+
+// awaitSources is for a job that starts to run. Its sources' open blocks are counted again, since they may now be closed.
+func (l *Ledger) awaitSources(j *Job) {
+	for _, source := range j.restsOn {
+		if source.inDoubt() {
+			l.recountSince(source, 0)
+		}
+	}
+}
+
+// failDisputed ends the jobs that were marked for a source's dispute before they had a result.
+func (l *Ledger) failDisputed() {
+	if l.RulesVersion() < 3 {
+		return
+	}
+	for _, j := range slices.Clone(l.open) {
+		if verdict := j.record.Dispute; verdict != nil && (j.Running() || j.WorkKept()) {
+			text := fmt.Sprintf("it rests on job %s, which is disputed: submit that job again, and build on its new result\n", JobName(verdict.Job))
+			j.record.Failure, j.record.WorkKept = &schema.Failure{Text: []byte(text)}, false
+			l.end(j, schema.State_STATE_FAILED)
+		}
+	}
+}
+
+// forgetOldestSealed bounds the votes that are kept for sealed jobs. The oldest go first, but never those
+// of a job whose recheck is under way, or that a running job rests on. These have as much room again.
+func (l *Ledger) forgetOldestSealed() {
+	if l.recheckBlocks <= l.rules.RecheckBlocks {
+		return
+	}
+	var spare []*Job
+	neededBlocks := 0
+	for _, j := range l.remembered {
+		switch {
+		case !j.Sealed():
+		case l.RulesVersion() >= 3 && j.Dispute() == nil && (j.inDoubt() || l.Awaited(j)):
+			neededBlocks += j.recheckBlocks
+		default:
+			spare = append(spare, j)
+		}
+	}
+	for _, j := range spare {
+		if l.recheckBlocks <= l.rules.RecheckBlocks+min(neededBlocks, l.rules.RecheckBlocks) {
+			return
+		}
+		l.dropVotes(j)
+		if j.Deleted() {
+			j.bury()
+		}
+	}
+}
+
+// migrateSources holds back, or fails, the running jobs that version 2 would have sealed whatever became of their bases.
+func (l *Ledger) migrateSources() {
+	for _, j := range l.open {
+		l.linkSources(j)
+		l.awaitSources(j)
+	}
+	l.failDisputed()
+}
