@@ -22,8 +22,8 @@ type System struct {
 	Source string // where it was found, for a caller's messages
 
 	Geographic bool
-	Unit       Unit // of a projected system's x and y
-	Height     Unit // zero if the system does not say
+	Unit       Unit    // of a projected system's x and y
+	Heights    Heights // without a Source
 
 	Method     string     // of a projected system, as its source names it
 	projection projection // nil if the method is not one of ours

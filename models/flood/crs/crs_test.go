@@ -131,12 +131,12 @@ func TestUnitOfHeights(t *testing.T) {
 		`COMPOUNDCRS["x",` + feet + `,VERTCRS["y",CS[vertical,1],AXIS["h",up,LENGTHUNIT["metre",1]]]]`,
 		"Projection STATEPLANE\nFipszone 1301\nUnits FEET\nZunits METERS\nParameters\n",
 	} {
-		if s, err := Parse(text); err != nil || s.Height.Metres != 1 || math.Abs(s.Unit.Metres-0.3048) > 1e-6 {
+		if s, err := Parse(text); err != nil || s.Heights.Unit.Metres != 1 || math.Abs(s.Unit.Metres-0.3048) > 1e-6 {
 			t.Errorf("got %+v, %v from %s", s, err, text)
 		}
 	}
-	if s := named(t, "EPSG:26916+6360"); math.Abs(s.Height.Metres-0.3048) > 1e-6 {
-		t.Errorf("got %+v", s.Height)
+	if s := named(t, "EPSG:26916+6360"); math.Abs(s.Heights.Unit.Metres-0.3048) > 1e-6 {
+		t.Errorf("got %+v", s.Heights)
 	}
 }
 

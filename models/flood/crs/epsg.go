@@ -65,6 +65,6 @@ func Named(name string) (*System, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Height = heights.Height
+	s.Heights = heights.Heights
 	return s, nil
 }

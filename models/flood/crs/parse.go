@@ -20,11 +20,11 @@ func Parse(text string) (*System, error) {
 		return nil, err
 	}
 	s := &System{WKT: text}
-	if s.Height, err = heightUnit(root.find("VERT_CS", "VERTCS", "VERTCRS")); err != nil {
+	if s.Heights, err = heightsOf(root.find("VERT_CS", "VERTCS", "VERTCRS")); err != nil {
 		return nil, err
 	}
 	plane := cmp.Or(root.find("PROJCS", "PROJCRS"), root.find("GEOGCS", "GEOGCRS", "GEODCRS"), root.find("LOCAL_CS", "ENGCRS"))
-	if plane == nil && s.Height == (Unit{}) {
+	if plane == nil && s.Heights.Unit == (Unit{}) {
 		return nil, errors.New("it holds no projected or geographic coordinate system")
 	} else if plane == nil {
 		return s, nil
@@ -47,14 +47,6 @@ func Parse(text string) (*System, error) {
 func unitOf(system *node) Unit {
 	unit := cmp.Or(system.child("UNIT", "LENGTHUNIT"), system.child("AXIS").child("UNIT", "LENGTHUNIT"))
 	return Unit{unit.text(0), unit.number(1)}
-}
-
-func heightUnit(vertical *node) (Unit, error) {
-	downward := slices.ContainsFunc(vertical.all("PARAMETER"), func(p *node) bool { return plain(p.text(0)) == "direction" && p.number(1) < 0 })
-	if downward || strings.EqualFold(vertical.child("AXIS").text(1), "down") {
-		return Unit{}, fmt.Errorf("%s measures depths downward, not heights", vertical.text(0))
-	}
-	return unitOf(vertical), nil
 }
 
 // statedShift returns the longest side of the shift to WGS 84 that either edition gives, in metres.
@@ -162,7 +154,7 @@ func arcInfoLine(keyword, text string) string {
 func parseArcInfo(text string) (*System, error) {
 	units := map[string]Unit{"METERS": {"metre", 1}, "FEET": {"US survey foot", 1200. / 3937}, "3.280839895013123": {"foot", 0.3048}}
 	method := arcInfoLine("projection", text)
-	s := &System{Name: method, Geographic: method == "GEOGRAPHIC", Unit: units[arcInfoLine("units", text)], Height: units[arcInfoLine("zunits", text)]}
+	s := &System{Name: method, Geographic: method == "GEOGRAPHIC", Unit: units[arcInfoLine("units", text)], Heights: Heights{Unit: units[arcInfoLine("zunits", text)]}}
 	if !s.Geographic && s.Unit == (Unit{}) {
 		return nil, errors.New("its Units are neither FEET nor METERS")
 	}

@@ -27,6 +27,8 @@ const (
 	keyLinearUnit        = 3076
 	keyLinearUnitSize    = 3077
 	keyVertical          = 4096
+	keyVerticalCitation  = 4097
+	keyVerticalDatum     = 4098
 	keyVerticalUnit      = 4099
 )
 
@@ -95,24 +97,42 @@ func (k geoKeys) code(key int) int {
 	return k.codes[key]
 }
 
-// describe gives the raster its system and its unit of heights.
+// describe gives the raster its system, and what that says of its heights.
 func (k geoKeys) describe(r *Raster) (err error) {
 	if r.System, err = k.system(); err != nil {
 		return fmt.Errorf("its coordinate system: %w; project it to another with gdalwarp -t_srs", err)
 	}
+	heights, err := k.heights()
 	if r.System != nil {
-		r.HeightUnit = cmp.Or(r.HeightUnit, r.System.Height)
+		heights.Unit, heights.Datum = cmp.Or(heights.Unit, r.System.Heights.Unit), cmp.Or(heights.Datum, r.System.Heights.Datum)
 	}
-	r.HeightUnit = cmp.Or(r.HeightUnit, linearUnits[k.codes[keyVerticalUnit]])
-	const firstVerticalSystem = 5200 // GeoTIFF 1.0 gave the codes below it to ellipsoids and datums
-	if code := k.code(keyVertical); code > 0 && (code < 5000 || code >= firstVerticalSystem) {
-		heights, err := crs.Lookup(code)
+	r.Heights = append(r.Heights, heights)
+	return err
+}
+
+// verticalDatums are by the value of keyVerticalDatum. GeoTIFF 1.0 used the first three for keyVertical too.
+var verticalDatums = map[int]string{5101: "ODN", 5102: "NGVD29", 5103: "NAVD88", 5109: "NAP", 5111: "AHD", 5171: "EGM96", 1027: "EGM2008"}
+
+// heights reads the vertical keys. The key for the unit overrides the system's own, as laser surveys often have it.
+func (k geoKeys) heights() (crs.Heights, error) {
+	const firstEllipsoid, firstDatum, firstSystem = 5000, 5100, 5200 // of GeoTIFF 1.0
+	code := k.code(keyVertical)
+	h := crs.HeightsIn("its coordinate system", verticalDatums[code]+" "+verticalDatums[k.codes[keyVerticalDatum]]+" "+k.texts[keyVerticalCitation])
+	switch {
+	case code >= firstEllipsoid && code < firstDatum:
+		h.Datum = crs.Ellipsoid
+	case code > 0 && (code < firstEllipsoid || code >= firstSystem):
+		system, err := crs.Lookup(code)
 		if err != nil {
-			return err
+			return h, err
 		}
-		r.HeightUnit = cmp.Or(r.HeightUnit, heights.Height)
+		h.Unit, h.Datum = system.Heights.Unit, system.Heights.Datum
+		if system.Geographic {
+			h.Datum = crs.Ellipsoid
+		}
 	}
-	return nil
+	h.Unit = cmp.Or(linearUnits[k.codes[keyVerticalUnit]], h.Unit)
+	return h, nil
 }
 
 func (k geoKeys) system() (*crs.System, error) {

@@ -15,15 +15,17 @@ import (
 // slackCells is how far two edges may lie apart and be the same, since GIS programs round sizes differently.
 const slackCells = 0.01
 
-// Raster is a grid whose cells are read on demand. They need not be square.
+// Raster is a grid whose cells are read on demand. They need not be square, nor lie north up.
 type Raster struct {
 	Columns, Rows int
 	Bounds
-	System     *crs.System // nil if the file does not say
-	HeightUnit crs.Unit    // zero if the file does not say
+	System *crs.System // nil if the file does not say
+	// Heights is all that the file, and those beside it, say of its unit and datum. They may disagree.
+	Heights []crs.Heights
+	Holds   string // such as Depths; empty if the file does not say
 
-	cellWidth, cellHeight float64
-	// Cells are stored in blocks, which are numbered row by row from the north-west.
+	place placing
+	// Cells are stored in blocks, which are numbered row by row.
 	blockColumns, blockRows int
 	readBlock               func(block int, visit rowVisitor) error
 	tiff                    *tiffCells // nil for an ASCII grid
@@ -56,7 +58,7 @@ func (e *ConvertError) Error() string { return e.Problem }
 func (g *Grid) Raster() *Raster {
 	return &Raster{
 		Columns: g.Columns, Rows: g.Rows, Bounds: g.Bounds(),
-		cellWidth: g.CellSize, cellHeight: g.CellSize, blockColumns: g.Columns, blockRows: 1,
+		place: placing{x: g.West, xByColumn: g.CellSize, y: g.North(), yByRow: -g.CellSize}, blockColumns: g.Columns, blockRows: 1,
 		readBlock: func(row int, visit rowVisitor) error {
 			visit(0, func(column int) float64 { return g.Values[row*g.Columns+column] })
 			return nil
@@ -65,7 +67,7 @@ func (g *Grid) Raster() *Raster {
 }
 
 // CellSize returns the shorter side of a cell.
-func (r *Raster) CellSize() float64 { return min(r.cellWidth, r.cellHeight) }
+func (r *Raster) CellSize() float64 { return min(r.place.sides()) }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }
 
@@ -73,23 +75,44 @@ func (r *Raster) blocksAcross() int { return ceilDiv(r.Columns, r.blockColumns) 
 
 func (r *Raster) blocks() int { return r.blocksAcross() * ceilDiv(r.Rows, r.blockRows) }
 
-// Read returns every cell. They must be square, and at most MaxCells.
+// Read returns every cell. They must be square, not turned, and at most MaxCells.
 func (r *Raster) Read() (*Grid, error) {
-	if math.Abs(r.cellWidth-r.cellHeight)*float64(r.Rows) > slackCells*r.cellWidth {
-		return nil, &ConvertError{fmt.Sprintf("cells of %v by %v are not square", r.cellWidth, r.cellHeight), fmt.Sprintf("gdalwarp -tr %[1]v %[1]v", r.CellSize())}
+	if r.place.turned() {
+		return nil, &ConvertError{"the grid is rotated", warp + " -ot Float32 -dstnodata -9999"}
+	}
+	width, height := r.place.sides()
+	if math.Abs(width-height)*float64(r.Rows) > slackCells*width {
+		return nil, &ConvertError{fmt.Sprintf("cells of %v by %v are not square", width, height), fmt.Sprintf("gdalwarp -tr %[1]v %[1]v", r.CellSize())}
 	}
 	if r.Columns*r.Rows > MaxCells {
 		return nil, fmt.Errorf("%d × %d cells are more than the limit of %d; clip the grid", r.Columns, r.Rows, MaxCells)
 	}
-	g := &Grid{Frame{r.Columns, r.Rows, r.West, r.South, r.cellWidth}, make([]float64, r.Columns*r.Rows)}
+	g := &Grid{Frame{r.Columns, r.Rows, r.West, r.South, width}, make([]float64, r.Columns*r.Rows)}
 	return g, onAllCores(r.blocks(), func(block int) error {
 		left, top := block%r.blocksAcross()*r.blockColumns, block/r.blocksAcross()*r.blockRows
 		return r.readBlock(block, func(row int, value func(int) float64) {
 			for column := range min(r.blockColumns, r.Columns-left) {
-				g.Values[(top+row)*r.Columns+left+column] = value(column)
+				g.Values[r.northUp(left+column, top+row)] = value(column)
 			}
 		})
 	})
+}
+
+// northUp returns the number of a stored cell in a Grid.
+func (r *Raster) northUp(column, row int) int {
+	if r.place.xByColumn < 0 {
+		column = r.Columns - 1 - column
+	}
+	if r.place.yByRow > 0 {
+		row = r.Rows - 1 - row
+	}
+	return row*r.Columns + column
+}
+
+// covers reports whether a point lies in one of the cells.
+func (r *Raster) covers(x, y float64) bool {
+	across, down := r.place.locate(x, y)
+	return across >= 0 && across < float64(r.Columns) && down >= 0 && down < float64(r.Rows)
 }
 
 // Sample returns the value of the cell under each point, or NaN where there is none.
@@ -99,8 +122,8 @@ func (r *Raster) Sample(xs, ys []float64) ([]float64, error) {
 	values, byBlock := slices.Repeat([]float64{math.NaN()}, len(xs)), map[int][]probe{}
 	var blocks []int
 	for i := range xs {
-		across, down := math.Floor((xs[i]-r.West)/r.cellWidth), math.Floor((r.North-ys[i])/r.cellHeight)
-		if across >= 0 && across < float64(r.Columns) && down >= 0 && down < float64(r.Rows) {
+		if r.covers(xs[i], ys[i]) {
+			across, down := r.place.locate(xs[i], ys[i])
 			column, row := int(across), int(down)
 			block := row/r.blockRows*r.blocksAcross() + column/r.blockColumns
 			if byBlock[block] == nil {

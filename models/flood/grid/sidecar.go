@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
@@ -20,7 +21,16 @@ const maxSidecarBytes = 64 << 20
 // A sidecar is the file NAME.aux.xml, in which GIS programs keep what they were told of a grid.
 type sidecar struct {
 	SRS, GeoTransform string
-	Band              struct{ NoDataValue, Scale, Offset, UnitType string } `xml:"PAMRasterBand"`
+	Items             []sidecarItem `xml:"Metadata>MDI"`
+	Band              struct {
+		NoDataValue, Scale, Offset, UnitType string
+		Items                                []sidecarItem `xml:"Metadata>MDI"`
+	} `xml:"PAMRasterBand"`
+}
+
+type sidecarItem struct {
+	Key  string `xml:"key,attr"`
+	Text string `xml:",chardata"`
 }
 
 // CheckSidecars refuses the raster at path if the files beside it make a GIS show another grid than we read.
@@ -45,7 +55,12 @@ func (r *Raster) CheckSidecars(path string) error {
 	if what := r.differenceFrom(s); what != "" {
 		return &ConvertError{fmt.Sprintf("the .aux.xml file beside it gives it another %s", what), translate}
 	}
-	r.HeightUnit = cmp.Or(unitNamed(s.Band.UnitType), r.HeightUnit)
+	for _, item := range slices.Concat(s.Items, s.Band.Items, []sidecarItem{{"UnitType", s.Band.UnitType}}) {
+		r.note("its .aux.xml file's", item.Key, item.Text)
+	}
+	if system, err := crs.Parse(s.SRS); err == nil {
+		r.AddHeights("its .aux.xml file", system)
+	}
 	return nil
 }
 
@@ -71,13 +86,14 @@ func (r *Raster) differenceFrom(s sidecar) string {
 	return ""
 }
 
-// liesAt takes GDAL's six numbers: the west edge and how x grows with a column and a row, then the north edge and the same for y.
+// liesAt takes GDAL's six numbers, which are those of a placing.
 func (r *Raster) liesAt(transform string) bool {
-	var west, width, xByRow, north, yByColumn, height float64
-	_, err := fmt.Sscan(strings.ReplaceAll(transform, ",", " "), &west, &width, &xByRow, &north, &yByColumn, &height)
-	east, south := west+float64(width*float64(r.Columns)), north+float64(height*float64(r.Rows))
-	apart := max(math.Abs(west-r.West), math.Abs(north-r.North), math.Abs(east-r.East), math.Abs(south-r.South))
-	return err == nil && xByRow == 0 && yByColumn == 0 && apart <= slackCells*r.CellSize()
+	var p placing
+	_, err := fmt.Sscan(strings.ReplaceAll(transform, ",", " "), &p.x, &p.xByColumn, &p.xByRow, &p.y, &p.yByColumn, &p.yByRow)
+	xs, ys := p.corners(r.Columns, r.Rows)
+	ownXs, ownYs := r.place.corners(r.Columns, r.Rows)
+	near := func(a, b float64) bool { return math.Abs(a-b) <= slackCells*r.CellSize() }
+	return err == nil && slices.EqualFunc(xs[:], ownXs[:], near) && slices.EqualFunc(ys[:], ownYs[:], near)
 }
 
 func (r *Raster) isIn(wkt string) bool {

@@ -8,8 +8,6 @@ import (
 	"io"
 	"math"
 	"strings"
-
-	"github.com/tidepool-compute/tidepool/models/flood/crs"
 )
 
 // maxSide is a continent in cells of five metres.
@@ -22,7 +20,7 @@ const (
 
 var errMasked = &ConvertError{"it marks missing data with a mask", warp + " -ot Float32 -dstnodata -9999"}
 
-// OpenTIFF opens a GeoTIFF of one band, whose rows run from north to south. It refuses
+// OpenTIFF opens a GeoTIFF of one band. It refuses
 // whatever it could misread. The raster reads from r for as long as it is used.
 func OpenTIFF(r io.ReaderAt, size int64) (*Raster, error) {
 	d := firstDirectory(r, size)
@@ -71,27 +69,24 @@ func (d directory) checkImage() error {
 // place reads where the cells lie.
 func (d directory) place(r *Raster, keys geoKeys) error {
 	scale, tie, matrix := d.doubles(tagPixelScale), d.doubles(tagTiepoints), d.doubles(tagTransformation)
+	p := &r.place
 	switch {
-	case len(matrix) == 16 && (matrix[1] != 0 || matrix[4] != 0):
-		return &ConvertError{"the grid is rotated", warp}
 	case len(matrix) == 16:
-		r.cellWidth, r.cellHeight, r.West, r.North = matrix[0], -matrix[5], matrix[3], matrix[7]
+		*p = placing{matrix[3], matrix[0], matrix[1], matrix[7], matrix[4], matrix[5]}
+	case len(scale) >= 2 && min(scale[0], scale[1]) < 0:
+		return &ConvertError{"its cells have a negative size, which programs read in two ways", warp}
 	case len(scale) >= 2 && len(tie) == 6:
-		r.cellWidth, r.cellHeight = scale[0], scale[1]
-		r.West, r.North = tie[3]-float64(tie[0]*scale[0]), tie[4]+float64(tie[1]*scale[1])
+		*p = placing{x: tie[3] - float64(tie[0]*scale[0]), xByColumn: scale[0], y: tie[4] + float64(tie[1]*scale[1]), yByRow: -scale[1]}
 	case len(tie) > 6:
 		return &ConvertError{"it is placed by control points", warp}
 	default:
 		return &ConvertError{"it does not say where it lies, unless in a world file beside it", translate}
 	}
-	if r.cellWidth < 0 || r.cellHeight < 0 {
-		return &ConvertError{"its rows run northward, or its columns westward", warp}
-	}
 	if keys.codes[keyRasterType] == pixelIsPoint {
-		r.West, r.North = r.West-float64(r.cellWidth/2), r.North+float64(r.cellHeight/2)
+		p.x, p.y = p.at(-0.5, -0.5)
 	}
-	r.East, r.South = r.West+float64(float64(r.Columns)*r.cellWidth), r.North-float64(float64(r.Rows)*r.cellHeight)
-	if !(r.East > r.West && r.North > r.South) || math.IsInf(r.East-r.West+r.North-r.South, 0) {
+	r.Bounds = p.bounds(r.Columns, r.Rows)
+	if !(r.East > r.West && r.North > r.South) || math.IsInf(r.East-r.West+r.North-r.South, 0) || p.area() == 0 {
 		return errDamagedTIFF
 	}
 	return nil
@@ -111,10 +106,11 @@ func (d directory) readHeightScale(cells *tiffCells, keys geoKeys) error {
 	return nil
 }
 
-// readMetadata reads what GDAL records of the values: their scale, offset and unit.
+// readMetadata reads what GDAL records of the values: their scale and offset, and what they are.
 func (d directory) readMetadata(cells *tiffCells) (err error) {
 	var metadata struct {
 		Items []struct {
+			Name  string `xml:"name,attr"`
 			Role  string `xml:"role,attr"`
 			Value string `xml:",chardata"`
 		} `xml:"Item"`
@@ -128,29 +124,12 @@ func (d directory) readMetadata(cells *tiffCells) (err error) {
 			cells.scale, err = parseValue(value)
 		case "offset":
 			cells.offset, err = parseValue(value)
-		case "unittype":
-			cells.raster.HeightUnit = unitNamed(value)
+		default:
+			cells.raster.note("its item", item.Name, value)
 		}
 		if err != nil {
 			return fmt.Errorf("its %s: %w", item.Role, err)
 		}
 	}
 	return nil
-}
-
-// unitNamed reads the free text in which GDAL keeps a band's unit. It is zero for one that it does not know.
-func unitNamed(text string) crs.Unit {
-	switch strings.NewReplacer("meters", "metre", "meter", "metre", "metres", "metre").Replace(strings.ToLower(strings.TrimSpace(text))) {
-	case "m", "metre":
-		return linearUnits[metre]
-	case "ft", "foot", "feet", "international foot", "us survey foot", "us survey feet", "us-ft", "ftus", "foot_us":
-		return linearUnits[foot]
-	case "dm", "decimetre":
-		return crs.Unit{Name: "dm", Metres: 0.1}
-	case "cm", "centimetre":
-		return crs.Unit{Name: "cm", Metres: 0.01}
-	case "mm", "millimetre":
-		return crs.Unit{Name: "mm", Metres: 0.001}
-	}
-	return crs.Unit{}
 }

@@ -76,14 +76,14 @@ func TestEveryEncodingGivesTheSameGrid(t *testing.T) {
 	for _, path := range tiffs(t, "good-*") {
 		checkIsSample(t, path, fileBytes(t, path))
 	}
-	if raster, _, err := readTIFF(fileBytes(t, "testdata/heights-in-feet.tif")); err != nil || float32(raster.HeightUnit.Metres) != float32(1200./3937) {
+	if raster, _, err := readTIFF(fileBytes(t, "testdata/heights-in-feet.tif")); err != nil || float32(raster.Heights[len(raster.Heights)-1].Unit.Metres) != float32(1200./3937) {
 		t.Errorf("got %+v, %v", raster, err)
 	}
 }
 
 func TestRefusalsGiveALineThatWorks(t *testing.T) {
 	for name, want := range map[string]string{
-		"bands": "2 bands", "lerc": "compression", "half": "16 bits", "mask": "mask", "northward": "northward", "oblong": "not square", "rotated": "rotated",
+		"bands": "2 bands", "lerc": "compression", "half": "16 bits", "mask": "mask", "oblong": "not square", "rotated": "rotated",
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := "testdata/" + name + ".tif"
@@ -150,7 +150,7 @@ func FuzzTIFF(f *testing.F) {
 		if err != nil || raster.Columns*raster.Rows > 1e6 {
 			return
 		}
-		sampled, sampleErr := raster.Sample([]float64{raster.West}, []float64{raster.North})
+		sampled, sampleErr := raster.Sample([]float64{raster.West + raster.CellSize()/2}, []float64{raster.North - raster.CellSize()/2})
 		if g, err := raster.Read(); err == nil && (sampleErr != nil || fmt.Sprint(sampled[0]) != fmt.Sprint(g.Values[0])) {
 			t.Errorf("sampled %v, %v, but read %v", sampled, sampleErr, g.Values[0])
 		}

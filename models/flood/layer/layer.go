@@ -1,4 +1,4 @@
-// Package layer reads the features of a GeoJSON or GeoPackage file as a table, with
+// Package layer reads the features of a GeoJSON file, a GeoPackage or a Shapefile as a table, with
 // one point for each row: the feature's own, or the centroid of its footprint.
 package layer
 

@@ -3,10 +3,14 @@ package layer
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // The kinds of geometry in Well-Known Binary. ISO adds 1000 for heights, 2000 for measures, and 3000 for both.
-const wkbPoint, wkbPolygon, wkbMultiPoint, wkbMultiPolygon = 1, 3, 4, 6
+const (
+	wkbPoint, wkbLine, wkbPolygon, wkbMultiPoint, wkbMultiPolygon = 1, 2, 3, 4, 6
+	wkbArcs, wkbCompoundCurve, wkbCurvePolygon, wkbMultiSurface   = 8, 9, 10, 12
+)
 
 // pointOfBlob reads a GeoPackage's geometry: "GP", a version, flags, a system's number,
 // an envelope whose size the flags give, and then Well-Known Binary.
@@ -21,7 +25,7 @@ func pointOfBlob(blob []byte) (point, error) {
 	if blob[3]&emptyFlag != 0 {
 		return nowhere, nil
 	}
-	r := wkbReader{data: blob}
+	r := reader{data: blob}
 	r.take(headerBytes + []int{0, 32, 48, 48, 64}[blob[3]>>1&7])
 	at := r.geometry()
 	if r.failed {
@@ -30,15 +34,15 @@ func pointOfBlob(blob []byte) (point, error) {
 	return at, nil
 }
 
-// wkbReader gives zeros once it has failed.
-type wkbReader struct {
+// A reader of geometry gives zeros once it has failed.
+type reader struct {
 	data       []byte
 	order      binary.ByteOrder
 	extraBytes int // after each point's x and y
 	failed     bool
 }
 
-func (r *wkbReader) take(size int) (taken []byte) {
+func (r *reader) take(size int) (taken []byte) {
 	if r.failed = r.failed || size > len(r.data); r.failed {
 		return make([]byte, size)
 	}
@@ -46,12 +50,14 @@ func (r *wkbReader) take(size int) (taken []byte) {
 	return taken
 }
 
+func (r *reader) word() uint32 { return r.order.Uint32(r.take(4)) }
+
 // kind reads the start of a geometry.
-func (r *wkbReader) kind() uint32 {
+func (r *reader) kind() uint32 {
 	if r.order = binary.BigEndian; r.take(1)[0] == 1 {
 		r.order = binary.LittleEndian
 	}
-	code := r.order.Uint32(r.take(4))
+	code := r.word()
 	if code >= 4000 {
 		return 0
 	}
@@ -59,31 +65,54 @@ func (r *wkbReader) kind() uint32 {
 	return code % 1000
 }
 
-func (r *wkbReader) geometry() point {
+func (r *reader) geometry() point {
 	switch kind := r.kind(); {
-	case kind == wkbPoint, kind == wkbMultiPoint && r.order.Uint32(r.take(4)) == 1 && r.kind() == wkbPoint:
+	case kind == wkbPoint, kind == wkbMultiPoint && r.word() == 1 && r.kind() == wkbPoint:
 		return r.point()
-	case kind == wkbPolygon:
-		return centroid([]polygon{r.polygon()})
-	case kind == wkbMultiPolygon:
-		return centroid(listOf(r, func() polygon {
-			r.failed = r.kind() != wkbPolygon || r.failed
-			return r.polygon()
-		}))
+	case kind == wkbPolygon, kind == wkbCurvePolygon:
+		return centroid([]polygon{r.polygon(kind)})
+	case kind == wkbMultiPolygon, kind == wkbMultiSurface:
+		return centroid(listOf(r, func() polygon { return r.polygon(r.kind()) }))
 	}
 	r.failed = true
 	return nowhere
 }
 
-func (r *wkbReader) point() point {
+func (r *reader) point() point {
 	data := r.take(16 + r.extraBytes)
 	return point{math.Float64frombits(r.order.Uint64(data)), math.Float64frombits(r.order.Uint64(data[8:]))}
 }
 
-func (r *wkbReader) polygon() polygon { return listOf(r, func() []point { return listOf(r, r.point) }) }
+func (r *reader) polygon(kind uint32) polygon {
+	if kind == wkbCurvePolygon {
+		return listOf(r, r.ring)
+	}
+	r.failed = r.failed || kind != wkbPolygon
+	return listOf(r, func() []point { return listOf(r, r.point) })
+}
 
-func listOf[T any](r *wkbReader, read func() T) (items []T) {
-	for count := r.order.Uint32(r.take(4)); count > 0 && !r.failed; count-- {
+// ring reads the outline of a curved footprint, as ArcGIS keeps a bay window.
+func (r *reader) ring() []point {
+	kind := r.kind()
+	if kind == wkbCompoundCurve {
+		return slices.Concat(listOf(r, func() []point { return r.curve(r.kind()) })...)
+	}
+	return r.curve(kind)
+}
+
+func (r *reader) curve(kind uint32) []point {
+	if kind == wkbArcs {
+		return straightened(listOf(r, r.point))
+	}
+	r.failed = r.failed || kind != wkbLine
+	return listOf(r, r.point)
+}
+
+// listOf reads a count, and so many items.
+func listOf[T any](r *reader, read func() T) []T { return repeat(r, r.word(), read) }
+
+func repeat[T any](r *reader, count uint32, read func() T) (items []T) {
+	for ; count > 0 && !r.failed; count-- {
 		items = append(items, read())
 	}
 	return items

@@ -135,7 +135,7 @@ func describePeaks(s *study.Study) string {
 		text = fmt.Sprintf("GEV (location %.6g, scale %.6g, shape %.4f)", fit.Location, fit.Scale, fit.Shape)
 	}
 	if len(gauge.Record) > 0 {
-		unit := "cfs"
+		unit := s.PeakUnit.Name
 		if gauge.Levels {
 			unit = s.Flow.Name
 		}

@@ -77,15 +77,19 @@ func (c *columns) metres(stem string, least, most float64) []float64 {
 // How far, in metres, rounding may part a column in feet from its twin in metres.
 const heightRounding, placeRounding = 0.1, 25
 
-// checkUnitsAgree refuses a table whose columns in feet and in metres give a row two lengths.
+// checkUnitsAgree refuses a table whose columns in two units give a row two lengths.
 func (c *columns) checkUnitsAgree(stem string, slack float64) {
-	if !c.Has(stem+"_ft") || !c.Has(stem+"_m") {
-		return
-	}
-	feet, metres := c.optional(stem+"_ft", -maxCoordinate, maxCoordinate), c.optional(stem+"_m", -maxCoordinate, maxCoordinate)
-	for row := 0; c.err == nil && row < c.Len(); row++ {
-		if math.Abs(foot.toSI(feet[row])-metres[row]) > slack || math.IsNaN(feet[row]) && !math.IsNaN(metres[row]) {
-			c.fail(c.Errorf(row, "%[1]s_ft and %[1]s_m disagree; keep one of the two columns", stem))
+	first, firstUnit, _ := lengthColumn(c.Table, stem)
+	for _, unit := range lengthUnits {
+		other := stem + "_" + unit.Name
+		if other == first || !c.Has(other) {
+			continue
+		}
+		read, unread := c.optional(first, -maxCoordinate, maxCoordinate), c.optional(other, -maxCoordinate, maxCoordinate)
+		for row := 0; c.err == nil && row < c.Len(); row++ {
+			if math.Abs(firstUnit.toSI(read[row])-unit.toSI(unread[row])) > slack || math.IsNaN(read[row]) && !math.IsNaN(unread[row]) {
+				c.fail(c.Errorf(row, "%s and %s disagree; keep one of the two columns", first, other))
+			}
 		}
 	}
 }

@@ -3,7 +3,6 @@ package study
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/layer"
 	"github.com/tidepool-compute/tidepool/models/flood/table"
@@ -111,13 +109,13 @@ var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 func (f rawFile) text() ([]byte, error) {
 	switch path := f.Name(); {
 	case f.starts("PK\x03\x04"), f.starts("\xd0\xcf\x11\xe0"):
-		return nil, fmt.Errorf("%s is a workbook or an archive; save the table as CSV", path)
-	case f.starts("\x00\x00\x27\x0a"), f.starts("PAR1"), f.starts("fgb\x03"):
+		return nil, fmt.Errorf("%s is a workbook or an archive; unpack it, or save the table as CSV", path)
+	case f.starts("PAR1"), f.starts("fgb\x03"):
 		return nil, fmt.Errorf("%s is in a GIS format that Tidepool does not read; convert it with: %s", path, layerCommand("", path))
 	case f.starts("EHFA_HEADER_TAG"), f.starts("CDF\x01"), f.starts("CDF\x02"), f.starts("\x89HDF"), f.starts("<VRTDataset"):
 		return nil, fmt.Errorf("%s is in a grid format that Tidepool does not read; convert it with: %s", path, gridCommand("gdal_translate -co COMPRESS=DEFLATE", path))
-	case grid.IsTIFF(f.start), f.starts(sqliteMagic):
-		return nil, fmt.Errorf("%s is a GeoTIFF or a GeoPackage, which does not belong here", path)
+	case grid.IsTIFF(f.start), f.starts(sqliteMagic), f.starts(layer.ShapefileMagic):
+		return nil, fmt.Errorf("%s is a GeoTIFF, a GeoPackage or a Shapefile, which does not belong here", path)
 	case f.size > maxTextBytes:
 		return nil, fmt.Errorf("%s is a text of more than 1 GiB; save it as a GeoTIFF or a GeoPackage", path)
 	}
@@ -144,7 +142,7 @@ func (f *folder) table(key, name string, anyOf ...string) (*table.Table, error) 
 	return features.Table, nil
 }
 
-// layer reads a GeoPackage, GeoJSON, or a table with no geometry.
+// layer reads a GeoPackage, a Shapefile, GeoJSON, or a table with no geometry.
 func (f *folder) layer(key, name, layerName string, anyOf ...string) (*layer.Layer, error) {
 	file, err := f.open(key, name)
 	if err != nil {
@@ -160,6 +158,8 @@ func (f *folder) layer(key, name, layerName string, anyOf ...string) (*layer.Lay
 		return layer.ReadGeoPackage(name, file.Name(), layerName)
 	case layerName != "":
 		return nil, fmt.Errorf("%s is not a GeoPackage, so it has no layer %q", name, layerName)
+	case file.starts(layer.ShapefileMagic):
+		return f.shapefile(name, file)
 	case bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) && file.size <= maxTextBytes:
 		return layer.ReadGeoJSON(name, bufio.NewReader(utf8Of(file)))
 	}
@@ -184,10 +184,8 @@ func (f *folder) raster(key, name string, use func(*grid.Raster) error) error {
 	} else if r, err = file.asciiGrid(name); err != nil {
 		return err
 	}
-	if err == nil && r.System == nil {
+	if err == nil {
 		err = f.readProjection(name, r)
-	} else if err == nil {
-		r.System.Source = "the file itself"
 	}
 	if err == nil {
 		err = r.CheckSidecars(file.Name())
@@ -213,24 +211,4 @@ func (f rawFile) asciiGrid(name string) (*grid.Raster, error) {
 		return nil, err
 	}
 	return g.Raster(), nil
-}
-
-// readProjection reads the .prj file beside a grid, if there is one.
-func (f *folder) readProjection(gridName string, r *grid.Raster) error {
-	for _, extension := range []string{".prj", ".PRJ"} {
-		name := withExtension(gridName, extension)
-		text, err := f.text("its projection", name)
-		if errors.As(err, new(missingError)) || err == nil && len(bytes.TrimSpace(text)) == 0 {
-			continue
-		}
-		if err == nil {
-			r.System, err = crs.Parse(string(text))
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-		r.System.Source, r.HeightUnit = name, cmp.Or(r.HeightUnit, r.System.Height)
-		return nil
-	}
-	return nil
 }

@@ -145,8 +145,8 @@ func (l *loader) gauge() (sim.Gauge, error) {
 	switch {
 	case f.Peaks != "" && slices.Equal(given, none) && slices.Equal(others, none):
 		var err error
-		gauge.Unit = cfs.SI // the USGS publishes no other
 		gauge.Record, err = l.readPeaks()
+		gauge.Unit = l.PeakUnit.SI
 		return gauge, err
 	case f.Peaks == "" && !slices.Contains(given, nil) && slices.Equal(others, none):
 		gauge.Frequency.Location, gauge.Frequency.Scale, gauge.Frequency.Shape = *given[0], *given[1], *given[2]

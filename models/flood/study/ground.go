@@ -39,7 +39,7 @@ func readGrounds(c *columns) grounds {
 		return grounds{slices.Repeat([]float64{math.NaN()}, c.Len()), "", metre}
 	}
 	c.checkUnitsAgree("ground", heightRounding)
-	return grounds{converted(c.optional(column, minElevation, maxElevation), unit, metre), column, unit}
+	return grounds{converted(c.optional(column, unit.widened(minElevation), unit.widened(maxElevation)), unit, metre), column, unit}
 }
 
 // ground stands the buildings on the baseline's terrain.

@@ -252,7 +252,7 @@ func TestASidecarThatChangesTheGridIsRefused(t *testing.T) {
 		"another marker for missing data": tiff(".aux.xml", band("<NoDataValue>1.02E+02</NoDataValue>")),
 		"another place":                   tiff(".aux.xml", place(g.West+30)),
 		"another coordinate system":       tiff(".aux.xml", dataset("<SRS>"+wktOf(t, 26916)+"</SRS>")),
-		`unit of heights as "foot"`:       tiff(".aux.xml", band("<UnitType>ft</UnitType>")),
+		`unit of heights as "ft"`:         tiff(".aux.xml", band("<UnitType>ft</UnitType>")),
 		"with a mask":                     tiff(".msk", "II*"),
 	})
 	for _, harmless := range []string{

@@ -33,10 +33,10 @@ func (l *loader) buildLevee(f levee, land, bed []float64) (change string, err er
 		return "", errors.New("give either crest or raise")
 	case f.Crest != nil:
 		raised = func(float64) float64 { return l.elevation.toSI(*f.Crest) }
-		change, err = fmt.Sprintf("to %v", *f.Crest), checkBounds(bound{"crest", *f.Crest, minElevation, maxElevation})
+		change, err = fmt.Sprintf("to %v", *f.Crest), checkBounds(l.elevation.aboveDatum("crest", *f.Crest))
 	default:
 		raised = func(bed float64) float64 { return bed + l.elevation.toSI(*f.Raise) }
-		change, err = fmt.Sprintf("by %v", *f.Raise), checkBounds(bound{"raise", *f.Raise, 0.001, maxHeight})
+		change, err = fmt.Sprintf("by %v", *f.Raise), checkBounds(bound{"raise", *f.Raise, 0.001, l.elevation.widened(maxHeight)})
 	}
 	if err != nil {
 		return "", err

@@ -73,6 +73,9 @@ func (l *loader) givenPlaces(c *columns, features *layer.Layer, degrees points, 
 	if err != nil || declared == nil && l.file.Buildings.CRS != "" {
 		return points{}, fmt.Errorf(`buildings.crs is %q, but must be a known code such as "EPSG:4326"`, l.file.Buildings.CRS)
 	}
+	if own := features.System; declared != nil && own != nil && own != crs.WGS84 && own.Contradicts(declared, features.X[0], features.Y[0]) {
+		return points{}, fmt.Errorf("buildings.crs is %s, but %s says %s; correct one", declared.Name, features.Name(), own.Name)
+	}
 	given := points{features.X, features.Y, cmp.Or(declared, features.System)}
 	_, unit, hasUnit := lengthColumn(c.Table, "x")
 	if hasUnit && l.file.Maps != nil && l.System == nil { // nothing else gives the unit of such maps' coordinates
@@ -85,6 +88,9 @@ func (l *loader) givenPlaces(c *columns, features *layer.Layer, degrees points, 
 		}
 	case !hasUnit && !c.Has("x") && (c.Has("longitude") || c.Has("lon")), hasUnit && declared == nil && l.System != nil && l.System.Geographic:
 		given = degrees
+		if declared != nil && declared.Geographic {
+			given.system = declared
+		}
 	case declared != nil && !declared.Geographic:
 		given.xs, given.ys = c.points(Unit{Name: unitName(declared), SI: declared.Unit.Metres})
 	default:
@@ -108,10 +114,12 @@ func unitName(system *crs.System) string {
 
 func (l *loader) project(from points) (points, error) {
 	switch {
-	case from.system == nil, l.System == nil && !from.system.Geographic:
+	case from.system == nil, l.System == nil && !from.system.Geographic && (l.file.Maps != nil || sameLength(from.system.Unit.Metres, l.Length.SI)):
 		return from, nil
-	case l.System == nil:
+	case l.System == nil && from.system.Geographic:
 		return from, fmt.Errorf("its places are in degrees, and the grid names no coordinate system; set %s.crs", l.gridKey())
+	case l.System == nil:
+		return from, fmt.Errorf("its places are in %s, which has another unit than the grid, and that names no system; set terrain.crs", from.system.Name)
 	}
 	move, err := from.system.To(l.System)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
@@ -82,8 +83,11 @@ func (l *loader) sampleTerrain(c *columns) error {
 	var cellMetres float64
 	if err := l.folder.raster("terrain.file", f.File, func(r *grid.Raster) (err error) {
 		cellMetres = l.Length.toSI(r.CellSize())
+		if r.System, err = systemOf("terrain.crs", f.CRS, r); err != nil {
+			return err
+		}
 		beds, overview, err = l.sample(r, unit)
-		return cmp.Or(err, checkHeightUnit("terrain.elevation_unit", unit, r))
+		return cmp.Or(err, l.checkHeights(r, f.File, grid.Terrain, "terrain.elevation_unit", unit))
 	}); err != nil {
 		return err
 	}
@@ -134,7 +138,14 @@ func nearestYears(floods []MappedFlood, i int) float64 {
 
 func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetChance []float64) error {
 	depths, cells, err := l.sample(r, l.elevation)
-	if err = cmp.Or(err, checkHeightUnit("maps.unit", l.elevation, r)); err != nil {
+	holds := grid.Depths
+	if l.holdsLevels() {
+		holds = grid.Levels
+	}
+	if named, _ := crs.Named(l.file.Maps.CRS); named != nil {
+		r.AddHeights("maps.crs", named)
+	}
+	if err = cmp.Or(err, l.checkHeights(r, flood.File, holds, "maps.unit", l.elevation)); err != nil {
 		return err
 	}
 	for row, value := range depths {

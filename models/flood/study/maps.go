@@ -122,7 +122,7 @@ func (l *loader) mapFrame() (err error) {
 
 	switch {
 	case l.System == nil:
-		l.Length = l.elevation
+		l.Length = l.elevation.onMaps()
 	case l.System.Geographic:
 		l.Length = Unit{"deg", metresPerDegree}
 	default:

@@ -31,14 +31,17 @@ type record struct {
 	flow, flags string
 }
 
-// readPeaks reads a USGS file of annual peaks, in either format, and returns them sorted upward.
+// readPeaks reads a table of annual peaks, or a USGS file in either format, and returns them sorted upward.
 func (l *loader) readPeaks() ([]float64, error) {
-	features, err := l.folder.layer("flows.peaks", l.file.Flows.Peaks, "", "peak_va", "parameter_code")
+	features, err := l.folder.layer("flows.peaks", l.file.Flows.Peaks, "", peakColumns()...)
 	if err != nil {
 		return nil, err
 	}
 	r := record{&columns{Table: features.Table}, "peak_va", "peak_cd"}
-	if !r.Has(r.flow) && r.Has("parameter_code") {
+	l.PeakUnit = cfs // the USGS publishes no other
+	if column, unit, ok := unitColumn(r.Table, "peak", flowUnits); ok {
+		r.flow, l.PeakUnit = column, unit
+	} else if !r.Has(r.flow) && r.Has("parameter_code") {
 		r.flow, r.flags = "value", "qualifier"
 		r.keepFlows()
 	}
@@ -53,7 +56,22 @@ func (l *loader) readPeaks() ([]float64, error) {
 	if l.PeakNotes, err = r.applyFlags(); err != nil {
 		return nil, err
 	}
-	return r.peaks()
+	peaks, err := r.peaks(l.PeakUnit)
+	fromUSGS := slices.ContainsFunc([]string{"agency_cd", "site_no", "peak_dt", "peak_cd"}, r.Has)
+	if err == nil && r.flow == "peak_va" && !fromUSGS && l.Flow != cfs {
+		return nil, fmt.Errorf("%s: peak_va is the USGS's name for cubic feet a second, but flows.unit is %s; call the column peak_cfs or peak_%s, whichever it holds",
+			r.Name(), l.Flow.Name, endingOf(l.Flow.Name))
+	}
+	return peaks, err
+}
+
+// peakColumns returns the columns of which a table of peaks has one.
+func peakColumns() []string {
+	names := []string{"peak_va", "parameter_code"}
+	for _, unit := range flowUnits {
+		names = append(names, "peak_"+endingOf(unit.Name))
+	}
+	return names
 }
 
 // keepFlows drops the stages, which the Water Data API gives in the same column.
@@ -74,8 +92,8 @@ func (r record) keepFlows() {
 	}
 }
 
-func (r record) peaks() ([]float64, error) {
-	written := r.numbers(r.flow, 0, math.Floor(maxFlow/cfs.SI))
+func (r record) peaks(unit Unit) ([]float64, error) {
+	written := r.numbers(r.flow, 0, math.Floor(maxFlow/unit.SI))
 	if row := slices.Index(written, 0); row >= 0 {
 		r.fail(r.Errorf(row, "a year with no flow needs a conditional fit; make it elsewhere and give its parameters"))
 	}

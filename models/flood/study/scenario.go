@@ -62,7 +62,7 @@ func (l *loader) replaceTerrain(f scenarioFile, s *Scenario) error {
 	}
 	var terrain hydro.Terrain
 	err := l.onFrame("terrain", f.Terrain, func(r *grid.Raster) (err error) {
-		_, terrain, err = l.terrainOf(r)
+		_, terrain, err = l.terrainOf(f.Terrain, r)
 		return err
 	})
 	if err != nil {
@@ -86,7 +86,7 @@ func (l *loader) raiseFloors(f scenarioFile, s *Scenario) error {
 	if f.RaiseFloors == 0 && f.RaiseWhere == nil {
 		return nil
 	}
-	if err := checkBounds(bound{"raise_floors", f.RaiseFloors, 0.001, maxHeight}); err != nil {
+	if err := checkBounds(bound{"raise_floors", f.RaiseFloors, 0.001, l.elevation.widened(maxHeight)}); err != nil {
 		return err
 	}
 	chosen, err := l.inventory.Matches(asText(f.RaiseWhere))

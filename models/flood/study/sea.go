@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
@@ -75,7 +76,7 @@ func (l *loader) seaLevel(f *seaFile, sea *hydro.Sea) error {
 		return errors.New("sea.tide is for scaling a storm to each year's peak; give sea.maxima too, or leave it out")
 	case isNumber && !l.file.seaDrives():
 		sea.Level = hydro.Series{{Base: l.elevation.toSI(value)}}
-		return checkBounds(bound{"sea.level", value, minElevation, maxElevation})
+		return checkBounds(l.elevation.aboveDatum("sea.level", value))
 	case !isColumn:
 		return errors.New("sea.level must name the column of hydraulics.series that holds a storm's water levels; only under a river's floods may it be a number")
 	}
@@ -106,6 +107,9 @@ func (l *loader) seaLevel(f *seaFile, sea *hydro.Sea) error {
 
 func (l *loader) levels(key, name string) ([]float64, error) {
 	levels, err := l.column(key, name, waterLevel)
+	if err == nil {
+		err = l.checkDatum(l.series.Name(), crs.HeightsIn(fmt.Sprintf("the column %q", name), name))
+	}
 	for row := 1; err == nil && row < len(levels); row++ {
 		if math.Abs(levels[row]-levels[row-1]) > maxLevelStep {
 			err = l.series.Errorf(row, "%s jumps by more than %v m; if that marks a gap, delete the row", name, maxLevelStep)
@@ -127,7 +131,7 @@ func (l *loader) seaGauge() (gauge sim.Gauge, err error) {
 		gauge.Record, err = l.readMaxima(f.Maxima)
 	case f.Maxima == nil && !slices.Contains(given, nil):
 		gauge.Frequency.Location, gauge.Frequency.Scale, gauge.Frequency.Shape = *f.Location, *f.Scale, *f.Shape
-		err = checkBounds(bound{"sea.scale", *f.Scale, 1e-3, 10}, bound{"sea.record_years", float64(cmp.Or(f.RecordYears, minPeaks)), minPeaks, maxRecordYears})
+		err = checkBounds(bound{"sea.scale", *f.Scale, 1e-3, l.elevation.widened(10)}, bound{"sea.record_years", float64(cmp.Or(f.RecordYears, minPeaks)), minPeaks, maxRecordYears})
 	default:
 		err = errors.New("sea: give either maxima, or all of location, scale and shape with record_years")
 	}
@@ -155,7 +159,7 @@ func (l *loader) readMaxima(f *maximaFile) ([]float64, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &columns{Table: t, err: t.RefuseSummaries()}
+	c := &columns{Table: t, err: cmp.Or(t.RefuseSummaries(), l.checkColumnName(f.File, f.Column, "sea.maxima.unit", unit))}
 	written := c.numbers(f.Column, unit.about(waterLevel.least), unit.about(waterLevel.most))
 	levels := slices.Sorted(slices.Values(written))
 	c.fail(checkAnnual(t))

@@ -19,15 +19,15 @@ const (
 
 // A quantity is something that a column of the series may hold. A column's name ends in its unit.
 type quantity struct {
-	units       []Unit // named by their endings
+	units       []Unit
 	least, most float64
 }
 
 var (
-	flowRate = quantity{[]Unit{{"m3s", 1}, cfs}, 0, maxFlow}
-	rainRate = quantity{[]Unit{{"mm_h", 0.001 / hour}, {"in_h", 0.0254 / hour}}, 0, maxRain}
+	flowRate = quantity{flowUnits, 0, maxFlow}
+	rainRate = quantity{[]Unit{{"mm_h", 0.001 / hour}, {"in_h", 0.0254 / hour}, {"mm_d", 0.001 / (24 * hour)}, {"in_d", 0.0254 / (24 * hour)}}, 0, maxRain}
 	// No lake is higher. Within these limits, steps between rows tell markers from levels.
-	waterLevel = quantity{[]Unit{metre, foot}, -500, 6500}
+	waterLevel = quantity{lengthUnits, -500, 6500}
 )
 
 // readSeries reads the table of what changes during a flood, and its hours.
@@ -62,7 +62,9 @@ func (l *loader) column(key, name string, q quantity) ([]float64, error) {
 	}
 	var endings []string
 	for _, unit := range q.units {
-		if endings = append(endings, "_"+unit.Name); strings.HasSuffix(strings.ToLower(name), "_"+unit.Name) {
+		ending := "_" + endingOf(unit.Name)
+		endings = append(endings, ending)
+		if strings.HasSuffix(endingOf(name), ending) {
 			values := l.series.numbers(name, q.least/unit.SI, q.most/unit.SI)
 			for i, value := range values {
 				values[i] = unit.toSI(value)
@@ -70,7 +72,7 @@ func (l *loader) column(key, name string, q quantity) ([]float64, error) {
 			return values, l.series.err
 		}
 	}
-	return nil, fmt.Errorf("%s is %q, but the column's name must end in its unit: %s", key, name, strings.Join(endings, " or "))
+	return nil, fmt.Errorf("%s is %q, but the column's name must end in its unit: %s", key, name, strings.Join(endings, ", "))
 }
 
 // fixed returns a series that is the same in every flood.

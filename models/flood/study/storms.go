@@ -11,11 +11,8 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
-var (
-	millimetre, inch = Unit{"mm", 0.001}, Unit{"in", 0.0254}
-	// The most rain that a storm has brought is 4.9 m, in four days.
-	rainDepth = quantity{[]Unit{millimetre, inch}, 0, 5}
-)
+// The most rain that a storm has brought is 4.9 m, in four days.
+var rainDepth = quantity{[]Unit{millimetre, inch}, 0, 5}
 
 // maxInfiltration, in metres an hour, is more than sand takes.
 const maxInfiltration = 0.5

@@ -62,6 +62,7 @@ type Study struct {
 	ExtraSizes          int        // floods that fast mode adds where the ladder is too coarse
 	Scenarios           []Scenario // the baseline first
 	UncertaintyIncluded bool
+	PeakUnit            Unit     // of the gauge's record, if there is one
 	PeakNotes           []string // what became of the peaks that the USGS flagged
 	OffMaps             int      // buildings that lie beyond the flood maps, and count as dry
 	Sources             []Source // the study file first
@@ -84,6 +85,7 @@ type loader struct {
 	folder    *folder
 	elevation Unit
 	inventory *columns
+	datum     crs.Heights // the first vertical datum that a file names
 	grounds   grounds
 	underSea  []bool    // for each cell, as the baseline's floods start
 	series    *columns  // nil without hydraulics.series

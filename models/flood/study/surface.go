@@ -13,7 +13,7 @@ import (
 const maxElevation, minElevation = 30_000, -2_000
 
 // markers are values that programs write for missing data, and that land could also have.
-var markers = []float64{0, -1, -9, -99, -999, -99.9, -999.9, 99, 255, 999, 9999, 99.9, 999.9}
+var markers = []float64{0, -1, -9, -99, -999, -99.9, -999.9, 99, 255, 999, 9999, 99.9, 999.9, -9999, -32767, -32768, 32767, 65535}
 
 // A surface is a terrain as its file has it, to be searched for cells that cannot be land.
 type surface struct {
@@ -23,7 +23,8 @@ type surface struct {
 }
 
 func (s surface) check() error {
-	if cell := slices.IndexFunc(s.Values, func(v float64) bool { return v < minElevation || v > maxElevation }); cell >= 0 {
+	least, most := s.unit.widened(minElevation), s.unit.widened(maxElevation)
+	if cell := slices.IndexFunc(s.Values, func(v float64) bool { return v < least || v > most }); cell >= 0 {
 		return s.refuse(cell, "is no elevation")
 	}
 	if err := s.checkMarkers(); err != nil {
@@ -65,10 +66,12 @@ func (s surface) checkMarkers() error {
 // checkRange refuses a terrain whose heights fall into two groups with a wide band between
 // them, as when one tile is in another unit. Even a gorge has some cells at every height.
 func (s surface) checkRange() error {
+	bandHeight := s.unit.widened(1)
+	bandOf := func(value float64) float64 { return math.Floor(value/bandHeight - minElevation) }
 	counts, total := make([]int, maxElevation-minElevation+1), 0
 	for _, value := range s.Values {
 		if !math.IsNaN(value) {
-			counts[int(value-minElevation)]++
+			counts[int(bandOf(value))]++
 			total++
 		}
 	}
@@ -82,8 +85,8 @@ func (s surface) checkRange() error {
 		if 2*below >= total { // modellers draw walls and buildings as high ground
 			odd, limit = band, 3*widest
 		}
-		if gap := float64(band - previous); below > 0 && gap > limit {
-			cell := slices.IndexFunc(s.Values, func(v float64) bool { return math.Floor(v-minElevation) == float64(odd) })
+		if gap := float64(band-previous) * bandHeight; below > 0 && gap > limit {
+			cell := slices.IndexFunc(s.Values, func(v float64) bool { return bandOf(v) == float64(odd) })
 			return s.refuse(cell, fmt.Sprintf("is one of %d cells that lie %.0f %s from all other heights, as if in another unit", min(below, total-below), gap, s.unit.Name))
 		}
 		below, previous = below+count, band

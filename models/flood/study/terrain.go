@@ -29,6 +29,9 @@ func (l *loader) terrain() (err error) {
 	if l.Length, err = lengthUnit("terrain.unit", f.Unit); err != nil {
 		return err
 	}
+	if l.Length != l.Length.onMaps() {
+		return fmt.Errorf(`terrain.unit is %q, but coordinates are in "ft" or "m"; give the unit of heights as terrain.elevation_unit`, f.Unit)
+	}
 	if l.elevation, err = lengthUnit("terrain.elevation_unit", cmp.Or(f.ElevationUnit, f.Unit)); err != nil {
 		return err
 	}
@@ -46,34 +49,40 @@ func (l *loader) terrain() (err error) {
 		if l.MapScale, err = scaleOf(l.System, r.Bounds); err != nil {
 			return err
 		}
-		l.Frame, l.baseline.Site.River.Terrain, err = l.terrainOf(r)
+		l.Frame, l.baseline.Site.River.Terrain, err = l.terrainOf(f.File, r)
 		return err
 	})
 }
 
 // adoptSystem takes the study's coordinate system from a grid, or else from a key.
-func (l *loader) adoptSystem(key, name string, r *grid.Raster) error {
-	named, err := crs.Named(name)
-	if err != nil && r.System == nil {
-		return fmt.Errorf("%s: %w", key, err)
-	}
-	if named != nil && r.System != nil && r.System.Contradicts(named, r.West, r.North) {
-		return fmt.Errorf("%s is %s (%s), but %s says %s; correct one", key, name, named.Name, r.System.Source, r.System.Name)
-	}
-	if named != nil {
-		named.Source = key
-	}
-	l.System, l.CRS = cmp.Or(named, r.System), name
-	if named != nil && r.System != nil && r.System.WKT != "" {
-		l.System = r.System
-	}
-	if named != nil {
-		r.HeightUnit = cmp.Or(r.HeightUnit, named.Height)
-	}
+func (l *loader) adoptSystem(key, name string, r *grid.Raster) (err error) {
+	l.CRS = name
+	l.System, err = systemOf(key, name, r)
 	if l.CRS == "" && l.System != nil && l.System.Code != 0 {
 		l.CRS = fmt.Sprint("EPSG:", l.System.Code)
 	}
-	return nil
+	return err
+}
+
+// systemOf returns the system that a grid has or a key names. If both say, they must agree.
+func systemOf(key, name string, r *grid.Raster) (*crs.System, error) {
+	named, err := crs.Named(name)
+	switch {
+	case named == nil && (name == "" || r.System != nil):
+		return r.System, nil
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", key, err)
+	case named == nil:
+		return nil, fmt.Errorf(`%s is %q, but must be a code such as "EPSG:2965"; for any other system, put a .prj file beside the grid`, key, name)
+	case r.System != nil && r.System.Contradicts(named, r.West, r.North):
+		return nil, fmt.Errorf("%s is %s (%s), but %s says %s; correct one", key, name, named.Name, r.System.Source, r.System.Name)
+	}
+	named.Source = key
+	r.AddHeights(key, named)
+	if r.System != nil && r.System.WKT != "" {
+		return r.System, nil
+	}
+	return named, nil
 }
 
 // scaleOf returns how many map units stand for one on the ground. In Web Mercator it is 1.3 at 40° north.
@@ -108,16 +117,8 @@ func (l *loader) mapUnit() Unit {
 	return Unit{l.Length.Name, l.System.Unit.Metres}
 }
 
-// checkHeightUnit compares the unit that a key declares with the one that a grid states, if it does.
-func checkHeightUnit(key string, declared Unit, r *grid.Raster) error {
-	if stated := r.HeightUnit; stated.Metres > 0 && math.Abs(stated.Metres-declared.SI) > surveyFootSlack {
-		return fmt.Errorf("it or its .prj file gives the unit of heights as %q, but the study takes them as %q; set %s", stated.Name, declared.Name, key)
-	}
-	return nil
-}
-
-func (l *loader) terrainOf(r *grid.Raster) (grid.Frame, hydro.Terrain, error) {
-	if err := checkHeightUnit("terrain.elevation_unit", l.elevation, r); err != nil {
+func (l *loader) terrainOf(name string, r *grid.Raster) (grid.Frame, hydro.Terrain, error) {
+	if err := l.checkHeights(r, name, grid.Terrain, "terrain.elevation_unit", l.elevation); err != nil {
 		return grid.Frame{}, hydro.Terrain{}, err
 	}
 	g, err := r.Read()

@@ -1,0 +1,48 @@
+package grid
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
+)
+
+// What a raster may say that it holds, beside anything else in its own words.
+const (
+	Depths  = "depths"
+	Levels  = "water levels"
+	Terrain = "terrain"
+)
+
+// rasTypes are HEC-RAS's names for what a grid holds.
+var rasTypes = map[string]string{"depth": Depths, "water surface elevation": Levels, "elevation": Terrain}
+
+var (
+	unitItem  = regexp.MustCompile(`(?i)^(?:(?:vertical|elevation|z)[ _]?)?unit(?:s|type)?$`)
+	datumItem = regexp.MustCompile(`(?i)^(?:v|vert|vertical)?[ _]?datum$`)
+	// These are of the other grids that models write beside their depths.
+	otherUnit = regexp.MustCompile(`(?i)/ ?s|\bs-1|\bper\b|\^2|\b(?:[fm]ps|hours?|hrs?|days?|seconds?|percent)\b|%`)
+	otherType = regexp.MustCompile(`(?i)velocity|shear|arrival|duration|recession|froude|courant`)
+)
+
+// note keeps what one item of GDAL's metadata says of the values. GDAL itself writes UNITTYPE,
+// HEC-RAS writes UNITS and TYPE, and a grid that came from netCDF has units.
+func (r *Raster) note(source, item, text string) {
+	text = strings.TrimSpace(text)
+	isType := strings.EqualFold(item, "type")
+	switch {
+	case unitItem.MatchString(item) && otherUnit.MatchString(text):
+		r.Holds = "values in " + text
+	case unitItem.MatchString(item), datumItem.MatchString(item):
+		r.Heights = append(r.Heights, crs.HeightsIn(source+" "+item, text))
+	case isType && otherType.MatchString(text):
+		r.Holds = text
+	case isType && r.Holds == "":
+		r.Holds = rasTypes[strings.ToLower(text)]
+	}
+}
+
+// AddHeights keeps what a system from outside the file says of its heights.
+func (r *Raster) AddHeights(source string, system *crs.System) {
+	r.Heights = append(r.Heights, crs.Heights{Source: source, Unit: system.Heights.Unit, Datum: system.Heights.Datum})
+}
