@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -75,9 +74,10 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer, f
 		return
 	case tiny:
 		vote.Value = &schema.Tail{Data: answer.Value}
+	case r.batchValue(now, vote, answer.Value):
+		return
 	default:
-		j := r.ledger.Job(vote.Job)
-		vote.Value = r.proposeParts(j.ID(), ledger.ValueKey(j.ValueSerial(), vote.Start, contract.Hash(vote.Hash)), answer.Value)
+		r.logValue(vote, answer.Value)
 	}
 	r.cast(now, vote)
 }

@@ -26,7 +26,7 @@ func (c *Core) Chores() []*Chore {
 	if r == nil || c.ledger.Pool().Halted != "" {
 		return nil
 	}
-	chores := r.storingChores()
+	chores := append(r.batchingChores(), r.storingChores()...)
 	for _, s := range r.sealers {
 		chores = append(chores, r.sealingChores(s)...)
 	}
@@ -39,7 +39,17 @@ func (r *reign) newChore(j *ledger.Job, product keeper.Product, plans []keeper.P
 		task.Applied = r.ledger.Pool().Applied
 	}
 	chore := &Chore{reign: r, job: j, task: task, panel: r.panel(), finish: finish}
+	if product == keeper.Batch {
+		chore.panel.Writer = r.log.Status().Name
+	}
 	if product.MayPut() {
+		spare := r.coordinatorToSpare()
+		for i, plan := range plans {
+			// What is kept with the result is on every disk, so that any one of them can restore the pool.
+			if product == keeper.Batch || !j.Open() || plan.Span != j.PageOf(plan.Span.Start).Span() {
+				plans[i].Spare = spare
+			}
+		}
 		chore.permit = new(r.takePermit())
 		task.Stamp, task.Disks = chore.permit.stamp, chore.permit.disks
 	}

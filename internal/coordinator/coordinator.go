@@ -62,11 +62,15 @@ func Open(config Config) (*Coordinator, error) {
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
 	c.mu.held, c.stepper = c.metrics.steps, newStepper(&c.mu)
 	began, inventory := time.Now(), objects.NewInventory()
+	shelf, batching := config.Replica.Name, DefaultBatching()
+	if config.Bucket != nil {
+		shelf, batching = "", Batching{} // a bucket is too slow to give values one by one
+	}
 	c.core = NewCore(CoreConfig{
 		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
-		Objects: coreObjects{c}, Inventory: inventory, OnHealth: c.health.Store,
+		Objects: coreObjects{c}, Inventory: inventory, Shelf: shelf, Batching: batching, OnHealth: c.health.Store,
 		Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
 	})
 	config.Replica.Version = schema.Version

@@ -49,6 +49,10 @@ type CoreConfig struct {
 	// Objects keeps large values, and Inventory is told which. A simulator whose values are all small leaves them nil.
 	Objects   Objects
 	Inventory *objects.Inventory
+	// Shelf is the coordinator's name, if that inventory is of its own disk and not of a bucket.
+	Shelf string
+	// Batching says which small values are kept out of the log. The zero value keeps none out.
+	Batching Batching
 
 	// Aside, if set, is for [ledger.Ledger.SetAside]. Meanwhile the caller may call all but the methods of [replica.Machine].
 	Aside func(work func())
@@ -59,7 +63,7 @@ type CoreConfig struct {
 	OnVotes func(count int, waited time.Duration)
 	// OnHealth, if set, is called a few times a second while the core leads.
 	OnHealth func(*Health)
-	// OnDamage, if set, is called when a value that went through the log must be made again.
+	// OnDamage, if set, is called when a small value must be made again.
 	OnDamage func(error)
 }
 

@@ -139,9 +139,8 @@ func (r *reign) withdrawPromise(job uint64, span reduce.Block) {
 }
 
 func (r *reign) proposeWithdrawals() {
-	const perEntry = 10_000
 	for _, job := range slices.Sorted(maps.Keys(r.uploads.withdrawn)) {
-		for pieces := range slices.Chunk(r.uploads.withdrawn[job], perEntry) {
+		for pieces := range slices.Chunk(r.uploads.withdrawn[job], lostPerEntry) {
 			r.Propose(&schema.Command{Op: &schema.Command_Lose{Lose: &schema.Lose{Job: job, Pieces: pieces}}}, nil)
 		}
 	}

@@ -69,6 +69,20 @@ func (r *reign) panel() keeper.Panel {
 	return panel
 }
 
+// coordinatorToSpare returns one that is down, which then has less to fetch when it is back, or else the leader.
+func (r *reign) coordinatorToSpare() string {
+	status := r.log.Status()
+	if !r.witnessed() {
+		return ""
+	}
+	for _, m := range status.Members {
+		if m.Voter && !m.Reachable {
+			return m.Name
+		}
+	}
+	return status.Name
+}
+
 // witnessed reports whether the rules in force know keepers' words.
 func (r *reign) witnessed() bool { return r.ledger.RulesVersion() >= ledger.WitnessVersion }
 

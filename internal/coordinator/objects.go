@@ -35,27 +35,30 @@ func (c *Core) useLedger(l *ledger.Ledger) {
 	if c.config.Inventory == nil {
 		return
 	}
-	var wanted []objects.Name
-	for name := range l.Objects() {
-		wanted = append(wanted, objects.Name(name))
-	}
-	c.config.Inventory.Replace(wanted, l.Pool().ObjectFloor, l.Pool().Epoch)
+	c.config.Inventory.Replace(c.changeOf(slices.Collect(l.Objects())))
 }
 
 // followObjects tells the inventory what a command has done.
 func (c *Core) followObjects(outcome ledger.Outcome) {
-	if c.config.Inventory == nil {
-		return
+	if c.config.Inventory != nil {
+		c.config.Inventory.Follow(c.changeOf(outcome.Objects))
 	}
+}
+
+// changeOf says how the ledger now stands to some objects.
+func (c *Core) changeOf(names []ledger.ObjectName) objects.Change {
 	change := objects.Change{Floor: c.ledger.Pool().ObjectFloor, Epoch: c.ledger.Pool().Epoch}
-	for _, name := range outcome.Objects {
-		if c.ledger.Holds(name) {
-			change.Added = append(change.Added, objects.Name(name))
-		} else {
+	for _, name := range names {
+		if !c.ledger.Holds(name) {
 			change.Dropped = append(change.Dropped, objects.Name(name))
+			continue
+		}
+		change.Added = append(change.Added, objects.Name(name))
+		if c.ledger.Spares(c.config.Shelf, name) {
+			change.Spared = append(change.Spared, objects.Name(name))
 		}
 	}
-	c.config.Inventory.Follow(change)
+	return change
 }
 
 // stamps keeps the ledger's floor below every object that this leader is still putting.

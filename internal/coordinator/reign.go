@@ -43,6 +43,7 @@ type reign struct {
 	sealerOf map[uint64]*sealer
 	uploads  uploads
 	keepers  keepers
+	batches  batches
 	stamps   stamps
 	watch    watch
 	rooms    rooms

@@ -20,7 +20,8 @@ const (
 	foldInterval  = 50 * time.Millisecond
 	trialInterval = 500 * time.Millisecond
 	// orphanedFor outlasts the time between two tries to read a lost value.
-	orphanedFor = 30 * time.Second
+	orphanedFor  = 30 * time.Second
+	lostPerEntry = 10_000
 )
 
 // A sealer has one running job folded as its blocks are settled, so that little is left when the last vote comes.
@@ -116,7 +117,7 @@ func (r *reign) proposeStep(s *sealer, command *schema.Command) {
 // mend notes overflows, and has lost values made again. All else is tried again after a while.
 func (r *reign) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed []keeper.Agreed) {
 	j, now := s.job, r.config.Uptime()
-	lost := &schema.Lose{Job: j.ID()}
+	var lost []*schema.Subtree
 	var trouble error
 	for i, made := range agreed {
 		piece := plans[i].Pieces[made.Piece]
@@ -135,27 +136,30 @@ func (r *reign) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed []
 		case piece.Object != nil && !r.ledger.Holds(ledger.NameOf(piece.Object)): // it has been dropped meanwhile
 		case piece.Object != nil || r.witnessed():
 			r.config.Logger.Error("a value is lost, so it is made again", "job", ledger.JobName(j.ID()), "error", err)
-			gone := subtreeOf(piece.Span)
-			if gone.Object = piece.Object; piece.Object == nil {
-				gone.Hash = piece.Hash[:]
-				r.noteDamage(err)
+			lost = append(lost, nameOfLost(piece))
+			for _, after := range made.AlsoLost {
+				lost = append(lost, nameOfLost(plans[i].Pieces[made.Piece+after]))
 			}
-			lost.Pieces = append(lost.Pieces, gone)
+			if piece.Object == nil && r.config.OnDamage != nil {
+				r.config.OnDamage(err)
+			}
 		default:
 			trouble = err
 		}
 		s.retryAt = now + storeRetry
 	}
 	r.noteStoring(j.ID(), trouble)
-	if len(lost.Pieces) > 0 {
-		r.proposeStep(s, &schema.Command{Op: &schema.Command_Lose{Lose: lost}})
+	for pieces := range slices.Chunk(lost, lostPerEntry) {
+		r.proposeStep(s, &schema.Command{Op: &schema.Command_Lose{Lose: &schema.Lose{Job: j.ID(), Pieces: pieces}}})
 	}
 }
 
-func (r *reign) noteDamage(err error) {
-	if r.config.OnDamage != nil {
-		r.config.OnDamage(err)
+func nameOfLost(piece ledger.Piece) *schema.Subtree {
+	lost := subtreeOf(piece.Span)
+	if lost.Object = piece.Object; piece.Object == nil {
+		lost.Hash = piece.Hash[:]
 	}
+	return lost
 }
 
 // inherits reports whether a piece is one of the job that j extends. No run of j can bring that back.

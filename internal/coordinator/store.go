@@ -101,8 +101,12 @@ func (c *Coordinator) Objects() *objects.Store { return c.objects }
 // coreObjects is the store as chores see it. Each transfer has a time limit of its own.
 type coreObjects struct{ c *Coordinator }
 
-func (o coreObjects) Put(name objects.Name, data []byte) error {
-	return o.c.objects.Put(o.c.running, name, data)
+func (o coreObjects) PutSparing(name objects.Name, data []byte, spare string) (bool, error) {
+	return o.c.objects.PutSparing(o.c.running, name, data, spare)
+}
+
+func (o coreObjects) ReadParts(parts []objects.Part) [][]byte {
+	return o.c.objects.ReadParts(o.c.running, parts)
 }
 
 func (o coreObjects) Get(name objects.Name) ([]byte, error) {

@@ -35,6 +35,10 @@ func TestAValueTooLargeToStoreFailsItsJobOnceItHasAQuorum(t *testing.T) {
 // noMerges takes only values that a voter holds.
 type noMerges struct{ *mapsRig }
 
+func (n noMerges) PutSparing(name objects.Name, data []byte, _ string) (bool, error) {
+	return false, n.Put(name, data)
+}
+
 func (n noMerges) Put(name objects.Name, data []byte) error {
 	for _, values := range n.held {
 		for _, held := range values {

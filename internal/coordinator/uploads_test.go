@@ -70,6 +70,10 @@ func (m *mapsRig) add(sessions ...uint64) {
 	m.join(sessions...)
 }
 
+func (m *mapsRig) PutSparing(name objects.Name, data []byte, _ string) (bool, error) {
+	return false, m.Put(name, data)
+}
+
 func (m *mapsRig) Put(name objects.Name, data []byte) error {
 	if m.failPuts == nil {
 		m.shelf[name] = data
@@ -85,6 +89,16 @@ func (m *mapsRig) Get(name objects.Name) ([]byte, error) {
 		return data, nil
 	}
 	return nil, objects.ErrNotFound
+}
+
+func (m *mapsRig) ReadParts(parts []objects.Part) [][]byte {
+	found := make([][]byte, len(parts))
+	for i, part := range parts {
+		if data, ok := m.shelf[part.Name]; ok {
+			found[i] = data[part.Range.Offset:][:part.Range.Length]
+		}
+	}
+	return found
 }
 
 func (m *mapsRig) Reports() []objects.Report {

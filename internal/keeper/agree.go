@@ -27,7 +27,7 @@ type Panel struct {
 	Writer string
 }
 
-// An Agreed is the outcome of one plan. Unless it has an error, or is an intake's, two runs have made the same.
+// An Agreed is the outcome of one plan. Unless it has an error, or only stores what it was given, two runs have made the same.
 type Agreed struct {
 	Outcome
 	Witness *schema.Witness
@@ -118,7 +118,7 @@ func (p Panel) Pick(product Product, round int) []string {
 	others := slices.DeleteFunc(slices.Clone(p.Names), func(name string) bool { return name == maker })
 	switch {
 	case len(others) == len(p.Names): // the writer is silent
-	case product == Intake:
+	case product == Intake || product == Batch:
 		return []string{maker}
 	case len(others) > 0:
 		return []string{maker, others[round%len(others)]}
@@ -162,7 +162,7 @@ func worse(a, b Outcome) (o Outcome) {
 func (r run) faultBeside(agreed []Agreed) error {
 	for i, o := range r.outcomes[:min(len(r.outcomes), len(agreed))] {
 		switch {
-		case agreed[i].Witness == nil || o.Word == agreed[i].Word:
+		case agreed[i].Witness == nil || o.Word == agreed[i].Word, errors.Is(o.Err(), errNoCopy):
 		case o.hasWord():
 			return errors.New("it added values up wrongly")
 		case errors.Is(o.Err(), ErrLost), errors.Is(o.Err(), ErrNotTheValue):

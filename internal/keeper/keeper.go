@@ -24,9 +24,10 @@ const (
 	workingBytes = 128 << 20
 )
 
-// Objects is where large values are. Both methods are as in [objects.Store].
+// Objects is where the values are that are not in the log. Its methods are as in [objects.Store].
 type Objects interface {
-	Put(objects.Name, []byte) error
+	PutSparing(name objects.Name, data []byte, spare string) (spared bool, err error)
+	ReadParts([]objects.Part) [][]byte
 	Get(objects.Name) ([]byte, error)
 }
 
@@ -78,11 +79,14 @@ func (k Keeper) Fold(c *contract.Contract, pieces []ledger.Piece) (*reduce.Value
 // carryOut fills in the rest of o, and returns the size of the value that it has made.
 func (k Keeper) carryOut(task *Task, plan Plan, folder *reduce.Folder, o *Outcome) (valueBytes int) {
 	var err error
-	switch first := plan.Pieces[0]; {
+	switch {
+	case task.Product == Batch:
+		o.Object, err = k.put(task, plan, bytes.Join(plan.Values, nil))
 	case task.Product == Intake:
-		err = k.takeIn(task, first, plan.Sent[0], o)
-	case task.Product == Subtree && len(plan.Pieces) == 1 && first.Object != nil:
-		o.Hash, o.Object, o.Word = first.Hash, first.Object, ledger.Word(o.Inputs, first.Hash[:])
+		err = k.takeIn(task, plan, o)
+	case task.Product == Subtree && len(plan.Pieces) == 1 && plan.Pieces[0].Object != nil: // a page of one block
+		o.Hash, o.Object = plan.Pieces[0].Hash, plan.Pieces[0].Object.CloneVT()
+		o.Word, o.Object.Spared = ledger.Word(o.Inputs, o.Hash[:]), ""
 	default:
 		err = k.combine(task, plan, folder, o)
 	}
@@ -92,15 +96,18 @@ func (k Keeper) carryOut(task *Task, plan Plan, folder *reduce.Folder, o *Outcom
 	if err != nil {
 		o.fail(err)
 	}
+	if lost, several := errors.AsType[alsoLost](err); several {
+		o.AlsoLost = lost.after
+	}
 	if valueBytes = len(o.Value); task.WordOnly {
 		o.Value = nil
 	}
 	return valueBytes
 }
 
-func (k Keeper) takeIn(task *Task, piece ledger.Piece, sent Sent, o *Outcome) error {
-	packed := sent.Packed
-	err := sent.read(piece, func(value []byte) error {
+func (k Keeper) takeIn(task *Task, plan Plan, o *Outcome) error {
+	piece, packed := plan.Pieces[0], plan.Sent[0].Packed
+	err := plan.Sent[0].read(piece, func(value []byte) error {
 		switch {
 		case reduce.Check(task.Contract, piece.Span, value) != nil:
 			return ErrMalformed
@@ -112,7 +119,7 @@ func (k Keeper) takeIn(task *Task, piece ledger.Piece, sent Sent, o *Outcome) er
 		return nil
 	})
 	if err == nil && o.Value == nil {
-		o.Object, err = k.put(task, packed)
+		o.Object, err = k.put(task, plan, packed)
 	}
 	return err
 }
@@ -147,7 +154,7 @@ func (k Keeper) combine(task *Task, plan Plan, folder *reduce.Folder, o *Outcome
 	case task.Product != Subtree:
 		o.Value = value
 	case !task.WordOnly:
-		o.Object, err = k.put(task, wire.Pack(value))
+		o.Object, err = k.put(task, plan, wire.Pack(value))
 	}
 	if errors.Is(err, objects.ErrTooLarge) {
 		return TooLarge(plan.Span)
@@ -177,10 +184,15 @@ func (o *Outcome) writeSeal(task *Task, folder *reduce.Folder, pages []contract.
 	return nil
 }
 
-func (k Keeper) put(task *Task, packed []byte) (*schema.Object, error) {
-	name := objects.NameOf(task.Stamp, packed)
-	if err := k.Objects.Put(name, packed); err != nil {
+func (k Keeper) put(task *Task, plan Plan, data []byte) (*schema.Object, error) {
+	name := objects.NameOf(task.Stamp, data)
+	spared, err := k.Objects.PutSparing(name, data, plan.Spare)
+	if err != nil {
 		return nil, err
 	}
-	return &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}, nil
+	object := &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}
+	if spared {
+		object.Spared = plan.Spare
+	}
+	return object, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -35,14 +36,21 @@ func ReadValue(store replica.Reader, key []byte) ([]byte, error) {
 // Read passes a piece's value to use, which must not keep it. The error is [ErrLost] if there is no sound copy.
 func (k Keeper) Read(piece ledger.Piece, use func(value []byte) error) error {
 	checked := func(value []byte) error { return useChecked(piece, value, use) }
-	if piece.Object == nil {
+	if piece.Batch != nil {
+		batch, err := k.Objects.Get(nameOf(piece.Batch))
+		if err != nil {
+			return unreadable(piece, err)
+		}
+		part := batch[min(int(piece.Offset), len(batch)):]
+		return checked(part[:min(int(piece.Length), len(part))])
+	} else if piece.Object == nil {
 		value, err := ReadValue(k.Store, piece.Key)
 		if err != nil {
 			return unreadable(piece, err)
 		}
 		return checked(value)
 	}
-	packed, err := k.Objects.Get(objects.Name(ledger.NameOf(piece.Object)))
+	packed, err := k.Objects.Get(nameOf(piece.Object))
 	if err != nil {
 		return unreadable(piece, err)
 	}
@@ -53,8 +61,13 @@ func (k Keeper) Read(piece ledger.Piece, use func(value []byte) error) error {
 	return err
 }
 
+func nameOf(object *schema.Object) objects.Name { return objects.Name(ledger.NameOf(object)) }
+
 func unreadable(piece ledger.Piece, err error) error {
-	if errors.Is(err, replica.ErrNotFound) || errors.Is(err, objects.ErrNotFound) || errors.Is(err, wire.ErrNotPacked) {
+	switch {
+	case errors.Is(err, objects.ErrNotFound):
+		return fmt.Errorf("%w: that of %v", errNoCopy, piece.Span)
+	case errors.Is(err, replica.ErrNotFound), errors.Is(err, wire.ErrNotPacked):
 		return fmt.Errorf("%w: that of %v: %w", ErrLost, piece.Span, err)
 	}
 	return fmt.Errorf("reading the value of %v: %w", piece.Span, err)
@@ -96,11 +109,55 @@ func (k Keeper) readAll(plan Plan, use func(piece ledger.Piece, value []byte) er
 		from := at
 		if plan.Sent != nil {
 			err = plan.Sent[at].read(plan.Pieces[at], next)
+		} else if plan.Pieces[at].Batch != nil {
+			err = k.readBatched(plan.Pieces[at:], next)
 		} else if err = k.readNeighbours(plan.Pieces[at:], end, next); err == nil && at == from {
 			err = k.Read(plan.Pieces[at], next)
 		}
 	}
 	return at, err
+}
+
+// readBatched reads the first pieces, as far as they are in batches. It reads a whole batch only for one that is wrong or was not found.
+func (k Keeper) readBatched(pieces []ledger.Piece, use func(value []byte) error) error {
+	const partsAtOnce = 512
+	var parts []objects.Part
+	for _, piece := range pieces[:min(len(pieces), partsAtOnce)] {
+		if piece.Batch == nil {
+			break
+		}
+		parts = append(parts, objects.Part{Name: nameOf(piece.Batch), Range: objects.Range{Offset: uint64(piece.Offset), Length: uint64(piece.Length)}})
+	}
+	values := k.Objects.ReadParts(parts)
+	for i, value := range values {
+		var err error
+		if contract.HashOf(value) == pieces[i].Hash {
+			err = use(value)
+		} else if err = k.Read(pieces[i], use); errors.Is(err, ErrLost) {
+			return alsoLost{err, placesOfNil(values[i:])}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// alsoLost names the later pieces that nobody had either, so that a page need not find its losses one at a time.
+type alsoLost struct {
+	error
+	after []int
+}
+
+func (e alsoLost) Unwrap() error { return e.error }
+
+func placesOfNil(values [][]byte) (places []int) {
+	for place := 1; place < len(values); place++ {
+		if values[place] == nil {
+			places = append(places, place)
+		}
+	}
+	return places
 }
 
 // readNeighbours reads the first pieces in one pass over the store, if they lie
@@ -112,7 +169,7 @@ func (k Keeper) readNeighbours(pieces []ledger.Piece, end uint64, use func(value
 		return nil
 	}
 	err := k.Store.Scan(prefix, func(key, value []byte) error {
-		if len(pieces) == 0 || pieces[0].Object != nil || !bytes.HasPrefix(key, pieces[0].Key) {
+		if len(pieces) == 0 || pieces[0].Key == nil || !bytes.HasPrefix(key, pieces[0].Key) {
 			return nil // outvoted
 		}
 		if len(value) == ledger.PartBytes {

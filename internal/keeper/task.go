@@ -34,6 +34,8 @@ const (
 	// Intake checks one value that a voter has sent, and puts it as it came, unless it is small enough for the log.
 	// One keeper is enough for that, since whoever uses the value checks it again.
 	Intake Product = iota
+	// Batch puts small values side by side in one object. The leader has checked them, and does this itself.
+	Batch
 	// Page is a value for the log.
 	Page
 	// Subtree is a value that is put as an object.
@@ -45,7 +47,7 @@ const (
 )
 
 // MayPut reports whether the product may be an object.
-func (p Product) MayPut() bool { return p == Intake || p == Subtree }
+func (p Product) MayPut() bool { return p == Intake || p == Batch || p == Subtree }
 
 // A Task is some plans of one job. Nothing changes it once it is made.
 type Task struct {
@@ -68,6 +70,10 @@ type Plan struct {
 	ledger.Plan
 	// Sent, if set, has a value for each piece. They have just come from their voters, and are stored nowhere.
 	Sent []Sent
+	// Values takes the place of the pieces in a [Batch].
+	Values [][]byte
+	// Spare is a coordinator that need not keep the product.
+	Spare string
 }
 
 // Stored returns plans whose pieces are all stored.
@@ -88,7 +94,7 @@ func (p Plan) ReadsStore() bool {
 func (t *Task) InputBytes() (bytes uint64) {
 	for _, plan := range t.Plans {
 		for _, piece := range plan.Pieces {
-			bytes += piece.Object.GetSize()
+			bytes += piece.Object.GetSize() + uint64(piece.Length)
 		}
 		for _, sent := range plan.Sent {
 			bytes += uint64(len(sent.Packed))
@@ -111,7 +117,7 @@ type Outcome struct {
 	Hash   contract.Hash
 	Value  []byte
 	Object *schema.Object
-	// LoggedBytes is the size of the blocks' values that were read from the coordinators' store.
+	// LoggedBytes is the size of the blocks' values that were read from the coordinators' store, or from batches.
 	LoggedBytes uint64
 	// Result and SealText are those of a [Root] that has a seal.
 	Result   contract.Hash
@@ -121,6 +127,8 @@ type Outcome struct {
 	Trouble string
 	Cause   int
 	Piece   int
+	// AlsoLost says how far after a lost piece there are others.
+	AlsoLost []int
 }
 
 var (
@@ -133,11 +141,13 @@ var (
 	// ErrDisagreed means that no two keepers made the same.
 	ErrDisagreed = errors.New("no two keepers agree on a value")
 
-	errOther = errors.New("a keeper could not do its task")
+	// errNoCopy is no sign of a fault in the keeper, which may have asked coordinators that have left.
+	errNoCopy = fmt.Errorf("%w: no coordinator has it", ErrLost)
+	errOther  = errors.New("a keeper could not do its task")
 )
 
 // causes are the errors that callers branch on. Their places are part of what keepers send each other.
-var causes = []error{errOther, ErrNotTheValue, ErrMalformed, ErrLost, ErrDisagreed, reduce.ErrOverflow, objects.ErrTooLarge, objects.ErrFull}
+var causes = []error{errOther, ErrNotTheValue, ErrMalformed, errNoCopy, ErrLost, ErrDisagreed, reduce.ErrOverflow, objects.ErrTooLarge, objects.ErrFull}
 
 // Err returns why the plan has no product, or nil.
 func (o *Outcome) Err() error {

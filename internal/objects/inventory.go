@@ -25,6 +25,8 @@ func (s set) sorted() []Name     { return slices.SortedFunc(maps.Keys(s), compar
 type Inventory struct {
 	mu           sync.Mutex
 	wanted, held set
+	// spared are wanted, but need not be on this shelf.
+	spared set
 	// The two differences, kept up to date so that a large idle store costs nothing.
 	missing, unwanted set
 	// lost are those of the missing that no other holder has either.
@@ -39,12 +41,14 @@ type Inventory struct {
 
 // NewInventory returns one that wants and holds nothing.
 func NewInventory() *Inventory {
-	return &Inventory{wanted: set{}, held: set{}, missing: set{}, unwanted: set{}, lost: set{}, pins: map[*Pin]bool{}}
+	return &Inventory{wanted: set{}, held: set{}, spared: set{}, missing: set{}, unwanted: set{}, lost: set{}, pins: map[*Pin]bool{}}
 }
 
 // A Change is what one command did to the ledger's objects.
 type Change struct {
 	Added, Dropped []Name
+	// Spared are those of the added that this shelf need not have.
+	Spared []Name
 	// Floor and Epoch are the ledger's afterwards.
 	Floor, Epoch uint64
 }
@@ -57,11 +61,11 @@ func (v *Inventory) Follow(change Change) {
 }
 
 // Replace takes in a ledger that was loaded afresh.
-func (v *Inventory) Replace(wanted []Name, floor, epoch uint64) {
+func (v *Inventory) Replace(all Change) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.follow(Change{Dropped: slices.Collect(maps.Keys(v.wanted)), Epoch: epoch})
-	v.follow(Change{Added: wanted, Floor: floor, Epoch: epoch})
+	v.follow(Change{Dropped: slices.Collect(maps.Keys(v.wanted)), Epoch: all.Epoch})
+	v.follow(all)
 }
 
 func (v *Inventory) follow(change Change) {
@@ -71,6 +75,7 @@ func (v *Inventory) follow(change Change) {
 	v.floor, v.epoch = change.Floor, change.Epoch
 	for _, name := range change.Added {
 		v.wanted.add(name)
+		delete(v.spared, name)
 		v.compare(name)
 		for pin := range v.pins {
 			if pin.open {
@@ -78,8 +83,13 @@ func (v *Inventory) follow(change Change) {
 			}
 		}
 	}
+	for _, name := range change.Spared {
+		v.spared.add(name)
+		v.compare(name)
+	}
 	for _, name := range change.Dropped {
 		delete(v.wanted, name)
+		delete(v.spared, name)
 		v.compare(name)
 	}
 }
@@ -92,7 +102,7 @@ func (v *Inventory) compare(name Name) {
 	delete(v.unwanted, name)
 	delete(v.lost, name)
 	switch wanted, held := v.wanted.has(name), v.held.has(name); {
-	case wanted && !held:
+	case wanted && !held && !v.spared.has(name):
 		v.missing.add(name)
 	case held && !wanted:
 		v.unwanted.add(name)
@@ -196,6 +206,12 @@ func (v *Inventory) allWanted() []Name {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return slices.Collect(maps.Keys(v.wanted))
+}
+
+func (v *Inventory) isHeld(name Name) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.held.has(name)
 }
 
 func (v *Inventory) isWanted(name Name) bool {

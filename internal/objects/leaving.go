@@ -64,6 +64,14 @@ func (s *Store) CheckLeaving(ctx context.Context, leaver string, up bool) error 
 		} else if !wait.For(ctx, roundPause) {
 			return ctx.Err()
 		}
+		each(names, func(name Name) { s.copyToAll(ctx, name) })
+	}
+}
+
+// copyToAll gives an object to all, since a coordinator that is spared it fetches none. The next round sees whether that worked.
+func (s *Store) copyToAll(ctx context.Context, name Name) {
+	if data, err := s.Get(ctx, name); err == nil {
+		_ = s.Put(ctx, name, data)
 	}
 }
 

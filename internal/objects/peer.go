@@ -20,12 +20,13 @@ import (
 //
 //	PUT NAME                      stores the body, and answers once it is durable
 //	GET NAME?offset=0&length=100  reads from this coordinator's own shelf
+//	POST parts                    takes a list of [Part], and gives the bytes of each that it has, all in gob
 //	GET report                    is its [Report], in JSON
 //	GET held                      names the objects on its own disk, one a line
 //	GET pin?below=7               has it delete nothing with a lower stamp, until the request is ended
 const PathPrefix = "/objects/1/"
 
-const reportName, heldName, pinName = "report", "held", "pin"
+const reportName, heldName, pinName, partsName = "report", "held", "pin", "parts"
 
 // The errors that callers branch on. A plain 404 comes from a program that has no objects yet.
 var statuses = map[int]error{http.StatusGone: ErrNotFound, http.StatusInsufficientStorage: ErrFull}
@@ -50,6 +51,7 @@ func (s *Store) newRoutes() *http.ServeMux {
 			fmt.Fprintln(w, name)
 		}
 	})
+	routes.HandleFunc("POST "+PathPrefix+partsName, s.serveParts)
 	routes.HandleFunc("GET "+PathPrefix+pinName, s.servePin)
 	return routes
 }
@@ -143,14 +145,13 @@ func (s *Store) peer(member Member) peer {
 }
 
 // peers returns the other coordinators, those that are known to answer first.
-func (s *Store) peers() []Source {
-	var peers []Source
+func (s *Store) peers() (peers []peer) {
 	members := s.Group().Members
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, member := range members {
 		if _, answers := s.reports[member.Name]; answers && member.Name != s.Name {
-			peers = slices.Insert(peers, 0, Source(s.peer(member)))
+			peers = slices.Insert(peers, 0, s.peer(member))
 		} else if member.Name != s.Name {
 			peers = append(peers, s.peer(member))
 		}

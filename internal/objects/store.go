@@ -63,6 +63,8 @@ const (
 	// transferPatience, and a second for each slowestBytes, is how long one copy may take.
 	transferPatience = 10 * time.Second
 	slowestBytes     = 1 << 20
+	// sparePatience is how long a put tries to do without the coordinator that it is to spare.
+	sparePatience = 300 * time.Millisecond
 	// maxLateBytes bounds the memory that a slow coordinator costs the leader. It fetches the rest itself.
 	maxLateBytes = 128 << 20
 	// copiesAtOnce is how many objects are on their way to one coordinator. Each takes a connection,
@@ -106,46 +108,79 @@ func (m *Majority) Count(stored bool) (decided, safe bool) {
 // Put returns once the object is on a majority of the voters' disks, or in the
 // bucket. It is sent to all coordinators, and the caller must not change data.
 func (s *Store) Put(ctx context.Context, name Name, data []byte) error {
+	_, err := s.PutSparing(ctx, name, data, "")
+	return err
+}
+
+// PutSparing is [Store.Put], but sends the object to one coordinator only if the others fail or are slow. It reports whether they did without.
+func (s *Store) PutSparing(ctx context.Context, name Name, data []byte, spare string) (spared bool, err error) {
 	if name.Size > MaxBytes {
-		return ErrTooLarge
+		return false, ErrTooLarge
 	}
 	writing, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceFor(name.Size))
 	if s.Bucket != nil {
 		defer stop()
-		return s.keep(writing, name, data)
+		return false, s.keep(writing, name, data)
 	}
 
 	var writers sync.WaitGroup
-	var majority Majority
 	members := s.Group().Members
 	answers := make(chan error, len(members))
-	for _, member := range members {
-		if member.Voter {
-			majority.Voters++
-		}
+	send := func(member Member) {
 		writers.Go(func() {
 			if err := s.writeTo(writing, member, name, data); member.Voter {
 				answers <- err
 			}
 		})
 	}
+	majority, reserve := Majority{Voters: countVoters(members)}, -1
+	for i, member := range members {
+		if member.Name == spare && MaySpare(majority.Voters) {
+			reserve = i
+		} else {
+			send(member)
+		}
+	}
+	callReserve := func() {
+		if reserve >= 0 {
+			send(members[reserve])
+			reserve = -1
+		}
+	}
 	defer func() { go s.finishLate(&writers, int64(name.Size), stop) }()
 
 	var failures error
-	for range majority.Voters {
+	for slow := time.After(sparePatience); majority.Voters > 0; {
 		select {
 		case err := <-answers:
 			failures = errors.Join(failures, err)
-			if decided, safe := majority.Count(err == nil); safe {
-				return nil
-			} else if decided {
-				return failures
+			switch decided, safe := majority.Count(err == nil); {
+			case safe:
+				return reserve >= 0, nil
+			case decided:
+				return false, failures
+			case err != nil:
+				callReserve()
 			}
+		case <-slow:
+			callReserve()
 		case <-ctx.Done():
-			return ctx.Err()
+			return false, ctx.Err()
 		}
 	}
-	return errors.New("no coordinator votes")
+	return false, errors.New("no coordinator votes")
+}
+
+// MaySpare reports whether all but one of so many voters are a majority.
+func MaySpare(voters int) bool { return voters >= 3 }
+
+func countVoters(members []Member) (voters int) {
+	for _, member := range members {
+		if member.Voter {
+			voters++
+		}
+	}
+	return voters
 }
 
 func (s *Store) writeTo(ctx context.Context, member Member, name Name, data []byte) error {
@@ -264,7 +299,11 @@ func (s *Store) isDamaged(name Name) bool {
 // readOthers tries every place but this coordinator's own shelf, which failed with homeErr.
 // It is [ErrNotFound] if all say so, or if minorityMayFail and most do.
 func (s *Store) readOthers(ctx context.Context, name Name, part Range, homeErr error, minorityMayFail bool) ([]byte, error) {
-	sources, mayFail := s.peers(), 0
+	var sources []Source
+	for _, other := range s.peers() {
+		sources = append(sources, other)
+	}
+	mayFail := 0
 	if minorityMayFail {
 		mayFail = len(sources) / 2
 	}

@@ -90,15 +90,18 @@ func (h *shelf) space() objects.Space {
 	return objects.Space{TotalBytes: h.disk.TotalBytes, FreeBytes: h.disk.Reserve() + room - min(room, h.inventory.Counts().HeldBytes)}
 }
 
-func (h *shelf) Put(name objects.Name, data []byte) error {
+func (h *shelf) PutSparing(name objects.Name, data []byte, _ string) (spared bool, err error) {
 	if h.space().Room() < name.Size {
-		return objects.ErrFull
+		return false, objects.ErrFull
 	}
 	h.data[name] = data
 	h.inventory.SetHeld(true, name)
 	h.peakBytes = max(h.peakBytes, mapScale*h.inventory.Counts().HeldBytes)
-	return nil
+	return false, nil
 }
+
+// ReadParts leaves it all to Get.
+func (h *shelf) ReadParts(parts []objects.Part) [][]byte { return make([][]byte, len(parts)) }
 
 func (h *shelf) Get(name objects.Name) ([]byte, error) {
 	if data, ok := h.data[name]; ok {

@@ -21,12 +21,13 @@ const (
 	inPacking   stage = "bit flipped while a sum was packed"
 	inOutcome   stage = "bit flipped in a keeper's outcome"
 	inVote      stage = "bit flipped in a checked value on its way to the log"
+	inBatch     stage = "bit flipped in a checked value on its way to a batch"
 	inFold      stage = "bit flipped in an agreed fold"
 	inResult    stage = "bit flipped in an agreed result"
 	inSignature stage = "bit flipped in a signed seal"
 )
 
-var stages = []stage{inPlan, afterCheck, inPacking, inOutcome, inVote, inFold, inResult, inSignature}
+var stages = []stage{inPlan, afterCheck, inPacking, inOutcome, inVote, inBatch, inFold, inResult, inSignature}
 
 // weakenMemory has a bit flip the next time that the member is at each of a few stages.
 func (s *sim) weakenMemory(m *member) bool {
@@ -34,15 +35,15 @@ func (s *sim) weakenMemory(m *member) bool {
 	return true
 }
 
-// flips reports whether a bit is to flip now.
-func (m *member) flips(at stage) bool {
-	place := slices.Index(m.weakAt, at)
-	if place < 0 {
+// flips reports whether a bit is to flip now. None does under earlier rules, whose commands have no room for hashes.
+func (p *process) flips(at stage) bool {
+	place := slices.Index(p.weakAt, at)
+	if place < 0 || p.core().Ledger().RulesVersion() < ledger.WitnessVersion {
 		return false
 	}
-	m.weakAt, m.s.flipped = slices.Delete(m.weakAt, place, place+1), true
-	m.s.count(string(at))
-	m.s.note("%s: %s", m.name, at)
+	p.weakAt, p.s.flipped = slices.Delete(p.weakAt, place, place+1), true
+	p.s.count(string(at))
+	p.s.note("%s: %s", p.name, at)
 	return true
 }
 
@@ -52,6 +53,12 @@ func (s *sim) flip(data []byte) { data[s.rand.IntN(len(data))] ^= 1 << s.rand.In
 func (p *process) doTask(task *keeper.Task) []keeper.Outcome {
 	s, k := p.s, keeper.Keeper{Store: p.node.Store(), Objects: p.shelf}
 	switch stored := task.Plans[0].Sent == nil; {
+	case task.Product == keeper.Batch:
+		if p.flips(inBatch) {
+			task.Plans[0].Values[0] = slices.Clone(task.Plans[0].Values[0])
+			s.flip(task.Plans[0].Values[0])
+		}
+		return k.Do(task)
 	case task.Product != keeper.Intake && task.Product != keeper.Trial && p.flips(afterCheck):
 		return p.addWrongValue(k, task)
 	case stored && p.flips(inPlan):
@@ -68,7 +75,8 @@ func (p *process) doTask(task *keeper.Task) []keeper.Outcome {
 			packed = wire.Pack(value)
 			return nil
 		})
-		if name := objects.NameOf(task.Stamp, packed); p.shelf.Put(name, packed) == nil {
+		name := objects.NameOf(task.Stamp, packed)
+		if _, err := p.shelf.PutSparing(name, packed, ""); err == nil {
 			o.Object = &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}
 		}
 	case p.flips(inOutcome):
@@ -102,7 +110,8 @@ func (p *process) addWrongValue(k keeper.Keeper, task *keeper.Task) []keeper.Out
 		}
 	}
 	_ = wire.Unpack(plan.Sent[0].Packed, math.MaxInt, func(value []byte) error {
-		value[0] ^= 2 << p.s.rand.IntN(6) // of the first sum, which stays well formed
+		// The first sum stays well formed. Each server has its own weak bit: two that make the very same mistake are believed.
+		value[0] ^= 2 << (p.name[len(p.name)-1] % 6)
 		plan.Sent[0].Packed, plan.Pieces[0] = wire.Pack(value), ledger.Piece{Span: plan.Pieces[0].Span, Hash: contract.HashOf(value)}
 		return nil
 	})

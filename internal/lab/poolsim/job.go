@@ -46,6 +46,7 @@ func newJob(s *sim, number int) job {
 		},
 	}
 	const largeShare, largeColumns = 0.4, 8200
+	const batchedShare, batchedColumns = 0.6, 40
 	const wideShare = 0.001 // such a job costs as much as a hundred others
 	if s.chance(wideShare) {
 		s.count("job with values of several parts")
@@ -58,6 +59,9 @@ func newJob(s *sim, number int) job {
 		j.contract.Shards = pick(&s.world, j.contract.Shards, 48)
 		// It stays empty, but so few subtrees of its size are kept that even a short job has some to merge.
 		j.contract.Outputs = append(j.contract.Outputs, contract.Output{Name: "top", Type: contract.F64, Length: 64, Reduce: contract.Top, Keep: 1 << 15})
+	} else if s.chance(batchedShare) {
+		j.contract.Outputs[1].Length = batchedColumns
+		j.contract.Outputs = append(j.contract.Outputs, contract.Output{Name: "top", Type: contract.F64, Length: 64, Reduce: contract.Top, Keep: pick[uint32](&s.world, 1, 1<<15)})
 	}
 	folder := reduce.NewFolder(j.contract, 0)
 	j.want = reduce.ResultHash(j.contract, j.fold(folder, j.contract.Shards, 0))

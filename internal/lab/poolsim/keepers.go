@@ -28,7 +28,7 @@ func (c *coreApp) runChore(chore *coordinator.Chore) {
 
 func (c *coreApp) ask(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
 	return func() ([]keeper.Outcome, error) {
-		other := c.p.shelf.reach(name + ":1")
+		other := c.p.shelf.reach(addressOf(name))
 		if other == nil || other.p.watch.applied < task.Applied {
 			return nil, errBroken
 		} else if err := coordinator.CheckDisks(task, other.p.node.Status()); err != nil {

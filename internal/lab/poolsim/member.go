@@ -41,7 +41,9 @@ type member struct {
 	lag          time.Duration // of each message to or from a peer
 }
 
-func (m *member) address() string { return m.name + ":1" }
+func (m *member) address() string { return addressOf(m.name) }
+
+func addressOf(name string) string { return name + ":1" }
 
 // A process is one run of a coordinator.
 type process struct {

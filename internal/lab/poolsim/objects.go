@@ -83,8 +83,8 @@ func (h *shelf) read(name objects.Name) ([]byte, error) {
 	return data, nil
 }
 
-// Put often stops at a bare majority, so that the others must fetch the object.
-func (h *shelf) Put(name objects.Name, data []byte) error {
+// PutSparing often stops at a bare majority, so that the others must fetch the object.
+func (h *shelf) PutSparing(name objects.Name, data []byte, spare string) (spared bool, err error) {
 	s := h.p.s
 	addresses, votes := h.seats()
 	s.rand.Shuffle(len(addresses), func(i, k int) { addresses[i], addresses[k] = addresses[k], addresses[i] })
@@ -94,21 +94,42 @@ func (h *shelf) Put(name objects.Name, data []byte) error {
 			majority.Voters++
 		}
 	}
+	reserve := slices.Index(addresses, addressOf(spare))
+	if spared = reserve >= 0 && objects.MaySpare(majority.Voters); spared {
+		addresses = append(slices.Delete(addresses, reserve, reserve+1), addressOf(spare))
+	}
 	safe, failures := false, errBroken
 	for _, address := range addresses {
-		if safe && s.chance(0.7) {
+		if safe && (s.chance(0.7) || spared && address == addressOf(spare)) {
 			continue
 		}
+		spared = spared && address != addressOf(spare)
 		err := h.reach(address).write(name, data)
 		if failures = errors.Join(failures, err); votes[address] {
 			_, safe = majority.Count(err == nil)
 		}
 	}
 	if !safe {
-		return failures
+		return false, failures
 	}
-	s.count("object put")
-	return nil
+	if s.count("object put"); spared {
+		s.count("coordinator spared an object")
+	}
+	return spared, nil
+}
+
+func (h *shelf) ReadParts(parts []objects.Part) [][]byte {
+	found := make([][]byte, len(parts))
+	addresses, _ := h.seats()
+	for i, part := range parts {
+		for _, address := range addresses {
+			if other := h.reach(address); other != nil && found[i] == nil {
+				found[i], _ = other.folder.Read(forever, part.Name, part.Range)
+			}
+		}
+		h.p.s.count("value read from a batch")
+	}
+	return found
 }
 
 // Get returns [objects.ErrNotFound] only if every coordinator says so.
@@ -266,7 +287,14 @@ func (p *process) mayLeave(old *member) bool {
 			staying = append(staying, holding)
 		}
 	}
-	return len(objects.Stranded(wanted, going, staying)) == 0
+	stranded := objects.Stranded(wanted, going, staying)
+	slices.SortFunc(stranded, func(a, b objects.Name) int { return cmp.Compare(a.String(), b.String()) })
+	for _, name := range stranded {
+		if data, err := p.shelf.Get(name); err == nil {
+			_, _ = p.shelf.PutSparing(name, data, "")
+		}
+	}
+	return len(stranded) == 0
 }
 
 // untidy says which shelf does not yet hold exactly what its ledger wants.

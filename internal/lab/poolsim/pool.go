@@ -27,8 +27,9 @@ type fullPool struct {
 	// inline says that agents send values with their answers, as they do small ones.
 	inline bool
 	// busy is the share of its time that a leader is told that it works, and slots what each agent claims.
-	busy  float64
-	slots uint32
+	busy     float64
+	slots    uint32
+	batching coordinator.Batching
 	// applied is the highest index that any coordinator has applied.
 	applied uint64
 }
@@ -37,6 +38,7 @@ func newFullPool(s *sim) *fullPool {
 	w := &s.world
 	f := &fullPool{s: s, rules: ledger.DefaultRules(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), inline: s.chance(0.7)}
 	f.rules.TrustStreak = pick[int64](w, 2, f.rules.TrustStreak)
+	f.batching = coordinator.Batching{AfterBytes: pick(w, 1, 1, 2000), LeastBytes: pick(w, 0, 0, 500)}
 	f.busy, f.slots = pick(w, 0, 0, 0.5, 1), pick[uint32](w, 1, 1, 1, 4)
 	for range 1 + s.rand.IntN(2) {
 		f.gateways = append(f.gateways, newGateway(f))
@@ -118,7 +120,7 @@ func (f *fullPool) boot(p *process) app {
 		Uptime: func() time.Duration { return s.now - began + p.uptimeJumps },
 		Date:   func() time.Time { return time.Unix(1<<31, 0).Add(s.now + p.dateError) },
 		Random: rand.NewChaCha8(seed), Logger: slog.New(slog.DiscardHandler),
-		Objects: p.shelf, Inventory: p.shelf.inventory,
+		Objects: p.shelf, Inventory: p.shelf.inventory, Shelf: p.name, Batching: f.batching,
 		OnDamage: func(err error) {
 			if !s.flipped {
 				s.violate("promise 2: %s lacks a value that was accepted: %v", p.name, err)

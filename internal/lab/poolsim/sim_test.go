@@ -16,7 +16,8 @@ func sweep(t *testing.T, options Options) {
 	for _, violation := range summary.Violations {
 		t.Error(violation)
 	}
-	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned", "task done by a follower", "keeper overruled"}
+	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned", "task done by a follower", "keeper overruled",
+		"value read from a batch", "coordinator spared an object"}
 	if options.LogOnly {
 		wanted = nil
 	}

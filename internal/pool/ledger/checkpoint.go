@@ -36,6 +36,8 @@ type unsaved struct {
 	jobs    []*Job
 	pages   []*page
 	workers []*Worker
+	// lastBatch is known to be among the records.
+	lastBatch *schema.Batch
 	// Jobs whose pages are to be deleted.
 	forgotten []*Job
 }
@@ -120,6 +122,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		loader(uploadKind, infallible(func(u *schema.Upload) { l.uploads[u.Id] = u })),
 		loader(jobKind, l.loadJob),
 		loader(subtreeKind, l.loadSubtree),
+		loader(batchKind, l.loadBatch),
 		l.loadPages,
 	}
 	for _, load := range loaders {

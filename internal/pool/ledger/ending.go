@@ -32,7 +32,7 @@ func (l *Ledger) storePart(j *Job, part *schema.Part) error {
 }
 
 func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) (refused error) {
-	inherited := l.inheritedBy(j)
+	values := l.finderOf(j)
 	for _, fold := range folds.Pages {
 		if !j.Running() || int(fold.Page) >= len(j.pages) {
 			return ErrStale
@@ -41,7 +41,7 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 		if !j.foldable[p.number] || p.version != fold.Version {
 			continue
 		}
-		if err := l.checkWitness(j, fold.Witness, p.piecesIn(p.span, inherited), fold.Hash); err != nil {
+		if err := l.checkWitness(j, fold.Witness, p.piecesIn(p.span, values), fold.Hash); err != nil {
 			refused = err
 			continue
 		}

@@ -8,11 +8,13 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A Piece is a subtree whose value is kept: under Key in the coordinators' store, or else packed in Object.
+// A Piece is a subtree whose value is kept: under Key in the coordinators' store, packed in Object, or in a part of Batch.
 type Piece struct {
-	Span   reduce.Block
-	Key    []byte
-	Object *schema.Object
+	Span           reduce.Block
+	Key            []byte
+	Object         *schema.Object
+	Batch          *schema.Object
+	Offset, Length uint32
 	// Hash is the value's: the one that was voted for, or that two keepers agreed on. It is zero if the ledger does not have it.
 	Hash contract.Hash
 	// Inherited says that it is a kept subtree of the job that this one extends. No run can bring that back.
@@ -35,7 +37,7 @@ func (l *Ledger) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
 		return nil
 	}
 	var plans []Plan
-	inherited := l.inheritedBy(j)
+	values := l.finderOf(j)
 	for number, foldable := range j.foldable {
 		if !foldable {
 			continue
@@ -46,7 +48,7 @@ func (l *Ledger) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
 		if slices.ContainsFunc(blocks, func(b *block) bool { return !b.Inherited && !hasOwnValue(winnerOf(b)) }) {
 			continue // one is lost, and is being run again
 		}
-		plans, enoughBlocks = append(plans, Plan{p.span, p.piecesIn(p.span, inherited), p.version}), enoughBlocks-len(blocks)
+		plans, enoughBlocks = append(plans, Plan{p.span, p.piecesIn(p.span, values), p.version}), enoughBlocks-len(blocks)
 		if len(plans) == mostPages || enoughBlocks <= 0 {
 			break
 		}

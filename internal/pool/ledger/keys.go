@@ -21,6 +21,7 @@ const (
 	jobKind        = 'j' // serial
 	pageKind       = 'p' // job's serial, page, patch
 	subtreeKind    = 's' // job's serial, start
+	batchKind      = 'q' // job's serial, id
 
 	// Bulk data, which commands write and the ledger never reads. A job's
 	// serial rises with time, so new values land at the end of the store.
@@ -73,7 +74,7 @@ func (j *Job) RootKey() []byte { return numberKey(rootKind, j.record.Serial) }
 // common, if the piece is a block that starts so many before end. Otherwise it returns nil.
 func (p Piece) NeighbourPrefix(end uint64) []byte {
 	const shards = 1 << 8 // all that differ in the last byte of their start
-	if p.Object != nil || p.Key[0] != valueKind || p.Span.Start%shards != 0 || p.Span.Start+shards > end {
+	if p.Key == nil || p.Key[0] != valueKind || p.Span.Start%shards != 0 || p.Span.Start+shards > end {
 		return nil
 	}
 	return p.Key[:1+8+7]

@@ -60,7 +60,7 @@ type Outcome struct {
 	Caught []Catch
 	// Reopened lists the blocks that need more votes because their job's assurance was raised.
 	Reopened []BlockRef
-	// Objects lists those that the ledger has come to hold, or has let go of.
+	// Objects lists those that the ledger has come to hold, spares nobody any more, or has let go of.
 	Objects []ObjectName
 }
 
@@ -95,6 +95,8 @@ type Ledger struct {
 	packs       []*schema.Pack     // by id
 	shelves     map[string]*shelf  // by analyst
 	objects     map[ObjectName]int // how many records refer to each
+	spared      map[ObjectName]string
+	batches     map[uint64]batches // by the serial of a job's values
 
 	jobs       []*Job // in order of submission
 	jobsByID   map[uint64]*Job
@@ -133,6 +135,8 @@ func New(rules Rules) *Ledger {
 		blobs:       map[contract.Hash]*schema.Blob{},
 		uploads:     map[uint64]*schema.Upload{},
 		objects:     map[ObjectName]int{},
+		spared:      map[ObjectName]string{},
+		batches:     map[uint64]batches{},
 		shelves:     map[string]*shelf{},
 		jobsByID:    map[uint64]*Job{},
 		jobsByKey:   map[submissionKey]*Job{},
@@ -215,6 +219,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return nil
 	case *schema.Command_Part:
 		return l.withJob(op.Part.Job, func(j *Job) error { return l.storePart(j, op.Part) })
+	case *schema.Command_AddBatch:
+		return l.withJob(op.AddBatch.Job, func(j *Job) error { return l.addBatch(j, op.AddBatch.Object) })
 	case *schema.Command_Folds:
 		return l.withJob(op.Folds.Job, func(j *Job) error { return l.storeFolds(j, op.Folds) })
 	case *schema.Command_Merges:

@@ -28,13 +28,13 @@ func (l *Ledger) MergePlans(j *Job, limit int, eager bool) []Plan {
 	}
 	var plans []Plan
 	m := merger{job: j, prefix: j.SettledPrefix(), eager: eager}
-	inherited := l.inheritedBy(j)
+	values := l.finderOf(j)
 	for _, p := range j.pages {
 		if p.settled == 0 || p.folded && (!eager || j.subtreeOver(p.span) != nil) {
 			continue
 		}
 		m.page, m.pieces, m.groups = p, nil, m.groups[:0]
-		for piece := range p.pieces(p.span, inherited, settledOnValue) {
+		for piece := range p.pieces(p.span, values, settledOnValue) {
 			m.add(piece)
 		}
 		for _, g := range m.groups {
@@ -142,10 +142,10 @@ func (l *Ledger) FirstPieces(j *Job) []Piece {
 	if !j.Running() {
 		return pieces
 	}
-	inherited := l.inheritedBy(j)
+	values := l.finderOf(j)
 	for _, p := range j.pages[len(pieces):] {
 		next := p.span.Start
-		for piece := range p.pieces(p.span, inherited, settledOnValue) {
+		for piece := range p.pieces(p.span, values, settledOnValue) {
 			if piece.Span.Start != next {
 				return pieces
 			}

@@ -43,6 +43,11 @@ func (l *Ledger) Objects() iter.Seq[ObjectName] {
 // Holds reports whether the coordinators must keep an object.
 func (l *Ledger) Holds(name ObjectName) bool { return l.objects[name] > 0 }
 
+// Spares reports whether one coordinator need not keep an object.
+func (l *Ledger) Spares(coordinator string, name ObjectName) bool {
+	return coordinator != "" && l.spared[name] == coordinator
+}
+
 // admits reports whether an object that a command brings is certain to be still there.
 func (l *Ledger) admits(object *schema.Object) bool {
 	return isHash(object.GetHash()) && (object.Stamp >= l.pool.ObjectFloor || l.Holds(NameOf(object)))
@@ -51,9 +56,17 @@ func (l *Ledger) admits(object *schema.Object) bool {
 // holdObject counts one more reference to an object that is admitted, or whose record is being loaded.
 func (l *Ledger) holdObject(object *schema.Object) {
 	name := NameOf(object)
-	if l.objects[name]++; l.objects[name] == 1 {
-		l.outcome.Objects = append(l.outcome.Objects, name)
+	l.objects[name]++
+	switch {
+	case l.objects[name] == 1 && object.Spared != "":
+		l.spared[name] = object.Spared
+	case l.objects[name] == 1:
+	case l.spared[name] != "" && l.spared[name] != object.Spared:
+		delete(l.spared, name)
+	default:
+		return
 	}
+	l.outcome.Objects = append(l.outcome.Objects, name)
 }
 
 func (l *Ledger) releaseObject(object *schema.Object) { l.releaseName(NameOf(object), 1) }
@@ -61,6 +74,7 @@ func (l *Ledger) releaseObject(object *schema.Object) { l.releaseName(NameOf(obj
 func (l *Ledger) releaseName(name ObjectName, references int) {
 	if l.objects[name] -= references; l.objects[name] == 0 {
 		delete(l.objects, name)
+		delete(l.spared, name)
 		l.outcome.Objects = append(l.outcome.Objects, name)
 	}
 }

@@ -9,31 +9,36 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// An inheritance returns the kept subtrees of the job that another extends. Most pages have no use for them.
-type inheritance func() []Piece
+// A finder says where the values of a job's blocks are.
+type finder struct {
+	*Job
+	batches batches
+	parent  *Job
+	// inherited has the parent's kept subtrees, once a page has needed them.
+	inherited []Piece
+}
 
-func (l *Ledger) inheritedBy(j *Job) inheritance {
-	var pieces []Piece
-	return func() []Piece {
-		if pieces == nil {
-			pieces = l.Job(j.record.Order.Extends).KeptPieces()
-		}
-		return pieces
-	}
+func (l *Ledger) finderOf(j *Job) *finder {
+	return &finder{Job: j, batches: l.batches[j.ValueSerial()], parent: l.Job(j.record.Order.Extends)}
 }
 
 // pieceOf returns the value of a block that a value has won, and that is in no subtree.
-func (j *Job) pieceOf(b *block, inherited inheritance) Piece {
+func (f *finder) pieceOf(b *block) Piece {
 	if b.Inherited {
-		at, _ := slices.BinarySearchFunc(inherited(), b.Start, func(piece Piece, start uint64) int { return cmp.Compare(piece.Span.Start, start) })
-		piece := inherited()[at]
+		if f.inherited == nil {
+			f.inherited = f.parent.KeptPieces()
+		}
+		at, _ := slices.BinarySearchFunc(f.inherited, b.Start, func(piece Piece, start uint64) int { return cmp.Compare(piece.Span.Start, start) })
+		piece := f.inherited[at]
 		piece.Inherited = true
 		return piece
 	}
 	winner := winnerOf(b)
 	piece := Piece{Span: spanOf(b), Object: winner.Object, Hash: contract.Hash(winner.Hash)}
-	if piece.Object == nil {
-		piece.Key = ValueKey(j.ValueSerial(), b.Start, piece.Hash)
+	if winner.Batch != 0 {
+		piece.Batch, piece.Offset, piece.Length = f.batches[winner.Batch].Object, winner.Offset, winner.Length
+	} else if piece.Object == nil {
+		piece.Key = ValueKey(f.ValueSerial(), b.Start, piece.Hash)
 	}
 	return piece
 }
@@ -45,7 +50,7 @@ func subtreePiece(s *subtree) Piece {
 }
 
 // pieces returns, in order, the subtrees in a span of the page, and the values of its other blocks that are done.
-func (p *page) pieces(span reduce.Block, inherited inheritance, done func(*block) bool) iter.Seq[Piece] {
+func (p *page) pieces(span reduce.Block, values *finder, done func(*block) bool) iter.Seq[Piece] {
 	return func(yield func(Piece) bool) {
 		j, next := p.job, span.Start
 		// between passes on the blocks up to end. It reads none where subtrees touch, as most do.
@@ -55,7 +60,7 @@ func (p *page) pieces(span reduce.Block, inherited inheritance, done func(*block
 				blocks = p.blocks()
 			}
 			for blocks = blocksFrom(blocks, next); len(blocks) > 0 && blocks[0].Start < end; blocks = blocks[1:] {
-				if b := blocks[0]; done(b) && !yield(j.pieceOf(b, inherited)) {
+				if b := blocks[0]; done(b) && !yield(values.pieceOf(b)) {
 					return false
 				}
 			}
@@ -72,6 +77,6 @@ func (p *page) pieces(span reduce.Block, inherited inheritance, done func(*block
 }
 
 // piecesIn returns what the value of a span that is [Job.Decided] is made of.
-func (p *page) piecesIn(span reduce.Block, inherited inheritance) []Piece {
-	return slices.AppendSeq(make([]Piece, 0, min(len(p.spans), int(span.Size()))), p.pieces(span, inherited, hasValue))
+func (p *page) piecesIn(span reduce.Block, values *finder) []Piece {
+	return slices.AppendSeq(make([]Piece, 0, min(len(p.spans), int(span.Size()))), p.pieces(span, values, hasValue))
 }

@@ -161,6 +161,10 @@ func (l *Ledger) moveSubtrees(from, to *Job) {
 	for _, s := range from.subtrees {
 		span := subtreeSpan(s)
 		if to.fits(span) {
+			if to.pageOf(span.Start).span == span {
+				s = s.CloneVT()
+				s.Object.Spared = "" // it is now kept with the result
+			}
 			l.indexSubtree(to, s)
 			l.save(to.subtreeKey(s), s)
 			if p := to.pageOf(span.Start); p.span == span {

@@ -79,13 +79,13 @@ func (l *Ledger) storeMerges(j *Job, merges *schema.Merges) (refused error) {
 	if !j.Running() || merges.Overturns != j.record.Overturns {
 		return ErrStale
 	}
-	inherited := l.inheritedBy(j)
+	values := l.finderOf(j)
 	for _, merge := range merges.Merges {
 		s := merge.Subtree
 		if !l.admits(s.GetObject()) || !j.mayMerge(subtreeSpan(s)) {
 			continue
 		}
-		if err := l.checkWitness(j, merge.Witness, j.pageOf(s.Start).piecesIn(subtreeSpan(s), inherited), s.Hash); err != nil {
+		if err := l.checkWitness(j, merge.Witness, j.pageOf(s.Start).piecesIn(subtreeSpan(s), values), s.Hash); err != nil {
 			refused = err
 			continue
 		}

@@ -13,7 +13,7 @@ import (
 // Votes are on hashes. A block settles only once the value behind the winning
 // hash is on a majority of disks too, in one of three places:
 //
-//   - A small value comes in the log, beside a vote.
+//   - A small value comes in the log, beside a vote, or in a batch that the leader has put before.
 //   - A large one is an object, which the leader puts before it logs the vote.
 //   - Either may since have been merged into a subtree, and dropped.
 //
@@ -93,7 +93,7 @@ func (l *Ledger) wantValue(b Block, c *Count) {
 
 // lacksValue reports whether a vote must be sent again, with its value.
 func (l *Ledger) lacksValue(v *schema.Vote) bool {
-	return v.Value == nil && !v.ValueLater && !l.admits(v.Object) && l.NeedsValue(v)
+	return v.Value == nil && !v.ValueLater && !l.admits(v.Object) && l.NeedsValue(v) && l.batchOf(l.Job(v.Job), v.Batch) == nil
 }
 
 // keepValue stores what a vote has brought for an answer that has no value yet.
@@ -103,6 +103,9 @@ func (l *Ledger) keepValue(j *Job, answer *schema.PageAnswer, v *schema.Vote) {
 	case v.Value != nil:
 		l.storeTail(ValueKey(j.ValueSerial(), v.Start, contract.Hash(v.Hash)), v.Value)
 		answer.Unlogged, bytes = false, tailBytes(v.Value)
+	case l.batchOf(j, v.Batch) != nil:
+		answer.Unlogged, answer.Batch, answer.Offset, answer.Length, bytes = false, v.Batch, v.Offset, v.Length, uint64(v.Length)
+		l.countInBatch(j, v.Batch, +1)
 	case l.admits(v.Object):
 		answer.Unlogged, answer.Object, bytes = true, v.Object.CloneVT(), v.Object.Size
 		l.holdValue(j, answer.Object)
@@ -144,6 +147,9 @@ func (l *Ledger) dropValue(j *Job, b *block, answer *schema.PageAnswer) {
 		}
 		j.objectBytes -= name.Size
 		l.releaseObject(answer.Object)
+	case answer.Batch != 0:
+		l.countInBatch(j, answer.Batch, -1)
+		answer.Batch, answer.Offset, answer.Length = 0, 0, 0
 	case !answer.Unlogged:
 		l.store.Delete(PartKey(ValueKey(j.ValueSerial(), b.Start, contract.Hash(answer.Hash)), 0)) // any other parts go with the job
 	}
@@ -158,6 +164,9 @@ func (l *Ledger) dropValues(j *Job) {
 		l.releaseName(name, references)
 	}
 	j.values = nil
+	for id := range l.batches[j.ValueSerial()] {
+		l.dropBatch(j.ValueSerial(), id)
+	}
 }
 
 // Bulky reports whether the job folds by [Ledger.MergePlans], and not by [Ledger.FoldPlans].

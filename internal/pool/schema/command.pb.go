@@ -41,6 +41,7 @@ type Command struct {
 	//	*Command_Lose
 	//	*Command_ObjectFloor
 	//	*Command_KeeperFault
+	//	*Command_AddBatch
 	//	*Command_Chunk
 	//	*Command_AddBlob
 	//	*Command_AddPack
@@ -208,6 +209,15 @@ func (x *Command) GetKeeperFault() *KeeperFault {
 	if x != nil {
 		if x, ok := x.Op.(*Command_KeeperFault); ok {
 			return x.KeeperFault
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAddBatch() *AddBatch {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AddBatch); ok {
+			return x.AddBatch
 		}
 	}
 	return nil
@@ -493,6 +503,11 @@ type Command_KeeperFault struct {
 	KeeperFault *KeeperFault `protobuf:"bytes,53,opt,name=keeper_fault,json=keeperFault,proto3,oneof"`
 }
 
+type Command_AddBatch struct {
+	// Comes before the votes whose values it has.
+	AddBatch *AddBatch `protobuf:"bytes,54,opt,name=add_batch,json=addBatch,proto3,oneof"`
+}
+
 type Command_Chunk struct {
 	Chunk *Chunk `protobuf:"bytes,10,opt,name=chunk,proto3,oneof"`
 }
@@ -630,6 +645,8 @@ func (*Command_Lose) isCommand_Op() {}
 func (*Command_ObjectFloor) isCommand_Op() {}
 
 func (*Command_KeeperFault) isCommand_Op() {}
+
+func (*Command_AddBatch) isCommand_Op() {}
 
 func (*Command_Chunk) isCommand_Op() {}
 
@@ -773,7 +790,11 @@ type Vote struct {
 	// The job's allowance, which its first vote sets.
 	Allowance *uint32 `protobuf:"varint,28,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
 	// The most of that allowance that may be spent to confirm this vote at a quorum of two.
-	Stake         uint32 `protobuf:"varint,29,opt,name=stake,proto3" json:"stake,omitempty"`
+	Stake uint32 `protobuf:"varint,29,opt,name=stake,proto3" json:"stake,omitempty"`
+	// Takes the place of value for one that is in a batch.
+	Batch         uint64 `protobuf:"fixed64,50,opt,name=batch,proto3" json:"batch,omitempty"`
+	Offset        uint32 `protobuf:"varint,51,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32 `protobuf:"varint,52,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -948,6 +969,79 @@ func (x *Vote) GetStake() uint32 {
 	return 0
 }
 
+func (x *Vote) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Vote) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Vote) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+type AddBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Object        *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddBatch) Reset() {
+	*x = AddBatch{}
+	mi := &file_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddBatch) ProtoMessage() {}
+
+func (x *AddBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddBatch.ProtoReflect.Descriptor instead.
+func (*AddBatch) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AddBatch) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *AddBatch) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
 // The last part of a value. The earlier ones went ahead of it, each in a Part.
 type Tail struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -959,7 +1053,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1065,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1078,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -1013,7 +1107,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1119,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1132,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -1080,7 +1174,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1186,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1199,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -1136,7 +1230,7 @@ type Fold struct {
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1242,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1255,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -1210,7 +1304,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1316,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1329,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Witness) GetInputs() []byte {
@@ -1265,7 +1359,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1371,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1384,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -1326,7 +1420,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1432,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1445,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -1385,7 +1479,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1491,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1504,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -1444,7 +1538,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1550,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1563,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -1525,7 +1619,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1631,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1644,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -1578,7 +1672,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1684,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1697,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -1639,7 +1733,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1745,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1758,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -1702,7 +1796,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1808,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1821,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -1772,7 +1866,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1878,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1891,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -1832,7 +1926,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1938,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1951,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -1891,7 +1985,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1997,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2010,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -1943,7 +2037,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2049,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2062,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -1999,7 +2093,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2105,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2118,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -2068,7 +2162,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2174,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2187,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -2121,7 +2215,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xa7\f\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xe1\f\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
@@ -2134,7 +2228,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06merges\x182 \x01(\v2\x17.tidepool.schema.MergesH\x00R\x06merges\x12+\n" +
 	"\x04lose\x183 \x01(\v2\x15.tidepool.schema.LoseH\x00R\x04lose\x12#\n" +
 	"\fobject_floor\x184 \x01(\x04H\x00R\vobjectFloor\x12A\n" +
-	"\fkeeper_fault\x185 \x01(\v2\x1c.tidepool.schema.KeeperFaultH\x00R\vkeeperFault\x12.\n" +
+	"\fkeeper_fault\x185 \x01(\v2\x1c.tidepool.schema.KeeperFaultH\x00R\vkeeperFault\x128\n" +
+	"\tadd_batch\x186 \x01(\v2\x19.tidepool.schema.AddBatchH\x00R\baddBatch\x12.\n" +
 	"\x05chunk\x18\n" +
 	" \x01(\v2\x16.tidepool.schema.ChunkH\x00R\x05chunk\x122\n" +
 	"\badd_blob\x18\v \x01(\v2\x15.tidepool.schema.BlobH\x00R\aaddBlob\x122\n" +
@@ -2168,7 +2263,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xdb\x04\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xa1\x05\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -2192,9 +2287,15 @@ const file_command_proto_rawDesc = "" +
 	"\bdominant\x18\x1a \x01(\bR\bdominant\x12&\n" +
 	"\x0farbiter_at_hand\x18\x1b \x01(\bR\rarbiterAtHand\x12!\n" +
 	"\tallowance\x18\x1c \x01(\rH\x00R\tallowance\x88\x01\x01\x12\x14\n" +
-	"\x05stake\x18\x1d \x01(\rR\x05stakeB\f\n" +
+	"\x05stake\x18\x1d \x01(\rR\x05stake\x12\x14\n" +
+	"\x05batch\x182 \x01(\x06R\x05batch\x12\x16\n" +
+	"\x06offset\x183 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x184 \x01(\rR\x06lengthB\f\n" +
 	"\n" +
-	"_allowance\"2\n" +
+	"_allowance\"M\n" +
+	"\bAddBatch\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12/\n" +
+	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"2\n" +
 	"\x04Tail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +
@@ -2288,88 +2389,91 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),     // 0: tidepool.schema.Command
 	(*Votes)(nil),       // 1: tidepool.schema.Votes
 	(*Vote)(nil),        // 2: tidepool.schema.Vote
-	(*Tail)(nil),        // 3: tidepool.schema.Tail
-	(*Part)(nil),        // 4: tidepool.schema.Part
-	(*Folds)(nil),       // 5: tidepool.schema.Folds
-	(*Fold)(nil),        // 6: tidepool.schema.Fold
-	(*Witness)(nil),     // 7: tidepool.schema.Witness
-	(*Merges)(nil),      // 8: tidepool.schema.Merges
-	(*Merge)(nil),       // 9: tidepool.schema.Merge
-	(*Lose)(nil),        // 10: tidepool.schema.Lose
-	(*Finish)(nil),      // 11: tidepool.schema.Finish
-	(*Fail)(nil),        // 12: tidepool.schema.Fail
-	(*Chunk)(nil),       // 13: tidepool.schema.Chunk
-	(*Submit)(nil),      // 14: tidepool.schema.Submit
-	(*Configure)(nil),   // 15: tidepool.schema.Configure
-	(*Stop)(nil),        // 16: tidepool.schema.Stop
-	(*Enrol)(nil),       // 17: tidepool.schema.Enrol
-	(*Ban)(nil),         // 18: tidepool.schema.Ban
-	(*Vouch)(nil),       // 19: tidepool.schema.Vouch
-	(*Close)(nil),       // 20: tidepool.schema.Close
-	(*Found)(nil),       // 21: tidepool.schema.Found
-	(*KeeperFault)(nil), // 22: tidepool.schema.KeeperFault
-	(*Blob)(nil),        // 23: tidepool.schema.Blob
-	(*Pack)(nil),        // 24: tidepool.schema.Pack
-	(*Account)(nil),     // 25: tidepool.schema.Account
-	(*Invitation)(nil),  // 26: tidepool.schema.Invitation
-	(*Failure)(nil),     // 27: tidepool.schema.Failure
-	(*Object)(nil),      // 28: tidepool.schema.Object
-	(*Subtree)(nil),     // 29: tidepool.schema.Subtree
-	(*Result)(nil),      // 30: tidepool.schema.Result
-	(*Order)(nil),       // 31: tidepool.schema.Order
-	(*Settings)(nil),    // 32: tidepool.schema.Settings
+	(*AddBatch)(nil),    // 3: tidepool.schema.AddBatch
+	(*Tail)(nil),        // 4: tidepool.schema.Tail
+	(*Part)(nil),        // 5: tidepool.schema.Part
+	(*Folds)(nil),       // 6: tidepool.schema.Folds
+	(*Fold)(nil),        // 7: tidepool.schema.Fold
+	(*Witness)(nil),     // 8: tidepool.schema.Witness
+	(*Merges)(nil),      // 9: tidepool.schema.Merges
+	(*Merge)(nil),       // 10: tidepool.schema.Merge
+	(*Lose)(nil),        // 11: tidepool.schema.Lose
+	(*Finish)(nil),      // 12: tidepool.schema.Finish
+	(*Fail)(nil),        // 13: tidepool.schema.Fail
+	(*Chunk)(nil),       // 14: tidepool.schema.Chunk
+	(*Submit)(nil),      // 15: tidepool.schema.Submit
+	(*Configure)(nil),   // 16: tidepool.schema.Configure
+	(*Stop)(nil),        // 17: tidepool.schema.Stop
+	(*Enrol)(nil),       // 18: tidepool.schema.Enrol
+	(*Ban)(nil),         // 19: tidepool.schema.Ban
+	(*Vouch)(nil),       // 20: tidepool.schema.Vouch
+	(*Close)(nil),       // 21: tidepool.schema.Close
+	(*Found)(nil),       // 22: tidepool.schema.Found
+	(*KeeperFault)(nil), // 23: tidepool.schema.KeeperFault
+	(*Blob)(nil),        // 24: tidepool.schema.Blob
+	(*Pack)(nil),        // 25: tidepool.schema.Pack
+	(*Account)(nil),     // 26: tidepool.schema.Account
+	(*Invitation)(nil),  // 27: tidepool.schema.Invitation
+	(*Failure)(nil),     // 28: tidepool.schema.Failure
+	(*Object)(nil),      // 29: tidepool.schema.Object
+	(*Subtree)(nil),     // 30: tidepool.schema.Subtree
+	(*Result)(nil),      // 31: tidepool.schema.Result
+	(*Order)(nil),       // 32: tidepool.schema.Order
+	(*Settings)(nil),    // 33: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	4,  // 1: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	5,  // 2: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	11, // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	12, // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	20, // 5: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	8,  // 6: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	10, // 7: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	22, // 8: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	13, // 9: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	23, // 10: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	24, // 11: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	14, // 12: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	15, // 13: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	16, // 14: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	17, // 15: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	25, // 16: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	26, // 17: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	18, // 18: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	19, // 19: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	21, // 20: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	2,  // 21: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	27, // 22: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	3,  // 23: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	28, // 24: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	6,  // 25: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	3,  // 26: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	7,  // 27: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	9,  // 28: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	29, // 29: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	7,  // 30: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	29, // 31: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	30, // 32: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	3,  // 33: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	7,  // 34: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	27, // 35: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	31, // 36: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	32, // 37: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	32, // 38: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	25, // 39: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	5,  // 1: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	6,  // 2: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	12, // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	13, // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	21, // 5: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	9,  // 6: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	11, // 7: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	23, // 8: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	3,  // 9: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	14, // 10: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	24, // 11: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	25, // 12: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	15, // 13: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	16, // 14: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	17, // 15: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	18, // 16: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	26, // 17: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	27, // 18: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	19, // 19: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	20, // 20: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	22, // 21: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	2,  // 22: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	28, // 23: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	4,  // 24: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	29, // 25: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	29, // 26: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	7,  // 27: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	4,  // 28: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	8,  // 29: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	10, // 30: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	30, // 31: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	8,  // 32: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	30, // 33: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	31, // 34: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	4,  // 35: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	8,  // 36: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	28, // 37: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	32, // 38: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	33, // 39: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	33, // 40: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	26, // 41: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2389,6 +2493,7 @@ func file_command_proto_init() {
 		(*Command_Lose)(nil),
 		(*Command_ObjectFloor)(nil),
 		(*Command_KeeperFault)(nil),
+		(*Command_AddBatch)(nil),
 		(*Command_Chunk)(nil),
 		(*Command_AddBlob)(nil),
 		(*Command_AddPack)(nil),
@@ -2423,7 +2528,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

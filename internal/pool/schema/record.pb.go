@@ -1181,10 +1181,12 @@ func (x *Extent) GetCount() uint32 {
 
 // Bytes that are kept outside the log. Package objects explains the stamp.
 type Object struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Stamp         uint64                 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Size  uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Stamp uint64                 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// One coordinator that need not keep it, since a majority do without.
+	Spared        string `protobuf:"bytes,50,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1242,67 @@ func (x *Object) GetStamp() uint64 {
 	return 0
 }
 
+func (x *Object) GetSpared() string {
+	if x != nil {
+		return x.Spared
+	}
+	return ""
+}
+
+// Small values of one job's blocks, side by side in an object. Its id is the first 8 bytes of that object's hash.
+type Batch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	// How many answers have their values in it.
+	Values        uint32 `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Batch) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Batch) GetValues() uint32 {
+	if x != nil {
+		return x.Values
+	}
+	return 0
+}
+
 // The value of several blocks of a job, merged and packed.
 type Subtree struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1254,7 +1317,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1329,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1342,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -1321,7 +1384,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1396,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1409,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -1403,7 +1466,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1478,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1491,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1549,7 +1612,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1624,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1637,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settings) GetName() string {
@@ -1644,7 +1707,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1719,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1732,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Columns) GetOutput() string {
@@ -1745,7 +1808,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1820,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1833,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -2007,7 +2070,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2082,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2095,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -2076,7 +2139,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2151,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2164,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -2136,7 +2199,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2211,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2224,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -2194,7 +2257,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2269,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2282,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Page) GetFolded() bool {
@@ -2269,7 +2332,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2344,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2357,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -2379,7 +2442,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2454,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2467,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -2432,19 +2495,23 @@ type PageAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Failure *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	// Its value is not in the coordinators' store: it has not come, has been merged, or is the object.
+	// Its value is neither in the coordinators' store nor in a batch: it has not come, has been merged, or is the object.
 	Unlogged bool `protobuf:"varint,3,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
 	// Its value, packed. It means nothing once the job has ended.
 	Object *Object `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
 	// A voter keeps its value for the leader, so no other run is needed.
-	Promised      bool `protobuf:"varint,5,opt,name=promised,proto3" json:"promised,omitempty"`
+	Promised bool `protobuf:"varint,5,opt,name=promised,proto3" json:"promised,omitempty"`
+	// Where its value is, if that is in a batch.
+	Batch         uint64 `protobuf:"fixed64,6,opt,name=batch,proto3" json:"batch,omitempty"`
+	Offset        uint32 `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32 `protobuf:"varint,8,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2523,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2536,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -2507,6 +2574,27 @@ func (x *PageAnswer) GetPromised() bool {
 	return false
 }
 
+func (x *PageAnswer) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *PageAnswer) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *PageAnswer) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 type PageVote struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Worker  uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -2530,7 +2618,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2630,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2643,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -2660,7 +2748,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2760,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2773,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -2808,11 +2896,15 @@ const file_record_proto_rawDesc = "" +
 	"\x06Extent\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\x04R\x04pack\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"F\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"^\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\"z\n" +
+	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\x12\x16\n" +
+	"\x06spared\x182 \x01(\tR\x06spared\"P\n" +
+	"\x05Batch\x12/\n" +
+	"\x06object\x18\x01 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x16\n" +
+	"\x06values\x18\x02 \x01(\rR\x06values\"z\n" +
 	"\aSubtree\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12/\n" +
@@ -2923,14 +3015,17 @@ const file_record_proto_rawDesc = "" +
 	"\aClosing\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbd\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x83\x02\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +
 	"\afailure\x18\x02 \x01(\v2\x18.tidepool.schema.FailureR\afailure\x12\x1a\n" +
 	"\bunlogged\x18\x03 \x01(\bR\bunlogged\x12/\n" +
 	"\x06object\x18\x04 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x1a\n" +
-	"\bpromised\x18\x05 \x01(\bR\bpromised\"\xd2\x02\n" +
+	"\bpromised\x18\x05 \x01(\bR\bpromised\x12\x14\n" +
+	"\x05batch\x18\x06 \x01(\x06R\x05batch\x12\x16\n" +
+	"\x06offset\x18\a \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\b \x01(\rR\x06length\"\xd2\x02\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -2979,7 +3074,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_record_proto_goTypes = []any{
 	(Role)(0),           // 0: tidepool.schema.Role
 	(Assurance)(0),      // 1: tidepool.schema.Assurance
@@ -2995,21 +3090,22 @@ var file_record_proto_goTypes = []any{
 	(*Pack)(nil),        // 11: tidepool.schema.Pack
 	(*Extent)(nil),      // 12: tidepool.schema.Extent
 	(*Object)(nil),      // 13: tidepool.schema.Object
-	(*Subtree)(nil),     // 14: tidepool.schema.Subtree
-	(*Upload)(nil),      // 15: tidepool.schema.Upload
-	(*Order)(nil),       // 16: tidepool.schema.Order
-	(*Settings)(nil),    // 17: tidepool.schema.Settings
-	(*Columns)(nil),     // 18: tidepool.schema.Columns
-	(*Job)(nil),         // 19: tidepool.schema.Job
-	(*Recount)(nil),     // 20: tidepool.schema.Recount
-	(*Result)(nil),      // 21: tidepool.schema.Result
-	(*Failure)(nil),     // 22: tidepool.schema.Failure
-	(*Page)(nil),        // 23: tidepool.schema.Page
-	(*PageBlock)(nil),   // 24: tidepool.schema.PageBlock
-	(*Closing)(nil),     // 25: tidepool.schema.Closing
-	(*PageAnswer)(nil),  // 26: tidepool.schema.PageAnswer
-	(*PageVote)(nil),    // 27: tidepool.schema.PageVote
-	(*AuditEntry)(nil),  // 28: tidepool.schema.AuditEntry
+	(*Batch)(nil),       // 14: tidepool.schema.Batch
+	(*Subtree)(nil),     // 15: tidepool.schema.Subtree
+	(*Upload)(nil),      // 16: tidepool.schema.Upload
+	(*Order)(nil),       // 17: tidepool.schema.Order
+	(*Settings)(nil),    // 18: tidepool.schema.Settings
+	(*Columns)(nil),     // 19: tidepool.schema.Columns
+	(*Job)(nil),         // 20: tidepool.schema.Job
+	(*Recount)(nil),     // 21: tidepool.schema.Recount
+	(*Result)(nil),      // 22: tidepool.schema.Result
+	(*Failure)(nil),     // 23: tidepool.schema.Failure
+	(*Page)(nil),        // 24: tidepool.schema.Page
+	(*PageBlock)(nil),   // 25: tidepool.schema.PageBlock
+	(*Closing)(nil),     // 26: tidepool.schema.Closing
+	(*PageAnswer)(nil),  // 27: tidepool.schema.PageAnswer
+	(*PageVote)(nil),    // 28: tidepool.schema.PageVote
+	(*AuditEntry)(nil),  // 29: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	4,  // 0: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
@@ -3017,27 +3113,28 @@ var file_record_proto_depIdxs = []int32{
 	9,  // 2: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
 	12, // 3: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
 	13, // 4: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	13, // 5: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 6: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	18, // 7: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	16, // 8: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	17, // 9: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 10: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	21, // 11: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	22, // 12: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	9,  // 13: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	20, // 14: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	24, // 15: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	26, // 16: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	27, // 17: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	25, // 18: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	22, // 19: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	13, // 20: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 5: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	13, // 6: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 7: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	19, // 8: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	17, // 9: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	18, // 10: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 11: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	22, // 12: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	23, // 13: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	9,  // 14: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	21, // 15: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	25, // 16: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	27, // 17: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	28, // 18: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	26, // 19: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	23, // 20: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	13, // 21: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3045,15 +3142,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[16].OneofWrappers = []any{}
-	file_record_proto_msgTypes[19].OneofWrappers = []any{}
+	file_record_proto_msgTypes[17].OneofWrappers = []any{}
+	file_record_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,105 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A value in the log is written at least twice by every coordinator, and is part of every snapshot.
+// That is the quickest way for a few, and ruinous for millions. So once a job has logged some, the
+// leader holds back each vote that brings a small value, until that is on a majority of disks in a
+// batch. Whatever goes wrong with a batch, its values go through the log after all.
+
+// Batching has the limits for that.
+type Batching struct {
+	// A job's values are batched once it has stored AfterBytes, and if a batch then gets LeastBytes.
+	AfterBytes, LeastBytes int
+}
+
+// DefaultBatching returns the limits of every real pool.
+func DefaultBatching() Batching { return Batching{AfterBytes: 8 << 20, LeastBytes: 32 << 10} }
+
+const (
+	// A batch is put when it has batchBytes, or has waited for one part in batchWaitShare of a shard's time, or for batchWait.
+	batchBytes     = 2 << 20
+	batchWaitShare = 50
+	batchWait      = 250 * time.Millisecond
+	// waitingBytes bounds the values of all batches that are not yet put. The log has its own way to slow an overload.
+	waitingBytes = 64 << 20
+)
+
+type batch struct {
+	job    *ledger.Job
+	votes  []*schema.Vote
+	values [][]byte
+	bytes  int
+	due    time.Duration
+}
+
+type batches struct {
+	filling []*batch
+	bytes   int // of those, and of those being put
+}
+
+// batchValue reports whether it has taken the vote, to cast it later.
+func (r *reign) batchValue(now time.Duration, vote *schema.Vote, value []byte) bool {
+	j, all := r.ledger.Job(vote.Job), &r.batches
+	if after := r.config.Batching.AfterBytes; after == 0 || j.ValueBytes() < uint64(after) || all.bytes >= waitingBytes || !r.witnessed() {
+		return false
+	}
+	at := slices.IndexFunc(all.filling, func(b *batch) bool { return b.job == j && b.bytes < batchBytes })
+	if at < 0 {
+		wait := min(batchWait, time.Duration(j.ShardSeconds()*float64(time.Second)/batchWaitShare))
+		at, all.filling = len(all.filling), append(all.filling, &batch{job: j, due: now + wait})
+	}
+	b := all.filling[at]
+	b.votes, b.values = append(b.votes, vote), append(b.values, value)
+	b.bytes, all.bytes = b.bytes+len(value), all.bytes+len(value)
+	return true
+}
+
+func (r *reign) batchingChores() (chores []*Chore) {
+	now := r.config.Uptime()
+	r.batches.filling = slices.DeleteFunc(r.batches.filling, func(b *batch) bool {
+		switch {
+		case now < b.due && b.bytes < batchBytes:
+			return false
+		case b.bytes < r.config.Batching.LeastBytes || !b.job.Open():
+			r.castBatch(b, nil)
+		default:
+			finish := func(agreed []keeper.Agreed) { r.castBatch(b, agreed[0].Object) }
+			chores = append(chores, r.newChore(b.job, keeper.Batch, []keeper.Plan{{Values: b.values}}, finish))
+		}
+		return true
+	})
+	return chores
+}
+
+// castBatch casts a batch's votes. Without an object, each brings its own value.
+func (r *reign) castBatch(b *batch, object *schema.Object) {
+	if r.batches.bytes -= b.bytes; object != nil {
+		r.Propose(&schema.Command{Op: &schema.Command_AddBatch{AddBatch: &schema.AddBatch{Job: b.job.ID(), Object: object}}}, nil)
+	}
+	now, offset := r.config.Uptime(), uint32(0)
+	for i, vote := range b.votes {
+		if object != nil {
+			vote.Batch, vote.Offset, vote.Length = ledger.BatchID(object), offset, uint32(len(b.values[i]))
+			offset += vote.Length
+		} else {
+			r.logValue(vote, b.values[i])
+		}
+		r.cast(now, vote)
+	}
+	r.proposeVotes()
+}
+
+// logValue has a vote bring its value.
+func (r *reign) logValue(vote *schema.Vote, value []byte) {
+	key := ledger.ValueKey(r.ledger.Job(vote.Job).ValueSerial(), vote.Start, contract.Hash(vote.Hash))
+	vote.Value = r.proposeParts(vote.Job, key, value)
+}
