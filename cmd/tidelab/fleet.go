@@ -18,8 +18,9 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
-// A fleet trades memory for time: each collection scans every agent's stacks.
-const fleetGarbageBytes, fleetGarbagePercent = 256 << 20, 300
+// A fleet trades memory for time, since each collection scans every agent's stacks.
+// Values need no scanning, so a heap that is full of them is given less room to grow.
+const fleetGarbageBytes, agentGarbageBytes, fleetGarbagePercent = 256 << 20, 300 << 10, 25
 
 type fleetCommand struct {
 	dir, operator, invitation, profile string
@@ -104,7 +105,7 @@ func (f *fleetCommand) start(cmd *cobra.Command) (runningFleet, error) {
 	if err := f.invite(cmd, &config); err != nil {
 		return nil, err
 	}
-	heap.Allow(fleetGarbageBytes, fleetGarbagePercent)
+	heap.Allow(fleetGarbageBytes+agentGarbageBytes*uint64(profile.Agents/max(f.part.Count, 1)), fleetGarbagePercent)
 	return fleet.Start(cmd.Context(), config)
 }
 
