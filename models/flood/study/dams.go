@@ -17,17 +17,26 @@ const deepestPool, shallowestDam = 0.25, 2.5
 // dams refuses a river that cannot get out without rising far above its bed. Its floods
 // would settle and balance, and be wrong. A scenario may build a dam, so only the baseline is checked.
 func (l *loader) dams() error {
-	river, gauge := &l.baseline.Site.River, &l.Ladder.Gauge
-	if len(river.Sea.Cells) > 0 {
-		return nil // the sea's bed is all holes
+	river, gauge := new(l.baseline.Site.River), &l.Ladder.Gauge
+	highest, seaLevel := shallowestDam, math.Inf(-1)
+	if l.file.leads(River) {
+		highest = max(deepestPool*math.Sqrt(max(gauge.Unit*gauge.Fitted().Flow(2), 0)), shallowestDam)
 	}
-	highest := max(deepestPool*math.Sqrt(max(gauge.Unit*gauge.Fitted().Flow(2), 0)), shallowestDam)
+	if len(river.Sea.Cells) > 0 {
+		seaLevel, river.Outlets = highestOf(l.levelsAsWritten(&river.Sea)), slices.Clone(river.Outlets)
+		for _, cell := range river.Sea.Cells {
+			river.Outlets = append(river.Outlets, hydro.Outlet{Cell: cell})
+		}
+	}
 	for _, inflow := range river.Inflows {
 		ponds, found := river.Ponds(inflow.Cells)
 		if !found {
-			return errors.New("missing cells cut the inflow at " + l.Place(inflow.Cells[0]) + " off from every outflow; fill them in")
+			return errors.New("missing cells cut the inflow at " + l.Place(inflow.Cells[0]) + " off from every outflow and the sea; fill them in")
 		}
 		for _, pond := range ponds {
+			if river.Terrain.Bed[pond.Sill] < seaLevel {
+				continue // the sea's bed is all holes
+			}
 			if err := l.checkPond(river, pond, inflow.Cells[0], highest); err != nil {
 				return err
 			}

@@ -41,6 +41,9 @@ func TestRiversThatCannotGetOutAreRefused(t *testing.T) {
 			t.Errorf("%v, want %q", err, want)
 		}
 	}
+	coast := brook.Coast()
+	coast["terrain.asc"] = regraded(bridge)["terrain.asc"]
+	expectRefusal(t, coast, "dams the river at (250, 450)")
 	load(t, regraded(bridge).Replace("study.toml", "[hydraulics]", "[hydraulics]\nhighest_dam = 4"))
 }
 

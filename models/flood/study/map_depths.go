@@ -72,22 +72,32 @@ func (l *loader) sample(r *grid.Raster, unit Unit) (atBuildings, atCells []float
 	return slices.Clone(values[:len(l.Buildings)]), values[len(l.Buildings):], nil
 }
 
-// sampleTerrain reads the terrain for the report's picture, and for the ground under maps of levels.
-func (l *loader) sampleTerrain(c *columns) error {
+// onTerrain lends use the terrain of a study of maps, and the unit of its heights.
+func (l *loader) onTerrain(use func(*grid.Raster, Unit) error) error {
 	f := l.file.Terrain
+	if f.Blocks != nil {
+		return errors.New("terrain.blocks is for the solver, which [maps] replaces; give a terrain of bare ground, or the buildings' own grounds")
+	}
 	unit, err := lengthUnit("terrain.elevation_unit", cmp.Or(f.ElevationUnit, f.Unit))
 	if err != nil {
 		return err
 	}
-	var beds, overview []float64
-	var cellMetres float64
-	if err := l.folder.raster("terrain.file", f.File, func(r *grid.Raster) (err error) {
-		cellMetres = l.Length.toSI(r.CellSize())
+	return l.folder.raster("terrain.file", f.File, func(r *grid.Raster) (err error) {
 		if r.System, err = systemOf("terrain.crs", f.CRS, r); err != nil {
 			return err
 		}
+		return cmp.Or(l.checkHeights(r, f.File, grid.Terrain, "terrain.elevation_unit", unit), use(r, unit))
+	})
+}
+
+// sampleTerrain reads the terrain for the report's picture, and for the ground under maps of levels.
+func (l *loader) sampleTerrain(c *columns) error {
+	var beds, overview []float64
+	var cellMetres float64
+	if err := l.onTerrain(func(r *grid.Raster, unit Unit) (err error) {
+		cellMetres = l.Length.toSI(r.CellSize())
 		beds, overview, err = l.sample(r, unit)
-		return cmp.Or(err, l.checkHeights(r, f.File, grid.Terrain, "terrain.elevation_unit", unit))
+		return err
 	}); err != nil {
 		return err
 	}
@@ -100,7 +110,7 @@ func (l *loader) sampleTerrain(c *columns) error {
 	}
 	for row, ground := range l.grounds.metres {
 		if gap := math.Abs(ground - beds[row]); gap > maxTypicalGap+maxGroundGap || ground == 0 && gap > maxGroundGap {
-			return c.Errorf(row, "the ground of building %q lies %.0f %s from %s; correct it, or empty it to use the terrain", l.Buildings[row].ID, gap/unit.SI, unit.Name, f.File)
+			return c.Errorf(row, "the ground of building %q lies %.0f %s from %s; correct it, or empty it to use the terrain", l.Buildings[row].ID, gap/l.grounds.unit.SI, l.grounds.unit.Name, l.file.Terrain.File)
 		}
 		l.grounds.metres[row] = orElse(ground, beds[row])
 	}
@@ -164,7 +174,7 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 			wetChance[cell] += share
 		}
 	}
-	return nil
+	return l.checkHoles(r, flood)
 }
 
 // depthAt turns a map's value at a building into the water above its ground.

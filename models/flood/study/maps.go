@@ -25,10 +25,11 @@ const (
 
 // mapsFile is the table [maps] of a study file.
 type mapsFile struct {
-	Files map[string]string `toml:"files"` // by return period
-	Holds string            `toml:"holds"`
-	Unit  string            `toml:"unit"`
-	CRS   string            `toml:"crs"`
+	Files  map[string]string `toml:"files"` // by return period
+	Holds  string            `toml:"holds"`
+	Unit   string            `toml:"unit"`
+	CRS    string            `toml:"crs"`
+	Mounds bool              `toml:"mounds"`
 }
 
 // Maps is a scenario's floods, as another model has mapped them.

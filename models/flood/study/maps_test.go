@@ -48,6 +48,35 @@ func TestRefusalsOfMaps(t *testing.T) {
 	})
 }
 
+func TestMapsThatLeaveTheirBuildingsDryAreRefused(t *testing.T) {
+	// Four houses stand in a row, in a metre of water over land at 10 m.
+	street := func(holds string, house, beside float64) brook.Site {
+		around := func(house, beside, elsewhere float64) string {
+			return asciiGrid(4, func(column, row int) float64 {
+				if row == 10 && column%4 == 2 {
+					return house
+				} else if row >= 9 && row <= 11 {
+					return beside
+				}
+				return elsewhere
+			})
+		}
+		site, water := brook.Mapped(holds), map[string]float64{"depth": 1, "level": 11}[holds]
+		site["10.asc"], site["100.asc"], site["terrain.asc"] = around(house, beside, water), around(house, beside, water), around(13, 10, 10)
+		site["buildings.csv"] = "id,x,y,occtype,found_ht,val_struct,val_cont\n"
+		for id := range 4 {
+			site.Append("buildings.csv", fmt.Sprintf("%d,%d,42,HOME,0,1000,0\n", id, 10+16*id))
+		}
+		return site
+	}
+	for _, site := range []brook.Site{street("depth", noData, 1), street("depth", 0, 1), street("level", noData, 11), street("level", 11, 11)} {
+		expectRefusal(t, site, "as if the model had them as blocks")
+	}
+	load(t, street("depth", noData, 0.1))
+	load(t, street("depth", 1, 1))
+	load(t, street("depth", noData, 1).Append("study.toml", "mounds = true"))
+}
+
 // anywhere returns a study whose maps, in a system, reach far around a point.
 func anywhere(code int, x, y float64, buildings string, types ...string) brook.Site {
 	flat := fmt.Sprintf("ncols 1\nnrows 1\nxllcenter %v\nyllcenter %v\ncellsize 20000\n1", x, y)
