@@ -43,7 +43,7 @@ func (b browser) clickAgain(selector string) string {
 
 func (p testPool) signal(signal syscall.Signal, role string) {
 	for _, n := range p.Nodes {
-		if string(n.Role) == role {
+		if n.Role == role {
 			_ = syscall.Kill(n.PID, signal)
 		}
 	}
