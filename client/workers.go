@@ -29,10 +29,12 @@ type Worker struct {
 	// Vouched says that the operator vouches for it, so that it settles disputes.
 	Vouched bool `json:"vouched,omitempty"`
 	// Why explains the standing in words.
-	Why             string    `json:"why"`
-	ConfirmedShards uint64    `json:"confirmed_shards"`
-	DroppedLeases   uint64    `json:"dropped_leases"`
-	Verdicts        []Verdict `json:"verdicts,omitempty"`
+	Why             string `json:"why"`
+	ConfirmedShards uint64 `json:"confirmed_shards"`
+	DroppedLeases   uint64 `json:"dropped_leases"`
+	// Slips counts its wrong answers that cost it nothing more, because the whole fleet gave many.
+	Slips    uint64    `json:"slips,omitempty"`
+	Verdicts []Verdict `json:"verdicts,omitempty"`
 	// Speed is measured on confirmed work, against an ordinary worker's 1.
 	Speed     float64 `json:"speed"`
 	Connected bool    `json:"connected"`

@@ -77,6 +77,8 @@ func newSimTrustCommand() *cobra.Command {
 	flags.IntVar(&trial.Rules.GambleLimit, "gamble-limit", 0, "give every job so many looks at a quorum of two, in place of its allowance")
 	flags.Uint64Var(&asIf, "as-if-shards", 0, "give every job the allowance of one with so many shards")
 	flags.StringVar(&day, "fleet", "full", fmt.Sprint("whose machines to simulate: one of ", days))
+	flags.Float64Var(&trial.Noise, "noise", 0, "the share of their shards that all other machines get wrong")
+	flags.BoolVar(&trial.NoiseIsNew, "new-noise", false, "start before the pool has noticed that noise")
 	flags.IntVar(&trial.BadShards, "bad-shards", 3, "how many shards a class's bug spoils")
 	flags.Float64SliceVar(&trial.Classes, "classes", nil, "the sizes of the classes of machine, such as 95,5")
 	flags.IntSliceVar(&trial.Claims, "claim", nil, "the classes, from 0, that the plotters' gamblers and backers claim")

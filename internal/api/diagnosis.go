@@ -28,7 +28,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
 			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(status),
-			checkArithmetic(l), checkDisks(health, reports), checkProgress(health), checkFleet(fleet), checkTrust(fleet), jobs, checkResults(l),
+			checkArithmetic(l), checkDisks(health, reports), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
 		}}, nil
 	})
 }
@@ -72,7 +72,11 @@ func checkFleet(fleet client.Fleet) client.Finding {
 	return finding(client.Fine, "fleet", "%d of %d workers are connected, from %d owners", fleet.Connected, fleet.Enrolled, fleet.Owners)
 }
 
-func checkTrust(fleet client.Fleet) client.Finding {
+func checkTrust(l *ledger.Ledger, fleet client.Fleet) client.Finding {
+	if l.Noisy() {
+		return finding(client.Warning, "trust", "so many workers are wrong now and then that every block takes at least three votes: "+
+			"look for a cause that they share, by their slips in `tidepool worker list --json`")
+	}
 	caught := fleet.Standings[client.Caught]
 	if float64(caught) > manyCaught*float64(fleet.Enrolled) {
 		return finding(client.Warning, "trust", "%d of %d workers are caught: look for a shared owner or platform in `tidepool worker list --standing caught`", caught, fleet.Enrolled)

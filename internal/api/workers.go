@@ -53,7 +53,7 @@ func viewWorker(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) clie
 	worker := client.Worker{
 		ID: uint32(w.ID()), Name: w.Name(), Owner: w.OwnerName(), Group: w.Group(), Joined: timeOf(w.Joined()),
 		Standing: client.Standing(l.Standing(w)), Vouched: w.Vouched(), Why: explainStanding(l, w),
-		ConfirmedShards: w.ConfirmedShards(), DroppedLeases: w.DroppedLeases(), Speed: w.Speed(),
+		ConfirmedShards: w.ConfirmedShards(), DroppedLeases: w.DroppedLeases(), Slips: w.Slips(), Speed: w.Speed(),
 		Connected: connected, Slots: presence.Capacity.Slots, Version: presence.Version, Platform: presence.Platform,
 	}
 	for _, v := range w.Verdicts() {

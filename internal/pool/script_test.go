@@ -275,6 +275,9 @@ func (s *script) sayChanges() {
 		}
 		note(fmt.Sprintf("job %d", j.ID()), describeJob(j))
 	}
+	if s.ledger.Noisy() {
+		note("the fleet", "noisy")
+	}
 	for _, w := range s.ledger.Workers() {
 		note(w.Name(), string(s.ledger.Standing(w)))
 	}

@@ -107,6 +107,8 @@ func (c *cast) reseat(seat *fleet.Seat) {
 		seat.Platform = max(c.config.Fleet.Platforms, len(c.Classes), 1)
 	case seat.Office == 1 && (c.Kind == Office || c.Kind == Accomplice):
 		seat.Liars = &c.config.Fleet.Liars[0]
+	case seat.Liars == nil && c.Noise > 0:
+		seat.Liars = &fleet.Liars{Kind: fleet.Flaky, Rate: c.Noise}
 	}
 }
 
@@ -135,6 +137,9 @@ func (c *cast) gambles(seat fleet.Seat) bool {
 // giveStanding vouches for some honest machines. In a warm pool, it gives plotters a record too long to be doubted.
 func (c *cast) giveStanding(s *Sim) {
 	const longRecord = 1000
+	if c.Noise > 0 && !c.NoiseIsNew {
+		s.Ledger().PrimeNoisy()
+	}
 	for _, seat := range s.seats {
 		switch id := seat.occupant.id; {
 		case seat.Liars == nil && c.random.Float64() < c.Vouched:

@@ -36,7 +36,12 @@ const plotTwist twist = 1
 
 // Caught implements [plot.Plotter].
 func (m *machine) Caught() bool {
-	return m.sim.leader != nil && len(m.sim.Ledger().Worker(m.id).Verdicts()) > 0
+	s := m.sim
+	if s.leader == nil {
+		return false
+	}
+	w := s.Ledger().Worker(m.id)
+	return len(w.Verdicts()) > 0 || w.DoubtedIn(s.Ledger().Job(uint64(len(s.jobs))))
 }
 
 // MayGamble implements [plot.Plotter].

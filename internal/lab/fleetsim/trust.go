@@ -92,6 +92,9 @@ type Trial struct {
 	Shards uint64
 	Kind   fleet.Kind
 	Share  float64 // of the agents that lie
+	// Noise is the share of their shards that all other machines get wrong. The pool has found that out, unless NoiseIsNew.
+	Noise      float64
+	NoiseIsNew bool
 	// BadShards is how many shards a [ClassBug] spoils.
 	BadShards int
 	// Classes, if set, are the sizes of the classes of machine, in any unit.

@@ -163,3 +163,14 @@ func TestSmallPoolsWithLiarsEndRightly(t *testing.T) {
 		t.Errorf("%+v", risk)
 	}
 }
+
+func TestJobsEndThoughEveryMachineIsWrongNowAndThen(t *testing.T) {
+	t.Parallel()
+	for agents, shards := range map[int]uint64{5: 2000, 200: 8000} {
+		trial := trialOf(Standard, fleet.SameBug, 0.01)
+		trial.Agents, trial.Shards, trial.Noise, trial.NoiseIsNew = agents, shards, 0.002, true
+		if risk := riskOf(t, trial, 2); risk.Wrong+risk.Stuck+risk.Framed > 0 || risk.RunsPerShard > 3.7 {
+			t.Errorf("%d agents: %+v", agents, risk)
+		}
+	}
+}

@@ -51,7 +51,7 @@ func (l *Ledger) chancesLeft(j *Job, first *vote) int { return l.chancesAfter(j,
 
 // chancesAfter counts only the gambles that were made up to a log index.
 func (l *Ledger) chancesAfter(j *Job, first *vote, index uint64) int {
-	if !first.Trusted || j.Strict() {
+	if !l.mayStandAlone(first) || j.Strict() {
 		return 0
 	}
 	spent, _ := slices.BinarySearch(j.record.LostGambles, index+1)
@@ -82,15 +82,15 @@ func (l *Ledger) ChancesHad(b Block, w *Worker) int {
 // ChancesLeft returns what the job can spend on the looks for a block that gets its first vote now.
 func (l *Ledger) ChancesLeft(j *Job) int { return l.chancesOf(j) - len(j.record.LostGambles) }
 
-// QuorumRaised reports whether the job's new blocks take a full quorum, because it has no chances left.
-func (l *Ledger) QuorumRaised(j *Job) bool { return l.ChancesLeft(j) < j.leastLook() }
+// QuorumRaised reports whether the job's new blocks take a full quorum, because the fleet is noisy or the job has no chances left.
+func (l *Ledger) QuorumRaised(j *Job) bool { return l.Noisy() || l.ChancesLeft(j) < j.leastLook() }
 
 // chargeGambles uses up a job's chances for each trusted worker's wrong vote that
 // no standing vote came before. A void one counts too, or a gambler who sees
 // that it has lost could get itself caught elsewhere first, and lose for free.
 func (l *Ledger) chargeGambles(j *Job, b *block) {
 	for _, v := range b.Votes {
-		if !isRight(b, v) && v.Trusted && !v.Judged && !j.Sealed() && !j.Strict() {
+		if !isRight(b, v) && l.mayStandAlone(v) && !v.Judged && !j.Sealed() && !j.Strict() {
 			v.Judged = true
 			honest := b.Votes[slices.IndexFunc(b.Votes, func(v *vote) bool { return isRight(b, v) })]
 			if !l.wasDoomed(j, v) {

@@ -74,6 +74,7 @@ type BlockRef struct {
 type Catch struct {
 	Worker *Worker
 	BlockRef
+	Verdict *schema.Verdict
 }
 
 // A Ledger is the replicated state of a pool. What its methods return belongs
@@ -89,6 +90,7 @@ type Ledger struct {
 	owners      []*schema.Owner
 	ownerIDs    map[string]uint32
 	workers     []*Worker
+	convicts    []*Worker           // those that have had a verdict, by id
 	workerIDs   map[string]WorkerID // by public key
 	blobs       map[contract.Hash]*schema.Blob
 	uploads     map[uint64]*schema.Upload

@@ -16,7 +16,7 @@ type tally struct {
 }
 
 // stands reports whether a vote counts. Catching or banning a worker voids all that it had cast.
-func (l *Ledger) stands(v *vote) bool { return v.Index > l.voter(v).voidThrough() }
+func (l *Ledger) stands(v *vote) bool { return !v.Slipped && v.Index > l.voter(v).voidThrough() }
 
 func (l *Ledger) voter(v *vote) *Worker { return l.workers[v.Worker-1] }
 
@@ -24,7 +24,7 @@ func (l *Ledger) voter(v *vote) *Worker { return l.workers[v.Worker-1] }
 func (l *Ledger) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vote {
 	for _, v := range b.GetVotes() {
 		votes = append(votes, quorum.Vote{
-			Answer: v.Answer, Owner: l.voter(v).Owner(), Void: !l.stands(v), Trusted: v.Trusted,
+			Answer: v.Answer, Owner: l.voter(v).Owner(), Void: !l.stands(v), Trusted: v.Trusted, Doubted: v.Doubted,
 			Index: v.Index, Drawn: v.Drawn, Looks: j.looksOf(v), Chances: l.chancesLeft(j, v),
 			Class: v.Class, Dominant: v.Dominant || v.Class == 0, Vouched: v.Vouched || l.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
 		})
@@ -72,7 +72,7 @@ func (l *Ledger) runsAlone(j *Job, b *block, t quorum.Tally) bool {
 		return false
 	}
 	first := b.Votes[t.First]
-	return first.Trusted && b.Answers[first.Answer].Failure == nil && !l.spotChecked(j, b)
+	return l.mayStandAlone(first) && b.Answers[first.Answer].Failure == nil && !l.spotChecked(j, b)
 }
 
 // spotChecked picks blocks by the pool's secret, so no worker can tell which.

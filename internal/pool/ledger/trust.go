@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -59,15 +60,15 @@ func (w *Worker) voidThrough() uint64 {
 func (l *Ledger) judge(j *Job, b *block) {
 	span := spanOf(b)
 	l.chargeGambles(j, b) // first, since a verdict must not turn the next vote into a gamble
-	for _, v := range b.Votes {
+	for place, v := range b.Votes {
 		switch w, right := l.voter(v), isRight(b, v); {
 		case right && !l.stands(v):
 			l.acquit(w, j, span)
 		case right && !v.Judged:
 			v.Judged = true
 			l.credit(w, span)
-		case !right && l.stands(v):
-			l.convict(w, j, span)
+		case !right && v.Index > w.voidThrough():
+			l.judgeWrong(j, b, place)
 		}
 	}
 }
@@ -75,6 +76,7 @@ func (l *Ledger) judge(j *Job, b *block) {
 func isRight(b *block, v *vote) bool { return v.Answer == b.Winner-1 }
 
 func (l *Ledger) credit(w *Worker, span reduce.Block) {
+	l.countRight(w, span.Size())
 	w.record.Streak, w.record.LastConfirmed = w.CurrentStreak()+1, l.index
 	w.record.ConfirmedShards += span.Size()
 	l.creditOwner(w, 1)
@@ -92,14 +94,34 @@ func (l *Ledger) noteDrop(w *Worker) {
 }
 
 func (l *Ledger) convict(w *Worker, j *Job, span reduce.Block) {
-	w.record.Verdicts = append(w.record.Verdicts, &schema.Verdict{
-		Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: l.index, Time: l.time,
-	})
+	verdict := &schema.Verdict{Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: l.index, Time: l.time}
+	w.record.Verdicts = append(w.record.Verdicts, verdict)
+	l.listConvict(w)
 	w.record.Streak, w.record.Probation = 0, l.fullProbation(w)
 	l.chargeOwner(w)
 	l.saveWorker(w)
 	l.reviewVotesOf(w)
-	l.outcome.Caught = append(l.outcome.Caught, Catch{w, BlockRef{j, span}})
+	l.outcome.Caught = append(l.outcome.Caught, Catch{w, BlockRef{j, span}, verdict})
+}
+
+func (l *Ledger) listConvict(w *Worker) {
+	at, listed := slices.BinarySearchFunc(l.convicts, w.id, func(other *Worker, id WorkerID) int { return cmp.Compare(other.id, id) })
+	if !listed {
+		l.convicts = slices.Insert(l.convicts, at, w)
+	}
+}
+
+// CatchesIn returns the catches on a job's blocks that still stand, newest first.
+func (l *Ledger) CatchesIn(j *Job) (catches []Catch) {
+	for _, w := range l.convicts {
+		for _, v := range w.record.Verdicts {
+			if v.Job == j.ID() {
+				catches = append(catches, Catch{w, BlockRef{j, reduce.Block{Start: v.Start, Level: uint8(v.Level)}}, v})
+			}
+		}
+	}
+	slices.SortStableFunc(catches, func(a, b Catch) int { return cmp.Compare(b.Verdict.Index, a.Verdict.Index) })
+	return catches
 }
 
 // acquit lifts the verdict, if any, that a worker got on a block where it has proved right.

@@ -10,6 +10,7 @@ import (
 )
 
 func (l *Ledger) countVotes(votes *schema.Votes) {
+	l.endPeriodIfDue()
 	for _, id := range votes.DroppedBy {
 		l.noteDrop(l.Worker(WorkerID(id)))
 	}
@@ -116,7 +117,7 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	*added = vote{
 		Worker: v.Worker, Answer: uint32(answer), Index: l.index, Drawn: v.Drawn,
 		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Looks: v.Looks, Stake: v.Stake,
-		Class: v.Class, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand,
+		Class: v.Class, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
 	}
 	l.noteVote(p, added)
 }

@@ -48,6 +48,10 @@ func (l *Ledger) Prime(w *Worker, blocks uint32, speed float64) {
 	r := w.record
 	r.Streak, r.LastConfirmed, r.ConfirmedShards = int64(blocks), 1, uint64(blocks)
 	l.creditOwner(w, uint64(blocks))
+	l.endPeriodIfDue()
+	if l.pool.Period != nil {
+		l.pool.Period.EarlierVoters++
+	}
 	if speed > 0 {
 		r.LogSpeed, r.TimedBlocks = math.Log2(speed), blocks
 	}
@@ -125,6 +129,9 @@ func (l *Ledger) indexWorker(r *schema.Worker) {
 	w := &Worker{record: r, id: WorkerID(len(l.workers) + 1), owner: l.owners[r.Owner]}
 	l.workers = append(l.workers, w)
 	l.workerIDs[string(r.PublicKey)] = w.id
+	if len(r.Verdicts) > 0 {
+		l.listConvict(w)
+	}
 }
 
 // ban also voids the worker's votes, for good: an operator bans whom they do not believe.

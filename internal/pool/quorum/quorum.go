@@ -82,6 +82,8 @@ func countAnswer(votes []Vote, place int, terms Terms) Tally {
 	decisive := s.vouchedLead > 0 || t.MissingVouched > 0
 	size := Full
 	switch first := &votes[place]; {
+	case first.Doubted && !decisive:
+		size = Full + 1
 	case terms.Strict:
 	case decisive || s.trustedBacker:
 		size = Trusted

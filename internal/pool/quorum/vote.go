@@ -10,6 +10,8 @@ type Vote struct {
 	Void bool
 	// Trusted says whether its worker was trusted when it voted.
 	Trusted bool
+	// Doubted matters for a first vote. Its worker may have gambled before, so it needs one backer more than a full quorum.
+	Doubted bool
 
 	// Index is where the vote is in the log.
 	Index uint64

@@ -203,6 +203,9 @@ type Pool struct {
 	ConfirmedBlocks uint64 `protobuf:"varint,26,opt,name=confirmed_blocks,json=confirmedBlocks,proto3" json:"confirmed_blocks,omitempty"`
 	// The oldest version of agent that may take work. Empty is any.
 	OldestAgent string `protobuf:"bytes,40,opt,name=oldest_agent,json=oldestAgent,proto3" json:"oldest_agent,omitempty"`
+	// Only votes from this log index on can settle a block without a full quorum. It is the largest number while the fleet is noisy.
+	PairsFrom uint64  `protobuf:"varint,41,opt,name=pairs_from,json=pairsFrom,proto3" json:"pairs_from,omitempty"`
+	Period    *Period `protobuf:"bytes,42,opt,name=period,proto3" json:"period,omitempty"`
 	// The last of each server that has had one, oldest first.
 	KeeperFaults  []*KeeperFault `protobuf:"bytes,50,rep,name=keeper_faults,json=keeperFaults,proto3" json:"keeper_faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -323,6 +326,20 @@ func (x *Pool) GetOldestAgent() string {
 	return ""
 }
 
+func (x *Pool) GetPairsFrom() uint64 {
+	if x != nil {
+		return x.PairsFrom
+	}
+	return 0
+}
+
+func (x *Pool) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
 func (x *Pool) GetKeeperFaults() []*KeeperFault {
 	if x != nil {
 		return x.KeeperFaults
@@ -400,6 +417,85 @@ func (x *KeeperFault) GetCount() uint64 {
 	return 0
 }
 
+// The fleet's recent work, from a log index on.
+type Period struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Since uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	// The shards that were confirmed, how many workers ran them, and how many did in the period before.
+	Shards        uint64 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	Voters        uint64 `protobuf:"varint,3,opt,name=voters,proto3" json:"voters,omitempty"`
+	EarlierVoters uint64 `protobuf:"varint,4,opt,name=earlier_voters,json=earlierVoters,proto3" json:"earlier_voters,omitempty"`
+	// How many workers that had been right gave a wrong answer of their own.
+	Faulty        uint64 `protobuf:"varint,5,opt,name=faulty,proto3" json:"faulty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Period) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Period) GetShards() uint64 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *Period) GetVoters() uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return 0
+}
+
+func (x *Period) GetEarlierVoters() uint64 {
+	if x != nil {
+		return x.EarlierVoters
+	}
+	return 0
+}
+
+func (x *Period) GetFaulty() uint64 {
+	if x != nil {
+		return x.Faulty
+	}
+	return 0
+}
+
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -419,7 +515,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +527,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +540,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{2}
+	return file_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Account) GetName() string {
@@ -519,7 +615,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +627,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +640,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Invitation) GetHash() []byte {
@@ -632,7 +728,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +740,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +753,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Owner) GetName() string {
@@ -715,15 +811,21 @@ type Worker struct {
 	LogSpeed    float64 `protobuf:"fixed64,13,opt,name=log_speed,json=logSpeed,proto3" json:"log_speed,omitempty"`
 	TimedBlocks uint32  `protobuf:"varint,14,opt,name=timed_blocks,json=timedBlocks,proto3" json:"timed_blocks,omitempty"`
 	// Its votes up to this log index are void, because it was banned then.
-	BannedAt      uint64 `protobuf:"varint,15,opt,name=banned_at,json=bannedAt,proto3" json:"banned_at,omitempty"`
-	Vouched       bool   `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	BannedAt uint64 `protobuf:"varint,15,opt,name=banned_at,json=bannedAt,proto3" json:"banned_at,omitempty"`
+	// The log index at which it last counted among a period's faulty workers.
+	LastFault uint64 `protobuf:"varint,40,opt,name=last_fault,json=lastFault,proto3" json:"last_fault,omitempty"`
+	// Its wrong answers that passed for slips, and the confirmed shards that it owes for them.
+	Slips         uint64   `protobuf:"varint,41,opt,name=slips,proto3" json:"slips,omitempty"`
+	SlipDebt      uint64   `protobuf:"varint,42,opt,name=slip_debt,json=slipDebt,proto3" json:"slip_debt,omitempty"`
+	Doubts        []*Doubt `protobuf:"bytes,43,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	Vouched       bool     `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +837,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +850,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -856,11 +958,93 @@ func (x *Worker) GetBannedAt() uint64 {
 	return 0
 }
 
+func (x *Worker) GetLastFault() uint64 {
+	if x != nil {
+		return x.LastFault
+	}
+	return 0
+}
+
+func (x *Worker) GetSlips() uint64 {
+	if x != nil {
+		return x.Slips
+	}
+	return 0
+}
+
+func (x *Worker) GetSlipDebt() uint64 {
+	if x != nil {
+		return x.SlipDebt
+	}
+	return 0
+}
+
+func (x *Worker) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
 func (x *Worker) GetVouched() bool {
 	if x != nil {
 		return x.Vouched
 	}
 	return false
+}
+
+// A worker slipped on a first vote of a job, which is named by its first id.
+type Doubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	// It lasts until the worker has so many confirmed shards.
+	Until         uint64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Doubt) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Doubt) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
 }
 
 // A worker was outvoted on a block.
@@ -877,7 +1061,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1073,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1086,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -959,7 +1143,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1155,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1168,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -1048,7 +1232,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1244,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1257,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -1130,7 +1314,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1326,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1339,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -1193,7 +1377,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1389,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1402,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Object) GetHash() []byte {
@@ -1261,7 +1445,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1457,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1470,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -1317,7 +1501,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1513,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1526,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -1384,7 +1568,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1580,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1593,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -1466,7 +1650,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1662,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1675,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1612,7 +1796,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1808,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1821,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Settings) GetName() string {
@@ -1707,7 +1891,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1903,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1916,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Columns) GetOutput() string {
@@ -1808,7 +1992,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +2004,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2017,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -2060,7 +2244,7 @@ type Recount struct {
 	Page uint32 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
 	// This worker's votes were voided, or count again.
 	Worker uint32 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
-	// The job has fewer chances for the votes from this log index on.
+	// The job has fewer chances for the votes from this log index on. With a worker, its votes are doubted on the blocks that were open then.
 	Since uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
 	// Screening is no longer enough.
 	Raised        bool `protobuf:"varint,4,opt,name=raised,proto3" json:"raised,omitempty"`
@@ -2070,7 +2254,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2266,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2279,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -2139,7 +2323,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2335,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2348,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -2199,7 +2383,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2395,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2408,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -2257,7 +2441,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2453,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2466,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Page) GetFolded() bool {
@@ -2332,7 +2516,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2528,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2541,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -2442,7 +2626,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2638,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2651,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -2511,7 +2695,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2707,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2720,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -2612,13 +2796,16 @@ type PageVote struct {
 	Vouched       bool   `protobuf:"varint,11,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	ArbiterAtHand bool   `protobuf:"varint,12,opt,name=arbiter_at_hand,json=arbiterAtHand,proto3" json:"arbiter_at_hand,omitempty"`
 	Stake         uint32 `protobuf:"varint,13,opt,name=stake,proto3" json:"stake,omitempty"`
+	// It was wrong and is void, though its worker was not caught.
+	Slipped       bool `protobuf:"varint,40,opt,name=slipped,proto3" json:"slipped,omitempty"`
+	Doubted       bool `protobuf:"varint,41,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2817,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2830,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -2737,6 +2924,20 @@ func (x *PageVote) GetStake() uint32 {
 	return 0
 }
 
+func (x *PageVote) GetSlipped() bool {
+	if x != nil {
+		return x.Slipped
+	}
+	return false
+}
+
+func (x *PageVote) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
 type AuditEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -2748,7 +2949,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2961,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2974,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -2801,7 +3002,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xb9\x03\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\x89\x04\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2815,13 +3016,22 @@ const file_record_proto_rawDesc = "" +
 	"\fobject_floor\x18\x14 \x01(\x04R\vobjectFloor\x12\x18\n" +
 	"\acatches\x18\x19 \x01(\x04R\acatches\x12)\n" +
 	"\x10confirmed_blocks\x18\x1a \x01(\x04R\x0fconfirmedBlocks\x12!\n" +
-	"\foldest_agent\x18( \x01(\tR\voldestAgent\x12A\n" +
+	"\foldest_agent\x18( \x01(\tR\voldestAgent\x12\x1d\n" +
+	"\n" +
+	"pairs_from\x18) \x01(\x04R\tpairsFrom\x12/\n" +
+	"\x06period\x18* \x01(\v2\x17.tidepool.schema.PeriodR\x06period\x12A\n" +
 	"\rkeeper_faults\x182 \x03(\v2\x1c.tidepool.schema.KeeperFaultR\fkeeperFaults\"c\n" +
 	"\vKeeperFault\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\x04R\x05count\"\xd5\x01\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05count\"\x8d\x01\n" +
+	"\x06Period\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\x04R\x06shards\x12\x16\n" +
+	"\x06voters\x18\x03 \x01(\x04R\x06voters\x12%\n" +
+	"\x0eearlier_voters\x18\x04 \x01(\x04R\rearlierVoters\x12\x16\n" +
+	"\x06faulty\x18\x05 \x01(\x04R\x06faulty\"\xd5\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.tidepool.schema.RoleR\x04role\x12\x1d\n" +
@@ -2851,7 +3061,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"last_catch\x18\x03 \x01(\x04R\tlastCatch\x12\x12\n" +
 	"\x04debt\x18\x19 \x01(\x12R\x04debt\x12\x18\n" +
-	"\aworkers\x18\x1a \x01(\rR\aworkers\"\xf3\x03\n" +
+	"\aworkers\x18\x1a \x01(\rR\aworkers\"\xf5\x04\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -2869,8 +3079,16 @@ const file_record_proto_rawDesc = "" +
 	"\tprobation\x18\f \x01(\x04R\tprobation\x12\x1b\n" +
 	"\tlog_speed\x18\r \x01(\x01R\blogSpeed\x12!\n" +
 	"\ftimed_blocks\x18\x0e \x01(\rR\vtimedBlocks\x12\x1b\n" +
-	"\tbanned_at\x18\x0f \x01(\x04R\bbannedAt\x12\x18\n" +
-	"\avouched\x18\x19 \x01(\bR\avouched\"q\n" +
+	"\tbanned_at\x18\x0f \x01(\x04R\bbannedAt\x12\x1d\n" +
+	"\n" +
+	"last_fault\x18( \x01(\x04R\tlastFault\x12\x14\n" +
+	"\x05slips\x18) \x01(\x04R\x05slips\x12\x1b\n" +
+	"\tslip_debt\x18* \x01(\x04R\bslipDebt\x12.\n" +
+	"\x06doubts\x18+ \x03(\v2\x16.tidepool.schema.DoubtR\x06doubts\x12\x18\n" +
+	"\avouched\x18\x19 \x01(\bR\avouched\"/\n" +
+	"\x05Doubt\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\"q\n" +
 	"\aVerdict\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
@@ -3025,7 +3243,7 @@ const file_record_proto_rawDesc = "" +
 	"\bpromised\x18\x05 \x01(\bR\bpromised\x12\x14\n" +
 	"\x05batch\x18\x06 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x18\a \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\b \x01(\rR\x06length\"\xd2\x02\n" +
+	"\x06length\x18\b \x01(\rR\x06length\"\x86\x03\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -3040,7 +3258,9 @@ const file_record_proto_rawDesc = "" +
 	" \x01(\bR\bdominant\x12\x18\n" +
 	"\avouched\x18\v \x01(\bR\avouched\x12&\n" +
 	"\x0farbiter_at_hand\x18\f \x01(\bR\rarbiterAtHand\x12\x14\n" +
-	"\x05stake\x18\r \x01(\rR\x05stake\"N\n" +
+	"\x05stake\x18\r \x01(\rR\x05stake\x12\x18\n" +
+	"\aslipped\x18( \x01(\bR\aslipped\x12\x18\n" +
+	"\adoubted\x18) \x01(\bR\adoubted\"N\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
@@ -3074,67 +3294,71 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_record_proto_goTypes = []any{
 	(Role)(0),           // 0: tidepool.schema.Role
 	(Assurance)(0),      // 1: tidepool.schema.Assurance
 	(State)(0),          // 2: tidepool.schema.State
 	(*Pool)(nil),        // 3: tidepool.schema.Pool
 	(*KeeperFault)(nil), // 4: tidepool.schema.KeeperFault
-	(*Account)(nil),     // 5: tidepool.schema.Account
-	(*Invitation)(nil),  // 6: tidepool.schema.Invitation
-	(*Owner)(nil),       // 7: tidepool.schema.Owner
-	(*Worker)(nil),      // 8: tidepool.schema.Worker
-	(*Verdict)(nil),     // 9: tidepool.schema.Verdict
-	(*Blob)(nil),        // 10: tidepool.schema.Blob
-	(*Pack)(nil),        // 11: tidepool.schema.Pack
-	(*Extent)(nil),      // 12: tidepool.schema.Extent
-	(*Object)(nil),      // 13: tidepool.schema.Object
-	(*Batch)(nil),       // 14: tidepool.schema.Batch
-	(*Subtree)(nil),     // 15: tidepool.schema.Subtree
-	(*Upload)(nil),      // 16: tidepool.schema.Upload
-	(*Order)(nil),       // 17: tidepool.schema.Order
-	(*Settings)(nil),    // 18: tidepool.schema.Settings
-	(*Columns)(nil),     // 19: tidepool.schema.Columns
-	(*Job)(nil),         // 20: tidepool.schema.Job
-	(*Recount)(nil),     // 21: tidepool.schema.Recount
-	(*Result)(nil),      // 22: tidepool.schema.Result
-	(*Failure)(nil),     // 23: tidepool.schema.Failure
-	(*Page)(nil),        // 24: tidepool.schema.Page
-	(*PageBlock)(nil),   // 25: tidepool.schema.PageBlock
-	(*Closing)(nil),     // 26: tidepool.schema.Closing
-	(*PageAnswer)(nil),  // 27: tidepool.schema.PageAnswer
-	(*PageVote)(nil),    // 28: tidepool.schema.PageVote
-	(*AuditEntry)(nil),  // 29: tidepool.schema.AuditEntry
+	(*Period)(nil),      // 5: tidepool.schema.Period
+	(*Account)(nil),     // 6: tidepool.schema.Account
+	(*Invitation)(nil),  // 7: tidepool.schema.Invitation
+	(*Owner)(nil),       // 8: tidepool.schema.Owner
+	(*Worker)(nil),      // 9: tidepool.schema.Worker
+	(*Doubt)(nil),       // 10: tidepool.schema.Doubt
+	(*Verdict)(nil),     // 11: tidepool.schema.Verdict
+	(*Blob)(nil),        // 12: tidepool.schema.Blob
+	(*Pack)(nil),        // 13: tidepool.schema.Pack
+	(*Extent)(nil),      // 14: tidepool.schema.Extent
+	(*Object)(nil),      // 15: tidepool.schema.Object
+	(*Batch)(nil),       // 16: tidepool.schema.Batch
+	(*Subtree)(nil),     // 17: tidepool.schema.Subtree
+	(*Upload)(nil),      // 18: tidepool.schema.Upload
+	(*Order)(nil),       // 19: tidepool.schema.Order
+	(*Settings)(nil),    // 20: tidepool.schema.Settings
+	(*Columns)(nil),     // 21: tidepool.schema.Columns
+	(*Job)(nil),         // 22: tidepool.schema.Job
+	(*Recount)(nil),     // 23: tidepool.schema.Recount
+	(*Result)(nil),      // 24: tidepool.schema.Result
+	(*Failure)(nil),     // 25: tidepool.schema.Failure
+	(*Page)(nil),        // 26: tidepool.schema.Page
+	(*PageBlock)(nil),   // 27: tidepool.schema.PageBlock
+	(*Closing)(nil),     // 28: tidepool.schema.Closing
+	(*PageAnswer)(nil),  // 29: tidepool.schema.PageAnswer
+	(*PageVote)(nil),    // 30: tidepool.schema.PageVote
+	(*AuditEntry)(nil),  // 31: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
-	4,  // 0: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
-	0,  // 1: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	9,  // 2: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	12, // 3: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	13, // 4: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	13, // 5: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	13, // 6: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
-	1,  // 7: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	19, // 8: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	17, // 9: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	18, // 10: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
-	2,  // 11: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	22, // 12: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	23, // 13: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	9,  // 14: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	21, // 15: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	25, // 16: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	27, // 17: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	28, // 18: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	26, // 19: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	23, // 20: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	13, // 21: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
+	4,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
+	0,  // 2: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
+	11, // 3: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	10, // 4: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	14, // 5: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	15, // 6: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	15, // 7: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	15, // 8: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	1,  // 9: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
+	21, // 10: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	19, // 11: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	20, // 12: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	2,  // 13: tidepool.schema.Job.state:type_name -> tidepool.schema.State
+	24, // 14: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	25, // 15: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	11, // 16: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	23, // 17: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	27, // 18: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	29, // 19: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	30, // 20: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	28, // 21: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	25, // 22: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	15, // 23: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3142,15 +3366,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[17].OneofWrappers = []any{}
-	file_record_proto_msgTypes[20].OneofWrappers = []any{}
+	file_record_proto_msgTypes[19].OneofWrappers = []any{}
+	file_record_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A catch voids all of a worker's votes, which is right while faults come from a few bad machines. If every
+// machine is wrong now and then, each catch calls for more runs than it takes to bring the next, and no job ends.
+//
+// So the ledger counts how many of the workers are caught. While that is many, the fleet is noisy, and
+// safety comes from larger quorums in place of track records:
+//
+//   - Two votes are never enough, not even on the blocks that they have settled before.
+//   - A wrong answer is a slip, which voids only that vote. It is still a catch if another worker
+//     gave the same answer, as colluders and shared bugs do, or if its worker slips too often.
+//   - A slip on a first vote may have been a gamble that friends would confirm it. The worker's other first
+//     votes in the job may be gambles too: those that were still open, and those of as many shards as a
+//     probation has. They are doubted, and need one more backer. So colluders get no more gambles than ever.
+const (
+	// The fleet is noisy once one in noisyShare of a period's voters has been caught, and at least leastFaulty.
+	noisyShare, leastFaulty = 20, 3
+	// A period lasts for periodShards confirmed shards from each voter, and leastPeriod in all.
+	periodShards, leastPeriod = 300, 50_000
+	// A slip is paid off by slipDebt confirmed shards. A worker that owes over mostSlipDebt has no more slips.
+	slipDebt, mostSlipDebt = 100, 300
+)
+
+// Noisy reports whether so many of the workers are wrong now and then that two votes are never enough.
+func (l *Ledger) Noisy() bool { return l.pool.PairsFrom == math.MaxUint64 }
+
+// PrimeNoisy is like [Ledger.Prime], for a new pool whose fleet earlier jobs would have shown to be noisy.
+func (l *Ledger) PrimeNoisy() { l.turnNoisy() }
+
+// Slips returns how many of the worker's wrong answers have passed for slips.
+func (w *Worker) Slips() uint64 { return w.record.Slips }
+
+// mayStandAlone reports whether a first vote may settle its block with less than a full quorum.
+func (l *Ledger) mayStandAlone(first *vote) bool {
+	return first.Trusted && first.Index >= l.pool.PairsFrom
+}
+
+// endPeriodIfDue comes before a command's votes.
+func (l *Ledger) endPeriodIfDue() {
+	p := l.pool.Period
+	if l.RulesVersion() < 3 || p != nil && p.Shards < max(periodShards*p.Voters, leastPeriod) {
+		return
+	}
+	if l.Noisy() && !isNoisy(p) {
+		l.pool.PairsFrom = l.index
+	}
+	l.pool.Period = &schema.Period{Since: l.index, EarlierVoters: p.GetVoters()}
+}
+
+// isNoisy takes the last period's voters too, so that the first few catches of a new one do not seem many.
+func isNoisy(p *schema.Period) bool {
+	return p.Faulty >= leastFaulty && p.Faulty*noisyShare >= max(p.Voters, p.EarlierVoters)
+}
+
+// countRight comes before the worker's record is credited with the shards.
+func (l *Ledger) countRight(w *Worker, shards uint64) {
+	p := l.pool.Period
+	if p == nil {
+		return
+	}
+	p.Shards += shards
+	if w.record.LastConfirmed < p.Since {
+		p.Voters++
+	}
+	w.record.SlipDebt -= min(w.record.SlipDebt, shards)
+}
+
+// countFault is for a wrong answer that no other worker gave.
+func (l *Ledger) countFault(w *Worker) {
+	p := l.pool.Period
+	if p == nil || w.record.ConfirmedShards == 0 || w.record.LastFault >= p.Since {
+		return
+	}
+	p.Faulty, w.record.LastFault = p.Faulty+1, l.index
+	if !l.Noisy() && isNoisy(p) {
+		l.turnNoisy()
+	}
+}
+
+// turnNoisy reopens what rests on fewer than three votes, and ends the probation of those who were caught only once.
+func (l *Ledger) turnNoisy() {
+	l.pool.PairsFrom = math.MaxUint64
+	for _, j := range l.remembered {
+		l.recountSince(j, 0)
+	}
+	for _, w := range l.convicts {
+		if len(w.record.Verdicts) == 1 && w.record.ConfirmedShards > 0 {
+			w.record.Probation = 0
+			l.saveWorker(w)
+		}
+	}
+}
+
+// judgeWrong deals with a wrong vote that no catch has voided. It may have passed for a slip before.
+func (l *Ledger) judgeWrong(j *Job, b *block, place int) {
+	v, w := b.Votes[place], l.voter(b.Votes[place])
+	shared := slices.ContainsFunc(b.Votes, func(other *vote) bool { return other != v && other.Answer == v.Answer })
+	if v.Slipped && !shared {
+		return
+	}
+	if !shared {
+		l.countFault(w)
+	}
+	if shared || !l.Noisy() || w.record.SlipDebt > mostSlipDebt {
+		l.convict(w, j, spanOf(b))
+		return
+	}
+	v.Slipped = true
+	w.record.Slips, w.record.SlipDebt = w.record.Slips+1, w.record.SlipDebt+slipDebt
+	l.saveWorker(w)
+	if !slices.ContainsFunc(b.Votes[:place], l.stands) {
+		doubt := &schema.Doubt{Job: j.firstID(), Until: w.record.ConfirmedShards + l.rules.ProbationShards}
+		w.record.Doubts = append(slices.DeleteFunc(w.record.Doubts, w.hasOutlived), doubt)
+		l.recount(j, &schema.Recount{Worker: uint32(w.id), Since: v.Index})
+	}
+}
+
+func (w *Worker) hasOutlived(d *schema.Doubt) bool { return w.record.ConfirmedShards >= d.Until }
+
+// DoubtedIn reports whether the worker's first votes in a job now need one more backer.
+func (w *Worker) DoubtedIn(j *Job) bool {
+	return slices.ContainsFunc(w.record.Doubts, func(d *schema.Doubt) bool { return d.Job == j.firstID() && !w.hasOutlived(d) })
+}
+
+// doubtVote doubts the worker's vote on a block, if it has one and the block has had a vote since a log index.
+func doubtVote(b *block, w *Worker, since uint64) (doubted bool) {
+	v := voteBy(b, w)
+	if v == nil || b.Votes[len(b.Votes)-1].Index < since {
+		return false
+	}
+	v.Doubted = true
+	return true
+}
