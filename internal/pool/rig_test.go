@@ -56,6 +56,7 @@ func newRig(t testing.TB, rules ledger.Rules) *rig {
 }
 
 func (r *rig) apply(command *schema.Command) ledger.Outcome {
+	command.Time = cmp.Or(command.Time, int64(r.now.Seconds()))
 	if r.onApply != nil {
 		r.onApply(command)
 	}

@@ -166,11 +166,16 @@ func TestSmallPoolsWithLiarsEndRightly(t *testing.T) {
 
 func TestJobsEndThoughEveryMachineIsWrongNowAndThen(t *testing.T) {
 	t.Parallel()
-	for agents, shards := range map[int]uint64{5: 2000, 200: 8000} {
+	// The tiny pool's first job pays for the records that are voided before the noise is noticed.
+	for _, c := range []struct {
+		agents   int
+		shards   uint64
+		mostRuns float64
+	}{{6, 1200, 5}, {120, 6000, 3.6}} {
 		trial := trialOf(Standard, fleet.SameBug, 0.01)
-		trial.Agents, trial.Shards, trial.Noise, trial.NoiseIsNew = agents, shards, 0.002, true
-		if risk := riskOf(t, trial, 2); risk.Wrong+risk.Stuck+risk.Framed > 0 || risk.RunsPerShard > 3.7 {
-			t.Errorf("%d agents: %+v", agents, risk)
+		trial.Agents, trial.Shards, trial.Noise, trial.NoiseIsNew = c.agents, c.shards, 0.002, true
+		if risk := riskOf(t, trial, 1); risk.Wrong+risk.Stuck+risk.Framed > 0 || risk.RunsPerShard > c.mostRuns {
+			t.Errorf("%d agents: %+v", c.agents, risk)
 		}
 	}
 }

@@ -96,6 +96,7 @@ type Dispatcher struct {
 	recountAsked bool
 	droppedBy    []uint32
 	huntBudget   float64 // seconds of work
+	hasSavings   bool
 	faults       draw.Faults
 	watcher      Watcher // nil, but in trials
 
@@ -176,7 +177,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, c := range outcome.Caught {
 		if d.isNewFault(c) {
 			d.faults.Caught()
-			d.startHunt(c)
+			d.addHunt(c)
 		}
 	}
 	for i, a := range freed {

@@ -20,10 +20,13 @@ import (
 // A hunt convicts nobody. Whoever repeats the lie is leased the whole block, and
 // the ledger weighs that answer as it does any dissent.
 type hunt struct {
-	work  *work
-	liar  *agent
-	block reduce.Block
-	stage huntStage
+	work *work
+	liar *ledger.Worker
+	// It was caught on block with the answer blockLie, at a date in Unix seconds.
+	block    reduce.Block
+	blockLie []byte
+	caughtAt int64
+	stage    huntStage
 
 	// span is the smallest range so far on which the liar answered lie.
 	span reduce.Block
@@ -48,7 +51,8 @@ type part struct{ liars, others []byte }
 type huntStage uint8
 
 const (
-	narrowing huntStage = iota
+	unbegun huntStage = iota
+	narrowing
 	sampling
 	sweeping
 	over
@@ -78,6 +82,14 @@ func (d *Dispatcher) fundHunts(elapsed float64) {
 	d.huntBudget = min(d.huntBudget+rate*elapsed, rate*huntSavings)
 }
 
+// inheritSavings gives a new leader's first hunt the budget that one leader would have saved since the first worker joined.
+func (d *Dispatcher) inheritSavings(h *hunt) {
+	if !d.hasSavings {
+		d.hasSavings = true
+		d.fundHunts(max(float64(h.caughtAt-d.ledger.Workers()[0].Joined())-(d.now-d.ledSince), 0))
+	}
+}
+
 // huntCredit returns what the job's remaining time will add to the budget.
 func (d *Dispatcher) huntCredit(w *work) float64 {
 	return d.tuning.HuntShare * w.roster.census.capacity * min(w.outlook.horizon, huntSavings)
@@ -86,18 +98,40 @@ func (d *Dispatcher) huntCredit(w *work) float64 {
 // isNewFault reports whether a catch tells a running job of a fault that no hunt had found.
 // A machine that has never been right cannot earn the trust that would make its like dangerous.
 func (d *Dispatcher) isNewFault(c ledger.Catch) bool {
-	liar := d.agent(c.Worker.ID())
-	return d.workByID[c.Job.ID()] != nil && c.Job.Running() && liar != nil && !liar.exposed && liar.ConfirmedShards() > 0
+	return d.workByID[c.Job.ID()] != nil && c.Job.Running() && !d.isExposed(c.Worker) && c.Worker.ConfirmedShards() > 0
 }
 
-func (d *Dispatcher) startHunt(c ledger.Catch) {
-	if d.tuning.HuntShare == 0 {
+func (d *Dispatcher) isExposed(w *ledger.Worker) bool {
+	a := d.agent(w.ID())
+	return a != nil && a.exposed
+}
+
+// resumeHunts is for a job that comes from another leader, or was paused or stopped. The log
+// has its catches, but not how far their hunts had come. So all of them begin again.
+func (d *Dispatcher) resumeHunts(j *ledger.Job) {
+	for _, c := range d.ledger.CatchesIn(j) {
+		if d.isNewFault(c) {
+			d.addHunt(c)
+		}
+	}
+}
+
+// addHunt holds the job's seal from now on, unless it has a hunt for that lie already.
+func (d *Dispatcher) addHunt(c ledger.Catch) {
+	w, lie := d.workByID[c.Job.ID()], c.Job.Block(c.Span).AnswerOf(c.Worker).GetHash()
+	if d.tuning.HuntShare == 0 || slices.ContainsFunc(w.hunts, func(h *hunt) bool { return h.block == c.Span && bytes.Equal(h.blockLie, lie) }) {
 		return
 	}
-	w, liar := d.workByID[c.Job.ID()], d.agent(c.Worker.ID())
-	lie := c.Job.Block(c.Span).AnswerOf(c.Worker)
-	h := &hunt{work: w, liar: liar, block: c.Span, span: c.Span, lie: lie.Hash, probed: map[ledger.WorkerID]bool{}}
+	h := &hunt{work: w, liar: c.Worker, caughtAt: c.Verdict.Time, block: c.Span, blockLie: lie, span: c.Span, lie: lie, probed: map[ledger.WorkerID]bool{}}
 	w.hunts = append(w.hunts, h)
+	if d.started {
+		d.begin(h)
+	}
+}
+
+func (d *Dispatcher) begin(h *hunt) {
+	d.inheritSavings(h)
+	h.stage = narrowing
 	d.narrow(h)
 }
 
@@ -109,7 +143,7 @@ func (d *Dispatcher) narrow(h *hunt) {
 	for start := h.span.Start; start < h.span.End(); start += 1 << level {
 		span := reduce.Block{Start: start, Level: level}
 		h.parts[span] = &part{}
-		if !h.track(d.probe(h, h.liar, span, draw.Probe)) {
+		if !h.track(d.probe(h, d.agent(h.liar.ID()), span, draw.Probe)) {
 			d.widen(h)
 			return
 		}
@@ -129,7 +163,7 @@ func (d *Dispatcher) patience(h *hunt, span reduce.Block, speed float64) float64
 
 // probe gives an agent a side task, if it can.
 func (d *Dispatcher) probe(h *hunt, a *agent, span reduce.Block, drawn draw.Purpose) *task {
-	if !d.available(a) || !d.mayTake(a, h.work) || a.hasLease(h.work.id, span) {
+	if a == nil || !d.available(a) || !d.mayTake(a, h.work) || a.hasLease(h.work.id, span) {
 		return nil
 	}
 	t := h.work.list(&task{span: span, side: true, hunt: h, pressing: h.stage == narrowing || drawn == draw.NotDrawn})
@@ -162,7 +196,7 @@ func (d *Dispatcher) hearProbe(h *hunt, l *lease, v *schema.Vote) {
 	case !v.Probe:
 	case h.stage == narrowing:
 		d.hearPart(h, l, v)
-	case l.task.span == h.span && l.agent != h.liar:
+	case l.task.span == h.span && l.agent.Worker != h.liar:
 		if h.heard++; bytes.Equal(v.Hash, h.lie) {
 			h.repeated, l.agent.exposed = true, true
 			h.suspects = append(h.suspects, l.agent)
@@ -177,7 +211,7 @@ func (d *Dispatcher) hearPart(h *hunt, l *lease, v *schema.Vote) {
 	switch {
 	case p == nil:
 		return
-	case l.agent == h.liar:
+	case l.agent.Worker == h.liar:
 		p.liars = answer
 	default:
 		p.others = answer
@@ -205,7 +239,8 @@ func (d *Dispatcher) widen(h *hunt) {
 	if h.stage == narrowing {
 		d.endProbes(h)
 	}
-	if h.stage++; h.liar.exposed && h.stage == sampling {
+	h.stage++
+	if d.isExposed(h.liar) && h.stage == sampling {
 		h.stage = over
 		return
 	}
@@ -235,7 +270,7 @@ func (d *Dispatcher) sampled(h *hunt, a *agent) bool {
 	agents := len(h.work.roster.agents)
 	affordable := sampleCredit * d.huntCredit(h.work) / (float64(h.span.Size()) * cmp.Or(h.work.shardSeconds(), math.MaxFloat32))
 	chance := max(1.0/huntSample, max(minHuntSample, affordable)/float64(agents))
-	if a.Platform == h.liar.Platform && h.work.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
+	if liar := d.agent(h.liar.ID()); liar != nil && a.Platform == liar.Platform && h.work.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
 		chance *= samePlatformBoost
 	}
 	return d.random.Float64() < chance
@@ -249,6 +284,8 @@ func (d *Dispatcher) advanceHunts(w *work) {
 		})
 		h.probes = slices.DeleteFunc(h.probes, func(t *task) bool { return t.place < 0 })
 		switch {
+		case h.stage == unbegun:
+			d.begin(h)
 		case h.stage == sampling && h.repeated, h.stage == narrowing && (len(h.probes) == 0 || d.now > h.deadline):
 			d.widen(h)
 		case h.stage != over:
@@ -262,12 +299,14 @@ func (d *Dispatcher) advanceHunts(w *work) {
 
 // busy reports whether the hunt may yet void some votes.
 func (h *hunt) busy() bool {
-	return h.stage == narrowing || h.stage != over && (h.stage == sampling && h.repeated ||
+	return h.stage <= narrowing || h.stage != over && (h.stage == sampling && h.repeated ||
 		len(h.unasked)+len(h.suspects)+len(h.probes) > 0 || float64(h.heard) < huntQuorum*float64(h.asked))
 }
 
 // Hunting reports whether a job should wait to be sealed, because a hunt may yet void some of its votes.
 func (d *Dispatcher) Hunting(job uint64) bool {
 	w := d.workByID[job]
-	return w != nil && slices.ContainsFunc(w.hunts, func(h *hunt) bool { return h.busy() && (d.now <= h.deadline || len(h.unasked) > 0) })
+	return w != nil && slices.ContainsFunc(w.hunts, func(h *hunt) bool {
+		return h.busy() && (h.stage == unbegun || d.now <= h.deadline || len(h.unasked) > 0)
+	})
 }

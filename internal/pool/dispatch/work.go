@@ -108,6 +108,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 	}
 	d.anyUncut = true
 	d.assessAll()
+	d.resumeHunts(j)
 	if d.started {
 		d.admitBacklog(w, drawsPerCall)
 	}
