@@ -22,6 +22,7 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Maps(fleet.Maps()), "Measure 200,000 shards that each write a flood map, and what the coordinators store"))
 	cmd.AddCommand(newScenarioCommand(bench.Maps(fleet.FieldMaps()), "Measure the maps run on the machines of the field run"))
 	cmd.AddCommand(newScenarioCommand(bench.Day(fleet.Terrain()), "Measure the offices run with a new input of 1 GB for each job"))
+	cmd.AddCommand(newBenchBasinCommand())
 	cmd.AddCommand(newBenchSandboxCommand())
 	cmd.AddCommand(newScenarioCommand(bench.Failover(bench.Quick()), "Measure what killing the leader and a gateway costs the quick run"))
 	cmd.AddCommand(newScenarioCommand(bench.Votes(), "Measure the most votes a second that the pool makes durable"))

@@ -18,8 +18,14 @@ import (
 
 func newEstimateCommand() *cobra.Command {
 	var shardTime time.Duration
-	cmd := poolCommand("estimate JOB.toml", "Forecast a job's time and cost, from a few shards run here", "tidepool estimate job.toml",
+	cmd := poolCommand("estimate JOB.toml", "Forecast the time and cost of a job or a flood study, from a few shards run here", "tidepool estimate job.toml\ntidepool estimate muncie/study.toml",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			if isStudy(args[0]) {
+				if shardTime != 0 {
+					return errors.New("a study's jobs have shards of several lengths, so leave out --shard-time")
+				}
+				return estimateStudy(cmd, pool, args[0])
+			}
 			file, jobs, err := loadFirstVariant(args[0])
 			if err != nil {
 				return err

@@ -106,6 +106,7 @@ func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs,
 	}
 	peaks.Harmless = references.harmless(&site.Draws)
 	inputs[sim.SiteInput], inputs[sim.PeaksInput], inputs[sim.MarksInput] = sim.Encode(site), sim.Encode(&peaks), marks
+	inputs[sim.ControlInput] = nil
 	if earlier.Control != nil {
 		inputs[sim.ControlInput], _ = earlier.Control.Result.Outputs[sim.ControlOutput].File() // only a sum can pass 64 bits
 	}

@@ -32,6 +32,10 @@ func TestStudyOnAPool(t *testing.T) {
 	config := filepath.Join(pool.Dir, launch.AnalystFile)
 	path := brook.New().Append("study.toml", "[pool]\nassurance = 'screening'").Write(t)
 
+	forecast := tidepool[map[string]any](t, config, "estimate", path)
+	if forecast["floods_before_years"] != 55.0 || forecast["core_hours"] == 0.0 {
+		t.Errorf("the estimate is %v", forecast)
+	}
 	screened := tidepool[Results](t, config, "flood", "run", path)
 	if screened.Sealed {
 		t.Error("a screened study is marked as sealed")

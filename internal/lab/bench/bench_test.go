@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/models/flood/basin"
 )
 
 func TestMain(m *testing.M) { pooltest.Main(m) }
@@ -67,4 +68,15 @@ func TestRestartedGatewaysGetTheirAgentsBack(t *testing.T) {
 
 func programs(t *testing.T) Setup {
 	return Setup{Tidepool: pooltest.Program(t, "tidepool"), Tidelab: pooltest.Program(t, "tidelab")}
+}
+
+func TestSmallBasinIsMeasuredAndVerified(t *testing.T) {
+	town := basin.Town{Side: 40, CellSize: 100, Buildings: 100, Years: 50}
+	result, err := Basin{Town: town, Fleet: fleet.Profile{Agents: 4, Seed: 1}, Percent: 10}.Run(t.Context(), programs(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if run := result.Runs[0]; !strings.HasPrefix(run.Check, "verified") || run.RunsPerShard < 2 || run.Stretch == 0 {
+		t.Errorf("%+v", run)
+	}
 }

@@ -91,10 +91,7 @@ func fastYears(count uint64) {
 func fullYears(count uint64, countersPerWord int) {
 	site, marks := read[sim.Site](sim.SiteInput), sim.Marks(kernel.Input(sim.MarksInput))
 	check(sim.MarksInput, marks.Check(len(site.River.Terrain.Bed)))
-	var control [][]float64
-	if site.Draws.Any() {
-		control = sim.ReadControl(kernel.Input(sim.ControlInput), &site.Draws)
-	}
+	control := sim.ReadControl(kernel.Input(sim.ControlInput), &site.Draws)
 	hazard := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput))
 	years := sim.NewSolved(hazard, chance.NewSource(kernel.JobSeed()), read[damage.Portfolio](sim.BuildingsInput), marks, control, countersPerWord)
 	years.Simulate(kernel.Shard()*count, count)

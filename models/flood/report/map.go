@@ -53,6 +53,7 @@ type maps struct {
 	ScalePercent  float64 // of the width
 	ScaleLabel    string
 	Scenarios     []scenarioMap
+	Changed       bool // whether any has levees or other earthworks
 }
 
 type scenarioMap struct {
@@ -74,7 +75,7 @@ type dot struct {
 	Title        string // empty if it loses nothing
 }
 
-func newMaps(results *flood.Results) maps {
+func newMaps(results *flood.Results, before []float64) maps {
 	frame := results.Study.Frame
 	perCell := mapSize / float64(max(frame.Columns, frame.Rows))
 	perLength := perCell / frame.CellSize
@@ -91,7 +92,8 @@ func newMaps(results *flood.Results) maps {
 		largest = max(largest, s.AverageAnnualLoss)
 	}
 	for i, s := range results.Scenarios[:min(len(results.Scenarios), drawnScenarios)] {
-		drawn := scenarioMap{Name: s.Name, Water: paintWater(results, i)}
+		drawn := scenarioMap{Name: s.Name, Water: paintWater(results, i, before)}
+		m.Changed = m.Changed || !slices.Equal(before, results.Study.Scenarios[i].Site.River.Terrain.Bed)
 		for _, index := range byLoss(s.BuildingLoss, mappedBuildings) {
 			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]*s.Correction()
 			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(1.8 + float64(32*math.Sqrt(loss/largest)))}

@@ -43,10 +43,15 @@ type page struct {
 	Caveat    string
 }
 
-func writePage(w io.Writer, results *flood.Results) error {
+func baselineBed(results *flood.Results) []float64 {
+	return results.Study.Scenarios[0].Site.River.Terrain.Bed
+}
+
+// writePage marks on each map where its ground differs from before.
+func writePage(w io.Writer, results *flood.Results, before []float64) error {
 	p := page{
 		Results: results, Money: Money(results.Currency), Style: template.CSS(pageStyle), Baseline: &results.Scenarios[0],
-		Chart: newChart(results), Maps: newMaps(results), Method: append(Describe(results.Study), describeFloods(results)...), Caveat: Caveat(results),
+		Chart: newChart(results), Maps: newMaps(results, before), Method: append(Describe(results.Study), describeFloods(results)...), Caveat: Caveat(results),
 		Mapped: results.Study.Scenarios[0].Maps != nil, Tables: map[string][][]flood.Scenario{
 			"broad": slices.Collect(slices.Chunk(results.Scenarios, broadColumns)), "narrow": slices.Collect(slices.Chunk(results.Scenarios, narrowColumns)),
 		},

@@ -59,13 +59,12 @@ func shadeTerrain(f grid.Frame, bed []float64) template.URL {
 	})
 }
 
-func paintWater(results *flood.Results, index int) template.URL {
+func paintWater(results *flood.Results, index int, before []float64) template.URL {
 	colours := color.Palette{changedGround}
 	for _, z := range zones {
 		colours = append(colours, z.colour)
 	}
-	scenarios := results.Study.Scenarios
-	before, after := scenarios[0].Site.River.Terrain.Bed, scenarios[index].Site.River.Terrain.Bed
+	after := results.Study.Scenarios[index].Site.River.Terrain.Bed
 	return picture(results.Study.Frame, colours, func(cell int) int {
 		if after != nil && after[cell] != before[cell] {
 			return 1

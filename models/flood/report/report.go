@@ -28,7 +28,7 @@ const (
 // Files returns what writes each result, by its path in the results folder.
 func Files(results *flood.Results) map[string]func(io.Writer) error {
 	files := map[string]func(io.Writer) error{
-		PageFile: func(w io.Writer) error { return writePage(w, results) },
+		PageFile: func(w io.Writer) error { return writePage(w, results, baselineBed(results)) },
 		ResultsFile: func(w io.Writer) error {
 			encoder := json.NewEncoder(w)
 			encoder.SetIndent("", "  ")

@@ -175,6 +175,9 @@ func TestAScenariosOwnPageTellsOfNoOther(t *testing.T) {
 		if heading := regexp.MustCompile(`<h1>.*</h1>`).FindString(page.String()); strings.Contains(heading, results.Scenarios[i].Name) != (i > 0) {
 			t.Errorf("the page of %s has the heading %s", results.Scenarios[i].Name, heading)
 		}
+		if strings.Contains(page.String(), "changed ground") != (i > 0) {
+			t.Errorf("the page of %s should draw a levee: %v", results.Scenarios[i].Name, i > 0)
+		}
 		for j, s := range results.Scenarios {
 			for _, secret := range []string{s.Name + "-", ">" + s.Name + "<", report.Money("USD").Exact(s.AverageAnnualLoss), s.YearsJob().ResultHash.String()} {
 				if strings.Contains(page.String(), secret) != (i == j) {

@@ -28,5 +28,5 @@ func WriteScenarioPage(w io.Writer, results *flood.Results, index int) error {
 		}
 	}
 	s.Scenarios, alone.Study, alone.Scenarios = s.Scenarios[index:index+1], &s, []flood.Scenario{scenario}
-	return writePage(w, &alone)
+	return writePage(w, &alone, baselineBed(results))
 }

@@ -40,7 +40,7 @@ const (
 	BuildingsInput = "buildings" // damage.Portfolio, for Fast, Full, Control, and Maps in full mode
 	DepthsInput    = "depths"    // for Fast: see EncodeDepths
 	MarksInput     = "marks"     // for Full: see Marks
-	ControlInput   = "control"   // for Full: ControlOutput as it is
+	ControlInput   = "control"   // for Full: ControlOutput as it is, or empty
 )
 
 // The kernel's outputs.

@@ -1,0 +1,61 @@
+package flood
+
+import (
+	"context"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+)
+
+// outlinedRungs is enough floods to give a years job its usual share of wet buildings.
+const outlinedRungs = 6
+
+// Outline is enough of a study to forecast its cost: two jobs whose shards take as long as the real ones, and how many there will be.
+type Outline struct {
+	// Flood solves one in each shard. Floods is how many come before the years, over all scenarios. A study of maps has none.
+	Flood  *Job
+	Floods uint64
+	// Years is the baseline's, but for its answers. Each scenario has a job of as many shards.
+	Years *Job
+}
+
+// NewOutline solves a few of the baseline's floods, and keeps their jobs under dir.
+func NewOutline(ctx context.Context, s *study.Study, dir string, runner Runner) (o Outline, err error) {
+	brief, baseline := *s, &s.Scenarios[0]
+	brief.Ladder.Rungs, brief.Ladder.Under = min(s.Ladder.Rungs, outlinedRungs), 0
+	p, earlier := planner{&brief, dir, runner}, ScenarioJobs{}
+	if baseline.Maps == nil {
+		o.Floods = floodsBeforeYears(s)
+		if o.Flood, err = flowsJob(&brief, dir, baseline, "-flows", brief.Ladder); err != nil {
+			return o, err
+		}
+		if s.Mode == sim.Fast {
+			earlier.Flows, err = []*Job{o.Flood}, p.run(ctx, o.Flood)
+		} else {
+			earlier.Maps, err = p.solveReferences(ctx, baseline) // which say how many years are harmless
+		}
+		if err != nil {
+			return o, err
+		}
+	}
+	o.Years, err = yearsJob(&brief, baseline, dir, "-years", &earlier)
+	return o, err
+}
+
+func floodsBeforeYears(s *study.Study) uint64 {
+	floods, p, counted := 0, planner{study: s}, map[contract.Hash]bool{}
+	for i := range s.Scenarios {
+		scenario := &s.Scenarios[i]
+		site, draws := contract.HashOf(sim.Encode(&scenario.Site)), &scenario.Site.Draws
+		for inputs, count := range map[contract.Hash]int{site: s.Ladder.Rungs + s.ExtraSizes, p.referencesKey(site, scenario): len(sim.References(s.Mode, draws))} {
+			if !counted[inputs] {
+				floods, counted[inputs] = floods+count, true
+			}
+		}
+		if draws.Any() {
+			floods += sim.ControlShards(draws, &scenario.Peaks) * (1 + len(draws.Reaches))
+		}
+	}
+	return uint64(floods)
+}
