@@ -190,12 +190,24 @@ func TestControlVariatesErrorsAreHonest(t *testing.T) {
 			}
 			s.AverageAnnualLoss, s.StandardError = ord.MomentsOf(s.yearLoss).Mean, strata.standardError(s.yearLoss, years)
 			s.control(controls, strata)
+			s.Ranking = ord.Rank(s.yearLoss)
+			s.Losses = []PeriodLoss{{Loss: s.Ranking.Loss(50), StandardError: strata.periodError(s.yearLoss, s.Ranking, 50)}}
 		})
 	}
 	group.Wait()
-	var controlled, plain []float64
+	var controlled, plain, all []float64
 	for _, s := range found {
+		all = append(all, s.yearLoss...)
 		controlled, plain = append(controlled, s.AverageAnnualLoss), append(plain, s.Simulated.AverageAnnualLoss)
+	}
+	rare, rareHeld := ord.Rank(all).Loss(50), 0.0
+	for _, s := range found {
+		if math.Abs(s.Losses[0].Loss-rare) <= z95*s.Losses[0].StandardError {
+			rareHeld += 1 / float64(len(found))
+		}
+	}
+	if t.Logf("the 50-year loss's interval held the truth in %.1f%% of seeds", 100*rareHeld); rareHeld < 0.92 || rareHeld > 0.98 {
+		t.Fail()
 	}
 	truth, unaided := ord.MomentsOf(controlled), ord.MomentsOf(plain)
 	held := slices.DeleteFunc(found, func(s Scenario) bool { return math.Abs(s.AverageAnnualLoss-truth.Mean) > z95*s.StandardError })

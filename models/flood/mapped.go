@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -21,6 +22,24 @@ func mappedFloods(maps *study.Maps) (floods []solved) {
 		floods = append(floods, solved{depths: append([]float64{m.Period}, m.Depths...)})
 	}
 	return floods
+}
+
+// depthsBetween returns the maps of depth whose periods lie among the study's own. Between two of those, depth is linear in the logarithm of the period.
+func depthsBetween(maps *study.Maps) (between []DepthMap) {
+	floods := maps.Floods
+	for _, period := range sim.MapPeriods {
+		next := sort.Search(len(floods), func(i int) bool { return floods[i].Period >= period })
+		if period < floods[0].Period || next == len(floods) || floods[0].Cells == nil {
+			continue
+		}
+		low, high := floods[max(next, 1)-1], floods[max(next, 1)]
+		along, depths := float32(portable.Log(period/low.Period)/portable.Log(high.Period/low.Period)), make([]float32, len(low.Cells))
+		for cell := range depths {
+			depths[cell] = float32((1-along)*low.Cells[cell]) + float32(along*high.Cells[cell])
+		}
+		between = append(between, DepthMap{int(period), depths})
+	}
+	return between
 }
 
 // mapLosses reads each map's loss off the simulated years. Between two maps the mean loss is a line

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
@@ -72,6 +73,20 @@ files = { 10 = '%[1]s/depth_10yr.tif', 50 = '%[1]s/depth_50yr.tif', 100 = '%[1]s
 	for i, want := range losses {
 		if math.Abs(got.BuildingLoss[i]-want) > 0.001*want+0.01 {
 			t.Errorf("building %s loses %v a year; want %v", s.Buildings[i].ID, got.BuildingLoss[i], want)
+		}
+	}
+}
+
+func TestDepthsBetweenTwoMaps(t *testing.T) {
+	t.Parallel()
+	for _, holds := range []string{"depth", "level"} {
+		results := run(t, load(t, brook.Mapped(holds), nil), t.TempDir(), nil)
+		var got []float64
+		for _, m := range results.Scenarios[0].DepthMaps {
+			got = append(got, math.Round(100*results.Depths(0, m)[4*16])/100)
+		}
+		if want := []float64{0.5, 0.9, 1.2, 1.5}; !slices.Equal(got, want) {
+			t.Errorf("maps of %s give %v from 10 to 100 years, want %v", holds, got, want)
 		}
 	}
 }

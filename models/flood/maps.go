@@ -35,9 +35,10 @@ type DepthMap struct {
 // Depths returns one of a scenario's maps on the terrain's cells, in the study's unit of heights. It is NaN where the terrain has no data.
 func (r *Results) Depths(scenario int, m DepthMap) []float64 {
 	bed := r.Study.Scenarios[scenario].Site.River.Terrain.Bed
-	depths := make([]float64, len(bed))
+	depths := make([]float64, len(m.Depths))
 	for cell := range depths {
-		if depths[cell] = float64(m.Depths[cell]) / r.Study.Height.SI; bed[cell] >= hydro.Wall {
+		depths[cell] = float64(m.Depths[cell]) / r.Study.Height.SI
+		if bed != nil && bed[cell] >= hydro.Wall {
 			depths[cell] = math.NaN()
 		}
 	}

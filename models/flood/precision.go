@@ -38,7 +38,7 @@ func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare func() 
 		}
 		plan.Pilots = append(plan.Pilots, job)
 		needed := spareYears * float64(sized.Years) * (margin / wanted) * (margin / wanted)
-		sized.Years = roundYears(needed)
+		sized.Years = roundYears(needed, sized.Mode)
 		if sized.Scenarios[0].Site.Draws.Any() && sized.Years > sim.DrawnYears {
 			return fmt.Errorf("a precision of %v takes about %.2g years, and a study that solves so varied floods may have %d; raise precision", sized.Precision, needed, sim.DrawnYears)
 		}
@@ -48,12 +48,17 @@ func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare func() 
 	}
 }
 
-// roundYears returns the next number in 1, 2, 5, 10, 20, …, which are stratified best.
-func roundYears(least float64) uint64 {
+// roundYears returns the next number in 1, 2, 5, 10, 20, …, which are stratified best. In full mode,
+// where each year costs a flood, it returns the next that has one digit before its zeros.
+func roundYears(least float64, mode string) uint64 {
+	digits := []uint64{1, 2, 5}
+	if mode == sim.Full {
+		digits = []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9}
+	}
 	for power := uint64(1); ; power *= 10 {
-		for _, years := range []uint64{power, 2 * power, 5 * power} {
-			if float64(years) >= min(least, 1e18) {
-				return years
+		for _, digit := range digits {
+			if float64(digit*power) >= min(least, 1e18) {
+				return digit * power
 			}
 		}
 	}

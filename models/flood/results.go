@@ -123,6 +123,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		switch maps := s.Scenarios[i].Maps; {
 		case maps != nil:
 			scenario.WetChance, scenario.Maps = maps.WetChance, mapLosses(maps, job.File.Contract.JobSeed(), scenario.yearLoss)
+			scenario.DepthMaps = depthsBetween(maps)
 		case s.Mode == sim.Fast:
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])

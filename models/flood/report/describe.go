@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -167,7 +169,7 @@ func describeWater(s *study.Study) string {
 		also += ", the same rain in every flood"
 	}
 	if culverts := len(river.Culverts); culverts > 0 {
-		also += fmt.Sprintf(", %d culverts", culverts)
+		also += fmt.Sprintf(", %s", english.Plural(culverts, "culvert", ""))
 	}
 	if !river.Steady {
 		read = "read at its highest in"

@@ -91,3 +91,20 @@ func (l *loader) culvert(f culvertFile, terrain *hydro.Terrain) (c hydro.Culvert
 		bound{"the second invert's height above the ground, in metres,", c.ToInvert - to, -offGround, offGround},
 	))
 }
+
+// withCulvertsOpen returns a river with a trench in place of each culvert, to see where its water can go.
+func (l *loader) withCulvertsOpen(river hydro.River) *hydro.River {
+	if len(river.Culverts) > 0 {
+		river.Terrain.Bed = slices.Clone(river.Terrain.Bed)
+	}
+	bed, columns := river.Terrain.Bed, l.Frame.Columns
+	for _, c := range river.Culverts {
+		cells := l.cellsBetween(c.Link)
+		for i, cell := range cells[1:] {
+			for _, dug := range []int{cell, cells[i]/columns*columns + cell%columns} { // and one beside it, at a corner
+				bed[dug] = min(bed[dug], max(c.FromInvert, c.ToInvert))
+			}
+		}
+	}
+	return &river
+}

@@ -17,7 +17,7 @@ const deepestPool, shallowestDam = 0.25, 2.5
 // dams refuses a river that cannot get out without rising far above its bed. Its floods
 // would settle and balance, and be wrong. A scenario may build a dam, so only the baseline is checked.
 func (l *loader) dams() error {
-	river, gauge := new(l.baseline.Site.River), &l.Ladder.Gauge
+	river, gauge := l.withCulvertsOpen(l.baseline.Site.River), &l.Ladder.Gauge
 	highest, seaLevel := shallowestDam, math.Inf(-1)
 	if l.file.leads(River) {
 		highest = max(deepestPool*math.Sqrt(max(gauge.Unit*gauge.Fitted().Flow(2), 0)), shallowestDam)
@@ -63,7 +63,7 @@ func (l *loader) checkPond(river *hydro.River, pond hydro.Pond, inlet int, highe
 	}
 	if deep && pond.Drop > highest/2 {
 		return fmt.Errorf("the terrain dams the river at %s: water would stand %s deep behind it, at %s. A bridge does that, and so does "+
-			"resampling, which loses the channel; cut the channel through, or use finer cells. "+remedy,
+			"resampling, which loses the channel; cut the channel through, give it a [[culvert]], or use finer cells. "+remedy,
 			l.Place(pond.Sill), height(below(pond.Deepest)), l.Place(pond.Deepest), height(below(pond.Deepest)))
 	}
 	return nil

@@ -45,6 +45,7 @@ func TestRiversThatCannotGetOutAreRefused(t *testing.T) {
 	coast["terrain.asc"] = regraded(bridge)["terrain.asc"]
 	expectRefusal(t, coast, "dams the river at (250, 450)")
 	load(t, regraded(bridge).Replace("study.toml", "[hydraulics]", "[hydraulics]\nhighest_dam = 4"))
+	load(t, regraded(bridge).Append("study.toml", "[[culvert]]\nends = [[150, 450], [350, 450]]\nwidth = 10\nheight = 3"))
 }
 
 func TestSoundRiversAreNotRefused(t *testing.T) {

@@ -163,7 +163,7 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 			return l.inventory.Errorf(row, "building %q: %w", l.Buildings[row].ID, err)
 		}
 	}
-	flood.Depths = depths
+	flood.Depths, l.Height = depths, l.elevation
 	bed := l.baseline.Site.River.Terrain.Bed
 	for cell, value := range cells {
 		wet := value > 0
@@ -172,6 +172,12 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 		}
 		if wet {
 			wetChance[cell] += share
+		}
+		if l.holdsLevels() && bed != nil {
+			value -= bed[cell]
+		}
+		if !l.holdsLevels() || bed != nil {
+			flood.Cells = append(flood.Cells, float32(max(orElse(value, 0), 0)))
 		}
 	}
 	return l.checkHoles(r, flood)

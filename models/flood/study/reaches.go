@@ -191,14 +191,19 @@ func (l *loader) link(ends [][]float64, bed []float64) (hydro.Link, error) {
 	return hydro.Link{From: cells[0], To: cells[1]}, nil
 }
 
-// crestAlong returns the highest ground that water would cross on the straight way between a link's cells.
-func (l *loader) crestAlong(link hydro.Link, bed []float64) float64 {
+// cellsBetween returns the straight way from one of a link's cells to the other.
+func (l *loader) cellsBetween(link hydro.Link) []int {
 	centre := func(cell int) []float64 {
 		x, y := l.Frame.Centre(cell%l.Frame.Columns, cell/l.Frame.Columns)
 		return []float64{x, y}
 	}
 	cells, _ := l.cellsAlong([][]float64{centre(link.From), centre(link.To)}) // both are on the terrain
-	crest, columns := math.Inf(-1), l.Frame.Columns
+	return cells
+}
+
+// crestAlong returns the highest ground that water would cross on that way.
+func (l *loader) crestAlong(link hydro.Link, bed []float64) float64 {
+	cells, crest, columns := l.cellsBetween(link), math.Inf(-1), l.Frame.Columns
 	for i, cell := range cells[1:] {
 		// Water passes a corner through the lower of the two cells beside it.
 		last := cells[i]
