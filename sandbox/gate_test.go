@@ -78,7 +78,7 @@ func TestSuspendingChangesNoAnswer(t *testing.T) {
 			(local.set $sum (f64.add (local.get $sum) (f64.const 1)))
 			(br_if 0 (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 100000000))))
 		(call $answer (i64.trunc_f64_u (local.get $sum)))`))
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	inParallel(t, func(t *testing.T, e Engine) {
 		p, gate := job{module: module}.load(t, e), new(Gate)
 		gate.Close()
 		for range 3 {

@@ -51,6 +51,7 @@ type job struct {
 	memory uint64
 	args   []string
 	input  []byte // as /in/data, unless nil
+	cache  *CodeCache
 }
 
 func (j job) load(t testing.TB, e Engine) *Program {
@@ -67,7 +68,7 @@ func (j job) load(t testing.TB, e Engine) *Program {
 	if j.input != nil {
 		c.Inputs = []contract.Input{{Name: "data", Hash: contract.HashOf(j.input), Size: uint64(len(j.input))}}
 	}
-	p, err := Load(e, c, admitted, inputs.Memory(c, map[string][]byte{"data": j.input}))
+	p, err := Loader{Engine: e, Cache: j.cache}.Load(t.Context(), c, Fetched(admitted), inputs.Memory(c, map[string][]byte{"data": j.input}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -96,6 +97,15 @@ func failure(t testing.TB, p *Program, shard uint64) *Failure {
 		t.Fatalf("shard %d: got %v, want a failure", shard, err)
 	}
 	return failure
+}
+
+// inParallel is onEachEngine for a test that does not watch the process's time.
+func inParallel(t *testing.T, test func(*testing.T, Engine)) {
+	t.Parallel()
+	onEachEngine(t, func(t *testing.T, e Engine) {
+		t.Parallel()
+		test(t, e)
+	})
 }
 
 func onEachEngine(t *testing.T, test func(*testing.T, Engine)) {

@@ -12,7 +12,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 
 // checkTranscript runs a kernel, and compares what it saw with the file.
 func checkTranscript(t *testing.T, module []byte, path string) {
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	inParallel(t, func(t *testing.T, e Engine) {
 		got := output(t, job{module: module, input: []byte("high water")}.load(t, e), 7)
 		if *update {
 			_ = os.WriteFile(path, got, 0o644)
@@ -32,13 +32,14 @@ func TestBitsOfACKernel(t *testing.T) {
 }
 
 func TestAGoKernelsFailuresAreExplained(t *testing.T) {
-	module := compileGo(t, "./testdata/gokernel")
+	t.Parallel()
+	module, compiled := compileGo(t, "./testdata/gokernel"), &CodeCache{Dir: t.TempDir(), LimitBytes: func() uint64 { return 1 << 30 }}
 	for how, want := range map[string]struct{ reason, log string }{
 		"fail":    {"exited with code 1", "open /in/absent: No such file or directory\n"},
 		"recurse": {"passed the limit on the depth of calls", ""},
 		"hoard":   {"exited with code 2, after it reached the memory limit of 32 MiB", "out of memory"},
 	} {
-		got := failure(t, job{module: module, args: []string{how}, memory: 32 << 20}.load(t, DefaultEngine), 0)
+		got := failure(t, job{module: module, args: []string{how}, memory: 32 << 20, cache: compiled}.load(t, DefaultEngine), 0)
 		if got.Reason != want.reason || !strings.Contains(string(got.Log), want.log) {
 			t.Errorf("%s: got %q with the log %q", how, got.Reason, got.Log)
 		}

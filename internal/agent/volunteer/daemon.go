@@ -115,7 +115,7 @@ func (d *daemon) run(ctx context.Context) {
 		defer close(stopped)
 		d.agent.Run(ctx)
 	}()
-	reviews := time.NewTicker(reviewEvery)
+	reviews := time.NewTicker(d.options.paced(reviewEvery))
 	defer reviews.Stop()
 	for {
 		d.report()
@@ -189,7 +189,7 @@ func (d *daemon) review() {
 
 func (d *daemon) decide() decision {
 	settings, err := d.home.settings()
-	if time.Since(d.sensedAt) >= senseEvery {
+	if time.Since(d.sensedAt) >= d.options.paced(senseEvery) {
 		d.broken = d.mend()
 		d.sensedAt = time.Now()
 		machine := d.sensors.read(settings)

@@ -82,7 +82,7 @@ func runMember(t *testing.T, invite pki.Invite, prepare ...func(Home)) Home {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := home.Run(ctx, Options{Logger: slog.New(slog.DiscardHandler)}); err != nil {
+		if err := home.Run(ctx, Options{Logger: slog.New(slog.DiscardHandler), haste: 10}); err != nil {
 			t.Error(err)
 		}
 	})

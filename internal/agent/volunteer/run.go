@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/pki"
@@ -27,6 +28,12 @@ type Options struct {
 	Service bool
 
 	mayUpdate bool
+	// haste is how many times as often as usual a test has the agent look at its folder and machine.
+	haste int
+}
+
+func (o Options) paced(interval time.Duration) time.Duration {
+	return interval / time.Duration(max(o.haste, 1))
 }
 
 // Run works until ctx ends or the machine leaves the pool. It fails if the
