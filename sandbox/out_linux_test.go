@@ -31,7 +31,8 @@ func TestFilesInOutTakeOnlyTheMemoryThatTheyAskFor(t *testing.T) {
 			}
 			return nil
 		}})
-		if roomMiB < scratchMiB && !(errors.Is(err, full) && errors.Is(err, ErrHost)) || roomMiB > scratchMiB && (err != nil || result.Outputs[0][0] != 7) {
+		refused, answered := errors.Is(err, full) && errors.Is(err, ErrHost), err == nil && result.Outputs[0][0] == 7
+		if fits := roomMiB > scratchMiB; refused == fits || answered != fits {
 			t.Errorf("with room for %d MiB: %v, %v", roomMiB, result.Outputs, err)
 		}
 		if held := process.Usage().ResidentBytes >> 20; held > before+32 {

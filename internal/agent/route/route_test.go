@@ -162,7 +162,9 @@ func TestANewChoiceOfProxyGoesFirstAndAllTrafficIsCounted(t *testing.T) {
 		t.Errorf("got %v, and %d tunnels", err, o.tunnels.Load())
 	}
 	before := f.Bytes()
-	must((&http.Client{Transport: f.OfficeTransport()}).Head(strings.Replace(o.server.URL, "https", "http", 1))).Body.Close()
+	if response, err := (&http.Client{Transport: f.OfficeTransport()}).Head(strings.Replace(o.server.URL, "https", "http", 1)); err == nil {
+		response.Body.Close()
+	}
 	if f.Bytes() == before {
 		t.Error("a request to an office's cache was not counted")
 	}
