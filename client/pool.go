@@ -23,6 +23,8 @@ type Pool struct {
 	// Key is the public key that signs exports and receipts, in hex.
 	Key          string        `json:"key"`
 	Coordinators []Coordinator `json:"coordinators"`
+	// Keepers names the added keepers that the leader hears.
+	Keepers []string `json:"keepers,omitempty"`
 	// RevokedGateways can no longer reach the coordinators.
 	RevokedGateways []string `json:"revoked_gateways,omitempty"`
 	// Jobs counts all analysts' jobs.

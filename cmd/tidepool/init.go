@@ -33,12 +33,9 @@ func newInitCommand() *cobra.Command {
 func newAddHostCommand() *cobra.Command {
 	return planCommand(&cobra.Command{
 		Use:     "add-host DIR",
-		Short:   "Make the folder of settings for one more coordinator or gateway",
+		Short:   "Make the folder of settings for one more coordinator, gateway or keeper",
 		Example: "  tidepool add-host pool --gateway g2=pool2.example.org:7400",
 	}, func(dir string, coordinators, gateways []node.Host) (*node.Plan, string, error) {
-		if len(coordinators)+len(gateways) == 0 {
-			return nil, "", errors.New("name a host with --coordinator or --gateway")
-		}
 		plan, err := node.LoadPlan(dir)
 		if errors.Is(err, os.ErrNotExist) {
 			return nil, "", fmt.Errorf("%s is not a folder from `tidepool init`: %w", dir, err)
@@ -46,7 +43,7 @@ func newAddHostCommand() *cobra.Command {
 		if err != nil {
 			return nil, "", err
 		}
-		next := "A gateway works as soon as it starts."
+		next := "A gateway or a keeper works as soon as it starts."
 		if len(coordinators) > 0 {
 			next = "Once a coordinator runs, admit it with `tidepool pool add-coordinator`."
 		}
@@ -58,6 +55,7 @@ func newAddHostCommand() *cobra.Command {
 func planCommand(cmd *cobra.Command, change func(dir string, coordinators, gateways []node.Host) (plan *node.Plan, next string, err error)) *cobra.Command {
 	coordinatorFlags := cmd.Flags().StringSlice("coordinator", nil, "`NAME=HOST:PORT`, as other nodes reach it")
 	gatewayFlags := cmd.Flags().StringSlice("gateway", nil, "`NAME=HOST:PORT`, as agents and analysts reach it")
+	keeperFlags := cmd.Flags().StringSlice("keeper", nil, "`NAME=HOST:PORT`, as coordinators and gateways reach it")
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		coordinators, err := parseHosts(*coordinatorFlags)
@@ -68,11 +66,22 @@ func planCommand(cmd *cobra.Command, change func(dir string, coordinators, gatew
 		if err != nil {
 			return err
 		}
-		plan, next, err := change(args[0], coordinators, gateways)
+		keepers, err := parseHosts(*keeperFlags)
 		if err != nil {
 			return err
 		}
-		hosts, folders := slices.Concat(coordinators, gateways), map[string]string{}
+		hosts := slices.Concat(coordinators, gateways, keepers)
+		if len(hosts) == 0 {
+			return errors.New("name a host with --coordinator, --gateway or --keeper")
+		}
+		plan, next, err := change(args[0], coordinators, gateways)
+		if err == nil {
+			err = plan.AddKeepers(keepers)
+		}
+		if err != nil {
+			return err
+		}
+		folders := map[string]string{}
 		for _, host := range hosts {
 			folders[host.Name] = plan.Folder(host.Name)
 		}

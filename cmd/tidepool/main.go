@@ -33,8 +33,8 @@ func newRoot() *cobra.Command {
 
 	addGroup(root, "Volunteers", newJoinCommand(), newAgentCommand(), newLeaveCommand())
 
-	addGroup(root, "Hosting a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand(), newRestoreCommand(),
-		newReplaceKeysCommand())
+	addGroup(root, "Hosting a pool", newUpCommand(), newInitCommand(), newAddHostCommand(), newCoordinatorCommand(), newGatewayCommand(), newKeeperCommand(),
+		newRestoreCommand(), newReplaceKeysCommand())
 
 	addGroup(root, "Managing one", newDoctorCommand(), newAccountCommand(), newInviteCommand(), newWorkerCommand(), newFleetCommand(),
 		newPoolCommand(), newBackupCommand(), newAuditLogCommand())

@@ -31,6 +31,11 @@ func newGatewayCommand() *cobra.Command {
 		func(config *node.Config) bool { return config.Gateway != nil && config.Coordinator == nil })
 }
 
+func newKeeperCommand() *cobra.Command {
+	return serverCommand("keeper", "Run a keeper, which helps the coordinators to add up large values",
+		func(config *node.Config) bool { return config.Keeper != nil })
+}
+
 func serverCommand(role, short string, fits func(*node.Config) bool) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     role,
@@ -51,7 +56,7 @@ func serverCommand(role, short string, fits func(*node.Config) bool) *cobra.Comm
 			return fmt.Errorf("%s is not set up as a %s", config.Name, role)
 		}
 		logger := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-		if config.Coordinator != nil {
+		if config.Gateway == nil || config.Coordinator != nil {
 			heap.Allow(coordinatorGarbageBytes, coordinatorGarbagePercent)
 			go heap.KeepInHugePages(cmd.Context())
 		} else {

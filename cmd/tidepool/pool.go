@@ -37,7 +37,7 @@ func newPoolCommand() *cobra.Command {
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				return show(cmd, writePool)(pool.Drain(cmd.Context(), args[0]))
 			}),
-		poolCommand("revoke-gateway NAME", "Shut a gateway out for good, as when its key is stolen", "tidepool pool revoke-gateway g2",
+		poolCommand("revoke-gateway NAME", "Shut a gateway or a keeper out for good, as when its key is stolen", "tidepool pool revoke-gateway g2",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				return show(cmd, writePool)(pool.RevokeGateway(cmd.Context(), args[0]))
 			}),
@@ -81,6 +81,7 @@ func writePool(w io.Writer, pool client.Pool) {
 	if pool.OldestAgent != "" {
 		writeField(w, "agents", pool.OldestAgent+" or later")
 	}
+	writeField(w, "keepers", strings.Join(pool.Keepers, ", "))
 	writeField(w, "revoked", strings.Join(pool.RevokedGateways, ", "))
 	writeField(w, "jobs", tally(pool.Jobs))
 	fmt.Fprintln(w)

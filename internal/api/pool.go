@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/hex"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -34,6 +35,7 @@ func (s *server) readPool() (client.Pool, error) {
 		Jobs:         map[client.State]int{},
 	}
 	addDisks(view.Coordinators, s.node.Objects().Reports())
+	view.Keepers = slices.Sorted(maps.Keys(s.node.AddedKeepers()))
 	view.LoggedBytes = s.node.Health().LoggedBytes
 	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (client.Pool, error) {
 		record := l.Pool()

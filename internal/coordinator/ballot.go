@@ -59,12 +59,9 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer, f
 	case !tiny && !r.ledger.NeedsValue(vote): // an earlier vote has brought it
 	case answer.Value == nil && r.ledger.Job(vote.Job).Bulky(), !r.hasRoomFor(vote):
 		vote.ValueLater, vote.ValueBytes = true, answer.ValueBytes
-	case answer.Value == nil && r.usesObjects():
+	case answer.Value == nil:
 		vote.ValueBytes = answer.ValueBytes
 		r.awaitValue(now, vote)
-		return
-	case answer.Value == nil:
-		r.askForValue(s, block)
 		return
 	case !found.valueMatchesHash:
 		r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
@@ -173,20 +170,12 @@ func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
 		block.Job, block.Start, block.Level = vote.Job, vote.Start, vote.Level
 		switch {
 		case outcome.Err == nil && r.holdValue(now, vote), s == nil:
-		case outcome.Err != nil, r.usesObjects() && slices.Contains(outcome.NeedValue, i):
+		case outcome.Err != nil, slices.Contains(outcome.NeedValue, i):
 			s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
-		case slices.Contains(outcome.NeedValue, i):
-			r.askForValue(s, block)
 		default:
 			s.acknowledge(block, wire.Ack_OUTCOME_DONE)
 		}
 	}
-}
-
-// askForValue has the whole value sent with its answer, as version 1 of the rules needs.
-func (r *reign) askForValue(s *session, block *wire.Block) {
-	s.link.announce(r.ledger.Job(block.Job))
-	s.acknowledge(block, wire.Ack_OUTCOME_SEND_VALUE)
 }
 
 func (s *session) acknowledge(block *wire.Block, outcome wire.Ack_Outcome) {

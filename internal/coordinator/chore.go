@@ -38,7 +38,7 @@ func (r *reign) newChore(j *ledger.Job, product keeper.Product, plans []keeper.P
 	if slices.ContainsFunc(plans, keeper.Plan.ReadsStore) {
 		task.Applied = r.ledger.Pool().Applied
 	}
-	chore := &Chore{reign: r, job: j, task: task, panel: r.panel(), finish: finish}
+	chore := &Chore{reign: r, job: j, task: task, panel: r.panel(task), finish: finish}
 	if product == keeper.Batch {
 		chore.panel.Writer = r.log.Status().Name
 	}

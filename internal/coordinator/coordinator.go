@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -27,6 +30,8 @@ type Config struct {
 	// OperatorTokenHash is that of [FirstOperator], if this coordinator founds the pool.
 	OperatorTokenHash contract.Hash
 	SigningKey        ed25519.PrivateKey
+	// KeeperTLS, if set, is for dialling added keepers as well as coordinators.
+	KeeperTLS *tls.Config
 	// Bucket, if set, holds bulk data in place of the coordinators' disks.
 	Bucket *objects.BucketConfig
 	Logger *slog.Logger
@@ -37,6 +42,7 @@ type Coordinator struct {
 	host    *replica.Host
 	objects *objects.Store
 	peers   *http.Client
+	dock    keeper.Dock
 	// running ends the transfers of chores.
 	running context.Context
 	logger  *slog.Logger
@@ -58,7 +64,7 @@ type Coordinator struct {
 
 // Open reads a coordinator's disk. It takes part in the pool once it is [Coordinator.Run].
 func Open(config Config) (*Coordinator, error) {
-	c := &Coordinator{logger: config.Logger, peers: objects.NewPeerClient(config.Replica.TLS), watchers: map[uint64]chan struct{}{}}
+	c := &Coordinator{logger: config.Logger, peers: objects.NewPeerClient(cmp.Or(config.KeeperTLS, config.Replica.TLS)), watchers: map[uint64]chan struct{}{}}
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
 	c.mu.held, c.stepper = c.metrics.steps, newStepper(&c.mu)
 	began, inventory := time.Now(), objects.NewInventory()
@@ -70,7 +76,7 @@ func Open(config Config) (*Coordinator, error) {
 		Rules: ledger.DefaultRules(), Tuning: dispatch.DefaultTuning(),
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
-		Objects: coreObjects{c}, Inventory: inventory, Shelf: shelf, Batching: batching, OnHealth: c.health.Store,
+		Objects: reports{c}, Inventory: inventory, Shelf: shelf, Batching: batching, OnHealth: c.health.Store,
 		Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
 	})
 	config.Replica.Version = schema.Version

@@ -70,10 +70,12 @@ type CoreConfig struct {
 // A Core is not safe for concurrent use. The caller gives it its log with
 // [Core.SetLog], and then calls [Core.Tick] every [TickInterval].
 type Core struct {
-	config CoreConfig
-	log    Log
-	ledger *ledger.Ledger
-	links  []*Link
+	config      CoreConfig
+	log         Log
+	ledger      *ledger.Ledger
+	links       []*Link
+	linksOpened uint64
+	added       addedKeepers
 	// leading is set from Lead to Follow. The reign starts once the pool is founded.
 	leading bool
 	reign   *reign

@@ -58,7 +58,7 @@ func TestVoteWaitsForItsValue(t *testing.T) {
 	answer := r.answer(r.inbox(1).Leases[0], 1)
 
 	r.reply(1, &wire.Answer{Lease: answer.Lease, Hash: answer.Hash})
-	r.commit()
+	r.tick()
 	r.wantAcks(sendValue)
 	r.wantRuns(0)
 

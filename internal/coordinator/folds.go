@@ -12,24 +12,37 @@ import (
 const (
 	// One step folds at most foldPages pages.
 	foldPages = 256
-	// To plan foldBlocks blocks takes the leader about 15 ms. So does an entry with entryBlocks, since its pages are encoded.
-	foldBlocks, entryBlocks = 48 << 10, 12 << 10
+	// To plan foldBlocks blocks takes the leader about 15 ms. They are shared out in tasks of about taskBlocks, whose pages then make one entry.
+	foldBlocks, taskBlocks = 48 << 10, 6 << 10
 	// mergesAtOnce bounds one step, and so what is on the disks twice until it commits. It is shared out in tasks of mergesPerTask.
 	mergesAtOnce, mergesPerTask = 128, 16
 )
 
 // foldingChores fold the pages of a job of small values, which stay until it ends.
-func (r *reign) foldingChores(s *sealer) []*Chore {
-	plans := s.beforeOverflow(r.ledger.FoldPlans(s.job, foldPages, foldBlocks))
-	if len(plans) == 0 {
-		return nil
+func (r *reign) foldingChores(s *sealer) (chores []*Chore) {
+	all := s.beforeOverflow(r.ledger.FoldPlans(s.job, foldPages, foldBlocks))
+	if len(all) == foldPages || piecesIn(all) >= foldBlocks {
+		s.nextFold = 0 // there are more
 	}
-	return []*Chore{r.step(s, keeper.Page, plans, func(agreed []keeper.Agreed) {
-		if len(agreed) < len(plans) || len(plans) == foldPages || piecesIn(plans) >= foldBlocks {
-			s.nextFold = 0 // there are more
+	for _, plans := range shareOut(all) {
+		chores = append(chores, r.step(s, keeper.Page, plans, func(agreed []keeper.Agreed) {
+			if len(agreed) < len(plans) {
+				s.nextFold = 0
+			}
+			r.proposeFolds(s, plans, agreed)
+		}))
+	}
+	return chores
+}
+
+func shareOut(plans []ledger.Plan) (tasks [][]ledger.Plan) {
+	first, blocks := 0, 0
+	for i, plan := range plans {
+		if blocks += len(plan.Pieces); blocks >= taskBlocks || i == len(plans)-1 {
+			tasks, first, blocks = append(tasks, plans[first:i+1]), i+1, 0
 		}
-		r.proposeFolds(s, plans, agreed)
-	})}
+	}
+	return tasks
 }
 
 func piecesIn(plans []ledger.Plan) (pieces int) {
@@ -41,7 +54,7 @@ func piecesIn(plans []ledger.Plan) (pieces int) {
 
 func (r *reign) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.Agreed) {
 	j := s.job
-	entry, bytes, blocks := &schema.Folds{Job: j.ID()}, 0, 0
+	entry, bytes := &schema.Folds{Job: j.ID()}, 0
 	for i, made := range agreed {
 		if made.Err() == nil {
 			page := j.PageOf(plans[i].Span.Start).Number()
@@ -49,11 +62,11 @@ func (r *reign) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.Agr
 			if r.witnessed() {
 				fold.Hash, fold.Witness = made.Hash[:], made.Witness
 			}
-			entry.Pages, bytes, blocks = append(entry.Pages, fold), bytes+len(fold.Value.Data), blocks+len(plans[i].Pieces)
+			entry.Pages, bytes = append(entry.Pages, fold), bytes+len(fold.Value.Data)
 		}
-		if len(entry.Pages) > 0 && (bytes >= ledger.PartBytes || blocks >= entryBlocks || i == len(agreed)-1) {
+		if len(entry.Pages) > 0 && (bytes >= ledger.PartBytes || i == len(agreed)-1) {
 			r.proposeStep(s, &schema.Command{Op: &schema.Command_Folds{Folds: entry}})
-			entry, bytes, blocks = &schema.Folds{Job: j.ID()}, 0, 0
+			entry, bytes = &schema.Folds{Job: j.ID()}, 0
 		}
 	}
 }

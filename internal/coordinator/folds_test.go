@@ -13,7 +13,9 @@ func TestNoEntryFoldsManyBlocksAtOnce(t *testing.T) {
 	for page := range plans {
 		plans[page].Span.Start, plans[page].Pieces = uint64(page), make([]ledger.Piece, blocksPerPage)
 	}
-	r.core.reign.proposeFolds(r.core.reign.sealerOf[testJob], plans, make([]keeper.Agreed, pages))
+	for _, task := range shareOut(plans) {
+		r.core.reign.proposeFolds(r.core.reign.sealerOf[testJob], task, make([]keeper.Agreed, len(task)))
+	}
 	folded := 0
 	for _, proposal := range r.proposals {
 		command, _ := decodeCommand(proposal.entry)

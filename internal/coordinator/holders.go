@@ -27,7 +27,7 @@ const (
 	promisePatience = 15 * time.Second
 	// One review looks at so many parked values, and lets up to unparkedAtOnce be on their way.
 	parkedPerReview = 4096
-	unparkedAtOnce  = 512
+	unparkedAtOnce  = 2048
 	// heldBytes is as much as one agent is asked to keep, unless there is no room at all.
 	heldBytes = 128 << 20
 )

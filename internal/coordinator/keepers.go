@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
@@ -39,8 +41,42 @@ func (k *keepers) book(chore *Chore, sign int) {
 	}
 }
 
-// panel returns the keepers that are up, the idlest first.
-func (r *reign) panel() keeper.Panel {
+// addedKeepers are those that have greeted this coordinator. They are safe for concurrent use.
+type addedKeepers struct {
+	mu    sync.Mutex
+	heard map[string]greeted
+}
+
+type greeted struct {
+	address string
+	at      time.Time
+}
+
+// HearKeeper notes an added keeper's greeting. Unlike all other methods, it may be called at any time.
+func (c *Core) HearKeeper(name, address string, now time.Time) {
+	c.added.mu.Lock()
+	defer c.added.mu.Unlock()
+	if c.added.heard == nil {
+		c.added.heard = map[string]greeted{}
+	}
+	c.added.heard[name] = greeted{address, now}
+}
+
+// up returns their addresses, by name.
+func (a *addedKeepers) up(now time.Time) map[string]string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	addresses := map[string]string{}
+	for name, last := range a.heard {
+		if now.Sub(last.at) < keeper.GreetingLife {
+			addresses[name] = last.address
+		}
+	}
+	return addresses
+}
+
+// panel returns the keepers that are up and can do a task, the idlest first.
+func (r *reign) panel(task *keeper.Task) keeper.Panel {
 	status, k, now := r.log.Status(), &r.keepers, r.config.Uptime()
 	names, voters := []string{status.Name}, 1
 	for _, m := range status.Members {
@@ -49,6 +85,10 @@ func (r *reign) panel() keeper.Panel {
 				names = append(names, m.Name)
 			}
 		}
+	}
+	// Small values are best read where they are.
+	if r.witnessed() && task.Product.MayPut() && !slices.ContainsFunc(task.Plans, keeper.Plan.HasSmallValues) {
+		names = append(names, slices.Sorted(maps.Keys(r.added.up(r.config.Date())))...)
 	}
 	k.turn++
 	names = slices.Concat(names[k.turn%len(names):], names[:k.turn%len(names)])

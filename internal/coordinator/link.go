@@ -13,6 +13,7 @@ import (
 // frame until the caller takes it, so frames grow with the load.
 type Link struct {
 	core    *Core
+	number  uint64
 	wake    func()
 	pending *wire.ToGateway
 	spoken  []*session // those with a delivery in pending
@@ -28,7 +29,8 @@ type Link struct {
 // OpenLink adds a gateway. wake is called whenever there comes to be something
 // to [Link.Take], or the link is closed. It must not call back.
 func (c *Core) OpenLink(wake func()) *Link {
-	l := &Link{core: c, wake: wake}
+	c.linksOpened++
+	l := &Link{core: c, number: c.linksOpened, wake: wake}
 	c.links = append(c.links, l)
 	c.greet(l)
 	return l
@@ -75,7 +77,7 @@ func (c *Core) leadership() *wire.Leadership {
 	if c.reign == nil {
 		return &wire.Leadership{Coordinators: c.members}
 	}
-	return &wire.Leadership{Leading: true, Term: c.reign.term, Coordinators: c.members}
+	return &wire.Leadership{Leading: true, Term: c.reign.term, Coordinators: c.members, TakesParcels: true}
 }
 
 func (c *Core) announceLeadership() {

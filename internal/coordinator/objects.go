@@ -26,9 +26,6 @@ func objectOf(name objects.Name) *schema.Object {
 	return &schema.Object{Stamp: name.Stamp, Hash: name.Hash[:], Size: name.Size}
 }
 
-// usesObjects reports whether the coordinator has a store for them.
-func (c *Core) usesObjects() bool { return c.config.Objects != nil }
-
 // useLedger starts from a ledger that was loaded.
 func (c *Core) useLedger(l *ledger.Ledger) {
 	c.setLedger(l)
@@ -89,7 +86,7 @@ type permit struct {
 func (r *reign) takePermit() permit {
 	r.stamps.used = true
 	r.stamps.inUse[r.stamps.current]++
-	return permit{r.stamps.current, diskIDs(r.log.Status())}
+	return permit{r.stamps.current, DiskIDs(r.log.Status())}
 }
 
 // returnPermit must be followed at once by the proposal that names the objects,
@@ -101,20 +98,21 @@ func (r *reign) returnPermit(p permit) (safe bool) {
 	if r.stamps.inUse[p.stamp]--; r.stamps.inUse[p.stamp] == 0 {
 		delete(r.stamps.inUse, p.stamp)
 	}
-	return slices.Equal(p.disks, diskIDs(r.log.Status()))
+	return slices.Equal(p.disks, DiskIDs(r.log.Status()))
 }
 
 // Fence returns a floor that the ledger will soon reach. By then it names each object
 // whose put has begun so far, or never will. It is false unless this coordinator leads.
 func (c *Core) Fence() (floor uint64, ok bool) {
-	if c.reign == nil || !c.usesObjects() {
-		return 0, c.reign != nil
+	if c.reign == nil {
+		return 0, false
 	}
 	c.reign.stamps.used = true
 	return c.reign.stamps.current + 1, true
 }
 
-func diskIDs(status replica.Status) (ids []uint64) {
+// DiskIDs returns the disks that a coordinator counts its majorities among.
+func DiskIDs(status replica.Status) (ids []uint64) {
 	for _, member := range status.Members {
 		ids = append(ids, member.ID)
 	}

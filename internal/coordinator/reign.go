@@ -75,7 +75,7 @@ func (r *reign) tick() {
 	r.proposeVotes()
 	r.raiseFloor(now)
 	if now-r.lastSweep >= sweepInterval {
-		r.lastSweep, r.stamps.used = now, r.usesObjects() // an earlier leader may have left some behind
+		r.lastSweep, r.stamps.used = now, r.config.Objects != nil // an earlier leader may have left some behind
 		r.Propose(&schema.Command{Op: &schema.Command_Sweep{Sweep: true}}, nil)
 	}
 }

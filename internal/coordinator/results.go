@@ -55,7 +55,7 @@ func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error
 	}
 	// The ledger checks the keepers' words for the hash, and never reads the value.
 	c.logger.Error("the stored outputs of a job do not match their hash, so they are added up again", "job", ledger.JobName(id))
-	root, err := c.keeper().Fold(terms, pages)
+	root, err := c.keeper(ctx).Fold(terms, pages)
 	if err == nil && contract.HashOf(root.Encode()) != hash {
 		return nil, fmt.Errorf("the stored outputs of job %s do not match their hash", ledger.JobName(id))
 	}
@@ -77,7 +77,7 @@ func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce
 		if err != nil || len(pieces) == 0 {
 			return nil, 0, err
 		}
-		value, err = c.keeper().Fold(terms, pieces)
+		value, err = c.keeper(ctx).Fold(terms, pieces)
 		if !errors.Is(err, keeper.ErrLost) {
 			return value, pieces[len(pieces)-1].Span.End(), err
 		}
@@ -101,7 +101,7 @@ func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Sour
 	}
 	source.Chunk = func(_ int, chunk inputs.Chunk) ([]byte, error) { return c.ReadChunk(ctx, chunk.Hash) }
 	source.Subtree = func(index int, _ reduce.Block) (value []byte, err error) {
-		err = c.keeper().Read(pieces[index], func(encoded []byte) error { value = bytes.Clone(encoded); return nil })
+		err = c.keeper(ctx).Read(pieces[index], func(encoded []byte) error { value = bytes.Clone(encoded); return nil })
 		return value, err
 	}
 	return source, err

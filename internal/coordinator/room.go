@@ -76,7 +76,7 @@ type rooms struct {
 }
 
 func (r *reign) reviewRoom(now time.Duration) {
-	if now < r.rooms.due || !r.usesObjects() {
+	if now < r.rooms.due {
 		return
 	}
 	r.rooms.due, r.rooms.Storage = now+roomInterval, r.Storage()

@@ -98,22 +98,10 @@ func (c *Coordinator) awaitFence(ctx context.Context) error {
 // Objects returns the coordinator's store of bulk data.
 func (c *Coordinator) Objects() *objects.Store { return c.objects }
 
-// coreObjects is the store as chores see it. Each transfer has a time limit of its own.
-type coreObjects struct{ c *Coordinator }
+// reports is the store as the core sees it, which is made first.
+type reports struct{ c *Coordinator }
 
-func (o coreObjects) PutSparing(name objects.Name, data []byte, spare string) (bool, error) {
-	return o.c.objects.PutSparing(o.c.running, name, data, spare)
-}
-
-func (o coreObjects) ReadParts(parts []objects.Part) [][]byte {
-	return o.c.objects.ReadParts(o.c.running, parts)
-}
-
-func (o coreObjects) Get(name objects.Name) ([]byte, error) {
-	return o.c.objects.Get(o.c.running, name)
-}
-
-func (o coreObjects) Reports() []objects.Report { return o.c.objects.Reports() }
+func (r reports) Reports() []objects.Report { return r.c.objects.Reports() }
 
 // PutObjects puts each of parts on a majority of disks, or in the bucket, and then does the command that
 // refers to them. The error may also be [objects.ErrFull]. If the command is not done, they are deleted.
@@ -121,9 +109,6 @@ func (c *Coordinator) PutObjects(ctx context.Context, parts [][]byte, command fu
 	var r *reign
 	var p permit
 	err := c.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error {
-		if !c.core.usesObjects() {
-			return ledger.Refusal("this needs newer rules than the pool's: an operator must finish upgrading the coordinators")
-		}
 		r = c.core.reign
 		p = r.takePermit()
 		return nil

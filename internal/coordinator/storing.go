@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// storingBytes bounds the values that keepers are unpacking.
-	storingBytes = 256 << 20
+	// storingBytes for each keeper bounds the values that they are unpacking.
+	storingBytes = 192 << 20
 	// storeRetry is the wait after too few disks have taken a value.
 	storeRetry = time.Second
 )
@@ -27,12 +27,13 @@ func (r *reign) storingChores() (chores []*Chore) {
 	if !slices.ContainsFunc(r.uploads.all, func(u *upload) bool { return u.state == received }) {
 		return nil
 	}
+	most := storingBytes * (len(r.members) + len(r.added.up(r.config.Date())) + 1)
 	for _, g := range r.gatherings(now) {
 		switch {
-		case r.uploads.storingBytes >= storingBytes:
+		case r.uploads.storingBytes >= most:
 			return chores
 		case r.ledger.Job(g.uploads[0].vote.Job).Contract() == nil: // it is deleted, and the next review ends its uploads
-		case slices.ContainsFunc(g.uploads, func(u *upload) bool { return u.state != received || now < u.retryAt }):
+		case slices.ContainsFunc(g.uploads, func(u *upload) bool { return u.state != received || now < u.retryAt || r.lostParcels(u) }):
 		case len(g.uploads) == 1:
 			chores = append(chores, r.storingChore(g.uploads[0]))
 		default:
@@ -47,7 +48,7 @@ func (r *reign) sendingChore(product keeper.Product, span reduce.Block, uploads 
 	plan, rawBytes := keeper.Plan{Plan: ledger.Plan{Span: span}}, 0
 	for _, u := range uploads {
 		plan.Pieces = append(plan.Pieces, ledger.Piece{Span: u.span(), Hash: contract.Hash(u.vote.Hash)})
-		plan.Sent = append(plan.Sent, keeper.Sent{Packed: u.packed, RawBytes: u.rawBytes()})
+		plan.Sent = append(plan.Sent, keeper.Sent{Parcels: u.parcels, PackedBytes: int(u.size), RawBytes: u.rawBytes()})
 		u.state, rawBytes = storing, rawBytes+u.rawBytes()
 	}
 	r.uploads.storingBytes += rawBytes
@@ -79,6 +80,9 @@ func (r *reign) finishStoring(u *upload, made keeper.Outcome) {
 		if r.endUpload(u); s != nil {
 			r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
 		}
+	case errors.Is(err, keeper.ErrNotShipped) && !r.lostParcels(u):
+		r.noteStoring(u.vote.Job, err)
+		r.retryUpload(u) // so that a gateway which keeps values back cannot hold their blocks up
 	case errors.Is(err, keeper.ErrMalformed):
 		if r.endUpload(u); s != nil {
 			r.returnLease(now, s, u.block())

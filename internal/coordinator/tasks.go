@@ -2,15 +2,17 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
-	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -23,42 +25,62 @@ const (
 )
 
 // keeper returns this coordinator's.
-func (c *Coordinator) keeper() keeper.Keeper {
-	return keeper.Keeper{Store: c.host.Store(), Objects: coreObjects{c}, Goroutines: 2 * runtime.GOMAXPROCS(0)}
+func (c *Coordinator) keeper(ctx context.Context) keeper.Keeper {
+	return keeper.Keeper{Store: c.host.Store(), Objects: keeper.Within(ctx, c.objects), Receive: c.dock.Receive, Goroutines: 2 * runtime.GOMAXPROCS(0)}
 }
 
 // DoTask is a [keeper.Handler], for the leader's tasks.
 func (c *Coordinator) DoTask(ctx context.Context, task *keeper.Task) ([]keeper.Outcome, error) {
-	ctx, stop := context.WithTimeout(ctx, lagPatience)
+	lagging, stop := context.WithTimeout(ctx, lagPatience)
 	defer stop()
 	for c.host.Status().Applied < task.Applied {
-		if !wait.For(ctx, time.Millisecond) {
+		if !wait.For(lagging, time.Millisecond) {
 			return nil, errors.New("it lags behind the log")
 		}
 	}
-	if err := CheckDisks(task, c.host.Status()); err != nil {
+	if err := c.roster().Check(task); err != nil {
 		return nil, err
 	}
-	return c.keeper().Do(task), nil
+	return c.keeper(ctx).Do(task), nil
 }
 
-// CheckDisks refuses a task that would have a coordinator count its majority among other disks than the leader does.
-func CheckDisks(task *keeper.Task, own replica.Status) error {
-	if task.Product.MayPut() && !task.WordOnly && !slices.Equal(task.Disks, diskIDs(own)) {
-		return errors.New("it has not heard of a change of coordinators")
-	}
-	return nil
+func (c *Coordinator) roster() keeper.Roster {
+	return keeper.Roster{Disks: DiskIDs(c.host.Status()), Group: c.group()}
 }
+
+// Dock returns the handler for gateways' shipments.
+func (c *Coordinator) Dock() http.Handler { return &c.dock }
+
+// ServeGreeting answers the added keeper with a name.
+func (c *Coordinator) ServeGreeting(w http.ResponseWriter, r *http.Request, name string) {
+	const maxGreetingBytes = 1 << 10
+	var greeting keeper.Greeting
+	if err := json.NewDecoder(io.LimitReader(r.Body, maxGreetingBytes)).Decode(&greeting); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	c.core.HearKeeper(name, greeting.Address, time.Now())
+	_ = json.NewEncoder(w).Encode(c.roster()) // the keeper greets again
+}
+
+// AddedKeepers returns the addresses of those that are up, by name.
+func (c *Coordinator) AddedKeepers() map[string]string { return c.core.added.up(time.Now()) }
 
 // ask is a [keeper.Ask].
 func (c *Coordinator) ask(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
 	var outcomes []keeper.Outcome
 	var err error
+	if shipments := task.Shipments(); len(shipments) > 0 {
+		own := *task
+		own.Ticket, task = rand.Uint64(), &own
+		address := c.addressOf(name)
+		c.stepper.post(func() { c.core.Ship(shipments, own.Ticket, name, address) })
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		if name == c.objects.Name {
-			outcomes = c.keeper().Do(task)
+			outcomes = c.keeper(c.running).Do(task)
 		} else {
 			outcomes, err = c.call(name, task)
 		}
@@ -69,7 +91,7 @@ func (c *Coordinator) ask(name string, task *keeper.Task) func() ([]keeper.Outco
 	}
 }
 
-// call gives up as soon as the log no longer hears the other coordinator.
+// call gives up as soon as the keeper is no longer heard.
 func (c *Coordinator) call(name string, task *keeper.Task) ([]keeper.Outcome, error) {
 	const poll = 100 * time.Millisecond
 	address := c.addressOf(name)
@@ -89,12 +111,12 @@ func (c *Coordinator) call(name string, task *keeper.Task) ([]keeper.Outcome, er
 	return keeper.Call(ctx, c.peers, objects.URLOf(address, c.objects.TLS), task)
 }
 
-// addressOf returns "" unless the coordinator is heard.
+// addressOf returns "" unless the keeper is heard.
 func (c *Coordinator) addressOf(name string) string {
 	for _, m := range c.host.Status().Members {
 		if m.Name == name && m.Reachable {
 			return m.Address
 		}
 	}
-	return ""
+	return c.AddedKeepers()[name]
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -15,7 +16,7 @@ import (
 )
 
 // A value that is too large to come with its answer is pulled from its agent, a
-// window at a time. The leader keeps what has come, so an agent that connects
+// window at a time. What has come is kept, so an agent that connects
 // again, through any gateway, goes on from there. A window is what the agent
 // sends in about windowTime, so its other answers never wait much longer than that.
 //
@@ -26,8 +27,8 @@ const (
 	windowTime                           = 400 * time.Millisecond
 	firstWindow, leastWindow, mostWindow = 128 << 10, 16 << 10, 2 << 20
 
-	// receivingBytes bounds the packed values in the leader's memory.
-	receivingBytes = 512 << 20
+	// receivingBytes bounds the packed values that have been asked for. The gateways hold them.
+	receivingBytes = 1 << 30
 
 	// rivalPatience is how long one voter has to bring a value before another is asked too.
 	rivalPatience = 3 * time.Second
@@ -62,8 +63,8 @@ type upload struct {
 	// alone says that it could not be stored together with its neighbours.
 	alone bool
 	// size is an upper bound until the first piece has come.
-	size, askedTo uint64
-	packed        []byte
+	size, have, askedTo uint64
+	parcels             []keeper.Parcel
 
 	began, asked, heard, retryAt time.Duration
 }
@@ -162,6 +163,9 @@ func (r *reign) advance(now time.Duration, u *upload) {
 		r.dismiss(u)
 	case !r.ledger.NeedsValue(u.vote):
 		r.castUpload(u)
+	case r.lostParcels(u):
+		r.empty(u)
+		u.state = queued
 	case u.state == queued && !u.counted && r.ledger.Job(u.vote.Job).Bulky():
 		u.vote.ValueLater = true
 		r.castUpload(u)
@@ -197,7 +201,7 @@ func (r *reign) reviewUploads(now time.Duration) {
 		if now-u.began < claimPatience {
 			all.claimedBytes += u.size
 		} else {
-			all.claimedBytes += uint64(len(u.packed))
+			all.claimedBytes += u.have
 		}
 	}
 	for _, u := range all.all {
@@ -217,7 +221,7 @@ func (r *reign) askForWindow(now time.Duration, u *upload) {
 	if s == nil {
 		return // it sends its answer again when it is back
 	}
-	offset := uint64(len(u.packed))
+	offset := u.have
 	u.asked, u.askedTo = now, offset+s.window
 	s.link.announce(r.ledger.Job(u.vote.Job))
 	frame := s.frame()
@@ -225,28 +229,37 @@ func (r *reign) askForWindow(now time.Duration, u *upload) {
 }
 
 func (r *reign) takePiece(now time.Duration, s *session, piece *wire.Piece) {
-	u := r.uploads.byVoter[voterKey{s.worker.ID(), piece.Block.Key()}]
-	if u == nil || u.state != receiving {
-		return
-	}
-	have := uint64(len(u.packed))
-	if have == 0 && piece.Size <= u.size {
+	u, parcel := r.uploads.byVoter[voterKey{s.worker.ID(), piece.Block.Key()}], s.link.parcelOf(piece)
+	if u != nil && u.state == receiving && u.have == 0 && piece.Size <= u.size {
 		u.size = piece.Size
 	}
-	switch {
-	case piece.Size != u.size || uint64(len(piece.Data)) > u.size-min(piece.Offset, u.size):
+	switch length := uint64(parcel.Length); {
+	case u == nil || u.state != receiving:
+	case piece.Size != u.size || length > u.size-min(piece.Offset, u.size):
 		// Another release of the agent may pack the value otherwise.
-		r.endUpload(u)
-		s.acknowledge(u.block(), wire.Ack_OUTCOME_RETRY)
+		r.retryUpload(u)
+	case piece.Offset > u.have || piece.Offset+length <= u.have: // of a window that was asked for twice
+	default:
+		r.addParcel(now, s, u, parcel)
 		return
-	case piece.Offset > have || piece.Offset+uint64(len(piece.Data)) <= have:
-		return // of a window that was asked for twice
 	}
-	u.packed, u.heard = append(u.packed, piece.Data[have-piece.Offset:]...), now
-	switch have = uint64(len(u.packed)); {
-	case have == u.size:
+	r.dropParcels(parcel)
+}
+
+func (r *reign) addParcel(now time.Duration, s *session, u *upload, parcel keeper.Parcel) {
+	if last := len(u.parcels) - 1; parcel.Data != nil && last >= 0 && u.parcels[last].Data != nil {
+		joined := &u.parcels[last] // or tiny pieces would take far more memory than their bytes
+		joined.Data = append(joined.Data, parcel.Data[int(u.have)-parcel.Offset:]...)
+		joined.Length = len(joined.Data)
+	} else {
+		parcel.Data = bytes.Clone(parcel.Data) // so as not to keep the gateway's whole frame
+		u.parcels = append(u.parcels, parcel)
+	}
+	u.have, u.heard = uint64(parcel.Offset+parcel.Length), now
+	switch {
+	case u.have == u.size:
 		u.state = received
-	case have >= u.askedTo:
+	case u.have >= u.askedTo:
 		const mostGrowth = 4
 		scale := min(mostGrowth, float64(windowTime)/float64(now-u.asked+1))
 		s.window = max(leastWindow, min(uint64(scale*float64(s.window)), mostWindow))
@@ -258,6 +271,14 @@ func (r *reign) takePiece(now time.Duration, s *session, piece *wire.Piece) {
 func (r *reign) giveUpUpload(s *session, block *wire.Block) {
 	if u := r.uploads.byVoter[voterKey{s.worker.ID(), block.Key()}]; u != nil && u.state < received {
 		r.endUpload(u)
+	}
+}
+
+// retryUpload has the voter send its answer again, as if it were new.
+func (r *reign) retryUpload(u *upload) {
+	r.endUpload(u)
+	if s := r.sessionOf(u.worker()); s != nil {
+		s.acknowledge(u.block(), wire.Ack_OUTCOME_RETRY)
 	}
 }
 
@@ -276,8 +297,15 @@ func (r *reign) endUpload(u *upload) {
 	if u.counted && u.vote.Value == nil && u.vote.Object == nil {
 		r.withdrawPromise(u.vote.Job, u.span())
 	}
-	u.state, u.size, u.packed = ended, 0, nil
+	r.empty(u)
+	u.state = ended
 	delete(r.uploads.byVoter, u.voterKey())
+}
+
+// empty lets go of what has come of a value, and of its turn.
+func (r *reign) empty(u *upload) {
+	r.dropParcels(u.parcels...)
+	u.size, u.have, u.parcels = 0, 0, nil
 	if r.uploads.ofValue[u.valueKey()] == u {
 		delete(r.uploads.ofValue, u.valueKey())
 	}

@@ -141,6 +141,8 @@ func (g *Gateway) pass(s *session, event *wire.Event, reserved reservation, cost
 	// The next Welcome makes the agent send them again.
 	if g.leader == nil || s.welcomedBy != g.leader {
 		event.Answers, event.Progress, event.Pieces = nil, nil, nil
+	} else if g.leader.link.takesParcels {
+		g.leader.depot.keep(event.Pieces)
 	}
 	if isEmpty(event) {
 		reserved.release()

@@ -138,7 +138,7 @@ func decodeEvent(data []byte) (*wire.Event, error) {
 	return event, nil
 }
 
-// cleanPiece leaves the bytes to the leader, which alone has the whole value.
+// cleanPiece leaves the bytes to the keepers, which alone have the whole value.
 func cleanPiece(p *wire.Piece) (*wire.Piece, error) {
 	block, err := cleanBlock(p.GetBlock())
 	return &wire.Piece{Block: block, Size: p.Size, Offset: p.Offset, Data: p.Data}, err

@@ -64,6 +64,8 @@ type Gateway struct {
 	cache   *cache
 	// upstream carries API requests and blobs. Links have connections of their own.
 	upstream *http.Transport
+	// toKeepers carries parcels.
+	toKeepers *http.Transport
 
 	connections               *semaphore.Weighted // agents, whether or not they have proved a key
 	requests, cachedDownloads places
@@ -93,7 +95,8 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{
 		config:          config,
 		log:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		upstream:        newUpstream(config.Identity),
+		upstream:        newUpstream(config.Identity.DialTLS()),
+		toKeepers:       newUpstream(config.Identity.DialKeeperTLS()),
 		connections:     semaphore.NewWeighted(int64(cmp.Or(config.MaxAgents, DefaultMaxAgents))),
 		requests:        places{taken: map[*exchange]struct{}{}},
 		cachedDownloads: places{taken: map[*exchange]struct{}{}},
@@ -143,6 +146,7 @@ func (g *Gateway) Run(ctx context.Context) {
 		select {
 		case <-sweep.C:
 			g.endUnannouncedJobs()
+			g.dropOldParcels()
 			if uptime()-time.Duration(g.heard.Load()) > cutOffAfter {
 				g.sendAgentsAway()
 			}
@@ -166,6 +170,7 @@ func (g *Gateway) sendAgentsAway() {
 func (g *Gateway) shutDown() {
 	g.stop()
 	g.upstream.CloseIdleConnections()
+	g.toKeepers.CloseIdleConnections()
 	g.cache.wait()
 	g.dialling.Wait() // or a link might still write to the gateway's folders
 	g.mu.Lock()

@@ -35,8 +35,8 @@ type link struct {
 	writing sync.Mutex
 
 	// What the coordinator last said of itself. Guarded by Gateway.mu.
-	leading bool
-	term    uint64
+	leading, takesParcels bool
+	term                  uint64
 }
 
 func (l *link) silence() time.Duration { return uptime() - time.Duration(l.heard.Load()) }
@@ -112,7 +112,7 @@ func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l.leading, l.term = news.Leading, news.Term
+	l.leading, l.takesParcels, l.term = news.Leading, news.TakesParcels, news.Term
 	g.chooseLeader()
 	// A follower's list may be old, so it counts only while there is no better one.
 	if len(news.Coordinators) > 0 && (g.leader == nil || g.leader.link == l) {
@@ -147,6 +147,10 @@ func (g *Gateway) hearLeader(l *link, frame *wire.ToGateway) {
 			g.deliver(s, delivery.Frame)
 		}
 	}
+	for _, shipment := range frame.Shipments {
+		g.ship(shipment)
+	}
+	g.leader.depot.drop(frame.DroppedParcels...)
 	for _, id := range frame.EndedJobs {
 		g.endJob(id)
 	}

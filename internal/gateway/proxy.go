@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"log/slog"
 	"net"
@@ -31,10 +32,10 @@ const (
 	quietPoll = 200 * time.Millisecond
 )
 
-func newUpstream(identity *pki.Identity) *http.Transport {
+func newUpstream(config *tls.Config) *http.Transport {
 	return &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig:     identity.DialTLS(),
+		TLSClientConfig:     config,
 		TLSHandshakeTimeout: dialTimeout,
 		MaxIdleConnsPerHost: 128,
 		IdleConnTimeout:     time.Minute,

@@ -165,7 +165,7 @@ func (r run) faultBeside(agreed []Agreed) error {
 		case agreed[i].Witness == nil || o.Word == agreed[i].Word, errors.Is(o.Err(), errNoCopy):
 		case o.hasWord():
 			return errors.New("it added values up wrongly")
-		case errors.Is(o.Err(), ErrLost), errors.Is(o.Err(), ErrNotTheValue):
+		case errors.Is(o.Err(), ErrLost):
 			return o.Err()
 		}
 	}

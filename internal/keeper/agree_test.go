@@ -25,7 +25,7 @@ func sumOf(product Product, numbers ...float64) *Task {
 	for shard, number := range numbers {
 		value := encoded(number)
 		plan.Pieces = append(plan.Pieces, ledger.Piece{Span: reduce.Block{Start: uint64(shard)}, Hash: contract.HashOf(value)})
-		plan.Sent = append(plan.Sent, Sent{wire.Pack(value), len(value)})
+		plan.Sent = append(plan.Sent, Whole(wire.Pack(value), len(value)))
 	}
 	return &Task{Contract: c, Product: product, Plans: []Plan{plan}}
 }
@@ -97,7 +97,7 @@ func TestATaskGivesTheSameOverTheNetwork(t *testing.T) {
 	defer server.Close()
 	sealed, spoiled := sumOf(Root, 1, 2, 3), sumOf(Page, 1, 2)
 	sealed.Seal = &bundle.Seal{Job: "a job", SealedAt: time.Unix(1e9, 0), PoolKey: make([]byte, 32)}
-	spoiled.Plans[0].Sent[1].Packed = wire.Pack(encoded(4))
+	spoiled.Plans[0].Sent[1] = Whole(wire.Pack(encoded(4)), 8)
 	for task, want := range map[*Task]error{sealed: nil, spoiled: ErrNotTheValue, sumOf(Trial, math.MaxFloat64, math.MaxFloat64): reduce.ErrOverflow} {
 		got, err := Call(t.Context(), server.Client(), server.URL, task)
 		if err != nil || !reflect.DeepEqual(got, Keeper{}.Do(task)) || !errors.Is(got[0].Err(), want) {

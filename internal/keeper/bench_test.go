@@ -29,7 +29,7 @@ func BenchmarkMaps(b *testing.B) {
 			binary.LittleEndian.PutUint64(value[(from+cell)*contract.ValueBytes:], math.Float64bits(4*random.Float64()))
 		}
 		plan.Pieces = append(plan.Pieces, ledger.Piece{Span: reduce.Block{Start: shard}, Hash: contract.HashOf(value)})
-		plan.Sent = append(plan.Sent, Sent{wire.Pack(value), len(value)})
+		plan.Sent = append(plan.Sent, Whole(wire.Pack(value), len(value)))
 	}
 	perMap := func(name string, count int, work func()) {
 		b.Run(name, func(b *testing.B) {
@@ -39,7 +39,7 @@ func BenchmarkMaps(b *testing.B) {
 			b.ReportMetric(b.Elapsed().Seconds()*1000/float64(b.N*count), "ms/map")
 		})
 	}
-	perMap("unpack", 1, func() { _ = wire.Unpack(plan.Sent[0].Packed, len(value), func([]byte) error { return nil }) })
+	perMap("unpack", 1, func() { _ = wire.Unpack(plan.Sent[0].Parcels[0].Data, len(value), func([]byte) error { return nil }) })
 	perMap("hash", 1, func() { contract.HashOf(value) })
 	for name, wordOnly := range map[string]bool{"make": false, "confirm": true} {
 		perMap(name, maps, func() {

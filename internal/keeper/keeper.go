@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -31,17 +32,38 @@ type Objects interface {
 	Get(objects.Name) ([]byte, error)
 }
 
+// Within returns a store as tasks see it. Each transfer has a time limit of its own, and ends with ctx.
+func Within(ctx context.Context, store *objects.Store) Objects { return within{ctx, store} }
+
+type within struct {
+	ctx   context.Context
+	store *objects.Store
+}
+
+func (w within) PutSparing(name objects.Name, data []byte, spare string) (bool, error) {
+	return w.store.PutSparing(w.ctx, name, data, spare)
+}
+func (w within) ReadParts(parts []objects.Part) [][]byte { return w.store.ReadParts(w.ctx, parts) }
+func (w within) Get(name objects.Name) ([]byte, error)   { return w.store.Get(w.ctx, name) }
+
 // A Keeper is one server's way to the pool's values. It is safe for concurrent use.
 type Keeper struct {
 	Store   replica.Reader
 	Objects Objects
+	// Receive waits for a shipment, and fills some places with its bytes. A pool whose gateways keep no parcels needs none.
+	Receive func(ticket uint64, places [][]byte) error
 	// Goroutines is how many a task may use. A simulator leaves it zero, for none but the caller's.
 	Goroutines int
 }
 
-// Do returns the outcomes of the task's first plans: of all, unless it makes pages.
+// Do returns the outcomes of the task's first plans: of all, unless it makes pages or fails as a whole.
 func (k Keeper) Do(task *Task) []Outcome {
 	outcomes := make([]Outcome, len(task.Plans))
+	plans, err := k.collect(task)
+	if err != nil {
+		outcomes[0].fail(err)
+		return outcomes[:1]
+	}
 	var taken, made atomic.Int64
 	terms := task.Contract.Hash()
 	work := func() {
@@ -51,8 +73,8 @@ func (k Keeper) Do(task *Task) []Outcome {
 			if i >= len(outcomes) {
 				return
 			}
-			outcomes[i].Inputs = ledger.InputsHash(terms, task.Plans[i].Pieces)
-			made.Add(int64(k.carryOut(task, task.Plans[i], folder, &outcomes[i])))
+			outcomes[i].Inputs = ledger.InputsHash(terms, plans[i].Pieces)
+			made.Add(int64(k.carryOut(task, plans[i], folder, &outcomes[i])))
 		}
 	}
 	var others sync.WaitGroup
@@ -106,8 +128,8 @@ func (k Keeper) carryOut(task *Task, plan Plan, folder *reduce.Folder, o *Outcom
 }
 
 func (k Keeper) takeIn(task *Task, plan Plan, o *Outcome) error {
-	piece, packed := plan.Pieces[0], plan.Sent[0].Packed
-	err := plan.Sent[0].read(piece, func(value []byte) error {
+	piece, packed := plan.Pieces[0], plan.packed[0]
+	err := plan.readSent(0, func(value []byte) error {
 		switch {
 		case reduce.Check(task.Contract, piece.Span, value) != nil:
 			return ErrMalformed

@@ -81,10 +81,10 @@ func useChecked(piece ledger.Piece, value []byte, use func([]byte) error) error 
 	return use(value)
 }
 
-// read is [Keeper.Read] for a value that a voter has sent.
-func (s Sent) read(piece ledger.Piece, use func(value []byte) error) error {
-	err := wire.Unpack(s.Packed, s.RawBytes, func(value []byte) error {
-		if contract.HashOf(value) != piece.Hash {
+// readSent is [Keeper.Read] for a value that a voter has sent.
+func (p Plan) readSent(at int, use func(value []byte) error) error {
+	err := wire.Unpack(p.packed[at], p.Sent[at].RawBytes, func(value []byte) error {
+		if contract.HashOf(value) != p.Pieces[at].Hash {
 			return ErrNotTheValue
 		}
 		return use(value)
@@ -108,7 +108,7 @@ func (k Keeper) readAll(plan Plan, use func(piece ledger.Piece, value []byte) er
 	for at < len(plan.Pieces) && err == nil {
 		from := at
 		if plan.Sent != nil {
-			err = plan.Sent[at].read(plan.Pieces[at], next)
+			err = plan.readSent(at, next)
 		} else if plan.Pieces[at].Batch != nil {
 			err = k.readBatched(plan.Pieces[at:], next)
 		} else if err = k.readNeighbours(plan.Pieces[at:], end, next); err == nil && at == from {

@@ -61,6 +61,8 @@ type Task struct {
 	Disks []uint64
 	// Seal has the labels and the key for a Root, unless the job is only screened.
 	Seal *bundle.Seal
+	// Ticket plus a gateway's number names the shipment of that gateway's parcels. It is new for each keeper that is asked.
+	Ticket uint64
 	// WordOnly is set for the second keeper, which neither stores nor returns what it makes.
 	WordOnly bool
 }
@@ -70,6 +72,8 @@ type Plan struct {
 	ledger.Plan
 	// Sent, if set, has a value for each piece. They have just come from their voters, and are stored nowhere.
 	Sent []Sent
+	// packed has those values whole, once a keeper has collected them.
+	packed [][]byte
 	// Values takes the place of the pieces in a [Batch].
 	Values [][]byte
 	// Spare is a coordinator that need not keep the product.
@@ -90,6 +94,11 @@ func (p Plan) ReadsStore() bool {
 	return slices.ContainsFunc(p.Pieces, func(piece ledger.Piece) bool { return piece.Key != nil })
 }
 
+// HasSmallValues reports whether a piece is in the coordinators' store, or in a batch.
+func (p Plan) HasSmallValues() bool {
+	return p.Sent == nil && slices.ContainsFunc(p.Pieces, func(piece ledger.Piece) bool { return piece.Object == nil })
+}
+
 // InputBytes returns the size of the task's packed values.
 func (t *Task) InputBytes() (bytes uint64) {
 	for _, plan := range t.Plans {
@@ -97,16 +106,29 @@ func (t *Task) InputBytes() (bytes uint64) {
 			bytes += piece.Object.GetSize() + uint64(piece.Length)
 		}
 		for _, sent := range plan.Sent {
-			bytes += uint64(len(sent.Packed))
+			bytes += uint64(sent.PackedBytes)
 		}
 	}
 	return bytes
 }
 
-// A Sent is a packed value, and the most that it may unpack to.
+// A Sent is a packed value, in parcels that may overlap, and the most that it may unpack to.
 type Sent struct {
-	Packed   []byte
-	RawBytes int
+	Parcels               []Parcel
+	PackedBytes, RawBytes int
+}
+
+// A Parcel is some of a packed value's bytes. They are in Data, or else with a gateway.
+type Parcel struct {
+	Offset, Length int
+	Data           []byte
+	// Gateway is the leader's number for it, and ID the gateway's for the parcel.
+	Gateway, ID uint64
+}
+
+// Whole returns a value that has been sent in one parcel.
+func Whole(packed []byte, rawBytes int) Sent {
+	return Sent{[]Parcel{{Length: len(packed), Data: packed}}, len(packed), rawBytes}
 }
 
 // An Outcome is what one keeper has made of one plan.
@@ -138,6 +160,8 @@ var (
 	ErrMalformed = errors.New("no run of the block gives such a value")
 	// ErrLost means that a piece is missing, or does not have its hash.
 	ErrLost = errors.New("a stored value is missing or damaged")
+	// ErrNotShipped means that a gateway has not sent its parcels.
+	ErrNotShipped = errors.New("a gateway has not sent its part of a value")
 	// ErrDisagreed means that no two keepers made the same.
 	ErrDisagreed = errors.New("no two keepers agree on a value")
 
@@ -147,7 +171,7 @@ var (
 )
 
 // causes are the errors that callers branch on. Their places are part of what keepers send each other.
-var causes = []error{errOther, ErrNotTheValue, ErrMalformed, errNoCopy, ErrLost, ErrDisagreed, reduce.ErrOverflow, objects.ErrTooLarge, objects.ErrFull}
+var causes = []error{errOther, ErrNotTheValue, ErrMalformed, errNoCopy, ErrLost, ErrNotShipped, ErrDisagreed, reduce.ErrOverflow, objects.ErrTooLarge, objects.ErrFull}
 
 // Err returns why the plan has no product, or nil.
 func (o *Outcome) Err() error {

@@ -29,7 +29,7 @@ const (
 	fileFormat = 1
 )
 
-// Config is one host's settings. It has a coordinator, a gateway or both.
+// Config is one host's settings. It has a coordinator, a gateway or both, or else a keeper.
 type Config struct {
 	Format  int    `toml:"format"`
 	Name    string `toml:"name"`
@@ -39,6 +39,7 @@ type Config struct {
 	Coordinators map[string]string  `toml:"coordinators" comment:"Where to look for the pool. It tells of later changes by itself."`
 	Coordinator  *CoordinatorConfig `toml:"coordinator,omitempty"`
 	Gateway      *GatewayConfig     `toml:"gateway,omitempty"`
+	Keeper       *KeeperConfig      `toml:"keeper,omitempty"`
 
 	// dir holds the file and the credentials.
 	dir string
@@ -58,6 +59,12 @@ type GatewayConfig struct {
 	Listen    string `toml:"listen"`
 	MaxAgents int    `toml:"max_agents" comment:"Zero is 50,000, or fewer if the process may not open that many files."`
 	CacheMiB  int64  `toml:"cache_mib" comment:"Disk for kernels and inputs. Zero is 16 GiB."`
+}
+
+// KeeperConfig is the part of a [Config] that only added keepers have.
+type KeeperConfig struct {
+	Listen  string `toml:"listen"`
+	Address string `toml:"address" comment:"Where coordinators and gateways reach it."`
 }
 
 // LoadConfig reads the settings in a node's folder.
@@ -91,10 +98,15 @@ func (c *Config) validate() error {
 	case c.Coordinator != nil && c.Coordinators[c.Name] == "":
 		return fmt.Errorf("[coordinators] lacks this one, %s", c.Name)
 	// Listening on "" would open a random port on every interface.
-	case c.Coordinator != nil && c.Coordinator.Listen == "", c.Gateway != nil && c.Gateway.Listen == "":
+	case c.Coordinator != nil && c.Coordinator.Listen == "", c.Gateway != nil && c.Gateway.Listen == "", c.Keeper != nil && c.Keeper.Listen == "":
 		return errors.New("listen is missing")
 	case c.Gateway != nil && (c.Gateway.MaxAgents < 0 || c.Gateway.CacheMiB < 0):
 		return errors.New("max_agents and cache_mib cannot be negative")
+	}
+	if c.Keeper != nil {
+		if _, _, err := splitAddress(c.Keeper.Address); err != nil {
+			return err
+		}
 	}
 	for name, address := range c.Coordinators {
 		if err := (Host{Name: name, Address: address}).validate(); err != nil {

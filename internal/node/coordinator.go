@@ -40,7 +40,7 @@ func (s *server) startCoordinator() error {
 	}
 	c, err := coordinator.Open(coordinator.Config{
 		Replica: member, OperatorTokenHash: s.config.Coordinator.OperatorTokenHash, SigningKey: authority.SigningKey, Logger: s.log,
-		Bucket: s.config.Coordinator.Bucket,
+		Bucket: s.config.Coordinator.Bucket, KeeperTLS: identity.DialKeeperTLS(),
 	})
 	if err != nil {
 		return err
@@ -77,7 +77,11 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 	link := pki.Only(pki.Gateway, untilRevoked(c, c.LinkHandler()))
 	nodes := http.NewServeMux()
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
-	nodes.Handle(objects.PathPrefix, pki.Only(pki.Coordinator, c.Objects()))
+	nodes.Handle(objects.PathPrefix, forKeepers(c, c.Objects()))
+	nodes.Handle("PUT "+wire.ShipmentPath+"{ticket}", pki.Only(pki.Gateway, c.Dock()))
+	nodes.Handle("POST "+keeper.GreetingPath, pki.Only(pki.Keeper, forKeepers(c, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c.ServeGreeting(w, r, pki.PeerOf(r).Name)
+	}))))
 	nodes.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, keeper.Handler(c.DoTask)))
 	nodes.Handle(wire.LinkPath, link)
 	nodes.Handle(wire.LinkBlobPath, link)
@@ -89,6 +93,21 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 			public.ServeHTTP(w, r)
 		} else {
 			nodes.ServeHTTP(w, r)
+		}
+	})
+}
+
+// forKeepers lets in coordinators, and added keepers that are not revoked.
+func forKeepers(c *coordinator.Coordinator, next http.Handler) http.Handler {
+	coordinators, added := pki.Only(pki.Coordinator, next), pki.Only(pki.Keeper, next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch peer := pki.PeerOf(r); {
+		case peer.Role != pki.Keeper:
+			coordinators.ServeHTTP(w, r)
+		case c.GatewayRevoked(peer.Name):
+			http.Error(w, "keeper "+peer.Name+" is revoked", http.StatusForbidden)
+		default:
+			added.ServeHTTP(w, r)
 		}
 	})
 }

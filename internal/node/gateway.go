@@ -48,7 +48,7 @@ func (s *server) startGateway() error {
 		return nil
 	})
 
-	renewer := gatewayRenewer{identity: identity, coordinators: g.Coordinators, path: filepath.Join(dir, renewedFile)}
+	renewer := renewer{identity: identity, coordinators: g.Coordinators, path: filepath.Join(dir, renewedFile)}
 	renewer.resume()
 	s.keepRenewed(identity, renewer.renew)
 

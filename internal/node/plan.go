@@ -82,6 +82,7 @@ type Plan struct {
 	OperatorTokenHash contract.Hash `toml:"operator_token_hash"`
 	Coordinators      []Host        `toml:"coordinator"`
 	Gateways          []Host        `toml:"gateway"`
+	Keepers           []Host        `toml:"keeper,omitempty"`
 
 	dir       string
 	authority *pki.Authority
@@ -154,6 +155,25 @@ func (p *Plan) ClientConfig(token string) client.Config {
 // Add makes folders for hosts that are to join a pool that exists.
 func (p *Plan) Add(coordinators, gateways []Host) error { return p.add(coordinators, gateways, false) }
 
+// AddKeepers makes folders for keepers, which join the pool as soon as they run.
+func (p *Plan) AddKeepers(keepers []Host) error {
+	if err := p.checkNew(keepers, nil); err != nil {
+		return err
+	}
+	for _, host := range keepers {
+		config := p.baseConfig(host)
+		config.Keeper = &KeeperConfig{Listen: host.listen(), Address: host.Address}
+		if err := p.saveIdentity(pki.Keeper, host); err != nil {
+			return err
+		}
+		if err := writeTOML(filepath.Join(p.Folder(host.Name), ConfigFile), config, config.mode()); err != nil {
+			return err
+		}
+	}
+	p.Keepers = append(p.Keepers, keepers...)
+	return writeTOML(filepath.Join(p.dir, planFile), p, 0o644)
+}
+
 func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 	if err := p.checkNew(coordinators, gateways); err != nil {
 		return err
@@ -174,7 +194,7 @@ func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 			configs[host.Name] = p.baseConfig(host)
 		}
 		configs[host.Name].Gateway = &GatewayConfig{Listen: host.listen()}
-		if err := p.saveGatewayIdentity(host); err != nil {
+		if err := p.saveIdentity(pki.Gateway, host); err != nil {
 			return err
 		}
 	}
@@ -197,7 +217,7 @@ func (p *Plan) bucket() *objects.BucketConfig {
 }
 
 func (p *Plan) checkNew(coordinators, gateways []Host) error {
-	old, added := slices.Concat(p.Coordinators, p.Gateways), slices.Concat(coordinators, gateways)
+	old, added := slices.Concat(p.Coordinators, p.Gateways, p.Keepers), slices.Concat(coordinators, gateways)
 	for _, hosts := range [][]Host{coordinators, gateways} {
 		for i, host := range hosts {
 			if err := host.validate(); err != nil {
@@ -232,9 +252,9 @@ func (p *Plan) saveAuthority(host Host) error {
 	return errors.Join(os.MkdirAll(p.Folder(host.Name), 0o700), p.authority.Save(p.Folder(host.Name)))
 }
 
-func (p *Plan) saveGatewayIdentity(host Host) error {
+func (p *Plan) saveIdentity(role pki.Role, host Host) error {
 	hostName, _, _ := splitAddress(host.Address)
-	identity, err := p.authority.NewIdentity(pki.Gateway, host.Name, hostName)
+	identity, err := p.authority.NewIdentity(role, host.Name, hostName)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,10 @@ func ChangeKeys(dir string, step func(*pki.Authority, time.Time) (*pki.Authority
 		err = errors.Join(err, p.saveAuthority(host))
 	}
 	for _, host := range p.Gateways {
-		err = errors.Join(err, p.saveGatewayIdentity(host))
+		err = errors.Join(err, p.saveIdentity(pki.Gateway, host))
+	}
+	for _, host := range p.Keepers {
+		err = errors.Join(err, p.saveIdentity(pki.Keeper, host))
 	}
 	if err != nil {
 		return nil, err

@@ -63,19 +63,19 @@ func (s *server) keepRenewed(identity *pki.Identity, renew func(context.Context)
 	})
 }
 
-// renewalHandler gives a gateway a new certificate, even for an expired one: a
+// renewalHandler gives a gateway or a keeper a new certificate, even for an expired one: a
 // gateway that was switched off for long comes back by itself. A stolen key is
 // stopped by revoking it, so only a leader that is sure of its ledger renews.
 func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		notLeading := c.Read(r.Context(), func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil })
-		if peer := pki.PeerOf(r); peer.Role != pki.Gateway || c.GatewayRevoked(peer.Name) {
-			http.Error(w, peer.Name+" is revoked, or is not a gateway", http.StatusForbidden)
+		if peer := pki.PeerOf(r); peer.Role != pki.Gateway && peer.Role != pki.Keeper || c.GatewayRevoked(peer.Name) {
+			http.Error(w, peer.Name+" is revoked, or is not a gateway or a keeper", http.StatusForbidden)
 			return
 		}
 		// Or a thief of the old key could trade it for the new one's word, while both count.
 		if !authority.Issued(r.TLS.PeerCertificates[0]) {
-			http.Error(w, "the pool's keys have been replaced: copy this gateway's folder again", http.StatusForbidden)
+			http.Error(w, "the pool's keys have been replaced: copy this host's folder again", http.StatusForbidden)
 			return
 		}
 		if notLeading != nil {
@@ -92,27 +92,27 @@ func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority) http.H
 	})
 }
 
-type gatewayRenewer struct {
+type renewer struct {
 	identity     *pki.Identity
 	coordinators func() []string
 	path         string
 }
 
 // resume takes up the last renewed certificate. Without it the gateway just renews again.
-func (r gatewayRenewer) resume() {
+func (r renewer) resume() {
 	if leaf, err := pki.ReadCertificate(r.path); err == nil {
 		_ = r.adopt(leaf)
 	}
 }
 
-func (r gatewayRenewer) adopt(leaf *x509.Certificate) error {
+func (r renewer) adopt(leaf *x509.Certificate) error {
 	if !leaf.NotAfter.After(r.identity.Peer().Expires.Add(pki.RenewAfter / 2)) {
 		return errors.New("the new certificate lasts no longer than the old: compare this clock with the coordinators'")
 	}
 	return r.identity.Adopt(leaf)
 }
 
-func (r gatewayRenewer) renew(ctx context.Context) error {
+func (r renewer) renew(ctx context.Context) error {
 	var failures []error
 	for _, address := range r.coordinators() {
 		leaf, err := r.ask(ctx, address)
@@ -127,7 +127,7 @@ func (r gatewayRenewer) renew(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-func (r gatewayRenewer) ask(ctx context.Context, address string) (*x509.Certificate, error) {
+func (r renewer) ask(ctx context.Context, address string) (*x509.Certificate, error) {
 	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+renewPath, nil)

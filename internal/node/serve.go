@@ -49,7 +49,7 @@ type server struct {
 	started chan struct{}
 }
 
-// Run serves the coordinator and the gateway that config has, until ctx ends or one of them fails.
+// Run serves the servers that config has, until ctx ends or one of them fails.
 func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -73,6 +73,11 @@ func (s *server) start() error {
 	}
 	if s.config.Gateway != nil {
 		if err := s.startGateway(); err != nil {
+			return err
+		}
+	}
+	if s.config.Keeper != nil {
+		if err := s.startKeeper(); err != nil {
 			return err
 		}
 	}

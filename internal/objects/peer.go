@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -144,9 +145,10 @@ func (s *Store) peer(member Member) peer {
 	return peer{member, s.client, URLOf(member.Address, s.TLS) + PathPrefix}
 }
 
-// peers returns the other coordinators, those that are known to answer first.
+// peers returns the other coordinators, those that are known to answer first. They take turns at being the very first.
 func (s *Store) peers() (peers []peer) {
-	members := s.Group().Members
+	members := slices.Clone(s.Group().Members)
+	rand.Shuffle(len(members), func(i, k int) { members[i], members[k] = members[k], members[i] })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, member := range members {

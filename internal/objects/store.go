@@ -78,7 +78,7 @@ func patienceFor(bytes uint64) time.Duration {
 
 // Open returns the store. It mends and deletes once it is [Store.Run].
 func Open(ctx context.Context, config Config) (*Store, error) {
-	s := &Store{Config: config, home: config.Folder, client: NewPeerClient(config.TLS), reports: map[string]Report{}, turns: map[string]chan struct{}{}, damaged: set{}}
+	s := newStore(config, config.Folder)
 	s.routes = s.newRoutes()
 	if s.Bucket != nil {
 		s.home, s.Bucket.epoch = s.Bucket, s.Inventory.currentEpoch
@@ -87,6 +87,20 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	}
 	return s, s.survey(ctx)
 }
+
+// OpenRemote returns the store for a server that is no coordinator. It holds nothing, and serves nobody.
+func OpenRemote(group func() Group, config *tls.Config, logger *slog.Logger) *Store {
+	return newStore(Config{Inventory: NewInventory(), Group: group, TLS: config, Logger: logger}, noShelf{})
+}
+
+func newStore(config Config, home Shelf) *Store {
+	return &Store{Config: config, home: home, client: NewPeerClient(config.TLS), reports: map[string]Report{}, turns: map[string]chan struct{}{}, damaged: set{}}
+}
+
+// noShelf is only ever read.
+type noShelf struct{ Shelf }
+
+func (noShelf) Read(context.Context, Name, Range) ([]byte, error) { return nil, ErrNotFound }
 
 // A Majority counts the answers of the voting coordinators to one write.
 type Majority struct {

@@ -27,7 +27,11 @@ const (
 // Run keeps this coordinator's shelf as the ledger wants it, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, round := range []func(context.Context){s.gatherReports, s.deleteDead, (&mender{Store: s}).round} {
+	rounds := []func(context.Context){s.gatherReports}
+	if s.Folder != nil {
+		rounds = append(rounds, s.deleteDead, (&mender{Store: s}).round)
+	}
+	for _, round := range rounds {
 		loops.Go(func() {
 			for ok := true; ok; ok = wait.For(ctx, roundPause) {
 				round(ctx)

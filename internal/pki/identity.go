@@ -85,8 +85,13 @@ func (id *Identity) MutualTLS() *tls.Config {
 }
 
 // DialTLS returns the configuration with which a node dials a coordinator.
-func (id *Identity) DialTLS() *tls.Config {
-	config := Follow(id.Pin(), nil).dialTLS(Coordinator)
+func (id *Identity) DialTLS() *tls.Config { return id.dialTLS(Coordinator) }
+
+// DialKeeperTLS is [Identity.DialTLS] for a coordinator or an added keeper.
+func (id *Identity) DialKeeperTLS() *tls.Config { return id.dialTLS(Coordinator, Keeper) }
+
+func (id *Identity) dialTLS(roles ...Role) *tls.Config {
+	config := Follow(id.Pin(), nil).dialTLS(roles...)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.current.Load(), nil }
 	return config
 }

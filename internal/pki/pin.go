@@ -16,6 +16,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -78,6 +79,8 @@ type Role string
 const (
 	Coordinator Role = "coordinator"
 	Gateway     Role = "gateway"
+	// A Keeper is a server that an operator has added to check and add up values. Every coordinator does that too.
+	Keeper Role = "keeper"
 )
 
 // A Peer is what a certificate from the pool's authority says.
@@ -93,6 +96,11 @@ func peerOf(leaf *x509.Certificate) Peer {
 		peer.Role = Role(units[0])
 	}
 	return peer
+}
+
+// checkAny is [Peer.Check] for whichever of some roles the peer has.
+func (p Peer) checkAny(roles []Role, now time.Time) error {
+	return p.Check(roles[max(0, slices.Index(roles, p.Role))], now)
 }
 
 // Check reports whether the peer may act in the role now. A certificate has no

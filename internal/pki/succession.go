@@ -112,7 +112,7 @@ func (f *Follower) GatewayTLS() *tls.Config {
 	return f.dialTLS(Gateway)
 }
 
-func (f *Follower) dialTLS(want Role) *tls.Config {
+func (f *Follower) dialTLS(want ...Role) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// The usual check, of a host name against the system's authorities, is replaced by a stricter one.
@@ -126,7 +126,7 @@ func (f *Follower) dialTLS(want Role) *tls.Config {
 			if root := rootOf(path[1:]); root != nil {
 				f.move(pin, pinOf(root))
 			}
-			return peerOf(path[0]).Check(want, time.Now())
+			return peerOf(path[0]).checkAny(want, time.Now())
 		},
 	}
 }

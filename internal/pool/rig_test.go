@@ -174,7 +174,7 @@ func (r *rig) finish() error {
 	finish := &schema.Finish{Job: r.job, Version: version, Result: &schema.Result{}, Witness: witnessOf(j, j.KeptPieces())}
 	if !j.Screening() {
 		key, text := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("seal")
-		finish.Result.Seal, finish.PoolKey = append(text, ed25519.Sign(key, text)...), key.Public().(ed25519.PublicKey)
+		finish.Result.Seal, finish.PoolKey = slices.Concat(text, ed25519.Sign(key, text)), key.Public().(ed25519.PublicKey)
 		finish.Result.Hash = []byte("hash")
 		finish.Witness = witnessOf(j, j.KeptPieces(), finish.Result.Hash, j.Order().SubmittedKernel, text)
 	}

@@ -1373,9 +1373,12 @@ type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	// That of the whole packed value.
-	Size          uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Size   uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// Only from a gateway, in place of data: its number for the parcel that it keeps the bytes in, and their count.
+	Parcel        uint64 `protobuf:"varint,50,opt,name=parcel,proto3" json:"parcel,omitempty"`
+	ParcelBytes   uint32 `protobuf:"varint,51,opt,name=parcel_bytes,json=parcelBytes,proto3" json:"parcel_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1436,6 +1439,20 @@ func (x *Piece) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Piece) GetParcel() uint64 {
+	if x != nil {
+		return x.Parcel
+	}
+	return 0
+}
+
+func (x *Piece) GetParcelBytes() uint32 {
+	if x != nil {
+		return x.ParcelBytes
+	}
+	return 0
 }
 
 var File_agent_proto protoreflect.FileDescriptor
@@ -1565,12 +1582,14 @@ const file_agent_proto_rawDesc = "" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x16\n" +
 	"\x12OUTCOME_SEND_VALUE\x10\x01\x12\x11\n" +
-	"\rOUTCOME_RETRY\x10\x02\"s\n" +
+	"\rOUTCOME_RETRY\x10\x02\"\xae\x01\n" +
 	"\x05Piece\x12*\n" +
 	"\x05block\x18\x01 \x01(\v2\x14.tidepool.wire.BlockR\x05block\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04dataB4Z2github.com/tidepool-compute/tidepool/internal/wireb\x06proto3"
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x16\n" +
+	"\x06parcel\x182 \x01(\x04R\x06parcel\x12!\n" +
+	"\fparcel_bytes\x183 \x01(\rR\vparcelBytesB4Z2github.com/tidepool-compute/tidepool/internal/wireb\x06proto3"
 
 var (
 	file_agent_proto_rawDescOnce sync.Once

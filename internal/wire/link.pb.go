@@ -202,10 +202,12 @@ type ToGateway struct {
 	// A job comes before any lease or Ack that needs it, and again after it has ended if it is rechecked.
 	Jobs []*Job `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// The gateway adds jobs and the blob token. After a refusal it closes the connection.
-	Deliveries    []*Delivery `protobuf:"bytes,3,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
-	EndedJobs     []uint64    `protobuf:"fixed64,4,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deliveries     []*Delivery `protobuf:"bytes,3,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	EndedJobs      []uint64    `protobuf:"fixed64,4,rep,packed,name=ended_jobs,json=endedJobs,proto3" json:"ended_jobs,omitempty"`
+	Shipments      []*Shipment `protobuf:"bytes,50,rep,name=shipments,proto3" json:"shipments,omitempty"`
+	DroppedParcels []uint64    `protobuf:"varint,51,rep,packed,name=dropped_parcels,json=droppedParcels,proto3" json:"dropped_parcels,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ToGateway) Reset() {
@@ -266,12 +268,28 @@ func (x *ToGateway) GetEndedJobs() []uint64 {
 	return nil
 }
 
+func (x *ToGateway) GetShipments() []*Shipment {
+	if x != nil {
+		return x.Shipments
+	}
+	return nil
+}
+
+func (x *ToGateway) GetDroppedParcels() []uint64 {
+	if x != nil {
+		return x.DroppedParcels
+	}
+	return nil
+}
+
 type Leadership struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Leading bool                   `protobuf:"varint,1,opt,name=leading,proto3" json:"leading,omitempty"`
 	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The addresses of all coordinators, so that gateways learn of new ones.
-	Coordinators  []string `protobuf:"bytes,3,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Coordinators []string `protobuf:"bytes,3,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// The gateway may keep the bytes of pieces in parcels, until they are dropped or this leadership ends.
+	TakesParcels  bool `protobuf:"varint,50,opt,name=takes_parcels,json=takesParcels,proto3" json:"takes_parcels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +345,83 @@ func (x *Leadership) GetCoordinators() []string {
 	return nil
 }
 
+func (x *Leadership) GetTakesParcels() bool {
+	if x != nil {
+		return x.TakesParcels
+	}
+	return false
+}
+
+// Has a gateway send some parcels, end to end, in the body of a PUT to ShipmentPath and the ticket.
+type Shipment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keeper's name and address. A gateway that has a link to it uses that link's address.
+	Keeper        string   `protobuf:"bytes,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Address       string   `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Ticket        uint64   `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Parcels       []uint64 `protobuf:"varint,4,rep,packed,name=parcels,proto3" json:"parcels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shipment) Reset() {
+	*x = Shipment{}
+	mi := &file_link_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shipment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shipment) ProtoMessage() {}
+
+func (x *Shipment) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
+func (*Shipment) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Shipment) GetKeeper() string {
+	if x != nil {
+		return x.Keeper
+	}
+	return ""
+}
+
+func (x *Shipment) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Shipment) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Shipment) GetParcels() []uint64 {
+	if x != nil {
+		return x.Parcels
+	}
+	return nil
+}
+
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -337,7 +432,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +444,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +457,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4}
+	return file_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Delivery) GetSession() uint64 {
@@ -397,7 +492,7 @@ const file_link_proto_rawDesc = "" +
 	"\aanswers\x18\x05 \x03(\v2\x15.tidepool.wire.AnswerR\aanswers\x120\n" +
 	"\breleased\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\breleased\x123\n" +
 	"\bprogress\x18\a \x03(\v2\x17.tidepool.wire.ProgressR\bprogress\x12,\n" +
-	"\x06pieces\x18\x14 \x03(\v2\x14.tidepool.wire.PieceR\x06pieces\"\xc6\x01\n" +
+	"\x06pieces\x18\x14 \x03(\v2\x14.tidepool.wire.PieceR\x06pieces\"\xa6\x02\n" +
 	"\tToGateway\x129\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\v2\x19.tidepool.wire.LeadershipR\n" +
@@ -407,12 +502,20 @@ const file_link_proto_rawDesc = "" +
 	"deliveries\x18\x03 \x03(\v2\x17.tidepool.wire.DeliveryR\n" +
 	"deliveries\x12\x1d\n" +
 	"\n" +
-	"ended_jobs\x18\x04 \x03(\x06R\tendedJobs\"^\n" +
+	"ended_jobs\x18\x04 \x03(\x06R\tendedJobs\x125\n" +
+	"\tshipments\x182 \x03(\v2\x17.tidepool.wire.ShipmentR\tshipments\x12'\n" +
+	"\x0fdropped_parcels\x183 \x03(\x04R\x0edroppedParcels\"\x83\x01\n" +
 	"\n" +
 	"Leadership\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\"\n" +
-	"\fcoordinators\x18\x03 \x03(\tR\fcoordinators\"R\n" +
+	"\fcoordinators\x18\x03 \x03(\tR\fcoordinators\x12#\n" +
+	"\rtakes_parcels\x182 \x01(\bR\ftakesParcels\"n\n" +
+	"\bShipment\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x18\n" +
+	"\aparcels\x18\x04 \x03(\x04R\aparcels\"R\n" +
 	"\bDelivery\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12,\n" +
 	"\x05frame\x18\x02 \x01(\v2\x16.tidepool.wire.ToAgentR\x05frameB4Z2github.com/tidepool-compute/tidepool/internal/wireb\x06proto3"
@@ -429,39 +532,41 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_link_proto_goTypes = []any{
 	(*FromGateway)(nil), // 0: tidepool.wire.FromGateway
 	(*Event)(nil),       // 1: tidepool.wire.Event
 	(*ToGateway)(nil),   // 2: tidepool.wire.ToGateway
 	(*Leadership)(nil),  // 3: tidepool.wire.Leadership
-	(*Delivery)(nil),    // 4: tidepool.wire.Delivery
-	(*Hello)(nil),       // 5: tidepool.wire.Hello
-	(*Capacity)(nil),    // 6: tidepool.wire.Capacity
-	(*Answer)(nil),      // 7: tidepool.wire.Answer
-	(*Block)(nil),       // 8: tidepool.wire.Block
-	(*Progress)(nil),    // 9: tidepool.wire.Progress
-	(*Piece)(nil),       // 10: tidepool.wire.Piece
-	(*Job)(nil),         // 11: tidepool.wire.Job
-	(*ToAgent)(nil),     // 12: tidepool.wire.ToAgent
+	(*Shipment)(nil),    // 4: tidepool.wire.Shipment
+	(*Delivery)(nil),    // 5: tidepool.wire.Delivery
+	(*Hello)(nil),       // 6: tidepool.wire.Hello
+	(*Capacity)(nil),    // 7: tidepool.wire.Capacity
+	(*Answer)(nil),      // 8: tidepool.wire.Answer
+	(*Block)(nil),       // 9: tidepool.wire.Block
+	(*Progress)(nil),    // 10: tidepool.wire.Progress
+	(*Piece)(nil),       // 11: tidepool.wire.Piece
+	(*Job)(nil),         // 12: tidepool.wire.Job
+	(*ToAgent)(nil),     // 13: tidepool.wire.ToAgent
 }
 var file_link_proto_depIdxs = []int32{
 	1,  // 0: tidepool.wire.FromGateway.events:type_name -> tidepool.wire.Event
-	5,  // 1: tidepool.wire.Event.attach:type_name -> tidepool.wire.Hello
-	6,  // 2: tidepool.wire.Event.capacity:type_name -> tidepool.wire.Capacity
-	7,  // 3: tidepool.wire.Event.answers:type_name -> tidepool.wire.Answer
-	8,  // 4: tidepool.wire.Event.released:type_name -> tidepool.wire.Block
-	9,  // 5: tidepool.wire.Event.progress:type_name -> tidepool.wire.Progress
-	10, // 6: tidepool.wire.Event.pieces:type_name -> tidepool.wire.Piece
+	6,  // 1: tidepool.wire.Event.attach:type_name -> tidepool.wire.Hello
+	7,  // 2: tidepool.wire.Event.capacity:type_name -> tidepool.wire.Capacity
+	8,  // 3: tidepool.wire.Event.answers:type_name -> tidepool.wire.Answer
+	9,  // 4: tidepool.wire.Event.released:type_name -> tidepool.wire.Block
+	10, // 5: tidepool.wire.Event.progress:type_name -> tidepool.wire.Progress
+	11, // 6: tidepool.wire.Event.pieces:type_name -> tidepool.wire.Piece
 	3,  // 7: tidepool.wire.ToGateway.leadership:type_name -> tidepool.wire.Leadership
-	11, // 8: tidepool.wire.ToGateway.jobs:type_name -> tidepool.wire.Job
-	4,  // 9: tidepool.wire.ToGateway.deliveries:type_name -> tidepool.wire.Delivery
-	12, // 10: tidepool.wire.Delivery.frame:type_name -> tidepool.wire.ToAgent
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 8: tidepool.wire.ToGateway.jobs:type_name -> tidepool.wire.Job
+	5,  // 9: tidepool.wire.ToGateway.deliveries:type_name -> tidepool.wire.Delivery
+	4,  // 10: tidepool.wire.ToGateway.shipments:type_name -> tidepool.wire.Shipment
+	13, // 11: tidepool.wire.Delivery.frame:type_name -> tidepool.wire.ToAgent
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -476,7 +581,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,8 @@ const (
 const (
 	AgentPath     = "/agent/connect"
 	AgentBlobPath = "/agent/blobs/" // and the hash; takes Range
+	// ShipmentPath is on added keepers too.
+	ShipmentPath = "/shipments/" // and the ticket, in decimal
 )
 
 // ReadyPath answers 200 while a node can do its job.

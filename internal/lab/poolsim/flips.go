@@ -50,8 +50,8 @@ func (p *process) flips(at stage) bool {
 func (s *sim) flip(data []byte) { data[s.rand.IntN(len(data))] ^= 1 << s.rand.IntN(8) }
 
 // doTask is the member's keeper, with its weak memory.
-func (p *process) doTask(task *keeper.Task) []keeper.Outcome {
-	s, k := p.s, keeper.Keeper{Store: p.node.Store(), Objects: p.shelf}
+func (p *process) doTask(task *keeper.Task, receive func(uint64, [][]byte) error) []keeper.Outcome {
+	s, k := p.s, keeper.Keeper{Store: p.node.Store(), Objects: p.shelf, Receive: receive}
 	switch stored := task.Plans[0].Sent == nil; {
 	case task.Product == keeper.Batch:
 		if p.flips(inBatch) {
@@ -98,23 +98,22 @@ func withOwnFirstPlan(task *keeper.Task) *keeper.Task {
 func (p *process) addWrongValue(k keeper.Keeper, task *keeper.Task) []keeper.Outcome {
 	forged := withOwnFirstPlan(task)
 	plan := &forged.Plans[0]
-	if plan.Sent = slices.Clone(plan.Sent); plan.Sent == nil {
-		for _, piece := range plan.Pieces {
-			err := k.Read(piece, func(value []byte) error {
-				plan.Sent = append(plan.Sent, keeper.Sent{Packed: wire.Pack(value), RawBytes: len(value)})
-				return nil
-			})
-			if err != nil {
-				return k.Do(task)
-			}
+	plan.Sent = slices.Clone(plan.Sent)
+	for i, piece := range plan.Pieces {
+		var value []byte
+		if task.Plans[0].Sent != nil {
+			value = p.s.work.(*fullPool).valueWith(piece.Hash)
+		} else if k.Read(piece, func(read []byte) error { value = slices.Clone(read); return nil }) == nil {
+			plan.Sent = append(plan.Sent, keeper.Sent{})
 		}
+		if value == nil {
+			return k.Do(task)
+		} else if i == 0 {
+			// The first sum stays well formed. Each server has its own weak bit: two that make the very same mistake are believed.
+			value[0] ^= 2 << (p.name[len(p.name)-1] % 6)
+		}
+		plan.Sent[i], plan.Pieces[i] = keeper.Whole(wire.Pack(value), len(value)), ledger.Piece{Span: piece.Span, Hash: contract.HashOf(value)}
 	}
-	_ = wire.Unpack(plan.Sent[0].Packed, math.MaxInt, func(value []byte) error {
-		// The first sum stays well formed. Each server has its own weak bit: two that make the very same mistake are believed.
-		value[0] ^= 2 << (p.name[len(p.name)-1] % 6)
-		plan.Sent[0].Packed, plan.Pieces[0] = wire.Pack(value), ledger.Piece{Span: plan.Pieces[0].Span, Hash: contract.HashOf(value)}
-		return nil
-	})
 	outcomes := k.Do(forged)
 	o := &outcomes[0]
 	if o.Inputs = ledger.InputsHash(task.Contract.Hash(), task.Plans[0].Pieces); o.SealText != nil {
@@ -123,6 +122,18 @@ func (p *process) addWrongValue(k keeper.Keeper, task *keeper.Task) []keeper.Out
 		o.Word = ledger.Word(o.Inputs, o.Hash[:])
 	}
 	return outcomes
+}
+
+// valueWith returns a copy of a value that an agent still holds, or nil.
+func (f *fullPool) valueWith(hash contract.Hash) []byte {
+	for _, a := range f.agents {
+		for _, answer := range a.answers {
+			if contract.Hash(answer.Hash) == hash {
+				return slices.Clone(answer.Value)
+			}
+		}
+	}
+	return nil
 }
 
 // A weakLog is the log as a leader with weak memory proposes to it.

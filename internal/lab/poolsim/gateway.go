@@ -20,6 +20,10 @@ type gateway struct {
 
 	sessions    []*session
 	lastSession uint64
+
+	// parcels are the pieces that it keeps for its leader.
+	parcels    map[uint64][]byte
+	lastParcel uint64
 }
 
 type session struct {
@@ -33,6 +37,7 @@ type link struct {
 	g        *gateway
 	p        *process
 	far      *coordinator.Link
+	number   uint64 // among those that the process has opened
 	up, down pipe
 	said     *wire.Leadership
 	closed   bool
@@ -62,7 +67,8 @@ func (g *gateway) dial() {
 		if g.down > 0 || p == nil || !p.awake() || slices.ContainsFunc(g.links, func(l *link) bool { return l.p == p }) {
 			continue
 		}
-		l := &link{g: g, p: p}
+		p.linksOpened++
+		l := &link{g: g, p: p, number: p.linksOpened}
 		g.links = append(g.links, l)
 		l.far = p.core().OpenLink(func() { p.after(g.f.s.upTo(300*time.Microsecond), l.write) })
 	}
@@ -94,6 +100,9 @@ func (l *link) read(frame *wire.ToGateway) {
 		l.said = frame.Leadership
 		g.chooseLeader()
 	}
+	for _, id := range frame.DroppedParcels {
+		delete(g.parcels, id)
+	}
 	for _, delivery := range frame.Deliveries {
 		at := slices.IndexFunc(g.sessions, func(s *session) bool { return s.id == delivery.Session })
 		if g.leader == l && at >= 0 {
@@ -118,7 +127,7 @@ func (g *gateway) chooseLeader() {
 	if old == best && oldTerm == term {
 		return
 	}
-	g.leader, g.term = best, term
+	g.leader, g.term, g.parcels = best, term, map[uint64][]byte{}
 	if old != nil && old.said.Leading && old.said.Term == oldTerm {
 		old.close()
 	}
@@ -140,6 +149,13 @@ func (g *gateway) send(frame *wire.FromGateway) {
 
 func (s *session) send(event *wire.Event) {
 	event.Session = s.id
+	for _, piece := range event.Pieces {
+		if g := s.g; g.leader != nil && len(piece.Data) > 0 && g.f.s.chance(0.9) { // or else it has no room
+			g.lastParcel++
+			g.parcels[g.lastParcel] = piece.Data
+			piece.Parcel, piece.ParcelBytes, piece.Data = g.lastParcel, uint32(len(piece.Data)), nil
+		}
+	}
 	s.g.send(&wire.FromGateway{Events: []*wire.Event{event}})
 }
 

@@ -1,6 +1,7 @@
 package poolsim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -31,12 +32,29 @@ func (c *coreApp) ask(name string, task *keeper.Task) func() ([]keeper.Outcome, 
 		other := c.p.shelf.reach(addressOf(name))
 		if other == nil || other.p.watch.applied < task.Applied {
 			return nil, errBroken
-		} else if err := coordinator.CheckDisks(task, other.p.node.Status()); err != nil {
+		} else if err := (keeper.Roster{Disks: coordinator.DiskIDs(other.p.node.Status())}).Check(task); err != nil {
 			return nil, err
 		}
 		if other.p != c.p {
 			c.f.s.count("task done by a follower")
 		}
-		return other.p.doTask(task), nil
+		return other.p.doTask(task, c.receiver(task)), nil
+	}
+}
+
+// receiver has the gateways ship a task's parcels in an instant, or now and then not at all.
+func (c *coreApp) receiver(task *keeper.Task) func(uint64, [][]byte) error {
+	return func(gateway uint64, places [][]byte) error {
+		s := c.f.s
+		var shipment []byte
+		for _, g := range c.f.gateways {
+			if g.leader != nil && g.leader.p == c.p && g.leader.number == gateway && (s.healed || s.chance(0.95)) {
+				s.count("parcels shipped")
+				for _, id := range task.Shipments()[gateway] {
+					shipment = append(shipment, g.parcels[id]...)
+				}
+			}
+		}
+		return keeper.Fill(bytes.NewReader(shipment), places)
 	}
 }

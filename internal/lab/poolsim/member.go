@@ -53,6 +53,7 @@ type process struct {
 	app         app
 	shelf       *shelf
 	pausedUntil time.Duration
+	linksOpened uint64
 	// tick is how long its clock takes for one tick.
 	tick                   time.Duration
 	uptimeJumps, dateError time.Duration

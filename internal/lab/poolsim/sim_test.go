@@ -17,14 +17,9 @@ func sweep(t *testing.T, options Options) {
 		t.Error(violation)
 	}
 	wanted := []string{"object fetched", "voter vanished with its value", "upload broken off", "merged block overturned", "task done by a follower", "keeper overruled",
-		"value read from a batch", "coordinator spared an object"}
+		"parcels shipped", "value read from a batch", "coordinator spared an object"}
 	if options.LogOnly {
 		wanted = nil
-	}
-	for _, at := range stages {
-		if !options.LogOnly {
-			wanted = append(wanted, string(at))
-		}
 	}
 	for _, f := range faults {
 		if f.name != "damaged object" || !options.LogOnly {

@@ -13,6 +13,9 @@ func (l *Ledger) CheckBooks() error {
 	for _, j := range l.remembered {
 		errs = append(errs, l.checkJob(j))
 	}
+	for _, j := range l.open {
+		errs = append(errs, l.checkBatches(j))
+	}
 	return errors.Join(errs...)
 }
 
@@ -61,7 +64,7 @@ func (l *Ledger) checkObjects() error {
 	references := map[ObjectName]int{}
 	for _, j := range l.jobs {
 		var bytes, next uint64
-		values, inBatch := map[ObjectName]int{}, map[uint64]uint32{}
+		values := map[ObjectName]int{}
 		for _, s := range j.subtrees {
 			if s.Start < next {
 				return fmt.Errorf("the subtree of %v overlaps the one before it", subtreeSpan(s))
@@ -72,21 +75,12 @@ func (l *Ledger) checkObjects() error {
 		for _, p := range j.pages {
 			for _, b := range p.blocks() {
 				for _, answer := range b.Answers {
-					if answer.Batch != 0 && j.Open() {
-						inBatch[answer.Batch]++
-					}
 					if answer.Object != nil && j.Open() {
 						references[NameOf(answer.Object)]++
 						values[NameOf(answer.Object)]++
 						bytes += answer.Object.Size
 					}
 				}
-			}
-		}
-		for id, count := range inBatch {
-			// A job that took over from a longer one counts that one's values too.
-			if counted := l.batchOf(j, id).GetValues(); counted < count || counted > count && j.record.FirstId == 0 {
-				return fmt.Errorf("batch %x has %d values, but a count of %d", id, count, counted)
 			}
 		}
 		if bytes != j.objectBytes || !maps.Equal(values, j.values) {
@@ -96,6 +90,25 @@ func (l *Ledger) checkObjects() error {
 	for name, count := range references {
 		if l.objects[name] < count {
 			return fmt.Errorf("object %s has %d references, but a count of %d", name.Hash, count, l.objects[name])
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) checkBatches(j *Job) error {
+	values := map[uint64]uint32{}
+	for _, p := range j.pages {
+		for _, b := range p.blocks() {
+			for _, answer := range b.Answers {
+				values[answer.Batch]++
+			}
+		}
+	}
+	delete(values, 0)
+	for id, count := range values {
+		// A job that took over from a longer one counts that one's values too.
+		if counted := l.batchOf(j, id).GetValues(); counted < count || counted > count && j.record.FirstId == 0 {
+			return fmt.Errorf("batch %x has %d values, but a count of %d", id, count, counted)
 		}
 	}
 	return nil

@@ -1,0 +1,160 @@
+package keeper
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+// Every coordinator is a keeper. An operator can add more, which have no vote, no log and no disk: they get
+// values from the gateways, and read and put objects on the coordinators. So losing one loses nothing.
+// An added keeper greets all coordinators again and again, and the leader gives tasks to those that it hears.
+
+const (
+	// GreetingPath is on coordinators. It takes a [Greeting] and answers with a [Roster], both in JSON. Let only keepers in.
+	GreetingPath = Path + "/greeting"
+	// GreetingInterval is how often an added keeper greets.
+	GreetingInterval = 400 * time.Millisecond
+	// GreetingLife is how long it then counts as up.
+	GreetingLife = 5 * GreetingInterval
+)
+
+// A Greeting says where an added keeper takes tasks.
+type Greeting struct {
+	Address string `json:"address"`
+}
+
+// A Roster is the coordinators, as one of them sees them.
+type Roster struct {
+	Group objects.Group `json:"group"`
+	// Disks is what the tasks of a leader with this roster have.
+	Disks []uint64 `json:"disks"`
+}
+
+// Check refuses a task that would have a keeper count its majority among other disks than the leader does.
+func (r Roster) Check(task *Task) error {
+	if task.Product.MayPut() && !task.WordOnly && !slices.Equal(task.Disks, r.Disks) {
+		return errors.New("it has not heard of a change of coordinators")
+	}
+	return nil
+}
+
+// AddedConfig describes an added keeper.
+type AddedConfig struct {
+	Address string
+	// Coordinators are addresses. One that answers is enough: it tells of the others.
+	Coordinators []string
+	TLS          *tls.Config
+	Logger       *slog.Logger
+}
+
+// An Added is a keeper that is no coordinator. It is safe for concurrent use.
+type Added struct {
+	Dock
+	config AddedConfig
+	store  *objects.Store
+	client *http.Client
+
+	mu sync.Mutex
+	// roster is the last that a leader has sent, at heard. known has the addresses in the last that anybody has.
+	roster Roster
+	heard  time.Time
+	known  []string
+}
+
+// NewAdded returns a keeper that gets tasks once it is [Added.Run].
+func NewAdded(config AddedConfig) *Added {
+	a := &Added{config: config, client: objects.NewPeerClient(config.TLS)}
+	a.store = objects.OpenRemote(func() objects.Group { return a.lastRoster().Group }, config.TLS, config.Logger)
+	return a
+}
+
+// Run greets the coordinators until ctx ends.
+func (a *Added) Run(ctx context.Context) {
+	var parts sync.WaitGroup
+	parts.Go(func() { a.store.Run(ctx) })
+	for ok := true; ok; ok = wait.For(ctx, GreetingInterval) {
+		for _, address := range a.Coordinators() {
+			parts.Go(func() {
+				if err := a.greet(ctx, address); err != nil {
+					a.config.Logger.Debug("cannot greet a coordinator", "address", address, "error", err)
+				}
+			})
+		}
+	}
+	parts.Wait()
+	a.client.CloseIdleConnections()
+}
+
+// Coordinators returns the addresses of all that the keeper knows of.
+func (a *Added) Coordinators() []string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.config.Coordinators, a.known))))
+}
+
+func (a *Added) greet(ctx context.Context, address string) error {
+	ctx, stop := context.WithTimeout(ctx, GreetingLife)
+	defer stop()
+	greeting, _ := json.Marshal(Greeting{a.config.Address}) // it cannot fail
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, objects.URLOf(address, a.config.TLS)+GreetingPath, bytes.NewReader(greeting))
+	if err != nil {
+		return err
+	}
+	answer, err := send(a.client, request)
+	if err != nil {
+		return err
+	}
+	var roster Roster
+	if err := json.Unmarshal(answer, &roster); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if roster.Group.Leading {
+		a.roster, a.heard, a.known = roster, time.Now(), nil
+	}
+	for _, member := range roster.Group.Members {
+		if !slices.Contains(a.known, member.Address) {
+			a.known = append(a.known, member.Address)
+		}
+	}
+	return nil
+}
+
+func (a *Added) lastRoster() Roster {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.roster
+}
+
+// Ready returns nil while the keeper hears a leader.
+func (a *Added) Ready() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.heard) > GreetingLife {
+		return errors.New("the keeper is heard by no leading coordinator: they are down or cut off, or it is revoked")
+	}
+	return nil
+}
+
+// DoTask is a [Handler].
+func (a *Added) DoTask(ctx context.Context, task *Task) ([]Outcome, error) {
+	if err := a.lastRoster().Check(task); err != nil {
+		return nil, err
+	} else if slices.ContainsFunc(task.Plans, Plan.ReadsStore) {
+		return nil, errors.New("it has no log")
+	}
+	return Keeper{Objects: Within(ctx, a.store), Receive: a.Receive, Goroutines: 2 * runtime.GOMAXPROCS(0)}.Do(task), nil
+}
