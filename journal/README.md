@@ -87,6 +87,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [flood-sense-checks](flood-sense-checks.md) | How is a flood that makes no sense told from a bad one? |
 | | [flood-sizes](flood-sizes.md) | Which floods does fast mode solve? |
 | | [flood-stratified-years](flood-stratified-years.md) | How do fewer years give the same error, and a true one? |
+| | [flood-drawn-years](flood-drawn-years.md) | How are years that each need a flood made few, and mapped? |
 | | [flood-maps](flood-maps.md) | How do another model's maps become years? |
 | | [flood-proof](flood-proof.md) | What proves a whole study, and not only its jobs? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |

@@ -134,7 +134,7 @@ func (s shared) once(inputs contract.Hash, run func() ([]*Job, error)) func() ([
 }
 
 func (p planner) referencesKey(site contract.Hash, scenario *study.Scenario) contract.Hash {
-	inputs := append(site[:], sim.Encode(&scenario.Peaks)...)
+	inputs := slices.Concat(site[:], sim.Encode(&scenario.Peaks))
 	if p.study.Mode == sim.Full {
 		inputs = append(inputs, sim.Encode(&scenario.Portfolio)...)
 	}

@@ -50,7 +50,7 @@ func References(mode string, d *Draws) (references []Reference) {
 	}
 	add(Likeliest, slices.Concat(commonPeriods, MapPeriods[1:], []float64{rarestReference})...)
 	if len(d.Reaches) > 0 {
-		add(Breached, 25, 100, 500)
+		add(Breached, MapPeriods[1:]...)
 	}
 	if d.Any() {
 		add(WorstRough, append(slices.Clone(commonPeriods[1:]), rarestReference)...)

@@ -11,8 +11,10 @@ import (
 const (
 	// HarmlessBands is the length of BandYearsOutput in full mode.
 	HarmlessBands = 6
-	// YearDrawsLength is the length of a row of YearDrawsOutput, and DrawnYears the most rows that it can hold.
-	YearDrawsLength, DrawnYears = 2, TabledYears / 2
+	// YearDrawsLength is the length of a row of YearDrawsOutput.
+	YearDrawsLength = 2
+	// DrawnYears is the most rows that it can hold.
+	DrawnYears = TabledYears / YearDrawsLength
 )
 
 // Solved is full mode: it floods the terrain for each year that could do damage.

@@ -1,0 +1,71 @@
+# Years that each draw their own flood
+
+## The problem
+
+A flood depended on one number, so 48 solved floods answered any study. Once a year also draws the sea, the rain, the roughness and a levee's strength, each year needs a flood of its own, and floods are the
+whole cost. Stratifying by the river's peak no longer removes most of the error: a rare sea or a breach in an ordinary year decides the average.
+
+## The control variate
+
+The tables need years of equal weight, which rules out solving the costly years more often. So the luck must be subtracted. Three things had to be chosen.
+
+**What guesses a flood's loss.** A grid over three peaks and four ranges has thousands of floods. Multiquadrics through scattered floods need about 20 for each number drawn, and no tuning.
+
+**What the guess is compared with.** A control needs a known mean. Quadrature over eight dimensions, or a job of cheap years, would each add an error that the stated one must then include. Instead each year
+compares its guess with the mean of 128 others that keep its leading peak. That is zero on average by construction, its noise shows in the years' own scatter, and it leaves the leading peak to the stratification, which does that better.
+
+**How a breach enters.** Each year is first solved with its levees holding. That was needed anyway for the loss that comes through a reach, and it gives the exact chance of each failure.
+
+The figures are for the small estuary with a levee, over 100 seeds of 1,000 years: `go test ./models/flood -run ControlVariates -drawn-seeds 100`. Each row changes one thing. With so few seeds, differences under 15% are noise.
+
+| Control | Times fewer years | The 95% interval held |
+|---|---|---|
+| **As built** | **29** | 97% |
+| Without the term for whether a reach failed | 7.3 | 95% |
+| With failures read off the guessed level, not the solved one | 28 | 97% |
+| Interpolating the losses, not their roots | 23 | 96% |
+| 10 floods for each number drawn | 22 | 94% |
+| 40 floods | 32 | 93% |
+| 16 other draws in place of 128 | 12 | 96% |
+
+I expected wrongly guessed failures to be the largest residue. They are not, on this site, since a level is far smoother than a loss. The exact chance stays because it costs nothing.
+
+**What failed.** At first the whole control was subtracted. With a roughness of 0.039999 to 0.040001, the average of 100 years then moved by 2%, which is 1.6 standard errors: the interpolation wiggles along
+a direction in which nothing changes. Now the study subtracts the share, from 0 to 1, that leaves the least variance. Fitting that share on the same years could make the error look too small,
+but over 200 seeds the interval held the truth in 94.5%, and the mean was that of the plain averages.
+
+## Harmless years
+
+`dry_below` asked the analyst for a number, was believed, and left the channel dry on the maps in the skipped years. Now reference floods show which years are harmless. One worst case is not enough, because roughness
+raises a river but holds back the sea, so both ends are solved, with one period to spare. All peaks share one period, so that the same references can stand in for the skipped years on the maps. That skips fewer years than a limit for each peak would.
+
+## Maps of depth
+
+| Way | Why not |
+|---|---|
+| 32 even bins for each cell | 64 MB a shard at 250,000 cells, by arithmetic, and a bin of 10 cm where the range is 3 m |
+| A second pass over the worst years | the 10-year map needs a tenth of all years in each cell, and not the same tenth |
+| **Bins between each cell's depths in the reference floods** | |
+
+Those depths lie where the cell's own distribution does, and most land has few. Three counters share a word, since sums of integers are exact. With one peak, the 100-year reference is itself a mark, so that map is exact.
+
+Against every year's flood kept whole, on the small basin with 2,000 years:
+
+| Map | Median error | Worst cell, with breached references at 25, 100 and 500 years | With one at each period from 25 up |
+|---|---|---|---|
+| 10-year | 0.5 cm | 1.2 cm | 1.2 cm |
+| 100-year | 0.2 cm | 5.4 cm | 5.4 cm |
+| 200-year | 0.6 cm | 25 cm | 5.8 cm |
+
+Fast mode solves its seven maps outright, beside the ladder. That is 15% more floods, and no wait, since the years do not read them. Interpolating the ladder would have needed every rung's whole grid.
+
+## Breaches and culverts
+
+Lowering the levee's cells would make a breach as wide as a cell, whatever the analyst asked, and another width on each sub-grid. So a breach is a link between two cells, like a culvert. Taking the weir's
+formula at each step cannot work: by arithmetic a step moves 0.38 of the head out of one cell and into the other, so any limiter against overshooting would bind in ordinary flow. A link therefore has inertia, like a face, and an implicit drag that makes its
+steady flow the formula's. It reads the levels where the faces do, so the step drops out. It is within 1% of the weir on cells of 2 to 50 m.
+
+## The range from several records
+
+The old way reweights years by the rank of their loss, which assumes that the loss follows one peak. Reweighting each peak by itself would count a correlated peak twice. So a year's weight is the ratio of the whole joint density, copula included,
+over groups of years that lie between the same marks. Where only the river matters, the two ways agree within 5%, and a test holds them to that.
