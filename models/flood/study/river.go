@@ -41,7 +41,7 @@ func (l *loader) river() error {
 	if err := l.readSeries(); err != nil {
 		return err
 	}
-	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.scaleRain, l.duration, l.film} {
+	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.duration, l.scaleRain, l.film} {
 		if err := step(river); err != nil {
 			return err
 		}

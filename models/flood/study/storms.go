@@ -41,7 +41,8 @@ func (l *loader) scaleRain(river *hydro.River) error {
 	if !l.file.Rain.drawn() {
 		return nil
 	}
-	total := 0.0
+	first, last := river.Rain[0], river.Rain[len(river.Rain)-1] // which hold before and after the series
+	total := float64(first.Base*first.Seconds) + float64(last.Base*(river.Seconds-last.Seconds))
 	for i, p := range river.Rain[1:] {
 		total += float64((river.Rain[i].Base + p.Base) / 2 * (p.Seconds - river.Rain[i].Seconds))
 	}
