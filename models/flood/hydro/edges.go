@@ -1,7 +1,9 @@
 package hydro
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
@@ -9,59 +11,85 @@ import (
 // edges moves water in and out at a river's inflows, outlets and sea. Like the
 // solver, it does its costly work once for a few steps.
 type edges struct {
+	edgeCells
 	river  *River
 	solver *solver
 	area   float64 // of a cell
-	land   float64 // of all that rain falls on, once some has
 
-	inlets  []inlet
-	outlets []outlet
-	drains  []drain // the outlets that were wet at the survey
-	shore   []shore
-
-	level, levelRise float64 // of the sea after the last step, and in each
+	gains            []float32 // metres in a step, at each cell of each inflow
+	level, levelRise float64   // of the sea at the whole survey, and in each step
+	// Metres over a cell, since the last account.
+	entered, exited, fromSea float64
 }
+
+// edgeCells is those of a river or of a band, each kind in the order of their places.
+type edgeCells struct {
+	inlets []inlet
+	drains []drain
+	shore  []shore
+}
+
+type placed struct{ at int }
+
+func (p placed) place() int { return p.at }
 
 type inlet struct {
-	at   int
-	gain float32 // metres in a step
+	placed
+	inflow int
 }
 
-type outlet struct {
-	at         int
-	conveyance float64 // √slope ÷ n, for each metre of a cell's side
-}
-
-// A drain loses rate × the square of its depth in a step.
+// A drain is an outlet. It loses rate × the square of its depth in a step.
 type drain struct {
-	at         int
+	placed
+	conveyance float64 // √slope ÷ n, for each metre of a cell's side
 	rate, loss float32
 }
 
 type shore struct {
-	at  int
+	placed
 	bed float64
 }
 
 func newEdges(r *River, s *solver) edges {
-	e := edges{river: r, solver: s, area: r.Terrain.CellSize * r.Terrain.CellSize}
-	watch := func(cell int) int {
+	e := edges{river: r, solver: s, area: r.Terrain.CellSize * r.Terrain.CellSize, gains: make([]float32, len(r.Inflows))}
+	watch := func(cell int) placed {
 		s.reached.add(s.place(cell))
-		return s.place(cell)
+		return placed{s.place(cell)}
 	}
-	for _, inflow := range r.Inflows {
+	for i, inflow := range r.Inflows {
 		for _, cell := range inflow.Cells {
-			e.inlets = append(e.inlets, inlet{at: watch(cell)})
+			e.inlets = append(e.inlets, inlet{watch(cell), i})
 		}
 	}
 	for _, o := range r.Outlets {
-		e.outlets = append(e.outlets, outlet{s.place(o.Cell), math.Sqrt(o.Slope) / r.Settings.manning(o.Cell) / r.Terrain.CellSize})
+		e.drains = append(e.drains, drain{placed: placed{s.place(o.Cell)}, conveyance: math.Sqrt(o.Slope) / r.Settings.manning(o.Cell) / r.Terrain.CellSize})
 	}
 	for _, cell := range r.Sea.Cells {
 		e.shore = append(e.shore, shore{watch(cell), r.Terrain.Bed[cell]})
 	}
+	sortByPlace(e.inlets)
+	sortByPlace(e.drains)
+	sortByPlace(e.shore)
 	return e
 }
+
+func sortByPlace[T interface{ place() int }](cells []T) {
+	slices.SortStableFunc(cells, func(a, b T) int { return cmp.Compare(a.place(), b.place()) })
+}
+
+func between[T interface{ place() int }](cells []T, from, to int) []T {
+	index := func(at int) int {
+		i, _ := slices.BinarySearchFunc(cells, at, func(cell T, at int) int { return cmp.Compare(cell.place(), at) })
+		return i
+	}
+	return cells[index(from):index(to)]
+}
+
+func (e *edgeCells) between(from, to int) edgeCells {
+	return edgeCells{between(e.inlets, from, to), between(e.drains, from, to), between(e.shore, from, to)}
+}
+
+func (e *edgeCells) empty() bool { return len(e.inlets)+len(e.drains)+len(e.shore) == 0 }
 
 // expectedDepth returns how deep the inflows will soon make their cells: at least the
 // critical depth. Without it, a long first step could pile a tower of water on one.
@@ -77,66 +105,65 @@ func cubeRoot(x float64) float64 {
 	return float64(vec.CubeRoot(vec.Of(float32(x) + thinnest)).GetElem(0))
 }
 
-// survey prepares some steps of dt.
-func (e *edges) survey(now, dt float64, steps int, size float64) {
-	span := dt * float64(steps)
-	inlets := e.inlets
-	for _, inflow := range e.river.Inflows {
-		count := len(inflow.Cells)
-		gain := float32(max(inflow.Flow.At(now+span/2, size), 0) * dt / e.area / float64(count))
-		for i := range count {
-			inlets[i].gain = gain
-		}
-		inlets = inlets[count:]
+// follow reads the series for some steps of dt, from so many after now.
+func (e *edges) follow(now, dt float64, first, steps int, size float64) {
+	from, span := now+float64(first)*dt, dt*float64(steps)
+	for i, inflow := range e.river.Inflows {
+		e.gains[i] = float32(max(inflow.Flow.At(from+span/2, size), 0) * dt / e.area / float64(len(inflow.Cells)))
 	}
-	e.drains = e.drains[:0]
-	for _, o := range e.outlets {
-		if depth := e.solver.depth[o.at]; depth > e.solver.dry {
-			e.drains = append(e.drains, drain{at: o.at, rate: float32(o.conveyance * dt / cubeRoot(float64(depth)))})
+	level := e.river.Sea.Level.At(from, size)
+	e.levelRise = (e.river.Sea.Level.At(from+span, size) - level) / float64(steps)
+	e.level = level - e.levelRise*float64(first)
+}
+
+func (e *edgeCells) survey(s *solver) {
+	for i := range e.drains {
+		d := &e.drains[i]
+		if d.rate = 0; s.depth[d.at] > s.dry {
+			d.rate = float32(d.conveyance * s.dt / cubeRoot(float64(s.depth[d.at])))
 		}
 	}
-	e.level = e.river.Sea.Level.At(now, size)
-	e.levelRise = (e.river.Sea.Level.At(now+span, size) - e.level) / float64(steps)
 }
 
 // beforeStep reads the drains' depths where the faces read them, so that a steady flood does not depend on the step.
-func (e *edges) beforeStep() {
+func (e *edgeCells) beforeStep(s *solver) {
 	for i := range e.drains {
-		d := &e.drains[i]
-		depth := positive(e.solver.depth[d.at])
-		d.loss = d.rate * depth * depth
+		if d := &e.drains[i]; d.rate != 0 {
+			depth := positive(s.depth[d.at])
+			d.loss = d.rate * depth * depth
+		}
 	}
 }
 
-func (e *edges) afterStep(balance *Balance) {
-	depth := e.solver.depth
-	var entered, exited float64
-	for _, in := range e.inlets {
-		e.solver.pour(in.at, in.gain)
-		entered += float64(in.gain)
+func (e *edges) afterStep(cells *edgeCells, step int) {
+	s := e.solver
+	for _, in := range cells.inlets {
+		s.pour(in.at, e.gains[in.inflow])
+		e.entered += float64(e.gains[in.inflow])
 	}
-	for _, d := range e.drains {
-		loss := positive(depth[d.at])
-		if d.loss < loss {
-			loss = d.loss
+	for i := range cells.drains {
+		if d := &cells.drains[i]; d.rate != 0 {
+			loss := positive(s.water[d.at])
+			if d.loss < loss {
+				loss = d.loss
+			}
+			s.pour(d.at, -loss)
+			e.exited += float64(loss)
 		}
-		e.solver.pour(d.at, -loss)
-		exited += float64(loss)
 	}
-	e.level += e.levelRise
-	fromSea := 0.0
-	for _, cell := range e.shore {
-		held := positive(float32(e.level - cell.bed))
-		fromSea += float64(held - depth[cell.at])
-		depth[cell.at] = held
+	level := e.level + e.levelRise*float64(step+1)
+	for _, cell := range cells.shore {
+		held := positive(float32(level - cell.bed))
+		e.fromSea += float64(held - s.depth[cell.at])
+		s.depth[cell.at] = held
 	}
-	if fromSea > 0 {
-		entered += fromSea
-	} else {
-		exited -= fromSea
-	}
-	balance.Entered += entered * e.area
-	balance.Exited += exited * e.area
+}
+
+// account moves what has come and gone into a balance.
+func (e *edges) account(balance *Balance) {
+	balance.Entered += (e.entered + max(e.fromSea, 0)) * e.area
+	balance.Exited += (e.exited + max(-e.fromSea, 0)) * e.area
+	e.entered, e.exited, e.fromSea = 0, 0, 0
 }
 
 // positive is max(x, 0), which would be a call.

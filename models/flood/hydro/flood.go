@@ -14,9 +14,6 @@ const (
 
 	// runaway is a speed that only an instability gives. Its steps would be too short ever to end.
 	runaway = 2000
-
-	// Rain falls, and the highest depths are noted, once in so many steps.
-	stepsPerLook = 4
 )
 
 // Balance accounts for a flood's water, in cubic metres.
@@ -50,6 +47,9 @@ type Flood struct {
 	highest []float32 // for each place; the depths themselves in a steady flood
 	edges   edges
 	pace    pace
+	land    float64 // the area that rain falls on, once some is about to
+	bands   []band
+	marked  []int32 // room for takeMarked
 
 	structures structures
 }
@@ -61,9 +61,12 @@ func (f *Flood) Depth(cell int) float64 { return max(float64(f.highest[f.solver.
 func (r *River) Flood(size float64) *Flood {
 	r = r.withSeaAt(size)
 	s := newSolver(r.Terrain, r.Settings)
-	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{longest: r.Seconds / fewestSurveys}}
+	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{longest: r.Seconds / fewestPasses, front: 1}}
 	if !r.Steady {
 		f.highest = make([]float32, len(s.depth))
+	}
+	if r.Watch.Seconds > 0 {
+		f.fastest = make([]float32, len(s.depth))
 	}
 	f.buildStructures()
 	f.fillFromSea()
@@ -73,6 +76,9 @@ func (r *River) Flood(size float64) *Flood {
 	f.runUntil(r.Seconds)
 	for r.Steady && !f.Settled() && f.Seconds < r.MostSeconds {
 		f.runUntil(min(f.Seconds+settlingSeconds, r.MostSeconds))
+	}
+	if r.Steady {
+		f.keepFastest(s.reached.list())
 	}
 	f.Stored = f.volume(s.depth)
 	return f
@@ -89,23 +95,9 @@ func (f *Flood) volume(depths []float32) (cubicMetres float64) {
 
 // runUntil goes on to a time, and measures the filling on the way.
 func (f *Flood) runUntil(end float64) {
-	before, s, highest := f.Balance, f.solver, f.volume(f.highest)
+	before, highest := f.Balance, f.volume(f.highest)
 	for f.Seconds < end {
-		dt := s.stableStep(f.edges.expectedDepth(f.Seconds+f.pace.seconds(), f.size))
-		steps := f.pace.next(dt, float64(s.waiting))
-		next := f.Seconds + float64(steps)*dt
-		if next >= end {
-			steps = int(math.Ceil((end - f.Seconds) / dt))
-			next, dt = end, (end-f.Seconds)/float64(steps)
-		}
-		if s.survey(dt); !(s.fastest < runaway) {
-			panic("the solver is unstable on this terrain; halve hydraulics.alpha")
-		}
-		f.edges.survey(f.Seconds, dt, steps, f.size)
-		for done := 0; done < steps; done += stepsPerLook {
-			f.advance(f.Seconds+float64(done)*dt, min(stepsPerLook, steps-done))
-		}
-		f.Seconds, f.Steps = next, f.Steps+steps
+		f.advance(end)
 	}
 	if entered := f.Entered - before.Entered; f.river.Steady {
 		f.Filling = (entered - (f.Exited - before.Exited)) / max(entered, 1)
@@ -115,23 +107,50 @@ func (f *Flood) runUntil(end float64) {
 	}
 }
 
-func (f *Flood) advance(now float64, steps int) {
-	for step := range steps {
-		f.edges.beforeStep()
-		f.solver.step()
-		f.edges.afterStep(&f.Balance)
-		f.passStructures(now + float64(step+1)*f.solver.dt)
+// advance surveys all the water, and takes the steps that the survey is good for, toward a time.
+func (f *Flood) advance(end float64) {
+	s := f.solver
+	s.dt = s.stableStep(f.edges.expectedDepth(f.Seconds+f.pace.seconds(), f.size))
+	steps := f.pace.next(s.dt, s.settings.Alpha*s.terrain.CellSize/s.dt)
+	next := f.Seconds + float64(steps)*s.dt
+	if next >= end {
+		steps = int(math.Ceil((end - f.Seconds) / s.dt))
+		next, s.dt = end, (end-f.Seconds)/float64(steps)
 	}
-	if !f.river.Steady {
-		span := float64(steps) * f.solver.dt
-		f.rain(f.river.Rain.At(now+span/2, f.size) * span)
-		f.look(f.solver.reached.list(), now, span)
+	f.expectRain(next)
+	f.cutBands()
+	s.fastest = 0
+	for done := 0; done < steps; {
+		count := min(f.pace.pass(), steps-done)
+		if count == 0 {
+			steps, next = done, f.Seconds+float64(done)*s.dt
+			break
+		}
+		f.edges.follow(f.Seconds, s.dt, done, count, f.size)
+		f.pass(done, count)
+		f.edges.account(&f.Balance)
+		f.pace.follow(count, float64(s.fastest), s.waiting)
+		done += count
+		f.watch(f.Seconds + float64(done)*s.dt)
 	}
+	if !(s.fastest < runaway) {
+		panic("the solver is unstable on this terrain; halve hydraulics.alpha")
+	}
+	f.Seconds, f.Steps = next, f.Steps+steps
 }
 
-// look does for some blocks what need not be done at every step. They have just been through span seconds from now.
-func (f *Flood) look(blocks []int32, _, _ float64) {
-	f.keepHighest(blocks)
+// look does for a band what need not be done at every step. It has just been through span seconds from now.
+func (f *Flood) look(b *band, now, span float64) {
+	if f.river.Steady {
+		return
+	}
+	if metres := f.river.Rain.At(now+span/2, f.size) * span; metres > 0 {
+		f.solver.sprinkle(b.blocks, metres)
+		if b.from == 0 {
+			f.Entered += metres * f.land
+		}
+	}
+	f.keepHighest(b.blocks)
 }
 
 func (f *Flood) keepHighest(blocks []int32) {
@@ -140,28 +159,6 @@ func (f *Flood) keepHighest(blocks []int32) {
 		at := int(block)
 		highest.Store(at, vec.Larger(highest.Load(at), depth.Load(at)))
 	}
-}
-
-// rain adds so many metres to every cell but the walls, which are those with no roughness.
-func (f *Flood) rain(metres float64) {
-	if metres <= 0 {
-		return
-	}
-	s := f.solver
-	if f.edges.land == 0 {
-		for cell, bed := range s.terrain.Bed {
-			if bed < Wall {
-				s.reached.add(s.place(cell))
-				f.edges.land += f.edges.area
-			}
-		}
-	}
-	depth, drag, fallen := vec.Over(s.water), vec.Over(s.drag), vec.Of(float32(metres))
-	for _, block := range s.reached.list() {
-		at := int(block)
-		depth.Store(at, depth.Load(at).Add(vec.Keep(drag.Load(at).Greater(vec.Of(0)), fallen)))
-	}
-	f.Entered += metres * f.edges.land
 }
 
 // fillFromSea floods the sea's pools, and the cells that it reaches at its first level.

@@ -82,8 +82,8 @@ type structures struct {
 	culverts []link
 }
 
-// Linked reports whether the river has anything that must be seen to after every step.
-func (r *River) Linked() bool { return len(r.Breaches)+len(r.Culverts) > 0 || r.Watch.Seconds > 0 }
+// linked reports whether the river has anything that joins cells of different bands. It is then stepped as one.
+func (r *River) linked() bool { return len(r.Breaches)+len(r.Culverts) > 0 }
 
 func (f *Flood) buildStructures() {
 	for _, breach := range f.river.Breaches {
@@ -120,5 +120,4 @@ func (f *Flood) passStructures(now float64) {
 		culvert := &f.river.Culverts[i]
 		s.drive(&f.structures.culverts[i], culvert.Length, culvert.rate)
 	}
-	f.watch(now)
 }

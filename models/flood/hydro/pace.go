@@ -1,33 +1,60 @@
 package hydro
 
 const (
-	// mostSteps between surveys make them a tenth of the work.
-	mostSteps = 32
-	// fewestSurveys in a flood let it follow its series.
-	fewestSurveys = 400
+	// mostSteps between whole surveys make them a twentieth of the work.
+	mostSteps = 64
+	// fewestPasses in a flood let it follow its series.
+	fewestPasses = 400
 
 	// The pace slows if water had stood this many metres deep at a closed face,
 	// or if the stable step had shrunk by this share.
 	longestWait, mostShrinking = 0.1, 0.03
+	// outrun is how much faster than its step allows a wave may become before the step is found again.
+	outrun = 1.05
 )
 
 // pace decides how many steps share a survey.
 //
-// Water crosses only the faces that were wet at the last survey, so a front gains at most
+// A whole survey sets the time step, so it comes more often while that is shrinking.
+//
+// Water crosses only the faces that were wet at their last survey, so a front gains at most
 // a cell for each. With a fixed pace, the first wave down a dry channel is held back, piles
-// up, and spills over banks that it should never reach. So the pace follows the water: a survey for
-// nearly every step while a front is running, and few while a flood creeps or holds.
+// up, and spills over banks that it should never reach. So the blocks whose depths have changed are
+// surveyed in between: at every step while a front is running, and once in a pass while a flood creeps or holds.
 type pace struct {
-	longest   float64 // seconds between surveys
+	longest   float64 // seconds in a pass
 	steps, dt float64
+	front     int // steps between surveys of the changes
+	// The fastest wave, what it gained in each step of the last pass, and the most that it may reach.
+	wave, gain, allowed float64
 }
 
-// next returns the number of steps of dt until the next survey.
-func (p *pace) next(dt, waiting float64) int {
-	late := max(waiting/longestWait, (p.dt/dt-1)/mostShrinking)
-	p.steps, p.dt = max(min(p.steps/max(late, 0.01), p.steps+1, mostSteps, p.longest/dt), 1), dt
+// next returns the number of steps of dt until the next whole survey. They are stable for waves up to a speed.
+func (p *pace) next(dt, stable float64) int {
+	p.allowed = outrun * stable
+	late := (p.dt/dt - 1) / mostShrinking
+	p.steps, p.dt = max(min(p.steps/max(late, 0.01), p.steps+1, mostSteps), 1), dt
 	return int(p.steps)
 }
 
-// seconds returns the time between the last two surveys.
+// pass returns the number of steps in the next pass, or zero if a wave has outrun the step.
+func (p *pace) pass() int {
+	if p.wave > p.allowed {
+		return 0
+	}
+	return int(max(min(p.longest/p.dt, (p.allowed-p.wave)/max(p.gain, thinnest), stepsPerPass), 1))
+}
+
+// follow takes the fastest wave after a pass of some steps, and the deepest water that was kept waiting in it.
+func (p *pace) follow(steps int, wave float64, waiting float32) {
+	p.wave, p.gain = wave, (wave-p.wave)/float64(steps)
+	if waiting < longestWait/2 {
+		p.front = min(2*p.front, stepsPerPass)
+	}
+	for ; waiting > longestWait && p.front > 1; waiting /= 2 {
+		p.front /= 2
+	}
+}
+
+// seconds returns the time between the last two whole surveys.
 func (p *pace) seconds() float64 { return p.steps * p.dt }

@@ -2,53 +2,110 @@ package hydro
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
 
+// A set holds blocks, each named by any of its places.
+type set []uint64
+
+func newSet(places int) set { return make(set, places/vec.Lanes/64+1) }
+
+func bitOf(at int) (word int, bit uint64) {
+	return at >> (vec.LaneBits + 6), 1 << (at >> vec.LaneBits & 63)
+}
+
+// add reports whether the block is new.
+func (s set) add(at int) bool {
+	word, bit := bitOf(at)
+	had := s[word] & bit
+	s[word] |= bit
+	return had == 0
+}
+
+func (s set) has(at int) bool {
+	word, bit := bitOf(at)
+	return s[word]&bit != 0
+}
+
 // reached is the blocks that water has come to or beside. A flood costs what
 // is wet, not what the grid holds.
 type reached struct {
+	all      set
+	from, to int // they lie between these places
+	lay      func(block int)
+
 	blocks []int32 // in order, unless stale
 	stale  bool
-	set    []uint64
-	// wakeAbove is the depth at which a cell's neighbours must join. It is out of reach once they have.
-	wakeAbove []float32
+
+	spread set // the blocks whose neighbours have joined
+	marked set // those that must be surveyed before their next step, if they have been reached
+	banded set // those that a band steps
+	open   set // those whose faces it steps
 }
 
-func newReached(size int, dry float32) reached {
-	return reached{set: make([]uint64, size/vec.Lanes/64+1), wakeAbove: slices.Repeat([]float32{dry / 2}, size)}
+func newReached(size int, lay func(block int)) reached {
+	return reached{all: newSet(size), from: size, lay: lay, spread: newSet(size), marked: newSet(size), banded: newSet(size), open: newSet(size)}
 }
 
 func (r *reached) add(at int) {
-	block := at / vec.Lanes
-	if bit := uint64(1) << (block % 64); r.set[block/64]&bit == 0 {
-		r.set[block/64] |= bit
-		r.stale = true
-	}
-}
-
-// wake adds the neighbours of a block's newly wet cells.
-func (r *reached) wake(block, stride int, depth []float32) {
-	for at := block; at < block+vec.Lanes; at++ {
-		if depth[at] > r.wakeAbove[at] {
-			r.wakeAbove[at] = Wall
-			for _, near := range [...]int{at - stride, at - 1, at + 1, at + stride} {
-				r.add(near)
-			}
-		}
+	if r.all.add(at) {
+		block := at &^ (vec.Lanes - 1)
+		r.from, r.to, r.stale = min(r.from, block), max(r.to, block+vec.Lanes), true
+		r.marked.add(block)
+		r.lay(block)
 	}
 }
 
 func (r *reached) list() []int32 {
 	if r.stale {
 		r.blocks, r.stale = r.blocks[:0], false
-		for i, word := range r.set {
-			for ; word != 0; word &= word - 1 {
+		first, _ := bitOf(r.from)
+		last, _ := bitOf(r.to)
+		for i := first; i <= last; i++ {
+			for word := r.all[i]; word != 0; word &= word - 1 {
 				r.blocks = append(r.blocks, int32((64*i+bits.TrailingZeros64(word))*vec.Lanes))
 			}
 		}
 	}
 	return r.blocks
+}
+
+// visitUnspread visits the blocks whose neighbours have not joined.
+func (r *reached) visitUnspread(visit func(block int)) {
+	first, _ := bitOf(r.from)
+	last, _ := bitOf(r.to)
+	for i := first; i <= last; i++ {
+		for word := r.all[i] &^ r.spread[i]; word != 0; word &= word - 1 {
+			visit((64*i + bits.TrailingZeros64(word)) * vec.Lanes)
+		}
+	}
+}
+
+// takeMarked clears the marks between two places, and visits the reached blocks that had one, in order.
+// A visit may reach more blocks. Those that come later are visited too.
+func (r *reached) takeMarked(from, to int, visit func(block int)) {
+	first, low := bitOf(max(from, r.from))
+	last, high := bitOf(to)
+	for i, ahead := first, -low; i <= last && i*64*vec.Lanes < r.to; i, ahead = i+1, ^uint64(0) {
+		if i == last {
+			ahead &= high - 1
+		}
+		for word := r.marked[i] & r.all[i] & ahead; word != 0; word = r.marked[i] & r.all[i] & ahead {
+			bit := word & -word
+			r.marked[i], ahead = r.marked[i]&^bit, ahead&-bit
+			visit((64*i + bits.TrailingZeros64(bit)) * vec.Lanes)
+		}
+	}
+}
+
+// wake adds the neighbours of a block, once it is wet. A face can then open only between reached blocks.
+func (s *solver) wake(block int) {
+	if s.reached.spread.has(block) || !vec.Any(vec.Over(s.depth).Load(block).Greater(vec.Of(s.dry/2))) {
+		return
+	}
+	s.reached.spread.add(block)
+	for _, near := range [...]int{block - s.stride, block - 1, block + vec.Lanes, block + s.stride} {
+		s.reached.add(near)
+	}
 }

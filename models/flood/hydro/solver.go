@@ -9,6 +9,7 @@
 // The velocity includes the part along the face, so a river is as rough across the grid as
 // along it. Friction is solved implicitly, and nothing is smoothed. So the time step is absent
 // from a steady flood's equations, and the way there converges as the step shrinks.
+// [Face] says how a step in the bed eases that friction, and how a crest acts as a weir.
 //
 // The papers advance the flow instead of the speed. Both come to the same steady flood, but
 // that form breaks into waves on a steep river, and needs the smoothing to hold it together.
@@ -30,6 +31,12 @@ const (
 
 	// margin is the rows of walls above and below the grid. A block beside the water reads its own neighbours.
 	margin = 3
+)
+
+// The axes of a cell's two faces.
+const (
+	eastward = iota
+	southward
 )
 
 // Terrain is a grid of bed levels, north row first. A cell is an index of Bed.
@@ -54,62 +61,91 @@ type Settings struct {
 // Each cell owns the faces on its east and south. The planes hold depths and
 // differences of the bed, since a level would spend a float32's digits on the altitude.
 type solver struct {
-	terrain Terrain
-	alpha   float64
-	dry     float32
-	stride  int
+	terrain  Terrain
+	settings Settings
+	dry      float32
+	stride   int
 
 	// A cell that gave more in one step than it had is a little below zero, and gives nothing until it is paid back.
-	depth               []float32
-	water               []float32    // what a cell holds, spread over all of it
-	speed, flow         [2][]float32 // through each axis's faces, positive to the east and south; flows are per unit width
-	eastRise, southRise []float32    // of the bed, or Wall beside a wall
-	drag                []float32    // half of g·n², so that a face sums its cells'
+	depth       []float32
+	water       []float32    // what a cell holds, spread over all of it
+	seen        []float32    // the depth when it was last surveyed
+	speed, flow [2][]float32 // through each axis's faces, positive to the east and south; flows are per unit width
+	// A block's part of these is filled in when the water first comes near.
+	faces, ground []float32
+	land          []float32 // the share of a cell that rain falls on
 
 	reached reached
-	open    []openBlock // by the last survey
-	fastest float32     // speed of a wave then
-	waiting float32     // the deepest water that stood at a closed face then
+	found   []int32 // room for the blocks that a search finds
+	fastest float32 // speed of a wave, in the surveys since the last whole one
+	waiting float32 // the deepest water that a survey of this pass found at a closed face
 	dt      float64
+}
+
+// face is the four faces of a block on one axis, as a survey found them. It is a plane with these vectors, and
+// not a struct, since Go would check a pointer for nil in each round of a loop.
+type face struct{ vec.Plane }
+
+const (
+	// The water must stand this deep in the near and in the far cell to cross.
+	nearSill = iota * vec.Lanes
+	farSill
+	// Friction over one step is (drag·|u| + crossDrag)·u ÷ h.
+	drag
+	crossDrag
+	faceLength
+)
+
+// faceOf returns a block's face on an axis, in s.faces.
+func faceOf(faces vec.Plane, block, axis int) face {
+	return face{faces.From(block*(2*faceLength/vec.Lanes) + axis*faceLength)}
+}
+
+// What only a survey needs to know of a face is in s.ground: g·n², and see Face.
+const (
+	roughness = iota * vec.Lanes
+	relief
+	crest
+	groundLength
+)
+
+func groundOf(ground vec.Plane, block, axis int) vec.Plane {
+	return ground.From(block*(2*groundLength/vec.Lanes) + axis*groundLength)
 }
 
 // newSolver returns a dry terrain.
 func newSolver(terrain Terrain, settings Settings) *solver {
-	s := &solver{terrain: terrain, alpha: settings.Alpha, dry: float32(settings.DryDepth)}
+	s := &solver{terrain: terrain, settings: settings, dry: float32(settings.DryDepth)}
 	s.stride = (terrain.Columns/vec.Lanes + 1) * vec.Lanes // one wall serves the end of a row and the start of the next
 	size := s.stride * (terrain.Rows + 2*margin)
-	s.reached = newReached(size, s.dry)
-	for i, plane := range []*[]float32{&s.depth, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1], &s.eastRise, &s.southRise, &s.drag} {
+	for i, plane := range []*[]float32{&s.depth, &s.seen, &s.land, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1]} {
 		// Large slices start on a page, and a processor takes like places in two pages for one until it has checked.
 		stagger := 128 * i
 		*plane = make([]float32, stagger+size)[stagger:]
 	}
 	s.water = s.depth
-	for at := range size {
-		s.eastRise[at], s.southRise[at] = Wall, Wall
-	}
-	for row := range terrain.Rows {
-		for column := range terrain.Columns {
-			s.lay(row, column, &settings)
-		}
-	}
+	s.faces, s.ground = make([]float32, size/vec.Lanes*2*faceLength), make([]float32, size/vec.Lanes*2*groundLength)
+	s.reached = newReached(size, s.lay)
 	return s
 }
 
-func (s *solver) lay(row, column int, settings *Settings) {
-	t := &s.terrain
-	cell, at := row*t.Columns+column, (row+margin)*s.stride+column
-	if t.Bed[cell] >= Wall {
-		return
+// lay fills in a block's faces and ground.
+func (s *solver) lay(block int) {
+	t, row, first := &s.terrain, block/s.stride-margin, block%s.stride
+	for axis := range 2 {
+		faces, ground := s.faces[(block/vec.Lanes*2+axis)*faceLength:], s.ground[(block/vec.Lanes*2+axis)*groundLength:]
+		for lane := range vec.Lanes {
+			faces[nearSill+lane], faces[farSill+lane] = Wall, Wall
+			if t.bed(row, first+lane) >= Wall {
+				continue
+			}
+			s.land[block+lane] = 1
+			if f, open := t.Face(row*t.Columns+first+lane, axis, &s.settings); open {
+				faces[nearSill+lane], faces[farSill+lane] = positive(float32(f.Rise))+s.dry, positive(float32(-f.Rise))+s.dry
+				ground[roughness+lane], ground[relief+lane], ground[crest+lane] = float32(gravity*f.Manning2), float32(f.Relief), float32(f.Crest)
+			}
+		}
 	}
-	if column+1 < t.Columns && t.Bed[cell+1] < Wall {
-		s.eastRise[at] = float32(t.Bed[cell+1] - t.Bed[cell])
-	}
-	if row+1 < t.Rows && t.Bed[cell+t.Columns] < Wall {
-		s.southRise[at] = float32(t.Bed[cell+t.Columns] - t.Bed[cell])
-	}
-	n := settings.manning(cell)
-	s.drag[at] = float32(gravity / 2 * n * n)
 }
 
 func (s *Settings) manning(cell int) float64 {
@@ -117,6 +153,14 @@ func (s *Settings) manning(cell int) float64 {
 		return s.Roughness[cell]
 	}
 	return s.Manning
+}
+
+// bed returns a cell's level, or Wall beyond the grid.
+func (t *Terrain) bed(row, column int) float64 {
+	if row < 0 || row >= t.Rows || column < 0 || column >= t.Columns {
+		return Wall
+	}
+	return t.Bed[row*t.Columns+column]
 }
 
 // place returns a cell's index in the planes.
@@ -127,8 +171,8 @@ func (s *solver) place(cell int) int {
 // setDepth adds or removes water.
 func (s *solver) setDepth(cell int, depth float64) {
 	at := s.place(cell)
-	s.depth[at] = float32(depth)
 	s.reached.add(at)
+	s.depth[at] = float32(depth)
 }
 
 // pour adds to a cell's water, or takes from it.

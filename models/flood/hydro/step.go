@@ -2,31 +2,27 @@ package hydro
 
 import "github.com/tidepool-compute/tidepool/models/flood/vec"
 
-// step advances the water by the last survey's step. Nearly all of a flood's time is spent here.
-func (s *solver) step() {
-	s.moveFaces()
-	s.moveDepths()
-}
+// Nearly all of a flood's time is spent in moveFaces and moveDepths. They call nothing
+// and cannot panic. Go's WebAssembly is much quicker so.
 
-// moveFaces and moveDepths call nothing and cannot panic. Go's WebAssembly is much quicker so.
-func (s *solver) moveFaces() {
+// moveFaces advances the speeds and flows of some open blocks by a step.
+func (s *solver) moveFaces(open []int32) {
 	depth, east, south := vec.Over(s.depth), vec.Over(s.speed[eastward]), vec.Over(s.speed[southward])
 	below, eastFlow, southFlow := depth.From(s.stride), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
-	push := vec.Of(float32(gravity * s.dt / s.terrain.CellSize))
-	open := s.open
-	for i := range open {
-		b := &open[i]
-		at := b.at
+	faces, push := vec.Over(s.faces), vec.Of(float32(gravity*s.dt/s.terrain.CellSize))
+	zero, unsigned := vec.Of(0), vec.Word(1<<31-1) // Go would make them again in each round
+	for _, block := range open {
+		at := int(block)
 		here := depth.Load(at)
-		f, next, last := &b.faces[eastward], depth.From(at).Load(1), east.Load(at)
+		f, next, last := faceOf(faces, at, eastward), depth.From(at).Load(1), east.Load(at)
 		free := f.unchecked(last, here, next, push)
-		eastDepth := f.upwind(free, here, next)
-		toEast := f.resist(last, free, eastDepth)
+		eastDepth := f.upwind(free.Greater(zero), here, next)
+		toEast := f.resist(last, free, eastDepth, unsigned)
 
-		f, next, last = &b.faces[southward], below.Load(at), south.Load(at)
+		f, next, last = faceOf(faces, at, southward), below.Load(at), south.Load(at)
 		free = f.unchecked(last, here, next, push)
-		southDepth := f.upwind(free, here, next)
-		toSouth := f.resist(last, free, southDepth)
+		southDepth := f.upwind(free.Greater(zero), here, next)
+		toSouth := f.resist(last, free, southDepth, unsigned)
 
 		east.Store(at, toEast)
 		eastFlow.Store(at, toEast.Mul(eastDepth))
@@ -36,14 +32,13 @@ func (s *solver) moveFaces() {
 }
 
 // unchecked returns the speed that the water would reach without friction.
-func (f *face) unchecked(speed, near, far, push vec.F) vec.F {
-	return speed.Sub(push.Mul(far.Sub(f.farSill).Sub(near.Sub(f.nearSill))))
+func (f face) unchecked(speed, near, far, push vec.F) vec.F {
+	return speed.Sub(push.Mul(far.Sub(f.Load(farSill)).Sub(near.Sub(f.Load(nearSill)))))
 }
 
 // upwind returns the depth over the face, on the side that the water comes from.
-func (f *face) upwind(speed, near, far vec.F) vec.F {
-	forward := speed.Greater(vec.Of(0))
-	sill := vec.Select(forward, f.nearSill, f.farSill)
+func (f face) upwind(forward vec.Mask, near, far vec.F) vec.F {
+	sill := vec.Select(forward, f.Load(nearSill), f.Load(farSill))
 	return vec.Larger(vec.Select(forward, near, far), sill).Sub(sill)
 }
 
@@ -53,15 +48,16 @@ func (f *face) upwind(speed, near, far vec.F) vec.F {
 //
 // It takes one step of Newton's method from the last speed. Simply using the last speed
 // for |u|, as the papers do, makes a shallow flow alternate between too fast and too slow.
-func (f *face) resist(last, free, h vec.F) vec.F {
-	drag := f.drag.Mul(vec.Magnitude(last))
-	return free.Mul(h).Add(drag.Mul(last)).Div(h.Add(drag.Add(drag).Add(f.crossDrag)))
+func (f face) resist(last, free, h vec.F, unsigned vec.U) vec.F {
+	k := f.Load(drag).Mul(last.ToBits().And(unsigned).BitsToFloat32())
+	return free.Mul(h).Add(k.Mul(last)).Div(h.Add(k.Add(k).Add(f.Load(crossDrag))))
 }
 
-func (s *solver) moveDepths() {
+// moveDepths gives some blocks the water that their faces have brought.
+func (s *solver) moveDepths(blocks []int32) {
 	depth, east, south := vec.Over(s.depth), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
 	perCell, stride := vec.Of(float32(s.dt/s.terrain.CellSize)), s.stride
-	for _, block := range s.reached.blocks {
+	for _, block := range blocks {
 		at := int(block)
 		lost := east.Load(at).Sub(east.Load(at - 1)).Add(south.Load(at).Sub(south.Load(at - stride)))
 		depth.Store(at, depth.Load(at).Sub(lost.Mul(perCell)))

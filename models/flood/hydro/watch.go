@@ -19,16 +19,12 @@ const shallowest = 0.03
 type Record struct {
 	// History has rows of the time, each cell's depth, and the flow through each breach and then each culvert.
 	History [][]float64
-	fastest []float32 // for each place
-	steps   int
+	fastest []float32 // the square of the speed, for each place
 }
 
 // Speed returns a watched flood's greatest in a cell, or a steady one's at its end.
 func (f *Flood) Speed(cell int) float64 {
-	if f.river.Steady {
-		return f.solver.speedAt(f.solver.place(cell))
-	}
-	return float64(f.fastest[f.solver.place(cell)])
+	return math.Sqrt(float64(f.fastest[f.solver.place(cell)]))
 }
 
 func (f *Flood) watch(now float64) {
@@ -49,27 +45,25 @@ func (f *Flood) watch(now float64) {
 		}
 		f.History = append(f.History, row)
 	}
+}
+
+// keepFastest notes the speeds in the middles of some blocks' cells, if the flood is watched.
+func (f *Flood) keepFastest(blocks []int32) {
 	if f.fastest == nil {
-		f.fastest = make([]float32, len(s.depth))
-	}
-	if f.steps++; f.river.Steady || f.steps%stepsPerLook != 0 {
 		return
 	}
-	for _, block := range s.reached.list() {
-		for at := int(block); at < int(block)+vec.Lanes; at++ {
-			f.fastest[at] = max(f.fastest[at], float32(s.speedAt(at)))
-		}
+	s := f.solver
+	depth, fastest, least, stride := vec.Over(s.depth), vec.Over(f.fastest), vec.Of(shallowest), s.stride
+	east, south, eastFlow, southFlow := vec.Over(s.speed[eastward]), vec.Over(s.speed[southward]), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
+	for _, block := range blocks {
+		at := int(block)
+		u := middleSpeed(east.Load(at-1), eastFlow.Load(at-1).Abs(), east.Load(at), eastFlow.Load(at).Abs())
+		v := middleSpeed(south.Load(at-stride), southFlow.Load(at-stride).Abs(), south.Load(at), southFlow.Load(at).Abs())
+		fastest.Store(at, vec.Larger(fastest.Load(at), vec.Keep(depth.Load(at).GreaterEqual(least), u.Mul(u).Add(v.Mul(v)))))
 	}
 }
 
-// speedAt returns the speed in the middle of a cell. A face counts by its flow, so that one against a bank does not.
-func (s *solver) speedAt(at int) float64 {
-	if s.depth[at] < shallowest {
-		return 0
-	}
-	along := func(axis, before int) float64 {
-		in, out := math.Abs(float64(s.flow[axis][before])), math.Abs(float64(s.flow[axis][at]))
-		return (in*float64(s.speed[axis][before]) + out*float64(s.speed[axis][at])) / max(in+out, thinnest)
-	}
-	return math.Hypot(along(eastward, at-1), along(southward, at-s.stride))
+// middleSpeed counts each of two faces by its flow, so that one against a bank does not.
+func middleSpeed(in, inFlow, out, outFlow vec.F) vec.F {
+	return in.Mul(inFlow).Add(out.Mul(outFlow)).Div(inFlow.Add(outFlow).Add(vec.Of(thinnest)))
 }

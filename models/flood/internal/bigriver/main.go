@@ -1,5 +1,5 @@
-// Bigriver writes a made-up study of 100,000 buildings on 1,000 × 1,000 cells,
-// to measure the flood model at that size.
+// Bigriver writes a made-up study of 100,000 buildings in a valley 30 km square, on
+// 1,000 × 1,000 cells or as many as -side says, to measure the flood model at that size.
 //
 //	go run ./models/flood/internal/bigriver DIR && tidepool flood run DIR/study.toml --local
 package main
@@ -7,6 +7,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"math"
@@ -18,7 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
 )
 
-const side, cellSize, buildings = 1000, 30, 100_000
+const width, buildings = 30_000, 100_000
 
 const study = `name = "A made-up river"
 seed = 1
@@ -41,14 +42,16 @@ func ground(x, y float64) float64 {
 }
 
 func main() {
-	if len(os.Args) != 2 {
-		log.Fatal("usage: bigriver DIR")
+	cells := flag.Int("side", 1000, "cells along each side")
+	flag.Parse()
+	if flag.NArg() != 1 {
+		log.Fatal("usage: bigriver [-side CELLS] DIR")
 	}
-	dir := os.Args[1]
+	dir, side := flag.Arg(0), *cells
 	if err := muncie.Write(dir); err != nil { // for its curves
 		log.Fatal(err)
 	}
-	g := grid.Grid{Frame: grid.Frame{Columns: side, Rows: side, CellSize: cellSize}}
+	g := grid.Grid{Frame: grid.Frame{Columns: side, Rows: side, CellSize: width / float64(side)}}
 	for cell := range side * side {
 		g.Values = append(g.Values, ground(g.Centre(cell%side, cell/side)))
 	}

@@ -18,12 +18,20 @@ type Flood struct {
 
 	river             *hydro.River
 	speed, next, flow [2][]float64 // through each cell's east face, and its south face
+	faces             [2][]hydro.Face
 }
 
 // New returns the dry river.
 func New(r *hydro.River) *Flood {
 	field := func() []float64 { return make([]float64, len(r.Terrain.Bed)) }
-	return &Flood{Depth: field(), river: r, speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
+	f := &Flood{Depth: field(), river: r, speed: [2][]float64{field(), field()}, flow: [2][]float64{field(), field()}, next: [2][]float64{field(), field()}}
+	for axis := range f.faces {
+		for cell := range r.Terrain.Bed {
+			face, _ := r.Terrain.Face(cell, axis, &r.Settings)
+			f.faces[axis] = append(f.faces[axis], face)
+		}
+	}
+	return f
 }
 
 // Run goes through the river's Seconds.
@@ -75,7 +83,7 @@ func (f *Flood) step(dt float64) {
 	for axis, ahead := range strides {
 		for from := range len(t.Bed) - ahead {
 			f.next[axis][from], f.flow[axis][from] = 0, 0
-			if (f.Depth[from] > 0 || f.Depth[from+ahead] > 0) && (axis == 1 || (from+1)%t.Columns != 0) {
+			if f.Depth[from] > 0 || f.Depth[from+ahead] > 0 {
 				f.next[axis][from], f.flow[axis][from] = f.momentum(axis, from, from+ahead, strides[1-axis], dt)
 			}
 		}
@@ -92,7 +100,7 @@ func (f *Flood) step(dt float64) {
 }
 
 func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow float64) {
-	t, settings := &f.river.Terrain, &f.river.Settings
+	t, settings, face := &f.river.Terrain, &f.river.Settings, f.faces[axis][from]
 	near, far := t.Bed[from]+f.Depth[from], t.Bed[to]+f.Depth[to]
 	u, slope := f.speed[axis][from], (far-near)/t.CellSize
 	free, upwind := u-gravity*slope*dt, far
@@ -100,7 +108,7 @@ func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow flo
 		upwind = near
 	}
 	h := upwind - max(t.Bed[from], t.Bed[to]) - settings.DryDepth
-	if h <= 0 {
+	if h <= 0 || face.Manning2 == 0 {
 		return 0, 0
 	}
 	var sideways float64
@@ -109,9 +117,22 @@ func (f *Flood) momentum(axis, from, to, aside int, dt float64) (speed, flow flo
 			sideways += f.speed[1-axis][cell] / 4
 		}
 	}
-	k := dt * gravity * settings.Manning * settings.Manning / math.Cbrt(h) / h
+	r := min((h+settings.DryDepth)/max(f.Depth[from], f.Depth[to]), 1)
+	k := dt * gravity * face.Manning2 * (1 - face.Relief*(1-r*r*r)) / math.Cbrt(h) / h
 	// The next u solves u·(linear + k·|u|) = free.
 	linear := 1 + k*(math.Hypot(u, sideways)-math.Abs(u))
+	if drop := math.Abs(far - near); face.Crest > 0 && drop > 0 {
+		// Over a crest, the drag must hold this drop to the speed that a weir allows.
+		weir := weirSpeed(h, drop, h+max(math.Copysign(1, free)*face.Rise, 0))
+		k = max(k, dt*gravity*math.Abs(slope)*face.Crest/(weir*weir))
+	}
 	u = 2 * free / (linear + math.Sqrt(linear*linear+4*k*math.Abs(free)))
 	return u, u * h
+}
+
+// weirSpeed returns the most flow, ÷ the head, that can pass a crest from water of some depth.
+func weirSpeed(head, drop, approach float64) float64 {
+	over := max(head-drop, 2*head/3)
+	gained := min(1-over*over/(approach*approach), 4*(1-head/approach))
+	return min(over/head*math.Sqrt(2*gravity*(head-over)/gained), math.Sqrt(gravity*head))
 }

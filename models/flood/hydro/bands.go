@@ -1,0 +1,119 @@
+package hydro
+
+import (
+	"slices"
+)
+
+const (
+	// A pass over memory takes so many steps.
+	stepsPerPass = 8
+	// blocksPerBand lets the bands that a pass is working on fit in a core's own cache.
+	blocksPerBand = 256
+	// Rain falls, and the highest depths are noted, once in so many steps.
+	stepsPerLook = 4
+)
+
+// A band is some whole rows of the grid.
+//
+// A step of one band needs only the flows of that step from the band to its north, and the depths before it from the
+// band to its south. So a pass takes several steps at once, each a band behind the last, and
+// reads each band from memory only once:
+//
+//	north  band 0   1   2   3   4   5  south
+//	step 1      a   b   c   d   e
+//	step 2      b   c   d   e            a letter is a turn of the pass
+//	step 3      c   d   e
+type band struct {
+	from, to     int     // places
+	blocks, open []int32 // those that are reached, and those with a wet face
+	edges        edgeCells
+}
+
+// cutBands shares the reached blocks among bands, which cover the grid.
+func (f *Flood) cutBands() {
+	s := f.solver
+	blocks := s.reached.list()
+	copy(s.reached.banded, s.reached.all)
+	clear(s.reached.marked)
+	clear(s.reached.open)
+	f.bands = f.bands[:0]
+	for from := 0; from < len(s.depth); {
+		to := len(s.depth)
+		if len(blocks) > 2*blocksPerBand && !f.river.linked() {
+			to = (int(blocks[blocksPerBand])/s.stride + 1) * s.stride
+		}
+		inside, _ := slices.BinarySearch(blocks, int32(to))
+		f.bands = slices.Grow(f.bands, 1)[:len(f.bands)+1] // with the room of the last cut
+		b := &f.bands[len(f.bands)-1]
+		*b = band{from, to, append(b.blocks[:0], blocks[:inside]...), b.open[:0], f.edges.between(from, to)}
+		from, blocks = to, blocks[inside:]
+	}
+}
+
+// pass takes some steps, of which the first is so many after the whole survey at f.Seconds.
+func (f *Flood) pass(first, steps int) {
+	s := f.solver
+	s.waiting = 0
+	for turn := range len(f.bands) + steps - 1 {
+		for step := max(turn-len(f.bands)+1, 0); step <= min(turn, steps-1); step++ {
+			b := &f.bands[turn-step]
+			if first+step == 0 {
+				f.surveyBand(b, b.blocks)
+			} else if step%f.pace.front == 0 {
+				f.surveyBand(b, f.takeMarked(b))
+			}
+			f.step(b, first+step)
+			if since := step%stepsPerLook + 1; since == stepsPerLook || step == steps-1 {
+				f.look(b, f.Seconds+float64(first+step+1-since)*s.dt, float64(since)*s.dt)
+			}
+			if step == steps-1 && !f.river.Steady {
+				f.keepFastest(b.blocks)
+			}
+			if (step+1)%f.pace.front == 0 || step == steps-1 {
+				s.markChanges(b.blocks)
+			}
+		}
+	}
+}
+
+// takeMarked returns the blocks of a band that must be surveyed again, with any that the water has just reached.
+func (f *Flood) takeMarked(b *band) []int32 {
+	s := f.solver
+	f.marked = f.marked[:0]
+	s.reached.takeMarked(b.from, b.to, func(block int) {
+		s.wake(block)
+		if s.reached.banded.add(block) {
+			b.blocks = append(b.blocks, int32(block))
+		}
+		f.marked = append(f.marked, int32(block))
+	})
+	return f.marked
+}
+
+func (f *Flood) surveyBand(b *band, blocks []int32) {
+	if len(blocks) == 0 {
+		return
+	}
+	for _, block := range f.solver.survey(blocks) {
+		if f.solver.reached.open.add(int(block)) {
+			b.open = append(b.open, block)
+		}
+	}
+	b.edges.survey(f.solver)
+}
+
+// step advances a band by one.
+func (f *Flood) step(b *band, step int) {
+	s := f.solver
+	s.moveFaces(b.open)
+	if b.edges.empty() {
+		s.moveDepths(b.blocks)
+	} else {
+		b.edges.beforeStep(s)
+		s.moveDepths(b.blocks)
+		f.edges.afterStep(&b.edges, step)
+	}
+	if f.river.linked() {
+		f.passStructures(f.Seconds + float64(step+1)*s.dt)
+	}
+}

@@ -1,0 +1,65 @@
+package hydro
+
+const (
+	// A cell is on a crest if the ground falls by leastCrest on both sides of it, within widestCrest in all.
+	// Over anything wider, friction takes more head than a weir would.
+	leastCrest, widestCrest = 0.2, 100
+
+	// On cells larger than evenCell, the relief of a step fades. See journal/flood-weirs-and-steps.md.
+	evenCell = 50
+)
+
+// Face is the ground between a cell and the next one along an axis.
+//
+// The way from one's middle to the other's lies half in each, and in the lower cell the water is deeper
+// and slower. So friction over the higher bed is multiplied by 1 − Relief·(1 − r³), where r is the
+// shallower depth ÷ the deeper. Without that, each step in a bed would cost a loss that halves with the cells.
+//
+// The scheme knows nothing of the head that it takes to speed water up, and over a levee that is
+// most of the loss. So a face that climbs a crest costs at least the head u²/2g that the water gains,
+// and no face on a crest passes more than the critical flow. Together they give a broad-crested weir,
+// free or drowned, whatever the size of the cells.
+type Face struct {
+	Rise     float64 // of the bed, from the cell to the next
+	Manning2 float64 // the mean of their squares
+	Relief   float64
+	// Crest is zero unless the higher cell is on one. It is then the square of how much longer a staircase of faces
+	// is than the crest that it follows: 1 if that runs square to the axis, and 2 if it runs diagonally.
+	Crest float64
+}
+
+// Face returns a cell's face to the east (axis 0) or south (axis 1), unless a wall closes it.
+func (t *Terrain) Face(cell, axis int, settings *Settings) (f Face, open bool) {
+	row, column, down, right := cell/t.Columns, cell%t.Columns, axis, 1-axis
+	near, far := t.Bed[cell], t.bed(row+down, column+right)
+	if near >= Wall || far >= Wall {
+		return f, false
+	}
+	a, b := settings.manning(cell), settings.manning(cell+down*t.Columns+right)
+	even := min(evenCell/t.CellSize, 1)
+	f = Face{Rise: far - near, Manning2: (float64(a*a) + float64(b*b)) / 2, Relief: even * even / 2}
+	if far > near {
+		row, column = row+down, column+right
+	}
+	if across := t.crestWidth(row, column, down, right); across > 0 {
+		f.Relief, f.Crest = 1, 1 // a levee is seldom as wide as the cell that it is drawn in
+		if along := t.crestWidth(row, column, right, down); along > 0 {
+			f.Crest += float64(across*across) / float64(along*along)
+		}
+	}
+	return f, true
+}
+
+// crestWidth returns how many cells in a line through one are about as high or higher, or zero if that is no crest.
+func (t *Terrain) crestWidth(row, column, down, right int) int {
+	foot, widest, width := t.bed(row, column)-leastCrest, int(widestCrest/t.CellSize), 1
+	for _, way := range [...]int{1, -1} {
+		for far := way; width <= widest && t.bed(row+far*down, column+far*right) > foot; far += way {
+			width++
+		}
+	}
+	if width > widest {
+		return 0
+	}
+	return width
+}

@@ -1,0 +1,79 @@
+package hydro_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+// A levee is a ridge across a flat basin.
+type levee struct {
+	rows        int
+	angle       float64 // from square across
+	top, batter float64 // the width of its crest, and the metres across for each one down its sides
+}
+
+// passes returns the flow over the levee, as a share of a broad-crested weir's between the same levels.
+func (l levee) passes(size, tailwater float64, subgrid int) float64 {
+	const height, perMetre = 4, 1
+	columns := 2*l.rows + 8 + int(2*(l.top+height*l.batter)/size)
+	river := flat(columns, l.rows, size)
+	sin, cos := math.Sincos(l.angle)
+	for cell := range river.Terrain.Bed {
+		away := size * math.Abs(float64(cell%columns-columns/2)*cos+float64(cell/columns-l.rows/2)*sin)
+		if beside := away - max(l.top, 1.001*size*cos)/2; beside <= 0 {
+			river.Terrain.Bed[cell] = height
+		} else if l.batter > 0 {
+			river.Terrain.Bed[cell] = max(height-beside/l.batter, 0)
+		}
+	}
+	river.Steady, river.Seconds = true, 25*float64(columns)*size
+	inflow := hydro.Inflow{Flow: hydro.Series{{}, {Seconds: river.Seconds / 20, Base: perMetre * size * float64(l.rows) / cos}}}
+	for row := range l.rows {
+		inflow.Cells = append(inflow.Cells, row*columns)
+		slope := math.Pow(perMetre/cos*usual.Manning/math.Pow(max(height+tailwater, 0.5), 5.0/3), 2)
+		river.Outlets = append(river.Outlets, hydro.Outlet{Cell: (row+1)*columns - 1, Slope: slope})
+	}
+	river.Inflows, river.MostSeconds = []hydro.Inflow{inflow}, 10*river.Seconds
+	depth, middle := depths(river, subgrid, 0), l.rows/2*columns
+	head, tail := depth(middle+2)-height, depth(middle+columns-3)-height
+	over := max(tail, 2*head/3)
+	return perMetre / (over * math.Sqrt(2*9.81*(head-over)))
+}
+
+func depths(river hydro.River, _ int, size float64) func(cell int) float64 { return river.Flood(size).Depth }
+
+func TestALeveePassesAWeirsFlowOnAnyCells(t *testing.T) {
+	for _, l := range []levee{{rows: 1}, {rows: 1, top: 4, batter: 3}, {rows: 12, angle: math.Pi / 4}, {rows: 12, angle: -0.4}} {
+		for _, size := range []float64{1, 5, 25} {
+			for _, tailwater := range []float64{-4, 0.7} {
+				t.Run(fmt.Sprint(l, size, tailwater), func(t *testing.T) {
+					t.Parallel()
+					if share := l.passes(size, tailwater, 1); !(math.Abs(share-1) < 0.15) {
+						t.Errorf("%.2f times a weir's flow", share)
+					}
+				})
+			}
+		}
+	}
+}
+
+// Splitting cells leaves the ground as it was. A step in the bed once cost a loss that halved with them.
+func TestARoughChannelStandsAsHighOnSplitCells(t *testing.T) {
+	const columns, size, slope = 60, 24.0, 0.001
+	level := func(parts int) float64 {
+		river := flat(columns*parts, 1, size/float64(parts))
+		for cell := range river.Terrain.Bed {
+			river.Terrain.Bed[cell] = 0.18*float64(cell/parts%2) - slope*size*float64(cell/parts)
+		}
+		river.Steady, river.Seconds = true, 12_000
+		river.Inflows = []hydro.Inflow{{Cells: []int{0}, Flow: hydro.Series{{Base: river.Terrain.CellSize}}}}
+		river.Outlets = []hydro.Outlet{{Cell: columns*parts - 1, Slope: slope}}
+		return river.Flood(0).Depth(4*parts + parts/2)
+	}
+	if whole, split := level(1), level(5); math.Abs(whole-split) > 0.025 {
+		t.Errorf("%.3f m deep, and %.3f m on cells a fifth the size", whole, split)
+	}
+}
