@@ -20,6 +20,9 @@ func (v *Value) Encode() []byte {
 	size := 0
 	for _, t := range v.tables {
 		size += (len(t.words) + 1) * typicalBytes
+		if t.typ == contract.F64 {
+			size += len(t.words) * (contract.ValueBytes - typicalBytes)
+		}
 	}
 	return v.appendEncoding(make([]byte, 0, size))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
@@ -50,7 +51,10 @@ func checkStates(status replica.Status) client.Finding {
 }
 
 // checkArithmetic names the servers that have lately got a value wrong.
-func checkArithmetic(l *ledger.Ledger) client.Finding {
+func checkArithmetic(l *ledger.Ledger, health *coordinator.Health) client.Finding {
+	if health.Disagreement {
+		return finding(client.Problem, "arithmetic", "jobs wait, since no two servers agree on a sum: start every coordinator, so that a third can show which has faulty memory")
+	}
 	var faults []string
 	for _, f := range l.RecentKeeperFaults(time.Now().Unix()) {
 		faults = append(faults, fmt.Sprintf("%s was overruled at %s (%s; %d in all)", f.Keeper, time.Unix(f.Time, 0).UTC().Format(time.RFC3339), f.What, f.Count))

@@ -28,7 +28,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
 			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(status),
-			checkArithmetic(l), checkDisks(health, reports), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
+			checkArithmetic(l, health), checkDisks(health, reports), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
 		}}, nil
 	})
 }

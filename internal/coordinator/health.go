@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
@@ -27,6 +29,8 @@ type Health struct {
 	Stall string
 	// Overruled counts the servers that have lately got a value wrong.
 	Overruled int
+	// Disagreement says that a job waits because no two keepers agree.
+	Disagreement bool
 	// LoggedBytes is the size of all that this coordinator has proposed since it started.
 	LoggedBytes uint64
 }
@@ -68,6 +72,7 @@ func (r *reign) reviewHealth(now time.Duration) {
 	health := &Health{Storage: r.Storage(), Hindrances: map[uint64]string{}, Stall: r.findStall(now), LoggedBytes: r.loggedBytes}
 	health.Overruled = len(r.ledger.RecentKeeperFaults(r.config.Date().Unix()))
 	for _, s := range r.sealers {
+		health.Disagreement = health.Disagreement || errors.Is(s.storeErr, keeper.ErrDisagreed)
 		if why := r.hindrance(s); why != "" {
 			health.Hindrances[s.job.ID()] = why
 		}

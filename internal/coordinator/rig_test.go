@@ -42,6 +42,8 @@ type rig struct {
 	heard  map[uint64][]*wire.ToAgent
 	keys   map[uint64]*wire.VoteKey
 	damage error
+	// spoil, if set, may change what the keeper has made.
+	spoil func(*keeper.Task, []keeper.Outcome)
 }
 
 type heldProposal struct {
@@ -141,9 +143,13 @@ func (r *rig) tick() {
 	r.commit()
 }
 
-func (r *rig) ask(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
+func (r *rig) ask(_ string, task *keeper.Task) func() ([]keeper.Outcome, error) {
 	shelf, _ := r.core.config.Objects.(keeper.Objects)
-	return keeper.Keeper{Store: r.store, Objects: shelf}.Ask(name, task)
+	outcomes := keeper.Keeper{Store: r.store, Objects: shelf}.Do(task)
+	if r.spoil != nil {
+		r.spoil(task, outcomes)
+	}
+	return func() ([]keeper.Outcome, error) { return outcomes, nil }
 }
 
 func (r *rig) send(event *wire.Event) {

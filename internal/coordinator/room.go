@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -150,6 +151,8 @@ func (r *reign) hindrance(s *sealer) string {
 		return fmt.Sprintf("it runs slowly, because %s's storage quota is used up: delete old jobs, or ask an operator for more", j.Order().Analyst)
 	case errors.Is(s.storeErr, objects.ErrFull), r.rooms.RoomBytes < spendShare && !r.rooms.InBucket:
 		return "the coordinators' disks are too full for its outputs: it goes on once an operator has made room, or jobs are deleted"
+	case errors.Is(s.storeErr, keeper.ErrDisagreed):
+		return "no two of the pool's servers agree on the sum of its outputs: `tidepool doctor` tells an operator what to do"
 	case s.storeErr != nil:
 		return "the pool cannot store or read its outputs just now: `tidepool doctor` tells an operator why"
 	case s.room == used:

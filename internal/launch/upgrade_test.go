@@ -32,9 +32,14 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	// This one lasts through the whole upgrade, because it is paused for most of it.
 	long := p.submit(kernels.Job{Shards: 4000, Sums: kernels.MainRun, Top: true, Input: make([]byte, 4<<20)})
 	p.runALittle(long)
+	maps := p.submit(mapJob(300))
+	p.runALittle(maps)
+	backup := filepath.Join(t.TempDir(), "backup")
+	p.insist(new(any), launch.OperatorFile, "backup", backup)
 	before := p.workers()
 
-	for _, name := range []string{"a1", "a2", "a3", "a4", "g1", "g2"} {
+	// One agent and one gateway are never upgraded.
+	for _, name := range []string{"a1", "a2", "a3", "g1"} {
 		p.inMidJob("upgrading "+name, func() { p.restart(name, today) })
 	}
 	p.makeLeader("c3")
@@ -43,6 +48,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	p.awaitFinding("rules", "upgrade or start c2, c3")
 	p.cli = today
 	p.runALittle(long)
+	p.runALittle(maps)
 	p.inMidJob("emptying old c3, so that it takes a new leader's snapshot", func() { p.empty("c3", old) })
 	p.inMidJob("upgrading c2 while c3 is frozen", func() {
 		_ = syscall.Kill(p.nodes["c3"].PID, syscall.SIGSTOP)
@@ -57,12 +63,14 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 		t.Fatalf("the long job has not lasted: %+v", job)
 	}
 	p.insist(new(client.Job), launch.AnalystFile, "job", "resume", long.id)
+	p.insist(new(client.Job), launch.AnalystFile, "job", "resume", maps.id)
 	p.restart("c3", today)
 	p.restart("a1", today)
 	p.awaitFinding("rules", "version 3 is in force")
 	t.Logf("the long job had %d shards when the rules rose", p.status(long).Accepted)
 	p.restart(p.leader(), today)
 	p.finish(long)
+	p.finish(maps)
 	p.awaitCoordinators()
 
 	p.insist(new(client.Job), launch.AnalystFile, "seal", screened.id)
@@ -99,6 +107,26 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 		p.awaitEnd("c2")
 		p.restart("c2", today)
 	})
+	p.awaitCoordinators()
+
+	p.restore(backup, today)
+	p.insist(new(client.Job), launch.AnalystFile, "job", "resume", maps.id)
+	p.finish(maps)
+}
+
+// restore loses every coordinator's disk, and starts them again from a backup.
+func (p *rolling) restore(backup, program string) {
+	names := []string{"c1", "c2", "c3"}
+	for _, name := range names {
+		p.kill(name)
+		if err := os.RemoveAll(p.nodes[name].Data); err != nil {
+			p.Fatal(err)
+		}
+	}
+	p.insist(new(any), launch.OperatorFile, "restore", backup, "--config", filepath.Join(p.dir, launch.ConfigDir, "c1"))
+	for _, name := range names {
+		p.restart(name, program)
+	}
 	p.awaitCoordinators()
 }
 
