@@ -30,6 +30,16 @@ Booking alone would have left each file costing up to five times its size. Block
 So past its first 64 KiB a file is in blocks that are mapped and unmapped. A declared output still grows as one slice, since it must end as one.
 By itself that keeps the child within 32 MiB of what its files hold, and brings it back within 32 MiB of where it started.
 
+Blocks are not free. In `BenchmarkIsolation`, whose output is larger than it declares and so goes to blocks, two alternating runs on three cores of a busy machine gave:
+
+| A shard in a child that | One slice | Blocks |
+|---|---|---|
+| does nothing | 4.6 and 4.9 µs | 4.8 and 4.2 µs |
+| reads and writes 2 MB | 3.3 and 3.2 ms | 4.6 and 4.7 ms |
+| reads and writes 64 MB | 214 and 140 ms | 232 and 198 ms |
+
+That is about 0.7 ms a MB, for scratch and `concat` alone.
+
 ## What is left
 
 The dispatcher does not know a job's scratch, so it may queue leases on a machine that has fewer free slots than it thinks, or send them to one that gives them back. It already rests such machines.
