@@ -86,9 +86,12 @@ func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
 func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
 	t.Parallel()
 	for mode, years := range map[string]int64{sim.Fast: 10_000, sim.Full: 300} {
-		site := brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 1.8").Append("study.toml", "[[scenario]]\nname = 'wetter'\nflow_factor = 1.5\n")
+		site := brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'wetter'\nflow_factor = 1.5\n")
 		s := load(t, site, func(f *study.File) { f.Mode, f.Years, f.Flows.Sizes = mode, years, 4 })
 		results := run(t, s, t.TempDir(), nil)
+		if solved := results.Scenarios[0].FloodsSolved; solved > s.Years/10 {
+			t.Errorf("%d floods were solved, though the 10-year flood is harmless", solved)
+		}
 		for i, factor := range []float64{1, 1.5} {
 			maps := results.Scenarios[i].DepthMaps
 			if want := map[string]int{sim.Fast: 7, sim.Full: 4}[mode]; len(maps) != want {

@@ -104,7 +104,7 @@ func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs,
 	if err != nil {
 		return err
 	}
-	peaks.Harmless = references.harmless(&site.Draws)
+	peaks.Harmless = references.sizes[:sim.Harmless(&site.Draws, references.harmful)]
 	inputs[sim.SiteInput], inputs[sim.PeaksInput], inputs[sim.MarksInput] = sim.Encode(site), sim.Encode(&peaks), marks
 	inputs[sim.ControlInput] = nil
 	if earlier.Control != nil {

@@ -93,13 +93,6 @@ func readReferences(jobs []*Job) (r references) {
 	return r
 }
 
-// harmless returns Peaks.Harmless.
-func (r references) harmless(draws *sim.Draws) []float64 {
-	all := sim.References(sim.Full, draws)
-	period := sim.HarmlessPeriod(draws, all, r.harmful)
-	return r.sizes[:slices.IndexFunc(all, func(r sim.Reference) bool { return r.Period > period })]
-}
-
 // marks returns as close ones as fit a years job's outputs, beside its buildings'.
 func (r references) marks(s *study.Study, cells int) (sim.Marks, error) {
 	const otherValues = 1000

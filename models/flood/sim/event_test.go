@@ -63,3 +63,32 @@ func TestAReachFailsAsOftenAsItsCurveSays(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyYearsBelowHarmlessReferencesAreSkipped(t *testing.T) {
+	drawn := &Draws{Reaches: []Fragility{{}}}
+	for _, c := range []struct {
+		draws      *Draws
+		harmful    Reference // and all that are rarer and of its kind
+		skipsBelow float64
+	}{
+		{new(Draws), Reference{100, Likeliest}, 50}, {new(Draws), Reference{1.25, Likeliest}, 1.01},
+		{drawn, Reference{100, Likeliest}, 5}, {drawn, Reference{5, WorstRough}, 2}, {drawn, Reference{1.25, WorstRough}, 0},
+	} {
+		var harmful []bool
+		for _, r := range References(Full, c.draws) {
+			harmful = append(harmful, r.Kind == c.harmful.Kind && r.Period >= c.harmful.Period)
+		}
+		if got := append([]float64{0}, referencePeriods[:]...)[Harmless(c.draws, harmful)]; got != c.skipsBelow {
+			t.Errorf("with harm from %+v, years below %v are skipped, want %v", c.harmful, got, c.skipsBelow)
+		}
+	}
+}
+
+func FuzzMarks(f *testing.F) {
+	f.Add([]byte(NewMarks([]Map{{0, 8, 0, 0}, {0, 9, 0, 4}}, 2, 0)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if marks := Marks(data); marks.Check(2) == nil && 2*(2+marks.Cell(0).Len()+marks.Cell(1+marks.Cell(0).Len()).Len()) != len(data) {
+			t.Error("two cells do not fill their marks")
+		}
+	})
+}

@@ -117,6 +117,6 @@ func (g *Gauge) Fitted() chance.Frequency {
 type Peaks struct {
 	Gauge    Gauge
 	Factor   chance.Triangle // a scenario's change to every flow
-	Harmless []float64       // the sizes of the first References, up to that of the HarmlessPeriod
+	Harmless []float64       // the sizes of the References that are Harmless
 	Mapped   bool            // whether DepthsInput is flood maps, whose sizes are return periods; the rest is then unused
 }

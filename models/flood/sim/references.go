@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
@@ -32,10 +31,15 @@ const (
 	WorstSmooth
 )
 
-// commonPeriods are those under which years may be skipped, and one more. Rarer years make the maps, harmless or not.
-var commonPeriods = []float64{1.01, 1.25, 1.5, 2, 3, 5, 10}
+// referencePeriods are those of the references of the kind Likeliest in full mode. Years are skipped below one of them.
+var referencePeriods = [HarmlessBands]float64{1.01, 1.25, 1.5, 2, 3, 5, 10, 25, 50, 100, 200, 500, 1000, 10_000}
 
-const rarestReference = 10_000
+const (
+	// HarmlessBands is the length of BandYearsOutput in full mode.
+	HarmlessBands = 14
+	// commonPeriods is how many of those reach up to the first map's.
+	commonPeriods = 7
+)
 
 // References returns the floods of a scenario's maps job. Those of the kind Likeliest come first, by rising period.
 func References(mode string, d *Draws) (references []Reference) {
@@ -48,34 +52,38 @@ func References(mode string, d *Draws) (references []Reference) {
 		add(Likeliest, MapPeriods...)
 		return references
 	}
-	add(Likeliest, slices.Concat(commonPeriods, MapPeriods[1:], []float64{rarestReference})...)
+	add(Likeliest, referencePeriods[:]...)
 	if len(d.Reaches) > 0 {
 		add(Breached, MapPeriods[1:]...)
 	}
 	if d.Any() {
-		add(WorstRough, append(slices.Clone(commonPeriods[1:]), rarestReference)...)
+		add(WorstRough, referencePeriods[1:commonPeriods]...)
+		add(WorstRough, referencePeriods[HarmlessBands-1])
 	}
 	if d.Roughness.Wide() || d.Shift.Wide() {
-		add(WorstSmooth, commonPeriods[1:]...)
+		add(WorstSmooth, referencePeriods[1:commonPeriods]...)
 	}
 	return references
 }
 
-// HarmlessPeriod returns the period under which years need not be solved, or 0, given which references could do damage.
+// Harmless returns how many of the first references stand in for years that need not be solved, given which could do damage.
+//
 // Where years draw more than a peak, no flood is surely the worst, so the next rarer references must be harmless too.
-func HarmlessPeriod(d *Draws, references []Reference, harmful []bool) float64 {
-	firstHarm := math.Inf(1)
-	for i, r := range references {
+// Nor is a reference then a map, so the years that make the maps are solved, harmless or not.
+func Harmless(d *Draws, harmful []bool) int {
+	count := HarmlessBands
+	if d.Any() {
+		count = commonPeriods
+	}
+	for i, r := range References(Full, d) {
 		if harmful[i] {
-			firstHarm = min(firstHarm, r.Period)
+			count = min(count, slices.Index(referencePeriods[:], r.Period))
 		}
 	}
-	for i := len(commonPeriods) - 2; i > 0; i-- {
-		if commonPeriods[i] < firstHarm && (!d.Any() || commonPeriods[i+1] < firstHarm) {
-			return commonPeriods[i]
-		}
+	if d.Any() {
+		count--
 	}
-	return 0
+	return max(count, 0)
 }
 
 // SolveReference floods the site.

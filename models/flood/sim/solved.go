@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// HarmlessBands is the length of BandYearsOutput in full mode.
-	HarmlessBands = 6
 	// YearDrawsLength is the length of a row of YearDrawsOutput.
 	YearDrawsLength = 2
 	// DrawnYears is the most rows that it can hold.
@@ -76,7 +74,7 @@ func (h *Hazard) harmless(d *draw, size float64) bool {
 		return false
 	}
 	for i := range h.site.Draws.Companions {
-		if chance.NormalAbove(d.scores[1+i]) <= 1/commonPeriods[len(sizes)-1] {
+		if chance.NormalAbove(d.scores[1+i]) <= 1/referencePeriods[len(sizes)-1] {
 			return false
 		}
 	}

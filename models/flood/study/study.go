@@ -29,8 +29,9 @@ const (
 	maxYearsPerShard = 100_000
 	// usualYearsPerShard makes a fast shard's work many times its start-up.
 	usualYearsPerShard = 5000
-	// fullYearsPerShard have one peak in each fifth of the distribution, so shards cost much the same, and few have only harmless years.
-	fullYearsPerShard = 5
+	// fullYearsPerShard have one peak in each fifth of the distribution, so shards cost much the same, and few have only harmless
+	// years. But a job waits for its longest shard. So on a grid of over quickCells, a job of under manyYears has one year in each.
+	fullYearsPerShard, quickCells, manyYears = 5, 100_000, 25_000
 	// A study that asks for a precision starts with enough years to trust their standard error.
 	firstFastYears, firstFullYears, firstDrawnYears = 10_000, 200, 1000
 	// coarsestPrecision refuses a share that was meant as a percentage.
@@ -174,14 +175,24 @@ func (l *loader) settings() error {
 	return nil
 }
 
+// usualShard returns the most years that a shard has by default. It cannot depend on the fleet, since it enters the hashes.
+func (l *loader) usualShard() uint64 {
+	switch {
+	case l.Mode == sim.Fast:
+		return usualYearsPerShard
+	case l.Frame.Columns*l.Frame.Rows > quickCells && l.Years < manyYears:
+		return 1
+	}
+	return fullYearsPerShard
+}
+
 // fitsLimits sizes the shards, and refuses, in the study's own terms, what a job could not hold.
 func (l *loader) fitsLimits() error {
 	var cents float64
 	for _, b := range l.baseline.Portfolio.Buildings {
 		cents += b.Structure + b.Contents
 	}
-	usual := map[string]uint64{sim.Fast: usualYearsPerShard, sim.Full: fullYearsPerShard}[l.Mode]
-	for size := usual; l.file.YearsPerShard == 0 && size > l.YearsPerShard; size-- {
+	for size := l.usualShard(); l.file.YearsPerShard == 0 && size > l.YearsPerShard; size-- {
 		if l.Years%size == 0 && cents*float64(size) <= maxShardCents {
 			l.YearsPerShard = size
 		}
