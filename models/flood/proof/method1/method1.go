@@ -23,6 +23,8 @@ import (
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/experimental"
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 //go:embed method1.wasm.zst
@@ -87,7 +89,7 @@ func Rebuild(ctx context.Context, path, scratch string) (Verdict, error) {
 
 	folders := wazero.NewFSConfig().WithReadOnlyDirMount(filepath.Dir(path), exportFolder).WithDirMount(scratch, scratchFolder)
 	config := wazero.NewModuleConfig().WithName("").WithArgs("method1", exportFolder+"/"+filepath.Base(path)).
-		WithFSConfig(folders).WithEnv("TMPDIR", scratchFolder).WithEnv("GOMEMLIMIT", "3GiB").
+		WithFSConfig(folders).WithEnv("TMPDIR", scratchFolder).WithEnv("GOMEMLIMIT", "2560MiB").
 		WithSysNanotime().WithSysNanosleep().WithStdin(input).WithStdout(output)
 	go func() { output.CloseWithError(p.run(ctx, config)) }()
 
@@ -113,13 +115,18 @@ func onHost(scratch, path string) string {
 }
 
 func (p program) run(ctx context.Context, config wazero.ModuleConfig) error {
+	ctx, release, err := sandbox.ReserveMemory(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	var log bytes.Buffer
 	instance, err := p.runtime.InstantiateModule(ctx, p.code, config.WithStderr(&log))
 	if err == nil {
 		return instance.Close(ctx)
 	}
 	if strings.Contains(log.String(), "out of memory") {
-		return errors.New("this study of method 1 takes more than 4 GiB to rebuild; verify it with release 0.3.0")
+		return errors.New("this study of method 1 takes more than 3 GiB to rebuild; verify it with release 0.3.0")
 	}
 	cause, _, _ := strings.Cut(log.String(), "\n")
 	return fmt.Errorf("the program of method 1 stopped: %s (%w)", cause, err)

@@ -41,7 +41,7 @@ func buildProgram(t *testing.T) []byte {
 	if err := os.CopyFS(source, os.DirFS(filepath.Join(here, "added"))); err != nil {
 		t.Fatal(err)
 	}
-	run(source, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", "method1.wasm", "./driver")
+	run(source, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid= -checklinkname=0", "-o", "method1.wasm", "./driver")
 	return must(os.ReadFile(filepath.Join(source, "method1.wasm")))
 }
 
