@@ -179,7 +179,7 @@ func (o floodSolve) sizeOf(cmd *cobra.Command, s *study.Study) (float64, error) 
 
 func writeGrid(path string, s *study.Study, values []float64) error {
 	var data bytes.Buffer
-	if err := (&grid.Grid{Frame: s.Frame, Values: values}).WriteTIFF(&data, s.System); err != nil {
+	if err := (&grid.Grid{Frame: s.Frame, Values: values}).Field().WriteTIFF(&data, s.System); err != nil {
 		return err
 	}
 	return os.WriteFile(path, data.Bytes(), 0o644)

@@ -99,7 +99,8 @@ func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
 			}
 			for _, m := range maps {
 				alone := s.Scenarios[i].Site.Solve(factor * s.Ladder.Gauge.Fitted().Flow(float64(m.ReturnPeriod)))
-				for cell, depth := range results.Depths(i, m) {
+				for cell := range s.Frame.Cells() {
+					depth := results.Depths(i, m).At(cell)
 					if math.Abs(depth-alone.Depth(cell)) > 0.025 {
 						t.Fatalf("%s mode: cell %d is %v m deep on the %d-year map, and %v in that flood", mode, cell, depth, m.ReturnPeriod, alone.Depth(cell))
 					}

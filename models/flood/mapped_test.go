@@ -83,7 +83,7 @@ func TestDepthsBetweenTwoMaps(t *testing.T) {
 		results := run(t, load(t, brook.Mapped(holds), nil), t.TempDir(), nil)
 		var got []float64
 		for _, m := range results.Scenarios[0].DepthMaps {
-			got = append(got, math.Round(100*results.Depths(0, m)[4*16])/100)
+			got = append(got, math.Round(100*results.Depths(0, m).At(4*16))/100)
 		}
 		if want := []float64{0.5, 0.9, 1.2, 1.5}; !slices.Equal(got, want) {
 			t.Errorf("maps of %s give %v from 10 to 100 years, want %v", holds, got, want)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
@@ -33,16 +34,24 @@ type DepthMap struct {
 }
 
 // Depths returns one of a scenario's maps on the terrain's cells, in the study's unit of heights. It is NaN where the terrain has no data.
-func (r *Results) Depths(scenario int, m DepthMap) []float64 {
+func (r *Results) Depths(scenario int, m DepthMap) grid.Field {
+	return r.onLand(scenario, func(cell int) float64 { return float64(m.Depths[cell]) / r.Study.Height.SI })
+}
+
+// WetChances returns a scenario's chance of flooding, likewise.
+func (r *Results) WetChances(scenario int) grid.Field {
+	chances := r.Scenarios[scenario].WetChance
+	return r.onLand(scenario, func(cell int) float64 { return chances[cell] })
+}
+
+func (r *Results) onLand(scenario int, value func(cell int) float64) grid.Field {
 	bed := r.Study.Scenarios[scenario].Site.River.Terrain.Bed
-	depths := make([]float64, len(m.Depths))
-	for cell := range depths {
-		depths[cell] = float64(m.Depths[cell]) / r.Study.Height.SI
+	return grid.Field{Frame: r.Study.Frame, At: func(cell int) float64 {
 		if bed != nil && bed[cell] >= hydro.Wall {
-			depths[cell] = math.NaN()
+			return math.NaN()
 		}
-	}
-	return depths
+		return value(cell)
+	}}
 }
 
 // solveReferences runs a scenario's maps job, or several if one could not hold the floods of so large a grid.

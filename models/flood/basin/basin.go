@@ -98,7 +98,7 @@ func (t Town) terrain() ([]byte, error) {
 		g.Values = append(g.Values, t.ground(x-west, y-south))
 	}
 	var text bytes.Buffer
-	err := g.Write(&text)
+	err := g.Field().Write(&text)
 	return text.Bytes(), err
 }
 

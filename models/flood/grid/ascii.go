@@ -117,17 +117,18 @@ func (g *Grid) add(fields []string, header map[string]float64) error {
 }
 
 // Write writes an ESRI ASCII grid with six significant digits.
-func (g *Grid) Write(w io.Writer) error {
+func (f Field) Write(w io.Writer) error {
 	out := bufio.NewWriter(w)
 	exact := func(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }
 	fmt.Fprintf(out, "ncols %d\nnrows %d\nxllcorner %s\nyllcorner %s\ncellsize %s\nNODATA_value -9999\n",
-		g.Columns, g.Rows, exact(g.West), exact(g.South), exact(g.CellSize))
-	for i, value := range g.Values {
+		f.Columns, f.Rows, exact(f.West), exact(f.South), exact(f.CellSize))
+	for i := range f.Cells() {
+		value := f.At(i)
 		if math.IsNaN(value) {
 			value = -9999
 		}
 		end := byte(' ')
-		if (i+1)%g.Columns == 0 {
+		if (i+1)%f.Columns == 0 {
 			end = '\n'
 		}
 		_, _ = out.Write(append(strconv.AppendFloat(out.AvailableBuffer(), value, 'g', 6, 64), end)) // Flush reports it

@@ -1,13 +1,13 @@
 // Package grid reads and writes rasters, as GeoTIFF and as ESRI ASCII grids.
 //
 // A Grid is in memory. A Raster is an open file, which may be far larger than
-// memory if it is only sampled.
+// memory if it is only sampled. A Field is what is written.
 package grid
 
 import "math"
 
-// MaxCells is what a shard can solve within the largest memory limit.
-const MaxCells = 25_000_000
+// MaxCells is a county's laser survey, and takes a gigabyte as a Grid.
+const MaxCells = 130_000_000
 
 // Frame says where a grid's square cells lie, in map units.
 type Frame struct {
@@ -21,6 +21,18 @@ type Grid struct {
 	Frame
 	Values []float64
 }
+
+// Field is a grid whose values are computed as they are asked for, so that writing it takes no memory.
+type Field struct {
+	Frame
+	At func(cell int) float64
+}
+
+// Field returns the grid as a field.
+func (g *Grid) Field() Field { return Field{g.Frame, func(cell int) float64 { return g.Values[cell] }} }
+
+// Cells returns how many there are.
+func (f Frame) Cells() int { return f.Columns * f.Rows }
 
 // Locate returns the column and row that hold a point, if any do.
 func (f Frame) Locate(x, y float64) (column, row int, ok bool) {

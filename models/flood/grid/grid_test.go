@@ -62,7 +62,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		var written bytes.Buffer
-		if err := g.Write(&written); err != nil {
+		if err := g.Field().Write(&written); err != nil {
 			t.Fatal(err)
 		}
 		if again, err := Parse("g", written.Bytes()); err != nil || again.Frame != g.Frame {

@@ -118,7 +118,7 @@ func TestWrittenGridsReadBackAlsoThroughGDAL(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var written bytes.Buffer
 			path := filepath.Join(t.TempDir(), "ours.tif")
-			if err := errors.Join(sampleGrid().WriteTIFF(&written, system), os.WriteFile(path, written.Bytes(), 0o644)); err != nil {
+			if err := errors.Join(sampleGrid().Field().WriteTIFF(&written, system), os.WriteFile(path, written.Bytes(), 0o644)); err != nil {
 				t.Fatal(err)
 			}
 			checkIsSample(t, "as written", written.Bytes())

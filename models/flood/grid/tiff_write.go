@@ -11,16 +11,16 @@ import (
 
 // WriteTIFF writes a GeoTIFF of 32-bit floats, in a system that may be nil. It is not
 // compressed, because a compressor's bytes change with its version, and these must not.
-func (g *Grid) WriteTIFF(w io.Writer, system *crs.System) error {
+func (f Field) WriteTIFF(w io.Writer, system *crs.System) error {
 	const headerBytes, missing = 8, -9999
-	rowBytes := uint32(4 * g.Columns)
-	offsets, sizes := make([]uint32, g.Rows), make([]uint32, g.Rows)
+	rowBytes := uint32(4 * f.Columns)
+	offsets, sizes := make([]uint32, f.Rows), make([]uint32, f.Rows)
 	for row := range offsets {
 		offsets[row], sizes[row] = headerBytes+uint32(row)*rowBytes, rowBytes
 	}
-	d := directoryWriter{start: headerBytes + uint32(g.Rows)*rowBytes}
-	d.add(tagColumns, typeLong, uint32(g.Columns))
-	d.add(tagRows, typeLong, uint32(g.Rows))
+	d := directoryWriter{start: headerBytes + uint32(f.Rows)*rowBytes}
+	d.add(tagColumns, typeLong, uint32(f.Columns))
+	d.add(tagRows, typeLong, uint32(f.Rows))
 	d.add(tagBitsPerSample, typeShort, uint16(32))
 	d.add(tagCompression, typeShort, uint16(uncompressed))
 	d.add(tagPhotometric, typeShort, uint16(1))
@@ -29,15 +29,16 @@ func (g *Grid) WriteTIFF(w io.Writer, system *crs.System) error {
 	d.add(tagRowsPerStrip, typeLong, uint32(1))
 	d.add(tagStripBytes, typeLong, sizes)
 	d.add(tagSampleFormat, typeShort, uint16(formatFloat))
-	d.add(tagPixelScale, typeDouble, []float64{g.CellSize, g.CellSize, 0})
-	d.add(tagTiepoints, typeDouble, []float64{0, 0, 0, g.West, g.North(), 0})
+	d.add(tagPixelScale, typeDouble, []float64{f.CellSize, f.CellSize, 0})
+	d.add(tagTiepoints, typeDouble, []float64{0, 0, 0, f.West, f.North(), 0})
 	d.addSystem(system)
 	d.add(tagGDALMissingData, typeText, []byte("-9999\x00"))
 
 	out, order := bufio.NewWriter(w), binary.LittleEndian
 	write := func(data []byte) { _, _ = out.Write(data) } // Flush reports it
 	write(order.AppendUint32([]byte("II*\x00"), d.start+uint32(len(d.values))))
-	for _, value := range g.Values {
+	for cell := range f.Cells() {
+		value := f.At(cell)
 		if math.IsNaN(value) {
 			value = missing
 		}

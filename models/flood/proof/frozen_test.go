@@ -104,7 +104,7 @@ func onEarth(t *testing.T, site brook.Site, grids ...string) brook.Site {
 		}
 		var tiff strings.Builder
 		g.West, g.South = west, south
-		_ = g.WriteTIFF(&tiff, system) // a builder takes anything
+		_ = g.Field().WriteTIFF(&tiff, system) // a builder takes anything
 		site[strings.Replace(name, "asc", "tif", 1)] = tiff.String()
 	}
 	toDegrees, _ := system.To(crs.WGS84)

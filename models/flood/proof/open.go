@@ -179,32 +179,6 @@ func (s *Study) checkFigures(a *archive) error {
 	return nil
 }
 
-// compareFigures quotes the first place where a stated file is not what write gives.
-func compareFigures(name string, write func(io.Writer) error, stated io.Reader) error {
-	var rebuilt bytes.Buffer
-	if err := write(&rebuilt); err != nil {
-		return &LinkError{"figures in " + name, err}
-	}
-	const around = 40
-	want := rebuilt.Bytes()
-	got, err := io.ReadAll(io.LimitReader(stated, int64(len(want)+around)))
-	if bytes.Equal(got, want) && err != nil {
-		return &LinkError{"figures in " + name, err}
-	} else if bytes.Equal(got, want) {
-		return nil
-	}
-	at := 0
-	for at < min(len(got), len(want)) && got[at] == want[at] {
-		at++
-	}
-	from := max(at-around, bytes.LastIndexByte(want[:at], '\n')+1)
-	excerpt := func(text []byte) []byte {
-		line, _, _ := bytes.Cut(text[from:min(at+around, len(text))], []byte("\n"))
-		return bytes.TrimSpace(line)
-	}
-	return broken("figures in "+name, "line %d has %#q, but the raw files and the jobs give %#q", 1+bytes.Count(want[:at], []byte("\n")), excerpt(got), excerpt(want))
-}
-
 // archive hands out each part of a ZIP file once.
 type archive struct {
 	*zip.ReadCloser

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood"
-	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
 const (
@@ -145,15 +144,4 @@ func byLoss(losses []float64, most int) []int {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(losses[b], losses[a]) })
 	return order[:min(most, len(order))]
-}
-
-// maskedChance returns a scenario's chance of flooding, with NaN where the terrain has no data.
-func maskedChance(results *flood.Results, index int) []float64 {
-	chance := slices.Clone(results.Scenarios[index].WetChance)
-	for cell, bed := range results.Study.Scenarios[index].Site.River.Terrain.Bed {
-		if bed >= hydro.Wall {
-			chance[cell] = math.NaN()
-		}
-	}
-	return chance
 }

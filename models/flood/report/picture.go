@@ -64,13 +64,13 @@ func paintWater(results *flood.Results, index int, before []float64) template.UR
 	for _, z := range zones {
 		colours = append(colours, z.colour)
 	}
-	after := results.Study.Scenarios[index].Site.River.Terrain.Bed
+	after, chances := results.Study.Scenarios[index].Site.River.Terrain.Bed, results.WetChances(index)
 	return picture(results.Study.Frame, colours, func(cell int) int {
 		if after != nil && after[cell] != before[cell] {
 			return 1
 		}
 		for i, z := range zones {
-			if results.Scenarios[index].WetChance[cell] >= z.from {
+			if chances.At(cell) >= z.from {
 				return 2 + i
 			}
 		}

@@ -3,7 +3,6 @@
 package report
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/models/flood"
-	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 )
 
@@ -53,7 +51,7 @@ func Write(dir string, results *flood.Results) error {
 	return group.Wait()
 }
 
-// filesAtOnce hides the waits for the disk, and holds few large files in memory.
+// filesAtOnce hides the waits for the disk.
 const filesAtOnce = 4
 
 // ScenariosFolder holds a folder of tables and maps for the baseline and each scenario.
@@ -61,7 +59,7 @@ const ScenariosFolder = "scenarios"
 
 func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer) error {
 	s, scenario := results.Study, &results.Scenarios[index]
-	chance := func() *grid.Grid { return &grid.Grid{Frame: s.Frame, Values: maskedChance(results, index)} }
+	chances := results.WetChances(index)
 	files := map[string]func(io.Writer) error{
 		"palt.csv": func(w io.Writer) error {
 			return ord.WritePALT(w, ord.SamplingOf(s.UncertaintyIncluded), ord.Moments{Mean: scenario.AverageAnnualLoss, SD: scenario.StandardDeviation})
@@ -72,12 +70,12 @@ func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer)
 		},
 		"buildings.csv":         func(w io.Writer) error { return writeBuildingsCSV(w, results, scenario) },
 		"buildings.geojson":     func(w io.Writer) error { return writeBuildingsGeoJSON(w, results, scenario) },
-		"flood_probability.asc": func(w io.Writer) error { return chance().Write(w) },
-		"flood_probability.tif": func(w io.Writer) error { return chance().WriteTIFF(w, s.System) },
+		"flood_probability.asc": chances.Write,
+		"flood_probability.tif": func(w io.Writer) error { return chances.WriteTIFF(w, s.System) },
 	}
 	for _, depths := range scenario.DepthMaps {
 		files[fmt.Sprintf("depth_%d.tif", depths.ReturnPeriod)] = func(w io.Writer) error {
-			return (&grid.Grid{Frame: s.Frame, Values: results.Depths(index, depths)}).WriteTIFF(w, s.System)
+			return results.Depths(index, depths).WriteTIFF(w, s.System)
 		}
 	}
 	if s.System != nil && s.System.WKT != "" {
@@ -91,12 +89,9 @@ func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer)
 
 // writeFile replaces a file whole, so that an interruption leaves no cut-off table.
 func writeFile(path string, write func(io.Writer) error) error {
-	var content bytes.Buffer
-	if err := write(&content); err != nil {
-		return err
-	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	return atomicfile.Write(path, content.Bytes(), 0o644)
+	_, err := atomicfile.Stream(path, 0o644, write)
+	return err
 }

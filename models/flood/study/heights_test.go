@@ -65,7 +65,7 @@ func TestEveryStatedSystemIsReadOrRefused(t *testing.T) {
 	g, err := grid.Parse("", []byte(brook.New()["terrain.asc"]))
 	system, _ := crs.Lookup(3395)
 	var tiff bytes.Buffer
-	if err != nil || g.WriteTIFF(&tiff, system) != nil {
+	if err != nil || g.Field().WriteTIFF(&tiff, system) != nil {
 		t.Fatal(err)
 	}
 	beside := func(prj string) brook.Site {

@@ -41,7 +41,7 @@ func reshaped(t *testing.T, site brook.Site, change func(cell int, height float6
 		g.Values[cell] = change(cell, height)
 	}
 	var text bytes.Buffer
-	if err := g.Write(&text); err != nil {
+	if err := g.Field().Write(&text); err != nil {
 		t.Fatal(err)
 	}
 	site["terrain.asc"] = text.String()
@@ -235,7 +235,7 @@ func TestASidecarThatChangesTheGridIsRefused(t *testing.T) {
 	g, err := grid.Parse("", []byte(ascii["terrain.asc"]))
 	system, _ := crs.Lookup(3395)
 	var written bytes.Buffer
-	if err != nil || g.WriteTIFF(&written, system) != nil {
+	if err != nil || g.Field().WriteTIFF(&written, system) != nil {
 		t.Fatal(err)
 	}
 	tiff := func(extension, sidecar string) brook.Site {

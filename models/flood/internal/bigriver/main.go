@@ -5,16 +5,17 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/muncie"
 )
@@ -24,7 +25,7 @@ const width, buildings = 30_000, 100_000
 const study = `name = "A made-up river"
 seed = 1
 years = 100_000
-terrain = { file = "terrain.asc", unit = "m" }
+terrain = { file = "terrain.tif", unit = "m" }
 buildings = { file = "buildings.csv", height_unit = "m", curves = "curves.csv", occupancy = "occupancy.csv" }
 flows = { unit = "m3/s", log_mean = 2.6, log_sd = 0.24, log_skew = -0.3 }
 inflow = { edge = "west", from = 14_900, to = 15_100 }
@@ -51,10 +52,8 @@ func main() {
 	if err := muncie.Write(dir); err != nil { // for its curves
 		log.Fatal(err)
 	}
-	g := grid.Grid{Frame: grid.Frame{Columns: side, Rows: side, CellSize: width / float64(side)}}
-	for cell := range side * side {
-		g.Values = append(g.Values, ground(g.Centre(cell%side, cell/side)))
-	}
+	frame := grid.Frame{Columns: side, Rows: side, CellSize: width / float64(side)}
+	terrain := grid.Field{Frame: frame, At: func(cell int) float64 { return math.Round(1000*ground(frame.Centre(cell%side, cell/side))) / 1000 }}
 	random := rand.New(rand.NewPCG(1, 1))
 	inventory := []byte("id,x,y,occtype,found_ht,val_struct,val_cont\n")
 	for id := range buildings {
@@ -63,9 +62,9 @@ func main() {
 		kind := []string{"RES1-1SNB", "RES1-2SWB", "RES3A", "COM1", "IND2"}[id%5]
 		inventory = fmt.Appendf(inventory, "%d,%.1f,%.1f,%s,0.5,%d,%d\n", id, x, y, kind, value, value/2)
 	}
-	var terrain bytes.Buffer
+	_, err := atomicfile.Stream(filepath.Join(dir, "terrain.tif"), 0o644, func(w io.Writer) error { return terrain.WriteTIFF(w, nil) })
 	save := func(name string, data []byte) error { return os.WriteFile(filepath.Join(dir, name), data, 0o644) }
-	if err := errors.Join(g.Write(&terrain), save("terrain.asc", terrain.Bytes()), save("buildings.csv", inventory),
+	if err := errors.Join(err, os.Remove(filepath.Join(dir, "terrain.asc")), save("buildings.csv", inventory),
 		save("study.toml", []byte(study)), os.Remove(filepath.Join(dir, "terrain.prj"))); err != nil {
 		log.Fatal(err)
 	}
