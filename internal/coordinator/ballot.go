@@ -104,6 +104,7 @@ func poolAnswer(answer *wire.Answer) (said dispatch.Answer, wellFormed bool) {
 	text := answer.Value[:min(len(answer.Value), wire.MaxFailureBytes)]
 	switch answer.Kind {
 	case wire.Answer_KIND_VALUE:
+		said.ValueBytes = max(answer.ValueBytes, uint64(len(answer.Value)))
 		return said, copy(said.Hash[:], answer.Hash) == len(said.Hash)
 	case wire.Answer_KIND_SHARD_FAILED:
 		said.Failure = &schema.Failure{Shard: new(answer.Shard), Text: text}

@@ -17,6 +17,8 @@ type Answer struct {
 	// Hash is that of the block's value, unless Failure is set.
 	Hash    contract.Hash
 	Failure *schema.Failure
+	// ValueBytes is the size of that value.
+	ValueBytes uint64
 	// Abstains says that the agent could not finish the shard in Failure. That is no vote.
 	Abstains bool
 	// Seconds is how long the block's shards ran in all, and LongestSeconds how long the longest did. Zero is unknown.

@@ -24,6 +24,7 @@ type census struct {
 	capacity     float64 // work a second
 	slots        int
 	meanSlots    float64
+	meanCapacity float64
 	platforms    map[string]int // about how many agents report each
 	trustedShare float64
 	// The speeds of an ordinary agent, of a fast one, and of the fastest that a draw can hope for.
@@ -107,6 +108,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	}
 	working := float64(max(len(speeds), 1))
 	c.slots, c.meanSlots = int(float64(slots)*float64(len(r.agents))/float64(max(sample, 1))), max(float64(slots)/working, 1)
+	c.meanCapacity = cmp.Or(c.capacity*c.meanSlots/float64(max(c.slots, 1)), 1)
 	c.trustedShare = float64(trusted) / working
 	c.medianSpeed, c.fastSpeed, c.topSpeed = quantile(speeds, 0.5), quantile(speeds, fastQuantile), quantile(speeds, topQuantile)
 	c.idleShare = float64(idle) / float64(max(slots, 1))

@@ -11,16 +11,16 @@ const (
 	maxRegions, minRegionShards = 32, 1024
 )
 
-// A mean is the work in a shard, in seconds on a worker of speed 1. It forgets nothing,
-// since the last times to come in are those of the longest shards.
-type mean struct{ seconds, shards float64 }
+// A mean is of the work in a shard, in seconds on a worker of speed 1, or of the bytes in a value.
+// It forgets nothing, since the last times to come in are those of the longest shards.
+type mean struct{ value, count float64 }
 
-func (m *mean) add(seconds, shards float64) {
-	if m.shards >= minTimings {
-		seconds = min(seconds, shards*m.seconds*maxCostSurprise)
+func (m *mean) add(sum, count float64) {
+	if m.count >= minTimings {
+		sum = min(sum, count*m.value*maxCostSurprise)
 	}
-	m.shards += shards
-	m.seconds += (seconds - shards*m.seconds) / m.shards
+	m.count += count
+	m.value += (sum - count*m.value) / m.count
 }
 
 // A region is a run of a job's pages. Neighbouring shards often cost alike, as when each is a larger
@@ -38,8 +38,10 @@ type region struct {
 
 // costs is what first votes have shown of the work in a job's shards.
 type costs struct {
-	all     mean
-	regions []region
+	all, valueBytes mean
+	regions         []region
+	// How many scouts have yet to be timed, and how many have been.
+	scoutsOut, scoutsBack int
 	// uneven says that the regions differ by more than chance. dearest is the dearest that has uncut shards.
 	uneven  bool
 	dearest int
@@ -51,8 +53,8 @@ func (w *work) regionOf(span reduce.Block) *region {
 
 // shardSeconds returns the mean work in one of the job's shards, or zero if that is not known yet.
 func (w *work) shardSeconds() float64 {
-	if all := w.costs.all; all.shards >= minTimings || all.shards >= float64(w.contract.Shards) {
-		return all.seconds
+	if all := w.costs.all; all.count >= minTimings || all.count >= float64(w.contract.Shards) {
+		return all.value
 	}
 	return 0
 }
@@ -61,8 +63,8 @@ func (w *work) hasShortShards() bool { return 0 < w.outlook.shardTime && w.outlo
 
 // shardSecondsIn returns the same for a region.
 func (w *work) shardSecondsIn(r *region) float64 {
-	if w.costs.uneven && r.shards >= minTimings {
-		return r.seconds
+	if w.costs.uneven && r.count >= minTimings {
+		return r.value
 	}
 	return w.shardSeconds()
 }
@@ -128,15 +130,15 @@ func (w *work) regionsToCut() (wanted, inOrder int) {
 func (w *work) compareRegions() {
 	c, sum, timed, odd := &w.costs, 0.0, 0, 0
 	for i, r := range c.regions {
-		if r.shards >= minTimings {
-			sum, timed = sum+r.seconds, timed+1
+		if r.count >= minTimings {
+			sum, timed = sum+r.value, timed+1
 		}
-		if w.uncut.regions[i].shards > 0 && (r.seconds > c.regions[c.dearest].seconds || w.uncut.regions[c.dearest].shards == 0) {
+		if w.uncut.regions[i].shards > 0 && (r.value > c.regions[c.dearest].value || w.uncut.regions[c.dearest].shards == 0) {
 			c.dearest = i
 		}
 	}
 	for _, r := range c.regions {
-		if ratio := r.seconds * float64(timed) / sum; r.shards >= minTimings && max(ratio, 1/ratio) > dearer {
+		if ratio := r.value * float64(timed) / sum; r.count >= minTimings && max(ratio, 1/ratio) > dearer {
 			odd++
 		}
 	}

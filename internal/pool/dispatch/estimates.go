@@ -58,7 +58,8 @@ func (d *Dispatcher) CheckEstimates() (err error) {
 		within("the work that an agent has", 0, math.Abs(a.owedWork+a.heldWork))
 	}
 	for _, w := range d.work {
-		within("a shard's cost", 0, w.costs.all.seconds)
+		within("a shard's cost", 0, w.costs.all.value)
+		within("a value's size", 0, w.costs.valueBytes.value)
 		within("a job's horizon", 0, min(w.outlook.horizon, mostEstimate))
 		within("a job's deadline", 0, w.outlook.deadline)
 		within("what an analyst was served", -mostEstimate, w.analyst.served)

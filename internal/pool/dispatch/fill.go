@@ -2,20 +2,12 @@ package dispatch
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
-
-// blockValueBytes bounds the value of a block of several shards, for outputs that grow with their shards.
-const blockValueBytes = ledger.PartBytes
-
-// Each block of a job with large values costs an upload, so slow agents get as large ones as any, up to bulkyBlockShards.
-const bulkyBlockShards = 8
 
 // fill sends an agent leases until it has enough.
 func (d *Dispatcher) fill(a *agent) {
@@ -32,15 +24,17 @@ func (d *Dispatcher) fill(a *agent) {
 
 func (a *agent) isBackedUp() bool { return len(a.uncounted) >= uncountedPerSlot*a.slots }
 
-// hasRoom reports whether the agent should be sent another lease. It needs one for each slot, and
+// hasRoom reports whether the agent should be sent another lease. It needs work for each slot, and
 // enough besides that no slot waits for the network. More would only tie work to it too early.
 func (a *agent) hasRoom() bool {
-	spare := len(a.held) - min(a.aside, 2*a.slots) - a.slots
-	if spare <= 0 || spare >= a.slots {
-		return spare <= 0
+	const roundTrips, shardsPerSlot = 4, 3
+	leases := len(a.held) - min(a.aside, 2*a.slots)
+	if leases <= 1 || leases >= 2*a.slots {
+		return leases <= 1
 	}
-	const roundTrips = 4
-	return float64(spare)*a.held[len(a.held)-1].work < roundTrips*latency*a.capacity()
+	last := a.held[len(a.held)-1]
+	spare := leases - min(a.slots, 1+(shardsPerSlot*a.slots-1)>>last.span.Level) // a large block fills many slots
+	return spare <= 0 || float64(spare)*last.work < roundTrips*latency*a.capacity()
 }
 
 // hasMemoryFor reports whether a lease of the job could run beside those that the agent holds, or be the one
@@ -87,7 +81,7 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 	d.sortAnalysts()
 	for _, analyst := range d.analysts {
 		for _, w := range analyst.work {
-			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.isReadyFor(w) || d.mustAwaitConfirmers(a, w) {
+			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.isReadyFor(w) || d.mustAwaitConfirmers(a, w) || d.mustAwaitScouts(w) {
 				continue
 			}
 			wanted, inOrder := w.regionsToCut()
@@ -108,6 +102,7 @@ func (d *Dispatcher) cut(w *work, region int, level uint8) *task {
 	w.takeTurns()
 	if t.scout = t.region.scouts < scoutsPerRegion; t.scout {
 		t.region.scouts++
+		w.costs.scoutsOut++
 	}
 	return t
 }
@@ -140,41 +135,6 @@ func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
 	}
 	// A shard must not wait behind another while other agents idle.
 	return len(a.held) < a.slots || float64(w.uncut.shards) > float64(w.roster.census.slots)*w.analyst.fraction
-}
-
-// levelFor returns the size of block that the agent should get from a job, for shards of some mean cost.
-func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
-	// Trust is earned by the block, and a novice's block needs an extra run.
-	census, horizon := &w.roster.census, w.outlook.horizon
-	if horizon == never || d.ledger.Standing(a.Worker) != ledger.Trusted || !d.mostlyTrusted(w) {
-		return 0
-	}
-	// Its confirmer may be slower than the median.
-	shards := horizon * firstVoteShare * min(a.speed, census.medianSpeed/2) / cost
-	shards = max(shards, min(shards*d.pace.spread(a), float64(d.tuning.BlockShards)))
-	if w.job.Bulky() {
-		shards = min(shards, bulkyBlockShards)
-	} else {
-		shards = min(shards, max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost)*min(1, a.speed/census.medianSpeed))
-	}
-	// The first times to come in are those of the cheapest shards.
-	shards = min(shards, 1+w.costs.all.shards/float64(max(census.slots, 1)))
-	if w.valuesGrow() && w.job.ValueBytes() > 0 {
-		shards = min(shards, blockValueBytes*float64(w.job.ValueShards())/float64(w.job.ValueBytes()))
-	}
-	if limit := w.job.Order().MaxBlock; limit != 0 {
-		shards = min(shards, float64(limit))
-	}
-	return uint8(bits.Len64(uint64(max(shards, 1))) - 1)
-}
-
-func (w *work) valuesGrow() bool {
-	for _, output := range w.contract.Outputs {
-		if output.Reduce == contract.Concat {
-			return true
-		}
-	}
-	return false
 }
 
 // probationLease gives a caught worker a block whose answer is known.

@@ -65,10 +65,10 @@ func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
 // blindPatience goes by whatever times the job has had, though they are too few for a mean.
 // With none, silence on many blocks shows that they are long, but on a few it shows nothing.
 func (w *work) blindPatience() float64 {
-	if w.costs.all.shards == 0 && !w.nearlyEmpty() {
+	if w.costs.all.count == 0 && !w.nearlyEmpty() {
 		return maxBlindPatience
 	}
-	return max(minBlindPatience, min(w.costs.all.seconds/w.roster.census.medianSpeed*maxCostSurprise, maxBlindPatience))
+	return max(minBlindPatience, min(w.costs.all.value/w.roster.census.medianSpeed*maxCostSurprise, maxBlindPatience))
 }
 
 // nearlyEmpty reports whether so few of the job's blocks are open that copies of them cost next to nothing.

@@ -18,6 +18,8 @@ const (
 	maxSpeedRatio = 16
 	// An agent in doubt is taken to be doubtFactor times as slow.
 	doubtFactor = 8
+	// No value is believed to be larger than maxValueBytes.
+	maxValueBytes = 64 << 20
 )
 
 // clock learns from how long a lease took.
@@ -34,7 +36,7 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 	switch {
 	case t.measured > 0:
 		d.learnSpeed(a, t.measured/seconds, knownGain, &d.knownBias)
-	case t.seconds() > 0 && w.costs.all.shards >= float64(min(w.roster.census.slots, len(w.tasks))):
+	case t.seconds() > 0 && w.costs.all.count >= float64(min(w.roster.census.slots, len(w.tasks))):
 		// Sooner, the mean would be that of the cheapest shards, which come in first.
 		d.learnSpeed(a, t.seconds()/seconds, min(unknownGain*math.Sqrt(shards), knownGain), &d.unknownBias)
 	}
@@ -44,6 +46,10 @@ func (d *Dispatcher) clock(l *lease, answer Answer) {
 		return
 	}
 	w.costs.all.add(seconds*speed, shards)
+	w.costs.valueBytes.add(float64(min(answer.ValueBytes, maxValueBytes)), 1)
+	if t.scout {
+		w.costs.scoutsOut, w.costs.scoutsBack = w.costs.scoutsOut-1, w.costs.scoutsBack+1
+	}
 	if t.scout || w.hasShortShards() {
 		t.region.add(seconds*speed, shards)
 	}

@@ -5,12 +5,16 @@ type Tuning struct {
 	// A block has at most BlockShards shards, or more if they take under BlockSeconds in all.
 	BlockShards  uint64
 	BlockSeconds float64
+	// Blocks are larger than that if the fleet would otherwise cast over VotesPerSecond.
+	VotesPerSecond float64
 	// Hunts may take HuntShare of the fleet's time. Zero turns them off.
 	HuntShare float64
 }
 
 // DefaultTuning is the tuning of every real pool.
-func DefaultTuning() Tuning { return Tuning{BlockShards: 4, BlockSeconds: 1, HuntShare: 0.02} }
+func DefaultTuning() Tuning {
+	return Tuning{BlockShards: 4, BlockSeconds: 1, VotesPerSecond: 30_000, HuntShare: 0.02}
+}
 
 const (
 	// latency allows for the network, a commit and a busy machine, in seconds.
@@ -27,8 +31,6 @@ const (
 
 // These shape a job's end. journal/the-real-fleet.md has what each is worth.
 const (
-	// A first vote, whose cost is unknown, must be expected to take at most firstVoteShare of the horizon.
-	firstVoteShare = 0.18
 	// A job's head start begins once its uncut shards would take the fleet headStart shard
 	// times. An agent takes part until it owes headStartLoad of the horizon.
 	headStart     = 5.5

@@ -1,0 +1,82 @@
+package dispatch
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// A block costs the servers the same whether it holds one shard or many. But a large one is slow to
+// run again, and hard to place near a job's end. So a block is as large as is harmless, and
+// larger only if the servers could not otherwise keep up. journal/short-shards.md has the figures.
+
+const (
+	// A first vote, whose cost is unknown, should take at most firstVoteShare of its job's horizon.
+	firstVoteShare = 0.18
+	// However short its shards, a job is cut into blocksPerAgent blocks for each agent that it can count on.
+	blocksPerAgent = 1.5
+	// To move and add up bytesPerVote of values costs the servers as much as a vote does.
+	bytesPerVote = 4 << 10
+	// blockValueBytes bounds the value of a block of several shards, for outputs that grow with their shards.
+	blockValueBytes = ledger.PartBytes
+)
+
+// levelFor returns the size of block that the agent should get from a job, for shards of some mean cost.
+func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
+	// Trust is earned by the block, and a novice's block needs an extra run.
+	if w.outlook.horizon == never || d.ledger.Standing(a.Worker) != ledger.Trusted || !d.mostlyTrusted(w) {
+		return 0
+	}
+	shards := max(d.harmlessSize(a, w, cost), d.affordableSize(a, w, cost))
+	if w.valuesGrow() && w.job.ValueBytes() > 0 {
+		shards = min(shards, blockValueBytes*float64(w.job.ValueShards())/float64(w.job.ValueBytes()))
+	}
+	if limit := w.job.Order().MaxBlock; limit != 0 {
+		shards = min(shards, float64(limit))
+	}
+	return uint8(bits.Len(uint(max(whole(shards, contract.MaxShards), 1))) - 1)
+}
+
+// harmlessSize returns the most shards in a block that would not hold the job up.
+func (d *Dispatcher) harmlessSize(a *agent, w *work, cost float64) float64 {
+	census := &w.roster.census
+	// Its confirmer may be slower than the median.
+	inTime := w.outlook.horizon * firstVoteShare * min(a.speed, census.medianSpeed/2) / cost
+	usual := max(float64(d.tuning.BlockShards), d.tuning.BlockSeconds/cost) * min(1, a.speed/census.medianSpeed)
+	// The first times to come in are those of the cheapest shards.
+	proven := 1 + w.costs.all.count/float64(max(census.slots, 1))
+	return min(inTime, usual, proven)
+}
+
+// affordableSize returns the shards in a block with which the servers can keep up with the whole fleet.
+func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
+	const provenPerScout = 16
+	census, back, out := &d.everyone.census, float64(w.costs.scoutsBack), float64(w.costs.scoutsOut)
+	// Scouts that are still out may prove far longer than those that are back.
+	runsPerSecond := census.capacity / cost * back / max(back+out, 1)
+	proven := provenPerScout * back / (1 + out)
+
+	votesPerRun := 1.0
+	if !w.valuesGrow() {
+		votesPerRun = max(1, w.costs.valueBytes.value/2/bytesPerVote) // one of two runs sends its value on
+	}
+	shards := runsPerSecond * votesPerRun / d.tuning.VotesPerSecond * math.Exp2(d.pace.doublings)
+
+	share := max(w.outlook.capacity/census.meanCapacity, 1) // in agents
+	return min(shards, proven, float64(w.contract.Shards)/share/blocksPerAgent) * min(1, a.capacity()/census.meanCapacity)
+}
+
+// mustAwaitScouts slows a job's start. Until most of its scouts are back its
+// blocks are small, and if its shards are short, those would swamp the leader.
+func (d *Dispatcher) mustAwaitScouts(w *work) bool {
+	const backPerOut, firstSeconds, blocksPerVote = 4, 0.035, 2
+	return w.costs.scoutsBack < backPerOut*w.costs.scoutsOut &&
+		float64(w.cuts) > blocksPerVote*d.tuning.VotesPerSecond*(firstSeconds+d.now-w.began)
+}
+
+func (w *work) valuesGrow() bool {
+	return slices.ContainsFunc(w.contract.Outputs, func(o contract.Output) bool { return o.Reduce == contract.Concat })
+}
