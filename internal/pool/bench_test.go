@@ -3,7 +3,6 @@ package pool
 import (
 	"fmt"
 	"math"
-	"math"
 	"runtime"
 	"testing"
 	"time"

@@ -12,6 +12,7 @@ import (
 func TestAFleetThatIsLateAsAWholeIsNotSearchedWithoutEnd(t *testing.T) {
 	const agents, lateFor, mostPerSecond = 20_000, 10, 100_000
 	r := newRig(t, ledger.DefaultRules())
+	r.tuning.VotesPerSecond *= 100 // so that the whole job is leased at once
 	if err := r.submit(2 * agents); err != nil {
 		t.Fatal(err)
 	}

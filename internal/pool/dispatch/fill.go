@@ -12,8 +12,12 @@ import (
 // fill sends an agent leases until it has enough.
 func (d *Dispatcher) fill(a *agent) {
 	d.shed(a)
-	for d.started && d.available(a) && !a.isBackedUp() && a.hasRoom() {
-		l := d.nextLease(a)
+	for d.started && d.available(a) && !a.isBackedUp() {
+		hasRoom := a.hasRoom()
+		if !hasRoom && !a.hasUrgentRoom() {
+			return
+		}
+		l := d.nextLease(a, hasRoom)
 		if l == nil {
 			break
 		}
@@ -37,6 +41,20 @@ func (a *agent) hasRoom() bool {
 	return spare <= 0 || float64(spare)*last.work < roundTrips*latency*a.capacity()
 }
 
+// hasUrgentRoom reports whether a full agent is owed an urgent lease, and should be sent it to run ahead of those that wait.
+func (a *agent) hasUrgentRoom() bool {
+	if len(a.owed) == 0 || !a.owed[0].urgent || len(a.held) >= 3*a.slots {
+		return false
+	}
+	urgent := 0
+	for _, l := range a.held {
+		if l.urgent {
+			urgent++
+		}
+	}
+	return urgent < a.slots
+}
+
 // hasMemoryFor reports whether a lease of the job could run beside those that the agent holds, or be the one
 // that waits. Any more would wait for memory too, and keep its slots from smaller work.
 func (a *agent) hasMemoryFor(w *work) bool {
@@ -54,16 +72,18 @@ func (a *agent) hasMemoryFor(w *work) bool {
 
 // nextLease takes what the agent should run next off its list, or makes it. What the agent was drawn for comes
 // first, so that few blocks are ever half done, but for a job's head start while the agent has time to spare.
-func (d *Dispatcher) nextLease(a *agent) *lease {
+func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
 	at := slices.IndexFunc(a.owed, func(l *lease) bool { return a.isReadyFor(l.task.work) })
 	switch {
+	case at != 0 && !hasRoom:
+		return nil
 	case at < 0 && !a.MayVote():
 		return d.probationLease(a)
 	case at < 0:
 		return d.freshLease(a)
 	}
 	l := a.owed[at]
-	if t, o := l.task, &l.task.work.outlook; o.headStart && t.firstIndex != 0 && !l.urgent && a.MayVote() &&
+	if t, o := l.task, &l.task.work.outlook; o.headStart && hasRoom && t.firstIndex != 0 && !l.urgent && a.MayVote() &&
 		max(a.owedWork/a.capacity(), a.expects(t))+o.shardTime/a.speed < headStartLoad*o.horizon {
 		if fresh := d.freshLease(a); fresh != nil {
 			return fresh
@@ -119,8 +139,7 @@ func (d *Dispatcher) fits(a *agent, w *work, cost float64) bool {
 		share *= quorum.Trusted // few of its first votes are followed by another
 	}
 	// The longer that nobody has fitted, the slower an agent will do.
-	allowed := max(o.horizon*share, cost/w.roster.census.fastSpeed) + d.now - w.lastCut
-	return cost/a.speed <= allowed+latency/2
+	return cost/a.speed <= max(o.horizon*share, cost/w.roster.census.fastSpeed)+d.now-w.lastCut+latency/2
 }
 
 // fitsBlindly reports whether the agent should get a shard of a job whose cost is not known yet.

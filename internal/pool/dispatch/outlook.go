@@ -60,10 +60,12 @@ func (d *Dispatcher) assess(w *work) {
 	if w.job.Bulky() {
 		longest /= 2 // its neighbours' values wait for each open block
 	}
-	o.deadline = min(o.horizon/w.throughput.share, longest)
+	o.deadline = min(max(o.horizon/w.throughput.share, tailFloor*o.shardTime), longest)
 	if cost == 0 {
 		o.deadline = 0 // it may be a tiny job, and has drawn for only a few blocks
 	}
+
+	d.planEarlyLook(w)
 
 	// In shard times, which needs no cost.
 	perShard := census.medianSpeed / o.capacity
@@ -100,13 +102,20 @@ func (t *throughput) update(now float64, o *outlook, hasUncut bool) {
 // A job ends when its longest blocks do, and those need its fastest agents, who are owed the most. So a long
 // block is drawn as if only other long ones were in line. The short ones that it makes late can go to anybody.
 func (t *task) urgent() bool {
-	return t.pressing || t.long || !t.side && (t.work.outlook.urgent || t.work.failsAt() < math.MaxUint64)
+	return t.pressing || t.long || t.holdsUpEarlyLook() || !t.side && (t.work.outlook.urgent || t.work.failsAt() < math.MaxUint64)
 }
 
 // allowed returns in how many seconds a run of the task must end so as not to hold its job up.
 // It always has as long as one of the fastest agents would take, since a draw is unlikely to do better.
 func (t *task) allowed(work float64) float64 {
-	return max(t.work.outlook.deadline, t.atBest(work)) + latency
+	deadline := t.work.outlook.deadline
+	if t.isEarly() {
+		deadline = min(deadline, t.work.early.deadline)
+	}
+	if t.firstIndex == 0 && !t.side && !t.work.job.Screening() {
+		deadline /= 2 // its confirmation comes after it
+	}
+	return max(deadline, t.atBest(work)) + latency
 }
 
 func (t *task) atBest(work float64) float64 {

@@ -19,7 +19,11 @@ func (d *Dispatcher) patrolPeriod(w *work) float64 {
 	case o.shardTime == 0:
 		return max(retryInterval, (d.now-w.lastCut)/patrolsPerShard)
 	}
-	return max(o.shardTime/patrolsPerShard, min(o.horizon, o.deadline)/patrolsPerHorizon, minPatrolPeriod)
+	period := min(o.horizon, o.deadline) / patrolsPerHorizon
+	if w.early.end > 0 {
+		period /= earlyPatrols
+	}
+	return max(o.shardTime/patrolsPerShard, period, minPatrolPeriod)
 }
 
 // patrol goes round a job's tasks, and visits the agents that have them. That takes the place of a timer for each lease.
@@ -103,6 +107,9 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 		return false
 	}
 	worthwhile := finish - latency/2
+	if l.running() && t.runsAreCheap(work) && !t.holdsUpEarlyLook() && !d.hasSpare(t) {
+		worthwhile *= worthHedging
+	}
 	if !blind && !d.worthADraw(t, work, finish, worthwhile) {
 		return false
 	}
@@ -131,6 +138,13 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	d.owe(other, t)
 	d.supply(t)
 	return moved
+}
+
+// hasSpare reports whether a late lease of the task may yet stand in for another.
+func (d *Dispatcher) hasSpare(t *task) bool {
+	return slices.ContainsFunc(t.leases, func(l *lease) bool {
+		return l.late && l.running() && l.agent.stoppedAt == never && d.overdueBy(l, l.agent.expects(t)) <= 0
+	})
 }
 
 // worthADraw reports whether a draw is likely to find an agent that would end a run of the task within some seconds.

@@ -11,8 +11,8 @@ const (
 	trustedShare = 0.8
 	// samplesPerTry bounds the agents that a draw samples for each one that it may try.
 	samplesPerTry = 8
-	// A draw that confirms nothing gets freeTries times the tries, since its looks cost nothing.
-	freeTries = 4
+	// A draw that confirms nothing gets freeTries tries, since its looks cost nothing.
+	freeTries = 100
 	// maxPassedOver keeps a fleet in which nobody is ready from being searched whole for every task.
 	maxPassedOver = 64
 	// A job whose tasks find nobody tries again after retryInterval seconds, and
@@ -93,7 +93,7 @@ func (d *Dispatcher) choose(t *task) (best pick) {
 	t.long = t.work.outlook.headStart && !t.side && mean > 0 && work > longShare*mean
 	allowed, urn := t.allowed(work), d.urn(t)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
-		allowed, maxTries = min(allowed, t.atBest(work)), maxTries*freeTries // a second try at a first vote is pressing
+		allowed, maxTries = min(allowed, t.atBest(work)), freeTries // a second try at a first vote is pressing
 	}
 	consider := func(p pick) {
 		d.steps += p.agent.stepsToQueue()
@@ -158,9 +158,9 @@ func (d *Dispatcher) affordsLook(t *task) bool {
 }
 
 // runsAreCheap reports whether more runs of the task would cost the job next to nothing:
-// because slots are idle, or because it is one of the few longest.
+// because slots are idle, or because it is one of the few that are so long or so late.
 func (t *task) runsAreCheap(work float64) bool {
-	return t.work.roster.census.idleShare > idleEnough || work > rarelyLong*t.meanSeconds()
+	return t.work.roster.census.idleShare > idleEnough || work > rarelyLong*t.meanSeconds() || t.holdsUpEarlyLook()
 }
 
 // worthAThirdVote returns how late a run must be for that to cost more than another vote would.

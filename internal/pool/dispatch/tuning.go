@@ -31,6 +31,8 @@ const (
 
 // These shape a job's end. journal/the-real-fleet.md has what each is worth.
 const (
+	// However near the horizon is, a lease has tailFloor shard times.
+	tailFloor = 0.5
 	// A job's head start begins once its uncut shards would take the fleet headStart shard
 	// times. An agent takes part until it owes headStartLoad of the horizon.
 	headStart     = 5.5
@@ -58,8 +60,10 @@ const (
 	idleEnough     = 0.2
 	// A lease that has outrun its estimate, but is not overdue, should need lastStretch of that again.
 	lastStretch = 0.5
-	// A shard of rarelyLong times the mean is one of so few that more runs of it cost next to nothing.
-	rarelyLong = 2.5
+	// A shard of rarelyLong times the mean is one of so few that more runs of it cost next to nothing. While
+	// that is so, a late run gets one copy even from an agent that would take worthHedging times what it has left.
+	rarelyLong   = 2.5
+	worthHedging = 2.0
 	// Once a block's draws have passed over maxLooks agents, each further one looks at only one more.
 	maxLooks = 16
 	// A job's leases are looked at patrolsPerHorizon times in what is left of it, but at most patrolsPerShard times in a shard's time.

@@ -39,6 +39,7 @@ type work struct {
 	costs      costs
 	throughput throughput
 	outlook    outlook
+	early      earlyLook
 	patrolNext int
 	patrolDebt float64
 
