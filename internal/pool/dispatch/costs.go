@@ -111,14 +111,14 @@ const (
 	dearer = 1.5
 )
 
-// regionsToCut returns where the job's next block should come from, and where the next in order is. Every
-// other block is that one, so that the job's finished first shards grow steadily. The rest are scouts,
+// regionsToCut returns where the job's next block should come from, and where the next in order is. Two
+// blocks in three are that one, so that the job's finished first shards grow steadily. The rest are scouts,
 // and then come from the dearest region, because a job that ends on its longest shards ends slowly.
 // A job with large values keeps to the order, since a value takes room until its neighbours are done.
 func (w *work) regionsToCut() (wanted, inOrder int) {
 	c, inOrder := &w.costs, w.uncut.regionOf(w.uncut.next())
-	switch scouted := w.cuts / 2 % len(c.regions); {
-	case w.cuts%2 == 0 || w.job.Bulky() || w.job.Order().Abreast || w.runsTo() < w.contract.Shards || w.uncut.skipsHoles():
+	switch scouted := w.cuts / 3 % len(c.regions); {
+	case w.cuts%3 != 1 || w.job.Bulky() || w.job.Order().Abreast || w.runsTo() < w.contract.Shards || w.uncut.skipsHoles():
 	case c.regions[scouted].scouts < scoutsPerRegion && w.uncut.regions[scouted].shards > 0:
 		return scouted, inOrder
 	case w.uncut.regions[c.dearest].shards > 0 && w.shardSecondsIn(&c.regions[c.dearest]) > dearer*w.shardSecondsIn(&c.regions[inOrder]):
