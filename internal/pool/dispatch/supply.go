@@ -12,7 +12,7 @@ const (
 	// samplesPerTry bounds the agents that a draw samples for each one that it may try.
 	samplesPerTry = 8
 	// A draw that confirms nothing gets freeTries tries, since its looks cost nothing.
-	freeTries = 100
+	freeTries = 32
 	// maxPassedOver keeps a fleet in which nobody is ready from being searched whole for every task.
 	maxPassedOver = 64
 	// A job whose tasks find nobody tries again after retryInterval seconds, and
