@@ -71,7 +71,8 @@ func programs(t *testing.T) Setup {
 }
 
 func TestSmallBasinIsMeasuredAndVerified(t *testing.T) {
-	town := basin.Town{Side: 40, CellSize: 100, Buildings: 100, Years: 50}
+	town := basin.Small()
+	town.Everything, town.Years = false, 50
 	result, err := Basin{Town: town, Fleet: fleet.Profile{Agents: 4, Seed: 1}, Percent: 10}.Run(t.Context(), programs(t))
 	if err != nil {
 		t.Fatal(err)

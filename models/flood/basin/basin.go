@@ -21,31 +21,38 @@ const StudyFile = "study.toml"
 
 // Town is the size of a basin. Lengths are in metres.
 type Town struct {
-	Side      int // cells
-	CellSize  float64
-	Buildings int
-	Years     int
+	Side     int // cells
+	CellSize float64
+	// The plain falls so far across the grid, and the land rises by valleyDepth at Valley from it.
+	Fall, Valley float64
+	// Flow is the river's in an ordinary year, in times what its channel holds, and Levee a height above its banks.
+	Flow, Levee float64
+	Buildings   int
+	Years       int
 	// Everything adds rain, a road with a culvert, the hydrograph's length, the surge's timing and a scenario.
 	Everything bool
 }
 
 // Small is a first study, which takes a minute or so.
 func Small() Town {
-	return Town{Side: 48, CellSize: 100, Buildings: 600, Years: 1000, Everything: true}
+	return Town{Side: 48, CellSize: 100, Fall: 6, Valley: 480, Flow: 0.8, Levee: 3, Buildings: 600, Years: 1000, Everything: true}
 }
 
 // Large is the study that a pool is measured with.
-func Large() Town { return Town{Side: 1000, CellSize: 20, Buildings: 100_000, Years: 50_000} }
+func Large() Town {
+	return Town{Side: 1000, CellSize: 40, Fall: 24, Valley: 480, Flow: 1, Levee: 1.8, Buildings: 100_000, Years: 50_000}
+}
 
 // The town's shape. Places are in shares of its side, and heights in metres.
 const (
-	coast, shore, fall                   = 0.9, 1.6, 6.0 // the plain ends there, that high, and has fallen so far
-	channelDepth, seaBed                 = 3.5, -3.0
-	leveeFrom, leveeTo, leveeHeight      = 0.3, 0.72, 3.0
-	road, roadHeight                     = 0.2, 1.5
-	valleyWidth, valleyDepth             = 0.1, 2.5 // the land rises that much, that far from the river
-	west, south                          = 500_000, 4_000_000
-	channelRoughness, lowestBuiltAboveIt = 0.035, 1.3
+	coast, shore         = 0.9, 1.6 // the plain ends there, that high
+	channelDepth, seaBed = 3.5, -3.0
+	leveeFrom, leveeTo   = 0.3, 0.72
+	road, roadHeight     = 0.2, 1.5
+	valleyDepth          = 2.5
+	west, south          = 500_000, 4_000_000
+	channelRoughness     = 0.035
+	lowestBuilt          = 0.43 // above the banks, in shares of the levee
 )
 
 func (t Town) length() float64 { return float64(t.Side) * t.CellSize }
@@ -56,7 +63,7 @@ func (t Town) halfWidth() float64 { return max(60, 0.75*t.CellSize) }
 // river returns the channel's y, and the height of its banks.
 func (t Town) river(x float64) (y, bank float64) {
 	bend, _ := portable.Sincos(9 * x / t.length())
-	return t.length() * (0.5 + float64(0.04*bend)), shore + float64(fall*(coast-x/t.length()))
+	return t.length()/2 + float64(0.4*t.Valley*bend), shore + float64(t.Fall*(coast-x/t.length()))
 }
 
 // leveeAt is how far north of the river the levee runs.
@@ -65,7 +72,7 @@ func (t Town) leveeAt() float64 { return t.halfWidth() + max(150, 1.75*t.CellSiz
 func (t Town) ground(x, y float64) float64 {
 	middle, bank := t.river(x)
 	along, north := x/t.length(), y-middle
-	away := max(math.Abs(north)-t.leveeAt(), 0) / (valleyWidth * t.length())
+	away := max(math.Abs(north)-t.leveeAt(), 0) / t.Valley
 	rolling, _ := portable.Sincos(x/170 + y/230)
 	height := bank + float64(valleyDepth*away*(1+away)/2) + float64(0.2*rolling*min(away, 1))
 	if math.Abs(north) < t.halfWidth() {
@@ -74,13 +81,13 @@ func (t Town) ground(x, y float64) float64 {
 	near := func(place float64) bool { return math.Abs(x-float64(place*t.length())) <= t.CellSize/2 }
 	onLevee := along > leveeFrom && along < leveeTo && math.Abs(north-t.leveeAt()) <= 0.7*t.CellSize
 	if onLevee || (near(leveeFrom) || near(leveeTo)) && north > t.leveeAt()-t.CellSize {
-		height = max(height, bank+leveeHeight)
+		height = max(height, bank+t.Levee)
 	}
 	if t.Everything && near(road) && -north > t.halfWidth() {
 		height = max(height, bank+roadHeight)
 	}
 	beach := min(max((along-coast)/0.06, 0), 1)
-	if math.Abs(north) < valleyWidth*t.length()*1.5 {
+	if math.Abs(north) < 1.5*t.Valley {
 		height += float64(beach * (seaBed - height))
 	}
 	return math.Round(100*height) / 100
@@ -108,9 +115,9 @@ func (t Town) inventory() []byte {
 	for id := 1; id <= t.Buildings; {
 		x := t.length() * (0.02 + float64(0.9*random.Float64()))
 		middle, bank := t.river(x)
-		x, y := t.centre(x, middle+float64(0.4*t.length()*(random.Float64()-random.Float64())))
+		x, y := t.centre(x, middle+float64(4*t.Valley*(random.Float64()-random.Float64())))
 		guarded := x > leveeFrom*t.length() && x < leveeTo*t.length() && y-middle > t.leveeAt()+t.CellSize
-		if !guarded && t.ground(x, y) < max(bank, shore)+lowestBuiltAboveIt {
+		if !guarded && t.ground(x, y) < max(bank, shore)+float64(lowestBuilt*t.Levee) {
 			continue
 		}
 		kind, value := []string{"HOME", "HOME", "HOME", "SHOP"}[id%4], 100_000+1000*random.IntN(300)
@@ -151,12 +158,12 @@ var studyTemplate string
 type reach struct {
 	Name        string
 	X, Wet, Dry float64 // its ends
-	Toe         float64
+	Toe, Height float64
 }
 
 // Level returns the water's at a share of the levee's height.
 func (r reach) Level(share float64) string {
-	return fmt.Sprintf("%.2f", r.Toe+float64(share*leveeHeight))
+	return fmt.Sprintf("%.2f", r.Toe+float64(share*r.Height))
 }
 
 func (t Town) study() ([]byte, error) {
@@ -165,18 +172,18 @@ func (t Town) study() ([]byte, error) {
 		x, _ := t.centre(along*t.length(), 0)
 		middle, bank := t.river(x)
 		gap := max(70, 1.3*t.CellSize)
-		reaches = append(reaches, reach{[]string{"upper", "lower"}[i], west + x, south + middle + t.leveeAt() - gap, south + middle + t.leveeAt() + gap, bank})
+		reaches = append(reaches, reach{[]string{"upper", "lower"}[i], west + x, south + middle + t.leveeAt() - gap, south + middle + t.leveeAt() + gap, bank, t.Levee})
 	}
 	source, _ := t.river(t.CellSize / 2)
 	verge, _ := t.river(road * t.length())
-	bankfull := 2 * t.halfWidth() * portable.Pow(channelDepth, 5.0/3) * math.Sqrt(fall/t.length()) / channelRoughness
+	bankfull := 2 * t.halfWidth() * portable.Pow(channelDepth, 5.0/3) * math.Sqrt(t.Fall/t.length()) / channelRoughness
 	parsed, err := template.New(StudyFile).Funcs(template.FuncMap{"whole": func(v float64) string { return fmt.Sprintf("%.0f", v) }}).Parse(studyTemplate)
 	if err != nil {
 		return nil, err
 	}
 	var text bytes.Buffer
 	err = parsed.Execute(&text, map[string]any{
-		"Town": t, "Reaches": reaches, "LogMean": fmt.Sprintf("%.2f", portable.Log(0.8*bankfull)/math.Ln10),
+		"Town": t, "Reaches": reaches, "LogMean": fmt.Sprintf("%.2f", portable.Log(t.Flow*bankfull)/math.Ln10),
 		"From": south + source - t.halfWidth(), "To": south + source + t.halfWidth(),
 		"Before": west + float64(road*t.length()) - t.CellSize, "Beyond": west + float64(road*t.length()) + t.CellSize, "Ditch": south + verge - t.leveeAt(),
 	})
