@@ -31,8 +31,8 @@ The figures are for the small estuary with a levee, over 100 seeds of 1,000 year
 I expected wrongly guessed failures to be the largest residue. They are not, on this site, since a level is far smoother than a loss. The exact chance stays because it costs nothing.
 
 **What failed.** At first the whole control was subtracted. With a roughness of 0.039999 to 0.040001, the average of 100 years then moved by 2%, which is 1.6 standard errors: the interpolation wiggles along
-a direction in which nothing changes. Now the study subtracts the share, from 0 to 1, that leaves the least variance. Fitting that share on the same years could make the error look too small,
-but over 200 seeds the interval held the truth in 94.5%, and the mean was that of the plain averages.
+a direction in which nothing changes. So I subtracted the share, from 0 to 1, that leaves the least variance, and the intervals held over 200 seeds. But that is unsafe where it matters most. In years that happen
+to meet no breach, the control looks like noise, and is dropped just when it alone knows of the loss. Now the share is fitted only where years draw nothing but ranges, which have no rare events.
 
 ## Harmless years
 

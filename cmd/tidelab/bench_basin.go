@@ -31,7 +31,6 @@ func newBenchBasinCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.IntVar(&run.Town.Years, "years", run.Town.Years, "years to simulate")
 	flags.IntVar(&run.Fleet.Agents, "agents", run.Fleet.Agents, "agents in the fleet")
-	flags.IntVar(&run.WarmUps, "warm-ups", run.WarmUps, "small studies to run first")
 	flags.Float64Var(&run.ShardsPerSecond, "shards-per-second", 0, "what tidepool run does of the years on all the fleet's machines (default: measure this one)")
 	flags.Float64Var(&run.Percent, "percent", run.Percent, "verify this share of the export's shards")
 	flags.StringVar(&setup.Dir, "dir", "", "keep the pool's data, the study and its export in this new `folder`")

@@ -33,31 +33,31 @@ type Simulated struct {
 }
 
 // control takes each year's control from its loss, and finds the average and its error from what is left.
-// Controls that are a poor guess would only add noise, so it takes the share of them that leaves the least error.
-func (s *Scenario) control(controls []float64, strata strata) {
-	years := float64(len(controls))
+//
+// Where years draw only ranges, which may hardly matter, the controls can be mostly noise, so it takes the share of them that leaves
+// the least error. That would be wrong with a second peak or a levee: years that happened to meet no rare one would look surest without any.
+func (s *Scenario) control(controls []float64, draws *sim.Draws, strata strata) {
 	less := func(share float64) (values []float64, variance float64) {
 		for year, control := range controls {
 			values = append(values, s.yearLoss[year]-float64(share*control))
 		}
-		deviation := strata.standardError(values, years)
+		deviation := strata.standardError(values, float64(len(values)))
 		return values, float64(deviation * deviation)
 	}
-	// The variance is a parabola in the share.
-	_, none := less(0)
-	_, half := less(0.5)
-	_, all := less(1)
-	share := 0.0
-	if bend := all - half + (none - half); bend > 0 {
-		share = min(max(0.5+(none-all)/float64(4*bend), 0), 1)
+	share := 1.0
+	if len(draws.Companions)+len(draws.Reaches) == 0 {
+		_, none := less(0)
+		_, half := less(0.5)
+		_, all := less(1)
+		if bend := all - half + (none - half); bend > 0 { // of the parabola through the three
+			share = min(max(0.5+(none-all)/float64(4*bend), 0), 1)
+		}
 	}
 	values, variance := less(share)
-	mean := s.AverageAnnualLoss - float64(share*ord.MomentsOf(controls).Mean)
-	if s.AverageAnnualLoss == 0 || mean <= 0 { // too few years to have met a loss
-		return
+	if mean := s.AverageAnnualLoss - float64(share*ord.MomentsOf(controls).Mean); mean > 0 {
+		s.Simulated = &Simulated{s.AverageAnnualLoss, s.StandardError}
+		s.AverageAnnualLoss, s.StandardError, s.yearValue = mean, math.Sqrt(variance), values
 	}
-	s.Simulated = &Simulated{s.AverageAnnualLoss, s.StandardError}
-	s.AverageAnnualLoss, s.StandardError, s.yearValue = mean, math.Sqrt(variance), values
 }
 
 // Reach is what became of a reach of levee.
@@ -142,7 +142,7 @@ func (j *jointRefits) reweigh(s *Scenario) (averages []float64, periodLosses [][
 			weights[group] /= fitted[group]
 			total, loss = total+float64(weights[group]*j.counts[group]), loss+float64(weights[group]*sums[group])
 		}
-		averages = append(averages, s.AverageAnnualLoss*(loss/total/math.Max(plain, math.SmallestNonzeroFloat64)))
+		averages = append(averages, s.AverageAnnualLoss+float64(s.Correction()*(loss/total-plain)))
 		rank, passed := 0, 0.0
 		for i, period := range slices.Backward(s.Losses) {
 			for ; rank < len(byLoss) && passed < total/float64(period.ReturnPeriod); rank++ {

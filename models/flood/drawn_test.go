@@ -149,6 +149,19 @@ func TestSkippedYearsAreHarmlessAndReachesAddTheirLoss(t *testing.T) {
 	}
 }
 
+func TestAFailureTooRareToBeMetStillCounts(t *testing.T) {
+	t.Parallel()
+	with := func(chance string) Scenario {
+		site := brook.Leveed().Replace("study.toml", "[[102.4, 0], [103, 0.3], [103.5, 1]]", "[[102.4, "+chance+"]]")
+		return run(t, load(t, site, func(f *study.File) { f.Years = 100 }), t.TempDir(), nil).Scenarios[0]
+	}
+	never, seldom, always := with("0"), with("0.001"), with("1")
+	added, want := seldom.AverageAnnualLoss-never.AverageAnnualLoss, 0.001*(always.AverageAnnualLoss-never.AverageAnnualLoss)
+	if seldom.Reaches[0].Chance != 0 || math.Abs(added/want-1) > 0.3 {
+		t.Errorf("a reach that failed in %v of the years adds %v, want about %v", seldom.Reaches[0].Chance, added, want)
+	}
+}
+
 func TestAStormThatIsTheOnlyPeakStaysInFastMode(t *testing.T) {
 	t.Parallel()
 	with := func(infiltration string) *Results {
@@ -182,7 +195,8 @@ func TestControlVariatesErrorsAreHonest(t *testing.T) {
 		t.Skip("it needs -drawn-seeds")
 	}
 	const years = 1000
-	simulate, found := everyYear(t, load(t, brook.Leveed(), nil)), make([]Scenario, *drawnSeeds)
+	loaded := load(t, brook.Leveed(), nil)
+	simulate, found := everyYear(t, loaded), make([]Scenario, *drawnSeeds)
 	var group sync.WaitGroup
 	for i := range found {
 		group.Go(func() {
@@ -193,7 +207,7 @@ func TestControlVariatesErrorsAreHonest(t *testing.T) {
 				s.yearLoss, controls = append(s.yearLoss, float64(loss)), append(controls, float64(solved.YearDraws[sim.YearDrawsLength*year]))
 			}
 			s.AverageAnnualLoss, s.StandardError = ord.MomentsOf(s.yearLoss).Mean, strata.standardError(s.yearLoss, years)
-			s.control(controls, strata)
+			s.control(controls, &loaded.Scenarios[0].Site.Draws, strata)
 			s.Ranking = ord.Rank(s.yearLoss)
 			s.Losses = []PeriodLoss{{Loss: s.Ranking.Loss(50), StandardError: strata.periodError(s.yearLoss, s.Ranking, 50)}}
 		})

@@ -76,7 +76,7 @@ type Scenario struct {
 
 // Correction returns what the control variate multiplied the average by.
 func (s *Scenario) Correction() float64 {
-	if s.Simulated == nil {
+	if s.Simulated == nil || s.Simulated.AverageAnnualLoss == 0 {
 		return 1
 	}
 	return s.AverageAnnualLoss / s.Simulated.AverageAnnualLoss
@@ -194,7 +194,7 @@ func readYears(s *study.Study, outputs reduce.Outputs, strata strata) Scenario {
 		for year := range controls {
 			controls[year], scenario.yearBands = draws.Float(year, 0)/cents, append(scenario.yearBands, int64(draws.Float(year, 1)))
 		}
-		scenario.control(controls, strata)
+		scenario.control(controls, &s.Scenarios[0].Site.Draws, strata)
 	}
 	for _, period := range headlinePeriods {
 		if period <= len(scenario.Ranking) {

@@ -24,8 +24,6 @@ import (
 type Basin struct {
 	Town  basin.Town
 	Fleet fleet.Profile
-	// WarmUps is how many small studies give the agents a record first.
-	WarmUps int
 	// ShardsPerSecond is what `tidepool run` does of the years job, on all the fleet's machines together. Zero measures this machine.
 	ShardsPerSecond float64
 	// Percent is how much of the export is computed again.
@@ -35,26 +33,19 @@ type Basin struct {
 // NewBasin returns the run for this machine's cores.
 func NewBasin() Basin {
 	const yearsPerCore = 250 // of which about 200 need a flood
-	b := Basin{Town: basin.Large(), Fleet: fleet.Profile{Agents: max(runtime.GOMAXPROCS(0), 3), Seed: 1}, WarmUps: 2, Percent: 100}
+	b := Basin{Town: basin.Large(), Fleet: fleet.Profile{Agents: max(runtime.GOMAXPROCS(0), 3), Seed: 1}, Percent: 100}
 	b.Town.Years = yearsPerCore * b.Fleet.Agents
 	return b
 }
 
-// Run measures the study, and verifies its export.
+// Run measures the study on a new pool, and verifies its export.
 func (b Basin) Run(ctx context.Context, setup Setup) (Result, error) {
 	rig, err := Start(ctx, setup, b.Fleet)
 	if err != nil {
 		return Result{}, err
 	}
 	defer rig.Stop()
-	for i := range b.WarmUps {
-		town := basin.Small()
-		town.Everything, town.Buildings, town.Years = false, town.Buildings+i, 100*b.Fleet.Agents
-		if _, err := rig.runStudy(ctx, fmt.Sprint("warm-up-", i+1), town); err != nil {
-			return Result{}, err
-		}
-	}
-	s, err := rig.runStudy(ctx, "basin", b.Town)
+	s, err := rig.runStudy(ctx, b.Town)
 	if err != nil {
 		return Result{}, err
 	}
@@ -110,8 +101,8 @@ func (s *studyRun) Run(ctx context.Context, job *flood.Job) error {
 func (s *studyRun) path() string       { return filepath.Join(s.dir, basin.StudyFile) }
 func (s *studyRun) resultsDir() string { return filepath.Join(s.dir, "results") }
 
-func (r *Rig) runStudy(ctx context.Context, name string, town basin.Town) (*studyRun, error) {
-	s := &studyRun{dir: r.path(name)}
+func (r *Rig) runStudy(ctx context.Context, town basin.Town) (*studyRun, error) {
+	s := &studyRun{dir: r.path("basin")}
 	s.pool.Client, s.pool.Progress = r.Analyst, func(job *flood.Job, done uint64, _ string) {
 		if job.Label == yearsLabel && s.nearlyDone.IsZero() && 100*done >= 99*job.File.Contract.Shards {
 			s.nearlyDone = time.Now()
@@ -130,7 +121,6 @@ func (r *Rig) runStudy(ctx context.Context, name string, town basin.Town) (*stud
 	}
 	err = report.Write(s.resultsDir(), s.results)
 	s.ended = time.Now()
-	fmt.Fprintf(r.setup.Progress, "%s: %.1f s\n", name, s.ended.Sub(s.began).Seconds())
 	return s, err
 }
 

@@ -65,7 +65,7 @@ type FragilityPoint struct{ Level, Chance float64 }
 
 // Chance returns that of failing under a level.
 func (f Fragility) Chance(level float64) float64 {
-	next := slices.IndexFunc(f, func(p FragilityPoint) bool { return p.Level > level })
+	next := slices.IndexFunc(f, func(p FragilityPoint) bool { return p.Level >= level })
 	switch next {
 	case 0:
 		return 0

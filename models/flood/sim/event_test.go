@@ -51,7 +51,7 @@ func TestPeaksHaveTheirCorrelations(t *testing.T) {
 
 func TestAReachFailsAsOftenAsItsCurveSays(t *testing.T) {
 	curve := Fragility{{1, 0.1}, {2, 0.1}, {3, 0.5}, {4, 0.8}}
-	for _, level := range []float64{0.9, 1.5, 2.5, 3.9, 9} {
+	for _, level := range []float64{0.9, 1, 1.5, 2.5, 3.9, 9} {
 		failed := 0.0
 		for u := 0.0005; u < 1; u += 0.001 {
 			if level > curve.Strength(u) {
