@@ -90,6 +90,8 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [flood-drawn-years](flood-drawn-years.md) | How are years that each need a flood made few, and mapped? |
 | | [flood-maps](flood-maps.md) | How do another model's maps become years? |
 | | [flood-proof](flood-proof.md) | What proves a whole study, and not only its jobs? |
+| | [frozen-method](frozen-method.md) | How does an old study still verify, once the model has changed? |
+| | [flood-silent-losses](flood-silent-losses.md) | Which sound keys and files give a wrong loss together? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |
 | | [flood-vectors](flood-vectors.md) | How does one source in Go use vectors? |
 | | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |

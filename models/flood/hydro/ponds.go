@@ -91,19 +91,23 @@ func (t *Terrain) borderBelow(start int, level float64) (border []int) {
 type lowestFirst struct {
 	bed   []float64
 	cells []int
+	beds  []float64 // of the cells, which lie all over a large grid's memory
 }
 
 func (h *lowestFirst) Len() int           { return len(h.cells) }
-func (h *lowestFirst) Less(i, j int) bool { return h.bed[h.cells[i]] < h.bed[h.cells[j]] }
-func (h *lowestFirst) Swap(i, j int)      { h.cells[i], h.cells[j] = h.cells[j], h.cells[i] }
+func (h *lowestFirst) Less(i, j int) bool { return h.beds[i] < h.beds[j] }
+func (h *lowestFirst) Swap(i, j int) {
+	h.cells[i], h.cells[j] = h.cells[j], h.cells[i]
+	h.beds[i], h.beds[j] = h.beds[j], h.beds[i]
+}
 
 func (h *lowestFirst) Push(x any) {
 	cell, _ := x.(int)
-	h.cells = append(h.cells, cell)
+	h.cells, h.beds = append(h.cells, cell), append(h.beds, h.bed[cell])
 }
 
 func (h *lowestFirst) Pop() any {
 	last := h.cells[len(h.cells)-1]
-	h.cells = h.cells[:len(h.cells)-1]
+	h.cells, h.beds = h.cells[:len(h.cells)-1], h.beds[:len(h.beds)-1]
 	return last
 }

@@ -18,12 +18,24 @@ import (
 // maxScenarios is enough for a sweep. Each keeps its years in memory until the report is written.
 const maxScenarios = 50
 
+// maxTerrainCells, over the baseline and each scenario with earthworks, take 10 GiB.
+const maxTerrainCells = 1_300_000_000
+
 // scenarioName is safe as a folder's name on every system.
 var scenarioName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,39}$`)
 
 func (l *loader) scenarios() error {
 	if len(l.file.Scenarios) > maxScenarios {
 		return fmt.Errorf("%d scenarios are more than the limit of %d", len(l.file.Scenarios), maxScenarios)
+	}
+	terrains := 1
+	for _, f := range l.file.Scenarios {
+		if f.Terrain != "" || len(f.Levees) > 0 {
+			terrains++
+		}
+	}
+	if most := maxTerrainCells / l.Frame.Cells(); terrains > most {
+		return fmt.Errorf("a terrain of this size can have at most %d scenarios with earthworks; run the others as a second study, with the same seed", most-1)
 	}
 	l.Scenarios = []Scenario{l.baseline}
 	for _, f := range l.file.Scenarios {
