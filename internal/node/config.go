@@ -50,6 +50,8 @@ type CoordinatorConfig struct {
 	Listen            string        `toml:"listen"`
 	Founder           bool          `toml:"founder" comment:"Founders start a new pool if all their disks are empty. Others only ever join one."`
 	OperatorTokenHash contract.Hash `toml:"operator_token_hash" comment:"The first operator's token in a new pool."`
+	// LogMiB is how much applied log it keeps, so that a short absence needs no snapshot. Zero is 128.
+	LogMiB int `toml:"log_mib,omitempty"`
 	// Bucket is the same on every coordinator.
 	Bucket *objects.BucketConfig `toml:"bucket,omitempty"`
 }

@@ -35,6 +35,9 @@ func (s *server) startCoordinator() error {
 	}
 	member := s.config.replica(s.log)
 	member.TLS = identity.DialTLS()
+	if mib := s.config.Coordinator.LogMiB; mib > 0 {
+		member.Sizes = replica.SizesKeeping(mib << 20)
+	}
 	if !s.config.Coordinator.Founder {
 		delete(member.Peers, member.Name)
 	}

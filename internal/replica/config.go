@@ -51,6 +51,13 @@ type Sizes struct {
 
 var defaultSizes = Sizes{Segment: 32 << 20, Cache: 64 << 20, Keep: 128 << 20, Hold: 8 << 30, Flush: 64 << 20}
 
+// SizesKeeping returns the usual sizes, but for how much applied log is kept.
+func SizesKeeping(bytes int) Sizes {
+	sizes := defaultSizes
+	sizes.Keep, sizes.Segment = bytes, min(sizes.Segment, bytes/4) // the log is dropped by the segment
+	return sizes
+}
+
 // TickInterval is how often [Node.Tick] is due. Every time limit counts ticks,
 // so a jump of the clock changes nothing, and a paused process blames no one.
 const TickInterval = 20 * time.Millisecond

@@ -99,7 +99,9 @@ func (c *cluster) add(ctx context.Context, role string, host node.Host) (*server
 			return nil, err
 		}
 		go c.network.relay(ctx, listener, host.Name, behind[0].Address)
-		if err := c.configure(s, func(config *node.Config) { config.Coordinator.Listen = behind[0].Address }); err != nil {
+		if err := c.configure(s, func(config *node.Config) {
+			config.Coordinator.Listen, config.Coordinator.LogMiB = behind[0].Address, logMiB
+		}); err != nil {
 			return nil, err
 		}
 	}

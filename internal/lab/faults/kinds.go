@@ -45,6 +45,9 @@ var kinds = []kind{
 	{"cut-one-way", oneCoordinator, func(s *strike) error { return s.obstruct(pick(s.random, s.both(s.servers()))) }},
 	{"cut-one-link", oneCoordinator, cutOneLink},
 	{"delay", oneCoordinator, delay},
+	{"long-absence", oneCoordinator, stayAway},
+	{"hung-transfer", oneCoordinator, hangTransfers},
+	{"full-disk", oneCoordinator, fillDisk},
 
 	{"gateway-kill", someGateways, kill},
 	{"gateway-pause", someGateways, pause},

@@ -21,6 +21,8 @@ type obstacle struct {
 	from, to []string
 	// delay is zero for a cut, which passes nothing until it is lifted.
 	delay time.Duration
+	// after spares the first bytes of each connection.
+	after int
 }
 
 // A network is the relays through which all nodes reach coordinators. A cut loses no
@@ -52,10 +54,10 @@ func (n *network) obstruct(o obstacle) (lift func()) {
 	}
 }
 
-// await returns once what was sent at a time may arrive, or false if ctx ends first.
-func (n *network) await(ctx context.Context, from, to string, sent time.Time) bool {
+// await returns once what was sent at a time may arrive behind so many bytes, or false if ctx ends first.
+func (n *network) await(ctx context.Context, from, to string, sent time.Time, behind int) bool {
 	for {
-		cut, delay, lifted := n.path(from, to)
+		cut, delay, lifted := n.path(from, to, behind)
 		if !cut {
 			return delay == 0 || wait.For(ctx, time.Until(sent.Add(delay)))
 		}
@@ -67,11 +69,11 @@ func (n *network) await(ctx context.Context, from, to string, sent time.Time) bo
 	}
 }
 
-func (n *network) path(from, to string) (cut bool, delay time.Duration, lifted <-chan struct{}) {
+func (n *network) path(from, to string, behind int) (cut bool, delay time.Duration, lifted <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, o := range n.obstacles {
-		if slices.Contains(o.from, from) && slices.Contains(o.to, to) {
+		if slices.Contains(o.from, from) && slices.Contains(o.to, to) && behind >= o.after {
 			cut, delay = cut || o.delay == 0, delay+o.delay
 		}
 	}
@@ -93,7 +95,7 @@ func (n *network) relay(ctx context.Context, listener net.Listener, name, addres
 func (n *network) connect(ctx context.Context, in net.Conn, name, address string) {
 	defer in.Close()
 	caller := n.caller(in)
-	if caller == "" || !n.await(ctx, caller, name, time.Now()) {
+	if caller == "" || !n.await(ctx, caller, name, time.Now(), 0) {
 		return // a caller that cannot be found has hung up, and must not slip past a cut
 	}
 	out, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -128,12 +130,13 @@ func (n *network) carry(ctx context.Context, source, sink net.Conn, from, to str
 			}
 		}
 	}()
-	for {
+	for carried := 0; ; {
 		select {
 		case c := <-chunks:
-			if !n.await(ctx, from, to, c.sent) {
+			if !n.await(ctx, from, to, c.sent, carried) {
 				return
 			}
+			carried += len(c.bytes)
 			// A sink that has gone is noticed by the other direction, which a cut may hold up.
 			if _, _ = sink.Write(c.bytes); c.last {
 				return

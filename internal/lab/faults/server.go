@@ -2,9 +2,11 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -30,14 +32,31 @@ type process struct {
 }
 
 // start runs the server's command.
-func (s *server) start() {
+func (s *server) start() { s.run(s.Argv) }
+
+// startOnSmallDisk gives the process a disk in memory for its folder. That lasts only as long as it does.
+func (s *server) startOnSmallDisk(bytes int64) {
+	const script = `mount -t tmpfs -o "size=$1" none "$2" && shift 2 && exec "$@"`
+	s.run(append([]string{"unshare", "-rm", "sh", "-c", script, "sh", fmt.Sprint(bytes), s.Data}, s.Argv...))
+}
+
+// asItSees returns the path by which others reach what the server's process has at path.
+func (s *server) asItSees(path string) string {
+	absolute, _ := filepath.Abs(path) // it was started in the same folder
+	if p := s.running.Load(); p != nil {
+		return fmt.Sprintf("/proc/%d/root%s", p.Pid, absolute)
+	}
+	return ""
+}
+
+func (s *server) run(argv []string) {
 	log, err := os.OpenFile(s.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		s.record.Troublef("starting %s: %v", s.Name, err)
 		return
 	}
 	defer log.Close()
-	command := exec.Command(s.Argv[0], s.Argv[1:]...)
+	command := exec.Command(argv[0], argv[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, endWithParent()
 	started := make(chan error)
 	go func() {
