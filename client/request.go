@@ -110,9 +110,11 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		}
 	}
 
-	var connected atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
-		connected.Store(true)
+	var way atomic.Int32
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if !way.CompareAndSwap(connecting, connected) && way.Load() == abandoned {
+			got.Conn.Close() // the caller has been told that nothing was sent
+		}
 		watchdog.Reset(silence - time.Since(began))
 	}}
 	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
@@ -123,12 +125,12 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 	if err != nil {
 		return outcome{err: err, final: true}
 	}
-	response, err := c.http.Do(message)
+	response, err := c.send(message)
 	if err != nil {
 		if wrapped, ok := errors.AsType[*url.Error](err); ok {
 			err = wrapped.Err
 		}
-		return outcome{err: err, uncertain: connected.Load()}
+		return outcome{err: err, uncertain: !way.CompareAndSwap(connecting, abandoned)}
 	}
 	defer response.Body.Close()
 	body := &watchedReader{ReadCloser: response.Body, ctx: ctx, moved: moved}
@@ -146,6 +148,39 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		err = json.Unmarshal(text, r.result)
 	}
 	return outcome{err: err, final: true}
+}
+
+// How far a request has come on its way.
+const (
+	connecting = iota
+	connected
+	abandoned
+)
+
+// send returns as soon as the message's context ends. The HTTP client would first close the connection, and wait for
+// each goroutine that uses it. In a process that is short of processor time, that makes a refusal seconds late.
+func (c *Client) send(message *http.Request) (*http.Response, error) {
+	type reply struct {
+		response *http.Response
+		err      error
+	}
+	ctx, replies := message.Context(), make(chan reply)
+	go func() {
+		response, err := c.http.Do(message)
+		select {
+		case replies <- reply{response, err}:
+		case <-ctx.Done():
+			if err == nil {
+				response.Body.Close()
+			}
+		}
+	}()
+	select {
+	case got := <-replies:
+		return got.response, got.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 func (c *Client) encode(ctx context.Context, gateway string, r request, moved func()) (*http.Request, error) {

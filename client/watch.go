@@ -40,7 +40,7 @@ func (c *Client) lives(ctx context.Context, gateway string) bool {
 	if err != nil {
 		return false
 	}
-	response, err := c.http.Do(question)
+	response, err := c.send(question)
 	if err != nil {
 		return false
 	}
