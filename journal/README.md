@@ -47,11 +47,14 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [the-real-fleet](the-real-fleet.md) | How is work given to machines that have slots, pauses and offices? |
 | | [long-blocks-first](long-blocks-first.md) | Which blocks go first at a job's end, and who confirms in a lopsided group? |
 | | [leases-that-never-start](leases-that-never-start.md) | Why did a job wait for ever beside idle agents? |
+| | [taking-slots-back](taking-slots-back.md) | How does an analyst get a slot, when no shard ends? |
+| | [jobs-that-wait](jobs-that-wait.md) | How can thousands of queued jobs cost next to nothing? |
 | | [crews](crews.md) | Which agents should download a large input? |
 | Coordinators | [raft-library](raft-library.md) | Which Raft, and how is it driven? |
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
 | | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
 | | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
+| | [one-stops-all](one-stops-all.md) | How did one node, client, ban or lost file hold up a pool? |
 | | [receipts](receipts.md) | Who notices if all disks go back in time? |
 | | [splitting-the-rules](splitting-the-rules.md) | How is tuning kept away from what decides an answer? |
 | | [rule-versions](rule-versions.md) | How do the rules change while the pool runs? |
@@ -97,5 +100,6 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
+| | [late-refusals](late-refusals.md) | Why did a refusal take over 5 s on a busy machine? |
 | | [steady-tests](steady-tests.md) | Why did tests fail by chance? |
 | | [testing-under-wine](testing-under-wine.md) | What can be learnt of the Windows build without Windows? |

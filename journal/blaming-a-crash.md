@@ -1,5 +1,7 @@
 # When an agent blames a shard for its death
 
+Overtaken in part: the agent now names the shard after eight deaths, not two. See [one-stops-all](one-stops-all.md#two-power-cuts).
+
 ## The problem
 
 A shard that brings down every machine must fail its job after a bounded number of tries. But an agent cannot tell
