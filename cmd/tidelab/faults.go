@@ -2,10 +2,13 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/faults"
 	"github.com/tidepool-compute/tidepool/internal/lab/faults/history"
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 type faultsCommand struct {
@@ -138,6 +142,7 @@ func (f *faultsCommand) settleLoad(cmd *cobra.Command) (err error) {
 
 // run records a history, and then checks the file.
 func (f *faultsCommand) run(cmd *cobra.Command, observe func(*history.Recorder) error) error {
+	go collectWithoutAssists(cmd.Context())
 	record, err := history.Create(f.history)
 	if err != nil {
 		return err
@@ -146,4 +151,14 @@ func (f *faultsCommand) run(cmd *cobra.Command, observe func(*history.Recorder) 
 		return err
 	}
 	return checkHistory(cmd, f.history, nil)
+}
+
+// collectWithoutAssists keeps the garbage of the fleet and the replays from delaying the clients, which share
+// this process and are timed. A collection that races a growing heap makes whoever allocates wait for it,
+// for seconds on an overloaded machine. One that is asked for, with no limit on the heap, does not.
+func collectWithoutAssists(ctx context.Context) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	for wait.For(ctx, time.Second) {
+		runtime.GC()
+	}
 }
