@@ -44,7 +44,9 @@ type Job struct {
 	Runs uint64 `json:"runs"`
 	// OneClassShards counts the accepted shards whose votes all came from one processor, system and engine
 	// version. A bug of that class would not show in them.
-	OneClassShards uint64        `json:"one_class_shards,omitempty"`
+	OneClassShards uint64 `json:"one_class_shards,omitempty"`
+	// OneMakerShards counts those of them that are not known to have run on processors of two makers, such as Intel and AMD.
+	OneMakerShards uint64        `json:"one_maker_shards,omitempty"`
 	ContractHash   contract.Hash `json:"contract_hash"`
 	ResultHash     contract.Hash `json:"result_hash,omitzero"`
 

@@ -53,7 +53,7 @@ func newSimTrustCommand() *cobra.Command {
 			}
 			trial.Day = fleet.Runs()[slices.Index(days, day)]
 			trial.Kind, trial.Tactics = fleet.Kind(args[0]), repertoire[slices.Index(names, tactics)]
-			trial.Rules.Allowance = uint32(draw.Allowance(asIf, trial.Agents, 0))
+			trial.Rules.Budget = uint32(draw.Budget(asIf, trial.Agents, 0))
 			bar := cli.NewProgress(cmd.ErrOrStderr(), "jobs")
 			risk, err := trial.Repeat(cmd.Context(), seed, jobs, func(r fleetsim.Risk) { bar.Set(uint64(r.Jobs), uint64(jobs), "") })
 			bar.Close()

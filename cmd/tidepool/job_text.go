@@ -52,7 +52,8 @@ func writeJob(w io.Writer, job client.Job) {
 	}
 	writeField(w, "shards", fmt.Sprintf("%s of %s, in %s runs", count(job.Progress()), count(job.Shards), count(job.Runs)))
 	if job.OneClassShards > 0 {
-		writeField(w, "one class", fmt.Sprintf("%s shards were checked on only one kind of processor, system and engine", count(job.OneClassShards)))
+		writeField(w, "one class", fmt.Sprintf("%s shards were checked on only one kind of processor, system and engine, and %s of those on one maker's processors",
+			count(job.OneClassShards), count(job.OneMakerShards)))
 	}
 	if job.Vouched {
 		writeField(w, "vouched", "every block needs a vouched machine's vote")

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/cpuid/v2"
+
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -124,6 +126,7 @@ func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 		Name:      a.config.Name,
 		Version:   a.config.Version,
 		Platform:  platform,
+		Maker:     cpuid.CPU.VendorString,
 		Cached:    a.config.Office != nil,
 	}
 	a.mu.Lock()

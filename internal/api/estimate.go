@@ -73,7 +73,7 @@ func forecast(job client.Estimate, assurance schema.Assurance, fleet dispatch.Fl
 	switch {
 	case assurance == schema.Assurance_ASSURANCE_SCREENING:
 		runs = screenedRuns
-	case assurance == schema.Assurance_ASSURANCE_STRICT || draw.Allowance(job.Shards, fleet.Agents, int(share*float64(fleet.Slots))) == 0:
+	case assurance == schema.Assurance_ASSURANCE_STRICT || draw.Budget(job.Shards, fleet.Agents, int(share*float64(fleet.Slots))) == 0:
 		runs = quorum.Full
 	}
 	// Novices start on single shards, each run in full, until they are trusted.

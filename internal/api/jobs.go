@@ -90,7 +90,7 @@ func (s *server) viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
 	job := client.Job{
 		ID: ledger.JobName(j.ID()), Name: j.Settings().Name, State: stateOf(j),
 		Shards: j.Contract().Shards, Accepted: j.Accepted(), Screened: j.Screened(), Runs: j.Runs(),
-		OneClassShards: j.OneClassShards(), Vouched: j.Order().Vouched,
+		OneClassShards: j.OneClassShards(), OneMakerShards: j.OneMakerShards(), Vouched: j.Order().Vouched,
 		ContractHash: contract.HashOf(j.Order().Contract),
 		Analyst:      j.Order().Analyst, Assurance: coordinator.AssuranceName(j.Order().Assurance), Group: j.Order().Group,
 		Labels: slices.Clone(j.Settings().Labels), SharedWith: slices.Clone(j.Settings().SharedWith),

@@ -197,7 +197,7 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 	// Copies, since these outlive the frame that they came in.
 	presence := dispatch.Presence{
 		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: s.version,
-		Cached: hello.Cached,
+		Maker: hello.Maker, Cached: hello.Cached,
 	}
 	r.dispatcher.Attach(r.config.Uptime(), w, presence, held)
 }

@@ -83,7 +83,7 @@ func decodeHello(data, challenge []byte) (*wire.Hello, error) {
 	}
 	hello := copyHello(raw)
 	hello.Name, hello.Version, hello.Platform = cleanLabel(raw.Name), cleanLabel(raw.Version), cleanLabel(raw.Platform)
-	hello.Capacity = cleanCapacity(raw.Capacity)
+	hello.Maker, hello.Capacity = cleanLabel(raw.Maker), cleanCapacity(raw.Capacity)
 	for _, held := range raw.Held {
 		lease, err := cleanLease(held)
 		if err != nil {
@@ -98,7 +98,7 @@ func decodeHello(data, challenge []byte) (*wire.Hello, error) {
 func copyHello(h *wire.Hello) *wire.Hello {
 	return &wire.Hello{
 		Protocol: h.Protocol, PublicKey: h.PublicKey, InvitationProof: h.InvitationProof, KeyRequest: h.KeyRequest, Instance: h.Instance,
-		Name: h.Name, Version: h.Version, Platform: h.Platform, Cached: h.Cached, Capacity: h.Capacity,
+		Name: h.Name, Version: h.Version, Platform: h.Platform, Maker: h.Maker, Cached: h.Cached, Capacity: h.Capacity,
 	}
 }
 

@@ -25,9 +25,9 @@ func TestPlantedFaultsInTheDrawAreCaught(t *testing.T) {
 		{"a claimed class is free", "draw/odds.go", "weight -= o.pairs[pair].classWeights[firstClass]", "weight -= 0", "./draw", "TestPlottersGainNoMoreThanTheirLooksCost"},
 		{"a large owner is drawn in full", "draw/odds.go", "= limit / weight", "= 1", "./draw", "TestALargeOwnerIsDrawnLess"},
 		{"the dispatcher counts no looks", "dispatch/safety.go", "case t.firstIndex == 0:\n\t\treturn nil, 0", "case true:\n\t\treturn nil, 0", simulator, looks},
-		{"votes carry no looks", "dispatch/answer.go", "v.Looks = uint32(d.looksFor(v, l))", "v.Looks = 0 * uint32(d.looksFor(v, l))", simulator, looks},
-		{"the count takes any look", "quorum/quorum.go", "v.Looks <= first.Chances", "first.Chances > 0", "./quorum", "TestWhatTheLeadingAnswerLacks"},
-		{"a lost gamble costs one look", "ledger/chances.go", "j.looksOf(honest))", "min(1, j.looksOf(honest)))", ".", "TestTranscripts"},
+		{"votes carry no looks", "dispatch/answer.go", "v.Spent = uint32(d.looksFor(v, l))", "v.Spent = 0 * uint32(d.looksFor(v, l))", simulator, looks},
+		{"the count takes any look", "quorum/quorum.go", "v.Spent <= first.Budget", "first.Budget > 0", "./quorum", "TestWhatTheLeadingAnswerLacks"},
+		{"a lost gamble costs one look", "ledger/chances.go", "j.spentOn(honest))", "min(1, j.spentOn(honest)))", ".", "TestTranscripts"},
 	} {
 		t.Run(c.fault, func(t *testing.T) {
 			t.Parallel()

@@ -31,7 +31,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 //	version N, recount            sets the version of the rules; goes on with a recount
 //	trusted|novice NAME[@OWNER]…  enrols workers, whose class is what follows a dot in the name
 //	submit SHARDS [strict|screening|extends|rests-on|vouched]
-//	vote WORKER SPAN VALUE [drawn|drawn-early] [looks=N] [stake=N] [allowance=N] [awaited] [no-value]
+//	vote WORKER SPAN VALUE [drawn|drawn-early] [spent=N] [stake=N] [budget=N] [awaited] [no-value]
 //	finish, seal, stop SHARDS, delete, resume TIMEOUT, ban WORKER, vouch WORKER, drop WORKER, job N, index N, show [WORKER…], classes
 //
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
@@ -68,7 +68,7 @@ func TestTranscripts(t *testing.T) {
 
 func play(t *testing.T, text string, reloads bool) string {
 	rules := ledger.DefaultRules()
-	rules.GambleLimit = 9 // or jobs this small would have no chances
+	rules.GambleLimit = 9 // or jobs this small would have no risk budget
 	s := &script{rig: newRig(t, rules), said: map[string]string{}}
 	for line := range strings.Lines(text) {
 		if strings.HasPrefix(line, "\t") {
@@ -231,12 +231,12 @@ func (s *script) vote(name string, span reduce.Block, value string, options []st
 			v.Drawn = s.ledger.Pool().Applied
 		case "drawn-early":
 			v.Drawn = s.ledger.Job(s.job).Serial()
-		case "looks":
-			v.Looks = uint32(number(count))
+		case "spent":
+			v.Spent = uint32(number(count))
 		case "stake":
 			v.Stake = uint32(number(count))
-		case "allowance":
-			v.Allowance = new(uint32(number(count)))
+		case "budget":
+			v.Budget = new(uint32(number(count)))
 		case "awaited":
 			v.Awaited = true
 		case "no-value":
@@ -300,8 +300,8 @@ func describeJob(j *ledger.Job) string {
 	if j.Screened() != j.Accepted() {
 		text += fmt.Sprintf(", %d screened", j.Screened())
 	}
-	if j.ChancesUsed() > 0 {
-		text += fmt.Sprintf(", %d chances used", j.ChancesUsed())
+	if j.BudgetUsed() > 0 {
+		text += fmt.Sprintf(", %d of its budget used", j.BudgetUsed())
 	}
 	if j.Failure() != nil {
 		text += fmt.Sprintf(", at shard %d: %q", j.Failure().GetShard(), j.Failure().Text)

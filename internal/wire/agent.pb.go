@@ -422,7 +422,9 @@ type Hello struct {
 	// Leases that it holds: queued, running, or answered without a final Ack.
 	Held []*Lease `protobuf:"bytes,10,rep,name=held,proto3" json:"held,omitempty"`
 	// It downloads through its office's cache.
-	Cached        bool `protobuf:"varint,45,opt,name=cached,proto3" json:"cached,omitempty"`
+	Cached bool `protobuf:"varint,45,opt,name=cached,proto3" json:"cached,omitempty"`
+	// The maker of its processor, if it knows.
+	Maker         string `protobuf:"bytes,40,opt,name=maker,proto3" json:"maker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +541,13 @@ func (x *Hello) GetCached() bool {
 		return x.Cached
 	}
 	return false
+}
+
+func (x *Hello) GetMaker() string {
+	if x != nil {
+		return x.Maker
+	}
+	return ""
 }
 
 // Shows that whoever holds Hello.public_key has an invitation, and is good for no other key.
@@ -1476,7 +1485,7 @@ const file_agent_proto_rawDesc = "" +
 	"\tcancelled\x18\x06 \x03(\v2\x14.tidepool.wire.BlockR\tcancelled\x12,\n" +
 	"\x06leases\x18\a \x03(\v2\x14.tidepool.wire.LeaseR\x06leases\x12\x1d\n" +
 	"\n" +
-	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xca\x03\n" +
+	"ended_jobs\x18\b \x03(\x06R\tendedJobs\"\xe0\x03\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\rR\bprotocol\x12\x1d\n" +
 	"\n" +
@@ -1492,7 +1501,8 @@ const file_agent_proto_rawDesc = "" +
 	"\bcapacity\x18\t \x01(\v2\x17.tidepool.wire.CapacityR\bcapacity\x12(\n" +
 	"\x04held\x18\n" +
 	" \x03(\v2\x14.tidepool.wire.LeaseR\x04held\x12\x16\n" +
-	"\x06cached\x18- \x01(\bR\x06cachedJ\x04\b\x04\x10\x05\"3\n" +
+	"\x06cached\x18- \x01(\bR\x06cached\x12\x14\n" +
+	"\x05maker\x18( \x01(\tR\x05makerJ\x04\b\x04\x10\x05\"3\n" +
 	"\x0fInvitationProof\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"H\n" +

@@ -48,7 +48,7 @@ func most(tries int, chance float64) int {
 
 // riskBound is the most that plotters can win of a trial's jobs at a quorum of two.
 func riskBound(trial Trial) float64 {
-	return float64(draw.Allowance(trial.Shards, trial.Agents, 0)) / draw.FairLook * trial.Share
+	return float64(draw.Budget(trial.Shards, trial.Agents, 0)) / draw.FairPrice * trial.Share
 }
 
 func TestPlottersWinNoMoreThanTheAllowance(t *testing.T) {
@@ -78,7 +78,7 @@ func TestPlottersOddsAreNoBetterOnALopsidedFleet(t *testing.T) {
 	const jobs = 24
 	trial := trialOf(Standard, fleet.Plotter, 0.02)
 	trial.Day, trial.Agents, trial.Shards, trial.Classes, trial.Claims = fleet.InOffices(), 400, 700, []float64{1, 1}, []int{0, 1}
-	trial.Tactics, trial.Rules.Allowance = Repertoire()[1], draw.FairLook
+	trial.Tactics, trial.Rules.Budget = Repertoire()[1], draw.FairPrice
 	// A job's odds are those of one dear look or of none, so their mean needs some slack.
 	if odds, bound := riskOf(t, trial, jobs).ExpectedByTwo/jobs, trial.Share; odds == 0 || odds > 1.5*bound {
 		t.Errorf("they have odds of %.1f%%, and may have %.1f%%", 100*odds, 100*bound)

@@ -24,16 +24,16 @@ type look struct {
 	total int
 }
 
-// Watches implements [dispatch.Watcher].
+// Watches implements [trust.Watcher].
 func (w *watcher) Watches(job uint64, span reduce.Block) bool {
 	return w.sim.plot.Gambler(plot.Block{Job: job, Span: span}) != nil
 }
 
-// Plots implements [dispatch.Watcher].
-func (w *watcher) Plots(id ledger.WorkerID) bool { return w.sim.machine(id).plots() }
+// Colludes implements [trust.Watcher].
+func (w *watcher) Colludes(id ledger.WorkerID) bool { return w.sim.machine(id).plots() }
 
-// Looked implements [dispatch.Watcher].
-func (w *watcher) Looked(job uint64, span reduce.Block, odds float64, total int) {
+// Drew implements [trust.Watcher].
+func (w *watcher) Drew(job uint64, span reduce.Block, odds float64, total int) {
 	w.looks = append(w.looks, look{plot.Block{Job: job, Span: span}, odds, total})
 }
 
@@ -42,7 +42,7 @@ func (w *watcher) expectedWins() (wins float64) {
 	l := w.sim.Ledger()
 	for _, look := range w.looks {
 		gambler, _ := w.sim.plot.Gambler(look.Block).(*machine)
-		if look.total <= l.ChancesHad(l.Job(look.Job).Block(look.Span), l.Worker(gambler.id)) {
+		if look.total <= l.BudgetHad(l.Job(look.Job).Block(look.Span), l.Worker(gambler.id)) {
 			wins += look.odds
 		}
 	}

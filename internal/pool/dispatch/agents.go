@@ -1,39 +1,27 @@
 package dispatch
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 )
 
-// Capacity is what an agent says that it can take. It bounds what the agent is
-// sent, so a false claim costs only the agent.
-type Capacity struct {
-	Slots       int
-	MemoryBytes uint64
-	DiskBytes   uint64
-}
-
-// Presence is what an agent says of itself when it attaches.
-type Presence struct {
-	Capacity Capacity
-	Platform string
-	Version  string
-	// Cached says that it downloads through its office's cache.
-	Cached bool
-}
+type (
+	// Capacity is what an agent says that it can take.
+	Capacity = trust.Capacity
+	// Presence is what an agent says of itself when it attaches.
+	Presence = trust.Claims
+)
 
 // An agent is a worker that has been attached to this leader.
 type agent struct {
-	*ledger.Worker
-	owner uint32 // its worker's, which draws would otherwise fetch from far away in memory
+	trust.Machine
 	Presence
-	offer     offer
-	isArbiter bool
-	attached  bool
-	places    [2]int // in the roster of all agents, and in its group's
+	attached bool
 	// stoppedAt is when it paused or lost its connection, or never while it works.
 	stoppedAt float64
 	// slots is what it has when it works. Its running leases fill busySlots of them, or could use more.
@@ -59,60 +47,32 @@ type agent struct {
 	exposed bool
 }
 
-// Owner returns the number of whoever answers for the agent.
-func (a *agent) Owner() uint32 { return a.owner }
-
-// machines counts those that each owner has attached, by the owner's number.
-type machines []int32
-
-func (m *machines) add(owner uint32) {
-	*m = append(*m, make(machines, max(int(owner)+1-len(*m), 0))...)
-	(*m)[owner]++
-}
-
-func (m machines) of(owner uint32) int {
-	if int(owner) >= len(m) {
-		return 0
-	}
-	return int(m[owner])
-}
-
-// A roster lists agents so that one can be picked at random.
+// A roster is some agents that may run a job, and their sums.
 type roster struct {
-	agents []*agent
-	place  int // which of an agent's places is in this roster
+	*trust.Roster
 	census census
-}
-
-func (r *roster) add(a *agent) {
-	a.places[r.place] = len(r.agents)
-	r.agents = append(r.agents, a)
-	r.census.stale++
-}
-
-func (r *roster) remove(a *agent) {
-	last := r.agents[len(r.agents)-1]
-	last.places[r.place] = a.places[r.place]
-	r.agents[a.places[r.place]] = last
-	r.agents = r.agents[:len(r.agents)-1]
-	r.census.stale++
 }
 
 func (d *Dispatcher) roster(group string) *roster {
 	r := d.rosters[group]
 	if r == nil {
-		r = &roster{place: min(len(group), 1)}
+		r = &roster{Roster: d.referee.Roster(group)}
 		d.rosters[group] = r
 		d.takeCensus(r)
 	}
 	return r
 }
 
-func (d *Dispatcher) rostersOf(a *agent) []*roster {
-	if a.Group() == "" {
-		return []*roster{d.everyone}
+func (d *Dispatcher) agentOf(m *trust.Machine) *agent { return d.agents[m.ID()] }
+
+func (d *Dispatcher) agentsOf(r *roster) iter.Seq[*agent] {
+	return func(yield func(*agent) bool) {
+		for _, m := range r.Machines() {
+			if !yield(d.agentOf(m)) {
+				return
+			}
+		}
 	}
-	return []*roster{d.everyone, d.roster(a.Group())}
 }
 
 func (d *Dispatcher) agent(id ledger.WorkerID) *agent {
@@ -131,19 +91,13 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	}
 	a := d.heardFrom(w.ID())
 	if a == nil {
-		a = &agent{Worker: w, owner: w.Owner(), slots: 1, stoppedAt: never}
-		d.machines.add(w.Owner())
-		a.timedSpeed, d.agents[w.ID()] = d.recordedSpeed(a), a
+		a = &agent{slots: 1, stoppedAt: never, timedSpeed: d.recordedSpeed(w)}
+		d.agents[w.ID()] = a
 	}
 	hadPaused := a.attached && a.Capacity.Slots == 0
-	a.Presence, a.speed = presence, a.timedSpeed
-	if !a.attached {
-		a.attached = true
-		for _, r := range d.rostersOf(a) {
-			r.add(a)
-		}
-	}
-	d.noteOffer(a)
+	a.Presence, a.attached = presence, true
+	d.referee.Connect(&a.Machine, w, presence)
+	a.setSpeed(a.timedSpeed)
 	d.fit(a, hadPaused)
 	d.reconcile(a, held)
 	d.fill(a)
@@ -153,7 +107,7 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 	// False claims are cancelled before anything else is sent, since a gateway shows an agent the jobs that it still holds.
 	reported = slices.DeleteFunc(slices.Clone(reported), func(r Lease) bool {
-		_, valid := d.openTicket(a.ID(), r)
+		_, valid := d.check(a, r)
 		if !valid {
 			d.out.Cancel(a.ID(), r.Job, r.Span)
 		}
@@ -175,12 +129,16 @@ func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
 	}
 }
 
+func (d *Dispatcher) check(a *agent, l Lease) (_ trust.Proof, valid bool) {
+	return d.referee.Check(&a.Machine, l.Job, l.Span, l.Ticket)
+}
+
 // adopt takes on a lease from an earlier leader, or one that had expired, if it is still of use.
 func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 	d.wake(reported.Job)
 	w := d.workByID[reported.Job]
-	drawn, _ := d.openTicket(a.ID(), reported)
-	if w == nil || drawn == draw.Probe || !a.MayVote() || find(a.owed, reported.Job, reported.Span) != nil {
+	proof, _ := d.check(a, reported)
+	if w == nil || proof.IsProbe() || !a.MayVote() || find(a.owed, reported.Job, reported.Span) != nil {
 		return false
 	}
 	t := w.taskAt(reported.Span)
@@ -192,14 +150,15 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 			defer d.supply(t) // even if this lease is of no use
 		}
 	}
-	if t == nil || !t.counts(drawn) {
+	if t == nil {
 		return false
 	}
-	if w.crew != nil {
-		w.crew.join(a) // an earlier leader let it in
+	grant, counts := t.Adopt(proof)
+	if !counts {
+		return false
 	}
-	l := d.newLease(a, t, drawn)
-	l.state, l.look, l.ticket = held, d.look(t), draw.TicketID(reported.Ticket)
+	l := d.newLease(t, grant)
+	l.state, l.ticket = held, draw.TicketID(reported.Ticket)
 	l.sentAt, l.adopted = d.now, true
 	if l.reclaimed = slices.Contains(t.claimants, a.ID()); l.reclaimed {
 		l.late = true
@@ -222,10 +181,7 @@ func (d *Dispatcher) Detach(now time.Duration, id ledger.WorkerID) {
 		return
 	}
 	a.attached, a.stoppedAt = false, d.now
-	d.noteOffer(a)
-	for _, r := range d.rostersOf(a) {
-		r.remove(a)
-	}
+	d.referee.Disconnect(&a.Machine)
 	if !a.isAway {
 		a.isAway, d.away = true, append(d.away, a)
 	}
@@ -252,8 +208,9 @@ func (d *Dispatcher) SetCapacity(now time.Duration, id ledger.WorkerID, capacity
 	d.now = now.Seconds()
 	a := d.agent(id)
 	hadPaused := a.Capacity.Slots == 0
-	a.Capacity, a.speed = capacity, a.timedSpeed
-	d.noteOffer(a)
+	a.Capacity = capacity
+	a.setSpeed(a.timedSpeed)
+	d.referee.Offer(&a.Machine, capacity)
 	d.fit(a, hadPaused)
 	d.visit(a)
 }
@@ -272,11 +229,4 @@ func (d *Dispatcher) fit(a *agent, hadPaused bool) {
 // available reports whether the agent can be given anything now.
 func (d *Dispatcher) available(a *agent) bool {
 	return a.attached && a.Capacity.Slots > 0 && !a.Banned() && d.now >= a.restUntil
-}
-
-// mayRun reports whether the agent is allowed to see the job, and is large enough for it.
-func (a *agent) mayRun(w *work) bool {
-	group := w.job.Order().Group
-	return (group == "" || group == a.Group()) &&
-		a.Capacity.MemoryBytes >= w.contract.MemoryBytes && a.Capacity.DiskBytes >= w.diskBytes
 }

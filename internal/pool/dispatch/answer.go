@@ -8,6 +8,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -38,18 +39,15 @@ const (
 func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer) *schema.Vote {
 	d.now = now.Seconds()
 	a, job, span := d.heardFrom(id), answer.Lease.Job, answer.Lease.Span
-	drawn, valid := d.openTicket(id, answer.Lease)
+	proof, valid := d.check(a, answer.Lease)
 	if !valid || !answer.fits(span) {
 		return nil
 	}
 	d.wake(job)
-	v := answer.vote(id)
-	if v.Probe = drawn == draw.Probe; !v.Probe {
-		v.Drawn = uint64(drawn)
-	}
+	v := answer.vote()
 
-	a.speed = a.timedSpeed
-	l := find(a.held, job, span)
+	a.setSpeed(a.timedSpeed)
+	l, taken := find(a.held, job, span), false
 	switch {
 	case answer.Abstains:
 		if l != nil {
@@ -62,8 +60,7 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 		d.endLoad(a, l.task.work, answer.LongestSeconds)
 		d.clock(l, answer)
 		d.take(l)
-		d.hear(l, v)
-		d.fill(a)
+		taken = true
 	default:
 		l = find(a.uncounted, job, span)
 	}
@@ -72,31 +69,31 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 	} else {
 		d.lateAnswers++
 	}
-	v.Looks = uint32(d.looksFor(v, l))
-	d.attest(v, a)
+	d.referee.Stamp(v, proof, d.circumstances(job, span))
+	if taken {
+		d.hear(l, v)
+		d.fill(a)
+	}
 	return v
 }
 
-// looksFor returns a vote's count of looks. l is its lease, unless that has ended.
-func (d *Dispatcher) looksFor(v *schema.Vote, l *lease) int {
-	if l == nil {
-		if w := d.workByID[v.Job]; w != nil && w.taskAt(ledger.SpanOf(v)) != nil {
-			return w.taskAt(ledger.SpanOf(v)).looks.Total()
-		}
-		return 0
+func (d *Dispatcher) circumstances(job uint64, span reduce.Block) (c trust.Circumstances) {
+	w := d.workByID[job]
+	if w == nil {
+		return c
 	}
-	if t := l.task; l.look != t.looks.Total() && !d.ledger.Leads(t.work.job.Block(t.span), v) {
-		return t.looks.Total()
+	c.Job, c.Slots = w.trust, whole(float64(w.roster.census.slots)*w.analyst.fraction, w.roster.census.slots)
+	if t := w.taskAt(span); t != nil {
+		c.Block, c.GaveUp = &t.Block, t.trouble.bars
 	}
-	return l.look
+	return c
 }
 
-func (a Answer) vote(worker ledger.WorkerID) *schema.Vote {
+func (a Answer) vote() *schema.Vote {
 	v := &struct { // one allocation
 		schema.Vote
 		hash contract.Hash
 	}{hash: a.Hash}
-	v.Worker, v.Job, v.Start, v.Level = uint32(worker), a.Lease.Job, a.Lease.Span.Start, uint32(a.Lease.Span.Level)
 	if v.Failure = a.Failure; v.Failure == nil {
 		v.Hash = v.hash[:]
 	}
@@ -182,7 +179,12 @@ func (d *Dispatcher) shortenRests(a *agent) {
 
 // mayTake reports whether the agent can be given some of the job now.
 func (d *Dispatcher) mayTake(a *agent, w *work) bool {
-	return a.mayRun(w) && w.crew.admits(a) && d.now >= w.rests[a.ID()].until && !d.shuns(a, w)
+	return w.trust.Admits(&a.Machine) && !d.keepsFrom(a, w)
+}
+
+// keepsFrom reports whether the agent must rest from the job, though it may run it.
+func (d *Dispatcher) keepsFrom(a *agent, w *work) bool {
+	return d.now < w.rests[a.ID()].until || d.shuns(a, w)
 }
 
 // drop ends a lease that its agent did not see through.

@@ -38,7 +38,7 @@ type census struct {
 	mostMachines bool
 
 	takenAt float64
-	stale   int // agents that have come or gone since
+	changes int // of its roster, until then
 }
 
 // shareWithin returns the share of the agents that would finish some work of a task within a time.
@@ -60,7 +60,7 @@ func (d *Dispatcher) refreshCensus() {
 			life = min(life, maxWait*w.outlook.shardTime) // its agents earn trust, and so larger blocks, long before a patrol is due
 		}
 		for _, r := range []*roster{d.everyone, w.roster} {
-			if d.now-r.census.takenAt >= max(life, minCensusLife) || float64(r.census.stale) > censusDrift*float64(len(r.agents)) {
+			if d.now-r.census.takenAt >= max(life, minCensusLife) || float64(r.Changes()-r.census.changes) > censusDrift*float64(r.Size()) {
 				d.takeCensus(r)
 			}
 		}
@@ -68,16 +68,16 @@ func (d *Dispatcher) refreshCensus() {
 }
 
 func (d *Dispatcher) takeCensus(r *roster) {
-	c := census{takenAt: d.now, platforms: map[string]int{}}
-	sample := min(len(r.agents), censusSample)
-	standsFor := float64(len(r.agents)) / float64(sample)
+	c := census{takenAt: d.now, changes: r.Changes(), platforms: map[string]int{}}
+	sample := min(r.Size(), censusSample)
+	standsFor := float64(r.Size()) / float64(sample)
 	var speeds []float64
 	machines := map[uint32]int{}
 	slots, idle, trusted, owners := 0, 0, 0, map[uint32]float64{}
 	for i := range sample {
 		// One at random from each stretch of the roster: a fixed stride could fall in step with how machines were enrolled.
-		from, to := i*len(r.agents)/sample, (i+1)*len(r.agents)/sample
-		a := r.agents[from+d.sampler.IntN(to-from)]
+		from, to := i*r.Size()/sample, (i+1)*r.Size()/sample
+		a := d.agentOf(r.Machines()[from+d.sampler.IntN(to-from)])
 		if a.stoppedAt != never || !a.MayVote() {
 			continue
 		}
@@ -107,7 +107,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		}
 	}
 	working := float64(max(len(speeds), 1))
-	c.slots, c.meanSlots = int(float64(slots)*float64(len(r.agents))/float64(max(sample, 1))), max(float64(slots)/working, 1)
+	c.slots, c.meanSlots = int(float64(slots)*float64(r.Size())/float64(max(sample, 1))), max(float64(slots)/working, 1)
 	c.meanCapacity = cmp.Or(c.capacity*c.meanSlots/float64(max(c.slots, 1)), 1)
 	c.trustedShare = float64(trusted) / working
 	c.medianSpeed, c.fastSpeed, c.topSpeed = quantile(speeds, 0.5), quantile(speeds, fastQuantile), quantile(speeds, topQuantile)

@@ -2,10 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -17,8 +13,6 @@ const (
 	// A crew has crewFactor times the job's share of the agents, so that nearly every agent is in
 	// one. But each member should get crewShards shards, or twice as much work as its download takes.
 	crewFactor, crewShards = 4, 8
-	// An owner with minOffice machines is believed when they say that they have a cache.
-	minOffice = 8
 	// Downloads are let in until they take congested times as long as they have at best.
 	congested = 2
 	minWindow = 32
@@ -26,21 +20,14 @@ const (
 	minDownload = 0.5
 )
 
-// A crew is the agents that run a job with large inputs. It keeps the job on as few machines as
-// pays, and lets them download a few at a time: 40,000 at once would all end as late as the last.
-//
-// Confirmers are drawn from the crew alone, so nothing that an agent does may get it in sooner.
-// Each has a secret rank for the job, between 0 and 1, and the crew grows in the order of those.
-// Plotters then have the same share of it, on average, as of the fleet. Only the machines of an
-// office with a cache skip the line for downloads, since they need one between them.
+// A crew sets how fast a job with large inputs spreads. It keeps the job on as few machines as pays,
+// and lets them download a few at a time: 40,000 at once would all end as late as the last.
+// Which machines those are is for [trust.Job.Recruit] to say.
 //
 // A nil crew is that of a light job, which any agent may run.
 type crew struct {
-	roster
-	from *roster // of the agents that may see the job
-	key  uint64
-	// members says of each whether it has loaded the job.
-	members map[*agent]bool
+	from   *roster // of the agents that may see the job
+	loaded map[*agent]bool
 	// Agents below the rank entitled may join. Those without a cache must also be below frontier.
 	entitled, frontier float64
 
@@ -60,45 +47,18 @@ func isHeavy(c *contract.Contract) bool {
 	return bytes >= heavyBytes
 }
 
-func (d *Dispatcher) newCrew(w *work) *crew {
-	key := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Concat([]byte("crew"), d.ledger.Pool().Secret), w.id))
-	return &crew{from: w.roster, key: binary.BigEndian.Uint64(key[:]), members: map[*agent]bool{}, window: minWindow, bestSeconds: never}
+func newCrew(from *roster) *crew {
+	return &crew{from: from, loaded: map[*agent]bool{}, window: minWindow, bestSeconds: never}
 }
 
-func (c *crew) rank(id int) float64 {
-	var source rand.PCG
-	source.Seed(c.key, uint64(id)*0x9e3779b97f4a7c15)
-	return float64(source.Uint64()) / math.MaxUint64
-}
-
-func (c *crew) admits(a *agent) bool {
-	if c == nil {
-		return true
-	}
-	_, isMember := c.members[a]
-	return isMember || a.isArbiter
-}
-
-func (c *crew) mustLoad(a *agent) bool { return c != nil && !c.members[a] }
-
-func (c *crew) join(a *agent) {
-	if _, isMember := c.members[a]; !isMember {
-		c.members[a], c.agents = false, append(c.agents, a)
-		c.census.stale++
-	}
-}
-
-func (d *Dispatcher) hasCache(a *agent) bool {
-	return a.Cached && d.machines.of(a.Owner()) >= minOffice
-}
+func (c *crew) mustLoad(a *agent) bool { return c != nil && !c.loaded[a] }
 
 // noteLoaded widens the window while downloads are as quick as ever, and narrows it once they are not.
 func (c *crew) noteLoaded(a *agent, seconds float64) {
 	if c == nil {
 		return
 	}
-	c.join(a)
-	c.members[a] = true
+	c.loaded[a] = true
 	at := slices.Index(c.downloading, a)
 	if at < 0 {
 		return
@@ -124,15 +84,15 @@ func (d *Dispatcher) recruit(w *work) {
 	c.recruitAt = d.now + max(w.usualLoad.seconds/8, minDownload/2)
 	c.downloading = slices.DeleteFunc(c.downloading, func(a *agent) bool { return !a.attached || a.loadingSince(w) == never })
 
-	fleet := float64(len(c.from.agents))
+	fleet := float64(c.from.Size())
 	if len(w.waiting) > 0 || fleet <= minCrew {
-		c.entitled, c.frontier = 2*c.entitled+1/max(fleet, 1), 2*c.frontier+minCrew/max(fleet, 1) // it may lack an owner or a class
+		c.entitled, c.frontier = min(2*c.entitled+1/max(fleet, 1), 1), min(2*c.frontier+minCrew/max(fleet, 1), 1) // it may lack an owner or a class
 	}
-	if w.hasFreshWork() && w.outlook.horizon > 2*w.usualLoad.seconds || len(c.agents) == 0 {
+	if w.hasFreshWork() && w.outlook.horizon > 2*w.usualLoad.seconds || w.roster.Size() == 0 {
 		c.entitled = max(c.entitled, min(crewFactor*w.analyst.fraction, d.worthLoading(w)/fleet), minCrew/fleet)
 		d.enrolCrew(w)
 		// A crew that its offices have filled starts with few other downloads, which would only slow the caches.
-		room := max(c.window-float64(len(c.downloading)), minCrew-float64(len(c.agents)))
+		room := max(c.window-float64(len(c.downloading)), minCrew-float64(w.roster.Size()))
 		c.frontier = max(c.frontier, min(c.frontier+room/fleet, c.entitled))
 		c.window = max(c.window, room)
 	}
@@ -152,13 +112,9 @@ func (d *Dispatcher) worthLoading(w *work) float64 {
 
 func (d *Dispatcher) enrolCrew(w *work) {
 	c := w.crew
-	for id, a := range d.agents {
-		rank := c.rank(id)
-		if rank >= c.entitled || a == nil || !a.attached || !inGroup(a.Worker, w) || c.admits(a) || rank >= c.frontier && !d.hasCache(a) {
-			continue
-		}
-		if c.join(a); !d.hasCache(a) {
-			c.downloading = append(c.downloading, a)
+	for m, cached := range w.trust.Recruit(c.frontier, c.entitled) {
+		if !cached {
+			c.downloading = append(c.downloading, d.agentOf(m))
 		}
 		d.toFeed = float64(len(d.hungry))
 	}

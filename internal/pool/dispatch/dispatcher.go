@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -47,12 +47,10 @@ type Dispatcher struct {
 	ledger *ledger.Ledger
 	tuning Tuning
 	out    Outbox
-	// random is for draws and tickets, and sampler for whatever needs no secrecy.
+	// random is secret, and sampler for whatever needs no secrecy.
 	random, sampler *rand.Rand
 	lookahead       *lookahead // random's source
-	// The tickets of the secret that the pool had at an epoch.
-	tickets *draw.Tickets
-	epoch   uint64
+	referee         *trust.Referee
 
 	// Times are in seconds.
 	now, lastTick, ledSince float64
@@ -66,15 +64,12 @@ type Dispatcher struct {
 	agents   []*agent           // by worker id
 	rosters  map[string]*roster // of attached agents, by group; "" has them all
 	away     []*agent           // lately detached
-	arbiters []*agent           // those that are vouched for
-	// offerChanges counts the times that an agent has come, gone or changed its capacity.
-	offerChanges int
-	hungry       []*agent // had room when there was nothing for them
-	toFeed       float64  // how many of them are due to be offered fresh work
+	expected []*trust.Machine   // room for a draw's
+	hungry   []*agent           // had room when there was nothing for them
+	toFeed   float64            // how many of them are due to be offered fresh work
 	// The errors, in doublings, that all answers have lately had in common: with a known cost, and with only a mean.
 	knownBias, unknownBias float64
 	usualPause             usual
-	machines               machines
 	everyone               *roster
 
 	work    []*work // in order of submission
@@ -97,10 +92,8 @@ type Dispatcher struct {
 	droppedBy    []uint32
 	huntBudget   float64 // seconds of work
 	hasSavings   bool
-	faults       draw.Faults
-	watcher      Watcher // nil, but in trials
 
-	expiredShards, lateAnswers, samplesInAll uint64
+	expiredShards, lateAnswers uint64
 }
 
 // New returns the dispatcher of a new leader. The seed keys its
@@ -113,6 +106,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 		lineOf:  map[uint64]*line{},
 		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, stepLimit: never,
 	}
+	d.referee = trust.New(l, d.random, func() float64 { return d.now })
 	d.everyone = d.roster("")
 	for _, j := range l.RememberedJobs() {
 		d.follow(j)
@@ -121,10 +115,14 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	return d
 }
 
+// Watch has a simulator told the odds of the draws.
+func (d *Dispatcher) Watch(watcher trust.Watcher) { d.referee.Watch(watcher) }
+
 // Start lets the dispatcher give out work. Until then it only learns which
 // leases agents still hold from earlier leaders, so that it repeats none.
 func (d *Dispatcher) Start(now time.Duration) {
 	d.now, d.lastTick, d.ledSince, d.started = now.Seconds(), now.Seconds(), now.Seconds(), true
+	d.referee.Start()
 	for _, r := range d.rosters {
 		d.takeCensus(r)
 	}
@@ -144,6 +142,7 @@ func (d *Dispatcher) Start(now time.Duration) {
 // Observe tells the dispatcher about a command that the ledger has just applied.
 func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome ledger.Outcome) {
 	d.now = now.Seconds()
+	d.referee.Observe(command, outcome)
 	d.observeRecount(command, outcome)
 	for _, j := range outcome.Changed {
 		d.follow(j)
@@ -164,9 +163,6 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	if command.GetBan().GetBanned() && outcome.Err == nil {
 		d.dismiss(d.agent(outcome.Worker))
 	}
-	if command.GetVouch() != nil {
-		d.noteVouched(d.agent(outcome.Worker))
-	}
 	for _, c := range outcome.Caught {
 		d.dismiss(d.agent(c.Worker.ID()))
 	}
@@ -176,7 +172,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	}
 	for _, c := range outcome.Caught {
 		if d.isNewFault(c) {
-			d.faults.Caught()
+			d.referee.NoteFault()
 			d.addHunt(c)
 		}
 	}

@@ -53,7 +53,7 @@ func (d *Dispatcher) CheckEstimates() (err error) {
 	within("the hunts' budget", -mostEstimate, d.huntBudget)
 	within("the fleet's capacity", 0, d.everyone.census.capacity)
 	within("the median speed", 1/mostEstimate, d.everyone.census.medianSpeed)
-	for _, a := range d.everyone.agents {
+	for a := range d.agentsOf(d.everyone) {
 		within("an agent's speed", 1/mostEstimate, a.speed)
 		within("the work that an agent has", 0, math.Abs(a.owedWork+a.heldWork))
 	}

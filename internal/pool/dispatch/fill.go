@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
@@ -107,7 +106,7 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 			wanted, inOrder := w.regionsToCut()
 			for _, region := range []int{wanted, inOrder} {
 				if cost := w.shardSecondsIn(&w.costs.regions[region]); d.fits(a, w, cost) {
-					return d.newLease(a, d.cut(w, region, d.levelFor(a, w, cost)), draw.NotDrawn)
+					return d.assign(a, d.cut(w, region, d.levelFor(a, w, cost)))
 				}
 			}
 		}
@@ -148,7 +147,7 @@ func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
 	switch {
 	case w.outlook.urgent:
 		return a.speed >= w.roster.census.fastSpeed || nobodyElse
-	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*len(w.roster.agents)) > w.contract.Shards:
+	case !nobodyElse && a.ConfirmedShards() == 0 && uint64(len(a.held)*w.roster.Size()) > w.contract.Shards:
 		// No lease can be overdue until some are answered, so one who only claims many slots must not get them all.
 		return false
 	}
@@ -167,7 +166,7 @@ func (d *Dispatcher) probationLease(a *agent) *lease {
 		}
 		a.lastProbation = ledger.BlockRef{Job: w.job, Span: w.known}
 		if b := w.job.Block(w.known); b.Accepted() && b.AnswerOf(a.Worker) == nil {
-			return d.newLease(a, w.list(&task{span: w.known, side: true}), draw.NotDrawn)
+			return d.assign(a, w.list(&task{span: w.known, side: true}))
 		}
 	}
 	return nil

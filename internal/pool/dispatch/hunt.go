@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -143,13 +142,15 @@ func (d *Dispatcher) narrow(h *hunt) {
 	for start := h.span.Start; start < h.span.End(); start += 1 << level {
 		span := reduce.Block{Start: start, Level: level}
 		h.parts[span] = &part{}
-		if !h.track(d.probe(h, d.agent(h.liar.ID()), span, draw.Probe)) {
+		if !h.track(d.probe(h, d.agent(h.liar.ID()), span, true)) {
 			d.widen(h)
 			return
 		}
 		for range partWitnesses {
-			if other := d.choose(&task{work: h.work, span: span, region: h.work.regionOf(span), side: true, chances: 1, barred: []uint32{h.liar.Owner()}}).agent; other != nil {
-				h.track(d.probe(h, other, span, draw.Probe))
+			trial := &task{work: h.work, span: span, region: h.work.regionOf(span), side: true, hunt: h}
+			h.work.trust.Open(&trial.Block, span)
+			if other := d.choose(trial).Machine(); other != nil {
+				h.track(d.probe(h, d.agentOf(other), span, true))
 			}
 		}
 	}
@@ -161,14 +162,18 @@ func (d *Dispatcher) patience(h *hunt, span reduce.Block, speed float64) float64
 	return huntPatience*float64(span.Size())*h.work.shardSeconds()/speed + steps*latency
 }
 
-// probe gives an agent a side task, if it can.
-func (d *Dispatcher) probe(h *hunt, a *agent, span reduce.Block, drawn draw.Purpose) *task {
+// probe gives an agent a side task, if it can. Its answer is a vote unless isProbe is set.
+func (d *Dispatcher) probe(h *hunt, a *agent, span reduce.Block, isProbe bool) *task {
 	if a == nil || !d.available(a) || !d.mayTake(a, h.work) || a.hasLease(h.work.id, span) {
 		return nil
 	}
-	t := h.work.list(&task{span: span, side: true, hunt: h, pressing: h.stage == narrowing || drawn == draw.NotDrawn})
+	t := h.work.list(&task{span: span, side: true, hunt: h, pressing: h.stage == narrowing || !isProbe})
 	d.huntBudget -= t.seconds()
-	l := d.newLease(a, t, drawn)
+	grant := t.Probe(&a.Machine)
+	if !isProbe {
+		grant = t.Assign(&a.Machine)
+	}
+	l := d.newLease(t, grant)
 	l.urgent = t.pressing
 	a.addOwed(0, l)
 	d.fill(a)
@@ -244,7 +249,7 @@ func (d *Dispatcher) widen(h *hunt) {
 		h.stage = over
 		return
 	}
-	agents := h.work.roster.agents
+	agents := slices.Collect(d.agentsOf(h.work.roster))
 	first := d.random.IntN(max(len(agents), 1))
 	h.unasked = slices.Concat(agents[first:], agents[:first])
 }
@@ -259,7 +264,7 @@ func (d *Dispatcher) askMore(h *hunt) {
 			return
 		}
 		a := h.unasked[0]
-		if (h.stage == sweeping || d.sampled(h, a)) && a.MayVote() && !h.probed[a.ID()] && d.probe(h, a, h.span, draw.Probe) != nil {
+		if (h.stage == sweeping || d.sampled(h, a)) && a.MayVote() && !h.probed[a.ID()] && d.probe(h, a, h.span, true) != nil {
 			h.probed[a.ID()], h.asked, sent = true, h.asked+1, sent+1
 			h.deadline = d.now + d.patience(h, h.span, w.roster.census.medianSpeed/2)
 		}
@@ -267,7 +272,7 @@ func (d *Dispatcher) askMore(h *hunt) {
 }
 
 func (d *Dispatcher) sampled(h *hunt, a *agent) bool {
-	agents := len(h.work.roster.agents)
+	agents := h.work.roster.Size()
 	affordable := sampleCredit * d.huntCredit(h.work) / (float64(h.span.Size()) * cmp.Or(h.work.shardSeconds(), math.MaxFloat32))
 	chance := max(1.0/huntSample, max(minHuntSample, affordable)/float64(agents))
 	if liar := d.agent(h.liar.ID()); liar != nil && a.Platform == liar.Platform && h.work.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
@@ -280,7 +285,7 @@ func (d *Dispatcher) advanceHunts(w *work) {
 	for _, h := range w.hunts {
 		// A suspect's probe may be on the very block, so this waits until that is counted.
 		h.suspects = slices.DeleteFunc(h.suspects, func(a *agent) bool {
-			return !a.attached || !a.MayVote() || h.track(d.probe(h, a, h.block, draw.NotDrawn))
+			return !a.attached || !a.MayVote() || h.track(d.probe(h, a, h.block, false))
 		})
 		h.probes = slices.DeleteFunc(h.probes, func(t *task) bool { return t.place < 0 })
 		switch {

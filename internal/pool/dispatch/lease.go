@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -48,11 +49,10 @@ type lease struct {
 
 	task   *task
 	agent  *agent
-	drawn  draw.Purpose
+	grant  trust.Grant
 	ticket draw.TicketID // of the last that it was sent with
 	// seconds is how long its shards took in all.
 	seconds         float32
-	look            int // its agent's place among those that its task's draws have looked at
 	sentAt, excused float64
 	charged         float64 // to its analyst's share
 }
@@ -85,21 +85,24 @@ func without(leases []*lease, l *lease) []*lease {
 }
 
 // newLease returns a lease that the caller must put in one of its agent's lists.
-func (d *Dispatcher) newLease(a *agent, t *task, drawn draw.Purpose) *lease {
+func (d *Dispatcher) newLease(t *task, grant trust.Grant) *lease {
 	l := t.blankLease()
-	*l = lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: a, drawn: drawn, startedAt: never, extra: t.isExtra()}
+	*l = lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: d.agentOf(grant.Machine()), grant: grant, startedAt: never, extra: t.isExtra()}
 	l.work, t.leases = cmp.Or(t.seconds(), d.lastCost), append(t.leases, l)
 	l.charge(l.work)
 	return l
 }
 
+// assign is [Dispatcher.newLease] for an agent that was not drawn, and so confirms nothing.
+func (d *Dispatcher) assign(a *agent, t *task) *lease { return d.newLease(t, t.Assign(&a.Machine)) }
+
 // owe queues a lease for an agent that has been drawn: urgent ones first, and then in turn.
 // Near a job's end its longest go first, so that what is left to move is small. Any sooner,
 // and its shortest would wait for ever on a busy agent, and hold up its finished first shards.
-func (d *Dispatcher) owe(picked pick, t *task) {
-	a := picked.agent
-	l := d.newLease(a, t, d.drawOf(t))
-	l.urgent, l.look = t.urgent(), picked.look
+func (d *Dispatcher) owe(grant trust.Grant, t *task) {
+	l := d.newLease(t, grant)
+	a := l.agent
+	l.urgent = t.urgent()
 	at, ending := len(a.owed), t.work.outlook.horizon < maxWait/2*t.work.outlook.shardTime
 	if ending {
 		prefetchLeases(a.owed)
@@ -147,10 +150,9 @@ func (d *Dispatcher) send(l *lease) {
 }
 
 func (d *Dispatcher) transmit(l *lease) {
-	job, span := l.job, l.span
-	ticket := d.currentTickets().Issue(d.random, uint32(l.agent.ID()), job, span, l.drawn)
+	ticket := l.grant.Ticket()
 	l.ticket = draw.TicketID(ticket)
-	d.out.Lease(l.agent.ID(), Lease{Job: job, Span: span, Ticket: ticket, Urgent: l.urgent})
+	d.out.Lease(l.agent.ID(), Lease{Job: l.job, Span: l.span, Ticket: ticket, Urgent: l.urgent})
 }
 
 // isFull reports whether a further lease would only wait in line.

@@ -119,16 +119,18 @@ func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
 	}
 	l.late = true // so that another machine of its owner may be drawn
 	other := d.choose(t)
-	if other.agent == nil && l.agent.stoppedAt != never {
+	if other.Machine() == nil && l.agent.stoppedAt != never {
 		d.supply(t) // which searches harder, and goes on trying
 		return false
 	}
 	// With no cost to go by, many copies are worth only agents that have nothing to do.
 	onlyIdle := blind && !w.nearlyEmpty()
-	if b := other.agent; b == nil || d.finishOn(b, t, d.workToPlace(t)) > worthwhile || blind && d.blindlyOverdue(b) || onlyIdle && b.busySlots >= b.slots {
-		if b != nil && t.firstIndex != 0 {
-			t.passedOver = append(t.passedOver, other)
-		}
+	var b *agent
+	if other.Machine() != nil {
+		b = d.agentOf(other.Machine())
+	}
+	if b == nil || d.finishOn(b, t, d.workToPlace(t)) > worthwhile || blind && d.blindlyOverdue(b) || onlyIdle && b.busySlots >= b.slots {
+		t.passOver(other)
 		l.late, t.rescueAt = false, d.now+min(finish, max(t.atBest(work), minBlindPatience*latency))/2
 		return false
 	}
@@ -154,7 +156,7 @@ func (d *Dispatcher) worthADraw(t *task, work, finish, within float64) bool {
 	if t.firstIndex == 0 || len(t.passedOver) > 0 && t.runsAreCheap(work) {
 		return share > 0
 	}
-	return share*float64(drawTries) >= 1 && (d.affordsLook(t) || finish > d.worthAThirdVote(t, work))
+	return share*float64(drawTries) >= 1 && (t.Affordable() || finish > d.worthAThirdVote(t, work))
 }
 
 // dropIfAbandoned ends a side task whose agent has gone. Nobody else is drawn for it.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
 )
 
@@ -181,13 +182,13 @@ func (d *Dispatcher) prefetchPatrol(tasks []*task, visitedBefore float64) {
 }
 
 // prefetchPicks asks for the agents that a task's earlier draws have passed over.
-func (d *Dispatcher) prefetchPicks(picks []pick) {
+func (d *Dispatcher) prefetchPicks(picks []trust.Grant) {
 	if len(picks) == 0 || !d.Prefetches() {
 		return
 	}
 	agents := make([]*agent, 0, maxLooks)
 	for _, p := range picks {
-		agents = append(agents, p.agent)
+		agents = append(agents, d.agentOf(p.Machine()))
 	}
 	prefetchAgents(agents, toQueue)
 }
@@ -221,29 +222,29 @@ func (l *lookahead) Uint64() uint64 {
 
 // prefetchDraws asks for the agents that the next samples will meet. A sample takes two numbers,
 // as fractions: its place among the agents, and the weight that it needs. A ticket takes two as well, so some are asked for in vain.
-func (d *Dispatcher) prefetchDraws(t *task, among []*agent) {
+func (d *Dispatcher) prefetchDraws(draw *trust.Draw) {
 	const samples, low = prefetch.Batch / 2, 3
-	l := d.lookahead
+	l, among := d.lookahead, draw.Among()
 	if len(among) <= prefetch.Few || l.prefetched >= l.used+2*low && (l.prefetched-l.used)%2 == 0 {
 		return
 	}
 	if l.prefetched < l.used || (l.prefetched-l.used)%2 != 0 {
 		l.prefetched = l.used
 	}
-	var met [samples]*agent
+	var met [samples]*trust.Machine
 	var needs [samples]float64
 	for i := range met {
 		place, _ := bits.Mul64(*l.at(l.prefetched), uint64(len(among)))
 		met[i], needs[i] = among[place], float64(*l.at(l.prefetched + 1)%(1<<53))/(1<<53)
 		l.prefetched += 2
 	}
-	for _, a := range met {
-		prefetch.Of(a)
+	for _, m := range met {
+		prefetch.Of(m)
 	}
-	agents, kind, reach := met[:0], d.kindOfDraw(t), toQueue
-	for i, a := range met {
-		if needs[i] <= t.work.survey.odds.Weight(a.asMember(), kind) {
-			agents = append(agents, a)
+	agents, reach := make([]*agent, 0, samples), toQueue
+	for i, m := range met {
+		if needs[i] <= draw.Weight(m) {
+			agents = append(agents, d.agentOf(m))
 		}
 	}
 	if l.glances > low {

@@ -3,8 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"slices"
-
-	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 )
 
 // The fair share is dealt out as slots come free, and a shard may run for as long as its job's time-out.
@@ -59,7 +57,7 @@ func (d *Dispatcher) countSlots() (long []*lease) {
 	for _, analyst := range d.analysts {
 		analyst.slots = 0
 	}
-	for _, a := range d.everyone.agents {
+	for a := range d.agentsOf(d.everyone) {
 		for _, l := range a.held {
 			if !l.running() || l.task.work.retired {
 				continue
@@ -105,7 +103,7 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	if !waits {
 		w := short.work[fresh]
 		_, inOrder := w.regionsToCut()
-		d.send(d.newLease(a, d.cut(w, inOrder, 0), draw.NotDrawn))
+		d.send(d.assign(a, d.cut(w, inOrder, 0)))
 	}
 	d.fill(a)
 	return true

@@ -29,8 +29,8 @@ func NewFleet() Fleet {
 // Fleet returns the figures for a group's agents, or for all if group is empty.
 func (d *Dispatcher) Fleet(group string) Fleet {
 	fleet := NewFleet()
-	for _, a := range d.attached(group) {
-		d.AddToFleet(&fleet, a.ID())
+	for _, m := range d.referee.Connected(group) {
+		d.AddToFleet(&fleet, m.ID())
 	}
 	return fleet
 }
@@ -55,14 +55,6 @@ func (d *Dispatcher) AddToFleet(fleet *Fleet, id ledger.WorkerID) {
 			fleet.Owners++
 		}
 	}
-}
-
-// attached adds no roster, so that questions about unknown groups leave nothing behind.
-func (d *Dispatcher) attached(group string) []*agent {
-	if r := d.rosters[group]; r != nil {
-		return r.agents
-	}
-	return nil
 }
 
 // Presence returns what a worker said of itself and how many leases it holds, if it is attached.
@@ -108,7 +100,7 @@ func (d *Dispatcher) Waiting(job uint64) string {
 	}
 
 	// The search takes a millisecond on a large fleet, and every open web page asks.
-	if d.now >= w.waitsUntil || len(w.roster.agents) < censusSample {
+	if d.now >= w.waitsUntil || w.roster.Size() < censusSample {
 		w.waitsFor, w.waitsUntil = d.findWhyWaiting(w), d.now+1
 	}
 	return w.waitsFor
@@ -124,7 +116,7 @@ func (d *Dispatcher) waitsForRecheck(source *ledger.Job) string {
 
 func (d *Dispatcher) findWhyWaiting(w *work) string {
 	j := w.job
-	if why := d.waitsForVoters(w); why != "" {
+	if why := w.waitsForVoters(); why != "" {
 		return why
 	}
 	if w.lostRun > 0 && j.Runs() == 0 {
@@ -134,13 +126,13 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 	needed := int(d.runsPerShard(w))
 	for _, t := range w.waiting[:min(len(w.waiting), maxFailedDraws)] {
 		if t.place >= 0 {
-			needed = max(needed, len(t.barred)+t.missing+t.trouble.abstainers())
+			needed = max(needed, t.Heard()+t.missing+t.trouble.abstainers())
 		}
 	}
 	const unableAfter = 3 // leases given back in a row
 	owners, tooSmall, unable, cramped := map[uint32]bool{}, 0, 0, 0
-	for _, a := range d.attached(j.Order().Group) {
-		switch {
+	for _, m := range d.referee.Connected(j.Order().Group) {
+		switch a := d.agentOf(m); {
 		case len(owners) >= needed:
 			return ""
 		case !a.MayVote() || a.Capacity.Slots == 0:
@@ -148,7 +140,7 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			cramped++
 		case w.rests[a.ID()].releases >= unableAfter:
 			unable++
-		case a.mayRun(w):
+		case w.trust.Suits(m):
 			owners[a.Owner()] = true
 		default:
 			tooSmall++
@@ -183,7 +175,7 @@ type Effort struct {
 
 // Effort returns how much the dispatcher has in hand.
 func (d *Dispatcher) Effort() Effort {
-	effort := Effort{Jobs: len(d.work), Samples: d.samplesInAll}
+	effort := Effort{Jobs: len(d.work), Samples: d.referee.Samples()}
 	for _, w := range d.work {
 		effort.Tasks += len(w.tasks)
 	}

@@ -35,7 +35,7 @@ func (t *task) isExtra() bool {
 	if t.work.job.Strict() {
 		runs = quorum.Full
 	}
-	return t.side || t.firstIndex != 0 && len(t.barred)+len(t.backers)+len(t.leases) >= runs
+	return t.side || t.firstIndex != 0 && t.Heard()+len(t.leases) >= runs
 }
 
 // charge sets what a lease costs its analyst.

@@ -2,8 +2,9 @@ package dispatch
 
 import (
 	"cmp"
+	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 )
 
 const (
@@ -33,19 +34,16 @@ func (d *Dispatcher) drawFor(t *task) (done bool) {
 		if !d.started || d.now < t.work.retryAt || t.span.Start >= t.work.runsTo() {
 			return false
 		}
-		picked := d.choose(t)
-		if picked.agent == nil {
-			if picked.agent = d.anyEligible(t, d.urn(t)); picked.agent == nil {
-				picked.agent = d.anyEligible(t, draw.Urn[*agent]{Agents: t.work.roster.agents, Eligible: func(a *agent) bool { return d.lastResort(a, t) }})
-			}
-			if picked.agent == nil {
-				t.work.retryAt = d.now + retryInterval
-				d.closeIfAllHeard(t)
-				return false
-			}
-			picked.look = d.look(t)
+		grant := d.choose(t)
+		if grant.Machine() == nil {
+			grant = d.search(t)
 		}
-		d.owe(picked, t)
+		if grant.Machine() == nil {
+			t.work.retryAt = d.now + retryInterval
+			d.closeIfAllHeard(t)
+			return false
+		}
+		d.owe(grant, t)
 	}
 	return true
 }
@@ -67,53 +65,64 @@ func (d *Dispatcher) retryWaiting(w *work, most int) {
 	}
 }
 
-// drawOf returns what a lease that is drawn for the task now is good for.
-func (d *Dispatcher) drawOf(t *task) draw.Purpose {
-	if t.firstIndex == 0 {
-		return draw.NotDrawn
+// draw starts a draw for the task. A picky one also vetoes those who would do only if there is nobody else.
+func (d *Dispatcher) draw(t *task, picky bool) trust.Draw {
+	d.expected = d.expected[:0]
+	for _, l := range t.leases {
+		if !l.late {
+			d.expected = append(d.expected, &l.agent.Machine)
+		}
 	}
-	return draw.Purpose(d.ledger.Pool().Applied)
+	// Among few owners a veto is free, so the overloaded are passed over for nothing.
+	few, checker := picky && t.work.trust.HasFewOwners(), picky && d.awaitsChecker(t)
+	return t.Draw(trust.Request{Expected: d.expected, Veto: func(m *trust.Machine) bool {
+		a := d.agentOf(m)
+		return !d.canUse(a, t) || few && a.swamped() || checker && a.Owner() != t.work.roster.census.dominant
+	}})
 }
 
-// A pick is an agent that a draw has found, and at which of its task's looks.
-type pick struct {
-	agent *agent
-	look  int
+func (d *Dispatcher) canUse(a *agent, t *task) bool {
+	switch {
+	case !d.available(a), d.keepsFrom(a, t.work), t.trouble.bars(&a.Machine), a.holdsTwinOf(t):
+		return false
+	case t.hunt != nil:
+		return a.Owner() != t.hunt.liar.Owner()
+	}
+	return !slices.ContainsFunc(t.leases, func(l *lease) bool { return l.agent == a })
 }
 
 // choose picks an agent for a task at random, from busy and idle ones alike. For
 // most of a job the first that it looks at is picked. Near the end it passes
 // over those that would finish too late, which favours the idle and the fast. So
-// the ledger is told of every look, and counts each as a chance for plotters.
+// every candidate is charged to the job's risk.
 //
 // Those that were passed over are paid for, and may have time by now. So they come first in the task's next draw.
-func (d *Dispatcher) choose(t *task) (best pick) {
+func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 	work, maxTries, bestFinish := d.workToPlace(t), drawTries, never
 	mean := t.meanSeconds()
 	t.long = t.work.outlook.headStart && !t.side && mean > 0 && work > longShare*mean
-	allowed, urn := t.allowed(work), d.urn(t)
+	allowed, draw := t.allowed(work), d.draw(t, true)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
 		allowed, maxTries = min(allowed, t.atBest(work)), freeTries // a second try at a first vote is pressing
 	}
-	consider := func(p pick) {
-		d.steps += p.agent.stepsToQueue()
-		if finish := d.finishOn(p.agent, t, work); best.agent == nil || finish < bestFinish {
-			best, bestFinish, p = p, finish, best
+	consider := func(g trust.Grant) {
+		a := d.agentOf(g.Machine())
+		d.steps += a.stepsToQueue()
+		if finish := d.finishOn(a, t, work); best.Machine() == nil || finish < bestFinish {
+			best, bestFinish, g = g, finish, best
 		}
-		if p.agent != nil && t.firstIndex != 0 {
-			t.passedOver = append(t.passedOver, p)
-		}
+		t.passOver(g)
 	}
 	goodEnough := func() bool {
-		return best.agent != nil && (bestFinish <= allowed || !d.affordsLook(t) && best.look <= t.chances && bestFinish <= d.worthAThirdVote(t, work))
+		return best.Machine() != nil && (bestFinish <= allowed || !t.Affordable() && best.MakesPair() && bestFinish <= d.worthAThirdVote(t, work))
 	}
 
 	earlier := t.passedOver
 	t.passedOver = earlier[:0]
 	d.prefetchPicks(earlier)
-	for _, p := range earlier {
-		if urn.Eligible(p.agent) {
-			consider(p)
+	for _, g := range earlier {
+		if draw.Accepts(g) {
+			consider(g)
 		}
 	}
 	if goodEnough() {
@@ -123,24 +132,31 @@ func (d *Dispatcher) choose(t *task) (best pick) {
 	if t.firstIndex != 0 {
 		maxTries = max(min(maxTries, maxLooks-len(t.passedOver)), 1)
 	}
-	d.prefetchDraws(t, urn.Agents)
-	for a, look := range urn.Sample(samplesPerTry * max(maxTries, drawTries)) {
-		d.prefetchDraws(t, urn.Agents)
+	d.prefetchDraws(&draw)
+	for g := range draw.Sample(samplesPerTry * max(maxTries, drawTries)) {
+		d.prefetchDraws(&draw)
+		a := d.agentOf(g.Machine())
 		if !d.preferred(a, t) {
 			continue
 		}
-		if best.agent == nil && d.surelyInTime(a, t, work, allowed) {
+		if best.Machine() == nil && d.surelyInTime(a, t, work, allowed) {
 			d.lookahead.glances++
 			d.steps += a.stepsToQueue()
-			return pick{agent: a, look: look}
+			return g
 		}
 		d.lookahead.glances = 0
-		consider(pick{agent: a, look: look})
+		consider(g)
 		if tries++; goodEnough() || tries == maxTries {
 			break
 		}
 	}
 	return best
+}
+
+func (t *task) passOver(g trust.Grant) {
+	if g.Machine() != nil && t.firstIndex != 0 {
+		t.passedOver = append(t.passedOver, g)
+	}
 }
 
 func (d *Dispatcher) workToPlace(t *task) float64 { return cmp.Or(d.likelySeconds(t), d.lastCost) }
@@ -149,12 +165,6 @@ func (d *Dispatcher) workToPlace(t *task) float64 { return cmp.Or(d.likelySecond
 func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
 	q := d.queueOf(a)
 	return d.holdUp(a, t.work) + q.finish(t, work)
-}
-
-// affordsLook reports whether one more look would leave the task's quorum as it is.
-func (d *Dispatcher) affordsLook(t *task) bool {
-	looks, price := d.looksOf(t)
-	return looks == nil || t.chances == 0 || looks.Total()+price <= t.chances
 }
 
 // runsAreCheap reports whether more runs of the task would cost the job next to nothing:
@@ -171,21 +181,17 @@ func (d *Dispatcher) worthAThirdVote(t *task, work float64) float64 {
 	return t.allowed(work) + lateShardTimes*t.work.outlook.shardTime
 }
 
-// anyEligible searches the agents from a random one, for when a draw has found nobody.
-// Where many are eligible but none is ready, it soon settles for any.
-func (d *Dispatcher) anyEligible(t *task, urn draw.Urn[*agent]) (fallback *agent) {
-	candidates := urn.Agents
-	first := d.random.IntN(max(len(candidates), 1))
-	for i, passed := 0, 0; i < len(candidates) && passed < maxPassedOver; i++ {
-		a := candidates[(first+i)%len(candidates)]
-		if !urn.Eligible(a) {
-			continue
+// search is for when a draw has found nobody. Where many will do but none is ready, it soon settles for any.
+func (d *Dispatcher) search(t *task) (fallback trust.Grant) {
+	passed := 0
+	draw := d.draw(t, false)
+	for g := range draw.Search() {
+		if a := d.agentOf(g.Machine()); d.preferred(a, t) && a.speed == a.timedSpeed && !a.swamped() {
+			return g
 		}
-		switch passed++; {
-		case d.preferred(a, t) && a.speed == a.timedSpeed:
-			return a
-		case fallback == nil:
-			fallback = a
+		fallback, passed = cmp.Or(fallback, g), passed+1
+		if passed == maxPassedOver {
+			break
 		}
 	}
 	return fallback

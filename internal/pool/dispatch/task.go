@@ -3,9 +3,9 @@ package dispatch
 import (
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -34,27 +34,18 @@ type task struct {
 	// From the ledger's last tally. firstIndex is zero while no vote stands.
 	firstIndex uint64
 	missing    int
-	need       need
-	chances    int
-	// barred are the owners who have had their say, and voided the workers whose votes no longer stand.
-	barred []uint32
-	voided []ledger.WorkerID
-	// backers are owners who have had their say, but may take a last look if nobody else can.
-	backers []uint32
+	trust.Block
 
 	// claimants are the workers whose leases of it were adopted.
 	claimants []ledger.WorkerID
-	// looks counts the agents that draws have looked at since its first vote. Each could have been a plotter.
-	looks draw.Looks
-	// passedOver are those of them that have had no lease. A new first vote or a dissent needs a fresh draw, and clears it.
-	passedOver []pick
+	// passedOver are the candidates of its draws that have had no lease.
+	passedOver []trust.Grant
 
 	trouble *trouble
 	hunt    *hunt // that a side task is for
 
-	// Room for the usual task's leases and owners, so that all lie together in memory.
-	ownLeases   [quorum.Trusted]lease
-	barredSpace [2]uint32
+	// Room for the usual task's leases, so that all lie together in memory.
+	ownLeases [quorum.Trusted]lease
 }
 
 // blankLease returns a lease that has never been used.
@@ -67,19 +58,16 @@ func (t *task) blankLease() *lease {
 	return new(lease)
 }
 
-// counts reports whether an answer to a lease with this draw would bring the task nearer to its end.
-func (t *task) counts(drawn draw.Purpose) bool { return uint64(drawn) >= t.firstIndex }
-
 // lacking returns how many more leases the task should have.
 func (t *task) lacking() int {
-	missing, leased, outOfChances := t.missing, 0, t.chances > 0
+	missing, leased, overBudget := t.missing, 0, t.SeeksPair()
 	for _, l := range t.leases {
-		if !l.late && t.counts(l.drawn) {
+		if !l.late && l.grant.Counts() {
 			leased++
-			outOfChances = outOfChances && l.look > t.chances
+			overBudget = overBudget && !l.grant.MakesPair()
 		}
 	}
-	if outOfChances && leased > 0 {
+	if overBudget && leased > 0 {
 		missing++ // none of them can make a quorum of two
 	}
 	return max(missing, t.trouble.wantedAtOnce()) - leased
@@ -93,7 +81,8 @@ func (w *work) taskAt(span reduce.Block) *task {
 }
 
 func (w *work) list(t *task) *task {
-	t.work, t.place, t.leases, t.barred = w, len(w.tasks), t.leaseSpace[:0], t.barredSpace[:0]
+	t.work, t.place, t.leases = w, len(w.tasks), t.leaseSpace[:0]
+	w.trust.Open(&t.Block, t.span)
 	if t.side {
 		w.sideSpans[t.span]++
 	}
@@ -198,26 +187,13 @@ func (d *Dispatcher) yield(w *work, span reduce.Block) {
 // recount copies what the ledger says of an unsettled block into its task.
 func (d *Dispatcher) recount(t *task, b ledger.Block) {
 	var space [quorum.Full]ledger.Voter
-	count := d.ledger.Count(b, space[:])
+	count := t.Recount(b, space[:])
 	t.book(-1)
 	defer t.book(+1)
-	if count.FirstIndex != t.firstIndex || count.Contested() {
-		t.passedOver = nil
-	}
-	t.firstIndex, t.missing, t.chances = count.FirstIndex, count.Missing, count.Chances
-	t.need = needOf(&count)
-	t.barred, t.voided, t.backers = t.barred[:0], t.voided[:0], t.backers[:0]
+	t.firstIndex, t.missing = count.FirstIndex, count.Missing
 	// A failure may end the job, and save all its other runs. A quarrel has a liar in it, who is still voting.
 	t.pressing = count.Contested() || count.Failing
 	for _, v := range count.Voters {
-		switch v.Role {
-		case quorum.Voided:
-			t.voided = append(t.voided, v.Worker.ID())
-		case quorum.Counted:
-			t.barred = append(t.barred, v.Worker.Owner())
-		case quorum.Reserve:
-			t.backers = append(t.backers, v.Worker.Owner())
-		}
 		if mean := t.seconds(); t.measured == 0 && v.Seconds > 0 && mean > 0 {
 			t.measured = max(mean/maxCostSurprise, min(v.Seconds*v.Worker.Speed(), mean*maxCostSurprise))
 		}
@@ -227,7 +203,7 @@ func (d *Dispatcher) recount(t *task, b ledger.Block) {
 // withdrawSurplus ends the task's leases whose answers could not count, and unsent ones that it does not need.
 func (d *Dispatcher) withdrawSurplus(t *task) {
 	for _, l := range slices.Backward(t.leases) {
-		if l.state != uncounted && !t.counts(l.drawn) || l.state == owed && t.lacking() < 0 {
+		if l.state != uncounted && !l.grant.Counts() || l.state == owed && t.lacking() < 0 {
 			d.withdraw(l)
 		}
 	}

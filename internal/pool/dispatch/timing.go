@@ -74,23 +74,28 @@ func (d *Dispatcher) learnSpeed(a *agent, shown, gain float64, bias *float64) {
 	learnt := a.timedSpeed * math.Exp2(gain*surprise)
 	a.timedSpeed = max(a.Speed()/maxSpeedRatio, min(learnt, a.Speed()*maxSpeedRatio))
 	if a.timedSpeed == learnt { // or the same surprise would come again and again
-		*bias += surprise / float64(biasWindow+len(d.everyone.agents)/biasWindow)
+		*bias += surprise / float64(biasWindow+d.everyone.Size()/biasWindow)
 		*bias = max(-maxSpeedSurprise, min(*bias, maxSpeedSurprise))
 	}
-	a.speed = a.timedSpeed
+	a.setSpeed(a.timedSpeed)
 }
 
-// recordedSpeed returns the agent's speed in the ledger. A new one is taken to be ordinary.
-func (d *Dispatcher) recordedSpeed(a *agent) float64 {
-	if a.TimedBlocks() == 0 {
+// recordedSpeed returns a worker's speed in the ledger. A new one is taken to be ordinary.
+func (d *Dispatcher) recordedSpeed(w *ledger.Worker) float64 {
+	if w.TimedBlocks() == 0 {
 		return d.everyone.census.medianSpeed
 	}
-	return a.Speed()
+	return w.Speed()
 }
 
 // doubt takes an agent to be slow until it is next heard from. One that has gone
 // without a word would otherwise look idle, and attract the most pressing work.
-func (a *agent) doubt() { a.speed = a.timedSpeed / doubtFactor }
+func (a *agent) doubt() { a.setSpeed(a.timedSpeed / doubtFactor) }
+
+func (a *agent) setSpeed(speed float64) {
+	a.speed = speed
+	a.Weigh(speed)
+}
 
 // stop notes that an agent has paused, or lost its connection. It keeps its leases.
 func (d *Dispatcher) stop(a *agent) { a.stoppedAt = min(a.stoppedAt, d.now) }

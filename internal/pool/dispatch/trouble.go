@@ -7,6 +7,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 )
 
 // A shard is given up on once giveUpOwners have run out of time on it or died
@@ -40,7 +41,7 @@ func (t *trouble) abstainers() int {
 	return len(t.abstained)
 }
 
-func (t *trouble) bars(a *agent) bool {
+func (t *trouble) bars(a *trust.Machine) bool {
 	return t != nil && (slices.Contains(t.released, a.ID()) || slices.Contains(t.abstained, a.Owner()) && !slices.Contains(t.excused, a.Owner()))
 }
 
@@ -91,8 +92,8 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 		return true
 	}
 	untried := func(a *agent) bool {
-		return a != nil && (a.attached || a.isAway) && a.MayVote() && a.mayRun(t.work) &&
-			!slices.Contains(trouble.abstained, a.Owner()) && !slices.Contains(t.barred, a.Owner())
+		return a != nil && (a.attached || a.isAway) && a.MayVote() && t.work.trust.Suits(&a.Machine) &&
+			!slices.Contains(trouble.abstained, a.Owner()) && !t.HasHeard(a.Owner())
 	}
 	return len(trouble.abstained) >= quorum.Full && !slices.ContainsFunc(d.agents, untried)
 }

@@ -46,8 +46,6 @@ const (
 	// A draw looks at up to drawTries agents. It stops sooner only for one that is in time, or faster than topQuantile of them.
 	drawTries   = 8
 	topQuantile = 0.98
-	// Agents have equal chances in a draw, but for those so small that confirming would take over drawLoad of their time.
-	drawLoad = 0.8
 	// A running lease is overdue after this many times its expected time, when
 	// that is known from another run, and when it is only the job's mean.
 	knownSlack   = 1.25

@@ -7,6 +7,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -18,9 +19,8 @@ type work struct {
 	contract  *contract.Contract // the job drops its own when it is deleted, before its leases end
 	analyst   *analyst
 	roster    *roster // of the agents that may see it
-	survey    survey
+	trust     *trust.Job
 	crew      *crew // whose roster that is, if the job is heavy
-	diskBytes uint64
 	usualLoad usual
 
 	uncut          uncut
@@ -86,13 +86,13 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 	d.finishRetiring(j.ID())
 	d.out.Begin(j.ID())
 	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, uncut: findUncut(j), roster: d.roster(j.Order().Group)}
+	w.trust = d.referee.NewJob(j, isHeavy(w.contract))
 	w.backlog = findBacklog(j)
 	w.confinedTo = math.MaxUint64
 	w.sideSpans = map[reduce.Block]int{}
 	w.rests = map[ledger.WorkerID]rest{}
 	w.begin(d.now)
 	w.costs = costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, regions: make([]region, len(w.uncut.regions))}
-	w.diskBytes = d.ledger.DiskNeeded(j)
 	d.work = append(d.work, w)
 	d.workByID[w.id] = w
 	if j.Order().Abreast {
@@ -100,8 +100,7 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 	}
 	d.enlist(w)
 	if isHeavy(w.contract) {
-		w.crew = d.newCrew(w)
-		w.roster = &w.crew.roster
+		w.crew, w.roster = newCrew(w.roster), &roster{Roster: w.trust.Roster()}
 		if d.started {
 			d.recruit(w)
 		}

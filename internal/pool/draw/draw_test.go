@@ -1,6 +1,7 @@
 package draw
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -15,7 +16,7 @@ func near(count, tries int, chance float64) bool {
 
 func urnOf(agents int) Urn[int] {
 	u := Urn[int]{
-		Agents: make([]int, agents), Random: rand.New(rand.NewPCG(1, 1)), Looks: &Looks{}, Price: 3,
+		Agents: make([]int, agents), Random: rand.New(rand.NewPCG(1, 1)), Spent: &Spending{}, Price: 3,
 		Weight: func(int) float64 { return 1 }, Eligible: func(int) bool { return true },
 	}
 	for i := range u.Agents {
@@ -39,13 +40,13 @@ func TestChancesFollowWeightsUpToAFullOne(t *testing.T) {
 	}
 }
 
-func TestEveryAgentShownIsALook(t *testing.T) {
+func TestEveryAgentShownIsCharged(t *testing.T) {
 	u, shown := urnOf(1000), 0
 	u.Eligible = func(a int) bool { return a%2 == 0 }
-	for range 3 { // a block's draws share their count
-		for _, look := range u.Sample(20) {
-			if shown++; look != shown*u.Price || u.Looks.Total() != look {
-				t.Fatalf("agent %d was shown at a cost of %d", shown, look)
+	for _, candidates := range []iter.Seq2[int, int]{u.Sample(20), u.Sample(20), u.Search()} { // a block's draws share their count
+		for _, spent := range candidates {
+			if shown++; spent != shown*u.Price || u.Spent.Total() != spent {
+				t.Fatalf("agent %d was shown at a cost of %d", shown, spent)
 			}
 		}
 	}
@@ -54,12 +55,12 @@ func TestEveryAgentShownIsALook(t *testing.T) {
 	}
 }
 
-func TestLooksEndAtTheNumberOfAgents(t *testing.T) {
+func TestCandidatesEndAtTheNumberOfAgents(t *testing.T) {
 	u := urnOf(4)
 	for range u.Sample(100) {
 	}
-	if got := u.Looks.Total(); got != 3*u.Price {
-		t.Errorf("the looks cost %d", got)
+	if got := u.Spent.Total(); got != 3*u.Price {
+		t.Errorf("the candidates cost %d", got)
 	}
 }
 
@@ -74,7 +75,7 @@ func fleetOf(agents int, classes ...int) []Member {
 	}
 	for i := range members {
 		members[i] = Member{
-			Capacity: math.Exp(0.7 * random.NormFloat64()), Owner: uint32(10 + i), Class: deck[random.IntN(len(deck))], Paused: random.IntN(10) == 0,
+			Capacity: math.Exp(0.7 * random.NormFloat64()), Owner: uint32(10 + i), Model: Model{Class: deck[random.IntN(len(deck))]}, Paused: random.IntN(10) == 0,
 		}
 		if i%2 == 0 {
 			members[i].Owner = []uint32{0, 0, 1, 1, 2}[i/2%5]
@@ -83,28 +84,28 @@ func fleetOf(agents int, classes ...int) []Member {
 	return members
 }
 
-// The pool's promise: whatever plotters claim, and however choosy the dispatcher, they confirm
-// a friend within a job's allowance at most that many times their share.
-func TestPlottersGainNoMoreThanTheirLooksCost(t *testing.T) {
-	const agents, plotters, gambles, allowance = 2000, 20, 40_000, 4 * FairLook
+// The pool's promise: whatever colluders claim, and however choosy the dispatcher, they confirm
+// a friend within a job's budget at most that many times their share.
+func TestColludersGainNoMoreThanCandidatesCost(t *testing.T) {
+	const agents, colluders, gambles, budget = 2000, 20, 40_000, 4 * FairPrice
 	for _, classes := range [][]int{{1}, {1, 1, 1, 1, 1, 1, 1, 1}, {95, 5}, {45, 45, 10}} {
 		for first := range uint32(min(len(classes), 2)) {
 			members := fleetOf(agents, classes...)
-			for i := range plotters {
-				members[i] = Member{Capacity: 1e6, Owner: uint32(1e6 + i), Class: 99}
+			for i := range colluders {
+				members[i] = Member{Capacity: 1e6, Owner: uint32(1e6 + i), Model: Model{Class: 99}}
 			}
 			odds, u, kind := Survey(members, false, 0.8), urnOf(agents), Kind(first)
-			u.Price, u.Weight = odds.Price(kind, first), func(a int) float64 { return odds.Weight(members[a], kind) }
+			u.Price, u.Weight = odds.Price(kind, Model{Class: first}, false), func(a int) float64 { return odds.Weight(members[a], kind) }
 			u.Eligible = func(a int) bool { return !members[a].Paused && (members[a].Class != first || odds.Dominant(first)) }
-			if exact, paid := u.Odds(func(a int) bool { return a < plotters }), float64(u.Price)/FairLook*plotters/agents; math.Abs(exact/paid-1) > 0.02 {
-				t.Errorf("classes %v, first vote from %d: a look has odds of %.5f, and pays for %.5f", classes, first, exact, paid)
+			if exact, paid := u.Odds(func(a int) bool { return a < colluders }), float64(u.Price)/FairPrice*colluders/agents; math.Abs(exact/paid-1) > 0.02 {
+				t.Errorf("classes %v, first vote from %d: a candidate has odds of %.5f, and pays for %.5f", classes, first, exact, paid)
 			}
 			wins := 0
 			for range gambles {
-				wins += winsAGamble(u, plotters, allowance)
+				wins += winsAGamble(u, colluders, budget)
 			}
-			// The bound is tight, but for the part of the allowance that buys no whole look.
-			bound := float64(allowance/u.Price*u.Price) / FairLook * plotters / agents
+			// The bound is tight, but for the part of the budget that buys no whole candidate.
+			bound := float64(budget/u.Price*u.Price) / FairPrice * colluders / agents
 			if !near(wins, gambles, bound) {
 				t.Errorf("classes %v, first vote from %d: %d wins in %d, at a price of %d, want a share of %.4f", classes, first, wins, gambles, u.Price, bound)
 			}
@@ -112,14 +113,14 @@ func TestPlottersGainNoMoreThanTheirLooksCost(t *testing.T) {
 	}
 }
 
-// winsAGamble returns 1 if a dispatcher that takes any plotter it sees finds one within an allowance.
-func winsAGamble(u Urn[int], plotters, allowance int) int {
-	u.Looks = &Looks{}
-	for a, look := range u.Sample(len(u.Agents)) {
-		if look > allowance {
+// winsAGamble returns 1 if a dispatcher that takes any colluder it sees finds one within an budget.
+func winsAGamble(u Urn[int], colluders, budget int) int {
+	u.Spent = &Spending{}
+	for a, spent := range u.Sample(len(u.Agents)) {
+		if spent > budget {
 			break
 		}
-		if a < plotters {
+		if a < colluders {
 			return 1
 		}
 	}
@@ -192,7 +193,7 @@ func TestAllowanceGrowsWithTheFaultsThatAJobWillMeet(t *testing.T) {
 	for _, c := range []struct {
 		shards        uint64
 		agents, slots int
-		looks         float64
+		candidates    float64
 	}{
 		{200, 8, 8, 0},
 		{10_000, 40_000, 40_000, 0},
@@ -202,7 +203,7 @@ func TestAllowanceGrowsWithTheFaultsThatAJobWillMeet(t *testing.T) {
 		{20_000_000, 40_000, 40_000, 7.5},
 		{20_000_000, 400_000, 400_000, 75},
 	} {
-		if got := float64(Allowance(c.shards, c.agents, c.slots)) / FairLook; got != c.looks {
+		if got := float64(Budget(c.shards, c.agents, c.slots)) / FairPrice; got != c.candidates {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
@@ -210,10 +211,10 @@ func TestAllowanceGrowsWithTheFaultsThatAJobWillMeet(t *testing.T) {
 
 func TestATicketIsGoodOnlyForItsWorkerAndBlock(t *testing.T) {
 	tickets, span := NewTickets(make([]byte, 32)), reduce.Block{Start: 8, Level: 2}
-	ticket := tickets.Issue(rand.New(rand.NewPCG(1, 1)), 1, 2, span, 77)
+	ticket := tickets.Issue(rand.New(rand.NewPCG(1, 1)), 1, 2, span, Purpose{77, 5})
 	opens := func(with *Tickets, worker uint32, job uint64, span reduce.Block) bool {
 		purpose, ok := with.Open(ticket, worker, job, span)
-		return ok && purpose == 77
+		return ok && purpose == Purpose{77, 5}
 	}
 	if !opens(tickets, 1, 2, span) {
 		t.Fatal("it does not open")

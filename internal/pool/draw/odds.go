@@ -53,17 +53,21 @@ var ownerLimits = [ForFullQuorum]struct{ keep, most float64 }{
 	ForSmallOwnersPair: {keep: 0.6, most: 0.015},
 }
 
+// A Model is the machines of one class whose processors have one maker. Maker is zero if that is not known.
+type Model struct{ Class, Maker uint32 }
+
 // A Member is an agent that may run a job.
 type Member struct {
 	// Capacity is its speed times its slots.
-	Capacity     float64
-	Owner, Class uint32
+	Capacity float64
+	Owner    uint32
+	Model
 	// Paused members count for their class, but cannot be drawn.
 	Paused bool
 }
 
 // Odds are what a survey of a job's agents says of its draws: each one's weight,
-// what a look costs, and which class may confirm itself.
+// what a candidate costs, and which class may confirm itself.
 type Odds struct {
 	// Owners is how many the survey met.
 	Owners int
@@ -73,14 +77,17 @@ type Odds struct {
 	pairs            [ForFullQuorum]pairOdds
 	dominant         uint32
 	hasDominant      bool
+	// dominantModel has most of the capacity by itself, if any has.
+	dominantModel Model
 }
 
 // pairOdds are those of one kind of draw for a pair.
 type pairOdds struct {
 	ownerWeights map[uint32]float64 // of the large ones
-	// The mean weight of a member, and each class's part in that.
+	// The mean weight of a member, and each class's and model's part in that.
 	meanWeight   float64
 	classWeights map[uint32]float64
+	modelWeights map[Model]float64
 }
 
 // Survey works out the odds from all of a job's agents, or from a sample of them. Confirming
@@ -92,12 +99,13 @@ func Survey(members []Member, sampled bool, load float64) *Odds {
 	o.limitOwners(members)
 	for kind := range ForFullQuorum {
 		pair := &o.pairs[kind]
-		pair.classWeights = map[uint32]float64{}
+		pair.classWeights, pair.modelWeights = map[uint32]float64{}, map[Model]float64{}
 		for _, m := range members {
 			if !m.Paused {
 				weight := o.Weight(m, kind) / float64(len(members))
 				pair.meanWeight += weight
 				pair.classWeights[m.Class] += weight
+				pair.modelWeights[m.Model] += weight
 			}
 		}
 	}
@@ -145,9 +153,10 @@ func (o *Odds) limitOwners(members []Member) {
 }
 
 func (o *Odds) findDominant(members []Member, limit float64, sampled bool) {
-	capacities, total := map[uint32]float64{}, 0.0
+	capacities, ofModels, total := map[uint32]float64{}, map[Model]float64{}, 0.0
 	for _, m := range members {
 		capacities[m.Class] += min(m.Capacity, limit)
+		ofModels[m.Model] += min(m.Capacity, limit)
 		total += min(m.Capacity, limit)
 	}
 	needed := 0.5
@@ -159,19 +168,30 @@ func (o *Odds) findDominant(members []Member, limit float64, sampled bool) {
 			o.dominant, o.hasDominant = class, true
 		}
 	}
+	for model, capacity := range ofModels {
+		if capacity > needed*total {
+			o.dominantModel = model
+		}
+	}
 }
 
 // Dominant reports whether a class has most of the capacity, and so may confirm itself.
 //
 // Such a class gets no less than its share of a draw. To prefer the rare classes would hand the draw
-// to plotters, who can claim any class: 80 among 40,000 would be 4% of a class that has a twentieth.
+// to colluders, who can claim any class: 80 among 40,000 would be 4% of a class that has a twentieth.
 // Nor would it gain anything. The rare classes never confirm themselves, so each of their
 // runs is on a block with the dominant one already.
 func (o *Odds) Dominant(class uint32) bool { return o.hasDominant && class == o.dominant }
 
+// HasOtherMakers reports whether a model of the dominant class should be confirmed by another, because enough
+// others are there to do it. A model with most of the capacity may confirm itself, as such a class may.
+func (o *Odds) HasOtherMakers(m Model) bool {
+	return o.Dominant(m.Class) && m.Maker != 0 && m != o.dominantModel
+}
+
 // TakeDominant is for draws from a part of a fleet. It has the whole fleet's odds say which class is dominant.
 func (o *Odds) TakeDominant(whole *Odds) {
-	o.dominant, o.hasDominant = whole.dominant, whole.hasDominant
+	o.dominant, o.hasDominant, o.dominantModel = whole.dominant, whole.hasDominant, whole.dominantModel
 }
 
 // Weight returns a member's chance in a draw, from 0 to 1.
@@ -182,19 +202,23 @@ func (o *Odds) Weight(m Member, kind Kind) float64 {
 	return min(m.Capacity/o.pairCap, 1) * cmp.Or(o.pairs[kind].ownerWeights[m.Owner], 1)
 }
 
-// Price returns what one look costs, in a kind of draw for a pair with a first vote from a class.
+// Price returns what one candidate costs, in a kind of draw for a pair with a first vote from a model.
+// The draw leaves out that model's class, unless it is dominant. With otherMaker it leaves out the model.
 //
-// A plotter can have a full chance, never pause, and claim a class that is not the first voter's.
+// A colluder can have a full chance, never pause, and claim a class and a maker that are not the first voter's.
 // Whatever takes weight from honest agents therefore raises its odds. If the draw keeps half of
-// the weight that so many full chances would have, a look is worth two fair ones, and costs as much.
-func (o *Odds) Price(pair Kind, firstClass uint32) int {
+// the weight that so many full chances would have, a candidate is worth two fair ones, and costs as much.
+func (o *Odds) Price(pair Kind, first Model, otherMaker bool) int {
 	const dearest = 100
 	if o.Owners <= FewOwners {
-		return FairLook
+		return FairPrice
 	}
 	weight := o.pairs[pair].meanWeight
-	if !o.Dominant(firstClass) {
-		weight -= o.pairs[pair].classWeights[firstClass]
+	switch {
+	case !o.Dominant(first.Class):
+		weight -= o.pairs[pair].classWeights[first.Class]
+	case otherMaker:
+		weight -= o.pairs[pair].modelWeights[first]
 	}
-	return int(math.Round(FairLook / max(weight, 1.0/dearest)))
+	return int(math.Round(FairPrice / max(weight, 1.0/dearest)))
 }

@@ -39,19 +39,19 @@ func (f *Faults) Expected(record, shards uint64, agents int) float64 {
 	return faulty * (doubt(before) - doubt(after)) / runs
 }
 
-// Stake returns how many of the chances that a job has left may be spent to confirm a first vote.
+// Stake returns how much of the budget that a job has left may be spent to confirm a first vote.
 //
-// A new pool meets more faults than a job has chances. Spent as the votes come, they would all go at
-// the job's start, when faults are thickest. So a vote gets only as many looks as the job could lose
+// A new pool meets more faults than a job's budget can pay for. Spent as the votes come, it would all go at
+// the job's start, when faults are thickest. So a vote gets only as many candidates as the job could lose
 // on each of the faults that it would expect, if all its workers were like this one. With none
 // the block takes a full quorum, and then a wrong vote costs the job's other blocks nothing.
 //
 // This is no part of the pool's safety: a stake only ever takes from what the ledger would allow.
 func Stake(left, price int, expectedFaults float64) int {
-	looks := left / price
+	candidates := left / price
 	if expectedFaults > 1 {
-		looks = min(looks, int((float64(left)/float64(price)+0.5)/expectedFaults))
+		candidates = min(candidates, int((float64(left)/float64(price)+0.5)/expectedFaults))
 	}
-	// The price may rise a little before the looks are taken.
-	return looks * (price + price/8)
+	// The price may rise a little before the candidates are drawn.
+	return candidates * (price + price/8)
 }

@@ -8,18 +8,18 @@ import (
 func TestAStakeIsWhatTheJobCouldLoseOnEachExpectedFault(t *testing.T) {
 	const price = 40
 	for _, c := range []struct {
-		left   int
-		faults float64
-		looks  int
+		left       int
+		faults     float64
+		candidates int
 	}{
 		{160, 0, 4},
 		{160, 2, 2},
 		{160, 4, 1},
 		{160, 5, 0},
 		{46, 1.2, 1},
-		{39, 0, 0}, // it buys no look, so a catch must not be charged for one
+		{39, 0, 0}, // it buys no candidate, so a catch must not be charged for one
 	} {
-		if stake := Stake(c.left, price, c.faults); stake/price != c.looks || c.looks == 0 && stake != 0 {
+		if stake := Stake(c.left, price, c.faults); stake/price != c.candidates || c.candidates == 0 && stake != 0 {
 			t.Errorf("%+v: the stake is %d", c, stake)
 		}
 	}

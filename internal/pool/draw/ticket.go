@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -11,35 +12,42 @@ import (
 
 // A ticket lets any leader count an answer, with no log entry for the lease:
 //
-//	12 random bytes ‖ AES-GCM(8 bytes of purpose)
+//	12 random bytes ‖ AES-GCM(8 bytes of log index ‖ 2 bytes of spending)
 //
 // under the pool's secret, with the worker and the block as associated data. So
 // it is good for that worker and block alone, and hides what the lease is for.
 const (
 	nonceBytes  = 12
-	ticketBytes = nonceBytes + 8 + 16
+	ticketBytes = nonceBytes + 8 + 2 + 16
+	// An agent's disk may still hold the answer to a ticket of release 0.3.0, which says nothing of spending.
+	olderTicketBytes = ticketBytes - 2
+	beyondBudgets    = math.MaxUint16
 )
 
 // A TicketID is a ticket's random start, which tells it from others for the same block.
 type TicketID [nonceBytes]byte
 
-// A Purpose says what a lease is for: the log index at which its worker was drawn
-// to confirm, or one of the two constants.
-type Purpose uint64
+// A Purpose says what a lease is for. With the zero value, its answer can confirm no other.
+type Purpose struct {
+	// Drawn is the log index at which its worker was drawn to confirm, and Spent what its block had spent by then.
+	Drawn uint64
+	Spent uint16
+}
 
-const (
-	// NotDrawn marks a lease whose answer can confirm no other.
-	NotDrawn Purpose = 0
-	// Probe marks a step of a hunt, whose answer is no vote.
-	Probe Purpose = 1<<64 - 1
-)
+// Probe marks a lease whose answer is no vote.
+var Probe = Purpose{Drawn: math.MaxUint64}
+
+// ToConfirm returns the purpose of a worker who was drawn.
+func ToConfirm(index uint64, spent int) Purpose {
+	return Purpose{index, uint16(min(spent, beyondBudgets))}
+}
 
 // Tickets issues and opens the tickets of one secret.
 type Tickets struct {
 	cipher cipher.AEAD
 	// Room to work in, since a cipher's arguments would otherwise each be allocated.
 	subject [21]byte
-	text    [8]byte
+	text    [10]byte
 }
 
 // NewTickets takes the pool's secret, which is an AES key.
@@ -62,18 +70,25 @@ func (t *Tickets) subjectOf(worker uint32, job uint64, span reduce.Block) []byte
 func (t *Tickets) Issue(random *rand.Rand, worker uint32, job uint64, span reduce.Block, purpose Purpose) []byte {
 	ticket := binary.BigEndian.AppendUint64(make([]byte, 0, ticketBytes), random.Uint64())
 	ticket = binary.BigEndian.AppendUint32(ticket, random.Uint32())
-	text := binary.BigEndian.AppendUint64(ticket[nonceBytes:], uint64(purpose))
+	text := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(ticket[nonceBytes:], purpose.Drawn), purpose.Spent)
 	return t.cipher.Seal(ticket, ticket, text, t.subjectOf(worker, job, span))
 }
 
 // Open returns a ticket's purpose, if it was issued to that worker for that block.
 func (t *Tickets) Open(ticket []byte, worker uint32, job uint64, span reduce.Block) (Purpose, bool) {
-	if len(ticket) != ticketBytes {
-		return NotDrawn, false
+	if len(ticket) != ticketBytes && len(ticket) != olderTicketBytes {
+		return Purpose{}, false
 	}
 	text, err := t.cipher.Open(t.text[:0], ticket[:nonceBytes], ticket[nonceBytes:], t.subjectOf(worker, job, span))
 	if err != nil {
-		return NotDrawn, false
+		return Purpose{}, false
 	}
-	return Purpose(binary.BigEndian.Uint64(text)), true
+	purpose := Purpose{Drawn: binary.BigEndian.Uint64(text)}
+	switch {
+	case len(ticket) == ticketBytes:
+		purpose.Spent = binary.BigEndian.Uint16(text[8:])
+	case purpose != Probe:
+		purpose.Spent = beyondBudgets
+	}
+	return purpose, true
 }

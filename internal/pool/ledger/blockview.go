@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
@@ -132,8 +133,9 @@ type Count struct {
 	quorum.Tally
 	// FirstIndex is where the leading answer's first vote is in the log, or zero if no vote stands.
 	FirstIndex uint64
-	// FirstClass is the class of that vote's machine.
-	FirstClass uint32
+	// FirstModel is that of that vote's machine. OneMaker says that no backer is known to be of another class or maker.
+	FirstModel draw.Model
+	OneMaker   bool
 	// Failing says that the leading answer is a failure.
 	Failing bool
 	Voters  []Voter
@@ -155,7 +157,8 @@ func (l *Ledger) Count(b Block, space []Voter) Count {
 	for place, v := range b.record.GetVotes() {
 		c.Voters = append(c.Voters, Voter{l.voter(v), c.RoleOf(votes, place), float64(v.Seconds)})
 		if place == c.First {
-			c.FirstIndex, c.FirstClass, c.Failing = v.Index, v.Class, b.record.Answers[v.Answer].Failure != nil
+			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil
+			c.FirstModel, c.OneMaker = draw.Model{Class: v.Class, Maker: v.Maker}, c.OneClass && !l.hasTwoMakers(b.record, v)
 		}
 	}
 	l.wantValue(b, &c)

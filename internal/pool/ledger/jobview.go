@@ -68,8 +68,8 @@ func (j *Job) Failure() *schema.Failure { return j.record.Failure }
 // Dispute returns the block on which the sealed result was contradicted, or nil.
 func (j *Job) Dispute() *schema.Verdict { return j.record.Dispute }
 
-// ChancesUsed returns how many of its chances at a quorum of two the job has lost.
-func (j *Job) ChancesUsed() int { return len(j.record.LostGambles) / j.leastLook() }
+// BudgetUsed returns how many fairly priced candidates of its risk budget the job has lost.
+func (j *Job) BudgetUsed() int { return len(j.record.LostGambles) / j.leastPrice() }
 
 // ValueBytes returns the size of the values that were stored for the job.
 func (j *Job) ValueBytes() uint64 { return j.record.ValueBytes }
@@ -85,3 +85,6 @@ func (j *Job) Snapshot() *schema.Job { return j.record.CloneVT() }
 
 // OneClassShards returns how many shards were accepted on the votes of a single class of machine.
 func (j *Job) OneClassShards() uint64 { return j.record.OneClassShards }
+
+// OneMakerShards returns how many of those are not known to have had processors of two makers either.
+func (j *Job) OneMakerShards() uint64 { return j.record.OneClassShards - j.record.TwoMakerShards }

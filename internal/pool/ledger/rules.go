@@ -6,10 +6,10 @@ type Rules struct {
 	// TrustStreak confirmed blocks in a row make a worker trusted. Each catch that its
 	// owner has yet to pay off adds as many again, up to maxOwnerPenalty times.
 	TrustStreak int64
-	// GambleLimit, if set, gives every job so many looks at a quorum of two, in place of its own allowance.
+	// GambleLimit, if set, gives every job so many candidates at a quorum of two, in place of its own risk budget.
 	GambleLimit int
-	// Allowance, if set, replaces the one that the leader gives each job.
-	Allowance uint32
+	// Budget, if set, replaces the one that the leader gives each job.
+	Budget uint32
 	// A screening job sends one in SpotCheckEvery of trusted workers' blocks to a quorum.
 	SpotCheckEvery uint64
 	// ProbationShards is how many known answers in a row a caught worker must get

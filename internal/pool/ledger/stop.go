@@ -86,7 +86,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 	r.Serial, r.Submitted, r.FirstId, r.ValueSerial = l.index, l.time, j.firstID(), j.ValueSerial()
 	r.State, r.Ended, r.Failure, r.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
 	r.Settings.Paused, r.Settings.Report, r.Settings.PrivateReport = false, nil, nil
-	r.Accepted, r.Screened, r.OneClassShards, r.KeptBytes = 0, 0, 0, 0
+	r.Accepted, r.Screened, r.OneClassShards, r.TwoMakerShards, r.KeptBytes = 0, 0, 0, 0, 0
 	for _, recount := range r.Recounts {
 		recount.Page = 0
 	}
@@ -131,6 +131,9 @@ func (l *Ledger) addProgress(from, to *Job, b *block) {
 		to.record.Accepted += size
 		if from.record.OneClassShards > 0 && !b.Inherited && l.tally(from, b).OneClass {
 			to.record.OneClassShards += size
+			if first := l.tally(from, b).First; first >= 0 && l.hasTwoMakers(b, b.Votes[first]) {
+				to.record.TwoMakerShards += size
+			}
 		}
 	}
 }

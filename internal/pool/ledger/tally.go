@@ -25,7 +25,7 @@ func (l *Ledger) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vot
 	for _, v := range b.GetVotes() {
 		votes = append(votes, quorum.Vote{
 			Answer: v.Answer, Owner: l.voter(v).Owner(), Void: !l.stands(v), Trusted: v.Trusted, Doubted: v.Doubted,
-			Index: v.Index, Drawn: v.Drawn, Looks: j.looksOf(v), Chances: l.chancesLeft(j, v),
+			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: l.budgetFor(j, v),
 			Class: v.Class, Dominant: v.Dominant || v.Class == 0, Vouched: v.Vouched || l.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
 		})
 	}

@@ -61,7 +61,7 @@ func (l *Ledger) countVote(v *schema.Vote) (newRun bool) {
 	if span.Validate(j.contract) == nil {
 		l.thaw(j.pageOf(span.Start))
 	}
-	l.noteAllowance(j, v)
+	l.noteBudget(j, v)
 	b, free := j.lookup(span)
 	earlier := voteBy(b, w)
 	// A new leader awaits every answer that has had no Ack, even one that is in the log.
@@ -76,7 +76,7 @@ func (l *Ledger) countVote(v *schema.Vote) (newRun bool) {
 		// A committed vote is final. But one that came too early to confirm
 		// does so once its worker has been drawn, and has run the block again.
 		if placeOf(b, v) == int(earlier.Answer) && v.Drawn > earlier.Drawn {
-			earlier.Drawn, earlier.Looks, newRun = v.Drawn, v.Looks, v.Awaited
+			earlier.Drawn, earlier.Spent, newRun = v.Drawn, v.Spent, v.Awaited
 			earlier.Dominant, earlier.ArbiterAtHand = v.Dominant, v.ArbiterAtHand
 		}
 		if answer := placeOf(b, v); answer >= 0 && !j.stored(b, answer) {
@@ -116,8 +116,8 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	added := extend(&b.Votes)
 	*added = vote{
 		Worker: v.Worker, Answer: uint32(answer), Index: l.index, Drawn: v.Drawn,
-		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Looks: v.Looks, Stake: v.Stake,
-		Class: v.Class, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
+		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Spent: v.Spent, Stake: v.Stake,
+		Class: v.Class, Maker: v.Maker, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
 	}
 	l.noteVote(p, added)
 }
@@ -196,10 +196,26 @@ func (l *Ledger) reportProgress(j *Job, b *block, t tally) {
 	if !b.Accepted && t.Reached() {
 		b.Accepted = true
 		j.record.Accepted += spanOf(b).Size()
-		if t.OneClass && b.Votes[t.First].Class != 0 {
-			j.record.OneClassShards += spanOf(b).Size()
-		}
+		l.countClasses(j, b, t)
 		l.measure(j, b)
 	}
 	l.saveJob(j)
+}
+
+// countClasses notes an accepted block whose votes are all from one class.
+func (l *Ledger) countClasses(j *Job, b *block, t tally) {
+	if !t.OneClass || b.Votes[t.First].Class == 0 {
+		return
+	}
+	j.record.OneClassShards += spanOf(b).Size()
+	if l.hasTwoMakers(b, b.Votes[t.First]) {
+		j.record.TwoMakerShards += spanOf(b).Size()
+	}
+}
+
+// hasTwoMakers reports whether a first vote has a backer whose processor is known to have another maker.
+func (l *Ledger) hasTwoMakers(b *block, first *vote) bool {
+	return first.Maker != 0 && slices.ContainsFunc(b.Votes, func(v *vote) bool {
+		return v.Answer == first.Answer && v.Maker != 0 && v.Maker != first.Maker && l.stands(v)
+	})
 }

@@ -8,7 +8,8 @@
 //
 //   - [Full] backers are enough from anyone.
 //   - [Trusted] backers are enough if one is vouched for, or if both are trusted and the
-//     second was found within the chances that the job had left. See [Vote.Chances].
+//     second was found within the risk budget that the job had left. See [Vote.Budget].
+//   - An answer whose first vote is [Vote.Doubted] needs one more than [Full].
 //   - Each owner who gave another answer adds one to the number.
 //   - A small pool may not have so many. See [Closing].
 //

@@ -22,14 +22,14 @@ type Tally struct {
 	// Missing is how many more matching votes would make a quorum. Of those, MissingOwners
 	// must be from new backers, and MissingVouched from vouched machines.
 	Missing, MissingOwners, MissingVouched int
-	// If Chances is positive, so few will do only if one is from a trusted worker
-	// whom the block's draws found within that many looks.
-	Chances int
+	// If Budget is positive, so few will do only if one is from a trusted worker
+	// whom the block's draws found within it.
+	Budget int
 	// OneClass says that the backers' votes are all from one class, and NeedsClass that this will not do.
 	OneClass, NeedsClass bool
 	// NeedsFreshDraw says that enough have agreed, but none was drawn after the last dissent.
 	//
-	// However many have agreed, they may be plotters who hold the block between them. If
+	// However many have agreed, they may be colluders who hold the block between them. If
 	// they outvoted each dissenter on the spot, its vote would be void before the next
 	// came, and honest dissents would never add up. So a dissent convicts nobody until
 	// someone who was drawn after it has answered. That may be a backer once more, or a
@@ -87,8 +87,8 @@ func countAnswer(votes []Vote, place int, terms Terms) Tally {
 	case terms.Strict:
 	case decisive || s.trustedBacker:
 		size = Trusted
-	case first.Chances > 0 && s.backers == 1:
-		size, t.Chances = Trusted, first.Chances
+	case first.Budget > 0 && s.backers == 1:
+		size, t.Budget = Trusted, first.Budget
 	}
 	if !decisive {
 		size += s.dissenters
@@ -115,7 +115,7 @@ func countAnswer(votes []Vote, place int, terms Terms) Tally {
 // support is what a block's standing votes say for and against one answer.
 type support struct {
 	backers, dissenters int
-	// trustedBacker says that a trusted worker confirmed it within its first vote's chances.
+	// trustedBacker says that a trusted worker confirmed it within its first vote's budget.
 	trustedBacker        bool
 	twoClasses, dominant bool
 	// vouchedLead is the vouched votes for it, less those against.
@@ -142,7 +142,7 @@ func weigh(votes []Vote, place int) (s support) {
 		case at == place || v.confirms(first):
 			if at != place {
 				s.lastDraw = max(s.lastDraw, v.Drawn)
-				s.trustedBacker = s.trustedBacker || v.Trusted && v.Looks <= first.Chances && !slices.Contains(backers, v.Owner)
+				s.trustedBacker = s.trustedBacker || v.Trusted && v.Spent <= first.Budget && !slices.Contains(backers, v.Owner)
 			}
 			backers = append(backers, v.Owner)
 			s.twoClasses, s.dominant = s.twoClasses || v.Class != first.Class, s.dominant || v.Dominant

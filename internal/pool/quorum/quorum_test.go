@@ -13,12 +13,12 @@ func parse(text string) (votes []Vote) {
 		index := uint64(len(votes) + 1)
 		v := Vote{
 			Owner: uint32(word[0]), Answer: uint32(word[1]), Index: index, Drawn: index - 1,
-			Trusted: true, Chances: 2, Looks: 1, Dominant: true,
+			Trusted: true, Budget: 2, Spent: 1, Dominant: true,
 		}
 		for _, option := range strings.Split(word, ":")[1:] {
 			switch option {
 			case "novice":
-				v.Trusted, v.Chances = false, 0
+				v.Trusted, v.Budget = false, 0
 			case "early":
 				v.Drawn = 0
 			case "after-first":
@@ -26,7 +26,7 @@ func parse(text string) (votes []Vote) {
 			case "void":
 				v.Void = true
 			case "2", "3":
-				v.Looks = int(option[0] - '0')
+				v.Spent = int(option[0] - '0')
 			case "arm", "mac":
 				v.Class, v.Dominant = uint32(option[0]), false
 			case "dominant":
@@ -107,7 +107,7 @@ func TestOnlyACrowdOverrulesAVouchedMachine(t *testing.T) {
 	votes := parse("vy:vouched")
 	for backers := 1; backers <= 2*Overrule; backers++ {
 		index := uint64(len(votes) + 1)
-		votes = append(votes, Vote{Owner: uint32(1000 + backers), Answer: 'x', Index: index, Drawn: index - 1, Looks: 1, Dominant: true})
+		votes = append(votes, Vote{Owner: uint32(1000 + backers), Answer: 'x', Index: index, Drawn: index - 1, Spent: 1, Dominant: true})
 		if won := Count(votes, Terms{}).Reached(); won != (backers >= Overrule) {
 			t.Errorf("with %d backers, won is %v", backers, won)
 		}
@@ -145,7 +145,7 @@ func FuzzWinners(f *testing.F) {
 			for i := range votes {
 				votes[i] = Vote{
 					Answer: uint32(oneIf(rarely())), Owner: random.Uint32N(6), Index: uint64(i + 1), Drawn: uint64(i * oneIf(!rarely())),
-					Void: rarely(), Trusted: !rarely(), Looks: 1 + random.IntN(3), Chances: random.IntN(3),
+					Void: rarely(), Trusted: !rarely(), Spent: 1 + random.IntN(3), Budget: random.IntN(3),
 					Class: random.Uint32N(2), Dominant: rarely(), Vouched: rarely(), ArbiterAtHand: rarely(),
 				}
 			}

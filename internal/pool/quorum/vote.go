@@ -23,18 +23,17 @@ type Vote struct {
 	// it can know who will check it, and is caught unless that turns out to be a friend.
 	Drawn uint64
 
-	// Looks is how many agents the block's draws had looked at when its worker was picked.
-	// It is positive, and in the same unit as Chances.
-	Looks int
-	// Chances matters for a first vote. It is how many looks the job could still
-	// afford at a quorum of two, and is zero if only a full quorum will do.
+	// Spent is what the block's draws had spent on candidates when they found its worker. It is positive.
+	Spent int
+	// Budget matters for a first vote. It is how much the job could still spend
+	// at a quorum of two, and is zero if only a full quorum will do.
 	//
-	// A draw that passes over slow or busy agents favours plotters, who can be fast and
-	// idle. But a lie can be confirmed only if one of the agents that the draw looked at
-	// is the liar's friend. So the job's risk is bounded by counting looks. With three
-	// chances left, a trusted worker found at the third look makes a quorum of two, and
-	// one found at the fourth does not.
-	Chances int
+	// A draw that passes over slow or busy agents favours colluders, who can be fast and
+	// idle. But a lie can be confirmed only if one of the draw's candidates is the
+	// liar's friend. So the job's risk is bounded by charging for candidates. With a
+	// budget for three, a trusted worker who is the third makes a quorum of two, and
+	// one who is the fourth does not.
+	Budget int
 
 	// Class stands for its worker's processor, system and engine version together.
 	//

@@ -773,10 +773,9 @@ type Vote struct {
 	Awaited bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Counts as a run and no more: it is a step of a hunt.
 	Probe bool `protobuf:"varint,11,opt,name=probe,proto3" json:"probe,omitempty"`
-	// How many agents the draws for the block had looked at: by the time that this
-	// worker was picked if it backs the leading answer, and otherwise in all.
-	// In a job that has an allowance, it is what those looks cost.
-	Looks uint32 `protobuf:"varint,12,opt,name=looks,proto3" json:"looks,omitempty"`
+	// What the block's draws had spent on candidates: by the time that this worker was
+	// found if it backs the leading answer, and otherwise in all.
+	Spent uint32 `protobuf:"varint,12,opt,name=spent,proto3" json:"spent,omitempty"`
 	// Takes the place of value for a large one. It is on a majority of disks.
 	Object *Object `protobuf:"bytes,20,opt,name=object,proto3" json:"object,omitempty"`
 	// The vote counts though its value is still with its worker. Its block does not settle until that is stored.
@@ -787,10 +786,12 @@ type Vote struct {
 	Class         uint32 `protobuf:"fixed32,25,opt,name=class,proto3" json:"class,omitempty"`
 	Dominant      bool   `protobuf:"varint,26,opt,name=dominant,proto3" json:"dominant,omitempty"`
 	ArbiterAtHand bool   `protobuf:"varint,27,opt,name=arbiter_at_hand,json=arbiterAtHand,proto3" json:"arbiter_at_hand,omitempty"`
-	// The job's allowance, which its first vote sets.
-	Allowance *uint32 `protobuf:"varint,28,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
-	// The most of that allowance that may be spent to confirm this vote at a quorum of two.
+	// The job's risk budget, which its first vote sets.
+	Budget *uint32 `protobuf:"varint,28,opt,name=budget,proto3,oneof" json:"budget,omitempty"`
+	// The most of that budget that may be spent to confirm this vote at a quorum of two.
 	Stake uint32 `protobuf:"varint,29,opt,name=stake,proto3" json:"stake,omitempty"`
+	// Stands for the maker of its worker's processor, or is zero if that is not known.
+	Maker uint32 `protobuf:"varint,40,opt,name=maker,proto3" json:"maker,omitempty"`
 	// Takes the place of value for one that is in a batch.
 	Batch         uint64 `protobuf:"fixed64,50,opt,name=batch,proto3" json:"batch,omitempty"`
 	Offset        uint32 `protobuf:"varint,51,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -906,9 +907,9 @@ func (x *Vote) GetProbe() bool {
 	return false
 }
 
-func (x *Vote) GetLooks() uint32 {
+func (x *Vote) GetSpent() uint32 {
 	if x != nil {
-		return x.Looks
+		return x.Spent
 	}
 	return 0
 }
@@ -955,9 +956,9 @@ func (x *Vote) GetArbiterAtHand() bool {
 	return false
 }
 
-func (x *Vote) GetAllowance() uint32 {
-	if x != nil && x.Allowance != nil {
-		return *x.Allowance
+func (x *Vote) GetBudget() uint32 {
+	if x != nil && x.Budget != nil {
+		return *x.Budget
 	}
 	return 0
 }
@@ -965,6 +966,13 @@ func (x *Vote) GetAllowance() uint32 {
 func (x *Vote) GetStake() uint32 {
 	if x != nil {
 		return x.Stake
+	}
+	return 0
+}
+
+func (x *Vote) GetMaker() uint32 {
+	if x != nil {
+		return x.Maker
 	}
 	return 0
 }
@@ -2263,7 +2271,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
-	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xa1\x05\n" +
+	"dropped_by\x18\x02 \x03(\rR\tdroppedBy\"\xae\x05\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x14\n" +
@@ -2277,7 +2285,7 @@ const file_command_proto_rawDesc = "" +
 	"\aawaited\x18\n" +
 	" \x01(\bR\aawaited\x12\x14\n" +
 	"\x05probe\x18\v \x01(\bR\x05probe\x12\x14\n" +
-	"\x05looks\x18\f \x01(\rR\x05looks\x12/\n" +
+	"\x05spent\x18\f \x01(\rR\x05spent\x12/\n" +
 	"\x06object\x18\x14 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x1f\n" +
 	"\vvalue_later\x18\x15 \x01(\bR\n" +
 	"valueLater\x12\x1f\n" +
@@ -2285,14 +2293,14 @@ const file_command_proto_rawDesc = "" +
 	"valueBytes\x12\x14\n" +
 	"\x05class\x18\x19 \x01(\aR\x05class\x12\x1a\n" +
 	"\bdominant\x18\x1a \x01(\bR\bdominant\x12&\n" +
-	"\x0farbiter_at_hand\x18\x1b \x01(\bR\rarbiterAtHand\x12!\n" +
-	"\tallowance\x18\x1c \x01(\rH\x00R\tallowance\x88\x01\x01\x12\x14\n" +
+	"\x0farbiter_at_hand\x18\x1b \x01(\bR\rarbiterAtHand\x12\x1b\n" +
+	"\x06budget\x18\x1c \x01(\rH\x00R\x06budget\x88\x01\x01\x12\x14\n" +
 	"\x05stake\x18\x1d \x01(\rR\x05stake\x12\x14\n" +
+	"\x05maker\x18( \x01(\rR\x05maker\x12\x14\n" +
 	"\x05batch\x182 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x183 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x184 \x01(\rR\x06lengthB\f\n" +
-	"\n" +
-	"_allowance\"M\n" +
+	"\x06length\x184 \x01(\rR\x06lengthB\t\n" +
+	"\a_budget\"M\n" +
 	"\bAddBatch\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\"2\n" +

@@ -423,7 +423,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.Seconds = m.Seconds
 	r.Awaited = m.Awaited
 	r.Probe = m.Probe
-	r.Looks = m.Looks
+	r.Spent = m.Spent
 	r.Object = m.Object.CloneVT()
 	r.ValueLater = m.ValueLater
 	r.ValueBytes = m.ValueBytes
@@ -431,6 +431,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.Dominant = m.Dominant
 	r.ArbiterAtHand = m.ArbiterAtHand
 	r.Stake = m.Stake
+	r.Maker = m.Maker
 	r.Batch = m.Batch
 	r.Offset = m.Offset
 	r.Length = m.Length
@@ -439,9 +440,9 @@ func (m *Vote) CloneVT() *Vote {
 		copy(tmpBytes, rhs)
 		r.Hash = tmpBytes
 	}
-	if rhs := m.Allowance; rhs != nil {
+	if rhs := m.Budget; rhs != nil {
 		tmpVal := *rhs
-		r.Allowance = &tmpVal
+		r.Budget = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1754,6 +1755,13 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
+	if m.Maker != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Maker))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Stake != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stake))
 		i--
@@ -1761,8 +1769,8 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.Allowance != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Allowance))
+	if m.Budget != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Budget))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1831,8 +1839,8 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.Looks != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Looks))
+	if m.Spent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Spent))
 		i--
 		dAtA[i] = 0x60
 	}
@@ -3533,8 +3541,8 @@ func (m *Vote) SizeVT() (n int) {
 	if m.Probe {
 		n += 2
 	}
-	if m.Looks != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Looks))
+	if m.Spent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Spent))
 	}
 	if m.Object != nil {
 		l = m.Object.SizeVT()
@@ -3555,11 +3563,14 @@ func (m *Vote) SizeVT() (n int) {
 	if m.ArbiterAtHand {
 		n += 3
 	}
-	if m.Allowance != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Allowance))
+	if m.Budget != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Budget))
 	}
 	if m.Stake != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stake))
+	}
+	if m.Maker != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Maker))
 	}
 	if m.Batch != 0 {
 		n += 10
@@ -5784,9 +5795,9 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 			m.Probe = bool(v != 0)
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Spent", wireType)
 			}
-			m.Looks = 0
+			m.Spent = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5796,7 +5807,7 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Looks |= uint32(b&0x7F) << shift
+				m.Spent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5928,7 +5939,7 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 			m.ArbiterAtHand = bool(v != 0)
 		case 28:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Allowance", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -5945,7 +5956,7 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Allowance = &v
+			m.Budget = &v
 		case 29:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stake", wireType)
@@ -5961,6 +5972,25 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stake |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maker", wireType)
+			}
+			m.Maker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Maker |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10408,9 +10438,9 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Probe = bool(v != 0)
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Spent", wireType)
 			}
-			m.Looks = 0
+			m.Spent = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10420,7 +10450,7 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Looks |= uint32(b&0x7F) << shift
+				m.Spent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10552,7 +10582,7 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.ArbiterAtHand = bool(v != 0)
 		case 28:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Allowance", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -10569,7 +10599,7 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Allowance = &v
+			m.Budget = &v
 		case 29:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stake", wireType)
@@ -10585,6 +10615,25 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stake |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maker", wireType)
+			}
+			m.Maker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Maker |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

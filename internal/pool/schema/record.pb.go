@@ -1951,7 +1951,7 @@ type Job struct {
 	// A recheck after sealing gave another answer for this block.
 	Dispute *Verdict `protobuf:"bytes,12,opt,name=dispute,proto3" json:"dispute,omitempty"`
 	// The log indexes of the first votes that trusted workers were caught on, in order,
-	// each once for every unit of the looks that its block had had.
+	// each once for every unit that its block had spent on candidates.
 	LostGambles []uint64 `protobuf:"varint,13,rep,packed,name=lost_gambles,json=lostGambles,proto3" json:"lost_gambles,omitempty"`
 	// A running mean of a confirmed shard's time on a worker of speed 1, and the shards behind it.
 	ShardSeconds float64 `protobuf:"fixed64,14,opt,name=shard_seconds,json=shardSeconds,proto3" json:"shard_seconds,omitempty"`
@@ -1977,10 +1977,12 @@ type Job struct {
 	FormerReport []byte `protobuf:"bytes,42,opt,name=former_report,json=formerReport,proto3" json:"former_report,omitempty"`
 	// What has yet to be counted again, oldest first. Until then it cannot end.
 	Recounts []*Recount `protobuf:"bytes,43,rep,name=recounts,proto3" json:"recounts,omitempty"`
-	// Its chances, in twentieths of a fair look. Without one it counts whole looks, up to a fixed limit.
-	Allowance *uint32 `protobuf:"varint,50,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
+	// Its risk budget, in twentieths of a fair price. Without one it counts whole candidates, up to a fixed limit.
+	Budget *uint32 `protobuf:"varint,50,opt,name=budget,proto3,oneof" json:"budget,omitempty"`
 	// The shards that were accepted on the votes of a single class of machine.
 	OneClassShards uint64 `protobuf:"varint,51,opt,name=one_class_shards,json=oneClassShards,proto3" json:"one_class_shards,omitempty"`
+	// The part of those whose voters had processors of different makers.
+	TwoMakerShards uint64 `protobuf:"varint,52,opt,name=two_maker_shards,json=twoMakerShards,proto3" json:"two_maker_shards,omitempty"`
 	// It was stopped early, and this shorter job has taken over its first blocks.
 	StoppedAs uint64 `protobuf:"fixed64,70,opt,name=stopped_as,json=stoppedAs,proto3" json:"stopped_as,omitempty"`
 	// The id that picks its spot checks, and the serial under which its blocks' values are stored, if they are not its own.
@@ -2202,9 +2204,9 @@ func (x *Job) GetRecounts() []*Recount {
 	return nil
 }
 
-func (x *Job) GetAllowance() uint32 {
-	if x != nil && x.Allowance != nil {
-		return *x.Allowance
+func (x *Job) GetBudget() uint32 {
+	if x != nil && x.Budget != nil {
+		return *x.Budget
 	}
 	return 0
 }
@@ -2212,6 +2214,13 @@ func (x *Job) GetAllowance() uint32 {
 func (x *Job) GetOneClassShards() uint64 {
 	if x != nil {
 		return x.OneClassShards
+	}
+	return 0
+}
+
+func (x *Job) GetTwoMakerShards() uint64 {
+	if x != nil {
+		return x.TwoMakerShards
 	}
 	return 0
 }
@@ -2244,7 +2253,7 @@ type Recount struct {
 	Page uint32 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
 	// This worker's votes were voided, or count again.
 	Worker uint32 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
-	// The job has fewer chances for the votes from this log index on. With a worker, its votes are doubted on the blocks that were open then.
+	// The job has a smaller risk budget for the votes from this log index on. With a worker, its votes are doubted on the blocks that were open then.
 	Since uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
 	// Screening is no longer enough.
 	Raised        bool `protobuf:"varint,4,opt,name=raised,proto3" json:"raised,omitempty"`
@@ -2789,7 +2798,7 @@ type PageVote struct {
 	// It has been credited to its worker, or charged to the job as a lost gamble.
 	Judged  bool    `protobuf:"varint,6,opt,name=judged,proto3" json:"judged,omitempty"`
 	Seconds float32 `protobuf:"fixed32,7,opt,name=seconds,proto3" json:"seconds,omitempty"`
-	Looks   uint32  `protobuf:"varint,8,opt,name=looks,proto3" json:"looks,omitempty"`
+	Spent   uint32  `protobuf:"varint,8,opt,name=spent,proto3" json:"spent,omitempty"`
 	// Package quorum explains these. A vote from before classes were counted has class zero.
 	Class         uint32 `protobuf:"fixed32,9,opt,name=class,proto3" json:"class,omitempty"`
 	Dominant      bool   `protobuf:"varint,10,opt,name=dominant,proto3" json:"dominant,omitempty"`
@@ -2797,8 +2806,9 @@ type PageVote struct {
 	ArbiterAtHand bool   `protobuf:"varint,12,opt,name=arbiter_at_hand,json=arbiterAtHand,proto3" json:"arbiter_at_hand,omitempty"`
 	Stake         uint32 `protobuf:"varint,13,opt,name=stake,proto3" json:"stake,omitempty"`
 	// It was wrong and is void, though its worker was not caught.
-	Slipped       bool `protobuf:"varint,40,opt,name=slipped,proto3" json:"slipped,omitempty"`
-	Doubted       bool `protobuf:"varint,41,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Slipped       bool   `protobuf:"varint,40,opt,name=slipped,proto3" json:"slipped,omitempty"`
+	Doubted       bool   `protobuf:"varint,41,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Maker         uint32 `protobuf:"varint,42,opt,name=maker,proto3" json:"maker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2882,9 +2892,9 @@ func (x *PageVote) GetSeconds() float32 {
 	return 0
 }
 
-func (x *PageVote) GetLooks() uint32 {
+func (x *PageVote) GetSpent() uint32 {
 	if x != nil {
-		return x.Looks
+		return x.Spent
 	}
 	return 0
 }
@@ -2936,6 +2946,13 @@ func (x *PageVote) GetDoubted() bool {
 		return x.Doubted
 	}
 	return false
+}
+
+func (x *PageVote) GetMaker() uint32 {
+	if x != nil {
+		return x.Maker
+	}
+	return 0
 }
 
 type AuditEntry struct {
@@ -3162,7 +3179,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xe1\b\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x82\t\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -3192,15 +3209,15 @@ const file_record_proto_rawDesc = "" +
 	"\twork_kept\x18( \x01(\bR\bworkKept\x12\x18\n" +
 	"\adeleted\x18) \x01(\bR\adeleted\x12#\n" +
 	"\rformer_report\x18* \x01(\fR\fformerReport\x124\n" +
-	"\brecounts\x18+ \x03(\v2\x18.tidepool.schema.RecountR\brecounts\x12!\n" +
-	"\tallowance\x182 \x01(\rH\x00R\tallowance\x88\x01\x01\x12(\n" +
-	"\x10one_class_shards\x183 \x01(\x04R\x0eoneClassShards\x12\x1d\n" +
+	"\brecounts\x18+ \x03(\v2\x18.tidepool.schema.RecountR\brecounts\x12\x1b\n" +
+	"\x06budget\x182 \x01(\rH\x00R\x06budget\x88\x01\x01\x12(\n" +
+	"\x10one_class_shards\x183 \x01(\x04R\x0eoneClassShards\x12(\n" +
+	"\x10two_maker_shards\x184 \x01(\x04R\x0etwoMakerShards\x12\x1d\n" +
 	"\n" +
 	"stopped_as\x18F \x01(\x06R\tstoppedAs\x12\x19\n" +
 	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +
-	"\fvalue_serial\x18H \x01(\x04R\vvalueSerialB\f\n" +
-	"\n" +
-	"_allowance\"c\n" +
+	"\fvalue_serial\x18H \x01(\x04R\vvalueSerialB\t\n" +
+	"\a_budget\"c\n" +
 	"\aRecount\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\rR\x04page\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -3243,7 +3260,7 @@ const file_record_proto_rawDesc = "" +
 	"\bpromised\x18\x05 \x01(\bR\bpromised\x12\x14\n" +
 	"\x05batch\x18\x06 \x01(\x06R\x05batch\x12\x16\n" +
 	"\x06offset\x18\a \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\b \x01(\rR\x06length\"\x86\x03\n" +
+	"\x06length\x18\b \x01(\rR\x06length\"\x9c\x03\n" +
 	"\bPageVote\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\rR\x06answer\x12\x14\n" +
@@ -3252,7 +3269,7 @@ const file_record_proto_rawDesc = "" +
 	"\atrusted\x18\x05 \x01(\bR\atrusted\x12\x16\n" +
 	"\x06judged\x18\x06 \x01(\bR\x06judged\x12\x18\n" +
 	"\aseconds\x18\a \x01(\x02R\aseconds\x12\x14\n" +
-	"\x05looks\x18\b \x01(\rR\x05looks\x12\x14\n" +
+	"\x05spent\x18\b \x01(\rR\x05spent\x12\x14\n" +
 	"\x05class\x18\t \x01(\aR\x05class\x12\x1a\n" +
 	"\bdominant\x18\n" +
 	" \x01(\bR\bdominant\x12\x18\n" +
@@ -3260,7 +3277,8 @@ const file_record_proto_rawDesc = "" +
 	"\x0farbiter_at_hand\x18\f \x01(\bR\rarbiterAtHand\x12\x14\n" +
 	"\x05stake\x18\r \x01(\rR\x05stake\x12\x18\n" +
 	"\aslipped\x18( \x01(\bR\aslipped\x12\x18\n" +
-	"\adoubted\x18) \x01(\bR\adoubted\"N\n" +
+	"\adoubted\x18) \x01(\bR\adoubted\x12\x14\n" +
+	"\x05maker\x18* \x01(\rR\x05maker\"N\n" +
 	"\n" +
 	"AuditEntry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +

@@ -586,6 +586,7 @@ func (m *Job) CloneVT() *Job {
 	r.WorkKept = m.WorkKept
 	r.Deleted = m.Deleted
 	r.OneClassShards = m.OneClassShards
+	r.TwoMakerShards = m.TwoMakerShards
 	r.StoppedAs = m.StoppedAs
 	r.FirstId = m.FirstId
 	r.ValueSerial = m.ValueSerial
@@ -606,9 +607,9 @@ func (m *Job) CloneVT() *Job {
 		}
 		r.Recounts = tmpContainer
 	}
-	if rhs := m.Allowance; rhs != nil {
+	if rhs := m.Budget; rhs != nil {
 		tmpVal := *rhs
-		r.Allowance = &tmpVal
+		r.Budget = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -824,7 +825,7 @@ func (m *PageVote) CloneVT() *PageVote {
 	r.Trusted = m.Trusted
 	r.Judged = m.Judged
 	r.Seconds = m.Seconds
-	r.Looks = m.Looks
+	r.Spent = m.Spent
 	r.Class = m.Class
 	r.Dominant = m.Dominant
 	r.Vouched = m.Vouched
@@ -832,6 +833,7 @@ func (m *PageVote) CloneVT() *PageVote {
 	r.Stake = m.Stake
 	r.Slipped = m.Slipped
 	r.Doubted = m.Doubted
+	r.Maker = m.Maker
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2417,6 +2419,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.TwoMakerShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TwoMakerShards))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.OneClassShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OneClassShards))
 		i--
@@ -2424,8 +2433,8 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.Allowance != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Allowance))
+	if m.Budget != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Budget))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -3180,6 +3189,13 @@ func (m *PageVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Maker != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Maker))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Doubted {
 		i--
 		if m.Doubted {
@@ -3245,8 +3261,8 @@ func (m *PageVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x4d
 	}
-	if m.Looks != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Looks))
+	if m.Spent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Spent))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -4080,11 +4096,14 @@ func (m *Job) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Allowance != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Allowance))
+	if m.Budget != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Budget))
 	}
 	if m.OneClassShards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OneClassShards))
+	}
+	if m.TwoMakerShards != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TwoMakerShards))
 	}
 	if m.StoppedAs != 0 {
 		n += 10
@@ -4316,8 +4335,8 @@ func (m *PageVote) SizeVT() (n int) {
 	if m.Seconds != 0 {
 		n += 5
 	}
-	if m.Looks != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Looks))
+	if m.Spent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Spent))
 	}
 	if m.Class != 0 {
 		n += 5
@@ -4339,6 +4358,9 @@ func (m *PageVote) SizeVT() (n int) {
 	}
 	if m.Doubted {
 		n += 3
+	}
+	if m.Maker != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Maker))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9023,7 +9045,7 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Allowance", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -9040,7 +9062,7 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Allowance = &v
+			m.Budget = &v
 		case 51:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OneClassShards", wireType)
@@ -9056,6 +9078,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OneClassShards |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TwoMakerShards", wireType)
+			}
+			m.TwoMakerShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TwoMakerShards |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10468,9 +10509,9 @@ func (m *PageVote) UnmarshalVT(dAtA []byte) error {
 			m.Seconds = float32(math.Float32frombits(v))
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Spent", wireType)
 			}
-			m.Looks = 0
+			m.Spent = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10480,7 +10521,7 @@ func (m *PageVote) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Looks |= uint32(b&0x7F) << shift
+				m.Spent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10614,6 +10655,25 @@ func (m *PageVote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Doubted = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maker", wireType)
+			}
+			m.Maker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Maker |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15477,7 +15537,7 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Allowance", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -15494,7 +15554,7 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Allowance = &v
+			m.Budget = &v
 		case 51:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OneClassShards", wireType)
@@ -15510,6 +15570,25 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OneClassShards |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TwoMakerShards", wireType)
+			}
+			m.TwoMakerShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TwoMakerShards |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16904,9 +16983,9 @@ func (m *PageVote) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Seconds = float32(math.Float32frombits(v))
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Looks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Spent", wireType)
 			}
-			m.Looks = 0
+			m.Spent = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16916,7 +16995,7 @@ func (m *PageVote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Looks |= uint32(b&0x7F) << shift
+				m.Spent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17050,6 +17129,25 @@ func (m *PageVote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Doubted = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maker", wireType)
+			}
+			m.Maker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Maker |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// This file keeps the account of a job's risk budget. [draw.Budget] explains it.
+
+// firstRulesBudget is what version 1 of the rules gave every job, in whole candidates.
+const firstRulesBudget = 9
+
+// noteBudget takes the job's budget from its first vote, since only the leader knows the fleet.
+func (l *Ledger) noteBudget(j *Job, v *schema.Vote) {
+	if v.Budget != nil && j.record.Runs == 0 && l.rules.GambleLimit == 0 {
+		j.record.Budget = new(cmp.Or(l.rules.Budget, *v.Budget))
+		l.saveJob(j)
+	}
+}
+
+// Budget returns the job's whole budget, if it pays for candidates at their price. If not, each counts as one.
+func (j *Job) Budget() (budget int, priced bool) {
+	return int(j.record.GetBudget()), j.record.Budget != nil
+}
+
+func (l *Ledger) budgetOf(j *Job) int {
+	if budget, priced := j.Budget(); priced {
+		return budget
+	}
+	return cmp.Or(l.rules.GambleLimit, firstRulesBudget)
+}
+
+// spentOn returns what it cost to find a vote's worker, which is at least one fair price.
+func (j *Job) spentOn(v *vote) int { return max(int(v.Spent), j.leastPrice()) }
+
+func (j *Job) leastPrice() int {
+	if _, priced := j.Budget(); priced {
+		return draw.FairPrice
+	}
+	return 1
+}
+
+// budgetFor returns what may be spent on candidates to confirm a first vote at a
+// quorum of two. It goes by when gambles were made, not by when they were
+// found out, so gambling all at once gains nothing.
+func (l *Ledger) budgetFor(j *Job, first *vote) int { return l.budgetAfter(j, first, first.Index) }
+
+// budgetAfter counts only the gambles that were made up to a log index.
+func (l *Ledger) budgetAfter(j *Job, first *vote, index uint64) int {
+	if !l.mayStandAlone(first) || j.Strict() {
+		return 0
+	}
+	spent, _ := slices.BinarySearch(j.record.LostGambles, index+1)
+	if left := j.withinStake(first, l.budgetOf(j)-spent); left >= j.leastPrice() {
+		return left
+	}
+	return 0
+}
+
+// withinStake limits an amount to what the leader staked on a vote. Candidates beyond
+// its stake cannot make a quorum of two, so they cannot help a gambler, and are not charged.
+func (j *Job) withinStake(v *vote, amount int) int {
+	if _, priced := j.Budget(); priced {
+		return min(amount, int(v.Stake))
+	}
+	return amount
+}
+
+// BudgetHad returns the budget that a worker's first vote on a block would have had, if it had not been caught.
+func (l *Ledger) BudgetHad(b Block, w *Worker) int {
+	v := voteBy(b.record, w)
+	if v == nil {
+		return 0
+	}
+	return l.budgetAfter(b.job, v, v.Index-1)
+}
+
+// BudgetLeft returns what the job can spend on the candidates for a block that gets its first vote now.
+func (l *Ledger) BudgetLeft(j *Job) int { return l.budgetOf(j) - len(j.record.LostGambles) }
+
+// QuorumRaised reports whether the job's new blocks take a full quorum, because the fleet is noisy or the job has no budget left.
+func (l *Ledger) QuorumRaised(j *Job) bool { return l.Noisy() || l.BudgetLeft(j) < j.leastPrice() }
+
+// chargeGambles uses up a job's budget for each trusted worker's wrong vote that
+// no standing vote came before. A void one counts too, or a gambler who sees
+// that it has lost could get itself caught elsewhere first, and lose for free.
+func (l *Ledger) chargeGambles(j *Job, b *block) {
+	for _, v := range b.Votes {
+		if !isRight(b, v) && l.mayStandAlone(v) && !v.Judged && !j.Sealed() && !j.Strict() {
+			v.Judged = true
+			honest := b.Votes[slices.IndexFunc(b.Votes, func(v *vote) bool { return isRight(b, v) })]
+			if !l.wasDoomed(j, v) {
+				l.spendBudget(j, v.Index, j.withinStake(v, j.spentOn(honest)))
+			}
+		}
+		if l.stands(v) {
+			return
+		}
+	}
+}
+
+// wasDoomed reports whether a vote is void for a lie that its worker had already told in the same job.
+// It could then have won only if that one had, so it gave colluders no chance of its own. A machine
+// that goes bad gives many wrong answers before the first is found out, and this charges it for one.
+func (l *Ledger) wasDoomed(j *Job, v *vote) bool {
+	w := l.voter(v)
+	return l.RulesVersion() >= 2 && slices.ContainsFunc(w.Verdicts(), func(verdict *schema.Verdict) bool {
+		if verdict.Job != j.ID() || verdict.Index < v.Index {
+			return false
+		}
+		b, _ := j.lookup(reduce.Block{Start: verdict.Start, Level: uint8(verdict.Level)})
+		lie := voteBy(b, w)
+		return lie != nil && lie.Index <= v.Index
+	})
+}
+
+func (l *Ledger) spendBudget(j *Job, index uint64, amount int) {
+	limit := l.budgetOf(j)
+	at, _ := slices.BinarySearch(j.record.LostGambles, index+1)
+	if at >= limit || amount == 0 {
+		return
+	}
+	j.record.LostGambles = slices.Insert(j.record.LostGambles, at, slices.Repeat([]uint64{index}, min(amount, limit))...)
+	j.record.LostGambles = j.record.LostGambles[:min(len(j.record.LostGambles), limit)]
+	l.saveJob(j)
+	l.recountSince(j, index)
+}

@@ -1,0 +1,132 @@
+package trust
+
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A Block holds what the votes on some shards still lack, who has had a say on them, and what their draws have cost.
+// It must not be copied.
+type Block struct {
+	job  *Job
+	span reduce.Block
+	// spent adds up the prices of the candidates since its first vote. Each could have been a colluder.
+	spent draw.Spending
+
+	// The rest is from the ledger's last count. firstIndex is zero while no vote stands.
+	firstIndex uint64
+	// No candidate from before freshFrom will do: a new first vote or a dissent needs a fresh draw.
+	freshFrom  uint64
+	firstOwner uint32
+	firstModel draw.Model
+	// budget is how much may be spent to find the second of only two voters.
+	budget                                 int
+	missing, missingOwners, missingVouched int
+	needsClass, oneMaker, contested        bool
+	// closable is the backers that a closing would rest on, or zero if none would help.
+	closable     int
+	closeAgainAt float64
+
+	voters []voter
+	space  [quorum.Trusted]voter
+}
+
+type voter struct {
+	id      ledger.WorkerID
+	owner   uint32
+	role    quorum.Role
+	vouched bool
+}
+
+// Open makes b a block of the job that has no votes yet.
+func (j *Job) Open(b *Block, span reduce.Block) {
+	b.job, b.span, b.missing, b.voters = j, span, 1, b.space[:0]
+}
+
+// Recount takes over the ledger's count of the block, and returns it. It puts the voters in space, if they fit.
+func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count {
+	c := b.job.referee.ledger.Count(counted, space)
+	if b.firstIndex == 0 && c.FirstIndex != 0 && b.job.wasDrawnFor(counted, c.FirstIndex) {
+		b.spent.LoseCount()
+	}
+	if c.FirstIndex != b.firstIndex || c.Contested() {
+		b.freshFrom = b.job.referee.ledger.Pool().Applied
+	}
+	b.firstIndex, b.firstModel, b.budget = c.FirstIndex, c.FirstModel, c.Budget
+	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
+	b.needsClass, b.oneMaker, b.contested = c.NeedsClass, c.OneMaker, c.Contested()
+	b.closable, b.closeAgainAt, b.voters = 0, 0, b.voters[:0]
+	if c.NeedsFreshDraw {
+		b.missingOwners = 1
+	}
+	if c.Closable {
+		b.closable = c.Backers
+	}
+	for place, v := range c.Voters {
+		b.voters = append(b.voters, voter{v.Worker.ID(), v.Worker.Owner(), v.Role, v.Worker.Vouched()})
+		if place == c.First {
+			b.firstOwner = v.Worker.Owner()
+		}
+	}
+	return c
+}
+
+// wasDrawnFor reports whether a block may have had candidates before this leader took its job on: under
+// another leader, or before a pause. Nothing says how many, so only a full quorum is safe for the rest.
+// A block that screening had settled has had none, and one that had a quorum has no gamble left to lose.
+func (j *Job) wasDrawnFor(b ledger.Block, firstIndex uint64) bool {
+	return firstIndex <= j.since && !b.Accepted() && !(b.Screened() && j.wasScreening)
+}
+
+// SeeksPair reports whether one more vote will do, if its machine is found within the block's budget.
+func (b *Block) SeeksPair() bool { return b.budget > 0 }
+
+// Contested reports whether its votes disagree.
+func (b *Block) Contested() bool { return b.contested }
+
+// Heard returns how many owners have had their say on it.
+func (b *Block) Heard() (owners int) {
+	for _, v := range b.voters {
+		if v.hasSpoken() {
+			owners++
+		}
+	}
+	return owners
+}
+
+// HasHeard reports whether an owner has had its say.
+func (b *Block) HasHeard(owner uint32) bool {
+	return b.has(owner, quorum.Counted) || b.has(owner, quorum.Reserve)
+}
+
+func (v voter) hasSpoken() bool { return v.role == quorum.Counted || v.role == quorum.Reserve }
+
+func (b *Block) has(owner uint32, role quorum.Role) bool {
+	return slices.ContainsFunc(b.voters, func(v voter) bool { return v.owner == owner && v.role == role })
+}
+
+func (b *Block) hasVoided(id ledger.WorkerID) bool {
+	return slices.ContainsFunc(b.voters, func(v voter) bool { return v.id == id && v.role == quorum.Voided })
+}
+
+func (v voter) arbitrated() bool { return v.vouched && v.role != quorum.Uncounted }
+
+func (b *Block) arbitrations() (votes int) {
+	for _, v := range b.voters {
+		if v.arbitrated() {
+			votes++
+		}
+	}
+	return votes
+}
+
+// awaitsVoteOf reports whether a vouched machine has yet to vote. It does not ask about owners, since all such machines may have one.
+func (b *Block) awaitsVoteOf(arbiter *Machine) bool {
+	return !slices.ContainsFunc(b.voters, func(v voter) bool { return v.id == arbiter.id && v.role != quorum.Uncounted })
+}
+
+func (b *Block) counted() ledger.Block { return b.job.job.Block(b.span) }

@@ -1,0 +1,122 @@
+package trust
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+const (
+	// A machine is present for presentFor seconds after it last offered a slot, and its owner
+	// counts as one of the pool's for rememberedFor.
+	presentFor, rememberedFor = 10, 600
+	// closeRetry is how many seconds a proposed closing may take to be applied.
+	closeRetry = 1
+)
+
+// IsAbsent reports whether a block may be closed without the machine's vote.
+func (r *Referee) IsAbsent(m *Machine) bool { return !r.offeredWithin(m, presentFor) }
+
+// HasLeft reports whether the machine has been gone for so long that it is no longer one of the pool's.
+func (r *Referee) HasLeft(m *Machine) bool { return !m.connected && !r.offeredWithin(m, rememberedFor) }
+
+// isPresent reports whether the machine could be asked to vote on the job, now or in a moment.
+func (j *Job) isPresent(m *Machine) bool {
+	return m.MayVote() && !j.referee.IsAbsent(m) && (j.Suits(m) || !m.open && j.shows(m.Worker))
+}
+
+// Closing returns the command that closes the block's vote, if nobody is left who could add to it, and otherwise nil.
+// See [quorum.Closing]. gaveUp is as in [Circumstances].
+func (b *Block) Closing(gaveUp func(*Machine) bool) *schema.Close {
+	j, r := b.job, b.job.referee
+	unheard := func(m *Machine) bool { return m != nil && j.isPresent(m) && !b.hasHeardWorker(m.Worker) }
+	couldArbitrate := func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m) && !gaveUp(m) }
+	switch {
+	case b.closable == 0 || r.clock() < b.closeAgainAt:
+	case slices.ContainsFunc(j.fleet.machines, unheard) || slices.ContainsFunc(r.machines, unheard): // the first list is the quicker
+	case b.needsClass && !j.odds().Dominant(b.firstModel.Class) && !b.otherClassesAreOutvoted():
+	case b.missingVouched > 0 && slices.ContainsFunc(r.arbiters, couldArbitrate):
+	case r.clock() < r.startedAt+presentFor && !b.heardEveryWorker(): // a new leader waits for machines to return
+	case b.closable >= quorum.Full || b.twoWillDo():
+		b.closeAgainAt = r.clock() + closeRetry
+		return &schema.Close{Job: j.job.ID(), Start: b.span.Start, Level: uint32(b.span.Level), Seen: r.ledger.Pool().Applied}
+	}
+	return nil
+}
+
+// otherClassesAreOutvoted reports whether every machine of another class has voted on the block, and they
+// have too few owners to be told from liars. One large machine that lies could otherwise stop a small pool.
+func (b *Block) otherClassesAreOutvoted() bool {
+	counted, owners := b.counted(), map[uint32]bool{}
+	for _, m := range b.job.fleet.machines {
+		if m.model.Class == b.firstModel.Class || !b.job.countsForClass(m) {
+			continue
+		}
+		owners[m.owner] = true
+		if counted.AnswerOf(m.Worker) == nil || len(owners) >= quorum.Full {
+			return false
+		}
+	}
+	return true
+}
+
+func (b *Block) hasHeardWorker(w *ledger.Worker) bool {
+	return b.HasHeard(w.Owner()) || b.hasVoided(w.ID())
+}
+
+func (b *Block) heardEveryWorker() bool {
+	unheard := func(w *ledger.Worker) bool { return w.MayVote() && b.job.shows(w) && !b.hasHeardWorker(w) }
+	return !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
+}
+
+// twoWillDo reports whether two backers may close the block.
+//
+// A pool of five owners or more withstands two who are wrong alike. They must not win just because
+// the others are away for a while, so they wait until those have been gone for long. A smaller pool
+// withstands one, so two who agree are right. But two strangers alone are no pool: either a third
+// owner has been found wrong, or the two have earned trust beside one.
+func (b *Block) twoWillDo() bool {
+	r, owners, hasThird := b.job.referee, map[uint32]bool{}, b.contested
+	for _, w := range r.ledger.Workers() {
+		switch m := r.machine(w.ID()); {
+		case !b.job.shows(w):
+		case len(w.Verdicts()) > 0 && !w.MayVote() || b.hasVoided(w.ID()):
+			hasThird = hasThird || !b.has(w.Owner(), quorum.Counted)
+		case w.Banned():
+		case m == nil && r.clock() < r.startedAt+rememberedFor, m != nil && r.offeredWithin(m, rememberedFor):
+			owners[w.Owner()] = true
+		}
+		if len(owners) > draw.FewOwners {
+			return false
+		}
+	}
+	return hasThird || !slices.ContainsFunc(b.voters, func(v voter) bool {
+		return v.role != quorum.Voided && r.ledger.Standing(r.ledger.Worker(v.id)) != ledger.Trusted
+	})
+}
+
+// Lacks says in words what the whole job waits for, if that is a vouched machine.
+func (j *Job) Lacks() string {
+	if j.job.Order().Vouched && !slices.ContainsFunc(j.referee.arbiters, j.isPresent) {
+		return "it asks for vouched votes, and no vouched machine that can run it is at work: see `tidepool worker vouch`"
+	}
+	return ""
+}
+
+// Lacks says in words what kind of vote a block without leases waits for, if more owners alone would not be the answer.
+func (b *Block) Lacks() string {
+	atWork := func(m *Machine) bool { return m.open && m.model.Class != b.firstModel.Class && b.job.isPresent(m) }
+	switch {
+	case b.contested && b.arbitrations() > 0:
+		return fmt.Sprintf("nobody agrees with a vouched machine on %v: it needs another owner or another vouched machine, or a ban of the faulty one", b.span)
+	case b.avoidsClass(nil) && !slices.ContainsFunc(b.job.fleet.machines, atWork):
+		return fmt.Sprintf("%v needs a vote from another class of machine, and none is at work", b.span)
+	case b.contested:
+		return fmt.Sprintf("its voters disagree on %v, and it needs agents of more owners to decide", b.span)
+	}
+	return ""
+}

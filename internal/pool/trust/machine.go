@@ -1,0 +1,165 @@
+package trust
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+)
+
+// Capacity is what an agent says that it can take. It bounds what the agent is
+// sent, so a false claim costs only the agent. With no slots it is paused.
+type Capacity struct {
+	Slots       int
+	MemoryBytes uint64
+	DiskBytes   uint64
+}
+
+// Claims are what an agent says of itself when it connects. A colluder can claim anything.
+type Claims struct {
+	Capacity Capacity
+	// Platform names its class, and Maker the maker of its processor, if it knows.
+	Platform, Maker string
+	Version         string
+	// Cached says that it downloads through its office's cache.
+	Cached bool
+}
+
+// A Machine is a worker that has connected to this leader.
+type Machine struct {
+	*ledger.Worker
+	// These are its worker's, which draws would otherwise fetch from far away in memory.
+	id    ledger.WorkerID
+	owner uint32
+
+	speed    float64
+	model    draw.Model
+	capacity Capacity
+	// slots is the last number above zero that it offered. It has had none since closedAt, unless it is open.
+	slots    int
+	closedAt float64
+	places   [2]int32 // in the roster of all machines, and in its group's
+
+	connected, open, cached, isArbiter bool
+}
+
+// ID returns its worker's id.
+func (m *Machine) ID() ledger.WorkerID { return m.id }
+
+// Owner returns the number of whoever answers for the machine.
+func (m *Machine) Owner() uint32 { return m.owner }
+
+// Weigh says how fast the scheduler expects the machine to be. A small machine is drawn less, and every other candidate costs more for that.
+func (m *Machine) Weigh(speed float64) { m.speed = speed }
+
+func (m *Machine) asMember() draw.Member {
+	return draw.Member{Capacity: m.speed * float64(m.slots), Owner: m.owner, Model: m.model, Paused: !m.open}
+}
+
+// Connect says that a worker has connected. m is empty the first time, and the same from then on.
+func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
+	if m.Worker == nil {
+		m.Worker, m.id, m.owner, m.speed = w, w.ID(), w.Owner(), w.Speed()
+		r.machines, r.owned = grown(r.machines, int(m.id)), grown(r.owned, int(m.owner))
+		r.machines[m.id] = m
+		r.owned[m.owner]++
+	}
+	if !m.connected {
+		m.connected = true
+		for _, roster := range r.rostersOf(m) {
+			roster.add(m)
+		}
+	}
+	m.cached, m.model = claims.Cached, draw.Model{Class: numberOf(claims.Platform)}
+	if claims.Maker != "" {
+		m.model.Maker = 1 + numberOf(claims.Maker)%makerNumbers
+	}
+	r.noteVouched(m)
+	r.Offer(m, claims.Capacity)
+}
+
+// makerNumbers keeps a maker to two bytes in each vote. Two makers with one number would only pass for one.
+const makerNumbers = 1<<14 - 1
+
+func numberOf(name string) uint32 {
+	hash := sha256.Sum256([]byte(name))
+	return max(binary.BigEndian.Uint32(hash[:]), 1)
+}
+
+// Disconnect says that a connected machine's connection has ended.
+func (r *Referee) Disconnect(m *Machine) {
+	m.connected = false
+	for _, roster := range r.rostersOf(m) {
+		roster.remove(m)
+	}
+	r.Offer(m, m.capacity)
+}
+
+// Offer says that a machine can now take more, or less.
+func (r *Referee) Offer(m *Machine, capacity Capacity) {
+	r.offerChanges++
+	m.capacity = capacity
+	switch {
+	case m.connected && capacity.Slots > 0:
+		m.open, m.slots = true, capacity.Slots
+	case m.open:
+		m.open, m.closedAt = false, r.clock()
+	}
+}
+
+// offeredWithin reports whether the machine has offered any slot in the last seconds.
+func (r *Referee) offeredWithin(m *Machine, seconds float64) bool {
+	return m.open || m.slots > 0 && r.clock() < m.closedAt+seconds
+}
+
+// A Roster lists machines so that one can be picked at random.
+type Roster struct {
+	machines []*Machine
+	place    int // which of a machine's places is in this roster
+	changes  int
+}
+
+// Roster returns the connected machines of a group, or all of them if group is empty.
+func (r *Referee) Roster(group string) *Roster {
+	if r.rosters[group] == nil {
+		r.rosters[group] = &Roster{place: 1}
+	}
+	return r.rosters[group]
+}
+
+// Connected is like [Referee.Roster], but adds none, so that questions about unknown groups leave nothing behind.
+func (r *Referee) Connected(group string) []*Machine {
+	if roster := r.rosters[group]; roster != nil {
+		return roster.machines
+	}
+	return nil
+}
+
+func (r *Referee) rostersOf(m *Machine) []*Roster {
+	if m.Group() == "" {
+		return []*Roster{r.Roster("")}
+	}
+	return []*Roster{r.Roster(""), r.Roster(m.Group())}
+}
+
+// Machines returns the list, for reading.
+func (r *Roster) Machines() []*Machine { return r.machines }
+
+// Size returns how many machines it has.
+func (r *Roster) Size() int { return len(r.machines) }
+
+// Changes returns how many have come or gone since it was made.
+func (r *Roster) Changes() int { return r.changes }
+
+func (r *Roster) add(m *Machine) {
+	m.places[r.place] = int32(len(r.machines))
+	r.machines, r.changes = append(r.machines, m), r.changes+1
+}
+
+func (r *Roster) remove(m *Machine) {
+	last := r.machines[len(r.machines)-1]
+	last.places[r.place] = m.places[r.place]
+	r.machines[m.places[r.place]] = last
+	r.machines, r.changes = r.machines[:len(r.machines)-1], r.changes+1
+}

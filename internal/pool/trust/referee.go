@@ -1,0 +1,81 @@
+package trust
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A Referee holds what one leader knows of the fleet.
+type Referee struct {
+	ledger *ledger.Ledger
+	random *rand.Rand
+	clock  func() float64
+	// startedAt is when the leader began to give out work.
+	startedAt float64
+
+	machines []*Machine         // by worker id, and nil for those that this leader has not met
+	rosters  map[string]*Roster // of the connected, by group; "" has them all
+	arbiters []*Machine         // those that are vouched for
+	owned    []int32            // how many machines each owner has had connected, by its number
+	// offerChanges counts the times that a machine has come, gone or changed its offer.
+	offerChanges int
+
+	// The tickets of the secret that the pool had at an epoch.
+	tickets *draw.Tickets
+	epoch   uint64
+	faults  draw.Faults
+	// raised is the screening job whose assurance the last command raised, if any.
+	raised  uint64
+	watcher Watcher // nil, but in trials
+	samples uint64
+}
+
+// New returns the referee of a new leader. random must be secret. clock gives seconds on any monotonic clock.
+func New(l *ledger.Ledger, random *rand.Rand, clock func() float64) *Referee {
+	return &Referee{ledger: l, random: random, clock: clock, rosters: map[string]*Roster{"": {}}}
+}
+
+// Start says that most machines have had time to connect.
+func (r *Referee) Start() { r.startedAt = r.clock() }
+
+// Observe tells the referee of a command that the ledger has just applied, before anything else follows from it.
+func (r *Referee) Observe(command *schema.Command, outcome ledger.Outcome) {
+	r.raised = command.GetSeal()
+	if m := r.machine(outcome.Worker); m != nil && command.GetVouch() != nil {
+		r.noteVouched(m)
+	}
+}
+
+// NoteFault says that a machine which had been right has turned out wrong. While that is frequent, stakes are small.
+func (r *Referee) NoteFault() { r.faults.Caught() }
+
+// Samples returns how many machines its draws have sampled.
+func (r *Referee) Samples() uint64 { return r.samples }
+
+func (r *Referee) machine(id ledger.WorkerID) *Machine {
+	if int(id) >= len(r.machines) {
+		return nil
+	}
+	return r.machines[id]
+}
+
+func (r *Referee) noteVouched(m *Machine) {
+	if m.Vouched() == m.isArbiter {
+		return
+	}
+	m.isArbiter = m.Vouched()
+	if m.isArbiter {
+		r.arbiters = append(r.arbiters, m)
+	} else {
+		r.arbiters = slices.DeleteFunc(r.arbiters, func(other *Machine) bool { return other == m })
+	}
+}
+
+// grown returns a list that has an item at a place.
+func grown[T any](list []T, place int) []T {
+	return append(list, make([]T, max(place+1-len(list), 0))...)
+}
