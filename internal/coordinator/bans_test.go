@@ -36,3 +36,15 @@ func TestABanReplacesTheCacheSecretForGood(t *testing.T) {
 		t.Error("the next leader has another secret")
 	}
 }
+
+func TestAGroupsJobHasItsOwnCacheSecret(t *testing.T) {
+	r := newRig(t, 1, 1)
+	order := r.job().Order().CloneVT()
+	order.Id, order.Group = testJob+1, "insurer"
+	r.do(&schema.Command{Op: &schema.Command_Submit{Submit: &schema.Submit{Order: order}}})
+	r.link.announce(r.job())
+	r.link.announce(r.core.Ledger().Job(order.Id))
+	if jobs := r.link.Take().GetJobs(); len(jobs) != 2 || bytes.Equal(jobs[0].CacheSecret, jobs[1].CacheSecret) {
+		t.Errorf("whoever runs a public job can read the group's inputs: %v", jobs)
+	}
+}

@@ -9,34 +9,52 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/mutant"
 )
 
-// The bound on plotters' risk rests on the draw and on the count of its looks. A fault in
-// either changes no honest job's result, so each is planted here to show that some test fails.
-func TestPlantedFaultsInTheDrawAreCaught(t *testing.T) {
+// A planted fault replaces some sound code in a file. One test, in a package, must then fail.
+type plantedFault struct{ name, file, sound, broken, in, test string }
+
+// The bound on colluders' risk rests on the draw, and on what it charges. A group's secrecy rests on who is given
+// its work. A fault in either changes no honest job's result, so each is planted here to show that some test fails.
+func TestPlantedFaultsAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds the rules once for each fault")
 	}
-	const simulator, looks = "../lab/fleetsim", "TestPlottersConfirmNoMoreThanTheirShareOfLooks"
-	for _, c := range []struct{ fault, file, sound, broken, in, test string }{
-		{"the urn counts no looks", "draw/draw.go", "l.agents+1, l.total+u.Price", "l.agents+1, u.Price", "./draw", "TestEveryAgentShownIsALook"},
-		{
-			"the urn favours the first agents", "draw/draw.go", "u.Random.IntN(len(u.Agents))", "u.Random.IntN(1+u.Random.IntN(len(u.Agents)))",
-			"./draw", "TestChancesFollowWeightsUpToAFullOne",
-		},
-		{"a claimed class is free", "draw/odds.go", "weight -= o.pairs[pair].classWeights[firstClass]", "weight -= 0", "./draw", "TestPlottersGainNoMoreThanTheirLooksCost"},
-		{"a large owner is drawn in full", "draw/odds.go", "= limit / weight", "= 1", "./draw", "TestALargeOwnerIsDrawnLess"},
-		{"the dispatcher counts no looks", "dispatch/safety.go", "case t.firstIndex == 0:\n\t\treturn nil, 0", "case true:\n\t\treturn nil, 0", simulator, looks},
-		{"votes carry no looks", "dispatch/answer.go", "v.Spent = uint32(d.looksFor(v, l))", "v.Spent = 0 * uint32(d.looksFor(v, l))", simulator, looks},
-		{"the count takes any look", "quorum/quorum.go", "v.Spent <= first.Budget", "first.Budget > 0", "./quorum", "TestWhatTheLeadingAnswerLacks"},
-		{"a lost gamble costs one look", "ledger/chances.go", "j.spentOn(honest))", "min(1, j.spentOn(honest)))", ".", "TestTranscripts"},
-	} {
-		t.Run(c.fault, func(t *testing.T) {
+	for _, f := range plantedFaults {
+		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
-			overlay := mutant.Overlay(t, ".", mutant.Edit{File: c.file, Sound: c.sound, Broken: c.broken})
-			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-overlay", overlay, "-run", "^"+c.test+"$", c.in)
+			overlay := mutant.Overlay(t, ".", mutant.Edit{File: f.file, Sound: f.sound, Broken: f.broken})
+			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-overlay", overlay, "-run", "^"+f.test+"$", f.in)
 			test.Env = append(os.Environ(), "GOMAXPROCS=2")
-			if output, _ := test.CombinedOutput(); !bytes.Contains(output, []byte("--- FAIL: "+c.test)) {
+			if output, _ := test.CombinedOutput(); !bytes.Contains(output, []byte("--- FAIL: "+f.test)) {
 				t.Errorf("not caught:\n%s", output)
 			}
 		})
 	}
+}
+
+var plantedFaults = []plantedFault{
+	{"the urn charges nothing", "draw/draw.go", "s.candidates+1, s.total+u.Price", "s.candidates+1, u.Price", "./draw", "TestEveryAgentShownIsCharged"},
+	{
+		"the urn favours the first agents", "draw/draw.go", "u.Random.IntN(len(u.Agents))", "u.Random.IntN(1+u.Random.IntN(len(u.Agents)))",
+		"./draw", "TestChancesFollowWeightsUpToAFullOne",
+	},
+	{"a claimed class is free", "draw/odds.go", "weight -= o.pairs[pair].classWeights[first.Class]", "weight -= 0", "./draw", "TestColludersGainNoMoreThanCandidatesCost"},
+	{"a large owner is drawn in full", "draw/odds.go", "= limit / weight", "= 1", "./draw", "TestALargeOwnerIsDrawnLess"},
+	{"the count takes any candidate", "quorum/quorum.go", "v.Spent <= first.Budget", "first.Budget > 0", "./quorum", "TestWhatTheLeadingAnswerLacks"},
+	{"a lost gamble costs one candidate", "ledger/budget.go", "j.spentOn(honest))", "min(1, j.spentOn(honest)))", ".", "TestTranscripts"},
+
+	{"draws charge no block", "trust/candidates.go", "u.Spent = &b.spent", "u.Spent = nil", ".", "TestAVoteCarriesEveryCandidateOfItsBlock"},
+	{"votes carry no charge", "trust/grant.go", "uint32(p.purpose.Spent)", "0", ".", "TestAVoteCarriesEveryCandidateOfItsBlock"},
+	{"a veto is free", "trust/candidates.go", "freeVetoes: b.job.HasFewOwners()", "freeVetoes: true", ".", "TestAVoteCarriesEveryCandidateOfItsBlock"},
+	{"a search is free", "trust/candidates.go", "for m, spent := range u.Search() {", "for m, spent := range u.Search() {\nspent = 1", ".", "TestAVoteCarriesEveryCandidateOfItsBlock"},
+	{"an adopted lease is free", "trust/grant.go", "Grant{p.machine, b, p.purpose}", "Grant{p.machine, b, draw.ToConfirm(p.purpose.Drawn, 1)}", ".", "TestANewLeaderGivesNoBlockItsBudgetAgain"},
+	{"a new leader counts afresh", "trust/block.go", "b.spent.LoseCount()", "", ".", "TestANewLeaderGivesNoBlockItsBudgetAgain"},
+	{"old candidates answer a dissent", "trust/block.go", "c.FirstIndex != b.firstIndex || c.Contested()", "false", ".", "TestADissentNeedsAFreshDraw"},
+	{"a claimed maker is free", "draw/odds.go", "weight -= o.pairs[pair].modelWeights[first]", "weight -= 0", ".", "TestAnotherMakerConfirmsAndIsPaidFor"},
+	{"a crew's order is public", "trust/crew.go", `[]byte("crew"), secret)`, `[]byte("crew"))`, ".", "TestACrewGrowsInASecretOrder"},
+	{"anyone may claim a cache", "trust/crew.go", " && j.referee.owned[m.owner] >= minOffice", "", ".", "TestOnlyAnOfficesCacheSkipsACrewsLine"},
+	{"a large owner checks a large pool", "dispatch/pairing.go", " && w.trust.HasFewOwners()", "", ".", "TestALargeOwnerConfirmsOnlyItsShare"},
+
+	{"a group's inputs have the public secret", "../coordinator/link.go", "cacheSecret(j.Order().Group)", `cacheSecret("")`, "../coordinator", "TestAGroupsJobHasItsOwnCacheSecret"},
+	{"probation shows a group's work", "dispatch/fill.go", "w.uncut.shards == 0 || !d.mayTake(a, w) ||", "w.uncut.shards == 0 ||", ".", "TestNobodyOutsideAGroupIsGivenItsWork"},
+	{"a draw shows a group's work", "trust/candidates.go", "b.job.Admits(m) && m.MayVote()", "m.open && m.MayVote()", ".", "TestNobodyOutsideAGroupIsGivenItsWork"},
 }
