@@ -127,8 +127,8 @@ outflow = [{ edge = %q, slope = 0.001 }]
 		}
 		site.Append("study.toml", fmt.Sprintf(`flows = { unit = %q }
 hydraulics = { series = "series.csv" }
-sea = { edge = %q, level = "storm_%s", tide = "tide_%[3]s", location = %v, scale = %v, shape = 0, sizes = 5, extra_sizes = 0 }
-`, flow, lowEnd, height, level(1.8), 0.2*heightsPerMetre))
+sea = { edge = %q, level = "storm_%s", tide = "tide_%[3]s", location = %v, scale = %v, shape = 0, sizes = 5, extra_sizes = 0, below = %v }
+`, flow, lowEnd, height, level(1.8), 0.2*heightsPerMetre, level(0.5)))
 	}
 	const crest, bank = 2.9, 5
 	if !w.leveeAsTerrain {
@@ -142,19 +142,67 @@ sea = { edge = %q, level = "storm_%s", tide = "tide_%[3]s", location = %v, scale
 	}))
 }
 
+// twoWritings returns a random one, and its opposite.
+func twoWritings(seed uint64) [2]writing {
+	random := rand.New(rand.NewPCG(seed, 1))
+	coin := func() bool { return random.IntN(2) == 0 }
+	w := writing{coin(), coin(), coin(), coin(), coin(), 400 * random.Float64(), 1e6 * random.Float64(), random.IntN(3), coin(), coin()}
+	return [2]writing{w, {!w.feet, !w.centimetres, !w.litres, !w.mirrored, !w.transposed, 0, 0, 0, !w.reversed, !w.leveeAsTerrain}}
+}
+
 func TestOneStudyWrittenTwoWaysHasOneLoss(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*valleys) {
-		v, random := randomValley(seed), rand.New(rand.NewPCG(seed, 1))
-		coin := func() bool { return random.IntN(2) == 0 }
-		w := writing{coin(), coin(), coin(), coin(), coin(), 300 * random.Float64(), 1e6 * random.Float64(), random.IntN(3), coin(), coin()}
-		opposite := writing{!w.feet, !w.centimetres, !w.litres, !w.mirrored, !w.transposed, 0, 0, 0, !w.reversed, !w.leveeAsTerrain}
-		one, other := run(t, load(t, w.write(v), nil), t.TempDir(), nil), run(t, load(t, opposite.write(v), nil), t.TempDir(), nil)
+		v, ways := randomValley(seed), twoWritings(seed)
+		one, other := run(t, load(t, ways[0].write(v), nil), t.TempDir(), nil), run(t, load(t, ways[1].write(v), nil), t.TempDir(), nil)
 		for i, scenario := range one.Scenarios {
 			got, want := scenario.AverageAnnualLoss, other.Scenarios[i].AverageAnnualLoss
-			if t.Logf("seed %d, %s: %.2f and %.2f", seed, scenario.Name, got, want); !(math.Abs(got/want-1) < 0.002) {
-				t.Errorf("they differ, as %+v and as its opposite", w)
+			t.Logf("seed %d, %s: %.2f and %.2f", seed, scenario.Name, got, want)
+			// The solver's steps depend a little on where cells lie in memory, which moves a storm's peaks by up to a centimetre.
+			if !(math.Abs(got/want-1) < 0.005) {
+				t.Errorf("they differ, as %+v and as its opposite", ways[0])
 			}
+		}
+	}
+}
+
+// withStructures puts the levee in the baseline, with a breach and a culvert, and adds rain.
+func (w writing) withStructures(v valley) brook.Site {
+	_, perMetre, _, heightsPerMetre := w.units()
+	level := func(metres float64) float64 { return (w.datum + metres) * heightsPerMetre }
+	rain, perMillimetre := "mm", 1.0
+	if w.feet {
+		rain, perMillimetre = "in", 1/25.4
+	}
+	w.leveeAsTerrain = true
+	site := w.write(v).Replace("study.toml", "[[scenario]]\nname = 'levee'\nterrain = 'levee.asc'", "").Replace("study.toml", "terrain.asc", "levee.asc").
+		Replace("study.toml", "duration_hours = 4", "series = 'series.csv'")
+	return site.Append("series.csv", fmt.Sprintf("hours,rain_%s_h\n0,%v\n4,0\n", rain, 60*perMillimetre)).Append("study.toml", fmt.Sprintf(`
+rain = { rate = "rain_%s_h", unit = %[1]q, infiltration = %v }
+culvert = [{ ends = [[%s], [%s]], diameter = %v, length = %v, inverts = [%v, %[7]v] }]
+reach = [{ name = "r", ends = [[%s], [%s]], breach_width = %v, fragility = [[%v, 0], [%v, 1]] }]
+`, rain, 10*perMillimetre, w.place(11, 4), w.place(11, 6), 1.5*perMetre, 30*perMetre, level(1), w.place(9, 4), w.place(9, 6), 40*perMetre, level(1.85), level(2.5)))
+}
+
+func TestStructuresWrittenTwoWaysGiveOneFlood(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(0); seed < uint64(*valleys); seed += 2 { // those without a sea
+		var depths [2][]float64
+		for i, w := range twoWritings(seed) {
+			s := load(t, w.withStructures(randomValley(seed)), nil)
+			scenario := &s.Scenarios[0]
+			event := scenario.Site.Draws.Likeliest(300)
+			if err := s.Breach(&event, scenario, s.Reaches); err != nil {
+				t.Fatal(err)
+			}
+			flood := scenario.Site.SolveEvent(event)
+			if !flood.Breaches[0].Failed || flood.Culverts[0].Volume == 0 {
+				t.Errorf("seed %d: no water passed %+v or %+v", seed, flood.Breaches, flood.Culverts)
+			}
+			depths[i] = slices.Sorted(slices.Values(flood.Depths()))
+		}
+		if !slices.EqualFunc(depths[0], depths[1], func(a, b float64) bool { return math.Abs(a-b) < 0.005 }) {
+			t.Errorf("seed %d:\n%.3f\n%.3f", seed, depths[0], depths[1])
 		}
 	}
 }

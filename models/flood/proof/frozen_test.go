@@ -48,6 +48,7 @@ func frozenExports(t *testing.T, method int) exporttest.Entries {
 }
 
 func TestFrozenExportsVerify(t *testing.T) {
+	t.Parallel()
 	if *freeze {
 		freezeExports(t)
 	}
@@ -63,6 +64,7 @@ func TestFrozenExportsVerify(t *testing.T) {
 }
 
 func TestAChangedExportOfMethod1NamesItsLink(t *testing.T) {
+	t.Parallel()
 	parts := exporttest.Unpack(t, frozenExports(t, 1).Get("coast.zip"))
 	for link, changed := range map[string]exporttest.Entries{
 		"raw file terrain.asc":   parts.Flip("files/terrain.asc", 200),

@@ -7,7 +7,7 @@ import (
 )
 
 // Urban modellers raise buildings in the terrain, so that water flows around them. The cell
-// under such a building is its roof, and its water stands at the foot of its walls.
+// under such a building is its roof, or has no data, and its water stands at the foot of its walls.
 const (
 	// A wall drops by leastWall metres within one cell, and more steeply than wallSlope, which land seldom does all round.
 	leastWall, wallSlope = 1, 0.25
@@ -31,7 +31,7 @@ func (l *loader) footOfBlock(t *hydro.Terrain, start int) int {
 		}
 		for _, near := range [...]int{cell - t.Columns, cell + t.Columns, cell - 1, cell + 1} {
 			switch {
-			case seen[near] || t.Bed[near] >= hydro.Wall:
+			case seen[near] || t.Bed[near] >= hydro.Wall && t.Bed[cell] < hydro.Wall:
 			case t.Bed[near] <= t.Bed[cell]-wall:
 				drops = append(drops, near)
 			default:

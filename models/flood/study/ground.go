@@ -91,7 +91,10 @@ func (l *loader) cellOf(terrain *hydro.Terrain, row int) (int, error) {
 	cell := down*l.Frame.Columns + across
 	top := terrain.Bed[cell]
 	if top >= hydro.Wall {
-		return 0, errors.New("stands where the terrain has no data")
+		if foot := l.footOfBlock(terrain, cell); foot != cell && blocks != nil && *blocks {
+			return foot, nil
+		}
+		return 0, errors.New("stands where the terrain has no data; if the buildings were cut out of it, set terrain.blocks = true")
 	}
 	onTop := ground > top-float64(wallHeight(terrain)/2)
 	if blocks != nil && !*blocks || blocks == nil && onTop {

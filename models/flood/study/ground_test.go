@@ -41,6 +41,7 @@ func TestABuildingThatIsABlockHasTheWaterAtItsFoot(t *testing.T) {
 	}{
 		"a block":                    {blocks(streetStudy(house, ""), true), 20},
 		"one with a blurred wall":    {blocks(streetStudy(terraced(23, 23, 20.8), ""), true), 20},
+		"one that is cut out":        {blocks(streetStudy(terraced(noData, noData), ""), true), 20},
 		"a tower on a wider roof":    {blocks(streetStudy(terraced(40, 23, 23, 23, 23), ""), true), 20},
 		"one whose ground is given":  {streetStudy(house, 20.1), 20},
 		"a mound, by the key":        {blocks(streetStudy(house, ""), false), 23},
@@ -52,6 +53,7 @@ func TestABuildingThatIsABlockHasTheWaterAtItsFoot(t *testing.T) {
 			t.Errorf("%s has a ground of %v, and its cell %v", name, plot.Ground, site.River.Terrain.Bed[plot.Cell])
 		}
 	}
+	expectRefusal(t, streetStudy(terraced(noData), ""), "has no data")
 	expectRefusal(t, streetStudy(house, ""), "Set terrain.blocks")
 	expectRefusal(t, blocks(streetStudy(house, 23), true), "on the roof of its block")
 }

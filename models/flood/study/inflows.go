@@ -59,7 +59,11 @@ func (l *loader) inflows(river *hydro.River) error {
 func (l *loader) inflowCells(f inflowFile, bed []float64) ([]int, error) {
 	switch {
 	case f.Point == nil:
-		return l.riverCells(f.stretch, bed)
+		cells, err := l.riverCells(f.stretch, bed)
+		if err == nil && f.From == nil {
+			err = l.checkOneChannel(f.Edge, cells, bed)
+		}
+		return cells, err
 	case len(f.Point) != 2 || f.stretch != stretch{}:
 		return nil, errors.New("give either an edge, or point = [x, y]")
 	}
@@ -68,6 +72,23 @@ func (l *loader) inflowCells(f inflowFile, bed []float64) ([]int, error) {
 		return []int{cell}, nil
 	}
 	return nil, fmt.Errorf("the point has no terrain under it; the terrain covers %s", l.Frame.Extent())
+}
+
+// checkOneChannel refuses a whole edge that is more than a river, since each of its cells gets an equal share of the flow.
+func (l *loader) checkOneChannel(edge string, cells []int, bed []float64) error {
+	const lowestBank, highestPlain = 1, 3 // metres
+	lowest := slices.Index(cells, lowestOf(bed, cells))
+	for _, step := range []int{-1, 1} {
+		bank := bed[cells[lowest]]
+		for i := lowest; i >= 0 && i < len(cells); i += step {
+			bank = max(bank, bed[cells[i]])
+			if bank > bed[cells[i]]+lowestBank || bank > bed[cells[lowest]]+highestPlain {
+				return fmt.Errorf("the whole %s edge would put part of the flow on a hillside or behind a bank, as at %s; say where the channel is, with from and to. Its lowest cell is at %s",
+					edge, l.Place(cells[i]), l.Place(cells[lowest]))
+			}
+		}
+	}
+	return nil
 }
 
 func (l *loader) inflowSeries(f inflowFile) (hydro.Series, error) {

@@ -17,9 +17,7 @@ import (
 func checkRefusals(t *testing.T, sites map[string]brook.Site) {
 	t.Helper()
 	for want, site := range sites {
-		if _, err := Load(site.Write(t), nil); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v\nwant %s", err, want)
-		}
+		expectRefusal(t, site, want)
 	}
 }
 

@@ -106,7 +106,7 @@ func (l *loader) fragility(points [][]float64, breach hydro.Breach) (curve sim.F
 		if len(p) != 2 {
 			return nil, fmt.Errorf("point %d of fragility is not [level, chance]", i+1)
 		}
-		if err := checkBounds(bound{"a level of fragility", p[0], minElevation, maxElevation}, bound{"a chance of fragility", p[1], 0, 1}); err != nil {
+		if err := checkBounds(l.elevation.aboveDatum("a level of fragility", p[0]), bound{"a chance of fragility", p[1], 0, 1}); err != nil {
 			return nil, err
 		}
 		if i > 0 && (p[0] <= points[i-1][0] || p[1] < points[i-1][1]) {

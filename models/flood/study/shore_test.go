@@ -2,6 +2,7 @@ package study
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -69,6 +70,25 @@ func TestTheSeaDoesNotReachBehindADikeThroughMissingData(t *testing.T) {
 	load(t, clipped(0.3))
 	load(t, clipped(8).Append("study.toml", "below = -1"))
 	load(t, clipped(8).Append("study.toml", "from = 350\nto = 1000"))
+}
+
+func TestAWholeEdgeBringsNoWaterBehindABank(t *testing.T) {
+	// A dike runs north, from the middle of the south edge.
+	across := func(polder float64) func(column, _ int) float64 {
+		return func(column, _ int) float64 { return []float64{-2, 2.9, polder}[1+cmp.Compare(column, 10)] }
+	}
+	expectRefusal(t, shoreStudy(across(0.3)), "from behind what protects it")
+	expectRefusal(t, shoreStudy(across(-3)), "from behind what protects it")
+	expectRefusal(t, shoreStudy(across(0.3)).Append("study.toml", "from = 0\nto = 1000"), "from behind what protects it")
+	load(t, shoreStudy(across(0.3)).Append("study.toml", "below = -1"))
+	load(t, shoreStudy(across(-3)).Append("study.toml", "from = 0\nto = 1000")) // two bays
+
+	for _, height := range []func(column, row int) float64{
+		func(_, row int) float64 { return 20 + when(row == 7, 1.5) },
+		func(_, row int) float64 { return 20 + 0.2*float64(row) },
+	} {
+		expectRefusal(t, streetStudy(height, ""), "say where the channel is")
+	}
 }
 
 func TestABarrierLeavesItsLagoonFullHoweverItIsWritten(t *testing.T) {
