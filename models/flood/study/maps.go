@@ -143,7 +143,21 @@ func (l *loader) replaceMaps(f scenarioFile, s *Scenario) (err error) {
 	case f.Maps == nil:
 		return nil
 	}
-	s.Maps, err = l.readMaps("maps", f.Maps)
+	if s.Maps, err = l.readMaps("maps", f.Maps); err != nil {
+		return err
+	}
 	s.Changes = append(s.Changes, fmt.Sprintf("%d flood maps of its own", len(f.Maps)))
-	return err
+	return checkSameSpan(l.baseline.Maps.Floods, s.Maps.Floods)
+}
+
+// checkSameSpan refuses a scenario that would seem to save what its maps only leave out. It may give the baseline's own maps other periods.
+func checkSameSpan(baseline, own []MappedFlood) error {
+	const remedy = "; give a map for that period, even if it is dry"
+	switch first, last := baseline[0], baseline[len(baseline)-1]; {
+	case own[0].Period > first.Period && own[0].File != first.File && own[0].Wet() > 0:
+		return fmt.Errorf("its maps start at %v years, so it would seem to save all that the baseline loses from %v years on"+remedy, own[0].Period, first.Period)
+	case own[len(own)-1].Period < last.Period && own[len(own)-1].File != last.File:
+		return fmt.Errorf("its maps end at %v years, so it would seem to be spared the baseline's flood of %v years"+remedy, own[len(own)-1].Period, last.Period)
+	}
+	return nil
 }

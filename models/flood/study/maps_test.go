@@ -44,6 +44,8 @@ func TestRefusalsOfMaps(t *testing.T) {
 		"maps of levels need the ground":         setting("level", `file = "terrain.asc"`, "").Replace("buildings.csv", "ground_m", "unread"),
 		`building "100" at (900000, 650) is far`: brook.Mapped("depth").Replace("buildings.csv", "100,350", "100,900000"),
 		"give the scenario maps of its own":      brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nflow_factor = 2"),
+		"its maps start at 50 years":             brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {50 = 'a', 100 = '100.asc'}").Append("a", brook.Mapped("depth")["10.asc"]),
+		"its maps end at 50 years":               brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {10 = '10.asc', 50 = 'a'}").Append("a", brook.Mapped("depth")["10.asc"]),
 		"the study has no [maps]":                brook.New().Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {10 = 'a'}"),
 	})
 }

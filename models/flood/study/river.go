@@ -18,6 +18,8 @@ const (
 	smoothest, roughest = 0.005, 1
 	// usualDryDepth is 0.003 ft.
 	usualDryDepth = 0.0009144
+	// sharedCorners is the cells that an edge has in common with the two beside it.
+	sharedCorners = 2
 	// usualFilm, in metres, is more than the runoff of a cloudburst on a long, flat slope.
 	usualFilm = 0.1
 )
@@ -141,6 +143,10 @@ func (l *loader) openEdges(river *hydro.River) error {
 				taken[cell] = true
 				river.Outlets = append(river.Outlets, hydro.Outlet{Cell: cell, Slope: out.Slope})
 			}
+		}
+		shared := slices.DeleteFunc(slices.Clone(river.Outlets[:before]), func(o hydro.Outlet) bool { return o.Slope == out.Slope || !slices.Contains(cells, o.Cell) })
+		if len(shared) > sharedCorners {
+			return fmt.Errorf("outflow %d: another outflow gives %s another slope; let their stretches only meet", i+1, l.Place(shared[0].Cell))
 		}
 		if len(river.Outlets) == before {
 			return fmt.Errorf("outflow %d: its cells already belong to an inflow, the sea or another outflow", i+1)

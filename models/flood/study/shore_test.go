@@ -134,6 +134,7 @@ func TestKeysThatWouldBeHalfAppliedAreRefused(t *testing.T) {
 	})
 	for want, site := range map[string]brook.Site{
 		"would cut off a series of 8 hours":       hydraulics(brook.Flashy(), "duration_hours = 7"),
+		"another slope":                           brook.New().Replace(toml, "[[outflow]]", "[[outflow]]\nedge = 'east'\nfrom = 300\nto = 600\nslope = 0.01\n[[outflow]]"),
 		"ramp_hours is 9":                         hydraulics(brook.Coast(), "ramp_hours = 9"),
 		"hours starts at 100":                     hydraulics(brook.New(), "series = 's.csv'").Append("s.csv", "hours,q_m3s\n100,1\n101,2"),
 		"must hold tide and surge together":       brook.Coast().Replace("series.csv", "8,101,", "8,104,"),
