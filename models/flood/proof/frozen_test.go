@@ -20,6 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 var (
@@ -32,10 +33,16 @@ const frozenStudies = "testdata/method-%d.zip.zst"
 
 func frozenExports(t *testing.T, method int) exporttest.Entries {
 	t.Helper()
-	packed, err := os.ReadFile(fmt.Sprintf(frozenStudies, method))
-	if errors.Is(err, fs.ErrNotExist) && method == Method {
+	if _, err := os.Stat(fmt.Sprintf(frozenStudies, method)); errors.Is(err, fs.ErrNotExist) && method == Method {
 		t.Skip("this method is not released yet; -freeze writes its exports")
-	} else if err != nil {
+	}
+	return unpacked(t, fmt.Sprintf(frozenStudies, method))
+}
+
+func unpacked(t *testing.T, path string) exporttest.Entries {
+	t.Helper()
+	packed, err := os.ReadFile(path)
+	if err != nil {
 		t.Fatal(err)
 	}
 	decoder, _ := zstd.NewReader(nil)
@@ -60,6 +67,24 @@ func TestFrozenExportsVerify(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Release 0.3.0 itself made this on a pool. Its buildings are a GeoPackage, and its duration cuts off its hydrograph.
+func TestAnExportOfAStudyThatIsNowRefusedVerifies(t *testing.T) {
+	t.Parallel()
+	export := unpacked(t, "testdata/method-1-pool.zip.zst").Get("now-refused.zip")
+	if results, err := verify(t, export, true); err != nil || results.Scenarios[0].AverageAnnualLoss == 0 {
+		t.Errorf("%+v, %v", results, err)
+	}
+	site := brook.Site{}
+	for _, part := range exporttest.Unpack(t, export) {
+		if name, ok := strings.CutPrefix(part.Name, filesFolder); ok {
+			site[name] = string(part.Data)
+		}
+	}
+	if _, err := study.Load(site.Write(t), nil); err == nil {
+		t.Error("its study is still accepted")
 	}
 }
 
@@ -132,19 +157,22 @@ func freezeExports(t *testing.T) {
 	river := onEarth(t, brook.New(), "terrain.asc").Replace("study.toml", "log_mean = 2.2\nlog_sd = 0.25\nlog_skew = -0.3", "peaks = 'peaks.csv'\nsizes = 6")
 	river.Append("peaks.csv", "peak_va,peak_cd\n40000,3\n3500,\n3900,2\n1600,\n7100,\n5600,\n5300,\n12400,\n5400,\n7700,\n4200,\n5900,\n")
 	var all exporttest.Entries
-	for _, study := range []struct {
-		name string
-		site brook.Site
+	for _, frozen := range []struct {
+		name  string
+		site  brook.Site
+		years int64
 	}{
-		{"river.zip", river.Append("study.toml", scenario)},
-		{"maps.zip", onEarth(t, brook.Mapped("level"), "terrain.asc", "10.asc", "100.asc").Replace("study.toml", "years = 2000", "precision = 0.002")},
-		{"coast.zip", brook.Coast().Append("study.toml", "sizes = 4\nextra_sizes = 0\n[[scenario]]\nname = 'higher'\nsea_rise = 0.3\n")},
+		{"river.zip", river.Append("study.toml", scenario), 0},
+		{"maps.zip", onEarth(t, brook.Mapped("level"), "terrain.asc", "10.asc", "100.asc").Replace("study.toml", "years = 2000", "precision = 0.002"), 0},
+		{"coast.zip", brook.Coast().Append("study.toml", "sizes = 4\nextra_sizes = 0\n[[scenario]]\nname = 'higher'\nsea_rise = 0.3\n"), 0},
+		{"levees.zip", brook.Leveed(), 100},
+		{"estuary.zip", brook.Estuary(), 100},
 	} {
-		file, err := seal(t, study.site, 0).export()
+		file, err := seal(t, frozen.site, frozen.years).export()
 		if err != nil {
 			t.Fatal(err)
 		}
-		all = all.With(study.name, exporttest.Unpack(t, file).Pack(t, zip.Store))
+		all = all.With(frozen.name, exporttest.Unpack(t, file).Pack(t, zip.Store))
 	}
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(32<<20))
 	if err := os.WriteFile(fmt.Sprintf(frozenStudies, Method), encoder.EncodeAll(all.Pack(t, zip.Store), nil), 0o644); err != nil {
