@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -139,7 +140,12 @@ func TestOnlyChangedOrDamagedJobsRunAgain(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	computed := func(site brook.Site) (labels []string) {
-		run(t, load(t, site, nil), dir, func(job *Job, _ uint64, _ string) { labels = append(labels, job.Label) })
+		var mu sync.Mutex
+		run(t, load(t, site, nil), dir, func(job *Job, _ uint64, _ string) {
+			mu.Lock()
+			defer mu.Unlock()
+			labels = append(labels, job.Label)
+		})
 		return slices.Compact(labels)
 	}
 	computed(brook.New())
