@@ -81,6 +81,7 @@ func newSimTrustCommand() *cobra.Command {
 	flags.BoolVar(&trial.NoiseIsNew, "new-noise", false, "start before the pool has noticed that noise")
 	flags.IntVar(&trial.BadShards, "bad-shards", 3, "how many shards a class's bug spoils")
 	flags.Float64SliceVar(&trial.Classes, "classes", nil, "the sizes of the classes of machine, such as 95,5")
+	flags.Float64SliceVar(&trial.Makers, "makers", nil, "the shares of the makers of processors, such as 65,35")
 	flags.IntSliceVar(&trial.Claims, "claim", nil, "the classes, from 0, that the plotters' gamblers and backers claim")
 	flags.Float64Var(&trial.Vouched, "vouched", 0, "the share of the agents that the operator vouches for")
 	flags.BoolVar(&trial.EveryBlock, "every-block", false, "ask for a vouched vote on every block")

@@ -20,13 +20,31 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
-// What release 0.1.0 said of the pool in testdata. It computed the second hash with `tidepool run`.
-const (
-	storedKey                      = "95ab4c2783b80bd59b0efa265c85ce24f72d96c963eb2e72b6722c599a33d7ce"
-	sealedJob, sealedHash          = "1bbe3f7093c726de", "120644ee9e7736dfededfee3440e5d4c98b18e2908f0a4d95310ef113a065fdf"
-	unfinishedJob, unfinishedHash  = "3fad274d02834a6a", "b77fb8c86b4b6bf095e2d455f4739869b2ecffd6cb0e5e08a37523ea15d51611"
-	acceptedAtBackup, acceptedLast = 56, 63
-)
+// A storedPool is what a release said of its pool in testdata. It computed the second hash with `tidepool run`.
+type storedPool struct {
+	release, key                   string
+	sealedJob, sealedHash          string
+	unfinishedJob, unfinishedHash  string
+	acceptedAtBackup, acceptedLast uint64
+}
+
+var storedPools = []storedPool{
+	{
+		"0.1.0", "95ab4c2783b80bd59b0efa265c85ce24f72d96c963eb2e72b6722c599a33d7ce",
+		"1bbe3f7093c726de", "120644ee9e7736dfededfee3440e5d4c98b18e2908f0a4d95310ef113a065fdf",
+		"3fad274d02834a6a", "b77fb8c86b4b6bf095e2d455f4739869b2ecffd6cb0e5e08a37523ea15d51611", 56, 63,
+	},
+	{
+		"0.2.0", "c5a8ad01591392ce95df1b25c1cae3bf9c3018b69e7f9a2e54f72c090bd256a1",
+		"e058685406cf86de", "f21bd7bfd542f1ef5a0f1d2e5657d399a8667730c3d524e8a01fc32cc40fcdab",
+		"472ed3db9b937933", "c5439691acfc25e783bad98e9be00bc7cc8e4160f708320746c9fdd60153ea74", 38, 38,
+	},
+	{
+		"0.3.0", "57a5650d887d0c6a4a9f7b24027b96d8bc986b0f03b8f4dae8f9cac46be0887e",
+		"de6229e65b691842", "f21bd7bfd542f1ef5a0f1d2e5657d399a8667730c3d524e8a01fc32cc40fcdab",
+		"d9b2f0bed9e7f3e5", "c5439691acfc25e783bad98e9be00bc7cc8e4160f708320746c9fdd60153ea74", 196, 196,
+	},
+}
 
 var storedAgents = []string{"ann", "bob", "cy"}
 
@@ -37,20 +55,29 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func TestThePoolOfRelease010Resumes(t *testing.T) {
+func TestThePoolOfEachReleaseResumes(t *testing.T) {
 	t.Parallel()
-	dir := unpack(t, "testdata/release-0.1.0.zip")
-	finishStoredJobs(t, dir, acceptedLast)
+	for _, p := range storedPools {
+		t.Run(p.release, func(t *testing.T) {
+			t.Parallel()
+			p.finishJobs(t, unpack(t, "testdata/release-"+p.release+".zip"), p.acceptedLast)
+		})
+	}
 }
 
-func TestTheBackupOfRelease010Restores(t *testing.T) {
+func TestTheBackupOfEachReleaseRestores(t *testing.T) {
 	t.Parallel()
-	dir := unpack(t, "testdata/release-0.1.0.zip")
-	os.RemoveAll(filepath.Join(dir, "pool", "c1"))
-	if result := pooltest.Run(t, "", "restore", filepath.Join(dir, "pool.backup"), "--config", filepath.Join(dir, "pool", launch.ConfigDir, "c1")); result.Code != 0 {
-		t.Fatal(result.Stderr)
+	for _, p := range storedPools {
+		t.Run(p.release, func(t *testing.T) {
+			t.Parallel()
+			dir := unpack(t, "testdata/release-"+p.release+".zip")
+			os.RemoveAll(filepath.Join(dir, "pool", "c1"))
+			if result := pooltest.Run(t, "", "restore", filepath.Join(dir, "pool.backup"), "--config", filepath.Join(dir, "pool", launch.ConfigDir, "c1")); result.Code != 0 {
+				t.Fatal(result.Stderr)
+			}
+			p.finishJobs(t, dir, p.acceptedAtBackup)
+		})
 	}
-	finishStoredJobs(t, dir, acceptedAtBackup)
 }
 
 func TestTheAgentsOfRelease010KeepTheirAnswersTermsAndRecord(t *testing.T) {
@@ -105,29 +132,35 @@ func startAgent(t *testing.T, dir, name string) {
 	})
 }
 
-func finishStoredJobs(t *testing.T, dir string, accepted uint64) {
+func (p storedPool) finishJobs(t *testing.T, dir string, accepted uint64) {
 	poolDir := filepath.Join(dir, "pool")
 	stored := must(client.LoadConfig(filepath.Join(poolDir, launch.AnalystFile)))
 	pool := pooltest.Start(t, launch.Options{Dir: poolDir})
 	if pool.Analyst.Token != stored.Token {
 		t.Error("the analyst's token no longer works")
 	}
-	if job := jobOf(t, poolDir, "status", unfinishedJob); job.State.Ended() || job.Accepted < accepted {
+	if job := jobOf(t, poolDir, "status", p.unfinishedJob); job.State.Ended() || job.Accepted < accepted {
 		t.Fatalf("the unfinished job is %+v, and had %d shards", job, accepted)
 	}
-	if job := jobOf(t, poolDir, "status", sealedJob); job.State != client.Sealed || !slices.Equal(job.Labels, []string{"levee"}) {
+	if job := jobOf(t, poolDir, "status", p.sealedJob); job.State != client.Sealed || !slices.Equal(job.Labels, []string{"levee"}) {
 		t.Errorf("the sealed job is %+v", job)
 	}
 
-	jobOf(t, poolDir, "job", "resume", unfinishedJob)
+	for _, w := range must(pooltest.Client(t, pool.Operator).Workers(t.Context(), client.WorkerFilter{})).Workers {
+		if w.Speed < 1.0/64 || w.Speed > 64 {
+			t.Errorf("%s has kept the speed %g", w.Owner, w.Speed)
+		}
+	}
+
+	jobOf(t, poolDir, "job", "resume", p.unfinishedJob)
 	for _, name := range storedAgents {
 		startAgent(t, dir, name)
 	}
-	pooltest.Eventually(t, "the job ended", func() bool { return jobOf(t, poolDir, "status", unfinishedJob).State.Ended() })
-	for id, want := range map[string]string{sealedJob: sealedHash, unfinishedJob: unfinishedHash} {
+	pooltest.Eventually(t, "the job ended", func() bool { return jobOf(t, poolDir, "status", p.unfinishedJob).State.Ended() })
+	for id, want := range map[string]string{p.sealedJob: p.sealedHash, p.unfinishedJob: p.unfinishedHash} {
 		export := filepath.Join(dir, id+".zip")
 		exported := jobOf(t, poolDir, "export", id, "-o", export)
-		replayed := jobOf(t, poolDir, "replay", export, "--pool-key", storedKey, "--record", export+".record")
+		replayed := jobOf(t, poolDir, "replay", export, "--pool-key", p.key, "--record", export+".record")
 		if exported.ResultHash.String() != want || replayed.ResultHash.String() != want {
 			t.Errorf("job %s has the hash %v and replays to %v, want %s", id, exported.ResultHash, replayed.ResultHash, want)
 		}

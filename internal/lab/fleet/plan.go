@@ -107,8 +107,10 @@ type Seat struct {
 	Office int
 	// Platform is the class of platform, from 0.
 	Platform int
-	Liars    *Liars  // nil for an honest seat
-	Exodus   *Exodus // nil if it stays
+	// Maker is that of its processor, from 1, if a simulator has given it one.
+	Maker  int
+	Liars  *Liars  // nil for an honest seat
+	Exodus *Exodus // nil if it stays
 }
 
 // Kind is empty for an honest seat.

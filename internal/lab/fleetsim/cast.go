@@ -94,7 +94,10 @@ func usualSlots(profile fleet.Profile) int {
 
 func (c *cast) reseat(seat *fleet.Seat) {
 	if len(c.Classes) > 0 {
-		seat.Platform = c.drawClass()
+		seat.Platform = c.drawFrom(c.Classes)
+	}
+	if len(c.Makers) > 0 {
+		seat.Maker = 1 + c.drawFrom(c.Makers)
 	}
 	switch {
 	case seat.Kind() == fleet.Plotter:
@@ -102,6 +105,9 @@ func (c *cast) reseat(seat *fleet.Seat) {
 		seat.Slots *= usualSlots(c.config.Fleet)
 		if len(c.Claims) > 0 {
 			seat.Platform = c.Claims[min(seat.Number%gamblersOneIn, 1)]
+		}
+		if len(c.Makers) > 0 {
+			seat.Maker = []int{len(c.Makers), 1}[min(seat.Number%gamblersOneIn, 1)]
 		}
 	case seat.Liars != nil && c.Kind == ClassBug:
 		seat.Platform = max(c.config.Fleet.Platforms, len(c.Classes), 1)
@@ -112,9 +118,9 @@ func (c *cast) reseat(seat *fleet.Seat) {
 	}
 }
 
-func (c *cast) drawClass() int {
+func (c *cast) drawFrom(sizes []float64) int {
 	class, total := 0, 0.0
-	for number, size := range c.Classes {
+	for number, size := range sizes {
 		if total += size; c.random.Float64()*total < size {
 			class = number
 		}
@@ -131,7 +137,7 @@ func (c *cast) gambles(seat fleet.Seat) bool {
 	case Accomplice:
 		return seat.Office == 0
 	}
-	return len(c.Claims) == 0 || seat.Number%gamblersOneIn == 0
+	return len(c.Claims)+len(c.Makers) == 0 || seat.Number%gamblersOneIn == 0
 }
 
 // giveStanding vouches for some honest machines. In a warm pool, it gives plotters a record too long to be doubted.

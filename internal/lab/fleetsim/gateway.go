@@ -60,6 +60,9 @@ func (l *leader) attach(m *machine, held []dispatch.Lease) {
 		Protocol: wire.Protocol, PublicKey: m.publicKey(), Capacity: m.capacity(),
 		Platform: m.PlatformName(), Cached: m.sim.config.Fleet.Links.HasCache(m.Seat),
 	}
+	if m.Maker != 0 {
+		hello.Maker = fmt.Sprint("maker ", m.Maker)
+	}
 	for _, lease := range held {
 		hello.Held = append(hello.Held, wireLease(lease))
 	}

@@ -99,6 +99,8 @@ type Trial struct {
 	BadShards int
 	// Classes, if set, are the sizes of the classes of machine, in any unit.
 	Classes []float64
+	// Makers, if set, are the shares of the makers of processors, in any unit. Gamblers claim the last, and their backers the first.
+	Makers []float64
 	// Claims, if set, are the class that a quarter of the plotters claim, and the class of the rest. Only the quarter gamble.
 	Claims []int
 	// Vouched is the share of the agents that are vouched for. With EveryBlock, the job asks for their votes on all blocks.
@@ -123,8 +125,9 @@ type Risk struct {
 	// to count well. So ExpectedByTwo adds up the exact odds of their draws, which need far fewer jobs.
 	WrongByTwo    int     `json:"wrong_by_two,omitempty"`
 	ExpectedByTwo float64 `json:"expected_by_two,omitempty"`
-	// OneClass is the share of the shards that rest on one class of machine.
+	// OneClass is the share of the shards that rest on one class of machine, and OneMaker of those that rest on one maker too.
 	OneClass     float64 `json:"one_class"`
+	OneMaker     float64 `json:"one_maker"`
 	RunsPerShard float64 `json:"runs_per_shard"`
 	// Agents that lied, those of them that were caught, and those marked without a lie. Rivals mark nobody.
 	Lied   int `json:"lied"`
@@ -162,7 +165,9 @@ func (r *Risk) add(one Risk) {
 	r.Jobs++
 	r.RunsPerShard += (one.RunsPerShard - r.RunsPerShard) / float64(r.Jobs)
 	r.OneClass += (one.OneClass - r.OneClass) / float64(r.Jobs)
-	if r.Stuck += one.Stuck; len(r.Seeds) < seedsShown {
+	r.OneMaker += (one.OneMaker - r.OneMaker) / float64(r.Jobs)
+	r.Stuck += one.Stuck
+	if len(r.Seeds) < seedsShown {
 		r.Seeds = append(r.Seeds, one.Seeds...)
 	}
 	r.WrongByTwo, r.ExpectedByTwo = r.WrongByTwo+one.WrongByTwo, r.ExpectedByTwo+one.ExpectedByTwo
@@ -200,6 +205,7 @@ func (t Trial) run(ctx context.Context, seed int64) (risk Risk, err error) {
 			risk.WrongByTwo = 1
 		}
 		risk.OneClass = float64(s.Ledger().Job(j.ID).OneClassShards()) / float64(j.Shards)
+		risk.OneMaker = float64(s.Ledger().Job(j.ID).OneMakerShards()) / float64(j.Shards)
 	}
 	return risk, nil
 }
