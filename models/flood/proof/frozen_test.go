@@ -174,8 +174,9 @@ func freezeExports(t *testing.T) {
 		}
 		all = all.With(frozen.name, exporttest.Unpack(t, file).Pack(t, zip.Store))
 	}
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(32<<20))
-	if err := os.WriteFile(fmt.Sprintf(frozenStudies, Method), encoder.EncodeAll(all.Pack(t, zip.Store), nil), 0o644); err != nil {
-		t.Fatal(err)
+	pack := exec.Command("zstd", "-19", "--long=27", "-f", "-o", fmt.Sprintf(frozenStudies, Method))
+	pack.Stdin = bytes.NewReader(all.Pack(t, zip.Store))
+	if said, err := pack.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
 	}
 }

@@ -17,9 +17,23 @@ const (
 
 func wallHeight(t *hydro.Terrain) float64 { return max(leastWall, wallSlope*t.CellSize) }
 
+// opensEastward reports whether no wall lies that way within a roof's length. It spares most buildings the whole search.
+func opensEastward(t *hydro.Terrain, cell int) bool {
+	end := cell + min(int(longestRoof/t.CellSize)+1, t.Columns-1-cell%t.Columns)
+	for wall := wallHeight(t); cell < end; cell++ {
+		if next := t.Bed[cell+1]; next >= hydro.Wall || next <= t.Bed[cell]-wall {
+			return false
+		}
+	}
+	return true
+}
+
 // footOfBlock returns the nearest ground below the block that a cell is part of, or that cell if it is part of none.
 func (l *loader) footOfBlock(t *hydro.Terrain, start int) int {
 	wall, foot := wallHeight(t), start
+	if opensEastward(t, start) {
+		return start
+	}
 	seen := map[int]bool{start: true}
 	var drops []int
 	for roof := []int{start}; len(roof) > 0; { // depth first, which soon leaves open land

@@ -3,11 +3,14 @@ package study
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/layer"
 )
 
 // What a file says of its own heights must agree with the study file, and with what every other file says.
@@ -63,4 +66,42 @@ func (l *loader) checkDatum(file string, stated crs.Heights) error {
 		l.datum = crs.Heights{Source: file, Datum: stated.Datum}
 	}
 	return nil
+}
+
+// checkNamedColumns refuses a name for a column that would not be read, or that says another unit or datum than it is read in.
+func (l *loader) checkNamedColumns(features *layer.Layer) error {
+	f := l.file.Buildings
+	for _, key := range slices.Sorted(maps.Keys(f.Columns)) {
+		stem, ending, _ := strings.Cut(key, "_")
+		unit, _ := lengthUnit("", ending)
+		var err error
+		switch {
+		case stem == "ground":
+			err = l.checkColumnName(f.File, f.Columns[key], "buildings.columns.ground_ft or ground_m to match", unit)
+		case key == "found_ht", key == "begDamDep":
+			err = l.checkHeightAboveGround(f.Columns[key])
+		case features.X != nil && slices.Contains([]string{"x", "y", "longitude", "latitude"}, stem):
+			err = fmt.Errorf("buildings.columns names %s, but the places in %s are its geometry; delete the key, or save the layer as CSV", key, f.File)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, _, hasGround := lengthColumn(features.Table, "ground"); hasGround && (l.file.Maps == nil || l.holdsLevels()) {
+		declared, _ := crs.Named(f.CRS) // which is checked with the places
+		if system := cmp.Or(declared, features.System); system != nil {
+			return l.checkDatum(f.File, crs.Heights{Source: f.File, Datum: system.Heights.Datum})
+		}
+	}
+	return nil
+}
+
+// checkHeightAboveGround refuses a column whose name gives another unit than buildings.height_unit, or any datum.
+func (l *loader) checkHeightAboveGround(column string) error {
+	unit, err := lengthUnit("buildings.height_unit", l.file.Buildings.HeightUnit)
+	stated := crs.HeightsIn(fmt.Sprintf("the column %q", column), column)
+	if stated.Datum != "" {
+		return fmt.Errorf("%s holds elevations above %s, but a floor is measured from the ground; subtract that", stated.Source, stated.Datum)
+	}
+	return cmp.Or(err, checkUnit(stated, "buildings.height_unit", unit))
 }
