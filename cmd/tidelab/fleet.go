@@ -105,7 +105,7 @@ func (f *fleetCommand) start(cmd *cobra.Command) (runningFleet, error) {
 	if err := f.invite(cmd, &config); err != nil {
 		return nil, err
 	}
-	heap.Allow(fleetGarbageBytes+agentGarbageBytes*uint64(profile.Agents/max(f.part.Count, 1)), fleetGarbagePercent)
+	heap.Allow(heap.Allowance{LeastBytes: fleetGarbageBytes + agentGarbageBytes*uint64(profile.Agents/max(f.part.Count, 1)), LeastPercent: fleetGarbagePercent})
 	return fleet.Start(cmd.Context(), config)
 }
 

@@ -14,11 +14,11 @@ import (
 
 const defaultNodeConfig = "/etc/tidepool"
 
-// How much garbage may gather between collections. With 40,000 agents of several slots,
-// this keeps a coordinator near 4 GiB, and a gateway near 64 KiB a connection.
-const (
-	coordinatorGarbageBytes, coordinatorGarbagePercent = 256 << 20, 40
-	gatewayGarbageBytes, gatewayGarbagePercent         = 64 << 20, 50
+// How much garbage may gather between collections. With 40,000 agents of several slots, this keeps a
+// coordinator near 4 GiB, and a gateway near 64 KiB a connection. See journal/the-cost-of-a-vote.md.
+var (
+	coordinatorGarbage = heap.Allowance{LeastBytes: 256 << 20, MostBytes: 1536 << 20, LeastPercent: 40}
+	gatewayGarbage     = heap.Allowance{LeastBytes: 64 << 20, MostBytes: 512 << 20, LeastPercent: 50}
 )
 
 func newCoordinatorCommand() *cobra.Command {
@@ -57,10 +57,10 @@ func serverCommand(role, short string, fits func(*node.Config) bool) *cobra.Comm
 		}
 		logger := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 		if config.Gateway == nil || config.Coordinator != nil {
-			heap.Allow(coordinatorGarbageBytes, coordinatorGarbagePercent)
+			heap.Allow(coordinatorGarbage)
 			go heap.KeepInHugePages(cmd.Context())
 		} else {
-			heap.Allow(gatewayGarbageBytes, gatewayGarbagePercent)
+			heap.Allow(gatewayGarbage)
 		}
 		if err := node.Run(cmd.Context(), config, logger); err != nil {
 			return err

@@ -8,32 +8,37 @@ import (
 	"runtime/metrics"
 )
 
-// smallestHeap is what the runtime takes any smaller heap to be.
-const smallestHeap = 4 << 20
+const (
+	// smallestHeap is what the runtime takes any smaller heap to be.
+	smallestHeap = 4 << 20
+	// A collection takes time in proportion to the live heap, so garbage may come to garbagePerLive times that.
+	garbagePerLive = 2
+)
 
-// Allow lets the heap grow by bytes between collections, or by percent if that
-// is more. A percentage alone collects a small, busy heap dozens of times a
-// second, and one that spares a small heap wastes memory on a large one.
-// It holds for the whole process, and leaves an operator's GOGC alone.
-func Allow(bytes uint64, percent int) {
+// An Allowance bounds the garbage that gathers between collections. A percentage alone collects a small,
+// busy heap dozens of times a second, and one that spares a small heap wastes memory on a large one.
+type Allowance struct {
+	// The heap may always grow by LeastBytes, and by LeastPercent. Past that, it grows by at most MostBytes.
+	LeastBytes, MostBytes uint64
+	LeastPercent          int
+}
+
+// Allow applies an allowance to the whole process. It leaves an operator's GOGC alone.
+func Allow(a Allowance) {
 	if os.Getenv("GOGC") == "" {
-		allowance{bytes, percent}.renew()
+		a.renew()
 	}
 }
 
-type allowance struct {
-	bytes   uint64
-	percent int
-}
-
-func (a allowance) percentOf(scanned uint64) int {
-	return max(a.percent, int(100*a.bytes/max(scanned, smallestHeap)))
+func (a Allowance) percentOf(live uint64) int {
+	garbage := max(a.LeastBytes, min(garbagePerLive*live, a.MostBytes))
+	return max(a.LeastPercent, int(100*garbage/max(live, smallestHeap)))
 }
 
 // renew applies the allowance now, and after every collection.
-func (a allowance) renew() {
+func (a Allowance) renew() {
 	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(sizes)
 	debug.SetGCPercent(a.percentOf(sizes[0].Value.Uint64() + sizes[1].Value.Uint64()))
-	runtime.AddCleanup(new(*byte), allowance.renew, a)
+	runtime.AddCleanup(new(*byte), Allowance.renew, a)
 }

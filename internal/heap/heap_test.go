@@ -10,12 +10,21 @@ import (
 func TestAllowanceFollowsTheHeap(t *testing.T) {
 	const bytes, percent = 16 << 20, 50
 	t.Setenv("GOGC", "")
-	Allow(bytes, percent)
+	Allow(Allowance{LeastBytes: bytes, LeastPercent: percent})
 	awaitPercent(t, func(got uint64) bool { return got == 100*bytes/smallestHeap })
 	large := make([]byte, 4*bytes)
 	awaitPercent(t, func(got uint64) bool { return got == percent })
 	runtime.KeepAlive(large)
 	awaitPercent(t, func(got uint64) bool { return got > percent })
+}
+
+func TestAMiddlingHeapMayGrowMost(t *testing.T) {
+	a := Allowance{LeastBytes: 256 << 20, MostBytes: 1 << 30, LeastPercent: 40}
+	for liveMiB, want := range map[uint64]int{64: 400, 256: 200, 512: 200, 1024: 100, 4096: 40} {
+		if got := a.percentOf(liveMiB << 20); got != want {
+			t.Errorf("%d MiB may grow by %d%%, not %d%%", liveMiB, got, want)
+		}
+	}
 }
 
 func awaitPercent(t *testing.T, wanted func(uint64) bool) {
