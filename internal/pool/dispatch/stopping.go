@@ -13,9 +13,9 @@ const (
 )
 
 // keptLevel bounds a new block. One that is larger than the kept subtrees of a job
-// which ends at the next shard in order would have to be run again for that job.
+// which ends at the next shard in order would have to be run again for that job. Short shards soon are.
 func (w *work) keptLevel(wanted uint8) uint8 {
-	if wanted == 0 || w.outlook.horizon < stoppableSeconds && !w.job.Bulky() {
+	if wanted == 0 || (w.outlook.horizon < stoppableSeconds || w.hasShortShards()) && !w.job.Bulky() {
 		return wanted
 	}
 	return min(wanted, reduce.KeptLevel(w.contract, w.uncut.next()+1))
