@@ -14,6 +14,8 @@ const (
 	samplesPerTry = 8
 	// A draw that confirms nothing gets freeTries tries, since its looks cost nothing.
 	freeTries = 32
+	// Once a job is all cut, a first vote that has run for copyShare times the mean is copied to the best of copyTries agents.
+	copyShare, copyTries = 1.5, 200
 	// maxPassedOver keeps a fleet in which nobody is ready from being searched whole for every task.
 	maxPassedOver = 64
 	// A job whose tasks find nobody tries again after retryInterval seconds, and
@@ -104,6 +106,9 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 	allowed, draw := t.allowed(work), d.draw(t, true)
 	if t.firstIndex == 0 && len(t.leases) > 0 {
 		allowed, maxTries = min(allowed, t.atBest(work)), freeTries // a second try at a first vote is pressing
+		if t.work.uncut.shards == 0 && work > copyShare*mean && mean > 0 {
+			allowed, maxTries = 0, copyTries
+		}
 	}
 	consider := func(g trust.Grant) {
 		a := d.agentOf(g.Machine())
