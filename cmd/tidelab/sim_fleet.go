@@ -141,9 +141,9 @@ func newSimStretchCommand() *cobra.Command {
 
 func printLaps(w io.Writer, laps []fleetsim.Lap) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "job\tseconds\t99% to end\truns a shard\tmessages\tat peak\texpired\tlate\tGB in\tGiB stored\twrong\tbound\tstretch: median\tmean\tworst")
+	fmt.Fprintln(table, "job\tseconds\t99% to end\tprovisional\truns a shard\tmessages\tat peak\texpired\tlate\tGB in\tGiB stored\twrong\tbound\tstretch: median\tmean\tworst")
 	for _, l := range laps {
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%d\t%.2f\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean,
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.2f\t%.3f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%d\t%.2f\t%.3f\t%.3f\t%.3f\n", l.Job, l.Seconds.Mean, l.TailSeconds.Mean, l.Provisional.Median,
 			l.RunsPerShard.Mean, l.Messages.Mean, l.PeakMessages.Mean, l.ExpiredShards.Mean, l.LateAnswers.Mean, l.DownloadBytes.Mean/1e9, l.DiskBytes.Worst/(1<<30), l.Wrong, l.Bound.Median,
 			l.Stretch.Median, l.Stretch.Mean, l.Stretch.Worst)
 	}

@@ -1,6 +1,7 @@
 package fleetsim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,11 +44,8 @@ func TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily(t *testing.T) {
 	j, last := s.Submit(Order{Shards: shards}), uint64(0)
 	for look := range looks {
 		s.Run(2 * j.Ideal / looks)
-		record, finished := s.Ledger().Job(j.ID), uint64(0)
-		for page := 0; page < record.Pages() && record.Page(page).Settled(); page++ {
-			finished = record.Page(page).Span().End()
-		}
-		// Half the blocks are the dearest, which at first cost 4.6 times the mean.
+		finished := s.firstShards(j)
+		// A third of the blocks are the dearest, which at first cost 4.6 times the mean.
 		if look > 0 && finished < min(last+shards/looks/8, shards) {
 			t.Errorf("after %d eighths of its time, the finished first shards went from %d to %d", look+1, last, finished)
 		}
@@ -55,6 +53,18 @@ func TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily(t *testing.T) {
 	}
 	if finish(t, s, j).Stretch() > 2.2 {
 		t.Errorf("the stretch is %.2f", j.Stretch())
+	}
+}
+
+func TestAFifthOfAJobCanBeLookedAtByHalfOfItsWait(t *testing.T) {
+	t.Parallel()
+	var shares []float64
+	for seed := range int64(3) {
+		s := warmPool(fleet.Field(), 300, seed, func(*fleet.Profile) {})
+		shares = append(shares, s.time(Order{Shards: 15_000}, 1, "").provisional)
+	}
+	if slices.Sort(shares); shares[1] < 0.2 {
+		t.Errorf("provisional outputs covered %.2f", shares)
 	}
 }
 

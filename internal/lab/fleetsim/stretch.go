@@ -63,6 +63,8 @@ type Lap struct {
 	RunsPerShard Spread `json:"runs_per_shard"`
 	// TailSeconds is the time from 99% to the result.
 	TailSeconds Spread `json:"tail_seconds"`
+	// Provisional is the share of its shards that provisional outputs covered at half of its wait. Its worst is the least.
+	Provisional Spread `json:"provisional"`
 	// Messages are the answers, leases and cancellations that the leader handled: in all, and in its busiest shard time.
 	Messages      Spread `json:"messages"`
 	PeakMessages  Spread `json:"peak_messages"`
@@ -95,7 +97,7 @@ func spreadOf[T any](items []T, figure func(T) float64) (s Spread) {
 
 type timing struct {
 	*Job
-	stretch, downloaded                 float64
+	stretch, downloaded, provisional    float64
 	messages, peak, expired, late, disk uint64
 }
 
@@ -172,6 +174,7 @@ func lapOf(name string, timings []timing) Lap {
 		Seconds:       spreadOf(timings, func(t timing) float64 { return t.Took().Seconds() }),
 		RunsPerShard:  spreadOf(timings, timing.RunsPerShard),
 		TailSeconds:   spreadOf(timings, func(t timing) float64 { return (t.Ended - t.Nearly).Seconds() }),
+		Provisional:   spreadOf(timings, func(t timing) float64 { return t.provisional }),
 		Messages:      spreadOf(timings, func(t timing) float64 { return float64(t.messages) }),
 		PeakMessages:  spreadOf(timings, func(t timing) float64 { return float64(t.peak) }),
 		ExpiredShards: spreadOf(timings, func(t timing) float64 { return float64(t.expired) }),
@@ -179,7 +182,9 @@ func lapOf(name string, timings []timing) Lap {
 		DiskBytes:     spreadOf(timings, func(t timing) float64 { return float64(t.disk) }),
 		LateAnswers:   spreadOf(timings, func(t timing) float64 { return float64(t.late) }),
 	}
+	lap.Provisional.Worst = lap.Provisional.Median
 	for _, t := range timings {
+		lap.Provisional.Worst = min(lap.Provisional.Worst, t.provisional)
 		if t.Wrong {
 			lap.Wrong++
 		}
@@ -195,17 +200,32 @@ func (s *Sim) time(order Order, parts int, upset Upset) timing {
 		s.beginLongStalls()
 	}
 	s.After(t.Ideal, func() { s.befall(upset) })
+	firstShards := []uint64{0} // after each shard time
 	for !t.Done() && s.now < s.deadline(t.Job) && !s.cancelled() {
 		before := s.messageCount
 		s.RunUntil(s.config.Fleet.ShardTime.Duration, t.Done)
 		t.messages, t.peak = t.messages+s.messageCount-before, max(t.peak, s.messageCount-before)
+		firstShards = append(firstShards, s.firstShards(t.Job))
 	}
+	t.provisional = float64(firstShards[(len(firstShards)-1)/2]) / float64(t.Shards)
 	t.stretch, t.downloaded, t.disk = t.Stretch(), t.downloaded+s.downloads.Bytes, s.takeDiskPeak()
 	if upset != LeaderDies { // a new leader counts afresh
 		t.expired, t.late = s.losses()
 		t.expired, t.late = t.expired-expired, t.late-late
 	}
 	return t
+}
+
+// firstShards returns how many of a job's first shards are all done, in whole pages.
+func (s *Sim) firstShards(j *Job) (shards uint64) {
+	if s.leader == nil || s.Ledger().Job(j.ID) == nil {
+		return 0
+	}
+	record := s.Ledger().Job(j.ID)
+	for page := 0; !record.Blank() && page < record.Pages() && record.Page(page).Settled(); page++ {
+		shards = record.Page(page).Span().End()
+	}
+	return shards
 }
 
 // submitParts splits an order among some analysts, and returns a job that stands for all of them.

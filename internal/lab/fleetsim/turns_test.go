@@ -30,3 +30,18 @@ func TestASlowLeaderKeepsUpWithItsFleet(t *testing.T) {
 		t.Errorf("the stretch is %.2f, with %d votes", j.Stretch(), s.answerCount)
 	}
 }
+
+// The fleet is a tenth of brisk's, and so is its leader.
+func TestShortShardsTakeFewVotesFromTheStart(t *testing.T) {
+	t.Parallel()
+	const scale, shards = 10, 200_000
+	day := fleet.Brisk()
+	day.Fleet.Agents, day.Fleet.Liars = day.Fleet.Agents/scale, nil
+	config := NewConfig(RunOf(day).Fleet)
+	config.Warm, config.Delays.Vote = true, scale*23*time.Microsecond
+	config.Tuning.VotesPerSecond /= scale
+	s := New(config)
+	if j := finish(t, s, s.Submit(Order{Shards: shards})); j.Stretch() > 6 || s.answerCount > j.Runs/8 {
+		t.Errorf("the stretch is %.2f, with %d votes for %d runs", j.Stretch(), s.answerCount, j.Runs)
+	}
+}
