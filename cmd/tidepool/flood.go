@@ -188,7 +188,7 @@ func newFloodJobsCommand() *cobra.Command {
 				}
 				return list
 			}
-			var earlier, last []*flood.Job
+			earlier, last := plan.Trials, []*flood.Job(nil)
 			for _, jobs := range plan.Scenarios {
 				earlier, last = append(earlier, jobs.Solved()...), append(last, jobs.Years)
 			}

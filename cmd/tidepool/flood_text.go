@@ -20,6 +20,9 @@ func writeLosses(w io.Writer, results *flood.Results) {
 	for scenarios := range slices.Chunk(results.Scenarios, scenariosInATable) {
 		writeLossTable(w, results, scenarios)
 	}
+	for _, fact := range report.DescribeCells(results) {
+		fmt.Fprintf(w, "%s\n\n", fact.Text)
+	}
 	for _, m := range results.Scenarios[0].Maps {
 		fmt.Fprintln(w, cli.Line(fmt.Sprintf("the %v-year map costs %s", m.ReturnPeriod, money.Exact(m.Loss))))
 	}

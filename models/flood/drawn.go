@@ -18,11 +18,11 @@ import (
 // solveControl runs the job that a scenario's control variate is made from.
 func (p planner) solveControl(ctx context.Context, scenario *study.Scenario) (*Job, error) {
 	draws := &scenario.Site.Draws
-	file := jobFile{Args: []string{sim.Control}, Seed: "none", Shards: uint64(sim.ControlShards(draws, &scenario.Peaks)), Outputs: map[string]output{
+	file := jobFile{Args: []string{sim.Control}, Seed: "none", Shards: uint64(sim.ControlShards(draws, &scenario.Peaks)), site: &scenario.Site, Outputs: map[string]output{
 		sim.ControlOutput: {Type: contract.F64, Length: sim.ControlLength(draws), Reduce: contract.Concat},
 	}}
 	return p.writeAndRun(ctx, scenario.Name+"-control", file, map[string][]byte{
-		sim.SiteInput: sim.Encode(&scenario.Site), sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio),
+		sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio),
 	})
 }
 

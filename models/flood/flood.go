@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
 )
 
 // Plan is a study's jobs.
@@ -29,6 +30,9 @@ type Plan struct {
 	Records []*Job
 	// Pilots is the baseline's years jobs that fell short of the study's precision.
 	Pilots []*Job
+	// Cells is nil in a study of maps. Trials is the jobs that it was found from.
+	Cells  *Cells
+	Trials []*Job
 }
 
 // ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.
@@ -40,6 +44,8 @@ type ScenarioJobs struct {
 	// Control is nil unless years draw more than a peak.
 	Control *Job
 	Years   *Job
+
+	layout *subgrid.Layout
 }
 
 // Solved returns the jobs that come before the years.
@@ -70,11 +76,26 @@ type planner struct {
 	runner Runner
 }
 
-// plan takes each scenario through its jobs at its own pace. A job waits only for those whose outputs it reads.
 func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
+	plan := &Plan{Study: p.study, Scenarios: make([]ScenarioJobs, len(p.study.Scenarios))}
+	solved, err := p.chooseCells(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	plan.Study = solved
+	err = planner{solved, p.dir, p.runner}.planScenarios(ctx, plan, runYears)
+	plan.Study = new(*plan.Study)
+	plan.Study.Scenarios = p.study.Scenarios
+	return plan, err
+}
+
+// planScenarios takes each through its jobs at its own pace. A job waits only for those whose outputs it reads.
+func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) error {
 	scenarios := p.study.Scenarios
-	plan := &Plan{Study: p.study, Scenarios: make([]ScenarioJobs, len(scenarios))}
 	group, ctx := errgroup.WithContext(ctx)
+	if plan.Cells != nil && runYears {
+		group.Go(func() error { return p.estimateSplit(ctx, plan) })
+	}
 	group.Go(func() (err error) {
 		plan.Records, err = p.doubtRecords(ctx)
 		return err
@@ -120,7 +141,7 @@ func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 			return p.run(ctx, jobs.Years)
 		})
 	}
-	return plan, group.Wait()
+	return group.Wait()
 }
 
 // shared runs jobs once for all the scenarios that have the same inputs. The first of those gives them their label.
@@ -143,26 +164,22 @@ func (p planner) referencesKey(site contract.Hash, scenario *study.Scenario) con
 
 // solveFloods runs a scenario's flows jobs.
 func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) (jobs []*Job, err error) {
-	solve := func(suffix string, ladder sim.Ladder) error {
-		job, err := flowsJob(p.study, p.dir, scenario, suffix, ladder)
-		if err != nil {
-			return err
-		}
-		jobs = append(jobs, job)
-		return p.run(ctx, job)
+	solve := func(suffix string, ladder sim.Ladder) ([]*Job, error) {
+		file, inputs := flowsJob(&scenario.Site, ladder)
+		return p.runInParts(ctx, scenario.Name+suffix, file, inputs)
 	}
-	if err = solve("-flows", p.study.Ladder); err != nil {
+	if jobs, err = solve("-flows", p.study.Ladder); err != nil {
 		return nil, err
 	}
-	if err = checkFloods(p.study, jobs[0]); err != nil {
+	if err = checkFloods(p.study, jobs); err != nil {
 		return nil, fmt.Errorf("%s: %w", scenario.Name, err)
 	}
 	if p.study.ExtraSizes == 0 {
 		return jobs, nil
 	}
 	flows := extraFlows(floodsOf(jobs), p.study.ExtraSizes)
-	err = solve("-extra", sim.Ladder{Rungs: len(flows), Chosen: flows})
-	return jobs, err
+	extra, err := solve("-extra", sim.Ladder{Rungs: len(flows), Chosen: flows})
+	return append(jobs, extra...), err
 }
 
 func (p planner) run(ctx context.Context, job *Job) error {

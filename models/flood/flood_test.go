@@ -65,7 +65,7 @@ func TestScenariosAreComparedYearByYear(t *testing.T) {
 	for _, job := range results.Jobs() {
 		labels = append(labels, job.Label)
 	}
-	if !slices.Equal(labels, []string{"baseline-flows", "baseline-extra", "baseline-maps", "baseline-years", "levee-flows", "levee-extra", "levee-maps", "levee-years", "wetter-maps", "wetter-years"}) || results.Sealed {
+	if !slices.Equal(labels, []string{"split", "baseline-flows", "baseline-extra", "baseline-maps", "baseline-years", "levee-flows", "levee-extra", "levee-maps", "levee-years", "wetter-maps", "wetter-years"}) || results.Sealed {
 		t.Errorf("jobs %v; sealed: %v", labels, results.Sealed)
 	}
 }
@@ -126,7 +126,7 @@ func TestFullModeAgreesWithFastMode(t *testing.T) {
 		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, 200 }), t.TempDir(), nil)
 	}
 	fast, full := inMode("fast").Scenarios[0], inMode("full").Scenarios[0]
-	if len(full.Jobs) != 3 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
+	if len(full.Jobs) != 4 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
 		t.Errorf("fast mode loses %v; full mode %v, in %d jobs", fast.AverageAnnualLoss, full.AverageAnnualLoss, len(full.Jobs))
 	}
 	for cell, chance := range full.WetChance {

@@ -5,16 +5,15 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A solved is one flood of a flows job.
 type solved struct {
 	depths []float64 // the flow, then each building's
 	tiles  []float64
-	wet    reduce.Table
-	row    int
+	wet    []byte // a row of sim.WetOutput
 }
 
 func (s solved) flow() float64 { return s.depths[0] }
@@ -23,8 +22,10 @@ func (s solved) flow() float64 { return s.depths[0] }
 func floodsOf(jobs []*Job) (floods []solved) {
 	for _, job := range jobs {
 		outputs := job.Result.Outputs
+		wet, _ := outputs[sim.WetOutput].File() // only a sum can pass 64 bits
+		rowBytes := contract.ValueBytes * outputs[sim.WetOutput].Length()
 		for row := range outputs[sim.DepthsOutput].Rows() {
-			floods = append(floods, solved{outputs[sim.DepthsOutput].Floats(row), outputs[sim.TilesOutput].Floats(row), outputs[sim.WetOutput], row})
+			floods = append(floods, solved{outputs[sim.DepthsOutput].Floats(row), outputs[sim.TilesOutput].Floats(row), wet[row*rowBytes:][:rowBytes]})
 		}
 	}
 	slices.SortStableFunc(floods, func(a, b solved) int { return cmp.Compare(a.flow(), b.flow()) })

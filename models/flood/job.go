@@ -1,13 +1,16 @@
 package flood
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -46,6 +49,8 @@ type jobFile struct {
 		Memory string `toml:"memory"`
 	} `toml:"limits"`
 	Outputs map[string]output `toml:"outputs"`
+
+	site *sim.Site // the one that it floods, if any
 }
 
 type output struct {
@@ -55,17 +60,39 @@ type output struct {
 	Keep   int              `toml:"keep,omitempty"`
 }
 
-// flowsJob solves each flood size on the scenario's terrain. It draws nothing,
-// so its seed is fixed and its result serves a study of any seed or length.
-func flowsJob(s *study.Study, dir string, scenario *study.Scenario, suffix string, ladder sim.Ladder) (*Job, error) {
-	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(ladder.Rungs), Outputs: map[string]output{
-		sim.DepthsOutput:  {Type: contract.F64, Length: 1 + len(s.Buildings), Reduce: contract.Concat},
-		sim.WetOutput:     {Type: contract.I64, Length: sim.WetWords(len(scenario.Site.River.Terrain.Bed)), Reduce: contract.Concat},
+// flowsJob solves each flood size on a site. It draws nothing, so its seed is
+// fixed and its result serves a study of any seed or length. It lacks its last argument: see runInParts.
+func flowsJob(site *sim.Site, ladder sim.Ladder) (jobFile, map[string][]byte) {
+	outputs := map[string]output{
+		sim.DepthsOutput:  {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
+		sim.WetOutput:     {Type: contract.I64, Length: sim.WetWords(&site.River.Terrain), Reduce: contract.Concat},
 		sim.TilesOutput:   {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
 		sim.BalanceOutput: {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Concat},
-	}}
-	inputs := map[string][]byte{sim.SiteInput: sim.Encode(&scenario.Site), sim.LadderInput: sim.Encode(&ladder)}
-	return writeJob(s, dir, scenario.Name+suffix, file, inputs)
+	}
+	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(ladder.Rungs), Outputs: outputs, site: site}
+	return file, map[string][]byte{sim.LadderInput: sim.Encode(&ladder)}
+}
+
+// runInParts runs a job's shards in as few jobs as can hold their rows. Each has the number of its first as a last argument.
+func (p planner) runInParts(ctx context.Context, label string, whole jobFile, inputs map[string][]byte) ([]*Job, error) {
+	count, perJob := int(whole.Shards), int(whole.Shards)
+	for _, output := range whole.Outputs {
+		perJob = min(perJob, contract.MaxConcatBytes/contract.ValueBytes/output.Length)
+	}
+	jobs := make([]*Job, (count+perJob-1)/perJob)
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range jobs {
+		file, label, first := whole, label, i*perJob
+		if i > 0 {
+			label += strconv.Itoa(i + 1)
+		}
+		file.Args, file.Shards = append(slices.Clone(whole.Args), strconv.Itoa(first)), uint64(min(perJob, count-first))
+		group.Go(func() (err error) {
+			jobs[i], err = p.writeAndRun(ctx, label, file, inputs)
+			return err
+		})
+	}
+	return jobs, group.Wait()
 }
 
 // yearsJob simulates the scenario's years, from the outputs of its earlier jobs.
@@ -105,7 +132,7 @@ func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs,
 		return err
 	}
 	peaks.Harmless = references.sizes[:sim.Harmless(&site.Draws, references.harmful)]
-	inputs[sim.SiteInput], inputs[sim.PeaksInput], inputs[sim.MarksInput] = sim.Encode(site), sim.Encode(&peaks), marks
+	file.site, inputs[sim.PeaksInput], inputs[sim.MarksInput] = site, sim.Encode(&peaks), marks
 	inputs[sim.ControlInput] = nil
 	if earlier.Control != nil {
 		inputs[sim.ControlInput], _ = earlier.Control.Result.Outputs[sim.ControlOutput].File() // only a sum can pass 64 bits
@@ -124,13 +151,17 @@ func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs,
 	return nil
 }
 
-// memoryLimit is the default, or a multiple of it for large inputs. A byte of
-// terrain becomes up to ten in the solver, and other inputs grow less.
-func memoryLimit(inputs map[string][]byte) uint64 {
-	const growth, runtimeBytes = 14, 64 << 20
+// memoryLimit is the default, or a multiple of it for a large site or other large inputs, which grow as they are read.
+func memoryLimit(site *sim.Site, inputs map[string][]byte) uint64 {
+	const growth, bytesPerPlot, runtimeBytes = 6, 256, 64 << 20
 	need := uint64(runtimeBytes)
-	for _, data := range inputs {
-		need += growth * uint64(len(data))
+	if site != nil {
+		need += site.River.Terrain.FloodBytes(len(site.River.Settings.Roughness) > 0) + bytesPerPlot*uint64(len(site.Plots))
+	}
+	for name, data := range inputs {
+		if need += uint64(len(data)); name != sim.MarksInput { // which is read in place
+			need += growth * uint64(len(data))
+		}
 	}
 	return min((need/contract.DefaultMemoryBytes+1)*contract.DefaultMemoryBytes, contract.MaxMemoryBytes)
 }
@@ -139,8 +170,12 @@ func memoryLimit(inputs map[string][]byte) uint64 {
 func writeJob(s *study.Study, dir, label string, file jobFile, inputs map[string][]byte) (*Job, error) {
 	file.Name, file.PoolUse = fmt.Sprintf("%.*s: %s", maxNameRunes, s.Name, label), s.Pool
 	file.Kernel, file.Inputs = "flood.wasm", map[string]string{}
-	file.Limits.Memory = fmt.Sprintf("%dKiB", memoryLimit(inputs)>>10)
+	file.Limits.Memory = fmt.Sprintf("%dKiB", memoryLimit(file.site, inputs)>>10)
 	files := map[string][]byte{file.Kernel: Kernel}
+	if file.site != nil {
+		inputs = maps.Clone(inputs)
+		inputs[sim.SiteInput] = sim.Encode(file.site)
+	}
 	for name, data := range inputs {
 		file.Inputs[name], files[name+".bin"] = name+".bin", data
 	}

@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
@@ -35,13 +32,26 @@ type DepthMap struct {
 
 // Depths returns one of a scenario's maps on the terrain's cells, in the study's unit of heights. It is NaN where the terrain has no data.
 func (r *Results) Depths(scenario int, m DepthMap) grid.Field {
-	return r.onLand(scenario, func(cell int) float64 { return float64(m.Depths[cell]) / r.Study.Height.SI })
+	layout, wet := r.Scenarios[scenario].layout, r.Study.Scenarios[scenario].Site.WetDepth()
+	depth := func(cell int) float64 { return float64(m.Depths[cell]) }
+	if layout == nil || layout.Size == 1 {
+		return r.onLand(scenario, func(cell int) float64 { return depth(cell) / r.Study.Height.SI })
+	}
+	return r.onLand(scenario, func(cell int) float64 { return layout.Depth(cell, depth, wet) / r.Study.Height.SI })
 }
 
 // WetChances returns a scenario's chance of flooding, likewise.
 func (r *Results) WetChances(scenario int) grid.Field {
-	chances := r.Scenarios[scenario].WetChance
-	return r.onLand(scenario, func(cell int) float64 { return chances[cell] })
+	s, wet := &r.Scenarios[scenario], r.Study.Scenarios[scenario].Site.WetDepth()
+	if s.layout == nil || s.layout.Size == 1 {
+		return r.onLand(scenario, func(cell int) float64 { return s.WetChance[cell] })
+	}
+	return r.onLand(scenario, func(cell int) float64 {
+		if owner := s.layout.Owner(cell); s.WetChance[owner] > 0 {
+			return s.passed.chance(owner, s.layout.WetAbove(cell, wet))
+		}
+		return 0
+	})
 }
 
 func (r *Results) onLand(scenario int, value func(cell int) float64) grid.Field {
@@ -56,29 +66,18 @@ func (r *Results) onLand(scenario int, value func(cell int) float64) grid.Field 
 
 // solveReferences runs a scenario's maps job, or several if one could not hold the floods of so large a grid.
 func (p planner) solveReferences(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
-	count, words := len(sim.References(p.study.Mode, &scenario.Site.Draws)), sim.MapWords(len(scenario.Site.River.Terrain.Bed))
-	perJob := contract.MaxConcatBytes / contract.ValueBytes / words
-	inputs := map[string][]byte{sim.SiteInput: sim.Encode(&scenario.Site), sim.PeaksInput: sim.Encode(&scenario.Peaks)}
+	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks)}
 	if p.study.Mode == sim.Full {
 		inputs[sim.BuildingsInput] = sim.Encode(&scenario.Portfolio)
 	}
-	jobs := make([]*Job, (count+perJob-1)/perJob)
-	group, ctx := errgroup.WithContext(ctx)
-	for i := range jobs {
-		label, first := scenario.Name+"-maps", i*perJob
-		if i > 0 {
-			label += strconv.Itoa(i + 1)
-		}
-		file := jobFile{Args: []string{sim.Maps, p.study.Mode, strconv.Itoa(first)}, Seed: "none", Shards: uint64(min(perJob, count-first)), Outputs: map[string]output{
-			sim.MapOutput:  {Type: contract.I64, Length: words, Reduce: contract.Concat},
+	site := &scenario.Site
+	return p.runInParts(ctx, scenario.Name+"-maps", jobFile{
+		Args: []string{sim.Maps, p.study.Mode}, Seed: "none", Shards: uint64(len(sim.References(p.study.Mode, &site.Draws))), site: site,
+		Outputs: map[string]output{
+			sim.MapOutput:  {Type: contract.I64, Length: sim.MapWords(len(site.River.Terrain.Bed)), Reduce: contract.Concat},
 			sim.HarmOutput: {Type: contract.F64, Length: 2, Reduce: contract.Concat},
-		}}
-		group.Go(func() (err error) {
-			jobs[i], err = p.writeAndRun(ctx, label, file, inputs)
-			return err
-		})
-	}
-	return jobs, group.Wait()
+		},
+	}, inputs)
 }
 
 // references is what a scenario's maps jobs found.

@@ -22,12 +22,18 @@ type Outline struct {
 
 // NewOutline solves a few of the baseline's floods, and keeps their jobs under dir.
 func NewOutline(ctx context.Context, s *study.Study, dir string, runner Runner) (o Outline, err error) {
+	s, err = planner{s, dir, runner}.chooseCells(ctx, &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))})
+	if err != nil {
+		return o, err
+	}
 	brief, baseline := *s, &s.Scenarios[0]
 	brief.Ladder.Rungs, brief.Ladder.Under = min(s.Ladder.Rungs, outlinedRungs), 0
 	p, earlier := planner{&brief, dir, runner}, ScenarioJobs{}
 	if baseline.Maps == nil {
 		o.Floods = floodsBeforeYears(s)
-		if o.Flood, err = flowsJob(&brief, dir, baseline, "-flows", brief.Ladder); err != nil {
+		file, inputs := flowsJob(&baseline.Site, brief.Ladder)
+		file.Args = append(file.Args, "0")
+		if o.Flood, err = writeJob(&brief, dir, baseline.Name+"-flows", file, inputs); err != nil {
 			return o, err
 		}
 		if s.Mode == sim.Fast {
@@ -44,7 +50,7 @@ func NewOutline(ctx context.Context, s *study.Study, dir string, runner Runner) 
 }
 
 func floodsBeforeYears(s *study.Study) uint64 {
-	floods, p, counted := 0, planner{study: s}, map[contract.Hash]bool{}
+	floods, p, counted := 2*len(splitFloods), planner{study: s}, map[contract.Hash]bool{}
 	for i := range s.Scenarios {
 		scenario := &s.Scenarios[i]
 		site, draws := contract.HashOf(sim.Encode(&scenario.Site)), &scenario.Site.Draws

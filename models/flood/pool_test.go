@@ -33,7 +33,7 @@ func TestStudyOnAPool(t *testing.T) {
 	path := brook.New().Append("study.toml", "[pool]\nassurance = 'screening'").Write(t)
 
 	forecast := tidepool[map[string]any](t, config, "estimate", path)
-	if forecast["floods_before_years"] != 55.0 || forecast["core_hours"] == 0.0 {
+	if forecast["floods_before_years"] != 59.0 || forecast["core_hours"] == 0.0 {
 		t.Errorf("the estimate is %v", forecast)
 	}
 	screened := tidepool[Results](t, config, "flood", "run", path)
@@ -45,7 +45,7 @@ func TestStudyOnAPool(t *testing.T) {
 	}
 	sealed := tidepool[Results](t, config, "flood", "run", path)
 	local := tidepool[Results](t, "", "flood", "run", path, "--local", "-o", t.TempDir())
-	if !sealed.Sealed || local.Sealed || len(sealed.Jobs()) != 4 {
+	if !sealed.Sealed || local.Sealed || len(sealed.Jobs()) != 5 {
 		t.Fatalf("on the pool: %+v; locally: %+v", sealed, local)
 	}
 	for i, job := range sealed.Jobs() {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -34,6 +35,7 @@ type Results struct {
 	// RecordYears is the length of the gauge's record, on which Peaks and every Range rest. Without it there are none.
 	RecordYears int          `json:"record_years,omitempty"`
 	Peaks       []PeakLimits `json:"peaks,omitempty"`
+	Cells       *Cells       `json:"cells,omitempty"`
 	// Sealed is true only if a pool sealed every job.
 	Sealed    bool       `json:"sealed"`
 	Scenarios []Scenario `json:"scenarios"`
@@ -66,8 +68,13 @@ type Scenario struct {
 	Ranking        ord.Ranking `json:"-"`
 	BuildingLoss   []float64   `json:"-"` // average annual, over the simulated years
 	BuildingChance []float64   `json:"-"` // of any loss in a year
-	WetChance      []float64   `json:"-"` // for each cell, in a year
+	WetChance      []float64   `json:"-"` // for each of the solver's cells, in a year
 	DepthMaps      []DepthMap  `json:"-"`
+
+	layout *subgrid.Layout
+	passed interface {
+		chance(cell int, depth float64) float64
+	} // in a year
 
 	yearLoss  []float64
 	yearValue []float64 // the loss, less any control
@@ -112,14 +119,18 @@ type Year struct {
 
 func summarise(s *study.Study, plan *Plan) *Results {
 	r := &Results{Study: s, Name: s.Name, Mode: s.Mode, Currency: s.Currency, Years: s.Years, RankedYears: int(min(s.Years, sim.TabledYears))}
-	r.YearsOverride = s.YearsOverride
+	r.YearsOverride, r.Cells = s.YearsOverride, plan.Cells
 	years := float64(s.Years)
 	strata := stratify(plan.Scenarios[0].Years.File.Contract.JobSeed(), r.RankedYears)
 	for i, jobs := range plan.Scenarios {
 		job, outputs := jobs.Years, jobs.Years.Result.Outputs
 		scenario := readYears(s, outputs, strata)
 		scenario.Name, scenario.Changes = s.Scenarios[i].Name, s.Scenarios[i].Changes
-		record, references, cells := job.Record(), readReferences(jobs.Maps), len(s.Scenarios[i].Site.River.Terrain.Bed)
+		record, references, cells := job.Record(), readReferences(jobs.Maps), 0
+		scenario.layout = jobs.layout
+		if jobs.layout != nil {
+			cells = len(jobs.layout.Coarse.Bed)
+		}
 		switch maps := s.Scenarios[i].Maps; {
 		case maps != nil:
 			scenario.WetChance, scenario.Maps = maps.WetChance, mapLosses(maps, job.File.Contract.JobSeed(), scenario.yearLoss)
@@ -127,7 +138,7 @@ func summarise(s *study.Study, plan *Plan) *Results {
 		case s.Mode == sim.Fast:
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
-			scenario.WetChance = wetChance(floodsOf(jobs.Flows), bands, years, s.Frame.Columns*s.Frame.Rows)
+			scenario.passed = newWetRungs(floodsOf(jobs.Flows), bands, years, jobs.layout.Size > 1)
 			scenario.DepthMaps = mapsOf(s.Years, cells, func(period, cell int) float64 { return references.maps[period].At(cell).Depth() })
 			for _, flows := range jobs.Flows {
 				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
@@ -136,21 +147,20 @@ func summarise(s *study.Study, plan *Plan) *Results {
 			marks, _ := references.marks(s, cells) // as for the job
 			passed := readExceedance(outputs, sim.CountersPerWord(s.Years), marks, references)
 			scenario.DepthMaps = mapsOf(s.Years, cells, func(period, cell int) float64 { return passed.depth(cell, years/sim.MapPeriods[period]) })
-			for cell := range cells {
-				scenario.WetChance = append(scenario.WetChance, passed.passed(cell, 0)/years)
-			}
+			scenario.passed = wetYears{passed, years}
 			scenario.Floods, scenario.FloodsSolved = balances(s, job), uint64(outputs[sim.FloodsOutput].Float(0, 0))
 			for reach, name := range s.Reaches {
 				failures, lost := outputs[sim.ReachYearsOutput].Float(0, reach), outputs[sim.ReachLossOutput].Float(0, reach)
 				scenario.Reaches = append(scenario.Reaches, Reach{name, failures / years, scenario.Correction() * lost / cents / years})
 			}
 		}
-		for _, earlier := range slices.Concat(plan.Records, jobs.Solved()) {
+		for cell := range cells {
+			scenario.WetChance = append(scenario.WetChance, scenario.passed.chance(cell, 0))
+		}
+		for _, earlier := range slices.Concat(plan.Records, plan.Trials, jobs.Solved()) {
 			scenario.Jobs = append(scenario.Jobs, earlier.Record())
 		}
-		for _, flows := range jobs.Flows {
-			scenario.Floods = append(scenario.Floods, balances(s, flows)...)
-		}
+		scenario.Floods = append(scenario.Floods, balances(s, jobs.Flows...)...)
 		slices.SortStableFunc(scenario.Floods, func(a, b Flood) int { return cmp.Compare(a.Size, b.Size) })
 		for pilot := 0; i == 0 && pilot < len(plan.Pilots); pilot++ {
 			scenario.Jobs = append(scenario.Jobs, plan.Pilots[pilot].Record())
@@ -231,25 +241,40 @@ func difference(baseline, scenario *Scenario, strata strata, years float64) *Dif
 	return &Difference{Mean: mean, StandardError: standardError, Low: mean - margin, High: mean + margin}
 }
 
-// wetChance gives each cell the share of years in which it is wet. A year
-// between two solved floods counts half toward each, and one beyond the
-// smallest or the largest counts as that flood.
-func wetChance(floods []solved, bands []float64, years float64, cells int) []float64 {
-	wetYears := make([]float64, cells)
-	for rung, flood := range floods {
-		halves := bands[rung] + bands[rung+1]
-		if rung == 0 {
-			halves += bands[0]
-		}
-		if rung == len(floods)-1 {
-			halves += bands[rung+1]
-		}
-		for word := range flood.wet.Length() {
-			bits := flood.wet.Int(flood.row, word).Int64()
-			for cell := 64 * word; cell < min(64*(word+1), cells); cell++ {
-				wetYears[cell] += float64(halves * float64(bits>>(cell%64)&1))
-			}
+// wetYears is full mode's chances of a depth.
+type wetYears struct {
+	exceedance
+	years float64
+}
+
+func (w wetYears) chance(cell int, depth float64) float64 { return w.passed(cell, depth) / w.years }
+
+// wetRungs is fast mode's. A year between two solved floods counts half toward
+// each, and one beyond the smallest or the largest counts as that flood.
+type wetRungs struct {
+	floods []solved
+	halves []float64 // of years, for each
+	years  float64
+	depths bool // whether the floods give those, and not only which cells are wet
+}
+
+func newWetRungs(floods []solved, bands []float64, years float64, depths bool) wetRungs {
+	halves := make([]float64, len(floods))
+	for rung := range floods {
+		halves[rung] = bands[rung] + bands[rung+1]
+	}
+	halves[0] += bands[0]
+	halves[len(floods)-1] += bands[len(floods)]
+	return wetRungs{floods, halves, years, depths}
+}
+
+func (w wetRungs) chance(cell int, depth float64) float64 {
+	halves := 0.0
+	for rung := range w.floods {
+		wet := w.floods[rung].wet
+		if w.depths && sim.Map(wet).At(cell).Depth() > depth || !w.depths && wet[cell/8]>>(cell%8)&1 != 0 {
+			halves += w.halves[rung]
 		}
 	}
-	return divided(wetYears, 2*years)
+	return halves / (2 * w.years)
 }

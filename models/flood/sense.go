@@ -24,12 +24,14 @@ type Flood struct {
 	Settled bool    `json:"settled"`
 }
 
-// balances returns those of a job's floods.
-func balances(s *study.Study, job *Job) (floods []Flood) {
-	table := job.Result.Outputs[sim.BalanceOutput]
-	for row := range table.Rows() {
-		size, b := sim.ReadBalance(table.Floats(row))
-		floods = append(floods, Flood{size / cmp.Or(s.Flow.SI, 1), b.Seconds / 3600, b.Entered, b.Exited, b.Stored, b.Lost(), b.Filling, b.Settled()})
+// balances returns those of some jobs' floods.
+func balances(s *study.Study, jobs ...*Job) (floods []Flood) {
+	for _, job := range jobs {
+		table := job.Result.Outputs[sim.BalanceOutput]
+		for row := range table.Rows() {
+			size, b := sim.ReadBalance(table.Floats(row))
+			floods = append(floods, Flood{size / cmp.Or(s.Flow.SI, 1), b.Seconds / 3600, b.Entered, b.Exited, b.Stored, b.Lost(), b.Filling, b.Settled()})
+		}
 	}
 	return floods
 }
@@ -44,8 +46,8 @@ const (
 
 // checkFloods refuses floods that have lost water, or that were read while the river was still rising.
 // A rare flood may be doing so, as when it has just topped a levee; the results show those.
-func checkFloods(s *study.Study, job *Job) error {
-	floods, gauge := balances(s, job), &s.Ladder.Gauge
+func checkFloods(s *study.Study, jobs []*Job) error {
+	floods, gauge := balances(s, jobs...), &s.Ladder.Gauge
 	fitted, common, filling, worst, worstPart := gauge.Fitted(), wettestYears, 0.0, 0, 0.0
 	for i, flood := range floods {
 		if math.Abs(flood.BalanceError) > mostBalanceError {
@@ -71,7 +73,7 @@ func checkFloods(s *study.Study, job *Job) error {
 	} else if river.MostSeconds > river.Seconds {
 		remedy = "widen the [[outflow]] or look for a dam, or for a very long reach set a longer hydraulics.duration_hours"
 	}
-	fullest := sim.FullestCell(job.Result.Outputs[sim.TilesOutput].Floats(worst), s.Frame.Columns, s.Frame.Rows)
+	fullest := sim.FullestCell(floodsOf(jobs)[worst].tiles, s.Frame.Columns, s.Frame.Rows)
 	return fmt.Errorf("the floods have not settled, so the losses would be too low: after %.3g hours of the flood of %.5g %s, %s, and the water stands deepest near %s; %s",
 		flood.Hours, flood.Size, s.Flow.Name, sign, s.Place(fullest), remedy)
 }

@@ -9,12 +9,14 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // OneFlood is a flood by itself, for calibration. Its heights are in the study's unit.
 type OneFlood struct {
 	Flood
+	Subgrid int `json:"subgrid"`
 	// LandArea is the square kilometres under more than landDepth, of land above the datum.
 	LandArea float64   `json:"land_area_km2"`
 	Points   []Reading `json:"points,omitempty"`
@@ -62,59 +64,68 @@ type Misfit struct {
 	RMSE   float64 `json:"rmse"`
 }
 
-// Solve runs one of a scenario's floods, just as a study would.
+// Solve runs one of a scenario's floods. It has no pilots, so it takes the finest cells unless the study gives a size.
 func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event sim.Event, points []study.Point, dir string, runner Runner) (*OneFlood, error) {
 	terrain := &scenario.Site.River.Terrain
-	words := sim.GridWords(len(terrain.Bed))
-	if words+sim.BalanceLength > contract.MaxOutputValues {
-		return nil, fmt.Errorf("one flood's grid may have at most %d cells", 2*(contract.MaxOutputValues-sim.BalanceLength))
+	site, choice := scenario.Site, subgrid.Finest(&scenario.Site.River)
+	if s.Subgrid > 0 {
+		choice = subgrid.Untuned(s.Subgrid)
 	}
-	site := scenario.Site
-	site.Plots = nil
+	layout := subgrid.New(&scenario.Site.River, choice.Size)
+	if sim.GridWords(len(layout.Coarse.Bed))+sim.BalanceLength > contract.MaxOutputValues {
+		return nil, fmt.Errorf("one flood may have at most %d of the solver's cells; raise hydraulics.subgrid", 2*(contract.MaxOutputValues-sim.BalanceLength))
+	}
+	site.Plots, site.River.Settings.Tuning = nil, choice.Tuning
 	watch, columns := &site.River.Watch, 1+len(points)+len(site.River.Breaches)+len(site.River.Culverts)
 	for _, point := range points {
 		watch.Cells = append(watch.Cells, point.Cell)
 	}
 	mostRows := contract.MaxConcatBytes / contract.ValueBytes / columns / 2 // with room for a hydrograph that is stretched
 	watch.Seconds = max(min(historySeconds, site.River.Seconds/fewestHistoryRows), site.River.MostSeconds*(1+event.Length)/float64(mostRows))
-	file := jobFile{Args: []string{sim.Grid}, Seed: "none", Shards: 1, Outputs: map[string]output{
+	file := jobFile{Args: []string{sim.Grid}, Seed: "none", Shards: 1, site: new(layout.Site(site)), Outputs: map[string]output{
 		sim.GridOutput:    {Type: contract.I64, Length: 1, Reduce: contract.Concat},
 		sim.SpeedOutput:   {Type: contract.I64, Length: 1, Reduce: contract.Concat},
 		sim.HistoryOutput: {Type: contract.F64, Length: columns, Reduce: contract.Concat},
 		sim.PassageOutput: {Type: contract.F64, Length: sim.PassageLength, Reduce: contract.Concat},
 		sim.BalanceOutput: {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Concat},
 	}}
-	job, err := writeJob(s, dir, scenario.Name+"-flood", file, map[string][]byte{sim.SiteInput: sim.Encode(&site), sim.EventInput: sim.Encode(&event)})
+	job, err := writeJob(s, dir, scenario.Name+"-flood", file, map[string][]byte{sim.EventInput: sim.Encode(&event)})
 	if err == nil {
 		err = runner.Run(ctx, job)
 	}
 	if err != nil {
 		return nil, err
 	}
-	one := &OneFlood{Flood: balances(s, job)[0]}
+	one := &OneFlood{Flood: balances(s, job)[0], Subgrid: choice.Size}
 	outputs := job.Result.Outputs
 	depths, _ := outputs[sim.GridOutput].File() // only a sum can pass 64 bits
 	speeds, _ := outputs[sim.SpeedOutput].File()
+	depth := func(cell int) float64 { return sim.ReadGrid(depths, cell) }
 	for cell, bed := range terrain.Bed {
-		one.addCell(bed, sim.ReadGrid(depths, cell), site.WetDepth(), terrain.CellSize, s.Height.SI)
+		one.addCell(bed, layout.Depth(cell, depth, site.WetDepth()), site.WetDepth(), terrain.CellSize, s.Height.SI)
 		speed := one.Depths[cell] // zero or NaN, unless it is wet
 		if speed > 0 {
-			speed = sim.ReadGrid(speeds, cell) / s.Length.SI
+			speed = sim.ReadGrid(speeds, layout.Owner(cell)) / s.Length.SI
 		}
 		one.Speeds = append(one.Speeds, speed)
 	}
 	one.read(points, terrain.Bed, s.Height.SI)
-	one.readHistory(outputs[sim.HistoryOutput], points, terrain.Bed, s.Height.SI)
+	one.readHistory(outputs[sim.HistoryOutput], points, layout, s.Height.SI)
 	one.readPassages(outputs[sim.PassageOutput], s, site.Draws.Reaches)
 	return one, nil
 }
 
-func (f *OneFlood) readHistory(table reduce.Table, points []study.Point, bed []float64, unit float64) {
+func (f *OneFlood) readHistory(table reduce.Table, points []study.Point, layout *subgrid.Layout, unit float64) {
 	for i := range table.Rows() {
 		row := table.Floats(i)
 		row[0] /= 3600
 		for j, point := range points {
-			row[1+j] = (bed[point.Cell] + row[1+j]) / unit
+			spot := layout.Spot(point.Cell)
+			level := layout.Coarse.Bed[spot.Cell] + row[1+j]
+			if level <= spot.Floor {
+				level = spot.Bed
+			}
+			row[1+j] = level / unit
 		}
 		f.History = append(f.History, row)
 	}

@@ -107,13 +107,19 @@ func (f *Flood) step(b *band, step int) {
 	s := f.solver
 	s.moveFaces(b.open)
 	if b.edges.empty() {
-		s.moveDepths(b.blocks)
+		s.moveWater(b.blocks)
 	} else {
 		b.edges.beforeStep(s)
-		s.moveDepths(b.blocks)
+		s.moveWater(b.blocks)
 		f.edges.afterStep(&b.edges, step)
 	}
 	if f.river.linked() {
-		f.passStructures(f.Seconds + float64(step+1)*s.dt)
+		f.carryLinks()
+	}
+	if s.terrain.Subgrid.Size > 0 {
+		s.findDepths(b.blocks)
+	}
+	if f.river.linked() {
+		f.driveLinks(f.Seconds + float64(step+1)*s.dt)
 	}
 }

@@ -41,13 +41,15 @@ type inlet struct {
 // A drain is an outlet. It loses rate × the square of its depth in a step.
 type drain struct {
 	placed
-	conveyance float64 // √slope ÷ n, for each metre of a cell's side
-	rate, loss float32
+	conveyance       float64 // √slope ÷ n, for each metre of a cell's side
+	above, fall      float32 // see Outlet
+	sill, rate, loss float32
 }
 
 type shore struct {
 	placed
-	bed float64
+	bed   float64
+	floor float32 // the depth down to which the sea can drain it
 }
 
 func newEdges(r *River, s *solver) edges {
@@ -62,10 +64,13 @@ func newEdges(r *River, s *solver) edges {
 		}
 	}
 	for _, o := range r.Outlets {
-		e.drains = append(e.drains, drain{placed: placed{s.place(o.Cell)}, conveyance: math.Sqrt(o.Slope) / r.Settings.manning(o.Cell) / r.Terrain.CellSize})
+		e.drains = append(e.drains, drain{
+			placed: placed{s.place(o.Cell)}, above: float32(o.Above), fall: float32(o.Fall),
+			conveyance: math.Sqrt(o.Slope) / r.Settings.manning(o.Cell) / r.Terrain.CellSize / r.Terrain.parts(),
+		})
 	}
-	for _, cell := range r.Sea.Cells {
-		e.shore = append(e.shore, shore{watch(cell), r.Terrain.Bed[cell]})
+	for i, cell := range r.Sea.Cells {
+		e.shore = append(e.shore, shore{watch(cell), r.Terrain.Bed[cell], float32(r.seaFloor(i) - r.Terrain.Bed[cell])})
 	}
 	sortByPlace(e.inlets)
 	sortByPlace(e.drains)
@@ -96,7 +101,7 @@ func (e *edgeCells) empty() bool { return len(e.inlets)+len(e.drains)+len(e.shor
 func (e *edges) expectedDepth(soon, size float64) float64 {
 	perMetre := 0.0
 	for _, inflow := range e.river.Inflows {
-		perMetre = max(perMetre, inflow.Flow.At(soon, size)/float64(len(inflow.Cells))/e.river.Terrain.CellSize)
+		perMetre = max(perMetre, inflow.Flow.At(soon, size)/float64(len(inflow.Cells))/e.river.Terrain.CellSize*e.river.Terrain.parts())
 	}
 	return cubeRoot(perMetre * perMetre / gravity)
 }
@@ -119,8 +124,10 @@ func (e *edges) follow(now, dt float64, first, steps int, size float64) {
 func (e *edgeCells) survey(s *solver) {
 	for i := range e.drains {
 		d := &e.drains[i]
-		if d.rate = 0; s.depth[d.at] > s.dry {
-			d.rate = float32(d.conveyance * s.dt / cubeRoot(float64(s.depth[d.at])))
+		d.rate = 0
+		if depth := s.depth[d.at] - d.above; depth > s.dry {
+			d.sill = d.above + min(max(d.fall, -mostFall*depth), mostFall*depth)
+			d.rate = float32(d.conveyance * s.dt / cubeRoot(float64(s.depth[d.at]-d.sill)))
 		}
 	}
 }
@@ -129,7 +136,7 @@ func (e *edgeCells) survey(s *solver) {
 func (e *edgeCells) beforeStep(s *solver) {
 	for i := range e.drains {
 		if d := &e.drains[i]; d.rate != 0 {
-			depth := positive(s.depth[d.at])
+			depth := positive(s.depth[d.at] - d.sill)
 			d.loss = d.rate * depth * depth
 		}
 	}
@@ -153,9 +160,13 @@ func (e *edges) afterStep(cells *edgeCells, step int) {
 	}
 	level := e.level + e.levelRise*float64(step+1)
 	for _, cell := range cells.shore {
-		held := positive(float32(level - cell.bed))
-		e.fromSea += float64(held - s.depth[cell.at])
-		s.depth[cell.at] = held
+		depth := float32(level - cell.bed)
+		if depth < cell.floor {
+			depth = min(positive(s.depth[cell.at]), cell.floor)
+		}
+		held := s.waterAt(cell.at, depth)
+		e.fromSea += float64(held - s.water[cell.at])
+		s.water[cell.at] = held
 	}
 }
 

@@ -1,12 +1,14 @@
 package hydro
 
 const (
-	// A cell is on a crest if the ground falls by leastCrest on both sides of it, within widestCrest in all.
+	// A cell is on a crest if the ground falls by LeastCrest on both sides of it, within widestCrest in all.
 	// Over anything wider, friction takes more head than a weir would.
-	leastCrest, widestCrest = 0.2, 100
+	LeastCrest, widestCrest = 0.2, 100
 
 	// On cells larger than evenCell, the relief of a step fades. See journal/flood-weirs-and-steps.md.
 	evenCell = 50
+	// splitRelief is more than a half, since smaller cells also let water round the corners of a staircase.
+	splitRelief = 0.8
 )
 
 // Face is the ground between a cell and the next one along an axis.
@@ -35,9 +37,7 @@ func (t *Terrain) Face(cell, axis int, settings *Settings) (f Face, open bool) {
 	if near >= Wall || far >= Wall {
 		return f, false
 	}
-	a, b := settings.manning(cell), settings.manning(cell+down*t.Columns+right)
-	even := min(evenCell/t.CellSize, 1)
-	f = Face{Rise: far - near, Manning2: (float64(a*a) + float64(b*b)) / 2, Relief: even * even / 2}
+	f = Face{Rise: far - near, Manning2: settings.manning2(cell, cell+down*t.Columns+right), Relief: settings.relief(t.CellSize)}
 	if far > near {
 		row, column = row+down, column+right
 	}
@@ -50,9 +50,23 @@ func (t *Terrain) Face(cell, axis int, settings *Settings) (f Face, open bool) {
 	return f, true
 }
 
+func (s *Settings) manning2(near, far int) float64 {
+	a, b := s.manning(near), s.manning(far)
+	return (float64(a*a) + float64(b*b)) / 2
+}
+
+// relief returns that of a face which is on no crest.
+func (s *Settings) relief(cellSize float64) float64 {
+	if s.Split {
+		return splitRelief
+	}
+	even := min(evenCell/cellSize, 1)
+	return even * even / 2
+}
+
 // crestWidth returns how many cells in a line through one are about as high or higher, or zero if that is no crest.
 func (t *Terrain) crestWidth(row, column, down, right int) int {
-	foot, widest, width := t.bed(row, column)-leastCrest, int(widestCrest/t.CellSize), 1
+	foot, widest, width := t.bed(row, column)-LeastCrest, int(widestCrest/t.CellSize), 1
 	for _, way := range [...]int{1, -1} {
 		for far := way; width <= widest && t.bed(row+far*down, column+far*right) > foot; far += way {
 			width++

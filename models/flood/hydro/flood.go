@@ -70,7 +70,7 @@ func (r *River) Flood(size float64) *Flood {
 	}
 	f.buildStructures()
 	f.fillFromSea()
-	f.atStart = f.volume(s.depth)
+	f.atStart = f.volume()
 	f.Entered = f.atStart
 	f.runUntil(max(r.Seconds-settlingSeconds, 0.9*r.Seconds))
 	f.runUntil(r.Seconds)
@@ -80,14 +80,26 @@ func (r *River) Flood(size float64) *Flood {
 	if r.Steady {
 		f.keepFastest(s.reached.list())
 	}
-	f.Stored = f.volume(s.depth)
+	f.Stored = f.volume()
 	return f
 }
 
-func (f *Flood) volume(depths []float32) (cubicMetres float64) {
+func (f *Flood) volume() (cubicMetres float64) {
 	for _, block := range f.solver.reached.list() {
-		for _, depth := range depths[block:][:vec.Lanes] {
-			cubicMetres += float64(depth) * f.edges.area
+		for _, water := range f.solver.water[block:][:vec.Lanes] {
+			cubicMetres += float64(water) * f.edges.area
+		}
+	}
+	return cubicMetres
+}
+
+// highestVolume returns the water that there would be if every cell were at its highest.
+func (f *Flood) highestVolume() (cubicMetres float64) {
+	for _, block := range f.solver.reached.list() {
+		for at := int(block); at < int(block)+vec.Lanes; at++ {
+			if depth := f.highest[at]; depth > 0 {
+				cubicMetres += float64(f.solver.waterAt(at, depth)) * f.edges.area
+			}
 		}
 	}
 	return cubicMetres
@@ -95,14 +107,14 @@ func (f *Flood) volume(depths []float32) (cubicMetres float64) {
 
 // runUntil goes on to a time, and measures the filling on the way.
 func (f *Flood) runUntil(end float64) {
-	before, highest := f.Balance, f.volume(f.highest)
+	before, highest := f.Balance, f.highestVolume()
 	for f.Seconds < end {
 		f.advance(end)
 	}
 	if entered := f.Entered - before.Entered; f.river.Steady {
 		f.Filling = (entered - (f.Exited - before.Exited)) / max(entered, 1)
 	} else {
-		now := f.volume(f.highest)
+		now := f.highestVolume()
 		f.Filling = (now - highest) / max(now-f.atStart, 1) * 3600 / (f.Seconds - before.Seconds)
 	}
 }
@@ -174,7 +186,13 @@ func (f *Flood) fillFromSea() {
 		fill(cell, sea.PoolLevel)
 	}
 	level := sea.Level.At(0, f.size)
-	for cell, reached := range terrain.Below(level, sea.Cells) {
+	var open []int
+	for i, cell := range sea.Cells {
+		if f.river.seaFloor(i) < level {
+			open = append(open, cell)
+		}
+	}
+	for cell, reached := range terrain.Below(level, open) {
 		if reached {
 			fill(cell, level)
 		}

@@ -67,7 +67,11 @@ func (s *solver) drive(l *link, length float64, rate rating) {
 		return
 	}
 	side := s.terrain.CellSize
-	push := min(gravity*area*s.dt/max(length, side), stiffest*side*side/s.dt) * (from - to)
+	wet := side * side
+	if s.terrain.Subgrid.Size > 0 {
+		wet *= leastWet
+	}
+	push := min(gravity*area*s.dt/max(length, side), stiffest*wet/s.dt) * (from - to)
 	free, drag := l.flow+push, math.Abs(push)/(rated*rated)
 	l.flow = 2 * free / (1 + math.Sqrt(1+4*drag*math.Abs(free)))
 }
@@ -100,8 +104,8 @@ func (f *Flood) buildStructures() {
 	f.Culverts = make([]Passage, len(f.river.Culverts))
 }
 
-// passStructures ends a step at a time.
-func (f *Flood) passStructures(now float64) {
+// carryLinks moves a step's water.
+func (f *Flood) carryLinks() {
 	s := f.solver
 	for i, links := range f.structures.breaches {
 		flow := 0.0
@@ -113,6 +117,11 @@ func (f *Flood) passStructures(now float64) {
 	for i := range f.structures.culverts {
 		f.Culverts[i].add(s.carry(&f.structures.culverts[i]), s.dt)
 	}
+}
+
+// driveLinks ends a step at a time.
+func (f *Flood) driveLinks(now float64) {
+	s := f.solver
 	for i, links := range f.structures.breaches {
 		f.river.Breaches[i].drive(s, links, &f.Breaches[i], now)
 	}

@@ -28,6 +28,8 @@ type Inflow struct {
 type Outlet struct {
 	Cell  int
 	Slope float64
+	// With a Subgrid it is one of the finer cells. Its bed is Above its cell's, and its water lower than the middle's by Fall.
+	Above, Fall float64
 }
 
 // Below reports which cells lie below a level and can be reached from some cells without leaving it.
@@ -45,7 +47,11 @@ func (t *Terrain) Below(level float64, from []int) []bool {
 	for len(front) > 0 {
 		cell := front[len(front)-1]
 		front = front[:len(front)-1]
-		t.neighbours(cell, reach)
+		t.neighbours(cell, func(near int) {
+			if sill, _ := t.sill(cell, near); sill < level {
+				reach(near)
+			}
+		})
 	}
 	return below
 }

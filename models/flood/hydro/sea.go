@@ -8,6 +8,8 @@ import (
 // Sea is cells that are held at a level. A flood starts with all that they can reach filled to its first.
 type Sea struct {
 	Cells []int
+	// Floors is, with a Subgrid, the level at which the sea comes into each.
+	Floors []float64
 	// Level is the tide, if there is a Surge. That is scaled so that the highest of their sum is the flood's size.
 	Level, Surge Series
 	// Rise is added to every level afterwards.
@@ -54,4 +56,12 @@ func (r *River) withSeaAt(size float64) *River {
 	sized := *r
 	sized.Sea.Level, sized.Sea.Surge, sized.Sea.Rise = r.Sea.Levels(size), nil, 0
 	return &sized
+}
+
+// seaFloor returns the level at which the sea comes into one of its cells, by its number.
+func (r *River) seaFloor(i int) float64 {
+	if len(r.Sea.Floors) > 0 {
+		return r.Sea.Floors[i]
+	}
+	return r.Terrain.Bed[r.Sea.Cells[i]]
 }

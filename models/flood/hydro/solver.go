@@ -20,6 +20,8 @@
 package hydro
 
 import (
+	"runtime"
+
 	"github.com/tidepool-compute/tidepool/models/flood/vec"
 )
 
@@ -31,6 +33,8 @@ const (
 
 	// margin is the rows of walls above and below the grid. A block beside the water reads its own neighbours.
 	margin = 3
+	// manyPlaces make a flood's planes most of a shard's memory.
+	manyPlaces = 1 << 18
 )
 
 // The axes of a cell's two faces.
@@ -44,6 +48,7 @@ type Terrain struct {
 	Columns, Rows int
 	CellSize      float64
 	Bed           []float64
+	Subgrid       Subgrid
 }
 
 // Settings are the scheme's constants.
@@ -52,6 +57,18 @@ type Settings struct {
 	Roughness []float64 // or each cell's own
 	Alpha     float64   // time step, as a share of a wave's time to cross a cell
 	DryDepth  float64   // the film that stays behind on a cell's bed
+	Tuning
+}
+
+// Tuning makes one size of cell behave like another.
+type Tuning struct {
+	// Rougher is the share that is added to every roughness.
+	Rougher float64
+	// Turning is how far friction takes the speed along a face from the wet faces around it, and not from all four.
+	// A channel that is narrower than a Subgrid's cells turns a right angle in each, and has two of the four dry.
+	Turning float64
+	// Split stands in for far smaller cells on the same ground, to show what the size of the terrain's own costs.
+	Split bool
 }
 
 // solver is the state of one flood. It starts dry, with closed edges.
@@ -79,6 +96,7 @@ type solver struct {
 	found   []int32 // room for the blocks that a search finds
 	fastest float32 // speed of a wave, in the surveys since the last whole one
 	waiting float32 // the deepest water that a survey of this pass found at a closed face
+	deepest float32 // water, at the last whole survey
 	dt      float64
 }
 
@@ -93,6 +111,8 @@ const (
 	// Friction over one step is (drag·|u| + crossDrag)·u ÷ h.
 	drag
 	crossDrag
+	// The flow is u·h·width. Without a Subgrid that is 1.
+	width
 	faceLength
 )
 
@@ -113,11 +133,28 @@ func groundOf(ground vec.Plane, block, axis int) vec.Plane {
 	return ground.From(block*(2*groundLength/vec.Lanes) + axis*groundLength)
 }
 
+// FloodBytes returns the most memory that a flood takes, with its terrain and all that is read from it.
+func (t *Terrain) FloodBytes(withRoughness bool) uint64 {
+	const planes, blockLists, bedAndOutputs = 10, 6, 24
+	perPlace := 4*planes + 4*2*(faceLength+groundLength)/vec.Lanes + blockLists + bedAndOutputs
+	if withRoughness {
+		perPlace += 16
+	}
+	bytes := uint64(perPlace) * uint64(t.places())
+	if t.Subgrid.Size > 0 {
+		bytes += 4 * uint64(t.TableLength())
+	}
+	return bytes
+}
+
 // newSolver returns a dry terrain.
 func newSolver(terrain Terrain, settings Settings) *solver {
 	s := &solver{terrain: terrain, settings: settings, dry: float32(settings.DryDepth)}
-	s.stride = (terrain.Columns/vec.Lanes + 1) * vec.Lanes // one wall serves the end of a row and the start of the next
-	size := s.stride * (terrain.Rows + 2*margin)
+	s.stride = terrain.stride()
+	size := terrain.places()
+	if size > manyPlaces {
+		runtime.GC() // or the last flood's planes would stay beside these
+	}
 	for i, plane := range []*[]float32{&s.depth, &s.seen, &s.land, &s.speed[0], &s.speed[1], &s.flow[0], &s.flow[1]} {
 		// Large slices start on a page, and a processor takes like places in two pages for one until it has checked.
 		stagger := 128 * i
@@ -126,6 +163,12 @@ func newSolver(terrain Terrain, settings Settings) *solver {
 	s.water = s.depth
 	s.faces, s.ground = make([]float32, size/vec.Lanes*2*faceLength), make([]float32, size/vec.Lanes*2*groundLength)
 	s.reached = newReached(size, s.lay)
+	if terrain.Subgrid.Size > 0 {
+		if len(terrain.Subgrid.Table) != terrain.TableLength() {
+			panic("the sub-grid is not this terrain's")
+		}
+		s.water, s.reached.lay = make([]float32, size), s.laySections
+	}
 	return s
 }
 
@@ -135,7 +178,7 @@ func (s *solver) lay(block int) {
 	for axis := range 2 {
 		faces, ground := s.faces[(block/vec.Lanes*2+axis)*faceLength:], s.ground[(block/vec.Lanes*2+axis)*groundLength:]
 		for lane := range vec.Lanes {
-			faces[nearSill+lane], faces[farSill+lane] = Wall, Wall
+			faces[nearSill+lane], faces[farSill+lane], faces[width+lane] = Wall, Wall, 1
 			if t.bed(row, first+lane) >= Wall {
 				continue
 			}
@@ -150,9 +193,9 @@ func (s *solver) lay(block int) {
 
 func (s *Settings) manning(cell int) float64 {
 	if len(s.Roughness) > 0 {
-		return s.Roughness[cell]
+		return (1 + s.Rougher) * s.Roughness[cell]
 	}
-	return s.Manning
+	return (1 + s.Rougher) * s.Manning
 }
 
 // bed returns a cell's level, or Wall beyond the grid.
@@ -163,17 +206,22 @@ func (t *Terrain) bed(row, column int) float64 {
 	return t.Bed[row*t.Columns+column]
 }
 
+// stride returns the length of a row in the planes. One wall serves its end and the start of the next.
+func (t *Terrain) stride() int { return (t.Columns/vec.Lanes + 1) * vec.Lanes }
+
+func (t *Terrain) places() int { return t.stride() * (t.Rows + 2*margin) }
+
 // place returns a cell's index in the planes.
-func (s *solver) place(cell int) int {
-	return (cell/s.terrain.Columns+margin)*s.stride + cell%s.terrain.Columns
-}
+func (t *Terrain) place(cell int) int { return (cell/t.Columns+margin)*t.stride() + cell%t.Columns }
+
+func (s *solver) place(cell int) int { return s.terrain.place(cell) }
 
 // setDepth adds or removes water.
 func (s *solver) setDepth(cell int, depth float64) {
 	at := s.place(cell)
 	s.reached.add(at)
-	s.depth[at] = float32(depth)
+	s.depth[at], s.water[at] = float32(depth), s.waterAt(at, float32(depth))
 }
 
-// pour adds to a cell's water, or takes from it.
+// pour adds to a cell's water, or takes from it. With a Subgrid, its depth follows at the end of the step.
 func (s *solver) pour(at int, metres float32) { s.water[at] += metres }

@@ -2,7 +2,7 @@ package hydro
 
 import "github.com/tidepool-compute/tidepool/models/flood/vec"
 
-// Nearly all of a flood's time is spent in moveFaces and moveDepths. They call nothing
+// Nearly all of a flood's time is spent in moveFaces and moveWater. They call nothing
 // and cannot panic. Go's WebAssembly is much quicker so.
 
 // moveFaces advances the speeds and flows of some open blocks by a step.
@@ -17,17 +17,17 @@ func (s *solver) moveFaces(open []int32) {
 		f, next, last := faceOf(faces, at, eastward), depth.From(at).Load(1), east.Load(at)
 		free := f.unchecked(last, here, next, push)
 		eastDepth := f.upwind(free.Greater(zero), here, next)
-		toEast := f.resist(last, free, eastDepth, unsigned)
+		toEast, eastArea := f.resist(last, free, eastDepth, unsigned), eastDepth.Mul(f.Load(width))
 
 		f, next, last = faceOf(faces, at, southward), below.Load(at), south.Load(at)
 		free = f.unchecked(last, here, next, push)
 		southDepth := f.upwind(free.Greater(zero), here, next)
-		toSouth := f.resist(last, free, southDepth, unsigned)
+		toSouth, southArea := f.resist(last, free, southDepth, unsigned), southDepth.Mul(f.Load(width))
 
 		east.Store(at, toEast)
-		eastFlow.Store(at, toEast.Mul(eastDepth))
+		eastFlow.Store(at, toEast.Mul(eastArea))
 		south.Store(at, toSouth)
-		southFlow.Store(at, toSouth.Mul(southDepth))
+		southFlow.Store(at, toSouth.Mul(southArea))
 	}
 }
 
@@ -53,13 +53,13 @@ func (f face) resist(last, free, h vec.F, unsigned vec.U) vec.F {
 	return free.Mul(h).Add(k.Mul(last)).Div(h.Add(k.Add(k).Add(f.Load(crossDrag))))
 }
 
-// moveDepths gives some blocks the water that their faces have brought.
-func (s *solver) moveDepths(blocks []int32) {
-	depth, east, south := vec.Over(s.depth), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
+// moveWater gives some blocks what their faces have brought.
+func (s *solver) moveWater(blocks []int32) {
+	water, east, south := vec.Over(s.water), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
 	perCell, stride := vec.Of(float32(s.dt/s.terrain.CellSize)), s.stride
 	for _, block := range blocks {
 		at := int(block)
 		lost := east.Load(at).Sub(east.Load(at - 1)).Add(south.Load(at).Sub(south.Load(at - stride)))
-		depth.Store(at, depth.Load(at).Sub(lost.Mul(perCell)))
+		water.Store(at, water.Load(at).Sub(lost.Mul(perCell)))
 	}
 }

@@ -31,8 +31,8 @@ func (s *solver) room(blocks []int32) []int32 {
 // allows, if some cell is about to be expected metres deep.
 func (s *solver) stableStep(expected float64) float64 {
 	s.reached.visitUnspread(s.wake)
-	deepest := s.noteDepths(s.reached.list())
-	wave := math.Sqrt(gravity * max(float64(deepest), expected, shallowestWave))
+	s.deepest = max(s.noteDepths(s.reached.list()), float32(expected), shallowestWave)
+	wave := math.Sqrt(gravity * float64(s.deepest))
 	return s.settings.Alpha * s.terrain.CellSize / max(wave, float64(s.fastest))
 }
 
@@ -78,9 +78,15 @@ func (s *solver) findChanged(blocks, room []int32) []int32 {
 // survey prepares some blocks for steps of s.dt, and returns those that have a wet face. A face that is
 // dry now stays closed until its next survey.
 func (s *solver) survey(blocks []int32) (open []int32) {
-	open = s.findOpen(blocks, s.room(blocks))
-	s.findRelief(open, eastward, 1)
-	s.findRelief(open, southward, s.stride)
+	if s.terrain.Subgrid.Size > 0 {
+		s.findSections(blocks, eastward, 1)
+		s.findSections(blocks, southward, s.stride)
+		open = s.findOpen(blocks, s.room(blocks))
+	} else {
+		open = s.findOpen(blocks, s.room(blocks))
+		s.findRelief(open, eastward, 1)
+		s.findRelief(open, southward, s.stride)
+	}
 	s.findFriction(open, eastward, 1, s.stride)
 	s.findFriction(open, southward, s.stride, 1)
 	return open
@@ -128,7 +134,7 @@ func eased(r, relief, one vec.F) vec.F { return one.Sub(relief.Mul(one.Sub(r.Mul
 // one beside it aside. It also notes the fastest wave, and the deepest water that was kept waiting.
 func (s *solver) findFriction(open []int32, axis, ahead, aside int) {
 	depth, speeds, cross := vec.Over(s.depth), vec.Over(s.speed[axis]), vec.Over(s.speed[1-axis])
-	faces, ground := vec.Over(s.faces), vec.Over(s.ground)
+	faces, ground, crossFlow, turning := vec.Over(s.faces), vec.Over(s.ground), vec.Over(s.flow[1-axis]), float32(s.settings.Turning)
 	step, perCell := vec.Of(float32(s.dt)), vec.Of(float32(s.dt/s.terrain.CellSize))
 	zero, one, floor, closed := vec.Of(0), vec.Of(1), vec.Of(thinnest), vec.Word(infinity).BitsToFloat32()
 	fastest, waiting := zero, zero
@@ -160,7 +166,14 @@ func (s *solver) findFriction(open []int32, axis, ahead, aside int) {
 			speeds.Store(at, last)
 		}
 		speed := vec.Magnitude(last)
-		sideways := cross.Load(at).Add(cross.Load(at + ahead)).Add(cross.Load(at - aside).Add(cross.Load(at + ahead - aside))).Mul(vec.Of(0.25))
+		a, b, c, d := cross.Load(at), cross.Load(at+ahead), cross.Load(at-aside), cross.Load(at+ahead-aside)
+		sideways := a.Add(b).Add(c.Add(d)).Mul(vec.Of(0.25))
+		if turning != 0 {
+			qa, qb := vec.Magnitude(crossFlow.Load(at)), vec.Magnitude(crossFlow.Load(at+ahead))
+			qc, qd := vec.Magnitude(crossFlow.Load(at-aside)), vec.Magnitude(crossFlow.Load(at+ahead-aside))
+			byFlow := a.Mul(qa).Add(b.Mul(qb)).Add(c.Mul(qc).Add(d.Mul(qd))).Div(qa.Add(qb).Add(qc.Add(qd)).Add(floor))
+			sideways = sideways.Add(byFlow.Sub(sideways).Mul(vec.Of(turning)))
+		}
 		excess := speed.Mul(speed).Add(sideways.Mul(sideways)).Sqrt().Sub(speed)
 		f.Store(drag, k)
 		f.Store(crossDrag, vec.Select(wet, excess.Mul(friction).Add(floor), closed))

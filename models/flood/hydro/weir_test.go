@@ -16,7 +16,7 @@ type levee struct {
 }
 
 // passes returns the flow over the levee, as a share of a broad-crested weir's between the same levels.
-func (l levee) passes(size, tailwater float64, subgrid int) float64 {
+func (l levee) passes(size, tailwater float64, parts int) float64 {
 	const height, perMetre = 4, 1
 	columns := 2*l.rows + 8 + int(2*(l.top+height*l.batter)/size)
 	river := flat(columns, l.rows, size)
@@ -37,13 +37,12 @@ func (l levee) passes(size, tailwater float64, subgrid int) float64 {
 		river.Outlets = append(river.Outlets, hydro.Outlet{Cell: (row+1)*columns - 1, Slope: slope})
 	}
 	river.Inflows, river.MostSeconds = []hydro.Inflow{inflow}, 10*river.Seconds
-	depth, middle := depths(river, subgrid, 0), l.rows/2*columns
+	_, depth := floodOn(river, parts, 0)
+	middle := l.rows / 2 * columns
 	head, tail := depth(middle+2)-height, depth(middle+columns-3)-height
 	over := max(tail, 2*head/3)
 	return perMetre / (over * math.Sqrt(2*9.81*(head-over)))
 }
-
-func depths(river hydro.River, _ int, size float64) func(cell int) float64 { return river.Flood(size).Depth }
 
 func TestALeveePassesAWeirsFlowOnAnyCells(t *testing.T) {
 	for _, l := range []levee{{rows: 1}, {rows: 1, top: 4, batter: 3}, {rows: 12, angle: math.Pi / 4}, {rows: 12, angle: -0.4}} {

@@ -15,8 +15,12 @@ import (
 
 func main() {
 	switch args := os.Args[1:]; {
-	case len(args) == 1 && args[0] == sim.Flows:
-		solveRung()
+	case len(args) == 2 && args[0] == sim.Flows:
+		solveRung(number(args[1]))
+	case len(args) == 1 && args[0] == sim.Probe:
+		kernel.WriteF64(sim.DepthsOutput, solvePilot().Depths()...)
+	case len(args) == 1 && args[0] == sim.Price:
+		kernel.WriteF64(sim.LossOutput, solvePilot().MeanLoss(read[damage.Portfolio](sim.BuildingsInput)))
 	case len(args) == 1 && args[0] == sim.Grid:
 		solveEvent()
 	case len(args) == 3 && args[0] == sim.Maps:
@@ -31,12 +35,16 @@ func main() {
 	case len(args) == 3 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])))
 	default:
-		kernel.Fail("the arguments must be one of: flows, grid, maps MODE FIRST, control, record, fast YEARS, full YEARS COUNTERS")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, price, grid, maps MODE FIRST, control, record, fast YEARS, full YEARS COUNTERS")
 	}
 }
 
-func solveRung() {
-	flood := read[sim.Site](sim.SiteInput).Solve(read[sim.Ladder](sim.LadderInput).Size(int(kernel.Shard())))
+func solvePilot() sim.Flood {
+	return sim.SolvePilot(*read[sim.Site](sim.SiteInput), read[sim.Peaks](sim.PeaksInput), (*read[sim.Pilots](sim.PilotsInput))[kernel.Shard()])
+}
+
+func solveRung(first uint64) {
+	flood := read[sim.Site](sim.SiteInput).Solve(read[sim.Ladder](sim.LadderInput).Size(int(first + kernel.Shard())))
 	wet, tiles := flood.Extent()
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
 	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)

@@ -134,7 +134,7 @@ func checkRows(job *flood.Job) error {
 		if output.Name == sim.YearLossOutput {
 			yearsPerShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
 			want = min(c.Shards*yearsPerShard, sim.TabledYears)
-		} else if !slices.Contains([]string{sim.Flows, sim.Maps, sim.Control}, c.Args[0]) {
+		} else if !slices.Contains([]string{sim.Flows, sim.Maps, sim.Control, sim.Probe, sim.Price}, c.Args[0]) {
 			continue
 		}
 		if rows := job.Result.Outputs[output.Name].Rows(); uint64(rows) != want {

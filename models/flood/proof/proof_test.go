@@ -253,3 +253,15 @@ func TestFilesFromOutsideTheFolderStayInsideTheArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestTheChoiceOfCellsIsChecked(t *testing.T) {
+	t.Parallel()
+	site := brook.Fine(11).Replace("study.toml", "duration_hours = 3", "duration_hours = 2").Replace("study.toml", "log_skew = -0.3", "log_skew = -0.3\nsizes = 6")
+	file, err := seal(t, site, 0).export()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if results, err := verify(t, file, false); err != nil || results.Cells.Subgrid.Size == 1 || results.Jobs()[0].Label != "pilot1" {
+		t.Errorf("got %+v, %v", results.Cells, err)
+	}
+}

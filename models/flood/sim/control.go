@@ -81,31 +81,32 @@ func (h *Hazard) controlPoint(index int) (d draw) {
 	return d
 }
 
-// ControlRow solves a shard of a control job, and returns its row of ControlOutput.
-func (h *Hazard) ControlRow(index int, portfolio *damage.Portfolio) []float64 {
+// MeanLoss returns the cents that a flood costs, over some draws of each building's damage.
+func (f Flood) MeanLoss(portfolio *damage.Portfolio) (cents float64) {
 	years := make([]uint64, pricings)
 	for i := range years {
 		years[i] = uint64(i)
 	}
-	pricer := damage.NewPricer(portfolio, chance.Source{})
+	pricer, water := damage.NewPricer(portfolio, chance.Source{}), make([]float32, pricings)
 	pricer.SetYears(years)
-	meanLoss := func(flood Flood) (cents float64) {
-		water := make([]float32, pricings)
-		for building, depth := range flood.Depths()[1:] {
-			if depth == 0 {
-				continue
-			}
-			for i := range water {
-				water[i] = float32(depth)
-			}
-			pricer.Price(building, water)
-			for _, loss := range water {
-				cents += float64(loss) / pricings
-			}
+	for building, depth := range f.Depths()[1:] {
+		if depth == 0 {
+			continue
 		}
-		return cents
+		for i := range water {
+			water[i] = float32(depth)
+		}
+		pricer.Price(building, water)
+		for _, loss := range water {
+			cents += float64(loss) / pricings
+		}
 	}
+	return cents
+}
 
+// ControlRow solves a shard of a control job, and returns its row of ControlOutput.
+func (h *Hazard) ControlRow(index int, portfolio *damage.Portfolio) []float64 {
+	meanLoss := func(flood Flood) float64 { return flood.MeanLoss(portfolio) }
 	point := h.controlPoint(index)
 	event := h.event(&point)
 	held := h.site.SolveEvent(event)

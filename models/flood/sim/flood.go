@@ -16,7 +16,12 @@ const (
 )
 
 // WetWords returns the length of a row of WetOutput.
-func WetWords(cells int) int { return (cells + 63) / 64 }
+func WetWords(t *hydro.Terrain) int {
+	if t.Subgrid.Size > 0 {
+		return MapWords(len(t.Bed))
+	}
+	return (len(t.Bed) + 63) / 64
+}
 
 // Flood is a solved flood, from which each output takes a row.
 type Flood struct {
@@ -32,9 +37,14 @@ func (s *Site) Solve(size float64) Flood { return s.SolveEvent(s.Draws.Likeliest
 func (f Flood) Depths() []float64 {
 	row := make([]float64, 1+len(f.site.Plots))
 	row[0] = f.Size
-	for i, plot := range f.site.Plots {
-		if depth := f.Depth(plot.Cell); depth > f.site.WetDepth() {
-			row[1+i] = max(f.site.River.Terrain.Bed[plot.Cell]+depth-plot.Ground, 0)
+	terrain, depthOf, wet := &f.site.River.Terrain, f.Depth, f.site.WetDepth()
+	for i := range f.site.Plots {
+		plot := &f.site.Plots[i]
+		if f.Depth(plot.Cell) == 0 {
+			continue
+		}
+		if depth := terrain.Surface(plot.Cell, depthOf).Over(&plot.Spot); depth > wet {
+			row[1+i] = max(plot.Bed+depth-plot.Ground, 0)
 		}
 	}
 	return row
@@ -43,12 +53,15 @@ func (f Flood) Depths() []float64 {
 // Extent returns a row of WetOutput and one of TilesOutput.
 func (f Flood) Extent() (wet []int64, tiles []float64) {
 	t := &f.site.River.Terrain
-	wet, tiles = make([]int64, WetWords(len(t.Bed))), make([]float64, TilesLength)
+	wet, tiles = make([]int64, WetWords(t)), make([]float64, TilesLength)
 	for cell := range t.Bed {
 		if depth := f.Depth(cell); depth > f.site.WetDepth() {
 			wet[cell/64] |= 1 << (cell % 64)
 			tiles[cell/t.Columns*Tiles/t.Rows*Tiles+cell%t.Columns*Tiles/t.Columns] += depth * t.CellSize * t.CellSize
 		}
+	}
+	if t.Subgrid.Size > 0 { // only its depth says which parts of a cell are wet
+		wet = f.Map()
 	}
 	return wet, tiles
 }

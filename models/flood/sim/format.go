@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"unsafe"
 
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
 	"github.com/tidepool-compute/tidepool/models/flood/damage"
@@ -18,7 +19,7 @@ var errFormat = errors.New("not an input in the format flood/2")
 
 // Input is what can be handed to the kernel.
 type Input interface {
-	Site | Event | Ladder | Peaks | damage.Portfolio
+	Site | Pilots | Event | Ladder | Peaks | damage.Portfolio
 }
 
 // Encode returns an input's bytes.
@@ -111,16 +112,36 @@ func list[T any](c *codec, items *[]T, visit func(*T)) {
 	}
 }
 
+// array is list for a grid, which is read in place: a copy would double a shard's memory. Every
+// processor that Tidepool runs on is little-endian. There must be a whole number of words.
+func array[T float32 | float64](c *codec, items *[]T) {
+	size := uint64(unsafe.Sizeof(T(0)))
+	count := c.word(uint64(len(*items)))
+	if !c.reading {
+		c.data = append(c.data, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(*items))), count*size)...)
+		return
+	}
+	*items = nil
+	if count > uint64(max(len(c.data)-c.at, 0))/size || count*size%8 != 0 {
+		c.at = len(c.data) + 1
+	} else if count > 0 {
+		*items = unsafe.Slice((*T)(unsafe.Pointer(&c.data[c.at])), count)
+		c.at += int(count * size)
+	}
+}
+
 func (c *codec) input(input any) {
 	switch v := input.(type) {
 	case *Site:
 		c.river(&v.River)
 		c.float(&v.Film)
-		list(c, &v.Plots, func(p *Plot) { c.int(&p.Cell); c.float(&p.Ground) })
+		list(c, &v.Plots, func(p *Plot) { c.int(&p.Cell); c.floats(&p.Bed, &p.Floor, &p.East, &p.South, &p.Ground) })
 		c.draws(&v.Draws)
 	case *Event:
 		c.floats(&v.Size, &v.Companions[0], &v.Companions[1], &v.Roughness, &v.Length, &v.Shift, &v.Infiltration)
 		list(c, &v.Strengths, c.float)
+	case *Pilots:
+		list(c, (*[]Pilot)(v), func(p *Pilot) { c.float(&p.Period); c.int((*int)(&p.Kind)); c.tuning(&p.Tuning) })
 	case *Ladder:
 		c.gauge(&v.Gauge)
 		c.int(&v.Rungs)
@@ -142,13 +163,17 @@ func (c *codec) river(r *hydro.River) {
 	c.int(&r.Terrain.Columns)
 	c.int(&r.Terrain.Rows)
 	c.float(&r.Terrain.CellSize)
-	list(c, &r.Terrain.Bed, c.float)
-	list(c, &r.Settings.Roughness, c.float)
+	array(c, &r.Terrain.Bed)
+	c.int(&r.Terrain.Subgrid.Size)
+	array(c, &r.Terrain.Subgrid.Table)
+	array(c, &r.Settings.Roughness)
+	c.tuning(&r.Settings.Tuning)
 	c.floats(&r.Settings.Manning, &r.Settings.Alpha, &r.Settings.DryDepth, &r.Seconds, &r.MostSeconds)
 	c.bool(&r.Steady)
 	list(c, &r.Inflows, func(in *hydro.Inflow) { list(c, &in.Cells, c.int); c.series(&in.Flow) })
-	list(c, &r.Outlets, func(o *hydro.Outlet) { c.int(&o.Cell); c.float(&o.Slope) })
+	list(c, &r.Outlets, func(o *hydro.Outlet) { c.int(&o.Cell); c.floats(&o.Slope, &o.Above, &o.Fall) })
 	list(c, &r.Sea.Cells, c.int)
+	list(c, &r.Sea.Floors, c.float)
 	c.series(&r.Sea.Level)
 	c.series(&r.Sea.Surge)
 	c.float(&r.Sea.Rise)
@@ -156,6 +181,11 @@ func (c *codec) river(r *hydro.River) {
 	c.float(&r.Sea.PoolLevel)
 	c.series(&r.Rain)
 	c.structures(r)
+}
+
+func (c *codec) tuning(t *hydro.Tuning) {
+	c.floats(&t.Rougher, &t.Turning)
+	c.bool(&t.Split)
 }
 
 func (c *codec) series(s *hydro.Series) {

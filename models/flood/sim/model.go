@@ -6,7 +6,7 @@
 // of years in each: in fast mode it reads their water from a flows job's table,
 // and in full mode it solves each year. A scenario is the same job with other
 // inputs and the same seed. A maps job solves the [References], and a control job
-// the floods that make [Solved]'s control variate. A record job says how far to
+// the floods that make [Solved]'s control variate. Probe and price jobs solve [Pilots]. A record job says how far to
 // trust a gauge's record.
 //
 // The host only does plain arithmetic. Whatever needs a logarithm happens
@@ -20,13 +20,15 @@ import (
 )
 
 // The kernel's first argument. Fast and Full take the years in a shard as a second, and Full the
-// counters in a word as a third. Maps takes the mode, and the number of its first reference.
+// counters in a word as a third. Flows takes the number of its first rung. Maps takes the mode, and the number of its first reference.
 const (
 	Flows   = "flows"
 	Grid    = "grid"
 	Record  = "record"
 	Maps    = "maps"
 	Control = "control"
+	Probe   = "probe"
+	Price   = "price"
 	Fast    = "fast"
 	Full    = "full"
 )
@@ -35,6 +37,7 @@ const (
 const (
 	SiteInput      = "site"      // Site, for all but Record and Fast
 	LadderInput    = "ladder"    // Ladder, for Flows
+	PilotsInput    = "pilots"    // Pilots, for Probe and Price
 	EventInput     = "event"     // Event, for Grid
 	PeaksInput     = "peaks"     // Peaks, for all but Flows and Grid
 	BuildingsInput = "buildings" // damage.Portfolio, for Fast, Full, Control, and Maps in full mode
@@ -45,8 +48,8 @@ const (
 
 // The kernel's outputs.
 const (
-	DepthsOutput  = "depths"  // Flows: the flow, then the water above each building's ground
-	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first
+	DepthsOutput  = "depths"  // Flows and Probe: the flow, then the water above each building's ground
+	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first; with a sub-grid, as MapOutput
 	TilesOutput   = "tiles"   // Flows: the cubic metres in each tile of the grid, north row first
 	BalanceOutput = "balance" // Flows, Grid and Full: see ReadBalance
 	GridOutput    = "grid"    // Grid: each cell's depth, as two f32 in a word, the first lowest
@@ -54,6 +57,7 @@ const (
 	HistoryOutput = "history" // Grid: see hydro.Record
 	PassageOutput = "passage" // Grid: see Flood.Passages
 
+	LossOutput    = "loss"    // Price: cents
 	MapOutput     = "map"     // Maps: each cell's Code, four in a word, the first lowest
 	HarmOutput    = "harm"    // Maps: the flood's size, and 1 if it could do damage
 	ControlOutput = "control" // Control: the cents lost if the levees hold; then each reach's load, and the cents that its failure adds
@@ -92,7 +96,7 @@ func (s *Site) WetDepth() float64 { return max(s.Film, damage.WetDepth) }
 
 // Plot is the ground under a building.
 type Plot struct {
-	Cell   int
+	hydro.Spot
 	Ground float64
 }
 

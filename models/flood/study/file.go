@@ -62,6 +62,7 @@ type File struct {
 		Alpha            float64  `toml:"alpha"`
 		DryDepth         *float64 `toml:"dry_depth"`
 		LeastDepth       *float64 `toml:"least_depth"`
+		Subgrid          *int     `toml:"subgrid"`
 		HighestDam       float64  `toml:"highest_dam"`
 		RampHours        float64  `toml:"ramp_hours"`
 		DurationHours    *float64 `toml:"duration_hours"`

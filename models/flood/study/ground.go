@@ -60,7 +60,7 @@ func (l *loader) plotsOn(terrain *hydro.Terrain) ([]sim.Plot, error) {
 		if err != nil {
 			return nil, l.inventory.Errorf(row, "building %q %w", l.Buildings[row].ID, err)
 		}
-		plots[row], beds[row] = sim.Plot{Cell: cell, Ground: orElse(l.grounds.metres[row], terrain.Bed[cell])}, terrain.Bed[cell]
+		plots[row], beds[row] = sim.Plot{Spot: terrain.Middle(cell), Ground: orElse(l.grounds.metres[row], terrain.Bed[cell])}, terrain.Bed[cell]
 	}
 	if err := l.checkGroundsAsAWhole(beds, terrain.CellSize); err != nil {
 		return nil, err

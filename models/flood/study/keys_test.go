@@ -59,6 +59,7 @@ hydraulics.roughness = "n.asc"
 hydraulics.series = "other-series.csv"
 hydraulics.theta = 0.9
 hydraulics.alpha = 0.5
+hydraulics.subgrid = 2
 hydraulics.dry_depth = 0.002
 hydraulics.least_depth = 0.2
 hydraulics.highest_dam = 9
@@ -189,7 +190,7 @@ func loadWith(t *testing.T, path string, settings ...string) *Study {
 
 // computes returns all that decides a study's jobs and figures.
 func computes(s *Study) string {
-	text := fmt.Appendln(sim.Encode(&s.Ladder), s.Name, s.Seed, s.Currency, s.Mode, s.Years, s.YearsPerShard, s.Precision, s.Pool, s.CRS, s.ExtraSizes, s.Buildings)
+	text := fmt.Appendln(sim.Encode(&s.Ladder), s.Name, s.Seed, s.Currency, s.Mode, s.Years, s.YearsPerShard, s.Precision, s.Pool, s.CRS, s.ExtraSizes, s.Subgrid, s.Buildings)
 	for i := range s.Scenarios {
 		scenario := &s.Scenarios[i]
 		text = fmt.Append(slices.Concat(text, sim.Encode(&scenario.Site), sim.Encode(&scenario.Peaks), sim.Encode(&scenario.Portfolio)), scenario.Maps)

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	sharedCorners = 2
 	// usualFilm, in metres, is more than the runoff of a cloudburst on a long, flat slope.
 	usualFilm = 0.1
+	// mostFloodBytes leaves room in the largest shard for the buildings.
+	mostFloodBytes = contract.MaxMemoryBytes - 512<<20
 )
 
 func (l *loader) river() error {
@@ -43,7 +47,7 @@ func (l *loader) river() error {
 	if err := l.readSeries(); err != nil {
 		return err
 	}
-	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.duration, l.scaleRain, l.film} {
+	for _, step := range []func(*hydro.River) error{l.roughness, l.openEdges, l.rain, l.duration, l.scaleRain, l.film, l.subgrid} {
 		if err := step(river); err != nil {
 			return err
 		}
@@ -83,6 +87,25 @@ func (l *loader) film(river *hydro.River) error {
 		site.Film = usualFilm
 	}
 	return checkBounds(bound{"hydraulics.least_depth, in metres,", site.Film, 0, 0.5})
+}
+
+// subgrid reads how many of the terrain's cells lie along one of the solver's.
+func (l *loader) subgrid(river *hydro.River) error {
+	size := l.file.Hydraulics.Subgrid
+	if size == nil {
+		return nil
+	}
+	if err := checkBounds(bound{"hydraulics.subgrid", float64(*size), 1, subgrid.MostSize}); err != nil {
+		return err
+	}
+	l.Subgrid = *size
+	if *size > 1 && 2**size > max(l.Frame.Columns, l.Frame.Rows) {
+		return fmt.Errorf("hydraulics.subgrid is %d, which leaves too few of the terrain's %d × %d cells; lower it", *size, l.Frame.Columns, l.Frame.Rows)
+	}
+	if subgrid.Bytes(river, *size) > mostFloodBytes {
+		return fmt.Errorf("hydraulics.subgrid is %d, but a flood on so many cells would not fit a shard's memory; raise it, or leave it out", *size)
+	}
+	return nil
 }
 
 // roughness reads a grid of Manning's n. Where it has no data, manning_n holds.

@@ -60,6 +60,7 @@ type Study struct {
 	Reaches             []string // the names of a site's
 	Buildings           []Building
 	Ladder              sim.Ladder
+	Subgrid             int        // zero if the study is to choose
 	ExtraSizes          int        // floods that fast mode adds where the ladder is too coarse
 	Scenarios           []Scenario // the baseline first
 	UncertaintyIncluded bool
@@ -203,17 +204,16 @@ func (l *loader) fitsLimits() error {
 	if cents*float64(l.YearsPerShard) > maxShardCents {
 		return errors.New("the buildings are worth too much to sum exactly over a shard; lower years_per_shard, or give values in thousands")
 	}
-	cells := l.Frame.Columns * l.Frame.Rows
 	if l.baseline.Site.Draws.Any() && l.Years > sim.DrawnYears {
 		return fmt.Errorf("years is %d, but a study that solves so varied floods takes at most %d", l.Years, sim.DrawnYears)
 	}
 	if l.Mode == sim.Full {
-		if most := contract.MaxOutputValues / 2; cells+2*len(l.Buildings) > most {
-			return fmt.Errorf("full mode takes at most %d cells and buildings; use fast mode", most)
+		if most := contract.MaxOutputValues / 4; len(l.Buildings) > most {
+			return fmt.Errorf("full mode takes at most %d buildings; use fast mode", most)
 		}
 		return nil
 	}
-	if most := contract.MaxConcatBytes / 8 / max(1+len(l.Buildings), sim.WetWords(cells)); l.Ladder.Rungs > most {
+	if most := contract.MaxConcatBytes / 8 / (1 + len(l.Buildings)); l.Ladder.Rungs > most {
 		return fmt.Errorf("flows.sizes is %d, but a study of this size can solve at most %d", l.Ladder.Rungs, most)
 	}
 	return nil

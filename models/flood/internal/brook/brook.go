@@ -130,3 +130,19 @@ func (s Site) Write(t testing.TB) string {
 	}
 	return filepath.Join(dir, "study.toml")
 }
+
+// Fine returns New's study on a smooth terrain with so many cells along each of its own.
+func Fine(parts int) Site {
+	size := float64(cellSize) / float64(parts)
+	terrain := fmt.Appendf(nil, "ncols %d\nnrows %d\nxllcorner 0\nyllcorner 0\ncellsize %v\n", columns*parts, rows*parts, size)
+	for row := range rows * parts {
+		for column := range columns * parts {
+			along, across := (float64(column)+0.5)/float64(parts)-0.5, math.Abs((float64(row)+0.5)/float64(parts)-0.5-rows/2)
+			terrain = fmt.Appendf(terrain, "%.4f ", 102-0.1*along+min(across, 1)+0.3*across)
+		}
+		terrain = append(terrain, '\n')
+	}
+	site := New()
+	site["terrain.asc"] = string(terrain)
+	return site
+}

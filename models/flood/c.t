@@ -1,0 +1,1 @@
+taskset: failed to execute ./lab: No such file or directory

@@ -1,0 +1,282 @@
+package hydro
+
+import (
+	"math"
+
+	"github.com/tidepool-compute/tidepool/models/flood/vec"
+)
+
+const (
+	// mostStrips is how many depths a face can have side by side.
+	mostStrips = 4
+	// leastWet is the share of a cell that its first water is spread over. Less would need shorter steps.
+	leastWet = 0.25
+	// mostFall is the share of its depth by which water may be taken to fall from a cell's middle to its side.
+	// Where it would fall further, as in a film on a hillside, the water is at that side already.
+	mostFall = 0.1
+)
+
+// Subgrid is what a terrain's cells hide, if each stands for Size × Size finer ones: how much water it holds at
+// each level, and what each face passes. The terrain's Bed is then each cell's lowest. Package subgrid makes one.
+type Subgrid struct {
+	Size  int       // zero without one
+	Table []float32 // for each block, in the order of the solver's planes: its store, and then its two sections
+}
+
+// A store has these vectors. Water w, spread over the whole cell, stands as deep as the least of 4·w,
+// 2·w + halfFull, 4·w/3 + mostlyFull and w·steepness + full.
+const (
+	halfFull = iota * vec.Lanes
+	mostlyFull
+	full
+	steepness
+	area
+	storeLength
+)
+
+// A section has these vectors, and then its strips, lowest first.
+const (
+	sectionRise = iota * vec.Lanes // from this cell's bed to the next one's
+	sectionCrest
+	firstStrip
+)
+
+const (
+	stripSill = iota * vec.Lanes // over this cell's bed
+	stripStep
+	stripWidth
+	stripLength
+)
+
+// Strip is a part of a face with one depth.
+type Strip struct {
+	Sill  float64 // a level
+	Step  float64 // in the bed there, as Face.Rise
+	Width float64 // as a share of a cell's side, and less where it is rougher than the face's cells
+}
+
+// Strips returns how many a face has.
+func (g *Subgrid) Strips() int { return min(g.Size, mostStrips) }
+
+func (g *Subgrid) sectionLength() int { return firstStrip + g.Strips()*stripLength }
+func (g *Subgrid) blockLength() int   { return storeLength + 2*g.sectionLength() }
+
+// store returns the table from a place's lane of its block's store on, and section that of a section.
+func (g *Subgrid) store(at int) []float32 {
+	return g.Table[at>>vec.LaneBits*g.blockLength()+at&(vec.Lanes-1):]
+}
+
+func (g *Subgrid) section(at, axis int) []float32 {
+	return g.store(at)[storeLength+axis*g.sectionLength():]
+}
+
+// parts returns how many of the finest cells lie along a cell's side.
+func (t *Terrain) parts() float64 { return float64(max(t.Subgrid.Size, 1)) }
+
+// TableLength returns that of the terrain's Subgrid, once that has its Size.
+func (t *Terrain) TableLength() int { return t.places() / vec.Lanes * t.Subgrid.blockLength() }
+
+// MakeSubgrid gives the terrain one in which every face is closed.
+func (t *Terrain) MakeSubgrid(size int) {
+	g := &t.Subgrid
+	g.Size = size
+	g.Table = make([]float32, t.TableLength())
+	for at := range t.places() {
+		g.section(at, eastward)[firstStrip+stripSill], g.section(at, southward)[firstStrip+stripSill] = Wall, Wall
+	}
+}
+
+// SetStore takes the beds of a cell's finer ones, lowest first. It may have more or fewer than Size × Size.
+func (t *Terrain) SetStore(cell int, beds []float64) {
+	store, whole := t.Subgrid.store(t.place(cell)), float64(t.Subgrid.Size*t.Subgrid.Size)
+	// A line whose slope is that of some of the lowest beds touches the true curve if it starts at their mean.
+	mean := func(count float64) float32 {
+		sum := 0.0
+		for i, bed := range beds {
+			sum += float64(min(max(count-float64(i), 0), 1) * max(bed-t.Bed[cell], 0))
+		}
+		return float32(sum / count)
+	}
+	count := float64(len(beds))
+	store[halfFull], store[mostlyFull] = Wall, Wall
+	if count > whole/2 {
+		store[halfFull] = mean(whole / 2)
+	}
+	if count > whole*3/4 {
+		store[mostlyFull] = mean(whole * 3 / 4)
+	}
+	store[full], store[steepness], store[area] = mean(count), float32(min(whole/count, 1/leastWet)), float32(count/whole)
+}
+
+// SetSection opens a cell's face to the east (axis 0) or south (axis 1).
+func (t *Terrain) SetSection(cell, axis int, strips []Strip, crest bool) {
+	section := t.Subgrid.section(t.place(cell), axis)
+	section[sectionRise] = float32(t.Bed[cell+[...]int{1, t.Columns}[axis]] - t.Bed[cell])
+	if crest {
+		section[sectionCrest] = 1
+	}
+	for i, strip := range strips {
+		row := section[firstStrip+i*stripLength:]
+		row[stripSill], row[stripStep], row[stripWidth] = float32(strip.Sill-t.Bed[cell]), float32(strip.Step), float32(strip.Width)
+	}
+}
+
+// sill returns the level at which water passes between two neighbours, and whether that is over a crest in a Subgrid.
+func (t *Terrain) sill(a, b int) (level float64, crest bool) {
+	if t.Subgrid.Size == 0 {
+		return math.Max(t.Bed[a], t.Bed[b]), false
+	}
+	first, axis := min(a, b), eastward
+	if max(a, b)-first == t.Columns {
+		axis = southward
+	}
+	section := t.Subgrid.section(t.place(first), axis)
+	return t.Bed[first] + float64(section[firstStrip+stripSill]), section[sectionCrest] != 0
+}
+
+// laySections is lay with a Subgrid.
+func (s *solver) laySections(block int) {
+	t := &s.terrain
+	for at := block; at < block+vec.Lanes; at++ {
+		s.land[at] = t.Subgrid.store(at)[area]
+		for axis, ahead := range [...]int{1, t.Columns} {
+			section, ground := t.Subgrid.section(at, axis), s.ground[(block/vec.Lanes*2+axis)*groundLength+at-block:]
+			if section[firstStrip+stripSill] >= Wall {
+				continue
+			}
+			cell := (at/s.stride-margin)*t.Columns + at%s.stride
+			ground[roughness] = float32(gravity * s.settings.manning2(cell, cell+ahead))
+			ground[relief] = max(float32(s.settings.relief(t.CellSize/t.parts())), section[sectionCrest])
+		}
+	}
+}
+
+// findSections stands in for findRelief with a Subgrid. It makes each face a plain one that passes what its
+// strips do at the present level: it sets the sills under their typical depth, and gives it a width and a drag.
+func (s *solver) findSections(blocks []int32, axis, ahead int) {
+	g := &s.terrain.Subgrid
+	depth, water, speeds, faces, ground := vec.Over(s.depth), vec.Over(s.water), vec.Over(s.speed[axis]), vec.Over(s.faces), vec.Over(s.ground)
+	table, blockLength, sectionLength := vec.Over(g.Table).From(storeLength+axis*g.sectionLength()), g.blockLength(), g.sectionLength()
+	zero, one, floor, dry, deepest := vec.Of(0), vec.Of(1), vec.Of(thinnest), vec.Of(s.dry), vec.Of(s.deepest)
+	perFine, toSide, fastest := vec.Of(1/float32(g.Size)), vec.Of(float32(g.Size-1)/float32(2*g.Size)), zero
+	for _, block := range blocks {
+		at := int(block)
+		f, section, known := faceOf(faces, at, axis), table.From(at>>vec.LaneBits*blockLength), groundOf(ground, at, axis)
+		near, far, rise, lowest := depth.Load(at), depth.Load(at+ahead), section.Load(sectionRise), section.Load(firstStrip+stripSill)
+		fall := near.Sub(far.Add(rise))
+		drop, forward := fall.Abs(), fall.Greater(zero)
+		level := vec.Larger(vec.Select(forward, near, far.Add(rise)).Sub(dry), lowest)
+		// The finer cells would take their depths from the one beside the face, and not from this cell's middle.
+		atSide := level.Sub(vec.Smaller(drop.Mul(toSide), level.Sub(lowest).Mul(vec.Of(mostFall))).Mul(one.Sub(section.Load(sectionCrest))))
+		wetArea, moment, conveyance := vec.Of(1e-20), vec.Of(1e-32), vec.Of(1e-28)
+		for strip := firstStrip; strip < sectionLength; strip += stripLength {
+			h, step := vec.Larger(atSide.Sub(section.Load(strip+stripSill)), floor), section.Load(strip+stripStep)
+			deeper := vec.Larger(step.Abs().Sub(vec.Keep(zero.Greater(step.Mul(fall)), drop.Mul(perFine))), zero)
+			part, root := h.Mul(section.Load(strip+stripWidth)), vec.CubeRoot(h)
+			wetArea, moment = wetArea.Add(part), moment.Add(part.Mul(h))
+			conveyance = conveyance.Add(part.Mul(root).Mul(root).Div(eased(h.Div(h.Add(deeper)), known.Load(relief), one).Add(floor).Sqrt()))
+		}
+		h := moment.Div(wetArea)
+		// A wide face on a cell with little wet area would make waves that outrun the deepest water's. It is
+		// narrowed, and its drags with it, which leaves its steady flow as it was and gives it more inertia.
+		crowding := vec.Larger(near.Add(dry).Div(vec.Magnitude(water.Load(at)).Add(dry)), far.Add(dry).Div(vec.Magnitude(water.Load(at+ahead)).Add(dry)))
+		wave := wetArea.Mul(crowding)
+		narrowed := vec.Smaller(deepest.Div(vec.Larger(wave, floor)), one)
+		eases := wetArea.Mul(narrowed).Div(conveyance)
+		f.Store(nearSill, level.Sub(h).Add(dry))
+		f.Store(farSill, level.Sub(h).Add(dry).Sub(rise))
+		f.Store(width, wetArea.Mul(narrowed).Div(h))
+		f.Store(drag, known.Load(roughness).Mul(eases).Mul(h).Mul(eases).Mul(vec.CubeRoot(h)))
+		known.Store(crest, section.Load(sectionCrest).Mul(narrowed).Mul(narrowed))
+		swept := vec.Magnitude(speeds.Load(at)).Mul(vec.Larger(wave.Mul(narrowed).Div(h), one))
+		fastest = vec.Larger(fastest, wave.Mul(narrowed).Mul(vec.Of(gravity)).Sqrt().Add(swept.Mul(vec.Of(carried))))
+	}
+	s.fastest = max(s.fastest, vec.Largest(fastest))
+}
+
+// findDepths finds how deep some blocks' water stands, with a Subgrid.
+func (s *solver) findDepths(blocks []int32) {
+	depth, water, table, blockLength := vec.Over(s.depth), vec.Over(s.water), vec.Over(s.terrain.Subgrid.Table), s.terrain.Subgrid.blockLength()
+	zero, fourThirds := vec.Of(0), vec.Of(4.0/3)
+	for _, block := range blocks {
+		at := int(block)
+		held, store := vec.Larger(water.Load(at), zero), table.From(at>>vec.LaneBits*blockLength)
+		twice := held.Add(held)
+		low := vec.Smaller(twice.Add(twice), twice.Add(store.Load(halfFull)))
+		high := vec.Smaller(held.Mul(fourThirds).Add(store.Load(mostlyFull)), held.Mul(store.Load(steepness)).Add(store.Load(full)))
+		depth.Store(at, vec.Smaller(low, high))
+	}
+}
+
+// waterAt returns what a cell holds at a depth.
+func (s *solver) waterAt(at int, depth float32) float32 {
+	if s.terrain.Subgrid.Size == 0 {
+		return depth
+	}
+	store := s.terrain.Subgrid.store(at)
+	return max(depth/4, (depth-store[halfFull])/2, (depth-store[mostlyFull])*0.75, (depth-store[full])/store[steepness])
+}
+
+// Spot is a point within a terrain's cell.
+type Spot struct {
+	Cell        int
+	Bed         float64
+	Floor       float64 // the level at which the cell's water comes to it
+	East, South float64 // from the cell's middle, in cells
+}
+
+// Middle returns the spot that a cell is, if the terrain has no Subgrid.
+func (t *Terrain) Middle(cell int) Spot {
+	return Spot{Cell: cell, Bed: t.Bed[cell], Floor: t.Bed[cell]}
+}
+
+// Surface is the water in one cell.
+type Surface struct {
+	level       float64
+	east, south float64 // what it rises by in a cell's length
+}
+
+// Surface returns the water in a cell, given every cell's depth. With a Subgrid it slopes toward
+// the neighbours that it is one body with, and by the gentler if there are two.
+func (t *Terrain) Surface(cell int, depth func(cell int) float64) Surface {
+	here := depth(cell)
+	s := Surface{level: t.Bed[cell] + here}
+	if t.Subgrid.Size == 0 || here <= 0 {
+		return s
+	}
+	var rises [2][]float64
+	var room [2][2]float64
+	rises[eastward], rises[southward] = room[eastward][:0], room[southward][:0]
+	t.neighbours(cell, func(near int) {
+		sill, crest := t.sill(cell, near)
+		if level := t.Bed[near] + depth(near); !crest && level > sill && s.level > sill {
+			rise, axis := level-s.level, eastward
+			if near < cell {
+				rise = -rise
+			}
+			if max(near-cell, cell-near) == t.Columns {
+				axis = southward
+			}
+			rises[axis] = append(rises[axis], rise)
+		}
+	})
+	s.east, s.south = gentlest(rises[eastward]), gentlest(rises[southward])
+	return s
+}
+
+func gentlest(rises []float64) float64 {
+	if len(rises) == 0 {
+		return 0
+	}
+	a, b := rises[0], rises[len(rises)-1]
+	return max(min(a, b), min(max(a, b), 0))
+}
+
+// Over returns the depth at a spot of the cell.
+func (s Surface) Over(spot *Spot) float64 {
+	level := s.level + float64(s.east*spot.East) + float64(s.south*spot.South)
+	if level <= spot.Floor {
+		return 0
+	}
+	return level - spot.Bed
+}
