@@ -37,9 +37,10 @@ func (f *Flood) cutBands() {
 	clear(s.reached.marked)
 	clear(s.reached.open)
 	f.bands = f.bands[:0]
+	whole := f.river.linked() || len(blocks) <= stepsPerPass*blocksPerBand // those fit the cache as they are
 	for from := 0; from < len(s.depth); {
 		to := len(s.depth)
-		if len(blocks) > 2*blocksPerBand && !f.river.linked() {
+		if len(blocks) > 2*blocksPerBand && !whole {
 			to = (int(blocks[blocksPerBand])/s.stride + 1) * s.stride
 		}
 		inside, _ := slices.BinarySearch(blocks, int32(to))
@@ -106,11 +107,9 @@ func (f *Flood) surveyBand(b *band, blocks []int32) {
 func (f *Flood) step(b *band, step int) {
 	s := f.solver
 	s.moveFaces(b.open)
-	if b.edges.empty() {
-		s.moveWater(b.blocks)
-	} else {
-		b.edges.beforeStep(s)
-		s.moveWater(b.blocks)
+	b.edges.beforeStep(s)
+	s.moveWater(b.blocks, dither(f.Steps+step))
+	if !b.edges.empty() {
 		f.edges.afterStep(&b.edges, step)
 	}
 	if f.river.linked() {

@@ -53,13 +53,27 @@ func (f face) resist(last, free, h vec.F, unsigned vec.U) vec.F {
 	return free.Mul(h).Add(k.Mul(last)).Div(h.Add(k.Add(k).Add(f.Load(crossDrag))))
 }
 
+// dither returns the share of its water that a step takes from each cell, and the next gives back.
+//
+// A change of under half a float's last place would be rounded away, always in the same direction while a wide
+// pool creeps upward. Shaken by a few of those places, the sum is rounded either way, and is right on average.
+func dither(step int) float32 {
+	const widest, golden = 0x1p-22, 0x9e3779b9
+	share := float32(uint32(step/2)*golden) * (widest / (1 << 32))
+	if step%2 == 1 {
+		return -share
+	}
+	return share
+}
+
 // moveWater gives some blocks what their faces have brought.
-func (s *solver) moveWater(blocks []int32) {
+func (s *solver) moveWater(blocks []int32, dither float32) {
 	water, east, south := vec.Over(s.water), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
-	perCell, stride := vec.Of(float32(s.dt/s.terrain.CellSize)), s.stride
+	perCell, shaken, stride := vec.Of(float32(s.dt/s.terrain.CellSize)), vec.Of(dither), s.stride
 	for _, block := range blocks {
 		at := int(block)
 		lost := east.Load(at).Sub(east.Load(at - 1)).Add(south.Load(at).Sub(south.Load(at - stride)))
-		water.Store(at, water.Load(at).Sub(lost.Mul(perCell)))
+		held := water.Load(at)
+		water.Store(at, held.Sub(lost.Mul(perCell).Add(held.Mul(shaken))))
 	}
 }

@@ -100,10 +100,10 @@ func (t *Terrain) SetStore(cell int, beds []float64) {
 	count := float64(len(beds))
 	store[halfFull], store[mostlyFull] = Wall, Wall
 	if count > whole/2 {
-		store[halfFull] = mean(whole / 2)
+		store[halfFull] = mean(float64(whole / 2))
 	}
 	if count > whole*3/4 {
-		store[mostlyFull] = mean(whole * 3 / 4)
+		store[mostlyFull] = mean(float64(whole * 0.75))
 	}
 	store[full], store[steepness], store[area] = mean(count), float32(min(whole/count, 1/leastWet)), float32(count/whole)
 }

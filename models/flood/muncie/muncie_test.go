@@ -100,29 +100,26 @@ func TestDamageFromTheLevelsOfHECRAS(t *testing.T) {
 	}
 }
 
-// Rounding loses up to two millionths of a flood's water, where a wide pool is rising by less than a float can hold.
 func TestRiverLevelsAreNearThoseOfHECRAS(t *testing.T) {
-	t.Parallel()
-	whole, s := central(t)
-	river, flows, lost := &s.Site.River, []float64{5000, 10000, 15000}, 0.0
-	xs, ys := reference(t, "ras_sections.csv", "x_ft"), reference(t, "ras_sections.csv", "y_ft")
-	for _, flow := range flows {
-		flood := river.Flood(flow * cfs)
-		var squares float64
-		for i, want := range reference(t, "ras_sections.csv", fmt.Sprint("wse_", flow)) {
-			column, row, _ := whole.Frame.Locate(xs[i], ys[i])
-			cell := row*whole.Frame.Columns + column
-			squares += math.Pow((river.Terrain.Bed[cell]+flood.Depth(cell))/foot-want, 2)
-		}
-		rmse := math.Sqrt(squares / float64(len(xs)))
-		t.Logf("%v cfs: RMSE %.2f ft after %d steps; mass error %.1e", flow, rmse, flood.Steps, flood.Lost())
-		if rmse > 1.3 {
-			t.Error("want at most 1.3 ft")
-		}
-		lost += math.Abs(flood.Lost()) / float64(len(flows))
-	}
-	if lost > 1e-6 {
-		t.Errorf("the floods lose %.1e of their water on average, want at most 1e-6", lost)
+	for _, flow := range []float64{5000, 10000, 15000} {
+		t.Run(fmt.Sprint(flow), func(t *testing.T) {
+			t.Parallel()
+			whole, s := central(t)
+			river := &s.Site.River
+			flood := river.Flood(flow * cfs)
+			xs, ys := reference(t, "ras_sections.csv", "x_ft"), reference(t, "ras_sections.csv", "y_ft")
+			var squares float64
+			for i, want := range reference(t, "ras_sections.csv", fmt.Sprint("wse_", flow)) {
+				column, row, _ := whole.Frame.Locate(xs[i], ys[i])
+				cell := row*whole.Frame.Columns + column
+				squares += math.Pow((river.Terrain.Bed[cell]+flood.Depth(cell))/foot-want, 2)
+			}
+			rmse := math.Sqrt(squares / float64(len(xs)))
+			t.Logf("RMSE %.2f ft after %d steps; mass error %.1e", rmse, flood.Steps, flood.Lost())
+			if rmse > 1.3 || math.Abs(flood.Lost()) > 1e-6 {
+				t.Error("want at most 1.3 ft and 1e-6")
+			}
+		})
 	}
 }
 

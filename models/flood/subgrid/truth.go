@@ -80,7 +80,7 @@ func newTruth(site *sim.Site, depths [][]float64) *truth {
 		t.groups = append(t.groups, group)
 		for flood := first; flood < pilots && group >= 0; flood++ {
 			lower := min(flood, pilots-2)
-			t.growth[group*pilots+flood] += math.Abs(depths[lower+1][probe]-depths[lower][probe]) / logPeriodRatio
+			t.growth[group*pilots+flood] += float64(math.Abs(depths[lower+1][probe]-depths[lower][probe]) / logPeriodRatio)
 		}
 	}
 	return t
