@@ -33,6 +33,10 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [owners-accounts](owners-accounts.md) | What should one machine's fault cost its office? |
 | | [small-pools](small-pools.md) | How do three owners finish a job, and get it right? |
 | | [vouched-machines](vouched-machines.md) | Who decides when most owners lie? |
+| | [the-referee](the-referee.md) | How is a scheduler kept from weakening the draw? |
+| | [noisy-fleets](noisy-fleets.md) | How does a job end when every machine is wrong now and then? |
+| | [results-on-results](results-on-results.md) | What must a job that builds on another wait for? |
+| | [runaway-speeds](runaway-speeds.md) | Why did speeds drift, and what else could? |
 | | [hunts](hunts.md) | How are machines that share a bug found? |
 | | [blaming-a-crash](blaming-a-crash.md) | Did the shard kill the agent, or did the volunteer? |
 | | [disputes-that-cannot-hide](disputes-that-cannot-hide.md) | When is a sealed job marked as wrong? |

@@ -42,6 +42,14 @@ then compare what the old code counted with what the new code counted. So the te
 
 A first draft picked its leader by killing leaders until the right one led. Members stand in the order of their names, so the third never did.
 
+## Version 3
+
+A live upgrade now starts from 0.3.0, so the frozen list is that release's. The ledger keeps its branches for version 1, because a stored log may end with such entries. Nothing outside it does:
+a leader that finds version 1 raises it to 2 at once, without asking the others. Waiting for all of them would have needed a leader that can work by version 1 meanwhile, if only to remove a dead member.
+
+Two changes needed no version. Speeds are in no digest, so their rule could simply be replaced. And a longer ticket is refused by an old leader, which costs one run. Packing the new
+number into the old ticket's spare bits would have had that leader read it as a log index far in the future, which confirms anything.
+
 ## The losers' code
 
 Commit 3b59861 has rules without versions. The table's other three options were never committed.
