@@ -86,7 +86,8 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		c.platforms[a.Platform] += int(math.Round(standsFor))
 		owners[a.Owner()] += capacity
 		machines[a.Owner()]++
-		if slots += a.slots; d.ledger.Standing(a.Worker) == ledger.Trusted {
+		slots += a.slots
+		if d.ledger.Standing(a.Worker) == ledger.Trusted {
 			trusted++
 		}
 		speeds = append(speeds, a.timedSpeed)

@@ -202,7 +202,8 @@ func (d *Dispatcher) hearProbe(h *hunt, l *lease, v *schema.Vote) {
 	case h.stage == narrowing:
 		d.hearPart(h, l, v)
 	case l.task.span == h.span && l.agent.Worker != h.liar:
-		if h.heard++; bytes.Equal(v.Hash, h.lie) {
+		h.heard++
+		if bytes.Equal(v.Hash, h.lie) {
 			h.repeated, l.agent.exposed = true, true
 			h.suspects = append(h.suspects, l.agent)
 			h.deadline = max(h.deadline, d.now+d.patience(h, h.block, l.agent.Speed()))
@@ -226,7 +227,8 @@ func (d *Dispatcher) hearPart(h *hunt, l *lease, v *schema.Vote) {
 	case p.liars == nil || p.others == nil:
 	case bytes.Equal(p.liars, p.others):
 		// A lie that its own teller does not repeat was a passing fault, which no other machine shares.
-		if delete(h.parts, span); len(h.parts) == 0 {
+		delete(h.parts, span)
+		if len(h.parts) == 0 {
 			h.stage = over
 			d.endProbes(h)
 		}

@@ -26,7 +26,8 @@ func (d *Dispatcher) mustAwaitConfirmers(a *agent, w *work) bool {
 		limit = max(limit, maxWait*census.capacity/cost)
 	}
 	if census.hasDominant && a.Owner() == census.dominant {
-		if limit /= 8; d.hasChecker(w) {
+		limit /= 8
+		if d.hasChecker(w) {
 			limit = 0
 		}
 	}

@@ -136,7 +136,8 @@ func (o *Odds) limitOwners(members []Member) {
 		weights[m.Owner] += weight
 		total += weight
 	}
-	if o.Owners = len(weights); o.Owners <= FewOwners {
+	o.Owners = len(weights)
+	if o.Owners <= FewOwners {
 		return
 	}
 	sorted := slices.Sorted(maps.Values(weights))

@@ -23,7 +23,8 @@ func (f *Faults) Ran(shards, record uint64) { f.exposure += float64(shards) * do
 
 // Caught notes a fault.
 func (f *Faults) Caught() {
-	if f.catches++; f.catches >= rememberedCatches {
+	f.catches++
+	if f.catches >= rememberedCatches {
 		f.catches, f.exposure = f.catches/2, f.exposure/2
 	}
 }

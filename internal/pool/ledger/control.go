@@ -19,7 +19,8 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 		case "priority":
 			settings.Priority = wanted.GetPriority()
 		case "paused":
-			if resumes = j.WorkKept() && !wanted.GetPaused(); !j.Running() && !resumes {
+			resumes = j.WorkKept() && !wanted.GetPaused()
+			if !j.Running() && !resumes {
 				return refuse("job %s has ended", JobName(j.ID()))
 			}
 			settings.Paused = wanted.GetPaused()

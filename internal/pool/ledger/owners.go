@@ -60,7 +60,8 @@ func (l *Ledger) creditOwner(w *Worker, blocks uint64) {
 	if l.RulesVersion() < 2 {
 		return
 	}
-	if l.pool.ConfirmedBlocks += blocks; l.pool.ConfirmedBlocks > rateWindow {
+	l.pool.ConfirmedBlocks += blocks
+	if l.pool.ConfirmedBlocks > rateWindow {
 		l.pool.Catches, l.pool.ConfirmedBlocks = l.pool.Catches/2, l.pool.ConfirmedBlocks/2
 	}
 	perBlock := toleratedRate * catchDebt * l.pool.Catches / max(l.pool.ConfirmedBlocks, 1)

@@ -66,7 +66,8 @@ func (l *Ledger) goOnRecounting() {
 		if at := slices.IndexFunc(l.open, func(j *Job) bool { return j.Running() && j.recounting() }); at >= 0 {
 			j = l.open[at]
 		}
-		if l.saveJob(j); l.advanceRecount(j, j.record.Recounts[0]) {
+		l.saveJob(j)
+		if l.advanceRecount(j, j.record.Recounts[0]) {
 			j.record.Recounts = j.record.Recounts[1:]
 		}
 		if !j.recounting() {

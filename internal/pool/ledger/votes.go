@@ -24,7 +24,8 @@ func (l *Ledger) countVotes(votes *schema.Votes) {
 			continue
 		}
 		newRun := l.countVote(v)
-		if l.finishReviews(); newRun && v.ValueLater {
+		l.finishReviews()
+		if newRun && v.ValueLater {
 			l.notePromise(v)
 		}
 	}

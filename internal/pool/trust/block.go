@@ -79,7 +79,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 // another leader, or before a pause. Nothing says how many, so only a full quorum is safe for the rest.
 // A block that screening had settled has had none, and one that had a quorum has no gamble left to lose.
 func (j *Job) wasDrawnFor(b ledger.Block, firstIndex uint64) bool {
-	return firstIndex <= j.since && !b.Accepted() && !(b.Screened() && j.wasScreening)
+	return firstIndex <= j.since && !b.Accepted() && (!b.Screened() || !j.wasScreening)
 }
 
 // SeeksPair reports whether one more vote will do, if its machine is found within the block's budget.

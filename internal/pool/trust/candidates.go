@@ -73,7 +73,7 @@ func (d *Draw) Search() iter.Seq[Grant] {
 		u := d.urn()
 		search(u)
 		if !found {
-			u.Agents, u.Eligible = d.block.job.roster.machines, func(m *Machine) bool { return d.isLastResort(m) && !(d.freeVetoes && d.Veto(m)) }
+			u.Agents, u.Eligible = d.block.job.roster.machines, func(m *Machine) bool { return d.isLastResort(m) && !d.vetoesFreely(m) }
 			search(u)
 		}
 	}
@@ -108,7 +108,7 @@ func (d *Draw) urn() draw.Urn[*Machine] {
 			r.samples++
 			return d.Weight(m)
 		},
-		Eligible: func(m *Machine) bool { return d.isEligible(m) && !(d.freeVetoes && d.Veto(m)) },
+		Eligible: func(m *Machine) bool { return d.isEligible(m) && !d.vetoesFreely(m) },
 	}
 	if b.firstIndex != 0 {
 		u.Spent = &b.spent
@@ -123,6 +123,8 @@ func (d *Draw) urn() draw.Urn[*Machine] {
 	}
 	return u
 }
+
+func (d *Draw) vetoesFreely(m *Machine) bool { return d.freeVetoes && d.Veto(m) }
 
 // isEligible reports whether the machine's vote is just what the block needs.
 func (d *Draw) isEligible(m *Machine) bool {

@@ -105,7 +105,8 @@ type Circumstances struct {
 func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 	m, job := p.machine, r.ledger.Job(p.job)
 	v.Worker, v.Job, v.Start, v.Level = uint32(m.id), p.job, p.span.Start, uint32(p.span.Level)
-	if v.Probe = p.IsProbe(); !v.Probe {
+	v.Probe = p.IsProbe()
+	if !v.Probe {
 		v.Drawn, v.Spent = p.purpose.Drawn, uint32(p.purpose.Spent)
 	}
 	if job == nil || job.Contract() == nil {
