@@ -10,39 +10,51 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
+// An accountBook has the analysts and operators, and the invitations that machines join with.
+type accountBook struct {
+	*clerk
+	accounts    map[string]*schema.Account
+	tokens      map[contract.Hash]*schema.Account
+	invitations map[invitationID]*schema.Invitation
+}
+
+func newAccountBook(c *clerk) accountBook {
+	return accountBook{c, map[string]*schema.Account{}, map[contract.Hash]*schema.Account{}, map[invitationID]*schema.Invitation{}}
+}
+
 // Account returns the analyst or operator with a name, or nil.
-func (l *Ledger) Account(name string) *schema.Account { return l.accounts[name] }
+func (book *accountBook) Account(name string) *schema.Account { return book.accounts[name] }
 
 // AccountByToken returns the account whose token has a hash, or nil.
-func (l *Ledger) AccountByToken(hash contract.Hash) *schema.Account { return l.tokens[hash] }
+func (book *accountBook) AccountByToken(hash contract.Hash) *schema.Account { return book.tokens[hash] }
 
 // Accounts returns all accounts, by name.
-func (l *Ledger) Accounts() []*schema.Account {
-	return slices.SortedFunc(maps.Values(l.accounts), func(a, b *schema.Account) int { return cmp.Compare(a.Name, b.Name) })
+func (book *accountBook) Accounts() []*schema.Account {
+	return slices.SortedFunc(maps.Values(book.accounts), func(a, b *schema.Account) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // An invitationID is the start of the hash of an invitation's secret.
 type invitationID [8]byte
 
 // InvitationByID returns the invitation whose hash starts with the 8 bytes of id, or nil.
-func (l *Ledger) InvitationByID(id []byte) *schema.Invitation {
+func (book *accountBook) InvitationByID(id []byte) *schema.Invitation {
 	if len(id) != len(invitationID{}) {
 		return nil
 	}
-	return l.invitations[invitationID(id)]
+	return book.invitations[invitationID(id)]
 }
 
 // invitation returns the invitation whose secret has a hash, or nil.
-func (l *Ledger) invitation(hash []byte) *schema.Invitation {
-	if found := l.invitations[invitationID(hash)]; bytes.Equal(found.GetHash(), hash) {
+func (book *accountBook) invitation(hash []byte) *schema.Invitation {
+	if found := book.invitations[invitationID(hash)]; bytes.Equal(found.GetHash(), hash) {
 		return found
 	}
 	return nil
 }
 
 // Invitations returns all invitations, oldest first.
-func (l *Ledger) Invitations() []*schema.Invitation {
-	return slices.SortedFunc(maps.Values(l.invitations), func(a, b *schema.Invitation) int {
+func (book *accountBook) Invitations() []*schema.Invitation {
+	return slices.SortedFunc(maps.Values(book.invitations), func(a, b *schema.Invitation) int {
 		return cmp.Or(cmp.Compare(a.Created, b.Created), bytes.Compare(a.Hash, b.Hash))
 	})
 }
@@ -54,53 +66,58 @@ func canOperate(account *schema.Account) bool {
 	return account.GetRole() == schema.Role_ROLE_OPERATOR && len(account.GetTokenHash()) > 0
 }
 
-func (l *Ledger) putAccount(account *schema.Account) error {
+func (book *accountBook) putAccount(account *schema.Account) error {
 	if account.GetName() == "" || len(account.TokenHash) != 0 && !isHash(account.TokenHash) {
 		return refuse("an account needs a name, and a token's hash")
 	}
-	old := l.accounts[account.Name]
+	old := book.accounts[account.Name]
 	if canOperate(old) && !canOperate(account) {
 		another := func(a *schema.Account) bool { return a != old && canOperate(a) }
-		if !slices.ContainsFunc(l.Accounts(), another) {
+		if !slices.ContainsFunc(book.Accounts(), another) {
 			return refuse("%q is the last operator: add another first", account.Name)
 		}
 	}
 	if isHash(old.GetTokenHash()) {
-		delete(l.tokens, contract.Hash(old.TokenHash))
+		delete(book.tokens, contract.Hash(old.TokenHash))
 	}
-	account.Created, account.SignOuts = cmp.Or(old.GetCreated(), l.time), old.GetSignOuts()
-	l.indexAccount(account)
-	l.save(nameKey(accountKind, account.Name), account)
+	account.Created, account.SignOuts = cmp.Or(old.GetCreated(), book.time), old.GetSignOuts()
+	book.indexAccount(account)
+	book.save(nameKey(accountKind, account.Name), account)
 	return nil
 }
 
-func (l *Ledger) signOut(name string) {
-	if account := l.accounts[name]; account != nil {
+func (book *accountBook) signOut(name string) {
+	if account := book.accounts[name]; account != nil {
 		account.SignOuts++
-		l.save(nameKey(accountKind, name), account)
+		book.save(nameKey(accountKind, name), account)
 	}
 }
 
-func (l *Ledger) indexAccount(account *schema.Account) {
-	l.accounts[account.Name] = account
+func (book *accountBook) indexAccount(account *schema.Account) {
+	book.accounts[account.Name] = account
 	if isHash(account.TokenHash) {
-		l.tokens[contract.Hash(account.TokenHash)] = account
+		book.tokens[contract.Hash(account.TokenHash)] = account
 	}
 }
 
-func (l *Ledger) putInvitation(invitation *schema.Invitation) error {
+func (book *accountBook) putInvitation(invitation *schema.Invitation) error {
 	if invitation.Owner == "" || !isHash(invitation.Hash) {
 		return refuse("an invitation needs an owner, and a secret's hash")
 	}
-	old := l.invitation(invitation.Hash)
-	invitation.Uses, invitation.Created = old.GetUses(), cmp.Or(old.GetCreated(), l.time)
-	l.indexInvitation(invitation)
-	l.save(nameKey(invitationKind, invitation.Hash), invitation)
+	old := book.invitation(invitation.Hash)
+	invitation.Uses, invitation.Created = old.GetUses(), cmp.Or(old.GetCreated(), book.time)
+	book.indexInvitation(invitation)
+	book.save(nameKey(invitationKind, invitation.Hash), invitation)
 	return nil
 }
 
-func (l *Ledger) indexInvitation(invitation *schema.Invitation) {
-	l.invitations[invitationID(invitation.Hash)] = invitation
+func (book *accountBook) indexInvitation(invitation *schema.Invitation) {
+	book.invitations[invitationID(invitation.Hash)] = invitation
+}
+
+func (book *accountBook) useInvitation(invitation *schema.Invitation) {
+	invitation.Uses++
+	book.save(nameKey(invitationKind, invitation.Hash), invitation)
 }
 
 // CheckInvitation returns why an invitation, which may be nil, admits nobody at a Unix time, or nil.

@@ -9,44 +9,62 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
+// A fileBook has what analysts have uploaded, and counts the references to every object.
+type fileBook struct {
+	*clerk
+	blobs   map[contract.Hash]*schema.Blob
+	uploads map[uint64]*schema.Upload
+	packs   []*schema.Pack     // by id
+	shelves map[string]*shelf  // by analyst
+	objects map[ObjectName]int // how many records refer to each
+	spared  map[ObjectName]string
+}
+
+func newFileBook(c *clerk) fileBook {
+	return fileBook{
+		clerk: c, blobs: map[contract.Hash]*schema.Blob{}, uploads: map[uint64]*schema.Upload{}, shelves: map[string]*shelf{},
+		objects: map[ObjectName]int{}, spared: map[ObjectName]string{},
+	}
+}
+
 // maxIdleSweeps is how many sweeps an unused blob or a stalled upload survives.
 // Counting sweeps, not dates, keeps a clock that jumps from deleting anything early.
 const maxIdleSweeps = 6
 
 // Blob returns the kernel, input or report with a hash, or nil.
-func (l *Ledger) Blob(hash contract.Hash) *schema.Blob { return l.blobs[hash] }
+func (book *fileBook) Blob(hash contract.Hash) *schema.Blob { return book.blobs[hash] }
 
 // storeChunk serves version 1 of the rules, under which blobs go through the log. It keeps chunks
 // under their upload, not under a hash that nobody has
 // checked yet, so that no upload can overwrite another's bytes.
-func (l *Ledger) storeChunk(chunk *schema.Chunk) error {
-	upload := l.uploads[chunk.Upload]
+func (book *fileBook) storeChunk(chunk *schema.Chunk) error {
+	upload := book.uploads[chunk.Upload]
 	if chunk.Offset != upload.GetSize() {
 		return refuse("the upload was interrupted: send it again")
 	}
 	upload = &schema.Upload{Id: chunk.Upload, Size: chunk.Offset + uint64(len(chunk.Data))}
-	l.uploads[upload.Id] = upload
-	l.save(numberKey(uploadKind, upload.Id), upload)
-	l.store.Set(ChunkKey(chunk.Upload, chunk.Offset), chunk.Data)
+	book.uploads[upload.Id] = upload
+	book.save(numberKey(uploadKind, upload.Id), upload)
+	book.store.Set(ChunkKey(chunk.Upload, chunk.Offset), chunk.Data)
 	return nil
 }
 
-func (l *Ledger) addBlob(holder string, added *schema.Blob) error {
-	places, stored := l.PlacesOf(added.Extents)
-	size := l.uploads[added.Upload].GetSize()
+func (book *fileBook) addBlob(holder string, added *schema.Blob) error {
+	places, stored := book.PlacesOf(added.Extents)
+	size := book.uploads[added.Upload].GetSize()
 	for _, place := range places {
 		size += place.Size()
 	}
 	if !isHash(added.Hash) || !stored || size != added.Size {
 		return refuse("the upload was interrupted: send it again")
 	}
-	l.endUpload(added.Upload)
-	blob := l.blobs[contract.Hash(added.Hash)]
+	book.endUpload(added.Upload)
+	blob := book.blobs[contract.Hash(added.Hash)]
 	if blob == nil {
 		blob = &schema.Blob{Hash: added.Hash, Size: added.Size, Upload: added.Upload, Extents: added.Extents}
-		l.indexBlob(blob)
+		book.indexBlob(blob)
 	} else {
-		l.deleteChunks(added.Upload)
+		book.deleteChunks(added.Upload)
 	}
 	if !slices.Contains(blob.Holders, holder) {
 		blob.Holders = append(blob.Holders, holder)
@@ -54,20 +72,20 @@ func (l *Ledger) addBlob(holder string, added *schema.Blob) error {
 		blob.Extents = added.Extents // a holder is asked for it again if its packs are lost
 	}
 	blob.IdleSweeps = 0
-	l.save(nameKey(blobKind, blob.Hash), blob)
+	book.save(nameKey(blobKind, blob.Hash), blob)
 	return nil
 }
 
-func (l *Ledger) indexBlob(blob *schema.Blob) { l.blobs[contract.Hash(blob.Hash)] = blob }
+func (book *fileBook) indexBlob(blob *schema.Blob) { book.blobs[contract.Hash(blob.Hash)] = blob }
 
-func (l *Ledger) endUpload(id uint64) {
-	delete(l.uploads, id)
-	l.save(numberKey(uploadKind, id), nil)
+func (book *fileBook) endUpload(id uint64) {
+	delete(book.uploads, id)
+	book.save(numberKey(uploadKind, id), nil)
 }
 
-func (l *Ledger) deleteChunks(upload uint64) {
+func (book *fileBook) deleteChunks(upload uint64) {
 	if upload != 0 {
-		l.store.DeletePrefix(numberKey(chunkKind, upload))
+		book.store.DeletePrefix(numberKey(chunkKind, upload))
 	}
 }
 
@@ -104,10 +122,10 @@ func (l *Ledger) sweep() {
 	l.sweepPacks()
 }
 
-func (l *Ledger) dropBlob(blob *schema.Blob) {
-	delete(l.blobs, contract.Hash(blob.Hash))
-	l.save(nameKey(blobKind, blob.Hash), nil)
-	l.deleteChunks(blob.Upload)
+func (book *fileBook) dropBlob(blob *schema.Blob) {
+	delete(book.blobs, contract.Hash(blob.Hash))
+	book.save(nameKey(blobKind, blob.Hash), nil)
+	book.deleteChunks(blob.Upload)
 }
 
 func (l *Ledger) blobsInUse() map[contract.Hash]bool {
@@ -147,13 +165,13 @@ func (j *Job) sources() []contract.Hash {
 }
 
 // HeldBytes returns the size of the packs and logged blobs that an analyst has uploaded, and that are still stored.
-func (l *Ledger) HeldBytes(analyst string) (total uint64) {
-	for _, blob := range l.blobs {
+func (book *fileBook) HeldBytes(analyst string) (total uint64) {
+	for _, blob := range book.blobs {
 		if len(blob.Extents) == 0 && slices.Contains(blob.Holders, analyst) {
 			total += blob.Size
 		}
 	}
-	if s := l.shelves[analyst]; s != nil {
+	if s := book.shelves[analyst]; s != nil {
 		total += s.bytes
 	}
 	return total

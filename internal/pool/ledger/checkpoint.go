@@ -42,23 +42,23 @@ type unsaved struct {
 	forgotten []*Job
 }
 
-func (l *Ledger) save(key []byte, r record) { l.unsaved.records[string(key)] = r }
+func (c *clerk) save(key []byte, r record) { c.unsaved.records[string(key)] = r }
 
-func (l *Ledger) saveJob(j *Job) {
+func (c *clerk) saveJob(j *Job) {
 	if !j.unsaved {
-		j.unsaved, l.unsaved.jobs = true, append(l.unsaved.jobs, j)
+		j.unsaved, c.unsaved.jobs = true, append(c.unsaved.jobs, j)
 	}
 }
 
-func (l *Ledger) savePage(p *page) {
+func (c *clerk) savePage(p *page) {
 	if !p.unsaved {
-		p.unsaved, l.unsaved.pages = true, append(l.unsaved.pages, p)
+		p.unsaved, c.unsaved.pages = true, append(c.unsaved.pages, p)
 	}
 }
 
-func (l *Ledger) saveWorker(w *Worker) {
+func (c *clerk) saveWorker(w *Worker) {
 	if !w.unsaved {
-		w.unsaved, l.unsaved.workers = true, append(l.unsaved.workers, w)
+		w.unsaved, c.unsaved.workers = true, append(c.unsaved.workers, w)
 	}
 }
 

@@ -44,8 +44,8 @@ func (l *Ledger) free(f files) {
 }
 
 // LostPacks returns the ids of the packs whose objects are lost, in order.
-func (l *Ledger) LostPacks(isLost func(*schema.Object) bool) (ids []uint64) {
-	for _, pack := range l.packs {
+func (book *fileBook) LostPacks(isLost func(*schema.Object) bool) (ids []uint64) {
+	for _, pack := range book.packs {
 		if isLost(pack.Object) {
 			ids = append(ids, pack.Id)
 		}

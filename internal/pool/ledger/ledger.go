@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -79,26 +78,16 @@ type Catch struct {
 
 // A Ledger is the replicated state of a pool. What its methods return belongs
 // to it: callers read, and copy what they keep.
+//
+// It has three books that know nothing of jobs or of each other. Its own methods count the votes, and tie those books to the jobs.
 type Ledger struct {
-	rules  Rules
-	pool   *schema.Pool
-	secret cipher.Block
+	*clerk
+	accountBook
+	workerBook
+	fileBook
 
-	accounts    map[string]*schema.Account
-	tokens      map[contract.Hash]*schema.Account
-	invitations map[invitationID]*schema.Invitation
-	owners      []*schema.Owner
-	ownerIDs    map[string]uint32
-	workers     []*Worker
-	convicts    []*Worker           // those that have had a verdict, by id
-	workerIDs   map[string]WorkerID // by public key
-	blobs       map[contract.Hash]*schema.Blob
-	uploads     map[uint64]*schema.Upload
-	packs       []*schema.Pack     // by id
-	shelves     map[string]*shelf  // by analyst
-	objects     map[ObjectName]int // how many records refer to each
-	spared      map[ObjectName]string
-	batches     map[uint64]batches // by the serial of a job's values
+	secret  cipher.Block
+	batches map[uint64]batches // by the serial of a job's values
 
 	jobs       []*Job // in order of submission
 	jobsByID   map[uint64]*Job
@@ -110,40 +99,35 @@ type Ledger struct {
 	// recheckBlocks adds up that of every remembered job.
 	recheckBlocks int
 
-	unsaved unsaved
-	aside   func(work func())
+	aside func(work func())
 
-	// The command being applied.
-	index      uint64
-	time       int64
-	store      Writer
-	outcome    Outcome
+	// What the command that is being applied has left to do.
 	toReview   []BlockRef
 	newDispute bool
 	// recountBudget is what it may still spend on recounts.
 	recountBudget int
 }
 
+// A clerk holds what every part of the ledger needs to carry out a command, and to have its changes saved.
+type clerk struct {
+	rules   Rules
+	pool    *schema.Pool
+	unsaved unsaved
+
+	// The command being applied.
+	index   uint64
+	time    int64
+	store   Writer
+	outcome Outcome
+}
+
 // New returns the ledger of a pool that has not been founded.
 func New(rules Rules) *Ledger {
+	c := &clerk{rules: rules, pool: &schema.Pool{}, unsaved: unsaved{records: map[string]record{}}}
 	return &Ledger{
-		rules:       rules,
-		pool:        &schema.Pool{},
-		accounts:    map[string]*schema.Account{},
-		tokens:      map[contract.Hash]*schema.Account{},
-		invitations: map[invitationID]*schema.Invitation{},
-		ownerIDs:    map[string]uint32{},
-		workerIDs:   map[string]WorkerID{},
-		blobs:       map[contract.Hash]*schema.Blob{},
-		uploads:     map[uint64]*schema.Upload{},
-		objects:     map[ObjectName]int{},
-		spared:      map[ObjectName]string{},
-		batches:     map[uint64]batches{},
-		shelves:     map[string]*shelf{},
-		jobsByID:    map[uint64]*Job{},
-		jobsByKey:   map[submissionKey]*Job{},
-		unsaved:     unsaved{records: map[string]record{}},
-		aside:       func(work func()) { work() },
+		clerk: c, accountBook: newAccountBook(c), workerBook: newWorkerBook(c), fileBook: newFileBook(c),
+		batches: map[uint64]batches{}, jobsByID: map[uint64]*Job{}, jobsByKey: map[submissionKey]*Job{},
+		aside: func(work func()) { work() },
 	}
 }
 
@@ -152,10 +136,10 @@ func New(rules Rules) *Ledger {
 func (l *Ledger) SetAside(aside func(work func())) { l.aside = aside }
 
 // Pool returns the pool's own record.
-func (l *Ledger) Pool() *schema.Pool { return l.pool }
+func (c *clerk) Pool() *schema.Pool { return c.pool }
 
 // Founded reports whether the pool has started.
-func (l *Ledger) Founded() bool { return l.pool.Rules != 0 }
+func (c *clerk) Founded() bool { return c.pool.Rules != 0 }
 
 // Apply carries out the command at a log index. It writes values, chunks and
 // audit entries to store at once, and all else at the next [Ledger.Checkpoint].

@@ -30,9 +30,9 @@ func NameOf(object *schema.Object) ObjectName {
 }
 
 // Objects returns all that the coordinators must keep, in no order.
-func (l *Ledger) Objects() iter.Seq[ObjectName] {
+func (book *fileBook) Objects() iter.Seq[ObjectName] {
 	return func(yield func(ObjectName) bool) {
-		for name := range l.objects {
+		for name := range book.objects {
 			if !yield(name) {
 				return
 			}
@@ -41,40 +41,40 @@ func (l *Ledger) Objects() iter.Seq[ObjectName] {
 }
 
 // Holds reports whether the coordinators must keep an object.
-func (l *Ledger) Holds(name ObjectName) bool { return l.objects[name] > 0 }
+func (book *fileBook) Holds(name ObjectName) bool { return book.objects[name] > 0 }
 
 // Spares reports whether one coordinator need not keep an object.
-func (l *Ledger) Spares(coordinator string, name ObjectName) bool {
-	return coordinator != "" && l.spared[name] == coordinator
+func (book *fileBook) Spares(coordinator string, name ObjectName) bool {
+	return coordinator != "" && book.spared[name] == coordinator
 }
 
 // admits reports whether an object that a command brings is certain to be still there.
-func (l *Ledger) admits(object *schema.Object) bool {
-	return isHash(object.GetHash()) && (object.Stamp >= l.pool.ObjectFloor || l.Holds(NameOf(object)))
+func (book *fileBook) admits(object *schema.Object) bool {
+	return isHash(object.GetHash()) && (object.Stamp >= book.pool.ObjectFloor || book.Holds(NameOf(object)))
 }
 
 // holdObject counts one more reference to an object that is admitted, or whose record is being loaded.
-func (l *Ledger) holdObject(object *schema.Object) {
+func (book *fileBook) holdObject(object *schema.Object) {
 	name := NameOf(object)
-	l.objects[name]++
+	book.objects[name]++
 	switch {
-	case l.objects[name] == 1 && object.Spared != "":
-		l.spared[name] = object.Spared
-	case l.objects[name] == 1:
-	case l.spared[name] != "" && l.spared[name] != object.Spared:
-		delete(l.spared, name)
+	case book.objects[name] == 1 && object.Spared != "":
+		book.spared[name] = object.Spared
+	case book.objects[name] == 1:
+	case book.spared[name] != "" && book.spared[name] != object.Spared:
+		delete(book.spared, name)
 	default:
 		return
 	}
-	l.outcome.Objects = append(l.outcome.Objects, name)
+	book.outcome.Objects = append(book.outcome.Objects, name)
 }
 
-func (l *Ledger) releaseObject(object *schema.Object) { l.releaseName(NameOf(object), 1) }
+func (book *fileBook) releaseObject(object *schema.Object) { book.releaseName(NameOf(object), 1) }
 
-func (l *Ledger) releaseName(name ObjectName, references int) {
-	if l.objects[name] -= references; l.objects[name] == 0 {
-		delete(l.objects, name)
-		delete(l.spared, name)
-		l.outcome.Objects = append(l.outcome.Objects, name)
+func (book *fileBook) releaseName(name ObjectName, references int) {
+	if book.objects[name] -= references; book.objects[name] == 0 {
+		delete(book.objects, name)
+		delete(book.spared, name)
+		book.outcome.Objects = append(book.outcome.Objects, name)
 	}
 }

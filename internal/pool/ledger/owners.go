@@ -28,82 +28,84 @@ const (
 )
 
 // OwnerPenalty returns how many catches the worker's owner has yet to pay off, up to a limit.
-func (l *Ledger) OwnerPenalty(w *Worker) int64 {
-	if l.RulesVersion() < 2 {
+func (book *workerBook) OwnerPenalty(w *Worker) int64 {
+	if book.RulesVersion() < 2 {
 		return int64(min(w.owner.Catches, maxOwnerPenalty))
 	}
 	return (max(w.owner.Debt, 0) + catchDebt - 1) / catchDebt
 }
 
-func (l *Ledger) chargeOwner(w *Worker) {
+func (book *workerBook) chargeOwner(w *Worker) {
 	w.owner.Catches++
-	l.saveOwner(w.Owner())
-	if l.RulesVersion() >= 2 {
-		l.pool.Catches++
-		l.addDebt(w, catchDebt)
+	book.saveOwner(w.Owner())
+	if book.RulesVersion() >= 2 {
+		book.pool.Catches++
+		book.addDebt(w, catchDebt)
 	}
-	if l.OwnerPenalty(w) > 0 {
-		w.owner.LastCatch = l.index
+	if book.OwnerPenalty(w) > 0 {
+		w.owner.LastCatch = book.index
 	}
 }
 
-func (l *Ledger) refundOwner(w *Worker) {
+func (book *workerBook) refundOwner(w *Worker) {
 	w.owner.Catches--
-	l.saveOwner(w.Owner())
-	if l.RulesVersion() >= 2 {
-		l.pool.Catches -= min(l.pool.Catches, 1)
-		l.addDebt(w, -catchDebt)
+	book.saveOwner(w.Owner())
+	if book.RulesVersion() >= 2 {
+		book.pool.Catches -= min(book.pool.Catches, 1)
+		book.addDebt(w, -catchDebt)
 	}
 }
 
-func (l *Ledger) creditOwner(w *Worker, blocks uint64) {
-	if l.RulesVersion() < 2 {
+func (book *workerBook) creditOwner(w *Worker, blocks uint64) {
+	if book.RulesVersion() < 2 {
 		return
 	}
-	l.pool.ConfirmedBlocks += blocks
-	if l.pool.ConfirmedBlocks > rateWindow {
-		l.pool.Catches, l.pool.ConfirmedBlocks = l.pool.Catches/2, l.pool.ConfirmedBlocks/2
+	book.pool.ConfirmedBlocks += blocks
+	if book.pool.ConfirmedBlocks > rateWindow {
+		book.pool.Catches, book.pool.ConfirmedBlocks = book.pool.Catches/2, book.pool.ConfirmedBlocks/2
 	}
-	perBlock := toleratedRate * catchDebt * l.pool.Catches / max(l.pool.ConfirmedBlocks, 1)
-	l.addDebt(w, -int64(blocks*max(1, min(perBlock, mostPerBlock))))
+	perBlock := toleratedRate * catchDebt * book.pool.Catches / max(book.pool.ConfirmedBlocks, 1)
+	book.addDebt(w, -int64(blocks*max(1, min(perBlock, mostPerBlock))))
 }
 
-func (l *Ledger) addDebt(w *Worker, amount int64) {
+func (book *workerBook) addDebt(w *Worker, amount int64) {
 	mostCredit := creditPerWorker * (int64(w.owner.Workers) - 1)
 	if debt := max(-mostCredit, min(w.owner.Debt+amount, maxOwnerPenalty*catchDebt)); debt != w.owner.Debt {
 		w.owner.Debt = debt
-		l.saveOwner(w.Owner())
+		book.saveOwner(w.Owner())
 	}
 }
 
 // ownerKey returns what two spellings of one owner's name have in common.
-func (l *Ledger) ownerKey(name string) string {
-	if l.RulesVersion() < 2 {
+func (book *workerBook) ownerKey(name string) string {
+	if book.RulesVersion() < 2 {
 		return name
 	}
 	return strings.ToLower(strings.Join(strings.Fields(name), " "))
 }
 
 // ownerID adds the owner if it is new.
-func (l *Ledger) ownerID(name string) uint32 {
-	key := l.ownerKey(name)
-	if _, known := l.ownerIDs[key]; !known {
-		l.indexOwner(&schema.Owner{Name: name})
-		l.saveOwner(l.ownerIDs[key])
+func (book *workerBook) ownerID(name string) uint32 {
+	key := book.ownerKey(name)
+	if _, known := book.ownerIDs[key]; !known {
+		book.indexOwner(&schema.Owner{Name: name})
+		book.saveOwner(book.ownerIDs[key])
 	}
-	return l.ownerIDs[key]
+	return book.ownerIDs[key]
 }
 
 // indexOwner leaves a name with its first owner, to whom any later one has been merged.
-func (l *Ledger) indexOwner(owner *schema.Owner) {
-	key := l.ownerKey(owner.Name)
-	if _, taken := l.ownerIDs[key]; !taken {
-		l.ownerIDs[key] = uint32(len(l.owners))
+func (book *workerBook) indexOwner(owner *schema.Owner) {
+	key := book.ownerKey(owner.Name)
+	if _, taken := book.ownerIDs[key]; !taken {
+		book.ownerIDs[key] = uint32(len(book.owners))
 	}
-	l.owners = append(l.owners, owner)
+	book.owners = append(book.owners, owner)
 }
 
-func (l *Ledger) saveOwner(id uint32) { l.save(numberKey(ownerKind, uint64(id)), l.owners[id]) }
+func (book *workerBook) saveOwner(id uint32) {
+	book.save(numberKey(ownerKind, uint64(id)), book.owners[id])
+}
 
 // migrateOwners merges owners whose names differ only in spelling, and opens their accounts.
 // Blocks on which such owners confirmed each other get more votes.

@@ -85,8 +85,8 @@ type shelf struct {
 }
 
 // Chunk finds a chunk that an analyst has uploaded, in a pack that is not lost.
-func (l *Ledger) Chunk(analyst string, hash contract.Hash, isLost func(*schema.Object) bool) (Place, bool) {
-	if s := l.shelves[analyst]; s != nil {
+func (book *fileBook) Chunk(analyst string, hash contract.Hash, isLost func(*schema.Object) bool) (Place, bool) {
+	if s := book.shelves[analyst]; s != nil {
 		for _, p := range s.places[hash] {
 			if !isLost(p.Object()) {
 				return p, true
@@ -97,9 +97,9 @@ func (l *Ledger) Chunk(analyst string, hash contract.Hash, isLost func(*schema.O
 }
 
 // AnyChunk finds a chunk whoever uploaded it, for a caller that has checked who may have it.
-func (l *Ledger) AnyChunk(hash contract.Hash, isLost func(*schema.Object) bool) (Place, bool) {
-	for analyst := range l.shelves {
-		if p, ok := l.Chunk(analyst, hash, isLost); ok {
+func (book *fileBook) AnyChunk(hash contract.Hash, isLost func(*schema.Object) bool) (Place, bool) {
+	for analyst := range book.shelves {
+		if p, ok := book.Chunk(analyst, hash, isLost); ok {
 			return p, true
 		}
 	}
@@ -107,14 +107,14 @@ func (l *Ledger) AnyChunk(hash contract.Hash, isLost func(*schema.Object) bool) 
 }
 
 // BlobIsLost reports whether any of a blob's packs is.
-func (l *Ledger) BlobIsLost(blob *schema.Blob, isLost func(*schema.Object) bool) bool {
-	return slices.ContainsFunc(blob.Extents, func(extent *schema.Extent) bool { return isLost(l.pack(extent.Pack).Object) })
+func (book *fileBook) BlobIsLost(blob *schema.Blob, isLost func(*schema.Object) bool) bool {
+	return slices.ContainsFunc(blob.Extents, func(extent *schema.Extent) bool { return isLost(book.pack(extent.Pack).Object) })
 }
 
 // PlacesOf returns the chunks that extents stand for, or false if some are gone.
-func (l *Ledger) PlacesOf(extents []*schema.Extent) (places []Place, ok bool) {
+func (book *fileBook) PlacesOf(extents []*schema.Extent) (places []Place, ok bool) {
 	for _, extent := range extents {
-		pack := l.pack(extent.Pack)
+		pack := book.pack(extent.Pack)
 		if uint64(extent.First)+uint64(extent.Count) > uint64(chunksIn(pack)) {
 			return nil, false
 		}
@@ -127,63 +127,63 @@ func (l *Ledger) PlacesOf(extents []*schema.Extent) (places []Place, ok bool) {
 	return places, true
 }
 
-func (l *Ledger) pack(id uint64) *schema.Pack {
-	if i, ok := slices.BinarySearchFunc(l.packs, id, func(pack *schema.Pack, id uint64) int { return cmp.Compare(pack.Id, id) }); ok {
-		return l.packs[i]
+func (book *fileBook) pack(id uint64) *schema.Pack {
+	if i, ok := slices.BinarySearchFunc(book.packs, id, func(pack *schema.Pack, id uint64) int { return cmp.Compare(pack.Id, id) }); ok {
+		return book.packs[i]
 	}
 	return nil
 }
 
-func (l *Ledger) addPack(analyst string, added *schema.Pack) error {
+func (book *fileBook) addPack(analyst string, added *schema.Pack) error {
 	var size uint64
 	for p := range placesIn(added) {
 		size += p.Size()
 	}
 	switch {
-	case !l.admits(added.Object):
+	case !book.admits(added.Object):
 		return ErrStaleObject
 	case size != added.Object.Size || chunksIn(added) > MaxPackChunks:
 		return refuse("the pack's table does not describe its object")
 	}
-	pack := &schema.Pack{Id: l.index, Object: added.Object.CloneVT(), Table: slices.Clone(added.Table), Analyst: analyst, Upload: added.Upload}
-	l.indexPack(pack)
-	l.save(numberKey(packKind, pack.Id), pack)
-	l.outcome.Pack = pack.Id
+	pack := &schema.Pack{Id: book.index, Object: added.Object.CloneVT(), Table: slices.Clone(added.Table), Analyst: analyst, Upload: added.Upload}
+	book.indexPack(pack)
+	book.save(numberKey(packKind, pack.Id), pack)
+	book.outcome.Pack = pack.Id
 	return nil
 }
 
-func (l *Ledger) indexPack(pack *schema.Pack) {
-	s := l.shelves[pack.Analyst]
+func (book *fileBook) indexPack(pack *schema.Pack) {
+	s := book.shelves[pack.Analyst]
 	if s == nil {
 		s = &shelf{places: map[contract.Hash][]Place{}}
-		l.shelves[pack.Analyst] = s
+		book.shelves[pack.Analyst] = s
 	}
 	for p := range placesIn(pack) {
 		s.places[p.Hash()] = append(s.places[p.Hash()], p)
 	}
 	s.bytes += chargeFor(pack)
-	l.packs = append(l.packs, pack)
-	l.holdObject(pack.Object)
+	book.packs = append(book.packs, pack)
+	book.holdObject(pack.Object)
 }
 
-func (l *Ledger) dropPack(pack *schema.Pack) {
-	s := l.shelves[pack.Analyst]
+func (book *fileBook) dropPack(pack *schema.Pack) {
+	s := book.shelves[pack.Analyst]
 	for p := range placesIn(pack) {
 		if s.places[p.Hash()] = slices.DeleteFunc(s.places[p.Hash()], func(other Place) bool { return other == p }); len(s.places[p.Hash()]) == 0 {
 			delete(s.places, p.Hash())
 		}
 	}
 	if s.bytes -= chargeFor(pack); len(s.places) == 0 {
-		delete(l.shelves, pack.Analyst)
+		delete(book.shelves, pack.Analyst)
 	}
-	l.save(numberKey(packKind, pack.Id), nil)
-	l.releaseObject(pack.Object)
+	book.save(numberKey(packKind, pack.Id), nil)
+	book.releaseObject(pack.Object)
 }
 
 // checkPacks refuses a job that lists a pack which is gone, or is not its analyst's.
-func (l *Ledger) checkPacks(order *schema.Order) error {
+func (book *fileBook) checkPacks(order *schema.Order) error {
 	for _, id := range order.Packs {
-		if pack := l.pack(id); pack == nil || pack.Analyst != order.Analyst {
+		if pack := book.pack(id); pack == nil || pack.Analyst != order.Analyst {
 			return refuse("some of the job's inputs have been cleared away: submit it again")
 		}
 	}

@@ -72,7 +72,7 @@ func (l *Ledger) measure(j *Job, b *block) {
 //
 // If one step is too large, all shrink by the same factor. To clip only that one would leave
 // the rest uncancelled: with three voters and one stall, each such block would raise all speeds.
-func (l *Ledger) adjustSpeeds(timings []timing, agreed float64) {
+func (book *workerBook) adjustSpeeds(timings []timing, agreed float64) {
 	scale := 1.0
 	for _, t := range timings {
 		gap := agreed - t.logCost
@@ -86,7 +86,7 @@ func (l *Ledger) adjustSpeeds(timings []timing, agreed float64) {
 		gain := 2 / float64(2+min(r.TimedBlocks, settledTimings))
 		r.LogSpeed = (1 - speedFade) * (r.LogSpeed + gain*scale*(agreed-t.logCost))
 		r.TimedBlocks = min(r.TimedBlocks+1, settledTimings)
-		l.saveWorker(t.worker)
+		book.saveWorker(t.worker)
 	}
 }
 

@@ -20,21 +20,21 @@ const (
 )
 
 // Standing returns the worker's standing now.
-func (l *Ledger) Standing(w *Worker) Standing {
+func (book *workerBook) Standing(w *Worker) Standing {
 	switch {
 	case w.record.Banned:
 		return Banned
 	case w.record.Probation > 0:
 		return Caught
-	case w.CurrentStreak() >= l.StreakNeeded(w):
+	case w.CurrentStreak() >= book.StreakNeeded(w):
 		return Trusted
 	}
 	return Novice
 }
 
 // StreakNeeded returns how many confirmed blocks in a row make the worker trusted.
-func (l *Ledger) StreakNeeded(w *Worker) int64 {
-	return l.rules.TrustStreak * (1 + l.OwnerPenalty(w))
+func (book *workerBook) StreakNeeded(w *Worker) int64 {
+	return book.rules.TrustStreak * (1 + book.OwnerPenalty(w))
 }
 
 // CurrentStreak returns its confirmed blocks in a row since a catch last left its owner in debt.
@@ -85,12 +85,12 @@ func (l *Ledger) credit(w *Worker, span reduce.Block) {
 
 // noteDrop counts a lease that came back without an answer. That costs no standing: nobody can
 // leaf through leases for a friend's block, since an agent's chance in a draw does not depend on it.
-func (l *Ledger) noteDrop(w *Worker) {
-	if l.RulesVersion() < 2 {
-		w.record.Streak = max(0, min(w.record.Streak, l.StreakNeeded(w))-1)
+func (book *workerBook) noteDrop(w *Worker) {
+	if book.RulesVersion() < 2 {
+		w.record.Streak = max(0, min(w.record.Streak, book.StreakNeeded(w))-1)
 	}
 	w.record.DroppedLeases++
-	l.saveWorker(w)
+	book.saveWorker(w)
 }
 
 func (l *Ledger) convict(w *Worker, j *Job, span reduce.Block) {
@@ -104,10 +104,10 @@ func (l *Ledger) convict(w *Worker, j *Job, span reduce.Block) {
 	l.outcome.Caught = append(l.outcome.Caught, Catch{w, BlockRef{j, span}, verdict})
 }
 
-func (l *Ledger) listConvict(w *Worker) {
-	at, listed := slices.BinarySearchFunc(l.convicts, w.id, func(other *Worker, id WorkerID) int { return cmp.Compare(other.id, id) })
+func (book *workerBook) listConvict(w *Worker) {
+	at, listed := slices.BinarySearchFunc(book.convicts, w.id, func(other *Worker, id WorkerID) int { return cmp.Compare(other.id, id) })
 	if !listed {
-		l.convicts = slices.Insert(l.convicts, at, w)
+		book.convicts = slices.Insert(book.convicts, at, w)
 	}
 }
 
@@ -139,16 +139,16 @@ func (l *Ledger) acquit(w *Worker, j *Job, span reduce.Block) {
 	l.reviewVotesOf(w)
 }
 
-func (l *Ledger) fullProbation(w *Worker) uint64 {
-	return l.rules.ProbationShards << min(len(w.record.Verdicts)-1, maxProbationDoublings)
+func (book *workerBook) fullProbation(w *Worker) uint64 {
+	return book.rules.ProbationShards << min(len(w.record.Verdicts)-1, maxProbationDoublings)
 }
 
 // serveProbation counts a caught worker's answer on a block whose answer is known.
-func (l *Ledger) serveProbation(w *Worker, span reduce.Block, right bool) {
+func (book *workerBook) serveProbation(w *Worker, span reduce.Block, right bool) {
 	if right {
 		w.record.Probation -= min(w.record.Probation, span.Size())
 	} else {
-		w.record.Probation = l.fullProbation(w)
+		w.record.Probation = book.fullProbation(w)
 	}
-	l.saveWorker(w)
+	book.saveWorker(w)
 }

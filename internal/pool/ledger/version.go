@@ -7,7 +7,7 @@ package ledger
 // and whenever it reads the entry. Whatever changes what Apply does, or what the log
 // may hold, must go under a new version. The old behaviour stays, since a stored log
 // may end with entries that no checkpoint covers.
-func (l *Ledger) RulesVersion() uint32 { return l.pool.Rules }
+func (c *clerk) RulesVersion() uint32 { return c.pool.Rules }
 
 func (l *Ledger) raiseRules(version uint32) {
 	if l.pool.Rules == 1 && version >= 2 {

@@ -7,6 +7,20 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
+// A workerBook has the workers, their owners, and the track records of both.
+type workerBook struct {
+	*clerk
+	owners    []*schema.Owner
+	ownerIDs  map[string]uint32
+	workers   []*Worker
+	workerIDs map[string]WorkerID // by public key
+	convicts  []*Worker           // those that have had a verdict, by id
+}
+
+func newWorkerBook(c *clerk) workerBook {
+	return workerBook{clerk: c, ownerIDs: map[string]uint32{}, workerIDs: map[string]WorkerID{}}
+}
+
 // A WorkerID numbers the workers from 1, in the order that they joined.
 type WorkerID uint32
 
@@ -26,21 +40,23 @@ type Worker struct {
 func (w *Worker) OwnerName() string { return w.owner.Name }
 
 // Worker returns the worker with an id, or nil.
-func (l *Ledger) Worker(id WorkerID) *Worker {
-	if id == 0 || int(id) > len(l.workers) {
+func (book *workerBook) Worker(id WorkerID) *Worker {
+	if id == 0 || int(id) > len(book.workers) {
 		return nil
 	}
-	return l.workers[id-1]
+	return book.workers[id-1]
 }
 
 // WorkerByKey returns the worker with a public key, or nil.
-func (l *Ledger) WorkerByKey(key []byte) *Worker { return l.Worker(l.workerIDs[string(key)]) }
+func (book *workerBook) WorkerByKey(key []byte) *Worker {
+	return book.Worker(book.workerIDs[string(key)])
+}
 
 // Workers returns all workers, by id.
-func (l *Ledger) Workers() []*Worker { return l.workers }
+func (book *workerBook) Workers() []*Worker { return book.workers }
 
 // Owners returns how many owners have ever had a worker.
-func (l *Ledger) Owners() int { return len(l.owners) }
+func (book *workerBook) Owners() int { return len(book.owners) }
 
 // Prime gives a worker the record that so many confirmed blocks at a speed would have left.
 // It goes round the log, so it is only for simulators and tests, to which it saves a first job.
@@ -93,11 +109,6 @@ func (l *Ledger) enrol(enrol *schema.Enrol) error {
 	return nil
 }
 
-func (l *Ledger) useInvitation(invitation *schema.Invitation) {
-	invitation.Uses++
-	l.save(nameKey(invitationKind, invitation.Hash), invitation)
-}
-
 // IsInvitedToGroup reports whether an invitation, which may be nil, is to a group that the worker is not in.
 func (w *Worker) IsInvitedToGroup(invitation *schema.Invitation) bool {
 	return invitation.GetGroup() != "" && invitation.Group != w.Group()
@@ -125,12 +136,12 @@ func (l *Ledger) joinGroup(w *Worker, invitation *schema.Invitation) error {
 	return nil
 }
 
-func (l *Ledger) indexWorker(r *schema.Worker) {
-	w := &Worker{record: r, id: WorkerID(len(l.workers) + 1), owner: l.owners[r.Owner]}
-	l.workers = append(l.workers, w)
-	l.workerIDs[string(r.PublicKey)] = w.id
+func (book *workerBook) indexWorker(r *schema.Worker) {
+	w := &Worker{record: r, id: WorkerID(len(book.workers) + 1), owner: book.owners[r.Owner]}
+	book.workers = append(book.workers, w)
+	book.workerIDs[string(r.PublicKey)] = w.id
 	if len(r.Verdicts) > 0 {
-		l.listConvict(w)
+		book.listConvict(w)
 	}
 }
 
