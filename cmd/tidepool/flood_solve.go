@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
@@ -177,12 +178,9 @@ func (o floodSolve) sizeOf(cmd *cobra.Command, s *study.Study) (float64, error) 
 	return *s.SizeAsWritten, nil
 }
 
-func writeGrid(path string, s *study.Study, values []float64) error {
-	var data bytes.Buffer
-	if err := (&grid.Grid{Frame: s.Frame, Values: values}).Field().WriteTIFF(&data, s.System); err != nil {
-		return err
-	}
-	return os.WriteFile(path, data.Bytes(), 0o644)
+func writeGrid(path string, s *study.Study, values grid.Field) error {
+	_, err := atomicfile.Stream(path, 0o644, func(w io.Writer) error { return values.WriteTIFF(w, s.System) })
+	return err
 }
 
 func writeOneFlood(w io.Writer, s *study.Study, one *flood.OneFlood) {

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
@@ -27,9 +28,9 @@ type OneFlood struct {
 	// History has rows of the hour, each point's level, and the flow through each breach and then each culvert.
 	History [][]float64 `json:"-"`
 	// Speeds is in the study's unit of length a second, and zero where it is dry.
-	Speeds []float64 `json:"-"`
+	Speeds grid.Field `json:"-"`
 	// Depths is zero where it is dry, and Levels NaN. Both are NaN where the terrain has no data.
-	Depths, Levels []float64 `json:"-"`
+	Depths, Levels grid.Field `json:"-"`
 }
 
 // Passage is the water that went through a breach or a culvert, in cubic metres, from its first end.
@@ -98,17 +99,7 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event 
 	}
 	one := &OneFlood{Flood: balances(s, job)[0], Subgrid: choice.Size}
 	outputs := job.Result.Outputs
-	depths, _ := outputs[sim.GridOutput].File() // only a sum can pass 64 bits
-	speeds, _ := outputs[sim.SpeedOutput].File()
-	depth := func(cell int) float64 { return sim.ReadGrid(depths, cell) }
-	for cell, bed := range terrain.Bed {
-		one.addCell(bed, layout.Depth(cell, depth, site.WetDepth()), site.WetDepth(), terrain.CellSize, s.Height.SI)
-		speed := one.Depths[cell] // zero or NaN, unless it is wet
-		if speed > 0 {
-			speed = sim.ReadGrid(speeds, layout.Owner(cell)) / s.Length.SI
-		}
-		one.Speeds = append(one.Speeds, speed)
-	}
+	one.readGrids(outputs, s, &site, layout)
 	one.read(points, terrain.Bed, s.Height.SI)
 	one.readHistory(outputs[sim.HistoryOutput], points, layout, s.Height.SI)
 	one.readPassages(outputs[sim.PassageOutput], s, site.Draws.Reaches)
@@ -147,23 +138,40 @@ func (f *OneFlood) readPassages(table reduce.Table, s *study.Study, reaches []si
 	}
 }
 
-func (f *OneFlood) addCell(bed, depth, dry, cellSize, unit float64) {
-	level := bed + depth
-	switch {
-	case bed >= hydro.Wall:
-		depth, level = math.NaN(), math.NaN()
-	case depth <= dry:
-		depth, level = 0, math.NaN()
-	case depth > landDepth && bed > 0:
-		f.LandArea += cellSize * cellSize / 1e6
+// readGrids keeps only the solver's cells, since a terrain's may take gigabytes.
+func (f *OneFlood) readGrids(outputs reduce.Outputs, s *study.Study, site *sim.Site, layout *subgrid.Layout) {
+	terrain, dry := &site.River.Terrain, site.WetDepth()
+	depths, _ := outputs[sim.GridOutput].File() // only a sum can pass 64 bits
+	speeds, _ := outputs[sim.SpeedOutput].File()
+	depthOf := func(cell int) float64 {
+		return layout.Depth(cell, func(cell int) float64 { return sim.ReadGrid(depths, cell) }, dry)
 	}
-	f.Depths, f.Levels = append(f.Depths, depth/unit), append(f.Levels, level/unit)
+	field := func(ifDry float64, unit study.Unit, ifWet func(cell int, depth float64) float64) grid.Field {
+		return grid.Field{Frame: s.Frame, At: func(cell int) float64 {
+			switch depth := depthOf(cell); {
+			case terrain.Bed[cell] >= hydro.Wall:
+				return math.NaN()
+			case depth > dry:
+				return ifWet(cell, depth) / unit.SI
+			}
+			return ifDry
+		}}
+	}
+	f.Depths = field(0, s.Height, func(_ int, depth float64) float64 { return depth })
+	f.Levels = field(math.NaN(), s.Height, func(cell int, depth float64) float64 { return terrain.Bed[cell] + depth })
+	f.Speeds = field(0, s.Length, func(cell int, _ float64) float64 { return sim.ReadGrid(speeds, layout.Owner(cell)) })
+	for cell, bed := range terrain.Bed {
+		if bed > 0 && bed < hydro.Wall && depthOf(cell) > max(landDepth, dry) {
+			f.LandArea += terrain.CellSize * terrain.CellSize / 1e6
+		}
+	}
 }
 
 func (f *OneFlood) read(points []study.Point, bed []float64, unit float64) {
 	var count, sum, squares float64
 	for _, point := range points {
-		reading := Reading{Name: point.Name, Level: bed[point.Cell]/unit + f.Depths[point.Cell], Depth: f.Depths[point.Cell]}
+		depth := f.Depths.At(point.Cell)
+		reading := Reading{Name: point.Name, Level: bed[point.Cell]/unit + depth, Depth: depth}
 		if off := reading.Level - point.Observed; !math.IsNaN(off) {
 			reading.Observed, count, sum, squares = &point.Observed, count+1, sum+off, squares+float64(off*off)
 		}

@@ -23,7 +23,8 @@ func TestKernelFloodsAsItsSourceDoesOnThisProcessor(t *testing.T) {
 			t.Fatal(err)
 		}
 		here := s.Scenarios[0].Site.Solve(300)
-		for cell, depth := range one.Depths {
+		for cell := range one.Depths.Cells() {
+			depth := one.Depths.At(cell)
 			if depth > 0 && math.Abs(depth-here.Depth(cell)) > 1e-6 || cell == 4*16 && depth == 0 {
 				t.Fatalf("cell %d is %v m deep in the kernel, and %v m here", cell, depth, here.Depth(cell))
 			}
