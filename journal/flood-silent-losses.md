@@ -50,4 +50,4 @@ Resaving ten sample files in 515 ways, as spreadsheets and editors do, gave no s
 ## A terrain of 100 million cells
 
 Loading one with 100,000 buildings takes 2.2 GB. It took 22 s of processor time, of which 16 s was the search for dams. Keeping each cell's height in that search's heap made it 16 s (three cores, load 80, one run each).
-Result grids are computed as they are written and compared, since each would take 1.2 GB and four were written at once.
+Result grids are computed as they are written and compared, since each would take 1.2 GB and four were written at once. For `flood solve` on that terrain, with a sub-grid of 8, it took the peak from 10.0 to 2.3 GB.
