@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,11 +35,15 @@ const (
 )
 
 type batch struct {
-	job    *ledger.Job
-	votes  []*schema.Vote
-	values [][]byte
-	bytes  int
-	due    time.Duration
+	job   *ledger.Job
+	votes []batched
+	bytes int
+	due   time.Duration
+}
+
+type batched struct {
+	*schema.Vote
+	value []byte
 }
 
 type batches struct {
@@ -52,13 +57,16 @@ func (r *reign) batchValue(now time.Duration, vote *schema.Vote, value []byte) b
 	if after := r.config.Batching.AfterBytes; after == 0 || j.ValueBytes() < uint64(after) || all.bytes >= waitingBytes || !r.witnessed() {
 		return false
 	}
+	if s := r.sealerOf[vote.Job]; s != nil && s.room >= scarce {
+		return false // a value in the log gives its room back as soon as it is merged
+	}
 	at := slices.IndexFunc(all.filling, func(b *batch) bool { return b.job == j && b.bytes < batchBytes })
 	if at < 0 {
 		wait := min(batchWait, time.Duration(j.ShardSeconds()*float64(time.Second)/batchWaitShare))
 		at, all.filling = len(all.filling), append(all.filling, &batch{job: j, due: now + wait})
 	}
 	b := all.filling[at]
-	b.votes, b.values = append(b.votes, vote), append(b.values, value)
+	b.votes = append(b.votes, batched{vote, value})
 	b.bytes, all.bytes = b.bytes+len(value), all.bytes+len(value)
 	return true
 }
@@ -72,12 +80,21 @@ func (r *reign) batchingChores() (chores []*Chore) {
 		case b.bytes < r.config.Batching.LeastBytes || !b.job.Open():
 			r.castBatch(b, nil)
 		default:
-			finish := func(agreed []keeper.Agreed) { r.castBatch(b, agreed[0].Object) }
-			chores = append(chores, r.newChore(b.job, keeper.Batch, []keeper.Plan{{Values: b.values}}, finish))
+			chores = append(chores, r.batchingChore(b))
 		}
 		return true
 	})
 	return chores
+}
+
+// batchingChore puts the values in the order of their shards, so that one read gets those of neighbouring pages.
+func (r *reign) batchingChore(b *batch) *Chore {
+	slices.SortStableFunc(b.votes, func(a, b batched) int { return cmp.Compare(a.Start, b.Start) })
+	values := make([][]byte, len(b.votes))
+	for i, vote := range b.votes {
+		values[i] = vote.value
+	}
+	return r.newChore(b.job, keeper.Batch, []keeper.Plan{{Values: values}}, func(agreed []keeper.Agreed) { r.castBatch(b, agreed[0].Object) })
 }
 
 // castBatch casts a batch's votes. Without an object, each brings its own value.
@@ -86,14 +103,14 @@ func (r *reign) castBatch(b *batch, object *schema.Object) {
 		r.Propose(&schema.Command{Op: &schema.Command_AddBatch{AddBatch: &schema.AddBatch{Job: b.job.ID(), Object: object}}}, nil)
 	}
 	now, offset := r.config.Uptime(), uint32(0)
-	for i, vote := range b.votes {
+	for _, vote := range b.votes {
 		if object != nil {
-			vote.Batch, vote.Offset, vote.Length = ledger.BatchID(object), offset, uint32(len(b.values[i]))
+			vote.Batch, vote.Offset, vote.Length = ledger.BatchID(object), offset, uint32(len(vote.value))
 			offset += vote.Length
 		} else {
-			r.logValue(vote, b.values[i])
+			r.logValue(vote.Vote, vote.value)
 		}
-		r.cast(now, vote)
+		r.cast(now, vote.Vote)
 	}
 	r.proposeVotes()
 }

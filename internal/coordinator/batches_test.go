@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
@@ -77,6 +78,18 @@ func TestValuesGoThroughTheLogWhileNoBatchCanBePut(t *testing.T) {
 	b := newBatchRig(t, 50)
 	b.failPuts = objects.ErrFull
 	b.wantSealedRight()
+}
+
+func TestAJobWhoseSmallValuesWillFitIsNotShortOfRoom(t *testing.T) {
+	t.Parallel()
+	for shards, bulky := range map[uint64]bool{200: false, 2000: true} {
+		b := newBatchRig(t, shards)
+		b.diskBytes = 240 * batchColumns * contract.ValueBytes * 8 / 7
+		b.runUntil("most of the room was used", b.accepted(160))
+		if b.pass(time.Second); b.job().Bulky() != bulky {
+			t.Errorf("a job of %d shards merges its values: %v", shards, b.job().Bulky())
+		}
+	}
 }
 
 func TestLostBatchesAreRunAgain(t *testing.T) {

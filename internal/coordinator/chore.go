@@ -43,7 +43,7 @@ func (r *reign) newChore(j *ledger.Job, product keeper.Product, plans []keeper.P
 		chore.panel.Writer = r.log.Status().Name
 	}
 	if product.MayPut() {
-		spare := r.coordinatorToSpare()
+		spare := r.coordinatorToSpare(product)
 		for i, plan := range plans {
 			// What is kept with the result is on every disk, so that any one of them can restore the pool.
 			if product == keeper.Batch || !j.Open() || plan.Span != j.PageOf(plan.Span.Start).Span() {

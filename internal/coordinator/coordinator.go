@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,7 +78,7 @@ func Open(config Config) (*Coordinator, error) {
 		OperatorTokenHash: config.OperatorTokenHash, SigningKey: config.SigningKey,
 		Uptime: func() time.Duration { return time.Since(began) }, Date: time.Now, Random: rand.Reader, Logger: config.Logger,
 		Objects: reports{c}, Inventory: inventory, Shelf: shelf, Batching: batching, OnHealth: c.health.Store,
-		Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
+		Cores: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
 	})
 	config.Replica.Version = schema.Version
 	config.Replica.Incomplete = func() bool { return config.Bucket == nil && inventory.Counts().Missing > 0 }

@@ -54,6 +54,9 @@ type CoreConfig struct {
 	// Batching says which small values are kept out of the log. The zero value keeps none out.
 	Batching Batching
 
+	// Cores is how many this coordinator has. A simulator leaves it zero, and the tuning then says what the keepers can take.
+	Cores int
+
 	// Aside, if set, is for [ledger.Ledger.SetAside]. Meanwhile the caller may call all but the methods of [replica.Machine].
 	Aside func(work func())
 

@@ -14,8 +14,8 @@ const (
 	foldPages = 256
 	// To plan foldBlocks blocks takes the leader about 15 ms. They are shared out in tasks of about taskBlocks, whose pages then make one entry.
 	foldBlocks, taskBlocks = 48 << 10, 6 << 10
-	// mergesAtOnce bounds one step, and so what is on the disks twice until it commits. It is shared out in tasks of mergesPerTask.
-	mergesAtOnce, mergesPerTask = 128, 16
+	// mergesAtOnce bounds those that are under way, and so what is on the disks twice. They are shared out in tasks of mergesPerTask.
+	mergesAtOnce, mergesPerTask = 128, 4
 )
 
 // foldingChores fold the pages of a job of small values, which stay until it ends.
@@ -74,15 +74,26 @@ func (r *reign) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.Agr
 // mergingChores replace settled neighbours with their subtrees, in a job whose values are large or short of room.
 func (r *reign) mergingChores(s *sealer) (chores []*Chore) {
 	overturns := s.job.Overturns()
-	all := s.beforeOverflow(r.ledger.MergePlans(s.job, mergesAtOnce, s.room >= scarce))
-	if len(all) == mergesAtOnce {
-		s.nextFold = 0 // there are more
-	}
-	for plans := range slices.Chunk(all, mergesPerTask) {
+	all := slices.DeleteFunc(s.beforeOverflow(r.ledger.MergePlans(s.job, mergesAtOnce, s.room >= scarce)), func(plan ledger.Plan) bool {
+		return slices.ContainsFunc(s.merging, func(span reduce.Block) bool { return span.Start < plan.Span.End() && plan.Span.Start < span.End() })
+	})
+	for plans := range slices.Chunk(all[:min(len(all), mergesAtOnce-len(s.merging))], mergesPerTask) {
+		for _, plan := range plans {
+			s.merging = append(s.merging, plan.Span)
+		}
+		done := func() {
+			s.merging = slices.DeleteFunc(s.merging, func(span reduce.Block) bool {
+				return slices.ContainsFunc(plans, func(plan ledger.Plan) bool { return plan.Span == span })
+			})
+		}
 		chores = append(chores, r.step(s, keeper.Subtree, plans, func(agreed []keeper.Agreed) {
-			if command := r.mergesOf(s.job, overturns, plans, agreed); command != nil {
-				r.proposeStep(s, command)
+			command := r.mergesOf(s.job, overturns, plans, agreed)
+			if command == nil {
+				done()
+				return
 			}
+			s.underWay++
+			r.proposeAgreed(s.job, command, func() { s.underWay--; done() })
 		}))
 	}
 	return chores

@@ -17,11 +17,11 @@ import (
 // that merge commits. If anything goes wrong, each is tried alone, which finds the culprit.
 
 const (
-	// From fastInflow values a second, they wait with their holders for a subtree of gatherLevel.
-	fastInflow  = 32
-	gatherLevel = 3
+	// From fastInflow values a second, they wait with their holders for a subtree of a level between these two.
+	fastInflow                        = 32
+	leastGatherLevel, mostGatherLevel = 3, 5
 	// gatherBytes bounds the values of one gathering, which is one goroutine's work.
-	gatherBytes = 32 << 20
+	gatherBytes = 64 << 20
 )
 
 // inflow counts the values that are decided and held, for all jobs together.
@@ -29,12 +29,23 @@ type inflow struct {
 	values int
 	since  time.Duration
 	fast   bool
+	// extraLevels rises while the keepers have all that they can take. Large groups cost the disks less, but come later.
+	extraLevels uint8
 }
 
-func (f *inflow) review(now time.Duration) {
-	if passed := now - f.since; passed >= time.Second {
-		*f = inflow{since: now, fast: float64(f.values) > fastInflow*passed.Seconds()}
+func (f *inflow) review(now time.Duration, underWay int) {
+	passed := now - f.since
+	if passed < time.Second {
+		return
 	}
+	behind := underWay > unparkedAtOnce/2
+	if behind && f.extraLevels < mostGatherLevel-leastGatherLevel {
+		f.extraLevels++
+	} else if underWay < unparkedAtOnce/4 && f.extraLevels > 0 {
+		f.extraLevels--
+	}
+	f.fast = behind || f.extraLevels > 0 || float64(f.values) > fastInflow*passed.Seconds()
+	f.values, f.since = 0, now
 }
 
 // A gathering is uploads that make up a subtree, in order.
@@ -54,14 +65,17 @@ func (r *reign) gatherings(now time.Duration) []gathering {
 	var lone, joined []gathering
 	var held []*upload
 	for _, u := range r.uploads.all {
-		coming := (u.state == queued || u.state == receiving) && u.promiseEnds > 0 && now-u.heard < rivalPatience
+		inTurn := u.state == queued && r.sessionOf(u.worker()) != nil
+		coming := u.promiseEnds > 0 && (inTurn || u.state == receiving && now-max(u.heard, u.began) < rivalPatience)
 		if u.counted && !u.alone && (coming || u.state == received) && r.sealerOf[u.vote.Job] != nil && r.ledger.AwaitsValue(u.vote) {
 			held = append(held, u)
 		} else if u.state == received {
 			lone = append(lone, gathering{uploads: []*upload{u}})
 		}
 	}
-	slices.SortStableFunc(held, compareUploads)
+	// A block with more votes than it needed has several holders. Only the one that is furthest counts, or it would part its neighbours.
+	slices.SortStableFunc(held, func(a, b *upload) int { return cmp.Or(compareUploads(a, b), cmp.Compare(b.state, a.state)) })
+	held = slices.CompactFunc(held, func(a, b *upload) bool { return compareUploads(a, b) == 0 })
 	for i, u := range held {
 		g := gathering{u.span(), held[i : i+1], u.rawBytes()}
 		for last := len(joined) - 1; last >= 0 && r.mayJoin(joined[last], g); last-- {

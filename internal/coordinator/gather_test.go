@@ -32,6 +32,24 @@ func TestValuesThatComeFastAreStoredInGroups(t *testing.T) {
 	m.wantSealedRight()
 }
 
+func TestASecondHolderDoesNotPartItsBlocksNeighbours(t *testing.T) {
+	t.Parallel()
+	const shards, group, late = 2048, 2000, 2003
+	m := flooded(t, shards, holdBack(late))
+	m.until("its neighbours were parked", func() bool { return m.job().Accepted() >= shards-4 })
+	r := m.core.reign
+	for _, u := range r.uploads.parked {
+		if u.state == parked && u.vote.Start < late-1 && u.vote.Start >= group {
+			first, second := *u, *u
+			first.state, second.state = received, received
+			r.uploads.all = append(r.uploads.all, &second, &first)
+		}
+	}
+	if joined := r.gatherings(m.now); len(joined) != 1 || joined[0].span.Size() != 2 {
+		t.Errorf("two neighbours make %d gatherings", len(joined))
+	}
+}
+
 func TestOneWrongValueCostsItsNeighboursNoRun(t *testing.T) {
 	t.Parallel()
 	const shards, late, spoiled = 2048, 2000, 2001
@@ -58,7 +76,7 @@ func TestTheInflowIsFastOnlyWhileValuesCome(t *testing.T) {
 		if f.values += fastInflow / 2; fast {
 			f.values += fastInflow
 		}
-		if f.review(time.Duration(second+1) * time.Second); f.fast != fast {
+		if f.review(time.Duration(second+1)*time.Second, 0); f.fast != fast {
 			t.Errorf("in second %d, fast is %v", second, f.fast)
 		}
 	}

@@ -29,7 +29,7 @@ const (
 	parkedPerReview = 4096
 	unparkedAtOnce  = 2048
 	// heldBytes is as much as one agent is asked to keep, unless there is no room at all.
-	heldBytes = 128 << 20
+	heldBytes = 512 << 20
 )
 
 // holdValue makes the worker of a vote that was just counted the holder of its value, if that is wanted.
@@ -63,7 +63,7 @@ func (r *reign) groupOf(u *upload) reduce.Block {
 	}
 	level := min(span.Level+s.groupLevels, s.job.PageOf(span.Start).Span().Level)
 	if r.uploads.inflow.fast {
-		level = max(level, min(gatherLevel, s.job.MergeLevel(span)))
+		level = max(level, min(leastGatherLevel+r.uploads.inflow.extraLevels, s.job.MergeLevel(span)))
 	}
 	return reduce.Block{Start: span.Start >> level << level, Level: level}
 }
@@ -97,7 +97,8 @@ func (r *reign) reviewParked(now time.Duration) {
 		slices.SortFunc(all.parked, compareUploads)
 		all.leftInRound = len(all.parked)
 	}
-	for range min(all.leftInRound, parkedPerReview) {
+	var last *upload // to be unparked
+	for seen := 0; all.leftInRound > 0 && (seen < parkedPerReview || r.inOneGroup(last, all.parked[0])); seen++ {
 		u := all.parked[0]
 		all.parked, all.leftInRound = all.parked[1:], all.leftInRound-1
 		if r.sessionOf(u.worker()) != nil {
@@ -109,7 +110,8 @@ func (r *reign) reviewParked(now time.Duration) {
 			r.dismiss(u)
 		case now-u.heard > promisePatience, r.holdsUpTheEnd(now, u):
 			r.endUpload(u)
-		case len(all.all) < unparkedAtOnce && r.mayFetch(u):
+		case (len(all.all) < unparkedAtOnce || r.inOneGroup(last, u)) && r.mayFetch(u):
+			last = u
 			r.unpark(u)
 			u.promiseEnds = now + promisePatience
 			r.enqueue(now, u)
@@ -119,8 +121,20 @@ func (r *reign) reviewParked(now time.Duration) {
 	}
 }
 
+func (r *reign) inOneGroup(a, b *upload) bool {
+	return a != nil && a.vote.Job == b.vote.Job && b.vote.Start > a.vote.Start && b.vote.Start < r.groupOf(a).End()
+}
+
+// park puts a value in the round that is under way, unless that has passed it. Or else
+// the last of a group to be decided would miss its neighbours, and split the group at every level.
 func (r *reign) park(u *upload) {
-	u.state, r.uploads.parked = parked, append(r.uploads.parked, u)
+	all := &r.uploads
+	if at, _ := slices.BinarySearchFunc(all.parked[:all.leftInRound], u, compareUploads); at > 0 {
+		all.parked, all.leftInRound = slices.Insert(all.parked, at, u), all.leftInRound+1
+	} else {
+		all.parked = append(all.parked, u)
+	}
+	u.state = parked
 	r.uploads.parkedWith[u.worker()] += u.rawBytes()
 }
 

@@ -12,12 +12,15 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 const (
 	// A keeper is asked last for silentPause after it has given no outcome, and for faultPause after a wrong one.
 	silentPause = 5 * time.Second
 	faultPause  = 10 * time.Minute
+	// bytesPerCoreSecond is how many bytes of large values each core lets the pool take in, with all their sums, merges and copies.
+	bytesPerCoreSecond = 100e6
 	// faultInterval is how often one keeper's faults are put in the log.
 	faultInterval = 10 * time.Second
 )
@@ -48,31 +51,42 @@ type addedKeepers struct {
 }
 
 type greeted struct {
-	address string
-	at      time.Time
+	keeper.Greeting
+	at time.Time
 }
 
 // HearKeeper notes an added keeper's greeting. Unlike all other methods, it may be called at any time.
-func (c *Core) HearKeeper(name, address string, now time.Time) {
+func (c *Core) HearKeeper(name string, greeting keeper.Greeting, now time.Time) {
 	c.added.mu.Lock()
 	defer c.added.mu.Unlock()
 	if c.added.heard == nil {
 		c.added.heard = map[string]greeted{}
 	}
-	c.added.heard[name] = greeted{address, now}
+	c.added.heard[name] = greeted{greeting, now}
 }
 
-// up returns their addresses, by name.
-func (a *addedKeepers) up(now time.Time) map[string]string {
+// up returns their greetings, by name.
+func (a *addedKeepers) up(now time.Time) map[string]keeper.Greeting {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	addresses := map[string]string{}
+	greetings := map[string]keeper.Greeting{}
 	for name, last := range a.heard {
 		if now.Sub(last.at) < keeper.GreetingLife {
-			addresses[name] = last.address
+			greetings[name] = last.Greeting
 		}
 	}
-	return addresses
+	return greetings
+}
+
+// reviewKeepers has blocks cut large enough for the keepers to keep up. It takes all coordinators to be like this one.
+func (r *reign) reviewKeepers() {
+	cores := r.config.Cores * len(r.members)
+	for _, greeting := range r.added.up(r.config.Date()) {
+		cores += greeting.Cores
+	}
+	if cores > 0 {
+		r.dispatcher.SetKeeperBytesPerSecond(float64(cores) * bytesPerCoreSecond)
+	}
 }
 
 // panel returns the keepers that are up and can do a task, the idlest first.
@@ -109,18 +123,19 @@ func (r *reign) panel(task *keeper.Task) keeper.Panel {
 	return panel
 }
 
-// coordinatorToSpare returns one that is down, which then has less to fetch when it is back, or else the leader.
-func (r *reign) coordinatorToSpare() string {
+// coordinatorToSpare returns one that is down, which then has less to fetch when it is back. Otherwise the leader is spared
+// all batches, so that the others can add them up from their own disks. Large values fill disks' time, so there all take turns.
+func (r *reign) coordinatorToSpare(product keeper.Product) string {
 	status := r.log.Status()
-	if !r.witnessed() {
+	if !r.witnessed() || len(status.Members) == 0 {
 		return ""
 	}
-	for _, m := range status.Members {
-		if m.Voter && !m.Reachable {
-			return m.Name
-		}
+	if down := slices.IndexFunc(status.Members, func(m replica.Member) bool { return m.Voter && !m.Reachable }); down >= 0 {
+		return status.Members[down].Name
+	} else if product == keeper.Batch {
+		return status.Name
 	}
-	return status.Name
+	return status.Members[r.keepers.turn%len(status.Members)].Name
 }
 
 // witnessed reports whether the rules in force know keepers' words.

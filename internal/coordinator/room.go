@@ -81,6 +81,7 @@ func (r *reign) reviewRoom(now time.Duration) {
 		return
 	}
 	r.rooms.due, r.rooms.Storage = now+roomInterval, r.Storage()
+	r.reviewKeepers()
 	if now >= r.rooms.quotasDue && len(r.sealers) > 0 {
 		r.rooms.quotasDue, r.rooms.overQuota = now+quotaInterval, r.ledger.OverQuota()
 	}
@@ -100,6 +101,9 @@ func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
 		onDisks -= j.ObjectBytes()
 	}
 	ratio := float64(onDisks) / float64(max(r.rooms.RoomBytes, 1))
+	if r.restFits(j) {
+		ratio = 0
+	}
 	if r.rooms.overQuota[j.Order().Analyst] && j.StoredBytes() > 0 {
 		ratio = usedRatio
 	}
@@ -120,6 +124,14 @@ func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
 		return 0
 	}
 	return s.runsTo
+}
+
+// restFits reports whether all the small values that a job has yet to store would leave a fifth of the room free.
+// Merging those takes a file for a few kilobytes, and frees a batch only once all of its values are merged.
+func (r *reign) restFits(j *ledger.Job) bool {
+	done := min(j.ValueShards(), j.Contract().Shards)
+	rest := float64(j.ValueBytes()) / float64(done) * float64(j.Contract().Shards-done)
+	return !j.Bulky() && rest < 0.8*float64(r.rooms.RoomBytes)
 }
 
 // hasRoomFor reports whether a vote's value may be stored now. If not, its voter keeps it.

@@ -31,6 +31,12 @@ type sealer struct {
 	// underWay counts the step's chores and proposals.
 	underWay                     int
 	nextFold, nextTrial, retryAt time.Duration
+	// busyAt is when the job last lacked votes.
+	busyAt time.Duration
+	// merging has the spans of the merges among them.
+	merging []reduce.Block
+	// packedBytes is about the size of the largest of its recent uploads.
+	packedBytes uint64
 	// triedPages is how many first pages the last trial added up.
 	triedPages int
 	overflow   *overflow
@@ -62,13 +68,19 @@ func (r *reign) trackSealing(j *ledger.Job, begun bool) {
 	case !wanted && s != nil:
 		r.sealers = slices.DeleteFunc(r.sealers, func(other *sealer) bool { return other == s })
 		delete(r.sealerOf, j.ID())
+		if j.Sealed() {
+			r.config.Logger.Debug("sealed a job", "job", ledger.JobName(j.ID()), "after_last_vote", (r.config.Uptime() - s.busyAt).String())
+		}
 	}
 }
 
 // sealingChores starts the job's next step, if one is due.
 func (r *reign) sealingChores(s *sealer) []*Chore {
 	j, now := s.job, r.config.Uptime()
-	if s.underWay > 0 || r.rooms.Full || now < s.retryAt || now < s.nextFold && j.Unsettled() > 0 {
+	if s.busyAt == 0 || j.Unsettled() > 0 || r.dispatcher.Hunting(j.ID()) {
+		s.busyAt = now
+	}
+	if s.underWay > 0 && len(s.merging) == 0 || r.rooms.Full || now < s.retryAt || now < s.nextFold && (j.Unsettled() > 0 || s.underWay > 0) {
 		return nil
 	}
 	s.nextFold = now + foldInterval
@@ -76,6 +88,8 @@ func (r *reign) sealingChores(s *sealer) []*Chore {
 		s.overflow, s.triedPages = nil, 0
 	}
 	switch version, complete := j.Complete(); {
+	case s.underWay > 0: // merges differ so much in length that more start before the last has ended
+		return r.mergingChores(s)
 	case s.overflow != nil && j.Screening():
 		r.proposeStep(s, &schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}})
 	case s.overflow != nil && j.SettledTo(s.overflow.end):
@@ -84,10 +98,12 @@ func (r *reign) sealingChores(s *sealer) []*Chore {
 	case complete && r.dispatcher.Hunting(j.ID()):
 	case complete:
 		return []*Chore{r.finishingChore(s, version)}
+	case s.mayTry(now):
+		return r.trialChores(s, now)
 	case j.Bulky() || s.room >= scarce:
-		return append(r.mergingChores(s), r.trialChores(s, now)...)
+		return r.mergingChores(s)
 	default:
-		return append(r.foldingChores(s), r.trialChores(s, now)...)
+		return r.foldingChores(s)
 	}
 	return nil
 }
@@ -170,12 +186,14 @@ func (r *reign) inherits(j *ledger.Job, piece ledger.Piece) bool {
 	})
 }
 
+func (s *sealer) mayTry(now time.Duration) bool {
+	return now >= s.nextTrial && s.overflow == nil && s.job.Unsettled() > 0 && s.job.FoldedPages() > 2*s.triedPages
+}
+
 // trialChores add up the job's first pages each time that they have doubled. So a job that must overflow ends early.
+// That is a step of its own, since a merge could drop a page under it.
 func (r *reign) trialChores(s *sealer, now time.Duration) []*Chore {
-	if now < s.nextTrial || s.overflow != nil || s.job.Unsettled() == 0 || s.job.FoldedPages() <= 2*s.triedPages {
-		return nil
-	}
-	s.nextTrial = now + trialInterval
+	s.nextTrial, s.nextFold = now+trialInterval, 0
 	pages := s.job.KeptPieces()
 	if len(pages) <= max(1, 2*s.triedPages) {
 		return nil

@@ -17,6 +17,8 @@ import (
 const (
 	// storingBytes for each keeper bounds the values that they are unpacking.
 	storingBytes = 192 << 20
+	// To look for gatherings takes about a tenth of pausePerUpload for each upload.
+	pausePerUpload = 15 * time.Microsecond
 	// storeRetry is the wait after too few disks have taken a value.
 	storeRetry = time.Second
 )
@@ -24,9 +26,10 @@ const (
 // storingChores check and put the values that have come whole.
 func (r *reign) storingChores() (chores []*Chore) {
 	now := r.config.Uptime()
-	if !slices.ContainsFunc(r.uploads.all, func(u *upload) bool { return u.state == received }) {
+	if now < r.uploads.storingDue || !slices.ContainsFunc(r.uploads.all, func(u *upload) bool { return u.state == received }) {
 		return nil
 	}
+	r.uploads.storingDue = now + time.Duration(len(r.uploads.all))*pausePerUpload
 	most := storingBytes * (len(r.members) + len(r.added.up(r.config.Date())) + 1)
 	for _, g := range r.gatherings(now) {
 		switch {

@@ -59,12 +59,12 @@ func (c *Coordinator) ServeGreeting(w http.ResponseWriter, r *http.Request, name
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	c.core.HearKeeper(name, greeting.Address, time.Now())
+	c.core.HearKeeper(name, greeting, time.Now())
 	_ = json.NewEncoder(w).Encode(c.roster()) // the keeper greets again
 }
 
-// AddedKeepers returns the addresses of those that are up, by name.
-func (c *Coordinator) AddedKeepers() map[string]string { return c.core.added.up(time.Now()) }
+// AddedKeepers returns the greetings of those that are up, by name.
+func (c *Coordinator) AddedKeepers() map[string]keeper.Greeting { return c.core.added.up(time.Now()) }
 
 // ask is a [keeper.Ask].
 func (c *Coordinator) ask(name string, task *keeper.Task) func() ([]keeper.Outcome, error) {
@@ -118,5 +118,5 @@ func (c *Coordinator) addressOf(name string) string {
 			return m.Address
 		}
 	}
-	return c.AddedKeepers()[name]
+	return c.AddedKeepers()[name].Address
 }

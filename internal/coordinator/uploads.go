@@ -64,7 +64,9 @@ type upload struct {
 	alone bool
 	// size is an upper bound until the first piece has come.
 	size, have, askedTo uint64
-	parcels             []keeper.Parcel
+	// claim is the room that is booked for it: a guess until the first piece has come, and then its size.
+	claim   uint64
+	parcels []keeper.Parcel
 
 	began, asked, heard, retryAt time.Duration
 }
@@ -107,10 +109,10 @@ type uploads struct {
 	ofValue  map[valueKey]*upload
 	ofWorker map[ledger.WorkerID]*upload
 
-	inflow       inflow
-	claimedBytes uint64
-	storingBytes int
-	due          time.Duration
+	inflow          inflow
+	claimedBytes    uint64
+	storingBytes    int
+	due, storingDue time.Duration
 }
 
 func newUploads() uploads {
@@ -176,8 +178,12 @@ func (r *reign) advance(now time.Duration, u *upload) {
 	case u.state == queued && r.mayStart(now, u):
 		u.state, u.began, u.size = receiving, now, uint64(wire.MaxPackedBytes(u.rawBytes()))
 		r.uploads.ofValue[u.valueKey()], r.uploads.ofWorker[u.worker()] = u, u
-		r.uploads.claimedBytes += u.size
-		r.rooms.spendable -= min(r.rooms.spendable, u.size)
+		u.claim = u.size
+		if s := r.sealerOf[u.vote.Job]; s != nil && s.packedBytes > 0 {
+			u.claim = min(u.size, s.packedBytes)
+		}
+		r.uploads.claimedBytes += u.claim
+		r.rooms.spendable -= min(r.rooms.spendable, u.claim)
 		r.askForWindow(now, u)
 	}
 }
@@ -195,11 +201,11 @@ func (r *reign) reviewUploads(now time.Duration) {
 		return
 	}
 	all.due, all.claimedBytes = now+uploadReview, 0
-	all.inflow.review(now)
+	all.inflow.review(now, len(all.all))
 	maps.DeleteFunc(all.ofValue, func(_ valueKey, u *upload) bool { return u.state == ended && now-u.heard > rivalPatience })
 	for _, u := range all.all {
 		if now-u.began < claimPatience {
-			all.claimedBytes += u.size
+			all.claimedBytes += u.claim
 		} else {
 			all.claimedBytes += u.have
 		}
@@ -231,7 +237,7 @@ func (r *reign) askForWindow(now time.Duration, u *upload) {
 func (r *reign) takePiece(now time.Duration, s *session, piece *wire.Piece) {
 	u, parcel := r.uploads.byVoter[voterKey{s.worker.ID(), piece.Block.Key()}], s.link.parcelOf(piece)
 	if u != nil && u.state == receiving && u.have == 0 && piece.Size <= u.size {
-		u.size = piece.Size
+		u.size, u.claim = piece.Size, piece.Size
 	}
 	switch length := uint64(parcel.Length); {
 	case u == nil || u.state != receiving:
@@ -259,6 +265,9 @@ func (r *reign) addParcel(now time.Duration, s *session, u *upload, parcel keepe
 	switch {
 	case u.have == u.size:
 		u.state = received
+		if sealer := r.sealerOf[u.vote.Job]; sealer != nil {
+			sealer.packedBytes = max(u.size, sealer.packedBytes-sealer.packedBytes/16)
+		}
 	case u.have >= u.askedTo:
 		const mostGrowth = 4
 		scale := min(mostGrowth, float64(windowTime)/float64(now-u.asked+1))
@@ -305,7 +314,7 @@ func (r *reign) endUpload(u *upload) {
 // empty lets go of what has come of a value, and of its turn.
 func (r *reign) empty(u *upload) {
 	r.dropParcels(u.parcels...)
-	u.size, u.have, u.parcels = 0, 0, nil
+	u.size, u.claim, u.have, u.parcels = 0, 0, 0, nil
 	if r.uploads.ofValue[u.valueKey()] == u {
 		delete(r.uploads.ofValue, u.valueKey())
 	}

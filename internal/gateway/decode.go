@@ -205,7 +205,7 @@ func cleanAnswer(a *wire.Answer) (*wire.Answer, error) {
 		if len(a.Hash) != len(contract.Hash{}) {
 			return nil, violation("an answer has no hash")
 		}
-		answer.Hash, answer.Value = a.Hash, a.Value
+		answer.Hash, answer.Value, answer.ValueBytes = a.Hash, a.Value, a.ValueBytes
 	case wire.Answer_KIND_SHARD_FAILED, wire.Answer_KIND_OVERFLOW:
 		if len(a.Value) > wire.MaxFailureBytes {
 			return nil, violation(fmt.Sprintf("a failure is longer than %d bytes", wire.MaxFailureBytes))

@@ -30,9 +30,10 @@ const (
 	GreetingLife = 5 * GreetingInterval
 )
 
-// A Greeting says where an added keeper takes tasks.
+// A Greeting says where an added keeper takes tasks, and how many it can take.
 type Greeting struct {
 	Address string `json:"address"`
+	Cores   int    `json:"cores"`
 }
 
 // A Roster is the coordinators, as one of them sees them.
@@ -107,7 +108,7 @@ func (a *Added) Coordinators() []string {
 func (a *Added) greet(ctx context.Context, address string) error {
 	ctx, stop := context.WithTimeout(ctx, GreetingLife)
 	defer stop()
-	greeting, _ := json.Marshal(Greeting{a.config.Address}) // it cannot fail
+	greeting, _ := json.Marshal(Greeting{a.config.Address, runtime.GOMAXPROCS(0)}) // it cannot fail
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, objects.URLOf(address, a.config.TLS)+GreetingPath, bytes.NewReader(greeting))
 	if err != nil {
 		return err

@@ -64,6 +64,7 @@ func (k Keeper) Do(task *Task) []Outcome {
 		outcomes[0].fail(err)
 		return outcomes[:1]
 	}
+	k.fetchBatched(plans, 0)
 	var taken, made atomic.Int64
 	terms := task.Contract.Hash()
 	work := func() {
@@ -89,7 +90,7 @@ func (k Keeper) Do(task *Task) []Outcome {
 // Fold returns the value of some pieces that start at a job's first shard. It has only this keeper's word.
 func (k Keeper) Fold(c *contract.Contract, pieces []ledger.Piece) (*reduce.Value, error) {
 	folder := reduce.NewFolder(c, 0)
-	_, err := k.readAll(Plan{Plan: ledger.Plan{Pieces: pieces}}, func(piece ledger.Piece, value []byte) error {
+	_, err := k.readAll(Plan{Plan: ledger.Plan{Pieces: pieces}, fetched: make([][]byte, len(pieces))}, func(piece ledger.Piece, value []byte) error {
 		return folder.AddEncoded(piece.Span, value)
 	})
 	if err != nil {
@@ -128,7 +129,7 @@ func (k Keeper) carryOut(task *Task, plan Plan, folder *reduce.Folder, o *Outcom
 }
 
 func (k Keeper) takeIn(task *Task, plan Plan, o *Outcome) error {
-	piece, packed := plan.Pieces[0], plan.packed[0]
+	piece, packed := plan.Pieces[0], plan.fetched[0]
 	err := plan.readSent(0, func(value []byte) error {
 		switch {
 		case reduce.Check(task.Contract, piece.Span, value) != nil:

@@ -32,7 +32,8 @@ func (t *Task) Shipments() map[uint64][]uint64 {
 func (k Keeper) collect(task *Task) ([]Plan, error) {
 	plans, places := slices.Clone(task.Plans), map[uint64][][]byte{}
 	for i, plan := range plans {
-		for _, sent := range plan.Sent {
+		plans[i].fetched = make([][]byte, len(plan.Pieces))
+		for at, sent := range plan.Sent {
 			packed, filled := make([]byte, sent.PackedBytes), 0
 			for _, parcel := range sent.Parcels {
 				place := packed[filled : parcel.Offset+parcel.Length]
@@ -43,7 +44,7 @@ func (k Keeper) collect(task *Task) ([]Plan, error) {
 				}
 				filled += len(place)
 			}
-			plans[i].packed = append(plans[i].packed, packed)
+			plans[i].fetched[at] = packed
 		}
 	}
 	var shipments errgroup.Group

@@ -83,7 +83,7 @@ func useChecked(piece ledger.Piece, value []byte, use func([]byte) error) error 
 
 // readSent is [Keeper.Read] for a value that a voter has sent.
 func (p Plan) readSent(at int, use func(value []byte) error) error {
-	err := wire.Unpack(p.packed[at], p.Sent[at].RawBytes, func(value []byte) error {
+	err := wire.Unpack(p.fetched[at], p.Sent[at].RawBytes, func(value []byte) error {
 		if contract.HashOf(value) != p.Pieces[at].Hash {
 			return ErrNotTheValue
 		}
@@ -110,54 +110,12 @@ func (k Keeper) readAll(plan Plan, use func(piece ledger.Piece, value []byte) er
 		if plan.Sent != nil {
 			err = plan.readSent(at, next)
 		} else if plan.Pieces[at].Batch != nil {
-			err = k.readBatched(plan.Pieces[at:], next)
+			err = k.readBatched(plan, at, next)
 		} else if err = k.readNeighbours(plan.Pieces[at:], end, next); err == nil && at == from {
 			err = k.Read(plan.Pieces[at], next)
 		}
 	}
 	return at, err
-}
-
-// readBatched reads the first pieces, as far as they are in batches. It reads a whole batch only for one that is wrong or was not found.
-func (k Keeper) readBatched(pieces []ledger.Piece, use func(value []byte) error) error {
-	const partsAtOnce = 512
-	var parts []objects.Part
-	for _, piece := range pieces[:min(len(pieces), partsAtOnce)] {
-		if piece.Batch == nil {
-			break
-		}
-		parts = append(parts, objects.Part{Name: nameOf(piece.Batch), Range: objects.Range{Offset: uint64(piece.Offset), Length: uint64(piece.Length)}})
-	}
-	values := k.Objects.ReadParts(parts)
-	for i, value := range values {
-		var err error
-		if contract.HashOf(value) == pieces[i].Hash {
-			err = use(value)
-		} else if err = k.Read(pieces[i], use); errors.Is(err, ErrLost) {
-			return alsoLost{err, placesOfNil(values[i:])}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// alsoLost names the later pieces that nobody had either, so that a page need not find its losses one at a time.
-type alsoLost struct {
-	error
-	after []int
-}
-
-func (e alsoLost) Unwrap() error { return e.error }
-
-func placesOfNil(values [][]byte) (places []int) {
-	for place := 1; place < len(values); place++ {
-		if values[place] == nil {
-			places = append(places, place)
-		}
-	}
-	return places
 }
 
 // readNeighbours reads the first pieces in one pass over the store, if they lie

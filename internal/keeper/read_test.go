@@ -11,7 +11,9 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -97,4 +99,57 @@ func (s memoryStore) Set(key, value []byte) { s[string(key)] = bytes.Clone(value
 
 func (s memoryStore) DeletePrefix(prefix []byte) {
 	maps.DeleteFunc(s, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
+}
+
+// shelf has batches, and counts the parts that are read.
+type shelf struct {
+	Objects
+	batches map[objects.Name][]byte
+	parts   int
+}
+
+func (s *shelf) Get(name objects.Name) ([]byte, error) {
+	if s.batches[name] == nil {
+		return nil, objects.ErrNotFound
+	}
+	return s.batches[name], nil
+}
+
+func (s *shelf) ReadParts(parts []objects.Part) (found [][]byte) {
+	found, s.parts = make([][]byte, len(parts)), s.parts+len(parts)
+	for i, part := range parts {
+		if data := s.batches[part.Name]; data != nil {
+			found[i] = data[part.Range.Offset:part.Range.End()]
+		}
+	}
+	return found
+}
+
+func TestATasksPagesShareTheirReadsOfABatch(t *testing.T) {
+	const pages, level, batches = 8, 4, 4
+	task, s := sumOf(Page, make([]float64, pages<<level)...), &shelf{batches: map[objects.Name][]byte{}}
+	pieces, data := task.Plans[0].Pieces, make([][]byte, batches)
+	for shard := range pieces {
+		value := encoded(float64(shard))
+		pieces[shard].Hash, pieces[shard].Offset, pieces[shard].Length = contract.HashOf(value), uint32(len(data[shard%batches])), uint32(len(value))
+		data[shard%batches] = append(data[shard%batches], value...)
+	}
+	for shard := range pieces {
+		name := objects.NameOf(1, data[shard%batches])
+		s.batches[name], pieces[shard].Batch = data[shard%batches], &schema.Object{Stamp: 1, Hash: name.Hash[:], Size: name.Size}
+	}
+	task.Plans = nil
+	for page := range slices.Chunk(pieces, 1<<level) {
+		task.Plans = append(task.Plans, Plan{Plan: ledger.Plan{Span: reduce.Block{Start: page[0].Span.Start, Level: level}, Pieces: page}})
+	}
+	for page, made := range (Keeper{Objects: s}).Do(task) {
+		if want := float64(page<<(2*level) + 15*16/2); !bytes.Equal(made.Value, encoded(want)) || s.parts != batches {
+			t.Fatalf("page %d is %v after %d reads: %v", page, made.Value, s.parts, made.Err())
+		}
+	}
+
+	delete(s.batches, objects.NameOf(1, data[1]))
+	if made := (Keeper{Objects: s}).Do(task)[0]; !errors.Is(made.Err(), ErrLost) || made.Piece != 1 || !slices.Equal(made.AlsoLost, []int{4, 8, 12}) {
+		t.Errorf("with a batch lost: %+v", made)
+	}
 }

@@ -72,8 +72,8 @@ type Plan struct {
 	ledger.Plan
 	// Sent, if set, has a value for each piece. They have just come from their voters, and are stored nowhere.
 	Sent []Sent
-	// packed has those values whole, once a keeper has collected them.
-	packed [][]byte
+	// fetched is a keeper's own. It has the sent values, put together, or else those that are in batches.
+	fetched [][]byte
 	// Values takes the place of the pieces in a [Batch].
 	Values [][]byte
 	// Spare is a coordinator that need not keep the product.

@@ -84,6 +84,9 @@ type Range struct{ Offset, Length uint64 }
 // Whole returns the range of all the object's bytes.
 func (n Name) Whole() Range { return Range{Length: n.Size} }
 
+// End returns the offset after the range.
+func (r Range) End() uint64 { return r.Offset + r.Length }
+
 func (r Range) within(n Name) bool { return r.Offset <= n.Size && r.Length <= n.Size-r.Offset }
 
 // A Source gives bytes that nobody has checked.

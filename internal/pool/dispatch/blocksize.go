@@ -18,8 +18,8 @@ const (
 	firstVoteShare = 0.18
 	// However short its shards, a job is cut into blocksPerAgent blocks for each agent that it can count on.
 	blocksPerAgent = 1.5
-	// To move and add up bytesPerVote of values costs the servers as much as a vote does.
-	bytesPerVote = 4 << 10
+	// To pass on bytesPerVote of values costs the leader as much as a vote does. Those over leadersBytes go round it, to the keepers.
+	bytesPerVote, leadersBytes = 4 << 10, 16 << 10
 	// blockValueBytes bounds the value of a block of several shards, for outputs that grow with their shards.
 	blockValueBytes = ledger.PartBytes
 )
@@ -60,15 +60,19 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	runsPerSecond := census.capacity / cost * back / max(back+out, 1)
 	proven := provenPerScout * back / (1 + out)
 
-	votesPerRun := 1.0
+	var sentBytes float64 // for each run
 	if !w.valuesGrow() {
-		votesPerRun = max(1, w.costs.valueBytes.value/2/bytesPerVote) // one of two runs sends its value on
+		sentBytes = w.costs.valueBytes.value / 2 // one of two runs sends its value on
 	}
-	shards := runsPerSecond * votesPerRun / d.tuning.VotesPerSecond * math.Exp2(d.pace.doublings)
+	votesPerRun := max(1, min(sentBytes, leadersBytes/2)/bytesPerVote)
+	shards := runsPerSecond * max(votesPerRun/d.tuning.VotesPerSecond*math.Exp2(d.pace.doublings), sentBytes/d.tuning.KeeperBytesPerSecond)
 
 	share := max(w.outlook.capacity/census.meanCapacity, 1) // in agents
 	return min(shards, proven, float64(w.contract.Shards)/share/blocksPerAgent) * min(1, a.capacity()/census.meanCapacity)
 }
+
+// SetKeeperBytesPerSecond replaces the tuning's figure, as keepers come and go.
+func (d *Dispatcher) SetKeeperBytesPerSecond(rate float64) { d.tuning.KeeperBytesPerSecond = rate }
 
 // mustAwaitScouts slows a job's start. Until most of its scouts are back its
 // blocks are small, and if its shards are short, those would swamp the leader.

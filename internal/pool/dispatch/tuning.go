@@ -5,15 +5,15 @@ type Tuning struct {
 	// A block has at most BlockShards shards, or more if they take under BlockSeconds in all.
 	BlockShards  uint64
 	BlockSeconds float64
-	// Blocks are larger than that if the fleet would otherwise cast over VotesPerSecond.
-	VotesPerSecond float64
+	// Blocks are larger than that if the fleet would otherwise cast over VotesPerSecond, or send values of over KeeperBytesPerSecond.
+	VotesPerSecond, KeeperBytesPerSecond float64
 	// Hunts may take HuntShare of the fleet's time. Zero turns them off.
 	HuntShare float64
 }
 
 // DefaultTuning is the tuning of every real pool.
 func DefaultTuning() Tuning {
-	return Tuning{BlockShards: 4, BlockSeconds: 1, VotesPerSecond: 30_000, HuntShare: 0.02}
+	return Tuning{BlockShards: 4, BlockSeconds: 1, VotesPerSecond: 30_000, KeeperBytesPerSecond: 2.4e9, HuntShare: 0.02}
 }
 
 const (

@@ -72,3 +72,10 @@ func pack(span reduce.Block) packedSpan { return packedSpan(span.Start<<8 | uint
 func (s packedSpan) unpack() reduce.Block {
 	return reduce.Block{Start: uint64(s >> 8), Level: uint8(s)}
 }
+
+// within returns the blocks that start in a span.
+func (l blockList) within(span reduce.Block) blockList {
+	from, _ := slices.BinarySearch(l.spans, pack(reduce.Block{Start: span.Start}))
+	to, _ := slices.BinarySearch(l.spans, pack(reduce.Block{Start: span.End()}))
+	return blockList{l.blocks[from:to], l.spans[from:to]}
+}

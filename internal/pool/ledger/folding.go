@@ -67,15 +67,20 @@ func (j *Job) KeptPieces() []Piece {
 		if j.Running() && !j.pages[number].folded {
 			break
 		}
-		piece := Piece{Span: span}
-		if s := j.subtreeOver(span); s != nil {
-			piece = subtreePiece(s)
-		} else if piece.Key = j.KeptKey(number); j.pages != nil {
-			piece.Hash = j.pages[number].hash
-		}
-		pieces = append(pieces, piece)
+		pieces = append(pieces, j.keptPiece(number, span))
 	}
 	return pieces
+}
+
+func (j *Job) keptPiece(number int, span reduce.Block) Piece {
+	if s := j.subtreeOver(span); s != nil {
+		return subtreePiece(s)
+	}
+	piece := Piece{Span: span, Key: j.KeptKey(number)}
+	if j.pages != nil {
+		piece.Hash = j.pages[number].hash
+	}
+	return piece
 }
 
 // FoldedPages returns how many of an open job's pages have their values.

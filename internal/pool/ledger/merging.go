@@ -144,6 +144,10 @@ func (l *Ledger) FirstPieces(j *Job) []Piece {
 	}
 	values := l.finderOf(j)
 	for _, p := range j.pages[len(pieces):] {
+		if p.folded {
+			pieces = append(pieces, j.keptPiece(p.number, p.span))
+			continue
+		}
 		next := p.span.Start
 		for piece := range p.pieces(p.span, values, settledOnValue) {
 			if piece.Span.Start != next {

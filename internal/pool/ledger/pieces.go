@@ -57,7 +57,7 @@ func (p *page) pieces(span reduce.Block, values *finder, done func(*block) bool)
 		var blocks []*block
 		between := func(end uint64) bool {
 			if next < end && blocks == nil {
-				blocks = p.blocks()
+				blocks = p.blocksIn(span)
 			}
 			for blocks = blocksFrom(blocks, next); len(blocks) > 0 && blocks[0].Start < end; blocks = blocks[1:] {
 				if b := blocks[0]; done(b) && !yield(values.pieceOf(b)) {

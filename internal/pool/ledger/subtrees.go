@@ -71,6 +71,9 @@ func blocksFrom(blocks []*block, shard uint64) []*block {
 
 // blocksIn returns the blocks of a page that start in a span.
 func (p *page) blocksIn(span reduce.Block) []*block {
+	if p.record != nil {
+		return p.listed().within(span).join(p.late.within(span)).blocks
+	}
 	blocks := blocksFrom(p.blocks(), span.Start)
 	return blocks[:len(blocks)-len(blocksFrom(blocks, span.End()))]
 }
