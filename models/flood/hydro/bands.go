@@ -63,7 +63,7 @@ func (f *Flood) pass(first, steps int) {
 			} else if step%f.pace.front == 0 {
 				f.surveyBand(b, f.takeMarked(b))
 			}
-			f.step(b, first+step)
+			f.step(b, first, step)
 			if since := step%stepsPerLook + 1; since == stepsPerLook || step == steps-1 {
 				f.look(b, f.Seconds+float64(first+step+1-since)*s.dt, float64(since)*s.dt)
 			}
@@ -104,11 +104,11 @@ func (f *Flood) surveyBand(b *band, blocks []int32) {
 }
 
 // step advances a band by one.
-func (f *Flood) step(b *band, step int) {
+func (f *Flood) step(b *band, first, step int) {
 	s := f.solver
 	s.moveFaces(b.open)
 	b.edges.beforeStep(s)
-	s.moveWater(b.blocks, dither(f.Steps+step))
+	s.moveWater(b.blocks, dither(f.Steps+first+step))
 	if !b.edges.empty() {
 		f.edges.afterStep(&b.edges, step)
 	}
@@ -119,6 +119,6 @@ func (f *Flood) step(b *band, step int) {
 		s.findDepths(b.blocks)
 	}
 	if f.river.linked() {
-		f.driveLinks(f.Seconds + float64(step+1)*s.dt)
+		f.driveLinks(f.Seconds + float64(first+step+1)*s.dt)
 	}
 }

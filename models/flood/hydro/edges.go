@@ -16,8 +16,9 @@ type edges struct {
 	solver *solver
 	area   float64 // of a cell
 
-	gains            []float32 // metres in a step, at each cell of each inflow
-	level, levelRise float64   // of the sea at the whole survey, and in each step
+	// For each step of a pass: the metres that each cell of each inflow gains, and the sea's level after it.
+	gains  [][stepsPerPass]float32
+	levels [stepsPerPass]float64
 	// Metres over a cell, since the last account.
 	entered, exited, fromSea float64
 }
@@ -53,7 +54,7 @@ type shore struct {
 }
 
 func newEdges(r *River, s *solver) edges {
-	e := edges{river: r, solver: s, area: r.Terrain.CellSize * r.Terrain.CellSize, gains: make([]float32, len(r.Inflows))}
+	e := edges{river: r, solver: s, area: r.Terrain.CellSize * r.Terrain.CellSize, gains: make([][stepsPerPass]float32, len(r.Inflows))}
 	watch := func(cell int) placed {
 		s.reached.add(s.place(cell))
 		return placed{s.place(cell)}
@@ -110,15 +111,14 @@ func cubeRoot(x float64) float64 {
 	return float64(vec.CubeRoot(vec.Of(float32(x) + thinnest)).GetElem(0))
 }
 
-// follow reads the series for some steps of dt, from so many after now.
-func (e *edges) follow(now, dt float64, first, steps int, size float64) {
-	from, span := now+float64(first)*dt, dt*float64(steps)
-	for i, inflow := range e.river.Inflows {
-		e.gains[i] = float32(max(inflow.Flow.At(from+span/2, size), 0) * dt / e.area / float64(len(inflow.Cells)))
+// follow reads the series for a pass of some steps of dt.
+func (e *edges) follow(now, dt float64, steps int, size float64) {
+	for step := range steps {
+		for i, inflow := range e.river.Inflows {
+			e.gains[i][step] = float32(max(inflow.Flow.At(now+(float64(step)+0.5)*dt, size), 0) * dt / e.area / float64(len(inflow.Cells)))
+		}
+		e.levels[step] = e.river.Sea.Level.At(now+float64(step+1)*dt, size)
 	}
-	level := e.river.Sea.Level.At(from, size)
-	e.levelRise = (e.river.Sea.Level.At(from+span, size) - level) / float64(steps)
-	e.level = level - e.levelRise*float64(first)
 }
 
 func (e *edgeCells) survey(s *solver) {
@@ -145,8 +145,8 @@ func (e *edgeCells) beforeStep(s *solver) {
 func (e *edges) afterStep(cells *edgeCells, step int) {
 	s := e.solver
 	for _, in := range cells.inlets {
-		s.pour(in.at, e.gains[in.inflow])
-		e.entered += float64(e.gains[in.inflow])
+		s.pour(in.at, e.gains[in.inflow][step])
+		e.entered += float64(e.gains[in.inflow][step])
 	}
 	for i := range cells.drains {
 		if d := &cells.drains[i]; d.rate != 0 {
@@ -158,9 +158,8 @@ func (e *edges) afterStep(cells *edgeCells, step int) {
 			e.exited += float64(loss)
 		}
 	}
-	level := e.level + e.levelRise*float64(step+1)
 	for _, cell := range cells.shore {
-		depth := float32(level - cell.bed)
+		depth := float32(e.levels[step] - cell.bed)
 		if depth < cell.floor {
 			depth = min(positive(s.depth[cell.at]), cell.floor)
 		}

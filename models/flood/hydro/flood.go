@@ -61,7 +61,7 @@ func (f *Flood) Depth(cell int) float64 { return max(float64(f.highest[f.solver.
 func (r *River) Flood(size float64) *Flood {
 	r = r.withSeaAt(size)
 	s := newSolver(r.Terrain, r.Settings)
-	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{longest: r.Seconds / fewestPasses, front: 1}}
+	f := &Flood{river: r, size: size, solver: s, highest: s.depth, edges: newEdges(r, s), pace: pace{front: 1}}
 	if !r.Steady {
 		f.highest = make([]float32, len(s.depth))
 	}
@@ -138,7 +138,7 @@ func (f *Flood) advance(end float64) {
 			steps, next = done, f.Seconds+float64(done)*s.dt
 			break
 		}
-		f.edges.follow(f.Seconds, s.dt, done, count, f.size)
+		f.edges.follow(f.Seconds+float64(done)*s.dt, s.dt, count, f.size)
 		f.pass(done, count)
 		f.edges.account(&f.Balance)
 		f.pace.follow(count, float64(s.fastest), s.waiting)

@@ -3,8 +3,6 @@ package hydro
 const (
 	// mostSteps between whole surveys make them a twentieth of the work.
 	mostSteps = 64
-	// fewestPasses in a flood let it follow its series.
-	fewestPasses = 400
 
 	// The pace slows if water had stood this many metres deep at a closed face,
 	// or if the stable step had shrunk by this share.
@@ -22,7 +20,6 @@ const (
 // up, and spills over banks that it should never reach. So the blocks whose depths have changed are
 // surveyed in between: at every step while a front is running, and once in a pass while a flood creeps or holds.
 type pace struct {
-	longest   float64 // seconds in a pass
 	steps, dt float64
 	front     int // steps between surveys of the changes
 	// The fastest wave, what it gained in each step of the last pass, and the most that it may reach.
@@ -39,10 +36,10 @@ func (p *pace) next(dt, stable float64) int {
 
 // pass returns the number of steps in the next pass, or zero if a wave has outrun the step.
 func (p *pace) pass() int {
-	if p.wave > p.allowed {
+	if !(p.wave <= p.allowed) {
 		return 0
 	}
-	return int(max(min(p.longest/p.dt, (p.allowed-p.wave)/max(p.gain, thinnest), stepsPerPass), 1))
+	return int(max(min((p.allowed-p.wave)/max(p.gain, thinnest), stepsPerPass), 1))
 }
 
 // follow takes the fastest wave after a pass of some steps, and the deepest water that was kept waiting in it.

@@ -20,7 +20,7 @@ const (
 // each level, and what each face passes. The terrain's Bed is then each cell's lowest. Package subgrid makes one.
 type Subgrid struct {
 	Size  int       // zero without one
-	Table []float32 // for each block, in the order of the solver's planes: its store, and then its two sections
+	Table []float32 // each block's store, in the order of the solver's planes, and then each one's two sections
 }
 
 // A store has these vectors. Water w, spread over the whole cell, stands as deep as the least of 4·w,
@@ -61,13 +61,16 @@ func (g *Subgrid) Strips() int { return min(g.Size, mostStrips) }
 func (g *Subgrid) sectionLength() int { return firstStrip + g.Strips()*stripLength }
 func (g *Subgrid) blockLength() int   { return storeLength + 2*g.sectionLength() }
 
+// sections returns the part of the table after the stores, which lie apart since every step reads them.
+func (g *Subgrid) sections() []float32 { return g.Table[len(g.Table)/g.blockLength()*storeLength:] }
+
 // store returns the table from a place's lane of its block's store on, and section that of a section.
 func (g *Subgrid) store(at int) []float32 {
-	return g.Table[at>>vec.LaneBits*g.blockLength()+at&(vec.Lanes-1):]
+	return g.Table[at>>vec.LaneBits*storeLength+at&(vec.Lanes-1):]
 }
 
 func (g *Subgrid) section(at, axis int) []float32 {
-	return g.store(at)[storeLength+axis*g.sectionLength():]
+	return g.sections()[(2*(at>>vec.LaneBits)+axis)*g.sectionLength()+at&(vec.Lanes-1):]
 }
 
 // parts returns how many of the finest cells lie along a cell's side.
@@ -156,7 +159,7 @@ func (s *solver) laySections(block int) {
 func (s *solver) findSections(blocks []int32, axis, ahead int) {
 	g := &s.terrain.Subgrid
 	depth, water, speeds, faces, ground := vec.Over(s.depth), vec.Over(s.water), vec.Over(s.speed[axis]), vec.Over(s.faces), vec.Over(s.ground)
-	table, blockLength, sectionLength := vec.Over(g.Table).From(storeLength+axis*g.sectionLength()), g.blockLength(), g.sectionLength()
+	table, blockLength, sectionLength := vec.Over(g.sections()).From(axis*g.sectionLength()), 2*g.sectionLength(), g.sectionLength()
 	zero, one, floor, dry, deepest := vec.Of(0), vec.Of(1), vec.Of(thinnest), vec.Of(s.dry), vec.Of(s.deepest)
 	perFine, toSide, fastest := vec.Of(1/float32(g.Size)), vec.Of(float32(g.Size-1)/float32(2*g.Size)), zero
 	for _, block := range blocks {
@@ -166,6 +169,12 @@ func (s *solver) findSections(blocks []int32, axis, ahead int) {
 		fall := near.Sub(far.Add(rise))
 		drop, forward := fall.Abs(), fall.Greater(zero)
 		level := vec.Larger(vec.Select(forward, near, far.Add(rise)).Sub(dry), lowest)
+		if !vec.Any(level.Greater(lowest).Or(speeds.Load(at).NotEqual(zero))) {
+			f.Store(nearSill, lowest.Add(dry))
+			f.Store(farSill, lowest.Add(dry).Sub(rise))
+			f.Store(drag, zero)
+			continue
+		}
 		// The finer cells would take their depths from the one beside the face, and not from this cell's middle.
 		atSide := level.Sub(vec.Smaller(drop.Mul(toSide), level.Sub(lowest).Mul(vec.Of(mostFall))).Mul(one.Sub(section.Load(sectionCrest))))
 		wetArea, moment, conveyance := vec.Of(1e-20), vec.Of(1e-32), vec.Of(1e-28)
@@ -174,7 +183,7 @@ func (s *solver) findSections(blocks []int32, axis, ahead int) {
 			deeper := vec.Larger(step.Abs().Sub(vec.Keep(zero.Greater(step.Mul(fall)), drop.Mul(perFine))), zero)
 			part, root := h.Mul(section.Load(strip+stripWidth)), vec.CubeRoot(h)
 			wetArea, moment = wetArea.Add(part), moment.Add(part.Mul(h))
-			conveyance = conveyance.Add(part.Mul(root).Mul(root).Div(eased(h.Div(h.Add(deeper)), known.Load(relief), one).Add(floor).Sqrt()))
+			conveyance = conveyance.Add(part.Mul(root).Mul(root).Div(eased(h.Add(dry).Div(h.Add(dry).Add(deeper)), known.Load(relief), one).Add(floor).Sqrt()))
 		}
 		h := moment.Div(wetArea)
 		// A wide face on a cell with little wet area would make waves that outrun the deepest water's. It is
@@ -196,11 +205,11 @@ func (s *solver) findSections(blocks []int32, axis, ahead int) {
 
 // findDepths finds how deep some blocks' water stands, with a Subgrid.
 func (s *solver) findDepths(blocks []int32) {
-	depth, water, table, blockLength := vec.Over(s.depth), vec.Over(s.water), vec.Over(s.terrain.Subgrid.Table), s.terrain.Subgrid.blockLength()
+	depth, water, table := vec.Over(s.depth), vec.Over(s.water), vec.Over(s.terrain.Subgrid.Table)
 	zero, fourThirds := vec.Of(0), vec.Of(4.0/3)
 	for _, block := range blocks {
 		at := int(block)
-		held, store := vec.Larger(water.Load(at), zero), table.From(at>>vec.LaneBits*blockLength)
+		held, store := vec.Larger(water.Load(at), zero), table.From(at*(storeLength/vec.Lanes))
 		twice := held.Add(held)
 		low := vec.Smaller(twice.Add(twice), twice.Add(store.Load(halfFull)))
 		high := vec.Smaller(held.Mul(fourThirds).Add(store.Load(mostlyFull)), held.Mul(store.Load(steepness)).Add(store.Load(full)))
