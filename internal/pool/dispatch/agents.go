@@ -146,7 +146,8 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 		t = d.addTask(w, reported.Span)
 	}
 	if t == nil && len(w.backlog.spans) > 0 {
-		if t = d.reopen(w, reported.Span); t != nil {
+		t = d.reopen(w, reported.Span)
+		if t != nil {
 			defer d.supply(t) // even if this lease is of no use
 		}
 	}
@@ -160,7 +161,8 @@ func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
 	l := d.newLease(t, grant)
 	l.state, l.ticket = held, draw.TicketID(reported.Ticket)
 	l.sentAt, l.adopted = d.now, true
-	if l.reclaimed = slices.Contains(t.claimants, a.ID()); l.reclaimed {
+	l.reclaimed = slices.Contains(t.claimants, a.ID())
+	if l.reclaimed {
 		l.late = true
 	} else {
 		t.claimants = append(t.claimants, a.ID())
@@ -197,7 +199,8 @@ func (d *Dispatcher) forgetAway() {
 
 // dismiss gives all of an agent's leases to others.
 func (d *Dispatcher) dismiss(a *agent) {
-	if d.shed(a); a != nil {
+	d.shed(a)
+	if a != nil {
 		d.reassign(slices.Concat(a.owed, a.held, a.uncounted))
 		d.markHungry(a)
 	}

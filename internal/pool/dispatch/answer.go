@@ -94,7 +94,8 @@ func (a Answer) vote() *schema.Vote {
 		schema.Vote
 		hash contract.Hash
 	}{hash: a.Hash}
-	if v.Failure = a.Failure; v.Failure == nil {
+	v.Failure = a.Failure
+	if v.Failure == nil {
 		v.Hash = v.hash[:]
 	}
 	return &v.Vote
@@ -134,7 +135,8 @@ func (d *Dispatcher) closeLease(a *agent, v *schema.Vote) bool {
 	if l == nil {
 		return false
 	}
-	if d.end(l); v.Probe {
+	d.end(l)
+	if v.Probe {
 		d.supply(l.task) // no review follows a probe, and its ticket may have answered a later lease of the block
 	}
 	return true

@@ -42,7 +42,7 @@ type census struct {
 }
 
 // shareWithin returns the share of the agents that would finish some work of a task within a time.
-// It tells whether a draw is worth its looks, and looks at nobody.
+// It tells whether a draw is worth its risk, and makes nobody a candidate.
 func (c *census) shareWithin(t *task, work, seconds float64) float64 {
 	within := 0
 	for i := range c.queues {

@@ -63,11 +63,13 @@ func (c *crew) noteLoaded(a *agent, seconds float64) {
 	if at < 0 {
 		return
 	}
-	if c.downloading = slices.Delete(c.downloading, at, at+1); seconds < minDownload {
+	c.downloading = slices.Delete(c.downloading, at, at+1)
+	if seconds < minDownload {
 		c.window++
 		return
 	}
-	if c.loads, c.loadSeconds = c.loads+1, c.loadSeconds+seconds; c.loads >= c.window/2 {
+	c.loads, c.loadSeconds = c.loads+1, c.loadSeconds+seconds
+	if c.loads >= c.window/2 {
 		mean := c.loadSeconds / c.loads
 		c.bestSeconds = min(c.bestSeconds, mean)
 		c.window = max(c.window*congested*c.bestSeconds/mean, minWindow)

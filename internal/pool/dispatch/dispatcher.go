@@ -1,6 +1,3 @@
-// Package dispatch decides who runs what. Only the leader has a [Dispatcher], and loses
-// it with its leadership. It reads the ledger's views and proposes commands, so it can
-// waste time, but cannot change an answer.
 package dispatch
 
 import (

@@ -34,7 +34,8 @@ func (d *Dispatcher) planEarlyLook(w *work) {
 			e.end, e.dueAt, e.expiresAt = end, d.now+patience, d.now+2*patience
 		}
 	}
-	if e.deadline = e.dueAt - d.now; d.now > e.expiresAt || d.running > 1 || d.pace.doublings > 0 {
+	e.deadline = e.dueAt - d.now
+	if d.now > e.expiresAt || d.running > 1 || d.pace.doublings > 0 {
 		e.end = 0
 	}
 }

@@ -119,7 +119,8 @@ func (d *Dispatcher) cut(w *work, region int, level uint8) *task {
 	w.cuts++
 	t := d.addTask(w, w.uncut.cut(region, w.keptLevel(level)))
 	w.takeTurns()
-	if t.scout = t.region.scouts < scoutsPerRegion; t.scout {
+	t.scout = t.region.scouts < scoutsPerRegion
+	if t.scout {
 		t.region.scouts++
 		w.costs.scoutsOut++
 	}

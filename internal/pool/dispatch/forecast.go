@@ -175,7 +175,8 @@ func (d *Dispatcher) queueOf(a *agent) queue {
 	q := queue{wait: wait, waitIfUrgent: wait, owedWork: a.owedWork, speed: a.speed, slots: a.slots}
 	for _, l := range a.held {
 		if !l.running() {
-			if q.wait += l.work / a.capacity(); l.urgent {
+			q.wait += l.work / a.capacity()
+			if l.urgent {
 				q.waitIfUrgent += l.work / a.capacity()
 			}
 		}

@@ -30,7 +30,8 @@ func (x taskIndex) put(start uint64, t *task) {
 	if *place != nil {
 		n.count--
 	}
-	if *place = t; t != nil {
+	*place = t
+	if t != nil {
 		n.count++
 	}
 	if n.count == 0 {

@@ -125,7 +125,10 @@ func (a *agent) takeOwed(at int) {
 	a.owedWork -= a.owed[at].work
 	if at == 0 && len(a.owed) > a.slots {
 		a.owed[0], a.owed = nil, a.owed[1:] // a long line is not moved up for each lease
-	} else if a.owed = slices.Delete(a.owed, at, at+1); len(a.owed) == 0 {
+		return
+	}
+	a.owed = slices.Delete(a.owed, at, at+1)
+	if len(a.owed) == 0 {
 		a.owedWork = 0 // whatever rounding has left
 	}
 }
@@ -174,7 +177,8 @@ func (d *Dispatcher) startNext(a *agent) {
 	}
 	a.busySlots, a.booked, a.aside, a.heldWork = 0, 0, 0, 0
 	for _, l := range a.held {
-		if a.heldWork += l.work; l.running() {
+		a.heldWork += l.work
+		if l.running() {
 			seat(l)
 		}
 	}

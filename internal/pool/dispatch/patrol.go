@@ -65,7 +65,8 @@ func (d *Dispatcher) visit(a *agent) {
 	absence, ahead := d.absence(a), 0.0
 	firstFree := d.firstFreeSlot(a)
 	for _, l := range line {
-		switch d.steps++; {
+		d.steps++
+		switch {
 		case l.running():
 			if l.task.seconds() == 0 {
 				l.charge(max(l.charged, d.ran(l)*a.speed))
@@ -79,96 +80,4 @@ func (d *Dispatcher) visit(a *agent) {
 		}
 	}
 	d.fill(a)
-}
-
-// rescue draws another agent for a lease that would finish too late. A running
-// lease goes on, and the first answer wins. It reports whether the lease is gone.
-func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
-	t, w := l.task, l.task.work
-	blind := w.outlook.horizon == never
-	switch {
-	case t.side:
-		return d.dropIfAbandoned(l)
-	case t.span.Start > w.runsTo():
-		d.reassign([]*lease{l})
-		return true
-	case blind && (w.uncut.shards > 0 || !d.blindlyOverdue(l.agent)):
-		return false
-	case blind:
-		finish = never
-	case finish <= t.allowed(0): // as most are, which saves a look at the task's other runs
-		return false
-	}
-	if l.late || d.now < t.rescueAt || d.steps > d.stepLimit+stepsToFinish {
-		return false
-	}
-	work := d.likelySeconds(t)
-	if !blind && finish <= t.allowed(work) {
-		return false
-	}
-	worthwhile := finish - latency/2
-	if l.running() && t.runsAreCheap(work) && !t.holdsUpEarlyLook() && !d.hasSpare(t) {
-		worthwhile *= worthHedging
-	}
-	if !blind && !d.worthADraw(t, work, finish, worthwhile) {
-		return false
-	}
-
-	if blind {
-		l.agent.doubt()
-	}
-	l.late = true // so that another machine of its owner may be drawn
-	other := d.choose(t)
-	if other.Machine() == nil && l.agent.stoppedAt != never {
-		d.supply(t) // which searches harder, and goes on trying
-		return false
-	}
-	// With no cost to go by, many copies are worth only agents that have nothing to do.
-	onlyIdle := blind && !w.nearlyEmpty()
-	var b *agent
-	if other.Machine() != nil {
-		b = d.agentOf(other.Machine())
-	}
-	if b == nil || d.finishOn(b, t, d.workToPlace(t)) > worthwhile || blind && d.blindlyOverdue(b) || onlyIdle && b.busySlots >= b.slots {
-		t.passOver(other)
-		l.late, t.rescueAt = false, d.now+min(finish, max(t.atBest(work), minBlindPatience*latency))/2
-		return false
-	}
-	if moved = !l.running() || !l.agent.attached; moved {
-		d.withdraw(l)
-	}
-	d.owe(other, t)
-	d.supply(t)
-	return moved
-}
-
-// hasSpare reports whether a late lease of the task may yet stand in for another.
-func (d *Dispatcher) hasSpare(t *task) bool {
-	return slices.ContainsFunc(t.leases, func(l *lease) bool {
-		return l.late && l.running() && l.agent.stoppedAt == never && d.overdueBy(l, l.agent.expects(t)) <= 0
-	})
-}
-
-// worthADraw reports whether a draw is likely to find an agent that would end a run of the task within some seconds.
-// One in vain costs looks. When the whole fleet is late, as behind a slow leader, all would be.
-func (d *Dispatcher) worthADraw(t *task, work, finish, within float64) bool {
-	share := t.work.roster.census.shareWithin(t, work, within)
-	if t.firstIndex == 0 || len(t.passedOver) > 0 && t.runsAreCheap(work) {
-		return share > 0
-	}
-	return share*float64(drawTries) >= 1 && (t.Affordable() || finish > d.worthAThirdVote(t, work))
-}
-
-// dropIfAbandoned ends a side task whose agent has gone. Nobody else is drawn for it.
-func (d *Dispatcher) dropIfAbandoned(l *lease) bool {
-	abandoned := d.now-l.agent.stoppedAt > ReconnectSeconds && (!l.agent.attached || !l.running())
-	if abandoned {
-		d.withdraw(l)
-	}
-	return abandoned
-}
-
-func (d *Dispatcher) blindlyOverdue(a *agent) bool {
-	return d.now-a.stoppedAt > ReconnectSeconds ||
-		slices.ContainsFunc(a.held, func(l *lease) bool { return l.running() && d.overdueBy(l, a.expects(l.task)) > 0 })
 }

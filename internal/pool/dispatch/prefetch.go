@@ -186,7 +186,7 @@ func (d *Dispatcher) prefetchPicks(picks []trust.Grant) {
 	if len(picks) == 0 || !d.Prefetches() {
 		return
 	}
-	agents := make([]*agent, 0, maxLooks)
+	agents := make([]*agent, 0, maxCandidates)
 	for _, p := range picks {
 		agents = append(agents, d.agentOf(p.Machine()))
 	}

@@ -12,7 +12,7 @@ const (
 	trustedShare = 0.8
 	// samplesPerTry bounds the agents that a draw samples for each one that it may try.
 	samplesPerTry = 8
-	// A draw that confirms nothing gets freeTries tries, since its looks cost nothing.
+	// A draw that confirms nothing gets freeTries tries, since its candidates cost no risk.
 	freeTries = 32
 	// Once a job is all cut, a first vote that has run for copyShare times the mean is copied to the best of copyTries agents.
 	copyShare, copyTries = 1.5, 200
@@ -135,7 +135,7 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 	}
 	tries := 0
 	if t.firstIndex != 0 {
-		maxTries = max(min(maxTries, maxLooks-len(t.passedOver)), 1)
+		maxTries = max(min(maxTries, maxCandidates-len(t.passedOver)), 1)
 	}
 	d.prefetchDraws(&draw)
 	for g := range draw.Sample(samplesPerTry * max(maxTries, drawTries)) {
@@ -151,7 +151,8 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 		}
 		d.lookahead.glances = 0
 		consider(g)
-		if tries++; goodEnough() || tries == maxTries {
+		tries++
+		if goodEnough() || tries == maxTries {
 			break
 		}
 	}

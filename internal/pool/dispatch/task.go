@@ -108,7 +108,9 @@ func (w *work) removeTask(t *task) {
 	w.tasks, t.place = w.tasks[:len(w.tasks)-1], -1
 	if !t.side {
 		w.byStart.put(t.span.Start, nil)
-	} else if w.sideSpans[t.span]--; w.sideSpans[t.span] == 0 {
+	} else if w.sideSpans[t.span] > 1 {
+		w.sideSpans[t.span]--
+	} else {
 		delete(w.sideSpans, t.span)
 	}
 	if t.fromBacklog {

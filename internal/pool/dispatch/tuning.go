@@ -29,7 +29,7 @@ const (
 	uncountedPerSlot = 4
 )
 
-// These shape a job's end. journal/the-real-fleet.md has what each is worth.
+// These shape a job's end. journal/what-each-rule-is-worth.md has what each is worth.
 const (
 	// However near the horizon is, a lease has tailFloor shard times.
 	tailFloor = 0.5
@@ -62,8 +62,8 @@ const (
 	// that is so, a late run gets one copy even from an agent that would take worthHedging times what it has left.
 	rarelyLong   = 2.5
 	worthHedging = 2.0
-	// Once a block's draws have passed over maxLooks agents, each further one looks at only one more.
-	maxLooks = 16
+	// Once a block's draws have passed over maxCandidates agents, each further one considers only one more. Each could be a colluder.
+	maxCandidates = 16
 	// A job's leases are looked at patrolsPerHorizon times in what is left of it, but at most patrolsPerShard times in a shard's time.
 	patrolsPerHorizon = 6.0
 	patrolsPerShard   = 8.0

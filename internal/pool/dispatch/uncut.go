@@ -111,7 +111,8 @@ func (u *uncut) seek(region int) bool {
 // next returns the shard that is next in order. There must be one.
 func (u *uncut) next() uint64 {
 	for !u.seek(u.first) {
-		if u.first++; u.first == len(u.regions) {
+		u.first++
+		if u.first == len(u.regions) {
 			u.startOver()
 		}
 	}

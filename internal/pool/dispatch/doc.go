@@ -1,0 +1,32 @@
+// Package dispatch decides who runs what. Only the leader has a [Dispatcher], and loses it with its
+// leadership. It reads the ledger's views and proposes commands, and package trust draws every
+// agent that checks a vote. So a mistake here can waste time, but cannot change an answer.
+//
+// # The records
+//
+// A job that needs runs is a work. Its shards are uncut until they are cut into a block, and a block
+// that needs runs is a task. A lease is one agent's part in one task. It is owed to the agent from
+// when it is drawn, held once it is sent, and uncounted from its answer until the ledger has that.
+//
+// # The life of a block
+//
+//  1. An agent has room, and is owed nothing (fill.go). The analyst who has been served
+//     least gets it (share.go), and a block is cut to suit it (blocksize.go, uncut.go).
+//  2. The agent answers (answer.go). Its time tells the job's cost, and its own speed (timing.go, costs.go).
+//  3. The ledger counts the vote, and says what the block still lacks (task.go).
+//  4. Confirmers are drawn, and the first that would be in time is owed the block (supply.go).
+//     Steps 2 to 4 repeat until it has a quorum.
+//
+// # Late work
+//
+// No lease has a time limit of its own. At each tick a job gets a horizon, which is how long it still
+// needs, and from that a deadline (outlook.go, earlylook.go). A patrol goes round its leases (patrol.go),
+// and forecasts when each will end (forecast.go). One that would miss the deadline is
+// moved or copied (rescue.go). So a pause or a lost connection costs nothing until a job needs that work.
+//
+// # Changing a rule
+//
+// `tidelab sim stretch` runs this code against a simulated fleet. Single jobs differ by 0.1, so compare
+// twenty or more, on at least 10,000 agents. A rule that makes draws choosier also needs the trials of
+// docs/trust.md. journal/what-each-rule-is-worth.md says what each rule gains.
+package dispatch
