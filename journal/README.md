@@ -50,6 +50,8 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [fair-share](fair-share.md) | Whose job gets the next free slot? |
 | | [the-real-fleet](the-real-fleet.md) | How is work given to machines that have slots, pauses and offices? |
 | | [long-blocks-first](long-blocks-first.md) | Which blocks go first at a job's end, and who confirms in a lopsided group? |
+| | [what-each-rule-is-worth](what-each-rule-is-worth.md) | Which scheduling rules can be deleted? |
+| | [an-early-look](an-early-look.md) | How can provisional outputs cover a fifth of a job by half of its wait? |
 | | [leases-that-never-start](leases-that-never-start.md) | Why did a job wait for ever beside idle agents? |
 | | [taking-slots-back](taking-slots-back.md) | How does an analyst get a slot, when no shard ends? |
 | | [jobs-that-wait](jobs-that-wait.md) | How can thousands of queued jobs cost next to nothing? |
@@ -70,6 +72,8 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [the-leaders-lock](the-leaders-lock.md) | Why was a real leader slower than the fleet? |
 | | [votes-a-second](votes-a-second.md) | Why had votes become slower than in the last release? |
 | | [a-busy-leader](a-busy-leader.md) | What does a leader give up when it is short of CPU? |
+| | [short-shards](short-shards.md) | How large must blocks be for the servers to keep up, from a job's first second? |
+| | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
 | | [a-new-leader](a-new-leader.md) | Why did a change of leader stop a large job? |
 | | [ten-times-the-fleet](ten-times-the-fleet.md) | What grows faster than the job? |
 | | [field-on-many-machines](field-on-many-machines.md) | What limits `field` on separate machines? |

@@ -1,6 +1,6 @@
 # Block sizing
 
-Since changed: the dispatcher's policy was written again, as [the-real-fleet](the-real-fleet.md) tells.
+Since changed: the dispatcher's policy was written again, as [the-real-fleet](the-real-fleet.md) tells. [short-shards](short-shards.md) adds a least size.
 
 ## The problem
 

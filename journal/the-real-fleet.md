@@ -1,6 +1,6 @@
 # Dispatching to the real fleet
 
-Since changed: [long-blocks-first](long-blocks-first.md) replaces the head starts that are given here.
+Since changed: [long-blocks-first](long-blocks-first.md) replaces the head starts that are given here. [what-each-rule-is-worth](what-each-rule-is-worth.md) measures every rule again.
 
 ## The problem
 
