@@ -44,6 +44,14 @@ With shards of 2 s the stretch went from 3.11 to 2.91. On 17 separate machines t
 - **Rounding sizes to the nearest power of two**, with the raw cost, gave `field` some blocks of two in its first seconds.
 - **Taking the cost from the kernel's last job** was not built. One kernel's shards can hold one year or ten thousand.
 
-## What is left
+## A new pool
 
-A new pool's first job is still slow, at 26. Novices get single shards, since trust is earned by the block, and larger blocks wait until four agents in five are trusted. That took 2.4 million votes.
+That first job was slow because novices got single shards, and larger blocks waited until four agents in five were trusted. It took 2.4 million votes.
+We had assumed that larger blocks for novices would slow the earning of trust, and so the later jobs. They do not: a leader that is not swamped confirms blocks sooner.
+
+| A novice's block, on 4,000 simulated agents with their liars; medians of four seeds | First job | Second | Third to fifth |
+|---|---|---|---|
+| One shard | 25.3 | 5.4 | 4.7 |
+| A quarter of the size that the budget asks for | 15.7 | 4.6 | 4.3 |
+| Half of it | 10.8 | 4.7 | 4.3 |
+| **All of it** | **6.3** | **5.1** | **4.3** |

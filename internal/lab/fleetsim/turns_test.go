@@ -38,10 +38,13 @@ func TestShortShardsTakeFewVotesFromTheStart(t *testing.T) {
 	day := fleet.Brisk()
 	day.Fleet.Agents, day.Fleet.Liars = day.Fleet.Agents/scale, nil
 	config := NewConfig(RunOf(day).Fleet)
-	config.Warm, config.Delays.Vote = true, scale*23*time.Microsecond
+	config.Delays.Vote = scale * 23 * time.Microsecond
 	config.Tuning.VotesPerSecond /= scale
 	s := New(config)
-	if j := finish(t, s, s.Submit(Order{Shards: shards})); j.Stretch() > 6 || s.answerCount > j.Runs/8 {
-		t.Errorf("the stretch is %.2f, with %d votes for %d runs", j.Stretch(), s.answerCount, j.Runs)
+	for _, most := range []float64{8, 6} { // a new pool's first job, and its second
+		s.answerCount = 0
+		if j := finish(t, s, s.Submit(Order{Shards: shards})); j.Stretch() > most || s.answerCount > j.Runs/8 {
+			t.Errorf("the stretch is %.2f, with %d votes for %d runs", j.Stretch(), s.answerCount, j.Runs)
+		}
 	}
 }

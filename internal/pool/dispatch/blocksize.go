@@ -26,11 +26,14 @@ const (
 
 // levelFor returns the size of block that the agent should get from a job, for shards of some mean cost.
 func (d *Dispatcher) levelFor(a *agent, w *work, cost float64) uint8 {
-	// Trust is earned by the block, and a novice's block needs an extra run.
-	if w.outlook.horizon == never || d.ledger.Standing(a.Worker) != ledger.Trusted || !d.mostlyTrusted(w) {
+	if w.outlook.horizon == never {
 		return 0
 	}
-	shards := max(d.harmlessSize(a, w, cost), d.affordableSize(a, w, cost))
+	shards := d.affordableSize(a, w, cost)
+	// A novice's block needs an extra run, and trust is earned by the block. So novices get the smallest that will do.
+	if d.ledger.Standing(a.Worker) == ledger.Trusted && d.mostlyTrusted(w) {
+		shards = max(shards, d.harmlessSize(a, w, cost))
+	}
 	if w.valuesGrow() && w.job.ValueBytes() > 0 {
 		shards = min(shards, blockValueBytes*float64(w.job.ValueShards())/float64(w.job.ValueBytes()))
 	}
