@@ -106,11 +106,12 @@ func (w *work) removeTask(t *task) {
 	w.tasks[t.place], last.place = last, t.place
 	w.tasks[len(w.tasks)-1] = nil
 	w.tasks, t.place = w.tasks[:len(w.tasks)-1], -1
-	if !t.side {
+	switch {
+	case !t.side:
 		w.byStart.put(t.span.Start, nil)
-	} else if w.sideSpans[t.span] > 1 {
+	case w.sideSpans[t.span] > 1:
 		w.sideSpans[t.span]--
-	} else {
+	default:
 		delete(w.sideSpans, t.span)
 	}
 	if t.fromBacklog {
