@@ -31,7 +31,7 @@ func TestARefusalDoesNotWaitForItsConnectionToBeClosed(t *testing.T) {
 		c := &Client{config: Config{Gateways: []string{"g1", "g2"}}, http: &http.Client{Transport: starvedTransport{t}}}
 		began := time.Now()
 		_, err := c.Cancel(t.Context(), "7")
-		if _, unknown := errors.AsType[*UnknownOutcomeError](err); unknown || !errors.Is(err, ErrUnavailable) || time.Since(began) > patience+leastSilence {
+		if _, unknown := errors.AsType[*UnknownOutcomeError](err); unknown || !errors.Is(err, ErrUnavailable) || time.Since(began) > patience {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 		time.Sleep(time.Minute)

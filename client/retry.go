@@ -109,6 +109,9 @@ func (e *effort) renew() {
 
 func (e *effort) mayGoOn(lastAttempt time.Duration) bool {
 	left := time.Until(e.deadline)
+	if e.attempts >= e.gateways && left < leastSilence {
+		return false // only a gateway that has not been tried is worth a late refusal
+	}
 	if e.uncertain || e.method == http.MethodGet || e.attempts < e.gateways {
 		return left > 0 && (!e.once || !e.uncertain)
 	}
