@@ -110,7 +110,8 @@ func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOp
 		if !ok || len(refused.Missing) == 0 || round > uploadRounds {
 			return job, err
 		}
-		if err := c.uploadMissing(ctx, file, refused.Missing, options.OnUpload); err != nil {
+		err = c.uploadMissing(ctx, file, refused.Missing, options.OnUpload)
+		if refused, ok = errors.AsType[*Error](err); err != nil && (!ok || refused.Status != http.StatusConflict) { // or its chunks were cleared away
 			return Job{}, err
 		}
 	}

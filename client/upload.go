@@ -37,7 +37,7 @@ const (
 	batchesAtOnce = 4
 	quickBatch    = 2 * time.Second
 	// uploadRounds allow for files that the pool clears away while others are being sent.
-	uploadRounds = 3
+	uploadRounds = 8
 	// maxStalls is how often in a row an upload may break off with no new chunk stored.
 	maxStalls = 5
 )

@@ -32,7 +32,8 @@ Sharing one decoded value among readers would help only when all read the same j
 ## Deleted and lost files
 
 A file that no job used aged for an hour, so that a job on its way would find it. A deletion now frees the job's own files at once.
-A submission that loses this race is told which files are missing, as it always could be. The price is a second upload for whoever deletes first and submits afterwards.
+I took a submission that loses this race to be told which files are missing. It was not: the outside check failed 7 of 99 while others deleted jobs with the same kernel.
+So the pool now looks again when a file goes in mid-submission, and a deletion spares a file that somebody has uploaded and not yet used. The price is a second upload for whoever deletes first and submits afterwards.
 
 After a loss, the earlier job went on listing its lost packs. Rebuilding each pack from the new upload needs no new rule, but fails for a pack that also held chunks of another version of the file.
 Moving earlier jobs to the packs of any new job with the same inputs is unsafe: a new leader that has yet to notice a loss would move them to the lost copy, and drop the good one.

@@ -145,7 +145,7 @@ func (a *admissions) rewrite(ctx context.Context, key admissionKey) ([]byte, err
 		}
 		return io.ReadAll(blob)
 	})
-	if err != nil && ctx.Err() == nil && !errors.Is(err, sandbox.ErrHost) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, sandbox.ErrHost) && !isGone(err) {
 		return nil, invalid("kernel: %v", err)
 	}
 	return module, err

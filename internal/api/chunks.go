@@ -113,6 +113,8 @@ func (s *server) joinBlob(c *call) (any, error) {
 	}
 	if size, err = s.node.JoinBlob(c.Context(), c.account.Name, hash, places); errors.Is(err, coordinator.ErrWrongHash) {
 		err = invalid("%v", err)
+	} else if isGone(err) {
+		err = refuse(http.StatusConflict, "some of the file's chunks have been cleared away: upload them again")
 	}
 	return client.Blob{Hash: hash, Size: size}, err
 }

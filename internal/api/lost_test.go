@@ -2,17 +2,21 @@ package api_test
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 func TestABackupSaysThatItLacksObjectsAndReplacesNoOther(t *testing.T) {
@@ -114,4 +118,24 @@ func TestAJobCanBeSubmittedAgainAtOnceAfterItsFilesWereDeleted(t *testing.T) {
 	p.analyst.run("job", "delete", p.analyst.finish(job).ID)
 	contains(t, p.operator.run("account", "quota", "analyst", "1GiB"), " 0 B ")
 	p.analyst.finish(job)
+}
+
+func TestSubmissionsOutliveTheDeletionOfJobsWithTheSameFiles(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	file := must(jobfile.Load(writeJob(t, kernels.Job{Shards: 1, Input: noise(5<<20, 1)})))
+	var loops sync.WaitGroup
+	for _, analyst := range []user{p.analyst, p.analyst, p.addAccount("colleague")} {
+		loops.Go(func() {
+			for range 10 {
+				job, err := analyst.Submit(t.Context(), file, client.SubmitOptions{})
+				if err == nil {
+					_, err = analyst.Cancel(t.Context(), job.ID)
+				}
+				if err = cmp.Or(err, analyst.Delete(t.Context(), job.ID)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	loops.Wait()
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -9,9 +10,11 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -40,19 +43,37 @@ func (s *server) submitJob(c *call) (any, error) {
 	if settings.Columns, err = columnsFor(submission, terms); err != nil {
 		return nil, err
 	}
-	if err := s.sizeFiles(c, submission.Kernel, terms); err != nil {
-		return nil, err
-	}
-	if terms.Kernel, err = s.admissions.admitted(c.Context(), c.account.Name, submission.Kernel); err != nil {
-		return nil, err
-	}
-	if order.Packs, err = s.findPacks(c, terms); err != nil {
-		return nil, err
-	}
 	if order.RestsOn, err = s.findSources(submission.RestsOn); err != nil {
 		return nil, err
 	}
-	return s.submit(c, terms, order, settings)
+	// A file may go with its last job while this one is checked. The next look then names it as missing.
+	const looks = 3
+	for look := 1; ; look++ {
+		var job any
+		err := s.findFiles(c, submission.Kernel, terms, order)
+		if err == nil {
+			job, err = s.submit(c, terms, order, settings)
+		}
+		if !isGone(err) || look == looks {
+			return job, err
+		}
+	}
+}
+
+func isGone(err error) bool {
+	return errors.Is(err, ledger.ErrFilesGone) || errors.Is(err, replica.ErrNotFound) || errors.Is(err, objects.ErrNotFound)
+}
+
+// findFiles completes a contract and its order from the files that the caller has uploaded.
+func (s *server) findFiles(c *call, kernel contract.Hash, terms *contract.Contract, order *schema.Order) (err error) {
+	if err := s.sizeFiles(c, kernel, terms); err != nil {
+		return err
+	}
+	if terms.Kernel, err = s.admissions.admitted(c.Context(), c.account.Name, kernel); err != nil {
+		return err
+	}
+	order.Packs, err = s.findPacks(c, terms)
+	return err
 }
 
 // findSources returns the jobs that have some results. It leaves out a result that was sealed elsewhere.

@@ -71,6 +71,9 @@ func (book *fileBook) addBlob(holder string, added *schema.Blob) error {
 	} else if len(blob.Extents) > 0 && len(added.Extents) > 0 {
 		blob.Extents = added.Extents // a holder is asked for it again if its packs are lost
 	}
+	if book.RulesVersion() >= 3 && !slices.Contains(blob.AwaitedBy, holder) {
+		blob.AwaitedBy = append(blob.AwaitedBy, holder)
+	}
 	blob.IdleSweeps = 0
 	book.save(nameKey(blobKind, blob.Hash), blob)
 	return nil

@@ -30,8 +30,7 @@ func (l *Ledger) delete(j *Job) error {
 		return nil
 	}
 
-	var freed files
-	freed.add(j)
+	freed := filesOf(j)
 	j.record.Deleted, j.record.FormerReport, j.record.Settings = true, j.record.Settings.Report, &schema.Settings{}
 	l.dropResult(j)
 	l.announce(j)

@@ -8,7 +8,11 @@ import (
 )
 
 // A file that no job uses stays for some sweeps, since a job that needs it may be on its way.
-// But the files of a job that is deleted go at once, as do lost ones that have been sent again.
+// But the files of a job that is deleted go at once, unless somebody has uploaded them for a job that is yet
+// to come. So do lost ones that have been sent again.
+
+// ErrFilesGone refuses a job whose files were never uploaded, or have gone since they were looked for.
+var ErrFilesGone error = Refusal("some of the job's files are not there: submit it again")
 
 // files are blobs and packs.
 type files struct {
@@ -16,16 +20,25 @@ type files struct {
 	packs []uint64
 }
 
-// add takes all that the job has named, even if it has ended without a result.
-func (f *files) add(j *Job) {
-	f.blobs, f.packs = slices.Concat(f.blobs, j.reports(), j.sources()), append(f.packs, j.record.Order.Packs...)
+// filesOf returns those that the job was submitted with, even if it has ended without a result.
+func filesOf(j *Job) files { return files{j.sources(), slices.Clone(j.record.Order.Packs)} }
+
+// noteArrived is for a job that its analyst's uploads were waiting for.
+func (l *Ledger) noteArrived(j *Job) {
+	for _, hash := range j.sources() {
+		blob := l.blobs[hash]
+		if at := slices.Index(blob.AwaitedBy, j.record.Order.Analyst); at >= 0 {
+			blob.AwaitedBy = slices.Delete(blob.AwaitedBy, at, at+1)
+			l.save(nameKey(blobKind, blob.Hash), blob)
+		}
+	}
 }
 
 // free drops those of the files that nothing uses.
 func (l *Ledger) free(f files) {
 	used := l.blobsInUse()
 	for _, hash := range f.blobs {
-		if blob := l.blobs[hash]; blob != nil && !used[hash] {
+		if blob := l.blobs[hash]; blob != nil && !used[hash] && len(blob.AwaitedBy) == 0 {
 			for _, extent := range blob.Extents {
 				f.packs = append(f.packs, extent.Pack)
 			}

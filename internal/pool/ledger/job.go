@@ -160,7 +160,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	}
 	for _, hash := range j.blobsInUse() {
 		if l.blobs[hash] == nil {
-			return refuse("the file with hash %s has not been uploaded", hash)
+			return ErrFilesGone
 		}
 	}
 	if err := cmp.Or(l.checkPacks(order), l.checkSources(order)); err != nil {
@@ -173,6 +173,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	}
 	l.indexJob(j)
 	l.announce(j)
+	l.noteArrived(j)
 	if len(submit.LostPacks) > 0 {
 		l.replaceLostPacks(j, submit.LostPacks)
 	}

@@ -184,7 +184,7 @@ func (book *fileBook) dropPack(pack *schema.Pack) {
 func (book *fileBook) checkPacks(order *schema.Order) error {
 	for _, id := range order.Packs {
 		if pack := book.pack(id); pack == nil || pack.Analyst != order.Analyst {
-			return refuse("some of the job's inputs have been cleared away: submit it again")
+			return ErrFilesGone
 		}
 	}
 	return nil

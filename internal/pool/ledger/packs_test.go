@@ -152,3 +152,18 @@ func TestDeletingTheLastJobThatUsesAFileFreesItAtOnce(t *testing.T) {
 		r.wantHeld("ann", left)
 	}
 }
+
+func TestADeletionSparesAFileThatWasUploadedForAJobToCome(t *testing.T) {
+	r, kernel := newPackRig(t), contract.HashOf([]byte("k"))
+	if err := r.submit("ann", 1); err != nil {
+		t.Fatal(err)
+	}
+	r.must("bob", &schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{
+		Hash: kernel[:], Size: 1, Extents: []*schema.Extent{{Pack: r.add("bob", 1, "k"), Count: 1}},
+	}}})
+	r.must("ann", &schema.Command{Op: &schema.Command_Cancel{Cancel: 1}})
+	r.must("ann", &schema.Command{Op: &schema.Command_Delete{Delete: 1}})
+	if r.Blob(kernel) == nil {
+		t.Error("the upload is gone")
+	}
+}

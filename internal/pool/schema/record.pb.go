@@ -1136,7 +1136,9 @@ type Blob struct {
 	// Sweeps since anything last used it.
 	IdleSweeps uint32 `protobuf:"varint,5,opt,name=idle_sweeps,json=idleSweeps,proto3" json:"idle_sweeps,omitempty"`
 	// Its chunks, in order, if it has no upload.
-	Extents       []*Extent `protobuf:"bytes,30,rep,name=extents,proto3" json:"extents,omitempty"`
+	Extents []*Extent `protobuf:"bytes,30,rep,name=extents,proto3" json:"extents,omitempty"`
+	// The holders who have uploaded it, and have yet to submit a job with it.
+	AwaitedBy     []string `protobuf:"bytes,60,rep,name=awaited_by,json=awaitedBy,proto3" json:"awaited_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1211,13 @@ func (x *Blob) GetIdleSweeps() uint32 {
 func (x *Blob) GetExtents() []*Extent {
 	if x != nil {
 		return x.Extents
+	}
+	return nil
+}
+
+func (x *Blob) GetAwaitedBy() []string {
+	if x != nil {
+		return x.AwaitedBy
 	}
 	return nil
 }
@@ -3111,7 +3120,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xb4\x01\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xd3\x01\n" +
 	"\x04Blob\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -3119,7 +3128,9 @@ const file_record_proto_rawDesc = "" +
 	"\aholders\x18\x04 \x03(\tR\aholders\x12\x1f\n" +
 	"\vidle_sweeps\x18\x05 \x01(\rR\n" +
 	"idleSweeps\x121\n" +
-	"\aextents\x18\x1e \x03(\v2\x17.tidepool.schema.ExtentR\aextents\"\xb0\x01\n" +
+	"\aextents\x18\x1e \x03(\v2\x17.tidepool.schema.ExtentR\aextents\x12\x1d\n" +
+	"\n" +
+	"awaited_by\x18< \x03(\tR\tawaitedBy\"\xb0\x01\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.tidepool.schema.ObjectR\x06object\x12\x14\n" +
