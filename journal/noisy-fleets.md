@@ -1,1 +1,44 @@
-# Noisy fleets
+# Every machine wrong now and then
+
+## The problem
+
+With every machine wrong on one run in 500, a job never ended. A catch voided all the votes that the pool remembered of that machine, which are several hundred, and running those again brought about one more catch.
+Probation made it worse: 500 right shards in a row take such a machine about 860, which is more than it does between two faults. Even with no voiding at all, a job took a stretch of 4.8.
+
+Two votes cannot be kept on such a fleet, since each fault on a first vote looks like a lost gamble. So the floor is 3, and `strict` on `field` takes 3.2. The target of 3.7 leaves about 80 runs for each fault.
+
+## Who may be forgiven
+
+A colluder can look exactly like a machine with a passing fault: it gambles once, and answers rightly when asked again. So whatever a passing fault is spared, colluders are spared too.
+
+| Option | Verdict, on paper |
+|---|---|
+| Forgive a fault that does not repeat, on any fleet | Colluders get several gambles each, and stay to back others. That multiplies the risk of every `strict` job. |
+| Forgive it in a worker with a long record | A fifth of the faults come within 100 shards of the last. Their probation alone would take a third of the fleet. |
+| Bar the worker for the rest of the job | It idles 14% of the fleet on average, which is a stretch near 4. |
+| **Forgive only while the whole fleet is noisy, and then take no quorum of two** | Chosen. Other fleets keep their rules, and on this one the larger part of the risk is gone. |
+
+The fleet is judged by how many different workers are wrong, and not by how many faults there are. So 80 colluders cannot turn the rules, however often they lie. Nor can a class with one bug: an answer that two workers share
+is never a slip, and is not counted. An office with a twentieth of the fleet can, by burning it, and then faces three votes on every block.
+
+We first meant to reopen each slipping worker's blocks of two votes. But every worker slips in time, so that is 40,000 searches of all remembered pages. One pass when the fleet turns noisy reopens the same blocks.
+
+## Gambles at a quorum of three
+
+With slips, a colluder could open five gambles at once and lose four. Only a first vote can be a gamble, so only a slip on one costs anything: the worker's other first votes need a fourth backer. That is one more friend to draw.
+
+| Which first votes are doubted | Runs a shard, warm | Stretch | Fleet |
+|---|---|---|---|
+| all of that worker's in the job | 3.27 | 3.57 | 2,000 agents, 4 seeds |
+| **those that were open, and those of its next 500 shards** | 3.20 | 3.50 | 1,000 agents, 4 seeds |
+
+The first rule, which was never committed, tends to four votes on every block in a long job. A gamble that was over before the lost one began needs no doubt: had it won, the colluders would have stopped.
+
+RESULTS
+
+## What is left
+
+- A fleet that is wrong more often than once in 100 shards still never ends a job, since all its workers are caught.
+- A pool of three or four loses two workers' votes before it is found noisy. Its first job can then lack owners for some blocks, as after any two catches.
+- Small pools do worse: 8 agents with 2,000 shards a job took a stretch of 4.1.
+- Finding a worker's open first votes reads each page that it has voted in. That took a fifth of the simulator's time in a job of 2 million shards.
