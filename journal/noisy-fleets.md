@@ -34,11 +34,21 @@ With slips, a colluder could open five gambles at once and lose four. Only a fir
 
 The first rule, which was never committed, tends to four votes on every block in a long job. A gamble that was over before the lost one began needs no doubt: had it won, the colluders would have stopped.
 
-RESULTS
+**Finding the open first votes** at first read every page that the worker had voted in, as a catch does, in steps of the usual size. That cost nothing on 2,000 agents, and little on 8,000. But both the
+slips and the pages grow with the job. At full size the steps fell minutes behind, the job waited for them, and its stretch was 5.4. A job now lists its first votes from its first doubt on.
+
+## What came of it
+
+| `noisy`, warm | Median stretch | Worst |
+|---|---|---|
+| simulated, 8,000 agents, 5 seeds, before that list | 3.59 | 3.65 |
+| a real pool of 200 stand-ins on three busy cores, three jobs of 10,000 shards | 3.42 | 3.42 |
+
+Colluders at ten times their share won 34 of 500 jobs on a noisy `field`, all with three votes. On a quiet one they won 30 that way, and 5 more with two, which count ten times as much at their real share.
+Gambling from the start, or 27 at a time, they won 34 and 37. These jobs are short, so each colluder has one gamble. One that is eight times as large as others has two or three in a job of 2 million shards, on either fleet.
 
 ## What is left
 
 - A fleet that is wrong more often than once in 100 shards still never ends a job, since all its workers are caught.
 - A pool of three or four loses two workers' votes before it is found noisy. Its first job can then lack owners for some blocks, as after any two catches.
 - Small pools do worse: 8 agents with 2,000 shards a job took a stretch of 4.1.
-- Finding a worker's open first votes reads each page that it has voted in. That took a fifth of the simulator's time in a job of 2 million shards.

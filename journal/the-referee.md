@@ -66,3 +66,15 @@ Letting a novice be the second of two voters leaves the bound on colluders as it
 
 That is no gain on the main runs. And a machine that enrolled a second ago could back a lie, so an owner's debt would no longer cost its backers anything. Stored votes would also need the old rule for ever. We left it.
 The change is to drop `v.Trusted` from `weigh` in package `quorum`.
+
+## The trials, counted again
+
+The seven trials of colluders at ten times their share were run on 500 jobs each, with the same seeds for release 0.3.0 and for these rules.
+
+| | Won by two | By three | The odds of a win by two, and the wins by three, at their real share |
+|---|---|---|---|
+| 0.3.0 | 78 | 168 | 0.23, 0.37, 0.42, 0.45, 0.45, 0.47 and 1.52% |
+| now | 77 | 137 | 0.22, 0.36, 0.40, 0.46, 0.42, 0.47 and 1.42% |
+
+Single rows of wins by two moved far more than that, both ways: from 3 to 10 on one class, and from 18 to 5 on `field`. The odds did not, so we take that for the luck of the count and of how often the colluders were busy.
+The accomplice won 6 of 400, and 8 before. The rivals' policies were not counted again, since their rules have not changed.

@@ -105,7 +105,7 @@ func (l *Ledger) end(j *Job, state schema.State) {
 	j.record.WorkKept = j.record.WorkKept && state == schema.State_STATE_FAILED
 	l.announce(j)
 	if !j.Open() {
-		l.open, j.restsOn = unlist(l.open, j), nil
+		l.open, j.restsOn, j.firstVotes = unlist(l.open, j), nil, nil
 		l.dropValues(j)
 	}
 	if !j.mayHaveResult() {
@@ -165,7 +165,7 @@ func (l *Ledger) dropVotes(j *Job) {
 	if j.record.VotesDropped {
 		return
 	}
-	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure = true, nil, nil, nil
+	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure, j.firstVotes = true, nil, nil, nil, nil
 	l.remembered, l.recheckBlocks = unlist(l.remembered, j), l.recheckBlocks-j.recheckBlocks
 	j.record.Recounts, l.recounting = nil, unlist(l.recounting, j)
 	l.unsaved.forgotten = append(l.unsaved.forgotten, j)

@@ -33,6 +33,8 @@ type Job struct {
 	recheckBlocks int
 	// foldable has a flag for each page, so that finding the few that are reads no others.
 	foldable []bool
+	// firstVotes is nil until [Job.firstVotesOf] needs it.
+	firstVotes map[WorkerID][]packedSpan
 	// lowestFailure is the first block that is settled on a failure.
 	lowestFailure *block
 

@@ -115,10 +115,28 @@ func (l *Ledger) judgeWrong(j *Job, b *block, place int) {
 	v.Slipped = true
 	w.record.Slips, w.record.SlipDebt = w.record.Slips+1, w.record.SlipDebt+slipDebt
 	l.saveWorker(w)
-	if !slices.ContainsFunc(b.Votes[:place], l.stands) {
-		doubt := &schema.Doubt{Job: j.firstID(), Until: w.record.ConfirmedShards + l.rules.ProbationShards}
-		w.record.Doubts = append(slices.DeleteFunc(w.record.Doubts, w.hasOutlived), doubt)
-		l.recount(j, &schema.Recount{Worker: uint32(w.id), Since: v.Index})
+	if j.Open() && !slices.ContainsFunc(b.Votes[:place], l.stands) {
+		l.doubt(j, w, v.Index)
+	}
+}
+
+// doubt is for a worker that has slipped on a first vote, which it cast at a log index.
+func (l *Ledger) doubt(j *Job, w *Worker, since uint64) {
+	doubt := &schema.Doubt{Job: j.firstID(), Until: w.record.ConfirmedShards + l.rules.ProbationShards}
+	w.record.Doubts = append(slices.DeleteFunc(w.record.Doubts, w.hasOutlived), doubt)
+	for _, packed := range j.firstVotesOf(w) {
+		span := packed.unpack()
+		p := j.pageOf(span.Start)
+		if p.lastVote < since {
+			continue
+		}
+		b, _ := j.lookup(span)
+		if voteBy(b, w).Drawn == 0 && b.Votes[len(b.Votes)-1].Index >= since {
+			l.thaw(p)
+			b, _ = j.lookup(span)
+			voteBy(b, w).Doubted = true
+			l.toReview = append(l.toReview, BlockRef{j, span})
+		}
 	}
 }
 
@@ -129,12 +147,26 @@ func (w *Worker) DoubtedIn(j *Job) bool {
 	return slices.ContainsFunc(w.record.Doubts, func(d *schema.Doubt) bool { return d.Job == j.firstID() && !w.hasOutlived(d) })
 }
 
-// doubtVote doubts the worker's vote on a block, if it has one and the block has had a vote since a log index.
-func doubtVote(b *block, w *Worker, since uint64) (doubted bool) {
-	v := voteBy(b, w)
-	if v == nil || b.Votes[len(b.Votes)-1].Index < since {
-		return false
+// firstVotesOf returns, in order, the blocks on which the worker has voted without being drawn to confirm.
+// A job has thousands of doubts or none, so it lists such votes only from its first doubt on.
+func (j *Job) firstVotesOf(w *Worker) []packedSpan {
+	if j.firstVotes == nil {
+		j.firstVotes = map[WorkerID][]packedSpan{}
+		for _, p := range j.pages {
+			for _, b := range p.blocks() {
+				for _, v := range b.Votes {
+					j.listIfFirst(b, v)
+				}
+			}
+		}
 	}
-	v.Doubted = true
-	return true
+	spans := j.firstVotes[w.id]
+	slices.Sort(spans)
+	return spans
+}
+
+func (j *Job) listIfFirst(b *block, v *vote) {
+	if j.firstVotes != nil && v.Drawn == 0 {
+		j.firstVotes[WorkerID(v.Worker)] = append(j.firstVotes[WorkerID(v.Worker)], pack(spanOf(b)))
+	}
 }

@@ -95,7 +95,7 @@ func (l *Ledger) advanceRecount(j *Job, r *schema.Recount) (done bool) {
 }
 
 func (l *Ledger) concerns(r *schema.Recount, p *page) bool {
-	if p.lastVote < r.Since || r.Worker == 0 {
+	if r.Worker == 0 {
 		return p.lastVote >= r.Since
 	}
 	_, voted := slices.BinarySearch(l.Worker(WorkerID(r.Worker)).sortedPages(), refOf(p))
@@ -108,9 +108,6 @@ func (l *Ledger) recountPage(r *schema.Recount, p *page) int {
 	switch {
 	case r.Raised:
 		l.unsettleScreened(p)
-	case r.Worker != 0 && r.Since != 0:
-		w := l.Worker(WorkerID(r.Worker))
-		l.reviewInPage(p, prefetchBlocks, func(b *block) bool { return doubtVote(b, w, r.Since) })
 	case r.Worker != 0:
 		w := l.Worker(WorkerID(r.Worker))
 		l.reviewInPage(p, prefetchBlocks, func(b *block) bool { return voteBy(b, w) != nil })

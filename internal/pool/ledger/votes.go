@@ -121,6 +121,7 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		Class: v.Class, Maker: v.Maker, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
 	}
 	l.noteVote(p, added)
+	j.listIfFirst(b, added)
 }
 
 // reviewInPage has the page's blocks that match counted again. ahead asks for what match will read.

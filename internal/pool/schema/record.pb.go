@@ -2262,7 +2262,7 @@ type Recount struct {
 	Page uint32 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
 	// This worker's votes were voided, or count again.
 	Worker uint32 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
-	// The job has a smaller risk budget for the votes from this log index on. With a worker, its votes are doubted on the blocks that were open then.
+	// The job has a smaller risk budget for the votes from this log index on.
 	Since uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
 	// Screening is no longer enough.
 	Raised        bool `protobuf:"varint,4,opt,name=raised,proto3" json:"raised,omitempty"`
