@@ -27,9 +27,9 @@ an outflow that drained the sea, a `buildings.crs` that degrees ignored, a `crs`
 Then a test set each of 110 settings after each other one, on five studies, and asked whether the inputs changed (`go test ./models/flood/study -run NoKey -key-pairs 1`). It found one more, and the worst:
 `terrain.blocks` did nothing in a study of maps, which showed that a model with blocks leaves its buildings dry in its maps too. The other idle keys are listed in the test with their reasons. Refusing them would stop sound studies for no gain.
 
-Two properties are tested on random valleys. One study, written in other units, mirrored, transposed, shifted, padded and with its levee as a terrain, gave losses within 0.01% on 12 rivers, and 0.32% on 12 coasts.
-Units and datums move no depth by a millimetre. Turning or padding a grid changes the number of steps a little, and so a storm's peaks by up to 12 mm. No higher flood stood 5 mm lower.
-Neither found a fault, but my own valleys had one. Their sea took a whole edge, so it came in behind the levee, which saved only 1 or 2%. That is the clipped grid's case on a whole grid,
+Two properties are tested on random valleys. One study, written in other units, mirrored, transposed, shifted, padded and with its levee as a terrain, gives losses within 0.05% on 12 rivers and 12 coasts.
+At first one coast was 0.32% off, since turning a grid changed the number of steps a little, and so a storm's peaks by up to 12 mm. I widened the test's limit for that, which was wrong: it is gone since the solver follows its series at every step. No higher flood stood 5 mm lower.
+My own valleys had one. Their sea took a whole edge, so it came in behind the levee, which saved only 1 or 2%. That is the clipped grid's case on a whole grid,
 and is now refused too, as is a whole edge that puts an inflow on a hillside or behind a bank.
 
 A first version refused any `flow_factor` that took the 1,000-year flow past the ladder. With the default ladder, 1.34 was enough. That is an ordinary climate scenario, so the ladder now makes room.

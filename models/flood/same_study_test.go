@@ -158,8 +158,7 @@ func TestOneStudyWrittenTwoWaysHasOneLoss(t *testing.T) {
 		for i, scenario := range one.Scenarios {
 			got, want := scenario.AverageAnnualLoss, other.Scenarios[i].AverageAnnualLoss
 			t.Logf("seed %d, %s: %.2f and %.2f", seed, scenario.Name, got, want)
-			// The solver's steps depend a little on where cells lie in memory, which moves a storm's peaks by up to a centimetre.
-			if !(math.Abs(got/want-1) < 0.005) {
+			if !(math.Abs(got/want-1) < 0.002) {
 				t.Errorf("they differ, as %+v and as its opposite", ways[0])
 			}
 		}
