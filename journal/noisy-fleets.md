@@ -44,8 +44,8 @@ slips and the pages grow with the job. At full size the steps fell minutes behin
 | simulated, 8,000 agents, 5 seeds, before that list | 3.59 | 3.65 |
 | a real pool of 200 stand-ins on three busy cores, three jobs of 10,000 shards | 3.42 | 3.42 |
 
-Colluders at ten times their share won 34 of 500 jobs on a noisy `field`, all with three votes. On a quiet one they won 30 that way, and 5 more with two, which count ten times as much at their real share.
-Gambling from the start, or 27 at a time, they won 34 and 37. These jobs are short, so each colluder has one gamble. One that is eight times as large as others has two or three in a job of 2 million shards, on either fleet.
+Colluders at ten times their share won 37 of 500 jobs on a noisy `field`, all with three votes. On a quiet one they won 30 that way, and 5 more with two, which count ten times as much at their real share.
+Before the list of first votes they won 34, and 34 and 37 when they gambled from the start or 27 at a time. These jobs are short, so each colluder has one gamble. One that is eight times as large as others has two or three in a job of 2 million shards, on either fleet.
 
 ## What is left
 

@@ -35,7 +35,8 @@ Each planted fault now has a test that catches it alone, and `TestPlantedFaultsA
 | Log each block's second and later candidates | Exact only if a lease waits for that entry, or its vote is checked against it. More work for every late block, to save runs after a rare event. |
 | **Take such a block to have spent everything** | Chosen. It takes three votes, unless a ticket shows that its confirmer was found in time. |
 
-The price is that a catch on one of those blocks costs the job its whole stake.
+The price is that a catch on one of those blocks costs the job its whole stake. With the leader killed in each warm job, the mean stretch over 8 seeds
+went from 2.54 to 2.58 on `field` with 500 agents, and from 2.21 to 2.28 on `quick` with 400.
 
 **Hunts.** We first meant to log their beginnings and ends. But the ledger already has every catch, so a new leader simply hunts for them all again. That alone did not catch the twin in
 `hunt-outlives-leader.txt`: the hunts' saved budget had gone with the leader too. A new leader now starts with what one leader would have saved since the pool began.

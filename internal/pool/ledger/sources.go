@@ -127,27 +127,18 @@ func (l *Ledger) failDisputed() {
 // forgetOldestSealed bounds the votes that are kept for sealed jobs. The oldest go first, but never those
 // of a job whose recheck is under way, or that a running job rests on. These have as much room again.
 func (l *Ledger) forgetOldestSealed() {
-	if l.recheckBlocks <= l.rules.RecheckBlocks {
-		return
-	}
-	var spare []*Job
-	neededBlocks := 0
-	for _, j := range l.remembered {
-		switch {
+	room := l.rules.RecheckBlocks
+	for at := 0; at < len(l.remembered) && l.recheckBlocks > room; {
+		switch j := l.remembered[at]; {
 		case !j.Sealed():
+			at++
 		case l.RulesVersion() >= 3 && j.Dispute() == nil && (j.inDoubt() || l.Awaited(j)):
-			neededBlocks += j.recheckBlocks
+			at, room = at+1, min(room+j.recheckBlocks, 2*l.rules.RecheckBlocks)
 		default:
-			spare = append(spare, j)
-		}
-	}
-	for _, j := range spare {
-		if l.recheckBlocks <= l.rules.RecheckBlocks+min(neededBlocks, l.rules.RecheckBlocks) {
-			return
-		}
-		l.dropVotes(j)
-		if j.Deleted() {
-			j.bury()
+			l.dropVotes(j)
+			if j.Deleted() {
+				j.bury()
+			}
 		}
 	}
 }
