@@ -80,6 +80,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | Bulk data | [values-through-the-log](values-through-the-log.md) | How do large values reach a majority of disks? |
 | | [large-values](large-values.md) | Where do large values go, if not through the log? |
 | | [room](room.md) | How much disk does a job of maps need? |
+| | [keepers](keepers.md) | How is one server's flipped bit kept out of a seal, and the work on values spread? |
 | | [gathering-values](gathering-values.md) | Why did flood maps overload the leader's links? |
 | | [inputs-in-chunks](inputs-in-chunks.md) | How does an agent fetch only what its shards read? |
 | | [office-caches](office-caches.md) | How can a cache serve what it may not read? |

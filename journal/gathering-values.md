@@ -1,5 +1,7 @@
 # Why flood maps overloaded the leader's links
 
+Since changed: values go from the gateways to keepers, and not through the leader. See [keepers](keepers.md).
+
 ## The problem
 
 On ten machines, 200,000 maps on 4,000 agents took a stretch of 2.86, where 800 agents on one machine took 2.28. The job kept its pace for two thirds of its

@@ -30,15 +30,17 @@ const (
 	batchBytes     = 2 << 20
 	batchWaitShare = 50
 	batchWait      = 250 * time.Millisecond
+	// One that is still too small to be worth a file waits up to smallWaits times as long.
+	smallWaits = 4
 	// waitingBytes bounds the values of all batches that are not yet put. The log has its own way to slow an overload.
 	waitingBytes = 64 << 20
 )
 
 type batch struct {
-	job   *ledger.Job
-	votes []batched
-	bytes int
-	due   time.Duration
+	job         *ledger.Job
+	votes       []batched
+	bytes       int
+	since, wait time.Duration
 }
 
 type batched struct {
@@ -63,7 +65,7 @@ func (r *reign) batchValue(now time.Duration, vote *schema.Vote, value []byte) b
 	at := slices.IndexFunc(all.filling, func(b *batch) bool { return b.job == j && b.bytes < batchBytes })
 	if at < 0 {
 		wait := min(batchWait, time.Duration(j.ShardSeconds()*float64(time.Second)/batchWaitShare))
-		at, all.filling = len(all.filling), append(all.filling, &batch{job: j, due: now + wait})
+		at, all.filling = len(all.filling), append(all.filling, &batch{job: j, since: now, wait: wait})
 	}
 	b := all.filling[at]
 	b.votes = append(b.votes, batched{vote, value})
@@ -74,10 +76,10 @@ func (r *reign) batchValue(now time.Duration, vote *schema.Vote, value []byte) b
 func (r *reign) batchingChores() (chores []*Chore) {
 	now := r.config.Uptime()
 	r.batches.filling = slices.DeleteFunc(r.batches.filling, func(b *batch) bool {
-		switch {
-		case now < b.due && b.bytes < batchBytes:
+		switch small, age := b.bytes < r.config.Batching.LeastBytes, now-b.since; {
+		case age < b.wait && b.bytes < batchBytes, small && age < min(smallWaits*b.wait, batchWait):
 			return false
-		case b.bytes < r.config.Batching.LeastBytes || !b.job.Open():
+		case small || !b.job.Open():
 			r.castBatch(b, nil)
 		default:
 			chores = append(chores, r.batchingChore(b))

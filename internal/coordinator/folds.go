@@ -11,7 +11,7 @@ import (
 
 const (
 	// One step folds at most foldPages pages.
-	foldPages = 256
+	foldPages = 1024
 	// To plan foldBlocks blocks takes the leader about 15 ms. They are shared out in tasks of about taskBlocks, whose pages then make one entry.
 	foldBlocks, taskBlocks = 48 << 10, 6 << 10
 	// mergesAtOnce bounds those that are under way, and so what is on the disks twice. They are shared out in tasks of mergesPerTask.

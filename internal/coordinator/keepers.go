@@ -17,7 +17,7 @@ import (
 
 const (
 	// A keeper is asked last for silentPause after it has given no outcome, and for faultPause after a wrong one.
-	silentPause = 5 * time.Second
+	silentPause = 15 * time.Second
 	faultPause  = 10 * time.Minute
 	// bytesPerCoreSecond is how many bytes of large values each core lets the pool take in, with all their sums, merges and copies.
 	bytesPerCoreSecond = 100e6

@@ -327,5 +327,9 @@ func (r *reign) castUpload(u *upload) {
 	if r.endUpload(u); u.vote.Value != nil || u.vote.Object != nil {
 		u.heard, r.uploads.ofValue[u.valueKey()] = r.config.Uptime(), u // rivals wait while its vote commits
 	}
-	r.cast(r.config.Uptime(), u.vote)
+	if now := r.config.Uptime(); u.vote.Value != nil && r.batchValue(now, u.vote, u.vote.Value.Data) {
+		u.vote.Value = nil
+	} else {
+		r.cast(now, u.vote)
+	}
 }

@@ -1,0 +1,80 @@
+# Two servers compute every sum, and values leave the leader
+
+## The problem
+
+Votes fix the hash of each block's value. From there on, release 0.3.0 believed one process. We flipped one bit of one value after the leader had
+checked its hash, and the pool signed a wrong result. No other coordinator ever added anything up, and `audit` finds such a page once in a hundred times.
+
+The same design made the leader the only worker. A job with a result of 5 KB put 5 GB in every store and snapshot. On `field-maps`, 14% of the job was accepted after 300 s.
+
+## Who checks the leader
+
+| Option | Why, or why not |
+|---|---|
+| A follower adds up the logged values again before the seal | Not built. It does nothing for maps, whose values are deleted once they are merged. |
+| Every coordinator adds up as it applies the log | Not built. It is three times the work, on the one goroutine that has no time to spare. |
+| Each page has keepers that are named in the log, and hold its values | Not built. It needs a second kind of membership, with its own repair, removal and backup. |
+| **Keepers that remember nothing. The leader gives each task to any two, and the ledger checks both words.** | Chosen (commit f475837). |
+
+A keeper without state can die at any time, needs no entry in the log, and a third can redo any task. It replaced three combiners: of pages, of merges and gatherings, and of the root.
+The price is that added keepers lend processors and links, but no disks.
+
+Comparing two outcomes in the leader is not enough, since a bit can flip after the comparison. So a keeper's *word* is a hash of its inputs' hashes and its output's,
+and every ledger works it out again from its own records. Stored sums have their hashes in the ledger too, and the next two keepers check them. That one rule covers
+a flip while a sum is packed, stored or logged: the piece counts as lost, and is made again.
+
+We weighed having both keepers pack their sums, and comparing those bytes. It saves a hash. But two releases of the compressor may differ, and an upgrade would then look like faulty memory.
+For the same reason keepers do not sign: their keys differ while the pool's keys are replaced. They agree on the seal's text, the leader signs it, and each ledger verifies that.
+
+The root was kept half added up in the leader's memory. It is now one task of at most 64 MiB. To find an overflow early, the first pages are tried each time that they have doubled.
+
+The simulator flips bits at nine stages. Its first sweeps found two wrong seals. In one, two servers flipped the very same bit of the same value, which no vote of two can survive.
+In the other the pool still ran version 2 of the rules, whose commands have no room for hashes. Both are stated limits, and the simulator now plants neither.
+
+## Small values
+
+| Option | Why, or why not |
+|---|---|
+| All in the log (0.3.0) | Each coordinator writes each at least twice, and every snapshot has them. But it is the quickest way for a small job. |
+| In the log, but merged early and deleted | 0.3.0 does this when room is short. The store still has all that is in flight. On `field`, followers wrote 11.7 GB and the leader 8.4 GB with it. |
+| **The log for a job's first 8 MiB, and then batches on two of three disks** | Chosen (commit 6f23042). On `field`, followers write about 7 GB and the leader 3 GB. |
+
+So there are still two ways for a small value, and they are a real trade-off: a batch costs a file, three syncs and a wait.
+The log is also what a batch falls back on, so no trouble with objects can stop votes.
+
+Two guesses were wrong.
+
+- **That a read for each value would do.** Nearly all of a large job's pages become ready in its last ten seconds, and each of a page's values is in another batch.
+  A value then took 130 µs, and the seal came 12.4 s after the last vote. Batches are now in the order of their shards, and a task reads its pages' values together.
+- **That the rule for scarce room could stay.** `field` stores 4.2 GB, which on disks of 8 GiB counted as scarce. Merging pairs of 2 KB values into files then added to the disk,
+  since a batch is freed only with its last value. A job whose remaining values will fit is now left alone.
+
+## Large values
+
+Gateways keep the pieces, and ship them to the keepers that the leader names (commit 5d5fb3e). The leader still decides when each value is fetched, so its states for an upload remain.
+Keepers cannot fetch from gateways, which nobody dials. And a gateway cannot choose the keepers in advance, since a disagreement needs a third.
+
+One keeper needs 0.5 ms to unpack a map of 2 MB, 1.3 ms to hash it and about 0.3 ms to add it. Two make a floor of 4.2 ms a map. `go test ./internal/keeper -bench Maps` gives 3.3 ms for each, on a busy machine.
+
+These runs are `field-maps` on separate machines, with three coordinators of 8 cores and six keepers of 4.
+
+| Change | What it gained by itself |
+|---|---|
+| Keepers, and parcels at the gateways | About 170 maps a second, against 100. The leader's lock was always held. |
+| Looking at a group's blocks without copying its page's list, and booking room by recent sizes | 1,150 a second. Then the disks were the limit, at about 300 MB/s each. |
+| Merges that start while others are under way, and coordinators that take turns at being spared | No more speed. Objects stayed under 2 GB, where they had passed 5 GB. |
+| Groups that grow with each block's size | Worse. Neighbours of different sizes then belong to different groups. |
+| Counting only one holder of a block | Simulated, 2,800 objects for 15,000 maps in place of 6,900 |
+| Letting a group's last value join the round that is under way | Simulated, 2,400 with both, and 6,600 alone |
+
+The last two took longest to find. Gatherings had five values where they should have had sixteen, and we first blamed agents that held too much, the cap on uploads, and slow links.
+The cause was that a block with a spare vote has two holders, and the second stood between its block and the next.
+
+Gateways had always dropped the size that an agent states for a large value. With that mended, blocks would have grown to 28 maps, and the simulated stretch from 2.5 to 3.3.
+So large values have a budget of their own, which grows with the keepers' cores.
+
+## What is left
+
+- Only coordinators' disks store values, so storing does not grow with added keepers.
+- The gateway and the agent can still pass a large value whole, which no leader asks for any more.
+- Once no pool runs version 2, a vote need not be held back for its first large value, and an upload needs fewer states.
