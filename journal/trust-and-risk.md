@@ -43,7 +43,7 @@ With nine, the warm full run costs 2.02 to 2.06 runs a shard, and the cold one 2
 ## Holes found in the first rules
 
 - **A free loss.** Only a standing vote counted as a lost gamble. A gambler who saw that no friend had been drawn could
-  lie on another block, be caught there first, and lose for nothing. Void votes now count (`testdata/looks.txt`).
+  lie on another block, be caught there first, and lose for nothing. Void votes now count (`testdata/candidates.txt`).
 - **Framing.** Once three plotters held a block, each honest dissent was outvoted on the spot. Its author was convicted
   and its vote made void, so dissents never added up. Writing the transcript for an overturn showed five honest workers
   caught in a row. A dissent now always waits for a vote that was drawn after it (`testdata/overturn.txt`).

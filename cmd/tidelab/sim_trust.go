@@ -75,7 +75,7 @@ func newSimTrustCommand() *cobra.Command {
 	flags.Uint64Var(&trial.Shards, "shards", 100_000, "each job's size")
 	flags.Float64Var(&trial.Share, "share", 0.002, "the share of the agents that lie")
 	flags.IntVar(&trial.Rules.GambleLimit, "gamble-limit", 0, "give every job so many looks at a quorum of two, in place of its allowance")
-	flags.Uint64Var(&asIf, "as-if-shards", 0, "give every job the allowance of one with so many shards")
+	flags.Uint64Var(&asIf, "as-if-shards", 0, "give every job the risk budget of one with so many shards")
 	flags.StringVar(&day, "fleet", "full", fmt.Sprint("whose machines to simulate: one of ", days))
 	flags.Float64Var(&trial.Noise, "noise", 0, "the share of their shards that all other machines get wrong")
 	flags.BoolVar(&trial.NoiseIsNew, "new-noise", false, "start before the pool has noticed that noise")

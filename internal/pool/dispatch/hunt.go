@@ -65,7 +65,7 @@ const (
 	// finds a bug that one in 500 shares six times in seven, whatever the fleet's size.
 	huntSample, minHuntSample = 40, 1000
 	// A long job spends up to sampleCredit of its credit on a larger sample, since each
-	// machine that a hunt misses may use up one of the job's chances.
+	// machine that a hunt misses may use up some of the job's risk budget.
 	sampleCredit = 0.125
 	// Workers on the liar's platform, if it is rare, are samePlatformBoost times as likely to get it.
 	samePlatformBoost = 4

@@ -7,7 +7,7 @@ import (
 )
 
 // parse reads votes such as "ax bx:early". The first letter is the owner and the second the answer. A vote is
-// drawn after all before it, from a trusted worker of the dominant class, with two chances and one look, unless it says otherwise.
+// drawn after all before it, from a trusted worker of the dominant class, with a budget of two and one spent, unless it says otherwise.
 func parse(text string) (votes []Vote) {
 	for word := range strings.FieldsSeq(text) {
 		index := uint64(len(votes) + 1)
