@@ -129,7 +129,9 @@ func (f *faultsCommand) record(cmd *cobra.Command, _ []string) error {
 // settleLoad completes the options from the load's flags, so that a bad one is refused before anything is built or started.
 func (f *faultsCommand) settleLoad(cmd *cobra.Command) (err error) {
 	f.options.Log, f.options.Fleet = cmd.ErrOrStderr(), faults.Volunteers(f.agents, f.options.Seed)
+	f.options.Tidelab, err = os.Executable()
 	switch {
+	case err != nil:
 	case f.options.Analysts < 1:
 		return fmt.Errorf("a run needs an analyst, not %d", f.options.Analysts)
 	case f.profile != "":
@@ -153,7 +155,7 @@ func (f *faultsCommand) run(cmd *cobra.Command, observe func(*history.Recorder) 
 	return checkHistory(cmd, f.history, nil)
 }
 
-// collectWithoutAssists keeps the garbage of the fleet and the replays from delaying the clients, which share
+// collectWithoutAssists keeps the garbage of the replays from delaying the clients, which share
 // this process and are timed. A collection that races a growing heap makes whoever allocates wait for it,
 // for seconds on an overloaded machine. One that is asked for, with no limit on the heap, does not.
 func collectWithoutAssists(ctx context.Context) {

@@ -6,10 +6,13 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +31,8 @@ type Options struct {
 	Analysts int
 	// Fleet joins the pool for the run, unless it has no agents.
 	Fleet fleet.Profile
+	// Tidelab is the path of the program that runs the fleet.
+	Tidelab string
 	// Log hears of each fault.
 	Log io.Writer
 
@@ -81,16 +86,17 @@ func Record(ctx context.Context, analyst, operator client.Config, options Option
 func observe(ctx context.Context, analyst, operator client.Config, options Options, record *history.Recorder, during func()) error {
 	fleetRuns := func() uint64 { return 0 }
 	if options.Fleet.Agents > 0 {
-		invite, err := fleet.Invite(ctx, operator)
-		if err != nil {
-			return err
-		}
-		volunteers, err := fleet.Start(ctx, fleet.Config{Profile: options.Fleet, Invite: invite, Salt: invite.Secret})
+		volunteers, err := startFleet(ctx, operator, options)
 		if err != nil {
 			return err
 		}
 		defer volunteers.Stop()
-		fleetRuns = func() uint64 { return volunteers.Report().Shards }
+		fleetRuns = func() uint64 {
+			if err := volunteers.Err(); err != nil {
+				record.Troublef("%v", err)
+			}
+			return volunteers.Report().Shards
+		}
 	}
 	fmt.Fprintf(options.Log, "recording for %v\n", options.Duration)
 	if err := errors.Join(runLoad(ctx, analyst, options, record, during), ctx.Err()); err != nil {
@@ -98,6 +104,27 @@ func observe(ctx context.Context, analyst, operator client.Config, options Optio
 	}
 	record.Add(history.Entry{End: &history.End{At: record.Now(), FleetRuns: fleetRuns()}})
 	return nil
+}
+
+// startFleet gives it a process of its own. In this one, the clients that are timed would queue behind its agents.
+func startFleet(ctx context.Context, operator client.Config, options Options) (fleet.Processes, error) {
+	dir, err := os.MkdirTemp("", "tidelab-fleet-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	config, profile := filepath.Join(dir, "operator.toml"), filepath.Join(dir, "fleet.toml")
+	if err := errors.Join(operator.Save(config), options.Fleet.Save(profile)); err != nil {
+		return nil, err
+	}
+	volunteers, err := fleet.Spawn(options.Tidelab, options.Fleet.Agents, options.Log, "--operator", config, "--profile", profile)
+	for ; err == nil && !volunteers.Ready(); time.Sleep(fleet.ReportEvery) {
+		err = cmp.Or(ctx.Err(), volunteers.Err())
+	}
+	if err != nil {
+		volunteers.Stop()
+	}
+	return volunteers, err
 }
 
 // Validate says why [Run] would refuse the options.

@@ -47,7 +47,7 @@ func TestAPoolKeepsItsPromisesUnderFaults(t *testing.T) {
 	}
 	t.Parallel()
 	options := Options{
-		Seed: 1, Duration: 25 * time.Second, Analysts: 2, Fleet: Volunteers(testAgents, 1), Log: t.Output(),
+		Seed: 1, Duration: 25 * time.Second, Analysts: 2, Fleet: Volunteers(testAgents, 1), Log: t.Output(), Tidelab: pooltest.Program(t, "tidelab"),
 		Dir: t.TempDir(), Program: pooltest.Program(t, "tidepool"), Coordinators: 3, Gateways: 2,
 		Only: []string{"empty-disk", "cut-from-peers", "no-majority", "gateway-kill"},
 	}
@@ -61,7 +61,7 @@ func TestAPoolKeepsItsPromisesUnderFaults(t *testing.T) {
 func TestRecordingAPoolThatRunsElsewhere(t *testing.T) {
 	t.Parallel()
 	pool := pooltest.Start(t, launch.Options{Coordinators: 1})
-	options := Options{Seed: 2, Duration: time.Second, Analysts: 2, Fleet: Volunteers(testAgents, 2), Log: t.Output()}
+	options := Options{Seed: 2, Duration: time.Second, Analysts: 2, Fleet: Volunteers(testAgents, 2), Log: t.Output(), Tidelab: pooltest.Program(t, "tidelab")}
 	figures := recorded(t, func(record *history.Recorder) error {
 		return Record(t.Context(), pool.Analyst, pool.Operator, options, record)
 	})
