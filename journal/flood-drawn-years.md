@@ -30,6 +30,9 @@ The figures are for the small estuary with a levee, over 100 seeds of 1,000 year
 
 I expected wrongly guessed failures to be the largest residue. They are not, on this site, since a level is far smoother than a loss. The exact chance stays because it costs nothing.
 
+On the large basin the gain is only 6.4 times, at 2,000 years and at 47,000, against 13 on the small one. My guess is that its long polder never fills, so that a failure's cost depends on when it comes, and the control
+takes every failure to come at the median strength. A second failure for each control flood, at another strength, is the thing to try. I first took the low gain at 2,000 years for the rarest strata's, and expected it to rise with the years. It did not.
+
 **What failed.** At first the whole control was subtracted. With a roughness of 0.039999 to 0.040001, the average of 100 years then moved by 2%, which is 1.6 standard errors: the interpolation wiggles along
 a direction in which nothing changes. So I subtracted the share, from 0 to 1, that leaves the least variance, and the intervals held over 200 seeds. But that is unsafe where it matters most. In years that happen
 to meet no breach, the control looks like noise, and is dropped just when it alone knows of the loss. Now the share is fitted only where years draw nothing but ranges, which have no rare events.
@@ -69,3 +72,11 @@ steady flow the formula's. It reads the levels where the faces do, so the step d
 
 The old way reweights years by the rank of their loss, which assumes that the loss follows one peak. Reweighting each peak by itself would count a correlated peak twice. So a year's weight is the ratio of the whole joint density, copula included,
 over groups of years that lie between the same marks. Where only the river matters, the two ways agree within 5%, and a test holds them to that.
+
+## Shards, and the basin run
+
+A shard's size enters the hashes, so it cannot follow the fleet. Five years in a row have one peak in each fifth of the distribution, which evens the shards' costs and spreads their start-up and their dense outputs. But a job waits for its longest shard,
+so a large grid with few years has one year in each. The pool makes blocks of them as its fleet needs.
+
+The simulator gave the basin's fleet a stretch of 2.13 cold and 2.11 warm, so the warm-up studies that the benchmark first had were deleted. The real run then took 2.13. The first large town, with cells of 20 m and a valley 4 km wide,
+took 22 to 50 s a flood, and the town was made narrower to keep 200 floods a core within minutes. The study chose to solve its every cell.
