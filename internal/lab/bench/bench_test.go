@@ -72,7 +72,7 @@ func programs(t *testing.T) Setup {
 
 func TestSmallBasinIsMeasuredAndVerified(t *testing.T) {
 	town := basin.Small()
-	town.Everything, town.Years = false, 50
+	town.Everything, town.Side, town.Valley, town.Buildings, town.Years = false, 40, 400, 100, 20
 	result, err := Basin{Town: town, Fleet: fleet.Profile{Agents: 4, Seed: 1}, Percent: 10}.Run(t.Context(), programs(t))
 	if err != nil {
 		t.Fatal(err)

@@ -19,7 +19,7 @@ import (
 // StudyFile is the name of the study among the files.
 const StudyFile = "study.toml"
 
-// Town is the size of a basin. Lengths are in metres.
+// Town is the size of a basin. Lengths are in metres. Sizes far from those of [Small] and [Large] may give a study that is refused.
 type Town struct {
 	Side     int // cells
 	CellSize float64
