@@ -41,6 +41,7 @@ slips and the pages grow with the job. At full size the steps fell minutes behin
 
 | `noisy`, warm | Median stretch | Worst |
 |---|---|---|
+| simulated at full size, one seed, three jobs | 3.68 | 3.73 |
 | simulated, 8,000 agents, 5 seeds, before that list | 3.59 | 3.65 |
 | a real pool of 200 stand-ins on three busy cores, three jobs of 10,000 shards | 3.42 | 3.42 |
 
@@ -51,4 +52,5 @@ Before the list of first votes they won 34, and 34 and 37 when they gambled from
 
 - A fleet that is wrong more often than once in 100 shards still never ends a job, since all its workers are caught.
 - A pool of three or four loses two workers' votes before it is found noisy. Its first job can then lack owners for some blocks, as after any two catches.
+- The first job at full size took 4.34, with 85 s in its last 1%. The four after it rose from 3.66 to 3.73, and we have not found out whether that goes on.
 - Small pools do worse: 8 agents with 2,000 shards a job took a stretch of 4.1.
