@@ -1,9 +1,10 @@
 package hydro
 
 const (
-	// A cell is on a crest if the ground falls by LeastCrest on both sides of it, within widestCrest in all.
+	// LeastCrest is how far the ground must fall on both sides of a cell, within widestCrest in all, for it to be on a crest.
+	LeastCrest = 0.2
 	// Over anything wider, friction takes more head than a weir would.
-	LeastCrest, widestCrest = 0.2, 100
+	widestCrest = 100
 
 	// On cells larger than evenCell, the relief of a step fades. See journal/flood-weirs-and-steps.md.
 	evenCell = 50

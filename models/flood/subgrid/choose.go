@@ -22,8 +22,9 @@ const (
 	fewCells = 1 << 14
 	// fewestAcross is how many of the solver's cells must be left along the grid's shorter side.
 	fewestAcross = 8
-	// closeEnough is the most Error that a study accepts by itself. See journal/flood-subgrid.md.
-	closeEnough = 0.015
+	// closeEnough is the most Error that a study accepts by itself. Where the floods meet a crest, one that
+	// lies between the pilots may just top it and differ by more, so it accepts less. See journal/flood-subgrid.md.
+	closeEnough, closeEnoughAtCrests = 0.02, 0.015
 )
 
 // Choice is the size of a study's cells, in those of its terrain.
@@ -96,7 +97,9 @@ func Choose(ctx context.Context, site sim.Site, given int, solve Solver) (Choice
 			return Choice{}, err
 		}
 		for _, choice := range choices {
-			if choice.Chosen = given == 0; !choice.Chosen || choice.Error <= closeEnough {
+			truth, _ := c.truth() // which the choice was made from
+			choice.Chosen = given == 0
+			if !choice.Chosen || choice.Error <= truth.allowed {
 				return choice, nil
 			}
 		}
@@ -157,7 +160,7 @@ func (c *chooser) tune(ctx context.Context, size int, always bool) (Choice, erro
 	turn, roughen, expected := truth.fit(depths)
 	choice.Turning, choice.Rougher = choice.Turning+float64(turn*turningStep), roughen*rougherStep
 	choice.Against, choice.Error = c.finest.Size, expected
-	if !always && expected > 2*closeEnough {
+	if !always && expected > 2*truth.allowed {
 		return choice, nil
 	}
 	if depths, err = c.solve(ctx, "tuned"+strconv.Itoa(size), site, pilotsOf(choice.Tuning)); err != nil {

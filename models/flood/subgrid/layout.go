@@ -157,7 +157,7 @@ func (l *Layout) adopt(cutOff []int) {
 				if near < 0 || max(l.floor(near), l.fine.Bed[at]) >= best.floor {
 					continue
 				}
-				if owner, close := l.wayBetween(l.blockOf(at), l.Owner(near)); close {
+				if owner, touch := l.wayBetween(l.blockOf(at), l.Owner(near)); touch {
 					best = offer{at, owner, max(l.floor(near), l.fine.Bed[at])}
 				}
 			}

@@ -59,16 +59,22 @@ func probes(t *hydro.Terrain) (plots []sim.Plot) {
 // average, with any curve of damage. So an error in depth is measured against how fast depths grow with
 // the logarithm of the return period: a centimetre is 1% where they grow by a metre, and 10% where by ten centimetres.
 type truth struct {
-	depths [][]float64 // of each flood, at each probe
-	groups []int       // each probe's, or -1: its tile, and the first flood to wet it
-	growth []float64   // of each group's sum of depths, in each flood
+	depths  [][]float64 // of each flood, at each probe
+	groups  []int       // each probe's, or -1: its tile, and the first flood to wet it
+	growth  []float64   // of each group's sum of depths, in each flood
+	allowed float64     // the most Error that is close enough
 }
 
 const groups = tiles * tiles * pilots
 
 func newTruth(site *sim.Site, depths [][]float64) *truth {
-	t, terrain := &truth{depths: depths, growth: make([]float64, groups*pilots)}, &site.River.Terrain
+	t, terrain := &truth{depths: depths, growth: make([]float64, groups*pilots), allowed: closeEnough}, &site.River.Terrain
 	for probe, plot := range site.Plots {
+		for axis := 0; axis < 2 && depths[pilots-1][probe] > 0; axis++ {
+			if face, _ := terrain.Face(plot.Cell, axis, &site.River.Settings); face.Crest > 0 {
+				t.allowed = closeEnoughAtCrests
+			}
+		}
 		first := 0
 		for first < pilots-1 && depths[first][probe] == 0 {
 			first++

@@ -11,7 +11,10 @@
 package vec
 
 // Lanes is the width of a vector, and LaneBits its logarithm.
-const Lanes, LaneBits = 4, 2
+const (
+	Lanes    = 4
+	LaneBits = 2
+)
 
 // Magnitude is x.Abs() in one instruction instead of three, if x was loaded and not computed.
 func Magnitude(x F) F { return x.ToBits().And(Word(1<<31 - 1)).BitsToFloat32() }
