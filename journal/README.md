@@ -96,6 +96,8 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [flood-inputs](flood-inputs.md) | Which files can be refused without refusing sound ones? |
 | | [reading-the-gis-formats](reading-the-gis-formats.md) | Do we read grids and projections as GDAL does? |
 | | [flood-scheme](flood-scheme.md) | Which scheme gives a loss that does not depend on its time step? |
+| | [flood-weirs-and-steps](flood-weirs-and-steps.md) | Why did a levee pass too much, and the loss depend on the size of the cells? |
+| | [flood-subgrid](flood-subgrid.md) | How are fewer cells solved for the same answer, and how few? |
 | | [flood-sense-checks](flood-sense-checks.md) | How is a flood that makes no sense told from a bad one? |
 | | [flood-sizes](flood-sizes.md) | Which floods does fast mode solve? |
 | | [flood-stratified-years](flood-stratified-years.md) | How do fewer years give the same error, and a true one? |

@@ -1,11 +1,13 @@
 package flood
 
 import (
+	"flag"
 	"math"
 	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/internal/madeup"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -70,5 +72,30 @@ func TestAStudyChoosesItsCellsWhateverItsBuildingsAndScenarios(t *testing.T) {
 	all, one := choose(brook.Fine(11).Append("study.toml", dikeScenario)), choose(alone)
 	if choice := all.Cells.Subgrid; choice != one.Cells.Subgrid || choice.Size == 1 || !choice.Chosen || !(choice.Error > 0 && choice.Error < 0.02) {
 		t.Errorf("the study chooses %+v, and its first building alone %+v", choice, one.Cells.Subgrid)
+	}
+}
+
+var towns = flag.Int("towns", 0, "how many to make up for the choice of cells; each takes a CPU-minute")
+
+func TestTheCellsThatATownChoosesGiveTheLossesOfItsOwn(t *testing.T) {
+	for seed := range uint64(*towns) {
+		path, err := madeup.New(101+seed, 240).Write(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		results := func(size *int) *Results {
+			s, err := study.Load(path, func(f *study.File) { f.Hydraulics.Subgrid = size })
+			if err != nil {
+				t.Fatal(err)
+			}
+			return run(t, s, t.TempDir(), nil)
+		}
+		chosen := results(nil)
+		got, want := chosen.Scenarios[0], results(new(1)).Scenarios[0]
+		average, rare := got.AverageAnnualLoss/want.AverageAnnualLoss-1, got.Ranking.Loss(100)/want.Ranking.Loss(100)-1
+		t.Logf("town %d: cells of %d, the average %+.1f%% and the 100-year loss %+.1f%%", seed, chosen.Cells.Subgrid.Size, 100*average, 100*rare)
+		if !(math.Abs(average) < 0.02 && math.Abs(rare) < 0.03) {
+			t.Error("want 2% and 3%")
+		}
 	}
 }
