@@ -36,8 +36,8 @@ In the other the pool still ran version 2 of the rules, whose commands have no r
 | Option | Why, or why not |
 |---|---|
 | All in the log (0.3.0) | Each coordinator writes each at least twice, and every snapshot has them. But it is the quickest way for a small job. |
-| In the log, but merged early and deleted | 0.3.0 does this when room is short. The store still has all that is in flight. On `field`, followers wrote 11.7 GB and the leader 8.4 GB with it. |
-| **The log for a job's first 8 MiB, and then batches on two of three disks** | Chosen (commit 6f23042). On `field`, followers write about 7 GB and the leader 3 GB. |
+| In the log, but merged early and deleted | 0.3.0 does this when room is short. The store still has all that is in flight. A `field` job that went over to it half way had the followers write 11.7 GB each, and the leader 8.4 GB. |
+| **The log for a job's first 8 MiB, and then batches on two of three disks** | Chosen (commit 6f23042). On `field`, the followers wrote 7.9 GB each, and the leader 3.3 GB. What all three write beside the values is votes. |
 
 So there are still two ways for a small value, and they are a real trade-off: a batch costs a file, three syncs and a wait.
 The log is also what a batch falls back on, so no trouble with objects can stop votes.
@@ -45,7 +45,7 @@ The log is also what a batch falls back on, so no trouble with objects can stop 
 Two guesses were wrong.
 
 - **That a read for each value would do.** Nearly all of a large job's pages become ready in its last ten seconds, and each of a page's values is in another batch.
-  A value then took 130 µs, and the seal came 12.4 s after the last vote. Batches are now in the order of their shards, and a task reads its pages' values together.
+  A value then took 130 µs, and the seal came 12.4 s after the last vote. Batches are now in the order of their shards, and a task reads its pages' values together. The seal then took 0.23 s.
 - **That the rule for scarce room could stay.** `field` stores 4.2 GB, which on disks of 8 GiB counted as scarce. Merging pairs of 2 KB values into files then added to the disk,
   since a batch is freed only with its last value. A job whose remaining values will fit is now left alone.
 
@@ -60,8 +60,8 @@ These runs are `field-maps` on separate machines, with three coordinators of 8 c
 
 | Change | What it gained by itself |
 |---|---|
-| Keepers, and parcels at the gateways | About 170 maps a second, against 100. The leader's lock was always held. |
-| Looking at a group's blocks without copying its page's list, and booking room by recent sizes | 1,150 a second. Then the disks were the limit, at about 300 MB/s each. |
+| Keepers, and parcels at the gateways | About 170 maps a second in a new pool, against 100. The leader's lock was always held. |
+| Looking at a group's blocks without copying its page's list, booking room by recent sizes, and groups of sixteen (not timed apart) | 1,150 a second in a warm pool. Then the disks were the limit, at about 300 MB/s each. |
 | Merges that start while others are under way, and coordinators that take turns at being spared | No more speed. Objects stayed under 2 GB, where they had passed 5 GB. |
 | Groups that grow with each block's size | Worse. Neighbours of different sizes then belong to different groups. |
 | Counting only one holder of a block | Simulated, 2,800 objects for 15,000 maps in place of 6,900 |
@@ -70,11 +70,17 @@ These runs are `field-maps` on separate machines, with three coordinators of 8 c
 The last two took longest to find. Gatherings had five values where they should have had sixteen, and we first blamed agents that held too much, the cap on uploads, and slow links.
 The cause was that a block with a spare vote has two holders, and the second stood between its block and the next.
 
+With all of that, a new pool's job took a stretch of 5.58, where the simulator gives 3.3 for sums. The servers spent about 19 ms on a map, votes included, which is 4.6 times the floor.
+Each disk took 16.5 GB, where two had taken 41 GB. But the pool took only 900 maps a second, with the leader's lock held 93% of the time: 32% to review uploads,
+21% to plan merges, and 18% to digest pages of 8,192 blocks. We then made those three rarer or smaller, and have not yet timed that on separate machines.
+
 Gateways had always dropped the size that an agent states for a large value. With that mended, blocks would have grown to 28 maps, and the simulated stretch from 2.5 to 3.3.
 So large values have a budget of their own, which grows with the keepers' cores.
 
 ## What is left
 
+- The leader polls its parked values and its mergeable blocks. Both should follow from the commands that change them.
+- In `field`, the store still peaks at 700 MiB, nearly all of it votes.
 - Only coordinators' disks store values, so storing does not grow with added keepers.
 - The gateway and the agent can still pass a large value whole, which no leader asks for any more.
 - Once no pool runs version 2, a vote need not be held back for its first large value, and an upload needs fewer states.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -16,6 +17,8 @@ const (
 	foldBlocks, taskBlocks = 48 << 10, 6 << 10
 	// mergesAtOnce bounds those that are under way, and so what is on the disks twice. They are shared out in tasks of mergesPerTask.
 	mergesAtOnce, mergesPerTask = 128, 4
+	// To plan merges the leader looks at all blocks that are in none, so it does that less often in a large job.
+	mergePausePerShard, longestMergePause = time.Microsecond, 300 * time.Millisecond
 )
 
 // foldingChores fold the pages of a job of small values, which stay until it ends.
@@ -74,6 +77,7 @@ func (r *reign) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.Agr
 // mergingChores replace settled neighbours with their subtrees, in a job whose values are large or short of room.
 func (r *reign) mergingChores(s *sealer) (chores []*Chore) {
 	overturns := s.job.Overturns()
+	s.nextFold += min(time.Duration(s.job.Contract().Shards)*mergePausePerShard, longestMergePause)
 	all := slices.DeleteFunc(s.beforeOverflow(r.ledger.MergePlans(s.job, mergesAtOnce, s.room >= scarce)), func(plan ledger.Plan) bool {
 		return slices.ContainsFunc(s.merging, func(span reduce.Block) bool { return span.Start < plan.Span.End() && plan.Span.Start < span.End() })
 	})

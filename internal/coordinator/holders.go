@@ -100,6 +100,9 @@ func (r *reign) reviewParked(now time.Duration) {
 	var last *upload // to be unparked
 	for seen := 0; all.leftInRound > 0 && (seen < parkedPerReview || r.inOneGroup(last, all.parked[0])); seen++ {
 		u := all.parked[0]
+		if len(all.all) >= unparkedAtOnce && !r.inOneGroup(last, u) {
+			return // the round goes on from here once there is room
+		}
 		all.parked, all.leftInRound = all.parked[1:], all.leftInRound-1
 		if r.sessionOf(u.worker()) != nil {
 			u.heard = now
@@ -110,7 +113,7 @@ func (r *reign) reviewParked(now time.Duration) {
 			r.dismiss(u)
 		case now-u.heard > promisePatience, r.holdsUpTheEnd(now, u):
 			r.endUpload(u)
-		case (len(all.all) < unparkedAtOnce || r.inOneGroup(last, u)) && r.mayFetch(u):
+		case r.mayFetch(u):
 			last = u
 			r.unpark(u)
 			u.promiseEnds = now + promisePatience

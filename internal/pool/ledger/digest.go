@@ -7,6 +7,7 @@ import (
 	"math/bits"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // One digest takes at most so many records of each small kind, open jobs, and pages
@@ -17,6 +18,8 @@ const (
 	digestOpenJobs    = 16
 	digestOpenPages   = 16
 	digestSealedPages = 4
+	// From version 3 on, a page of over digestPageShards counts as several. A job of maps has pages sixteen times as large.
+	digestPageShards = 512
 )
 
 // Digest sums up a sample of the ledger's records, so that coordinators can tell
@@ -27,7 +30,7 @@ const (
 // has records from all over it, and rounds in a row come to every record. A difference in
 // how votes are counted need not wait for that: see [Ledger.hashCount].
 func (l *Ledger) Digest(round uint64) uint64 {
-	d := &digest{round: round, sum: uint64(len(l.workers) + len(l.jobs))}
+	d := &digest{round: round, byShards: l.RulesVersion() >= 3, sum: uint64(len(l.workers) + len(l.jobs))}
 	d.add(0, l.pool)
 	for _, account := range l.accounts {
 		d.add(0, account)
@@ -81,6 +84,7 @@ func bit(set bool) uint64 {
 // A digest adds up the hashes of records, so their order does not matter.
 type digest struct {
 	round, sum uint64
+	byShards   bool
 	buffer     []byte
 }
 
@@ -106,8 +110,12 @@ func (d *digest) addJobs(jobs []*Job, most, pages int) {
 		for _, s := range sample(j.subtrees, pages, lap) {
 			d.add(0, s)
 		}
-		d.addBlankPages(j, pages/min(len(jobs), most), lap)
-		for _, p := range sample(j.pages, pages/min(len(jobs), most), lap) {
+		share := pages / min(len(jobs), most)
+		if d.byShards && j.contract != nil {
+			share = max(1, min(share, share*digestPageShards>>reduce.KeptLevel(j.contract, j.contract.Shards)))
+		}
+		d.addBlankPages(j, share, lap)
+		for _, p := range sample(j.pages, share, lap) {
 			d.addEncoded(j.Serial(), p.record, p.encode())
 		}
 	}
