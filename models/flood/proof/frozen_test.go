@@ -7,7 +7,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"strings"
@@ -33,9 +32,6 @@ const frozenStudies = "testdata/method-%d.zip.zst"
 
 func frozenExports(t *testing.T, method int) exporttest.Entries {
 	t.Helper()
-	if _, err := os.Stat(fmt.Sprintf(frozenStudies, method)); errors.Is(err, fs.ErrNotExist) && method == Method {
-		t.Skip("this method is not released yet; -freeze writes its exports")
-	}
 	return unpacked(t, fmt.Sprintf(frozenStudies, method))
 }
 
@@ -63,7 +59,7 @@ func TestFrozenExportsVerify(t *testing.T) {
 		t.Run(fmt.Sprint("method ", method), func(t *testing.T) {
 			for _, export := range frozenExports(t, method) {
 				if _, err := verify(t, export.Data, os.Getenv("SKIP_SHARDS") == ""); err != nil {
-					t.Errorf("%s: %v\nRegulators hold files like it. Once a method is released, a change needs a new one.", export.Name, err)
+					t.Errorf("%s: %v\nUntil a method is released, -freeze writes its exports again. After that regulators hold files like it, and a change needs a new method.", export.Name, err)
 				}
 			}
 		})
@@ -164,7 +160,7 @@ func freezeExports(t *testing.T) {
 	}{
 		{"river.zip", river.Append("study.toml", scenario), 0},
 		{"maps.zip", onEarth(t, brook.Mapped("level"), "terrain.asc", "10.asc", "100.asc").Replace("study.toml", "years = 2000", "precision = 0.002"), 0},
-		{"coast.zip", brook.Coast().Append("study.toml", "sizes = 4\nextra_sizes = 0\n[[scenario]]\nname = 'higher'\nsea_rise = 0.3\n"), 0},
+		{"coast.zip", brook.Coast().Replace("study.toml", "[hydraulics]", "[hydraulics]\nsubgrid = 2").Append("study.toml", "sizes = 4\nextra_sizes = 0\n[[scenario]]\nname = 'higher'\nsea_rise = 0.3\n"), 0},
 		{"levees.zip", brook.Leveed(), 100},
 		{"estuary.zip", brook.Estuary(), 100},
 	} {
