@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -105,6 +107,9 @@ func TestASmallStackChangesNoAnswer(t *testing.T) {
 }
 
 func TestFewAddressesMeanFewerShardsAtOnce(t *testing.T) {
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector takes gigabytes of addresses for itself")
+	}
 	if !inChild() {
 		execute(t, []string{childVariable + "=1", "GOMAXPROCS=4"}, "sh", "-c", `ulimit -v 16777216 && exec "$0" -test.run="^$1\$"`, os.Args[0], t.Name())
 		return

@@ -42,7 +42,7 @@ test("a Go kernel", { skip: noGo }, async (t) => {
 test("a small flood study of Muncie", { skip: noGo }, async (t) => {
   const cwd = scratch(t);
   await tidepool(cwd, "flood", "init", ".");
-  const study = readFileSync(join(cwd, "study.toml"), "utf8").replace(/^sizes.*/m, "sizes = 2");
+  const study = readFileSync(join(cwd, "study.toml"), "utf8").replace(/^sizes.*/m, "sizes = 2").replace(/^duration_hours.*/m, "");
   writeFileSync(join(cwd, "study.toml"), study);
   await tidepool(cwd, "flood", "jobs", "study.toml", "--local", "--years", "3000", "-o", "results");
   await assertMatches(cwd, "results/jobs/baseline-flows/job.toml");
