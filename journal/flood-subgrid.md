@@ -63,12 +63,13 @@ So the default is safe there, and seldom fast. A pilot at each levee's crest wou
 | The same on 2,000² cells | stopped after 4,000, three times | 310, 310, 283 | 6 | −0.6% |
 | The same on 10,000² cells | refused | 346 (one run, busy) | 36 | not known; compared with N = 6 |
 
-The waits on 32 cores were 27 to 31 s against 22 to 26, and over 250 s against 62 to 68. The largest needed 1 GiB for a pilot's shard, 256 MiB for the others, and 4.6 GiB on the host.
+The waits on 32 cores were 27 to 31 s against 22 to 26, and over 250 s against 62 to 68. The largest needed 1 GiB for a pilot's shard, 256 MiB for the others, and 4.6 GiB on the host. In full mode, with 100 years, it took 414 CPU-seconds within the same limits.
 
 ## Against SFINCS
 
-One flood of 24 hours on the wet 996 × 288 cells of `bigriver`, on one thread of a busy machine, once each. SFINCS took 58, 3.2 and 1.1 CPU-seconds with sub-grids of 2, 4 and 6. The last two were 17 and 27 mm from the first, as a root mean square,
-and all were 160 mm below its own plain grid.
+One flood of 24 hours on the wet 996 × 288 cells of `bigriver`, on one thread of a busy machine. SFINCS took 58, 3.2 and 1.1 CPU-seconds with sub-grids of 2, 4 and 6, once each. The last two were 17 and 27 mm from the first, as a root mean square,
+and all were 160 mm below its own plain grid. By turns with ours, three times, its sub-grid of 4 took 2.3 to 3.0 s. Ours took 0.27 s at N = 4 and 0.11 to 0.15 s at N = 6, each the best of several runs.
+Once fitted, those are 12 and 16 mm from N = 1 over the pilot floods. So at about equal error ours is 20 times as fast, and at equal cells 8 to 11 times. The two errors are against different references, and our pilots are not counted.
 
 ## The losers' code
 
