@@ -12,7 +12,7 @@ So no order of work is enough. Those blocks need what a job's last ones get.
 
 When a job's first 21% is cut, those blocks get a deadline of 0.3 times what is then left of the job. The ordinary patrol and rescue do the rest, five times as often.
 For their last four shard times the blocks go ahead of other leases, and may buy third votes.
-It applies only to a job that runs alone and has over 30 s left, and ends if the leader is short of CPU.
+It applies only to a job that runs alone and has over 30 s left, and ends if the leader stays short of CPU.
 
 ## The options
 
@@ -36,6 +36,12 @@ The cost is that of copies which are cancelled. It does not show in the runs a s
 - **That a smooth curve would be as good as one step.** It spreads the haste over twice as many blocks, so that none really goes first.
 - **That the stragglers were long shards.** Most were short ones. An agent runs its longest first near a job's end, and on `field` that begins after a quarter of the job.
 - **That a deadline of 16 shard times for all blocks would steady the prefix when costs rise.** It did not. Half of the blocks were cut from the dearest region, and those were 97% of the work. Now a third are (8fc0b5a), which costs that job 0.05.
+
+## On a real pool
+
+With the full `field` fleet on 17 machines, one warm job had its fifth after about 128 s. In the job before it the prefix never passed twelve shards, as if the rule were off.
+The rule then ended for good once the leader had been full for a single tick, so that is the likely cause. It now takes three seconds of that. This was not run again on real machines.
+In the simulator, 27 of 30 warm jobs on 10,000 agents had their fifth in time.
 
 ## What is left
 

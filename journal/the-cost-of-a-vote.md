@@ -32,7 +32,19 @@ At the pace of a warm `field` job each vote costs far more: 140 µs on the leade
 A collection costs in proportion to the live heap, which was allowed to grow by 40%. That suits a heap of 3 GiB, and is needlessly mean to one of 1 GiB.
 Garbage may now come to twice the live heap, up to 1.5 GiB on a coordinator and 0.5 GiB on a gateway.
 
-@@HEAP
+| Flat out, on two different clusters | Before | After |
+|---|---|---|
+| The leader's collections for each million votes | 23 | 5 |
+| Its collector, for each vote | 27 µs | 6 µs |
+| Its CPU in all | 65 µs | 55 µs |
+| Its lock | 17 µs | 19 µs |
+| Votes a second | 55,000 | 49,000 |
+| A gateway's collector | 15 µs | 5 µs |
+| A gateway's CPU in all | 93 µs | 85 µs |
+
+The collector's share fell as expected, but the rate did not rise. It is set by the lock, and most of the collector's work had been on idle cores.
+The second run had other machines, and had the trust rules in a package of their own, at about three more allocations a vote. We did not separate those two.
+In a warm `field` job the leader's CPU went from 140 µs a vote to 107, and its memory from 2.5 GiB to 4.0. The targets are all missed.
 
 ## Does prefetching still pay?
 
