@@ -6,7 +6,7 @@ The last run of `field` on separate machines had taken a stretch of 4.3, with th
 [taught to spare itself](a-busy-leader.md), but we had timed it only beside its own fleet. We expected it to be the limit still.
 
 It was not. At 20,000 votes a second it held its lock for 30 to 45% of the time, and for up to 80% or so while confirmations were drawn near a job's end.
-[performance.md](../docs/performance.md#on-separate-machines) has the method, and the figures of the last three rows.
+The performance page of [release 0.3.0](last-measured-on-0.3.0.md) has the method, and the figures of the last three rows.
 
 | Machines | Commit | Cold | Second | Later, calm | With the leader killed and a gateway frozen |
 |---|---|---|---|---|---|

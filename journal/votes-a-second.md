@@ -78,4 +78,4 @@ and every later change would have had to remember the rule, on pain of a wrong s
 - A vote costs the coordinators about a fifth more CPU time than in 0.2.0, as it did. We made better use of the one core that limits the rate, and did little for the total.
 - The core takes about 5.4 µs for a vote of `bench votes`, and is busy for 90% of the time. Its profile is flat: no part that we could remove is over 5%.
 - A logged value is still copied into its entry, and again by Raft, and once more when it is folded. That is half of the leader's garbage with wide values.
-- On separate machines the `field` leader is [no longer the limit](../docs/performance.md#the-main-job), so we left its memory as it is.
+- On separate machines the `field` leader is [no longer the limit](field-on-many-machines.md), so we left its memory as it is.
