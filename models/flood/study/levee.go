@@ -22,6 +22,7 @@ func (l *loader) buildLevees(f scenarioFile, s *Scenario) error {
 		}
 		s.Changes = append(s.Changes, change)
 	}
+	l.besideLevees(f.Levees, land, &s.Site)
 	return nil
 }
 
