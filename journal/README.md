@@ -39,6 +39,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [runaway-speeds](runaway-speeds.md) | Why did speeds drift, and what else could? |
 | | [hunts](hunts.md) | How are machines that share a bug found? |
 | | [blaming-a-crash](blaming-a-crash.md) | Did the shard kill the agent, or did the volunteer? |
+| | [whose-report](whose-report.md) | How can a report print whole, and still not pose as the pool's word? |
 | | [disputes-that-cannot-hide](disputes-that-cannot-hide.md) | When is a sealed job marked as wrong? |
 | Keys | [authentication](authentication.md) | How does each role prove itself? |
 | | [proof-of-votes](proof-of-votes.md) | What stops a gateway from voting, or from using a token? |
@@ -110,6 +111,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [flood-vectors](flood-vectors.md) | How does one source in Go use vectors? |
 | | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
+| | [maps-in-memory](maps-in-memory.md) | Why did a fleet that writes maps run out of memory? |
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
 | | [late-refusals](late-refusals.md) | Why did a refusal take over 5 s on a busy machine? |
 | | [steady-tests](steady-tests.md) | Why did tests fail by chance? |

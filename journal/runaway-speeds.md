@@ -40,3 +40,11 @@ The fleet simulator checks only fleets of up to 32 agents, since each check read
 
 If any stored speed is out of bounds, all start afresh when the ledger is loaded, and so do the costs that were measured by them. Resetting only the ruined ones would have left
 them at 1 beside others at 1/60. The counts beside them are left alone, since coordinators compare those.
+
+## The soak
+
+A real pool of three coordinators, on 00f37c0, ran for 61 minutes with 12 stand-ins of 1 to 32 slots, one of them flaky. Sixty analysts took turns with tiny, `strict`, cancelled and 20,000-shard jobs.
+It sealed 12,192 jobs, of which 1,215 were replayed and matched. No job stuck and no coordinator ended. Sampled every three minutes, the speeds were mostly between 0.4 and 3, and the highest that we saw was 10.
+
+Memory did not level off. Each coordinator grew by about 33 KB a job, to 0.8 GiB. A heap profile put nearly all of it in the pages and votes that sealed jobs keep for rechecks.
+Those have a bound, which an hour of such jobs does not reach, so we have not seen it hold.
