@@ -39,9 +39,9 @@ The cost is that of copies which are cancelled. It does not show in the runs a s
 
 ## On a real pool
 
-With the full `field` fleet on 17 machines, one warm job had its fifth after about 128 s. In the job before it the prefix never passed twelve shards, as if the rule were off.
+With the full `field` fleet on 17 machines, two warm jobs had their fifth after 128 and 124 s, of 262 and 256. In the job before them the prefix never passed twelve shards, as if the rule were off.
 The rule then ended for good once the leader had been full for a single tick, so that is the likely cause. It now takes three seconds of that. This was not run again on real machines.
-In the simulator, 27 of 30 warm jobs on 10,000 agents had their fifth in time.
+In the simulator, 27 of 30 warm jobs on 10,000 agents had their fifth in time, but only 5 of 10 third jobs on 40,000. A larger job has more blocks that can be late, and more catches.
 
 ## What is left
 

@@ -111,6 +111,12 @@ These ran on 2,000 agents with as many very long shards as the full job has, 32 
 The last blocks of a job are now confirmations of shards that cost five to eight times the mean. Their confirmers were fast when they were drawn, and then drifted or paused.
 More candidates would mend that, but each is a chance for colluders.
 
+## At full size
+
+With the early look, and beside this release's other changes, `field` took 2.59 over ten simulated seeds, where 0.3.0 took 2.60 and 2.53 over five each. On 10,000 agents and the same ten seeds it took 2.53 against 2.47.
+On 17 machines three warm jobs took 2.51, 2.66 and 2.60, where 0.3.0 took 2.7 to 2.9. Pareto costs of index 3 took 2.43 against 2.36. `offices` took 2.29 against 2.24, and 2.36 against 2.27 with frequent pauses,
+but those new figures are of third jobs alone, which meet more liars. So the early look and the deletions together cost about 0.05.
+
 ## Wrong guesses
 
 - **That half of the scheduler would go.** The nine rules were about 60 lines. Most of the package is bookkeeping, and rules against agents that hold work up.
