@@ -46,7 +46,8 @@ type Spec struct {
 	Inputs       map[string][]byte
 	InputPaths   map[string]string
 	InputResults map[string]Result
-	// WholeInputs cuts no file into chunks, as in a version 1 contract.
+	// WholeInputs cuts no file into chunks, as in a version 1 contract. It is off because each machine must then
+	// fetch all of every input. Turn it on to get an old job's hashes again. See journal/inputs-in-chunks.md.
 	WholeInputs bool
 	// Outputs may come in any order.
 	Outputs []contract.Output
@@ -61,8 +62,11 @@ type Job struct {
 	Assurance string
 	Timeout   time.Duration
 	Group     string // keeps the job to a named group of machines
-	Vouched   bool   // asks for a vouched machine's vote on every block
-	Columns   map[string][]string
+	// Vouched asks for a vouched machine's vote on every block, so that no conspiracy of volunteers can spoil the job.
+	// It is off because those few machines then set the pace. Turn it on where that risk matters more than the wait.
+	// See journal/vouched-machines.md.
+	Vouched bool
+	Columns map[string][]string
 
 	Contract            *contract.Contract
 	Submitted, Admitted []byte

@@ -22,3 +22,13 @@ These figures are of release 0.3.0, and say nothing sure of a later one. `git sh
 | A replay and an audit of 2,000,000 shards | `tidepool replay`, `tidepool audit` | 216 to 226 and 2.2 to 2.4 CPU-seconds |
 | Running a shard in a child process | `go test ./sandbox -run none -bench Isolation` | 0.26 ms more, or 3 µs in a batch |
 | An idle agent | `tidepool agent` | 33 to 46 MiB, and 50 ms of CPU a minute |
+
+## The outside check
+
+A second checker, written from these pages alone and kept outside the repository, recorded a pool on nine virtual machines. It had three coordinators, 400 agents like those of `field`, and jobs of flood maps among others.
+The pool met 20 faults: power loss that drops unsynced writes, partitions both ways and one way, a killed, paused or slow leader, full disks, an emptied disk and a replaced machine.
+It sealed 536 jobs, and broke none of the 28 claims that were checked. One is that reads and writes of a job's name are linearizable, across clients, gateways and leaders.
+Work resumed within 1.6 s of each fault that left a majority, and the slowest `status` took 4.2 s.
+
+On one machine, with 2,500 agents, that checker also kills the leader during or just after a stop, pause, resume or cancel, and cuts a leader off while its successor takes writes.
+No answer was stale, every cancel held, and every other job sealed with the hash of its replay. It does catch a planted bug, in which a read skips the round of heartbeats.

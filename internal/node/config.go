@@ -52,7 +52,8 @@ type CoordinatorConfig struct {
 	OperatorTokenHash contract.Hash `toml:"operator_token_hash" comment:"The first operator's token in a new pool."`
 	// LogMiB is how much applied log it keeps, so that a short absence needs no snapshot. Zero is 128.
 	LogMiB int `toml:"log_mib,omitempty"`
-	// Bucket is the same on every coordinator.
+	// Bucket is the same on every coordinator. It holds more than their disks can, but is off because the pool
+	// then depends on it. Set it when inputs and results outgrow the disks. See journal/large-values.md.
 	Bucket *objects.BucketConfig `toml:"bucket,omitempty"`
 }
 
