@@ -5,7 +5,7 @@
 // A scheduler wants the idle and the fast, and colluders can be both. So it gets no say in who is drawn:
 //
 //   - No agent can answer without a ticket, and a ticket is issued only for a [Grant].
-//   - A grant that can confirm a vote comes only from [Block.Sample] or [Block.Search].
+//   - A grant that can confirm a vote comes only from [Draw.Sample] or [Draw.Search].
 //     Any other is for a machine of the scheduler's choice, and confirms nothing.
 //   - Every candidate that a draw finds is charged to its block, whether the scheduler takes it,
 //     passes it over or vetoes it. Its ticket carries the charge so far, and the log index of the draw.
