@@ -5,15 +5,14 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -31,7 +30,7 @@ type rig struct {
 	*testing.T
 	core     *Core
 	link     *Link
-	store    memoryStore
+	store    memstore.Store
 	contract *contract.Contract
 
 	now       time.Duration
@@ -68,7 +67,7 @@ func newRig(t *testing.T, shards uint64, columns uint32, changes ...func(*ledger
 	for _, change := range changes {
 		change(&rules)
 	}
-	r := &rig{T: t, store: memoryStore{}, term: 1, heard: map[uint64][]*wire.ToAgent{}, keys: map[uint64]*wire.VoteKey{}}
+	r := &rig{T: t, store: memstore.Store{}, term: 1, heard: map[uint64][]*wire.ToAgent{}, keys: map[uint64]*wire.VoteKey{}}
 	r.core = NewCore(CoreConfig{
 		Rules: rules, Tuning: dispatch.DefaultTuning(), SigningKey: ed25519.NewKeyFromSeed(make([]byte, 32)),
 		Uptime: func() time.Duration { return r.now }, Date: func() time.Time { return time.Unix(1e9, 0) },
@@ -235,34 +234,4 @@ func (r *rig) wantRuns(want uint64) {
 	if got := r.job().Runs(); got != want {
 		r.Fatalf("the job has %d runs, want %d", got, want)
 	}
-}
-
-type memoryStore map[string][]byte
-
-func (s memoryStore) Get(key []byte) ([]byte, error) {
-	value, found := s[string(key)]
-	if !found {
-		return nil, replica.ErrNotFound
-	}
-	return bytes.Clone(value), nil
-}
-
-func (s memoryStore) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	for _, key := range slices.Sorted(maps.Keys(s)) {
-		if !strings.HasPrefix(key, string(prefix)) {
-			continue
-		}
-		if err := visit([]byte(key), s[key]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s memoryStore) Set(key, value []byte) { s[string(key)] = bytes.Clone(value) }
-
-func (s memoryStore) Delete(key []byte) { delete(s, string(key)) }
-
-func (s memoryStore) DeletePrefix(prefix []byte) {
-	maps.DeleteFunc(s, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
 }

@@ -4,17 +4,15 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/lab/memstore"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -24,7 +22,7 @@ func TestFoldsPiecesOfEveryShape(t *testing.T) {
 	const shards, longRows = 1024, ledger.PartBytes/8 + 1
 	c := &contract.Contract{Shards: shards, Outputs: []contract.Output{{Name: "rows", Type: contract.F64, Length: 1, Reduce: contract.Concat}}}
 	for seed := range uint64(20) {
-		random, store := rand.New(rand.NewPCG(seed, 0)), memoryStore{}
+		random, store := rand.New(rand.NewPCG(seed, 0)), memstore.Store{}
 		put := func(span reduce.Block, rows []float64) ledger.Piece {
 			folder := reduce.NewFolder(c, span.Start)
 			for file, _ := binary.Append(nil, binary.LittleEndian, rows); folder.Next() < span.End(); file = nil {
@@ -71,34 +69,6 @@ func TestFoldsPiecesOfEveryShape(t *testing.T) {
 			t.Fatalf("seed %d: a missing value went unnoticed", seed)
 		}
 	}
-}
-
-type memoryStore map[string][]byte
-
-func (s memoryStore) Get(key []byte) ([]byte, error) {
-	value, found := s[string(key)]
-	if !found {
-		return nil, replica.ErrNotFound
-	}
-	return bytes.Clone(value), nil
-}
-
-func (s memoryStore) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	for _, key := range slices.Sorted(maps.Keys(s)) {
-		if !strings.HasPrefix(key, string(prefix)) {
-			continue
-		}
-		if err := visit([]byte(key), s[key]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s memoryStore) Set(key, value []byte) { s[string(key)] = bytes.Clone(value) }
-
-func (s memoryStore) DeletePrefix(prefix []byte) {
-	maps.DeleteFunc(s, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
 }
 
 // shelf has batches, and counts the parts that are read.
