@@ -171,8 +171,15 @@ func TestLostSettingsStopWorkUntilGivenAgain(t *testing.T) {
 	home := runMember(t, fakeGateway(t, identity, welcome))
 	for _, lose := range []func(path string) error{os.Remove, func(path string) error { return os.Truncate(path, 0) }} {
 		awaitStatus(t, home, Waiting, "")
-		if err := lose(home.path(settingsFile)); err != nil {
-			t.Fatal(err)
+		// Windows deletes no file while the agent is reading it.
+		for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
+			err := lose(home.path(settingsFile))
+			if err == nil {
+				break
+			}
+			if time.Since(began) > patience {
+				t.Fatal(err)
+			}
 		}
 		awaitStatus(t, home, Resting, "missing or empty")
 		terms := must(home.ChangeSettings(func(s *Settings) error { s.MainsOnly, s.BusyPercent = false, 0; return nil }))
