@@ -292,7 +292,7 @@ func (s *script) describeBlock(b ledger.Block) string {
 	case !b.HasValue():
 		return fmt.Sprintf("settled: shard %d fails", b.Winner().Failure.GetShard())
 	}
-	return "settled on " + strings.TrimRight(string(b.Winner().Hash), "\x00")
+	return "settled on " + strings.TrimRight(string(b.Winner().Hash[:]), "\x00")
 }
 
 func describeJob(j *ledger.Job) string {

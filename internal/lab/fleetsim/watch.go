@@ -1,7 +1,6 @@
 package fleetsim
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/plot"
@@ -54,6 +53,6 @@ func (w *watcher) wonByTwo() bool {
 	l := w.sim.Ledger()
 	return slices.ContainsFunc(w.looks, func(look look) bool {
 		b := l.Job(look.Job).Block(look.Span)
-		return b.Settled() && !bytes.Equal(b.Winner().Hash, w.sim.job(look.Job).right.hash[:]) && l.Count(b, nil).Backers == quorum.Trusted
+		return b.Settled() && b.Winner().Hash != w.sim.job(look.Job).right.hash && l.Count(b, nil).Backers == quorum.Trusted
 	})
 }

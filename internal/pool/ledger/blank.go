@@ -20,7 +20,7 @@ func (j *Job) makePages() {
 		return
 	}
 	for number, span := range reduce.Kept(j.contract) {
-		j.pages = append(j.pages, &page{job: j, number: number, span: span, record: &schema.Page{}})
+		j.pages = append(j.pages, &page{job: j, number: number, span: span})
 	}
 	j.foldable = make([]bool, len(j.pages))
 }

@@ -54,7 +54,7 @@ func (p Page) Blocks() iter.Seq[Block] {
 // Spans returns those of the blocks of a page that is not settled, in order. It reads none of the blocks.
 func (p Page) Spans() iter.Seq[reduce.Block] {
 	return func(yield func(reduce.Block) bool) {
-		for _, span := range p.page.spans {
+		for _, span := range p.page.listed.join(p.page.late).spans {
 			if !yield(span.unpack()) {
 				return
 			}
@@ -79,45 +79,40 @@ type Block struct {
 // Block returns the job's block at a span. If no vote has made it, it has no votes and is not settled.
 func (j *Job) Block(span reduce.Block) Block {
 	b, _ := j.lookup(span)
-	return Block{j, b}
+	return Block{j, orUncut(b)}
 }
 
 // Exists reports whether the log has cut the block.
-func (b Block) Exists() bool { return b.record != nil }
+func (b Block) Exists() bool { return b.record != &uncut }
 
 // Span returns the shards of a block that exists.
 func (b Block) Span() reduce.Block { return spanOf(b.record) }
 
 // Settled reports whether the block needs no more votes, as things stand.
-func (b Block) Settled() bool { return b.record.GetSettled() }
+func (b Block) Settled() bool { return b.record.Settled }
 
 // Accepted reports whether the block has ever had a quorum for a value.
-func (b Block) Accepted() bool { return b.record.GetAccepted() }
+func (b Block) Accepted() bool { return b.record.Accepted }
 
 // Screened reports whether the block has ever been settled on a value.
-func (b Block) Screened() bool { return b.record.GetScreened() }
+func (b Block) Screened() bool { return b.record.Screened }
 
 // Inherited reports whether the block came from the job that this one extends.
-func (b Block) Inherited() bool { return b.record.GetInherited() }
+func (b Block) Inherited() bool { return b.record.Inherited }
 
 // HasValue reports whether the answer that last settled the block is a value, and not a failure.
-func (b Block) HasValue() bool { return b.Exists() && hasValue(b.record) }
+func (b Block) HasValue() bool { return hasValue(b.record) }
 
 // Winner returns the answer that last settled the block, or nil.
-func (b Block) Winner() *schema.PageAnswer {
-	if !b.Exists() {
-		return nil
-	}
-	return winnerOf(b.record)
-}
+func (b Block) Winner() *Answer { return winnerOf(b.record) }
 
 // WonBy reports whether a vote gives the answer that last settled the block.
-func (b Block) WonBy(v *schema.Vote) bool { return placeOf(b.record, v) == int(b.record.GetWinner())-1 }
+func (b Block) WonBy(v *schema.Vote) bool { return placeOf(b.record, v) == int(b.record.Winner)-1 }
 
 // AnswerOf returns what a worker voted for, or nil.
-func (b Block) AnswerOf(w *Worker) *schema.PageAnswer {
+func (b Block) AnswerOf(w *Worker) *Answer {
 	if v := voteBy(b.record, w); v != nil {
-		return b.record.Answers[v.Answer]
+		return &b.record.Answers[v.Answer]
 	}
 	return nil
 }
@@ -154,7 +149,7 @@ func (l *Ledger) Count(b Block, space []Voter) Count {
 	var voteSpace [quorum.Full]quorum.Vote
 	votes := l.appendVotes(voteSpace[:0], b.job, b.record)
 	c := Count{Tally: l.countBlock(votes, b.job, b.record), Voters: space[:0]}
-	for place, v := range b.record.GetVotes() {
+	for place, v := range b.record.Votes {
 		c.Voters = append(c.Voters, Voter{l.voter(v), c.RoleOf(votes, place), float64(v.Seconds)})
 		if place == c.First {
 			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil

@@ -35,7 +35,7 @@ func (l *Ledger) budgetOf(j *Job) int {
 }
 
 // spentOn returns what it cost to find a vote's worker, which is at least one fair price.
-func (j *Job) spentOn(v *vote) int { return max(int(v.Spent), j.leastPrice()) }
+func (j *Job) spentOn(v vote) int { return max(int(v.Spent), j.leastPrice()) }
 
 func (j *Job) leastPrice() int {
 	if _, priced := j.Budget(); priced {
@@ -47,10 +47,10 @@ func (j *Job) leastPrice() int {
 // budgetFor returns what may be spent on candidates to confirm a first vote at a
 // quorum of two. It goes by when gambles were made, not by when they were
 // found out, so gambling all at once gains nothing.
-func (l *Ledger) budgetFor(j *Job, first *vote) int { return l.budgetAfter(j, first, first.Index) }
+func (l *Ledger) budgetFor(j *Job, first vote) int { return l.budgetAfter(j, first, first.Index) }
 
 // budgetAfter counts only the gambles that were made up to a log index.
-func (l *Ledger) budgetAfter(j *Job, first *vote, index uint64) int {
+func (l *Ledger) budgetAfter(j *Job, first vote, index uint64) int {
 	if !l.mayStandAlone(first) || j.Strict() {
 		return 0
 	}
@@ -63,7 +63,7 @@ func (l *Ledger) budgetAfter(j *Job, first *vote, index uint64) int {
 
 // withinStake limits an amount to what the leader staked on a vote. Candidates beyond
 // its stake cannot make a quorum of two, so they cannot help a gambler, and are not charged.
-func (j *Job) withinStake(v *vote, amount int) int {
+func (j *Job) withinStake(v vote, amount int) int {
 	if _, priced := j.Budget(); priced {
 		return min(amount, int(v.Stake))
 	}
@@ -76,7 +76,7 @@ func (l *Ledger) BudgetHad(b Block, w *Worker) int {
 	if v == nil {
 		return 0
 	}
-	return l.budgetAfter(b.job, v, v.Index-1)
+	return l.budgetAfter(b.job, *v, v.Index-1)
 }
 
 // BudgetLeft returns what the job can spend on the candidates for a block that gets its first vote now.
@@ -89,10 +89,10 @@ func (l *Ledger) QuorumRaised(j *Job) bool { return l.Noisy() || l.BudgetLeft(j)
 // no standing vote came before. A void one counts too, or a gambler who sees
 // that it has lost could get itself caught elsewhere first, and lose for free.
 func (l *Ledger) chargeGambles(j *Job, b *block) {
-	for _, v := range b.Votes {
+	for place, v := range b.Votes {
 		if !isRight(b, v) && l.mayStandAlone(v) && !v.Judged && !j.Sealed() && !j.Strict() {
-			v.Judged = true
-			honest := b.Votes[slices.IndexFunc(b.Votes, func(v *vote) bool { return isRight(b, v) })]
+			b.Votes[place].Judged = true
+			honest := b.Votes[slices.IndexFunc(b.Votes, func(v vote) bool { return isRight(b, v) })]
 			if !l.wasDoomed(j, v) {
 				l.spendBudget(j, v.Index, j.withinStake(v, j.spentOn(honest)))
 			}
@@ -106,7 +106,7 @@ func (l *Ledger) chargeGambles(j *Job, b *block) {
 // wasDoomed reports whether a vote is void for a lie that its worker had already told in the same job.
 // It could then have won only if that one had, so it gave colluders no chance of its own. A machine
 // that goes bad gives many wrong answers before the first is found out, and this charges it for one.
-func (l *Ledger) wasDoomed(j *Job, v *vote) bool {
+func (l *Ledger) wasDoomed(j *Job, v vote) bool {
 	w := l.voter(v)
 	return l.RulesVersion() >= 2 && slices.ContainsFunc(w.Verdicts(), func(verdict *schema.Verdict) bool {
 		if verdict.Job != j.ID() || verdict.Index < v.Index {

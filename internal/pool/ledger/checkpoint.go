@@ -16,13 +16,17 @@ type Reader interface {
 }
 
 type record interface {
-	MarshalVT() ([]byte, error)
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
 }
 
-func marshal(r record) []byte {
-	data, err := r.MarshalVT()
-	if err != nil {
+func marshal(r record) []byte { return appendRecord([]byte{}, r) }
+
+func appendRecord(data []byte, r record) []byte {
+	size := r.SizeVT()
+	data = slices.Grow(data, size)[:len(data)+size]
+	if _, err := r.MarshalToSizedBufferVT(data[len(data)-size:]); err != nil {
 		panic(err) // marshalling into a buffer of its own size cannot fail
 	}
 	return data

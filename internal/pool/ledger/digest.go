@@ -116,7 +116,7 @@ func (d *digest) addJobs(jobs []*Job, most, pages int) {
 		}
 		d.addBlankPages(j, share, lap)
 		for _, p := range sample(j.pages, share, lap) {
-			d.addEncoded(j.Serial(), p.record, p.encode())
+			d.addEncoded(j.Serial(), &schema.Page{}, p.encode())
 		}
 	}
 }

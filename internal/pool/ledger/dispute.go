@@ -44,7 +44,7 @@ func (l *Ledger) disputeBlock(j *Job, b *block) {
 	if j.record.Dispute != nil {
 		return
 	}
-	verdict := &schema.Verdict{Job: j.ID(), Start: b.Start, Level: b.Level, Index: l.index, Time: l.time}
+	verdict := &schema.Verdict{Job: j.ID(), Start: b.Start, Level: uint32(b.Level), Index: l.index, Time: l.time}
 	for _, marked := range append(l.dependantsOf(j), j) {
 		if marked.record.Dispute != nil || marked.record.State == schema.State_STATE_DELETED && marked.record.Result == nil {
 			continue

@@ -47,7 +47,7 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 		}
 		l.thaw(p)
 		p.setFolded(true)
-		p.setHash(fold.Hash)
+		p.hash = hashFrom(fold.Hash)
 		if p.done() {
 			p.freeze(p.encode()) // now, so that a checkpoint has little left to do
 		}

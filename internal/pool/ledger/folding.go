@@ -45,7 +45,7 @@ func (l *Ledger) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
 		p := j.pages[number]
 		blocks := p.blocks()
 		prefetchBlocks(blocks)
-		if slices.ContainsFunc(blocks, func(b *block) bool { return !b.Inherited && !hasOwnValue(winnerOf(b)) }) {
+		if slices.ContainsFunc(blocks, func(b *block) bool { return !b.Inherited && !hasOwnValue(*winnerOf(b)) }) {
 			continue // one is lost, and is being run again
 		}
 		plans, enoughBlocks = append(plans, Plan{p.span, p.piecesIn(p.span, values), p.version}), enoughBlocks-len(blocks)

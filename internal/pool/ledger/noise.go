@@ -38,7 +38,7 @@ func (l *Ledger) PrimeNoisy() { l.turnNoisy() }
 func (w *Worker) Slips() uint64 { return w.record.Slips }
 
 // mayStandAlone reports whether a first vote may settle its block with less than a full quorum.
-func (l *Ledger) mayStandAlone(first *vote) bool {
+func (l *Ledger) mayStandAlone(first vote) bool {
 	return first.Trusted && first.Index >= l.pool.PairsFrom
 }
 
@@ -101,7 +101,7 @@ func (l *Ledger) turnNoisy() {
 // judgeWrong deals with a wrong vote that no catch has voided. It may have passed for a slip before.
 func (l *Ledger) judgeWrong(j *Job, b *block, place int) {
 	v, w := b.Votes[place], l.voter(b.Votes[place])
-	shared := slices.ContainsFunc(b.Votes, func(other *vote) bool { return other != v && other.Answer == v.Answer })
+	shared := slices.ContainsFunc(b.Votes, func(other vote) bool { return other.Worker != v.Worker && other.Answer == v.Answer })
 	if v.Slipped && !shared {
 		return
 	}
@@ -112,7 +112,7 @@ func (l *Ledger) judgeWrong(j *Job, b *block, place int) {
 		l.convict(w, j, spanOf(b))
 		return
 	}
-	v.Slipped = true
+	b.Votes[place].Slipped = true
 	w.record.Slips, w.record.SlipDebt = w.record.Slips+1, w.record.SlipDebt+slipDebt
 	l.saveWorker(w)
 	if j.Open() && !slices.ContainsFunc(b.Votes[:place], l.stands) {
@@ -165,7 +165,7 @@ func (j *Job) firstVotesOf(w *Worker) []packedSpan {
 	return spans
 }
 
-func (j *Job) listIfFirst(b *block, v *vote) {
+func (j *Job) listIfFirst(b *block, v vote) {
 	if j.firstVotes != nil && v.Drawn == 0 {
 		j.firstVotes[WorkerID(v.Worker)] = append(j.firstVotes[WorkerID(v.Worker)], pack(spanOf(b)))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -38,25 +39,59 @@ func (p *page) checkpoint(store Writer) (whole []byte) {
 		}
 		return whole
 	}
-	patch := &schema.Page{Folded: p.folded, Version: p.version, Hash: p.record.Hash, Blocks: make([]*block, len(changed))}
+	blocks := make([]*block, len(changed))
 	for i, span := range changed {
-		patch.Blocks[i], _ = p.search(span.unpack())
+		blocks[i], _ = p.search(span.unpack())
 	}
-	prefetchBlocks(patch.Blocks)
 	p.patches++
-	store.Set(p.key(p.patches), marshal(patch))
+	store.Set(p.key(p.patches), p.encodeWith(blocks))
 	return nil
+}
+
+// encode returns the page's whole record.
+func (p *page) encode() []byte {
+	if p.frozen != nil {
+		return p.frozen
+	}
+	return p.encodeWith(p.blocks())
+}
+
+// encodeWith returns a [schema.Page] with some of the blocks. Protobuf reads records that lie end to end as one.
+func (p *page) encodeWith(blocks []*block) []byte {
+	const usualBlockBytes = 160
+	prefetchBlocks(blocks)
+	encoded := appendRecord(make([]byte, 0, len(blocks)*usualBlockBytes), &schema.Page{Folded: p.folded, Version: p.version})
+	one := &schema.Page{Blocks: []*schema.PageBlock{{}}}
+	for _, b := range blocks {
+		b.fill(one.Blocks[0])
+		encoded = appendRecord(encoded, one)
+	}
+	if p.hash == (contract.Hash{}) {
+		return encoded
+	}
+	return appendRecord(encoded, &schema.Page{Hash: p.hash[:]})
+}
+
+func blocksOf(r *schema.Page) []*block {
+	blocks := make([]*block, len(r.Blocks))
+	for i, b := range r.Blocks {
+		blocks[i] = blockFrom(b)
+	}
+	return blocks
 }
 
 // loadPages merges each page's records, which come in order. It restores one
 // page before it reads the next, so that few are ever thawed at once.
 func (l *Ledger) loadPages(store Reader) error {
 	var p *page
-	var merged *schema.Page
+	var last *schema.Page
+	var blocks []*block
 	finish := func() {
 		if p != nil {
-			l.restore(p, merged)
-			for _, b := range merged.Blocks {
+			p.setFolded(last.Folded)
+			p.version, p.hash = last.Version, hashFrom(last.Hash)
+			l.restore(p, blocks)
+			for _, b := range blocks {
 				l.holdValues(p.job, b)
 			}
 			if p.done() {
@@ -71,11 +106,12 @@ func (l *Ledger) loadPages(store Reader) error {
 		case nil:
 			return fmt.Errorf("no job has page %d", number)
 		case p:
-			r.Blocks = mergeBlocks(merged.Blocks, r.Blocks)
+			blocks = mergeBlocks(blocks, blocksOf(r))
 		default:
 			finish()
+			blocks = blocksOf(r)
 		}
-		p, merged, next.patches = next, r, binary.BigEndian.Uint64(key[17:])
+		p, last, next.patches = next, r, binary.BigEndian.Uint64(key[17:])
 		return nil
 	})(store)
 	if err == nil {

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -34,7 +33,7 @@ func (f *finder) pieceOf(b *block) Piece {
 		return piece
 	}
 	winner := winnerOf(b)
-	piece := Piece{Span: spanOf(b), Object: winner.Object, Hash: contract.Hash(winner.Hash)}
+	piece := Piece{Span: spanOf(b), Object: winner.Object, Hash: winner.Hash}
 	if winner.Batch != 0 {
 		piece.Batch, piece.Offset, piece.Length = f.batches[winner.Batch].Object, winner.Offset, winner.Length
 	} else if piece.Object == nil {
@@ -78,5 +77,5 @@ func (p *page) pieces(span reduce.Block, values *finder, done func(*block) bool)
 
 // piecesIn returns what the value of a span that is [Job.Decided] is made of.
 func (p *page) piecesIn(span reduce.Block, values *finder) []Piece {
-	return slices.AppendSeq(make([]Piece, 0, min(len(p.spans), int(span.Size()))), p.pieces(span, values, hasValue))
+	return slices.AppendSeq(make([]Piece, 0, min(len(p.listed.spans), int(span.Size()))), p.pieces(span, values, hasValue))
 }

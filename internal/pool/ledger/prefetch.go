@@ -48,19 +48,14 @@ func (l *Ledger) PrefetchBlocks(refs []BlockRef) {
 	}
 	for _, ref := range refs {
 		if p := ref.page(); p != nil {
-			prefetch.Of(p.record)
-		}
-	}
-	for _, ref := range refs {
-		if p := ref.page(); p != nil && p.record != nil {
-			from, to := p.listed().likelyPlaces(p.span, ref.Span)
-			prefetch.Items(p.spans[from:to])
-			prefetch.Items(p.record.Blocks[from:to])
+			from, to := p.listed.likelyPlaces(p.span, ref.Span)
+			prefetch.Items(p.listed.spans[from:to])
+			prefetch.Items(p.listed.blocks[from:to])
 		}
 	}
 	blocks := make([]*block, 0, prefetch.Batch)
 	for _, ref := range refs {
-		if p := ref.page(); p != nil && p.record != nil {
+		if p := ref.page(); p != nil && p.frozen == nil {
 			if b, _ := p.search(ref.Span); b != nil {
 				blocks = append(blocks, b)
 			}
@@ -92,9 +87,8 @@ func (r BlockRef) page() *page {
 	return r.Job.pageOf(r.Span.Start)
 }
 
-// prefetchBlocks takes each to be a [roomyBlock], as most are.
 func prefetchBlocks(blocks []*block) {
 	for _, b := range blocks {
-		prefetch.As[roomyBlock](b)
+		prefetch.Of(b)
 	}
 }

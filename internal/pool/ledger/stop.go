@@ -107,7 +107,7 @@ func (l *Ledger) moveBlocks(from, to *Job) (entangled []*block) {
 				continue
 			}
 			p := to.pageOf(b.Start)
-			p.record.Blocks = append(p.record.Blocks, b)
+			p.listed.blocks = append(p.listed.blocks, b)
 			l.saveBlock(p, b)
 			l.addProgress(from, to, b)
 			if l.isEntangled(b) {
@@ -116,7 +116,7 @@ func (l *Ledger) moveBlocks(from, to *Job) (entangled []*block) {
 		}
 	}
 	for _, p := range to.pages {
-		l.restore(p, p.record)
+		l.restore(p, p.listed.blocks)
 	}
 	to.findLowestFailure()
 	return entangled
@@ -139,15 +139,15 @@ func (l *Ledger) addProgress(from, to *Job, b *block) {
 }
 
 func (l *Ledger) isEntangled(b *block) bool {
-	return slices.ContainsFunc(b.Answers, func(a *schema.PageAnswer) bool { return a.Promised || a.Object != nil }) ||
-		slices.ContainsFunc(b.Votes, func(v *vote) bool { return len(l.voter(v).record.Verdicts) > 0 })
+	return slices.ContainsFunc(b.Answers, func(a Answer) bool { return a.Promised || a.Object != nil }) ||
+		slices.ContainsFunc(b.Votes, func(v vote) bool { return len(l.voter(v).record.Verdicts) > 0 })
 }
 
 // carryOver moves what is noted of a block outside it.
 func (l *Ledger) carryOver(from, to *Job, b *block) {
 	l.holdValues(to, b)
-	for _, answer := range b.Answers {
-		answer.Promised = false // its voter knows only the old job
+	for i := range b.Answers {
+		b.Answers[i].Promised = false // its voter knows only the old job
 	}
 	for _, v := range b.Votes {
 		w := l.voter(v)

@@ -71,8 +71,8 @@ func blocksFrom(blocks []*block, shard uint64) []*block {
 
 // blocksIn returns the blocks of a page that start in a span.
 func (p *page) blocksIn(span reduce.Block) []*block {
-	if p.record != nil {
-		return p.listed().within(span).join(p.late.within(span)).blocks
+	if p.frozen == nil {
+		return p.listed.within(span).join(p.late.within(span)).blocks
 	}
 	blocks := blocksFrom(p.blocks(), span.Start)
 	return blocks[:len(blocks)-len(blocksFrom(blocks, span.End()))]
@@ -116,8 +116,8 @@ func (l *Ledger) merge(j *Job, s *subtree) {
 	l.thaw(p)
 	for _, b := range p.blocksIn(span) {
 		if !b.Settled || slices.ContainsFunc(b.Answers, hasOwnValue) {
-			for _, answer := range b.Answers {
-				l.dropValue(j, b, answer)
+			for i := range b.Answers {
+				l.dropValue(j, b, &b.Answers[i])
 			}
 			l.toReview = append(l.toReview, BlockRef{j, spanOf(b)})
 		}
@@ -130,7 +130,7 @@ func (l *Ledger) merge(j *Job, s *subtree) {
 	}
 }
 
-func hasOwnValue(a *schema.PageAnswer) bool {
+func hasOwnValue(a Answer) bool {
 	return a.Failure == nil && (!a.Unlogged || a.Object != nil)
 }
 
@@ -180,8 +180,9 @@ func (l *Ledger) lose(j *Job, lost *schema.Lose) error {
 			continue
 		}
 		b, _ := j.lookup(span)
-		for _, answer := range b.GetAnswers() {
-			if logged && bytes.Equal(answer.Hash, piece.Hash) && !answer.Unlogged || !logged && answer.Promised && piece.Object == nil || sameObject(answer.Object, piece.Object) {
+		for i := range orUncut(b).Answers {
+			answer := &b.Answers[i]
+			if logged && bytes.Equal(answer.GetHash(), piece.Hash) && !answer.Unlogged || !logged && answer.Promised && piece.Object == nil || sameObject(answer.Object, piece.Object) {
 				l.dropValue(j, b, answer)
 				l.toReview = append(l.toReview, BlockRef{j, span})
 			}

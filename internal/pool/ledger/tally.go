@@ -16,13 +16,13 @@ type tally struct {
 }
 
 // stands reports whether a vote counts. Catching or banning a worker voids all that it had cast.
-func (l *Ledger) stands(v *vote) bool { return !v.Slipped && v.Index > l.voter(v).voidThrough() }
+func (l *Ledger) stands(v vote) bool { return !v.Slipped && v.Index > l.voter(v).voidThrough() }
 
-func (l *Ledger) voter(v *vote) *Worker { return l.workers[v.Worker-1] }
+func (l *Ledger) voter(v vote) *Worker { return l.workers[v.Worker-1] }
 
 // appendVotes adds a block's votes to a list, in the form that they are counted in.
 func (l *Ledger) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vote {
-	for _, v := range b.GetVotes() {
+	for _, v := range b.Votes {
 		votes = append(votes, quorum.Vote{
 			Answer: v.Answer, Owner: l.voter(v).Owner(), Void: !l.stands(v), Trusted: v.Trusted, Doubted: v.Doubted,
 			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: l.budgetFor(j, v),
@@ -34,7 +34,7 @@ func (l *Ledger) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vot
 
 func termsOf(j *Job, b *block) quorum.Terms {
 	terms := quorum.Terms{Strict: j.Strict(), Vouched: j.record.Order.Vouched}
-	if c := b.GetClosing(); c != nil {
+	if c := b.Closing; c != nil {
 		terms.Closing = quorum.Closing{Answer: c.Answer, Backers: int(c.Backers), Index: c.Index}
 	}
 	return terms

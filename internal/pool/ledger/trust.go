@@ -65,7 +65,7 @@ func (l *Ledger) judge(j *Job, b *block) {
 		case right && !l.stands(v):
 			l.acquit(w, j, span)
 		case right && !v.Judged:
-			v.Judged = true
+			b.Votes[place].Judged = true
 			l.credit(w, span)
 		case !right && v.Index > w.voidThrough():
 			l.judgeWrong(j, b, place)
@@ -73,7 +73,7 @@ func (l *Ledger) judge(j *Job, b *block) {
 	}
 }
 
-func isRight(b *block, v *vote) bool { return v.Answer == b.Winner-1 }
+func isRight(b *block, v vote) bool { return v.Answer == b.Winner-1 }
 
 func (l *Ledger) credit(w *Worker, span reduce.Block) {
 	l.countRight(w, span.Size())

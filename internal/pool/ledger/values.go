@@ -25,7 +25,7 @@ import (
 
 // stored reports whether the value of one of a block's answers is kept, or is not needed.
 func (j *Job) stored(b *block, answer int) bool {
-	a := b.Answers[answer]
+	a := &b.Answers[answer]
 	return !a.Unlogged || a.Object != nil || !j.Open() || answer == int(b.Winner)-1 && j.subtreeOver(spanOf(b)) != nil
 }
 
@@ -60,7 +60,7 @@ func (l *Ledger) notePromise(v *schema.Vote) {
 
 // Promised reports whether a voter is to bring one of the block's values.
 func (b Block) Promised() bool {
-	return slices.ContainsFunc(b.record.GetAnswers(), (*schema.PageAnswer).GetPromised)
+	return slices.ContainsFunc(b.record.Answers, func(a Answer) bool { return a.Promised })
 }
 
 // Promises returns the job's blocks that are [Block.Promised].
@@ -97,7 +97,7 @@ func (l *Ledger) lacksValue(v *schema.Vote) bool {
 }
 
 // keepValue stores what a vote has brought for an answer that has no value yet.
-func (l *Ledger) keepValue(j *Job, answer *schema.PageAnswer, v *schema.Vote) {
+func (l *Ledger) keepValue(j *Job, answer *Answer, v *schema.Vote) {
 	var bytes uint64
 	switch {
 	case v.Value != nil:
@@ -136,7 +136,7 @@ func (l *Ledger) holdValue(j *Job, object *schema.Object) {
 }
 
 // dropValue lets go of an answer's own value, wherever it is.
-func (l *Ledger) dropValue(j *Job, b *block, answer *schema.PageAnswer) {
+func (l *Ledger) dropValue(j *Job, b *block, answer *Answer) {
 	switch {
 	case answer.Failure != nil:
 		return
@@ -151,7 +151,7 @@ func (l *Ledger) dropValue(j *Job, b *block, answer *schema.PageAnswer) {
 		l.countInBatch(j, answer.Batch, -1)
 		answer.Batch, answer.Offset, answer.Length = 0, 0, 0
 	case !answer.Unlogged:
-		l.store.Delete(PartKey(ValueKey(j.ValueSerial(), b.Start, contract.Hash(answer.Hash)), 0)) // any other parts go with the job
+		l.store.Delete(PartKey(ValueKey(j.ValueSerial(), b.Start, answer.Hash), 0)) // any other parts go with the job
 	}
 	answer.Unlogged, answer.Object, answer.Promised = true, nil, false
 }

@@ -38,9 +38,9 @@ func SpanOf(v *schema.Vote) reduce.Block {
 
 // placeOf returns where the vote's answer is among the block's, or -1.
 func placeOf(b *block, v *schema.Vote) int {
-	return slices.IndexFunc(b.GetAnswers(), func(a *schema.PageAnswer) bool {
+	return slices.IndexFunc(orUncut(b).Answers, func(a Answer) bool {
 		if a.Failure == nil || v.Failure == nil {
-			return a.Failure == v.Failure && bytes.Equal(a.Hash, v.Hash)
+			return a.Failure == v.Failure && bytes.Equal(a.Hash[:], v.Hash)
 		}
 		// Engines word a failure differently, so only the shard is voted on.
 		return (a.Failure.Shard == nil) == (v.Failure.Shard == nil) && a.Failure.GetShard() == v.Failure.GetShard()
@@ -48,8 +48,8 @@ func placeOf(b *block, v *schema.Vote) int {
 }
 
 func voteBy(b *block, w *Worker) *vote {
-	if at := slices.IndexFunc(b.GetVotes(), func(v *vote) bool { return WorkerID(v.Worker) == w.id }); at >= 0 {
-		return b.Votes[at]
+	if at := slices.IndexFunc(orUncut(b).Votes, func(v vote) bool { return WorkerID(v.Worker) == w.id }); at >= 0 {
+		return &b.Votes[at]
 	}
 	return nil
 }
@@ -68,9 +68,9 @@ func (l *Ledger) countVote(v *schema.Vote) (newRun bool) {
 	// A new leader awaits every answer that has had no Ack, even one that is in the log.
 	newRun = v.Awaited && (v.Probe || earlier == nil)
 	switch {
-	case v.Probe || w.record.Banned || b.GetInherited() || b == nil && !free:
+	case v.Probe || w.record.Banned || orUncut(b).Inherited || b == nil && !free:
 	case w.record.Probation > 0:
-		if v.Awaited && b.GetSettled() && b.Accepted && earlier == nil {
+		if v.Awaited && orUncut(b).Settled && b.Accepted && earlier == nil {
 			l.serveProbation(w, span, placeOf(b, v) == int(b.Winner)-1)
 		}
 	case earlier != nil:
@@ -81,7 +81,7 @@ func (l *Ledger) countVote(v *schema.Vote) (newRun bool) {
 			earlier.Dominant, earlier.ArbiterAtHand = v.Dominant, v.ArbiterAtHand
 		}
 		if answer := placeOf(b, v); answer >= 0 && !j.stored(b, answer) {
-			l.keepValue(j, b.Answers[answer], v)
+			l.keepValue(j, &b.Answers[answer], v)
 		}
 	default:
 		l.record(j, b, w, v)
@@ -106,20 +106,19 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	answer := placeOf(b, v)
 	if answer < 0 {
 		answer = len(b.Answers)
-		added := extend(&b.Answers)
-		added.Hash, added.Failure = append(added.Hash, v.Hash...), v.Failure.CloneVT()
+		b.Answers = append(b.Answers, Answer{Hash: hashFrom(v.Hash), Failure: v.Failure.CloneVT()})
 		if v.Failure == nil && j.Open() {
-			l.keepValue(j, added, v)
+			l.keepValue(j, &b.Answers[answer], v)
 		}
 	} else if !j.stored(b, answer) {
-		l.keepValue(j, b.Answers[answer], v)
+		l.keepValue(j, &b.Answers[answer], v)
 	}
-	added := extend(&b.Votes)
-	*added = vote{
+	added := vote{
 		Worker: v.Worker, Answer: uint32(answer), Index: l.index, Drawn: v.Drawn,
 		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Spent: v.Spent, Stake: v.Stake,
 		Class: v.Class, Maker: v.Maker, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
 	}
+	b.Votes = append(b.Votes, added)
 	l.noteVote(p, added)
 	j.listIfFirst(b, added)
 }
@@ -216,8 +215,8 @@ func (l *Ledger) countClasses(j *Job, b *block, t tally) {
 }
 
 // hasTwoMakers reports whether a first vote has a backer whose processor is known to have another maker.
-func (l *Ledger) hasTwoMakers(b *block, first *vote) bool {
-	return first.Maker != 0 && slices.ContainsFunc(b.Votes, func(v *vote) bool {
+func (l *Ledger) hasTwoMakers(b *block, first vote) bool {
+	return first.Maker != 0 && slices.ContainsFunc(b.Votes, func(v vote) bool {
 		return v.Answer == first.Answer && v.Maker != 0 && v.Maker != first.Maker && l.stands(v)
 	})
 }
