@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -63,11 +61,8 @@ func (c *Coordinator) readLink(conn *websocket.Conn, link *Link) error {
 		if err != nil {
 			return err
 		}
-		// A frame with a large value may take longer than a link may be silent.
-		for buffer.Reset(); err == nil; silence.Reset(wire.LinkSilence) {
-			_, err = io.CopyN(&buffer, body, ledger.PartBytes)
-		}
-		if !errors.Is(err, io.EOF) {
+		buffer.Reset()
+		if _, err := buffer.ReadFrom(body); err != nil {
 			return err
 		}
 		silence.Stop()

@@ -31,7 +31,7 @@ func (g *Gateway) serveAgent(w http.ResponseWriter, r *http.Request) {
 		g.connections.Release(1)
 		return
 	}
-	conn.SetReadLimit(-1) // readFrame has limits of its own
+	conn.SetReadLimit(-1) // readFrame has a limit of its own
 	// Returning frees the request, and the stack that the TLS handshake grew.
 	go g.runSession(newSession(g.ctx, conn))
 }
@@ -68,19 +68,10 @@ func (g *Gateway) greet(s *session) error {
 	rand.Read(challenge)
 	s.send(&wire.ToAgent{Challenge: challenge})
 
-	var hello *wire.Hello
-	reserved, err := s.readFrame(
-		func() frameLimit {
-			return frameLimit{free: smallFrameBytes, extra: wire.MaxFrameBytes - smallFrameBytes, shared: g.limits.helloBytes, stall: helloTimeout}
-		},
-		func(data []byte) (err error) {
-			hello, err = decodeHello(data, challenge)
-			return err
-		})
+	hello, err := g.readHello(s, challenge)
 	if err != nil {
 		return err
 	}
-	reserved.release()
 	if hello.Protocol < wire.OldestProtocol {
 		s.refuse(wire.Refusal_REASON_TOO_OLD, fmt.Sprintf(
 			"this agent speaks protocol %d, and the pool needs %d or later: install a newer Tidepool", hello.Protocol, wire.OldestProtocol))
@@ -91,27 +82,48 @@ func (g *Gateway) greet(s *session) error {
 	return nil
 }
 
+// A longHello is one that is being read, and has outgrown a small frame. Its agent holds hundreds of leases.
+type longHello struct {
+	*session
+	due time.Duration // uptime
+}
+
+func (h *longHello) behind(now time.Duration) time.Duration { return now - h.due }
+func (h *longHello) abort()                                 { h.close(endStuck) }
+
+func (g *Gateway) readHello(s *session, challenge []byte) (hello *wire.Hello, err error) {
+	long := &longHello{session: s}
+	defer g.longHellos.leave(long)
+	makeRoom := func() error {
+		long.due = uptime() + g.limits.longHelloTime
+		if g.longHellos.take(long, g.limits.longHellos) {
+			return nil
+		}
+		s.refuse(wire.Refusal_REASON_BUSY, "this gateway is greeting too many large agents at once")
+		return endRefused
+	}
+	err = s.readFrame(makeRoom, func(data []byte) (err error) {
+		hello, err = decodeHello(data, challenge)
+		return err
+	})
+	return hello, err
+}
+
 // readEvent handles one frame from an attached agent.
 func (g *Gateway) readEvent(s *session) error {
 	var event *wire.Event
 	var size int
-	reserved, err := s.readFrame(
-		func() frameLimit {
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			return frameLimit{free: wire.MaxFrameBytes, extra: s.largeBytes, shared: g.limits.valueBytes, stall: g.limits.readStall}
-		},
-		func(data []byte) (err error) {
-			size = len(data)
-			event, err = decodeEvent(data)
-			return err
-		})
+	err := s.readFrame(func() error { return nil }, func(data []byte) (err error) {
+		size = len(data)
+		event, err = decodeEvent(data)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	cost := 1 + len(event.Answers) + len(event.Released) + len(event.Pieces) + len(event.Progress)/progressPerToken + size/bytesPerToken
 	g.checkValues(s, event)
-	if debt := g.pass(s, event, reserved, cost); debt > 0 {
+	if debt := g.pass(s, event, cost); debt > 0 {
 		g.metrics.throttled.Inc()
 		s.pulse.noteDeaf()
 		wait.For(s.ctx, debt)
@@ -122,7 +134,7 @@ func (g *Gateway) readEvent(s *session) error {
 
 // pass hands an event to the leader, waiting while the leader is behind. It
 // returns how long the agent must pause for having sent too much.
-func (g *Gateway) pass(s *session, event *wire.Event, reserved reservation, cost int) (debt time.Duration) {
+func (g *Gateway) pass(s *session, event *wire.Event, cost int) (debt time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for !isEmpty(event) && g.leader != nil && g.leader.queuedBytes > maxQueuedBytes {
@@ -136,7 +148,6 @@ func (g *Gateway) pass(s *session, event *wire.Event, reserved reservation, cost
 	}
 	for _, block := range event.Released {
 		delete(s.held, block.Key())
-		delete(s.asked, block.Key())
 	}
 	// The next Welcome makes the agent send them again.
 	if g.leader == nil || s.welcomedBy != g.leader {
@@ -144,12 +155,10 @@ func (g *Gateway) pass(s *session, event *wire.Event, reserved reservation, cost
 	} else if g.leader.link.takesParcels {
 		g.leader.depot.keep(event.Pieces)
 	}
-	if isEmpty(event) {
-		reserved.release()
-	} else {
+	if !isEmpty(event) {
 		g.metrics.answers.Add(float64(len(event.Answers)))
 		event.Session = s.id
-		g.report(event, reserved)
+		g.report(event)
 	}
 	return s.allowance.spend(cost, uptime())
 }

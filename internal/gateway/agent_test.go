@@ -2,20 +2,14 @@ package gateway_test
 
 import (
 	"bytes"
-	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/coder/websocket"
-
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/wire"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 func TestALeaseGoesOutAndItsAnswerComesBack(t *testing.T) {
@@ -95,60 +89,16 @@ func TestOnlyCheckedValuesPass(t *testing.T) {
 	wantProto(t, l.event().Answers[0], stripped(unknown.answer(0)))
 }
 
-func TestLargeValuesPassOnlyWhenAskedFor(t *testing.T) {
+func TestALargeValueNeverPassesWithItsAnswer(t *testing.T) {
 	r, _, l := withLeader(t)
-	medium, large := newJob(1, 10_000), newJob(2, 250_000)
-	askFor := func(a *agent, j job) {
-		l.deliver(a, &wire.ToAgent{Acks: []*wire.Ack{{Block: j.lease(0).Block, Outcome: wire.Ack_OUTCOME_SEND_VALUE}}}, j.Job)
-		a.next()
-	}
-
-	a := r.join(l)
+	a, medium, large := r.join(l), newJob(1, 10_000), newJob(2, 250_000)
 	l.grant(a, medium, 0)
 	a.answer(medium.answer(0))
 	wantProto(t, l.event().Answers[0], stripped(medium.answer(0)))
-	for _, j := range []job{medium, large} {
-		askFor(a, j)
-		a.answer(j.answer(0))
-		wantProto(t, l.event().Answers[0], j.answer(0))
-	}
 
-	askFor(a, large)
-	go a.answer(answerWith(large.lease(0), bytes.Repeat(large.value, 4)))
+	l.grant(a, large, 0)
+	go a.answer(large.answer(0))
 	wantProto(t, l.event(), &wire.Event{Session: a.session, Detach: true})
-	pooltest.Eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(1 << 30) })
-
-	unasked := r.join(l)
-	l.grant(unasked, large, 0)
-	go unasked.answer(large.answer(0))
-	wantProto(t, l.event(), &wire.Event{Session: unasked.session, Detach: true})
-}
-
-func TestSlowValuesHoldOnlyTheMemoryThatTheyFill(t *testing.T) {
-	const agents, valueBytes, sentBytes = 40, 400 << 10, 300 << 10
-	r, _, l := withLeader(t)
-	j := newJob(1, 1)
-	j.contract.Outputs = []contract.Output{{Name: "rows", Type: contract.F64, Length: 1, Reduce: contract.Concat}}
-	j.Contract, j.value = j.contract.Encode(), must(reduce.Leaf(j.contract, 0, [][]byte{make([]byte, valueBytes)})).Encode()
-	frame := must((&wire.FromAgent{Answers: []*wire.Answer{j.answer(0)}}).MarshalVT())
-
-	var stalled []io.WriteCloser
-	for range agents {
-		a := r.join(l)
-		l.deliver(a, &wire.ToAgent{Acks: []*wire.Ack{{Block: j.lease(0).Block, Outcome: wire.Ack_OUTCOME_SEND_VALUE}}}, j.Job)
-		a.next()
-		w := must(a.conn.Writer(t.Context(), websocket.MessageBinary))
-		must(w.Write(frame[:sentBytes]))
-		stalled = append(stalled, w)
-	}
-	for _, w := range slices.Backward(stalled) {
-		go func() {
-			_, _ = w.Write(frame[sentBytes:])
-			_ = w.Close()
-		}()
-		wantProto(t, l.event().Answers[0], j.answer(0))
-	}
-	pooltest.Eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(1 << 30) })
 }
 
 func TestMalformedFramesEndTheSession(t *testing.T) {

@@ -16,8 +16,9 @@ const (
 	// freeTokensPerSecond pay for heartbeats and changes of capacity.
 	freeTokensPerSecond = 100
 	freeTokens          = 200
-	// maxTokens bounds what an agent can save up for a burst: all its leases, and its largest value.
-	maxTokens = tokensPerLease*wire.MaxHeld + maxValueBytes/bytesPerToken
+	// maxTokens bounds what an agent can save up for a burst: all its leases, and maxAskedBytes of large values.
+	maxTokens     = tokensPerLease*wire.MaxHeld + maxAskedBytes/bytesPerToken
+	maxAskedBytes = 256 << 20
 )
 
 // An allowance limits what an agent may send. No fixed rate suits both a laptop

@@ -49,6 +49,12 @@ func (e *exchange) Write(p []byte) (int, error) {
 	return e.out.time(func() (int, error) { return e.ResponseWriter.Write(p) })
 }
 
+// WriteHeader may pass on a coordinator's sign of life, long after the server's own time-out.
+func (e *exchange) WriteHeader(status int) {
+	e.allow(e.control.SetWriteDeadline, e.limits.writeStall)
+	e.ResponseWriter.WriteHeader(status)
+}
+
 // FlushError is what [http.ResponseController] calls.
 func (e *exchange) FlushError() error {
 	e.allow(e.control.SetWriteDeadline, e.limits.writeStall)

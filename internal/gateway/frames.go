@@ -6,16 +6,13 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 const (
-	// smallFrameBytes holds an answer with the largest value that comes unasked.
+	// smallFrameBytes holds an answer with the largest value that comes beside one.
 	smallFrameBytes = wire.InlineValueBytes + 4<<10
-	// maxValueBytes leaves room in a link's frame for the rest of a batch.
-	maxValueBytes = wire.MaxLinkFrameBytes - 4*batchBytes
 	// A frame that arrives slowly counts as a heartbeat for each progressBytes.
 	progressBytes = 4 << 10
 )
@@ -30,60 +27,29 @@ type frameBuffer [smallFrameBytes]byte
 
 var buffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 
-// A frameLimit says how far a frame may grow.
-type frameLimit struct {
-	// free bytes are the session's own. The extra ones are reserved from shared, as they come.
-	free, extra int
-	shared      *budget
-	// stall is how far behind its pace a sender of extra bytes may fall.
-	stall time.Duration
-}
-
-// readFrame reads the next frame into a borrowed buffer and hands it to decode.
-// It asks for the limit only if the frame is not small. On success the caller
-// must release the reservation.
-func (s *session) readFrame(limit func() frameLimit, decode func([]byte) error) (reservation, error) {
+// readFrame reads the next frame into a borrowed buffer and hands it to decode. If the frame
+// is not small, it goes on only if makeRoom returns no error.
+func (s *session) readFrame(makeRoom func() error, decode func([]byte) error) error {
 	_, body, err := s.conn.Reader(context.Background())
 	if err != nil {
-		return reservation{}, err
+		return err
 	}
 	buffer := buffers.Get().(*frameBuffer)
 	defer buffers.Put(buffer)
 	data, whole, err := s.readUpTo(body, buffer[:0], smallFrameBytes)
-	var reserved reservation
 	if err == nil && !whole {
-		data, reserved, err = s.readRest(body, data, limit())
+		err = makeRoom()
 	}
-	if err == nil {
-		err = decode(data)
+	if err == nil && !whole {
+		data, whole, err = s.readUpTo(body, data, wire.MaxFrameBytes)
 	}
-	if err != nil {
-		reserved.release()
-		return reservation{}, err
+	switch {
+	case err != nil:
+		return err
+	case !whole:
+		return violation(fmt.Sprintf("a frame is longer than %d bytes", wire.MaxFrameBytes))
 	}
-	return reserved, nil
-}
-
-func (s *session) readRest(body io.Reader, data []byte, l frameLimit) (_ []byte, reserved reservation, err error) {
-	data, whole, err := s.readUpTo(body, data, l.free)
-	if whole || err != nil {
-		return data, reservation{}, err
-	}
-	c := l.shared.claim(int64(l.extra), func() { s.close(endStuck) })
-	body = &pacedReader{Reader: body, stall: l.stall}
-	for !whole && err == nil {
-		if c.room == c.limit {
-			err = violation(fmt.Sprintf("a frame is longer than %d bytes", l.free+l.extra))
-			break
-		}
-		s.pulse.noteDeaf()
-		err = c.grow(s.ctx)
-		s.pulse.noteHeard()
-		if err == nil {
-			data, whole, err = s.readUpTo(body, data, l.free+int(c.room))
-		}
-	}
-	return data, c.settle(int64(len(data))), err
+	return decode(data)
 }
 
 // readUpTo appends to data until the frame ends or passes limit. Memory grows
@@ -108,18 +74,4 @@ func (s *session) readUpTo(body io.Reader, data []byte, limit int) (_ []byte, wh
 		}
 	}
 	return data, false, nil
-}
-
-// A pacedReader fails once its sender has fallen too far behind, so that even the slow lane turns over.
-type pacedReader struct {
-	io.Reader
-	pace  pace
-	stall time.Duration
-}
-
-func (r *pacedReader) Read(p []byte) (int, error) {
-	if r.pace.behind(uptime()) > r.stall {
-		return 0, endStuck
-	}
-	return r.pace.time(func() (int, error) { return r.Reader.Read(p) })
 }

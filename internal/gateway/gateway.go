@@ -67,9 +67,9 @@ type Gateway struct {
 	// toKeepers carries parcels.
 	toKeepers *http.Transport
 
-	connections               *semaphore.Weighted // agents, whether or not they have proved a key
-	requests, cachedDownloads places
-	limits                    limits
+	connections                           *semaphore.Weighted // agents, whether or not they have proved a key
+	requests, cachedDownloads, longHellos places
+	limits                                limits
 
 	heard atomic.Int64 // uptime of the last frame from any coordinator
 
@@ -98,8 +98,9 @@ func New(config Config) (*Gateway, error) {
 		upstream:        newUpstream(config.Identity.DialTLS()),
 		toKeepers:       newUpstream(config.Identity.DialKeeperTLS()),
 		connections:     semaphore.NewWeighted(int64(cmp.Or(config.MaxAgents, DefaultMaxAgents))),
-		requests:        places{taken: map[*exchange]struct{}{}},
-		cachedDownloads: places{taken: map[*exchange]struct{}{}},
+		requests:        places{taken: map[occupant]struct{}{}},
+		cachedDownloads: places{taken: map[occupant]struct{}{}},
+		longHellos:      places{taken: map[occupant]struct{}{}},
 		limits:          newLimits(),
 		dialers:         map[string]context.CancelFunc{},
 		links:           map[string]*link{},

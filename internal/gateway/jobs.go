@@ -86,7 +86,6 @@ func (g *Gateway) endJob(id uint64) {
 		delete(s.jobs, id)
 		s.pulse.setBusy(len(s.jobs) > 0)
 		maps.DeleteFunc(s.held, func(block wire.BlockKey, _ heldLease) bool { return block.Job == id })
-		maps.DeleteFunc(s.asked, func(block wire.BlockKey, _ bool) bool { return block.Job == id })
 		s.send(ended)
 	}
 }

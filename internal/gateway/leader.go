@@ -29,19 +29,12 @@ type leader struct {
 	end context.CancelFunc
 
 	// Guarded by Gateway.mu.
-	queue       []queued
-	queuedBytes int
-	filled      *sync.Cond
-	drained     *sync.Cond
-	depot       depot
-}
-
-type queued struct {
-	// event is nil for the mark that ends the report.
-	event *wire.Event
-	bytes int
-	// reserved is released once the event has left.
-	reserved reservation
+	queue []*wire.FromGateway
+	// The size of the events in the queue, and in its last batch.
+	queuedBytes, lastBytes int
+	filled                 *sync.Cond
+	drained                *sync.Cond
+	depot                  depot
 }
 
 // chooseLeader follows the coordinator that leads in the highest term. The caller holds g.mu.
@@ -87,54 +80,46 @@ func (g *Gateway) follow(l *link) {
 	g.leader = ld
 	// Oldest first, so that of two connections with one key the leader takes the later for the newer.
 	for _, id := range slices.Sorted(maps.Keys(g.sessions)) {
-		g.report(g.sessions[id].attachEvent(), reservation{})
+		g.report(g.sessions[id].attachEvent())
 	}
-	ld.queue = append(ld.queue, queued{})
+	ld.batch().Reported = true
 	go g.feed(ld)
 }
 
-// report queues an event for the leader, if there is one. The caller holds g.mu.
-func (g *Gateway) report(event *wire.Event, reserved reservation) {
-	ld := g.leader
-	if ld == nil {
-		reserved.release()
-		return
+// batch returns the one that is being filled. The caller holds Gateway.mu.
+func (ld *leader) batch() *wire.FromGateway {
+	if len(ld.queue) == 0 || ld.lastBytes >= batchBytes {
+		ld.queue, ld.lastBytes = append(ld.queue, &wire.FromGateway{Term: ld.term}), 0
 	}
-	size := event.SizeVT()
-	ld.queue = append(ld.queue, queued{event, size, reserved})
-	ld.queuedBytes += size
-	ld.filled.Signal()
+	return ld.queue[len(ld.queue)-1]
+}
+
+// report queues an event for the leader, if there is one. The caller holds g.mu.
+func (g *Gateway) report(event *wire.Event) {
+	if ld := g.leader; ld != nil {
+		batch, size := ld.batch(), event.SizeVT()
+		batch.Events, ld.queuedBytes, ld.lastBytes = append(batch.Events, event), ld.queuedBytes+size, ld.lastBytes+size
+		ld.filled.Signal()
+	}
 }
 
 // feed sends whatever has queued up since the last write, so batches grow with the load.
 func (g *Gateway) feed(ld *leader) {
-	var events []queued
 	var buffer []byte
 	var pacer wire.Pacer
-	for following := true; following; {
-		clear(events)
+	for ld.ctx.Err() == nil {
 		g.awaitEvents(ld)
 		pacer.Wait(ld.ctx)
 		g.mu.Lock()
-		following = g.leader == ld
-		events, ld.queue, ld.queuedBytes = ld.queue, events[:0], 0
+		batches := ld.queue
+		ld.queue, ld.queuedBytes = nil, 0
 		ld.drained.Broadcast()
 		g.mu.Unlock()
 
-		for rest := events; len(rest) > 0; {
-			frame, taken := nextBatch(ld.term, rest)
-			if ld.ctx.Err() == nil {
-				buffer = marshal(buffer, frame)
-				ld.link.write(buffer)
-				g.metrics.batches.Inc()
-			}
-			for _, sent := range rest[:taken] {
-				sent.reserved.release()
-			}
-			rest = rest[taken:]
-		}
-		if cap(buffer) > 4*batchBytes {
-			buffer = nil
+		for ; len(batches) > 0 && ld.ctx.Err() == nil; batches = batches[1:] {
+			buffer = marshal(buffer, batches[0])
+			ld.link.write(buffer)
+			g.metrics.batches.Inc()
 		}
 	}
 }
@@ -146,20 +131,6 @@ func (g *Gateway) awaitEvents(ld *leader) {
 	for len(ld.queue) == 0 && g.leader == ld {
 		ld.filled.Wait()
 	}
-}
-
-func nextBatch(term uint64, events []queued) (frame *wire.FromGateway, taken int) {
-	frame = &wire.FromGateway{Term: term}
-	for size := 0; taken < len(events) && size < batchBytes; taken++ {
-		next := events[taken]
-		if next.event == nil {
-			frame.Reported = true
-			continue
-		}
-		frame.Events = append(frame.Events, next.event)
-		size += next.bytes
-	}
-	return frame, taken
 }
 
 type message interface {

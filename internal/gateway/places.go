@@ -8,18 +8,25 @@ import (
 // leastLag is more than a lost packet costs.
 const leastLag = time.Second
 
-// places bound the API requests that are under way. A slow peer keeps its place only while there are others free.
-type places struct {
-	mu    sync.Mutex
-	taken map[*exchange]struct{}
+// An occupant is a transfer that holds one of some places.
+type occupant interface {
+	behind(now time.Duration) time.Duration
+	// abort must not block.
+	abort()
 }
 
-// take finds e one of most places. If none is free, it ends the exchange that is furthest behind.
-func (p *places) take(e *exchange, most int) bool {
+// places bound the transfers of one kind that are under way. A slow peer keeps its place only while there are others free.
+type places struct {
+	mu    sync.Mutex
+	taken map[occupant]struct{}
+}
+
+// take finds e one of most places. If none is free, it ends the transfer that is furthest behind.
+func (p *places) take(e occupant, most int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.taken) >= most {
-		var slowest *exchange
+		var slowest occupant
 		now, worst := uptime(), leastLag
 		for other := range p.taken {
 			if lag := other.behind(now); lag > worst {
@@ -36,7 +43,7 @@ func (p *places) take(e *exchange, most int) bool {
 	return true
 }
 
-func (p *places) leave(e *exchange) {
+func (p *places) leave(e occupant) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.taken, e)

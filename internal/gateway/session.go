@@ -41,11 +41,7 @@ type session struct {
 	refused    bool
 	welcomedBy *leader
 	held       map[wire.BlockKey]heldLease
-	leases     uint64 // how many it has had
-	asked      map[wire.BlockKey]bool
-	// largeBytes is the most that was ever asked for at once. It does not shrink,
-	// since a value may be on its way when it stops being wanted.
-	largeBytes int
+	leases     uint64          // how many it has had
 	jobs       map[uint64]*job // those that it has been sent
 	allowance  allowance
 	downloads  int
@@ -62,7 +58,6 @@ func newSession(parent context.Context, conn *websocket.Conn) *session {
 	s := &session{
 		conn:      conn,
 		held:      map[wire.BlockKey]heldLease{},
-		asked:     map[wire.BlockKey]bool{},
 		jobs:      map[uint64]*job{},
 		allowance: newAllowance(uptime()),
 	}
@@ -105,7 +100,7 @@ func (g *Gateway) attach(s *session, hello *wire.Hello) {
 		s.hold(lease)
 	}
 	g.sessions[s.id] = s
-	g.report(s.attachEvent(), reservation{})
+	g.report(s.attachEvent())
 }
 
 func (g *Gateway) detach(s *session) {
@@ -116,7 +111,7 @@ func (g *Gateway) detach(s *session) {
 	for _, j := range s.jobs {
 		delete(j.told, s)
 	}
-	g.report(&wire.Event{Session: s.id, Detach: true}, reservation{})
+	g.report(&wire.Event{Session: s.id, Detach: true})
 }
 
 // deliver notes what a frame from the leader changes, completes it, and sends
@@ -126,7 +121,7 @@ func (g *Gateway) deliver(s *session, frame *wire.ToAgent) {
 		g.welcome(s, frame.Welcome)
 	}
 	for _, ack := range frame.Acks {
-		g.noteAck(s, ack)
+		s.noteAck(ack)
 	}
 	for _, block := range frame.Cancelled {
 		delete(s.held, block.Key())
@@ -165,26 +160,11 @@ func (g *Gateway) welcome(s *session, welcome *wire.Welcome) {
 	s.pulse.setInterval(time.Duration(welcome.HeartbeatMs) * time.Millisecond)
 }
 
-func (g *Gateway) noteAck(s *session, ack *wire.Ack) {
-	key := ack.Block.Key()
-	switch ack.Outcome {
-	case wire.Ack_OUTCOME_DONE:
-		delete(s.held, key)
-		delete(s.asked, key)
-	case wire.Ack_OUTCOME_RETRY:
-		s.allowance.grant(tokensPerLease)
-	case wire.Ack_OUTCOME_SEND_VALUE:
-		if ack.Length > 0 {
-			s.allowance.grant(tokensPerLease + 2*int(min(ack.Length, maxValueBytes))/bytesPerToken)
-			return
-		}
-		j := g.jobs[key.Job]
-		if j == nil {
-			return
-		}
-		size := min(reduce.MaxEncodedBytes(j.contract, blockOf(key)), maxValueBytes)
-		s.asked[key], s.largeBytes = true, max(s.largeBytes, size)
-		s.allowance.grant(tokensPerLease + size/bytesPerToken)
+func (s *session) noteAck(ack *wire.Ack) {
+	if ack.Outcome == wire.Ack_OUTCOME_DONE {
+		delete(s.held, ack.Block.Key())
+	} else { // it asks for the answer again, or for some of its value
+		s.allowance.grant(tokensPerLease + 2*int(min(ack.Length, maxAskedBytes))/bytesPerToken)
 	}
 }
 

@@ -19,102 +19,53 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-const (
-	valueMemory = 16 << 20
-	// largeSums make a value of 2 MB, under a limit of 4 MB.
-	largeSums = 400_000
-)
-
-func withLittleMemory(t *testing.T) (*rig, *link, job) {
-	r, _, l := withLimits(t, func(g *gateway.Gateway) { g.SetValueMemory(valueMemory, 200*time.Millisecond) })
-	return r, l, newJob(1, largeSums)
+// longHello returns a Hello that holds all the leases that it may.
+func (a *agent) longHello() *wire.FromAgent {
+	hello, j := a.hello(), newJob(1, 1)
+	for shard := range uint64(wire.MaxHeld) {
+		hello.Held = append(hello.Held, j.lease(shard))
+	}
+	return &wire.FromAgent{Hello: hello}
 }
 
-// askedFor returns agents that have each been asked for j's value.
-func (r *rig) askedFor(l *link, j job, count int) (agents []*agent) {
-	for range count {
-		a := r.join(l)
-		l.deliver(a, &wire.ToAgent{Acks: []*wire.Ack{{Block: j.lease(0).Block, Outcome: wire.Ack_OUTCOME_SEND_VALUE}}}, j.Job)
-		a.next()
-		agents = append(agents, a)
-	}
-	return agents
-}
-
-// trickle sends the first bytes of a frame at once, and then step bytes in each 10 ms.
-func (a *agent) trickle(frame []byte, first, step int) {
-	w, err := a.conn.Writer(a.t.Context(), websocket.MessageBinary)
-	if err != nil {
-		return
-	}
-	_, err = w.Write(frame[:first])
-	for rest := frame[first:]; err == nil && len(rest) > 0; time.Sleep(10 * time.Millisecond) {
-		var n int
-		n, err = w.Write(rest[:min(step, len(rest))])
-		rest = rest[n:]
-	}
-	_ = w.Close()
-}
-
-func (l *link) nextAnswer() *wire.Event {
-	for {
-		if event := l.event(); len(event.Answers) > 0 {
-			return event
-		}
+// stallInHello has a stranger send most of a long Hello. It returns what sends the rest.
+func (r *rig) stallInHello() (finish func()) {
+	a := r.dial()
+	frame, w := must(a.longHello().MarshalVT()), must(a.conn.Writer(r.t.Context(), websocket.MessageBinary))
+	must(w.Write(frame[:len(frame)-1]))
+	pooltest.Eventually(r.t, "the Hello took a place", func() bool { return r.gateway.LongHellos() == 1 })
+	return func() {
+		must(w.Write(frame[len(frame)-1:]))
+		_ = w.Close()
 	}
 }
 
-func (l *link) discard() {
-	for range l.frames {
-	}
-}
-
-func TestAgentsThatFillTheMemoryAndThenTrickleStopNoOther(t *testing.T) {
+func TestAStrangerWhoStallsInALongHelloGivesWay(t *testing.T) {
 	t.Parallel()
-	r, l, j := withLittleMemory(t)
-	agents := r.askedFor(l, j, 12)
-	honest, hogs := agents[:4], agents[4:]
-	for _, hog := range hogs {
-		// At 10 kB/s, which is fast enough to be kept, the rest would take over a minute.
-		go hog.trickle(make([]byte, 4_000_000), 3_000_000, 100)
+	r, _, l := withLimits(t, func(g *gateway.Gateway) { g.SetLongHellos(1, 0) })
+	r.stallInHello()
+	a := r.dial()
+	a.send(a.longHello())
+	if got := l.event().Attach; string(got.GetPublicKey()) != string(a.hello().PublicKey) {
+		t.Errorf("the leader heard of %.100v", got)
 	}
-	pooltest.Eventually(t, "the memory ran out", func() bool { return r.metric("agents") < float64(len(agents)) })
-	for _, a := range honest { // several, since a busy machine can make any one slow
-		go a.answer(j.answer(0))
-	}
-	wantProto(t, l.nextAnswer().Answers[0], j.answer(0))
-	go l.discard()
-	for _, a := range agents {
-		_ = a.conn.CloseNow()
-	}
-	pooltest.Eventually(t, "all memory for values was given back", func() bool { return r.gateway.ValueMemoryIsFree(valueMemory) })
+	pooltest.Eventually(t, "the place was given back", func() bool { return r.gateway.LongHellos() == 0 })
 }
 
-func TestASlowLinkIsKeptWhileThereIsRoomAndInACrowd(t *testing.T) {
+func TestALongHelloKeepsItsPlaceWhileItIsInTime(t *testing.T) {
 	t.Parallel()
-	r, l, j := withLittleMemory(t)
-	frame := must((&wire.FromAgent{Answers: []*wire.Answer{j.answer(0)}}).MarshalVT())
-	// Each step takes over 300 ms, so all of these count as slow.
-	const step = 8 << 10
-	for _, a := range r.askedFor(l, j, 2) {
-		go a.trickle(frame, 0, step)
+	r, _, l := withLimits(t, func(g *gateway.Gateway) { g.SetLongHellos(1, time.Hour) })
+	finish := r.stallInHello()
+	large := r.dial()
+	large.send(large.longHello())
+	if refusal := large.next().Refusal; refusal == nil || refusal.Reason != wire.Refusal_REASON_BUSY {
+		t.Errorf("a second long Hello got %v", refusal)
 	}
-	for range 2 {
-		wantProto(t, &wire.Event{Answers: l.event().Answers}, &wire.Event{Answers: []*wire.Answer{j.answer(0)}})
+	r.join(l) // a short one needs no place
+	finish()
+	if held := len(l.event().Attach.GetHeld()); held != wire.MaxHeld {
+		t.Errorf("the slow agent was attached with %d leases", held)
 	}
-
-	for _, a := range r.askedFor(l, j, 20) {
-		go a.trickle(frame, 0, step)
-	}
-	wantProto(t, l.nextAnswer().Answers[0], j.answer(0))
-}
-
-func TestAFrameThatFallsFarBehindIsEndedHoweverFastItBegan(t *testing.T) {
-	t.Parallel()
-	r, _, l := withLimits(t, func(g *gateway.Gateway) { g.SetStalls(100*time.Millisecond, time.Hour) })
-	a := r.askedFor(l, newJob(1, largeSums), 1)[0]
-	go a.trickle(make([]byte, 4_000_000), 3_000_000, 40)
-	wantProto(t, l.event(), &wire.Event{Session: a.session, Detach: true})
 }
 
 // sendRaw writes text to the gateway, and reads nothing.

@@ -12,7 +12,7 @@ import (
 func (g *Gateway) checkValues(s *session, event *wire.Event) {
 	sound := event.Answers[:0]
 	for _, answer := range event.Answers {
-		if g.checkValue(s, answer) {
+		if g.checkValue(answer) {
 			sound = append(sound, answer)
 			continue
 		}
@@ -23,16 +23,16 @@ func (g *Gateway) checkValues(s *session, event *wire.Event) {
 	event.Answers = sound
 }
 
-// checkValue strips a value that it cannot check or did not ask for. The leader asks again if it wants it.
-func (g *Gateway) checkValue(s *session, answer *wire.Answer) (sound bool) {
+// checkValue strips a value that it cannot check, or that is too large to come with its answer. The leader asks for it if it wants it.
+func (g *Gateway) checkValue(answer *wire.Answer) (sound bool) {
 	if answer.Kind != wire.Answer_KIND_VALUE || answer.Value == nil {
 		return true
 	}
 	key := answer.Lease.Block.Key()
 	g.mu.Lock()
-	j, asked := g.jobs[key.Job], s.asked[key]
+	j := g.jobs[key.Job]
 	g.mu.Unlock()
-	if j == nil || len(answer.Value) > wire.InlineValueBytes && !asked {
+	if j == nil || len(answer.Value) > wire.InlineValueBytes {
 		answer.Value = nil
 		return true
 	}

@@ -36,9 +36,9 @@ const (
 	InlineValueBytes = 16 << 10
 	// MaxFailureBytes bounds a failure's reason and log, which are untrusted text.
 	MaxFailureBytes = 8 << 10
-	// MaxFrameBytes bounds an agent's frame, except for a value that was asked for.
+	// MaxFrameBytes bounds an agent's frame.
 	MaxFrameBytes = 256 << 10
-	// MaxLinkFrameBytes holds the largest value, and a batch beside it.
+	// MaxLinkFrameBytes holds the contracts of all running jobs, with which a leader greets a gateway.
 	MaxLinkFrameBytes = 256 << 20
 	// MaxSlots bounds what one agent can claim to run at once.
 	MaxSlots = 256
