@@ -76,3 +76,11 @@ and Wine enforces neither, so I could not have seen it fail. For the same reason
 ## The losers' code
 
 Commit 3b59861 runs kernels in the agent, and 7960279 asks the child for one shard at a time. A process for each slot and a trial compilation on the leader were never committed.
+
+## The bounds as built
+
+Admitting and compiling happen in child processes too, which are killed at their limits. These are confined in the same way, unless the engine is wazero.
+A node runs two small ones and one large one at a time, so together they hold at most 1.35 GiB on an agent, and 1 GiB on the leader.
+Memory is read every 10 ms, so a child can pass its limit by some tens of MiB before it dies.
+
+The 2 GiB before a kernel's memory always fault. So do the addresses after it, to 4 GiB on wasmtime and 8 GiB on wazero.

@@ -43,3 +43,7 @@ Windows searches the network for a proxy by default, and we logged in to whateve
 An office that has only discovery and wants a login must now name its proxy. Trusting discovery on a domain's network alone would spare them that, but I could not have tested it.
 
 go-ieproxy hid the machine's proxy while the account's search was on, and kept only a PAC file's first proxy. Three calls to WinHTTP replace it, and tell Windows not to log in to a PAC file's server that it has discovered.
+
+## What is tested
+
+The tests use tinyproxy, and squid with Samba's NTLM. They do not cover the account's login on Windows, its search for a proxy, or a real desktop's settings.

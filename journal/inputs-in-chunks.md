@@ -81,3 +81,24 @@ is a plain folder with both: the outputs as kernels write them, and the earlier 
 ## The losers' code
 
 Commit 3b59861 has one blob for each input. Commit 6d38013 is the last that reads ahead too far, and whose child keeps no input. The other options were never committed.
+
+## What moved, as measured on 0.3.0
+
+| Measured on one machine, with 1 GB that does not compress | Each agent fetched | Uploaded |
+|---|---|---|
+| a shard reads 1% of a file | 1.2% | |
+| a shard reads 50 of 5,000 tiles | 1.0% | |
+| a second job, with 1% of the file overwritten | 1.0% | 1.0% |
+| a second job, with 1% inserted, which moves the rest | 1.3% | 1.3% |
+
+Very small files do less well: reading 1,000 scattered files of 100,000, each of 4 KB, fetches 11% of them.
+
+These times are for a folder of 100,000 files and 100 GB, on a busy machine with four cores for each program. The coordinator's memory stayed under 360 MB.
+Only 1 GB of that folder was distinct, so the time to submit leaves out most of an upload, which goes at about 170 MB/s on one machine.
+
+| Command | Seconds |
+|---|---|
+| `run`, with 64 light shards | 111 |
+| `submit` | 74 |
+| `export` | 317 |
+| `replay` | 367 |

@@ -39,3 +39,18 @@ It did not come to that. We did not find out whether it explains the missing fif
 
 The first nginx lines, which were never committed, did not work at all: Debian's nginx offers its upstream no TLS 1.3 unless told to, and gateways speak nothing else. The job still sealed, since
 every agent fell back to the gateway, and only the test's count of bytes showed it. So that test reads the lines out of the guide, and counts.
+
+## The scheme as built, and a trial
+
+| Who | Gets |
+|---|---|
+| An agent | the files of a running job for which it has been given work |
+| Anyone with a file's cache name | its ciphertext, while a running job has that file |
+| An analyst | what is in the exports of their own and shared jobs. A chunk counts as uploaded only for the analyst who sent its bytes, so a hash neither fetches another's data nor shows that the pool has it. |
+
+A file's name and key are HMAC-SHA-256 of its hash, under a secret that an agent gets with its work, and the cipher is AES-256 in
+counter mode. All jobs that are open to the whole fleet have one secret, and each group has its own. So a cache keeps one
+copy of a chunk for all jobs that the same machines may see. Restoring a pool from a backup changes every secret.
+
+In a trial on 22 virtual machines, 200 agents with 50 Mbit/s each sat behind one nginx, 50 ms and 1 Gbit/s from their gateway. Every shard read
+all of a 1 GB input. The gateway sent 1.001 GB, the cache sent 200 GB, and the job was sealed in 215 s.

@@ -58,3 +58,13 @@ A gateway still says which agents are present and what platform they claim. In l
 ## The losers' code
 
 Commit 3b59861 takes a gateway's word, and 47b435e drops the spooled answers of 0.2.0. The other options for tokens were never committed.
+
+## The scheme as built
+
+Each worker has a vote key, which any leader can derive from the pool's secret. When an agent starts, it asks for its key with a request that it signs,
+and the leader sends the key encrypted for that agent alone (HPKE, RFC 9180). Each answer then carries an HMAC-SHA-256 of the contract that the agent ran,
+the block, the lease's ticket and the answer itself. The leader counts no answer without it, and checks each value that it keeps against that answer's hash.
+
+A wrong MAC is held against nobody. The agent is told, drops what it had from that gateway, and tries another.
+
+An agent never sends its invitation. It sends a MAC of its own public key under the hash of the invitation's secret, which admits that one key.

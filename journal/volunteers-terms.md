@@ -38,3 +38,21 @@ Building the cap showed that a pause had never stopped a download. One whole inp
 | Time zone, proxy | At the start | At each use |
 
 Still read once: the number of cores that `join` saves, the priority, and the host's name. A container's `memory.high` is not read, only its hard limit.
+
+## What the agent does about each fault
+
+| Event | What the agent does |
+|---|---|
+| The network or a gateway fails | Goes on with the work that it holds. Tries the gateways in turn within 300 ms, and then at random intervals that grow to 16 s. |
+| A gateway goes silent | Leaves it after three heartbeats, 30 s by default, or after 3 s if it has a job and another gateway to try. |
+| Its first gateway works again | Moves back, with its work, so that the fleet stays evenly spread. That takes up to 16 s, or as long as it has been away, but at most 10 minutes. |
+| The machine sleeps, or its clock jumps | Carries on. Only a kernel's running time counts toward a time-out, and no wait depends on the date. |
+| It is stopped, killed or loses power | Sends its finished answers after the restart. A damaged one is dropped, and the pool has that block run again. |
+| It dies eight times on the same block | Tells the pool which shard it was running, and does not try again. |
+| Memory or disk runs short, or a kernel needs more memory to compile than you offer | Gives the work back, and its status is `troubled`, with the cause. This is never taken for a wrong answer. |
+| One of its files is deleted (spool, cache, lock or status), or its key is damaged, while it runs | Puts them back within 5 s. If it cannot write there, it rests and says why. |
+| `settings.toml` is lost or broken | Rests, and says so in `status`, until you run `tidepool agent set` or mend the file. |
+| A cached file rots | Fetches it again. Every file is checked against its hash before use. |
+| It is too old for the pool | Takes no work, says so in `status`, and keeps asking. It still updates itself. |
+| The disk was cloned | The copy that connects second is turned away, so the two never count as two voters. Run `tidepool leave` and `tidepool join` on it. |
+| The pool's certificate is expired or foreign | Stays offline and names the cause. A renewed certificate needs nothing from you. |

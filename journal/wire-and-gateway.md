@@ -114,3 +114,15 @@ gone for good, or ready but full, costs each agent a try in five minutes.
 We had guessed that the waits between dials scattered them. But the gateways were back within the first wait, and the first dial skipped the one just lost.
 What is left is the price of an even spread. On 88 machines, with 40,000 agents, the flood job took no longer when a gateway was killed and came back.
 Before these changes that job had taken a stretch of 2.19 warm, and 2.72 cold with its leader killed twice and its runs a shard at 2.56.
+
+## The limits on slow peers in 0.3.0
+
+An agent or client on a slow link is served for as long as its gateway has room. When room runs out, the slowest give way.
+
+| What a gateway's peers share | A peer is always cut off if | When it runs out |
+|---|---|---|
+| 1 GiB for values of over 256 KiB | it falls 30 s behind 8 KiB/s | Senders that take over 10 s for their next quarter yield, largest first. They move to a separate 256 MiB for slow senders, where they may finish. If that is full, they are disconnected and send again. |
+| 64 MiB for agents' opening messages of over 20 KiB | it takes 15 s | The same, after 3 s |
+| 2,048 API requests | it sends nothing of a body for 30 s, or reads nothing for 5 minutes | A new request ends the one that is furthest behind 8 KiB/s, if that is over 1 s. Waiting for the leader does not count. |
+
+An agent has at most 8 downloads, which end with its connection. A peer that spends real bandwidth can still compete for all of these.

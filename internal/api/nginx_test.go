@@ -34,7 +34,7 @@ func background(t *testing.T, program string, args ...string) (stop func()) {
 // startNginx runs the lines that the guide gives, and returns the cache's URL and folder.
 func startNginx(t *testing.T, gateway string) (url, folder string, stop func()) {
 	dir, address := t.TempDir(), must(loopback.FreeAddress())
-	_, lines, _ := strings.Cut(string(must(os.ReadFile("../../docs/inputs.md"))), "```nginx\n")
+	_, lines, _ := strings.Cut(string(must(os.ReadFile("../../docs/volunteering.md"))), "```nginx\n")
 	lines, _, _ = strings.Cut(lines, "```")
 	lines = strings.NewReplacer("/var/cache/tidepool", dir+"/cache", "listen 8080", "listen "+address).Replace(lines)
 	lines = regexp.MustCompile(`server \S+;`).ReplaceAllString(lines, "server "+gateway+";")

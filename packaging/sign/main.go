@@ -1,4 +1,4 @@
-// Sign makes a release key, and signs the programs that agents update to. See docs/updates.md.
+// Sign makes a release key, and signs the programs that agents update to. See docs/releases.md.
 package main
 
 import (
