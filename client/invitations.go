@@ -11,8 +11,9 @@ import (
 type NewInvitation struct {
 	// Owner answers for the machines. Two machines of one owner never confirm each other.
 	Owner string `json:"owner"`
-	// OwnerEach gives each machine an owner of its own, named Owner and a number. Whoever holds
-	// such an invitation can be a whole quorum, so it is only for machines that the operator sets up.
+	// OwnerEach gives each machine an owner of its own, named Owner and a number, so that one
+	// invitation serves a whole fleet. It is off because whoever holds it can be a whole quorum. Turn it on
+	// only for machines that the operator sets up. See journal/owners-accounts.md.
 	OwnerEach bool `json:"owner_each,omitempty"`
 	// Vouched has the operator vouch for the machines. See [Client.Vouch].
 	Vouched bool `json:"vouched,omitempty"`

@@ -46,3 +46,7 @@ In the simulator, 27 of 30 warm jobs on 10,000 agents had their fifth in time, b
 ## What is left
 
 A catch voids votes among the first shards too. One that comes shortly before half-time sets the prefix back for a few shard times. In a new pool that is usual.
+
+## The losers' code
+
+The rule's three parts (one deadline, more patrols and third votes) were not timed apart in the form that won. The losing rows were trials that were never committed. The rule that ended for good after one full tick is in e1c724b, until 7b125ef, and so is the cut of half the blocks from the dearest region, until 8fc0b5a.

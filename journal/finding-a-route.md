@@ -42,7 +42,7 @@ The rule against sending a domain's password by Basic knew only `DOMAIN\name`, a
 Windows searches the network for a proxy by default, and we logged in to whatever it found. So anyone in a café could collect an NTLM response to crack or relay. A discovered proxy is still tried, but gets no login.
 An office that has only discovery and wants a login must now name its proxy. Trusting discovery on a domain's network alone would spare them that, but I could not have tested it.
 
-go-ieproxy hid the machine's proxy while the account's search was on, and kept only a PAC file's first proxy. Three calls to WinHTTP replace it, and tell Windows not to log in to a PAC file's server that it has discovered.
+go-ieproxy hid the machine's proxy while the account's search was on, and kept only a PAC file's first proxy. It is in 9ee8d5f. Three calls to WinHTTP replace it (1559545), and tell Windows not to log in to a PAC file's server that it has discovered.
 
 ## What is tested
 

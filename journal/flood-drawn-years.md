@@ -80,3 +80,7 @@ so a large grid with few years has one year in each. The pool makes blocks of th
 
 The simulator gave the basin's fleet a stretch of 2.13 cold and 2.11 warm, so the warm-up studies that the benchmark first had were deleted. The real run then took 2.13. The first large town, with cells of 20 m and a valley 4 km wide,
 took 22 to 50 s a flood, and the town was made narrower to keep 200 floods a core within minutes. The study chose to solve its every cell.
+
+## The losers' code
+
+The share that was always fitted is in c942010, until 38ba33e. The maps with three breached references are there too, until b5e1fa2. The wide town and its warm-up studies are in ebb951b, and `dry_below` is in 9ee8d5f. The other rows of the controls' table were never committed. Skipping harmless years, and shards of five years, were not timed by themselves.

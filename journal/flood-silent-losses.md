@@ -51,3 +51,7 @@ Resaving ten sample files in 515 ways, as spreadsheets and editors do, gave no s
 
 Loading one with 100,000 buildings takes 2.2 GB. It took 22 s of processor time, of which 16 s was the search for dams. Keeping each cell's height in that search's heap made it 16 s (three cores, load 80, one run each).
 Result grids are computed as they are written and compared, since each would take 1.2 GB and four were written at once. For `flood solve` on that terrain, with a sub-grid of 8, it took the peak from 10.0 to 2.3 GB.
+
+## The losers' code
+
+Each row of the table mends its own case, and none was made for speed. The studies that were wrong still run in 9ee8d5f, and the options that were not chosen are in no commit. The refusal of a large `flow_factor` is in 6e42422, until 35d954e. The slower search for dams went in 004145b, and the whole grids of `flood solve` in 9a2a3a3.

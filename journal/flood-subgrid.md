@@ -73,4 +73,4 @@ Once fitted, those are 12 and 16 mm from N = 1 over the pilot floods. So at abou
 
 ## The losers' code
 
-The old solver is in commit 9ee8d5f. The other means of the speed along a face were switches in a trial that was never committed.
+The old solver is in commit 9ee8d5f. The limit of 1.5% everywhere is in 3027696, until 79f69de. The other means of the speed along a face were switches in a trial that was never committed.

@@ -58,4 +58,4 @@ by less than half a float's last place in a step. Shaking each cell's water by a
 
 ## The losers' code
 
-The old scheme is in commit 9ee8d5f. The other rules were switches in a trial that was never committed.
+The old scheme is in commit 9ee8d5f, and the new one without the shaking is in 1e58048, until 285475c. The other rules were switches in a trial that was never committed.

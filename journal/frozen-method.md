@@ -44,3 +44,7 @@ would pass the limit. `verify` then says to use 0.3.0. A copy of the source woul
   that was freed, with `GOGC=1`, crashed a small export at once. The driver now moves the heap's start past the last function, which costs 850 MB of addresses and no memory, and that run passes.
   No small test would have found this.
 - **wazero's own memory grows by copying**, and the large export took 9.7 GB. Giving it 4 GiB of capacity took 4.9 GB, and a second run in one process cleared all of it, for 4 s. The sandbox's reserved addresses have neither fault.
+
+## The losers' code
+
+The first driver, whose heap met its functions' addresses and whose memory grew by copying, is in 2b7f22f. Both were mended in d440ba7, and their effects on time were not measured apart.

@@ -40,3 +40,7 @@ In the first run 82 MiB of the leader's heap was the pages of the 61 jobs that w
 
 A job that has begun costs what it did. So do the jobs of a sweep that runs abreast, which all begin at once, and extensions, which start with their bases' blocks.
 Jobs that all differ in their memory limits are each a kind of their own. Pages that are made one by one would mend all but the extensions.
+
+## The losers' code
+
+The design is 6564bff. The pages that were made at submission are in 9ee8d5f, and the other three options are in no commit.

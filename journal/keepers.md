@@ -84,3 +84,7 @@ So large values have a budget of their own, which grows with the keepers' cores.
 - Only coordinators' disks store values, so storing does not grow with added keepers.
 - The gateway and the agent can still pass a large value whole, which no leader asks for any more.
 - Once no pool runs version 2, a vote need not be held back for its first large value, and an upload needs fewer states.
+
+## The losers' code
+
+The leader that added up everything alone, with all small values in the log, is 9ee8d5f. A read for each value and the old rule for scarce room are in 6f23042, and the block whose second holder parted its neighbours is in 5d5fb3e. All three went in 6336e12. Groups that grow with each block's size were never committed. The three savings under the leader's lock are a7c769a, and were not timed apart.

@@ -36,3 +36,7 @@ I did not run the last change without the others.
 Returning early had a trap. A request could get its connection just after its caller was told that nothing was sent. It now closes that connection unused.
 
 The limit, the faults, the fleet and the seeds are as they were.
+
+## The losers' code
+
+The table's four changes are 377c356, c5c7fda, 7236b52 and f7a59f6, in that order. They were only timed on top of each other. The row with no change is 457021c.

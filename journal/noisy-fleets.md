@@ -54,3 +54,7 @@ Before the list of first votes they won 34, and 34 and 37 when they gambled from
 - A pool of three or four loses two workers' votes before it is found noisy. Its first job can then lack owners for some blocks, as after any two catches.
 - The first job at full size took 4.34, with 85 s in its last 1%. The four after it rose from 3.66 to 3.73, and we have not found out whether that goes on.
 - Small pools do worse: 8 agents with 2,000 shards a job took a stretch of 4.1.
+
+## The losers' code
+
+The rules that never ended are in 9ee8d5f, and the three other ways to forgive were not built. The search of every page for open first votes is in 578f776, until 9d9c781. Slips and the quorum of three came together, and were not timed apart.

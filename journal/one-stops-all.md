@@ -64,3 +64,7 @@ The advice was wrong too: after a drill, the older folder is the live pool's. A 
 
 It had deleted its invitation, as it should: that admits other machines too. It now keeps the proof, which admits only its own key.
 It shows that only after a refusal. Sent with every hello, the proof of a used-up invitation to a group would get a machine refused that the restored pool still knows.
+
+## The losers' code
+
+The faults are all in 9ee8d5f, and each section's change has a commit of its own: 15d7458, e9412ae, 972db9f, a9d7756, e34eade, 7edf165 and 4f933cf, in order. The deletion that failed others' submissions is in 972db9f, until d71c7cb. The options that lost are in no commit.

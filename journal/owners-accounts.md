@@ -28,3 +28,7 @@ that, are among those that `docs/trust.md` measures.
 ## The losers' code
 
 Commit 3b59861 has the old penalty, and charges for returned leases. The table's other three options were never committed.
+
+## One invitation for many owners
+
+`--owner-each` gives each machine that joins an owner of its own, which saves an invitation for each machine of a trial or a stand-in fleet. Every rule above counts owners, so whoever holds such an invitation can be a whole quorum. That is why it is off by default.

@@ -24,3 +24,7 @@ jobs would then take all the room, and new ones would lose their votes at once. 
 ## What is left
 
 A stopped job loses the hunts for catches on shards that it gave up, since it cannot lease those. Its risk is that of a job which was submitted at its length, and so never met those faults.
+
+## The losers' code
+
+The design is f222db1, and the extension that was sealed over void votes is in 9ee8d5f. No other design was committed. These are changes for correctness, and were not timed.

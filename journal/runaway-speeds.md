@@ -48,3 +48,7 @@ It sealed 12,192 jobs, of which 1,215 were replayed and matched. No job stuck an
 
 Memory did not level off. Each coordinator grew by about 33 KB a job, to 0.8 GiB. A heap profile put nearly all of it in the pages and votes that sealed jobs keep for rechecks.
 Those have a bound, which an hour of such jobs does not reach, so we have not seen it hold.
+
+## The losers' code
+
+The step that ran away is in 9ee8d5f, and the bounded one is ee4188a. The changes are for correctness, and their effect on stretch was not measured apart.

@@ -44,3 +44,7 @@ That is about 0.7 ms a MB, for scratch and `concat` alone.
 
 The dispatcher does not know a job's scratch, so it may queue leases on a machine that has fewer free slots than it thinks, or send them to one that gives them back. It already rests such machines.
 An output is also copied to the parent, and that copy is not booked.
+
+## The losers' code
+
+The unbooked files that grew as one slice are in 9ee8d5f. Booking and blocks both came in 33306d9.

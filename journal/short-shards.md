@@ -55,3 +55,7 @@ We had assumed that larger blocks for novices would slow the earning of trust, a
 | A quarter of the size that the budget asks for | 15.7 | 4.6 | 4.3 |
 | Half of it | 10.8 | 4.7 | 4.3 |
 | **All of it** | **6.3** | **5.1** | **4.3** |
+
+## The losers' code
+
+The sizes of release 0.3.0 are in 9ee8d5f, and a novice's single shard is in 011c0ee, until cf3d730. The other rows of both tables were trials that were never committed.

@@ -40,3 +40,7 @@ In the rig, with 40 slots, a second analyst holds two to three fifths of them fr
 
 The cost falls on a sound job whose shards take over ten minutes, when a large job arrives: up to that job's share of its running shards are lost, once.
 I did not measure that on a fleet. With one analyst the rule does nothing, not even count.
+
+## The losers' code
+
+The design is e7ddd9c, and the pool that one job could hold is 9ee8d5f. The rule's five conditions came together, and were not timed apart. The first form of the last one was never committed.

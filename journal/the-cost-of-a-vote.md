@@ -66,3 +66,7 @@ It stays.
 - **Blocks, tasks and leases without pointers** are the step that is left. They would cut both the collector's work and the misses, and mean writing the ledger's pages and the dispatcher's lists again.
 
 With blocks sized to a budget of votes, no run that we know needs more than 50,000 a second.
+
+## The losers' code
+
+The heap that grew by only 40% is in 9ee8d5f, and its new pace is 042d531. The builds with less prefetching were never committed.

@@ -79,3 +79,7 @@ The seven trials of colluders at ten times their share were run on 500 jobs each
 
 Single rows of wins by two moved far more than that, both ways: from 3 to 10 on one class, and from 18 to 5 on `field`. The odds did not, so we take that for the luck of the count and of how often the colluders were busy.
 The accomplice won 6 of 400, and 8 before. The rivals' policies were not counted again, since their rules have not changed.
+
+## The losers' code
+
+The dispatcher that held the trust rules, and counted candidates afresh, is in 9ee8d5f. The package, the charge for a veto, the new leader's rule and makers all came in 4abe1f0, and only the new leader's rule was timed by itself. Hunts that outlive a leader are 4204618. The weights from the ledger's speeds, and novices who confirm, were never committed.

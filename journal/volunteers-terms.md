@@ -56,3 +56,7 @@ Still read once: the number of cores that `join` saves, the priority, and the ho
 | It is too old for the pool | Takes no work, says so in `status`, and keeps asking. It still updates itself. |
 | The disk was cloned | The copy that connects second is turned away, so the two never count as two voters. Run `tidepool leave` and `tidepool join` on it. |
 | The pool's certificate is expired or foreign | Stays offline and names the cause. A renewed certificate needs nothing from you. |
+
+## The losers' code
+
+The old readings and priority are in 9ee8d5f, and all of the new ones came in a41182d. Only the priority was measured. The other ways are in no commit.

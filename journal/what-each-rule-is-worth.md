@@ -7,7 +7,7 @@ Earlier trials had found five that gain 0.05 or less, and we expected to delete 
 
 ## The measurement
 
-We put a switch on each of 49 rules of release 0.3.0 (9ee8d5f), and turned off one at a time. The switches were not committed.
+We put a switch on each of 49 rules of release 0.3.0 (9ee8d5f), and turned off one at a time. The switches were not committed, and every deleted rule is in that release. The losing trials for the tail were not committed either.
 Each ran on 15 kinds of simulated fleet and job, of 500 to 4,000 honest agents: 4,160 simulations, and 20 core-hours.
 `field` and `offices` had the full job's risk budget. Rules that keep a job from sticking were not tried, since tests show what they are for.
 

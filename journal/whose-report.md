@@ -34,3 +34,7 @@ A double click is told by the browser's own count of clicks. We weighed making n
 Cookies ignore ports, so two `tidepool web` shared one. Each now puts its port in the cookie's name. The browser still sends both to any server on that host.
 
 A first try at naming a dead gateway took every failed request for one. But a gateway without a leader refuses the tunnel, which is also a failed request, and the existing test of an outage caught that. Only a failure to dial counts.
+
+## The losers' code
+
+The report that was always framed is in 9ee8d5f, and the change is b1b60ab. Nothing here changes speed, so nothing was timed.

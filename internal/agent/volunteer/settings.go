@@ -28,8 +28,10 @@ type Settings struct {
 	MainsOnly   bool  `toml:"mains_only" json:"mains_only" comment:"Stop while on battery."`
 	BusyPercent int   `toml:"busy_percent" json:"busy_percent" comment:"Step back while other programs use more of the processor. 0 is never."`
 	LowPriority bool  `toml:"low_priority" json:"low_priority" comment:"Takes effect when the agent starts."`
-	NoUpdates   bool  `toml:"no_updates,omitempty" json:"no_updates" comment:"Never look for a newer version."`
-	Proxy       Proxy `toml:"proxy" json:"-" comment:"Tried before the system's, and before none."`
+	// NoUpdates keeps the signer of releases from running code here. It is off because the agent then misses
+	// fixes to its sandbox. Turn it on where an administrator deploys each version. See journal/self-updates.md.
+	NoUpdates bool  `toml:"no_updates,omitempty" json:"no_updates" comment:"Never look for a newer version."`
+	Proxy     Proxy `toml:"proxy" json:"-" comment:"Tried before the system's, and before none."`
 }
 
 // Considerate returns the terms for a machine that somebody uses.
