@@ -24,6 +24,7 @@ func newBenchCommand() *cobra.Command {
 	cmd.AddCommand(newScenarioCommand(bench.Day(fleet.Terrain()), "Measure the offices run with a new input of 1 GB for each job"))
 	cmd.AddCommand(newBenchBasinCommand())
 	cmd.AddCommand(newBenchSandboxCommand())
+	cmd.AddCommand(newBenchSoakCommand())
 	cmd.AddCommand(newScenarioCommand(bench.Failover(bench.Quick()), "Measure what killing the leader and a gateway costs the quick run"))
 	cmd.AddCommand(newScenarioCommand(bench.Votes(), "Measure the most votes a second that the pool makes durable"))
 	cmd.AddCommand(newScenarioCommand(bench.Steady(), "Measure acknowledgements at 22,000 blocks a second for five minutes"))

@@ -81,3 +81,15 @@ func TestSmallBasinIsMeasuredAndVerified(t *testing.T) {
 		t.Errorf("%+v", run)
 	}
 }
+
+func TestShortSoakEndsAndReadsThePool(t *testing.T) {
+	soak := NewSoak()
+	soak.Analysts, soak.For, soak.LargeShards, soak.Keep, soak.Fleet.Agents = 3, time.Second, 200, 1, 6
+	readings, err := soak.Run(t.Context(), programs(t))
+	if err != nil || len(readings) != soakReadings {
+		t.Fatalf("%d readings: %v", len(readings), err)
+	}
+	if last := readings[soakReadings-1]; last.HeapBytes == 0 || last.DiskBytes == 0 || last.Goroutines == 0 || last.Slowest <= 0 {
+		t.Errorf("%+v", last)
+	}
+}
