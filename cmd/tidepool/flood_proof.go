@@ -95,6 +95,11 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer opened.Close()
+	for _, job := range opened.Results.Jobs() {
+		if err := v.pin.checkHistory(args[0], opened.Job(job.Label).Seal); err != nil {
+			return err
+		}
+	}
 	found := verification{Verified: "full", Method: opened.Method, RawFiles: opened.RawFiles, Figures: len(opened.Figures), Chance: 1, Results: opened.ResultsJSON, losses: opened.Results}
 	if v.percent < 100 {
 		found.Verified, found.Seed = "sample", cmp.Or(v.seed, rand.Text())

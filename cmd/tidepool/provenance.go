@@ -29,18 +29,29 @@ func (f *poolKeyFlag) register(cmd *cobra.Command) {
 // open is [bundle.Open] for an export that must be signed as the flags say.
 func (f *poolKeyFlag) open(path string) (*bundle.Export, error) {
 	export, err := bundle.Open(path, f.key)
-	if err != nil || f.historyPath == "" {
-		return export, err
+	if err != nil {
+		return nil, err
+	}
+	if err := f.checkHistory(path, export.Seal); err != nil {
+		export.Close()
+		return nil, err
+	}
+	return export, nil
+}
+
+// checkHistory applies --pool-keys to a seal in the file at path.
+func (f *poolKeyFlag) checkHistory(path string, seal bundle.Seal) error {
+	if f.historyPath == "" {
+		return nil
 	}
 	history, err := pki.ReadHistory(f.historyPath)
 	if err == nil {
-		err = history.Check(export.Seal.PoolKey, export.Seal.SealedAt)
+		err = history.Check(seal.PoolKey, seal.SealedAt)
 	}
 	if err != nil {
-		export.Close()
-		return nil, fmt.Errorf("%s is not shown to be that pool's: %w", path, err)
+		return fmt.Errorf("%s is not shown to be that pool's: %w", path, err)
 	}
-	return export, nil
+	return nil
 }
 
 // A provenance says who vouches for an export, and which results it builds on.

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/models/flood/proof"
+)
+
+func TestFloodVerifyAcceptsOnlyThePoolsKeys(t *testing.T) {
+	t.Parallel()
+	packed, readErr := os.ReadFile(fmt.Sprintf("../../models/flood/proof/testdata/method-%d.zip.zst", proof.Method))
+	frozen, err := zstd.DecodeTo(nil, packed)
+	if err := errors.Join(readErr, err); err != nil {
+		t.Fatal(err)
+	}
+	export, keys := filepath.Join(t.TempDir(), "study.zip"), filepath.Join(t.TempDir(), "keys.toml")
+	if err := os.WriteFile(export, exporttest.Unpack(t, frozen)[0].Data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for period, want := range map[string]string{
+		fmt.Sprintf("key = '%v'", exporttest.PoolKey):                               "by the key that you gave",
+		fmt.Sprintf("key = '%064x'", 1):                                             "none of the pool's 1 keys signed it",
+		fmt.Sprintf("key = '%v'\nuntil = 2001-01-01T00:00:00Z", exporttest.PoolKey): "the pool retired its key",
+	} {
+		if err := os.WriteFile(keys, []byte("[[pool_key]]\n"+period), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		out, err := exec.CommandContext(t.Context(), "tidepool", "flood", "verify", export, "--percent", "1", "--pool-keys", keys).CombinedOutput()
+		if !strings.Contains(string(out), want) || (err == nil) != strings.Contains(want, "you gave") {
+			t.Errorf("with %s: %v\n%s", period, err, out)
+		}
+	}
+}
