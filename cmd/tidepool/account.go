@@ -21,17 +21,11 @@ func newAccountCommand() *cobra.Command {
 	return parentCommand("account", "Add analysts and operators, and manage their tokens, shares and quotas",
 		newAccountAddCommand(),
 		poolCommand("list", "List all accounts", "tidepool account list",
-			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-				return show(cmd, func(w io.Writer, list client.AccountList) { writeAccounts(w, list.Accounts...) })(pool.Accounts(cmd.Context()))
-			}),
+			ask((*client.Client).Accounts, func(w io.Writer, list client.AccountList) { writeAccounts(w, list.Accounts...) })),
 		tokenCommand("token NAME", "Give an account a new token, and end its old one", "tidepool account token hydrology -o hydrology.toml",
-			func(cmd *cobra.Command, pool *client.Client, name string) (client.Account, error) {
-				return pool.NewToken(cmd.Context(), name)
-			}),
+			(*client.Client).NewToken),
 		poolCommand("revoke NAME", "End an account's token; its jobs stay", "tidepool account revoke hydrology",
-			func(cmd *cobra.Command, pool *client.Client, args []string) error {
-				return show(cmd, writeAccount)(pool.RevokeToken(cmd.Context(), args[0]))
-			}),
+			askAbout((*client.Client).RevokeToken, writeAccount)),
 		poolCommand("share NAME WEIGHT", "Set an analyst's share of a busy fleet; the default is 1", "tidepool account share hydrology 3",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				share, err := strconv.ParseFloat(args[1], 64)
@@ -55,9 +49,9 @@ func newAccountCommand() *cobra.Command {
 func newAccountAddCommand() *cobra.Command {
 	var account client.NewAccount
 	cmd := tokenCommand("add NAME", "Add an account, and give out its token", "tidepool account add hydrology -o hydrology.toml",
-		func(cmd *cobra.Command, pool *client.Client, name string) (client.Account, error) {
+		func(pool *client.Client, ctx context.Context, name string) (client.Account, error) {
 			account.Name = name
-			return pool.AddAccount(cmd.Context(), account)
+			return pool.AddAccount(ctx, account)
 		})
 	cmd.Flags().StringVar((*string)(&account.Role), "role", string(client.Analyst), "analyst or operator")
 	cmd.Flags().Float64Var(&account.Share, "share", 1, "an analyst's weight in the fair share")
@@ -65,13 +59,13 @@ func newAccountAddCommand() *cobra.Command {
 }
 
 // tokenCommand makes a command that gets a token, and prints it or saves it in a config file.
-func tokenCommand(use, short, example string, issue func(cmd *cobra.Command, pool *client.Client, name string) (client.Account, error)) *cobra.Command {
+func tokenCommand(use, short, example string, issue func(*client.Client, context.Context, string) (client.Account, error)) *cobra.Command {
 	var path string
 	cmd := poolCommand(use, short, example, func(cmd *cobra.Command, pool *client.Client, args []string) error {
 		if err := checkReplaceable(cmd.Context(), pool.Config(), path, args[0]); err != nil {
 			return err
 		}
-		account, err := issue(cmd, pool, args[0])
+		account, err := issue(pool, cmd.Context(), args[0])
 		if err == nil && path != "" {
 			config := pool.Config()
 			config.Token = account.Token

@@ -23,13 +23,9 @@ func newAgentCommand() *cobra.Command {
 	var word, wordFile string
 	var slots uint16
 	var toFile, detach, service bool
-	cmd := &cobra.Command{
-		Use:     "agent",
-		Short:   "Run this machine's agent in the foreground, or control it",
-		Long:    "With no command, run the agent here. With only an invitation, it always uses every core.",
-		Example: "  tidepool agent status\n  tidepool agent --dir /var/lib/tidepool-agent --invitation-file invitation",
-		Args:    cobra.NoArgs,
-	}
+	cmd := command("agent", "Run this machine's agent in the foreground, or control it",
+		"tidepool agent status\ntidepool agent --dir /var/lib/tidepool-agent --invitation-file invitation", nil)
+	cmd.Long, cmd.Args = "With no command, run the agent here. With only an invitation, it always uses every core.", cobra.NoArgs
 	home := homeFlag(cmd)
 	cmd.Flags().StringVar(&word, "invitation", "", "join with this invitation first")
 	cmd.Flags().StringVar(&wordFile, "invitation-file", "", "or with the one in this `file`, which ps does not show")
@@ -60,7 +56,7 @@ func newAgentCommand() *cobra.Command {
 		if err := home.Serve(cmd.Context(), options); err != nil {
 			return err
 		}
-		return cli.Print(cmd, map[string]volunteer.State{"state": volunteer.Stopped}, func(io.Writer) {})
+		return cli.Printf(cmd, map[string]volunteer.State{"state": volunteer.Stopped}, "")
 	}
 	cmd.AddCommand(
 		newAgentStatusCommand(home),
@@ -99,36 +95,21 @@ func agentOptions(cmd *cobra.Command) volunteer.Options {
 
 // newSelfTestCommand is also how an installed agent tests an update, and it looks for the version between spaces.
 func newSelfTestCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "self-test",
-		Short:   "Check that this program computes correctly here",
-		Example: "  tidepool agent self-test",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+	return command("self-test", "Check that this program computes correctly here", "tidepool agent self-test",
+		func(cmd *cobra.Command, _ []string) error {
 			if err := agent.SelfTest(sandbox.DefaultEngine); err != nil {
 				return err
 			}
-			return cli.Print(cmd, map[string]string{"program": agent.Version()}, func(w io.Writer) {
-				fmt.Fprintf(w, "Tidepool %s computes correctly on this machine.\n", agent.Version())
-			})
-		},
-	}
+			return cli.Printf(cmd, map[string]string{"program": agent.Version()},
+				"Tidepool %s computes correctly on this machine.\n", agent.Version())
+		})
 }
 
 func newAgentStatusCommand(home *volunteer.Home) *cobra.Command {
-	return &cobra.Command{
-		Use:     "status",
-		Short:   "Show what the agent is doing, and what it has contributed",
-		Example: "  tidepool agent status",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			status, err := home.Status()
-			if err != nil {
-				return err
-			}
-			return cli.Print(cmd, status, func(w io.Writer) { writeAgentStatus(w, status) })
-		},
-	}
+	return command("status", "Show what the agent is doing, and what it has contributed", "tidepool agent status",
+		func(cmd *cobra.Command, _ []string) error {
+			return show(cmd, writeAgentStatus)(home.Status())
+		})
 }
 
 func writeAgentStatus(w io.Writer, s volunteer.Status) {
@@ -162,16 +143,11 @@ func writeAgentStatus(w io.Writer, s volunteer.Status) {
 }
 
 func newAgentServiceCommand(name, short string, change func() error) *cobra.Command {
-	return &cobra.Command{
-		Use:     name,
-		Short:   short,
-		Example: "  tidepool agent " + name,
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+	return command(name, short, "tidepool agent "+name,
+		func(cmd *cobra.Command, _ []string) error {
 			if err := change(); err != nil {
 				return err
 			}
-			return cli.Print(cmd, map[string]string{"service": name + "ed"}, func(w io.Writer) { fmt.Fprintf(w, "The service is %sed.\n", name) })
-		},
-	}
+			return cli.Printf(cmd, map[string]string{"service": name + "ed"}, "The service is %sed.\n", name)
+		})
 }

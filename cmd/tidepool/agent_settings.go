@@ -38,35 +38,22 @@ func applySettingsFlags(cmd *cobra.Command, settings *volunteer.Settings) (err e
 }
 
 func newAgentSetCommand(home *volunteer.Home) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "set",
-		Short:   "Show or change the caps and hours",
-		Example: "  tidepool agent set --cores 2 --memory 2GiB --hours 22:00-07:00",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			settings, err := home.ChangeSettings(func(s *volunteer.Settings) error { return applySettingsFlags(cmd, s) })
-			if err != nil {
-				return err
-			}
-			return cli.Print(cmd, settings, func(w io.Writer) { fmt.Fprintf(w, "It works %v.\n", settings) })
-		},
-	}
+	cmd := command("set", "Show or change the caps and hours", "tidepool agent set --cores 2 --memory 2GiB --hours 22:00-07:00",
+		func(cmd *cobra.Command, _ []string) error {
+			return show(cmd, func(w io.Writer, s volunteer.Settings) { fmt.Fprintf(w, "It works %v.\n", s) })(
+				home.ChangeSettings(func(s *volunteer.Settings) error { return applySettingsFlags(cmd, s) }))
+		})
 	cmd.Flags().AddFlagSet(settingsFlags(new(volunteer.Settings)))
 	return cmd
 }
 
 func newAgentPauseCommand(home *volunteer.Home, name, short string, paused bool) *cobra.Command {
-	return &cobra.Command{
-		Use:     name,
-		Short:   short,
-		Example: "  tidepool agent " + name,
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+	return command(name, short, "tidepool agent "+name,
+		func(cmd *cobra.Command, _ []string) error {
 			settings, err := home.ChangeSettings(func(s *volunteer.Settings) error { s.Paused = paused; return nil })
 			if err != nil {
 				return err
 			}
-			return cli.Print(cmd, settings, func(w io.Writer) { fmt.Fprintf(w, "The agent is %sd.\n", name) })
-		},
-	}
+			return cli.Printf(cmd, settings, "The agent is %sd.\n", name)
+		})
 }

@@ -36,15 +36,9 @@ func newAuditCommand() *cobra.Command {
 	var pin poolKeyFlag
 	var seed string
 	var percent float64
-	cmd := &cobra.Command{
-		Use:   "audit FILE",
-		Short: "Recompute a sample of an export",
-		Long: `Audit checks that an export's subtrees fold to its result. It then recomputes a sample
-of them, with any that stand out, and says how likely it was to catch a forgery.`,
-		Example: `  tidepool audit study.zip
-  tidepool audit study.zip --percent 10 --seed "chosen after the file arrived"`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+	cmd := command("audit FILE", "Recompute a sample of an export",
+		"tidepool audit study.zip\ntidepool audit study.zip --percent 10 --seed \"chosen after the file arrived\"",
+		func(cmd *cobra.Command, args []string) error {
 			export, err := pin.open(args[0])
 			if err != nil {
 				return err
@@ -67,8 +61,9 @@ of them, with any that stand out, and says how likely it was to catch a forgery.
 				Chance: audit.Chance(1), ForgedFor95: audit.ForgedFor(0.95), provenance: pin.provenance(export),
 			}
 			return cli.Print(cmd, report, report.write)
-		},
-	}
+		})
+	cmd.Long = `Audit checks that an export's subtrees fold to its result. It then recomputes a sample
+of them, with any that stand out, and says how likely it was to catch a forgery.`
 	local.register(cmd)
 	pin.register(cmd)
 	cmd.Flags().StringVar(&seed, "seed", "", "`text` that picks the sample, and that the pool could not know (default: random)")

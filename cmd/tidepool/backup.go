@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -14,6 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
+	"github.com/tidepool-compute/tidepool/internal/node"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -23,9 +27,8 @@ func newBackupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cli.Print(cmd, map[string]any{"file": args[0], "bytes": size}, func(w io.Writer) {
-				fmt.Fprintf(w, "wrote %s (%s). It holds every analyst's data: keep it safe.\n", args[0], humanize.IBytes(uint64(size)))
-			})
+			return cli.Printf(cmd, map[string]any{"file": args[0], "bytes": size},
+				"wrote %s (%s). It holds every analyst's data: keep it safe.\n", args[0], humanize.IBytes(uint64(size)))
 		})
 }
 
@@ -44,4 +47,27 @@ func saveBackup(ctx context.Context, pool *client.Client, path string) (int64, e
 		return nil
 	})
 	return size, cmp.Or(err, lost)
+}
+
+func newRestoreCommand() *cobra.Command {
+	cmd := command("restore FILE|FOLDER", "Rebuild a lost pool from a backup, on one stopped coordinator",
+		"tidepool restore pool.backup --config "+defaultNodeConfig, nil)
+	cmd.Long = "Rebuild a lost pool from a backup, or from the newest surviving data folder.\n" +
+		"Stop all coordinators, move their data folders aside, and run this on one of them.\n" +
+		"Whatever the backup or folder lacks is lost.\n" +
+		"A pool that still has a majority of its disks needs no restore: it mends itself."
+	loadConfig := nodeFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		config, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		if err := node.Restore(config, args[0]); err != nil {
+			return err
+		}
+		members := slices.Sorted(maps.Keys(config.Coordinators))
+		return cli.Printf(cmd, map[string]any{"data": config.Data, "coordinators": members},
+			"Restored into %s. Now start %s: the empty ones catch up from %s.\n", config.Data, strings.Join(members, ", "), config.Name)
+	}
+	return cmd
 }

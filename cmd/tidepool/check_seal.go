@@ -22,14 +22,9 @@ var sealStateWords = map[client.SealState]string{
 func newCheckSealCommand() *cobra.Command {
 	var pin poolKeyFlag
 	var config client.Config
-	cmd := &cobra.Command{
-		Use:   "check-seal FILE",
-		Short: "Ask the pool whether an export has been disputed since it was made",
-		Long: "Ask the pool whether an export has been disputed since it was made. It fails unless the seal stands.\n" +
-			"It needs no account: give the pool's address and pin, or set " + client.ConfigVariable + ".",
-		Example: "  tidepool check-seal study.zip --gateway pool.example.org:7400 --ca-pin PIN",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+	cmd := command("check-seal FILE", "Ask the pool whether an export has been disputed since it was made",
+		"tidepool check-seal study.zip --gateway pool.example.org:7400 --ca-pin PIN",
+		func(cmd *cobra.Command, args []string) error {
 			export, err := pin.open(args[0])
 			if err != nil {
 				return err
@@ -45,8 +40,9 @@ func newCheckSealCommand() *cobra.Command {
 				return err
 			}
 			return cli.AfterResult(errors.New(describeSeal(check)))
-		},
-	}
+		})
+	cmd.Long = "Ask the pool whether an export has been disputed since it was made. It fails unless the seal stands.\n" +
+		"It needs no account: give the pool's address and pin, or set " + client.ConfigVariable + "."
 	pin.register(cmd)
 	cmd.Flags().StringSliceVar(&config.Gateways, "gateway", nil, "a `host:port` of the pool")
 	cmd.Flags().StringVar(&config.CAPin, "ca-pin", "", "the `pin` of the pool's authority, or web-pki")

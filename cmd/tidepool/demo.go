@@ -45,10 +45,8 @@ type demoResult struct {
 
 func newDemoCommand() *cobra.Command {
 	var keep string
-	cmd := &cobra.Command{
-		Use: "demo", Short: "Start a pool on this machine, run a flood study on it, and replay the result",
-		Example: "  tidepool demo\n  tidepool demo -o muncie", Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+	cmd := command("demo", "Start a pool on this machine, run a flood study on it, and replay the result", "tidepool demo\ntidepool demo -o muncie",
+		func(cmd *cobra.Command, _ []string) error {
 			scratch, err := os.MkdirTemp("", "tidepool-demo-")
 			if err != nil {
 				return err
@@ -62,8 +60,7 @@ func newDemoCommand() *cobra.Command {
 				d.result.Report = filepath.Join(d.resultsDir(), report.PageFile)
 			}
 			return cli.Print(cmd, d.result, d.result.write)
-		},
-	}
+		})
 	cmd.Flags().StringVarP(&keep, "output", "o", "", "keep the study, its report and its exports in this folder")
 	return cmd
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/jobfile"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 func newEstimateCommand() *cobra.Command {
@@ -33,22 +32,18 @@ func newEstimateCommand() *cobra.Command {
 			if _, err := pool.Me(cmd.Context()); err != nil {
 				return err
 			}
-			var longest time.Duration
+			tried := sample{shards: 1, took: shardTime}
 			if shardTime == 0 {
 				cmd.PrintErrln("timing a few shards on this machine")
-				tried, err := takeSample(cmd.Context(), file, sampleTime)
+				tried, err = takeSample(cmd.Context(), file, within(sampleTime))
 				if err := cmp.Or(err, tried.checkConcats(file.Contract)); err != nil {
 					return err
 				}
 				if tried.allSame {
 					warnOfSameness(cmd, fmt.Sprint(tried.shards, " shards that were tried"))
 				}
-				shardTime, longest = tried.took/time.Duration(tried.shards), tried.longest
 			}
-			return show(cmd, writeEstimate)(pool.Estimate(cmd.Context(), client.EstimateRequest{
-				Shards: jobs * file.Contract.Shards, ShardSeconds: shardTime.Seconds(), Assurance: file.Assurance, Group: file.Group,
-				LongestSeconds: longest.Seconds(), ResultBytes: jobs * reduce.MaxKeptBytes(file.Contract),
-			}))
+			return show(cmd, writeEstimate)(pool.Estimate(cmd.Context(), tried.request(file, jobs, jobs*file.Contract.Shards)))
 		})
 	cmd.Flags().DurationVar(&shardTime, "shard-time", 0, "take this for a shard's time, and run none")
 	return cmd

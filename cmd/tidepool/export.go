@@ -60,9 +60,7 @@ func saveJob(cmd *cobra.Command, job client.Job, path string, write func(io.Writ
 }
 
 func printSaved(cmd *cobra.Command, job client.Job, path string, size int64) error {
-	if job.Dispute != nil {
-		warnOfDispute(cmd, job)
-	}
+	warnOfDispute(cmd, job)
 	job.Outputs = nil
 	return cli.Print(cmd, savedJob{job, path, size}, func(w io.Writer) {
 		fmt.Fprintf(w, "wrote %s (%s)\n", path, humanize.IBytes(uint64(size)))

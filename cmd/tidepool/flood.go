@@ -30,11 +30,9 @@ func newFloodCommand() *cobra.Command {
 
 func newFloodInitCommand() *cobra.Command {
 	var town bool
-	cmd := &cobra.Command{
-		Use: "init DIR", Short: "Write a starting study: the White River at Muncie, with its data",
-		Example: "  tidepool flood init muncie\n  tidepool flood init town --basin\n  tidepool flood run muncie/study.toml --local",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+	cmd := command("init DIR", "Write a starting study: the White River at Muncie, with its data",
+		"tidepool flood init muncie\ntidepool flood init town --basin\ntidepool flood run muncie/study.toml --local",
+		func(cmd *cobra.Command, args []string) error {
 			write, path := muncie.Write, filepath.Join(args[0], muncie.StudyFile)
 			if town {
 				write, path = basin.Small().Write, filepath.Join(args[0], basin.StudyFile)
@@ -42,21 +40,16 @@ func newFloodInitCommand() *cobra.Command {
 			if err := write(args[0]); err != nil {
 				return err
 			}
-			return cli.Print(cmd, map[string]string{"study": path}, func(w io.Writer) {
-				fmt.Fprintf(w, "wrote the study and its data; next: tidepool flood run %s --local\n", cli.Line(study.ShellQuote(path)))
-			})
-		},
-	}
+			return cli.Printf(cmd, map[string]string{"study": path},
+				"wrote the study and its data; next: tidepool flood run %s --local\n", cli.Line(study.ShellQuote(path)))
+		})
 	cmd.Flags().BoolVar(&town, "basin", false, "write a made-up town instead, whose years each draw a river, a sea, a storm and a levee's strength")
 	return cmd
 }
 
 func newFloodCheckCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "check STUDY.toml", Short: "Read a study's files, and say what they hold or what is wrong",
-		Example: "  tidepool flood check muncie/study.toml",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+	return command("check STUDY.toml", "Read a study's files, and say what they hold or what is wrong", "tidepool flood check muncie/study.toml",
+		func(cmd *cobra.Command, args []string) error {
 			s, err := study.Load(args[0], nil)
 			if err != nil {
 				return err
@@ -68,8 +61,7 @@ func newFloodCheckCommand() *cobra.Command {
 					writeField(w, fact.Topic, fact.Text)
 				}
 			})
-		},
-	}
+		})
 }
 
 // A studyRun is a loaded study, and where to compute it and keep its results.
@@ -89,7 +81,7 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 	var local bool
 	var dir string
 	var years int64
-	cmd := &cobra.Command{Use: name + " STUDY.toml", Short: short, Example: example, Args: cobra.ExactArgs(1)}
+	cmd := command(name+" STUDY.toml", short, example, nil)
 	cmd.Flags().BoolVar(&local, "local", false, "compute on this machine's cores, with no pool")
 	cmd.Flags().StringVarP(&dir, "output", "o", "", "the results folder (default: STUDY-results)")
 	cmd.Flags().Int64Var(&years, "years", 0, "simulate this many years (default: as the study says)")
@@ -114,7 +106,7 @@ func studyCommand(name, short, example string, action func(*cobra.Command, study
 
 func newFloodRunCommand() *cobra.Command {
 	return studyCommand("run", "Run a study and its scenarios, and write the tables, maps and report",
-		"  tidepool flood run muncie/study.toml\n  tidepool flood run muncie/study.toml --local --years 10000",
+		"tidepool flood run muncie/study.toml\ntidepool flood run muncie/study.toml --local --years 10000",
 		func(cmd *cobra.Command, run studyRun) error {
 			results, err := run.compute(cmd)
 			if err != nil {
@@ -173,7 +165,7 @@ func (run studyRun) compute(cmd *cobra.Command) (*flood.Results, error) {
 
 func newFloodJobsCommand() *cobra.Command {
 	return studyCommand("jobs", "Write a study's years as plain job folders, solving only its floods",
-		"  tidepool flood jobs muncie/study.toml --local\n  tidepool submit muncie/study-results/jobs/baseline-years/job.toml",
+		"tidepool flood jobs muncie/study.toml --local\ntidepool submit muncie/study-results/jobs/baseline-years/job.toml",
 		func(cmd *cobra.Command, run studyRun) error {
 			plan, err := flood.Prepare(cmd.Context(), run.study, run.dir, run.runner)
 			if err != nil {

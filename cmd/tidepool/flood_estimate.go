@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // isStudy reports whether a file is a flood study, which has buildings, and not a job, which has a kernel.
@@ -52,14 +50,11 @@ func estimateStudy(cmd *cobra.Command, pool *client.Client, path string) error {
 		return err
 	}
 	forecast := func(job *flood.Job, jobs, shards uint64) (client.Estimate, error) {
-		tried, err := takeSample(cmd.Context(), job.File, sampleTime)
+		tried, err := takeSample(cmd.Context(), job.File, within(sampleTime))
 		if err != nil {
 			return client.Estimate{}, err
 		}
-		return pool.Estimate(cmd.Context(), client.EstimateRequest{
-			Shards: shards, ShardSeconds: (tried.took / time.Duration(tried.shards)).Seconds(), LongestSeconds: tried.longest.Seconds(),
-			Assurance: job.File.Assurance, Group: job.File.Group, ResultBytes: jobs * reduce.MaxKeptBytes(job.File.Contract),
-		})
+		return pool.Estimate(cmd.Context(), tried.request(job.File, jobs, shards))
 	}
 	scenarios := uint64(len(s.Scenarios))
 	whole := studyEstimate{Floods: outline.Floods}

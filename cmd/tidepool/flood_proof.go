@@ -33,10 +33,9 @@ func newFloodExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cli.Print(cmd, map[string]any{"file": path, "bytes": size, "method": proof.Method, "jobs": results.Jobs()}, func(w io.Writer) {
-				fmt.Fprintf(w, "wrote %s (%s), with %d raw files and %d jobs; anyone can check it with: tidepool flood verify %s\n",
-					cli.Line(path), humanize.IBytes(uint64(size)), len(results.Study.Sources), len(results.Jobs()), cli.Line(study.ShellQuote(path)))
-			})
+			return cli.Printf(cmd, map[string]any{"file": path, "bytes": size, "method": proof.Method, "jobs": results.Jobs()},
+				"wrote %s (%s), with %d raw files and %d jobs; anyone can check it with: tidepool flood verify %s\n",
+				cli.Line(path), humanize.IBytes(uint64(size)), len(results.Study.Sources), len(results.Jobs()), cli.Line(study.ShellQuote(path)))
 		})
 	cmd.Flags().StringVarP(&path, "output", "o", "", "the file to write")
 	cmd.Flags().StringVar(&dir, "results", "", "the `folder` that flood run wrote (default: STUDY-results)")
@@ -71,14 +70,10 @@ type verifyCommand struct {
 
 func newFloodVerifyCommand() *cobra.Command {
 	var v verifyCommand
-	cmd := &cobra.Command{
-		Use: "verify FILE", Short: "Rebuild a study's export from its raw files, and fail unless every link matches",
-		Long: `Verify turns the raw files into each job's inputs, the jobs' outputs into every table,
-map and the report, and runs every shard again. It needs no pool or network.`,
-		Example: "  tidepool flood verify muncie.zip\n  tidepool flood verify muncie.zip --percent 5",
-		Args:    cobra.ExactArgs(1),
-		RunE:    v.run,
-	}
+	cmd := command("verify FILE", "Rebuild a study's export from its raw files, and fail unless every link matches",
+		"tidepool flood verify muncie.zip\ntidepool flood verify muncie.zip --percent 5", v.run)
+	cmd.Long = `Verify turns the raw files into each job's inputs, the jobs' outputs into every table,
+map and the report, and runs every shard again. It needs no pool or network.`
 	v.local.register(cmd)
 	v.pin.register(cmd)
 	cmd.Flags().Float64Var(&v.percent, "percent", 100, "run only this share of each job's subtrees again, as audit does")

@@ -35,12 +35,8 @@ type floodSolve struct {
 
 func newFloodSolveCommand() *cobra.Command {
 	var o floodSolve
-	cmd := &cobra.Command{
-		Use: "solve STUDY.toml", Short: "Solve one flood on this machine, to compare it with what was observed",
-		Example: "  tidepool flood solve muncie/study.toml --period 100\n  tidepool flood solve muncie/study.toml --size 15000 --points marks.csv",
-		Args:    cobra.ExactArgs(1),
-		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
-	}
+	cmd := command("solve STUDY.toml", "Solve one flood on this machine, to compare it with what was observed",
+		"tidepool flood solve muncie/study.toml --period 100\ntidepool flood solve muncie/study.toml --size 15000 --points marks.csv", o.run)
 	flags := cmd.Flags()
 	flags.Float64Var(&o.size, "size", 0, "the peak flow or sea level, in the study's unit (default: the series as written)")
 	flags.Float64Var(&o.period, "period", 0, "or its return period, in years")
@@ -55,7 +51,8 @@ func newFloodSolveCommand() *cobra.Command {
 	return cmd
 }
 
-func (o floodSolve) run(cmd *cobra.Command, path string) error {
+func (o *floodSolve) run(cmd *cobra.Command, args []string) error {
+	path := args[0]
 	s, scenario, err := o.load(path)
 	if err != nil {
 		return err
@@ -111,7 +108,7 @@ type floodFiles struct {
 }
 
 // eventOf returns the likeliest flood of a size, but for what the flags say.
-func (o floodSolve) eventOf(cmd *cobra.Command, s *study.Study, scenario *study.Scenario, size float64) (sim.Event, error) {
+func (o *floodSolve) eventOf(cmd *cobra.Command, s *study.Study, scenario *study.Scenario, size float64) (sim.Event, error) {
 	event := scenario.Site.Draws.Likeliest(size)
 	for origin, peak := range map[study.Origin]float64{study.Sea: o.sea, study.Rain: o.rain} {
 		if !cmd.Flags().Changed(string(origin)) {
@@ -144,7 +141,7 @@ func writeHistory(path string, s *study.Study, one *flood.OneFlood) error {
 	return errors.Join(csv.NewWriter(&text).WriteAll(rows), os.WriteFile(path, text.Bytes(), 0o644))
 }
 
-func (o floodSolve) load(path string) (s *study.Study, scenario *study.Scenario, err error) {
+func (o *floodSolve) load(path string) (s *study.Study, scenario *study.Scenario, err error) {
 	if o.scenario == study.Baseline {
 		s, err = study.LoadWater(path)
 	} else {
@@ -161,7 +158,7 @@ func (o floodSolve) load(path string) (s *study.Study, scenario *study.Scenario,
 }
 
 // sizeOf returns the flood's size in metres, or in cubic metres a second.
-func (o floodSolve) sizeOf(cmd *cobra.Command, s *study.Study) (float64, error) {
+func (o *floodSolve) sizeOf(cmd *cobra.Command, s *study.Study) (float64, error) {
 	bySize, byPeriod := cmd.Flags().Changed("size"), cmd.Flags().Changed("period")
 	switch {
 	case !s.Scaled() && (bySize || byPeriod):

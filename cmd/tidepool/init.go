@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 func newInitCommand() *cobra.Command {
@@ -53,23 +55,12 @@ func newAddHostCommand() *cobra.Command {
 
 // planCommand completes a command that takes hosts and makes their folders.
 func planCommand(cmd *cobra.Command, change func(dir string, coordinators, gateways []node.Host) (plan *node.Plan, next string, err error)) *cobra.Command {
-	coordinatorFlags := cmd.Flags().StringSlice("coordinator", nil, "`NAME=HOST:PORT`, as other nodes reach it")
-	gatewayFlags := cmd.Flags().StringSlice("gateway", nil, "`NAME=HOST:PORT`, as agents and analysts reach it")
-	keeperFlags := cmd.Flags().StringSlice("keeper", nil, "`NAME=HOST:PORT`, as coordinators and gateways reach it")
+	var coordinators, gateways, keepers []node.Host
+	hostsFlag(cmd, &coordinators, "coordinator", "as other nodes reach it")
+	hostsFlag(cmd, &gateways, "gateway", "as agents and analysts reach it")
+	hostsFlag(cmd, &keepers, "keeper", "as coordinators and gateways reach it")
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		coordinators, err := parseHosts(*coordinatorFlags)
-		if err != nil {
-			return err
-		}
-		gateways, err := parseHosts(*gatewayFlags)
-		if err != nil {
-			return err
-		}
-		keepers, err := parseHosts(*keeperFlags)
-		if err != nil {
-			return err
-		}
 		hosts := slices.Concat(coordinators, gateways, keepers)
 		if len(hosts) == 0 {
 			return errors.New("name a host with --coordinator, --gateway or --keeper")
@@ -95,13 +86,44 @@ func planCommand(cmd *cobra.Command, change func(dir string, coordinators, gatew
 	return cmd
 }
 
-func parseHosts(texts []string) (hosts []node.Host, err error) {
-	for _, text := range texts {
-		host, err := node.ParseHost(text)
-		if err != nil {
-			return nil, err
+func hostsFlag(cmd *cobra.Command, hosts *[]node.Host, role, usage string) {
+	cmd.Flags().Func(role, "`NAME=HOST:PORT`, "+usage, func(list string) error {
+		for text := range strings.SplitSeq(list, ",") {
+			host, err := node.ParseHost(text)
+			if err != nil {
+				return err
+			}
+			*hosts = append(*hosts, host)
 		}
-		hosts = append(hosts, host)
-	}
-	return hosts, nil
+		return nil
+	})
+}
+
+func newReplaceKeysCommand() *cobra.Command {
+	var finish bool
+	cmd := command("replace-keys DIR", "Give a pool a new CA key and signing key, while it runs", "tidepool replace-keys pool\ntidepool replace-keys pool --finish",
+		func(cmd *cobra.Command, args []string) error {
+			step := (*pki.Authority).Replace
+			if finish {
+				step = (*pki.Authority).Retire
+			}
+			plan, err := node.ChangeKeys(args[0], step)
+			if err != nil {
+				return err
+			}
+			keys, replacing := plan.Keys()
+			return cli.Print(cmd, map[string]any{"keys": keys, "replacing": replacing}, func(w io.Writer) {
+				fmt.Fprintf(w, "Copy each host's folder in %s to its %s, and restart the nodes one at a time.\n", args[0], defaultNodeConfig)
+				if replacing {
+					fmt.Fprintln(w, "The old keys still count. Once every node has restarted, run this again with --finish.")
+				} else {
+					fmt.Fprintf(w, "The old keys then open nothing. Publish %s: it says which key signed when.\n", filepath.Join(args[0], pki.HistoryFile))
+				}
+			})
+		})
+	cmd.Long = "Give the pool whose folder from `tidepool init` is DIR a new CA key and signing key.\n" +
+		"It takes two steps. After each, copy the hosts' folders again, and restart their\n" +
+		"nodes one at a time. Agents and analysts need do nothing."
+	cmd.Flags().BoolVar(&finish, "finish", false, "retire the old keys, once every node has the new ones")
+	return cmd
 }

@@ -18,15 +18,8 @@ import (
 
 func newInspectCommand() *cobra.Command {
 	var pin poolKeyFlag
-	cmd := &cobra.Command{
-		Use:   "inspect FILE [OTHER]",
-		Short: "Check and describe an export, or compare two contracts",
-		Long: `Inspect checks every hash in an export and its signature, and runs no shard.
-Given a job file (*.toml), it shows the contract. Given two files of either kind, it shows how their contracts differ.`,
-		Example: `  tidepool inspect study.zip
-  tidepool inspect study.zip job.toml`,
-		Args: cobra.RangeArgs(1, 2),
-		RunE: func(cmd *cobra.Command, args []string) error {
+	cmd := command("inspect FILE [OTHER]", "Check and describe an export, or compare two contracts", "tidepool inspect study.zip\ntidepool inspect study.zip job.toml",
+		func(cmd *cobra.Command, args []string) error {
 			var sources []jobSource
 			for _, path := range args {
 				source, err := openJobSource(path, pin)
@@ -45,8 +38,9 @@ Given a job file (*.toml), it shows the contract. Given two files of either kind
 				result := map[string]any{"contract_hash": first.contract.Hash(), "contract": first.contract}
 				return cli.Print(cmd, result, func(w io.Writer) { writeContract(w, first.contract) })
 			}
-		},
-	}
+		})
+	cmd.Long = `Inspect checks every hash in an export and its signature, and runs no shard.
+Given a job file (*.toml), it shows the contract. Given two files of either kind, it shows how their contracts differ.`
 	pin.register(cmd)
 	return cmd
 }

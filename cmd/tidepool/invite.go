@@ -15,13 +15,9 @@ func newInviteCommand() *cobra.Command {
 	return parentCommand("invite", "Let volunteers' machines join",
 		newInviteCreateCommand(),
 		poolCommand("list", "List all invitations", "tidepool invite list",
-			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-				return show(cmd, func(w io.Writer, list client.InvitationList) { writeInvitations(w, list.Invitations...) })(pool.Invitations(cmd.Context()))
-			}),
+			ask((*client.Client).Invitations, func(w io.Writer, list client.InvitationList) { writeInvitations(w, list.Invitations...) })),
 		poolCommand("revoke ID", "Stop more machines from joining; those that have joined stay", "tidepool invite revoke 9c41d07e55aa3b12",
-			func(cmd *cobra.Command, pool *client.Client, args []string) error {
-				return show(cmd, func(w io.Writer, i client.Invitation) { writeInvitations(w, i) })(pool.RevokeInvitation(cmd.Context(), args[0]))
-			}),
+			askAbout((*client.Client).RevokeInvitation, func(w io.Writer, i client.Invitation) { writeInvitations(w, i) })),
 	)
 }
 

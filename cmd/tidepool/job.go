@@ -28,7 +28,9 @@ func newJobCommand() *cobra.Command {
 			func(words []string) client.Change { return client.Change{Share: words} }),
 		changeCommand("unshare JOB ANALYST...", "Stop sharing a job", "reviewer",
 			func(words []string) client.Change { return client.Change{Unshare: words} }),
-		newPrioritiseCommand(), newExtendCommand(), newLogCommand(), newCancelCommand(), newDeleteCommand(),
+		newPrioritiseCommand(), newExtendCommand(), newLogCommand(),
+		poolCommand("cancel JOB", "Stop a job for good", "tidepool job cancel 5f0c2a9be1d4773a", askAbout((*client.Client).Cancel, writeJob)),
+		newDeleteCommand(),
 	)
 }
 
@@ -36,7 +38,7 @@ func newJobCommand() *cobra.Command {
 func changeCommand(use, short, exampleWords string, change func(words []string) client.Change) *cobra.Command {
 	example := fmt.Sprintf("tidepool job %s 5f0c2a9be1d4773a %s", strings.Fields(use)[0], exampleWords)
 	return poolCommand(use, short, strings.TrimSpace(example), func(cmd *cobra.Command, pool *client.Client, args []string) error {
-		return showJob(cmd)(pool.Change(cmd.Context(), args[0], change(args[1:])))
+		return show(cmd, writeJob)(pool.Change(cmd.Context(), args[0], change(args[1:])))
 	})
 }
 
@@ -96,7 +98,7 @@ func newPrioritiseCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("the priority is %.40q, but must be a whole number of at most nine digits", args[1])
 			}
-			return showJob(cmd)(pool.Change(cmd.Context(), args[0], client.Change{Priority: new(int32(priority))}))
+			return show(cmd, writeJob)(pool.Change(cmd.Context(), args[0], client.Change{Priority: new(int32(priority))}))
 		})
 	cmd.Aliases = []string{"prioritize"}
 	return cmd
@@ -107,7 +109,7 @@ func newExtendCommand() *cobra.Command {
 	cmd := poolCommand("extend JOB", "Make a longer job from a sealed one, running only the new shards",
 		"tidepool job extend 5f0c2a9be1d4773a --shards 2_000_000",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			return showJob(cmd)(pool.Extend(cmd.Context(), args[0], extension))
+			return show(cmd, writeJob)(pool.Extend(cmd.Context(), args[0], extension))
 		})
 	cmd.Flags().Uint64Var(&extension.Shards, "shards", 0, "the new total")
 	cmd.Flags().StringVar(&extension.Key, "key", "", "submissions with one key make one job (default: random)")
@@ -129,19 +131,12 @@ func newLogCommand() *cobra.Command {
 		})
 }
 
-func newCancelCommand() *cobra.Command {
-	return poolCommand("cancel JOB", "Stop a job for good", "tidepool job cancel 5f0c2a9be1d4773a",
-		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			return showJob(cmd)(pool.Cancel(cmd.Context(), args[0]))
-		})
-}
-
 func newDeleteCommand() *cobra.Command {
 	return poolCommand("delete JOB", "Remove a job that has ended, with its result", "tidepool job delete 5f0c2a9be1d4773a",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			if err := pool.Delete(cmd.Context(), args[0]); err != nil {
 				return err
 			}
-			return cli.Print(cmd, map[string]string{"job": args[0], "state": "deleted"}, func(w io.Writer) { fmt.Fprintln(w, "deleted job", args[0]) })
+			return cli.Printf(cmd, map[string]string{"job": args[0], "state": "deleted"}, "deleted job %s\n", args[0])
 		})
 }

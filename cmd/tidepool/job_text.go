@@ -5,7 +5,9 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
+	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -28,17 +30,21 @@ func printJob(cmd *cobra.Command, job client.Job) error {
 	if err := cli.Print(cmd, job, func(w io.Writer) { writeJob(w, job) }); err != nil {
 		return err
 	}
+	return cli.AfterResult(faultOf(job))
+}
+
+// faultOf is [client.Job.Err], with a dispute counted as one.
+func faultOf(job client.Job) error {
 	if job.Dispute != nil {
-		return cli.AfterResult(fmt.Errorf("job %s is DISPUTED: %v", job.ID, job.Dispute))
+		return fmt.Errorf("job %s is DISPUTED: %v", job.ID, job.Dispute)
 	}
-	if err := job.Err(); err != nil {
-		return cli.AfterResult(err)
-	}
-	return nil
+	return job.Err()
 }
 
 func warnOfDispute(cmd *cobra.Command, job client.Job) {
-	cmd.PrintErrf("warning: job %s is DISPUTED: %v\n", job.ID, job.Dispute)
+	if job.Dispute != nil {
+		cmd.PrintErrln("warning:", faultOf(job))
+	}
 }
 
 func writeJob(w io.Writer, job client.Job) {
@@ -130,5 +136,30 @@ func writeTable(w io.Writer, name string, table reduce.Table, columns ...string)
 	}
 }
 
-// showJob prints a job after a change. Unlike printJob, it succeeds whatever the job's state.
-func showJob(cmd *cobra.Command) func(client.Job, error) error { return show(cmd, writeJob) }
+// shorten rounds a long decimal number for the screen.
+func shorten(cell string) string {
+	const longest, digits = 12, 7
+	number, err := strconv.ParseFloat(cell, 64)
+	if err != nil || len(cell) <= longest || !strings.Contains(cell, ".") {
+		return cell
+	}
+	return strconv.FormatFloat(number, 'g', digits, 64)
+}
+
+// writeSheet writes a sheet's first rows and columns, aligned, and marks what it leaves out.
+func writeSheet(w io.Writer, s sheet.Sheet, rows, columns int) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, row := range append([][]string{s.Header}, s.Rows[:min(len(s.Rows), rows)]...) {
+		for _, cell := range row[:min(len(row), columns)] {
+			fmt.Fprint(table, "\t", cli.Line(shorten(cell)))
+		}
+		if len(row) > columns {
+			fmt.Fprint(table, "\t…")
+		}
+		fmt.Fprintln(table)
+	}
+	table.Flush()
+	if len(s.Rows) > rows {
+		fmt.Fprintln(w, "  …")
+	}
+}

@@ -2,8 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
-	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,14 +13,9 @@ import (
 func newJoinCommand() *cobra.Command {
 	var foreground, unattended bool
 	var wordFile string
-	cmd := &cobra.Command{
-		Use:   "join INVITATION",
-		Short: "Lend this machine's spare time to a pool",
-		Long: "Lend this machine's spare time to a pool.\n\n" +
-			"It installs a service, or else runs here. tidepool agent set changes the terms later.",
-		Example: "  tidepool join INVITATION --cores 2 --hours 22:00-07:00",
-		Args:    cobra.ArbitraryArgs,
-	}
+	cmd := command("join INVITATION", "Lend this machine's spare time to a pool", "tidepool join INVITATION --cores 2 --hours 22:00-07:00", nil)
+	cmd.Long = cmd.Short + ".\n\nIt installs a service, or else runs here. tidepool agent set changes the terms later."
+	cmd.Args = cobra.ArbitraryArgs
 	home := homeFlag(cmd)
 	cmd.Flags().AddFlagSet(settingsFlags(new(volunteer.Considerate())))
 	cmd.Flags().BoolVar(&foreground, "foreground", false, "run here, and install no service")
@@ -51,27 +44,18 @@ func newJoinCommand() *cobra.Command {
 				foreground, *home = true, home.Moved()
 			}
 		}
-		err = cli.Print(cmd, joined, func(w io.Writer) {
-			fmt.Fprintf(w, "Joined as worker %d, of %s.\nIt works %v.\nSee it with: tidepool agent status\n", joined.Worker, joined.Owner, joined.Settings)
-		})
+		err = cli.Printf(cmd, joined,
+			"Joined as worker %d, of %s.\nIt works %v.\nSee it with: tidepool agent status\n", joined.Worker, joined.Owner, joined.Settings)
 		if err != nil || !foreground {
 			return err
 		}
-		if err := home.Serve(cmd.Context(), agentOptions(cmd)); err != nil {
-			return cli.AfterResult(err)
-		}
-		return nil
+		return cli.AfterResult(home.Serve(cmd.Context(), agentOptions(cmd)))
 	}
 	return cmd
 }
 
 func newLeaveCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "leave",
-		Short:   "Stop the agent, and delete its service, key and files",
-		Example: "  tidepool leave",
-		Args:    cobra.NoArgs,
-	}
+	cmd := command("leave", "Stop the agent, and delete its service, key and files", "tidepool leave", nil)
 	home := homeFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := home.Uninstall(); err != nil {
@@ -81,9 +65,8 @@ func newLeaveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cli.Print(cmd, last, func(w io.Writer) {
-			fmt.Fprintf(w, "This machine has left the pool, after %s shards. Thank you.\n", count(last.Shards))
-		})
+		return cli.Printf(cmd, last,
+			"This machine has left the pool, after %s shards. Thank you.\n", count(last.Shards))
 	}
 	return cmd
 }

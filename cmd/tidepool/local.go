@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/compute"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/replay"
@@ -39,27 +42,22 @@ func (f *localFlags) register(cmd *cobra.Command) {
 	}
 }
 
-func (f *localFlags) loadJob(job *jobfile.Job) (*compute.Runner, error) {
-	runner, err := job.Runner(sandbox.Engine(f.engine))
-	if err != nil {
-		return nil, err
+// load compiles a job file's kernel, or an export's.
+func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) {
+	if source.export != nil {
+		runner, err = replay.Load(source.export, sandbox.Engine(f.engine))
+	} else {
+		runner, err = source.file.Runner(sandbox.Engine(f.engine))
 	}
-	runner.Cores, runner.Timeout = int(f.cores), cmp.Or(f.timeout, job.Timeout)
-	return runner, nil
-}
-
-func (f *localFlags) loadExport(export *bundle.Export) (*compute.Runner, error) {
-	runner, err := replay.Load(export, sandbox.Engine(f.engine))
-	if err != nil {
-		return nil, err
+	if err == nil {
+		runner.Cores, runner.Timeout = int(f.cores), cmp.Or(f.timeout, runner.Timeout)
 	}
-	runner.Cores, runner.Timeout = int(f.cores), f.timeout
-	return runner, nil
+	return runner, err
 }
 
 // recompute checks subtrees of an export under a progress bar, which starts with the shards that were done before.
 func (f *localFlags) recompute(cmd *cobra.Command, export *bundle.Export, subtrees []bundle.Subtree, before uint64, record *replay.Record) error {
-	runner, err := f.loadExport(export)
+	runner, err := f.load(jobSource{export: export})
 	if err != nil {
 		return err
 	}
@@ -75,9 +73,30 @@ func showProgress(cmd *cobra.Command, runner *compute.Runner, before, total uint
 	return bar
 }
 
-func (f *localFlags) load(source jobSource) (*compute.Runner, error) {
-	if source.export != nil {
-		return f.loadExport(source.export)
+// A jobSource is a job file or an export.
+type jobSource struct {
+	contract *contract.Contract
+	file     *jobfile.Job
+	export   *bundle.Export
+}
+
+func openJobSource(path string, pin poolKeyFlag) (jobSource, error) {
+	if strings.EqualFold(filepath.Ext(path), ".toml") {
+		file, err := jobfile.Load(path)
+		if err != nil {
+			return jobSource{}, err
+		}
+		return jobSource{contract: file.Contract, file: file}, nil
 	}
-	return f.loadJob(source.file)
+	export, err := pin.open(path)
+	if err != nil {
+		return jobSource{}, err
+	}
+	return jobSource{contract: export.Contract, export: export}, nil
+}
+
+func (s jobSource) close() {
+	if s.export != nil {
+		s.export.Close()
+	}
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -37,13 +36,8 @@ func newKeeperCommand() *cobra.Command {
 }
 
 func serverCommand(role, short string, fits func(*node.Config) bool) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     role,
-		Short:   short,
-		Long:    short + ", until interrupted.\nIt logs to standard error, one JSON object a line.",
-		Example: "  tidepool " + role + " --config " + defaultNodeConfig,
-		Args:    cobra.NoArgs,
-	}
+	cmd := command(role, short, "tidepool "+role+" --config "+defaultNodeConfig, nil)
+	cmd.Long = short + ", until interrupted.\nIt logs to standard error, one JSON object a line."
 	loadConfig := nodeFlags(cmd)
 	var level slog.Level
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
@@ -65,7 +59,7 @@ func serverCommand(role, short string, fits func(*node.Config) bool) *cobra.Comm
 		if err := node.Run(cmd.Context(), config, logger); err != nil {
 			return err
 		}
-		return cli.Print(cmd, map[string]string{"state": "stopped"}, func(io.Writer) {})
+		return cli.Printf(cmd, map[string]string{"state": "stopped"}, "")
 	}
 	return cmd
 }

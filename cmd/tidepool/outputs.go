@@ -1,10 +1,8 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,14 +21,8 @@ type outputsCommand struct {
 
 func newOutputsCommand() *cobra.Command {
 	var o outputsCommand
-	cmd := &cobra.Command{
-		Use:   "outputs JOB|EXPORT",
-		Short: "Show or save the outputs of a job, which are provisional while it runs, or of an export",
-		Example: `  tidepool outputs 5f0c2a9be1d4773a --tables results
-  tidepool outputs study.zip -o losses.csv --name building_loss`,
-		Args: cobra.ExactArgs(1),
-		RunE: o.run,
-	}
+	cmd := command("outputs JOB|EXPORT", "Show or save the outputs of a job, which are provisional while it runs, or of an export",
+		"tidepool outputs 5f0c2a9be1d4773a --tables results\ntidepool outputs study.zip -o losses.csv --name building_loss", o.run)
 	flags := cmd.Flags()
 	flags.StringVar(&o.folder, "tables", "", "write each output as a table, NAME.csv, into this `folder`")
 	flags.StringVarP(&o.path, "output", "o", "", "write this .json `file`, or .csv with a line for each value")
@@ -69,7 +61,7 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 	case format == ".csv":
 		return saveJob(cmd, job, o.path, job.WriteCSV)
 	}
-	return saveJob(cmd, job, o.path, func(w io.Writer) error { return json.NewEncoder(w).Encode(job) })
+	return saveJob(cmd, job, o.path, job.WriteJSON)
 }
 
 func (o *outputsCommand) read(cmd *cobra.Command, word string) (client.Job, error) {
@@ -93,10 +85,7 @@ func (o *outputsCommand) readExport(cmd *cobra.Command, path string) (job client
 		return job, err
 	}
 	defer export.Close()
-	job = client.Computed(export.Seal.Name, export.Contract, export.Root)
-	if job.ID, job.Runs = export.Seal.Job, 0; export.Seal.PoolKey == nil {
-		job.State = unsignedState
-	}
+	job = jobOf(export, 0)
 	if o.columnsPath != "" {
 		if job.Columns, err = jobfile.LoadColumns(o.columnsPath, export.Contract); err != nil {
 			return job, err

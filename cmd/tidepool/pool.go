@@ -10,14 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/cli"
 )
 
 func newPoolCommand() *cobra.Command {
 	return parentCommand("pool", "Add, remove and drain coordinators, and change the pool's settings",
-		poolCommand("status", "Show the coordinators, the settings and the pool's key", "tidepool pool status",
-			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-				return show(cmd, writePool)(pool.Pool(cmd.Context()))
-			}),
+		poolCommand("status", "Show the coordinators, the settings and the pool's key", "tidepool pool status", ask((*client.Client).Pool, writePool)),
 		poolCommand("add-coordinator NAME ADDRESS", "Admit a coordinator, which votes once it has caught up",
 			"tidepool pool add-coordinator c4 10.0.0.4:7401",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
@@ -30,25 +28,14 @@ func newPoolCommand() *cobra.Command {
 				return show(cmd, writePool)(pool.ReplaceCoordinator(cmd.Context(), args[0], client.NewCoordinator{Name: args[1], Address: args[2]}))
 			}),
 		poolCommand("remove-coordinator NAME", "Take a coordinator out of the pool", "tidepool pool remove-coordinator c2",
-			func(cmd *cobra.Command, pool *client.Client, args []string) error {
-				return show(cmd, writePool)(pool.RemoveCoordinator(cmd.Context(), args[0]))
-			}),
+			askAbout((*client.Client).RemoveCoordinator, writePool)),
 		poolCommand("drain NAME", "Move leadership off a coordinator, before stopping it", "tidepool pool drain c1",
-			func(cmd *cobra.Command, pool *client.Client, args []string) error {
-				return show(cmd, writePool)(pool.Drain(cmd.Context(), args[0]))
-			}),
+			askAbout((*client.Client).Drain, writePool)),
 		poolCommand("revoke-gateway NAME", "Shut a gateway or a keeper out for good, as when its key is stolen", "tidepool pool revoke-gateway g2",
-			func(cmd *cobra.Command, pool *client.Client, args []string) error {
-				return show(cmd, writePool)(pool.RevokeGateway(cmd.Context(), args[0]))
-			}),
-		poolCommand("jobs", "List every analyst's running and paused jobs", "tidepool pool jobs",
-			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-				return show(cmd, writeLoads)(pool.Loads(cmd.Context()))
-			}),
+			askAbout((*client.Client).RevokeGateway, writePool)),
+		poolCommand("jobs", "List every analyst's running and paused jobs", "tidepool pool jobs", ask((*client.Client).Loads, writeLoads)),
 		poolCommand("cancel JOB", "Stop any analyst's job for good, and list those that are left", "tidepool pool cancel 5f0c2a9be1d4773a",
-			func(cmd *cobra.Command, pool *client.Client, args []string) error {
-				return show(cmd, writeLoads)(pool.CancelAny(cmd.Context(), args[0]))
-			}),
+			askAbout((*client.Client).CancelAny, writeLoads)),
 		poolCommand("heartbeat INTERVAL", "Set how often agents show that they are alive", "tidepool pool heartbeat 10s",
 			func(cmd *cobra.Command, pool *client.Client, args []string) error {
 				every, err := time.ParseDuration(args[0])
@@ -65,10 +52,7 @@ func newPoolCommand() *cobra.Command {
 				}
 				return show(cmd, writePool)(pool.SetOldestAgent(cmd.Context(), version))
 			}),
-		poolCommand("new-epoch", "Accept a rollback: end the halt, and void all receipts", "tidepool pool new-epoch",
-			func(cmd *cobra.Command, pool *client.Client, _ []string) error {
-				return show(cmd, writePool)(pool.NewEpoch(cmd.Context()))
-			}),
+		poolCommand("new-epoch", "Accept a rollback: end the halt, and void all receipts", "tidepool pool new-epoch", ask((*client.Client).NewEpoch, writePool)),
 	)
 }
 
@@ -98,4 +82,38 @@ func writeLoads(w io.Writer, list client.LoadList) {
 	writeRows(w, "JOB ANALYST STATE DONE SHARDS RUNS SUBMITTED", list.Jobs, func(j client.Load) []any {
 		return []any{j.ID, j.Analyst, j.State, count(j.Screened), count(j.Shards), count(j.Runs), when(j.Submitted)}
 	})
+}
+
+func newAuditLogCommand() *cobra.Command {
+	var limit int
+	cmd := poolCommand("audit-log", "Print who did what, oldest first", "tidepool audit-log --last 10000 | grep banned",
+		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+			return show(cmd, func(w io.Writer, log client.AuditLog) {
+				writeRows(w, "TIME ACTOR ACTION", log.Entries, func(e client.AuditEntry) []any {
+					return []any{e.Time.Format(time.RFC3339), e.Actor, e.Action}
+				})
+			})(pool.AuditLog(cmd.Context(), limit))
+		})
+	cmd.Flags().IntVar(&limit, "last", 100, "how many of the latest entries")
+	return cmd
+}
+
+func newDoctorCommand() *cobra.Command {
+	return poolCommand("doctor", "Check the pool, and say what to do about each fault", "tidepool doctor",
+		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+			diagnosis, err := pool.Diagnose(cmd.Context())
+			if err := show(cmd, writeDiagnosis)(diagnosis, err); err != nil {
+				return err
+			}
+			for _, finding := range diagnosis.Findings {
+				if finding.Severity == client.Problem {
+					return cli.AfterResult(fmt.Errorf("the pool has a problem: %s", finding.Subject))
+				}
+			}
+			return nil
+		})
+}
+
+func writeDiagnosis(w io.Writer, diagnosis client.Diagnosis) {
+	writeRows(w, "STATE CHECK FINDING", diagnosis.Findings, func(f client.Finding) []any { return []any{f.Severity, f.Subject, f.Message} })
 }

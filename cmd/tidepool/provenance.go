@@ -8,11 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
-
-// unsignedState is the state of a replayed job that no pool has sealed.
-const unsignedState = "unsigned"
 
 // poolKeyFlag pins the key that must have signed an export.
 type poolKeyFlag struct {
@@ -91,4 +89,14 @@ func (p provenance) write(w io.Writer) {
 		"unpinned": "good, but anyone can make a key: only --pool-key shows which pool sealed this, and when",
 		"unsigned": "NONE: no pool vouches for this file or its time",
 	}[p.Signature])
+}
+
+// jobOf returns an export as a job, of which so many shards were run here.
+func jobOf(export *bundle.Export, runs uint64) client.Job {
+	job := client.Computed(export.Seal.Name, export.Contract, export.Root)
+	job.ID, job.Runs = export.Seal.Job, runs
+	if export.Seal.PoolKey == nil {
+		job.State = "unsigned" // no pool has sealed it
+	}
+	return job
 }

@@ -29,21 +29,15 @@ type replayCommand struct {
 
 func newReplayCommand() *cobra.Command {
 	var r replayCommand
-	cmd := &cobra.Command{
-		Use:   "replay FILE",
-		Short: "Recompute an export, and fail unless the hashes match",
-		Long: `Replay checks an export's parts, and runs every shard again with no pool or network.
-If it is stopped, the same command goes on from where it was.`,
-		Example: `  tidepool replay study.zip
-  tidepool replay study.zip --part 2/4 --record part2.txt
-  tidepool replay study.zip --merge part1.txt part2.txt part3.txt part4.txt`,
-		Args: func(cmd *cobra.Command, args []string) error {
-			if r.merge {
-				return cobra.MinimumNArgs(2)(cmd, args)
-			}
-			return cobra.ExactArgs(1)(cmd, args)
-		},
-		RunE: r.run,
+	cmd := command("replay FILE", "Recompute an export, and fail unless the hashes match",
+		"tidepool replay study.zip\ntidepool replay study.zip --part 2/4 --record part2.txt\ntidepool replay study.zip --merge part1.txt part2.txt part3.txt part4.txt", r.run)
+	cmd.Long = `Replay checks an export's parts, and runs every shard again with no pool or network.
+If it is stopped, the same command goes on from where it was.`
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if r.merge {
+			return cobra.MinimumNArgs(2)(cmd, args)
+		}
+		return cobra.ExactArgs(1)(cmd, args)
 	}
 	r.local.register(cmd)
 	r.pin.register(cmd)
@@ -95,11 +89,7 @@ func (r *replayCommand) print(cmd *cobra.Command, export *bundle.Export, runs ui
 		client.Job
 		provenance
 		Recomputed string `json:"recomputed"`
-	}{client.Computed(export.Seal.Name, export.Contract, export.Root), r.pin.provenance(export), how}
-	result.ID, result.Runs = export.Seal.Job, runs
-	if export.Seal.PoolKey == nil {
-		result.State = unsignedState
-	}
+	}{jobOf(export, runs), r.pin.provenance(export), how}
 	return cli.Print(cmd, result, func(w io.Writer) {
 		writeJob(w, result.Job)
 		fmt.Fprintln(w)
@@ -130,10 +120,9 @@ func (r *replayCommand) runPart(cmd *cobra.Command, export *bundle.Export) error
 		Runs         uint64        `json:"runs"`
 		ContractHash contract.Hash `json:"contract_hash"`
 	}{"partial", part.String(), r.record, export.Contract.Shards, replay.Shards(share), runs, export.Seal.Contract}
-	return cli.Print(cmd, result, func(w io.Writer) {
-		fmt.Fprintf(w, "Part %v matches: %s of %s shards. It is not a full replay until --merge has joined all %d records.\n",
-			part, count(result.Matched), count(result.Shards), part.Count)
-	})
+	return cli.Printf(cmd, result,
+		"Part %v matches: %s of %s shards. It is not a full replay until --merge has joined all %d records.\n",
+		part, count(result.Matched), count(result.Shards), part.Count)
 }
 
 // runShare recomputes those of the subtrees that the record lacks, and returns how many shards that took.

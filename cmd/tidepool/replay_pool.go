@@ -66,7 +66,7 @@ func runOnPool(cmd *cobra.Command, pool *client.Client, file *jobfile.Job) (clie
 	}
 	cmd.PrintErrf("submitted job %s\n", job.ID)
 	id := job.ID
-	if job, err = waitForJob(cmd, pool, id); err != nil {
+	if job, err = waitForJob(cmd, pool, id, "shards"); err != nil {
 		return job, fmt.Errorf("%w (job %s goes on: export it later, and compare the two files with `tidepool inspect`)", err, id)
 	}
 	return job, job.Err()

@@ -20,34 +20,27 @@ import (
 func newRunCommand() *cobra.Command {
 	var local localFlags
 	var exportPath string
-	cmd := &cobra.Command{
-		Use:   "run JOB.toml",
-		Short: "Compute a job on this machine's cores",
-		Long:  "Run computes a job with no pool, and gives the result hash that any pool would.",
-		Example: `  tidepool run job.toml
-  tidepool run job.toml --export job.zip`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+	cmd := command("run JOB.toml", "Compute a job on this machine's cores", "tidepool run job.toml\ntidepool run job.toml --export job.zip",
+		func(cmd *cobra.Command, args []string) error {
 			job, err := jobfile.Load(args[0])
 			if err != nil {
 				return err
 			}
 			root, err := runLocally(cmd, &local, job, exportPath)
+			result, err := localJob(job, job.Contract, root, err)
 			if err != nil {
-				return printFailure(cmd, job.Name, job.Contract, err)
+				return err
 			}
-			result := client.Computed(job.Name, job.Contract, root)
-			result.Columns = job.Columns
 			return printJob(cmd, result)
-		},
-	}
+		})
+	cmd.Long = "Run computes a job with no pool, and gives the result hash that any pool would."
 	local.register(cmd)
 	cmd.Flags().StringVarP(&exportPath, "export", "o", "", "also write an export, marked as unsigned, to this `file`")
 	return cmd
 }
 
 func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportPath string) (root *reduce.Value, err error) {
-	runner, err := local.loadJob(job)
+	runner, err := local.load(jobSource{file: job})
 	if err != nil {
 		return nil, err
 	}
@@ -88,31 +81,30 @@ func runAndExport(ctx context.Context, w io.Writer, runner *compute.Runner, job 
 	})
 }
 
-// printFailure prints a failed job if err is the job's own fault, and otherwise returns err.
-func printFailure(cmd *cobra.Command, name string, c *contract.Contract, err error) error {
-	if job, ownFault := failedJob(name, c, err); ownFault {
-		return printJob(cmd, job)
-	}
-	return err
-}
-
-func failedJob(name string, c *contract.Contract, err error) (job client.Job, ownFault bool) {
-	job = client.Job{ID: client.LocalID, Name: name, State: client.Failed, Shards: c.Shards, ContractHash: c.Hash()}
-	if failure, ok := errors.AsType[*compute.Failure](err); ok {
+// localJob describes how a run of c on this machine ended. It returns err only if that is not the job's own fault.
+func localJob(file *jobfile.Job, c *contract.Contract, root *reduce.Value, err error) (client.Job, error) {
+	job := client.Job{ID: client.LocalID, Name: file.Name, State: client.Failed, Shards: c.Shards, ContractHash: c.Hash()}
+	failure, failed := errors.AsType[*compute.Failure](err)
+	timeout, timedOut := errors.AsType[*compute.Timeout](err)
+	switch {
+	case err == nil:
+		job = client.Computed(file.Name, c, root)
+		job.Columns = file.Columns
+	case failed:
 		job.FailedShard, job.Failure, job.Log = &failure.Shard, failure.Reason, string(failure.Log)
-	} else if timeout, ok := errors.AsType[*compute.Timeout](err); ok {
+	case timedOut:
 		job.FailedShard, job.Failure, job.Log = &timeout.Shard, timeout.Reason(), string(timeout.Log)
-	} else if errors.Is(err, reduce.ErrOverflow) {
+	case isJobsFault(err):
 		job.Failure = err.Error()
-	} else {
-		return client.Job{}, false
+	default:
+		return client.Job{}, err
 	}
 	if job.FailedShard != nil {
 		job.Accepted, job.Screened, job.Runs = *job.FailedShard, *job.FailedShard, *job.FailedShard+1
 	}
-	return job, true
+	return job, nil
 }
 
-func warnOfSameness(cmd *cobra.Command, shards string) {
-	cmd.PrintErrf("warning: all %s gave the same output. If they should differ, seed the kernel from TIDEPOOL_SEED: the clock, as in srand(time(0)), is the same in every shard\n", shards)
+func isJobsFault(err error) bool {
+	return errors.As(err, new(*compute.Failure)) || errors.As(err, new(*compute.Timeout)) || errors.Is(err, reduce.ErrOverflow)
 }

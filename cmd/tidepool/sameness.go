@@ -1,18 +1,16 @@
 package main
 
 import (
-	"bytes"
 	"context"
-	"maps"
+	"fmt"
 	"math"
-	"math/rand/v2"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/compute"
+	"github.com/spf13/cobra"
+
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
-	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // A pool keeps only what shards add up to, so it cannot tell that they were all the same. While it works,
@@ -21,71 +19,37 @@ import (
 // samenessPatience is how long a job that has ended waits for the first two.
 const samenessPatience = 5 * time.Second
 
-// watchSameness returns a function to call once, with the pool's outputs. That returns how
-// many shards were tried, or zero unless they and the outputs all point to one answer.
-func watchSameness(ctx context.Context, file *jobfile.Job) func(reduce.Outputs) (tried int) {
-	ctx, stop := context.WithCancel(ctx)
-	tries := make(chan reduce.Outputs, sampleShards)
-	go tryUntilDifferent(ctx, file, tries)
-	return func(pooled reduce.Outputs) (tried int) {
+// watchSameness returns a function to call once, with the pool's outputs. That warns if they and the shards
+// that were tried all point to one answer. It gives up at any error, which the pool will meet and report too.
+func watchSameness(cmd *cobra.Command, file *jobfile.Job) func(pooled reduce.Outputs) {
+	ctx, stop := context.WithCancel(cmd.Context())
+	samples := make(chan sample, sampleShards)
+	go func() {
+		defer close(samples)
+		if file.Contract.Shards > 1 {
+			_, _ = takeSample(ctx, file, func(s sample) bool {
+				samples <- s
+				return s.allSame && uint64(s.shards) < file.Contract.Shards
+			})
+		}
+	}()
+	return func(pooled reduce.Outputs) {
 		defer stop()
 		if pooled == nil {
-			return 0
-		}
-		var alike reduce.Outputs
-		for late := time.After(samenessPatience); tried < 2 || len(tries) > 0; tried++ {
-			select {
-			case alike = <-tries:
-			case <-late:
-				return 0
-			}
-			if alike == nil {
-				return 0
-			}
-		}
-		if !couldRepeat(file.Contract, alike, pooled) {
-			return 0
-		}
-		return tried
-	}
-}
-
-// tryUntilDifferent sends the outputs of each shard that is like the first, and nil for one that is not.
-// It gives up at any error, which the pool will meet and report too.
-func tryUntilDifferent(ctx context.Context, file *jobfile.Job, tries chan<- reduce.Outputs) {
-	defer close(tries)
-	c := file.Contract
-	if c.Shards < 2 {
-		return
-	}
-	runner, err := file.Runner(sandbox.DefaultEngine)
-	if err != nil {
-		return
-	}
-	defer runner.Close()
-	var first reduce.Outputs
-	start, count := rand.N(c.Shards), min(c.Shards, sampleShards)
-	for i := range count {
-		leaf, err := compute.Shard(ctx, runner.Program, c, (start+i*(c.Shards/count))%c.Shards, file.Timeout)
-		if err != nil {
 			return
 		}
-		if i == 0 {
-			first = leaf.Outputs()
-		} else if !sameOutputs(leaf.Outputs(), first) {
-			tries <- nil
-			return
+		var s sample
+		select {
+		case s = <-samples:
+		case <-time.After(samenessPatience):
 		}
-		tries <- first
+		for len(samples) > 0 {
+			s = <-samples
+		}
+		if s.allSame && couldRepeat(file.Contract, s.first.Outputs(), pooled) {
+			warnOfSameness(cmd, fmt.Sprint(s.shards, " shards that were tried"))
+		}
 	}
-}
-
-func sameOutputs(a, b reduce.Outputs) bool {
-	return maps.EqualFunc(a, b, func(a, b reduce.Table) bool {
-		fileA, _ := a.File()
-		fileB, _ := b.File()
-		return bytes.Equal(fileA, fileB)
-	})
 }
 
 // couldRepeat reports whether a job's first rows are those of one shard, repeated.
@@ -107,4 +71,8 @@ func couldRepeat(c *contract.Contract, shard, job reduce.Outputs) bool {
 		}
 	}
 	return true
+}
+
+func warnOfSameness(cmd *cobra.Command, shards string) {
+	cmd.PrintErrf("warning: all %s gave the same output. If they should differ, seed the kernel from TIDEPOOL_SEED: the clock, as in srand(time(0)), is the same in every shard\n", shards)
 }

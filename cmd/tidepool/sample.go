@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
@@ -31,12 +33,13 @@ type sample struct {
 	longest time.Duration
 	// fewestRows is the least that any of them wrote to each output.
 	fewestRows map[string]int
-	// allSame says that they were several, and wrote the same.
+	// allSame says that they were several, and all wrote what the first did.
 	allSame bool
+	first   *reduce.Value
 }
 
-// takeSample returns what it has so far with any error.
-func takeSample(ctx context.Context, file *jobfile.Job, patience time.Duration) (s sample, err error) {
+// takeSample runs two shards, and then more while goOn holds. It returns what it has so far with any error.
+func takeSample(ctx context.Context, file *jobfile.Job, goOn func(sample) bool) (s sample, err error) {
 	runner, err := file.Runner(sandbox.DefaultEngine)
 	if err != nil {
 		return s, err
@@ -44,19 +47,16 @@ func takeSample(ctx context.Context, file *jobfile.Job, patience time.Duration) 
 	defer runner.Close()
 	s.fewestRows = map[string]int{}
 	shard := rand.N(file.Contract.Shards)
-	var first reduce.Outputs
-	for began := time.Now(); s.shards < 2 || s.shards < sampleShards && s.took < patience; s.shards, s.took = s.shards+1, time.Since(began) {
+	for began := time.Now(); s.shards < 2 || goOn(s) && s.shards < sampleShards; s.shards, s.took = s.shards+1, time.Since(began) {
 		shard = (shard + 1 + rand.N(max(file.Contract.Shards-1, 1))) % file.Contract.Shards // never the one before
 		leaf, err := compute.Shard(ctx, runner.Program, file.Contract, shard, file.Timeout)
 		if err != nil {
 			return s, err
 		}
 		if s.shards == 0 {
-			first = leaf.Outputs()
-		} else if s.shards == 1 || s.allSame {
-			s.allSame = file.Contract.Shards > 1 && sameOutputs(leaf.Outputs(), first)
-		}
-		if s.shards > 0 {
+			s.first = leaf
+		} else {
+			s.allSame = (s.shards == 1 || s.allSame) && file.Contract.Shards > 1 && bytes.Equal(leaf.Encode(), s.first.Encode())
 			s.longest = max(s.longest, time.Since(began)-s.took)
 		}
 		for name, table := range leaf.Outputs() {
@@ -66,6 +66,18 @@ func takeSample(ctx context.Context, file *jobfile.Job, patience time.Duration) 
 		}
 	}
 	return s, nil
+}
+
+func within(patience time.Duration) func(sample) bool {
+	return func(s sample) bool { return s.took < patience }
+}
+
+// request asks for the forecast of so many jobs like the sample's, with so many shards in all.
+func (s sample) request(file *jobfile.Job, jobs, shards uint64) client.EstimateRequest {
+	return client.EstimateRequest{
+		Shards: shards, ShardSeconds: (s.took / time.Duration(s.shards)).Seconds(), LongestSeconds: s.longest.Seconds(),
+		Assurance: file.Assurance, Group: file.Group, ResultBytes: jobs * reduce.MaxKeptBytes(file.Contract),
+	}
 }
 
 // checkConcats refuses a job that is all but certain to pass the limit of a concat output.
@@ -92,6 +104,6 @@ func tryConcats(ctx context.Context, file *jobfile.Job) error {
 	}
 	ctx, stop := context.WithTimeout(ctx, hardLimit)
 	defer stop()
-	s, _ := takeSample(ctx, file, patience)
+	s, _ := takeSample(ctx, file, within(patience))
 	return s.checkConcats(file.Contract)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -27,14 +26,8 @@ type shardReport struct {
 
 func newShardCommand() *cobra.Command {
 	var local localFlags
-	cmd := &cobra.Command{
-		Use:   "shard FILE INDEX",
-		Short: "Run one shard, and show its seed, log and outputs",
-		Long:  "Shard runs one shard of a job file (*.toml) or an export, exactly as any agent would. Shards count from 0.",
-		Example: `  tidepool shard job.toml 88123
-  tidepool shard study.zip 17 --json`,
-		Args: cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error {
+	cmd := command("shard FILE INDEX", "Run one shard, and show its seed, log and outputs", "tidepool shard job.toml 88123\ntidepool shard study.zip 17 --json",
+		func(cmd *cobra.Command, args []string) error {
 			shard, err := strconv.ParseUint(args[1], 10, 64)
 			if err != nil {
 				return fmt.Errorf("%.40q is not a shard's index, such as 17", args[1])
@@ -50,8 +43,8 @@ func newShardCommand() *cobra.Command {
 			}
 			defer runner.Close()
 			return runShard(cmd, runner, shard)
-		},
-	}
+		})
+	cmd.Long = "Shard runs one shard of a job file (*.toml) or an export, exactly as any agent would. Shards count from 0."
 	local.register(cmd)
 	_ = cmd.Flags().MarkHidden("cores")
 	return cmd
@@ -64,12 +57,12 @@ func runShard(cmd *cobra.Command, runner *compute.Runner, shard uint64) error {
 	switch {
 	case runErr == nil:
 		report.Outputs = leaf.Outputs()
-	case errors.As(runErr, new(*compute.Failure)) || errors.As(runErr, new(*compute.Timeout)):
+	case isJobsFault(runErr):
 		report.Failure = runErr.Error()
 	default:
 		return runErr
 	}
-	if err := cli.Print(cmd, report, func(w io.Writer) { report.write(w, c) }); err != nil || runErr == nil {
+	if err := cli.Print(cmd, report, func(w io.Writer) { report.write(w, c) }); err != nil {
 		return err
 	}
 	return cli.AfterResult(runErr)

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -26,11 +24,9 @@ func newSubmitCommand() *cobra.Command {
 			job, err := submitJob(cmd, pool, file, options)
 			if err == nil && wait {
 				cmd.PrintErrf("submitted job %s\n", job.ID)
-				triedAlike := watchSameness(cmd.Context(), file)
-				job, err = waitForJob(cmd, pool, job.ID)
-				if tried := triedAlike(job.Outputs); tried > 0 {
-					warnOfSameness(cmd, fmt.Sprintf("%d shards that were tried", tried))
-				}
+				warnIfAlike := watchSameness(cmd, file)
+				job, err = waitForJob(cmd, pool, job.ID, "shards")
+				warnIfAlike(job.Outputs)
 			}
 			if err != nil {
 				return err
@@ -55,8 +51,8 @@ func submitJob(cmd *cobra.Command, pool *client.Client, file *jobfile.Job, optio
 }
 
 // waitForJob waits for a job to end, with a progress bar.
-func waitForJob(cmd *cobra.Command, pool *client.Client, id string) (client.Job, error) {
-	bar := cli.NewProgress(cmd.ErrOrStderr(), "shards")
+func waitForJob(cmd *cobra.Command, pool *client.Client, id, label string) (client.Job, error) {
+	bar := cli.NewProgress(cmd.ErrOrStderr(), label)
 	defer bar.Close()
 	return pool.Wait(cmd.Context(), id, func(job client.Job) { bar.Set(job.Progress(), job.Shards, cli.Line(job.Waiting)) })
 }
@@ -75,7 +71,7 @@ func newStatusCommand() *cobra.Command {
 func newWaitCommand() *cobra.Command {
 	return poolCommand("wait JOB", "Wait for a job through any outage, and print its outputs", "tidepool wait 5f0c2a9be1d4773a --json",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			job, err := waitForJob(cmd, pool, args[0])
+			job, err := waitForJob(cmd, pool, args[0], "shards")
 			if err != nil {
 				return err
 			}
@@ -86,9 +82,7 @@ func newWaitCommand() *cobra.Command {
 func newSealCommand() *cobra.Command {
 	return poolCommand("seal JOB", "Buy the votes that a screening job lacks, so that it can be sealed",
 		"tidepool seal 5f0c2a9be1d4773a && tidepool wait 5f0c2a9be1d4773a",
-		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			return showJob(cmd)(pool.Seal(cmd.Context(), args[0]))
-		})
+		askAbout((*client.Client).Seal, writeJob))
 }
 
 func newStopCommand() *cobra.Command {
@@ -96,7 +90,7 @@ func newStopCommand() *cobra.Command {
 	cmd := poolCommand("stop JOB", "Cut a job to its finished first shards, and seal those as a new job",
 		"tidepool stop 5f0c2a9be1d4773a\ntidepool stop 5f0c2a9be1d4773a --shards 500_000",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			return showJob(cmd)(pool.Stop(cmd.Context(), args[0], stop))
+			return show(cmd, writeJob)(pool.Stop(cmd.Context(), args[0], stop))
 		})
 	cmd.Flags().Uint64Var(&stop.Shards, "shards", 0, "keep so many first shards, and run those of them that are not done")
 	return cmd

@@ -68,7 +68,7 @@ func newSweepTableCommand() *cobra.Command {
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			variants, total, err := pool.Sweep(cmd.Context(), args[0])
 			if err == nil && wait {
-				variants, err = waitForSweep(cmd, pool, variants)
+				err = waitForSweep(cmd, pool, variants)
 			}
 			if err != nil {
 				return err
@@ -94,19 +94,14 @@ func newSweepTableCommand() *cobra.Command {
 }
 
 // waitForSweep goes on with the shorter job of a variant that is stopped meanwhile.
-func waitForSweep(cmd *cobra.Command, pool *client.Client, variants []client.Variant) (_ []client.Variant, err error) {
-	bar := cli.NewProgress(cmd.ErrOrStderr(), "shards of the first unfinished variant")
-	defer bar.Close()
+func waitForSweep(cmd *cobra.Command, pool *client.Client, variants []client.Variant) (err error) {
 	for i := range variants {
 		v := &variants[i]
-		for id := v.ID; id != ""; id = v.StoppedAs {
-			v.Job, err = pool.Wait(cmd.Context(), id, func(job client.Job) { bar.Set(job.Progress(), job.Shards, cli.Line(job.Waiting)) })
-			if err != nil {
-				return nil, err
-			}
+		for id := v.ID; id != "" && err == nil; id = v.StoppedAs {
+			v.Job, err = waitForJob(cmd, pool, id, fmt.Sprint("shards of variant ", v.Number))
 		}
 	}
-	return variants, nil
+	return err
 }
 
 func newSweepStopCommand() *cobra.Command {
@@ -140,6 +135,6 @@ func newSweepCancelCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cli.Print(cmd, sweepJobs{args[0], variants}, func(w io.Writer) { fmt.Fprintf(w, "cancelled %d of %d variants\n", cancelled, len(variants)) })
+			return cli.Printf(cmd, sweepJobs{args[0], variants}, "cancelled %d of %d variants\n", cancelled, len(variants))
 		})
 }

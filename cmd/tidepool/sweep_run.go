@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -20,12 +21,8 @@ func newSweepRunCommand() *cobra.Command {
 	var local localFlags
 	var table sweepTable
 	var shards uint64
-	cmd := &cobra.Command{
-		Use:     "run SWEEP.toml",
-		Short:   "Compute all variants on this machine; Ctrl-C keeps what all have done",
-		Example: "  tidepool sweep run sweep.toml --shards 100 -o trial.csv",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
+	cmd := command("run SWEEP.toml", "Compute all variants on this machine; Ctrl-C keeps what all have done", "tidepool sweep run sweep.toml --shards 100 -o trial.csv",
+		func(cmd *cobra.Command, args []string) error {
 			files, err := jobfile.LoadSweep(args[0])
 			if err != nil {
 				return err
@@ -47,8 +44,7 @@ func newSweepRunCommand() *cobra.Command {
 				return err
 			}
 			return table.print(cmd, client.LocalID, terms, variants)
-		},
-	}
+		})
 	local.register(cmd)
 	table.register(cmd)
 	cmd.Flags().Uint64Var(&shards, "shards", 0, "stop after so many first shards of each variant")
@@ -59,7 +55,7 @@ func newSweepRunCommand() *cobra.Command {
 type localVariant struct {
 	jobfile.Variant
 	folder *reduce.Folder
-	failed *client.Job
+	failed error
 	varies bool
 }
 
@@ -107,7 +103,7 @@ func runRound(ctx context.Context, local *localFlags, variants []*localVariant, 
 		if v.failed != nil {
 			continue
 		}
-		runner, err := local.loadJob(v.Job)
+		runner, err := local.load(jobSource{file: v.Job})
 		if err != nil {
 			return err
 		}
@@ -115,18 +111,13 @@ func runRound(ctx context.Context, local *localFlags, variants []*localVariant, 
 		errs[i] = runner.Blocks(ctx, []reduce.Block{block}, func(_ int, value *reduce.Value) error { values[i] = value; return nil })
 		v.varies = v.varies || block.Size() > 1 && !runner.AllSame()
 		runner.Close()
-		if _, ownFault := failedJob(v.Name, v.Contract, errs[i]); errs[i] != nil && !ownFault {
+		if errs[i] != nil && !isJobsFault(errs[i]) {
 			return errs[i]
 		}
 	}
 	for i, v := range variants {
-		if v.failed == nil && errs[i] == nil {
-			errs[i] = v.folder.Add(block, values[i])
-		}
-		if job, ownFault := failedJob(v.Name, v.Contract, errs[i]); ownFault {
-			v.failed = &job
-		} else if errs[i] != nil {
-			return errs[i]
+		if v.failed = cmp.Or(v.failed, errs[i]); v.failed == nil {
+			v.failed = v.folder.Add(block, values[i])
 		}
 	}
 	return nil
@@ -134,17 +125,10 @@ func runRound(ctx context.Context, local *localFlags, variants []*localVariant, 
 
 func (v *localVariant) result(shards uint64) (client.Job, error) {
 	if v.failed != nil {
-		return *v.failed, nil
+		return localJob(v.Job, v.Contract, nil, v.failed)
 	}
 	terms := *v.Contract
 	terms.Shards = shards
 	root, err := v.folder.Value()
-	if job, ownFault := failedJob(v.Name, &terms, err); ownFault {
-		return job, nil
-	} else if err != nil {
-		return job, err
-	}
-	job := client.Computed(v.Name, &terms, root)
-	job.Columns = v.Columns
-	return job, nil
+	return localJob(v.Job, &terms, root, err)
 }

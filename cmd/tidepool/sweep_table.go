@@ -77,11 +77,7 @@ func judgeSweep(cmd *cobra.Command, variants []client.Variant) error {
 		cmd.PrintErrln("warning: the variants differ in their shards: `tidepool sweep stop` cuts all to the fewest")
 	}
 	for _, v := range variants {
-		err := v.Err()
-		if v.Dispute != nil {
-			err = fmt.Errorf("job %s is DISPUTED: %v", v.ID, v.Dispute)
-		}
-		if err != nil {
+		if err := faultOf(v.Job); err != nil {
 			return cli.AfterResult(fmt.Errorf("variant %d (%s): %w", v.Number, strings.Join(jobfile.Assignments(v.Parameters), ", "), err))
 		}
 	}

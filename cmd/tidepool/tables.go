@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -68,9 +67,7 @@ func saveTables(cmd *cobra.Command, job client.Job, folder string, quantiles []f
 			return err
 		}
 	}
-	if job.Dispute != nil {
-		warnOfDispute(cmd, job)
-	}
+	warnOfDispute(cmd, job)
 	job.Outputs = nil
 	saved := struct {
 		client.Job
@@ -81,32 +78,4 @@ func saveTables(cmd *cobra.Command, job client.Job, folder string, quantiles []f
 			fmt.Fprintln(w, "wrote", cli.Line(path))
 		}
 	})
-}
-
-// shorten rounds a long decimal number for the screen.
-func shorten(cell string) string {
-	const longest, digits = 12, 7
-	number, err := strconv.ParseFloat(cell, 64)
-	if err != nil || len(cell) <= longest || !strings.Contains(cell, ".") {
-		return cell
-	}
-	return strconv.FormatFloat(number, 'g', digits, 64)
-}
-
-// writeSheet writes a sheet's first rows and columns, aligned, and marks what it leaves out.
-func writeSheet(w io.Writer, s sheet.Sheet, rows, columns int) {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	for _, row := range append([][]string{s.Header}, s.Rows[:min(len(s.Rows), rows)]...) {
-		for _, cell := range row[:min(len(row), columns)] {
-			fmt.Fprint(table, "\t", cli.Line(shorten(cell)))
-		}
-		if len(row) > columns {
-			fmt.Fprint(table, "\t…")
-		}
-		fmt.Fprintln(table)
-	}
-	table.Flush()
-	if len(s.Rows) > rows {
-		fmt.Fprintln(w, "  …")
-	}
 }

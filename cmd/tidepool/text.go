@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
 	"github.com/tidepool-compute/tidepool/internal/cli"
 )
 

@@ -14,14 +14,9 @@ import (
 
 func newUpCommand() *cobra.Command {
 	var options launch.Options
-	cmd := &cobra.Command{
-		Use:   "up --dir DIR",
-		Short: "Run a whole pool on this machine, or resume the one in DIR",
-		Long: "Run a whole pool on this machine, as separate processes on loopback ports, until\n" +
-			"interrupted. A pool that is in DIR already resumes, with the nodes that it had.",
-		Example: "  tidepool up --dir pool --agents 8 &\n  TIDEPOOL_CONFIG=pool/analyst.toml tidepool submit job.toml",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+	cmd := command("up --dir DIR", "Run a whole pool on this machine, or resume the one in DIR",
+		"tidepool up --dir pool --agents 8 &\nTIDEPOOL_CONFIG=pool/analyst.toml tidepool submit job.toml",
+		func(cmd *cobra.Command, _ []string) error {
 			if options.Coordinators < 1 || options.Gateways < 1 || options.Agents < 0 {
 				return errors.New("--coordinators and --gateways must be at least 1, and --agents at least 0")
 			}
@@ -36,8 +31,10 @@ func newUpCommand() *cobra.Command {
 				options.Agents = launch.AsBefore
 			}
 			return runUp(cmd, options)
-		},
-	}
+		})
+	cmd.Long = "Run a whole pool on this machine, as separate processes on loopback ports, until\n" +
+		"interrupted. A pool that is in DIR already resumes, with the nodes that it had."
+	cmd.Args = cobra.NoArgs
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "the pool's folder")
 	cmd.Flags().IntVar(&options.Coordinators, "coordinators", 3, "how many coordinators")
 	cmd.Flags().IntVar(&options.Gateways, "gateways", 1, "how many gateways")

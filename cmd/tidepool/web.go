@@ -1,9 +1,9 @@
 package main
 
 import (
+	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"time"
@@ -32,9 +32,8 @@ func newWebCommand() *cobra.Command {
 			server := &http.Server{Handler: web.Handler(pool.Proxy()), ReadHeaderTimeout: time.Minute}
 			defer server.Close()
 			url := fmt.Sprintf("http://%s/", listener.Addr())
-			if err := cli.Print(cmd, map[string]string{"url": url}, func(w io.Writer) {
-				fmt.Fprintf(w, "Open %s and sign in with your token. Ctrl-C stops.\n", url)
-			}); err != nil {
+			if err := cli.Printf(cmd, map[string]string{"url": url},
+				"Open %s and sign in with your token. Ctrl-C stops.\n", url); err != nil {
 				return err
 			}
 			failed := make(chan error, 1)
@@ -48,4 +47,16 @@ func newWebCommand() *cobra.Command {
 		})
 	cmd.Flags().Uint16Var(&port, "port", 0, "the loopback port (default: a free one)")
 	return cmd
+}
+
+func newCACommand() *cobra.Command {
+	return poolCommand("ca", "Print the pool's CA certificate, for curl, Python or a browser", "tidepool ca > ca.pem",
+		func(cmd *cobra.Command, pool *client.Client, _ []string) error {
+			authority, err := pool.Authority(cmd.Context())
+			if err != nil {
+				return err
+			}
+			text := string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Raw}))
+			return cli.Printf(cmd, map[string]string{"certificate": text}, "%s", text)
+		})
 }

@@ -79,3 +79,14 @@ func newWorkerListCommand() *cobra.Command {
 	flags.StringVar(&filter.After, "after", "", "go on where an earlier page ended")
 	return cmd
 }
+
+func newFleetCommand() *cobra.Command {
+	return poolCommand("fleet", "Show the fleet's size, standing, platforms and agent versions", "tidepool fleet",
+		ask((*client.Client).Fleet, func(w io.Writer, fleet client.Fleet) {
+			writeField(w, "workers", fmt.Sprintf("%s of %s connected, from %s owners", count(fleet.Connected), count(fleet.Enrolled), count(fleet.Owners)))
+			writeField(w, "slots", fmt.Sprintf("%s of %s busy", count(fleet.Busy), count(fleet.Slots)))
+			writeField(w, "standing", tally(fleet.Standings))
+			writeField(w, "versions", tally(fleet.Versions))
+			writeField(w, "platforms", tally(fleet.Platforms))
+		}))
+}

@@ -80,9 +80,19 @@ func Print(cmd *cobra.Command, result any, text func(io.Writer)) error {
 	return nil
 }
 
+// Printf is [Print] for a result whose text is one sentence or two.
+func Printf(cmd *cobra.Command, result any, format string, args ...any) error {
+	return Print(cmd, result, func(w io.Writer) { fmt.Fprintf(w, format, args...) })
+}
+
 // AfterResult marks an error that follows a printed result, such as a failed
-// job. The command exits non-zero without printing a second JSON object.
-func AfterResult(err error) error { return printedError{err} }
+// job. The command exits non-zero without printing a second JSON object. Nil stays nil.
+func AfterResult(err error) error {
+	if err == nil {
+		return nil
+	}
+	return printedError{err}
+}
 
 type printedError struct{ error }
 
