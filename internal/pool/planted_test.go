@@ -2,8 +2,8 @@ package pool
 
 import (
 	"bytes"
-	"os"
-	"os/exec"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/mutant"
@@ -16,15 +16,18 @@ type plantedFault struct{ name, file, sound, broken, in, test string }
 // its work. A fault in either changes no honest job's result, so each is planted here to show that some test fails.
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it builds the rules once for each fault")
+		t.Skip("it builds the rules again")
 	}
+	t.Parallel()
+	bugs, folders := mutant.Bugs{}, map[string]bool{}
+	for _, f := range plantedFaults {
+		bugs[f.name], folders[f.in] = []mutant.Edit{{File: f.file, Sound: f.sound, Broken: f.broken}}, true
+	}
+	tests := bugs.BuildTests(t, ".", slices.Collect(maps.Keys(folders))...)
 	for _, f := range plantedFaults {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
-			overlay := mutant.Overlay(t, ".", mutant.Edit{File: f.file, Sound: f.sound, Broken: f.broken})
-			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-overlay", overlay, "-run", "^"+f.test+"$", f.in)
-			test.Env = append(os.Environ(), "GOMAXPROCS=2")
-			if output, _ := test.CombinedOutput(); !bytes.Contains(output, []byte("--- FAIL: "+f.test)) {
+			if output := tests.Run(t, f.name, f.in, f.test); !bytes.Contains(output, []byte("--- FAIL: "+f.test)) {
 				t.Errorf("not caught:\n%s", output)
 			}
 		})

@@ -1,9 +1,10 @@
 package poolsim
 
 import (
+	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/mutant"
@@ -70,19 +71,42 @@ var plantedBugs = []plantedBug{
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it builds the product once for each bug")
+		t.Skip("it builds the product again")
 	}
+	if awake := os.Getenv(mutant.Variable); awake != "" {
+		seek(t, plantedBugs[slices.IndexFunc(plantedBugs, func(bug plantedBug) bool { return bug.name == awake })])
+		return
+	}
+	bugs := mutant.Bugs{}
+	for _, bug := range plantedBugs {
+		bugs[bug.name] = bug.edits
+	}
+	tests, self := bugs.BuildTests(t, "../..", "."), t.Name()
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-overlay", mutant.Overlay(t, "../..", bug.edits...), "-run", "TestPoolKeeps", ".", "-seeds", "3000")
-			test.Env = append(os.Environ(), "GOMAXPROCS=2", "GOGC=800")
-			output, _ := test.CombinedOutput()
-			found := regexp.MustCompile(`seed \d+, at .*(` + bug.caught + `).*`).Find(output)
+			output := tests.Run(t, bug.name, ".", self)
+			found := bug.find(output)
 			if found == nil {
 				t.Fatalf("not caught:\n%s", output)
 			}
 			t.Logf("%s", found)
 		})
+	}
+}
+
+func (b plantedBug) find(output []byte) (violation []byte) {
+	return regexp.MustCompile(`seed \d+, at .*(` + b.caught + `).*`).Find(output)
+}
+
+// seek runs in the build with the bugs. It goes as far as a sweep of 3,000 seeds would, unless the bug shows sooner.
+func seek(t *testing.T, bug plantedBug) {
+	for seed, violations := uint64(1), 0; seed <= 3000 && violations < maxViolations; seed++ {
+		if violation := Run(seed, Options{}).Violation; violation != nil {
+			t.Log(violation)
+			if violations++; bug.find(fmt.Append(nil, violation)) != nil {
+				return
+			}
+		}
 	}
 }
