@@ -17,6 +17,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -172,15 +173,7 @@ func TestLostSettingsStopWorkUntilGivenAgain(t *testing.T) {
 	for _, lose := range []func(path string) error{os.Remove, func(path string) error { return os.Truncate(path, 0) }} {
 		awaitStatus(t, home, Waiting, "")
 		// Windows deletes no file while the agent is reading it.
-		for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
-			err := lose(home.path(settingsFile))
-			if err == nil {
-				break
-			}
-			if time.Since(began) > patience {
-				t.Fatal(err)
-			}
-		}
+		pooltest.Eventually(t, "the settings were lost", func() bool { return lose(home.path(settingsFile)) == nil })
 		awaitStatus(t, home, Resting, "missing or empty")
 		terms := must(home.ChangeSettings(func(s *Settings) error { s.MainsOnly, s.BusyPercent = false, 0; return nil }))
 		if terms.Cores != Considerate().Cores {
