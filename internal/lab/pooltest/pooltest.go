@@ -6,7 +6,6 @@ package pooltest
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,51 +16,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/launch"
 )
 
-const (
-	commands = "github.com/tidepool-compute/tidepool/cmd/..."
-	// programsVariable names a folder with both programs, so that CI builds them once for all packages.
-	programsVariable = "TIDEPOOL_TEST_PROGRAMS"
-	// logTailBytes of each node's log are shown when a test fails.
-	logTailBytes = 3000
-)
-
-var builtDir string
-
-var programs = sync.OnceValues(func() (dir string, err error) {
-	if dir := os.Getenv(programsVariable); dir != "" {
-		return dir, nil
-	}
-	if builtDir, err = os.MkdirTemp("", "tidepool-programs-"); err != nil {
-		return "", err
-	}
-	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", builtDir, commands)
-	build.Dir = packageDir
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building the programs: %w\n%s", err, output)
-	}
-	return builtDir, nil
-})
-
-// packageDir is inside the module, wherever a test has moved since.
-var packageDir, _ = os.Getwd()
-
-// Main runs the tests, and then removes the programs that they built.
-func Main(m *testing.M) {
-	m.Run()
-	if builtDir != "" {
-		os.RemoveAll(builtDir)
-	}
-}
-
-// Program returns the path of "tidepool" or "tidelab", which are built on first use.
-func Program(t testing.TB, name string) string {
-	t.Helper()
-	dir, err := programs()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return filepath.Join(dir, name)
-}
+// logTailBytes of each node's log are shown when a test fails.
+const logTailBytes = 3000
 
 // Start starts a pool that stops when the test ends. Dir and Program may be
 // left empty. If the test fails, the ends of the nodes' logs are shown.

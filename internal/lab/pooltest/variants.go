@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 )
 
@@ -51,16 +50,6 @@ func Planted(t testing.TB, file, pattern, replacement string) (program string) {
 		}
 	}
 	return build(t, root, nil, "-overlay", overlay)
-}
-
-func moduleRoot(t testing.TB) string {
-	list := exec.CommandContext(t.Context(), "go", "list", "-m", "-f", "{{.Dir}}")
-	list.Dir = packageDir
-	root, err := list.Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return strings.TrimSpace(string(root))
 }
 
 func build(t testing.TB, source string, env []string, flags ...string) (program string) {
