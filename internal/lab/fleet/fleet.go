@@ -76,6 +76,7 @@ type Fleet struct {
 
 	bytes, shards, connections, left, stalls atomic.Uint64
 	waits                                    waitCounter
+	slots                                    slotTotals
 
 	mu    sync.Mutex
 	liars map[uint32]*Liar

@@ -10,6 +10,9 @@ import (
 // Report is what a fleet has done so far.
 type Report struct {
 	Agents int `json:"agents"`
+	// Slots are on offer now, and BusySlots of them run a shard.
+	Slots     int64 `json:"slots"`
+	BusySlots int64 `json:"busy_slots"`
 	// Bytes were sent and received, counting TLS but not TCP.
 	Bytes uint64 `json:"bytes"`
 	// Shards were run to their end, whether or not an answer came of them.
@@ -26,6 +29,7 @@ type Report struct {
 func (r Report) Plus(other Report) Report {
 	return Report{
 		Agents: r.Agents + other.Agents, Bytes: r.Bytes + other.Bytes, Shards: r.Shards + other.Shards,
+		Slots: r.Slots + other.Slots, BusySlots: r.BusySlots + other.BusySlots,
 		Connections: r.Connections + other.Connections, Left: r.Left + other.Left, Stalls: r.Stalls + other.Stalls,
 		Waits: r.Waits.Plus(1, other.Waits), Liars: slices.Concat(r.Liars, other.Liars),
 	}
@@ -44,6 +48,7 @@ type Liar struct {
 func (f *Fleet) Report() Report {
 	report := Report{
 		Agents: f.size, Bytes: f.bytes.Load(), Shards: f.shards.Load(),
+		Slots: f.slots.offered.Load(), BusySlots: f.slots.busy.Load(),
 		Connections: f.connections.Load(), Left: f.left.Load(), Stalls: f.stalls.Load(), Waits: f.waits.read(),
 	}
 	f.mu.Lock()

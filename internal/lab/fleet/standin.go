@@ -36,12 +36,14 @@ type standIn struct {
 	liar   *liar                    // nil if it is honest
 	worker atomic.Uint32
 	watch  stopwatch
+	slots  slotMeter
 
 	joining bool // it holds a turn to join; only OnLink touches this
 }
 
 func (f *Fleet) newStandIn(s Seat, generation int, key ed25519.PrivateKey) *standIn {
 	in := &standIn{fleet: f, seat: s, key: key, inputs: map[uint64]chan struct{}{}, rhythm: f.config.Profile.Rhythm(s), joining: generation == 0}
+	in.slots.totals = &f.slots
 	in.ctx, in.vanish = context.WithCancel(f.ctx)
 	if s.Liars != nil {
 		in.liar = newLiar(in, generation)
@@ -72,6 +74,7 @@ func (in *standIn) setPaused(paused bool) {
 	if paused {
 		capacity.Slots = 0
 	}
+	in.slots.offer(capacity.Slots)
 	in.agent.SetCapacity(capacity)
 }
 
@@ -80,6 +83,7 @@ func (in *standIn) live(fate *rand.Rand) (replaced bool) {
 	f, profile := in.fleet, &in.fleet.config.Profile
 	defer in.agent.Interrupt() // its reader may be slow to notice
 	defer in.vanish()
+	defer in.slots.offer(0)
 	f.agents.Go(func() { in.agent.Run(in.ctx) })
 	select {
 	case <-f.ready:
@@ -154,6 +158,8 @@ func (in *standIn) Run(ctx context.Context, shard agent.Shard) (sandbox.Result, 
 	if err := cmp.Or(in.awaitInputs(ctx, shard.Job), working.thaw(ctx)); err != nil {
 		return sandbox.Result{}, err
 	}
+	in.slots.addRunning(1)
+	defer in.slots.addRunning(-1)
 	// A pause is part of the seat's rhythm. It must not hold up the kernel, which all stand-ins share.
 	gate := shard.Gate
 	shard.Gate = nil
