@@ -115,3 +115,19 @@ func TestTwoJobsOfLongShardsDoNotEndEachOthersRunsForEver(t *testing.T) {
 		t.Errorf("%d and %d shards are unsettled", first.Unsettled(), second.Unsettled())
 	}
 }
+
+func TestLongShardsThatAreOnTimeAreLeftToEnd(t *testing.T) {
+	const agents, slots, takes = 10, 2, 30 * time.Minute
+	c := newCrowd(t, agents, slots)
+	sound := c.start("ana", 1000, takes)
+	c.work(takes + 5*time.Minute)
+	c.start("bo", 100_000, 5*time.Second)
+	// The newcomer may have one run stopped on each of the three agents that its first block needs.
+	if c.work(10 * time.Minute); c.slotsOf(sound) < agents*slots-3 {
+		t.Errorf("only %d of %d runs go on", c.slotsOf(sound), agents*slots)
+	}
+	tiny := c.start("cy", 1, 0)
+	if c.work(5 * time.Minute); tiny.Unsettled() > 0 {
+		t.Error("a tiny job waits for them")
+	}
+}

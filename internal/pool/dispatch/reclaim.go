@@ -82,6 +82,10 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	if !long.running() || holder == short || !d.available(a) || !a.MayVote() {
 		return false
 	}
+	// A run that is on time will free its slot by itself. It is lost only for an analyst who could not even begin.
+	if expected := a.expects(long.task); expected > 0 && d.overdueBy(long, expected) <= 0 && short.slots > 0 {
+		return false
+	}
 	outlasted := func(w *work) bool { return w.analyst == short && d.ran(long) >= 2*w.lostRun }
 	kept := func(l *lease) bool { return !l.running() && outlasted(l.task.work) }
 	// In a small pool, a quorum may need this very agent, however little its holder has.
