@@ -58,7 +58,7 @@ type Job struct {
 	FailedShard *uint64 `json:"failed_shard,omitempty"`
 	Failure     string  `json:"failure,omitempty"`
 	Log         string  `json:"log,omitempty"`
-	// WorkKept says that the job failed for lack of time, and goes on if it is resumed.
+	// WorkKept says that the job failed for lack of time or of sound machines, and goes on if it is resumed.
 	WorkKept bool     `json:"work_kept,omitempty"`
 	Dispute  *Dispute `json:"dispute,omitempty"`
 
@@ -136,7 +136,7 @@ func (j Job) Err() error {
 	case j.FailedShard == nil:
 		return fmt.Errorf("the job failed: %s", j.Failure)
 	case j.WorkKept:
-		return fmt.Errorf("the job failed at shard %d: %s. Its work is kept: `tidepool job resume %s --timeout TIME` goes on with a longer limit",
+		return fmt.Errorf("the job failed at shard %d: %s. Its work is kept: `tidepool job resume %s` goes on, and its --timeout sets a longer limit",
 			*j.FailedShard, j.Failure, j.ID)
 	}
 	return fmt.Errorf("the job failed at shard %d: %s", *j.FailedShard, j.Failure)

@@ -26,12 +26,18 @@ func (s *server) stopJob(c *call) (any, error) {
 	if job.record.Result != nil && stop.Shards > 0 && stop.Shards < job.contract.Shards {
 		return s.runAgainShorter(c, job, stop.Shards)
 	}
-	if stop.Shards == 0 {
-		if err := s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { return checkLoss(l.Job(job.id)) }); err != nil {
-			return nil, err
+	request := &schema.Stop{Job: job.id, NewId: coordinator.NewID(), Shards: stop.Shards}
+	err = s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
+		request.Searched = d.SearchedThrough(job.id)
+		if stop.Shards > 0 {
+			return nil
 		}
+		return checkLoss(l.Job(job.id))
+	})
+	if err != nil {
+		return nil, err
 	}
-	outcome, err := s.do(c, &schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: job.id, NewId: coordinator.NewID(), Shards: stop.Shards}}})
+	outcome, err := s.do(c, &schema.Command{Op: &schema.Command_Stop{Stop: request}})
 	if err != nil {
 		return nil, err
 	}

@@ -58,6 +58,6 @@ var plantedFaults = []plantedFault{
 	{"a large owner checks a large pool", "dispatch/pairing.go", " && w.trust.HasFewOwners()", "", ".", "TestALargeOwnerConfirmsOnlyItsShare"},
 
 	{"a group's inputs have the public secret", "../coordinator/link.go", "cacheSecret(j.Order().Group)", `cacheSecret("")`, "../coordinator", "TestAGroupsJobHasItsOwnCacheSecret"},
-	{"probation shows a group's work", "dispatch/fill.go", "w.uncut.shards == 0 || !d.mayTake(a, w) ||", "w.uncut.shards == 0 ||", ".", "TestNobodyOutsideAGroupIsGivenItsWork"},
+	{"probation shows a group's work", "dispatch/probation.go", " || !d.mayTake(a, w)", "", ".", "TestNobodyOutsideAGroupIsGivenItsWork"},
 	{"a draw shows a group's work", "trust/candidates.go", "b.job.Admits(m) && m.MayVote()", "m.open && m.MayVote()", ".", "TestNobodyOutsideAGroupIsGivenItsWork"},
 }

@@ -183,7 +183,11 @@ func (s *script) setVersion(version uint32) {
 
 // stop goes on with the shorter job.
 func (r *rig) stop(job, shards uint64) error {
-	outcome := r.apply(&schema.Command{Op: &schema.Command_Stop{Stop: &schema.Stop{Job: job, NewId: uint64(len(r.ledger.Jobs()) + 1), Shards: shards}}})
+	request := &schema.Stop{Job: job, NewId: uint64(len(r.ledger.Jobs()) + 1), Shards: shards}
+	if r.dispatcher != nil {
+		request.Searched = r.dispatcher.SearchedThrough(job)
+	}
+	outcome := r.apply(&schema.Command{Op: &schema.Command_Stop{Stop: request}})
 	if outcome.Err == nil {
 		r.job = outcome.Job
 	}

@@ -29,8 +29,6 @@ type Answer struct {
 const (
 	// An agent that gives a lease back rests from that job for releaseRest seconds, doubled each time in a row.
 	releaseRest, maxReleaseDoublings = 0.25, 10
-	// One that is wrong again on probation rests for probationRest seconds.
-	probationRest = 600
 )
 
 // Answer takes an attached worker's answer, and returns the vote to put in the
@@ -123,9 +121,7 @@ func (d *Dispatcher) hear(l *lease, v *schema.Vote) {
 	case t.hunt != nil:
 		d.hearProbe(t.hunt, l, v)
 	case t.side && !l.agent.MayVote():
-		if !t.work.job.Block(t.span).WonBy(v) {
-			l.agent.restUntil = d.now + probationRest
-		}
+		d.hearProbation(l, v)
 	}
 }
 

@@ -27,6 +27,8 @@ type census struct {
 	meanCapacity float64
 	platforms    map[string]int // about how many agents report each
 	trustedShare float64
+	// mostlyCaught says that most agents are on probation.
+	mostlyCaught bool
 	// The speeds of an ordinary agent, of a fast one, and of the fastest that a draw can hope for.
 	medianSpeed, fastSpeed, topSpeed float64
 	queues                           []queue
@@ -73,11 +75,14 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	standsFor := float64(r.Size()) / float64(sample)
 	var speeds []float64
 	machines := map[uint32]int{}
-	slots, idle, trusted, owners := 0, 0, 0, map[uint32]float64{}
+	slots, idle, trusted, caught, owners := 0, 0, 0, 0, map[uint32]float64{}
 	for i := range sample {
 		// One at random from each stretch of the roster: a fixed stride could fall in step with how machines were enrolled.
 		from, to := i*r.Size()/sample, (i+1)*r.Size()/sample
 		a := d.agentOf(r.Machines()[from+d.sampler.IntN(to-from)])
+		if !a.MayVote() {
+			caught++
+		}
 		if a.stoppedAt != never || !a.MayVote() {
 			continue
 		}
@@ -110,7 +115,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 	working := float64(max(len(speeds), 1))
 	c.slots, c.meanSlots = int(float64(slots)*float64(r.Size())/float64(max(sample, 1))), max(float64(slots)/working, 1)
 	c.meanCapacity = cmp.Or(c.capacity*c.meanSlots/float64(max(c.slots, 1)), 1)
-	c.trustedShare = float64(trusted) / working
+	c.trustedShare, c.mostlyCaught = float64(trusted)/working, 2*caught > sample
 	c.medianSpeed, c.fastSpeed, c.topSpeed = quantile(speeds, 0.5), quantile(speeds, fastQuantile), quantile(speeds, topQuantile)
 	c.idleShare = float64(idle) / float64(max(slots, 1))
 	r.census = c

@@ -33,7 +33,7 @@ func (d *Dispatcher) stopAwaitingTheAbsent(t *task) {
 // waitsForVoters says in words what kind of vote a job lacks, if more owners alone would not be the answer.
 func (w *work) waitsForVoters() string {
 	why := w.trust.Lacks()
-	for _, t := range w.waiting[:min(len(w.waiting), maxFailedDraws)] {
+	for _, t := range w.firstWaiting() {
 		if why == "" && t.place >= 0 && len(t.leases) == 0 {
 			why = t.Lacks()
 		}

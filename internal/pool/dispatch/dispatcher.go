@@ -220,9 +220,10 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	for _, w := range slices.Clone(d.work) {
 		d.advanceHunts(w)
 		d.giveUpIfHopeless(w)
+		d.giveUpOnNoise(w)
 		// Half the steps are shared equally, so that a large job leaves a small one its part.
 		d.patrol(w, elapsed, steps/2*(float64(len(w.tasks))/float64(max(tasks, 1))+1/float64(len(d.work))))
-		if w.hasFreshWork() {
+		if w.hasFreshWork() || len(w.waiting) > 0 { // probation may bring back the voters that it lacks
 			feedPeriod = min(feedPeriod, max(w.outlook.shardTime/patrolsPerShard, retryInterval))
 		}
 		if w.job.Sealed() && len(w.tasks)+len(w.backlog.spans) == 0 {

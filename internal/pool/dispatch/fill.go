@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 )
 
@@ -154,23 +153,6 @@ func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
 	}
 	// A shard must not wait behind another while other agents idle.
 	return len(a.held) < a.slots || float64(w.uncut.shards) > float64(w.roster.census.slots)*w.analyst.fraction
-}
-
-// probationLease gives a caught worker a block whose answer is known.
-func (d *Dispatcher) probationLease(a *agent) *lease {
-	if len(a.held)+len(a.uncounted) > 0 {
-		return nil
-	}
-	for _, w := range d.work {
-		if w.uncut.shards == 0 || !d.mayTake(a, w) || a.lastProbation == (ledger.BlockRef{Job: w.job, Span: w.known}) {
-			continue
-		}
-		a.lastProbation = ledger.BlockRef{Job: w.job, Span: w.known}
-		if b := w.job.Block(w.known); b.Accepted() && b.AnswerOf(a.Worker) == nil {
-			return d.assign(a, w.list(&task{span: w.known, side: true}))
-		}
-	}
-	return nil
 }
 
 func (d *Dispatcher) markHungry(a *agent) {

@@ -25,6 +25,7 @@ type hunt struct {
 	block    reduce.Block
 	blockLie []byte
 	caughtAt int64
+	index    uint64 // of that catch in the log
 	stage    huntStage
 
 	// span is the smallest range so far on which the liar answered lie.
@@ -121,7 +122,7 @@ func (d *Dispatcher) addHunt(c ledger.Catch) {
 	if d.tuning.HuntShare == 0 || slices.ContainsFunc(w.hunts, func(h *hunt) bool { return h.block == c.Span && bytes.Equal(h.blockLie, lie) }) {
 		return
 	}
-	h := &hunt{work: w, liar: c.Worker, caughtAt: c.Verdict.Time, block: c.Span, blockLie: lie, span: c.Span, lie: lie, probed: map[ledger.WorkerID]bool{}}
+	h := &hunt{work: w, liar: c.Worker, caughtAt: c.Verdict.Time, index: c.Verdict.Index, block: c.Span, blockLie: lie, span: c.Span, lie: lie, probed: map[ledger.WorkerID]bool{}}
 	w.hunts = append(w.hunts, h)
 	if d.started {
 		d.begin(h)
@@ -313,7 +314,24 @@ func (h *hunt) busy() bool {
 // Hunting reports whether a job should wait to be sealed, because a hunt may yet void some of its votes.
 func (d *Dispatcher) Hunting(job uint64) bool {
 	w := d.workByID[job]
-	return w != nil && slices.ContainsFunc(w.hunts, func(h *hunt) bool {
-		return h.busy() && (h.stage == unbegun || d.now <= h.deadline || len(h.unasked) > 0)
-	})
+	return w != nil && slices.ContainsFunc(w.hunts, d.holdsSeal)
+}
+
+func (d *Dispatcher) holdsSeal(h *hunt) bool {
+	return h.busy() && (h.stage == unbegun || d.now <= h.deadline || len(h.unasked) > 0)
+}
+
+// SearchedThrough returns a log index up to which all catches in a job have had their searches.
+func (d *Dispatcher) SearchedThrough(job uint64) uint64 {
+	w := d.workByID[job]
+	if w == nil {
+		return 0
+	}
+	index := d.ledger.Pool().Applied
+	for _, h := range w.hunts {
+		if d.holdsSeal(h) {
+			index = min(index, h.index-1)
+		}
+	}
+	return index
 }

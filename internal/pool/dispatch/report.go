@@ -124,7 +124,7 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			time.Duration(w.lostRun)*time.Second)
 	}
 	needed := int(d.runsPerShard(w))
-	for _, t := range w.waiting[:min(len(w.waiting), maxFailedDraws)] {
+	for _, t := range w.firstWaiting() {
 		if t.place >= 0 {
 			needed = max(needed, t.Heard()+t.missing+t.trouble.abstainers())
 		}

@@ -101,12 +101,18 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 // giveUpIfHopeless fails a job once every shard before a hopeless one is settled.
 func (d *Dispatcher) giveUpIfHopeless(w *work) {
 	t := w.hopeless
-	if t == nil || w.givenUp || w.uncut.shards > 0 && w.hasFreshWork() || w.backlog.startsBefore(t.span.Start) ||
+	if t == nil || w.uncut.shards > 0 && w.hasFreshWork() || w.backlog.startsBefore(t.span.Start) ||
 		slices.ContainsFunc(w.tasks, func(other *task) bool { return !other.side && other.span.Start < t.span.Start }) {
 		return
 	}
-	w.givenUp = true
-	text := fmt.Sprintf("%s, on the machines of %d owners\n", t.trouble.failure.Text, len(t.trouble.abstained))
-	failure := &schema.Failure{Shard: t.trouble.failure.Shard, Text: []byte(text)}
-	d.out.Propose(&schema.Command{Op: &schema.Command_Fail{Fail: &schema.Fail{Job: w.id, Failure: failure}}})
+	d.fail(w, t.trouble.failure.Shard, fmt.Sprintf("%s, on the machines of %d owners", t.trouble.failure.Text, len(t.trouble.abstained)))
+}
+
+// fail ends a job, which keeps its work and can be resumed.
+func (d *Dispatcher) fail(w *work, shard *uint64, why string) {
+	if !w.givenUp {
+		w.givenUp = true
+		failure := &schema.Failure{Shard: shard, Text: []byte(why + "\n")}
+		d.out.Propose(&schema.Command{Op: &schema.Command_Fail{Fail: &schema.Fail{Job: w.id, Failure: failure}}})
+	}
 }

@@ -56,6 +56,7 @@ type work struct {
 	rests      map[ledger.WorkerID]rest
 
 	known    reduce.Block // the last block accepted, for workers on probation
+	relapses int          // their wrong answers since the job last had voters enough
 	hunts    []*hunt
 	hopeless *task // the first that too many have given up on
 	givenUp  bool
@@ -178,3 +179,6 @@ func compareWork(a, b *work) int {
 		cmp.Compare(a.job.Serial(), b.job.Serial()),
 	)
 }
+
+// firstWaiting returns a few of the tasks for which nobody could be drawn. Some may have been dropped since.
+func (w *work) firstWaiting() []*task { return w.waiting[:min(len(w.waiting), maxFailedDraws)] }

@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A catch voids all of a worker's votes, which is right while faults come from a few bad machines. If every
@@ -22,6 +24,8 @@ import (
 const (
 	// The fleet is noisy once one in noisyShare of a period's voters has been caught, and at least leastFaulty.
 	noisyShare, leastFaulty = 20, 3
+	// In a pool of up to fewVoters, two or three catches leave some blocks without owners enough to vote on them.
+	fewVoters = 8
 	// A period lasts for periodShards confirmed shards from each voter, and leastPeriod in all.
 	periodShards, leastPeriod = 300, 50_000
 	// A slip is paid off by slipDebt confirmed shards. A worker that owes over mostSlipDebt has no more slips.
@@ -54,9 +58,15 @@ func (l *Ledger) endPeriodIfDue() {
 	l.pool.Period = &schema.Period{Since: l.index, EarlierVoters: p.GetVoters()}
 }
 
-// isNoisy takes the last period's voters too, so that the first few catches of a new one do not seem many.
+// votersOf takes the last period's too, so that the first few catches of a new one do not seem many.
+func votersOf(p *schema.Period) uint64 { return max(p.GetVoters(), p.GetEarlierVoters()) }
+
+// isNoisy is content with one fault fewer in the smallest pools, where nobody would be left to show a third.
 func isNoisy(p *schema.Period) bool {
-	return p.Faulty >= leastFaulty && p.Faulty*noisyShare >= max(p.Voters, p.EarlierVoters)
+	if votersOf(p) <= draw.FewOwners {
+		return p.Faulty >= leastFaulty-1
+	}
+	return p.Faulty >= leastFaulty && p.Faulty*noisyShare >= votersOf(p)
 }
 
 // countRight comes before the worker's record is credited with the shards.
@@ -84,6 +94,16 @@ func (l *Ledger) countFault(w *Worker) {
 	}
 }
 
+// noteQuarrel is for a block whose voters disagree. In the smallest pools, that shows a second
+// fault if none of them had the first, though nobody may be left to say whose it is.
+func (l *Ledger) noteQuarrel(b *block) {
+	p := l.pool.Period
+	hadFault := func(v vote) bool { return l.stands(v) && l.voter(v).record.LastFault >= p.Since }
+	if p.GetFaulty() > 0 && votersOf(p) <= draw.FewOwners && !l.Noisy() && !slices.ContainsFunc(b.Votes, hadFault) {
+		l.turnNoisy()
+	}
+}
+
 // turnNoisy reopens what rests on fewer than three votes, and ends the probation of those who were caught only once.
 func (l *Ledger) turnNoisy() {
 	l.pool.PairsFrom = math.MaxUint64
@@ -94,21 +114,42 @@ func (l *Ledger) turnNoisy() {
 		if len(w.record.Verdicts) == 1 && w.record.ConfirmedShards > 0 {
 			w.record.Probation = 0
 			l.saveWorker(w)
+			if votersOf(l.pool.Period) <= fewVoters {
+				l.judgeAgain(w, w.record.Verdicts[0])
+			}
 		}
 	}
+}
+
+// judgeAgain lifts a verdict for an answer that nobody shared. The recount that follows finds it wrong again, as a slip.
+func (l *Ledger) judgeAgain(w *Worker, verdict *schema.Verdict) {
+	j, span := l.Job(verdict.Job), reduce.Block{Start: verdict.Start, Level: uint8(verdict.Level)}
+	if j == nil || !j.Open() {
+		return // nobody waits for a recheck
+	}
+	b, _ := j.lookup(span)
+	if v := voteBy(b, w); v != nil && !isShared(b, v) {
+		l.acquit(w, j, span)
+	}
+}
+
+func isShared(b *block, v *vote) bool {
+	return slices.ContainsFunc(b.Votes, func(other vote) bool { return other.Worker != v.Worker && other.Answer == v.Answer })
 }
 
 // judgeWrong deals with a wrong vote that no catch has voided. It may have passed for a slip before.
 func (l *Ledger) judgeWrong(j *Job, b *block, place int) {
 	v, w := b.Votes[place], l.voter(b.Votes[place])
-	shared := slices.ContainsFunc(b.Votes, func(other vote) bool { return other.Worker != v.Worker && other.Answer == v.Answer })
+	shared := isShared(b, &v)
 	if v.Slipped && !shared {
 		return
 	}
 	if !shared {
 		l.countFault(w)
 	}
-	if shared || !l.Noisy() || w.record.SlipDebt > mostSlipDebt {
+	// The smallest pools need every owner to outvote the slips of the others, and one who is often wrong wins nothing there.
+	tooOften := w.record.SlipDebt > mostSlipDebt && votersOf(l.pool.Period) > draw.FewOwners
+	if shared || !l.Noisy() || tooOften {
 		l.convict(w, j, spanOf(b))
 		return
 	}

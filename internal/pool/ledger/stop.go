@@ -67,6 +67,9 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 		l.carryOver(j, shorter, b)
 	}
 	l.moveSubtrees(j, shorter)
+	if l.losesSearch(j, request.Searched) {
+		l.spendBudget(shorter, 0, l.budgetOf(shorter))
+	}
 	// The two swap their places in the store, so that the one which ends deletes no values.
 	j.record.StoppedAs, j.record.ValueSerial = shorter.ID(), shorter.record.Serial
 	l.end(j, schema.State_STATE_CANCELLED)
@@ -76,6 +79,15 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 	l.failIfDecided(shorter)
 	l.outcome.Job = shorter.ID()
 	return nil
+}
+
+// losesSearch reports whether a catch on the blocks that a stopped job gives up has not been followed by a whole fault search.
+// The shorter job cannot run those shards, so it cannot find other machines with that bug. Two of those
+// may have agreed on one of its blocks, and so it gives up its risk budget: every block then needs three votes.
+func (l *Ledger) losesSearch(stopped *Job, searchedThrough uint64) bool {
+	return l.RulesVersion() >= 3 && slices.ContainsFunc(l.CatchesIn(stopped), func(c Catch) bool {
+		return c.Verdict.Index > searchedThrough && c.Worker.ConfirmedShards() > 0
+	})
 }
 
 // shortened returns the record of a job like j, with all that the count of j's votes depends on.

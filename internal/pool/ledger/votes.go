@@ -173,6 +173,8 @@ func (l *Ledger) review(j *Job, span reduce.Block) {
 	}
 	if t.Reached() {
 		l.judge(j, b)
+	} else if t.Contested() {
+		l.noteQuarrel(b)
 	}
 }
 

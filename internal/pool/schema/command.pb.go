@@ -1867,7 +1867,9 @@ type Stop struct {
 	// Chosen at random by the leader.
 	NewId uint64 `protobuf:"fixed64,2,opt,name=new_id,json=newId,proto3" json:"new_id,omitempty"`
 	// Zero means as many first shards as are all settled.
-	Shards        uint64 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards uint64 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	// The leader has ended its fault searches for the job's catches up to this log index.
+	Searched      uint64 `protobuf:"varint,4,opt,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,6 +1921,13 @@ func (x *Stop) GetNewId() uint64 {
 func (x *Stop) GetShards() uint64 {
 	if x != nil {
 		return x.Shards
+	}
+	return 0
+}
+
+func (x *Stop) GetSearched() uint64 {
+	if x != nil {
+		return x.Searched
 	}
 	return 0
 }
@@ -2359,11 +2368,12 @@ const file_command_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
 	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\"G\n" +
+	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\"c\n" +
 	"\x04Stop\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x15\n" +
 	"\x06new_id\x18\x02 \x01(\x06R\x05newId\x12\x16\n" +
-	"\x06shards\x18\x03 \x01(\x04R\x06shards\"c\n" +
+	"\x06shards\x18\x03 \x01(\x04R\x06shards\x12\x1a\n" +
+	"\bsearched\x18\x04 \x01(\x04R\bsearched\"c\n" +
 	"\x05Enrol\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12'\n" +

@@ -792,6 +792,7 @@ func (m *Stop) CloneVT() *Stop {
 	r.Job = m.Job
 	r.NewId = m.NewId
 	r.Shards = m.Shards
+	r.Searched = m.Searched
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2772,6 +2773,11 @@ func (m *Stop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Searched != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Searched))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Shards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shards))
 		i--
@@ -3906,6 +3912,9 @@ func (m *Stop) SizeVT() (n int) {
 	}
 	if m.Shards != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shards))
+	}
+	if m.Searched != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Searched))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8016,6 +8025,25 @@ func (m *Stop) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Shards |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Searched", wireType)
+			}
+			m.Searched = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Searched |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12641,6 +12669,25 @@ func (m *Stop) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Shards |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Searched", wireType)
+			}
+			m.Searched = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Searched |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -73,6 +73,12 @@ func (b *Block) heardEveryWorker() bool {
 	return !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
 }
 
+// IsDeadlocked reports whether every worker has had its say on the block, and no answer can win without a new owner.
+func (b *Block) IsDeadlocked() bool {
+	unheard := func(w *ledger.Worker) bool { return !w.Banned() && b.job.shows(w) && !b.hasHeardWorker(w) }
+	return b.closable == 0 && len(b.voters) >= quorum.Full && !slices.ContainsFunc(b.job.referee.ledger.Workers(), unheard)
+}
+
 // twoWillDo reports whether two backers may close the block.
 //
 // A pool of five owners or more withstands two who are wrong alike. They must not win just because

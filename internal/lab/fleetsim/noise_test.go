@@ -1,0 +1,48 @@
+package fleetsim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+)
+
+// noisyJob runs a new pool's first job, until it is sealed, fails or seems stuck. It returns why it failed.
+func noisyJob(agents int, shards uint64, noise float64, seed int64) (j *Job, failure string) {
+	profile := fleet.Profile{
+		Agents: agents, Seed: seed, ShardTime: fleet.Duration{Duration: time.Minute}, SpeedSigma: 0.5,
+		Liars: []fleet.Liars{{Kind: fleet.Flaky, Share: 1, Rate: noise}},
+	}
+	config := NewConfig(profile)
+	config.Checked, config.Delays.Tick = false, 20*time.Second
+	s := New(config)
+	j = s.Submit(Order{Shards: shards})
+	s.RunUntil(50*j.Ideal, func() bool {
+		if job := s.Ledger().Job(j.ID); job != nil && job.WorkKept() {
+			failure = string(job.Failure().Text)
+		}
+		return j.Done() || failure != ""
+	})
+	return j, failure
+}
+
+func TestATinyNoisyPoolEndsItsFirstJob(t *testing.T) {
+	t.Parallel()
+	for agents, seeds := range map[int][]int64{3: {0, 1, 25}, 4: {0, 1}, 5: {0}} { // pools of three and four once stuck on these
+		for _, seed := range seeds {
+			if j, failure := noisyJob(agents, 1000, 0.002, seed); !j.Done() || j.Wrong {
+				t.Errorf("%d agents, seed %d: done %v, wrong %v, failure %q", agents, seed, j.Done(), j.Wrong, failure)
+			}
+		}
+	}
+}
+
+func TestAJobFailsOnAFleetThatIsWrongTooOften(t *testing.T) {
+	t.Parallel()
+	for agents, noise := range map[int]float64{3: 0.2, 6: 0.02, 30: 0.02, 40: 0.2} {
+		if _, failure := noisyJob(agents, 200*uint64(agents), noise, 1); !strings.Contains(failure, "wrong answers") {
+			t.Errorf("%d agents that are wrong on %g of their runs: the job fails with %q", agents, noise, failure)
+		}
+	}
+}

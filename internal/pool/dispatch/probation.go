@@ -1,0 +1,69 @@
+package dispatch
+
+import (
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+const (
+	// A worker that is wrong again on probation rests for probationRest seconds.
+	probationRest = 600
+	// A job that cannot go on without its caught workers fails once they have been wrong mostRelapses times.
+	// A machine that is wrong on one run in 500 needs so many tries at its probation once in 10,000 times.
+	mostRelapses = 20
+)
+
+// probationLease gives a caught worker a block whose answer is known. That is a new one each
+// time, as they are accepted. But a job that lacks voters accepts none, and repeats the last.
+func (d *Dispatcher) probationLease(a *agent) *lease {
+	if len(a.held)+len(a.uncounted) > 0 {
+		return nil
+	}
+	for _, w := range d.work {
+		stuck := len(w.waiting) > 0 && w.job.Running()
+		if w.uncut.shards == 0 && !stuck || !d.mayTake(a, w) {
+			continue
+		}
+		last, newest := a.lastProbation, ledger.BlockRef{Job: w.job, Span: w.known}
+		switch b := w.job.Block(w.known); {
+		case last != newest && b.Accepted() && b.AnswerOf(a.Worker) == nil:
+			a.lastProbation = newest
+		case last.Job != w.job || !stuck:
+			continue
+		}
+		return d.assign(a, w.list(&task{span: a.lastProbation.Span, side: true}))
+	}
+	return nil
+}
+
+func (d *Dispatcher) hearProbation(l *lease, v *schema.Vote) {
+	if w := l.task.work; !w.job.Block(l.span).WonBy(v) {
+		l.agent.restUntil = d.now + probationRest
+		w.relapses++
+	}
+}
+
+// giveUpOnNoise fails a job whose machines are wrong so often that it cannot end:
+// they are caught and cannot earn their way back, or too few of a tiny pool were right on one block.
+func (d *Dispatcher) giveUpOnNoise(w *work) {
+	const cause = "too many of the pool's machines give wrong answers"
+	if !w.job.Running() || w.job.Unsettled() == 0 {
+		return
+	}
+	lacksVoters := d.ledger.Noisy() && w.roster.census.mostlyCaught
+	for _, t := range w.firstWaiting() {
+		if t.place < 0 {
+			continue
+		}
+		lacksVoters = lacksVoters || t.Contested()
+		if d.ledger.Noisy() && len(t.leases) == 0 && t.IsDeadlocked() {
+			d.fail(w, &t.span.Start, cause+", and all have voted on this shard without a winner: invite another owner")
+		}
+	}
+	switch {
+	case !lacksVoters:
+		w.relapses = 0
+	case w.relapses >= mostRelapses:
+		d.fail(w, new(w.job.SettledPrefix()), cause+", also on probation: look for the cause in `tidepool worker list --standing caught`")
+	}
+}
