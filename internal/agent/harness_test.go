@@ -212,7 +212,20 @@ func (p *pipe) welcome() {
 func (p *pipe) lease(leases ...*wire.Lease) { p.tell(&wire.ToAgent{Leases: leases}) }
 
 func (p *pipe) ack(l *wire.Lease, outcome wire.Ack_Outcome) {
-	p.tell(&wire.ToAgent{Acks: []*wire.Ack{{Block: l.Block, Outcome: outcome, RetryAfterMs: 60_000}}})
+	p.tell(&wire.ToAgent{Acks: []*wire.Ack{{Block: l.Block, Outcome: outcome, RetryAfterMs: 60_000, Length: 1 << 30}}})
+}
+
+// wantValue asks for a lease's value, and checks the pieces that come.
+func (p *pipe) wantValue(l *wire.Lease) {
+	p.w.Helper()
+	p.ack(l, wire.Ack_OUTCOME_SEND_VALUE)
+	var packed []byte
+	for _, piece := range p.heard().Pieces {
+		packed = append(packed, piece.Data...)
+	}
+	if !slices.Equal(packed, wire.Pack(valueOf(l))) {
+		p.w.Fatal("the value is wrong")
+	}
 }
 
 // heard merges the frames that the agent has sent since the last call.

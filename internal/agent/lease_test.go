@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"strings"
@@ -123,10 +122,7 @@ func TestLargeValueWaitsToBeAskedFor(t *testing.T) {
 		if value := p.wantAnswers(l)[0].Value; value != nil {
 			w.Fatalf("%d bytes came unasked", len(value))
 		}
-		p.ack(l, wire.Ack_OUTCOME_SEND_VALUE)
-		if !bytes.Equal(p.wantAnswers(l)[0].Value, valueOf(l)) {
-			w.Fatal("the value is wrong")
-		}
+		p.wantValue(l)
 		p.ack(l, wire.Ack_OUTCOME_DONE)
 		p.ack(l, wire.Ack_OUTCOME_SEND_VALUE)
 		p.wantReleased(l)

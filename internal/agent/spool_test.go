@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -171,10 +170,7 @@ func TestLargeValueWaitsOnDisk(t *testing.T) {
 				}
 				p.ack(damaged, wire.Ack_OUTCOME_SEND_VALUE)
 				p.wantReleased(damaged)
-				p.ack(kept, wire.Ack_OUTCOME_SEND_VALUE)
-				if !bytes.Equal(p.wantAnswers(kept)[0].Value, valueOf(kept)) {
-					w.Fatal("the value is wrong")
-				}
+				p.wantValue(kept)
 				p.ack(kept, wire.Ack_OUTCOME_DONE)
 				if left, _ := os.ReadDir(spool.dir); len(left) != 0 {
 					w.Fatalf("left %v", left)
@@ -195,9 +191,6 @@ func TestLargeValueThatWasSpooledUnpackedIsDelivered(t *testing.T) {
 		w.startIn(spool.dir, 1)
 		p := w.welcome()
 		p.wantAnswers(l)
-		p.ack(l, wire.Ack_OUTCOME_SEND_VALUE)
-		if !bytes.Equal(p.wantAnswers(l)[0].Value, valueOf(l)) {
-			w.Fatal("the value is wrong")
-		}
+		p.wantValue(l)
 	})
 }

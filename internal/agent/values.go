@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"slices"
-
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -26,11 +24,6 @@ func (a *Agent) nextValue(s *session) *wire.FromAgent {
 	}
 	asked := s.values[0]
 	answer := asked.lease.answer
-	if asked.length == 0 {
-		s.values = s.values[1:]
-		return &wire.FromAgent{Answers: []*wire.Answer{a.signed(asked.lease, asked.lease.wholeAnswer())}}
-	}
-
 	packed := answer.Value
 	if answer.ValueBytes == 0 {
 		packed = wire.Pack(packed)
@@ -58,17 +51,4 @@ func (a *Agent) unshelve(l *lease) bool {
 		}
 	}
 	return a.holds(l)
-}
-
-// wholeAnswer returns the answer with its value, however large.
-func (l *lease) wholeAnswer() *wire.Answer {
-	frame := l.answerFrame()
-	if frame.ValueBytes > 0 {
-		// The agent packed it. If memory has failed since, the pool sees that the value is missing.
-		_ = wire.Unpack(l.answer.Value, int(frame.ValueBytes), func(value []byte) error {
-			frame.Value, frame.ValueBytes = slices.Clone(value), 0
-			return nil
-		})
-	}
-	return frame
 }

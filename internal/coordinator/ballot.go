@@ -57,12 +57,11 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer, f
 		s.acknowledge(block, wire.Ack_OUTCOME_DONE)
 		return
 	case !tiny && !r.ledger.NeedsValue(vote): // an earlier vote has brought it
-	case answer.Value == nil && r.ledger.Job(vote.Job).Bulky(), !r.hasRoomFor(vote):
-		vote.ValueLater, vote.ValueBytes = true, answer.ValueBytes
-	case answer.Value == nil:
-		vote.ValueBytes = answer.ValueBytes
-		r.awaitValue(now, vote)
+	case answer.Value == nil && mostBytesOf(r.ledger.Job(vote.Job), answer) <= wire.InlineValueBytes:
+		r.returnLease(now, s, block) // it should have come with its answer
 		return
+	case answer.Value == nil, !r.hasRoomFor(vote):
+		vote.ValueLater, vote.ValueBytes = true, mostBytesOf(r.ledger.Job(vote.Job), answer)
 	case !found.valueMatchesHash:
 		r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
 		return
@@ -165,12 +164,12 @@ func (r *reign) proposeBallot() {
 
 func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
 	r.prefetchVoters(votes)
-	blocks, now := make([]wire.Block, len(votes)), r.config.Uptime()
+	blocks := make([]wire.Block, len(votes))
 	for i, vote := range votes {
 		s, block := r.sessionOf(ledger.WorkerID(vote.Worker)), &blocks[i]
 		block.Job, block.Start, block.Level = vote.Job, vote.Start, vote.Level
 		switch {
-		case outcome.Err == nil && r.holdValue(now, vote), s == nil:
+		case s == nil, vote.ValueLater && r.heldBy(s.worker.ID(), place{vote.Job, vote.Start}) != nil:
 		case outcome.Err != nil, slices.Contains(outcome.NeedValue, i):
 			s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
 		default:

@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	done      = wire.Ack_OUTCOME_DONE
-	sendValue = wire.Ack_OUTCOME_SEND_VALUE
-	retry     = wire.Ack_OUTCOME_RETRY
+	done  = wire.Ack_OUTCOME_DONE
+	retry = wire.Ack_OUTCOME_RETRY
 )
 
 func TestSealsValuesOfEverySize(t *testing.T) {
@@ -51,21 +50,20 @@ func TestSealsValuesOfEverySize(t *testing.T) {
 	}
 }
 
-// A report that comes before its bytes is asked for again, and counts only with them.
-func TestVoteWaitsForItsValue(t *testing.T) {
+func TestASmallValueCountsOnlyIfItComesWithItsAnswer(t *testing.T) {
 	r := newRig(t, 1, 1)
 	r.join(1)
 	answer := r.answer(r.inbox(1).Leases[0], 1)
 
-	r.reply(1, &wire.Answer{Lease: answer.Lease, Hash: answer.Hash})
+	r.reply(1, &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, ValueBytes: 1 << 20})
 	r.tick()
-	r.wantAcks(sendValue)
+	r.wantAcks(done)
 	r.wantRuns(0)
 
-	r.reply(1, answer)
-	r.commit()
-	r.wantAcks(done)
-	r.wantRuns(1)
+	r.join(2, 3, 4)
+	if r.work(1, 2, 3, 4); !r.job().Sealed() || r.job().Bulky() {
+		t.Errorf("the job is %v", r.job().Snapshot())
+	}
 }
 
 func TestAcknowledgesOnlyWhatIsCommitted(t *testing.T) {

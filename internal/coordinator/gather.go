@@ -1,125 +1,221 @@
 package coordinator
 
 import (
-	"cmp"
+	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/keeper"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A value that is stored by itself is sent to every coordinator, read back, merged and sent
-// again. Towards the end of a job, when blocks are single shards, no link carries all that. So
-// the values of decided neighbours that arrive together are gathered: they are merged in
-// the keepers' memory, and only their subtree is stored. Their blocks are accepted when
-// that merge commits. If anything goes wrong, each is tried alone, which finds the culprit.
+// A value that is stored by itself is sent to the coordinators, read back, merged and sent again.
+// It also takes room until its neighbours are done, and among thousands of volunteers some neighbour
+// is always slow. So when values come fast, or room is short, each stays parked with its holder until
+// its whole group is decided. Neighbours are then fetched as one gathering: they are added up in the
+// keepers' memory, and only their subtree is stored. No run is lost, and no agent idles.
+//
+// Nothing looks for groups that are ready. A parked value waits at the first block of its group that is
+// not decided, and a vote on that block moves it on to the next such block, or makes it due.
 
 const (
-	// From fastInflow values a second, they wait with their holders for a subtree of a level between these two.
-	fastInflow                        = 32
-	leastGatherLevel, mostGatherLevel = 3, 5
+	// From fastInflow shards a second, a group is a subtree of a level between these two.
+	fastInflow                      = 32
+	leastGroupLevel, mostGroupLevel = 3, 5
+	// heldBytes is as much as one agent is asked to keep, unless there is no room at all.
+	heldBytes = 512 << 20
 	// gatherBytes bounds the values of one gathering, which is one goroutine's work.
 	gatherBytes = 64 << 20
+	// fetchedBytes bounds the packed values that have been asked for, and are not yet stored. The gateways hold them.
+	fetchedBytes = 1 << 30
 )
 
-// inflow counts the values that are decided and held, for all jobs together.
+// fetching has the held values that are on their way to the disks. Its lists may also have some that have since moved on.
+type fetching struct {
+	waiting map[place][]*heldValue
+	due     []*heldValue
+	// arrived are the gatherings whose values have all come.
+	arrived []*gathering
+
+	inflow                     inflow
+	claimedBytes, storingBytes uint64
+}
+
+// inflow counts the shards whose values are decided and held, for all jobs together.
 type inflow struct {
-	values int
+	shards uint64
 	since  time.Duration
-	fast   bool
-	// extraLevels rises while the keepers have all that they can take. Large groups cost the disks less, but come later.
-	extraLevels uint8
+	// groupLevel doubles the groups with the rate. Large ones cost the servers less, but come later.
+	groupLevel uint8
 }
 
-func (f *inflow) review(now time.Duration, underWay int) {
-	passed := now - f.since
-	if passed < time.Second {
-		return
+func (f *inflow) review(now time.Duration) {
+	if passed := now - f.since; passed >= time.Second {
+		level := uint8(bits.Len(uint(float64(f.shards) / passed.Seconds() / fastInflow)))
+		if *f = (inflow{since: now}); level > 0 {
+			f.groupLevel = min(max(level, leastGroupLevel), mostGroupLevel)
+		}
 	}
-	behind := underWay > unparkedAtOnce/2
-	if behind && f.extraLevels < mostGatherLevel-leastGatherLevel {
-		f.extraLevels++
-	} else if underWay < unparkedAtOnce/4 && f.extraLevels > 0 {
-		f.extraLevels--
-	}
-	f.fast = behind || f.extraLevels > 0 || float64(f.values) > fastInflow*passed.Seconds()
-	f.values, f.since = 0, now
 }
 
-// A gathering is uploads that make up a subtree, in order.
+// A gathering is values that make up a subtree, in order.
 type gathering struct {
 	span    reduce.Block
-	uploads []*upload
-	bytes   int
+	values  []*heldValue
+	storing bool
+	retryAt time.Duration
 }
 
-func compareUploads(a, b *upload) int {
-	return cmp.Or(cmp.Compare(a.vote.Job, b.vote.Job), cmp.Compare(a.vote.Start, b.vote.Start))
+// reviewFetching comes before [reign.reviewValue] is called for each held value.
+func (r *reign) reviewFetching(now time.Duration) {
+	f := &r.fetching
+	f.inflow.review(now)
+	f.claimedBytes = 0
+	if len(r.held.copies) == 0 {
+		clear(f.waiting)
+	}
+	maps.DeleteFunc(f.waiting, func(_ place, values []*heldValue) bool { return !values[0].job.Open() })
 }
 
-// gatherings joins the uploads that have come, or are coming, into the largest subtrees that they fill.
-// Nobody waits for one that has gone silent, or is so slow that its promise has ended.
-func (r *reign) gatherings(now time.Duration) []gathering {
-	var lone, joined []gathering
-	var held []*upload
-	for _, u := range r.uploads.all {
-		inTurn := u.state == queued && r.sessionOf(u.worker()) != nil
-		coming := u.promiseEnds > 0 && (inTurn || u.state == receiving && now-max(u.heard, u.began) < rivalPatience)
-		if u.counted && !u.alone && (coming || u.state == received) && r.sealerOf[u.vote.Job] != nil && r.ledger.AwaitsValue(u.vote) {
-			held = append(held, u)
-		} else if u.state == received {
-			lone = append(lone, gathering{uploads: []*upload{u}})
+func (r *reign) reviewValue(v *heldValue) {
+	if v.gathering != nil {
+		r.fetching.claimedBytes += r.claimOf(v)
+	} else if v.group == nil || *v.group != r.groupOf(v) {
+		r.schedule(v)
+	}
+}
+
+// claimOf returns the room that a fetched value takes. One that is slow has only what it has filled, so it cannot stop the rest.
+func (r *reign) claimOf(v *heldValue) uint64 {
+	if s := r.sealerOf[v.vote.Job]; !v.promised {
+		return v.have
+	} else if v.size == 0 && s != nil && s.packedBytes > 0 {
+		return min(s.packedBytes, v.mostPackedBytes())
+	} else if v.size == 0 {
+		return v.mostPackedBytes()
+	}
+	return v.size
+}
+
+// groupOf returns the subtree that must be decided before a value is fetched.
+func (r *reign) groupOf(v *heldValue) reduce.Block {
+	s, span := r.sealerOf[v.vote.Job], v.span()
+	if s == nil || span.End() <= s.decidedTo {
+		return span
+	}
+	level := min(span.Level+s.groupLevels, s.job.PageOf(span.Start).Span().Level)
+	level = max(level, min(r.fetching.inflow.groupLevel, s.job.MergeLevel(span)))
+	return reduce.Block{Start: span.Start >> level << level, Level: level}
+}
+
+// schedule has a parked value wait for its group, or makes it due. If neither is in order yet, the next review tries again.
+func (r *reign) schedule(v *heldValue) {
+	f, s := &r.fetching, r.sealerOf[v.vote.Job]
+	if v.group = nil; v != r.bestCopy(v.place()) || s != nil && s.room == used && v.span().End() > s.decidedTo {
+		return
+	}
+	v.group = new(r.groupOf(v))
+	if at := (place{v.vote.Job, v.job.DecidedTo(*v.group)}); at.start < v.group.End() && v.holder.bytes <= heldBytes {
+		f.waiting[at] = append(f.waiting[at], v)
+	} else {
+		f.due = append(f.due, v)
+	}
+}
+
+// wake is for a block that may have been decided.
+func (r *reign) wake(at place) {
+	waiting := r.fetching.waiting[at]
+	delete(r.fetching.waiting, at)
+	for _, v := range waiting {
+		if v.gathering == nil {
+			r.schedule(v)
 		}
 	}
-	// A block with more votes than it needed has several holders. Only the one that is furthest counts, or it would part its neighbours.
-	slices.SortStableFunc(held, func(a, b *upload) int { return cmp.Or(compareUploads(a, b), cmp.Compare(b.state, a.state)) })
-	held = slices.CompactFunc(held, func(a, b *upload) bool { return compareUploads(a, b) == 0 })
-	for i, u := range held {
-		g := gathering{u.span(), held[i : i+1], u.rawBytes()}
-		for last := len(joined) - 1; last >= 0 && r.mayJoin(joined[last], g); last-- {
-			left := joined[last]
-			left.span.Level++
-			g, joined = gathering{left.span, left.uploads[:len(left.uploads)+len(g.uploads)], left.bytes + g.bytes}, joined[:last]
+}
+
+// fetchDue goes on while there is room.
+func (r *reign) fetchDue(now time.Duration) {
+	f := &r.fetching
+	for ; len(f.due) > 0 && f.claimedBytes < fetchedBytes && r.rooms.spendable > 0; f.due = f.due[1:] {
+		first := f.due[0]
+		if first.group = nil; !r.mayFetch(now, first) {
+			continue
 		}
-		joined = append(joined, g)
-	}
-	// The jobs take turns, in the order in which their values were asked for.
-	all := slices.Concat(lone, joined)
-	slices.SortStableFunc(all, func(a, b gathering) int { return cmp.Compare(a.uploads[0].began, b.uploads[0].began) })
-	return all
-}
-
-func (r *reign) mayJoin(left, right gathering) bool {
-	job := left.uploads[0].vote.Job
-	return job == right.uploads[0].vote.Job && left.span.IsLeftOf(right.span) &&
-		left.bytes+right.bytes <= gatherBytes && left.span.Level < r.ledger.Job(job).MergeLevel(right.span)
-}
-
-func (r *reign) gatheringChore(g gathering) *Chore {
-	j := r.ledger.Job(g.uploads[0].vote.Job)
-	overturns := j.Overturns()
-	return r.sendingChore(keeper.Subtree, g.span, g.uploads, func(plan ledger.Plan, agreed []keeper.Agreed) {
-		command := r.mergesOf(j, overturns, []ledger.Plan{plan}, agreed)
-		if command == nil {
-			r.finishGathering(g)
-			return
-		}
-		r.noteStoring(j.ID(), nil)
-		r.proposeAgreed(j, command, func() { r.finishGathering(g) })
-	})
-}
-
-// finishGathering lets the holders go whose values are now stored.
-func (r *reign) finishGathering(g gathering) {
-	for _, u := range g.uploads {
-		switch {
-		case r.over() || u.state == ended:
-		case r.ledger.AwaitsValue(u.vote):
-			u.state, u.alone = received, true
-		default:
-			r.dismiss(u)
+		g := r.gatherAround(now, first)
+		for _, v := range g.values {
+			v.gathering, f.claimedBytes = g, f.claimedBytes+r.claimOf(v)
+			r.rooms.spendable -= min(r.rooms.spendable, r.claimOf(v))
+			r.askFor(now, v)
 		}
 	}
+}
+
+// mayFetch leaves a holder that is behind to catch up first, so that it fills no room and keeps no neighbour waiting.
+func (r *reign) mayFetch(now time.Duration, v *heldValue) bool {
+	h := v.holder
+	return v.gathering == nil && v == r.bestCopy(v.place()) && v.job.Open() &&
+		r.sessionOf(h.worker) != nil && (h.sending() == nil || now-h.busySince < stallPatience)
+}
+
+// gatherAround returns the largest subtree around a value that can be fetched whole.
+func (r *reign) gatherAround(now time.Duration, v *heldValue) *gathering {
+	g, bytes := &gathering{span: v.span(), values: []*heldValue{v}}, v.vote.ValueBytes
+	for v.job.Running() {
+		parent := reduce.Block{Start: g.span.Start &^ g.span.Size(), Level: g.span.Level + 1}
+		if parent.Level > v.job.MergeLevel(parent) {
+			break
+		}
+		var others []*heldValue
+		sibling := reduce.Block{Start: g.span.Start ^ g.span.Size(), Level: g.span.Level}
+		for next := sibling.Start; next < sibling.End(); next = others[len(others)-1].span().End() {
+			other := r.bestCopy(place{v.vote.Job, next})
+			if other == nil || !r.mayFetch(now, other) || bytes+other.vote.ValueBytes > gatherBytes {
+				return g
+			}
+			others, bytes = append(others, other), bytes+other.vote.ValueBytes
+		}
+		if g.span = parent; sibling.Start == parent.Start {
+			g.values, others = others, g.values
+		}
+		g.values = append(g.values, others...)
+	}
+	return g
+}
+
+// offer notes a gathering if all its values have come.
+func (r *reign) offer(g *gathering) {
+	if !slices.ContainsFunc(g.values, func(v *heldValue) bool { return !v.whole() }) {
+		r.fetching.arrived = append(r.fetching.arrived, g)
+	}
+}
+
+// separate gives a fetched value a gathering of its own. Its neighbours stay together in the largest subtrees that they still fill.
+func (r *reign) separate(v *heldValue) {
+	for g := v.gathering; len(g.values) > 1; g = v.gathering {
+		left := reduce.Block{Start: g.span.Start, Level: g.span.Level - 1}
+		middle := slices.IndexFunc(g.values, func(other *heldValue) bool { return other.vote.Start == left.End() })
+		r.regather(left, g.values[:middle], 0)
+		r.regather(reduce.Block{Start: left.End(), Level: left.Level}, g.values[middle:], 0)
+	}
+}
+
+func (r *reign) regather(span reduce.Block, values []*heldValue, retryAt time.Duration) {
+	g := &gathering{span: span, values: values, retryAt: retryAt}
+	for _, v := range values {
+		v.gathering = g
+	}
+	r.offer(g)
+}
+
+// park drops what has come of a value.
+func (r *reign) park(v *heldValue) {
+	if v.gathering == nil {
+		return
+	}
+	if !v.gathering.storing {
+		r.separate(v)
+	}
+	r.stopAsking(v)
+	r.dropParcels(v.parcels...)
+	v.group, v.gathering, v.upload = nil, nil, upload{}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -14,7 +15,7 @@ func flooded(t *testing.T, shards uint64, delays func(*wire.Lease) bool) *mapsRi
 	m.job().Order().MaxBlock = 1
 	m.add(1, 2, 3, 4)
 	m.delays = func(lease *wire.Lease) bool {
-		m.core.reign.uploads.inflow = inflow{since: m.now, fast: true}
+		m.core.reign.fetching.inflow = inflow{since: m.now, groupLevel: leastGroupLevel}
 		return delays(lease)
 	}
 	return m
@@ -38,15 +39,28 @@ func TestASecondHolderDoesNotPartItsBlocksNeighbours(t *testing.T) {
 	m := flooded(t, shards, holdBack(late))
 	m.until("its neighbours were parked", func() bool { return m.job().Accepted() >= shards-4 })
 	r := m.core.reign
-	for _, u := range r.uploads.parked {
-		if u.state == parked && u.vote.Start < late-1 && u.vote.Start >= group {
-			first, second := *u, *u
-			first.state, second.state = received, received
-			r.uploads.all = append(r.uploads.all, &second, &first)
-		}
+	first := r.bestCopy(place{testJob, group})
+	spare := first.vote.CloneVT()
+	spare.Worker = spare.Worker%4 + 1
+	if r.hold(spare); len(r.held.copies[first.place()]) != 2 {
+		t.Fatal("the block has no second holder")
 	}
-	if joined := r.gatherings(m.now); len(joined) != 1 || joined[0].span.Size() != 2 {
-		t.Errorf("two neighbours make %d gatherings", len(joined))
+	if g := r.gatherAround(m.now, first); g.span.Size() != 2 || len(g.values) != 2 {
+		t.Errorf("%d values are gathered for %v", len(g.values), g.span)
+	}
+}
+
+func TestASlowHolderLeavesItsNeighboursTogether(t *testing.T) {
+	values, r := make([]*heldValue, 8), new(reign)
+	for i := range values {
+		values[i] = &heldValue{vote: &schema.Vote{Start: uint64(i)}}
+	}
+	r.regather(reduce.Block{Level: 3}, values, 0)
+	r.separate(values[5])
+	for i, want := range []reduce.Block{{Level: 2}, 4: {Start: 4}, {Start: 5}, {Start: 6, Level: 1}} {
+		if g := values[i].gathering; (i == 0 || i > 3) && (g.span != want || len(g.values) != int(want.Size())) {
+			t.Errorf("value %d is one of %d in %v", i, len(g.values), g.span)
+		}
 	}
 }
 
@@ -70,14 +84,12 @@ func TestOneWrongValueCostsItsNeighboursNoRun(t *testing.T) {
 	m.wantSealedRight()
 }
 
-func TestTheInflowIsFastOnlyWhileValuesCome(t *testing.T) {
+func TestGroupsGrowWithTheInflowAndEndWithIt(t *testing.T) {
 	var f inflow
-	for second, fast := range []bool{false, true, true, false} {
-		if f.values += fastInflow / 2; fast {
-			f.values += fastInflow
-		}
-		if f.review(time.Duration(second+1)*time.Second, 0); f.fast != fast {
-			t.Errorf("in second %d, fast is %v", second, f.fast)
+	for i, second := range []struct{ shards, level int }{{31, 0}, {32, 3}, {300, 4}, {100_000, 5}, {0, 0}} {
+		f.shards = uint64(second.shards)
+		if f.review(time.Duration(i+1) * time.Second); int(f.groupLevel) != second.level {
+			t.Errorf("%d shards a second give groups of level %d", second.shards, f.groupLevel)
 		}
 	}
 }
@@ -108,9 +120,6 @@ func TestAPromiseThatNoUploadStandsForIsWithdrawnLateInAReign(t *testing.T) {
 	m.add(1, 2, 3, 4)
 	last := reduce.Block{Start: shards - 1}
 	m.until("the last value was promised", func() bool { return m.job().Block(last).Promised() })
-	for _, u := range m.core.reign.uploads.byVoter {
-		u.counted = false // so that it ends as if it had brought its value, in a vote that the log then lost
-		m.core.reign.endUpload(u)
-	}
+	m.core.reign.held, m.core.reign.fetching.due = newHoldings(), nil
 	m.wantSealedRight()
 }

@@ -1,181 +1,250 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A bulky job's votes are counted without their values. The voter whose vote decides
-// a block becomes its holder: it gets no final Ack, and so keeps the value until it is asked.
-//
-// That is at once, while the job has room and the leader has time. But a stored block takes
-// room until its neighbours are done, and among thousands of volunteers some neighbour is always
-// slow: several blocks wait for each agent at work. So when room is short, or values come
-// fast, they stay parked with their holders until their neighbours are decided too. The group
-// is then fetched and stored as one: see gather.go. No run is lost, and no agent idles.
+// A vote on a large value is counted without that value. The voter whose vote decides a block
+// becomes its holder: it gets no final Ack, and so keeps the value until the ledger wants it no more.
+// The value is parked until gather.go has it fetched, and uploads.go and storing.go then take it to the disks.
 //
 // The ledger notes that the value is promised, and asks for no other run. If the holder
 // leaves or is too slow, the leader withdraws the promise, and anybody runs the block again.
 
 const (
-	// promisePatience is how long a holder may be away, or take to send its value, before another is asked to run the block.
+	// promisePatience is how long a holder may be silent, or take to send a value, before another is asked to run the block.
 	promisePatience = 15 * time.Second
-	// One review looks at so many parked values, and lets up to unparkedAtOnce be on their way.
-	parkedPerReview = 4096
-	unparkedAtOnce  = 2048
-	// heldBytes is as much as one agent is asked to keep, unless there is no room at all.
-	heldBytes = 512 << 20
+	// stallPatience is how long a silent holder's neighbours wait for it, and so does a job that has next to nothing else left.
+	stallPatience = 3 * time.Second
+	// awayPatience is how long what has come of a value is kept for a holder that is away.
+	awayPatience = 5 * time.Minute
+	// holderReview is how often those times are looked at.
+	holderReview = 250 * time.Millisecond
 )
 
-// holdValue makes the worker of a vote that was just counted the holder of its value, if that is wanted.
-func (r *reign) holdValue(now time.Duration, vote *schema.Vote) (holds bool) {
-	if !vote.ValueLater || !r.ledger.AwaitsValue(vote) {
-		return false
+// A place names a block by where it starts, or will start once it is cut.
+type place struct{ job, start uint64 }
+
+// A heldValue is one voter's copy of a value that has won its block.
+type heldValue struct {
+	vote   *schema.Vote
+	job    *ledger.Job
+	holder *holder
+	// promised says that the ledger may count on it. One that is too slow for that is still taken if it comes first.
+	promised bool
+	// group is the subtree that it was last scheduled to wait for, if any.
+	group *reduce.Block
+	// gathering is nil while it is parked.
+	gathering *gathering
+	upload
+}
+
+func (v *heldValue) span() reduce.Block { return ledger.SpanOf(v.vote) }
+func (v *heldValue) place() place       { return place{v.vote.Job, v.vote.Start} }
+func (v *heldValue) block() *wire.Block { return wireBlock(v.vote.Job, v.span()) }
+
+func (v *heldValue) mostPackedBytes() uint64 {
+	return uint64(wire.MaxPackedBytes(int(v.vote.ValueBytes)))
+}
+
+// mostBytesOf bounds an answer's value. A contract's own bound is 64 MiB for each concat, so its worker's word lowers that, and is held to.
+func mostBytesOf(j *ledger.Job, answer *wire.Answer) uint64 {
+	most := uint64(reduce.MaxEncodedBytes(j.Contract(), poolSpan(answer.GetLease().GetBlock())))
+	return min(cmp.Or(answer.ValueBytes, uint64(len(answer.Value)), most), most)
+}
+
+// A holder is a worker that holds values, or has done so.
+type holder struct {
+	worker ledger.WorkerID
+	values []*heldValue
+	bytes  uint64
+	// asked are those that it has yet to send, in order. It has had some since busySince, and began on the first at began.
+	asked            []*heldValue
+	busySince, began time.Duration
+	// heard is when it last sent a piece, or was attached with nothing to send.
+	heard time.Duration
+}
+
+// holdings are all that the leader knows of held values.
+type holdings struct {
+	holders []*holder // by worker id
+	// copies has those of each block, oldest first. Only a block with more votes than it needed has several.
+	copies                map[place][]*heldValue
+	withdrawn             map[uint64][]*schema.Subtree // promises, by job
+	due, promisesReviewed time.Duration
+}
+
+func newHoldings() holdings {
+	return holdings{copies: map[place][]*heldValue{}, withdrawn: map[uint64][]*schema.Subtree{}}
+}
+
+func (r *reign) holderOf(worker ledger.WorkerID) *holder {
+	if int(worker) >= len(r.held.holders) {
+		return nil
 	}
-	u := r.uploadFor(now, vote)
-	vote.ValueLater, vote.Awaited = false, false // for when it is cast again, with the value
-	u.vote, u.counted, u.promiseEnds = vote, true, now+promisePatience
-	switch u.state {
-	case receiving:
-		r.askForWindow(now, u)
-	case fresh:
-		r.uploads.inflow.values++
-		// Even the last of a group is parked, so that it comes together with the rest.
-		if r.groupOf(u) == u.span() && len(r.uploads.all) < unparkedAtOnce && r.mayFetch(u) {
-			r.enqueue(now, u)
-		} else {
-			r.park(u)
+	return r.held.holders[worker]
+}
+
+// heldBy returns a worker's copy of a block's value, or nil.
+func (r *reign) heldBy(worker ledger.WorkerID, at place) *heldValue {
+	for _, v := range r.held.copies[at] {
+		if v.holder.worker == worker {
+			return v
 		}
 	}
-	return true
+	return nil
 }
 
-// groupOf returns the subtree that must be decided before a held value is fetched.
-func (r *reign) groupOf(u *upload) reduce.Block {
-	s, span := r.sealerOf[u.vote.Job], u.span()
-	if s == nil || span.End() <= s.decidedTo {
-		return span
+// bestCopy returns the one of a block's value that is to be fetched, or nil.
+func (r *reign) bestCopy(at place) *heldValue {
+	copies := r.held.copies[at]
+	if len(copies) == 0 {
+		return nil
 	}
-	level := min(span.Level+s.groupLevels, s.job.PageOf(span.Start).Span().Level)
-	if r.uploads.inflow.fast {
-		level = max(level, min(leastGatherLevel+r.uploads.inflow.extraLevels, s.job.MergeLevel(span)))
-	}
-	return reduce.Block{Start: span.Start >> level << level, Level: level}
+	return copies[max(0, slices.IndexFunc(copies, func(v *heldValue) bool { return v.promised }))]
 }
 
-// mayFetch reports whether a held value should be stored now.
-func (r *reign) mayFetch(u *upload) bool {
-	s := r.sealerOf[u.vote.Job]
-	switch {
-	case s == nil || u.span().End() <= s.decidedTo:
-		return true
-	case s.room == used:
-		return false
-	}
-	group := r.groupOf(u)
-	return group == u.span() || r.uploads.parkedWith[u.worker()] > heldBytes || s.job.Decided(group)
-}
-
-// holdsUpTheEnd reports whether a holder is silent while its job has next to nothing else left.
-// Its block is then run again without waiting out the promise, since the job has no other use for the fleet.
-func (r *reign) holdsUpTheEnd(now time.Duration, u *upload) bool {
-	const lastOneIn = 50
-	s := r.sealerOf[u.vote.Job]
-	return s != nil && now-max(u.heard, u.began) > rivalPatience && lastOneIn*s.job.Unsettled() <= u.contract.Shards
-}
-
-// reviewParked goes round the parked values, some at a time. Each round is in the order of
-// the shards, so that neighbours are fetched together, and can be merged at once.
-func (r *reign) reviewParked(now time.Duration) {
-	all := &r.uploads
-	if all.leftInRound == 0 {
-		slices.SortFunc(all.parked, compareUploads)
-		all.leftInRound = len(all.parked)
-	}
-	var last *upload // to be unparked
-	for seen := 0; all.leftInRound > 0 && (seen < parkedPerReview || r.inOneGroup(last, all.parked[0])); seen++ {
-		u := all.parked[0]
-		if len(all.all) >= unparkedAtOnce && !r.inOneGroup(last, u) {
-			return // the round goes on from here once there is room
+// followValues acts on a command that the ledger has applied.
+func (r *reign) followValues(command *schema.Command, outcome ledger.Outcome) {
+	for _, vote := range command.GetVotes().GetVotes() {
+		if vote.ValueLater && outcome.Err == nil && r.ledger.AwaitsValue(vote) {
+			r.hold(vote)
 		}
-		all.parked, all.leftInRound = all.parked[1:], all.leftInRound-1
-		if r.sessionOf(u.worker()) != nil {
-			u.heard = now
+	}
+	if len(r.held.copies) == 0 {
+		return
+	}
+	for _, block := range outcome.Reviewed {
+		at := place{block.Job.ID(), block.Span.Start}
+		for _, v := range slices.Backward(r.held.copies[at]) {
+			if !r.ledger.AwaitsValue(v.vote) {
+				r.letGo(v, wire.Ack_OUTCOME_DONE)
+			}
 		}
+		r.wake(at)
+	}
+}
+
+// hold makes a vote's worker a holder, unless it has only answered again.
+func (r *reign) hold(vote *schema.Vote) {
+	worker, at, all := ledger.WorkerID(vote.Worker), place{vote.Job, vote.Start}, &r.held
+	if v := r.heldBy(worker, at); v != nil {
+		if !v.promised && vote.Awaited { // the ledger may take that for a new promise
+			v.promised, v.holder.began = true, r.config.Uptime()
+		}
+		return
+	}
+	if r.holderOf(worker) == nil {
+		all.holders = append(all.holders, make([]*holder, max(0, int(worker)+1-len(all.holders)))...)
+		all.holders[worker] = &holder{worker: worker}
+	}
+	h := all.holders[worker]
+	if len(h.values) == 0 {
+		h.heard = r.config.Uptime()
+	}
+	v := &heldValue{vote: vote.CloneVT(), job: r.ledger.Job(vote.Job), holder: h, promised: true}
+	v.vote.ValueLater, v.vote.Awaited = false, false // for when it is cast again, with the value
+	h.values, h.bytes, all.copies[at] = append(h.values, v), h.bytes+vote.ValueBytes, append(all.copies[at], v)
+	r.fetching.inflow.shards += v.span().Size()
+	r.schedule(v)
+}
+
+// letGo forgets a value, and tells its holder to do so too, or to send its answer again.
+func (r *reign) letGo(v *heldValue, outcome wire.Ack_Outcome) {
+	h, copies := v.holder, r.held.copies
+	if s := r.sessionOf(h.worker); s != nil {
+		s.acknowledge(v.block(), outcome)
+	}
+	r.park(v)
+	h.values, h.bytes = without(h.values, v), h.bytes-v.vote.ValueBytes
+	if copies[v.place()] = without(copies[v.place()], v); len(copies[v.place()]) == 0 {
+		delete(copies, v.place())
+	}
+	v.promised = false
+	r.withdrawPromise(v.job, v.span())
+}
+
+// giveUpValue is for an agent that has given a block back.
+func (r *reign) giveUpValue(s *session, block *wire.Block) {
+	if v := r.heldBy(s.worker.ID(), place{block.GetJob(), block.GetStart()}); v != nil && !v.whole() {
+		r.letGo(v, wire.Ack_OUTCOME_DONE)
+	}
+}
+
+func (r *reign) reviewHolders(now time.Duration) {
+	all := &r.held
+	if now >= all.due {
+		all.due = now + holderReview
+		r.reviewFetching(now)
+		for _, h := range all.holders {
+			if h != nil && len(h.values) > 0 {
+				r.reviewHolder(now, h)
+			}
+		}
+	}
+	if now-max(r.began, all.promisesReviewed) > promisePatience {
+		all.promisesReviewed = now
+		for _, j := range r.ledger.OpenJobs() {
+			for span := range j.Promises() { // some may have been made to an earlier leader
+				r.withdrawPromise(j, span)
+			}
+		}
+	}
+	r.proposeWithdrawals()
+}
+
+func (r *reign) reviewHolder(now time.Duration, h *holder) {
+	attached, sending := r.sessionOf(h.worker) != nil, h.sending()
+	if attached && sending == nil {
+		h.heard = now
+	}
+	silence, took := now-h.heard, now-h.began
+	stalled := sending != nil && (silence > stallPatience || now-h.busySince > promisePatience)
+	for _, v := range slices.Backward(h.values) {
 		switch {
-		case u.state != parked:
-		case !r.ledger.AwaitsValue(u.vote):
-			r.dismiss(u)
-		case now-u.heard > promisePatience, r.holdsUpTheEnd(now, u):
-			r.endUpload(u)
-		case r.mayFetch(u):
-			last = u
-			r.unpark(u)
-			u.promiseEnds = now + promisePatience
-			r.enqueue(now, u)
-		default:
-			all.parked = append(all.parked, u)
+		case !v.job.Open(), !v.whole() && (silence > awayPatience || attached && silence > promisePatience):
+			r.letGo(v, wire.Ack_OUTCOME_DONE)
+			continue
+		case r.lostParcels(v) && !v.gathering.storing, stalled && v != sending && !v.whole():
+			r.park(v)
+		case stalled && v == sending:
+			r.separate(v)
 		}
+		late := v == sending && took > promisePatience || sending != nil && took > awayPatience
+		if v.promised && !v.whole() && (late || silence > promisePatience || silence > stallPatience && nearsItsEnd(v.job)) {
+			v.promised = false
+			r.withdrawPromise(v.job, v.span())
+		}
+		r.reviewValue(v)
 	}
 }
 
-func (r *reign) inOneGroup(a, b *upload) bool {
-	return a != nil && a.vote.Job == b.vote.Job && b.vote.Start > a.vote.Start && b.vote.Start < r.groupOf(a).End()
+// nearsItsEnd reports whether a job has little other use for the fleet than to run a silent holder's blocks again.
+func nearsItsEnd(j *ledger.Job) bool {
+	const lastOneIn = 50
+	return lastOneIn*j.Unsettled() <= j.Contract().Shards
 }
 
-// park puts a value in the round that is under way, unless that has passed it. Or else
-// the last of a group to be decided would miss its neighbours, and split the group at every level.
-func (r *reign) park(u *upload) {
-	all := &r.uploads
-	if at, _ := slices.BinarySearchFunc(all.parked[:all.leftInRound], u, compareUploads); at > 0 {
-		all.parked, all.leftInRound = slices.Insert(all.parked, at, u), all.leftInRound+1
-	} else {
-		all.parked = append(all.parked, u)
-	}
-	u.state = parked
-	r.uploads.parkedWith[u.worker()] += u.rawBytes()
-}
-
-func (r *reign) unpark(u *upload) {
-	with := r.uploads.parkedWith
-	if with[u.worker()] -= u.rawBytes(); with[u.worker()] == 0 {
-		delete(with, u.worker())
-	}
-}
-
-// withdrawPromise has a block run again, if it counts on this holder or any other.
-func (r *reign) withdrawPromise(job uint64, span reduce.Block) {
-	if j := r.ledger.Job(job); j.Open() && j.Block(span).Promised() {
-		r.uploads.withdrawn[job] = append(r.uploads.withdrawn[job], subtreeOf(span))
+// withdrawPromise has a block run again, if the ledger counts on a holder and none is left to count on.
+func (r *reign) withdrawPromise(j *ledger.Job, span reduce.Block) {
+	if v := r.bestCopy(place{j.ID(), span.Start}); (v == nil || !v.promised) && j.Open() && j.Block(span).Promised() {
+		r.held.withdrawn[j.ID()] = append(r.held.withdrawn[j.ID()], subtreeOf(span))
 	}
 }
 
 func (r *reign) proposeWithdrawals() {
-	for _, job := range slices.Sorted(maps.Keys(r.uploads.withdrawn)) {
-		for pieces := range slices.Chunk(r.uploads.withdrawn[job], lostPerEntry) {
+	for _, job := range slices.Sorted(maps.Keys(r.held.withdrawn)) {
+		for pieces := range slices.Chunk(r.held.withdrawn[job], lostPerEntry) {
 			r.Propose(&schema.Command{Op: &schema.Command_Lose{Lose: &schema.Lose{Job: job, Pieces: pieces}}}, nil)
 		}
 	}
-	clear(r.uploads.withdrawn)
-}
-
-// withdrawEmptyPromises ends those that no upload stands for. They may have been made to an earlier
-// leader. Or the log may have refused the vote that brought the value, and its holder have left since.
-func (r *reign) withdrawEmptyPromises() {
-	held := map[wire.BlockKey]bool{}
-	for key := range r.uploads.byVoter {
-		held[key.block] = true
-	}
-	for _, j := range r.ledger.OpenJobs() {
-		for span := range j.Promises() {
-			if !held[wireBlock(j.ID(), span).Key()] {
-				r.withdrawPromise(j.ID(), span)
-			}
-		}
-	}
+	clear(r.held.withdrawn)
 }

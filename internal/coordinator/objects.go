@@ -128,9 +128,7 @@ func (r *reign) raiseFloor(now time.Duration) {
 		s.current, s.used = s.current+1, false
 	}
 	if floor := slices.Min(append(slices.Collect(maps.Keys(s.inUse)), s.current)); floor > s.proposed {
-		if s.proposed = floor; len(r.ballot.votes) > 0 {
-			r.proposeBallot()
-		}
+		s.proposed = floor
 		r.Propose(&schema.Command{Op: &schema.Command_ObjectFloor{ObjectFloor: floor}}, nil)
 	}
 }

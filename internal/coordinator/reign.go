@@ -41,7 +41,8 @@ type reign struct {
 	ballot   ballot
 	sealers  []*sealer // one for each running job, but for those that only wait
 	sealerOf map[uint64]*sealer
-	uploads  uploads
+	held     holdings
+	fetching fetching
 	keepers  keepers
 	batches  batches
 	stamps   stamps
@@ -50,7 +51,8 @@ type reign struct {
 }
 
 func newReign(c *Core) *reign {
-	r := &reign{Core: c, term: c.log.Status().Term, sealerOf: map[uint64]*sealer{}, uploads: newUploads(), keepers: newKeepers(), stamps: newStamps(c.ledger)}
+	r := &reign{Core: c, term: c.log.Status().Term, sealerOf: map[uint64]*sealer{}, keepers: newKeepers(), stamps: newStamps(c.ledger)}
+	r.held, r.fetching.waiting = newHoldings(), map[place][]*heldValue{}
 	r.lastBans = lastBansOf(c.ledger.Workers())
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j, !j.Blank())
@@ -71,7 +73,8 @@ func (r *reign) tick() {
 	r.dispatcher.Tick(now)
 	r.reviewRoom(now)
 	r.reviewHealth(now)
-	r.reviewUploads(now)
+	r.reviewHolders(now)
+	r.fetchDue(now)
 	r.proposeVotes()
 	r.raiseFloor(now)
 	if now-r.lastSweep >= sweepInterval {
@@ -107,6 +110,7 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 			}
 		}
 	}
+	r.followValues(command, outcome)
 	if outcome.Err != nil {
 		return
 	}

@@ -114,7 +114,7 @@ func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
 	if ratio >= groupRatio {
 		s.groupLevels = 1 + uint8(2*math.Log2(min(ratio, usedRatio)/groupRatio))
 	}
-	if s.groupLevels > 0 || r.uploads.inflow.fast && j.Bulky() {
+	if s.groupLevels > 0 || r.fetching.inflow.groupLevel > 0 && j.Bulky() {
 		s.decidedTo = j.DecidedPrefix()
 	}
 	if ratio >= usedRatio {

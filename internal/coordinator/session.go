@@ -104,7 +104,7 @@ func (r *reign) hear(s *session, event *wire.Event, findings []finding) {
 		r.dispatcher.Progress(now, s.worker.ID(), block.GetJob(), poolSpan(block), float64(progress.GetRunSeconds()), progress.GetLoading())
 	}
 	for _, block := range event.Released {
-		r.giveUpUpload(s, block)
+		r.giveUpValue(s, block)
 		r.dispatcher.Release(now, s.worker.ID(), block.GetJob(), poolSpan(block))
 	}
 }
@@ -200,6 +200,7 @@ func (r *reign) attach(s *session, w *ledger.Worker) {
 		Maker: hello.Maker, Cached: hello.Cached,
 	}
 	r.dispatcher.Attach(r.config.Uptime(), w, presence, held)
+	r.resumeUpload(s)
 }
 
 func (r *reign) welcome(s *session) {

@@ -11,89 +11,111 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
+
+// The keepers store a gathering as a merge, or a lone value as it came, and its vote is then cast again with it.
+// Either way the ledger then wants those values no more, which lets their holders go.
+// If anything goes wrong, each value is tried alone, which finds the culprit.
 
 const (
 	// storingBytes for each keeper bounds the values that they are unpacking.
 	storingBytes = 192 << 20
-	// To look for gatherings takes about a tenth of pausePerUpload for each upload.
-	pausePerUpload = 15 * time.Microsecond
 	// storeRetry is the wait after too few disks have taken a value.
 	storeRetry = time.Second
 )
 
-// storingChores check and put the values that have come whole.
 func (r *reign) storingChores() (chores []*Chore) {
-	now := r.config.Uptime()
-	if now < r.uploads.storingDue || !slices.ContainsFunc(r.uploads.all, func(u *upload) bool { return u.state == received }) {
+	f, now := &r.fetching, r.config.Uptime()
+	if len(f.arrived) == 0 {
 		return nil
 	}
-	r.uploads.storingDue = now + time.Duration(len(r.uploads.all))*pausePerUpload
-	most := storingBytes * (len(r.members) + len(r.added.up(r.config.Date())) + 1)
-	for _, g := range r.gatherings(now) {
-		switch {
-		case r.uploads.storingBytes >= most:
-			return chores
-		case r.ledger.Job(g.uploads[0].vote.Job).Contract() == nil: // it is deleted, and the next review ends its uploads
-		case slices.ContainsFunc(g.uploads, func(u *upload) bool { return u.state != received || now < u.retryAt || r.lostParcels(u) }):
-		case len(g.uploads) == 1:
-			chores = append(chores, r.storingChore(g.uploads[0]))
+	most := storingBytes * uint64(len(r.members)+len(r.added.up(r.config.Date()))+1)
+	f.arrived = slices.DeleteFunc(f.arrived, func(g *gathering) bool {
+		switch first := g.values[0]; {
+		case first.gathering != g || !first.job.Open(): // it has been split, or the next review ends it
+		case f.storingBytes >= most || now < g.retryAt || slices.ContainsFunc(g.values, r.lostParcels):
+			return false
 		default:
-			chores = append(chores, r.gatheringChore(g))
+			chores = append(chores, r.storingChore(g))
 		}
-	}
+		return true
+	})
 	return chores
 }
 
-// sendingChore hands some uploads to the keepers.
-func (r *reign) sendingChore(product keeper.Product, span reduce.Block, uploads []*upload, finish func(ledger.Plan, []keeper.Agreed)) *Chore {
-	plan, rawBytes := keeper.Plan{Plan: ledger.Plan{Span: span}}, 0
-	for _, u := range uploads {
-		plan.Pieces = append(plan.Pieces, ledger.Piece{Span: u.span(), Hash: contract.Hash(u.vote.Hash)})
-		plan.Sent = append(plan.Sent, keeper.Sent{Parcels: u.parcels, PackedBytes: int(u.size), RawBytes: u.rawBytes()})
-		u.state, rawBytes = storing, rawBytes+u.rawBytes()
+func (r *reign) storingChore(g *gathering) *Chore {
+	j, plan, rawBytes := g.values[0].job, keeper.Plan{Plan: ledger.Plan{Span: g.span}}, uint64(0)
+	for _, v := range g.values {
+		plan.Pieces = append(plan.Pieces, ledger.Piece{Span: v.span(), Hash: contract.Hash(v.vote.Hash)})
+		plan.Sent = append(plan.Sent, keeper.Sent{Parcels: v.parcels, PackedBytes: int(v.size), RawBytes: int(v.vote.ValueBytes)})
+		rawBytes += v.vote.ValueBytes
 	}
-	r.uploads.storingBytes += rawBytes
-	return r.newChore(r.ledger.Job(uploads[0].vote.Job), product, []keeper.Plan{plan}, func(agreed []keeper.Agreed) {
-		r.uploads.storingBytes -= rawBytes
-		finish(plan.Plan, agreed)
+	product, overturns := keeper.Subtree, j.Overturns()
+	if len(g.values) == 1 {
+		product = keeper.Intake
+	}
+	g.storing, r.fetching.storingBytes = true, r.fetching.storingBytes+rawBytes
+	return r.newChore(j, product, []keeper.Plan{plan}, func(agreed []keeper.Agreed) {
+		r.fetching.storingBytes -= rawBytes
+		if err := agreed[0].Err(); err != nil {
+			r.finishStoring(g, err)
+			return
+		}
+		command := r.mergesOf(j, overturns, []ledger.Plan{plan.Plan}, agreed)
+		if product == keeper.Intake {
+			vote := g.values[0].vote.CloneVT()
+			vote.Object, command.Op = agreed[0].Object, &schema.Command_Votes{Votes: &schema.Votes{Votes: []*schema.Vote{vote}}}
+		}
+		r.noteStoring(j.ID(), nil)
+		r.proposeAgreed(j, command, func() { r.finishStoring(g, nil) })
 	})
 }
 
-func (r *reign) storingChore(u *upload) *Chore {
-	return r.sendingChore(keeper.Intake, u.span(), []*upload{u}, func(_ ledger.Plan, agreed []keeper.Agreed) {
-		if u.state != ended {
-			r.finishStoring(u, agreed[0].Outcome)
+// finishStoring deals with the values that are still held.
+func (r *reign) finishStoring(g *gathering, err error) {
+	for i, v := range g.values {
+		switch {
+		case r.over() || v.gathering != g:
+		case !r.ledger.AwaitsValue(v.vote):
+			r.letGo(v, wire.Ack_OUTCOME_DONE)
+		case len(g.values) > 1:
+			r.regather(v.span(), g.values[i:i+1], 0)
+		default:
+			r.judgeUnstored(v, err)
 		}
-	})
+	}
 }
 
-func (r *reign) finishStoring(u *upload, made keeper.Outcome) {
-	now, s := r.config.Uptime(), r.sessionOf(u.worker())
-	switch err := made.Err(); {
-	case err == nil:
-		r.noteStoring(u.vote.Job, nil)
-		if u.vote.Object = made.Object; made.Object == nil {
-			u.vote.Value = &schema.Tail{Data: made.Value}
-		}
-		r.castUpload(u)
-		r.proposeVotes()
+// judgeUnstored is for a lone value. The error is nil if it was the ledger that did not take it.
+func (r *reign) judgeUnstored(v *heldValue, err error) {
+	switch {
 	case errors.Is(err, keeper.ErrNotTheValue):
-		if r.endUpload(u); s != nil {
+		if s := r.sessionOf(v.holder.worker); s != nil {
 			r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
 		}
-	case errors.Is(err, keeper.ErrNotShipped) && !r.lostParcels(u):
-		r.noteStoring(u.vote.Job, err)
-		r.retryUpload(u) // so that a gateway which keeps values back cannot hold their blocks up
+		r.letGo(v, wire.Ack_OUTCOME_DONE)
+	case errors.Is(err, keeper.ErrNotShipped) && !r.lostParcels(v):
+		r.noteStoring(v.vote.Job, err)
+		r.letGo(v, wire.Ack_OUTCOME_RETRY) // so that a gateway which keeps values back cannot hold their blocks up
 	case errors.Is(err, keeper.ErrMalformed):
-		if r.endUpload(u); s != nil {
-			r.returnLease(now, s, u.block())
-		}
+		r.letGo(v, wire.Ack_OUTCOME_DONE)
 	case errors.Is(err, objects.ErrTooLarge):
-		r.judgeTooLarge(u)
+		r.judgeTooLarge(v)
+		r.letGo(v, wire.Ack_OUTCOME_DONE)
 	default:
-		r.noteStoring(u.vote.Job, err)
-		u.state, u.retryAt = received, now+storeRetry
+		r.noteStoring(v.vote.Job, err)
+		r.regather(v.span(), v.gathering.values, r.config.Uptime()+storeRetry)
+	}
+}
+
+// judgeTooLarge fails a job only for a value that has its quorum, since a liar can send one of any size.
+func (r *reign) judgeTooLarge(v *heldValue) {
+	switch j := v.job; {
+	case !j.Running():
+	case j.Screening():
+		r.Propose(&schema.Command{Op: &schema.Command_Seal{Seal: j.ID()}}, nil)
+	case r.ledger.HasQuorum(j, v.vote):
+		failure := &schema.Failure{Text: []byte(keeper.TooLarge(v.span()).Error() + "\n")}
+		r.Propose(&schema.Command{Op: &schema.Command_Fail{Fail: &schema.Fail{Job: j.ID(), Failure: failure}}}, nil)
 	}
 }

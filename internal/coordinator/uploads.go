@@ -2,257 +2,101 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A value that is too large to come with its answer is pulled from its agent, a
-// window at a time. What has come is kept, so an agent that connects
-// again, through any gateway, goes on from there. A window is what the agent
-// sends in about windowTime, so its other answers never wait much longer than that.
+// A holder sends one value at a time, and that a window at a time. What has come is kept, so an agent
+// that connects again, through any gateway, goes on from there. A window is what the agent sends
+// in about windowTime, so its answers never wait much longer than that.
 //
-// Until a job is known to be bulky, a vote is held back until its value has come, as
-// that may yet fit in the log. From then on votes go ahead: holders.go explains how.
+// The bytes stay with the gateway that they came through, in parcels. The leader only
+// notes which gateway has which, and has them shipped to the keepers that it gives the task.
 
 const (
 	windowTime                           = 400 * time.Millisecond
 	firstWindow, leastWindow, mostWindow = 128 << 10, 16 << 10, 2 << 20
-
-	// receivingBytes bounds the packed values that have been asked for. The gateways hold them.
-	receivingBytes = 1 << 30
-
-	// rivalPatience is how long one voter has to bring a value before another is asked too.
-	rivalPatience = 3 * time.Second
-	// An upload has room for its whole size for claimPatience, and then only for what has come. So slow ones cannot stop the rest.
-	claimPatience = 10 * time.Second
-	// silencePatience is how long an upload is kept for an agent that sends nothing.
-	silencePatience = 5 * time.Minute
-	// uploadReview is how often all uploads are looked at.
-	uploadReview = 50 * time.Millisecond
 )
 
-type uploadState int
-
-const (
-	fresh uploadState = iota
-	parked
-	queued
-	receiving
-	received
-	storing
-	ended
-)
-
-// An upload is a value that is wanted from one voter.
+// An upload is what has come of a value.
 type upload struct {
-	vote     *schema.Vote
-	contract *contract.Contract
-	state    uploadState
-	// counted says that its vote is in the log already. The ledger may then count on it until promiseEnds.
-	counted     bool
-	promiseEnds time.Duration
-	// alone says that it could not be stored together with its neighbours.
-	alone bool
-	// size is an upper bound until the first piece has come.
+	// size is that of the packed value, or zero until the first piece has come.
 	size, have, askedTo uint64
-	// claim is the room that is booked for it: a guess until the first piece has come, and then its size.
-	claim   uint64
-	parcels []keeper.Parcel
-
-	began, asked, heard, retryAt time.Duration
+	askedAt             time.Duration
+	parcels             []keeper.Parcel
 }
 
-func (u *upload) worker() ledger.WorkerID { return ledger.WorkerID(u.vote.Worker) }
+func (u *upload) whole() bool { return u.have > 0 && u.have == u.size }
 
-func (u *upload) span() reduce.Block { return ledger.SpanOf(u.vote) }
-
-func (u *upload) block() *wire.Block { return wireBlock(u.vote.Job, u.span()) }
-
-// rawBytes bounds the value. A contract's own bound is 64 MiB for each concat, so its worker's word lowers that, and is held to.
-func (u *upload) rawBytes() int {
-	most := uint64(reduce.MaxEncodedBytes(u.contract, u.span()))
-	return int(min(cmp.Or(u.vote.ValueBytes, most), most))
+// sending returns the value that the holder is to send now, or nil.
+func (h *holder) sending() *heldValue {
+	if h == nil || len(h.asked) == 0 {
+		return nil
+	}
+	return h.asked[0]
 }
 
-type voterKey struct {
-	worker ledger.WorkerID
-	block  wire.BlockKey
-}
-
-type valueKey struct {
-	block wire.BlockKey
-	hash  contract.Hash
-}
-
-func (u *upload) voterKey() voterKey { return voterKey{u.worker(), u.block().Key()} }
-
-func (u *upload) valueKey() valueKey { return valueKey{u.block().Key(), contract.Hash(u.vote.Hash)} }
-
-type uploads struct {
-	// all has those that are not parked, oldest first.
-	all, parked      []*upload
-	leftInRound      int                          // of the parked
-	parkedWith       map[ledger.WorkerID]int      // bytes
-	withdrawn        map[uint64][]*schema.Subtree // promises, by job
-	promisesReviewed time.Duration
-	byVoter          map[voterKey]*upload
-	// The latest to have started, for each value and for each worker.
-	ofValue  map[valueKey]*upload
-	ofWorker map[ledger.WorkerID]*upload
-
-	inflow          inflow
-	claimedBytes    uint64
-	storingBytes    int
-	due, storingDue time.Duration
-}
-
-func newUploads() uploads {
-	return uploads{
-		byVoter: map[voterKey]*upload{}, ofValue: map[valueKey]*upload{}, ofWorker: map[ledger.WorkerID]*upload{},
-		parkedWith: map[ledger.WorkerID]int{}, withdrawn: map[uint64][]*schema.Subtree{},
+// askFor has a value sent after those that its holder has been asked for already.
+func (r *reign) askFor(now time.Duration, v *heldValue) {
+	h := v.holder
+	if h.asked = append(h.asked, v); len(h.asked) == 1 {
+		h.busySince, h.began = now, now
+		r.askForWindow(now, h)
 	}
 }
 
-// uploadFor returns the upload of a vote's value, which is fresh unless its agent has answered before.
-func (r *reign) uploadFor(now time.Duration, vote *schema.Vote) *upload {
-	u := &upload{vote: vote, contract: r.ledger.Job(vote.Job).Contract(), heard: now}
-	if earlier := r.uploads.byVoter[u.voterKey()]; earlier != nil && bytes.Equal(earlier.vote.Hash, vote.Hash) {
-		vote.ValueBytes = earlier.vote.ValueBytes // its room is booked by that
-		return earlier
-	} else if earlier != nil {
-		r.endUpload(earlier)
-	}
-	r.uploads.byVoter[u.voterKey()] = u
-	return u
-}
-
-// awaitValue holds a vote back until its value has come.
-func (r *reign) awaitValue(now time.Duration, vote *schema.Vote) {
-	u := r.uploadFor(now, vote)
-	vote.Awaited = vote.Awaited || u.vote.Awaited
-	if u.vote = vote; u.state == fresh {
-		r.enqueue(now, u)
-	} else if u.state == receiving {
-		r.askForWindow(now, u)
+// stopAsking is for a value that has come, or is not wanted now.
+func (r *reign) stopAsking(v *heldValue) {
+	h := v.holder
+	wasSending := h.sending() == v
+	if h.asked = without(h.asked, v); wasSending {
+		h.began = r.config.Uptime()
+		r.askForWindow(h.began, h)
 	}
 }
 
-func (r *reign) enqueue(now time.Duration, u *upload) {
-	u.state, r.uploads.all = queued, append(r.uploads.all, u)
-	r.advance(now, u)
-}
-
-// advance ends an upload that is not needed any more, or starts it if it may.
-func (r *reign) advance(now time.Duration, u *upload) {
-	if waitsForPool := u.state > receiving || u.state == queued && r.sessionOf(u.worker()) != nil; u.promiseEnds > 0 && waitsForPool {
-		u.promiseEnds = now + promisePatience
-	} else if u.promiseEnds > 0 && (now > u.promiseEnds || r.holdsUpTheEnd(now, u)) {
-		u.promiseEnds = 0
-		r.withdrawPromise(u.vote.Job, u.span())
-	}
-	switch {
-	case u.state == storing || u.state == ended:
-	case u.counted && !r.ledger.AwaitsValue(u.vote):
-		r.dismiss(u)
-	case !r.ledger.NeedsValue(u.vote):
-		r.castUpload(u)
-	case r.lostParcels(u):
-		r.empty(u)
-		u.state = queued
-	case u.state == queued && !u.counted && r.ledger.Job(u.vote.Job).Bulky():
-		u.vote.ValueLater = true
-		r.castUpload(u)
-	case u.state == receiving && now-u.heard > silencePatience, u.state == queued && now-u.heard > silencePatience && r.sessionOf(u.worker()) == nil:
-		r.endUpload(u)
-	case u.state == queued && u.counted && !r.mayFetch(u):
-		r.park(u)
-	case u.state == queued && r.mayStart(now, u):
-		u.state, u.began, u.size = receiving, now, uint64(wire.MaxPackedBytes(u.rawBytes()))
-		r.uploads.ofValue[u.valueKey()], r.uploads.ofWorker[u.worker()] = u, u
-		u.claim = u.size
-		if s := r.sealerOf[u.vote.Job]; s != nil && s.packedBytes > 0 {
-			u.claim = min(u.size, s.packedBytes)
-		}
-		r.uploads.claimedBytes += u.claim
-		r.rooms.spendable -= min(r.rooms.spendable, u.claim)
-		r.askForWindow(now, u)
-	}
-}
-
-func (r *reign) mayStart(now time.Duration, u *upload) bool {
-	rival, other := r.uploads.ofValue[u.valueKey()], r.uploads.ofWorker[u.worker()]
-	return r.sessionOf(u.worker()) != nil && r.uploads.claimedBytes < receivingBytes && r.rooms.spendable > 0 &&
-		(rival == nil || rival.state == receiving && now-rival.began > rivalPatience) &&
-		(other == nil || other.state != receiving || now-other.heard > rivalPatience)
-}
-
-func (r *reign) reviewUploads(now time.Duration) {
-	all := &r.uploads
-	if now < all.due {
+func (r *reign) askForWindow(now time.Duration, h *holder) {
+	v, s := h.sending(), r.sessionOf(h.worker)
+	if v == nil || s == nil {
 		return
 	}
-	all.due, all.claimedBytes = now+uploadReview, 0
-	all.inflow.review(now, len(all.all))
-	maps.DeleteFunc(all.ofValue, func(_ valueKey, u *upload) bool { return u.state == ended && now-u.heard > rivalPatience })
-	for _, u := range all.all {
-		if now-u.began < claimPatience {
-			all.claimedBytes += u.claim
-		} else {
-			all.claimedBytes += u.have
-		}
-	}
-	for _, u := range all.all {
-		r.advance(now, u)
-	}
-	all.all = slices.DeleteFunc(all.all, func(u *upload) bool { return u.state == ended || u.state == parked })
-	r.reviewParked(now)
-	if now-max(r.began, all.promisesReviewed) > promisePatience {
-		all.promisesReviewed = now
-		r.withdrawEmptyPromises()
-	}
-	r.proposeWithdrawals()
+	v.askedAt, v.askedTo = now, v.have+s.window
+	s.link.announce(v.job)
+	frame := s.frame()
+	frame.Acks = append(frame.Acks, &wire.Ack{Block: v.block(), Outcome: wire.Ack_OUTCOME_SEND_VALUE, Offset: v.have, Length: s.window})
 }
 
-func (r *reign) askForWindow(now time.Duration, u *upload) {
-	s := r.sessionOf(u.worker())
-	if s == nil {
-		return // it sends its answer again when it is back
+// resumeUpload is for a worker that has attached.
+func (r *reign) resumeUpload(s *session) {
+	if h := r.holderOf(s.worker.ID()); h != nil {
+		h.heard = r.config.Uptime()
+		r.askForWindow(h.heard, h)
 	}
-	offset := u.have
-	u.asked, u.askedTo = now, offset+s.window
-	s.link.announce(r.ledger.Job(u.vote.Job))
-	frame := s.frame()
-	frame.Acks = append(frame.Acks, &wire.Ack{Block: u.block(), Outcome: wire.Ack_OUTCOME_SEND_VALUE, Offset: offset, Length: s.window})
 }
 
 func (r *reign) takePiece(now time.Duration, s *session, piece *wire.Piece) {
-	u, parcel := r.uploads.byVoter[voterKey{s.worker.ID(), piece.Block.Key()}], s.link.parcelOf(piece)
-	if u != nil && u.state == receiving && u.have == 0 && piece.Size <= u.size {
-		u.size, u.claim = piece.Size, piece.Size
+	parcel := keeper.Parcel{Offset: int(piece.Offset), Length: len(piece.Data), Data: piece.Data}
+	if piece.Parcel != 0 {
+		parcel = keeper.Parcel{Offset: int(piece.Offset), Length: int(piece.ParcelBytes), Gateway: s.link.number, ID: piece.Parcel}
 	}
-	switch length := uint64(parcel.Length); {
-	case u == nil || u.state != receiving:
-	case piece.Size != u.size || length > u.size-min(piece.Offset, u.size):
-		// Another release of the agent may pack the value otherwise.
-		r.retryUpload(u)
-	case piece.Offset > u.have || piece.Offset+length <= u.have: // of a window that was asked for twice
+	switch v, length := r.holderOf(s.worker.ID()).sending(), uint64(parcel.Length); {
+	case v == nil || v.block().Key() != piece.Block.Key():
+	case piece.Size > v.mostPackedBytes() || v.have > 0 && piece.Size != v.size || length > piece.Size-min(piece.Offset, piece.Size):
+		r.letGo(v, wire.Ack_OUTCOME_RETRY) // another release of the agent may pack the value otherwise
+	case piece.Offset > v.have || piece.Offset+length <= v.have: // of a window that was asked for twice
 	default:
-		r.addParcel(now, s, u, parcel)
+		v.size, v.holder.heard = piece.Size, now
+		v.add(parcel)
+		r.continueUpload(now, s, v)
 		return
 	}
 	r.dropParcels(parcel)
 }
 
-func (r *reign) addParcel(now time.Duration, s *session, u *upload, parcel keeper.Parcel) {
+func (u *upload) add(parcel keeper.Parcel) {
 	if last := len(u.parcels) - 1; parcel.Data != nil && last >= 0 && u.parcels[last].Data != nil {
 		joined := &u.parcels[last] // or tiny pieces would take far more memory than their bytes
 		joined.Data = append(joined.Data, parcel.Data[int(u.have)-parcel.Offset:]...)
@@ -261,75 +105,57 @@ func (r *reign) addParcel(now time.Duration, s *session, u *upload, parcel keepe
 		parcel.Data = bytes.Clone(parcel.Data) // so as not to keep the gateway's whole frame
 		u.parcels = append(u.parcels, parcel)
 	}
-	u.have, u.heard = uint64(parcel.Offset+parcel.Length), now
+	u.have = uint64(parcel.Offset + parcel.Length)
+}
+
+func (r *reign) continueUpload(now time.Duration, s *session, v *heldValue) {
 	switch {
-	case u.have == u.size:
-		u.state = received
-		if sealer := r.sealerOf[u.vote.Job]; sealer != nil {
-			sealer.packedBytes = max(u.size, sealer.packedBytes-sealer.packedBytes/16)
+	case v.whole():
+		if sealer := r.sealerOf[v.vote.Job]; sealer != nil {
+			sealer.packedBytes = max(v.size, sealer.packedBytes-sealer.packedBytes/16)
 		}
-	case u.have >= u.askedTo:
+		r.stopAsking(v)
+		r.offer(v.gathering)
+	case v.have >= v.askedTo:
 		const mostGrowth = 4
-		scale := min(mostGrowth, float64(windowTime)/float64(now-u.asked+1))
+		scale := min(mostGrowth, float64(windowTime)/float64(now-v.askedAt+1))
 		s.window = max(leastWindow, min(uint64(scale*float64(s.window)), mostWindow))
-		r.askForWindow(now, u)
+		r.askForWindow(now, v.holder)
 	}
 }
 
-// giveUpUpload is for an agent that has given the block back.
-func (r *reign) giveUpUpload(s *session, block *wire.Block) {
-	if u := r.uploads.byVoter[voterKey{s.worker.ID(), block.Key()}]; u != nil && u.state < received {
-		r.endUpload(u)
+// linkNumbered returns nil if the link has closed.
+func (c *Core) linkNumbered(number uint64) *Link {
+	if at := slices.IndexFunc(c.links, func(l *Link) bool { return l.number == number }); at >= 0 {
+		return c.links[at]
+	}
+	return nil
+}
+
+// Ship has gateways send a keeper the [keeper.Task.Shipments] of a task with a ticket.
+func (c *Core) Ship(shipments map[uint64][]uint64, ticket uint64, name, address string) {
+	for _, l := range c.links {
+		if parcels := shipments[l.number]; parcels != nil {
+			frame := l.frame()
+			frame.Shipments = append(frame.Shipments, &wire.Shipment{Keeper: name, Address: address, Ticket: ticket + l.number, Parcels: parcels})
+		}
 	}
 }
 
-// retryUpload has the voter send its answer again, as if it were new.
-func (r *reign) retryUpload(u *upload) {
-	r.endUpload(u)
-	if s := r.sessionOf(u.worker()); s != nil {
-		s.acknowledge(u.block(), wire.Ack_OUTCOME_RETRY)
+func (c *Core) dropParcels(parcels ...keeper.Parcel) {
+	for _, parcel := range parcels {
+		if l := c.linkNumbered(parcel.Gateway); l != nil {
+			frame := l.frame()
+			frame.DroppedParcels = append(frame.DroppedParcels, parcel.ID)
+		}
 	}
 }
 
-// dismiss tells a holder that its value is not wanted.
-func (r *reign) dismiss(u *upload) {
-	r.endUpload(u)
-	if s := r.sessionOf(u.worker()); s != nil {
-		s.acknowledge(u.block(), wire.Ack_OUTCOME_DONE)
-	}
+// lostParcels reports whether some of a value's bytes were with a gateway whose link has closed.
+func (c *Core) lostParcels(v *heldValue) bool {
+	return slices.ContainsFunc(v.parcels, func(p keeper.Parcel) bool { return p.Data == nil && c.linkNumbered(p.Gateway) == nil })
 }
 
-func (r *reign) endUpload(u *upload) {
-	if u.state == parked {
-		r.unpark(u)
-	}
-	if u.counted && u.vote.Value == nil && u.vote.Object == nil {
-		r.withdrawPromise(u.vote.Job, u.span())
-	}
-	r.empty(u)
-	u.state = ended
-	delete(r.uploads.byVoter, u.voterKey())
-}
-
-// empty lets go of what has come of a value, and of its turn.
-func (r *reign) empty(u *upload) {
-	r.dropParcels(u.parcels...)
-	u.size, u.claim, u.have, u.parcels = 0, 0, 0, nil
-	if r.uploads.ofValue[u.valueKey()] == u {
-		delete(r.uploads.ofValue, u.valueKey())
-	}
-	if r.uploads.ofWorker[u.worker()] == u {
-		delete(r.uploads.ofWorker, u.worker())
-	}
-}
-
-func (r *reign) castUpload(u *upload) {
-	if r.endUpload(u); u.vote.Value != nil || u.vote.Object != nil {
-		u.heard, r.uploads.ofValue[u.valueKey()] = r.config.Uptime(), u // rivals wait while its vote commits
-	}
-	if now := r.config.Uptime(); u.vote.Value != nil && r.batchValue(now, u.vote, u.vote.Value.Data) {
-		u.vote.Value = nil
-	} else {
-		r.cast(now, u.vote)
-	}
+func without(values []*heldValue, v *heldValue) []*heldValue {
+	return slices.DeleteFunc(values, func(other *heldValue) bool { return other == v })
 }

@@ -272,75 +272,94 @@ func TestNoBlockIsAcceptedBeforeItsValueIsSafe(t *testing.T) {
 	m.wantSealedRight()
 }
 
-// firstWindowOf returns the first request for a value that a session gets.
-func (m *mapsRig) firstWindowOf(session uint64) *wire.Ack {
+// firstWindow returns the first request for a value, and the session that gets it.
+func (m *mapsRig) firstWindow() (session uint64, ask *wire.Ack) {
 	m.Helper()
 	for range 100 {
-		frame := m.inbox(session)
-		if len(frame.Acks) > 0 {
-			return frame.Acks[0]
-		}
-		for _, lease := range frame.Leases {
-			m.run(session, lease)
+		for _, session := range m.sessions {
+			frame := m.inbox(session)
+			for _, ack := range frame.Acks {
+				if ack.Outcome == wire.Ack_OUTCOME_SEND_VALUE {
+					return session, ack
+				}
+			}
+			for _, lease := range frame.Leases {
+				m.run(session, lease)
+			}
 		}
 		m.tick()
 	}
 	m.Fatal("no value was asked for")
-	return nil
+	return 0, nil
 }
 
 func TestAnUploadGoesOnFromWhereItsConnectionBroke(t *testing.T) {
 	t.Parallel()
-	m := newMapsRig(t, 1, 1)
-	ask := m.firstWindowOf(1)
+	m := newMapsRig(t, 1, 1, 2, 3)
+	holder, ask := m.firstWindow()
 	ask.Length = 1000
-	m.sendWindow(1, ask)
-	m.send(&wire.Event{Session: 1, Detach: true})
+	m.sendWindow(holder, ask)
+	m.send(&wire.Event{Session: holder, Detach: true})
 	m.sessions = nil
 	m.pass(time.Minute)
 
-	held := m.held[1][ask.Block.Key()]
-	m.sessions, m.held[9] = []uint64{9}, m.held[1]
-	m.send(&wire.Event{Session: 9, Attach: hello(1, 1, held.answer.Lease)})
+	held := m.held[holder][ask.Block.Key()]
+	m.sessions, m.held[9] = []uint64{9}, m.held[holder]
+	m.send(&wire.Event{Session: 9, Attach: hello(byte(holder), 1, held.answer.Lease)})
 	m.reply(9, held.answer)
-	m.until("the vote counted", func() bool { return m.job().Runs() == 1 })
-	if m.uploadedBytes != len(held.packed) {
+	if m.wantSealedRight(); m.uploadedBytes != len(held.packed) {
 		t.Errorf("%d bytes were sent for a value of %d", m.uploadedBytes, len(held.packed))
 	}
 }
 
 func TestAVoterThatVanishesWithItsValueCostsOnlyTime(t *testing.T) {
 	t.Parallel()
-	m := newMapsRig(t, 1, 1)
-	m.firstWindowOf(1)
-	m.send(&wire.Event{Session: 1, Detach: true})
-	m.sessions = nil
-	m.add(2, 3, 4)
+	m := newMapsRig(t, 1, 1, 2, 3)
+	holder, _ := m.firstWindow()
+	m.send(&wire.Event{Session: holder, Detach: true})
+	m.sessions = slices.DeleteFunc(m.sessions, func(session uint64) bool { return session == holder })
+	m.wantSealedRight()
+}
+
+func TestAHolderThatTricklesAndRepeatsItselfCannotHoldItsBlockUp(t *testing.T) {
+	t.Parallel()
+	m := newMapsRig(t, 1, 1, 2, 3)
+	holder, ask := m.firstWindow()
+	m.sessions = slices.DeleteFunc(m.sessions, func(session uint64) bool { return session == holder })
+	for ask.Length = 1; m.job().Running(); ask.Offset++ {
+		if m.now > 4*promisePatience {
+			t.Fatal("the job still waits")
+		}
+		m.sendWindow(holder, ask)
+		m.reply(holder, m.held[holder][ask.Block.Key()].answer)
+		m.pass(time.Second)
+	}
 	m.wantSealedRight()
 }
 
 func TestWrongBytesAreNeverStored(t *testing.T) {
 	t.Parallel()
 	right := newMapsRig(t, 1).valueOf(0, 0, 1)
-	for name, send := range map[string]func(*mapsRig, *wire.Lease){
-		"another value": func(m *mapsRig, lease *wire.Lease) {
-			m.answerWith(1, lease, right)
-			m.held[1][lease.Block.Key()].packed = wire.Pack(make([]byte, len(right)))
-		},
-		"not packed": func(m *mapsRig, lease *wire.Lease) {
-			m.answerWith(1, lease, right)
-			m.held[1][lease.Block.Key()].packed = right
-		},
-		"malformed": func(m *mapsRig, lease *wire.Lease) { m.answerWith(1, lease, right[1:]) },
-		"too large": func(m *mapsRig, lease *wire.Lease) { m.answerWith(1, lease, make([]byte, 100*len(right))) },
+	for name, sent := range map[string]struct{ voted, packed []byte }{
+		"another value": {right, wire.Pack(make([]byte, len(right)))},
+		"not packed":    {right, right},
+		"malformed":     {right[1:], wire.Pack(right[1:])},
+		"too large":     {make([]byte, 100*len(right)), wire.Pack(make([]byte, 100*len(right)))},
 	} {
-		m := newMapsRig(t, 1, 1)
+		m := newMapsRig(t, 1, 1, 2, 3)
 		m.delays = func(*wire.Lease) bool { return true }
-		m.until("a lease came", func() bool { return len(m.later[1]) > 0 })
-		send(m, m.later[1][0])
-		m.pass(time.Second)
-		if m.uploads == 0 || len(m.shelf) > 0 || m.job().Runs() > 0 {
-			t.Errorf("%s: %d uploads, %d objects and %d runs", name, m.uploads, len(m.shelf), m.job().Runs())
+		m.until("a second passed", func() bool {
+			for _, session := range m.sessions {
+				for _, lease := range m.later[session] {
+					m.answerWith(session, lease, sent.voted)
+					m.held[session][lease.Block.Key()].packed = sent.packed
+				}
+				m.later[session] = nil
+			}
+			return m.now > time.Second
+		})
+		if m.uploads == 0 || m.puts > 0 || m.job().Accepted() > 0 {
+			t.Errorf("%s: %d uploads, %d objects and %d shards accepted", name, m.uploads, m.puts, m.job().Accepted())
 		}
 	}
 }
@@ -429,7 +448,7 @@ func shortOfRoom(t *testing.T) *mapsRig {
 		if m.job().SettledPrefix() >= 768 { // a third as much as it stores is free, beside the reserve
 			m.diskBytes = (m.inventory.Counts().HeldBytes + m.job().StoredBytes()/3) * 8 / 7
 		}
-		return len(m.core.reign.uploads.parked) > 0 && m.job().Block(reduce.Block{Start: parkedShard}).Promised()
+		return len(m.core.reign.fetching.waiting) > 0 && m.job().Block(reduce.Block{Start: parkedShard}).Promised()
 	})
 	m.diskBytes = 56 << 20
 	m.delays = holdBack(m.contract.Shards)
@@ -544,10 +563,11 @@ func TestAPoolWithWorkAndNoProgressIsNoticed(t *testing.T) {
 
 func TestAnUploadClaimsRoomForItsOwnSize(t *testing.T) {
 	t.Parallel()
-	c := &contract.Contract{Outputs: []contract.Output{{Name: "rows", Type: contract.F64, Length: 1, Reduce: contract.Concat}}}
-	most := reduce.MaxEncodedBytes(c, reduce.Block{})
-	for stated, want := range map[uint64]int{100_000: 100_000, 0: most, 1 << 63: most} {
-		if got := (&upload{contract: c, vote: &schema.Vote{ValueBytes: stated}}).rawBytes(); got != want {
+	r := newRig(t, 1, 1)
+	r.job().Contract().Outputs[0].Reduce = contract.Concat
+	most := uint64(reduce.MaxEncodedBytes(r.job().Contract(), reduce.Block{}))
+	for stated, want := range map[uint64]uint64{100_000: 100_000, 0: most, 1 << 63: most} {
+		if got := mostBytesOf(r.job(), &wire.Answer{ValueBytes: stated}); got != want {
 			t.Errorf("a concat that is said to have %d bytes claims %d", stated, got)
 		}
 	}
@@ -555,8 +575,8 @@ func TestAnUploadClaimsRoomForItsOwnSize(t *testing.T) {
 
 func TestAFenceIsPassedOnlyOnceEarlierPutsAreInTheLedger(t *testing.T) {
 	t.Parallel()
-	m := newMapsRig(t, 1, 1)
-	m.sendWindow(1, m.firstWindowOf(1))
+	m := newMapsRig(t, 1, 1, 2, 3)
+	m.sendWindow(m.firstWindow())
 	chore := m.core.Chores()[0]
 	chore.Run(m.ask)
 	fence, _ := m.core.Fence()

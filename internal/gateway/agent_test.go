@@ -86,7 +86,7 @@ func TestOnlyCheckedValuesPass(t *testing.T) {
 
 	unknown := newJob(8, 8)
 	a.answer(unknown.answer(0))
-	wantProto(t, l.event().Answers[0], stripped(unknown.answer(0)))
+	wantProto(t, l.event().Answers[0], unknown.answer(0))
 }
 
 func TestALargeValueNeverPassesWithItsAnswer(t *testing.T) {

@@ -23,7 +23,7 @@ func (g *Gateway) checkValues(s *session, event *wire.Event) {
 	event.Answers = sound
 }
 
-// checkValue strips a value that it cannot check, or that is too large to come with its answer. The leader asks for it if it wants it.
+// checkValue strips a value that is too large to come with its answer. It leaves one of an unknown job to the leader, which checks it too.
 func (g *Gateway) checkValue(answer *wire.Answer) (sound bool) {
 	if answer.Kind != wire.Answer_KIND_VALUE || answer.Value == nil {
 		return true
@@ -32,12 +32,12 @@ func (g *Gateway) checkValue(answer *wire.Answer) (sound bool) {
 	g.mu.Lock()
 	j := g.jobs[key.Job]
 	g.mu.Unlock()
-	if j == nil || len(answer.Value) > wire.InlineValueBytes {
+	if len(answer.Value) > wire.InlineValueBytes {
 		answer.Value = nil
 		return true
 	}
 	block := blockOf(key)
-	return block.End() <= j.contract.Shards &&
+	return j == nil || block.End() <= j.contract.Shards &&
 		contract.HashOf(answer.Value) == contract.Hash(answer.Hash) &&
 		reduce.Check(j.contract, block, answer.Value) == nil
 }

@@ -134,14 +134,12 @@ func (k Keeper) takeIn(task *Task, plan Plan, o *Outcome) error {
 		switch {
 		case reduce.Check(task.Contract, piece.Span, value) != nil:
 			return ErrMalformed
-		case len(value) <= LoggedValueBytes:
-			o.Value = bytes.Clone(value)
 		case len(packed) > objects.MaxBytes:
 			packed = wire.Pack(value) // or one voter could fail the job, by packing badly
 		}
 		return nil
 	})
-	if err == nil && o.Value == nil {
+	if err == nil {
 		o.Object, err = k.put(task, plan, packed)
 	}
 	return err

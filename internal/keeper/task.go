@@ -24,14 +24,11 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// LoggedValueBytes is the largest value of a block that goes in the log. Up to here that costs less than a file on each disk.
-const LoggedValueBytes = 64 << 10
-
 // A Product is what a task makes of each of its plans.
 type Product int
 
 const (
-	// Intake checks one value that a voter has sent, and puts it as it came, unless it is small enough for the log.
+	// Intake checks one value that a voter has sent, and puts it as it came.
 	// One keeper is enough for that, since whoever uses the value checks it again.
 	Intake Product = iota
 	// Batch puts small values side by side in one object. The leader has checked them, and does this itself.

@@ -160,8 +160,7 @@ type Ack_Outcome int32
 const (
 	// Final: the answer is on a majority of disks, or is of no more use.
 	Ack_OUTCOME_DONE Ack_Outcome = 0
-	// Send Pieces of the value: length bytes from offset, or up to its end. A pool
-	// under version 1 of the rules gives no length, and gets the answer again with its whole value.
+	// Send Pieces of the value: length bytes from offset, or up to its end.
 	Ack_OUTCOME_SEND_VALUE Ack_Outcome = 1
 	// Nothing was stored. Send the answer again after retry_after_ms.
 	Ack_OUTCOME_RETRY Ack_Outcome = 2

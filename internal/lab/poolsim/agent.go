@@ -45,7 +45,7 @@ func newAgent(f *fullPool, number int) *agent {
 			a.session = g.connect(a)
 		case len(a.settled) > 0 && !f.s.healed && f.s.chance(0.3):
 			f.s.count("answer repeated")
-			a.send(pick(&f.s.world, a.settled...), true)
+			a.send(pick(&f.s.world, a.settled...))
 		}
 	})
 	return a
@@ -114,7 +114,7 @@ func (a *agent) handle(frame *wire.ToAgent) {
 	}
 	if frame.Welcome != nil {
 		for _, answer := range a.answers {
-			a.send(answer, a.f.inline)
+			a.send(answer)
 		}
 	}
 	for _, ack := range frame.Acks {
@@ -149,7 +149,7 @@ func (a *agent) takeAck(ack *wire.Ack) {
 	case wire.Ack_OUTCOME_SEND_VALUE:
 		a.sendPieces(at, ack)
 	case wire.Ack_OUTCOME_RETRY:
-		a.after(time.Duration(ack.RetryAfterMs)*time.Millisecond, func() { a.send(answer, a.f.inline) })
+		a.after(time.Duration(ack.RetryAfterMs)*time.Millisecond, func() { a.send(answer) })
 	}
 }
 
@@ -161,8 +161,6 @@ func (a *agent) sendPieces(at int, ack *wire.Ack) {
 		a.session.send(&wire.Event{Pieces: []*wire.Piece{{Block: ack.Block, Size: uint64(len(packed)), Offset: from, Data: packed[from:to]}}})
 	}
 	switch half := (ack.Offset + end) / 2; {
-	case ack.Length == 0:
-		a.send(a.answers[at], true)
 	case !s.healed && s.chance(0.03):
 		s.count("voter vanished with its value")
 		a.answers = slices.Delete(a.answers, at, at+1)
@@ -215,7 +213,7 @@ func (a *agent) finish(lease *wire.Lease, span reduce.Block) {
 	hash := contract.HashOf(value)
 	answer := a.voteKey.Sign(job.contract.Hash(), &wire.Answer{Lease: lease, Hash: hash[:], Value: value})
 	a.leases, a.answers = a.leases[1:], append(a.answers, answer)
-	a.send(answer, a.f.inline)
+	a.send(answer)
 }
 
 func (a *agent) trusted() bool {
@@ -227,8 +225,8 @@ func (a *agent) trusted() bool {
 	return w != nil && p.core().Ledger().Standing(w) == ledger.Trusted
 }
 
-func (a *agent) send(answer *wire.Answer, withValue bool) {
-	if !withValue || a.f.analystOf(answer.Lease.Block.Job).large {
+func (a *agent) send(answer *wire.Answer) {
+	if a.f.forgetful && !a.f.s.healed && a.f.s.chance(0.2) || a.f.analystOf(answer.Lease.Block.Job).large {
 		answer = &wire.Answer{Lease: answer.Lease, Hash: answer.Hash, Mac: answer.Mac, ValueBytes: uint64(len(answer.Value))}
 	}
 	answer.RunSeconds = float32(math.Exp2(float64(int8(answer.Mac[0])) / 4)) // noise, from a nanosecond to a century

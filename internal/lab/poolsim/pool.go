@@ -24,8 +24,8 @@ type fullPool struct {
 	analysts []*analyst
 	// shardTime is the mean time that an agent takes for a shard.
 	shardTime time.Duration
-	// inline says that agents send values with their answers, as they do small ones.
-	inline bool
+	// forgetful says that some answers come without their small values.
+	forgetful bool
 	// busy is the share of its time that a leader is told that it works, and slots what each agent claims.
 	busy     float64
 	slots    uint32
@@ -36,7 +36,7 @@ type fullPool struct {
 
 func newFullPool(s *sim) *fullPool {
 	w := &s.world
-	f := &fullPool{s: s, rules: ledger.DefaultRules(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), inline: s.chance(0.7)}
+	f := &fullPool{s: s, rules: ledger.DefaultRules(), shardTime: pick(w, 50*time.Millisecond, 300*time.Millisecond), forgetful: s.chance(0.3)}
 	f.rules.TrustStreak = pick[int64](w, 2, f.rules.TrustStreak)
 	f.batching = coordinator.Batching{AfterBytes: pick(w, 1, 1, 2000), LeastBytes: pick(w, 0, 0, 500)}
 	f.busy, f.slots = pick(w, 0, 0, 0.5, 1), pick[uint32](w, 1, 1, 1, 4)

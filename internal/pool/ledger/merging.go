@@ -119,10 +119,8 @@ func (j *Job) prefix(done func(*block) bool) uint64 {
 	return j.contract.Shards
 }
 
-// Decided reports whether a span within one page is made of whole blocks that values have won.
-func (j *Job) Decided(span reduce.Block) bool {
-	return j.pageOf(span.Start).doneTo(span, hasValue) == span.End()
-}
+// DecidedTo returns where the blocks end that values have won, and that follow each other from the start of a span within one page.
+func (j *Job) DecidedTo(span reduce.Block) uint64 { return j.pageOf(span.Start).doneTo(span, hasValue) }
 
 // doneTo returns where the blocks end that are done, and follow each other from the start of a span.
 func (p *page) doneTo(span reduce.Block, done func(*block) bool) uint64 {

@@ -75,7 +75,7 @@ func (p *page) pieces(span reduce.Block, values *finder, done func(*block) bool)
 	}
 }
 
-// piecesIn returns what the value of a span that is [Job.Decided] is made of.
+// piecesIn returns what the value of a span that is decided is made of.
 func (p *page) piecesIn(span reduce.Block, values *finder) []Piece {
 	return slices.AppendSeq(make([]Piece, 0, min(len(p.listed.spans), int(span.Size()))), p.pieces(span, values, hasValue))
 }

@@ -99,7 +99,7 @@ func (l *Ledger) storeMerges(j *Job, merges *schema.Merges) (refused error) {
 }
 
 func (j *Job) mayMerge(span reduce.Block) bool {
-	return span.Validate(j.contract) == nil && j.subtreeOver(span) == nil && j.Decided(span)
+	return span.Validate(j.contract) == nil && j.subtreeOver(span) == nil && j.DecidedTo(span) == span.End()
 }
 
 func (l *Ledger) merge(j *Job, s *subtree) {
