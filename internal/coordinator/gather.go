@@ -108,18 +108,26 @@ func (r *reign) groupOf(v *heldValue) reduce.Block {
 	return reduce.Block{Start: span.Start >> level << level, Level: level}
 }
 
-// schedule has a parked value wait for its group, or makes it due. If neither is in order yet, the next review tries again.
+// schedule has a parked value wait for its group, or makes it due.
 func (r *reign) schedule(v *heldValue) {
-	f, s := &r.fetching, r.sealerOf[v.vote.Job]
-	if v.group = nil; v != r.bestCopy(v.place()) || s != nil && s.room == used && v.span().End() > s.decidedTo {
-		return
+	if r.isDue(v) {
+		r.fetching.due = append(r.fetching.due, v)
+	}
+}
+
+// isDue has the value wait if it is not. Where no block is worth waiting at, the next review tries again.
+func (r *reign) isDue(v *heldValue) bool {
+	s := r.sealerOf[v.vote.Job]
+	if v.group = nil; v != r.bestCopy(v.place()) || !v.job.Open() || s != nil && s.room == used && v.span().End() > s.decidedTo {
+		return false
 	}
 	v.group = new(r.groupOf(v))
-	if at := (place{v.vote.Job, v.job.DecidedTo(*v.group)}); at.start < v.group.End() && v.holder.bytes <= heldBytes {
-		f.waiting[at] = append(f.waiting[at], v)
-	} else {
-		f.due = append(f.due, v)
+	at := place{v.vote.Job, v.job.DecidedTo(*v.group)}
+	if at.start == v.group.End() || v.holder.bytes > heldBytes {
+		return true
 	}
+	r.fetching.waiting[at] = append(r.fetching.waiting[at], v)
+	return false
 }
 
 // wake is for a block that may have been decided.
@@ -135,16 +143,21 @@ func (r *reign) wake(at place) {
 
 // fetchDue goes on while there is room.
 func (r *reign) fetchDue(now time.Duration) {
-	f := &r.fetching
-	for ; len(f.due) > 0 && f.claimedBytes < fetchedBytes && r.rooms.spendable > 0; f.due = f.due[1:] {
+	f, most := &r.fetching, uint64(fetchedBytes)
+	if !r.rooms.InBucket {
+		most = min(most, r.rooms.RoomBytes/spendShare)
+	}
+	for ; len(f.due) > 0 && f.claimedBytes < most; f.due = f.due[1:] {
 		first := f.due[0]
-		if first.group = nil; !r.mayFetch(now, first) {
+		if !r.mayFetch(now, first) {
+			first.group = nil
+			continue
+		} else if !r.isDue(first) { // room has become short meanwhile
 			continue
 		}
 		g := r.gatherAround(now, first)
 		for _, v := range g.values {
 			v.gathering, f.claimedBytes = g, f.claimedBytes+r.claimOf(v)
-			r.rooms.spendable -= min(r.rooms.spendable, r.claimOf(v))
 			r.askFor(now, v)
 		}
 	}
@@ -153,8 +166,7 @@ func (r *reign) fetchDue(now time.Duration) {
 // mayFetch leaves a holder that is behind to catch up first, so that it fills no room and keeps no neighbour waiting.
 func (r *reign) mayFetch(now time.Duration, v *heldValue) bool {
 	h := v.holder
-	return v.gathering == nil && v == r.bestCopy(v.place()) && v.job.Open() &&
-		r.sessionOf(h.worker) != nil && (h.sending() == nil || now-h.busySince < stallPatience)
+	return v.gathering == nil && r.sessionOf(h.worker) != nil && (h.sending() == nil || now-h.busySince < shortPatience)
 }
 
 // gatherAround returns the largest subtree around a value that can be fetched whole.
@@ -216,6 +228,7 @@ func (r *reign) park(v *heldValue) {
 		r.separate(v)
 	}
 	r.stopAsking(v)
+	r.fetching.claimedBytes -= min(r.fetching.claimedBytes, r.claimOf(v))
 	r.dropParcels(v.parcels...)
 	v.group, v.gathering, v.upload = nil, nil, upload{}
 }

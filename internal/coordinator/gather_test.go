@@ -35,11 +35,11 @@ func TestValuesThatComeFastAreStoredInGroups(t *testing.T) {
 
 func TestASecondHolderDoesNotPartItsBlocksNeighbours(t *testing.T) {
 	t.Parallel()
-	const shards, group, late = 2048, 2000, 2003
+	const shards, late, parked = 2048, 2000, 2002
 	m := flooded(t, shards, holdBack(late))
 	m.until("its neighbours were parked", func() bool { return m.job().Accepted() >= shards-4 })
 	r := m.core.reign
-	first := r.bestCopy(place{testJob, group})
+	first := r.bestCopy(place{testJob, parked})
 	spare := first.vote.CloneVT()
 	spare.Worker = spare.Worker%4 + 1
 	if r.hold(spare); len(r.held.copies[first.place()]) != 2 {

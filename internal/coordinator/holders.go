@@ -22,8 +22,8 @@ import (
 const (
 	// promisePatience is how long a holder may be silent, or take to send a value, before another is asked to run the block.
 	promisePatience = 15 * time.Second
-	// stallPatience is how long a silent holder's neighbours wait for it, and so does a job that has next to nothing else left.
-	stallPatience = 3 * time.Second
+	// shortPatience is how long a silent holder's neighbours wait for it, and so does a job that has next to nothing else left.
+	shortPatience = 3 * time.Second
 	// awayPatience is how long what has come of a value is kept for a holder that is away.
 	awayPatience = 5 * time.Minute
 	// holderReview is how often those times are looked at.
@@ -139,6 +139,7 @@ func (r *reign) hold(vote *schema.Vote) {
 	if v := r.heldBy(worker, at); v != nil {
 		if !v.promised && vote.Awaited { // the ledger may take that for a new promise
 			v.promised, v.holder.began = true, r.config.Uptime()
+			r.askForWindow(v.holder.began, v.holder)
 		}
 		return
 	}
@@ -207,7 +208,7 @@ func (r *reign) reviewHolder(now time.Duration, h *holder) {
 		h.heard = now
 	}
 	silence, took := now-h.heard, now-h.began
-	stalled := sending != nil && (silence > stallPatience || now-h.busySince > promisePatience)
+	stalled := sending != nil && (silence > shortPatience || now-h.busySince > promisePatience)
 	for _, v := range slices.Backward(h.values) {
 		switch {
 		case !v.job.Open(), !v.whole() && (silence > awayPatience || attached && silence > promisePatience):
@@ -219,7 +220,7 @@ func (r *reign) reviewHolder(now time.Duration, h *holder) {
 			r.separate(v)
 		}
 		late := v == sending && took > promisePatience || sending != nil && took > awayPatience
-		if v.promised && !v.whole() && (late || silence > promisePatience || silence > stallPatience && nearsItsEnd(v.job)) {
+		if v.promised && !v.whole() && (late || silence > promisePatience || silence > shortPatience && h.holdsUp(v.job)) {
 			v.promised = false
 			r.withdrawPromise(v.job, v.span())
 		}
@@ -227,10 +228,10 @@ func (r *reign) reviewHolder(now time.Duration, h *holder) {
 	}
 }
 
-// nearsItsEnd reports whether a job has little other use for the fleet than to run a silent holder's blocks again.
-func nearsItsEnd(j *ledger.Job) bool {
+// holdsUp reports whether a job has little other use for the fleet than to run this holder's blocks again.
+func (h *holder) holdsUp(j *ledger.Job) bool {
 	const lastOneIn = 50
-	return lastOneIn*j.Unsettled() <= j.Contract().Shards
+	return j.Unsettled() <= j.Contract().Shards/lastOneIn+uint64(len(h.values))
 }
 
 // withdrawPromise has a block run again, if the ledger counts on a holder and none is left to count on.

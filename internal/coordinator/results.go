@@ -14,6 +14,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -47,14 +48,14 @@ func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error
 		return nil, err
 	}
 	encoded, err := keeper.ReadValue(c.host.Store(), key)
-	if err != nil {
+	if err != nil && !errors.Is(err, replica.ErrNotFound) {
 		return nil, err
 	}
-	if contract.HashOf(encoded) == hash {
+	if err == nil && contract.HashOf(encoded) == hash {
 		return reduce.DecodeRoot(terms, encoded)
 	}
 	// The ledger checks the keepers' words for the hash, and never reads the value.
-	c.logger.Error("the stored outputs of a job do not match their hash, so they are added up again", "job", ledger.JobName(id))
+	c.logger.Error("the stored outputs of a job are missing or damaged, so they are added up again", "job", ledger.JobName(id))
 	root, err := c.keeper(ctx).Fold(terms, pages)
 	if err == nil && contract.HashOf(root.Encode()) != hash {
 		return nil, fmt.Errorf("the stored outputs of job %s do not match their hash", ledger.JobName(id))

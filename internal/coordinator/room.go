@@ -40,7 +40,7 @@ const (
 	// roomInterval is how often the leader looks at the disks, and quotaInterval how often it adds up what analysts store.
 	roomInterval  = 250 * time.Millisecond
 	quotaInterval = 3 * time.Second
-	// Reports lag, so uploads take at most one part in spendShare of the room in one interval. Merges then always find some.
+	// Reports lag, so the values on their way take at most one part in spendShare of the room. Merges then always find some.
 	spendShare = 4
 )
 
@@ -71,7 +71,6 @@ func (c *Core) Storage() Storage {
 // rooms is what the leader last knew of disks and quotas.
 type rooms struct {
 	Storage
-	spendable      uint64
 	overQuota      map[string]bool
 	due, quotasDue time.Duration
 }
@@ -84,9 +83,6 @@ func (r *reign) reviewRoom(now time.Duration) {
 	r.reviewKeepers()
 	if now >= r.rooms.quotasDue && len(r.sealers) > 0 {
 		r.rooms.quotasDue, r.rooms.overQuota = now+quotaInterval, r.ledger.OverQuota()
-	}
-	if r.rooms.spendable = r.rooms.RoomBytes / spendShare; r.rooms.InBucket {
-		r.rooms.spendable = math.MaxUint64
 	}
 	for _, s := range r.sealers {
 		r.dispatcher.Confine(s.job.ID(), r.reviewRoomOf(s))

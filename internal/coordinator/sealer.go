@@ -134,7 +134,7 @@ func (r *reign) proposeStep(s *sealer, command *schema.Command) {
 func (r *reign) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed []keeper.Agreed) {
 	j, now := s.job, r.config.Uptime()
 	var lost []*schema.Subtree
-	var trouble error
+	var trouble, damage error
 	for i, made := range agreed {
 		piece := plans[i].Pieces[made.Piece]
 		switch err := made.Err(); {
@@ -151,13 +151,10 @@ func (r *reign) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed []
 			s.orphanedUntil = now + orphanedFor
 		case piece.Object != nil && !r.ledger.Holds(ledger.NameOf(piece.Object)): // it has been dropped meanwhile
 		case piece.Object != nil || r.witnessed():
-			r.config.Logger.Error("a value is lost, so it is made again", "job", ledger.JobName(j.ID()), "error", err)
+			damage = err
 			lost = append(lost, nameOfLost(piece))
 			for _, after := range made.AlsoLost {
 				lost = append(lost, nameOfLost(plans[i].Pieces[made.Piece+after]))
-			}
-			if piece.Object == nil && r.config.OnDamage != nil {
-				r.config.OnDamage(err)
 			}
 		default:
 			trouble = err
@@ -166,7 +163,16 @@ func (r *reign) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed []
 	}
 	r.noteStoring(j.ID(), trouble)
 	for pieces := range slices.Chunk(lost, lostPerEntry) {
-		r.proposeStep(s, &schema.Command{Op: &schema.Command_Lose{Lose: &schema.Lose{Job: j.ID(), Pieces: pieces}}})
+		s.underWay++
+		r.Propose(&schema.Command{Op: &schema.Command_Lose{Lose: &schema.Lose{Job: j.ID(), Pieces: pieces}}}, func(outcome ledger.Outcome) {
+			if s.underWay--; outcome.Err != nil {
+				return // a leader that has been deposed unawares looks for values that the others have rightly deleted
+			}
+			r.config.Logger.Error("a value is lost, so it is made again", "job", ledger.JobName(j.ID()), "error", damage)
+			if r.config.OnDamage != nil && slices.ContainsFunc(pieces, func(piece *schema.Subtree) bool { return piece.Object == nil }) {
+				r.config.OnDamage(damage)
+			}
+		})
 	}
 }
 

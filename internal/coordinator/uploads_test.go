@@ -34,7 +34,7 @@ type mapsRig struct {
 	peakBytes             uint64
 
 	sessions []uint64
-	held     map[uint64]map[wire.BlockKey]*heldValue
+	held     map[uint64]map[wire.BlockKey]*keptAnswer
 	// lies reports whether a session gets a shard wrong, and delays whether it keeps a lease for later.
 	lies   func(session, shard uint64) bool
 	delays func(lease *wire.Lease) bool
@@ -43,7 +43,7 @@ type mapsRig struct {
 	uploadedBytes, uploads, puts int
 }
 
-type heldValue struct {
+type keptAnswer struct {
 	answer *wire.Answer
 	packed []byte
 }
@@ -54,7 +54,7 @@ func newMapsRig(t *testing.T, shards uint64, sessions ...uint64) *mapsRig {
 	}
 	m := &mapsRig{
 		rig: newRig(t, shards, mapColumns), shelf: map[objects.Name][]byte{}, inventory: objects.NewInventory(), diskBytes: 1 << 40,
-		held: map[uint64]map[wire.BlockKey]*heldValue{}, later: map[uint64][]*wire.Lease{},
+		held: map[uint64]map[wire.BlockKey]*keptAnswer{}, later: map[uint64][]*wire.Lease{},
 		lies: func(uint64, uint64) bool { return false }, delays: func(*wire.Lease) bool { return false },
 	}
 	m.core.config.Objects, m.core.config.Inventory = m, m.inventory
@@ -65,7 +65,7 @@ func newMapsRig(t *testing.T, shards uint64, sessions ...uint64) *mapsRig {
 
 func (m *mapsRig) add(sessions ...uint64) {
 	for _, session := range sessions {
-		m.sessions, m.held[session] = append(m.sessions, session), map[wire.BlockKey]*heldValue{}
+		m.sessions, m.held[session] = append(m.sessions, session), map[wire.BlockKey]*keptAnswer{}
 	}
 	m.join(sessions...)
 }
@@ -136,7 +136,7 @@ func (m *mapsRig) run(session uint64, lease *wire.Lease) {
 
 func (m *mapsRig) answerWith(session uint64, lease *wire.Lease, value []byte) {
 	hash := contract.HashOf(value)
-	held := &heldValue{&wire.Answer{Lease: lease, Hash: hash[:], ValueBytes: uint64(len(value))}, wire.Pack(value)}
+	held := &keptAnswer{&wire.Answer{Lease: lease, Hash: hash[:], ValueBytes: uint64(len(value))}, wire.Pack(value)}
 	m.held[session][lease.Block.Key()] = held
 	m.reply(session, held.answer)
 }
