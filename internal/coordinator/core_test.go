@@ -50,6 +50,20 @@ func TestSealsValuesOfEverySize(t *testing.T) {
 	}
 }
 
+func TestARootThatIsMissingOrDamagedIsAddedUpAgain(t *testing.T) {
+	r := newRig(t, 5, 1)
+	r.join(1, 2, 3)
+	r.work(1.5, 1, 2, 3)
+	key := string(ledger.PartKey(r.job().RootKey(), 0))
+	for _, spoil := range []func(){func() { r.store[key][0]++ }, func() { delete(r.store, key) }} {
+		spoil()
+		root, err := rootReader(r.job())(keeper.Keeper{Store: r.store}, r.core.config.Logger)
+		if err != nil || root.Outputs()["sums"].Float(0, 0) != 7.5 {
+			t.Errorf("got %v, error %v", root, err)
+		}
+	}
+}
+
 func TestASmallValueCountsOnlyIfItComesWithItsAnswer(t *testing.T) {
 	r := newRig(t, 1, 1)
 	r.join(1)

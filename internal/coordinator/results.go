@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -14,7 +15,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -33,34 +33,35 @@ func (c *Coordinator) readJob(ctx context.Context, id uint64, visit func(*ledger
 
 // Root returns the outputs of a sealed or screened job.
 func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error) {
-	var terms *contract.Contract
-	var key []byte
-	var pages []ledger.Piece
-	var hash contract.Hash
+	var read func(keeper.Keeper, *slog.Logger) (*reduce.Value, error)
 	err := c.readJob(ctx, id, func(j *ledger.Job) error {
 		if j.Result() == nil {
 			return ErrNoResult
 		}
-		terms, key, pages, hash = j.Contract(), j.RootKey(), j.KeptPieces(), contract.Hash(j.Result().Root)
+		read = rootReader(j)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := keeper.ReadValue(c.host.Store(), key)
-	if err != nil && !errors.Is(err, replica.ErrNotFound) {
-		return nil, err
+	return read(c.keeper(ctx), c.logger)
+}
+
+// rootReader returns a function that needs no lock. The ledger checks the keepers' words for the
+// root's hash, and never reads the value. So a bit that flipped in the leader can leave every copy wrong, or misplaced.
+func rootReader(j *ledger.Job) func(keeper.Keeper, *slog.Logger) (*reduce.Value, error) {
+	name, terms, key, pages, hash := ledger.JobName(j.ID()), j.Contract(), j.RootKey(), j.KeptPieces(), contract.Hash(j.Result().Root)
+	return func(k keeper.Keeper, logger *slog.Logger) (*reduce.Value, error) {
+		if encoded, err := keeper.ReadValue(k.Store, key); err == nil && contract.HashOf(encoded) == hash {
+			return reduce.DecodeRoot(terms, encoded)
+		}
+		logger.Error("the stored outputs of a job are missing or damaged, so they are added up again", "job", name)
+		root, err := k.Fold(terms, pages)
+		if err == nil && contract.HashOf(root.Encode()) != hash {
+			return nil, fmt.Errorf("the stored outputs of job %s do not match their hash", name)
+		}
+		return root, err
 	}
-	if err == nil && contract.HashOf(encoded) == hash {
-		return reduce.DecodeRoot(terms, encoded)
-	}
-	// The ledger checks the keepers' words for the hash, and never reads the value.
-	c.logger.Error("the stored outputs of a job are missing or damaged, so they are added up again", "job", ledger.JobName(id))
-	root, err := c.keeper(ctx).Fold(terms, pages)
-	if err == nil && contract.HashOf(root.Encode()) != hash {
-		return nil, fmt.Errorf("the stored outputs of job %s do not match their hash", ledger.JobName(id))
-	}
-	return root, err
 }
 
 // Provisional returns the outputs of a job's first shards, as far as they are
