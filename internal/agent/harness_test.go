@@ -235,7 +235,7 @@ func (p *pipe) heard() *wire.FromAgent {
 	for len(p.up) > 0 {
 		frame := <-p.up
 		all.Answers, all.Released = append(all.Answers, frame.Answers...), append(all.Released, frame.Released...)
-		all.Progress = append(all.Progress, frame.Progress...)
+		all.Progress, all.Pieces = append(all.Progress, frame.Progress...), append(all.Pieces, frame.Pieces...)
 		if frame.Capacity != nil {
 			all.Capacity = frame.Capacity
 		}
