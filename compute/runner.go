@@ -36,7 +36,7 @@ type Runner struct {
 }
 
 // Load compiles an admitted kernel, unless this user's cache has its code. The caller closes the runner.
-func Load(engine sandbox.Engine, c *contract.Contract, admitted []byte, set inputs.Set) (*Runner, error) {
+func Load(engine sandbox.Engine, c *contract.Contract, admitted []byte, set *inputs.Set) (*Runner, error) {
 	program, err := sandbox.Loader{Engine: engine, Cache: sandbox.UserCodeCache()}.Load(context.Background(), c, sandbox.Fetched(admitted), set)
 	if err != nil {
 		return nil, err

@@ -122,7 +122,7 @@ type tally struct {
 	onDiscard  func()
 }
 
-func tallied(l *Local) (*tally, Set) {
+func tallied(l *Local) (*tally, *Set) {
 	source := &tally{Local: l, fetched: map[Chunk]bool{}, onDiscard: func() {}}
 	return source, NewSet(l.Inputs, l.Indexes, source)
 }
@@ -136,7 +136,7 @@ func (s *tally) ReadChunk(ctx context.Context, input int, chunk Chunk, p []byte,
 	return s.Local.ReadChunk(ctx, input, chunk, p, within)
 }
 
-func (s *tally) Expect(_ context.Context, chunks []Chunk) {
+func (s *tally) Expect(_ context.Context, _ int, chunks []Chunk) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, chunk := range chunks {
@@ -144,7 +144,7 @@ func (s *tally) Expect(_ context.Context, chunks []Chunk) {
 	}
 }
 
-func (s *tally) Discard(Chunk) { s.onDiscard() }
+func (s *tally) Discard(context.Context, int, Chunk) { s.onDiscard() }
 
 func TestReadsGiveTheBytes(t *testing.T) {
 	data := noise(residentBytes+9<<20, 1)

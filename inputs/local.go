@@ -71,7 +71,25 @@ func (c *Content) index(input contract.Input, left *room) (encoded []byte, err e
 }
 
 // Set returns the inputs as shards read them.
-func (l *Local) Set() Set { return NewSet(l.Inputs, l.Indexes, l) }
+func (l *Local) Set() *Set { return NewSet(l.Inputs, l.Indexes, l) }
+
+// Memory returns the set of c's inputs, given each one's bytes. The caller has checked their
+// hashes, and leaves them unchanged. Reading one that is missing, or is a folder, fails.
+func Memory(c *contract.Contract, files map[string][]byte) *Set {
+	local := &Local{Inputs: c.Inputs}
+	for _, input := range c.Inputs {
+		data := files[input.Name]
+		content := FromBytes(data)
+		if content.size != input.Size {
+			content = NewFile(input.Size, func(int, []byte, int64) error {
+				return fmt.Errorf("it has %d bytes, but the contract says %d", len(data), input.Size)
+			})
+		}
+		local.Contents = append(local.Contents, content)
+		local.Indexes = append(local.Indexes, &Index{Chunks: []Chunk{{Hash: contract.HashOf(data), Size: input.Size}}})
+	}
+	return local.Set()
+}
 
 // Blob returns the bytes that have an input's hash: the input if it is whole, and otherwise its index.
 func (l *Local) Blob(input int) *Content {
@@ -102,7 +120,7 @@ func (l *Local) ReadChunk(_ context.Context, input int, chunk Chunk, p []byte, w
 }
 
 // Expect implements [Source]. The operating system reads ahead by itself.
-func (*Local) Expect(context.Context, []Chunk) {}
+func (*Local) Expect(context.Context, int, []Chunk) {}
 
 // Discard implements [Source]. There is no other copy to try.
-func (*Local) Discard(Chunk) {}
+func (*Local) Discard(context.Context, int, Chunk) {}

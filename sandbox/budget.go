@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"time"
 
@@ -102,19 +101,11 @@ func (a *attempt) run(ctx context.Context, t task, fetch Fetch) (answer []byte, 
 		return nil, cmp.Or(ctx.Err(), hostError(err))
 	}
 	threads := min(cmp.Or(a.limits().Cores, maxTaskThreads), maxTaskThreads, runtime.GOMAXPROCS(0))
-	env := []string{fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("RAYON_NUM_THREADS=", threads)}
-	if t.Engine == Wazero { // whose files a child cannot remove once it is killed
-		dir, err := os.MkdirTemp("", "tidepool-compile-")
-		if err != nil {
-			return nil, hostError(err)
-		}
-		defer os.RemoveAll(dir)
-		env = append(env, "TMPDIR="+dir, "TMP="+dir)
-	}
-	p, err := child.Start(compileRole, env...)
+	p, removeFolder, err := startChild(compileRole, t.Engine, threads)
 	if err != nil {
 		return nil, hostError(err)
 	}
+	defer removeFolder()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)

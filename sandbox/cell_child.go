@@ -74,24 +74,21 @@ func openCell(link *child.Link) (*Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	set := &parentInputs{link: link}
-	if err := gob.NewDecoder(bytes.NewReader(parts[0])).Decode(&set.cellJob); err != nil {
+	var job cellJob
+	if err := gob.NewDecoder(bytes.NewReader(parts[0])).Decode(&job); err != nil {
 		return nil, err
 	}
-	set.pages = newInputPages(set.Contract, set.Listings)
 	kernel, err := first.Engine.open(parts[1])
 	if err != nil {
 		return nil, err
 	}
-	return newProgram(set.Contract, kernel, set, func(context.Context) (Runner, error) { return nil, errNeedsSpare }), nil
+	set := inputs.NewSet(job.Contract.Inputs, job.Indexes, parentSource{})
+	return newProgram(job.Contract, kernel, set, func(context.Context) (Runner, error) { return nil, errNeedsSpare }), nil
 }
 
 func (r *servedRun) compute(ctx context.Context, program *Program, o order) (_ reportKind, parts [][]byte) {
 	opts, began, size := RunOptions{Timeout: o.Timeout, Gate: &r.gate}, time.Now(), 0
-	opts.Room = func(outBytes uint64) error {
-		_, err := r.request(ctx, report{Kind: reportRoom, Length: outBytes})
-		return err
-	}
+	opts.Room = func(outBytes uint64) error { return r.request(ctx, report{Kind: reportRoom, Length: outBytes}, nil) }
 	for i := range min(o.Count, child.MaxParts/uint64(2+len(program.contract.Outputs))) {
 		result, err := program.Run(ctx, o.Shard+i, opts)
 		if err != nil && i == 0 {
@@ -122,85 +119,39 @@ func (r *servedRun) obey(kind orderKind, parts [][]byte) {
 }
 
 // request waits for the parent, which answers even a run that is cancelled, and takes no other report from it until then.
-func (r *servedRun) request(ctx context.Context, asked report) ([]byte, error) {
+func (r *servedRun) request(ctx context.Context, asked report, into []byte) error {
 	asked.Run = r.number
 	if err := r.link.Send(asked); err != nil {
-		return nil, err
+		return err
 	}
 	for {
 		switch answer := <-r.answers; answer.kind {
 		case orderData:
-			return answer.parts[0], nil
+			copy(into, answer.parts[0])
+			r.link.Recycle(answer.parts[0])
+			return nil
 		case orderNoData:
-			return nil, errors.New("the parent refused")
+			return errors.New("the parent refused")
 		default:
 			inputs.SetWaiting(ctx, answer.kind == orderWait)
 		}
 	}
 }
 
-// parentInputs reads inputs by asking the parent.
-type parentInputs struct {
-	cellJob
-	link  *child.Link
-	pages *inputPages
+// parentSource is an [inputs.Source] that asks the parent, in the name of the run that reads.
+type parentSource struct{}
+
+func runOf(ctx context.Context) *servedRun { return ctx.Value(servedRunKey{}).(*servedRun) }
+
+func (parentSource) ReadChunk(ctx context.Context, input int, chunk inputs.Chunk, p []byte, within uint64) error {
+	return runOf(ctx).request(ctx, report{Kind: reportRead, Input: input, Offset: chunk.Offset + within, Length: uint64(len(p))}, p)
 }
 
-func (s *parentInputs) Files(input int) []inputs.File { return s.Listings[input] }
-
-func (s *parentInputs) NewReader() inputs.Reader { return &parentReader{parentInputs: s} }
-
-// A parentReader reads ahead, since C reads a file a KiB at a time and each question costs tens of
-// microseconds. It asks for no more ahead than was just read in a row, as that may have to be downloaded.
-type parentReader struct {
-	*parentInputs
-	// For the few inputs that a shard reads side by side.
-	windows [4]window
+func (parentSource) Expect(ctx context.Context, input int, chunks []inputs.Chunk) {
+	run, from, to := runOf(ctx), chunks[0].Offset, chunks[len(chunks)-1].End()
+	_ = run.link.Send(report{Run: run.number, Kind: reportExpect, Input: input, Offset: from, Length: to - from}) // the next read will fail too
 }
 
-// A window is what the parent last sent of an input.
-type window struct {
-	input  int
-	offset uint64
-	data   []byte
-}
-
-func (w *window) end() uint64 { return w.offset + uint64(len(w.data)) }
-
-func (r *parentReader) Release() { clear(r.windows[:]) }
-
-func (r *parentReader) ReadAt(ctx context.Context, input int, p []byte, offset uint64) error {
-	w := &r.windows[input%len(r.windows)]
-	for len(p) > 0 {
-		var data []byte
-		if w.input == input && offset >= w.offset && offset < w.end() {
-			data = w.data[offset-w.offset:]
-		} else if data = r.pages.from(input, offset); data == nil {
-			if err := r.move(ctx, w, input, offset, uint64(len(p))); err != nil {
-				return err
-			}
-			continue
-		}
-		n := copy(p, data)
-		p, offset = p[n:], offset+uint64(n)
-	}
-	return nil
-}
-
-// move fills a window with whole pages of one file, from the one that holds offset.
-func (r *parentReader) move(ctx context.Context, w *window, input int, offset, length uint64) error {
-	if w.input == input && offset == w.end() {
-		length = max(length, 2*uint64(len(w.data)))
-	}
-	start, fileEnd := r.pages.find(input, offset)
-	pages := (offset - start + length + inputPageBytes - 1) / inputPageBytes
-	data, err := ctx.Value(servedRunKey{}).(*servedRun).request(ctx,
-		report{Kind: reportRead, Input: input, Offset: start, Length: min(pages*inputPageBytes, maxReadBytes, fileEnd-start)})
-	if err != nil {
-		return err
-	}
-	r.pages.offer(input, start, data)
-	r.link.Recycle(w.data)
-	*w = window{input, start, data}
-	return nil
+func (parentSource) Discard(ctx context.Context, input int, chunk inputs.Chunk) {
+	_ = runOf(ctx).request(ctx, report{Kind: reportDiscard, Input: input, Offset: chunk.Offset, Length: chunk.Size}, nil)
 }

@@ -16,7 +16,7 @@ type opening struct{ Engine Engine }
 
 type cellJob struct {
 	Contract *contract.Contract
-	Listings [][]inputs.File
+	Indexes  []*inputs.Index
 }
 
 type welcome struct {
@@ -47,11 +47,13 @@ type order struct {
 
 type reportKind int
 
-// All but the first two, which are requests, end the run. The parts of reportOutputs are, for each shard of
+// All but the first four end the run. The parts of reportOutputs are, for each shard of
 // the batch, its log and its outputs. Those of the others are a reason and the log.
 const (
-	reportRead reportKind = iota
-	reportRoom            // for Length bytes in /out
+	reportRead reportKind = iota // these three are the calls of an [inputs.Source], for Length bytes at Offset
+	reportExpect
+	reportDiscard
+	reportRoom // for Length bytes in /out
 	reportOutputs
 	reportFailure
 	reportTimeout

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,11 +24,11 @@ const cancelGrace = 5 * time.Second
 type cell struct {
 	process    *child.Process
 	contract   *contract.Contract
-	inputs     inputs.Set
+	inputs     *inputs.Set
 	unconfined string
 
 	lastRun atomic.Uint64
-	runs    sync.Map // of each run's number to its chan message
+	runs    sync.Map // of each number to its *remoteRun
 	closed  atomic.Bool
 	dead    chan struct{}
 }
@@ -39,19 +38,16 @@ type message struct {
 	parts [][]byte
 }
 
-func startCell(ctx context.Context, e Engine, c *contract.Contract, code []byte, set inputs.Set) (*cell, error) {
-	job := cellJob{Contract: c}
-	for i := range c.Inputs {
-		job.Listings = append(job.Listings, set.Files(i))
-	}
+func startCell(ctx context.Context, e Engine, c *contract.Contract, code []byte, set *inputs.Set) (*cell, error) {
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(job); err != nil {
+	if err := gob.NewEncoder(&encoded).Encode(cellJob{c, set.Indexes}); err != nil {
 		return nil, err
 	}
-	process, err := child.Start(runRole, fmt.Sprint("GOMAXPROCS=", runtime.GOMAXPROCS(0)))
+	process, removeFolder, err := startChild(runRole, e, runtime.GOMAXPROCS(0))
 	if err != nil {
 		return nil, err
 	}
+	defer removeFolder()
 	defer context.AfterFunc(ctx, func() { _ = process.End() })()
 	var answer welcome
 	_ = process.Send(opening{e}, encoded.Bytes(), code) // if the child has died, Receive fails too
@@ -76,12 +72,17 @@ func (c *cell) listen() {
 		if m.parts, err = c.process.Receive(&m.report, maxReportBytes); err != nil {
 			return
 		}
-		reports, ok := c.runs.Load(m.Run)
+		found, _ := c.runs.Load(m.Run)
+		r, ok := found.(*remoteRun)
 		if !ok || !c.isSound(m) {
 			return
 		}
+		if m.Kind == reportExpect { // which gets no answer
+			c.inputs.Source.Expect(r.ctx, m.Input, c.inputs.Indexes[m.Input].ChunksOf(m.Offset, m.Length))
+			continue
+		}
 		select {
-		case reports.(chan message) <- m:
+		case r.reports <- m:
 		default:
 			return
 		}
@@ -90,18 +91,18 @@ func (c *cell) listen() {
 
 func (c *cell) isSound(m message) bool {
 	switch m.Kind {
-	case reportRead:
+	case reportRead, reportExpect, reportDiscard:
 		if m.Input < 0 || m.Input >= len(c.contract.Inputs) {
 			return false
 		}
 		size := c.contract.Inputs[m.Input].Size
-		return m.Length <= min(size, maxReadBytes) && m.Offset <= size-m.Length
+		return 0 < m.Length && m.Length <= size && m.Offset <= size-m.Length && (m.Kind != reportRead || m.Length <= maxReadBytes)
 	case reportRoom:
 		return m.Length <= MaxOutBytes
 	case reportOutputs:
 		return len(m.parts) > 0 && len(m.parts)%(1+len(c.contract.Outputs)) == 0
 	}
-	return len(m.parts) == 2
+	return m.Kind > reportOutputs && len(m.parts) == 2
 }
 
 func (c *cell) kill() { _ = c.process.End() }
@@ -124,8 +125,9 @@ func (c *cell) Close() {
 // A remoteRun is one run, as the parent follows it.
 type remoteRun struct {
 	*cell
+	ctx     context.Context
 	number  uint64
-	reader  inputs.Reader // made at the first read
+	reports chan message
 	buffer  []byte
 	refused error // why its last request was
 }
@@ -140,22 +142,21 @@ func (c *cell) run(ctx context.Context, shard, count uint64, opts RunOptions) (r
 	if err := cmp.Or(opts.Gate.Wait(ctx), ctx.Err()); err != nil {
 		return []Result{{}}, err
 	}
-	r, reports := &remoteRun{cell: c, number: c.lastRun.Add(1)}, make(chan message, 1)
-	c.runs.Store(r.number, reports)
+	r := &remoteRun{cell: c, ctx: ctx, number: c.lastRun.Add(1), reports: make(chan message, 1)}
+	c.runs.Store(r.number, r)
 	defer c.runs.Delete(r.number)
-	defer r.release()
 
 	_ = c.process.Send(order{Run: r.number, Kind: orderRun, Shard: shard, Count: count, Timeout: opts.Timeout})
 	ended := make(chan struct{})
 	defer close(ended)
 	defer context.AfterFunc(ctx, func() { r.cancel(ended) })()
 
-	end, alive := r.follow(ctx, reports, opts)
+	end, alive := r.follow(opts)
 	if !alive {
-		return []Result{{}}, r.explain(ctx, crashed(c.process.End()))
+		return []Result{{}}, r.explain(crashed(c.process.End()))
 	} else if end.Kind != reportOutputs {
 		result, err := decodeEnd(end.Kind, end.parts)
-		return []Result{result}, r.explain(ctx, err)
+		return []Result{result}, r.explain(err)
 	}
 	for parts := range slices.Chunk(end.parts, 1+len(c.contract.Outputs)) {
 		results = append(results, Result{Log: parts[0], Outputs: parts[1:]})
@@ -164,12 +165,12 @@ func (c *cell) run(ctx context.Context, shard, count uint64, opts RunOptions) (r
 }
 
 // explain replaces a fault of the cell's with its cause, if that was ours.
-func (r *remoteRun) explain(ctx context.Context, err error) error {
+func (r *remoteRun) explain(err error) error {
 	switch {
 	case !errors.Is(err, ErrHost):
 		return err
-	case ctx.Err() != nil:
-		return ctx.Err()
+	case r.ctx.Err() != nil:
+		return r.ctx.Err()
 	case r.closed.Load():
 		return hostError(errClosed)
 	case r.refused != nil:
@@ -184,7 +185,7 @@ func (r *remoteRun) cancel(ended <-chan struct{}) {
 	<-ended
 }
 
-func (r *remoteRun) follow(ctx context.Context, reports <-chan message, opts RunOptions) (end message, alive bool) {
+func (r *remoteRun) follow(opts RunOptions) (end message, alive bool) {
 	for suspended := false; ; {
 		closed, changed := opts.Gate.watch()
 		if closed != suspended {
@@ -192,17 +193,11 @@ func (r *remoteRun) follow(ctx context.Context, reports <-chan message, opts Run
 			suspended = closed
 		}
 		select {
-		case m := <-reports:
-			switch {
-			case m.Kind == reportRead:
-				r.answer(r.read(ctx, m.report))
-			case m.Kind != reportRoom:
+		case m := <-r.reports:
+			if m.Kind > reportRoom {
 				return m, true
-			case opts.Room == nil:
-				r.answer(nil, nil)
-			default:
-				r.answer(nil, opts.Room(m.Length))
 			}
+			r.answer(r.serve(m.report, opts))
 		case <-changed:
 		case <-r.dead:
 			return message{}, false
@@ -218,19 +213,22 @@ func (r *remoteRun) answer(data []byte, err error) {
 	}
 }
 
-func (r *remoteRun) read(ctx context.Context, asked report) ([]byte, error) {
-	if r.reader == nil {
-		r.reader = r.inputs.NewReader()
+// serve passes a request on. The cell checks what it reads, and can name only its own job's chunks.
+func (r *remoteRun) serve(asked report, opts RunOptions) ([]byte, error) {
+	switch {
+	case r.ctx.Err() != nil:
+		return nil, r.ctx.Err()
+	case asked.Kind == reportRoom && opts.Room == nil:
+		return nil, nil
+	case asked.Kind == reportRoom:
+		return nil, opts.Room(asked.Length)
 	}
-	if uint64(len(r.buffer)) < asked.Length {
-		r.buffer = make([]byte, asked.Length)
+	chunk := r.inputs.Indexes[asked.Input].ChunksOf(asked.Offset, asked.Length)[0]
+	if asked.Kind == reportDiscard {
+		r.inputs.Source.Discard(r.ctx, asked.Input, chunk)
+		return nil, nil
 	}
-	ctx = inputs.OnWait(ctx, func(waiting bool) { r.send(map[bool]orderKind{true: orderWait, false: orderGoOn}[waiting]) })
-	return r.buffer[:asked.Length], r.reader.ReadAt(ctx, asked.Input, r.buffer[:asked.Length], asked.Offset)
-}
-
-func (r *remoteRun) release() {
-	if r.reader != nil {
-		r.reader.Release()
-	}
+	r.buffer = slices.Grow(r.buffer[:0], int(asked.Length))[:asked.Length]
+	ctx := inputs.OnWait(r.ctx, func(waiting bool) { r.send(map[bool]orderKind{true: orderWait, false: orderGoOn}[waiting]) })
+	return r.buffer, r.inputs.Source.ReadChunk(ctx, asked.Input, chunk, r.buffer, asked.Offset-chunk.Offset)
 }

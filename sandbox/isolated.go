@@ -3,7 +3,6 @@ package sandbox
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
@@ -19,7 +18,7 @@ type Isolated struct {
 }
 
 // Isolate is [Loader.Load] for a kernel that nobody on this machine has reason to trust.
-func (l Loader) Isolate(ctx context.Context, c *contract.Contract, admitted Fetch, set inputs.Set) (*Isolated, error) {
+func (l Loader) Isolate(ctx context.Context, c *contract.Contract, admitted Fetch, set *inputs.Set) (*Isolated, error) {
 	if set == nil {
 		set = inputs.Memory(c, nil)
 	}
@@ -72,15 +71,6 @@ func (p *Isolated) runAlone(ctx context.Context, shard uint64, opts RunOptions) 
 	}
 	results, err := alone.run(ctx, shard, 1, opts)
 	return results[0], err
-}
-
-// Confinement returns nil if the child process has given up its rights, and otherwise why it could not.
-func (p *Isolated) Confinement(ctx context.Context) error {
-	shared, err := p.shared.get(ctx, nil)
-	if err == nil && shared.unconfined != "" {
-		return fmt.Errorf("kernels run in a process with this account's rights: %s", shared.unconfined)
-	}
-	return err
 }
 
 // Close is [Program.Close].

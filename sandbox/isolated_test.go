@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"runtime"
 	"sync"
@@ -18,7 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/inputs"
 )
 
-func isolate(t testing.TB, e Engine, c *contract.Contract, admitted []byte, set inputs.Set) *Isolated {
+func isolate(t testing.TB, e Engine, c *contract.Contract, admitted []byte, set *inputs.Set) *Isolated {
 	t.Helper()
 	p, err := Loader{Engine: e}.Isolate(t.Context(), c, Fetched(admitted), set)
 	if err != nil {
@@ -128,25 +129,20 @@ func awaitChildren(computing bool) {
 
 // killingInputs kills the cell at a shard's first reads, as the system would if memory ran out.
 type killingInputs struct {
-	inputs.Reader
+	inputs.Source
 	kills int
 	kill  func()
 }
 
-func (k *killingInputs) Files(int) []inputs.File  { return nil }
-func (k *killingInputs) NewReader() inputs.Reader { return k }
-
-func (k *killingInputs) ReadAt(ctx context.Context, input int, p []byte, offset uint64) error {
+func (k *killingInputs) ReadChunk(ctx context.Context, input int, chunk inputs.Chunk, p []byte, within uint64) error {
 	if k.kills--; k.kills >= 0 {
 		k.kill()
 	}
-	if k.Reader == nil {
+	if k.Source == nil {
 		return iotest.ErrTimeout
 	}
-	return k.Reader.ReadAt(ctx, input, p, offset)
+	return k.Source.ReadChunk(ctx, input, chunk, p, within)
 }
-
-func (k *killingInputs) Release() {}
 
 // copier writes its input "data" to its output, which it reads 1,000 bytes at a time.
 func copier(t testing.TB, size int) (*contract.Contract, []byte, []byte) {
@@ -170,8 +166,8 @@ func copier(t testing.TB, size int) (*contract.Contract, []byte, []byte) {
 
 func TestOnlyASecondDeathIsBlamedOnTheShard(t *testing.T) {
 	c, admitted, data := copier(t, 3*maxReadBytes+7)
-	set := &killingInputs{}
-	p := isolate(t, DefaultEngine, c, admitted, set)
+	sound, set := inputs.Memory(c, map[string][]byte{"data": data}), &killingInputs{}
+	p := isolate(t, DefaultEngine, c, admitted, inputs.NewSet(c.Inputs, sound.Indexes, set))
 	newest, start := p.shared.value, p.shared.make
 	p.shared.make = func(ctx context.Context) (_ *cell, err error) {
 		newest, err = start(ctx)
@@ -182,7 +178,7 @@ func TestOnlyASecondDeathIsBlamedOnTheShard(t *testing.T) {
 	if _, err := p.Run(t.Context(), 0, RunOptions{}); !errors.Is(err, ErrHost) || !errors.Is(err, iotest.ErrTimeout) {
 		t.Errorf("with an input that cannot be read: got %v", err)
 	}
-	set.Reader = inputs.Memory(c, map[string][]byte{"data": data}).NewReader()
+	set.Source = sound.Source
 	for _, kills := range []int{1, 2, 0, 0} { // a cell that has once read its input does not ask for it again
 		set.kills = kills
 		result, err := p.Run(t.Context(), 0, RunOptions{})
@@ -195,8 +191,11 @@ func TestOnlyASecondDeathIsBlamedOnTheShard(t *testing.T) {
 func TestParentBelievesNoImpossibleReport(t *testing.T) {
 	c, _, _ := copier(t, 100)
 	for name, m := range map[string]message{
-		"another input":   {report: report{Input: 1}},
-		"before them":     {report: report{Input: -1}},
+		"another input":   {report: report{Input: 1, Length: 1}},
+		"before them":     {report: report{Input: -1, Length: 1}},
+		"no bytes":        {report: report{Kind: reportDiscard, Offset: 100}},
+		"far ahead":       {report: report{Kind: reportExpect, Length: 101}},
+		"no such kind":    {report: report{Kind: -1}, parts: make([][]byte, 2)},
 		"past the end":    {report: report{Offset: 99, Length: 2}},
 		"wrapping":        {report: report{Offset: 1<<64 - 1, Length: 2}},
 		"too few outputs": {report: report{Kind: reportOutputs}, parts: make([][]byte, 1)},
@@ -215,6 +214,30 @@ func TestConfinedChildrenPassTheSelfTest(t *testing.T) {
 			t.Errorf("got %v, and %v", err, unconfined)
 		}
 	})
+}
+
+// A child has none of its parent's variables, and without them Windows would offer it only the system's own folder.
+func TestACellKeepsWazerosFilesWhereItsParentWould(t *testing.T) {
+	c, admitted := admitText(t, script(`(call $answer (i64.const 1))`))
+	code, err := Wazero.compile(admitted)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir, longAgo := t.TempDir(), time.Unix(1e9, 0)
+	t.Setenv("TMPDIR", dir)
+	t.Setenv("TMP", dir)
+	if err := os.Chtimes(dir, longAgo, longAgo); err != nil {
+		t.Fatal(err)
+	}
+	started, err := startCell(t.Context(), Wazero, c, code, inputs.Memory(c, nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer started.Close()
+	left, _ := os.ReadDir(dir)
+	if info, err := os.Stat(dir); err != nil || info.ModTime().Equal(longAgo) || len(left) > 0 {
+		t.Errorf("the folder was not used, or still has %v: %v", left, err)
+	}
 }
 
 // BenchmarkIsolation gives the cost of a child process: for each shard, and for each byte in and out.

@@ -29,12 +29,12 @@ type Loader struct {
 
 // Load compiles the admitted kernel of c in this process, with no limit, and keeps nothing.
 // set holds c's inputs, and may be nil if it has none. The caller keeps every argument unchanged until Close.
-func Load(e Engine, c *contract.Contract, admitted []byte, set inputs.Set) (*Program, error) {
+func Load(e Engine, c *contract.Contract, admitted []byte, set *inputs.Set) (*Program, error) {
 	return Loader{Engine: e}.Load(context.Background(), c, Fetched(admitted), set)
 }
 
 // Load is like the function [Load]. If the budget stops it, the error is [ErrTooCostly] or [ErrCrashed].
-func (l Loader) Load(ctx context.Context, c *contract.Contract, admitted Fetch, set inputs.Set) (*Program, error) {
+func (l Loader) Load(ctx context.Context, c *contract.Contract, admitted Fetch, set *inputs.Set) (*Program, error) {
 	kernel, err := l.compile(ctx, c.Kernel, admitted)
 	if err != nil {
 		return nil, err

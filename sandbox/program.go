@@ -28,7 +28,7 @@ var errClosed = errors.New("the program is closed")
 // concurrent use: it runs a shard on each core, and further calls wait their turn.
 type Program struct {
 	contract   *contract.Contract
-	inputs     inputs.Set
+	inputs     *inputs.Set
 	in         *wasi.In
 	kernel     engine.Kernel
 	firstPages uint32
@@ -37,7 +37,7 @@ type Program struct {
 	close      func()
 }
 
-func newProgram(c *contract.Contract, kernel compiled, set inputs.Set, loadSpare func(context.Context) (Runner, error)) *Program {
+func newProgram(c *contract.Contract, kernel compiled, set *inputs.Set, loadSpare func(context.Context) (Runner, error)) *Program {
 	if set == nil {
 		set = inputs.Memory(c, nil)
 	}

@@ -8,7 +8,7 @@ import (
 
 // A shardReader reads inputs for one slot, and stops its shard's clock while a read waits for the network.
 type shardReader struct {
-	inputs.Reader
+	*inputs.Reader
 	watched *watched
 	ctx     context.Context
 	// reading is ctx with that hook. It is made by the first read, since many shards make none.

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/linear"
 )
@@ -88,4 +89,14 @@ func hostError(cause error) error {
 		return cause
 	}
 	return fmt.Errorf("%w: %w", ErrHost, cause)
+}
+
+// ReserveMemory is for a caller that runs a program of its own on wazero, and not a kernel. The one module that
+// it starts with the returned context gets a memory that grows in place to 4 GiB, and takes only what is touched.
+func ReserveMemory(ctx context.Context) (reserved context.Context, release func(), err error) {
+	memory, err := linear.Reserve(4 << 30)
+	if err != nil {
+		return nil, nil, err
+	}
+	return engine.Lend(ctx, memory, 4<<30/contract.PageBytes), memory.Release, nil
 }

@@ -21,13 +21,13 @@ func SelfTest(e Engine) error {
 	return selfTest(e, func(c *contract.Contract, admitted []byte) (Runner, error) { return Load(e, c, admitted, nil) })
 }
 
-// SelfTest is the function [SelfTest] by way of [Loader.Isolate]. It also returns [Isolated.Confinement].
+// SelfTest is the function [SelfTest] by way of [Loader.Isolate]. It also says if the child could not give up its rights.
 func (l Loader) SelfTest(ctx context.Context) (unconfined, err error) {
 	l.Cache, l.Gate = nil, nil // the compiler is tested too, and now
 	err = selfTest(l.Engine, func(c *contract.Contract, admitted []byte) (Runner, error) {
 		p, err := l.Isolate(ctx, c, Fetched(admitted), nil)
-		if err == nil {
-			unconfined = p.Confinement(ctx)
+		if err == nil && p.shared.value.unconfined != "" {
+			unconfined = fmt.Errorf("kernels run in a process with this account's rights: %s", p.shared.value.unconfined)
 		}
 		return p, err
 	})

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"time"
@@ -18,6 +19,23 @@ const (
 func init() {
 	child.Serve(compileRole, serveTask)
 	child.Serve(runRole, serveRuns)
+}
+
+// startChild starts a child with so many threads. wazero gives and takes code only as files, so for it the parent makes
+// a temporary folder: a child is not told where those go, and cannot remove its files once it is killed or confined.
+func startChild(role string, e Engine, threads int) (p *child.Process, removeFolder func(), err error) {
+	var dir string
+	if e == Wazero {
+		if dir, err = os.MkdirTemp("", "tidepool-"+role+"-"); err != nil {
+			return nil, nil, err
+		}
+	}
+	removeFolder = func() { _ = os.RemoveAll(dir) }
+	p, err = child.Start(role, fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("RAYON_NUM_THREADS=", threads), "TMPDIR="+dir, "TMP="+dir)
+	if err != nil {
+		removeFolder()
+	}
+	return p, removeFolder, err
 }
 
 // ChildProcessorTime returns what the sandbox's child processes have used so far.

@@ -77,7 +77,7 @@ func (f *jobFiles) kernel(hash contract.Hash) sandbox.Fetch {
 }
 
 // open fetches the indexes. It leaves every input until a shard reads it.
-func (f *jobFiles) open(ctx context.Context, c *contract.Contract) (inputs.Set, error) {
+func (f *jobFiles) open(ctx context.Context, c *contract.Contract) (*inputs.Set, error) {
 	indexes, err := inputs.LoadIndexes(c.Inputs, func(input contract.Input) ([]byte, error) {
 		return f.cache.load(ctx, f.origin(ctx), input.Hash, inputs.MaxIndexBytes)
 	})
@@ -98,14 +98,14 @@ func (f *jobFiles) ReadChunk(ctx context.Context, _ int, chunk inputs.Chunk, p [
 		clear(p[n:])
 		return nil
 	} else if err != nil {
-		f.Discard(chunk)
+		f.cache.discard(chunk.Hash)
 	}
 	return err
 }
 
-func (f *jobFiles) Discard(chunk inputs.Chunk) { f.cache.discard(chunk.Hash) }
+func (f *jobFiles) Discard(_ context.Context, _ int, chunk inputs.Chunk) { f.cache.discard(chunk.Hash) }
 
-func (f *jobFiles) Expect(ctx context.Context, chunks []inputs.Chunk) {
+func (f *jobFiles) Expect(ctx context.Context, _ int, chunks []inputs.Chunk) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, chunk := range chunks {

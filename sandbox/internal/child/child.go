@@ -78,7 +78,6 @@ type Process struct {
 	*Link
 	cmd       *exec.Cmd
 	lastWords firstBytes
-	meter     *meter
 	end       func() error
 }
 
@@ -99,8 +98,10 @@ func Start(role string, env ...string) (*Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting a process to %s kernels: %w", role, err)
 	}
-	p.Link, p.meter = newLink(from, to), newMeter(p.cmd.Process.Pid)
-	p.end = sync.OnceValue(p.reap)
+	p.Link, p.end = newLink(from, to), sync.OnceValue(p.reap)
+	family.Lock()
+	defer family.Unlock()
+	family.living[p] = 0
 	return p, nil
 }
 
@@ -111,7 +112,10 @@ func (p *Process) End() error { return p.end() }
 func (p *Process) reap() error {
 	_ = p.cmd.Process.Kill() // fails only if it is dead
 	_ = p.cmd.Wait()
-	p.meter.close(p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime())
+	family.Lock()
+	defer family.Unlock()
+	delete(family.living, p)
+	family.dead += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
 	if words, _, _ := strings.Cut(strings.TrimSpace(string(p.lastWords)), "\n"); words != "" {
 		return fmt.Errorf("its process ended with %v: %q", p.cmd.ProcessState, words)
 	}

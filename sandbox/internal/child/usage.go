@@ -13,53 +13,32 @@ type Usage struct {
 	Processor     time.Duration
 }
 
-// Usage is zero once the child has died.
-func (p *Process) Usage() Usage { return p.meter.read() }
-
 // ProcessorTime returns what all children have used, the living and the dead.
 func ProcessorTime() time.Duration {
 	family.Lock()
 	defer family.Unlock()
 	total := family.dead
-	for m := range family.living {
-		m.last = max(m.last, m.read().Processor)
-		total += m.last
+	for p, last := range family.living {
+		family.living[p] = max(last, p.Usage().Processor)
+		total += family.living[p]
 	}
 	return total
 }
 
 var family = struct {
 	sync.Mutex
-	living map[*meter]bool
+	// living has each child's last reading, which stands in between its death and End.
+	living map[*Process]time.Duration
 	dead   time.Duration
-}{living: map[*meter]bool{}}
+}{living: map[*Process]time.Duration{}}
 
-type meter struct {
-	pid  int32
-	last time.Duration // stands in between its death and close
-}
-
-func newMeter(pid int) *meter {
-	m := &meter{pid: int32(pid)}
-	family.Lock()
-	defer family.Unlock()
-	family.living[m] = true
-	return m
-}
-
-func (m *meter) close(used time.Duration) {
-	family.Lock()
-	defer family.Unlock()
-	delete(family.living, m)
-	family.dead += used
-}
-
-func (m *meter) read() (usage Usage) {
-	p := process.Process{Pid: m.pid}
-	if memory, err := p.MemoryInfo(); err == nil {
+// Usage is zero once the child has died.
+func (p *Process) Usage() (usage Usage) {
+	child := process.Process{Pid: int32(p.cmd.Process.Pid)}
+	if memory, err := child.MemoryInfo(); err == nil {
 		usage.ResidentBytes = memory.RSS
 	}
-	if times, err := p.Times(); err == nil {
+	if times, err := child.Times(); err == nil {
 		usage.Processor = time.Duration((times.User + times.System) * float64(time.Second))
 	}
 	return usage

@@ -120,14 +120,18 @@ func (k *wazeroKernel) NewMachine(system *wasi.System, pages uint32) (Machine, e
 		return nil, err
 	}
 	m := &wazeroMachine{machine: machine{system: system, memory: memory, pages: pages}, kernel: k}
-	m.ctx = experimental.WithMemoryAllocator(context.WithValue(context.Background(), wazeroMachineKey{}, m), lentMemory{memory, pages})
+	m.ctx = Lend(context.WithValue(context.Background(), wazeroMachineKey{}, m), memory, pages)
 	return m, nil
 }
 
-// lentMemory lets wazero use a memory that outlives the instance.
+// Lend returns a context under which a wazero instance uses a memory that outlives it, up to so many pages.
+func Lend(ctx context.Context, memory *linear.Memory, pages uint32) context.Context {
+	return experimental.WithMemoryAllocator(ctx, lentMemory{memory, pages})
+}
+
 type lentMemory struct {
 	*linear.Memory
-	pages uint32 // the limit, which only a forged module would pass
+	pages uint32 // among kernels, only a forged one would pass it
 }
 
 func (l lentMemory) Allocate(_, _ uint64) experimental.LinearMemory { return l }

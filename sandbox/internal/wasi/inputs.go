@@ -14,7 +14,7 @@ type In struct {
 }
 
 // NewIn lays out c's inputs. set lists the folders among them, and may be nil if there is none.
-func NewIn(c *contract.Contract, set inputs.Set) *In {
+func NewIn(c *contract.Contract, set *inputs.Set) *In {
 	in := &In{root: &node{name: "/in", kind: directory, inode: inInode}, lastInode: outInode}
 	for i, input := range c.Inputs {
 		if input.Kind != contract.Folder {
@@ -22,7 +22,7 @@ func NewIn(c *contract.Contract, set inputs.Set) *In {
 			continue
 		}
 		folder, offset := in.add(in.root, node{name: input.Name, kind: directory}), uint64(0)
-		for _, file := range set.Files(i) {
+		for _, file := range set.Indexes[i].Files {
 			in.addFile(folder, file.Path, extent{i, offset, file.Size})
 			offset += file.Size
 		}
