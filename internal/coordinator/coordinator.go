@@ -56,7 +56,7 @@ type Coordinator struct {
 	removing sync.Mutex
 	// walking is held through each step of a [Coordinator.Walk].
 	walking sync.Mutex
-	// mu guards the core. No disk or socket is ever waited for under it.
+	// mu guards the core. No socket is waited for under it, and the disk only to read back an evicted job.
 	mu       timedLock
 	core     *Core
 	relieved *sync.Cond // the core may no longer be congested

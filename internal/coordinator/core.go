@@ -166,6 +166,9 @@ func (c *Core) Apply(index uint64, entry []byte, store replica.Writer) any {
 func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer) any {
 	epoch, version := c.ledger.Pool().Epoch, c.ledger.RulesVersion()
 	outcome := c.ledger.Apply(index, command, store)
+	if err := c.ledger.Err(); err != nil {
+		return replica.NotUnderstood{Reason: err}
+	}
 	c.followObjects(outcome)
 	switch {
 	case c.leading && c.ledger.Pool().Epoch != epoch:

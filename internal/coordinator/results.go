@@ -50,7 +50,7 @@ func (c *Coordinator) Root(ctx context.Context, id uint64) (*reduce.Value, error
 // rootReader returns a function that needs no lock. The ledger checks the keepers' words for the
 // root's hash, and never reads the value. So a bit that flipped in the leader can leave every copy wrong, or misplaced.
 func rootReader(j *ledger.Job) func(keeper.Keeper, *slog.Logger) (*reduce.Value, error) {
-	name, terms, key, pages, hash := ledger.JobName(j.ID()), j.Contract(), j.RootKey(), j.KeptPieces(), contract.Hash(j.Result().Root)
+	name, terms, key, pages, hash := ledger.JobName(j.ID()), j.Contract(), j.RootKey(), j.KeptPiecesAtHand(), contract.Hash(j.Result().Root)
 	return func(k keeper.Keeper, logger *slog.Logger) (*reduce.Value, error) {
 		if encoded, err := keeper.ReadValue(k.Store, key); err == nil && contract.HashOf(encoded) == hash {
 			return reduce.DecodeRoot(terms, encoded)

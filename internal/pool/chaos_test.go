@@ -86,6 +86,9 @@ func newChaos(t *testing.T, seed uint64) *chaos {
 		if c.random.IntN(20) == 0 {
 			c.follower.reload()
 		}
+		if c.follower.ledger.Pool().Applied%3 == 0 {
+			c.follower.evict()
+		}
 		c.follower.apply(command.CloneVT())
 	}
 	c.lead()

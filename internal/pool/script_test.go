@@ -23,7 +23,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 
 // TestTranscripts plays each file in testdata. Lines at the margin are steps or
 // comments, and indented lines are what came of the step above. Each file is
-// played twice: as it is, and with the ledger loaded afresh wherever it can be.
+// played twice: as it is, and with the ledger loaded afresh, and its sealed jobs evicted, wherever they can be.
 //
 // Workers and values are words. A span is a shard, or a range such as 4-7.
 //
@@ -78,6 +78,9 @@ func play(t *testing.T, text string, reloads bool) string {
 		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
 			if reloads && s.dispatcher == nil {
 				s.reload()
+			}
+			if reloads {
+				s.evict()
 			}
 			s.step(words[0], words[1:])
 			s.checkBooks()

@@ -60,9 +60,9 @@ type Writer interface {
 // then already hold what those entries wrote, so Apply's writes must be
 // idempotent, and Load must read only what Checkpoint wrote.
 type Machine interface {
-	// Load replaces all memory from the store.
+	// Load replaces all memory from the store. Apply and a leader may go on using r until the next Load.
 	Load(r Reader) error
-	// Apply is deterministic, and never reads the store. A reader that starts
+	// Apply is deterministic, and reads only what Checkpoint wrote. A reader that starts
 	// after Apply has begun finds all its writes. It may keep entry, but not
 	// change it. Its result goes to the proposer, and two kinds also speak to
 	// the member itself: [NotUnderstood] and [Digest].

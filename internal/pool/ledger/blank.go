@@ -23,6 +23,10 @@ func (j *Job) makePages() {
 		j.pages = append(j.pages, &page{job: j, number: number, span: span})
 	}
 	j.foldable = make([]bool, len(j.pages))
+	if readBack := j.readBack; readBack != nil {
+		j.readBack = nil
+		readBack(j)
+	}
 }
 
 // Shrink frees the pages of a blank job. The caller must keep no [Page] of it.

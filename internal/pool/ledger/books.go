@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // CheckBooks works out afresh all that the ledger keeps as it goes, for tests and simulators.
@@ -26,7 +28,7 @@ func (l *Ledger) checkLists() error {
 		if j.Open() {
 			open = append(open, j)
 		} else if j.Sealed() && !j.VotesDropped() {
-			recheckBlocks += j.blocks + len(j.pages)
+			recheckBlocks += j.blocks + len(reduce.Kept(j.contract))
 		}
 	}
 	if !slices.Equal(open, l.open) || recheckBlocks != l.recheckBlocks {
@@ -36,6 +38,9 @@ func (l *Ledger) checkLists() error {
 }
 
 func (l *Ledger) checkJob(j *Job) error {
+	if j.readBack != nil {
+		return nil
+	}
 	var settled, accepted uint64
 	for _, p := range j.pages {
 		if j.foldable[p.number] != (!p.folded && p.valued == p.span.Size()) {

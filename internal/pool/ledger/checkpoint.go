@@ -96,7 +96,7 @@ func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 		if !p.job.record.VotesDropped {
 			wholes[i] = p.checkpoint(store)
 		}
-		p.unsaved = false
+		p.unsaved, p.job.idle = false, false
 	}
 	for _, j := range l.unsaved.forgotten {
 		store.DeletePrefix(numberKey(pageKind, j.record.Serial))
@@ -108,12 +108,14 @@ func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 				p.freeze(wholes[i])
 			}
 		}
+		l.evictIdle()
 	}
 }
 
-// Load returns the ledger as it was at the store's last checkpoint.
+// Load returns the ledger as it was at the store's last checkpoint. Later checkpoints must go to the same store.
 func Load(rules Rules, store Reader) (*Ledger, error) {
 	l := New(rules)
+	l.stored = store
 	// In this order: each kind refers only to earlier ones.
 	loaders := []func(Reader) error{
 		loader(poolKind, l.loadPool),
@@ -127,7 +129,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		loader(jobKind, l.loadJob),
 		loader(subtreeKind, l.loadSubtree),
 		loader(batchKind, l.loadBatch),
-		l.loadPages,
+		func(store Reader) error { return l.loadPages(store) },
 	}
 	for _, load := range loaders {
 		if err := load(store); err != nil {
@@ -145,10 +147,10 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 func loader[R any, P interface {
 	*R
 	record
-}](kind byte, add func(key []byte, r P) error,
+}](kind byte, add func(key []byte, r P) error, within ...uint64,
 ) func(Reader) error {
 	return func(store Reader) error {
-		return store.Scan([]byte{kind}, func(key, value []byte) error {
+		return store.Scan(numberKey(kind, within...), func(key, value []byte) error {
 			r := P(new(R))
 			err := r.UnmarshalVT(value)
 			if err == nil {

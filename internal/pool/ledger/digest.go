@@ -30,7 +30,7 @@ const (
 // has records from all over it, and rounds in a row come to every record. A difference in
 // how votes are counted need not wait for that: see [Ledger.hashCount].
 func (l *Ledger) Digest(round uint64) uint64 {
-	d := &digest{round: round, byShards: l.RulesVersion() >= 3, sum: uint64(len(l.workers) + len(l.jobs))}
+	d := &digest{round: round, evictable: l.evictable, byShards: l.RulesVersion() >= 3, sum: uint64(len(l.workers) + len(l.jobs))}
 	d.add(0, l.pool)
 	for _, account := range l.accounts {
 		d.add(0, account)
@@ -85,6 +85,7 @@ func bit(set bool) uint64 {
 type digest struct {
 	round, sum uint64
 	byShards   bool
+	evictable  func(*Job) bool
 	buffer     []byte
 }
 
@@ -109,6 +110,9 @@ func (d *digest) addJobs(jobs []*Job, most, pages int) {
 		d.add(0, j.record)
 		for _, s := range sample(j.subtrees, pages, lap) {
 			d.add(0, s)
+		}
+		if d.evictable(j) {
+			continue // its pages count for nothing until they are counted again, which is in every digest
 		}
 		share := pages / min(len(jobs), most)
 		if d.byShards && j.contract != nil {

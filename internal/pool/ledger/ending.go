@@ -158,6 +158,9 @@ func (l *Ledger) weighIfSealed(j *Job) {
 	if j.Sealed() {
 		j.recheckBlocks = j.blocks + len(j.pages)
 		l.recheckBlocks += j.recheckBlocks
+		if j.small() {
+			l.resident = append(l.resident, j)
+		}
 	}
 }
 
@@ -166,6 +169,7 @@ func (l *Ledger) dropVotes(j *Job) {
 		return
 	}
 	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure, j.firstVotes = true, nil, nil, nil, nil
+	j.firstPages, j.readBack = nil, nil
 	l.remembered, l.recheckBlocks = unlist(l.remembered, j), l.recheckBlocks-j.recheckBlocks
 	j.record.Recounts, l.recounting = nil, unlist(l.recounting, j)
 	l.unsaved.forgotten = append(l.unsaved.forgotten, j)

@@ -59,6 +59,14 @@ func (l *Ledger) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
 // KeptPieces returns the job's first kept subtrees, as far as they are all
 // folded. For a job that has a result, that is all of them.
 func (j *Job) KeptPieces() []Piece {
+	if j.readBack != nil {
+		j.makePages()
+	}
+	return j.KeptPiecesAtHand()
+}
+
+// KeptPiecesAtHand does not read an evicted job back, so its pieces may lack their hashes. No rule may use it.
+func (j *Job) KeptPiecesAtHand() []Piece {
 	if !j.mayHaveResult() || j.Blank() {
 		return nil
 	}

@@ -37,6 +37,11 @@ type Job struct {
 	firstVotes map[WorkerID][]packedSpan
 	// lowestFailure is the first block that is settled on a failure.
 	lowestFailure *block
+	// firstPages has, for a small job, the first page that each worker has voted in.
+	firstPages map[WorkerID]uint16
+	// readBack is set while its pages are evicted. idle says that they have not changed since the last checkpoint.
+	readBack func(*Job)
+	idle     bool
 
 	unsaved bool
 }
@@ -87,6 +92,14 @@ func (l *Ledger) OpenJobs() []*Job { return l.open }
 
 // RememberedJobs returns the jobs that still have their votes, in order of submission.
 func (l *Ledger) RememberedJobs() []*Job { return l.remembered }
+
+// rememberedJob returns nil if the votes of the job with a serial have been dropped.
+func (l *Ledger) rememberedJob(serial uint64) *Job {
+	if at, found := slices.BinarySearchFunc(l.remembered, serial, compareSerial); found {
+		return l.remembered[at]
+	}
+	return nil
+}
 
 func newJob(r *schema.Job) (*Job, error) {
 	j := &Job{record: r}

@@ -98,6 +98,11 @@ type Ledger struct {
 	recounting []*Job // those with recounts left, in the same order
 	// recheckBlocks adds up that of every remembered job.
 	recheckBlocks int
+	resident      []*Job // the small sealed jobs that are not evicted
+
+	// stored is where evicted pages are. A ledger that was not loaded has none, and evicts nothing.
+	stored     Reader
+	unreadable error
 
 	aside func(work func())
 

@@ -158,13 +158,19 @@ func (r pageRef) number() int    { return int(r % reduce.MaxKept) }
 func (l *Ledger) noteVote(p *page, v vote) {
 	p.lastVote = max(p.lastVote, v.Index)
 	w, ref := l.voter(v), refOf(p)
-	if len(w.votedIn) > 0 && w.votedIn[len(w.votedIn)-1] == ref {
+	if p.job.small() {
+		p.job.noteVoter(w.id, p.number)
+	}
+	if l.evictable(p.job) || len(w.votedIn) > 0 && w.votedIn[len(w.votedIn)-1] == ref {
 		return
 	}
 	if len(w.votedIn) == cap(w.votedIn) {
 		slices.Sort(w.votedIn)
 		// The page's own job is not listed yet while it takes over from one that is stopped.
-		forgotten := func(r pageRef) bool { return r.serial() != ref.serial() && l.page(r) == nil }
+		forgotten := func(r pageRef) bool {
+			j := l.rememberedJob(r.serial())
+			return r.serial() != ref.serial() && (j == nil || l.evictable(j))
+		}
 		w.votedIn = slices.DeleteFunc(slices.Compact(w.votedIn), forgotten)
 		w.votedIn = slices.Grow(w.votedIn, max(len(w.votedIn), minVotedIn))
 	}
@@ -172,15 +178,6 @@ func (l *Ledger) noteVote(p *page, v vote) {
 }
 
 const minVotedIn = 8
-
-// page returns nil if the job's votes have been dropped.
-func (l *Ledger) page(r pageRef) *page {
-	at, found := slices.BinarySearchFunc(l.remembered, r.serial(), compareSerial)
-	if !found || r.number() >= l.remembered[at].Pages() {
-		return nil
-	}
-	return l.remembered[at].pages[r.number()]
-}
 
 // restore gives an empty page its blocks, and adds them to its job's totals.
 func (l *Ledger) restore(p *page, blocks []*block) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A page is stored as a record of all its blocks, and then patches that each
@@ -81,8 +80,8 @@ func blocksOf(r *schema.Page) []*block {
 }
 
 // loadPages merges each page's records, which come in order. It restores one
-// page before it reads the next, so that few are ever thawed at once.
-func (l *Ledger) loadPages(store Reader) error {
+// page before it reads the next, so that few are ever thawed at once. Given a serial, it reads only that job's.
+func (l *Ledger) loadPages(store Reader, serial ...uint64) error {
 	var p *page
 	var last *schema.Page
 	var blocks []*block
@@ -100,20 +99,20 @@ func (l *Ledger) loadPages(store Reader) error {
 		}
 	}
 	err := loader(pageKind, func(key []byte, r *schema.Page) error {
-		serial, number := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:])
-		next := l.page(pageRef(serial*reduce.MaxKept + number))
-		switch next {
-		case nil:
+		j, number := l.rememberedJob(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
+		if j == nil || number >= uint64(j.Pages()) {
 			return fmt.Errorf("no job has page %d", number)
-		case p:
+		}
+		next := j.pages[number]
+		if next == p {
 			blocks = mergeBlocks(blocks, blocksOf(r))
-		default:
+		} else {
 			finish()
 			blocks = blocksOf(r)
 		}
 		p, last, next.patches = next, r, binary.BigEndian.Uint64(key[17:])
 		return nil
-	})(store)
+	}, serial...)(store)
 	if err == nil {
 		finish()
 	}

@@ -79,6 +79,12 @@ func (l *Ledger) goOnRecounting() {
 }
 
 func (l *Ledger) advanceRecount(j *Job, r *schema.Recount) (done bool) {
+	if l.evictable(j) {
+		if l.recountBudget <= 0 {
+			return false
+		}
+		defer func() { l.recountBudget -= j.recheckBlocks }() // for reading it back. That comes last, so that the recount gets on.
+	}
 	for ; int(r.Page) < j.Pages(); r.Page++ {
 		p := j.pages[r.Page]
 		if !l.concerns(r, p) {
@@ -98,7 +104,11 @@ func (l *Ledger) concerns(r *schema.Recount, p *page) bool {
 	if r.Worker == 0 {
 		return p.lastVote >= r.Since
 	}
-	_, voted := slices.BinarySearch(l.Worker(WorkerID(r.Worker)).sortedPages(), refOf(p))
+	w := l.Worker(WorkerID(r.Worker))
+	if l.evictable(p.job) {
+		return slices.ContainsFunc(p.blocks(), func(b *block) bool { return voteBy(b, w) != nil })
+	}
+	_, voted := slices.BinarySearch(w.sortedPages(), refOf(p))
 	return voted
 }
 
@@ -119,13 +129,24 @@ func (l *Ledger) recountPage(r *schema.Recount, p *page) int {
 
 // reviewVotesOf has every remembered block that the worker voted on counted again.
 func (l *Ledger) reviewVotesOf(w *Worker) {
-	var last *Job
-	for _, ref := range w.sortedPages() {
-		if p := l.page(ref); p != nil && p.job != last {
-			last = p.job
-			l.recount(p.job, &schema.Recount{Worker: uint32(w.id), Page: uint32(p.number)})
+	for _, j := range l.remembered {
+		if page, voted := w.firstPageIn(j); voted {
+			l.recount(j, &schema.Recount{Worker: uint32(w.id), Page: uint32(page)})
 		}
 	}
+}
+
+func (w *Worker) firstPageIn(j *Job) (number int, voted bool) {
+	if j.small() {
+		first, voted := j.firstPages[w.id]
+		return int(first), voted
+	}
+	pages := w.sortedPages()
+	at, _ := slices.BinarySearchFunc(pages, j.Serial(), func(r pageRef, serial uint64) int { return cmp.Compare(r.serial(), serial) })
+	if at == len(pages) || pages[at].serial() != j.Serial() {
+		return 0, false
+	}
+	return pages[at].number(), true
 }
 
 // sortedPages returns the pages that the worker has voted in.

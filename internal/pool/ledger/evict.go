@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A sealed job's votes are read again only if one of its voters is caught. So once they are in the store, a
+// small job's pages are evicted from memory, and [Job.makePages] reads them back when they are asked for.
+// Coordinators thus differ in which jobs are evicted, and no rule may tell: it may ask only whether a job is [clerk.evictable].
+//
+// Large jobs stay, since to read one back would stop the pool. A few hundred of them reach [Rules.RecheckBlocks].
+
+// maxEvictedShards keeps the reading of one job to some tens of milliseconds.
+const maxEvictedShards = 1 << 16
+
+func (j *Job) small() bool { return j.contract.Shards <= maxEvictedShards }
+
+func (c *clerk) evictable(j *Job) bool { return j.Sealed() && j.small() && c.RulesVersion() >= 3 }
+
+// Err says why evicted pages could not be read back. The ledger is then of no use, and must be loaded afresh.
+func (l *Ledger) Err() error { return l.unreadable }
+
+// evictIdle follows a checkpoint. That may not be in the store yet, so it takes only jobs that were idle at the one before.
+func (l *Ledger) evictIdle() {
+	l.resident = slices.DeleteFunc(l.resident, func(j *Job) bool {
+		if j.record.VotesDropped || l.stored == nil {
+			return true
+		}
+		wasIdle := j.idle
+		j.idle = l.evictable(j) && !j.inDoubt()
+		if wasIdle && j.idle {
+			j.pages, j.foldable, j.readBack = nil, nil, l.readBack
+		}
+		return j.readBack != nil
+	})
+}
+
+// readBack fills an evicted job's pages. Its totals have stayed right.
+func (l *Ledger) readBack(j *Job) {
+	blocks, settled, folded := j.blocks, j.settled, j.folded
+	l.unreadable = cmp.Or(l.unreadable, l.loadPages(l.stored, j.record.Serial))
+	j.blocks, j.settled, j.folded = blocks, settled, folded
+	j.idle, l.resident = false, append(l.resident, j)
+}
+
+// noteVoter keeps what a catch must know of a small job without reading it back.
+func (j *Job) noteVoter(id WorkerID, page int) {
+	if j.firstPages == nil {
+		j.firstPages = map[WorkerID]uint16{}
+	}
+	if first, voted := j.firstPages[id]; !voted || page < int(first) {
+		j.firstPages[id] = uint16(page)
+	}
+}
