@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -32,7 +32,7 @@ var errStillAdmitting = refuse(http.StatusTooManyRequests, "the kernel is still 
 // admissions turns uploaded kernels into the modules that agents run. The pool
 // does this itself, since agents trust that a contract's kernel was admitted.
 type admissions struct {
-	node   *coordinator.Coordinator
+	files  files.Store
 	budget *sandbox.Budget
 	turns  sync.Map // of each analyst to a semaphore
 
@@ -53,9 +53,9 @@ type admission struct {
 	err      error
 }
 
-func newAdmissions(node *coordinator.Coordinator) *admissions {
+func newAdmissions(store files.Store) *admissions {
 	budget := sandbox.NewBudget(func() sandbox.Limits { return sandbox.AdmitLimits })
-	return &admissions{node: node, budget: budget, recent: map[admissionKey]*admission{}}
+	return &admissions{files: store, budget: budget, recent: map[admissionKey]*admission{}}
 }
 
 // admitted returns the hash of the admitted form of a kernel, once that is stored.
@@ -92,8 +92,8 @@ func (a *admissions) forgetIfGone(key admissionKey) {
 }
 
 func (a *admissions) isStored(analyst string, module contract.Hash) (stored bool, err error) {
-	err = a.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		blob := heldBlob(a.node, l, analyst, module)
+	err = a.files.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		blob := a.files.Held(l, analyst, module)
 		stored = blob != nil && blob.IdleSweeps == 0 // an idle one may soon be swept
 		return nil
 	})
@@ -139,7 +139,7 @@ func (a *admissions) rewrite(ctx context.Context, key admissionKey) ([]byte, err
 	defer turn.(*semaphore.Weighted).Release(1)
 
 	module, err := a.budget.Admit(ctx, func(ctx context.Context) ([]byte, error) {
-		blob, err := a.node.OpenBlob(ctx, key.submitted)
+		blob, err := a.files.OpenBlob(ctx, key.submitted)
 		if err != nil {
 			return nil, err
 		}
@@ -161,7 +161,7 @@ func (a *admissions) admit(ctx context.Context, key admissionKey) (contract.Hash
 	for range 2 {
 		stored, err = a.isStored(key.analyst, hash)
 		if err == nil && !stored {
-			_, _, err = a.node.PutBlob(ctx, key.analyst, bytes.NewReader(module))
+			_, _, err = a.files.PutBlob(ctx, key.analyst, bytes.NewReader(module))
 		}
 		if err != nil || stored {
 			break

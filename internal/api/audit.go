@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -16,11 +17,13 @@ func (s *server) getAuditLog(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.node.AuditLog(c.Context(), cmp.Or(int(limit), defaultPageSize))
-	log := client.AuditLog{Entries: make([]client.AuditEntry, len(entries))}
-	for i, entry := range entries {
-		log.Entries[i] = client.AuditEntry{Time: timeOf(entry.Time), Actor: entry.Actor, Action: entry.Action}
-	}
+	log, keep := client.AuditLog{Entries: []client.AuditEntry{}}, cmp.Or(int(limit), defaultPageSize)
+	err = s.node.Replica().Store().Scan(ledger.AuditPrefix(), func(_, value []byte) error {
+		var entry schema.AuditEntry
+		err := entry.UnmarshalVT(value)
+		log.Entries = append(log.Entries[max(0, len(log.Entries)+1-keep):], client.AuditEntry{Time: timeOf(entry.Time), Actor: entry.Actor, Action: entry.Action})
+		return err
+	})
 	return log, err
 }
 

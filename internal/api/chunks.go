@@ -12,7 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
-	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
@@ -30,7 +30,7 @@ func (s *server) findChunks(c *call) (places []ledger.Place, missing []contract.
 			return nil, nil, err
 		}
 	}
-	return s.node.FindChunks(c.account.Name, list.Chunks)
+	return s.files.FindChunks(c.account.Name, list.Chunks)
 }
 
 func (s *server) listMissingChunks(c *call) (any, error) {
@@ -55,10 +55,10 @@ func (s *server) putChunks(c *call) (any, error) {
 	}
 	defer end()
 	defer c.showLife()()
-	pack := coordinator.NewPack(upload, int(c.ContentLength))
+	pack := files.NewPack(upload, int(c.ContentLength))
 	unread := readBatch(c.Body, pack)
-	if chunks, _ := pack.Size(); chunks > 0 {
-		_, err = s.node.PutPack(context.WithoutCancel(c.Context()), c.account.Name, pack)
+	if pack.Chunks() > 0 {
+		_, err = s.files.PutPack(context.WithoutCancel(c.Context()), c.account.Name, pack)
 	}
 	if err == nil {
 		err = unread
@@ -66,17 +66,17 @@ func (s *server) putChunks(c *call) (any, error) {
 	return struct{}{}, err
 }
 
-func readBatch(body io.Reader, pack *coordinator.Pack) error {
+func readBatch(body io.Reader, pack *files.Pack) error {
 	for {
 		var size uint32
 		err := binary.Read(body, binary.BigEndian, &size)
-		switch chunks, _ := pack.Size(); {
+		switch {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 		case size < 1 || size > inputs.MaxChunkBytes:
 			return invalid("a chunk has %d bytes, but must have from 1 to %d", size, inputs.MaxChunkBytes)
-		case chunks == client.MaxBatchChunks:
+		case pack.Chunks() == client.MaxBatchChunks:
 			return invalid("a batch has at most %d chunks", client.MaxBatchChunks)
 		default:
 			err = pack.ReadChunk(body, int(size))
@@ -111,7 +111,7 @@ func (s *server) joinBlob(c *call) (any, error) {
 	case size > contract.MaxWholeInputBytes:
 		return nil, refuse(http.StatusRequestEntityTooLarge, "the file is over the limit of %d GiB", contract.MaxWholeInputBytes>>30)
 	}
-	if size, err = s.node.JoinBlob(c.Context(), c.account.Name, hash, places); errors.Is(err, coordinator.ErrWrongHash) {
+	if size, err = s.files.JoinBlob(c.Context(), c.account.Name, hash, places); errors.Is(err, files.ErrWrongHash) {
 		err = invalid("%v", err)
 	} else if isGone(err) {
 		err = refuse(http.StatusConflict, "some of the file's chunks have been cleared away: upload them again")
@@ -140,7 +140,7 @@ func (s *server) findPacks(c *call, terms *contract.Contract) ([]uint64, error) 
 		if input.Kind == contract.Whole {
 			continue
 		}
-		places, missing, err := s.node.FindChunks(c.account.Name, inputs.HashesOf(indexes[i].Chunks))
+		places, missing, err := s.files.FindChunks(c.account.Name, inputs.HashesOf(indexes[i].Chunks))
 		if err != nil {
 			return nil, err
 		} else if len(missing) > 0 {
@@ -169,7 +169,7 @@ func (s *server) readIndexes(ctx context.Context, all []contract.Input) ([]*inpu
 			return nil, invalid("input %q takes the job's indexes past their limit of %d MiB", input.Name, inputs.MaxIndexBytes>>20)
 		}
 		room -= input.Size
-		blob, err := s.node.OpenBlob(ctx, input.Hash)
+		blob, err := s.files.OpenBlob(ctx, input.Hash)
 		if err == nil {
 			encoded[input.Name], err = io.ReadAll(blob)
 		}

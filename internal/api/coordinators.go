@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -87,6 +88,6 @@ func (s *server) drainCoordinator(c *call) (any, error) {
 }
 
 func (s *server) getBackup(c *call) (any, error) {
-	write := func(w io.Writer) error { return s.node.Backup(c.Context(), w) }
+	write := func(w io.Writer) error { return backup.Write(c.Context(), s.node, w) }
 	return download{"application/octet-stream", "tidepool.backup", write}, s.note(c, "took a backup")
 }

@@ -38,7 +38,7 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 		return blob, err
 	}
 	defer end()
-	blob.Hash, blob.Size, err = s.node.PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(c.response, c.Body, limit))
+	blob.Hash, blob.Size, err = s.files.PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(c.response, c.Body, limit))
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		err = tooLarge
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {

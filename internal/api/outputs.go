@@ -96,5 +96,6 @@ func (s *server) getExport(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.files.Supply(c.Context(), &source)
 	return resumed(c, download{"application/zip", filename(job.view, ".zip"), func(w io.Writer) error { return bundle.Write(w, source) }}), nil
 }

@@ -65,7 +65,7 @@ func (s *server) getReport(c *call) (any, error) {
 			return err
 		}}, err
 	}
-	report, err := s.node.OpenBlob(c.Context(), shown)
+	report, err := s.files.OpenBlob(c.Context(), shown)
 	if c.parameter("raw") == "true" {
 		return download{contentType: "application/octet-stream", filename: "report.html", write: func(w io.Writer) error {
 			_, err := io.Copy(w, report)
@@ -144,7 +144,7 @@ func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (stri
 	if err != nil || len(suspects) == 0 {
 		return "", err
 	}
-	report, err := s.node.OpenBlob(c.Context(), shown)
+	report, err := s.files.OpenBlob(c.Context(), shown)
 	if err != nil {
 		return "", err
 	}

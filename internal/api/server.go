@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/web"
@@ -34,6 +35,7 @@ type Options struct {
 type server struct {
 	Options
 	node        *coordinator.Coordinator
+	files       files.Store
 	limits      *limits
 	admissions  *admissions
 	fleet       reused[client.Fleet]
@@ -50,7 +52,8 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) ht
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &server{Options: options, node: node, limits: newLimits(), admissions: newAdmissions(node)}
+	s := &server{Options: options, node: node, files: files.Store{Node: node}, limits: newLimits()}
+	s.admissions = newAdmissions(s.files)
 	s.reading.all = semaphore.NewWeighted(readingBytes)
 	go s.keepSampling(ctx)
 	mux := http.NewServeMux()

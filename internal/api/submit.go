@@ -148,21 +148,12 @@ func parseAssurance(name string) (schema.Assurance, error) {
 	return 0, invalid(`assurance is %.40q, but must be "screening", "standard" or "strict"`, name)
 }
 
-// heldBlob returns a file only if the analyst has uploaded it. Otherwise a hash would fetch
-// another's data, or show that they have it. One that the pool has lost must be uploaded again.
-func heldBlob(node *coordinator.Coordinator, l *ledger.Ledger, analyst string, hash contract.Hash) *schema.Blob {
-	if blob := l.Blob(hash); slices.Contains(blob.GetHolders(), analyst) && !l.BlobIsLost(blob, node.IsLost) {
-		return blob
-	}
-	return nil
-}
-
 // sizeFiles fills in the size of each whole input or index, or refuses with the list of files to upload.
 func (s *server) sizeFiles(c *call, kernel contract.Hash, terms *contract.Contract) error {
 	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		var missing []contract.Hash
 		sizeOf := func(hash contract.Hash) uint64 {
-			blob := heldBlob(s.node, l, c.account.Name, hash)
+			blob := s.files.Held(l, c.account.Name, hash)
 			if blob == nil && !slices.Contains(missing, hash) {
 				missing = append(missing, hash)
 			}
@@ -214,7 +205,7 @@ func (s *server) lostPacks(l *ledger.Ledger, order *schema.Order) []uint64 {
 	if l.RulesVersion() < 3 || order.Extends != 0 || s.node.Objects().Inventory.Counts().Lost == 0 {
 		return nil
 	}
-	lost := l.LostPacks(s.node.IsLost)
+	lost := l.LostPacks(s.files.IsLost)
 	if slices.ContainsFunc(order.Packs, func(id uint64) bool { return slices.Contains(lost, id) }) {
 		return nil // found only just now
 	}

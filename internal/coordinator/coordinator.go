@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -222,4 +223,11 @@ func (c *Coordinator) wakeWatchers(job uint64) {
 		close(changed)
 		delete(c.watchers, job)
 	}
+}
+
+// NewID returns a random id for a job or an upload. It is never zero.
+func NewID() uint64 {
+	var random [8]byte
+	rand.Read(random[:])
+	return max(binary.BigEndian.Uint64(random[:]), 1)
 }

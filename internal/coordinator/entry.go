@@ -2,10 +2,12 @@ package coordinator
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -48,4 +50,11 @@ func decodeCommand(entry []byte) (*schema.Command, error) {
 		return nil, errors.New("it holds no command")
 	}
 	return command, nil
+}
+
+// RestoreEntry returns the first entry of a restored pool. It raises the epoch.
+func RestoreEntry() []byte {
+	secret := make([]byte, ledger.SecretBytes)
+	rand.Read(secret)
+	return encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, time.Now())
 }

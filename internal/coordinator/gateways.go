@@ -5,25 +5,17 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/coder/websocket"
 
-	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-// LinkHandler serves gateways, at [wire.LinkPath] and [wire.LinkBlobPath]. The caller lets nobody else in.
-func (c *Coordinator) LinkHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+wire.LinkPath, c.serveLink)
-	mux.HandleFunc("GET "+wire.LinkBlobPath+"{hash}", c.serveBlob)
-	return mux
-}
-
-func (c *Coordinator) serveLink(w http.ResponseWriter, r *http.Request) {
+// ServeLink serves a gateway's link. The caller lets nobody else in.
+func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
 	conn, err := websocket.Accept(w, r, nil)
 	if err != nil {
 		return // Accept has answered
@@ -148,19 +140,8 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 	}
 }
 
-func (c *Coordinator) serveBlob(w http.ResponseWriter, r *http.Request) {
-	hash, err := contract.ParseHash(r.PathValue("hash"))
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	switch blob, err := c.openChunkOrBlob(r.Context(), hash); {
-	case errors.Is(err, replica.ErrNotFound):
-		http.NotFound(w, r)
-	case err != nil:
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	default:
-		w.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeContent(w, r, "", time.Time{}, blob)
-	}
+// GatewayRevoked reports whether an operator has shut the gateway out, as far as this coordinator knows.
+func (c *Coordinator) GatewayRevoked(name string) (revoked bool) {
+	c.locked(func() { revoked = slices.Contains(c.core.Ledger().Pool().RevokedGateways, name) })
+	return revoked
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
@@ -17,41 +16,6 @@ type metrics struct {
 	voteWait prometheus.Histogram
 	steps    prometheus.Histogram
 }
-
-func describe(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("tidepool_"+name, help, labels, nil)
-}
-
-var (
-	leadingDesc  = describe("coordinator_leading", "1 on the coordinator that leads.")
-	haltedDesc   = describe("halted", "1 if the pool has stopped because it was rolled back.")
-	rulesDesc    = describe("rules_version", "The version of the rules in force.")
-	differedDesc = describe("state_differences", "Coordinators whose state has differed from the others', as far as this one knows.")
-	// Only the leader reports these.
-	agentsDesc    = describe("agents", "Connected agents.", "standing")
-	slotsDesc     = describe("slots", "Shards that the connected agents can run at once.")
-	busyDesc      = describe("busy_slots", "Slots that hold a lease.")
-	runningDesc   = describe("running_jobs", "Jobs that have not ended.")
-	waitingDesc   = describe("waiting_jobs", "Running jobs that lack agents to run them.")
-	unsettledDesc = describe("unsettled_shards", "Shards of running jobs that still need votes.")
-	disputedDesc  = describe("disputed_jobs", "Sealed jobs on which a recheck disagreed.")
-	expiredDesc   = describe("expired_lease_shards_total", "Shards whose leases expired, since this leader began.")
-	lateDesc      = describe("late_answers_total", "Answers that came after their lease had ended, since this leader began.")
-)
-
-var (
-	diskDesc        = describe("disk_bytes", "The size of the disk that holds the data folder.")
-	roomDesc        = describe("disk_room_bytes", "What that disk has free beyond its reserve.")
-	objectBytesDesc = describe("object_bytes", "The bulk data that this coordinator holds.")
-	missingDesc     = describe("missing_objects", "Objects that this coordinator has yet to fetch.")
-	lostDesc        = describe("lost_objects", "Objects of which it finds no copy anywhere.")
-	cannotStoreDesc = describe("cannot_store", "1 if its last write of an object failed, other than for want of room.")
-	// These are zero on all but the leader.
-	fullDesc      = describe("disks_full", "1 while all work is paused because the disks are full.")
-	stalledDesc   = describe("stalled", "1 while the pool has work and makes no progress.")
-	overruledDesc = describe("overruled_servers", "Servers that have got a value wrong in the last week.")
-	hinderedDesc  = describe("hindered_jobs", "Running jobs that are slowed or stopped by storage.")
-)
 
 func newMetrics(c *Coordinator) *metrics {
 	return &metrics{
@@ -80,44 +44,87 @@ func (m *metrics) observeVotes(count int, waited time.Duration) {
 func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
+	all := samples{m.votes, m.voteWait, m.steps}
+	m.collectState(&all)
+	m.collectStorage(&all)
+	m.collectFleet(&all)
+	m.collectJobs(&all)
+	for _, metric := range all {
+		out <- metric
+	}
+}
+
+type samples []prometheus.Metric
+
+func (s *samples) add(kind prometheus.ValueType, name, help string, value int, labels prometheus.Labels) {
+	*s = append(*s, prometheus.MustNewConstMetric(prometheus.NewDesc("tidepool_"+name, help, nil, labels), kind, float64(value)))
+}
+
+func (s *samples) gauge(name, help string, value int) {
+	s.add(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (s *samples) flag(name, help string, set bool) {
+	if set {
+		s.gauge(name, help, 1)
+	} else {
+		s.gauge(name, help, 0)
+	}
+}
+
+func (m *metrics) collectState(s *samples) {
 	differed := map[string]bool{}
 	for _, member := range m.c.host.Status().Members {
 		if member.Differences > 0 || member.Disagrees {
 			differed[member.Name] = true
 		}
 	}
-	collected := []prometheus.Metric{m.votes, m.voteWait, m.steps, gauge(differedDesc, len(differed))}
-	collected = append(collected, storageMetrics(m.c.objects.Report(), m.c.Health())...)
+	s.gauge("state_differences", "Coordinators whose state has differed from the others', as far as this one knows.", len(differed))
 	m.c.locked(func() {
-		l, dispatcher, err := m.c.core.Leader()
-		collected = append(collected, flag(leadingDesc, err == nil), flag(haltedDesc, m.c.core.ledger.Pool().Halted != ""))
-		collected = append(collected, gauge(rulesDesc, int(m.c.core.ledger.RulesVersion())))
-		if err == nil {
-			collected = append(collected, leaderMetrics(l, dispatcher)...)
+		l, dispatcher, notLeading := m.c.core.Leader()
+		s.flag("coordinator_leading", "1 on the coordinator that leads.", notLeading == nil)
+		s.flag("halted", "1 if the pool has stopped because it was rolled back.", m.c.core.ledger.Pool().Halted != "")
+		s.gauge("rules_version", "The version of the rules in force.", int(m.c.core.ledger.RulesVersion()))
+		if notLeading != nil {
+			return
 		}
+		expired, late := dispatcher.Losses()
+		s.add(prometheus.CounterValue, "expired_lease_shards_total", "Shards whose leases expired, since this leader began.", int(expired), nil)
+		s.add(prometheus.CounterValue, "late_answers_total", "Answers that came after their lease had ended, since this leader began.", int(late), nil)
+		s.gauge("disputed_jobs", "Sealed jobs on which a recheck disagreed.", len(slices.DeleteFunc(slices.Clone(l.DisputedJobs()), (*ledger.Job).Deleted)))
 	})
-	for _, metric := range slices.Concat(collected, m.fleetMetrics(), m.jobMetrics()) {
-		out <- metric
-	}
 }
 
-// fleetMetrics returns none unless this coordinator leads.
-func (m *metrics) fleetMetrics() []prometheus.Metric {
-	fleet, err := m.c.Fleet("")
-	if err != nil {
-		return nil
+func (m *metrics) collectStorage(s *samples) {
+	report, health := m.c.objects.Report(), m.c.Health()
+	s.gauge("disk_bytes", "The size of the disk that holds the data folder.", int(report.TotalBytes))
+	s.gauge("disk_room_bytes", "What that disk has free beyond its reserve.", int(report.Room()))
+	s.gauge("object_bytes", "The bulk data that this coordinator holds.", int(report.HeldBytes))
+	s.gauge("missing_objects", "Objects that this coordinator has yet to fetch.", report.Missing)
+	s.gauge("lost_objects", "Objects of which it finds no copy anywhere.", report.Lost)
+	s.flag("cannot_store", "1 if its last write of an object failed, other than for want of room.", report.Trouble != "")
+	// These are zero on all but the leader.
+	s.flag("disks_full", "1 while all work is paused because the disks are full.", health.Full)
+	s.flag("stalled", "1 while the pool has work and makes no progress.", health.Stall != "")
+	s.gauge("overruled_servers", "Servers that have got a value wrong in the last week.", health.Overruled)
+	s.gauge("hindered_jobs", "Running jobs that are slowed or stopped by storage.", len(health.Hindrances))
+}
+
+func (m *metrics) collectFleet(s *samples) {
+	fleet, notLeading := m.c.Fleet("")
+	if notLeading != nil {
+		return
 	}
-	collected := []prometheus.Metric{gauge(slotsDesc, fleet.Slots), gauge(busyDesc, fleet.BusySlots)}
+	s.gauge("slots", "Shards that the connected agents can run at once.", fleet.Slots)
+	s.gauge("busy_slots", "Slots that hold a lease.", fleet.BusySlots)
 	for _, standing := range []ledger.Standing{ledger.Novice, ledger.Trusted, ledger.Caught} {
-		collected = append(collected, gauge(agentsDesc, fleet.Standings[standing], string(standing)))
+		s.add(prometheus.GaugeValue, "agents", "Connected agents.", fleet.Standings[standing], prometheus.Labels{"standing": string(standing)})
 	}
-	return collected
 }
 
-// jobMetrics returns none unless this coordinator leads.
-func (m *metrics) jobMetrics() []prometheus.Metric {
+func (m *metrics) collectJobs(s *samples) {
 	var running, waiting, unsettled int
-	err := m.c.WalkJobs(func(j *ledger.Job, d *dispatch.Dispatcher) bool {
+	notLeading := m.c.WalkJobs(func(j *ledger.Job, d *dispatch.Dispatcher) bool {
 		if j.Running() {
 			running++
 			unsettled += int(j.Unsettled())
@@ -127,42 +134,9 @@ func (m *metrics) jobMetrics() []prometheus.Metric {
 		}
 		return true
 	})
-	if err != nil {
-		return nil
+	if notLeading == nil {
+		s.gauge("running_jobs", "Jobs that have not ended.", running)
+		s.gauge("waiting_jobs", "Running jobs that lack agents to run them.", waiting)
+		s.gauge("unsettled_shards", "Shards of running jobs that still need votes.", unsettled)
 	}
-	return []prometheus.Metric{gauge(runningDesc, running), gauge(waitingDesc, waiting), gauge(unsettledDesc, unsettled)}
-}
-
-func leaderMetrics(l *ledger.Ledger, dispatcher *dispatch.Dispatcher) []prometheus.Metric {
-	disputed := 0
-	for _, j := range l.DisputedJobs() {
-		if !j.Deleted() {
-			disputed++
-		}
-	}
-	expired, late := dispatcher.Losses()
-	return []prometheus.Metric{
-		gauge(disputedDesc, disputed),
-		prometheus.MustNewConstMetric(expiredDesc, prometheus.CounterValue, float64(expired)),
-		prometheus.MustNewConstMetric(lateDesc, prometheus.CounterValue, float64(late)),
-	}
-}
-
-func storageMetrics(report objects.Report, health *Health) []prometheus.Metric {
-	return []prometheus.Metric{
-		gauge(diskDesc, int(report.TotalBytes)), gauge(roomDesc, int(report.Room())), gauge(objectBytesDesc, int(report.HeldBytes)),
-		gauge(missingDesc, report.Missing), gauge(lostDesc, report.Lost), flag(cannotStoreDesc, report.Trouble != ""),
-		flag(fullDesc, health.Full), flag(stalledDesc, health.Stall != ""), gauge(hinderedDesc, len(health.Hindrances)), gauge(overruledDesc, health.Overruled),
-	}
-}
-
-func gauge(desc *prometheus.Desc, value int, labels ...string) prometheus.Metric {
-	return prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
-}
-
-func flag(desc *prometheus.Desc, set bool) prometheus.Metric {
-	if set {
-		return gauge(desc, 1)
-	}
-	return gauge(desc, 0)
 }

@@ -1,13 +1,14 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -24,20 +25,26 @@ const (
 	DefaultHeartbeat = 10 * time.Second
 )
 
-// A reign is what a leader knows beyond the ledger. It ends with its leadership,
-// and callbacks that come later find that they belong to another.
-type reign struct {
+// A tenure is what every part of a [reign] needs. It ends with the leadership, and callbacks that come later find that it is over.
+type tenure struct {
 	*Core
 	term       uint64
 	dispatcher *dispatch.Dispatcher
+}
+
+func (t *tenure) over() bool { return t.reign == nil || t.reign.tenure != t }
+
+// A reign is what a leader knows beyond the ledger.
+type reign struct {
+	*tenure
+	sessionTable
+
 	began      time.Duration
 	lastReport time.Duration
 	started    bool
 	lastSweep  time.Duration
 	comparison comparison
 
-	sessions []*session // attached, by worker id
-	lastBans lastBans
 	ballot   ballot
 	sealers  []*sealer // one for each running job, but for those that only wait
 	sealerOf map[uint64]*sealer
@@ -51,9 +58,10 @@ type reign struct {
 }
 
 func newReign(c *Core) *reign {
-	r := &reign{Core: c, term: c.log.Status().Term, sealerOf: map[uint64]*sealer{}, keepers: newKeepers(), stamps: newStamps(c.ledger)}
+	t := &tenure{Core: c, term: c.log.Status().Term}
+	r := &reign{tenure: t, sealerOf: map[uint64]*sealer{}, keepers: newKeepers(), stamps: newStamps(c.ledger)}
+	r.sessionTable = newSessionTable(t, r.resumeUpload)
 	r.held, r.fetching.waiting = newHoldings(), map[place][]*heldValue{}
-	r.lastBans = lastBansOf(c.ledger.Workers())
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j, !j.Blank())
 	}
@@ -62,8 +70,6 @@ func newReign(c *Core) *reign {
 	r.began, r.lastReport, r.lastSweep = now, now, now
 	return r
 }
-
-func (r *reign) over() bool { return r.reign != r }
 
 func (r *reign) tick() {
 	if now := r.config.Uptime(); !r.started && (now-r.lastReport >= reportPatience || now-r.began >= longestReports) {
@@ -111,31 +117,9 @@ func (r *reign) observe(command *schema.Command, outcome ledger.Outcome) {
 		}
 	}
 	r.followValues(command, outcome)
-	if outcome.Err != nil {
-		return
+	if outcome.Err == nil {
+		r.applyToSessions(command, outcome)
 	}
-	switch op := command.Op.(type) {
-	case *schema.Command_Ban:
-		if op.Ban.Banned {
-			r.shutOut(r.ledger.Worker(outcome.Worker))
-		}
-	case *schema.Command_OldestAgent:
-		for _, s := range r.sessions {
-			if s != nil {
-				r.refuseIfTooOld(s)
-			}
-		}
-	case *schema.Command_HeartbeatMs:
-		for _, s := range r.sessions {
-			if s != nil {
-				r.welcome(s)
-			}
-		}
-	}
-}
-
-func (r *reign) heartbeat() time.Duration {
-	return cmp.Or(time.Duration(r.ledger.Pool().HeartbeatMs)*time.Millisecond, DefaultHeartbeat)
 }
 
 // An outbox turns the dispatcher's decisions into frames and proposals.
@@ -181,4 +165,51 @@ func poolLease(lease *wire.Lease) dispatch.Lease {
 
 func poolSpan(block *wire.Block) reduce.Block {
 	return reduce.Block{Start: block.GetStart(), Level: uint8(min(block.GetLevel(), 255))}
+}
+
+func (r *reign) handle(l *Link, event *wire.Event, findings []finding) {
+	if event.Attach != nil && l.sessions[event.Session] == nil {
+		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach, window: firstWindow}
+		l.sessions[s.id] = s
+		s.version = strings.Clone(s.hello.Version)
+		r.admit(s)
+	}
+	s := l.sessions[event.Session]
+	switch {
+	case s == nil:
+		return
+	case s.worker != nil:
+		r.hear(s, event, findings)
+	case event.Capacity != nil:
+		s.hello.Capacity = event.Capacity
+	}
+	if event.Detach {
+		r.detach(s)
+	}
+}
+
+func (r *reign) hear(s *session, event *wire.Event, findings []finding) {
+	now := r.config.Uptime()
+	for i, answer := range event.Answers {
+		if i%prefetch.Batch == 0 {
+			r.prefetchAnswers(event.Answers[i:])
+		}
+		if r.takeAnswer(now, s, answer, findings[i]); s.ended {
+			return
+		}
+	}
+	if event.Capacity != nil {
+		r.dispatcher.SetCapacity(now, s.worker.ID(), poolCapacity(event.Capacity))
+	}
+	for _, piece := range event.Pieces {
+		r.takePiece(now, s, piece)
+	}
+	for _, progress := range event.Progress {
+		block := progress.GetBlock()
+		r.dispatcher.Progress(now, s.worker.ID(), block.GetJob(), poolSpan(block), float64(progress.GetRunSeconds()), progress.GetLoading())
+	}
+	for _, block := range event.Released {
+		r.giveUpValue(s, block)
+		r.dispatcher.Release(now, s.worker.ID(), block.GetJob(), poolSpan(block))
+	}
 }

@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/inputs"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -87,7 +85,7 @@ func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce
 	return nil, 0, err
 }
 
-// Export returns what [bundle.Write] needs to write a sealed job's export.
+// Export returns what [bundle.Write] needs to write a sealed job's export, but for its files.
 func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Source, err error) {
 	var pieces []ledger.Piece
 	err = c.readJob(ctx, id, func(j *ledger.Job) error {
@@ -97,11 +95,6 @@ func (c *Coordinator) Export(ctx context.Context, id uint64) (source bundle.Sour
 		source.Signed, source.Contract, pieces = j.Result().Seal, j.Contract(), j.KeptPieces()
 		return nil
 	})
-	source.Blob = func(hash contract.Hash) (io.ReadCloser, error) {
-		blob, err := c.OpenBlob(ctx, hash)
-		return io.NopCloser(blob), err
-	}
-	source.Chunk = func(_ int, chunk inputs.Chunk) ([]byte, error) { return c.ReadChunk(ctx, chunk.Hash) }
 	source.Subtree = func(index int, _ reduce.Block) (value []byte, err error) {
 		err = c.keeper(ctx).Read(pieces[index], func(encoded []byte) error { value = bytes.Clone(encoded); return nil })
 		return value, err

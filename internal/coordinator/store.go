@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -22,8 +21,8 @@ import (
 // ErrNotStored means that too few coordinators could take an object just now.
 var ErrNotStored = errors.New("the pool cannot store this now")
 
-// openShelves returns the folder of a coordinator whose data folder is locked, and its bucket if it has one.
-func openShelves(config Config) (folder *objects.Folder, bucket *objects.Bucket, err error) {
+// OpenShelves returns the folder of a coordinator whose data folder is locked, and its bucket if it has one.
+func (config Config) OpenShelves() (folder *objects.Folder, bucket *objects.Bucket, err error) {
 	if config.Bucket != nil {
 		if bucket, err = objects.OpenBucket(*config.Bucket); err != nil {
 			return nil, nil, err
@@ -34,7 +33,7 @@ func openShelves(config Config) (folder *objects.Folder, bucket *objects.Bucket,
 }
 
 func (c *Coordinator) openObjects(config Config, inventory *objects.Inventory) error {
-	folder, bucket, err := openShelves(config)
+	folder, bucket, err := config.OpenShelves()
 	if err != nil {
 		return err
 	}
@@ -103,9 +102,9 @@ type reports struct{ c *Coordinator }
 
 func (r reports) Reports() []objects.Report { return r.c.objects.Reports() }
 
-// PutObjects puts each of parts on a majority of disks, or in the bucket, and then does the command that
-// refers to them. The error may also be [objects.ErrFull]. If the command is not done, they are deleted.
-func (c *Coordinator) PutObjects(ctx context.Context, parts [][]byte, command func([]*schema.Object) *schema.Command) (ledger.Outcome, error) {
+// PutObject puts data on a majority of disks, or in the bucket, and then does the command that
+// refers to it. The error may also be [objects.ErrFull]. If the command is not done, the object is deleted.
+func (c *Coordinator) PutObject(ctx context.Context, data []byte, command func(*schema.Object) *schema.Command) (ledger.Outcome, error) {
 	var r *reign
 	var p permit
 	err := c.Peek(func(*ledger.Ledger, *dispatch.Dispatcher) error {
@@ -117,18 +116,10 @@ func (c *Coordinator) PutObjects(ctx context.Context, parts [][]byte, command fu
 		return ledger.Outcome{}, err
 	}
 
-	stored := make([]*schema.Object, len(parts))
-	var puts errgroup.Group
-	for i, data := range parts {
-		puts.Go(func() error {
-			name := objects.NameOf(p.stamp, data)
-			stored[i] = objectOf(name)
-			return c.objects.Put(ctx, name, data)
-		})
-	}
-	err = puts.Wait()
+	name := objects.NameOf(p.stamp, data)
+	err = c.objects.Put(ctx, name, data)
 
-	done, naming := make(chan ledger.Outcome, 1), command(stored)
+	done, naming := make(chan ledger.Outcome, 1), command(objectOf(name))
 	c.locked(func() {
 		switch safe := r.returnPermit(p); {
 		case r.over() || !safe:
@@ -140,14 +131,4 @@ func (c *Coordinator) PutObjects(ctx context.Context, parts [][]byte, command fu
 		}
 	})
 	return awaitOutcome(ctx, done)
-}
-
-// GetObject returns an object from any holder, checked against its hash.
-func (c *Coordinator) GetObject(ctx context.Context, object *schema.Object) ([]byte, error) {
-	return c.objects.Get(ctx, nameOf(object))
-}
-
-// ReadObject returns a part of an object, unchecked. If it proves wrong, [Coordinator.GetObject] finds a sound copy.
-func (c *Coordinator) ReadObject(ctx context.Context, object *schema.Object, part objects.Range) ([]byte, error) {
-	return c.objects.Read(ctx, nameOf(object), part)
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/api"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/coordinator/backup"
+	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
@@ -77,7 +79,7 @@ func isReady(status replica.Status) error {
 
 // coordinatorRoutes gives each path to the one role that needs it.
 func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, public http.Handler) http.Handler {
-	link := pki.Only(pki.Gateway, untilRevoked(c, c.LinkHandler()))
+	forGateways := func(next http.Handler) http.Handler { return pki.Only(pki.Gateway, untilRevoked(c, next)) }
 	nodes := http.NewServeMux()
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
 	nodes.Handle(objects.PathPrefix, forKeepers(c, c.Objects()))
@@ -86,10 +88,10 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 		c.ServeGreeting(w, r, pki.PeerOf(r).Name)
 	}))))
 	nodes.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, keeper.Handler(c.DoTask)))
-	nodes.Handle(wire.LinkPath, link)
-	nodes.Handle(wire.LinkBlobPath, link)
+	nodes.Handle("GET "+wire.LinkPath, forGateways(http.HandlerFunc(c.ServeLink)))
+	nodes.Handle("GET "+wire.LinkBlobPath+"{hash}", forGateways(files.Store{Node: c}))
 	nodes.Handle("POST "+renewPath, renewalHandler(c, authority))
-	public = pki.Only(pki.Gateway, untilRevoked(c, public))
+	public = forGateways(public)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(gateway.PublicHeader) != "" {
@@ -135,5 +137,32 @@ func untilRevoked(c *coordinator.Coordinator, next http.Handler) http.Handler {
 			}
 		}()
 		next.ServeHTTP(w, r.WithContext(ctx))
+	})
+}
+
+// Restore fills a stopped coordinator's empty data folder from a backup file,
+// or from a surviving data folder. The pool's other coordinators, as its
+// settings list them, must start empty.
+func Restore(config *Config, from string) error {
+	if config.Coordinator == nil {
+		return fmt.Errorf("%s is not set up as a coordinator", config.Name)
+	}
+	return backup.Restore(context.Background(), coordinator.Config{Replica: config.replica(nil), Bucket: config.Coordinator.Bucket}, from)
+}
+
+// withTunnels lets clients reach the API either as a gateway's requests, or through a tunnel that it cannot read.
+func (s *server) withTunnels(identity *pki.Identity, api http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, tunnel *http.Request) {
+		if tunnel.URL.Path != pki.TunnelPath {
+			api.ServeHTTP(w, tunnel)
+			return
+		}
+		inside := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			// The API still needs to know which gateway a request came through, and from what address.
+			r.TLS, r.Header["X-Forwarded-For"] = tunnel.TLS, tunnel.Header["X-Forwarded-For"]
+			api.ServeHTTP(w, r)
+		})}
+		s.limit(inside)
+		identity.ServeTunnel(w, tunnel, inside)
 	})
 }

@@ -1,35 +1,33 @@
-package coordinator
+// Package backup writes all that a pool has stored into one file, and makes a coordinator's data folder from that.
+package backup
 
 import (
 	"bufio"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
-	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // A backup is backupLine, a snapshot, and an archive of objects. That of a pool without objects is the snapshot alone.
 const backupLine = "tidepool backup 2\n"
 
-// Backup writes everything that was committed before the call, on the leader, which goes on working meanwhile.
-func (c *Coordinator) Backup(ctx context.Context, w io.Writer) error {
-	defer c.objects.PinOnOthers(ctx)()
+// Write writes everything that was committed before the call, on the leader, which goes on working meanwhile.
+func Write(ctx context.Context, c *coordinator.Coordinator, w io.Writer) error {
+	defer c.Objects().PinOnOthers(ctx)()
 	// The snapshot is taken between now and its first byte, so the pin has all its objects.
-	pin := c.objects.Inventory.PinAll()
+	pin := c.Objects().Inventory.PinAll()
 	defer pin.Release()
 	var names []objects.Name
-	err := c.host.Backup(ctx, prefacedWriter{w, sync.OnceValue(func() (err error) {
+	err := c.Replica().Backup(ctx, prefacedWriter{w, sync.OnceValue(func() (err error) {
 		if names = pin.Names(); len(names) > 0 {
 			_, err = io.WriteString(w, backupLine)
 		}
@@ -38,7 +36,7 @@ func (c *Coordinator) Backup(ctx context.Context, w io.Writer) error {
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	return c.objects.WriteArchive(ctx, w, names)
+	return c.Objects().WriteArchive(ctx, w, names)
 }
 
 type prefacedWriter struct {
@@ -54,11 +52,11 @@ func (p prefacedWriter) Write(data []byte) (int, error) {
 }
 
 // Restore fills a stopped coordinator's empty data folder from a backup file, or from a surviving data folder.
-func Restore(ctx context.Context, config Config, from string) error {
+func Restore(ctx context.Context, config coordinator.Config, from string) error {
 	member := config.Replica
 	if info, err := os.Stat(from); err == nil && info.IsDir() {
 		member.RestoreRest = func() error { return restoreObjects(ctx, config, objectsOfFolder(ctx, from)) }
-		return replica.Salvage(member, from, restoreEntry())
+		return replica.Salvage(member, from, coordinator.RestoreEntry())
 	}
 	file, err := os.Open(from)
 	if err != nil {
@@ -72,13 +70,13 @@ func Restore(ctx context.Context, config Config, from string) error {
 			return restoreObjects(ctx, config, func(take takeObject) error { return objects.ReadArchive(backup, take) })
 		}
 	}
-	return replica.Restore(member, backup, restoreEntry())
+	return replica.Restore(member, backup, coordinator.RestoreEntry())
 }
 
 type takeObject = func(objects.Name, []byte) error
 
-func restoreObjects(ctx context.Context, config Config, all func(takeObject) error) error {
-	folder, bucket, err := openShelves(config)
+func restoreObjects(ctx context.Context, config coordinator.Config, all func(takeObject) error) error {
+	folder, bucket, err := config.OpenShelves()
 	if err != nil {
 		return err
 	}
@@ -112,11 +110,4 @@ func objectsOfFolder(ctx context.Context, data string) func(takeObject) error {
 		}
 		return nil
 	}
-}
-
-// restoreEntry returns the first entry of a restored pool. It raises the epoch.
-func restoreEntry() []byte {
-	secret := make([]byte, ledger.SecretBytes)
-	rand.Read(secret)
-	return encodeCommand(&schema.Command{Actor: "restore", Op: &schema.Command_NewEpoch{NewEpoch: secret}}, time.Now())
 }

@@ -1,33 +1,36 @@
-package coordinator
+// Package files stores what analysts upload: kernels, inputs and reports.
+//
+// A file comes in chunks, which are put on disks several at a time, as a [Pack]. A blob is a whole
+// file, and lists its chunks. The ledger says which chunk is where, and who has uploaded it.
+package files
 
 import (
 	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
+	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/inputs"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
+// A Store is a pool's files, as its leader has them.
+type Store struct{ Node *coordinator.Coordinator }
+
 // partsInPack is how many megabytes of a streamed upload are stored at once.
 const partsInPack = 8
 
-// NewID returns a random id for a job or an upload. It is never zero.
-func NewID() uint64 {
-	var random [8]byte
-	rand.Read(random[:])
-	return max(binary.BigEndian.Uint64(random[:]), 1)
-}
-
 // PutBlob stores all of r on a majority of disks, and makes holder one of its holders.
-func (c *Coordinator) PutBlob(ctx context.Context, holder string, r io.Reader) (hash contract.Hash, size uint64, err error) {
+func (s Store) PutBlob(ctx context.Context, holder string, r io.Reader) (hash contract.Hash, size uint64, err error) {
 	var upload contract.Hash
 	rand.Read(upload[:])
 	blob, hasher, buffer, pack := new(schema.Blob), sha256.New(), make([]byte, ledger.PartBytes+bytes.MinRead), NewPack(upload, 0)
@@ -41,8 +44,8 @@ func (c *Coordinator) PutBlob(ctx context.Context, holder string, r io.Reader) (
 			blob.Size += uint64(len(data))
 			_ = pack.ReadChunk(bytes.NewReader(data), len(data)) // the bytes are all there
 		}
-		if chunks, _ := pack.Size(); chunks == partsInPack || ended && chunks > 0 {
-			extent, err := c.PutPack(ctx, holder, pack)
+		if pack.chunks == partsInPack || ended && pack.chunks > 0 {
+			extent, err := s.PutPack(ctx, holder, pack)
 			if err != nil {
 				return hash, 0, err
 			}
@@ -50,7 +53,7 @@ func (c *Coordinator) PutBlob(ctx context.Context, holder string, r io.Reader) (
 		}
 	}
 	blob.Hash = hasher.Sum(hash[:0])
-	_, err = c.Do(ctx, &schema.Command{Actor: holder, Op: &schema.Command_AddBlob{AddBlob: blob}})
+	_, err = s.Node.Do(ctx, &schema.Command{Actor: holder, Op: &schema.Command_AddBlob{AddBlob: blob}})
 	return hash, blob.Size, err
 }
 
@@ -62,10 +65,10 @@ func readChunk(r io.Reader, buffer []byte) ([]byte, error) {
 }
 
 // OpenBlob returns a kernel, input or report, or [replica.ErrNotFound].
-func (c *Coordinator) OpenBlob(ctx context.Context, hash contract.Hash) (io.ReadSeeker, error) {
+func (s Store) OpenBlob(ctx context.Context, hash contract.Hash) (io.ReadSeeker, error) {
 	var upload, size uint64
 	var places []ledger.Place
-	err := c.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+	err := s.Node.Read(ctx, func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		blob := l.Blob(hash)
 		if blob == nil {
 			return fmt.Errorf("blob %s: %w", hash, replica.ErrNotFound)
@@ -78,11 +81,11 @@ func (c *Coordinator) OpenBlob(ctx context.Context, hash contract.Hash) (io.Read
 		return nil, err
 	}
 	if upload == 0 {
-		return c.openPlaces(ctx, places), nil
+		return s.openPlaces(ctx, places), nil
 	}
 	logged := &chunkReader{load: func(offset int64) (int64, []byte, error) {
 		start := offset - offset%ledger.PartBytes
-		chunk, err := c.host.Store().Get(ledger.ChunkKey(upload, uint64(start)))
+		chunk, err := s.Node.Replica().Store().Get(ledger.ChunkKey(upload, uint64(start)))
 		return start, chunk, err
 	}}
 	return io.NewSectionReader(logged, 0, int64(size)), nil
@@ -109,4 +112,22 @@ func (r *chunkReader) ReadAt(p []byte, offset int64) (n int, err error) {
 		n += copy(p[n:], r.chunk[at-r.start:])
 	}
 	return n, nil
+}
+
+// Supply gives an export its kernel and inputs.
+func (s Store) Supply(ctx context.Context, source *bundle.Source) {
+	source.Blob = func(hash contract.Hash) (io.ReadCloser, error) {
+		blob, err := s.OpenBlob(ctx, hash)
+		return io.NopCloser(blob), err
+	}
+	source.Chunk = func(_ int, chunk inputs.Chunk) ([]byte, error) { return s.ReadChunk(ctx, chunk.Hash) }
+}
+
+// Held returns a file only if the analyst has uploaded it. Otherwise a hash would fetch
+// another's data, or show that they have it. One that the pool has lost must be uploaded again.
+func (s Store) Held(l *ledger.Ledger, analyst string, hash contract.Hash) *schema.Blob {
+	if blob := l.Blob(hash); slices.Contains(blob.GetHolders(), analyst) && !l.BlobIsLost(blob, s.IsLost) {
+		return blob
+	}
+	return nil
 }

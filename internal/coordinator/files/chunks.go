@@ -1,4 +1,4 @@
-package coordinator
+package files
 
 import (
 	"bytes"
@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
@@ -24,15 +26,15 @@ const lookupsAtOnce = 2048
 
 // A Pack gathers chunks that are to be stored as one object.
 type Pack struct {
-	// Upload names the file that the chunks belong to, so that they are kept while more of it comes.
-	Upload      contract.Hash
+	// upload names the file that the chunks belong to, so that they are kept while more of it comes.
+	upload      contract.Hash
 	data, table []byte
 	chunks      int
 }
 
 // NewPack returns an empty pack, with room for so many bytes.
 func NewPack(upload contract.Hash, room int) *Pack {
-	return &Pack{Upload: upload, data: make([]byte, 0, room)}
+	return &Pack{upload: upload, data: make([]byte, 0, room)}
 }
 
 // ReadChunk adds the next size bytes of r as a chunk. After an error, the pack is as it was.
@@ -46,29 +48,29 @@ func (p *Pack) ReadChunk(r io.Reader, size int) error {
 	return nil
 }
 
-// Size returns the pack's chunks and bytes so far.
-func (p *Pack) Size() (chunks, bytes int) { return p.chunks, len(p.data) }
+// Chunks returns how many the pack has so far.
+func (p *Pack) Chunks() int { return p.chunks }
 
 // PutPack stores an analyst's chunks on a majority of disks, and returns them as an extent.
-func (c *Coordinator) PutPack(ctx context.Context, analyst string, p *Pack) (*schema.Extent, error) {
-	outcome, err := c.PutObjects(ctx, [][]byte{p.data}, func(stored []*schema.Object) *schema.Command {
-		pack := &schema.Pack{Object: stored[0], Table: p.table, Upload: binary.BigEndian.Uint64(p.Upload[:])}
+func (s Store) PutPack(ctx context.Context, analyst string, p *Pack) (*schema.Extent, error) {
+	outcome, err := s.Node.PutObject(ctx, p.data, func(stored *schema.Object) *schema.Command {
+		pack := &schema.Pack{Object: stored, Table: p.table, Upload: binary.BigEndian.Uint64(p.upload[:])}
 		return &schema.Command{Actor: analyst, Op: &schema.Command_AddPack{AddPack: pack}}
 	})
 	return &schema.Extent{Pack: outcome.Pack, Count: uint32(p.chunks)}, err
 }
 
 // IsLost reports whether no copy of an object has been found. What it held then counts as not uploaded, so that it can be sent again.
-func (c *Coordinator) IsLost(object *schema.Object) bool {
-	return c.objects.Inventory.IsLost(nameOf(object))
+func (s Store) IsLost(object *schema.Object) bool {
+	return s.Node.Objects().Inventory.IsLost(objects.Name(ledger.NameOf(object)))
 }
 
 // FindChunks returns the places of the chunks that an analyst has uploaded, in order, and the hashes of the others.
-func (c *Coordinator) FindChunks(analyst string, hashes []contract.Hash) (places []ledger.Place, missing []contract.Hash, err error) {
+func (s Store) FindChunks(analyst string, hashes []contract.Hash) (places []ledger.Place, missing []contract.Hash, err error) {
 	for batch := range slices.Chunk(hashes, lookupsAtOnce) {
-		err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		err := s.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 			for _, hash := range batch {
-				if place, ok := l.Chunk(analyst, hash, c.IsLost); ok {
+				if place, ok := l.Chunk(analyst, hash, s.IsLost); ok {
 					places = append(places, place)
 				} else {
 					missing = append(missing, hash)
@@ -84,11 +86,11 @@ func (c *Coordinator) FindChunks(analyst string, hashes []contract.Hash) (places
 }
 
 // ReadChunk returns a chunk, whoever uploaded it, or [replica.ErrNotFound].
-func (c *Coordinator) ReadChunk(ctx context.Context, hash contract.Hash) ([]byte, error) {
+func (s Store) ReadChunk(ctx context.Context, hash contract.Hash) ([]byte, error) {
 	var place ledger.Place
-	err := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) (err error) {
+	err := s.Node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) (err error) {
 		var ok bool
-		if place, ok = l.AnyChunk(hash, c.IsLost); !ok {
+		if place, ok = l.AnyChunk(hash, s.IsLost); !ok {
 			return fmt.Errorf("chunk %s: %w", hash, replica.ErrNotFound)
 		}
 		return nil
@@ -96,25 +98,25 @@ func (c *Coordinator) ReadChunk(ctx context.Context, hash contract.Hash) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	return c.readPlace(ctx, place)
+	return s.readPlace(ctx, place)
 }
 
-// openChunkOrBlob returns whatever has the hash, for a gateway.
-func (c *Coordinator) openChunkOrBlob(ctx context.Context, hash contract.Hash) (io.ReadSeeker, error) {
-	chunk, err := c.ReadChunk(ctx, hash)
+func (s Store) openChunkOrBlob(ctx context.Context, hash contract.Hash) (io.ReadSeeker, error) {
+	chunk, err := s.ReadChunk(ctx, hash)
 	if errors.Is(err, replica.ErrNotFound) {
-		return c.OpenBlob(ctx, hash)
+		return s.OpenBlob(ctx, hash)
 	}
 	return bytes.NewReader(chunk), err
 }
 
 // readPlace reads only the chunk, unless that is damaged. Reading its whole pack then finds a sound copy, and mends this one.
-func (c *Coordinator) readPlace(ctx context.Context, place ledger.Place) ([]byte, error) {
-	chunk, err := c.ReadObject(ctx, place.Object(), objects.Range{Offset: place.Offset(), Length: place.Size()})
+func (s Store) readPlace(ctx context.Context, place ledger.Place) ([]byte, error) {
+	name := objects.Name(ledger.NameOf(place.Object()))
+	chunk, err := s.Node.Objects().Read(ctx, name, objects.Range{Offset: place.Offset(), Length: place.Size()})
 	if err == nil && contract.HashOf(chunk) == place.Hash() {
 		return chunk, nil
 	}
-	pack, err := c.GetObject(ctx, place.Object())
+	pack, err := s.Node.Objects().Get(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -125,8 +127,8 @@ func (c *Coordinator) readPlace(ctx context.Context, place ledger.Place) ([]byte
 var ErrWrongHash = errors.New("the chunks do not have that hash when they are joined")
 
 // JoinBlob makes a blob of chunks that an analyst has uploaded, and makes the analyst one of its holders.
-func (c *Coordinator) JoinBlob(ctx context.Context, analyst string, hash contract.Hash, places []ledger.Place) (size uint64, err error) {
-	joined := c.openPlaces(ctx, places)
+func (s Store) JoinBlob(ctx context.Context, analyst string, hash contract.Hash, places []ledger.Place) (size uint64, err error) {
+	joined := s.openPlaces(ctx, places)
 	hasher := sha256.New()
 	if _, err := io.Copy(hasher, joined); err != nil {
 		return 0, err
@@ -137,19 +139,37 @@ func (c *Coordinator) JoinBlob(ctx context.Context, analyst string, hash contrac
 	for _, place := range places {
 		blob.Extents = ledger.AppendToExtents(blob.Extents, place)
 	}
-	_, err = c.Do(ctx, &schema.Command{Actor: analyst, Op: &schema.Command_AddBlob{AddBlob: blob}})
+	_, err = s.Node.Do(ctx, &schema.Command{Actor: analyst, Op: &schema.Command_AddBlob{AddBlob: blob}})
 	return blob.Size, err
 }
 
-func (c *Coordinator) openPlaces(ctx context.Context, places []ledger.Place) *io.SectionReader {
+func (s Store) openPlaces(ctx context.Context, places []ledger.Place) *io.SectionReader {
 	starts := make([]int64, len(places)+1)
 	for i, place := range places {
 		starts[i+1] = starts[i] + int64(place.Size())
 	}
 	reader := &chunkReader{load: func(offset int64) (int64, []byte, error) {
 		i := sort.Search(len(places), func(i int) bool { return starts[i+1] > offset })
-		chunk, err := c.readPlace(ctx, places[i])
+		chunk, err := s.readPlace(ctx, places[i])
 		return starts[i], chunk, err
 	}}
 	return io.NewSectionReader(reader, 0, starts[len(places)])
+}
+
+// ServeHTTP gives a gateway the chunk or blob whose hash is in the path.
+func (s Store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	hash, err := contract.ParseHash(r.PathValue("hash"))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	switch blob, err := s.openChunkOrBlob(r.Context(), hash); {
+	case errors.Is(err, replica.ErrNotFound):
+		http.NotFound(w, r)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	default:
+		w.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeContent(w, r, "", time.Time{}, blob)
+	}
 }

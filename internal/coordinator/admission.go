@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/mod/semver"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+func (t *sessionTable) admit(s *session) {
+	if s.hello.Protocol < wire.OldestProtocol {
+		t.refuse(s, wire.Refusal_REASON_TOO_OLD,
+			fmt.Sprintf("this agent speaks protocol %d, and the pool needs %d: upgrade it", s.hello.Protocol, wire.OldestProtocol))
+		return
+	}
+	w, invitation := t.ledger.WorkerByKey(s.hello.PublicKey), t.invitationOf(s.hello)
+	// Strangers are turned away here, so that they cannot fill the log.
+	var refusal error
+	switch date := t.config.Date().Unix(); {
+	case w == nil && s.hello.InvitationProof == nil:
+		refusal = errors.New("the pool does not know this machine, perhaps since it was restored from a backup" + joinAgain)
+	case w == nil:
+		if err := ledger.CheckInvitation(invitation, date); err != nil {
+			refusal = fmt.Errorf("%w%s", err, joinAgain)
+		}
+	case w.Banned() || !w.IsInvitedToGroup(invitation):
+		t.attach(s, w)
+		return
+	default:
+		refusal = w.CheckGroupInvitation(invitation, date)
+	}
+	if refusal != nil {
+		t.refuse(s, wire.Refusal_REASON_NOT_INVITED, refusal.Error())
+		return
+	}
+	enrol := &schema.Enrol{PublicKey: s.hello.PublicKey, InvitationHash: invitation.Hash, Name: s.hello.Name}
+	t.Propose(&schema.Command{Op: &schema.Command_Enrol{Enrol: enrol}}, func(outcome ledger.Outcome) {
+		switch {
+		case t.over() || s.ended:
+		case outcome.Err == nil:
+			t.attach(s, t.ledger.Worker(outcome.Worker))
+		case errors.As(outcome.Err, new(ledger.Refusal)):
+			t.refuse(s, wire.Refusal_REASON_NOT_INVITED, outcome.Err.Error())
+		default:
+			t.refuse(s, wire.Refusal_REASON_BUSY, outcome.Err.Error())
+		}
+	})
+}
+
+func (t *sessionTable) attach(s *session, w *ledger.Worker) {
+	if t.refuseIfTooOld(s) {
+		return
+	}
+	s.voteKey = wire.DeriveVoteKey(t.ledger.Pool().Secret, s.hello.PublicKey)
+	var encryptedKey []byte
+	var err error
+	if request := s.hello.KeyRequest; request != nil {
+		encryptedKey, err = s.voteKey.Encrypt(s.hello.PublicKey, request)
+	}
+	switch old := t.sessionOf(w.ID()); {
+	case err != nil:
+		t.refuse(s, wire.Refusal_REASON_UNPROVEN, err.Error())
+		return
+	case w.Banned():
+		t.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
+		return
+	case old != nil && old.instance != s.instance:
+		// The first keeps its place, so two copies never knock each other off.
+		t.refuse(s, wire.Refusal_REASON_CLONE, cloneMessage)
+		return
+	case old != nil:
+		old.worker = nil // its leases pass to the new connection
+		t.refuse(old, wire.Refusal_REASON_BUSY, "this agent has connected again")
+	}
+
+	if missing := int(w.ID()) + 1 - len(t.sessions); missing > 0 {
+		t.sessions = append(t.sessions, make([]*session, missing)...)
+	}
+	hello := s.hello
+	t.sessions[w.ID()], s.worker, s.hello = s, w, nil
+	s.link.references.change(func() { s.link.references.keys[s.id] = s.voteKey })
+	t.welcome(s)
+	s.frame().Welcome.VoteKey = encryptedKey
+
+	held := make([]dispatch.Lease, len(hello.Held))
+	for i, lease := range hello.Held {
+		held[i] = poolLease(lease)
+	}
+	// Copies, since these outlive the frame that they came in.
+	presence := dispatch.Presence{
+		Capacity: poolCapacity(hello.Capacity), Platform: strings.Clone(hello.Platform), Version: s.version,
+		Maker: hello.Maker, Cached: hello.Cached,
+	}
+	t.dispatcher.Attach(t.config.Uptime(), w, presence, held)
+	t.onAttach(s)
+}
+
+// refuseIfTooOld takes an agent's word for its version. The rule protects volunteers
+// from a flawed release, and the pool from its bugs, but a liar is stopped only by votes.
+func (t *sessionTable) refuseIfTooOld(s *session) (refused bool) {
+	oldest := t.ledger.Pool().OldestAgent
+	if semver.Compare(s.version, oldest) >= 0 { // what is no version comes before all that are
+		return false
+	}
+	t.refuse(s, wire.Refusal_REASON_TOO_OLD, fmt.Sprintf("the pool's operator asks for version %s or later", oldest))
+	return true
+}
+
+// invitationOf returns the invitation that an agent has proved that it holds, or nil.
+func (t *sessionTable) invitationOf(hello *wire.Hello) *schema.Invitation {
+	proof := hello.InvitationProof
+	if invitation := t.ledger.InvitationByID(proof.GetId()); invitation != nil && proof.Admits(invitation.Hash, hello.PublicKey) {
+		return invitation
+	}
+	return nil
+}
+
+func (t *sessionTable) noteBan(w *ledger.Worker) {
+	for _, group := range []string{"", w.Group()} { // any machine may run the jobs of no group
+		t.lastBans[group] = max(t.lastBans[group], w.BannedAt())
+	}
+}
+
+func (t *sessionTable) cacheSecret(group string) wire.CacheSecret {
+	return wire.DeriveCacheSecret(t.ledger.Pool().Secret, group, t.lastBans[group])
+}
+
+// shutOut ends a banned machine's session, and replaces the cache secrets that it may know.
+func (t *sessionTable) shutOut(w *ledger.Worker) {
+	if s := t.sessionOf(w.ID()); s != nil {
+		t.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
+	}
+	t.noteBan(w)
+	for _, l := range t.links {
+		for _, id := range slices.Sorted(maps.Keys(l.announced)) {
+			if j := t.ledger.Job(id); j.Order().Group == "" || j.Order().Group == w.Group() {
+				delete(l.announced, id)
+				l.announce(j)
+			}
+		}
+	}
+}
