@@ -33,8 +33,8 @@ func (g *Gateway) serveCached(w http.ResponseWriter, r *http.Request) {
 	}
 	e, r := g.newExchange(w, r)
 	defer e.finish()
-	hash, secret := g.awaitCached(r.Context(), wire.CacheName(name))
-	if secret == nil {
+	hash, l := g.awaitCached(r.Context(), wire.CacheName(name))
+	if l == nil || l.secret == nil {
 		http.NotFound(e, r)
 		return
 	}
@@ -43,6 +43,7 @@ func (g *Gateway) serveCached(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer g.cachedDownloads.leave(e)
+	defer context.AfterFunc(l.ctx, e.abort)()
 	file, err := g.cache.open(r.Context(), hash)
 	if err != nil {
 		refuseBlob(e, "the gateway cannot get this file now")
@@ -50,11 +51,11 @@ func (g *Gateway) serveCached(w http.ResponseWriter, r *http.Request) {
 	}
 	defer file.Close()
 	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
-	g.sendBlob(e, r, name, &encrypted{plain: file, secret: secret, hash: hash, stream: secret.Stream(hash, 0)})
+	g.sendBlob(e, r, name, &encrypted{plain: file, secret: l.secret, hash: hash, stream: l.secret.Stream(hash, 0)})
 }
 
-// awaitCached returns no secret if no running job has a file of that name.
-func (g *Gateway) awaitCached(ctx context.Context, name wire.CacheName) (contract.Hash, wire.CacheSecret) {
+// awaitCached returns no listing if no running job has a file of that name.
+func (g *Gateway) awaitCached(ctx context.Context, name wire.CacheName) (contract.Hash, *listing) {
 	for began := time.Now(); ; {
 		g.mu.Lock()
 		listings := slices.Collect(maps.Values(g.listings))
@@ -63,7 +64,7 @@ func (g *Gateway) awaitCached(ctx context.Context, name wire.CacheName) (contrac
 		for _, l := range listings {
 			switch hash, found, sure := l.find(name); {
 			case found:
-				return hash, l.secret
+				return hash, l
 			case !sure:
 				patience = listingPatience
 			}

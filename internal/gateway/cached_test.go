@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"slices"
 	"testing"
@@ -91,5 +92,27 @@ func TestANewSecretReachesOnlyThoseWhomTheLeaderStillLeasesWork(t *testing.T) {
 	}
 	if got := r.get(wire.CachePath + fresh.Name(j.contract.Kernel).String()); got.status != http.StatusOK {
 		t.Errorf("under the new secret: got %v", got)
+	}
+}
+
+func TestACachesDownloadEndsWithItsSecret(t *testing.T) {
+	t.Parallel()
+	r, c, l := withLeader(t)
+	j := newJob(1, 1)
+	j.kernel = make([]byte, 32<<20) // more than sockets buffer
+	j.contract.Kernel = contract.HashOf(j.kernel)
+	old := wire.DeriveCacheSecret([]byte("pool"), "", 0)
+	j.Contract, j.CacheSecret = j.contract.Encode(), old
+	c.serveKernel(j, func() []byte { return j.kernel })
+	a := r.join(l)
+	l.grant(a, j, 0)
+	conn := r.sendRaw("GET " + wire.CachePath + old.Name(j.contract.Kernel).String() + " HTTP/1.1\r\nHost: pool\r\nConnection: close\r\n\r\n")
+	must(conn.Read(make([]byte, 1)))
+
+	j.CacheSecret = wire.DeriveCacheSecret([]byte("pool"), "", 9)
+	l.send(&wire.ToGateway{Jobs: []*wire.Job{j.Job}, Deliveries: []*wire.Delivery{{Session: a.session, Frame: &wire.ToAgent{Leases: []*wire.Lease{j.lease(1)}}}}})
+	a.next() // so the gateway has heard of the ban
+	if got, _ := io.Copy(io.Discard, conn); got >= int64(len(j.kernel)) {
+		t.Errorf("the cache got all %d bytes", got)
 	}
 }

@@ -23,6 +23,8 @@ type listing struct {
 	named, chunks map[wire.CacheName]contract.Hash
 	listed        chan struct{}
 
+	// ctx ends when the listing is dropped: its last job has ended, or a ban has replaced its secret.
+	ctx  context.Context
 	drop context.CancelFunc
 
 	// Guarded by Gateway.mu.
@@ -48,7 +50,7 @@ func (g *Gateway) holdListing(c *contract.Contract, secret wire.CacheSecret) *li
 		ctx, drop := context.WithCancel(g.ctx)
 		l = &listing{
 			key: key, secret: secret, named: map[wire.CacheName]contract.Hash{},
-			listed: make(chan struct{}), drop: drop, downloads: map[*session]int{},
+			listed: make(chan struct{}), ctx: ctx, drop: drop, downloads: map[*session]int{},
 		}
 		for _, hash := range blobsOf(c) {
 			l.named[secret.Name(hash)] = hash
