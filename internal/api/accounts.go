@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -29,7 +28,7 @@ func viewAccount(account *schema.Account) client.Account {
 }
 
 func (s *server) listAccounts(*call) (any, error) {
-	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (list client.AccountList, _ error) {
+	return read(s, func(l *ledger.Ledger) (list client.AccountList, _ error) {
 		values := l.ValueBytesByAnalyst()
 		for _, account := range l.Accounts() {
 			view := viewAccount(account)
@@ -47,11 +46,7 @@ func checkShare(share float64) error {
 	return nil
 }
 
-func (s *server) addAccount(c *call) (any, error) {
-	var wanted client.NewAccount
-	if err := c.decode(&wanted); err != nil {
-		return nil, err
-	}
+func (s *server) addAccount(c *call, wanted client.NewAccount) (any, error) {
 	account := &schema.Account{Name: wanted.Name, Share: cmp.Or(wanted.Share, 1), Created: time.Now().Unix()}
 	if !accountName.MatchString(wanted.Name) {
 		return nil, invalid("the name %.80q must be at most 64 ASCII letters, digits and _ . @ -, and start with a letter or digit", wanted.Name)
@@ -83,7 +78,7 @@ func newToken(account *schema.Account) string {
 }
 
 func (s *server) readAccount(name string) (*schema.Account, error) {
-	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (*schema.Account, error) {
+	return read(s, func(l *ledger.Ledger) (*schema.Account, error) {
 		return l.Account(name).CloneVT(), nil
 	})
 }
@@ -92,7 +87,7 @@ func (s *server) putAccount(c *call, account *schema.Account, token string) (any
 	view := viewAccount(account)
 	view.Token = token
 	// This comes first, since nothing may fail once a token has been replaced.
-	err := s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+	err := s.check(func(l *ledger.Ledger) error {
 		view.StoredBytes = l.StoredBy(account.Name)
 		return nil
 	})
@@ -116,11 +111,7 @@ func (s *server) editAccount(c *call, edit func(*schema.Account) (token string))
 	return s.putAccount(c, account, edit(account))
 }
 
-func (s *server) changeAccount(c *call) (any, error) {
-	var change client.AccountChange
-	if err := c.decode(&change); err != nil {
-		return nil, err
-	}
+func (s *server) changeAccount(c *call, change client.AccountChange) (any, error) {
 	if err := checkShare(change.Share); err != nil && (change.Share != 0 || change.QuotaBytes == 0) {
 		return nil, err
 	}

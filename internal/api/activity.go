@@ -77,7 +77,7 @@ func (s *server) keepSampling(ctx context.Context) {
 	}
 }
 
-func takeSample(l *ledger.Ledger, _ *dispatch.Dispatcher) (sample, error) {
+func takeSample(l *ledger.Ledger) (sample, error) {
 	taken := sample{Time: time.Now()}
 	for _, j := range l.Jobs() {
 		taken.accepted += j.Accepted()

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -40,7 +41,17 @@ type call struct {
 
 // read calls visit under the ledger's lock: copy and leave. The gate's
 // linearizable read came after the request arrived, so this needs no other.
-func read[T any](s *server, visit func(*ledger.Ledger, *dispatch.Dispatcher) (T, error)) (result T, err error) {
+func read[T any](s *server, visit func(*ledger.Ledger) (T, error)) (T, error) {
+	return readBoth(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (T, error) { return visit(l) })
+}
+
+// check is [read] for a visit that only refuses.
+func (s *server) check(visit func(*ledger.Ledger) error) error {
+	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error { return visit(l) })
+}
+
+// readBoth is [read] for a visit that needs the dispatcher too.
+func readBoth[T any](s *server, visit func(*ledger.Ledger, *dispatch.Dispatcher) (T, error)) (result T, err error) {
 	err = s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) (err error) {
 		result, err = visit(l, d)
 		return err
@@ -58,9 +69,7 @@ func (s *server) do(c *call, command *schema.Command) (ledger.Outcome, error) {
 }
 
 // decode reads the body as JSON, and refuses an unknown field by name.
-func (c *call) decode(into any) error { return c.decodeUpTo(maxJSONBytes, into) }
-
-func (c *call) decodeUpTo(limit int64, into any) error {
+func (c *call) decode(limit int64, into any) error {
 	// Given the response, the reader would set a header while [call.showLife] reads them.
 	decoder := json.NewDecoder(http.MaxBytesReader(nil, c.Body, limit))
 	decoder.DisallowUnknownFields()
@@ -101,4 +110,31 @@ func timeOf(unix int64) time.Time {
 		return time.Time{}
 	}
 	return time.Unix(unix, 0).UTC()
+}
+
+// lifeInterval is well within the silence after which a client tries another gateway.
+const lifeInterval = 400 * time.Millisecond
+
+// showLife sends interim answers until stop is called, if the client has asked for them.
+// So it can tell long work, or a slow link, from a frozen gateway. Nothing else may use the response meanwhile.
+func (c *call) showLife() (stop func()) {
+	if c.Header.Get(client.LifeHeader) == "" {
+		return func() {}
+	}
+	stopping, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for {
+			select {
+			case <-stopping:
+				return
+			case <-time.After(lifeInterval):
+				c.response.WriteHeader(http.StatusProcessing)
+			}
+		}
+	}()
+	return func() {
+		close(stopping)
+		<-stopped
+	}
 }

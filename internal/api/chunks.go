@@ -22,7 +22,7 @@ const maxChunkListBytes = 4 << 20
 // findChunks looks up the chunks that the request's body lists.
 func (s *server) findChunks(c *call) (places []ledger.Place, missing []contract.Hash, err error) {
 	var list client.ChunkList
-	if err := c.decodeUpTo(maxChunkListBytes, &list); err != nil {
+	if err := c.decode(maxChunkListBytes, &list); err != nil {
 		return nil, nil, err
 	}
 	if list.Room > 0 {
@@ -181,8 +181,5 @@ func (s *server) readIndexes(ctx context.Context, all []contract.Input) ([]*inpu
 		}
 	}
 	indexes, err := inputs.LoadIndexes(all, func(input contract.Input) ([]byte, error) { return encoded[input.Name], nil })
-	if err != nil {
-		return nil, invalid("%v", err)
-	}
-	return indexes, nil
+	return indexes, invalidIf(err)
 }

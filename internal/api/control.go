@@ -2,9 +2,12 @@ package api
 
 import (
 	"cmp"
+	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -14,11 +17,7 @@ import (
 // maxListed bounds a job's labels, and the analysts that it is shared with, since every list of jobs carries them.
 const maxListed = 100
 
-func (s *server) changeJob(c *call) (any, error) {
-	var change client.Change
-	if err := c.decode(&change); err != nil {
-		return nil, err
-	}
+func (s *server) changeJob(c *call, change client.Change) (any, error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	job, err := s.ownJob(c)
@@ -27,11 +26,9 @@ func (s *server) changeJob(c *call) (any, error) {
 	}
 	configure := configuration(job, change)
 	if change.Timeout != "" {
-		timeout, ok := jobfile.ParseTimeout(change.Timeout)
-		if !ok {
-			return nil, invalid("timeout must be %s", jobfile.TimeoutForm)
+		if configure.TimeoutMs, err = parseTimeout(change.Timeout); err != nil {
+			return nil, err
 		}
-		configure.TimeoutMs = uint64(max(timeout.Milliseconds(), 1))
 	}
 	if err := cmp.Or(checkSettings(configure.Settings), s.checkAnalysts(change.Share)); err != nil {
 		return nil, err
@@ -39,7 +36,7 @@ func (s *server) changeJob(c *call) (any, error) {
 	if len(configure.Fields) == 0 && configure.TimeoutMs == 0 {
 		return s.withReceipt(job), nil
 	}
-	return s.command(c, job, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
+	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
 }
 
 func configuration(job snapshot, change client.Change) *schema.Configure {
@@ -90,19 +87,14 @@ func checkSettings(settings *schema.Settings) error {
 }
 
 // checkText holds all that people name to the job file's rule for a name.
-func checkText(what, text string) error {
-	if err := jobfile.CheckLabel(what, text); err != nil {
-		return invalid("%v", err)
-	}
-	return nil
-}
+func checkText(what, text string) error { return invalidIf(jobfile.CheckLabel(what, text)) }
 
 // checkAnalysts refuses a misspelt name, which would otherwise share a job with whoever takes it later.
 func (s *server) checkAnalysts(names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+	return s.check(func(l *ledger.Ledger) error {
 		for _, name := range names {
 			if account := l.Account(name); account == nil || account.Role != schema.Role_ROLE_ANALYST {
 				return invalid("there is no analyst %.80q", name)
@@ -112,35 +104,95 @@ func (s *server) checkAnalysts(names []string) error {
 	})
 }
 
-// command commits a command for a job, and answers with the job.
-func (s *server) command(c *call, job snapshot, command *schema.Command) (any, error) {
-	if _, err := s.do(c, command); err != nil {
-		return nil, err
-	}
-	return s.answerJob(c, job.id)
-}
-
-func (s *server) cancelJob(c *call) (any, error) {
-	job, err := s.ownJob(c)
+// command commits a command for a job, and answers with that job, or with the one that the command has made.
+func (s *server) command(c *call, job uint64, command *schema.Command) (any, error) {
+	outcome, err := s.do(c, command)
 	if err != nil {
 		return nil, err
 	}
-	return s.command(c, job, &schema.Command{Op: &schema.Command_Cancel{Cancel: job.id}})
+	return s.answerJob(c, cmp.Or(outcome.Job, job))
 }
 
-func (s *server) sealJob(c *call) (any, error) {
-	job, err := s.ownJob(c)
-	if err != nil {
-		return nil, err
-	}
-	return s.command(c, job, &schema.Command{Op: &schema.Command_Seal{Seal: job.id}})
+func (s *server) cancelJob(c *call, job snapshot) (any, error) {
+	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Cancel{Cancel: job.id}})
 }
 
-func (s *server) deleteJob(c *call) (any, error) {
-	job, err := s.ownJob(c)
-	if err != nil {
-		return nil, err
-	}
-	_, err = s.do(c, &schema.Command{Op: &schema.Command_Delete{Delete: job.id}})
+func (s *server) sealJob(c *call, job snapshot) (any, error) {
+	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Seal{Seal: job.id}})
+}
+
+func (s *server) deleteJob(c *call, job snapshot) (any, error) {
+	_, err := s.do(c, &schema.Command{Op: &schema.Command_Delete{Delete: job.id}})
 	return struct{}{}, err
+}
+
+func (s *server) extendJob(c *call, extension client.Extension) (any, error) {
+	parent, err := s.ownJob(c)
+	if err != nil {
+		// A retry must find its job, though the base may have been deleted since the first try.
+		if earlier, _ := read(s, func(l *ledger.Ledger) (uint64, error) {
+			return earlierExtension(l, c, extension), nil
+		}); earlier != 0 {
+			return s.answerJob(c, earlier)
+		}
+		return nil, err
+	}
+	terms, order := *parent.contract, parent.record.Order
+	terms.Shards, order.Key, order.Extends = extension.Shards, extension.Key, parent.id
+	return s.submit(c, &terms, order, &schema.Settings{Name: parent.view.Name, Labels: parent.view.Labels, Priority: parent.view.Priority, Columns: parent.record.Settings.Columns})
+}
+
+func earlierExtension(l *ledger.Ledger, c *call, extension client.Extension) (id uint64) {
+	base, err := ledger.ParseJobName(c.PathValue("job"))
+	j := l.JobByKey(c.account.Name, extension.Key)
+	if err != nil || j == nil || j.Deleted() || j.Order().Extends != base || j.Contract().Shards != extension.Shards {
+		return 0
+	}
+	return j.ID()
+}
+
+// A stop that names no shards must keep at least one in leastKept of those that are done.
+const leastKept = 4
+
+func (s *server) stopJob(c *call, stop client.Stop) (any, error) {
+	job, err := s.ownJob(c)
+	if err != nil {
+		return nil, err
+	}
+	if job.record.Result != nil && stop.Shards > 0 && stop.Shards < job.contract.Shards {
+		return s.runAgainShorter(c, job, stop.Shards)
+	}
+	request := &schema.Stop{Job: job.id, NewId: coordinator.NewID(), Shards: stop.Shards}
+	err = s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
+		request.Searched = d.SearchedThrough(job.id)
+		if stop.Shards > 0 {
+			return nil
+		}
+		return checkLoss(l.Job(job.id))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Stop{Stop: request}})
+}
+
+// checkLoss keeps one slow, early shard from costing nearly all of a job's work, since a stop cannot be undone.
+func checkLoss(j *ledger.Job) error {
+	if !j.Running() && !j.WorkKept() {
+		return nil
+	}
+	if first := j.SettledPrefix(); first < j.Screened()/leastKept {
+		return refuse(http.StatusConflict, "job %s has done %d shards, but not shard %d, so nearly all would be lost. Say how many first shards to keep, such as --shards %[2]d: any gaps among them are run",
+			ledger.JobName(j.ID()), j.Screened(), first)
+	}
+	return nil
+}
+
+// runAgainShorter is for a job that ended before it could be stopped. It has dropped the values that a shorter one needs.
+func (s *server) runAgainShorter(c *call, job snapshot, shards uint64) (any, error) {
+	terms, order := *job.contract, job.record.Order
+	terms.Shards, order.Key, order.Extends = shards, fmt.Sprintf("stop:%s:%d", job.view.ID, shards), 0
+	settings := job.record.Settings
+	settings.Report, settings.PrivateReport = nil, nil
+	return s.submit(c, &terms, order, settings)
 }

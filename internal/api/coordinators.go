@@ -44,11 +44,7 @@ func (s *server) changeMembers(c *call, request string, change func(*replica.Hos
 	return pool, err
 }
 
-func (s *server) addCoordinator(c *call) (any, error) {
-	var added client.NewCoordinator
-	if err := c.decode(&added); err != nil {
-		return nil, err
-	}
+func (s *server) addCoordinator(c *call, added client.NewCoordinator) (any, error) {
 	return s.changeMembers(c, fmt.Sprintf("add coordinator %.80q at %.300q", added.Name, added.Address), func(host *replica.Host) error {
 		return host.AddMember(c.Context(), added.Name, added.Address)
 	})

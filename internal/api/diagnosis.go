@@ -7,11 +7,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/coordinator"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // manyCaught is ten times the share of liars that a fleet is expected to have.
@@ -25,7 +30,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	if err := cmp.Or(fleetErr, jobsErr); err != nil {
 		return nil, err
 	}
-	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (any, error) {
+	return read(s, func(l *ledger.Ledger) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
 			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(status),
 			checkArithmetic(l, health), checkDisks(health, reports), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
@@ -126,4 +131,100 @@ func checkResults(l *ledger.Ledger) client.Finding {
 		return finding(client.Fine, "results", "%d sealed, and none is disputed; the audit log has %d earlier disputes", sealed, len(disputed))
 	}
 	return finding(client.Fine, "results", "%d sealed, and none is disputed", sealed)
+}
+
+// checkDisks names every coordinator whose storage needs an operator, and says what is left for them to do.
+func checkDisks(health *coordinator.Health, reports []objects.Report) client.Finding {
+	var problems, warnings []string
+	var bucket objects.Report
+	for _, report := range reports {
+		if report.BucketFolder != "" {
+			bucket = report
+		}
+		free := fmt.Sprintf("%s of %s free", humanize.IBytes(report.FreeBytes), humanize.IBytes(report.TotalBytes))
+		switch measured := report.TotalBytes > 0; {
+		case measured && report.Room() == 0:
+			problems = append(problems, fmt.Sprintf("%s's disk is full (%s)", report.Name, free))
+		case report.Trouble != "":
+			problems = append(problems, fmt.Sprintf("%s cannot store: %s", report.Name, report.Trouble))
+		case report.Lost > 0:
+			problems = append(problems, fmt.Sprintf("%s finds no copy of %d objects: a running job computes its own again, inputs come back when their job is next submitted, and sealed outputs need a backup", report.Name, report.Lost))
+		case measured && report.Room() < report.Reserve()/2:
+			warnings = append(warnings, fmt.Sprintf("%s's disk is nearly full (%s)", report.Name, free))
+		}
+	}
+	switch {
+	case health.Full:
+		return finding(client.Problem, "storage", "%s. All work is paused: make room, or cancel and delete jobs", strings.Join(problems, "; "))
+	case len(problems) > 0:
+		return finding(client.Problem, "storage", "%s", strings.Join(problems, "; "))
+	case len(warnings) > 0:
+		return finding(client.Warning, "storage", "%s: make room, or have old jobs deleted", strings.Join(warnings, "; "))
+	case len(health.Hindrances) > 0:
+		return finding(client.Warning, "storage", "%d jobs are held back by their room or quota: `tidepool status` tells their analysts why", len(health.Hindrances))
+	case bucket.Missing > 0:
+		return finding(client.Warning, "storage", "%d objects have yet to be copied to this pool's folder in the bucket, %s: delete no other folder", bucket.Missing, bucket.BucketFolder)
+	case bucket.BucketFolder != "":
+		return finding(client.Fine, "storage", "all bulk data is in the bucket's folder %s, and no disk is near its reserve", bucket.BucketFolder)
+	}
+	return finding(client.Fine, "storage", "no disk is near its reserve")
+}
+
+func checkProgress(health *coordinator.Health) client.Finding {
+	if health.Stall != "" {
+		return finding(client.Problem, "progress", "%s: see the other findings, and the leader's log", health.Stall)
+	}
+	return finding(client.Fine, "progress", "no work stands still")
+}
+
+// checkRules shows how far an upgrade has come.
+func checkRules(l *ledger.Ledger, coordinators []client.Coordinator) client.Finding {
+	newest := uint32(schema.Version)
+	for _, c := range coordinators {
+		newest = max(newest, c.Rules)
+	}
+	var behind []string
+	for _, c := range coordinators {
+		if c.Rules < newest {
+			behind = append(behind, c.Name)
+		}
+	}
+	switch version := l.RulesVersion(); {
+	case version == newest:
+		return finding(client.Fine, "rules", "version %d is in force", version)
+	case len(behind) == 0:
+		return finding(client.Warning, "rules", "version %d is in force, and version %d is about to start", version, newest)
+	default:
+		return finding(client.Warning, "rules", "version %d is in force: version %d starts once every coordinator is up and upgraded, so upgrade or start %s",
+			version, newest, strings.Join(behind, ", "))
+	}
+}
+
+// checkStates reports a coordinator whose digest was not the others'.
+func checkStates(status replica.Status) client.Finding {
+	if at := slices.IndexFunc(status.Members, func(m replica.Member) bool { return m.Differences > 0 }); at >= 0 {
+		return finding(client.Problem, "state", "the state of %s differed from the others', so it serves no clients: "+
+			"read its log, check its program and its memory, and restart it", status.Members[at].Name)
+	}
+	if at := slices.IndexFunc(status.Members, func(m replica.Member) bool { return m.Disagrees }); at >= 0 {
+		return finding(client.Problem, "state", "the states of %s and %s differ, and no majority shows which is right: start every coordinator. "+
+			"If all differ, restore the pool from the leader's data folder, and replay its newest results",
+			status.Name, status.Members[at].Name)
+	}
+	return finding(client.Fine, "state", "no coordinator's state has been found to differ")
+}
+
+// checkArithmetic names the servers that have lately got a value wrong.
+func checkArithmetic(l *ledger.Ledger, health *coordinator.Health) client.Finding {
+	if health.Disagreement {
+		return finding(client.Problem, "arithmetic", "jobs wait, since no two servers agree on a sum: start every coordinator, so that a third can show which has faulty memory")
+	}
+	var faults []string
+	for _, f := range l.RecentKeeperFaults(time.Now().Unix()) {
+		faults = append(faults, fmt.Sprintf("%s was overruled at %s (%s; %d in all)", f.Keeper, time.Unix(f.Time, 0).UTC().Format(time.RFC3339), f.What, f.Count))
+	}
+	if len(faults) > 0 {
+		return finding(client.Warning, "arithmetic", "%s. No result is affected, but test its memory, or replace the machine", strings.Join(faults, "; "))
+	}
+	return finding(client.Fine, "arithmetic", "no server has got a value wrong in the last week")
 }

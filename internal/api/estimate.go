@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -20,33 +21,22 @@ const screenedRuns = 1.1
 const maxShardSeconds = 365 * 24 * 3600
 
 func (s *server) getEstimate(c *call) (any, error) {
-	shards, err := c.number("shards", contract.MaxShards)
-	if err != nil {
+	shards, badShards := c.number("shards", contract.MaxShards)
+	seconds, badSeconds := c.number("shard_seconds", maxShardSeconds)
+	longest, badLongest := c.number("longest_seconds", maxShardSeconds)
+	resultBytes, badBytes := c.number("result_bytes", math.MaxInt64)
+	assurance, badAssurance := parseAssurance(c.parameter("assurance"))
+	if err := cmp.Or(badShards, badSeconds, badLongest, badBytes, badAssurance); err != nil {
 		return nil, err
 	}
-	seconds, err := c.number("shard_seconds", maxShardSeconds)
-	if err != nil {
-		return nil, err
-	} else if shards < 1 || seconds == 0 {
+	if shards < 1 || seconds == 0 {
 		return nil, invalid("an estimate needs shards and shard_seconds")
-	}
-	longest, err := c.number("longest_seconds", maxShardSeconds)
-	if err != nil {
-		return nil, err
-	}
-	resultBytes, err := c.number("result_bytes", math.MaxInt64)
-	if err != nil {
-		return nil, err
-	}
-	assurance, err := parseAssurance(c.parameter("assurance"))
-	if err != nil {
-		return nil, err
 	}
 	fleet, err := s.node.Fleet(c.parameter("group"))
 	if err != nil {
 		return nil, err
 	}
-	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (any, error) {
+	return read(s, func(l *ledger.Ledger) (any, error) {
 		job := client.Estimate{Shards: uint64(shards), ShardSeconds: seconds}
 		job = forecast(job, assurance, fleet, fairShare(l, c.account))
 		job.Advice = advise(job, longest)

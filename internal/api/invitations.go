@@ -13,7 +13,6 @@ import (
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pki"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -37,7 +36,7 @@ func viewInvitation(i *schema.Invitation) client.Invitation {
 }
 
 func (s *server) listInvitations(*call) (any, error) {
-	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (any, error) {
+	return read(s, func(l *ledger.Ledger) (any, error) {
 		list := client.InvitationList{Invitations: []client.Invitation{}}
 		for _, invitation := range slices.Backward(l.Invitations()) {
 			list.Invitations = append(list.Invitations, viewInvitation(invitation))
@@ -65,11 +64,7 @@ func checkInvitation(terms client.NewInvitation, invite pki.Invite) error {
 	return cmp.Or(checkText("owner", terms.Owner), checkText("group", terms.Group))
 }
 
-func (s *server) addInvitation(c *call) (any, error) {
-	var terms client.NewInvitation
-	if err := c.decode(&terms); err != nil {
-		return nil, err
-	}
+func (s *server) addInvitation(c *call, terms client.NewInvitation) (any, error) {
 	invite := pki.Invite{Gateways: terms.Gateways, CAPin: pki.Pin(terms.CAPin), Secret: pki.NewSecret(), Cache: terms.Cache}
 	if err := checkInvitation(terms, invite); err != nil {
 		return nil, err
@@ -90,11 +85,10 @@ func (s *server) putInvitation(c *call, invitation *schema.Invitation, word stri
 }
 
 func (s *server) revokeInvitation(c *call) (any, error) {
-	invitation, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (*schema.Invitation, error) {
-		for _, invitation := range l.Invitations() {
-			if invitationID(invitation) == c.PathValue("id") {
-				return invitation.CloneVT(), nil
-			}
+	invitation, err := read(s, func(l *ledger.Ledger) (*schema.Invitation, error) {
+		id, malformed := hex.DecodeString(c.PathValue("id"))
+		if invitation := l.InvitationByID(id); invitation != nil && malformed == nil {
+			return invitation.CloneVT(), nil
 		}
 		return nil, refuse(http.StatusNotFound, "no invitation has that id: `tidepool invite list` shows them")
 	})

@@ -10,7 +10,7 @@ import (
 // Each interim answer reads the response's headers from another goroutine. A write to that map would end the process.
 func TestReadingABodyLeavesTheHeadersToShowLife(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		err := (&call{Request: r, response: w}).decodeUpTo(4, new(string))
+		err := (&call{Request: r, response: w}).decode(4, new(string))
 		if err == nil || len(w.Header()) > 0 {
 			t.Errorf("a body over the limit gave %v, and set %v", err, w.Header())
 		}

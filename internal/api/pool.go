@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/hex"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -14,7 +15,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -37,7 +39,7 @@ func (s *server) readPool() (client.Pool, error) {
 	addDisks(view.Coordinators, s.node.Objects().Reports())
 	view.Keepers = slices.Sorted(maps.Keys(s.node.AddedKeepers()))
 	view.LoggedBytes = s.node.Health().LoggedBytes
-	return read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (client.Pool, error) {
+	return read(s, func(l *ledger.Ledger) (client.Pool, error) {
 		record := l.Pool()
 		view.Epoch, view.Halted, view.Rules = record.Epoch, record.Halted, record.Rules
 		view.OldestAgent = record.OldestAgent
@@ -60,11 +62,7 @@ func (s *server) commandPool(c *call, command *schema.Command) (any, error) {
 	return s.getPool(c)
 }
 
-func (s *server) setHeartbeat(c *call) (any, error) {
-	var change client.PoolChange
-	if err := c.decode(&change); err != nil {
-		return nil, err
-	}
+func (s *server) changePool(c *call, change client.PoolChange) (any, error) {
 	if change.OldestAgent != nil {
 		return s.setOldestAgent(c, change)
 	}
@@ -88,4 +86,77 @@ func (s *server) raiseEpoch(c *call) (any, error) {
 	secret := make([]byte, ledger.SecretBytes)
 	rand.Read(secret)
 	return s.commandPool(c, &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: secret}})
+}
+
+func addDisks(coordinators []client.Coordinator, reports []objects.Report) {
+	for _, report := range reports {
+		for i := range coordinators {
+			if coordinators[i].Name == report.Name {
+				coordinators[i].Disk = &client.Disk{TotalBytes: report.TotalBytes, FreeBytes: report.FreeBytes, ObjectBytes: report.HeldBytes}
+			}
+		}
+	}
+}
+
+func (s *server) listLoads(*call) (any, error) {
+	return read(s, func(l *ledger.Ledger) (any, error) {
+		list := client.LoadList{Jobs: []client.Load{}}
+		for _, j := range l.OpenJobs() {
+			if j.Running() {
+				list.Jobs = append(list.Jobs, client.Load{
+					ID: ledger.JobName(j.ID()), Analyst: j.Order().Analyst, State: stateOf(j),
+					Shards: j.Contract().Shards, Screened: j.Screened(), Runs: j.Runs(), Submitted: timeOf(j.Submitted()),
+				})
+			}
+		}
+		return list, nil
+	})
+}
+
+func (s *server) cancelAnyJob(c *call) (any, error) {
+	id, err := ledger.ParseJobName(c.PathValue("job"))
+	if err == nil {
+		_, err = s.do(c, &schema.Command{Op: &schema.Command_Cancel{Cancel: id}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.listLoads(c)
+}
+
+func (s *server) revokeGateway(c *call) (any, error) {
+	name := c.PathValue("name")
+	if err := pki.CheckName(name); err != nil {
+		return nil, invalid("%v", err)
+	}
+	// Otherwise one slip could leave nobody able to reach the pool.
+	if name == pki.PeerOf(c.Request).Name {
+		return nil, invalid("this request came through gateway %s: take it out of your config's gateways, and ask through another", name)
+	}
+	return s.commandPool(c, &schema.Command{Op: &schema.Command_RevokeGateway{RevokeGateway: name}})
+}
+
+// maxAuditEntries is years of a busy pool's log, and about 100 MB.
+const maxAuditEntries = 1_000_000
+
+func (s *server) getAuditLog(c *call) (any, error) {
+	limit, err := c.number("limit", maxAuditEntries)
+	if err != nil {
+		return nil, err
+	}
+	log, keep := client.AuditLog{Entries: []client.AuditEntry{}}, cmp.Or(int(limit), defaultPageSize)
+	err = s.node.Replica().Store().Scan(ledger.AuditPrefix(), func(_, value []byte) error {
+		var entry schema.AuditEntry
+		err := entry.UnmarshalVT(value)
+		log.Entries = append(log.Entries[max(0, len(log.Entries)+1-keep):], client.AuditEntry{Time: timeOf(entry.Time), Actor: entry.Actor, Action: entry.Action})
+		return err
+	})
+	return log, err
+}
+
+// note adds a line to the audit log for what is no command of the ledger. It
+// comes before the deed, which may end this node's leadership.
+func (s *server) note(c *call, format string, args ...any) error {
+	_, err := s.node.Do(c.Context(), &schema.Command{Actor: c.account.Name, Op: &schema.Command_Note{Note: fmt.Sprintf(format, args...)}})
+	return err
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -30,11 +29,7 @@ const disputedPage = `<!doctype html><meta charset="utf-8"><title>Disputed</titl
 <p>The report was written before that was known, and does not say so. To see it as evidence, add <code>?disputed=true</code> to this address.</p>
 `
 
-func (s *server) putReport(c *call) (any, error) {
-	job, err := s.ownJob(c)
-	if err != nil {
-		return nil, err
-	}
+func (s *server) putReport(c *call, job snapshot) (any, error) {
 	blob, err := s.upload(c, maxReportBytes)
 	if err != nil {
 		return nil, err
@@ -43,7 +38,7 @@ func (s *server) putReport(c *call) (any, error) {
 	if c.parameter("private") == "true" {
 		configure.Settings, configure.Fields = &schema.Settings{PrivateReport: blob.Hash[:]}, []string{"private_report"}
 	}
-	return s.command(c, job, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
+	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
 }
 
 func (s *server) getReport(c *call) (any, error) {
@@ -60,23 +55,24 @@ func (s *server) getReport(c *call) (any, error) {
 	}
 	notice, err := s.disputeNotice(c, job, shown)
 	if notice != "" && c.parameter("disputed") != "true" || err != nil {
-		return download{contentType: htmlType, write: func(w io.Writer) error {
-			_, err := io.WriteString(w, notice)
-			return err
-		}}, err
+		return download{htmlType, "", copying(strings.NewReader(notice))}, err
 	}
 	report, err := s.files.OpenBlob(c.Context(), shown)
-	if c.parameter("raw") == "true" {
-		return download{contentType: "application/octet-stream", filename: "report.html", write: func(w io.Writer) error {
-			_, err := io.Copy(w, report)
-			return err
-		}}, err
+	switch {
+	case c.parameter("raw") == "true":
+		return download{"application/octet-stream", "report.html", copying(report)}, err
+	case own: // who cannot be deceived by it. Without a frame it prints whole.
+		head := fmt.Sprintf(`<!doctype html><meta charset="utf-8">`+uncheckedNotice, html.EscapeString(job.view.Analyst), job.view.ID)
+		return download{htmlType, "", copying(io.MultiReader(strings.NewReader(head), report))}, err
 	}
-	write := writeFramed
-	if own {
-		write = writeWhole
+	return download{htmlType, "", func(w io.Writer) error { return writeFramed(w, job.view, report) }}, err
+}
+
+func copying(r io.Reader) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := io.Copy(w, r)
+		return err
 	}
-	return download{contentType: htmlType, write: func(w io.Writer) error { return write(w, job.view, report) }}, err
 }
 
 const htmlType = "text/html; charset=utf-8"
@@ -96,15 +92,6 @@ const framePage = `<!doctype html><meta charset="utf-8"><meta name="viewport" co
 <body style="margin: 0; height: 100vh; display: flex; flex-direction: column">` + uncheckedNotice + `
 <p class="paper">To print this report, download it from its job's page, and print that file.</p>
 <iframe sandbox title="The analyst's report" style="flex: 1; border: 0" srcdoc="`
-
-// writeWhole is for the analyst who attached a report, and so cannot be deceived by it. Without a frame it prints whole.
-func writeWhole(w io.Writer, job client.Job, report io.Reader) error {
-	_, err := fmt.Fprintf(w, `<!doctype html><meta charset="utf-8">`+uncheckedNotice, html.EscapeString(job.Analyst), job.ID)
-	if err == nil {
-		_, err = io.Copy(w, report)
-	}
-	return err
-}
 
 var inAttribute = strings.NewReplacer("&", "&amp;", `"`, "&quot;")
 
@@ -133,7 +120,7 @@ func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (stri
 		name, notice string
 		sameReport   bool
 	}
-	suspects, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (suspects []suspect, _ error) {
+	suspects, err := read(s, func(l *ledger.Ledger) (suspects []suspect, _ error) {
 		for _, j := range l.DisputedJobs() {
 			if name := ledger.JobName(j.ID()); j.Order().Analyst == job.view.Analyst {
 				suspects = append(suspects, suspect{name, fmt.Sprintf(disputedPage, name, viewDispute(j)), bytes.Equal(j.Report(), job.record.Settings.Report)})

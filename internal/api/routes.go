@@ -12,11 +12,35 @@ const (
 	page
 )
 
-// A route's serve returns what to send as JSON, or a [download].
 type route struct {
 	method, path string
 	rights       rights
-	serve        func(*server, *call) (any, error)
+	serve        handler
+}
+
+// A handler returns what to send as JSON, or a [download].
+type handler = func(*server, *call) (any, error)
+
+// withBody gives a handler the request's JSON.
+func withBody[T any](serve func(*server, *call, T) (any, error)) handler {
+	return func(s *server, c *call) (any, error) {
+		var body T
+		if err := c.decode(maxJSONBytes, &body); err != nil {
+			return nil, err
+		}
+		return serve(s, c, body)
+	}
+}
+
+// ofOwnJob gives a handler the job in the request's path, if the caller may change it.
+func ofOwnJob(serve func(*server, *call, snapshot) (any, error)) handler {
+	return func(s *server, c *call) (any, error) {
+		job, err := s.ownJob(c)
+		if err != nil {
+			return nil, err
+		}
+		return serve(s, c, job)
+	}
 }
 
 var routes = []route{
@@ -30,29 +54,29 @@ var routes = []route{
 	{http.MethodPost, "/blobs/{hash}/chunks", analysts, (*server).putChunks},
 	{http.MethodPost, "/blobs/missing", analysts, (*server).listMissingChunks},
 	{http.MethodGet, "/estimate", analysts, (*server).getEstimate},
-	{http.MethodPost, "/jobs", analysts, (*server).submitJob},
+	{http.MethodPost, "/jobs", analysts, withBody((*server).submitJob)},
 	{http.MethodGet, "/jobs", analysts | page, (*server).listJobs},
 	{http.MethodGet, "/jobs/{job}", analysts | page, (*server).getJob},
-	{http.MethodPatch, "/jobs/{job}", analysts | page, (*server).changeJob},
-	{http.MethodDelete, "/jobs/{job}", analysts, (*server).deleteJob},
-	{http.MethodPost, "/jobs/{job}/cancel", analysts | page, (*server).cancelJob},
-	{http.MethodPost, "/jobs/{job}/stop", analysts, (*server).stopJob},
-	{http.MethodPost, "/jobs/{job}/seal", analysts, (*server).sealJob},
-	{http.MethodPost, "/jobs/{job}/extend", analysts | page, (*server).extendJob},
+	{http.MethodPatch, "/jobs/{job}", analysts | page, withBody((*server).changeJob)},
+	{http.MethodDelete, "/jobs/{job}", analysts, ofOwnJob((*server).deleteJob)},
+	{http.MethodPost, "/jobs/{job}/cancel", analysts | page, ofOwnJob((*server).cancelJob)},
+	{http.MethodPost, "/jobs/{job}/stop", analysts, withBody((*server).stopJob)},
+	{http.MethodPost, "/jobs/{job}/seal", analysts, ofOwnJob((*server).sealJob)},
+	{http.MethodPost, "/jobs/{job}/extend", analysts | page, withBody((*server).extendJob)},
 	{http.MethodGet, "/jobs/{job}/contract", analysts, (*server).getContract},
 	{http.MethodGet, "/jobs/{job}/outputs", analysts | page, (*server).getOutputs},
 	{http.MethodGet, "/jobs/{job}/preview", analysts | page, (*server).getPreview},
 	{http.MethodGet, "/jobs/{job}/export", analysts | page, (*server).getExport},
-	{http.MethodPut, "/jobs/{job}/report", analysts, (*server).putReport},
+	{http.MethodPut, "/jobs/{job}/report", analysts, ofOwnJob((*server).putReport)},
 	{http.MethodGet, "/jobs/{job}/report", analysts | page, (*server).getReport},
 
 	{http.MethodGet, "/accounts", operators, (*server).listAccounts},
-	{http.MethodPost, "/accounts", operators, (*server).addAccount},
-	{http.MethodPatch, "/accounts/{name}", operators, (*server).changeAccount},
+	{http.MethodPost, "/accounts", operators, withBody((*server).addAccount)},
+	{http.MethodPatch, "/accounts/{name}", operators, withBody((*server).changeAccount)},
 	{http.MethodPost, "/accounts/{name}/token", operators, (*server).renewToken},
 	{http.MethodDelete, "/accounts/{name}/token", operators, (*server).revokeToken},
 	{http.MethodGet, "/invitations", operators, (*server).listInvitations},
-	{http.MethodPost, "/invitations", operators, (*server).addInvitation},
+	{http.MethodPost, "/invitations", operators, withBody((*server).addInvitation)},
 	{http.MethodDelete, "/invitations/{id}", operators, (*server).revokeInvitation},
 	{http.MethodGet, "/workers", operators | page, (*server).listWorkers},
 	{http.MethodGet, "/workers/{id}", operators, (*server).getWorker},
@@ -61,12 +85,12 @@ var routes = []route{
 	{http.MethodPut, "/workers/{id}/vouch", operators, (*server).setVouched},
 	{http.MethodDelete, "/workers/{id}/vouch", operators, (*server).setVouched},
 	{http.MethodGet, "/pool", operators | page, (*server).getPool},
-	{http.MethodPatch, "/pool", operators, (*server).setHeartbeat},
+	{http.MethodPatch, "/pool", operators, withBody((*server).changePool)},
 	{http.MethodGet, "/pool/activity", operators | page, (*server).getActivity},
 	{http.MethodGet, "/pool/jobs", operators, (*server).listLoads},
 	{http.MethodPost, "/pool/jobs/{job}/cancel", operators, (*server).cancelAnyJob},
 	{http.MethodPost, "/pool/epoch", operators, (*server).raiseEpoch},
-	{http.MethodPost, "/coordinators", operators, (*server).addCoordinator},
+	{http.MethodPost, "/coordinators", operators, withBody((*server).addCoordinator)},
 	{http.MethodDelete, "/coordinators/{name}", operators, (*server).removeCoordinator},
 	{http.MethodPost, "/coordinators/{name}/drain", operators, (*server).drainCoordinator},
 	{http.MethodDelete, "/gateways/{name}", operators, (*server).revokeGateway},

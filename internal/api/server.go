@@ -49,9 +49,6 @@ type server struct {
 
 // New returns the handler of /api/ and of the web page. It keeps a record of the pool's activity until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) http.Handler {
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
 	s := &server{Options: options, node: node, files: files.Store{Node: node}, limits: newLimits()}
 	s.admissions = newAdmissions(s.files)
 	s.reading.all = semaphore.NewWeighted(readingBytes)

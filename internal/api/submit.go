@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
 
@@ -11,11 +10,9 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
-	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -23,21 +20,12 @@ import (
 const maxOpenJobs = 1000
 
 // submitJob checks everything before its one command, so a refusal leaves no half-made job.
-func (s *server) submitJob(c *call) (any, error) {
-	var submission client.Submission
-	if err := c.decode(&submission); err != nil {
-		return nil, err
-	}
-	terms, err := outline(submission)
-	if err != nil {
-		return nil, err
-	}
-	order, err := orderFor(submission)
-	if err != nil {
-		return nil, err
-	}
+func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
+	terms, badTerms := outline(submission)
+	order, badOrder := orderFor(submission)
 	settings := &schema.Settings{Name: submission.Name, Labels: editSet(nil, submission.Labels, nil), Priority: submission.Priority}
-	if err := checkSettings(settings); err != nil {
+	err := cmp.Or(badTerms, badOrder, checkSettings(settings))
+	if err != nil {
 		return nil, err
 	}
 	if settings.Columns, err = columnsFor(submission, terms); err != nil {
@@ -82,7 +70,7 @@ func (s *server) findSources(results []contract.Hash) (jobs []uint64, err error)
 		return nil, invalid("rests_on has %d results, but may have %d", len(results), client.MaxRestsOn)
 	}
 	for _, hash := range results { // one at a time, since each may take a look at all jobs
-		err = cmp.Or(err, s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		err = cmp.Or(err, s.check(func(l *ledger.Ledger) error {
 			if j := l.JobWithResult(hash); j != nil && l.RulesVersion() >= 3 {
 				jobs = append(jobs, j.ID())
 			}
@@ -92,65 +80,9 @@ func (s *server) findSources(results []contract.Hash) (jobs []uint64, err error)
 	return jobs, err
 }
 
-// outline returns the submission's contract, without its kernel and its inputs' sizes.
-func outline(submission client.Submission) (*contract.Contract, error) {
-	switch {
-	case submission.Kernel == contract.Hash{}:
-		return nil, invalid("kernel is missing")
-	case submission.Seed == nil:
-		return nil, invalid("seed is missing")
-	}
-	memory, ok := jobfile.ParseMemory(string(submission.Limits.Memory))
-	if !ok && submission.Limits.Memory != "" {
-		return nil, invalid("limits.memory must be %s", jobfile.MemoryForm)
-	}
-	spec := jobfile.Spec{Args: submission.Args, Seed: string(*submission.Seed), Shards: submission.Shards, MemoryBytes: memory}
-	for name, o := range submission.Outputs {
-		spec.Outputs = append(spec.Outputs, contract.Output{Name: name, Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep})
-	}
-	terms := spec.Outline()
-	for _, name := range slices.Sorted(maps.Keys(submission.Inputs)) {
-		terms.Inputs = append(terms.Inputs, contract.Input{Name: name, Hash: submission.Inputs[name], Kind: submission.InputKinds[name]})
-	}
-	for _, name := range slices.Sorted(maps.Keys(submission.InputKinds)) {
-		if _, ok := submission.Inputs[name]; !ok {
-			return nil, invalid("input_kinds has %.220q, but inputs does not", name)
-		}
-	}
-	if err := terms.Validate(); err != nil {
-		return nil, invalid("%v", err)
-	}
-	return terms, nil
-}
-
-func orderFor(submission client.Submission) (*schema.Order, error) {
-	assurance, err := parseAssurance(submission.Assurance)
-	if err != nil {
-		return nil, err
-	}
-	timeout, ok := jobfile.ParseTimeout(cmp.Or(submission.Timeout, jobfile.DefaultTimeout.String()))
-	if !ok {
-		return nil, invalid("timeout must be %s", jobfile.TimeoutForm)
-	}
-	return &schema.Order{
-		Key: submission.Key, SubmittedKernel: submission.Kernel[:], Assurance: assurance,
-		TimeoutMs: uint64(max(timeout.Milliseconds(), 1)),
-		Group:     submission.Group, Vouched: submission.Vouched, MaxBlock: submission.MaxBlock, Abreast: submission.Abreast,
-	}, checkText("group", submission.Group)
-}
-
-func parseAssurance(name string) (schema.Assurance, error) {
-	for number := range schema.Assurance_name {
-		if assurance := schema.Assurance(number); coordinator.AssuranceName(assurance) == cmp.Or(name, jobfile.DefaultAssurance) {
-			return assurance, nil
-		}
-	}
-	return 0, invalid(`assurance is %.40q, but must be "screening", "standard" or "strict"`, name)
-}
-
 // sizeFiles fills in the size of each whole input or index, or refuses with the list of files to upload.
 func (s *server) sizeFiles(c *call, kernel contract.Hash, terms *contract.Contract) error {
-	return s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+	return s.check(func(l *ledger.Ledger) error {
 		var missing []contract.Hash
 		sizeOf := func(hash contract.Hash) uint64 {
 			blob := s.files.Held(l, c.account.Name, hash)
@@ -179,24 +111,17 @@ func missingFiles(missing []contract.Hash) error {
 }
 
 func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, settings *schema.Settings) (any, error) {
-	if err := terms.Validate(); err != nil {
-		return nil, invalid("%v", err)
-	}
-	if err := checkText("key", order.Key); err != nil {
+	if err := cmp.Or(invalidIf(terms.Validate()), checkText("key", order.Key)); err != nil {
 		return nil, err
 	}
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
-	submit, err := read(s, func(l *ledger.Ledger, _ *dispatch.Dispatcher) (*schema.Submit, error) {
+	submit, err := read(s, func(l *ledger.Ledger) (*schema.Submit, error) {
 		return &schema.Submit{Order: order, Settings: settings, LostPacks: s.lostPacks(l, order)}, s.checkRoom(l, terms, order)
 	})
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := s.do(c, &schema.Command{Op: &schema.Command_Submit{Submit: submit}})
-	if err != nil {
-		return nil, err
-	}
-	return s.answerJob(c, outcome.Job)
+	return s.command(c, 0, &schema.Command{Op: &schema.Command_Submit{Submit: submit}})
 }
 
 // lostPacks returns those that a submission may replace. An extension's packs are its base's, and may be lost too.

@@ -1,15 +1,64 @@
 package api
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"fmt"
 	"hash"
 	"io"
+	"mime"
 	"net/http"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
+
+// A download is an answer that is streamed.
+type download struct {
+	contentType string
+	// filename, if not empty, makes a browser save the file and not show it.
+	filename string
+	write    func(io.Writer) error
+}
+
+// downloadBuffer is how much of a download can fail and still get a proper refusal.
+const downloadBuffer = 64 << 10
+
+// downloadPatience is how long a client may take over a MiB. Until it has all, it holds memory, or a backup's files.
+const downloadPatience = time.Minute
+
+func (s *server) writeDownload(w http.ResponseWriter, file download) {
+	w.Header().Set("Content-Type", file.contentType)
+	if file.filename != "" {
+		w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": file.filename}))
+	}
+	sent := &startedWriter{Writer: &wait.Impatient{To: w, SetDeadline: http.NewResponseController(w).SetWriteDeadline, Patience: downloadPatience}}
+	buffered := bufio.NewWriterSize(sent, downloadBuffer)
+	err := file.write(buffered)
+	if err == nil {
+		err = buffered.Flush()
+	}
+	if err != nil && sent.started {
+		// Only a broken connection tells the client that the file is not whole.
+		s.Logger.Warn("a download was cut short", "file", file.filename, "error", err)
+		panic(http.ErrAbortHandler)
+	} else if err != nil {
+		w.Header().Del("Content-Disposition")
+		s.writeError(w, err)
+	}
+}
+
+type startedWriter struct {
+	io.Writer
+	started bool
+}
+
+func (w *startedWriter) Write(p []byte) (int, error) {
+	w.started = true
+	return w.Writer.Write(p)
+}
 
 var errOtherStart = refuse(http.StatusPreconditionFailed, "the file does not start with the bytes that you have")
 
