@@ -141,7 +141,8 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 }
 
 // GatewayRevoked reports whether an operator has shut the gateway out, as far as this coordinator knows.
-func (c *Coordinator) GatewayRevoked(name string) (revoked bool) {
-	c.locked(func() { revoked = slices.Contains(c.core.Ledger().Pool().RevokedGateways, name) })
-	return revoked
+func (c *Coordinator) GatewayRevoked(name string) bool {
+	c.mu.lockAhead() // every request asks
+	defer c.mu.unlockAhead()
+	return slices.Contains(c.core.ledger.Pool().RevokedGateways, name)
 }

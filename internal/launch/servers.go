@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -133,4 +134,19 @@ func Ready(ctx context.Context, n Node) error {
 		return fmt.Errorf("%s: %s", n.Name, strings.TrimSpace(string(why)))
 	}
 	return nil
+}
+
+// LoopbackHosts gives each name free ports, and a data folder beside its plan's folder.
+func LoopbackHosts(names ...string) ([]node.Host, error) {
+	hosts := make([]node.Host, len(names))
+	for i, name := range names {
+		address, noAddress := loopback.FreeAddress()
+		monitor, noMonitor := loopback.FreeAddress()
+		if err := cmp.Or(noAddress, noMonitor); err != nil {
+			return nil, err
+		}
+		// From config/NAME, so that the pool's folder can be moved.
+		hosts[i] = node.Host{Name: name, Address: address, Monitor: monitor, Data: filepath.Join("..", "..", name)}
+	}
+	return hosts, nil
 }

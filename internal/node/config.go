@@ -13,10 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
@@ -74,7 +71,7 @@ type KeeperConfig struct {
 func LoadConfig(dir string) (*Config, error) {
 	path := filepath.Join(dir, ConfigFile)
 	config := &Config{dir: dir}
-	err := readTOML(path, config)
+	err := tomltext.ReadFile(path, config)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s: give --config a node's folder from `tidepool init`", dir, ConfigFile)
 	}
@@ -134,23 +131,4 @@ func splitAddress(address string) (host string, port uint16, err error) {
 		return "", 0, fmt.Errorf("the address %.80q is not of the form host:port", address)
 	}
 	return host, uint16(number), nil
-}
-
-func readTOML(path string, into any) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := tomltext.Decode(text, into); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-func writeTOML(path string, value any, mode os.FileMode) error {
-	text, err := toml.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(path, text, mode)
 }

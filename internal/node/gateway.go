@@ -48,16 +48,11 @@ func (s *server) startGateway() error {
 		return nil
 	})
 
-	renewer := renewer{identity: identity, coordinators: g.Coordinators, path: filepath.Join(dir, renewedFile)}
-	renewer.resume()
-	s.keepRenewed(identity, renewer.renew)
+	s.keepRenewedBy(g.Coordinators, identity, dir)
 
 	mux := s.healthMux()
 	mux.Handle("/", web.Handler(g.Handler()))
 	public := &http.Server{Handler: mux, ReadTimeout: strangerTimeout, WriteTimeout: strangerTimeout}
-	if err := s.serve("gateway", s.config.Gateway.Listen, identity.PublicTLS(), public); err != nil {
-		return err
-	}
 	s.parts.Go(func() error { g.Run(s.ctx); return nil })
-	return nil
+	return s.serve("gateway", s.config.Gateway.Listen, identity.PublicTLS(), public)
 }

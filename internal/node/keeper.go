@@ -4,7 +4,6 @@ import (
 	"maps"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
@@ -26,16 +25,11 @@ func (s *server) startKeeper() error {
 	})
 	s.checks = append(s.checks, k.Ready)
 
-	renewer := renewer{identity: identity, coordinators: k.Coordinators, path: filepath.Join(s.config.Data, renewedFile)}
-	renewer.resume()
-	s.keepRenewed(identity, renewer.renew)
+	s.keepRenewedBy(k.Coordinators, identity, s.config.Data)
 
 	mux := http.NewServeMux()
 	mux.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, keeper.Handler(k.DoTask)))
 	mux.Handle("PUT "+wire.ShipmentPath+"{ticket}", pki.Only(pki.Gateway, &k.Dock))
-	if err := s.serve("keeper", s.config.Keeper.Listen, identity.MutualTLS(), &http.Server{Handler: mux}); err != nil {
-		return err
-	}
 	s.parts.Go(func() error { k.Run(s.ctx); return nil })
-	return nil
+	return s.serve("keeper", s.config.Keeper.Listen, identity.MutualTLS(), &http.Server{Handler: mux})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
 const (
@@ -129,7 +130,7 @@ func NewPlan(dir string, coordinators, gateways []Host) (*Plan, error) {
 // LoadPlan reads the folder that [NewPlan] made.
 func LoadPlan(dir string) (p *Plan, err error) {
 	p = &Plan{dir: dir}
-	if err := readTOML(filepath.Join(dir, planFile), p); err != nil {
+	if err := tomltext.ReadFile(filepath.Join(dir, planFile), p); err != nil {
 		return nil, err
 	}
 	if p.Format != fileFormat {
@@ -160,18 +161,15 @@ func (p *Plan) AddKeepers(keepers []Host) error {
 	if err := p.checkNew(keepers, nil); err != nil {
 		return err
 	}
-	for _, host := range keepers {
-		config := p.baseConfig(host)
-		config.Keeper = &KeeperConfig{Listen: host.listen(), Address: host.Address}
-		if err := p.saveIdentity(pki.Keeper, host); err != nil {
-			return err
-		}
-		if err := writeTOML(filepath.Join(p.Folder(host.Name), ConfigFile), config, config.mode()); err != nil {
-			return err
-		}
-	}
 	p.Keepers = append(p.Keepers, keepers...)
-	return writeTOML(filepath.Join(p.dir, planFile), p, 0o644)
+	configs := map[string]*Config{}
+	for _, host := range keepers {
+		p.configOf(host, configs).Keeper = &KeeperConfig{Listen: host.listen(), Address: host.Address}
+	}
+	if err := p.saveCredentials(nil, nil, keepers); err != nil {
+		return err
+	}
+	return p.save(configs)
 }
 
 func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
@@ -183,27 +181,25 @@ func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 
 	configs := map[string]*Config{}
 	for _, host := range coordinators {
-		configs[host.Name] = p.baseConfig(host)
-		configs[host.Name].Coordinator = &CoordinatorConfig{Listen: host.listen(), Founder: founders, OperatorTokenHash: p.OperatorTokenHash, Bucket: bucket}
-		if err := p.saveAuthority(host); err != nil {
-			return err
-		}
+		p.configOf(host, configs).Coordinator = &CoordinatorConfig{Listen: host.listen(), Founder: founders, OperatorTokenHash: p.OperatorTokenHash, Bucket: bucket}
 	}
 	for _, host := range gateways {
-		if configs[host.Name] == nil {
-			configs[host.Name] = p.baseConfig(host)
-		}
-		configs[host.Name].Gateway = &GatewayConfig{Listen: host.listen()}
-		if err := p.saveIdentity(pki.Gateway, host); err != nil {
-			return err
-		}
+		p.configOf(host, configs).Gateway = &GatewayConfig{Listen: host.listen()}
 	}
+	if err := p.saveCredentials(coordinators, gateways, nil); err != nil {
+		return err
+	}
+	return p.save(configs)
+}
+
+// save writes new hosts' settings, and then the plan that lists them.
+func (p *Plan) save(configs map[string]*Config) error {
 	for name, config := range configs {
-		if err := writeTOML(filepath.Join(p.Folder(name), ConfigFile), config, config.mode()); err != nil {
+		if err := tomltext.WriteFile(filepath.Join(p.Folder(name), ConfigFile), config, config.mode()); err != nil {
 			return err
 		}
 	}
-	return writeTOML(filepath.Join(p.dir, planFile), p, 0o644)
+	return tomltext.WriteFile(filepath.Join(p.dir, planFile), p, 0o644)
 }
 
 // bucket returns the one that the newest coordinator's settings name, if any, so that the next has it too.
@@ -237,19 +233,29 @@ func (p *Plan) checkNew(coordinators, gateways []Host) error {
 	return nil
 }
 
-func (p *Plan) baseConfig(host Host) *Config {
-	config := &Config{
-		Format: fileFormat, Name: host.Name, Data: cmp.Or(host.Data, DefaultData), Monitor: host.monitor(),
-		Coordinators: map[string]string{},
+// configOf adds the host's settings to configs, unless it has another role already.
+func (p *Plan) configOf(host Host, configs map[string]*Config) *Config {
+	if configs[host.Name] == nil {
+		addresses := map[string]string{}
+		for _, coordinator := range p.Coordinators {
+			addresses[coordinator.Name] = coordinator.Address
+		}
+		configs[host.Name] = &Config{Format: fileFormat, Name: host.Name, Data: cmp.Or(host.Data, DefaultData), Monitor: host.monitor(), Coordinators: addresses}
 	}
-	for _, coordinator := range p.Coordinators {
-		config.Coordinators[coordinator.Name] = coordinator.Address
-	}
-	return config
+	return configs[host.Name]
 }
 
-func (p *Plan) saveAuthority(host Host) error {
-	return errors.Join(os.MkdirAll(p.Folder(host.Name), 0o700), p.authority.Save(p.Folder(host.Name)))
+func (p *Plan) saveCredentials(coordinators, gateways, keepers []Host) (err error) {
+	for _, host := range coordinators {
+		err = errors.Join(err, os.MkdirAll(p.Folder(host.Name), 0o700), p.authority.Save(p.Folder(host.Name)))
+	}
+	for _, host := range gateways {
+		err = errors.Join(err, p.saveIdentity(pki.Gateway, host))
+	}
+	for _, host := range keepers {
+		err = errors.Join(err, p.saveIdentity(pki.Keeper, host))
+	}
+	return err
 }
 
 func (p *Plan) saveIdentity(role pki.Role, host Host) error {

@@ -32,16 +32,7 @@ func ChangeKeys(dir string, step func(*pki.Authority, time.Time) (*pki.Authority
 	if err != nil {
 		return nil, err
 	}
-	for _, host := range p.Coordinators {
-		err = errors.Join(err, p.saveAuthority(host))
-	}
-	for _, host := range p.Gateways {
-		err = errors.Join(err, p.saveIdentity(pki.Gateway, host))
-	}
-	for _, host := range p.Keepers {
-		err = errors.Join(err, p.saveIdentity(pki.Keeper, host))
-	}
-	if err != nil {
+	if err := p.saveCredentials(p.Coordinators, p.Gateways, p.Keepers); err != nil {
 		return nil, err
 	}
 	return p, os.RemoveAll(pending)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -98,11 +99,13 @@ type renewer struct {
 	path         string
 }
 
-// resume takes up the last renewed certificate. Without it the gateway just renews again.
-func (r renewer) resume() {
+// keepRenewedBy is for a node that asks the coordinators, and keeps its last certificate in dir. Without that it just renews again.
+func (s *server) keepRenewedBy(coordinators func() []string, identity *pki.Identity, dir string) {
+	r := renewer{identity, coordinators, filepath.Join(dir, renewedFile)}
 	if leaf, err := pki.ReadCertificate(r.path); err == nil {
 		_ = r.adopt(leaf)
 	}
+	s.keepRenewed(identity, r.renew)
 }
 
 func (r renewer) adopt(leaf *x509.Certificate) error {

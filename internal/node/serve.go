@@ -66,23 +66,18 @@ func Run(ctx context.Context, config *Config, logger *slog.Logger) error {
 }
 
 func (s *server) start() error {
+	var err error
 	if s.config.Coordinator != nil {
-		if err := s.startCoordinator(); err != nil {
-			return err
-		}
+		err = s.startCoordinator()
 	}
-	if s.config.Gateway != nil {
-		if err := s.startGateway(); err != nil {
-			return err
-		}
+	if err == nil && s.config.Gateway != nil {
+		err = s.startGateway()
 	}
-	if s.config.Keeper != nil {
-		if err := s.startKeeper(); err != nil {
-			return err
-		}
+	if err == nil && s.config.Keeper != nil {
+		err = s.startKeeper()
 	}
-	if s.config.Monitor == "" {
-		return nil
+	if err != nil || s.config.Monitor == "" {
+		return err
 	}
 	mux := s.healthMux()
 	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
 // Credentials are PEM files, which curl, nginx and openssl read too.
@@ -29,7 +30,7 @@ const (
 // Save writes the pool's secrets into dir.
 func (a *Authority) Save(dir string) error {
 	if len(a.History) > 1 {
-		if err := a.History.write(filepath.Join(dir, HistoryFile)); err != nil {
+		if err := tomltext.WriteFile(filepath.Join(dir, HistoryFile), historyFile{a.History}, 0o644); err != nil {
 			return err
 		}
 	}

@@ -3,12 +3,8 @@ package pki
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
-	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
 
@@ -33,23 +29,9 @@ type historyFile struct {
 
 // ReadHistory reads a [HistoryFile].
 func ReadHistory(path string) (History, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
 	var file historyFile
-	if err := tomltext.Decode(text, &file); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return file.Keys, nil
-}
-
-func (h History) write(path string) error {
-	text, err := toml.Marshal(historyFile{h})
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(path, text, 0o644)
+	err := tomltext.ReadFile(path, &file)
+	return file.Keys, err
 }
 
 // Check returns why a key did not sign for the pool at a time, or nil.

@@ -66,44 +66,39 @@ type Hello struct {
 // which nothing urgent should wait.
 func (m Message) Bulk() bool { return m.Raft.GetType() == pb.MsgApp }
 
-// On the wire a message is a kind (u8), six u64 (as in words), the sender's name
-// (u8 length, bytes), and then a Hello in JSON or a Raft message in protobuf.
+// On the wire a message is a messageHead in little-endian, the sender's
+// name, and then a Hello in JSON or a Raft message in protobuf.
 const (
 	wireHello = iota + 1
 	wireRaft
 )
 
-func (m *Message) words() []*uint64 {
-	return append(m.Stamp.words(), &m.Stamp.WritesAtBoot, &m.Group)
+type messageHead struct {
+	Kind      uint8
+	Stamp     Stamp
+	Group     uint64
+	NameBytes uint8
 }
 
 func (m Message) appendTo(data []byte) ([]byte, error) {
-	kind := byte(wireRaft)
+	head := messageHead{wireRaft, m.Stamp, m.Group, uint8(len(m.From))}
 	if m.Hello != nil {
-		kind = wireHello
+		head.Kind = wireHello
+		return append(append(appendWords(data, head), m.From...), mustJSON(m.Hello)...), nil
 	}
-	data = appendWords(append(data, kind), m.words())
-	data = append(append(data, byte(len(m.From))), m.From...)
-	if m.Hello != nil {
-		return append(data, mustJSON(m.Hello)...), nil
-	}
-	return proto.MarshalOptions{}.MarshalAppend(data, m.Raft)
+	return proto.MarshalOptions{}.MarshalAppend(append(appendWords(data, head), m.From...), m.Raft)
 }
-
-var errShortMessage = errors.New("a peer's message is cut short")
 
 // decodeMessage keeps no part of data.
 func decodeMessage(data []byte) (m Message, err error) {
-	if len(data) == 0 {
-		return m, errShortMessage
+	var head messageHead
+	start, err := binary.Decode(data, binary.LittleEndian, &head)
+	end := start + int(head.NameBytes)
+	if err != nil || end > len(data) {
+		return m, errors.New("a peer's message is cut short")
 	}
-	rest, ok := readWords(data[1:], m.words())
-	if !ok || len(rest) == 0 || len(rest) <= int(rest[0]) {
-		return m, errShortMessage
-	}
-	nameEnd := 1 + int(rest[0])
-	m.From, rest = string(rest[1:nameEnd]), rest[nameEnd:]
-	switch data[0] {
+	m, rest := Message{From: string(data[start:end]), Group: head.Group, Stamp: head.Stamp}, data[end:]
+	switch head.Kind {
 	case wireHello:
 		m.Hello = new(Hello)
 		return m, json.Unmarshal(rest, m.Hello)
@@ -111,7 +106,7 @@ func decodeMessage(data []byte) (m Message, err error) {
 		m.Raft = new(pb.Message)
 		return m, proto.Unmarshal(rest, m.Raft)
 	}
-	return m, fmt.Errorf("a peer's message is of unknown kind %d", data[0])
+	return m, fmt.Errorf("a peer's message is of unknown kind %d", head.Kind)
 }
 
 func appendSized(data []byte, m Message) ([]byte, error) {

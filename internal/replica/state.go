@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A state is what a member stores with every batch of its log.
+// A state is what a member stores with every batch of its log. The order of its fields is a stored format, and so is that of a [Mark]'s.
 type state struct {
 	Group uint64 // 0 while the disk is blank
 	ID    uint64
@@ -58,47 +58,20 @@ func (s Stamp) behind(seen Mark) bool {
 	return s.ID != 0 && s.ID == seen.ID && s.Nonce != seen.Nonce && (s.Boot <= seen.Boot || s.WritesAtBoot < seen.Writes)
 }
 
-func (s *state) words() []*uint64 {
-	return []*uint64{&s.Group, &s.ID, &s.AdmittedAt, (*uint64)(&s.Doubt), &s.Boots, &s.Writes, &s.Store, &s.Term, &s.Vote, &s.Commit}
-}
-
-func (m *Mark) words() []*uint64 { return []*uint64{&m.ID, &m.Boot, &m.Nonce, &m.Writes} }
-
-// encodeState lays out the state's words, then each mark's, as little-endian u64.
-func encodeState(s state, marks []Mark) []byte {
-	data := appendWords(make([]byte, 0, 256), s.words())
-	for _, m := range marks {
-		data = appendWords(data, m.words())
-	}
-	return data
-}
+// encodeState lays out the state's fields, then each mark's, as little-endian u64.
+func encodeState(s state, marks []Mark) []byte { return appendWords(appendWords(nil, s), marks) }
 
 func decodeState(data []byte) (s state, marks []Mark, err error) {
-	data, ok := readWords(data, s.words())
-	for ok && len(data) > 0 {
-		var m Mark
-		data, ok = readWords(data, m.words())
-		marks = append(marks, m)
+	read, err := binary.Decode(data, binary.LittleEndian, &s)
+	if rest, each := data[read:], binary.Size(Mark{}); err == nil && len(rest)%each == 0 {
+		marks = make([]Mark, len(rest)/each)
+		_, err = binary.Decode(rest, binary.LittleEndian, marks)
+		return s, marks, err
 	}
-	if !ok {
-		return state{}, nil, fmt.Errorf("the log's state is %w", ErrDamaged)
-	}
-	return s, marks, nil
+	return state{}, nil, fmt.Errorf("the log's state is %w", ErrDamaged)
 }
 
-func appendWords(data []byte, words []*uint64) []byte {
-	for _, word := range words {
-		data = binary.LittleEndian.AppendUint64(data, *word)
-	}
+func appendWords(data []byte, words any) []byte {
+	data, _ = binary.Append(data, binary.LittleEndian, words) // it fails only for a type without a fixed size
 	return data
-}
-
-func readWords(data []byte, words []*uint64) (rest []byte, ok bool) {
-	if len(data) < 8*len(words) {
-		return nil, false
-	}
-	for i, word := range words {
-		*word = binary.LittleEndian.Uint64(data[8*i:])
-	}
-	return data[8*len(words):], true
 }

@@ -5,12 +5,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 )
 
 // Decode fills into from text, which may be UTF-16 or have a byte order mark.
@@ -35,4 +38,25 @@ func Decode(text []byte, into any) error {
 		return syntaxError(broken, reason, text)
 	}
 	return err
+}
+
+// ReadFile is [Decode] for a file.
+func ReadFile(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := Decode(text, into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteFile replaces a file in one step.
+func WriteFile(path string, value any, mode os.FileMode) error {
+	text, err := toml.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(path, text, mode)
 }

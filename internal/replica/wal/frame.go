@@ -109,11 +109,8 @@ type header struct {
 func (h header) salt() uint32 { return uint32(h.Identity) }
 
 func (h header) encode() []byte {
-	var buf []byte
-	for _, word := range []uint64{h.Number, h.FirstSegment, h.Base.Index, h.Base.Term, h.PreviousBytes, h.Identity} {
-		buf = le.AppendUint64(buf, word)
-	}
-	return buf
+	data, _ := binary.Append(nil, le, h) // it fails only for a type without a fixed size
+	return data
 }
 
 const headerBytes = frameHead + 1 + 6*8
@@ -123,6 +120,7 @@ func readHeader(data []byte) (header, bool) {
 	if !ok || len(body) != headerBytes-frameHead || body[0] != kindHeader {
 		return header{}, false
 	}
-	word := func(i int) uint64 { return le.Uint64(body[1+8*i:]) }
-	return header{word(0), word(1), Position{word(2), word(3)}, word(4), word(5)}, true
+	var h header
+	_, err := binary.Decode(body[1:], le, &h)
+	return h, err == nil
 }
