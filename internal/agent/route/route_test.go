@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -31,6 +32,8 @@ type office struct {
 	tunnels, logins atomic.Int32
 	// password, if set, is the header that the proxy wants.
 	password string
+	// success, if set, is its status in place of 200.
+	success int
 }
 
 func newOffice(t *testing.T) *office {
@@ -54,7 +57,7 @@ func (o *office) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	outside := must(net.Dial("tcp", o.server.Listener.Addr().String()))
 	inside, _, _ := http.NewResponseController(w).Hijack()
 	defer inside.Close()
-	_, _ = io.WriteString(inside, "HTTP/1.1 200 OK\r\n\r\n")
+	_, _ = fmt.Fprintf(inside, "HTTP/1.1 %d OK\r\n\r\n", cmp.Or(o.success, http.StatusOK))
 	go func() { _, _ = io.Copy(outside, inside); outside.Close() }()
 	_, _ = io.Copy(inside, outside)
 }
@@ -92,6 +95,16 @@ func TestTheSystemsProxyIsFoundPastWaysThatHangOrLie(t *testing.T) {
 	if err := o.reach(f, o.wall); err != nil {
 		t.Errorf("it forgot the way: %v", err)
 	}
+}
+
+func TestAnySuccessOpensATunnel(t *testing.T) {
+	o := newOffice(t)
+	o.success = http.StatusNoContent
+	conn, err := tunnel(t.Context(), parseAll(o.proxy.URL)[0], o.wall.Addr().String(), noAccount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
 }
 
 func TestASilentProxyGivesWayToNone(t *testing.T) {

@@ -152,7 +152,7 @@ func askForTunnel(conn net.Conn, address string, l *login) error {
 		switch {
 		case err != nil:
 			return err
-		case reply.StatusCode == http.StatusOK:
+		case reply.StatusCode/100 == 2: // any success opens the tunnel, says RFC 9110
 			return nil
 		case reply.StatusCode != http.StatusProxyAuthRequired:
 			return fmt.Errorf("it answered %.80q", reply.Status)

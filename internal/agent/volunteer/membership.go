@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -146,7 +147,7 @@ type Joined struct {
 // Join enrols the machine, and takes no work yet. Its terms are [Considerate],
 // or those it had before, as edited by change.
 func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings) error) (Joined, error) {
-	settings, err := h.termsOfJoining(ctx, invite, change)
+	settings, err := h.termsOfJoining(ctx, invite, change, runtime.GOOS == "windows" && isAdministrator())
 	if err != nil {
 		return Joined{}, err
 	}
@@ -180,13 +181,18 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 	return Joined{welcome.Worker, welcome.Owner, settings}, h.noteEnrolled()
 }
 
-func (h Home) termsOfJoining(ctx context.Context, invite pki.Invite, change func(*Settings) error) (Settings, error) {
+// termsOfJoining takes over the user's proxy, since a service cannot see it. If everyone at the
+// machine will be able to read the settings, that is without its password, which nobody chose to show them.
+func (h Home) termsOfJoining(ctx context.Context, invite pki.Invite, change func(*Settings) error, shared bool) (Settings, error) {
 	settings, err := h.settings()
 	if err != nil && !errors.Is(err, errNoSettings) {
 		return Settings{}, err
 	}
 	if settings.Proxy.url == nil {
 		settings.Proxy.url = route.Configured(ctx, invite.Gateways[0])
+		if shared && settings.Proxy.url != nil {
+			settings.Proxy.url.User = nil
+		}
 	}
 	if err := change(&settings); err != nil {
 		return Settings{}, err

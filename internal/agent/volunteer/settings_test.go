@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 func settingsOf(t *testing.T, text string) Settings {
@@ -166,5 +168,17 @@ func TestHalfOfTheCoresMeansAContainersShare(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * (runtime.NumCPU() + 1))) // as Go does for a container's quota
 	if cores := Considerate().Cores; cores != runtime.NumCPU()+1 {
 		t.Errorf("it takes %d cores", cores)
+	}
+}
+
+func TestSettingsThatOthersReadInheritNoPassword(t *testing.T) {
+	t.Setenv("HTTPS_PROXY", "http://ann:sesame@proxy.example:3128")
+	t.Setenv("NO_PROXY", "other.example")
+	invite := pki.Invite{Gateways: []string{"pool.example:7400"}}
+	for shared, want := range map[bool]string{false: "http://ann:sesame@proxy.example:3128", true: "http://proxy.example:3128"} {
+		terms, err := Home(t.TempDir()).termsOfJoining(t.Context(), invite, func(*Settings) error { return nil }, shared)
+		if err != nil || terms.Proxy.url.String() != want {
+			t.Errorf("shared %v: got %v and %v", shared, terms.Proxy.url, err)
+		}
 	}
 }
