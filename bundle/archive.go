@@ -134,23 +134,22 @@ func (a *archive) load(name string, limit uint64, want contract.Hash) ([]byte, e
 func (a *archive) readerAt(name string) (io.ReaderAt, error) {
 	file := a.byName[name]
 	if file.Method != zip.Store {
-		data := make([]byte, file.UncompressedSize64)
-		return bytes.NewReader(data), a.use(name, file.UncompressedSize64, func(body io.Reader, _ uint64) error {
-			_, err := io.ReadFull(body, data)
-			return err
-		})
+		data, err := a.read(name, file.UncompressedSize64)
+		return bytes.NewReader(data), err
 	}
 	start, err := file.DataOffset()
 	return io.NewSectionReader(a.medium.file, start, int64(file.UncompressedSize64)), err
 }
 
-// loadSmall returns a part for which no hash is known.
-func (a *archive) loadSmall(name string, limit uint64) (data []byte, err error) {
-	err = a.use(name, limit, func(body io.Reader, _ uint64) (err error) {
-		data, err = io.ReadAll(body)
+// read returns a part that has at most limit bytes, unchecked.
+func (a *archive) read(name string, limit uint64) ([]byte, error) {
+	var data bytes.Buffer
+	err := a.use(name, limit, func(body io.Reader, size uint64) error {
+		data.Grow(int(size) + bytes.MinRead)
+		_, err := data.ReadFrom(body)
 		return err
 	})
-	return data, err
+	return data.Bytes(), err
 }
 
 // A medium is the file as the ZIP reader sees it.

@@ -9,11 +9,11 @@
 package bundle
 
 import (
+	"cmp"
 	_ "embed"
 	"fmt"
 	"io"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -53,17 +53,8 @@ func refuse(part, format string, args ...any) error {
 }
 
 // writeOutputs writes outputs.json: one line, with no spaces, in contract order.
-func writeOutputs(w io.Writer, c *contract.Contract, root *reduce.Value) error {
-	outputs, before := root.Outputs(), "{"
-	for _, output := range c.Outputs {
-		if _, err := fmt.Fprintf(w, "%s%q:", before, output.Name); err != nil {
-			return err
-		}
-		if err := outputs[output.Name].WriteJSON(w); err != nil {
-			return err
-		}
-		before = ","
-	}
-	_, err := io.WriteString(w, "}\n")
-	return err
+func writeOutputs(w io.Writer, root *reduce.Value) error {
+	outputsErr := root.Outputs().WriteJSON(w)
+	_, err := io.WriteString(w, "\n")
+	return cmp.Or(outputsErr, err)
 }

@@ -56,7 +56,7 @@ func (e *Export) Links() (links []Link) {
 
 func (e *Export) link(input contract.Input) (_ Link, ok bool) {
 	folder := inputsFolder + input.Name + "/"
-	encoded, err := e.archive.loadSmall(folder+contractFile, contract.MaxEncodedBytes)
+	encoded, err := e.archive.read(folder+contractFile, contract.MaxEncodedBytes)
 	if err != nil {
 		return Link{}, false
 	}
@@ -65,7 +65,7 @@ func (e *Export) link(input contract.Input) (_ Link, ok bool) {
 		return Link{}, false
 	}
 	whole := reduce.Block{Level: uint8(bits.Len64(c.Shards))}
-	if encoded, err = e.archive.loadSmall(folder+rootFile, uint64(reduce.MaxEncodedBytes(c, whole))); err != nil {
+	if encoded, err = e.archive.read(folder+rootFile, uint64(reduce.MaxEncodedBytes(c, whole))); err != nil {
 		return Link{}, false
 	}
 	root, err := reduce.DecodeRoot(c, encoded)

@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -88,13 +89,13 @@ func (e *Export) Close() error {
 }
 
 func (e *Export) readSeal(pinned PublicKey) error {
-	text, err := e.archive.loadSmall(sealPart, maxSealBytes)
+	text, err := e.archive.read(sealPart, maxSealBytes)
 	if err != nil {
 		return err
 	}
 	var signature []byte
 	if file := e.archive.byName[signaturePart]; file != nil {
-		if signature, err = e.archive.loadSmall(signaturePart, ed25519.SignatureSize); err != nil {
+		if signature, err = e.archive.read(signaturePart, ed25519.SignatureSize); err != nil {
 			return err
 		}
 		if len(signature) == 0 {
@@ -125,25 +126,17 @@ func (e *Export) readContract() error {
 	return nil
 }
 
-// hashedPart is a part whose hash the format, the seal or the contract gives.
-type hashedPart struct {
-	name  string
-	limit uint64
-	hash  contract.Hash
-}
-
 func (e *Export) checkFiles() error {
-	parts := []hashedPart{
-		{readmePart, uint64(len(readme)), contract.HashOf(readme)},
-		{kernelPart, contract.MaxKernelBytes, e.Contract.Kernel},
-		{submittedPart, contract.MaxKernelBytes, e.Seal.Submitted},
+	known := map[string]bool{}
+	for _, name := range []string{readmePart, sealPart, signaturePart, contractPart, kernelPart, submittedPart, subtreesPart, outputsPart} {
+		known[name] = true
 	}
-	known := map[string]bool{sealPart: true, signaturePart: true, contractPart: true, subtreesPart: true, outputsPart: true}
-	for _, part := range parts {
-		if err := e.archive.check(part.name, part.limit, part.hash); err != nil {
-			return err
-		}
-		known[part.name] = true
+	if err := cmp.Or(
+		e.archive.check(readmePart, uint64(len(readme)), contract.HashOf(readme)),
+		e.archive.check(kernelPart, contract.MaxKernelBytes, e.Contract.Kernel),
+		e.archive.check(submittedPart, contract.MaxKernelBytes, e.Seal.Submitted),
+	); err != nil {
+		return err
 	}
 	if err := e.checkInputs(known); err != nil {
 		return err
@@ -158,7 +151,7 @@ func (e *Export) checkFiles() error {
 
 func (e *Export) checkOutputs() error {
 	hasher := sha256.New()
-	if err := writeOutputs(hasher, e.Contract, e.Root); err != nil {
+	if err := writeOutputs(hasher, e.Root); err != nil {
 		return err
 	}
 	return e.archive.check(outputsPart, math.MaxUint64, contract.Hash(hasher.Sum(nil)))

@@ -160,20 +160,31 @@ func verifySeal(text, signature []byte) (Seal, error) {
 
 // SealOf returns the hashes of a seal, given each kept subtree's encoded value. The caller adds the labels.
 func SealOf(c *contract.Contract, submitted contract.Hash, values [][]byte) (Seal, error) {
-	kept := reduce.Kept(c)
-	if len(values) != len(kept) {
-		return Seal{}, fmt.Errorf("the job keeps %d subtrees, not %d", len(kept), len(values))
+	if kept := len(reduce.Kept(c)); len(values) != kept {
+		return Seal{}, fmt.Errorf("the job keeps %d subtrees, not %d", kept, len(values))
 	}
-	folder, hashes := reduce.NewFolder(c, 0), make([]contract.Hash, len(kept))
-	for i, block := range kept {
-		if err := folder.AddEncoded(block, values[i]); err != nil {
-			return Seal{}, err
+	seal, _, err := foldKept(c, func(i int, _ reduce.Block) ([]byte, error) { return values[i], nil })
+	seal.Submitted = submitted
+	return seal, err
+}
+
+// foldKept asks for each kept subtree's encoded value in turn, and returns the root and the hashes that follow from them.
+func foldKept(c *contract.Contract, value func(int, reduce.Block) ([]byte, error)) (Seal, *reduce.Value, error) {
+	folder := reduce.NewFolder(c, 0)
+	var hashes []contract.Hash
+	for i, block := range reduce.Kept(c) {
+		encoded, err := value(i, block)
+		if err == nil {
+			err = folder.AddEncoded(block, encoded)
 		}
-		hashes[i] = contract.HashOf(values[i])
+		if err != nil {
+			return Seal{}, nil, fmt.Errorf("%v: %w", block, err)
+		}
+		hashes = append(hashes, contract.HashOf(encoded))
 	}
 	root, err := folder.Value()
 	if err != nil {
-		return Seal{}, err
+		return Seal{}, nil, err
 	}
-	return Seal{Contract: c.Hash(), Submitted: submitted, Subtrees: SubtreesHash(hashes), Result: reduce.ResultHash(c, root)}, nil
+	return Seal{Contract: c.Hash(), Subtrees: SubtreesHash(hashes), Result: reduce.ResultHash(c, root)}, root, nil
 }

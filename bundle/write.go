@@ -3,7 +3,6 @@ package bundle
 import (
 	"archive/zip"
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -48,7 +47,7 @@ func Write(w io.Writer, source Source) error {
 	out.blob(submittedPart, seal.Submitted)
 	out.inputs()
 	out.part(subtreesPart, out.subtrees)
-	out.part(outputsPart, func(w io.Writer) error { return writeOutputs(w, c, out.root) })
+	out.part(outputsPart, func(w io.Writer) error { return writeOutputs(w, out.root) })
 	if out.err != nil {
 		return out.err
 	}
@@ -97,42 +96,28 @@ func (w *writer) blob(name string, hash contract.Hash) {
 
 // subtrees writes each kept value after its size, which is 8 big-endian bytes.
 func (w *writer) subtrees(body io.Writer) (err error) {
-	c := w.source.Contract
-	folder := reduce.NewFolder(c, 0)
-	var hashes []contract.Hash
-	for i, block := range reduce.Kept(c) {
+	var sealed Seal
+	sealed, w.root, err = foldKept(w.source.Contract, func(i int, block reduce.Block) ([]byte, error) {
 		encoded, err := w.source.Subtree(i, block)
 		if err == nil {
-			err = folder.AddEncoded(block, encoded)
+			err = binary.Write(body, binary.BigEndian, uint64(len(encoded)))
 		}
-		if err != nil {
-			return fmt.Errorf("%v: %w", block, err)
+		if err == nil {
+			_, err = body.Write(encoded)
 		}
-		hashes = append(hashes, contract.HashOf(encoded))
-		if err := binary.Write(body, binary.BigEndian, uint64(len(encoded))); err != nil {
-			return err
-		}
-		if _, err := body.Write(encoded); err != nil {
-			return err
-		}
-	}
-	if w.root, err = folder.Value(); err != nil {
-		return err
-	}
-	if SubtreesHash(hashes) != w.seal.Subtrees || reduce.ResultHash(c, w.root) != w.seal.Result {
+		return encoded, err
+	})
+	if err == nil && (sealed.Subtrees != w.seal.Subtrees || sealed.Result != w.seal.Result) {
 		return errors.New("the stored values are not those that were sealed")
 	}
-	return nil
+	return err
 }
 
 // copyChecked copies r to w, and then fails unless what it copied has the given hash.
 func copyChecked(w io.Writer, r io.Reader, want contract.Hash) error {
-	hasher := sha256.New()
-	if _, err := io.Copy(io.MultiWriter(w, hasher), r); err != nil {
-		return err
-	}
-	if got := contract.Hash(hasher.Sum(nil)); got != want {
+	got, err := contract.CopyHashed(w, r)
+	if err == nil && got != want {
 		return fmt.Errorf("its hash is %.12s…, not %.12s…", got, want)
 	}
-	return nil
+	return err
 }

@@ -106,12 +106,12 @@ func (c *Client) Delete(ctx context.Context, id string) error {
 // Export writes the one file from which anyone can replay a sealed job. After
 // an error, what was written is incomplete.
 func (c *Client) Export(ctx context.Context, id string, w io.Writer) error {
-	return c.download(ctx, jobPath(id)+"/export", &download{to: w, sameEachTime: true})
+	return c.ResumeExport(ctx, id, false, nil, w)
 }
 
 // ExportEvenIfDisputed is [Client.Export] without its refusal of a disputed job. The file does not show the dispute.
 func (c *Client) ExportEvenIfDisputed(ctx context.Context, id string, w io.Writer) error {
-	return c.download(ctx, jobPath(id)+"/export"+query("disputed", true), &download{to: w, sameEachTime: true})
+	return c.ResumeExport(ctx, id, true, nil, w)
 }
 
 // AttachReport stores a self-contained HTML page, which the pool's web page shows with the job.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"io"
 )
 
 // Hash is a SHA-256 digest. As text it is 64 lower-case hex digits.
@@ -12,6 +13,13 @@ type Hash [sha256.Size]byte
 
 // HashOf returns the SHA-256 of data.
 func HashOf(data []byte) Hash { return sha256.Sum256(data) }
+
+// CopyHashed copies all of r to w, and returns its SHA-256.
+func CopyHashed(w io.Writer, r io.Reader) (Hash, error) {
+	hasher := sha256.New()
+	_, err := io.Copy(io.MultiWriter(w, hasher), r)
+	return Hash(hasher.Sum(nil)), err
+}
 
 // ParseHash reads 64 lower-case hex digits.
 func ParseHash(text string) (Hash, error) {

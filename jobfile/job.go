@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -145,4 +146,26 @@ func CheckLabel(key, text string) error {
 		return fmt.Errorf("%s must be one line of at most %d characters, without control characters", key, MaxLabelRunes)
 	}
 	return nil
+}
+
+// lastKernel remembers one admission. A kernel in Go takes nearly half a second, and a
+// program that makes many jobs, as a flood study does, gives them all the same.
+var lastKernel struct {
+	sync.Mutex
+	submitted contract.Hash
+	admitted  func() ([]byte, error)
+}
+
+func (j *Job) admit() error {
+	submitted, hash := j.Submitted, contract.HashOf(j.Submitted)
+	lastKernel.Lock()
+	if lastKernel.submitted != hash {
+		lastKernel.submitted, lastKernel.admitted = hash, sync.OnceValues(func() ([]byte, error) { return sandbox.AdmitNew(submitted) })
+	}
+	admitted := lastKernel.admitted
+	lastKernel.Unlock()
+
+	module, err := admitted()
+	j.Admitted, j.Contract.Kernel = slices.Clone(module), contract.HashOf(module)
+	return err
 }

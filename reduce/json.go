@@ -3,15 +3,34 @@ package reduce
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
+
+// WriteJSON streams the tables as one object, without spaces, in the order of their names.
+func (o Outputs) WriteJSON(w io.Writer) error {
+	out := bufio.NewWriter(w) // keeps its first error for Flush
+	_ = out.WriteByte('{')
+	for i, name := range slices.Sorted(maps.Keys(o)) {
+		if i > 0 {
+			_ = out.WriteByte(',')
+		}
+		quoted, _ := json.Marshal(name) // any text can be
+		_, _ = out.Write(append(quoted, ':'))
+		_ = o[name].WriteJSON(out)
+	}
+	_ = out.WriteByte('}')
+	return out.Flush()
+}
 
 // MarshalJSON implements [encoding/json.Marshaler].
 func (t Table) MarshalJSON() ([]byte, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/compute"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/jobfile"
 	"github.com/tidepool-compute/tidepool/reduce"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -126,4 +127,41 @@ func Shards(subtrees []bundle.Subtree) (shards uint64) {
 		shards += subtree.Size()
 	}
 	return shards
+}
+
+// CheckKernel refuses an export unless its kernel as submitted is the one that the
+// contract's kernel was made from. A reviewer reads or rebuilds the first, and the
+// shards run the second. The seal names both, but whoever signs it can name any two.
+func CheckKernel(export *bundle.Export) error {
+	submitted, err := export.SubmittedKernel()
+	if err != nil {
+		return err
+	}
+	admitted, err := sandbox.Admit(submitted)
+	if err == nil && contract.HashOf(admitted) != export.Contract.Kernel {
+		err = errors.New("admitting it gives another module")
+	}
+	if err != nil {
+		return &bundle.PartError{Part: "kernel-submitted.wasm", Err: fmt.Errorf("is not what kernel.wasm was made from: %w", err)}
+	}
+	return nil
+}
+
+// Job returns the export as a job to submit to another pool. It reads its inputs from the export, which must stay open.
+func Job(export *bundle.Export) (job *jobfile.Job, err error) {
+	if err := CheckKernel(export); err != nil {
+		return nil, err
+	}
+	job = &jobfile.Job{
+		Name: "replay of " + export.Seal.Result.String()[:12], Assurance: jobfile.DefaultAssurance,
+		Timeout: jobfile.DefaultTimeout, Contract: export.Contract,
+	}
+	if job.Submitted, err = export.SubmittedKernel(); err != nil {
+		return nil, err
+	}
+	if job.Admitted, err = export.Kernel(); err != nil {
+		return nil, err
+	}
+	job.Local, err = export.LocalInputs()
+	return job, err
 }

@@ -8,17 +8,6 @@ import (
 // A kernel may take minutes to compile. Its shard then stands aside: it leaves its slot and its memory
 // to other jobs, and is first in line when the kernel is ready. Its own job starts no more shards meanwhile.
 
-type asideKey struct{}
-
-// standAside returns once ready is closed and the shard that was given ctx has a slot again, or once ctx ends.
-func standAside(ctx context.Context, ready <-chan struct{}) {
-	if stand, ok := ctx.Value(asideKey{}).(func(<-chan struct{})); ok {
-		stand(ready)
-	} else {
-		awaitClosed(ctx, ready)
-	}
-}
-
 func awaitClosed(ctx context.Context, c <-chan struct{}) {
 	select {
 	case <-c:
@@ -26,7 +15,8 @@ func awaitClosed(ctx context.Context, c <-chan struct{}) {
 	}
 }
 
-// standAside comes back with room for outBytes of files, or for as many as the cap allows.
+// standAside returns once ready is closed and the run has a slot again, or its lease ends.
+// It comes back with room for outBytes of files, or for as many as the cap allows.
 func (a *Agent) standAside(r *run, ready <-chan struct{}, outBytes uint64) {
 	change := func(edit func()) {
 		a.mu.Lock()

@@ -17,7 +17,8 @@ func TestAnotherJobHasTheSlotWhileAKernelCompiles(t *testing.T) {
 		slow.Seed += " and slow to compile"
 		w.takes = func(ctx context.Context, shard uint64) time.Duration {
 			if shard == slowShard {
-				standAside(ctx, compiled)
+				r := ctx.Value(runKey{}).(*run)
+				r.agent.standAside(r, compiled, 0)
 			}
 			return shardTime
 		}

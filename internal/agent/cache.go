@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -137,23 +138,13 @@ func (c *cache) load(ctx context.Context, from origin, hash contract.Hash, maxBy
 		if err != nil {
 			return nil, err
 		}
-		data, err := readAll(file, maxBytes)
+		data, err := io.ReadAll(io.LimitReader(file, int64(maxBytes)))
 		if file.Close(); err == nil && contract.HashOf(data) == hash {
 			return data, nil
 		}
 		c.discard(hash)
 	}
 	return nil, fmt.Errorf("the disk does not keep %.12s as it was written", hash)
-}
-
-func readAll(file *os.File, maxBytes uint64) ([]byte, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, min(uint64(info.Size()), maxBytes))
-	_, err = file.ReadAt(data, 0)
-	return data, err
 }
 
 func (c *cache) openComplete(hash contract.Hash) *os.File {

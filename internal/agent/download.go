@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -208,12 +207,9 @@ func (d *download) check() error {
 		return err
 	}
 	defer part.Close()
-	hasher := sha256.New()
-	if _, err := io.Copy(hasher, part); err != nil {
-		return err
-	}
-	if contract.Hash(hasher.Sum(nil)) != d.hash {
+	hash, err := contract.CopyHashed(io.Discard, part)
+	if err == nil && hash != d.hash {
 		return errors.Join(errWrongHash, os.Truncate(d.path, 0))
 	}
-	return nil
+	return err
 }

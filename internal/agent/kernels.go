@@ -98,7 +98,7 @@ func (k *Kernels) CachedBytes() uint64 {
 }
 
 // SetThrifty says whether to give a job up, once it has downloaded its inputs twice over.
-func (k *Kernels) SetThrifty(on bool) { k.thrift.turn(on) }
+func (k *Kernels) SetThrifty(on bool) { k.thrift.on.Store(on) }
 
 // SetCacheBytes changes the cache's limit.
 func (k *Kernels) SetCacheBytes(limit uint64) {

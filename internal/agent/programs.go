@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,7 +65,7 @@ func (ps *programs) acquire(ctx context.Context, shard Shard) *program {
 	p := ps.byContract[shard.Job.ContractHash]
 	if p == nil {
 		// Loading outlives this shard, so it must neither end with it nor stop its clock.
-		ctx, stop := context.WithCancel(context.WithValue(context.WithoutCancel(ctx), loadingKey{}, nil))
+		ctx, stop := context.WithCancel(context.WithValue(context.WithoutCancel(ctx), runKey{}, nil))
 		p = &program{contract: shard.Job.ContractHash, stop: stop, loaded: make(chan struct{}), expiry: time.AfterFunc(programLinger, ps.expire)}
 		ps.byContract[p.contract] = p
 		go ps.fill(ctx, p, shard)
@@ -134,10 +135,11 @@ func (p *program) await(ctx context.Context) error {
 	case <-ctx.Done():
 	case <-time.After(slotPatience):
 	}
-	if doneLoading(); !p.isLoaded() && ctx.Err() == nil {
-		standAside(ctx, p.loaded)
+	doneLoading()
+	if r, ok := ctx.Value(runKey{}).(*run); ok && !p.isLoaded() && ctx.Err() == nil {
+		r.agent.standAside(r, p.loaded, 0)
 	}
-	if ctx.Err() != nil {
+	if awaitClosed(ctx, p.loaded); ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return p.err
@@ -189,4 +191,10 @@ func (ps *programs) closeIdle(keep int, due func(*program) bool) (left int) {
 		}
 	}
 	return left
+}
+
+// shrink gives the system back the memory that loading kernels and folding shards left behind.
+func shrink() {
+	debug.FreeOSMemory()
+	dropCodePages()
 }

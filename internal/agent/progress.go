@@ -29,17 +29,18 @@ func (w *stopwatch) elapsed() time.Duration {
 	return w.before + time.Since(w.since)
 }
 
-type loadingKey struct{}
+// runKey finds the [run] in the context that its shard was given.
+type runKey struct{}
 
 // Loading tells the agent that the shard which was given ctx is waiting for its kernel
 // or its inputs, until done is called. The pool does not take that time for slowness.
 func Loading(ctx context.Context) (done func()) {
-	note, ok := ctx.Value(loadingKey{}).(func(change int))
+	r, ok := ctx.Value(runKey{}).(*run)
 	if !ok {
 		return func() {}
 	}
-	note(+1)
-	return func() { note(-1) }
+	r.agent.noteLoading(r, +1)
+	return func() { r.agent.noteLoading(r, -1) }
 }
 
 func (a *Agent) noteLoading(r *run, change int) {

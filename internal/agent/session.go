@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"time"
 
 	"github.com/klauspost/cpuid/v2"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
@@ -165,7 +167,7 @@ func (a *Agent) welcome(ctx context.Context, s *session, welcome *wire.Welcome) 
 	s.answers = nil
 	s.sendProgress()
 	for _, l := range a.leases {
-		if l.answer != nil && a.knowsContractOf(l, s.jobs[l.key.Job]) {
+		if l.answer != nil {
 			s.sendAnswer(l)
 		}
 	}
@@ -199,4 +201,38 @@ func (a *Agent) endSession() {
 		a.welcomed = make(chan struct{})
 	}
 	a.session = nil
+}
+
+// takeVoteKey keeps the key in a Welcome, if it has one. It lasts through changes of gateway and leader.
+func (a *Agent) takeVoteKey(encrypted []byte) error {
+	if encrypted == nil {
+		return nil
+	}
+	key, err := wire.DecryptVoteKey(a.config.Key, encrypted)
+	if err != nil {
+		return fmt.Errorf("the gateway passed on a vote key that is not this agent's: %w", err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.voteKey = key
+	return nil
+}
+
+// distrustGateway drops all that came through a gateway. Its key or its contracts
+// were false, and answers that rest on them would be refused through any other.
+func (a *Agent) distrustGateway() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.voteKey = nil
+	for _, l := range a.leases {
+		a.forget(l)
+	}
+}
+
+// signed needs the lock held. Without a key the answer goes bare, for the pool to judge.
+func (a *Agent) signed(l *lease, frame *wire.Answer) *wire.Answer {
+	if a.voteKey == nil {
+		return frame
+	}
+	return a.voteKey.Sign(contract.Hash(l.answer.ContractHash), frame)
 }

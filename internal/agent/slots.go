@@ -14,6 +14,7 @@ const restAfterShortage = time.Second
 
 // A run is one shard in one slot. The agent's lock guards it.
 type run struct {
+	agent  *Agent
 	lease  *lease
 	shard  uint64
 	booked uint64 // the memory that it may use
@@ -52,7 +53,7 @@ func (a *Agent) claim() *run {
 	if l == nil {
 		return nil
 	}
-	r := &run{lease: l, shard: l.next, booked: a.memoryFor(l), watch: startStopwatch()}
+	r := &run{agent: a, lease: l, shard: l.next, booked: a.memoryFor(l), watch: startStopwatch()}
 	if asGuest {
 		r.guest = new(sandbox.Gate)
 	}
@@ -125,8 +126,7 @@ func (a *Agent) prepare(l *lease) {
 func (a *Agent) runSlot(r *run) {
 	for r != nil {
 		l := r.lease
-		ctx := context.WithValue(l.ctx, loadingKey{}, func(change int) { a.noteLoading(r, change) })
-		ctx = context.WithValue(ctx, asideKey{}, func(ready <-chan struct{}) { a.standAside(r, ready, 0) })
+		ctx := context.WithValue(l.ctx, runKey{}, r)
 		result, err := a.compute(ctx, r, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: a.gateOf(r), Paused: &a.gate})
 		answer, err := l.results.add(r.shard, result, err)
 		if err != nil && a.giveUp(l, err) {

@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,16 +17,11 @@ const thriftPeriod = 24 * time.Hour
 // thrift keeps a machine whose traffic is capped from spending it on the same bytes. If a job's shards read
 // more than the cache holds, each fetches them anew. So a job may download its inputs twice, and no more.
 type thrift struct {
+	on atomic.Bool
+
 	mu      sync.Mutex
-	on      bool
 	since   time.Time
 	fetched map[contract.Hash]uint64 // by each contract
-}
-
-func (t *thrift) turn(on bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.on = on
 }
 
 // allow is asked before each of a job's downloads.
@@ -39,7 +35,7 @@ func (t *thrift) allow(job *Job, cacheBytes uint64) error {
 	if t.fetched == nil || time.Since(t.since) > thriftPeriod {
 		t.fetched, t.since = map[contract.Hash]uint64{}, time.Now()
 	}
-	if t.on && inputBytes > cacheBytes && t.fetched[job.ContractHash] >= 2*inputBytes {
+	if t.on.Load() && inputBytes > cacheBytes && t.fetched[job.ContractHash] >= 2*inputBytes {
 		return fmt.Errorf("it has downloaded a job's %s of inputs twice, since they do not fit the disk cap: to run that job, raise --disk", humanize.IBytes(inputBytes))
 	}
 	return nil

@@ -8,7 +8,6 @@ package update
 
 import (
 	"compress/gzip"
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -128,14 +127,11 @@ func (c Channel) open(signed []byte) (r Release, err error) {
 
 // copyChecked fails unless what it has copied is the program. It reads no more than that should have.
 func (p Program) copyChecked(to io.Writer, from io.Reader) error {
-	hasher := sha256.New()
-	if _, err := io.Copy(io.MultiWriter(to, hasher), io.LimitReader(from, p.Bytes+1)); err != nil {
-		return err
-	}
-	if contract.Hash(hasher.Sum(nil)) != p.Hash {
+	hash, err := contract.CopyHashed(to, io.LimitReader(from, p.Bytes+1))
+	if err == nil && hash != p.Hash {
 		return errors.New("the program is not the one that was signed")
 	}
-	return nil
+	return err
 }
 
 // Publish writes into dir what a channel serves. programs are by platform, and each secret key signs.

@@ -2,9 +2,7 @@ package volunteer
 
 import (
 	"errors"
-	"os"
 	"os/user"
-	"path/filepath"
 	"strconv"
 
 	"github.com/kardianos/service"
@@ -33,25 +31,7 @@ func (installation) options() service.KeyValue { return service.KeyValue{"Launch
 
 func (in installation) starter() (starter, error) {
 	s, err := service.New(nil, in.config())
-	return launchd{managed{s}, in}, err
-}
-
-type launchd struct {
-	managed
-	installation
-}
-
-// Remove also deletes the logs that the services of 0.2.0 kept.
-func (l launchd) Remove() error {
-	err := l.managed.Remove()
-	dir := "/var/log"
-	if !l.machine {
-		dir, _ = os.UserHomeDir()
-	}
-	for _, suffix := range []string{".out.log", ".err.log"} {
-		_ = os.Remove(filepath.Join(dir, l.name+suffix))
-	}
-	return err
+	return managed{s}, err
 }
 
 func createAccount() error {

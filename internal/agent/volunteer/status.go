@@ -99,7 +99,8 @@ func (d *daemon) report() {
 
 func (d *daemon) status() Status {
 	s, work, offer := d.before, d.agent.Work(), d.decision.capacity
-	s.Program, s.Update = agent.Version(), d.updater.latestNews()
+	s.Program = agent.Version()
+	s.Update, _ = d.updater.news.Load().(string)
 	s.Shards += work.Shards
 	s.CoreSeconds += sandbox.ChildProcessorTime().Seconds()
 	s.Traffic, s.TrafficCapBytes = d.governor.traffic.Traffic, d.decision.trafficBytes

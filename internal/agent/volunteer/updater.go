@@ -35,7 +35,7 @@ type updater struct {
 	home    Home
 	network *route.Network
 	log     *slog.Logger
-	news    atomic.Pointer[string] // for the status
+	news    atomic.Value // a text for the status
 }
 
 // run returns true once a newer version is ready, and the agent has finished what it had started.
@@ -45,7 +45,7 @@ func (u *updater) run(ctx context.Context, a *agent.Agent, key ed25519.PublicKey
 	for pause := store.Interval / 2; wait.For(ctx, rand.N(pause)); pause = 2 * store.Interval {
 		settings, err := u.home.settings()
 		if err != nil || settings.NoUpdates {
-			u.news.Store(nil)
+			u.news.Store("")
 			continue
 		}
 		client := &http.Client{Transport: u.network.Transport(pki.ClientTLS(pki.WebPKI)), Timeout: fetchPatience}
@@ -54,7 +54,7 @@ func (u *updater) run(ctx context.Context, a *agent.Agent, key ed25519.PublicKey
 		case err != nil:
 			u.tell(err.Error())
 		case version == "":
-			u.news.Store(nil)
+			u.news.Store("")
 		default:
 			u.tell("version " + version + " starts once the work in hand is done")
 			draining, cancel := context.WithTimeout(ctx, drainPatience)
@@ -67,16 +67,9 @@ func (u *updater) run(ctx context.Context, a *agent.Agent, key ed25519.PublicKey
 }
 
 func (u *updater) tell(news string) {
-	if old := u.news.Swap(&news); old == nil || *old != news {
+	if u.news.Swap(news) != news {
 		u.log.Info("update", "news", news)
 	}
-}
-
-func (u *updater) latestNews() string {
-	if news := u.news.Load(); news != nil {
-		return *news
-	}
-	return ""
 }
 
 // selfTest also checks the version, or a mislabelled program would be fetched again for ever.

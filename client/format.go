@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -55,4 +57,21 @@ func (j Job) WriteCSV(w io.Writer) error {
 	}
 	out.Flush()
 	return out.Error()
+}
+
+// WriteJSON writes the job as [json.Encoder] would, but with its outputs last, and never holds their text in memory.
+func (j Job) WriteJSON(w io.Writer) error {
+	outputs := j.Outputs
+	if len(outputs) == 0 {
+		return json.NewEncoder(w).Encode(j)
+	}
+	j.Outputs = nil
+	rest, err := json.Marshal(j)
+	if err != nil {
+		return err
+	}
+	_, headErr := fmt.Fprintf(w, `%s,"outputs":`, rest[:len(rest)-len("}")])
+	outputsErr := outputs.WriteJSON(w)
+	_, err = io.WriteString(w, "}\n")
+	return cmp.Or(headErr, outputsErr, err)
 }
