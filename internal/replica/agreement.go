@@ -13,6 +13,9 @@ import (
 // memory would undo unseen. So members tell each other which version of the
 // machine's rules they support, and compare digests of its state.
 
+// FirstVersion is what a member supports if its hello names no version.
+const FirstVersion = 1
+
 // NotUnderstood is a result of [Machine.Apply] that stops the member, before the
 // entry. Skipping the entry would leave it with a state of its own.
 type NotUnderstood struct{ Reason error }
@@ -48,7 +51,7 @@ func (n *Node) describe(m *Member) {
 	if m.Name == n.cfg.Name {
 		m.Version, m.Differences = n.cfg.Version, n.differences
 	} else if p := n.peerNamed(m.Name); n.present(p) {
-		m.Version, m.Differences, m.Behind = p.hello.Version, p.hello.Differences, p.hello.Behind
+		m.Version, m.Differences, m.Behind = max(p.hello.Version, FirstVersion), p.hello.Differences, p.hello.Behind
 		m.Disagrees = slices.ContainsFunc(n.fingerprints, func(own Fingerprint) bool {
 			digest, known := n.digestOf(p, own.Index)
 			return known && digest != own.Digest

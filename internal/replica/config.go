@@ -22,7 +22,7 @@ type Config struct {
 	// empty, they found a group. Otherwise it only says whom to ask first.
 	Peers map[string]string
 	Dir   string
-	// Version is the newest of the machine's rules that this program supports.
+	// Version is the newest of the machine's rules that this program supports. The default is FirstVersion.
 	Version uint32
 	// FS holds Dir. The default is the real file system.
 	FS vfs.FS
@@ -102,6 +102,7 @@ func (c Config) withDefaults() (Config, error) {
 	if c.Address == "" {
 		c.Address = c.Peers[c.Name]
 	}
+	c.Version = max(c.Version, FirstVersion)
 	c.Patience = cmp.Or(c.Patience, 30*time.Second)
 	if c.FS == nil {
 		c.FS = vfs.Default
