@@ -48,7 +48,7 @@ var plantedBugs = []plantedBug{
 		{File: "objects/inventory.go", Sound: "return name.Stamp >= v.floor", Broken: "return false"},
 	}},
 	{"a merged value kept after an overturn", "promise 1", []mutant.Edit{
-		{File: "pool/ledger/subtrees.go", Sound: "l.unmerge(p, spanOf(b))", Broken: ""},
+		{File: "pool/ledger/subtrees.go", Sound: "book.unmerge(p, spanOf(b))", Broken: ""},
 	}},
 	{"a sum taken on one keeper's word", "promise 1", []mutant.Edit{
 		{File: "keeper/agree.go", Sound: "answered[len(answered)-1])", Broken: "answered[0])"},
@@ -57,7 +57,7 @@ var plantedBugs = []plantedBug{
 		{File: "keeper/read.go", Sound: "contract.HashOf(value) != piece.Hash {\n\t\treturn fmt", Broken: "false {\n\t\treturn fmt"},
 	}},
 	{"a result taken on the leader's word", "promise 1", []mutant.Edit{
-		{File: "pool/ledger/ending.go", Sound: "err := l.checkResult(j, finish); err != nil", Broken: "err := l.checkResult(j, finish); false"},
+		{File: "pool/ledger/ending.go", Sound: "err := book.checkResult(j, finish); err != nil", Broken: "err := book.checkResult(j, finish); false"},
 	}},
 	{"a block accepted before its value is on a majority", "promise 2: .* lacks a value", []mutant.Edit{
 		{File: "coordinator/core.go", Sound: "outcome := c.ledger.Apply(index, command, store)", Broken: `for _, v := range command.GetVotes().GetVotes() {

@@ -9,16 +9,16 @@ import (
 )
 
 // audit records who did what, for commands that an account asked for.
-func (l *Ledger) audit(command *schema.Command) {
-	if action := l.describe(command); action != "" {
-		l.store.Set(auditKey(l.index), marshal(&schema.AuditEntry{Time: l.time, Actor: command.Actor, Action: action}))
+func (c *clerk) audit(command *schema.Command) {
+	if action := c.describe(command); action != "" {
+		c.store.Set(auditKey(c.index), marshal(&schema.AuditEntry{Time: c.time, Actor: command.Actor, Action: action}))
 	}
 }
 
-func (l *Ledger) describe(command *schema.Command) string {
+func (c *clerk) describe(command *schema.Command) string {
 	switch op := command.Op.(type) {
 	case *schema.Command_Submit:
-		return "submitted job " + JobName(l.outcome.Job)
+		return "submitted job " + JobName(c.outcome.Job)
 	case *schema.Command_Configure:
 		fields := op.Configure.Fields
 		if op.Configure.TimeoutMs != 0 {
@@ -28,7 +28,7 @@ func (l *Ledger) describe(command *schema.Command) string {
 	case *schema.Command_Cancel:
 		return "cancelled job " + JobName(op.Cancel)
 	case *schema.Command_Stop:
-		return fmt.Sprintf("stopped job %s early, as job %s", JobName(op.Stop.Job), JobName(l.outcome.Job))
+		return fmt.Sprintf("stopped job %s early, as job %s", JobName(op.Stop.Job), JobName(c.outcome.Job))
 	case *schema.Command_Delete:
 		return "deleted job " + JobName(op.Delete)
 	case *schema.Command_Seal:
@@ -54,7 +54,7 @@ func (l *Ledger) describe(command *schema.Command) string {
 		}
 		return fmt.Sprintf("stopped vouching for worker %d", op.Vouch.Worker)
 	case *schema.Command_NewEpoch:
-		return fmt.Sprintf("raised the epoch to %d", l.pool.Epoch)
+		return fmt.Sprintf("raised the epoch to %d", c.pool.Epoch)
 	case *schema.Command_RaiseRules:
 		return fmt.Sprintf("raised the rules to version %d", op.RaiseRules)
 	case *schema.Command_Halt:

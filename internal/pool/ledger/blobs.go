@@ -12,6 +12,7 @@ import (
 // A fileBook has what analysts have uploaded, and counts the references to every object.
 type fileBook struct {
 	*clerk
+	*jobBook
 	blobs   map[contract.Hash]*schema.Blob
 	uploads map[uint64]*schema.Upload
 	packs   []*schema.Pack     // by id
@@ -20,9 +21,9 @@ type fileBook struct {
 	spared  map[ObjectName]string
 }
 
-func newFileBook(c *clerk) fileBook {
+func newFileBook(c *clerk, jobs *jobBook) fileBook {
 	return fileBook{
-		clerk: c, blobs: map[contract.Hash]*schema.Blob{}, uploads: map[uint64]*schema.Upload{}, shelves: map[string]*shelf{},
+		clerk: c, jobBook: jobs, blobs: map[contract.Hash]*schema.Blob{}, uploads: map[uint64]*schema.Upload{}, shelves: map[string]*shelf{},
 		objects: map[ObjectName]int{}, spared: map[ObjectName]string{},
 	}
 }
@@ -92,37 +93,37 @@ func (book *fileBook) deleteChunks(upload uint64) {
 	}
 }
 
-func (l *Ledger) sweep() {
-	for _, id := range slices.Sorted(maps.Keys(l.uploads)) {
-		upload := l.uploads[id]
+func (book *fileBook) sweep() {
+	for _, id := range slices.Sorted(maps.Keys(book.uploads)) {
+		upload := book.uploads[id]
 		upload.IdleSweeps++
-		l.save(numberKey(uploadKind, id), upload)
+		book.save(numberKey(uploadKind, id), upload)
 		if upload.IdleSweeps > maxIdleSweeps {
-			l.endUpload(id)
-			l.deleteChunks(id)
+			book.endUpload(id)
+			book.deleteChunks(id)
 		}
 	}
 
-	used := l.blobsInUse()
+	used := book.blobsInUse()
 	var unused []*schema.Blob
-	for hash, blob := range l.blobs {
+	for hash, blob := range book.blobs {
 		switch {
 		case used[hash] && blob.IdleSweeps == 0:
 		case used[hash]:
 			blob.IdleSweeps = 0
-			l.save(nameKey(blobKind, blob.Hash), blob)
+			book.save(nameKey(blobKind, blob.Hash), blob)
 		case blob.IdleSweeps < maxIdleSweeps:
 			blob.IdleSweeps++
-			l.save(nameKey(blobKind, blob.Hash), blob)
+			book.save(nameKey(blobKind, blob.Hash), blob)
 		default:
 			unused = append(unused, blob)
 		}
 	}
 	slices.SortFunc(unused, func(a, b *schema.Blob) int { return cmp.Compare(a.Upload, b.Upload) }) // so that a simulation repeats exactly
 	for _, blob := range unused {
-		l.dropBlob(blob)
+		book.dropBlob(blob)
 	}
-	l.sweepPacks()
+	book.sweepPacks()
 }
 
 func (book *fileBook) dropBlob(blob *schema.Blob) {
@@ -131,9 +132,9 @@ func (book *fileBook) dropBlob(blob *schema.Blob) {
 	book.deleteChunks(blob.Upload)
 }
 
-func (l *Ledger) blobsInUse() map[contract.Hash]bool {
+func (book *fileBook) blobsInUse() map[contract.Hash]bool {
 	used := map[contract.Hash]bool{}
-	for _, j := range l.jobs {
+	for _, j := range book.jobs {
 		for _, hash := range j.blobsInUse() {
 			used[hash] = true
 		}
@@ -185,13 +186,13 @@ const leastChunkRoom = 64 << 20
 
 // DiskNeeded returns the least cache in which an agent can run a job: its kernel, its whole
 // inputs, its indexes and some of its chunks. With less than its shards read, it fetches more often.
-func (l *Ledger) DiskNeeded(j *Job) uint64 {
-	needed, chunked := l.Blob(j.contract.Kernel).GetSize(), uint64(0)
+func (book *fileBook) DiskNeeded(j *Job) uint64 {
+	needed, chunked := book.Blob(j.contract.Kernel).GetSize(), uint64(0)
 	for _, input := range j.contract.Inputs {
 		if input.Kind == contract.Whole {
 			needed += input.Size
 		} else {
-			needed, chunked = needed+l.Blob(input.Hash).GetSize(), chunked+input.Size
+			needed, chunked = needed+book.Blob(input.Hash).GetSize(), chunked+input.Size
 		}
 	}
 	return needed + min(chunked, leastChunkRoom)

@@ -118,8 +118,8 @@ func (b Block) AnswerOf(w *Worker) *Answer {
 }
 
 // Leads reports whether a vote gives the answer that is nearest to a quorum on its block.
-func (l *Ledger) Leads(b Block, v *schema.Vote) bool {
-	t := l.tally(b.job, b.record)
+func (counter *voteCounter) Leads(b Block, v *schema.Vote) bool {
+	t := counter.tally(b.job, b.record)
 	return t.First >= 0 && placeOf(b.record, v) == int(b.record.Votes[t.First].Answer)
 }
 
@@ -145,17 +145,17 @@ type Voter struct {
 }
 
 // Count counts a block's votes. It puts the voters in space, if they fit.
-func (l *Ledger) Count(b Block, space []Voter) Count {
+func (counter *voteCounter) Count(b Block, space []Voter) Count {
 	var voteSpace [quorum.Full]quorum.Vote
-	votes := l.appendVotes(voteSpace[:0], b.job, b.record)
-	c := Count{Tally: l.countBlock(votes, b.job, b.record), Voters: space[:0]}
+	votes := counter.appendVotes(voteSpace[:0], b.job, b.record)
+	c := Count{Tally: counter.countBlock(votes, b.job, b.record), Voters: space[:0]}
 	for place, v := range b.record.Votes {
-		c.Voters = append(c.Voters, Voter{l.voter(v), c.RoleOf(votes, place), float64(v.Seconds)})
+		c.Voters = append(c.Voters, Voter{counter.voter(v), c.RoleOf(votes, place), float64(v.Seconds)})
 		if place == c.First {
 			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil
-			c.FirstModel, c.OneMaker = draw.Model{Class: v.Class, Maker: v.Maker}, c.OneClass && !l.hasTwoMakers(b.record, v)
+			c.FirstModel, c.OneMaker = draw.Model{Class: v.Class, Maker: v.Maker}, c.OneClass && !counter.hasTwoMakers(b.record, v)
 		}
 	}
-	l.wantValue(b, &c)
+	counter.wantValue(b, &c)
 	return c
 }

@@ -15,10 +15,10 @@ import (
 const firstRulesBudget = 9
 
 // noteBudget takes the job's budget from its first vote, since only the leader knows the fleet.
-func (l *Ledger) noteBudget(j *Job, v *schema.Vote) {
-	if v.Budget != nil && j.record.Runs == 0 && l.rules.GambleLimit == 0 {
-		j.record.Budget = new(cmp.Or(l.rules.Budget, *v.Budget))
-		l.saveJob(j)
+func (book *voteBook) noteBudget(j *Job, v *schema.Vote) {
+	if v.Budget != nil && j.record.Runs == 0 && book.rules.GambleLimit == 0 {
+		j.record.Budget = new(cmp.Or(book.rules.Budget, *v.Budget))
+		book.saveJob(j)
 	}
 }
 
@@ -27,11 +27,11 @@ func (j *Job) Budget() (budget int, priced bool) {
 	return int(j.record.GetBudget()), j.record.Budget != nil
 }
 
-func (l *Ledger) budgetOf(j *Job) int {
+func (counter *voteCounter) budgetOf(j *Job) int {
 	if budget, priced := j.Budget(); priced {
 		return budget
 	}
-	return cmp.Or(l.rules.GambleLimit, firstRulesBudget)
+	return cmp.Or(counter.rules.GambleLimit, firstRulesBudget)
 }
 
 // spentOn returns what it cost to find a vote's worker, which is at least one fair price.
@@ -47,15 +47,17 @@ func (j *Job) leastPrice() int {
 // budgetFor returns what may be spent on candidates to confirm a first vote at a
 // quorum of two. It goes by when gambles were made, not by when they were
 // found out, so gambling all at once gains nothing.
-func (l *Ledger) budgetFor(j *Job, first vote) int { return l.budgetAfter(j, first, first.Index) }
+func (counter *voteCounter) budgetFor(j *Job, first vote) int {
+	return counter.budgetAfter(j, first, first.Index)
+}
 
 // budgetAfter counts only the gambles that were made up to a log index.
-func (l *Ledger) budgetAfter(j *Job, first vote, index uint64) int {
-	if !l.mayStandAlone(first) || j.Strict() {
+func (counter *voteCounter) budgetAfter(j *Job, first vote, index uint64) int {
+	if !counter.mayStandAlone(first) || j.Strict() {
 		return 0
 	}
 	spent, _ := slices.BinarySearch(j.record.LostGambles, index+1)
-	if left := j.withinStake(first, l.budgetOf(j)-spent); left >= j.leastPrice() {
+	if left := j.withinStake(first, counter.budgetOf(j)-spent); left >= j.leastPrice() {
 		return left
 	}
 	return 0
@@ -71,33 +73,37 @@ func (j *Job) withinStake(v vote, amount int) int {
 }
 
 // BudgetHad returns the budget that a worker's first vote on a block would have had, if it had not been caught.
-func (l *Ledger) BudgetHad(b Block, w *Worker) int {
+func (counter *voteCounter) BudgetHad(b Block, w *Worker) int {
 	v := voteBy(b.record, w)
 	if v == nil {
 		return 0
 	}
-	return l.budgetAfter(b.job, *v, v.Index-1)
+	return counter.budgetAfter(b.job, *v, v.Index-1)
 }
 
 // BudgetLeft returns what the job can spend on the candidates for a block that gets its first vote now.
-func (l *Ledger) BudgetLeft(j *Job) int { return l.budgetOf(j) - len(j.record.LostGambles) }
+func (counter *voteCounter) BudgetLeft(j *Job) int {
+	return counter.budgetOf(j) - len(j.record.LostGambles)
+}
 
 // QuorumRaised reports whether the job's new blocks take a full quorum, because the fleet is noisy or the job has no budget left.
-func (l *Ledger) QuorumRaised(j *Job) bool { return l.Noisy() || l.BudgetLeft(j) < j.leastPrice() }
+func (counter *voteCounter) QuorumRaised(j *Job) bool {
+	return counter.Noisy() || counter.BudgetLeft(j) < j.leastPrice()
+}
 
 // chargeGambles uses up a job's budget for each trusted worker's wrong vote that
 // no standing vote came before. A void one counts too, or a gambler who sees
 // that it has lost could get itself caught elsewhere first, and lose for free.
-func (l *Ledger) chargeGambles(j *Job, b *block) {
+func (book *voteBook) chargeGambles(j *Job, b *block) {
 	for place, v := range b.Votes {
-		if !isRight(b, v) && l.mayStandAlone(v) && !v.Judged && !j.Sealed() && !j.Strict() {
+		if !isRight(b, v) && book.mayStandAlone(v) && !v.Judged && !j.Sealed() && !j.Strict() {
 			b.Votes[place].Judged = true
 			honest := b.Votes[slices.IndexFunc(b.Votes, func(v vote) bool { return isRight(b, v) })]
-			if !l.wasDoomed(j, v) {
-				l.spendBudget(j, v.Index, j.withinStake(v, j.spentOn(honest)))
+			if !book.wasDoomed(j, v) {
+				book.spendBudget(j, v.Index, j.withinStake(v, j.spentOn(honest)))
 			}
 		}
-		if l.stands(v) {
+		if book.stands(v) {
 			return
 		}
 	}
@@ -106,9 +112,9 @@ func (l *Ledger) chargeGambles(j *Job, b *block) {
 // wasDoomed reports whether a vote is void for a lie that its worker had already told in the same job.
 // It could then have won only if that one had, so it gave colluders no chance of its own. A machine
 // that goes bad gives many wrong answers before the first is found out, and this charges it for one.
-func (l *Ledger) wasDoomed(j *Job, v vote) bool {
-	w := l.voter(v)
-	return l.RulesVersion() >= 2 && slices.ContainsFunc(w.Verdicts(), func(verdict *schema.Verdict) bool {
+func (counter *voteCounter) wasDoomed(j *Job, v vote) bool {
+	w := counter.voter(v)
+	return counter.RulesVersion() >= 2 && slices.ContainsFunc(w.Verdicts(), func(verdict *schema.Verdict) bool {
 		if verdict.Job != j.ID() || verdict.Index < v.Index {
 			return false
 		}
@@ -118,14 +124,14 @@ func (l *Ledger) wasDoomed(j *Job, v vote) bool {
 	})
 }
 
-func (l *Ledger) spendBudget(j *Job, index uint64, amount int) {
-	limit := l.budgetOf(j)
+func (book *voteBook) spendBudget(j *Job, index uint64, amount int) {
+	limit := book.budgetOf(j)
 	at, _ := slices.BinarySearch(j.record.LostGambles, index+1)
 	if at >= limit || amount == 0 {
 		return
 	}
 	j.record.LostGambles = slices.Insert(j.record.LostGambles, at, slices.Repeat([]uint64{index}, min(amount, limit))...)
 	j.record.LostGambles = j.record.LostGambles[:min(len(j.record.LostGambles), limit)]
-	l.saveJob(j)
-	l.recountSince(j, index)
+	book.saveJob(j)
+	book.recountSince(j, index)
 }

@@ -171,21 +171,13 @@ func infallible[R any](add func(*R)) func([]byte, *R) error {
 	}
 }
 
-func (l *Ledger) loadPool(_ []byte, r *schema.Pool) error {
+func (c *clerk) loadPool(_ []byte, r *schema.Pool) error {
 	if r.Rules > schema.Version {
 		return fmt.Errorf("the pool runs version %d of the rules, and this program knows up to %d: upgrade the program", r.Rules, schema.Version)
 	}
-	l.pool = r
-	if !l.Founded() {
+	c.pool = r
+	if !c.Founded() {
 		return nil
 	}
-	return l.useSecret(r.Secret)
-}
-
-func (l *Ledger) loadJob(_ []byte, r *schema.Job) error {
-	j, err := newJob(r)
-	if err == nil {
-		l.indexJob(j)
-	}
-	return err
+	return c.useSecret(r.Secret)
 }

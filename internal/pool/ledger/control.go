@@ -55,8 +55,8 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 	return nil
 }
 
-func (l *Ledger) hasReport(hash []byte) bool {
-	return isHash(hash) && l.blobs[contract.Hash(hash)] != nil
+func (book *fileBook) hasReport(hash []byte) bool {
+	return isHash(hash) && book.blobs[contract.Hash(hash)] != nil
 }
 
 func (l *Ledger) cancel(j *Job) error {

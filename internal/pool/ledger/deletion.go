@@ -46,9 +46,9 @@ func (l *Ledger) delete(j *Job) error {
 	return nil
 }
 
-func (l *Ledger) upholdsOthers(j *Job) bool {
+func (book *jobBook) upholdsOthers(j *Job) bool {
 	return j.Sealed() && !j.record.VotesDropped &&
-		slices.ContainsFunc(l.dependantsOf(j), func(other *Job) bool { return !other.Deleted() && other.mayHaveResult() })
+		slices.ContainsFunc(book.dependantsOf(j), func(other *Job) bool { return !other.Deleted() && other.mayHaveResult() })
 }
 
 // bury leaves of a job what receipts and retries need, and what tells the holder of an export or a report of a dispute.

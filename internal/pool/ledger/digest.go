@@ -60,15 +60,15 @@ func (l *Ledger) Digest(round uint64) uint64 {
 // hashCount adds what came of one count of a block to a running hash in the pool's record,
 // which is in every digest. So one block that is counted differently shows in the next
 // digest, and in all later ones, though a sample would hardly ever meet that block.
-func (l *Ledger) hashCount(b *block, t tally) {
-	if l.RulesVersion() < 2 {
+func (c *clerk) hashCount(b *block, t tally) {
+	if c.RulesVersion() < 2 {
 		return
 	}
-	hash := mix(mix(l.pool.CountsHash, b.Start), uint64(b.Winner)<<32|uint64(t.Missing)<<1|bit(b.Settled))
+	hash := mix(mix(c.pool.CountsHash, b.Start), uint64(b.Winner)<<32|uint64(t.Missing)<<1|bit(b.Settled))
 	for _, v := range b.Votes {
 		hash = mix(hash, uint64(v.Worker)<<2|bit(v.Trusted)<<1|bit(v.Judged))
 	}
-	l.pool.CountsHash = hash
+	c.pool.CountsHash = hash
 }
 
 // mix is one to one in each argument, so a difference never fades.

@@ -12,7 +12,7 @@ import (
 const PoolActor = "pool"
 
 // DisputedJobs returns the jobs that have a dispute, deleted ones too, in order of submission.
-func (l *Ledger) DisputedJobs() []*Job { return l.disputed }
+func (book *jobBook) DisputedJobs() []*Job { return book.disputed }
 
 // disputeIfContradicted marks a sealed job once a quorum gives another answer for a block.
 //
@@ -20,50 +20,50 @@ func (l *Ledger) DisputedJobs() []*Job { return l.disputed }
 // backers, and a small pool may not have the owners for that. Whoever relies on the
 // result must hear of it all the same. So here the sealed answer's votes are left out
 // of the count. A full quorum of owners counts even if they were drawn side by side.
-func (l *Ledger) disputeIfContradicted(j *Job, b *block) {
-	if !j.Sealed() || j.record.Dispute != nil || len(b.Answers) < 2 || l.RulesVersion() < 2 {
+func (book *voteBook) disputeIfContradicted(j *Job, b *block) {
+	if !j.Sealed() || j.record.Dispute != nil || len(b.Answers) < 2 || book.RulesVersion() < 2 {
 		return
 	}
 	for answer := range uint32(len(b.Answers)) {
 		if answer == b.Winner-1 {
 			continue
 		}
-		votes := slices.DeleteFunc(l.appendVotes(nil, j, b), func(v quorum.Vote) bool { return v.Void || v.Answer != answer })
+		votes := slices.DeleteFunc(book.appendVotes(nil, j, b), func(v quorum.Vote) bool { return v.Void || v.Answer != answer })
 		owners := map[uint32]bool{}
 		for _, v := range votes {
 			owners[v.Owner] = true
 		}
 		if len(owners) >= quorum.Full || quorum.Count(votes, quorum.Terms{Strict: j.Strict()}).Reached() {
-			l.disputeBlock(j, b)
+			book.disputeBlock(j, b)
 		}
 	}
 }
 
 // disputeBlock marks a sealed job, and those built on it. Their results stay as they were.
-func (l *Ledger) disputeBlock(j *Job, b *block) {
+func (book *jobBook) disputeBlock(j *Job, b *block) {
 	if j.record.Dispute != nil {
 		return
 	}
-	verdict := &schema.Verdict{Job: j.ID(), Start: b.Start, Level: uint32(b.Level), Index: l.index, Time: l.time}
-	for _, marked := range append(l.dependantsOf(j), j) {
+	verdict := &schema.Verdict{Job: j.ID(), Start: b.Start, Level: uint32(b.Level), Index: book.index, Time: book.time}
+	for _, marked := range append(book.dependantsOf(j), j) {
 		if marked.record.Dispute != nil || marked.record.State == schema.State_STATE_DELETED && marked.record.Result == nil {
 			continue
 		}
 		marked.record.Dispute = verdict
-		l.disputed, l.newDispute = enlist(l.disputed, marked), true
-		l.announce(marked)
-		if l.RulesVersion() >= 2 {
-			l.auditDispute(marked)
+		book.disputed, book.newDispute = enlist(book.disputed, marked), true
+		book.announce(marked)
+		if book.RulesVersion() >= 2 {
+			book.auditDispute(marked)
 		}
 	}
 }
 
-func (l *Ledger) auditDispute(j *Job) {
+func (book *jobBook) auditDispute(j *Job) {
 	verdict := j.record.Dispute
 	action := fmt.Sprintf("disputed job %s of %s: shards %d to %d gave another answer when run again",
 		JobName(j.ID()), j.record.Order.Analyst, verdict.Start, verdict.Start+1<<verdict.Level-1)
 	// One command may dispute several jobs, and have a line of its own too.
-	l.store.Set(numberKey(auditKind, l.index, j.Serial()), marshal(&schema.AuditEntry{Time: verdict.Time, Actor: PoolActor, Action: action}))
+	book.store.Set(numberKey(auditKind, book.index, j.Serial()), marshal(&schema.AuditEntry{Time: verdict.Time, Actor: PoolActor, Action: action}))
 }
 
 // migrateDisputes logs the disputes that version 1 found, and finds those that it missed.

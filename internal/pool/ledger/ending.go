@@ -10,29 +10,29 @@ import (
 // ErrStale refuses a fold or a finish that was worked out before an answer changed.
 var ErrStale error = Refusal("the job's answers have changed")
 
-func (l *Ledger) storeTail(key []byte, tail *schema.Tail) {
-	l.store.Set(PartKey(key, tail.GetNumber()), tail.GetData())
+func (book *valueBook) storeTail(key []byte, tail *schema.Tail) {
+	book.store.Set(PartKey(key, tail.GetNumber()), tail.GetData())
 }
 
 // keepTail stores a part of the job's result.
-func (l *Ledger) keepTail(j *Job, key []byte, tail *schema.Tail) {
-	l.storeTail(key, tail)
-	if l.RulesVersion() >= 2 {
+func (book *valueBook) keepTail(j *Job, key []byte, tail *schema.Tail) {
+	book.storeTail(key, tail)
+	if book.RulesVersion() >= 2 {
 		j.record.KeptBytes += tailBytes(tail)
-		l.saveJob(j)
+		book.saveJob(j)
 	}
 }
 
-func (l *Ledger) storePart(j *Job, part *schema.Part) error {
+func (book *valueBook) storePart(j *Job, part *schema.Part) error {
 	if !j.Open() {
 		return ErrStale
 	}
-	l.store.Set(PartKey(part.Key, part.Number), part.Data)
+	book.store.Set(PartKey(part.Key, part.Number), part.Data)
 	return nil
 }
 
-func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) (refused error) {
-	values := l.finderOf(j)
+func (book *valueBook) storeFolds(j *Job, folds *schema.Folds) (refused error) {
+	values := book.finderOf(j)
 	for _, fold := range folds.Pages {
 		if !j.Running() || int(fold.Page) >= len(j.pages) {
 			return ErrStale
@@ -41,17 +41,17 @@ func (l *Ledger) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 		if !j.foldable[p.number] || p.version != fold.Version {
 			continue
 		}
-		if err := l.checkWitness(j, fold.Witness, p.piecesIn(p.span, values), fold.Hash); err != nil {
+		if err := book.checkWitness(j, fold.Witness, p.piecesIn(p.span, values), fold.Hash); err != nil {
 			refused = err
 			continue
 		}
-		l.thaw(p)
+		book.thaw(p)
 		p.setFolded(true)
 		p.hash = hashFrom(fold.Hash)
 		if p.done() {
 			p.freeze(p.encode()) // now, so that a checkpoint has little left to do
 		}
-		l.keepTail(j, j.KeptKey(p.number), fold.Value)
+		book.keepTail(j, j.KeptKey(p.number), fold.Value)
 	}
 	return refused
 }
@@ -70,54 +70,54 @@ func (j *Job) version() uint64 {
 	return sum
 }
 
-func (l *Ledger) finish(j *Job, finish *schema.Finish) error {
+func (book *valueBook) finish(j *Job, finish *schema.Finish) error {
 	if !j.complete() || j.version() != finish.Version || j.Screening() != (len(finish.Result.GetSeal()) == 0) {
 		return ErrStale
 	}
-	if err := l.checkResult(j, finish); err != nil {
+	if err := book.checkResult(j, finish); err != nil {
 		return err
 	}
-	l.keepTail(j, j.RootKey(), finish.Root)
+	book.keepTail(j, j.RootKey(), finish.Root)
 	j.record.Result = finish.Result.CloneVT()
 	if j.Screening() {
-		l.end(j, schema.State_STATE_SCREENED)
+		book.end(j, schema.State_STATE_SCREENED)
 	} else {
-		l.end(j, schema.State_STATE_SEALED)
+		book.end(j, schema.State_STATE_SEALED)
 	}
 	return nil
 }
 
-func (l *Ledger) fail(j *Job, failure *schema.Failure) error {
+func (book *valueBook) fail(j *Job, failure *schema.Failure) error {
 	if !j.Running() {
 		return ErrStale
 	}
 	j.record.Failure = failure.CloneVT()
 	// The leader names a shard only when it gives up on one that nobody could finish.
 	// That says nothing against the other shards, nor against this one with more time.
-	j.record.WorkKept = failure.Shard != nil && l.RulesVersion() >= 2
-	l.end(j, schema.State_STATE_FAILED)
+	j.record.WorkKept = failure.Shard != nil && book.RulesVersion() >= 2
+	book.end(j, schema.State_STATE_FAILED)
 	return nil
 }
 
 // end moves a job to a final state, and lets go of what that state does not need.
-func (l *Ledger) end(j *Job, state schema.State) {
-	j.record.State, j.record.Ended, j.record.Settings.Paused = state, l.time, false
+func (book *valueBook) end(j *Job, state schema.State) {
+	j.record.State, j.record.Ended, j.record.Settings.Paused = state, book.time, false
 	j.record.WorkKept = j.record.WorkKept && state == schema.State_STATE_FAILED
-	l.announce(j)
+	book.announce(j)
 	if !j.Open() {
-		l.open, j.restsOn, j.firstVotes = unlist(l.open, j), nil, nil
-		l.dropValues(j)
+		book.open, j.restsOn, j.firstVotes = unlist(book.open, j), nil, nil
+		book.dropValues(j)
 	}
 	if !j.mayHaveResult() {
-		l.dropResult(j)
-		l.dropVotes(j)
+		book.dropResult(j)
+		book.dropVotes(j)
 	}
 
-	if j.Open() && l.RulesVersion() >= 2 {
-		l.forgetOldestIdle(j)
+	if j.Open() && book.RulesVersion() >= 2 {
+		book.forgetOldestIdle(j)
 	}
-	l.weighIfSealed(j)
-	l.forgetOldestSealed()
+	book.weighIfSealed(j)
+	book.forgetOldestSealed()
 }
 
 // mostIdleJobs bounds the ended jobs that can be made to run again, however small they are.
@@ -126,54 +126,54 @@ const mostIdleJobs = 3000
 // forgetOldestIdle bounds the votes that are kept for jobs which might be made to run again: those that
 // are screened, and those that timed out. The oldest lose their votes and their blocks' values, but
 // never the one that has just ended. A screened job keeps its outputs.
-func (l *Ledger) forgetOldestIdle(newest *Job) {
+func (book *valueBook) forgetOldestIdle(newest *Job) {
 	blocks := newest.blocks
-	for _, j := range slices.Backward(slices.Clone(l.open)) {
+	for _, j := range slices.Backward(slices.Clone(book.open)) {
 		if j.Running() || j == newest {
 			continue
 		}
-		switch blocks += max(j.blocks, l.rules.RecheckBlocks/mostIdleJobs); {
-		case blocks <= l.rules.RecheckBlocks:
+		switch blocks += max(j.blocks, book.rules.RecheckBlocks/mostIdleJobs); {
+		case blocks <= book.rules.RecheckBlocks:
 		case j.isScreened():
-			l.open = unlist(l.open, j)
-			l.dropValues(j)
-			l.dropVotes(j)
+			book.open = unlist(book.open, j)
+			book.dropValues(j)
+			book.dropVotes(j)
 		default:
 			ended := j.record.Ended
 			j.record.WorkKept = false
-			l.end(j, j.record.State)
+			book.end(j, j.record.State)
 			j.record.Ended = ended
 		}
 	}
 }
 
-func (l *Ledger) dropResult(j *Job) {
-	l.store.DeletePrefix(numberKey(keptKind, j.record.Serial))
-	l.store.DeletePrefix(j.RootKey())
-	l.dropSubtrees(j, 0, len(j.subtrees))
+func (book *valueBook) dropResult(j *Job) {
+	book.store.DeletePrefix(numberKey(keptKind, j.record.Serial))
+	book.store.DeletePrefix(j.RootKey())
+	book.dropSubtrees(j, 0, len(j.subtrees))
 	j.record.KeptBytes = 0
 }
 
-func (l *Ledger) weighIfSealed(j *Job) {
+func (book *jobBook) weighIfSealed(j *Job) {
 	if j.Sealed() {
 		j.recheckBlocks = j.blocks + len(j.pages)
-		l.recheckBlocks += j.recheckBlocks
+		book.recheckBlocks += j.recheckBlocks
 		if j.small() {
-			l.resident = append(l.resident, j)
+			book.resident = append(book.resident, j)
 		}
 	}
 }
 
-func (l *Ledger) dropVotes(j *Job) {
+func (book *jobBook) dropVotes(j *Job) {
 	if j.record.VotesDropped {
 		return
 	}
 	j.record.VotesDropped, j.pages, j.foldable, j.lowestFailure, j.firstVotes = true, nil, nil, nil, nil
 	j.firstPages, j.readBack = nil, nil
-	l.remembered, l.recheckBlocks = unlist(l.remembered, j), l.recheckBlocks-j.recheckBlocks
-	j.record.Recounts, l.recounting = nil, unlist(l.recounting, j)
-	l.unsaved.forgotten = append(l.unsaved.forgotten, j)
-	l.announce(j)
+	book.remembered, book.recheckBlocks = unlist(book.remembered, j), book.recheckBlocks-j.recheckBlocks
+	j.record.Recounts, book.recounting = nil, unlist(book.recounting, j)
+	book.unsaved.forgotten = append(book.unsaved.forgotten, j)
+	book.announce(j)
 }
 
 func settledOnFailure(b *block) bool { return b.Settled && !hasValue(b) }
@@ -203,7 +203,7 @@ func (j *Job) findLowestFailure() {
 
 // failIfDecided fails a job once all the shards below a failing one are settled.
 // It then names the lowest failing shard, whatever order the answers came in.
-func (l *Ledger) failIfDecided(j *Job) {
+func (book *valueBook) failIfDecided(j *Job) {
 	if j.lowestFailure == nil || !j.Running() || j.recounting() {
 		return
 	}
@@ -218,7 +218,7 @@ func (l *Ledger) failIfDecided(j *Job) {
 		}
 		if !hasValue(b) {
 			j.record.Failure = &schema.Failure{Shard: winnerOf(b).Failure.Shard, Text: bytes.Clone(winnerOf(b).Failure.Text)}
-			l.end(j, schema.State_STATE_FAILED)
+			book.end(j, schema.State_STATE_FAILED)
 			return
 		}
 		next = spanOf(b).End()

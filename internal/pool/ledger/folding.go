@@ -32,12 +32,12 @@ type Plan struct {
 
 // FoldPlans returns pages of a running job that are ready to be folded, until they are so many or have so many blocks.
 // That is for jobs whose values are all small, and stay until the job ends.
-func (l *Ledger) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
+func (book *valueBook) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
 	if !j.Running() || j.Bulky() {
 		return nil
 	}
 	var plans []Plan
-	values := l.finderOf(j)
+	values := book.finderOf(j)
 	for number, foldable := range j.foldable {
 		if !foldable {
 			continue

@@ -24,33 +24,33 @@ type files struct {
 func filesOf(j *Job) files { return files{j.sources(), slices.Clone(j.record.Order.Packs)} }
 
 // noteArrived is for a job that its analyst's uploads were waiting for.
-func (l *Ledger) noteArrived(j *Job) {
+func (book *fileBook) noteArrived(j *Job) {
 	for _, hash := range j.sources() {
-		blob := l.blobs[hash]
+		blob := book.blobs[hash]
 		if at := slices.Index(blob.AwaitedBy, j.record.Order.Analyst); at >= 0 {
 			blob.AwaitedBy = slices.Delete(blob.AwaitedBy, at, at+1)
-			l.save(nameKey(blobKind, blob.Hash), blob)
+			book.save(nameKey(blobKind, blob.Hash), blob)
 		}
 	}
 }
 
 // free drops those of the files that nothing uses.
-func (l *Ledger) free(f files) {
-	used := l.blobsInUse()
+func (book *fileBook) free(f files) {
+	used := book.blobsInUse()
 	for _, hash := range f.blobs {
-		if blob := l.blobs[hash]; blob != nil && !used[hash] && len(blob.AwaitedBy) == 0 {
+		if blob := book.blobs[hash]; blob != nil && !used[hash] && len(blob.AwaitedBy) == 0 {
 			for _, extent := range blob.Extents {
 				f.packs = append(f.packs, extent.Pack)
 			}
-			l.dropBlob(blob)
+			book.dropBlob(blob)
 		}
 	}
-	listed := l.listedPacks()
+	listed := book.listedPacks()
 	slices.Sort(f.packs)
-	l.packs = slices.DeleteFunc(l.packs, func(pack *schema.Pack) bool {
+	book.packs = slices.DeleteFunc(book.packs, func(pack *schema.Pack) bool {
 		_, named := slices.BinarySearch(f.packs, pack.Id)
 		if named && !listed[pack.Id] {
-			l.dropPack(pack)
+			book.dropPack(pack)
 		}
 		return named && !listed[pack.Id]
 	})
@@ -68,19 +68,19 @@ func (book *fileBook) LostPacks(isLost func(*schema.Object) bool) (ids []uint64)
 
 // replaceLostPacks gives a new job's packs to its analyst's jobs that have the same chunks in lost ones.
 // A job whose packs are sound is never moved, so a leader that has yet to notice a loss can do no harm.
-func (l *Ledger) replaceLostPacks(fresh *Job, lost []uint64) {
+func (book *fileBook) replaceLostPacks(fresh *Job, lost []uint64) {
 	isLost := func(id uint64) bool {
 		_, found := slices.BinarySearch(lost, id)
 		return found
 	}
-	for _, j := range l.jobs {
+	for _, j := range book.jobs {
 		order := j.record.Order
 		if order.Analyst == fresh.record.Order.Analyst && slices.ContainsFunc(order.Packs, isLost) && slices.Equal(j.indexes(), fresh.indexes()) {
 			order.Packs = slices.Clone(fresh.record.Order.Packs)
-			l.saveJob(j)
+			book.saveJob(j)
 		}
 	}
-	l.free(files{packs: lost})
+	book.free(files{packs: lost})
 }
 
 // indexes returns those of the job's inputs that are cut into chunks.

@@ -1,14 +1,11 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A Job is one submission, and how far it has come.
@@ -46,8 +43,6 @@ type Job struct {
 	unsaved bool
 }
 
-type submissionKey struct{ analyst, key string }
-
 // JobName returns a job's id as users see it.
 func JobName(id uint64) string { return fmt.Sprintf("%016x", id) }
 
@@ -78,29 +73,6 @@ func (j *Job) isScreened() bool { return j.record.State == schema.State_STATE_SC
 
 func (j *Job) mayHaveResult() bool { return j.Open() || j.Sealed() || j.isScreened() }
 
-// Job returns the job with an id, or nil. A deleted job keeps little: see [Job.bury].
-func (l *Ledger) Job(id uint64) *Job { return l.jobsByID[id] }
-
-// JobByKey returns the job that an analyst submitted with a key, or nil.
-func (l *Ledger) JobByKey(analyst, key string) *Job { return l.jobsByKey[submissionKey{analyst, key}] }
-
-// Jobs returns all jobs, deleted ones too, in order of submission.
-func (l *Ledger) Jobs() []*Job { return l.jobs }
-
-// OpenJobs returns the jobs that are [Job.Open], in order of submission.
-func (l *Ledger) OpenJobs() []*Job { return l.open }
-
-// RememberedJobs returns the jobs that still have their votes, in order of submission.
-func (l *Ledger) RememberedJobs() []*Job { return l.remembered }
-
-// rememberedJob returns nil if the votes of the job with a serial have been dropped.
-func (l *Ledger) rememberedJob(serial uint64) *Job {
-	if at, found := slices.BinarySearchFunc(l.remembered, serial, compareSerial); found {
-		return l.remembered[at]
-	}
-	return nil
-}
-
 func newJob(r *schema.Job) (*Job, error) {
 	j := &Job{record: r}
 	if r.State == schema.State_STATE_DELETED {
@@ -114,124 +86,6 @@ func newJob(r *schema.Job) (*Job, error) {
 	return j, nil
 }
 
-func (l *Ledger) indexJob(j *Job) {
-	l.jobs = append(l.jobs, j)
-	l.jobsByID[j.ID()] = j
-	if j.record.Order.Key != "" {
-		l.jobsByKey[submissionKey{j.record.Order.Analyst, j.record.Order.Key}] = j
-	}
-	if !j.record.VotesDropped {
-		l.remembered = append(l.remembered, j)
-	}
-	if j.Open() {
-		l.open = append(l.open, j)
-		l.linkSources(j)
-	}
-	if j.recounting() {
-		l.recounting = append(l.recounting, j)
-	}
-	if j.record.Dispute != nil {
-		l.disputed = append(l.disputed, j)
-	}
-}
-
-// enlist puts a job in a list that is in order of submission, unless it is there.
-func enlist(jobs []*Job, j *Job) []*Job {
-	if at, found := slices.BinarySearchFunc(jobs, j.record.Serial, compareSerial); !found {
-		return slices.Insert(jobs, at, j)
-	}
-	return jobs
-}
-
-// unlist takes a job out of a list that is in order of submission, if it is there.
-func unlist(jobs []*Job, j *Job) []*Job {
-	if at, found := slices.BinarySearchFunc(jobs, j.record.Serial, compareSerial); found {
-		return slices.Delete(jobs, at, at+1)
-	}
-	return jobs
-}
-
-func compareSerial(j *Job, serial uint64) int { return cmp.Compare(j.record.Serial, serial) }
-
-func (l *Ledger) submit(submit *schema.Submit) error {
-	order := submit.Order
-	if earlier := l.JobByKey(order.GetAnalyst(), order.GetKey()); earlier != nil {
-		if earlier.contract != nil && !fulfils(earlier.record.Order, order) {
-			return refuse("the key %q was used for job %s, which has another contract, group or assurance", order.Key, JobName(earlier.ID()))
-		}
-		l.outcome.Job = earlier.ID()
-		return nil
-	}
-	if order.GetId() == 0 || l.Job(order.Id) != nil || !isHash(order.SubmittedKernel) {
-		return refuse("a job needs a new id, and the hash of its kernel as submitted")
-	}
-	if order.Vouched && order.Assurance == schema.Assurance_ASSURANCE_SCREENING {
-		return refuse("a screening job cannot ask for vouched votes: most of its blocks get only one vote")
-	}
-	settings := cmp.Or(submit.Settings, &schema.Settings{})
-	j, err := newJob(&schema.Job{Order: order, Settings: settings, Serial: l.index, Submitted: l.time})
-	if err != nil {
-		return Refusal(err.Error())
-	}
-	for _, hash := range j.blobsInUse() {
-		if l.blobs[hash] == nil {
-			return ErrFilesGone
-		}
-	}
-	if err := cmp.Or(l.checkPacks(order), l.checkSources(order)); err != nil {
-		return err
-	}
-	if order.Extends != 0 {
-		if err := l.withJob(order.Extends, func(parent *Job) error { return l.inherit(j, parent) }); err != nil {
-			return err
-		}
-	}
-	l.indexJob(j)
-	l.announce(j)
-	l.noteArrived(j)
-	if len(submit.LostPacks) > 0 {
-		l.replaceLostPacks(j, submit.LostPacks)
-	}
-	l.awaitSources(j)
-	l.outcome.Job = j.ID()
-	return nil
-}
-
-// fulfils reports whether an earlier order gives all that a later one asks. A screening job may have been raised since.
-func fulfils(earlier, later *schema.Order) bool {
-	return slices.Equal(earlier.Contract, later.Contract) && earlier.Group == later.Group && (earlier.Vouched || !later.Vouched) &&
-		(earlier.Assurance == later.Assurance || later.Assurance == schema.Assurance_ASSURANCE_SCREENING)
-}
-
-// inherit settles the first shards of j with the kept subtrees of a sealed job.
-func (l *Ledger) inherit(j, parent *Job) error {
-	longer := *parent.contract
-	longer.Shards = j.contract.Shards
-	switch name := JobName(parent.ID()); {
-	case !parent.Sealed() || parent.record.Dispute != nil:
-		return refuse("job %s must be sealed, and not disputed, to be extended", name)
-	case j.contract.Shards <= parent.contract.Shards:
-		return refuse("job %s already has %d shards", name, parent.contract.Shards)
-	case longer.Hash() != j.contract.Hash():
-		return refuse("an extension may differ from job %s only in its shards", name)
-	case j.Strict() && !parent.Strict():
-		return refuse("job %s was not run at strict assurance, so its extension cannot be", name)
-	case j.record.Order.Vouched && !parent.record.Order.Vouched:
-		return refuse("job %s did not ask for vouched votes, so its extension cannot", name)
-	}
-	for _, span := range reduce.Kept(parent.contract) {
-		p := j.pageOf(span.Start)
-		b := p.cut(span)
-		b.Inherited, b.Settled, b.Accepted, b.Screened = true, true, true, true
-		p.count(b, +1)
-		l.saveBlock(p, b)
-	}
-	j.record.Bulky = parent.Bulky()
-	j.record.Accepted, j.record.Screened = parent.contract.Shards, parent.contract.Shards
-	j.record.ShardSeconds, j.record.TimedShards = parent.record.ShardSeconds, parent.record.TimedShards
-	return nil
-}
-
 // Strict reports whether every block needs a full quorum.
 func (j *Job) Strict() bool { return j.record.Order.Assurance == schema.Assurance_ASSURANCE_STRICT }
 
@@ -239,3 +93,87 @@ func (j *Job) Strict() bool { return j.record.Order.Assurance == schema.Assuranc
 func (j *Job) Screening() bool {
 	return j.record.Order.Assurance == schema.Assurance_ASSURANCE_SCREENING
 }
+
+// What other packages may read of a job. They change none of it: only a command can.
+
+// Contract returns nil once the job is deleted. A contract never changes, so callers may keep it.
+func (j *Job) Contract() *contract.Contract { return j.contract }
+
+// ContractHash returns the hash of [Job.Contract].
+func (j *Job) ContractHash() contract.Hash { return j.contractHash }
+
+// Order returns what the analyst asked for.
+func (j *Job) Order() *schema.Order { return j.record.Order }
+
+// Settings returns what the analyst can still change.
+func (j *Job) Settings() *schema.Settings { return j.record.Settings }
+
+// Serial returns the log index of the job's submission.
+func (j *Job) Serial() uint64 { return j.record.Serial }
+
+// State returns whether the job is running, or how it ended.
+func (j *Job) State() schema.State {
+	if j.record.Deleted {
+		return schema.State_STATE_DELETED
+	}
+	return j.record.State
+}
+
+// Deleted reports whether its analyst has deleted the job. It may still be [Job.Sealed], for the sake of its extensions.
+func (j *Job) Deleted() bool { return j.State() == schema.State_STATE_DELETED }
+
+// WorkKept reports whether the job has failed for lack of time, and can be resumed.
+func (j *Job) WorkKept() bool { return j.record.WorkKept }
+
+// Report returns the hash of the job's report, or of the one that it had when it was deleted.
+func (j *Job) Report() []byte {
+	if j.Deleted() {
+		return j.record.FormerReport
+	}
+	return j.record.Settings.Report
+}
+
+// Submitted returns when the job was submitted, in Unix seconds.
+func (j *Job) Submitted() int64 { return j.record.Submitted }
+
+// Ended returns when the job ended, in Unix seconds, or zero.
+func (j *Job) Ended() int64 { return j.record.Ended }
+
+// Accepted returns how many shards have reached a quorum. It never falls.
+func (j *Job) Accepted() uint64 { return j.record.Accepted }
+
+// Screened returns how many shards have met the job's assurance. It never falls.
+func (j *Job) Screened() uint64 { return j.record.Screened }
+
+// Runs returns how many shard runs agents have reported.
+func (j *Job) Runs() uint64 { return j.record.Runs }
+
+// Result returns nil until the job is screened or sealed.
+func (j *Job) Result() *schema.Result { return j.record.Result }
+
+// Failure returns why the job failed, or nil.
+func (j *Job) Failure() *schema.Failure { return j.record.Failure }
+
+// Dispute returns the block on which the sealed result was contradicted, or nil.
+func (j *Job) Dispute() *schema.Verdict { return j.record.Dispute }
+
+// BudgetUsed returns how many fairly priced candidates of its risk budget the job has lost.
+func (j *Job) BudgetUsed() int { return len(j.record.LostGambles) / j.leastPrice() }
+
+// ValueBytes returns the size of the values that were stored for the job.
+func (j *Job) ValueBytes() uint64 { return j.record.ValueBytes }
+
+// ValueShards returns how many shards those values cover.
+func (j *Job) ValueShards() uint64 { return j.record.ValueShards }
+
+// VotesDropped reports whether the job's votes are forgotten, so that it can no longer be rechecked.
+func (j *Job) VotesDropped() bool { return j.record.VotesDropped }
+
+// Snapshot returns a copy of the job's record, which the caller may keep.
+func (j *Job) Snapshot() *schema.Job { return j.record.CloneVT() }
+
+// OneClassShards returns how many shards were accepted on the votes of a single class of machine.
+func (j *Job) OneClassShards() uint64 { return j.record.OneClassShards }
+
+// OneMakerShards returns how many of those are not known to have had processors of two makers either.
+func (j *Job) OneMakerShards() uint64 { return j.record.OneClassShards - j.record.TwoMakerShards }

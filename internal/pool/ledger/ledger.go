@@ -79,66 +79,64 @@ type Catch struct {
 // A Ledger is the replicated state of a pool. What its methods return belongs
 // to it: callers read, and copy what they keep.
 //
-// It has three books that know nothing of jobs or of each other. Its own methods count the votes, and tie those books to the jobs.
+// It is made of parts that have their own state. Each part can reach only those that it embeds:
+//
+//	voteBook     counts votes into blocks, judges their voters, and recounts after a catch
+//	voteCounter  says what a block's votes come to, and changes nothing
+//	valueBook    where a job's values are, from its first vote until it ends
+//	fileBook     what analysts have uploaded, and which objects must be kept
+//	jobBook      which jobs there are, and which rest on which
+//	workerBook   the workers, their owners and their track records
+//	accountBook  analysts, operators and invitations
+//	clerk        the command being applied, and what is yet to be saved
+//
+// The Ledger's own methods are the commands that concern several parts, and its checkpoints.
 type Ledger struct {
 	*clerk
 	accountBook
 	workerBook
+	jobBook
 	fileBook
-
-	secret  cipher.Block
-	batches map[uint64]batches // by the serial of a job's values
-
-	jobs       []*Job // in order of submission
-	jobsByID   map[uint64]*Job
-	jobsByKey  map[submissionKey]*Job
-	remembered []*Job // those that still have their votes, in the same order
-	open       []*Job // those that are running or screened, in the same order
-	disputed   []*Job // in the same order
-	recounting []*Job // those with recounts left, in the same order
-	// recheckBlocks adds up that of every remembered job.
-	recheckBlocks int
-	resident      []*Job // the small sealed jobs that are not evicted
+	valueBook
+	voteCounter
+	voteBook
 
 	// stored is where evicted pages are. A ledger that was not loaded has none, and evicts nothing.
 	stored     Reader
 	unreadable error
-
-	aside func(work func())
-
-	// What the command that is being applied has left to do.
-	toReview   []BlockRef
-	newDispute bool
-	// recountBudget is what it may still spend on recounts.
-	recountBudget int
 }
 
 // A clerk holds what every part of the ledger needs to carry out a command, and to have its changes saved.
 type clerk struct {
 	rules   Rules
 	pool    *schema.Pool
+	secret  cipher.Block
 	unsaved unsaved
+	aside   func(work func())
 
 	// The command being applied.
 	index   uint64
 	time    int64
 	store   Writer
 	outcome Outcome
+	// toReview has the blocks that it has yet to count again.
+	toReview []BlockRef
 }
 
 // New returns the ledger of a pool that has not been founded.
 func New(rules Rules) *Ledger {
-	c := &clerk{rules: rules, pool: &schema.Pool{}, unsaved: unsaved{records: map[string]record{}}}
-	return &Ledger{
-		clerk: c, accountBook: newAccountBook(c), workerBook: newWorkerBook(c), fileBook: newFileBook(c),
-		batches: map[uint64]batches{}, jobsByID: map[uint64]*Job{}, jobsByKey: map[submissionKey]*Job{},
-		aside: func(work func()) { work() },
-	}
+	c := &clerk{rules: rules, pool: &schema.Pool{}, unsaved: unsaved{records: map[string]record{}}, aside: func(work func()) { work() }}
+	l := &Ledger{clerk: c, accountBook: newAccountBook(c), workerBook: newWorkerBook(c), jobBook: newJobBook(c)}
+	l.fileBook = newFileBook(c, &l.jobBook)
+	l.valueBook = valueBook{c, &l.jobBook, &l.workerBook, &l.fileBook, map[uint64]batches{}}
+	l.voteCounter = voteCounter{c, &l.jobBook, &l.workerBook}
+	l.voteBook = voteBook{clerk: c, jobBook: &l.jobBook, workerBook: &l.workerBook, valueBook: &l.valueBook, voteCounter: &l.voteCounter}
+	return l
 }
 
 // SetAside gives the ledger a way to do the slow part of a command. aside must call work, which
 // changes nothing that a view shows. So others may read the ledger meanwhile, as it was before the command.
-func (l *Ledger) SetAside(aside func(work func())) { l.aside = aside }
+func (c *clerk) SetAside(aside func(work func())) { c.aside = aside }
 
 // Pool returns the pool's own record.
 func (c *clerk) Pool() *schema.Pool { return c.pool }
@@ -258,19 +256,11 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 	panic(fmt.Sprintf("the ledger has no rule for the command %T", command.Op)) // schema.CheckCommand let it pass
 }
 
-func (l *Ledger) withJob(id uint64, change func(*Job) error) error {
-	j := l.Job(id)
-	if j == nil || j.Deleted() {
-		return ErrNoSuchJob
-	}
-	return change(j)
-}
-
 // announce saves a job, and tells the caller of Apply that it has changed.
-func (l *Ledger) announce(j *Job) {
-	l.saveJob(j)
-	if !slices.Contains(l.outcome.Changed, j) {
-		l.outcome.Changed = append(l.outcome.Changed, j)
+func (c *clerk) announce(j *Job) {
+	c.saveJob(j)
+	if !slices.Contains(c.outcome.Changed, j) {
+		c.outcome.Changed = append(c.outcome.Changed, j)
 	}
 }
 
@@ -285,23 +275,23 @@ func (l *Ledger) found(found *schema.Found) error {
 	return l.putAccount(found.Operator)
 }
 
-func (l *Ledger) raiseEpoch(secret []byte) error {
-	if err := l.useSecret(secret); err != nil {
+func (c *clerk) raiseEpoch(secret []byte) error {
+	if err := c.useSecret(secret); err != nil {
 		return err
 	}
-	l.pool.Secret, l.pool.Halted = secret, ""
+	c.pool.Secret, c.pool.Halted = secret, ""
 	// With the date in it, restoring one backup twice gives two epochs.
-	l.pool.Epoch = max(l.pool.Epoch+1, uint64(max(l.time, 0)))
+	c.pool.Epoch = max(c.pool.Epoch+1, uint64(max(c.time, 0)))
 	return nil
 }
 
 // SecretBytes is the size of the pool's secret.
 const SecretBytes = 32
 
-func (l *Ledger) useSecret(secret []byte) error {
+func (c *clerk) useSecret(secret []byte) error {
 	if len(secret) != SecretBytes {
 		return refuse("the pool's secret must have %d bytes", SecretBytes)
 	}
-	l.secret, _ = aes.NewCipher(secret) // fails only on a key of another size
+	c.secret, _ = aes.NewCipher(secret) // fails only on a key of another size
 	return nil
 }

@@ -22,13 +22,13 @@ func (j *Job) Overturns() uint64 { return j.record.Overturns }
 // No merge is larger than a kept subtree of the shortest job that it could belong
 // to: one that ends where the merge does, or where the settled first shards do. So
 // the job can always be cut short to those shards, and still be exported.
-func (l *Ledger) MergePlans(j *Job, limit int, eager bool) []Plan {
+func (book *valueBook) MergePlans(j *Job, limit int, eager bool) []Plan {
 	if !j.Running() {
 		return nil
 	}
 	var plans []Plan
 	m := merger{job: j, prefix: j.SettledPrefix(), eager: eager}
-	values := l.finderOf(j)
+	values := book.finderOf(j)
 	for _, p := range j.pages {
 		if p.settled == 0 || p.folded && (!eager || j.subtreeOver(p.span) != nil) {
 			continue
@@ -135,12 +135,12 @@ func (p *page) doneTo(span reduce.Block, done func(*block) bool) uint64 {
 }
 
 // FirstPieces returns the values of as many of a job's first shards as are all done.
-func (l *Ledger) FirstPieces(j *Job) []Piece {
+func (book *valueBook) FirstPieces(j *Job) []Piece {
 	pieces := j.KeptPieces()
 	if !j.Running() {
 		return pieces
 	}
-	values := l.finderOf(j)
+	values := book.finderOf(j)
 	for _, p := range j.pages[len(pieces):] {
 		if p.folded {
 			pieces = append(pieces, j.keptPiece(p.number, p.span))

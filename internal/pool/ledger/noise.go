@@ -33,29 +33,29 @@ const (
 )
 
 // Noisy reports whether so many of the workers are wrong now and then that two votes are never enough.
-func (l *Ledger) Noisy() bool { return l.pool.PairsFrom == math.MaxUint64 }
+func (counter *voteCounter) Noisy() bool { return counter.pool.PairsFrom == math.MaxUint64 }
 
 // PrimeNoisy is like [Ledger.Prime], for a new pool whose fleet earlier jobs would have shown to be noisy.
-func (l *Ledger) PrimeNoisy() { l.turnNoisy() }
+func (book *voteBook) PrimeNoisy() { book.turnNoisy() }
 
 // Slips returns how many of the worker's wrong answers have passed for slips.
 func (w *Worker) Slips() uint64 { return w.record.Slips }
 
 // mayStandAlone reports whether a first vote may settle its block with less than a full quorum.
-func (l *Ledger) mayStandAlone(first vote) bool {
-	return first.Trusted && first.Index >= l.pool.PairsFrom
+func (counter *voteCounter) mayStandAlone(first vote) bool {
+	return first.Trusted && first.Index >= counter.pool.PairsFrom
 }
 
 // endPeriodIfDue comes before a command's votes.
-func (l *Ledger) endPeriodIfDue() {
-	p := l.pool.Period
-	if l.RulesVersion() < 3 || p != nil && p.Shards < max(periodShards*p.Voters, leastPeriod) {
+func (book *voteBook) endPeriodIfDue() {
+	p := book.pool.Period
+	if book.RulesVersion() < 3 || p != nil && p.Shards < max(periodShards*p.Voters, leastPeriod) {
 		return
 	}
-	if l.Noisy() && !isNoisy(p) {
-		l.pool.PairsFrom = l.index
+	if book.Noisy() && !isNoisy(p) {
+		book.pool.PairsFrom = book.index
 	}
-	l.pool.Period = &schema.Period{Since: l.index, EarlierVoters: p.GetVoters()}
+	book.pool.Period = &schema.Period{Since: book.index, EarlierVoters: p.GetVoters()}
 }
 
 // votersOf takes the last period's too, so that the first few catches of a new one do not seem many.
@@ -70,8 +70,8 @@ func isNoisy(p *schema.Period) bool {
 }
 
 // countRight comes before the worker's record is credited with the shards.
-func (l *Ledger) countRight(w *Worker, shards uint64) {
-	p := l.pool.Period
+func (book *voteBook) countRight(w *Worker, shards uint64) {
+	p := book.pool.Period
 	if p == nil {
 		return
 	}
@@ -83,53 +83,53 @@ func (l *Ledger) countRight(w *Worker, shards uint64) {
 }
 
 // countFault is for a wrong answer that no other worker gave.
-func (l *Ledger) countFault(w *Worker) {
-	p := l.pool.Period
+func (book *voteBook) countFault(w *Worker) {
+	p := book.pool.Period
 	if p == nil || w.record.ConfirmedShards == 0 || w.record.LastFault >= p.Since {
 		return
 	}
-	p.Faulty, w.record.LastFault = p.Faulty+1, l.index
-	if !l.Noisy() && isNoisy(p) {
-		l.turnNoisy()
+	p.Faulty, w.record.LastFault = p.Faulty+1, book.index
+	if !book.Noisy() && isNoisy(p) {
+		book.turnNoisy()
 	}
 }
 
 // noteQuarrel is for a block whose voters disagree. In the smallest pools, that shows a second
 // fault if none of them had the first, though nobody may be left to say whose it is.
-func (l *Ledger) noteQuarrel(b *block) {
-	p := l.pool.Period
-	hadFault := func(v vote) bool { return l.stands(v) && l.voter(v).record.LastFault >= p.Since }
-	if p.GetFaulty() > 0 && votersOf(p) <= draw.FewOwners && !l.Noisy() && !slices.ContainsFunc(b.Votes, hadFault) {
-		l.turnNoisy()
+func (book *voteBook) noteQuarrel(b *block) {
+	p := book.pool.Period
+	hadFault := func(v vote) bool { return book.stands(v) && book.voter(v).record.LastFault >= p.Since }
+	if p.GetFaulty() > 0 && votersOf(p) <= draw.FewOwners && !book.Noisy() && !slices.ContainsFunc(b.Votes, hadFault) {
+		book.turnNoisy()
 	}
 }
 
 // turnNoisy reopens what rests on fewer than three votes, and ends the probation of those who were caught only once.
-func (l *Ledger) turnNoisy() {
-	l.pool.PairsFrom = math.MaxUint64
-	for _, j := range l.remembered {
-		l.recountSince(j, 0)
+func (book *voteBook) turnNoisy() {
+	book.pool.PairsFrom = math.MaxUint64
+	for _, j := range book.remembered {
+		book.recountSince(j, 0)
 	}
-	for _, w := range l.convicts {
+	for _, w := range book.convicts {
 		if len(w.record.Verdicts) == 1 && w.record.ConfirmedShards > 0 {
 			w.record.Probation = 0
-			l.saveWorker(w)
-			if votersOf(l.pool.Period) <= fewVoters {
-				l.judgeAgain(w, w.record.Verdicts[0])
+			book.saveWorker(w)
+			if votersOf(book.pool.Period) <= fewVoters {
+				book.judgeAgain(w, w.record.Verdicts[0])
 			}
 		}
 	}
 }
 
 // judgeAgain lifts a verdict for an answer that nobody shared. The recount that follows finds it wrong again, as a slip.
-func (l *Ledger) judgeAgain(w *Worker, verdict *schema.Verdict) {
-	j, span := l.Job(verdict.Job), reduce.Block{Start: verdict.Start, Level: uint8(verdict.Level)}
+func (book *voteBook) judgeAgain(w *Worker, verdict *schema.Verdict) {
+	j, span := book.Job(verdict.Job), reduce.Block{Start: verdict.Start, Level: uint8(verdict.Level)}
 	if j == nil || !j.Open() {
 		return // nobody waits for a recheck
 	}
 	b, _ := j.lookup(span)
 	if v := voteBy(b, w); v != nil && !isShared(b, v) {
-		l.acquit(w, j, span)
+		book.acquit(w, j, span)
 	}
 }
 
@@ -138,32 +138,32 @@ func isShared(b *block, v *vote) bool {
 }
 
 // judgeWrong deals with a wrong vote that no catch has voided. It may have passed for a slip before.
-func (l *Ledger) judgeWrong(j *Job, b *block, place int) {
-	v, w := b.Votes[place], l.voter(b.Votes[place])
+func (book *voteBook) judgeWrong(j *Job, b *block, place int) {
+	v, w := b.Votes[place], book.voter(b.Votes[place])
 	shared := isShared(b, &v)
 	if v.Slipped && !shared {
 		return
 	}
 	if !shared {
-		l.countFault(w)
+		book.countFault(w)
 	}
 	// The smallest pools need every owner to outvote the slips of the others, and one who is often wrong wins nothing there.
-	tooOften := w.record.SlipDebt > mostSlipDebt && votersOf(l.pool.Period) > draw.FewOwners
-	if shared || !l.Noisy() || tooOften {
-		l.convict(w, j, spanOf(b))
+	tooOften := w.record.SlipDebt > mostSlipDebt && votersOf(book.pool.Period) > draw.FewOwners
+	if shared || !book.Noisy() || tooOften {
+		book.convict(w, j, spanOf(b))
 		return
 	}
 	b.Votes[place].Slipped = true
 	w.record.Slips, w.record.SlipDebt = w.record.Slips+1, w.record.SlipDebt+slipDebt
-	l.saveWorker(w)
-	if j.Open() && !slices.ContainsFunc(b.Votes[:place], l.stands) {
-		l.doubt(j, w, v.Index)
+	book.saveWorker(w)
+	if j.Open() && !slices.ContainsFunc(b.Votes[:place], book.stands) {
+		book.doubt(j, w, v.Index)
 	}
 }
 
 // doubt is for a worker that has slipped on a first vote, which it cast at a log index.
-func (l *Ledger) doubt(j *Job, w *Worker, since uint64) {
-	doubt := &schema.Doubt{Job: j.firstID(), Until: w.record.ConfirmedShards + l.rules.ProbationShards}
+func (book *voteBook) doubt(j *Job, w *Worker, since uint64) {
+	doubt := &schema.Doubt{Job: j.firstID(), Until: w.record.ConfirmedShards + book.rules.ProbationShards}
 	w.record.Doubts = append(slices.DeleteFunc(w.record.Doubts, w.hasOutlived), doubt)
 	for _, packed := range j.firstVotesOf(w) {
 		span := packed.unpack()
@@ -173,10 +173,10 @@ func (l *Ledger) doubt(j *Job, w *Worker, since uint64) {
 		}
 		b, _ := j.lookup(span)
 		if voteBy(b, w).Drawn == 0 && b.Votes[len(b.Votes)-1].Index >= since {
-			l.thaw(p)
+			book.thaw(p)
 			b, _ = j.lookup(span)
 			voteBy(b, w).Doubted = true
-			l.toReview = append(l.toReview, BlockRef{j, span})
+			book.toReview = append(book.toReview, BlockRef{j, span})
 		}
 	}
 }

@@ -192,13 +192,13 @@ func (book *fileBook) checkPacks(order *schema.Order) error {
 
 // sweepPacks ages the packs that nothing lists. Those of one upload go together, once
 // the newest is old, so that an upload which takes all day does not lose its start.
-func (l *Ledger) sweepPacks() {
+func (book *fileBook) sweepPacks() {
 	type upload struct {
 		analyst string
 		name    uint64
 	}
-	listed, underWay := l.listedPacks(), map[upload]bool{}
-	for _, pack := range l.packs {
+	listed, underWay := book.listedPacks(), map[upload]bool{}
+	for _, pack := range book.packs {
 		switch {
 		case listed[pack.Id] && pack.IdleSweeps > 0:
 			pack.IdleSweeps = 0
@@ -208,25 +208,25 @@ func (l *Ledger) sweepPacks() {
 		default:
 			continue
 		}
-		l.save(numberKey(packKind, pack.Id), pack)
+		book.save(numberKey(packKind, pack.Id), pack)
 	}
-	l.packs = slices.DeleteFunc(l.packs, func(pack *schema.Pack) bool {
+	book.packs = slices.DeleteFunc(book.packs, func(pack *schema.Pack) bool {
 		unused := !listed[pack.Id] && !underWay[upload{pack.Analyst, pack.Upload}]
 		if unused {
-			l.dropPack(pack)
+			book.dropPack(pack)
 		}
 		return unused
 	})
 }
 
-func (l *Ledger) listedPacks() map[uint64]bool {
+func (book *fileBook) listedPacks() map[uint64]bool {
 	listed := map[uint64]bool{}
-	for _, blob := range l.blobs {
+	for _, blob := range book.blobs {
 		for _, extent := range blob.Extents {
 			listed[extent.Pack] = true
 		}
 	}
-	for _, j := range l.jobs {
+	for _, j := range book.jobs {
 		if j.mayHaveResult() {
 			for _, id := range j.record.Order.Packs {
 				listed[id] = true

@@ -56,11 +56,11 @@ func (p *page) blocks() []*block {
 }
 
 // thaw makes the page's blocks ready to be changed, and saved at the next checkpoint.
-func (l *Ledger) thaw(p *page) {
+func (c *clerk) thaw(p *page) {
 	if p.frozen != nil {
 		p.listed, p.frozen = listOf(p.blocks()), nil
 	}
-	l.savePage(p)
+	c.savePage(p)
 }
 
 func (p *page) done() bool { return p.folded && p.settled == p.span.Size() }
@@ -155,21 +155,21 @@ func (r pageRef) serial() uint64 { return uint64(r) / reduce.MaxKept }
 func (r pageRef) number() int    { return int(r % reduce.MaxKept) }
 
 // noteVote lists the page under the vote's worker, so that a catch need not search all pages.
-func (l *Ledger) noteVote(p *page, v vote) {
+func (book *voteBook) noteVote(p *page, v vote) {
 	p.lastVote = max(p.lastVote, v.Index)
-	w, ref := l.voter(v), refOf(p)
+	w, ref := book.voter(v), refOf(p)
 	if p.job.small() {
 		p.job.noteVoter(w.id, p.number)
 	}
-	if l.evictable(p.job) || len(w.votedIn) > 0 && w.votedIn[len(w.votedIn)-1] == ref {
+	if book.evictable(p.job) || len(w.votedIn) > 0 && w.votedIn[len(w.votedIn)-1] == ref {
 		return
 	}
 	if len(w.votedIn) == cap(w.votedIn) {
 		slices.Sort(w.votedIn)
 		// The page's own job is not listed yet while it takes over from one that is stopped.
 		forgotten := func(r pageRef) bool {
-			j := l.rememberedJob(r.serial())
-			return r.serial() != ref.serial() && (j == nil || l.evictable(j))
+			j := book.rememberedJob(r.serial())
+			return r.serial() != ref.serial() && (j == nil || book.evictable(j))
 		}
 		w.votedIn = slices.DeleteFunc(slices.Compact(w.votedIn), forgotten)
 		w.votedIn = slices.Grow(w.votedIn, max(len(w.votedIn), minVotedIn))
@@ -192,10 +192,10 @@ func (l *Ledger) restore(p *page, blocks []*block) {
 }
 
 // holdValues holds the objects of a block that is new to the job.
-func (l *Ledger) holdValues(j *Job, b *block) {
+func (book *valueBook) holdValues(j *Job, b *block) {
 	for _, answer := range b.Answers {
 		if answer.Object != nil && j.Open() {
-			l.holdValue(j, answer.Object)
+			book.holdValue(j, answer.Object)
 		}
 	}
 }

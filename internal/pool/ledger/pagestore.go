@@ -21,9 +21,9 @@ func (p *page) key(patch uint64) []byte {
 	return numberKey(pageKind, p.job.record.Serial, uint64(p.number), patch)
 }
 
-func (l *Ledger) saveBlock(p *page, b *block) {
+func (c *clerk) saveBlock(p *page, b *block) {
 	p.changed = append(p.changed, pack(spanOf(b)))
-	l.savePage(p)
+	c.savePage(p)
 }
 
 // checkpoint returns the page's encoding if it has written it whole.

@@ -17,8 +17,8 @@ type finder struct {
 	inherited []Piece
 }
 
-func (l *Ledger) finderOf(j *Job) *finder {
-	return &finder{Job: j, batches: l.batches[j.ValueSerial()], parent: l.Job(j.record.Order.Extends)}
+func (book *valueBook) finderOf(j *Job) *finder {
+	return &finder{Job: j, batches: book.batches[j.ValueSerial()], parent: book.Job(j.record.Order.Extends)}
 }
 
 // pieceOf returns the value of a block that a value has won, and that is in no subtree.

@@ -23,14 +23,14 @@ func prefetchWorkers(workers []*Worker) {
 }
 
 // prefetchVotes asks for what counting some of a batch's first votes will read.
-func (l *Ledger) prefetchVotes(votes []*schema.Vote) {
-	if len(l.workers) <= prefetch.Few && len(votes) < prefetch.Batch {
+func (counter *voteCounter) prefetchVotes(votes []*schema.Vote) {
+	if len(counter.workers) <= prefetch.Few && len(votes) < prefetch.Batch {
 		return
 	}
 	votes = votes[:min(len(votes), prefetch.Batch)]
 	refs, workers := make([]BlockRef, 0, prefetch.Batch), make([]*Worker, 0, prefetch.Batch)
 	for _, v := range votes {
-		if j, w := l.Job(v.Job), l.Worker(WorkerID(v.Worker)); j != nil && w != nil {
+		if j, w := counter.Job(v.Job), counter.Worker(WorkerID(v.Worker)); j != nil && w != nil {
 			refs, workers = append(refs, BlockRef{j, SpanOf(v)}), append(workers, w)
 		}
 	}
@@ -38,11 +38,11 @@ func (l *Ledger) prefetchVotes(votes []*schema.Vote) {
 	for _, w := range workers {
 		prefetch.Items(w.votedIn[max(len(w.votedIn)-1, 0):])
 	}
-	l.PrefetchBlocks(refs)
+	counter.PrefetchBlocks(refs)
 }
 
 // PrefetchBlocks asks for some blocks, their votes and their voters. The blocks need not exist.
-func (l *Ledger) PrefetchBlocks(refs []BlockRef) {
+func (counter *voteCounter) PrefetchBlocks(refs []BlockRef) {
 	for _, ref := range refs {
 		prefetch.Of(ref.page())
 	}
@@ -61,20 +61,20 @@ func (l *Ledger) PrefetchBlocks(refs []BlockRef) {
 			}
 		}
 	}
-	l.prefetchCounts(blocks)
+	counter.prefetchCounts(blocks)
 }
 
 // prefetchCounts asks for what counting some blocks' votes will read.
-func (l *Ledger) prefetchCounts(blocks []*block) {
+func (counter *voteCounter) prefetchCounts(blocks []*block) {
 	prefetchBlocks(blocks)
 	for _, b := range blocks {
 		for _, v := range b.Votes {
-			prefetch.Of(l.voter(v))
+			prefetch.Of(counter.voter(v))
 		}
 	}
 	for _, b := range blocks {
 		for _, v := range b.Votes {
-			l.voter(v).Prefetch()
+			counter.voter(v).Prefetch()
 		}
 	}
 }

@@ -20,9 +20,9 @@ func (l *Ledger) StoredBy(analyst string) uint64 {
 }
 
 // ValueBytesByAnalyst returns the size of each analyst's results and running jobs' values.
-func (l *Ledger) ValueBytesByAnalyst() map[string]uint64 {
+func (book *jobBook) ValueBytesByAnalyst() map[string]uint64 {
 	bytes := map[string]uint64{}
-	for _, j := range l.jobs {
+	for _, j := range book.jobs {
 		bytes[j.record.Order.Analyst] += j.StoredBytes()
 	}
 	return bytes

@@ -26,86 +26,86 @@ const (
 )
 
 // Recounting reports whether any job has recounts left, so that the leader should log a Recount command.
-func (l *Ledger) Recounting() bool { return len(l.recounting) > 0 }
+func (book *jobBook) Recounting() bool { return len(book.recounting) > 0 }
 
 func (j *Job) recounting() bool { return len(j.record.Recounts) > 0 }
 
-func (l *Ledger) fullRecountBudget() int {
-	if l.RulesVersion() < 2 {
+func (book *voteBook) fullRecountBudget() int {
+	if book.RulesVersion() < 2 {
 		return math.MaxInt
 	}
-	return cmp.Or(l.rules.RecountBudget, defaultRecountBudget)
+	return cmp.Or(book.rules.RecountBudget, defaultRecountBudget)
 }
 
 // recount does as much of a new recount as the command can afford, and keeps the rest.
-func (l *Ledger) recount(j *Job, r *schema.Recount) {
-	if !l.advanceRecount(j, r) {
+func (book *voteBook) recount(j *Job, r *schema.Recount) {
+	if !book.advanceRecount(j, r) {
 		j.record.Recounts = append(j.record.Recounts, r)
-		l.recounting = enlist(l.recounting, j)
-		l.saveJob(j)
+		book.recounting = enlist(book.recounting, j)
+		book.saveJob(j)
 	}
 }
 
 // recountSince has the pages with votes from a log index on counted again. If an earlier such pass is not over, one new pass
 // serves for both. A large fleet loses dozens of gambles in a job, and a pass for each would take far longer than the job.
-func (l *Ledger) recountSince(j *Job, index uint64) {
+func (book *voteBook) recountSince(j *Job, index uint64) {
 	at := slices.IndexFunc(j.record.Recounts, func(r *schema.Recount) bool { return r.Worker == 0 && !r.Raised })
 	if at < 0 {
-		l.recount(j, &schema.Recount{Since: index})
+		book.recount(j, &schema.Recount{Since: index})
 		return
 	}
 	both := &schema.Recount{Since: min(index, j.record.Recounts[at].Since)}
 	j.record.Recounts = append(slices.Delete(j.record.Recounts, at, at+1), both)
-	l.saveJob(j)
+	book.saveJob(j)
 }
 
 // goOnRecounting serves running jobs first, since they wait for it.
-func (l *Ledger) goOnRecounting() {
-	for l.recountBudget > 0 && l.Recounting() {
-		j := l.recounting[len(l.recounting)-1]
-		if at := slices.IndexFunc(l.open, func(j *Job) bool { return j.Running() && j.recounting() }); at >= 0 {
-			j = l.open[at]
+func (book *voteBook) goOnRecounting() {
+	for book.recountBudget > 0 && book.Recounting() {
+		j := book.recounting[len(book.recounting)-1]
+		if at := slices.IndexFunc(book.open, func(j *Job) bool { return j.Running() && j.recounting() }); at >= 0 {
+			j = book.open[at]
 		}
-		l.saveJob(j)
-		if l.advanceRecount(j, j.record.Recounts[0]) {
+		book.saveJob(j)
+		if book.advanceRecount(j, j.record.Recounts[0]) {
 			j.record.Recounts = j.record.Recounts[1:]
 		}
 		if !j.recounting() {
-			l.recounting = unlist(l.recounting, j)
-			l.finishReviews()
-			l.failIfDecided(j)
+			book.recounting = unlist(book.recounting, j)
+			book.finishReviews()
+			book.failIfDecided(j)
 		}
 	}
 }
 
-func (l *Ledger) advanceRecount(j *Job, r *schema.Recount) (done bool) {
-	if l.evictable(j) {
-		if l.recountBudget <= 0 {
+func (book *voteBook) advanceRecount(j *Job, r *schema.Recount) (done bool) {
+	if book.evictable(j) {
+		if book.recountBudget <= 0 {
 			return false
 		}
-		defer func() { l.recountBudget -= j.recheckBlocks }() // for reading it back. That comes last, so that the recount gets on.
+		defer func() { book.recountBudget -= j.recheckBlocks }() // for reading it back. That comes last, so that the recount gets on.
 	}
 	for ; int(r.Page) < j.Pages(); r.Page++ {
 		p := j.pages[r.Page]
-		if !l.concerns(r, p) {
+		if !book.concerns(r, p) {
 			continue
 		}
-		if l.recountBudget <= 0 {
+		if book.recountBudget <= 0 {
 			return false
 		}
-		changed := len(l.toReview) + len(l.outcome.Reopened)
-		looked := l.recountPage(r, p)
-		l.recountBudget -= 1 + looked + changeCost*(len(l.toReview)+len(l.outcome.Reopened)-changed)
+		changed := len(book.toReview) + len(book.outcome.Reopened)
+		looked := book.recountPage(r, p)
+		book.recountBudget -= 1 + looked + changeCost*(len(book.toReview)+len(book.outcome.Reopened)-changed)
 	}
 	return true
 }
 
-func (l *Ledger) concerns(r *schema.Recount, p *page) bool {
+func (book *voteBook) concerns(r *schema.Recount, p *page) bool {
 	if r.Worker == 0 {
 		return p.lastVote >= r.Since
 	}
-	w := l.Worker(WorkerID(r.Worker))
-	if l.evictable(p.job) {
+	w := book.Worker(WorkerID(r.Worker))
+	if book.evictable(p.job) {
 		return slices.ContainsFunc(p.blocks(), func(b *block) bool { return voteBy(b, w) != nil })
 	}
 	_, voted := slices.BinarySearch(w.sortedPages(), refOf(p))
@@ -113,25 +113,25 @@ func (l *Ledger) concerns(r *schema.Recount, p *page) bool {
 }
 
 // recountPage returns how many blocks it looked at.
-func (l *Ledger) recountPage(r *schema.Recount, p *page) int {
-	l.thaw(p)
+func (book *voteBook) recountPage(r *schema.Recount, p *page) int {
+	book.thaw(p)
 	switch {
 	case r.Raised:
-		l.unsettleScreened(p)
+		book.unsettleScreened(p)
 	case r.Worker != 0:
-		w := l.Worker(WorkerID(r.Worker))
-		l.reviewInPage(p, prefetchBlocks, func(b *block) bool { return voteBy(b, w) != nil })
+		w := book.Worker(WorkerID(r.Worker))
+		book.reviewInPage(p, prefetchBlocks, func(b *block) bool { return voteBy(b, w) != nil })
 	default:
-		l.reviewInPage(p, l.prefetchCounts, func(b *block) bool { return !b.Settled || !l.tally(p.job, b).settled })
+		book.reviewInPage(p, book.prefetchCounts, func(b *block) bool { return !b.Settled || !book.tally(p.job, b).settled })
 	}
 	return len(p.blocks())
 }
 
 // reviewVotesOf has every remembered block that the worker voted on counted again.
-func (l *Ledger) reviewVotesOf(w *Worker) {
-	for _, j := range l.remembered {
+func (book *voteBook) reviewVotesOf(w *Worker) {
+	for _, j := range book.remembered {
 		if page, voted := w.firstPageIn(j); voted {
-			l.recount(j, &schema.Recount{Worker: uint32(w.id), Page: uint32(page)})
+			book.recount(j, &schema.Recount{Worker: uint32(w.id), Page: uint32(page)})
 		}
 	}
 }
@@ -159,15 +159,15 @@ func (w *Worker) sortedPages() []pageRef {
 }
 
 // unsettleScreened is a review cut short: raising the assurance can change nothing else.
-func (l *Ledger) unsettleScreened(p *page) {
+func (book *voteBook) unsettleScreened(p *page) {
 	for _, b := range p.blocks() {
 		neverHadQuorum := hasValue(b) && !b.Accepted
-		if b.Settled && !b.Inherited && (neverHadQuorum || !l.tally(p.job, b).settled) {
+		if b.Settled && !b.Inherited && (neverHadQuorum || !book.tally(p.job, b).settled) {
 			p.count(b, -1)
 			b.Settled = false
 			p.count(b, +1)
-			l.saveBlock(p, b)
-			l.outcome.Reopened = append(l.outcome.Reopened, BlockRef{p.job, spanOf(b)})
+			book.saveBlock(p, b)
+			book.outcome.Reopened = append(book.outcome.Reopened, BlockRef{p.job, spanOf(b)})
 		}
 	}
 }

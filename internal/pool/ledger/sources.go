@@ -23,12 +23,12 @@ func (j *Job) directSources() []uint64 {
 }
 
 // sourcesOf returns all of a job's sources, each once.
-func (l *Ledger) sourcesOf(j *Job) []*Job {
+func (book *jobBook) sourcesOf(j *Job) []*Job {
 	found, seen := []*Job{j}, map[uint64]bool{}
 	for i := 0; i < len(found); i++ {
 		for _, id := range found[i].directSources() {
 			if !seen[id] {
-				seen[id], found = true, append(found, l.Job(id))
+				seen[id], found = true, append(found, book.Job(id))
 			}
 		}
 	}
@@ -36,17 +36,17 @@ func (l *Ledger) sourcesOf(j *Job) []*Job {
 }
 
 // linkSources is for a job that may yet be sealed.
-func (l *Ledger) linkSources(j *Job) {
-	if l.RulesVersion() >= 3 && len(j.directSources()) > 0 {
-		j.restsOn = l.sourcesOf(j)
+func (book *jobBook) linkSources(j *Job) {
+	if book.RulesVersion() >= 3 && len(j.directSources()) > 0 {
+		j.restsOn = book.sourcesOf(j)
 	}
 }
 
 // dependantsOf returns the jobs that have a job among their sources.
-func (l *Ledger) dependantsOf(j *Job) (dependants []*Job) {
+func (book *jobBook) dependantsOf(j *Job) (dependants []*Job) {
 	family := map[uint64]bool{j.ID(): true}
-	at, _ := slices.BinarySearchFunc(l.jobs, j.Serial(), compareSerial)
-	for _, later := range l.jobs[at+1:] {
+	at, _ := slices.BinarySearchFunc(book.jobs, j.Serial(), compareSerial)
+	for _, later := range book.jobs[at+1:] {
 		if slices.ContainsFunc(later.directSources(), func(id uint64) bool { return family[id] }) {
 			family[later.ID()], dependants = true, append(dependants, later)
 		}
@@ -55,8 +55,8 @@ func (l *Ledger) dependantsOf(j *Job) (dependants []*Job) {
 }
 
 // JobWithResult returns the newest job that was sealed with a result hash, even if it is deleted, or nil.
-func (l *Ledger) JobWithResult(hash contract.Hash) *Job {
-	for _, j := range slices.Backward(l.jobs) {
+func (book *jobBook) JobWithResult(hash contract.Hash) *Job {
+	for _, j := range slices.Backward(book.jobs) {
 		if bytes.Equal(j.Result().GetHash(), hash[:]) {
 			return j
 		}
@@ -64,9 +64,9 @@ func (l *Ledger) JobWithResult(hash contract.Hash) *Job {
 	return nil
 }
 
-func (l *Ledger) checkSources(order *schema.Order) error {
+func (book *jobBook) checkSources(order *schema.Order) error {
 	for _, id := range order.RestsOn {
-		switch source := l.Job(id); {
+		switch source := book.Job(id); {
 		case source == nil || len(source.Result().GetHash()) == 0:
 			return refuse("job %s has no sealed result to rest on", JobName(id))
 		case source.Dispute() != nil:
@@ -88,54 +88,54 @@ func (j *Job) SourceInDoubt() *Job {
 }
 
 // Rechecking returns how many shards of a sealed job and of its sources are being checked again.
-func (l *Ledger) Rechecking(j *Job) uint64 {
+func (book *jobBook) Rechecking(j *Job) uint64 {
 	shards := j.Unsettled()
-	for _, source := range l.sourcesOf(j) {
+	for _, source := range book.sourcesOf(j) {
 		shards += source.Unsettled()
 	}
 	return shards
 }
 
 // Awaited reports whether a running job has this one among its sources.
-func (l *Ledger) Awaited(source *Job) bool {
-	return slices.ContainsFunc(l.open, func(j *Job) bool { return j.Running() && slices.Contains(j.restsOn, source) })
+func (book *jobBook) Awaited(source *Job) bool {
+	return slices.ContainsFunc(book.open, func(j *Job) bool { return j.Running() && slices.Contains(j.restsOn, source) })
 }
 
 // awaitSources is for a job that starts to run. Its sources' open blocks are counted again, since they may now be closed.
-func (l *Ledger) awaitSources(j *Job) {
+func (book *voteBook) awaitSources(j *Job) {
 	for _, source := range j.restsOn {
 		if source.inDoubt() {
-			l.recountSince(source, 0)
+			book.recountSince(source, 0)
 		}
 	}
 }
 
 // failDisputed ends the jobs that were marked for a source's dispute before they had a result.
-func (l *Ledger) failDisputed() {
-	if l.RulesVersion() < 3 {
+func (book *valueBook) failDisputed() {
+	if book.RulesVersion() < 3 {
 		return
 	}
-	for _, j := range slices.Clone(l.open) {
+	for _, j := range slices.Clone(book.open) {
 		if verdict := j.record.Dispute; verdict != nil && (j.Running() || j.WorkKept()) {
 			text := fmt.Sprintf("it rests on job %s, which is disputed: submit that job again, and build on its new result\n", JobName(verdict.Job))
 			j.record.Failure, j.record.WorkKept = &schema.Failure{Text: []byte(text)}, false
-			l.end(j, schema.State_STATE_FAILED)
+			book.end(j, schema.State_STATE_FAILED)
 		}
 	}
 }
 
 // forgetOldestSealed bounds the votes that are kept for sealed jobs. The oldest go first, but never those
 // of a job whose recheck is under way, or that a running job rests on. These have as much room again.
-func (l *Ledger) forgetOldestSealed() {
-	room := l.rules.RecheckBlocks
-	for at := 0; at < len(l.remembered) && l.recheckBlocks > room; {
-		switch j := l.remembered[at]; {
+func (book *jobBook) forgetOldestSealed() {
+	room := book.rules.RecheckBlocks
+	for at := 0; at < len(book.remembered) && book.recheckBlocks > room; {
+		switch j := book.remembered[at]; {
 		case !j.Sealed():
 			at++
-		case l.RulesVersion() >= 3 && j.Dispute() == nil && (j.inDoubt() || l.Awaited(j)):
-			at, room = at+1, min(room+j.recheckBlocks, 2*l.rules.RecheckBlocks)
+		case book.RulesVersion() >= 3 && j.Dispute() == nil && (j.inDoubt() || book.Awaited(j)):
+			at, room = at+1, min(room+j.recheckBlocks, 2*book.rules.RecheckBlocks)
 		default:
-			l.dropVotes(j)
+			book.dropVotes(j)
 			if j.Deleted() {
 				j.bury()
 			}

@@ -51,19 +51,19 @@ type timing struct {
 // measure learns from a block that has just been accepted. Its voters ran the
 // same shards, so their times give their relative speeds whatever those shards
 // cost. A worker that answers at once without computing is never measured.
-func (l *Ledger) measure(j *Job, b *block) {
+func (book *voteBook) measure(j *Job, b *block) {
 	var space [4]timing
 	timings, sum, weights := space[:0], 0.0, 0.0
 	for _, v := range b.Votes {
 		if isRight(b, v) && v.Seconds > 0 {
-			w := l.voter(v)
+			w := book.voter(v)
 			logCost := math.Log2(float64(min(v.Seconds, math.MaxFloat32))) + w.record.LogSpeed
 			weight := float64(1 + 2*min(w.record.TimedBlocks, settledTimings))
 			timings, sum, weights = append(timings, timing{w, logCost}), sum+weight*logCost, weights+weight
 		}
 	}
 	if len(timings) > 0 {
-		l.adjustSpeeds(timings, sum/weights)
+		book.adjustSpeeds(timings, sum/weights)
 		j.addCost(math.Exp2(sum/weights), spanOf(b).Size())
 	}
 }

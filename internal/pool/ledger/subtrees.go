@@ -37,28 +37,28 @@ func (j *Job) subtreeOver(span reduce.Block) *subtree {
 
 func (j *Job) subtreeKey(s *subtree) []byte { return numberKey(subtreeKind, j.record.Serial, s.Start) }
 
-func (l *Ledger) indexSubtree(j *Job, s *subtree) {
+func (book *valueBook) indexSubtree(j *Job, s *subtree) {
 	j.subtrees = slices.Insert(j.subtrees, j.subtreesFrom(s.Start), s)
 	j.objectBytes += s.Object.Size
-	l.holdObject(s.Object)
+	book.holdObject(s.Object)
 }
 
-func (l *Ledger) loadSubtree(key []byte, s *subtree) error {
+func (book *valueBook) loadSubtree(key []byte, s *subtree) error {
 	serial := binary.BigEndian.Uint64(key[1:])
-	at, found := slices.BinarySearchFunc(l.jobs, serial, compareSerial)
+	at, found := slices.BinarySearchFunc(book.jobs, serial, compareSerial)
 	if !found {
 		return fmt.Errorf("no job has serial %d", serial)
 	}
-	l.indexSubtree(l.jobs[at], s)
+	book.indexSubtree(book.jobs[at], s)
 	return nil
 }
 
 // dropSubtrees lets go of those from one place in the job's list up to another.
-func (l *Ledger) dropSubtrees(j *Job, from, to int) {
+func (book *valueBook) dropSubtrees(j *Job, from, to int) {
 	for _, s := range j.subtrees[from:to] {
 		j.objectBytes -= s.Object.Size
-		l.releaseObject(s.Object)
-		l.save(j.subtreeKey(s), nil)
+		book.releaseObject(s.Object)
+		book.save(j.subtreeKey(s), nil)
 	}
 	j.subtrees = slices.Delete(j.subtrees, from, to)
 }
@@ -78,21 +78,21 @@ func (p *page) blocksIn(span reduce.Block) []*block {
 	return blocks[:len(blocks)-len(blocksFrom(blocks, span.End()))]
 }
 
-func (l *Ledger) storeMerges(j *Job, merges *schema.Merges) (refused error) {
+func (book *valueBook) storeMerges(j *Job, merges *schema.Merges) (refused error) {
 	if !j.Running() || merges.Overturns != j.record.Overturns {
 		return ErrStale
 	}
-	values := l.finderOf(j)
+	values := book.finderOf(j)
 	for _, merge := range merges.Merges {
 		s := merge.Subtree
-		if !l.admits(s.GetObject()) || !j.mayMerge(subtreeSpan(s)) {
+		if !book.admits(s.GetObject()) || !j.mayMerge(subtreeSpan(s)) {
 			continue
 		}
-		if err := l.checkWitness(j, merge.Witness, j.pageOf(s.Start).piecesIn(subtreeSpan(s), values), s.Hash); err != nil {
+		if err := book.checkWitness(j, merge.Witness, j.pageOf(s.Start).piecesIn(subtreeSpan(s), values), s.Hash); err != nil {
 			refused = err
 			continue
 		}
-		l.merge(j, s.CloneVT())
+		book.merge(j, s.CloneVT())
 		j.record.UnloggedBytes += merge.LoggedBytes
 	}
 	return refused
@@ -102,29 +102,29 @@ func (j *Job) mayMerge(span reduce.Block) bool {
 	return span.Validate(j.contract) == nil && j.subtreeOver(span) == nil && j.DecidedTo(span) == span.End()
 }
 
-func (l *Ledger) merge(j *Job, s *subtree) {
+func (book *valueBook) merge(j *Job, s *subtree) {
 	span := subtreeSpan(s)
-	l.holdObject(s.Object) // it may be one of those that are dropped
-	l.dropSubtrees(j, j.subtreesFrom(span.Start), j.subtreesFrom(span.End()))
-	l.indexSubtree(j, s)
-	l.releaseObject(s.Object)
-	l.save(j.subtreeKey(s), s)
+	book.holdObject(s.Object) // it may be one of those that are dropped
+	book.dropSubtrees(j, j.subtreesFrom(span.Start), j.subtreesFrom(span.End()))
+	book.indexSubtree(j, s)
+	book.releaseObject(s.Object)
+	book.save(j.subtreeKey(s), s)
 	j.record.Bulky = true
-	l.saveJob(j)
+	book.saveJob(j)
 
 	p := j.pageOf(span.Start)
-	l.thaw(p)
+	book.thaw(p)
 	for _, b := range p.blocksIn(span) {
 		if !b.Settled || slices.ContainsFunc(b.Answers, hasOwnValue) {
 			for i := range b.Answers {
-				l.dropValue(j, b, &b.Answers[i])
+				book.dropValue(j, b, &b.Answers[i])
 			}
-			l.toReview = append(l.toReview, BlockRef{j, spanOf(b)})
+			book.toReview = append(book.toReview, BlockRef{j, spanOf(b)})
 		}
 	}
 	if span == p.span {
 		if p.folded {
-			l.store.DeletePrefix(j.KeptKey(p.number))
+			book.store.DeletePrefix(j.KeptKey(p.number))
 		}
 		p.setFolded(true)
 	}
@@ -135,32 +135,32 @@ func hasOwnValue(a Answer) bool {
 }
 
 // unmerge drops the subtree over a span, if there is one. Its blocks then lack their values.
-func (l *Ledger) unmerge(p *page, span reduce.Block) {
+func (book *valueBook) unmerge(p *page, span reduce.Block) {
 	j := p.job
 	s := j.subtreeOver(span)
 	if s == nil {
 		return
 	}
 	at := j.subtreesFrom(s.Start)
-	l.dropSubtrees(j, at, at+1)
-	l.thaw(p)
+	book.dropSubtrees(j, at, at+1)
+	book.thaw(p)
 	p.outdate()
 	for _, b := range p.blocksIn(subtreeSpan(s)) {
-		l.toReview = append(l.toReview, BlockRef{j, spanOf(b)})
+		book.toReview = append(book.toReview, BlockRef{j, spanOf(b)})
 	}
 }
 
 // overturn notes that a block of an open job has a new winner.
-func (l *Ledger) overturn(p *page, b *block) {
-	l.unmerge(p, spanOf(b))
-	if l.RulesVersion() >= 2 {
+func (book *valueBook) overturn(p *page, b *block) {
+	book.unmerge(p, spanOf(b))
+	if book.RulesVersion() >= 2 {
 		p.job.record.Overturns++
-		l.saveJob(p.job)
+		book.saveJob(p.job)
 	}
 }
 
 // lose forgets values that are missing or damaged, and promises that will not be kept, so that their shards are run again.
-func (l *Ledger) lose(j *Job, lost *schema.Lose) error {
+func (book *valueBook) lose(j *Job, lost *schema.Lose) error {
 	if !j.Open() {
 		return ErrStale
 	}
@@ -171,9 +171,9 @@ func (l *Ledger) lose(j *Job, lost *schema.Lose) error {
 		}
 		p := j.pageOf(span.Start)
 		if s := j.subtreeOver(span); s != nil && sameObject(s.Object, piece.Object) {
-			l.unmerge(p, span)
+			book.unmerge(p, span)
 		}
-		l.thaw(p)
+		book.thaw(p)
 		logged := piece.Object == nil && piece.Hash != nil
 		if logged && span == p.span && p.folded && j.subtreeOver(span) == nil && j.Running() {
 			p.outdate() // its blocks still have their values
@@ -183,8 +183,8 @@ func (l *Ledger) lose(j *Job, lost *schema.Lose) error {
 		for i := range orUncut(b).Answers {
 			answer := &b.Answers[i]
 			if logged && bytes.Equal(answer.GetHash(), piece.Hash) && !answer.Unlogged || !logged && answer.Promised && piece.Object == nil || sameObject(answer.Object, piece.Object) {
-				l.dropValue(j, b, answer)
-				l.toReview = append(l.toReview, BlockRef{j, span})
+				book.dropValue(j, b, answer)
+				book.toReview = append(book.toReview, BlockRef{j, span})
 			}
 		}
 	}

@@ -8,6 +8,13 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
+// A voteCounter works out what the votes on a block come to. It has no state of its own, and changes none.
+type voteCounter struct {
+	*clerk
+	*jobBook
+	*workerBook
+}
+
 // A tally is the count of a block's votes, and what it means for the block's job.
 type tally struct {
 	quorum.Tally
@@ -16,17 +23,19 @@ type tally struct {
 }
 
 // stands reports whether a vote counts. Catching or banning a worker voids all that it had cast.
-func (l *Ledger) stands(v vote) bool { return !v.Slipped && v.Index > l.voter(v).voidThrough() }
+func (book *workerBook) stands(v vote) bool {
+	return !v.Slipped && v.Index > book.voter(v).voidThrough()
+}
 
-func (l *Ledger) voter(v vote) *Worker { return l.workers[v.Worker-1] }
+func (book *workerBook) voter(v vote) *Worker { return book.workers[v.Worker-1] }
 
 // appendVotes adds a block's votes to a list, in the form that they are counted in.
-func (l *Ledger) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vote {
+func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) []quorum.Vote {
 	for _, v := range b.Votes {
 		votes = append(votes, quorum.Vote{
-			Answer: v.Answer, Owner: l.voter(v).Owner(), Void: !l.stands(v), Trusted: v.Trusted, Doubted: v.Doubted,
-			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: l.budgetFor(j, v),
-			Class: v.Class, Dominant: v.Dominant || v.Class == 0, Vouched: v.Vouched || l.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
+			Answer: v.Answer, Owner: counter.voter(v).Owner(), Void: !counter.stands(v), Trusted: v.Trusted, Doubted: v.Doubted,
+			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: counter.budgetFor(j, v),
+			Class: v.Class, Dominant: v.Dominant || v.Class == 0, Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
 		})
 	}
 	return votes
@@ -43,61 +52,61 @@ func termsOf(j *Job, b *block) quorum.Terms {
 // countBlock lets no closing uphold a sealed answer. Nobody waits for a recheck, so it can wait
 // for another owner. Or else the friends of a banned liar would confirm their own lie for good.
 // A running job that rests on the block does wait, and takes a closing there as it would on its own blocks.
-func (l *Ledger) countBlock(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
+func (counter *voteCounter) countBlock(votes []quorum.Vote, j *Job, b *block) quorum.Tally {
 	t := quorum.Count(votes, termsOf(j, b))
-	t.Closable = t.Closable && (!j.Sealed() || votes[t.First].Answer != b.Winner-1 || l.Awaited(j))
+	t.Closable = t.Closable && (!j.Sealed() || votes[t.First].Answer != b.Winner-1 || counter.Awaited(j))
 	return t
 }
 
-func (l *Ledger) tally(j *Job, b *block) tally {
+func (counter *voteCounter) tally(j *Job, b *block) tally {
 	var space [quorum.Full]quorum.Vote
-	t := l.countBlock(l.appendVotes(space[:0], j, b), j, b)
-	decided := t.Reached() || l.runsAlone(j, b, t)
+	t := counter.countBlock(counter.appendVotes(space[:0], j, b), j, b)
+	decided := t.Reached() || counter.runsAlone(j, b, t)
 	return tally{t, decided, decided && j.stored(b, int(b.Votes[t.First].Answer))}
 }
 
 // HasQuorum reports whether the votes that stand are enough for a vote's answer, whether or not its value is stored.
-func (l *Ledger) HasQuorum(j *Job, v *schema.Vote) bool {
+func (counter *voteCounter) HasQuorum(j *Job, v *schema.Vote) bool {
 	b, _ := j.lookup(SpanOf(v))
 	if b == nil {
 		return false
 	}
-	t := l.tally(j, b)
+	t := counter.tally(j, b)
 	return t.Reached() && int(b.Votes[t.First].Answer) == placeOf(b, v)
 }
 
 // runsAlone reports whether a screening job takes the block's first vote on trust.
-func (l *Ledger) runsAlone(j *Job, b *block, t quorum.Tally) bool {
+func (counter *voteCounter) runsAlone(j *Job, b *block, t quorum.Tally) bool {
 	if !j.Screening() || t.First < 0 || t.Contested() {
 		return false
 	}
 	first := b.Votes[t.First]
-	return l.mayStandAlone(first) && b.Answers[first.Answer].Failure == nil && !l.spotChecked(j, b)
+	return counter.mayStandAlone(first) && b.Answers[first.Answer].Failure == nil && !counter.spotChecked(j, b)
 }
 
 // spotChecked picks blocks by the pool's secret, so no worker can tell which.
-func (l *Ledger) spotChecked(j *Job, b *block) bool {
+func (counter *voteCounter) spotChecked(j *Job, b *block) bool {
 	var text [16]byte
 	binary.BigEndian.PutUint64(text[:8], j.firstID())
 	binary.BigEndian.PutUint64(text[8:], b.Start)
-	l.secret.Encrypt(text[:], text[:])
-	return binary.BigEndian.Uint64(text[:])%l.rules.SpotCheckEvery == 0
+	counter.secret.Encrypt(text[:], text[:])
+	return binary.BigEndian.Uint64(text[:])%counter.rules.SpotCheckEvery == 0
 }
 
 // closeVote lets a block's leading answer win, since the leader has found nobody else who could vote.
-func (l *Ledger) closeVote(j *Job, request *schema.Close) error {
+func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	span := reduce.Block{Start: request.Start, Level: uint8(request.Level)}
 	b, _ := j.lookup(span)
 	if b == nil || b.Inherited || b.Votes[len(b.Votes)-1].Index > request.Seen {
 		return ErrStale
 	}
-	t := l.tally(j, b)
+	t := book.tally(j, b)
 	if !t.Closable || t.Reached() {
 		return ErrStale
 	}
-	l.thaw(j.pageOf(span.Start))
+	book.thaw(j.pageOf(span.Start))
 	b, _ = j.lookup(span)
-	b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: l.index}
-	l.toReview = append(l.toReview, BlockRef{j, span})
+	b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index}
+	book.toReview = append(book.toReview, BlockRef{j, span})
 	return nil
 }

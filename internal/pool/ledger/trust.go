@@ -57,30 +57,30 @@ func (w *Worker) voidThrough() uint64 {
 }
 
 // judge rewards and convicts the voters of a block that has a quorum.
-func (l *Ledger) judge(j *Job, b *block) {
+func (book *voteBook) judge(j *Job, b *block) {
 	span := spanOf(b)
-	l.chargeGambles(j, b) // first, since a verdict must not turn the next vote into a gamble
+	book.chargeGambles(j, b) // first, since a verdict must not turn the next vote into a gamble
 	for place, v := range b.Votes {
-		switch w, right := l.voter(v), isRight(b, v); {
-		case right && !l.stands(v):
-			l.acquit(w, j, span)
+		switch w, right := book.voter(v), isRight(b, v); {
+		case right && !book.stands(v):
+			book.acquit(w, j, span)
 		case right && !v.Judged:
 			b.Votes[place].Judged = true
-			l.credit(w, span)
+			book.credit(w, span)
 		case !right && v.Index > w.voidThrough():
-			l.judgeWrong(j, b, place)
+			book.judgeWrong(j, b, place)
 		}
 	}
 }
 
 func isRight(b *block, v vote) bool { return v.Answer == b.Winner-1 }
 
-func (l *Ledger) credit(w *Worker, span reduce.Block) {
-	l.countRight(w, span.Size())
-	w.record.Streak, w.record.LastConfirmed = w.CurrentStreak()+1, l.index
+func (book *voteBook) credit(w *Worker, span reduce.Block) {
+	book.countRight(w, span.Size())
+	w.record.Streak, w.record.LastConfirmed = w.CurrentStreak()+1, book.index
 	w.record.ConfirmedShards += span.Size()
-	l.creditOwner(w, 1)
-	l.saveWorker(w)
+	book.creditOwner(w, 1)
+	book.saveWorker(w)
 }
 
 // noteDrop counts a lease that came back without an answer. That costs no standing: nobody can
@@ -93,15 +93,15 @@ func (book *workerBook) noteDrop(w *Worker) {
 	book.saveWorker(w)
 }
 
-func (l *Ledger) convict(w *Worker, j *Job, span reduce.Block) {
-	verdict := &schema.Verdict{Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: l.index, Time: l.time}
+func (book *voteBook) convict(w *Worker, j *Job, span reduce.Block) {
+	verdict := &schema.Verdict{Job: j.ID(), Start: span.Start, Level: uint32(span.Level), Index: book.index, Time: book.time}
 	w.record.Verdicts = append(w.record.Verdicts, verdict)
-	l.listConvict(w)
-	w.record.Streak, w.record.Probation = 0, l.fullProbation(w)
-	l.chargeOwner(w)
-	l.saveWorker(w)
-	l.reviewVotesOf(w)
-	l.outcome.Caught = append(l.outcome.Caught, Catch{w, BlockRef{j, span}, verdict})
+	book.listConvict(w)
+	w.record.Streak, w.record.Probation = 0, book.fullProbation(w)
+	book.chargeOwner(w)
+	book.saveWorker(w)
+	book.reviewVotesOf(w)
+	book.outcome.Caught = append(book.outcome.Caught, Catch{w, BlockRef{j, span}, verdict})
 }
 
 func (book *workerBook) listConvict(w *Worker) {
@@ -112,8 +112,8 @@ func (book *workerBook) listConvict(w *Worker) {
 }
 
 // CatchesIn returns the catches on a job's blocks that still stand, newest first.
-func (l *Ledger) CatchesIn(j *Job) (catches []Catch) {
-	for _, w := range l.convicts {
+func (book *workerBook) CatchesIn(j *Job) (catches []Catch) {
+	for _, w := range book.convicts {
 		for _, v := range w.record.Verdicts {
 			if v.Job == j.ID() {
 				catches = append(catches, Catch{w, BlockRef{j, reduce.Block{Start: v.Start, Level: uint8(v.Level)}}, v})
@@ -125,7 +125,7 @@ func (l *Ledger) CatchesIn(j *Job) (catches []Catch) {
 }
 
 // acquit lifts the verdict, if any, that a worker got on a block where it has proved right.
-func (l *Ledger) acquit(w *Worker, j *Job, span reduce.Block) {
+func (book *voteBook) acquit(w *Worker, j *Job, span reduce.Block) {
 	at := slices.IndexFunc(w.record.Verdicts, func(v *schema.Verdict) bool { return v.Job == j.ID() && v.Start == span.Start })
 	if at < 0 {
 		return
@@ -134,9 +134,9 @@ func (l *Ledger) acquit(w *Worker, j *Job, span reduce.Block) {
 		w.record.Probation = 0
 	}
 	w.record.Verdicts = slices.Delete(w.record.Verdicts, at, at+1)
-	l.refundOwner(w)
-	l.saveWorker(w)
-	l.reviewVotesOf(w)
+	book.refundOwner(w)
+	book.saveWorker(w)
+	book.reviewVotesOf(w)
 }
 
 func (book *workerBook) fullProbation(w *Worker) uint64 {

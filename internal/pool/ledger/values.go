@@ -23,6 +23,15 @@ import (
 // that run needs no trust. The same rule mends a subtree that is dropped because one
 // of its blocks was overturned, and a value that every disk has lost.
 
+// A valueBook knows where the values of open jobs are, and lets them go when their job ends.
+type valueBook struct {
+	*clerk
+	*jobBook
+	*workerBook
+	*fileBook
+	batches map[uint64]batches // by the serial of a job's values
+}
+
 // stored reports whether the value of one of a block's answers is kept, or is not needed.
 func (j *Job) stored(b *block, answer int) bool {
 	a := &b.Answers[answer]
@@ -31,8 +40,8 @@ func (j *Job) stored(b *block, answer int) bool {
 
 // NeedsValue reports whether a vote is for a value that is not kept. Such a vote
 // counts only if it brings the value, or says that it will come later.
-func (l *Ledger) NeedsValue(v *schema.Vote) bool {
-	j, w := l.Job(v.Job), l.Worker(WorkerID(v.Worker))
+func (book *valueBook) NeedsValue(v *schema.Vote) bool {
+	j, w := book.Job(v.Job), book.Worker(WorkerID(v.Worker))
 	if j == nil || !j.Open() || v.Failure != nil || v.Probe || !w.MayVote() {
 		return false
 	}
@@ -47,14 +56,14 @@ func (l *Ledger) NeedsValue(v *schema.Vote) bool {
 }
 
 // AwaitsValue reports whether a vote is for the answer that has won its block, and that has no value yet.
-func (l *Ledger) AwaitsValue(v *schema.Vote) bool {
-	return l.NeedsValue(v) && l.Job(v.Job).Block(SpanOf(v)).Winner() != nil && l.Job(v.Job).Block(SpanOf(v)).WonBy(v)
+func (book *valueBook) AwaitsValue(v *schema.Vote) bool {
+	return book.NeedsValue(v) && book.Job(v.Job).Block(SpanOf(v)).Winner() != nil && book.Job(v.Job).Block(SpanOf(v)).WonBy(v)
 }
 
 // notePromise is only for a new run. Otherwise a voter could hold its block up for ever, by repeating its answer.
-func (l *Ledger) notePromise(v *schema.Vote) {
-	if l.AwaitsValue(v) {
-		l.Job(v.Job).Block(SpanOf(v)).Winner().Promised = true // the vote's review has saved the block
+func (book *valueBook) notePromise(v *schema.Vote) {
+	if book.AwaitsValue(v) {
+		book.Job(v.Job).Block(SpanOf(v)).Winner().Promised = true // the vote's review has saved the block
 	}
 }
 
@@ -80,9 +89,9 @@ func (j *Job) Promises() iter.Seq[reduce.Block] {
 }
 
 // wantValue corrects the count of a block that is decided, and lacks only its value.
-func (l *Ledger) wantValue(b Block, c *Count) {
+func (counter *voteCounter) wantValue(b Block, c *Count) {
 	winner := b.Winner()
-	if winner == nil || b.job.stored(b.record, int(b.record.Winner)-1) || !l.tally(b.job, b.record).decided {
+	if winner == nil || b.job.stored(b.record, int(b.record.Winner)-1) || !counter.tally(b.job, b.record).decided {
 		return
 	}
 	c.Tally, c.Voters = quorum.Tally{First: c.First}, c.Voters[:0]
@@ -92,23 +101,23 @@ func (l *Ledger) wantValue(b Block, c *Count) {
 }
 
 // lacksValue reports whether a vote must be sent again, with its value.
-func (l *Ledger) lacksValue(v *schema.Vote) bool {
-	return v.Value == nil && !v.ValueLater && !l.admits(v.Object) && l.NeedsValue(v) && l.batchOf(l.Job(v.Job), v.Batch) == nil
+func (book *valueBook) lacksValue(v *schema.Vote) bool {
+	return v.Value == nil && !v.ValueLater && !book.admits(v.Object) && book.NeedsValue(v) && book.batchOf(book.Job(v.Job), v.Batch) == nil
 }
 
 // keepValue stores what a vote has brought for an answer that has no value yet.
-func (l *Ledger) keepValue(j *Job, answer *Answer, v *schema.Vote) {
+func (book *valueBook) keepValue(j *Job, answer *Answer, v *schema.Vote) {
 	var bytes uint64
 	switch {
 	case v.Value != nil:
-		l.storeTail(ValueKey(j.ValueSerial(), v.Start, contract.Hash(v.Hash)), v.Value)
+		book.storeTail(ValueKey(j.ValueSerial(), v.Start, contract.Hash(v.Hash)), v.Value)
 		answer.Unlogged, bytes = false, tailBytes(v.Value)
-	case l.batchOf(j, v.Batch) != nil:
+	case book.batchOf(j, v.Batch) != nil:
 		answer.Unlogged, answer.Batch, answer.Offset, answer.Length, bytes = false, v.Batch, v.Offset, v.Length, uint64(v.Length)
-		l.countInBatch(j, v.Batch, +1)
-	case l.admits(v.Object):
+		book.countInBatch(j, v.Batch, +1)
+	case book.admits(v.Object):
 		answer.Unlogged, answer.Object, bytes = true, v.Object.CloneVT(), v.Object.Size
-		l.holdValue(j, answer.Object)
+		book.holdValue(j, answer.Object)
 		j.record.Bulky = true
 		j.record.UnloggedBytes += bytes
 	default:
@@ -118,7 +127,7 @@ func (l *Ledger) keepValue(j *Job, answer *Answer, v *schema.Vote) {
 	answer.Promised = false
 	j.record.ValueBytes += bytes
 	j.record.ValueShards += SpanOf(v).Size()
-	l.saveJob(j)
+	book.saveJob(j)
 }
 
 func tailBytes(tail *schema.Tail) uint64 {
@@ -126,17 +135,17 @@ func tailBytes(tail *schema.Tail) uint64 {
 }
 
 // holdValue lists a block's object under its job too, so that ending the job reads no pages.
-func (l *Ledger) holdValue(j *Job, object *schema.Object) {
+func (book *valueBook) holdValue(j *Job, object *schema.Object) {
 	if j.values == nil {
 		j.values = map[ObjectName]int{}
 	}
 	j.values[NameOf(object)]++
 	j.objectBytes += object.Size
-	l.holdObject(object)
+	book.holdObject(object)
 }
 
 // dropValue lets go of an answer's own value, wherever it is.
-func (l *Ledger) dropValue(j *Job, b *block, answer *Answer) {
+func (book *valueBook) dropValue(j *Job, b *block, answer *Answer) {
 	switch {
 	case answer.Failure != nil:
 		return
@@ -146,26 +155,26 @@ func (l *Ledger) dropValue(j *Job, b *block, answer *Answer) {
 			delete(j.values, name)
 		}
 		j.objectBytes -= name.Size
-		l.releaseObject(answer.Object)
+		book.releaseObject(answer.Object)
 	case answer.Batch != 0:
-		l.countInBatch(j, answer.Batch, -1)
+		book.countInBatch(j, answer.Batch, -1)
 		answer.Batch, answer.Offset, answer.Length = 0, 0, 0
 	case !answer.Unlogged:
-		l.store.Delete(PartKey(ValueKey(j.ValueSerial(), b.Start, answer.Hash), 0)) // any other parts go with the job
+		book.store.Delete(PartKey(ValueKey(j.ValueSerial(), b.Start, answer.Hash), 0)) // any other parts go with the job
 	}
 	answer.Unlogged, answer.Object, answer.Promised = true, nil, false
 }
 
 // dropValues lets go of the values of all blocks of a job that has ended.
-func (l *Ledger) dropValues(j *Job) {
-	l.store.DeletePrefix(numberKey(valueKind, j.ValueSerial()))
+func (book *valueBook) dropValues(j *Job) {
+	book.store.DeletePrefix(numberKey(valueKind, j.ValueSerial()))
 	for name, references := range j.values {
 		j.objectBytes -= name.Size * uint64(references)
-		l.releaseName(name, references)
+		book.releaseName(name, references)
 	}
 	j.values = nil
-	for id := range l.batches[j.ValueSerial()] {
-		l.dropBatch(j.ValueSerial(), id)
+	for id := range book.batches[j.ValueSerial()] {
+		book.dropBatch(j.ValueSerial(), id)
 	}
 }
 

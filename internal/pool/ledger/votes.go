@@ -9,24 +9,35 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-func (l *Ledger) countVotes(votes *schema.Votes) {
-	l.endPeriodIfDue()
+// A voteBook puts votes in their blocks, and acts on each count: it settles blocks, and credits or catches their voters.
+type voteBook struct {
+	*clerk
+	*jobBook
+	*workerBook
+	*valueBook
+	*voteCounter
+	// recountBudget is what the command being applied may still spend on recounts.
+	recountBudget int
+}
+
+func (book *voteBook) countVotes(votes *schema.Votes) {
+	book.endPeriodIfDue()
 	for _, id := range votes.DroppedBy {
-		l.noteDrop(l.Worker(WorkerID(id)))
+		book.noteDrop(book.Worker(WorkerID(id)))
 	}
-	l.outcome.Reviewed = make([]BlockRef, 0, len(votes.Votes))
+	book.outcome.Reviewed = make([]BlockRef, 0, len(votes.Votes))
 	for i, v := range votes.Votes {
 		if i%prefetch.Batch == 0 {
-			l.prefetchVotes(votes.Votes[i:])
+			book.prefetchVotes(votes.Votes[i:])
 		}
-		if l.lacksValue(v) {
-			l.outcome.NeedValue = append(l.outcome.NeedValue, i)
+		if book.lacksValue(v) {
+			book.outcome.NeedValue = append(book.outcome.NeedValue, i)
 			continue
 		}
-		newRun := l.countVote(v)
-		l.finishReviews()
+		newRun := book.countVote(v)
+		book.finishReviews()
 		if newRun && v.ValueLater {
-			l.notePromise(v)
+			book.notePromise(v)
 		}
 	}
 }
@@ -54,15 +65,15 @@ func voteBy(b *block, w *Worker) *vote {
 	return nil
 }
 
-func (l *Ledger) countVote(v *schema.Vote) (newRun bool) {
-	j, w, span := l.Job(v.Job), l.Worker(WorkerID(v.Worker)), SpanOf(v)
+func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
+	j, w, span := book.Job(v.Job), book.Worker(WorkerID(v.Worker)), SpanOf(v)
 	if j == nil || j.record.VotesDropped {
 		return false
 	}
 	if span.Validate(j.contract) == nil {
-		l.thaw(j.pageOf(span.Start))
+		book.thaw(j.pageOf(span.Start))
 	}
-	l.noteBudget(j, v)
+	book.noteBudget(j, v)
 	b, free := j.lookup(span)
 	earlier := voteBy(b, w)
 	// A new leader awaits every answer that has had no Ack, even one that is in the log.
@@ -71,7 +82,7 @@ func (l *Ledger) countVote(v *schema.Vote) (newRun bool) {
 	case v.Probe || w.record.Banned || orUncut(b).Inherited || b == nil && !free:
 	case w.record.Probation > 0:
 		if v.Awaited && orUncut(b).Settled && b.Accepted && earlier == nil {
-			l.serveProbation(w, span, placeOf(b, v) == int(b.Winner)-1)
+			book.serveProbation(w, span, placeOf(b, v) == int(b.Winner)-1)
 		}
 	case earlier != nil:
 		// A committed vote is final. But one that came too early to confirm
@@ -81,24 +92,24 @@ func (l *Ledger) countVote(v *schema.Vote) (newRun bool) {
 			earlier.Dominant, earlier.ArbiterAtHand = v.Dominant, v.ArbiterAtHand
 		}
 		if answer := placeOf(b, v); answer >= 0 && !j.stored(b, answer) {
-			l.keepValue(j, &b.Answers[answer], v)
+			book.keepValue(j, &b.Answers[answer], v)
 		}
 	default:
-		l.record(j, b, w, v)
+		book.record(j, b, w, v)
 		newRun = true
 	}
 	if newRun {
 		j.record.Runs += span.Size()
-		l.saveJob(j)
+		book.saveJob(j)
 	}
 	if !v.Probe {
-		l.toReview = append(l.toReview, BlockRef{j, span})
+		book.toReview = append(book.toReview, BlockRef{j, span})
 	}
 	return newRun
 }
 
 // record adds a worker's first vote on a block. b is nil if it is also the block's first.
-func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
+func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	p := j.pageOf(v.Start)
 	if b == nil {
 		b = p.cut(SpanOf(v))
@@ -108,28 +119,28 @@ func (l *Ledger) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		answer = len(b.Answers)
 		b.Answers = append(b.Answers, Answer{Hash: hashFrom(v.Hash), Failure: v.Failure.CloneVT()})
 		if v.Failure == nil && j.Open() {
-			l.keepValue(j, &b.Answers[answer], v)
+			book.keepValue(j, &b.Answers[answer], v)
 		}
 	} else if !j.stored(b, answer) {
-		l.keepValue(j, &b.Answers[answer], v)
+		book.keepValue(j, &b.Answers[answer], v)
 	}
 	added := vote{
-		Worker: v.Worker, Answer: uint32(answer), Index: l.index, Drawn: v.Drawn,
-		Trusted: l.Standing(w) == Trusted, Seconds: v.Seconds, Spent: v.Spent, Stake: v.Stake,
+		Worker: v.Worker, Answer: uint32(answer), Index: book.index, Drawn: v.Drawn,
+		Trusted: book.Standing(w) == Trusted, Seconds: v.Seconds, Spent: v.Spent, Stake: v.Stake,
 		Class: v.Class, Maker: v.Maker, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
 	}
 	b.Votes = append(b.Votes, added)
-	l.noteVote(p, added)
+	book.noteVote(p, added)
 	j.listIfFirst(b, added)
 }
 
 // reviewInPage has the page's blocks that match counted again. ahead asks for what match will read.
-func (l *Ledger) reviewInPage(p *page, ahead func([]*block), match func(*block) bool) {
+func (book *voteBook) reviewInPage(p *page, ahead func([]*block), match func(*block) bool) {
 	for blocks := range slices.Chunk(p.blocks(), prefetch.Batch) {
 		ahead(blocks)
 		for _, b := range blocks {
 			if match(b) {
-				l.toReview = append(l.toReview, BlockRef{p.job, spanOf(b)})
+				book.toReview = append(book.toReview, BlockRef{p.job, spanOf(b)})
 			}
 		}
 	}
@@ -137,61 +148,61 @@ func (l *Ledger) reviewInPage(p *page, ahead func([]*block), match func(*block) 
 
 // finishReviews counts blocks again until nothing changes. One review can lead
 // to others: a verdict voids votes, and a void dissent can settle a block.
-func (l *Ledger) finishReviews() {
-	for i := 0; i < len(l.toReview); i++ {
-		if ref := l.toReview[i]; !ref.Job.record.VotesDropped {
-			l.review(ref.Job, ref.Span)
-			l.outcome.Reviewed = append(l.outcome.Reviewed, ref)
+func (book *voteBook) finishReviews() {
+	for i := 0; i < len(book.toReview); i++ {
+		if ref := book.toReview[i]; !ref.Job.record.VotesDropped {
+			book.review(ref.Job, ref.Span)
+			book.outcome.Reviewed = append(book.outcome.Reviewed, ref)
 		}
 	}
-	for _, ref := range l.toReview {
-		l.failIfDecided(ref.Job)
+	for _, ref := range book.toReview {
+		book.failIfDecided(ref.Job)
 	}
-	l.toReview = l.toReview[:0]
+	book.toReview = book.toReview[:0]
 }
 
-func (l *Ledger) review(j *Job, span reduce.Block) {
+func (book *voteBook) review(j *Job, span reduce.Block) {
 	p := j.pageOf(span.Start)
-	l.thaw(p)
+	book.thaw(p)
 	b, _ := j.lookup(span)
 	if b == nil || b.Inherited {
 		return
 	}
-	l.saveBlock(p, b)
-	t := l.tally(j, b)
+	book.saveBlock(p, b)
+	t := book.tally(j, b)
 	p.count(b, -1)
 	b.Settled = t.settled
 	if t.decided && b.Winner != b.Votes[t.First].Answer+1 {
-		l.changeWinner(p, b, b.Votes[t.First].Answer)
+		book.changeWinner(p, b, b.Votes[t.First].Answer)
 	}
 	p.count(b, +1)
 	j.noteFailure(b)
-	l.disputeIfContradicted(j, b)
-	l.hashCount(b, t)
+	book.disputeIfContradicted(j, b)
+	book.hashCount(b, t)
 	if t.settled && hasValue(b) {
-		l.reportProgress(j, b, t)
+		book.reportProgress(j, b, t)
 	}
 	if t.Reached() {
-		l.judge(j, b)
+		book.judge(j, b)
 	} else if t.Contested() {
-		l.noteQuarrel(b)
+		book.noteQuarrel(b)
 	}
 }
 
-func (l *Ledger) changeWinner(p *page, b *block, answer uint32) {
+func (book *voteBook) changeWinner(p *page, b *block, answer uint32) {
 	if b.Winner != 0 && p.job.Open() {
-		l.overturn(p, b)
+		book.overturn(p, b)
 	}
 	b.Winner = answer + 1
 	if p.job.Sealed() {
-		l.disputeBlock(p.job, b)
+		book.disputeBlock(p.job, b)
 	} else {
 		p.outdate()
 	}
 }
 
 // reportProgress counts each block once, so progress never falls, not even when a block is reopened.
-func (l *Ledger) reportProgress(j *Job, b *block, t tally) {
+func (book *voteBook) reportProgress(j *Job, b *block, t tally) {
 	if !b.Screened {
 		b.Screened = true
 		j.record.Screened += spanOf(b).Size()
@@ -199,26 +210,26 @@ func (l *Ledger) reportProgress(j *Job, b *block, t tally) {
 	if !b.Accepted && t.Reached() {
 		b.Accepted = true
 		j.record.Accepted += spanOf(b).Size()
-		l.countClasses(j, b, t)
-		l.measure(j, b)
+		book.countClasses(j, b, t)
+		book.measure(j, b)
 	}
-	l.saveJob(j)
+	book.saveJob(j)
 }
 
 // countClasses notes an accepted block whose votes are all from one class.
-func (l *Ledger) countClasses(j *Job, b *block, t tally) {
+func (book *voteBook) countClasses(j *Job, b *block, t tally) {
 	if !t.OneClass || b.Votes[t.First].Class == 0 {
 		return
 	}
 	j.record.OneClassShards += spanOf(b).Size()
-	if l.hasTwoMakers(b, b.Votes[t.First]) {
+	if book.hasTwoMakers(b, b.Votes[t.First]) {
 		j.record.TwoMakerShards += spanOf(b).Size()
 	}
 }
 
 // hasTwoMakers reports whether a first vote has a backer whose processor is known to have another maker.
-func (l *Ledger) hasTwoMakers(b *block, first vote) bool {
+func (counter *voteCounter) hasTwoMakers(b *block, first vote) bool {
 	return first.Maker != 0 && slices.ContainsFunc(b.Votes, func(v vote) bool {
-		return v.Answer == first.Answer && v.Maker != 0 && v.Maker != first.Maker && l.stands(v)
+		return v.Answer == first.Answer && v.Maker != 0 && v.Maker != first.Maker && counter.stands(v)
 	})
 }

@@ -47,8 +47,8 @@ func Word(inputs contract.Hash, outputs ...[]byte) contract.Hash {
 }
 
 // checkWitness returns [ErrStale] if the keepers read other pieces, which may be no fault.
-func (l *Ledger) checkWitness(j *Job, w *schema.Witness, pieces []Piece, outputs ...[]byte) error {
-	if l.RulesVersion() < WitnessVersion {
+func (book *valueBook) checkWitness(j *Job, w *schema.Witness, pieces []Piece, outputs ...[]byte) error {
+	if book.RulesVersion() < WitnessVersion {
 		return nil
 	}
 	inputs := InputsHash(j.contractHash, pieces)
@@ -65,31 +65,31 @@ func (l *Ledger) checkWitness(j *Job, w *schema.Witness, pieces []Piece, outputs
 }
 
 // checkResult also checks the signature, which is the one thing that the leader adds.
-func (l *Ledger) checkResult(j *Job, finish *schema.Finish) error {
+func (book *valueBook) checkResult(j *Job, finish *schema.Finish) error {
 	result := finish.Result
-	if j.Screening() || l.RulesVersion() < WitnessVersion {
-		return l.checkWitness(j, finish.Witness, j.KeptPieces(), result.GetRoot())
+	if j.Screening() || book.RulesVersion() < WitnessVersion {
+		return book.checkWitness(j, finish.Witness, j.KeptPieces(), result.GetRoot())
 	}
 	text := result.Seal[:max(0, len(result.Seal)-ed25519.SignatureSize)]
 	if len(finish.PoolKey) != ed25519.PublicKeySize || !ed25519.Verify(finish.PoolKey, text, result.Seal[len(text):]) {
 		return ErrUnwitnessed
 	}
-	return l.checkWitness(j, finish.Witness, j.KeptPieces(), result.Root, result.Hash, j.record.Order.SubmittedKernel, text)
+	return book.checkWitness(j, finish.Witness, j.KeptPieces(), result.Root, result.Hash, j.record.Order.SubmittedKernel, text)
 }
 
 // noteKeeperFault keeps each keeper's last fault, and counts them.
-func (l *Ledger) noteKeeperFault(fault *schema.KeeperFault) {
-	noted := &schema.KeeperFault{Keeper: strings.Clone(fault.Keeper), What: strings.Clone(fault.What), Time: l.time, Count: 1}
-	at := slices.IndexFunc(l.pool.KeeperFaults, func(f *schema.KeeperFault) bool { return f.Keeper == fault.Keeper })
+func (book *valueBook) noteKeeperFault(fault *schema.KeeperFault) {
+	noted := &schema.KeeperFault{Keeper: strings.Clone(fault.Keeper), What: strings.Clone(fault.What), Time: book.time, Count: 1}
+	at := slices.IndexFunc(book.pool.KeeperFaults, func(f *schema.KeeperFault) bool { return f.Keeper == fault.Keeper })
 	if at >= 0 {
-		noted.Count += l.pool.KeeperFaults[at].Count
-		l.pool.KeeperFaults = slices.Delete(l.pool.KeeperFaults, at, at+1)
+		noted.Count += book.pool.KeeperFaults[at].Count
+		book.pool.KeeperFaults = slices.Delete(book.pool.KeeperFaults, at, at+1)
 	}
-	l.pool.KeeperFaults = append(l.pool.KeeperFaults, noted)
+	book.pool.KeeperFaults = append(book.pool.KeeperFaults, noted)
 }
 
 // RecentKeeperFaults returns the last fault of each keeper that has had one in the week before a date, in Unix seconds.
-func (l *Ledger) RecentKeeperFaults(date int64) []*schema.KeeperFault {
+func (book *valueBook) RecentKeeperFaults(date int64) []*schema.KeeperFault {
 	const week = 7 * 24 * 60 * 60
-	return slices.DeleteFunc(slices.Clone(l.pool.KeeperFaults), func(f *schema.KeeperFault) bool { return f.Time < date-week })
+	return slices.DeleteFunc(slices.Clone(book.pool.KeeperFaults), func(f *schema.KeeperFault) bool { return f.Time < date-week })
 }

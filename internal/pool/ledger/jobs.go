@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+// A jobBook has the jobs. Its lists are in order of submission.
+type jobBook struct {
+	*clerk
+	jobs       []*Job
+	jobsByID   map[uint64]*Job
+	jobsByKey  map[submissionKey]*Job
+	remembered []*Job // those that still have their votes
+	open       []*Job // those that are running or screened
+	disputed   []*Job
+	recounting []*Job // those with recounts left
+	// recheckBlocks adds up that of every remembered job.
+	recheckBlocks int
+	// resident has the small sealed jobs that are not evicted, in no order.
+	resident []*Job
+	// newDispute says that the command being applied has disputed a job.
+	newDispute bool
+}
+
+func newJobBook(c *clerk) jobBook {
+	return jobBook{clerk: c, jobsByID: map[uint64]*Job{}, jobsByKey: map[submissionKey]*Job{}}
+}
+
+type submissionKey struct{ analyst, key string }
+
+// Job returns the job with an id, or nil. A deleted job keeps little: see [Job.bury].
+func (book *jobBook) Job(id uint64) *Job { return book.jobsByID[id] }
+
+// JobByKey returns the job that an analyst submitted with a key, or nil.
+func (book *jobBook) JobByKey(analyst, key string) *Job {
+	return book.jobsByKey[submissionKey{analyst, key}]
+}
+
+// Jobs returns all jobs, deleted ones too, in order of submission.
+func (book *jobBook) Jobs() []*Job { return book.jobs }
+
+// OpenJobs returns the jobs that are [Job.Open], in order of submission.
+func (book *jobBook) OpenJobs() []*Job { return book.open }
+
+// RememberedJobs returns the jobs that still have their votes, in order of submission.
+func (book *jobBook) RememberedJobs() []*Job { return book.remembered }
+
+// rememberedJob returns nil if the votes of the job with a serial have been dropped.
+func (book *jobBook) rememberedJob(serial uint64) *Job {
+	if at, found := slices.BinarySearchFunc(book.remembered, serial, compareSerial); found {
+		return book.remembered[at]
+	}
+	return nil
+}
+
+func (book *jobBook) indexJob(j *Job) {
+	book.jobs = append(book.jobs, j)
+	book.jobsByID[j.ID()] = j
+	if j.record.Order.Key != "" {
+		book.jobsByKey[submissionKey{j.record.Order.Analyst, j.record.Order.Key}] = j
+	}
+	if !j.record.VotesDropped {
+		book.remembered = append(book.remembered, j)
+	}
+	if j.Open() {
+		book.open = append(book.open, j)
+		book.linkSources(j)
+	}
+	if j.recounting() {
+		book.recounting = append(book.recounting, j)
+	}
+	if j.record.Dispute != nil {
+		book.disputed = append(book.disputed, j)
+	}
+}
+
+// enlist puts a job in a list that is in order of submission, unless it is there.
+func enlist(jobs []*Job, j *Job) []*Job {
+	if at, found := slices.BinarySearchFunc(jobs, j.record.Serial, compareSerial); !found {
+		return slices.Insert(jobs, at, j)
+	}
+	return jobs
+}
+
+// unlist takes a job out of a list that is in order of submission, if it is there.
+func unlist(jobs []*Job, j *Job) []*Job {
+	if at, found := slices.BinarySearchFunc(jobs, j.record.Serial, compareSerial); found {
+		return slices.Delete(jobs, at, at+1)
+	}
+	return jobs
+}
+
+func compareSerial(j *Job, serial uint64) int { return cmp.Compare(j.record.Serial, serial) }
+
+func (book *jobBook) withJob(id uint64, change func(*Job) error) error {
+	j := book.Job(id)
+	if j == nil || j.Deleted() {
+		return ErrNoSuchJob
+	}
+	return change(j)
+}
+
+func (book *jobBook) loadJob(_ []byte, r *schema.Job) error {
+	j, err := newJob(r)
+	if err == nil {
+		book.indexJob(j)
+	}
+	return err
+}
