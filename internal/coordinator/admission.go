@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -59,15 +60,14 @@ func (t *sessionTable) attach(s *session, w *ledger.Worker) {
 	if t.refuseIfTooOld(s) {
 		return
 	}
-	s.voteKey = wire.DeriveVoteKey(t.ledger.Pool().Secret, s.hello.PublicKey)
-	var encryptedKey []byte
-	var err error
-	if request := s.hello.KeyRequest; request != nil {
-		encryptedKey, err = s.voteKey.Encrypt(s.hello.PublicKey, request)
+	h := s.handover
+	if secret := t.ledger.Pool().Secret; !bytes.Equal(h.secret, secret) {
+		h = newHandover(secret, s.hello)
 	}
+	s.voteKey, s.handover = h.key, nil
 	switch old := t.sessionOf(w.ID()); {
-	case err != nil:
-		t.refuse(s, wire.Refusal_REASON_UNPROVEN, err.Error())
+	case h.err != nil:
+		t.refuse(s, wire.Refusal_REASON_UNPROVEN, h.err.Error())
 		return
 	case w.Banned():
 		t.refuse(s, wire.Refusal_REASON_BANNED, bannedMessage)
@@ -88,7 +88,7 @@ func (t *sessionTable) attach(s *session, w *ledger.Worker) {
 	t.sessions[w.ID()], s.worker, s.hello = s, w, nil
 	s.link.references.change(func() { s.link.references.keys[s.id] = s.voteKey })
 	t.welcome(s)
-	s.frame().Welcome.VoteKey = encryptedKey
+	s.frame().Welcome.VoteKey = h.encrypted
 
 	held := make([]dispatch.Lease, len(hello.Held))
 	for i, lease := range hello.Held {

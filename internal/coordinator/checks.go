@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -24,6 +25,24 @@ type finding struct {
 	signed bool
 	// wellFormed says that the value also is one that its block can have.
 	valueMatchesHash, wellFormed bool
+
+	// handover is all that a finding for a new session has.
+	handover *handover
+}
+
+// A handover is a new session's vote key, as of one secret. To encrypt it for an agent that asks takes 300 µs.
+type handover struct {
+	secret, encrypted []byte
+	key               *wire.VoteKey
+	err               error
+}
+
+func newHandover(secret []byte, hello *wire.Hello) *handover {
+	h := &handover{secret: secret, key: wire.DeriveVoteKey(secret, hello.PublicKey)}
+	if hello.KeyRequest != nil {
+		h.encrypted, h.err = h.key.Encrypt(hello.PublicKey, hello.KeyRequest)
+	}
+	return h
 }
 
 func checkAnswer(answer *wire.Answer, key *wire.VoteKey, t terms) finding {
@@ -46,9 +65,10 @@ func termsOf(j *ledger.Job) terms { return terms{j.Contract(), j.ContractHash()}
 
 // references are what a link's reader checks answers against. It may use them at any time.
 type references struct {
-	mu   sync.Mutex
-	keys map[uint64]*wire.VoteKey // by session
-	jobs map[uint64]terms
+	mu     sync.Mutex
+	keys   map[uint64]*wire.VoteKey // by session
+	jobs   map[uint64]terms
+	secret atomic.Pointer[[]byte]
 }
 
 func (r *references) change(do func()) {
@@ -64,11 +84,14 @@ func (r *references) find(session, job uint64) (*wire.VoteKey, terms) {
 	return r.keys[session], r.jobs[job]
 }
 
-// check appends a finding for each answer in the events, in order. It may run while the core
+// check appends a finding for each new session and each answer in the events, in order. It may run while the core
 // does, but one at a time for each link, since a vote key is not safe for concurrent use.
 func (l *Link) check(findings []finding, events []*wire.Event) []finding {
-	findings = slices.Grow(findings, countAnswers(events))
+	findings = slices.Grow(findings, countFindings(events))
 	for _, event := range events {
+		if event.Attach != nil {
+			findings = append(findings, finding{handover: newHandover(*l.references.secret.Load(), event.Attach)})
+		}
 		for _, answer := range event.Answers {
 			var f finding
 			if key, t := l.references.find(event.Session, answer.GetLease().GetBlock().GetJob()); key != nil && t.contract != nil {
@@ -80,9 +103,12 @@ func (l *Link) check(findings []finding, events []*wire.Event) []finding {
 	return findings
 }
 
-func countAnswers(events []*wire.Event) (count int) {
+func countFindings(events []*wire.Event) (count int) {
 	for _, event := range events {
 		count += len(event.Answers)
+		if event.Attach != nil {
+			count++
+		}
 	}
 	return count
 }

@@ -79,7 +79,7 @@ func (c *Coordinator) receive(link *Link, frame *wire.FromGateway, findings []fi
 		for !c.offer(link, part, findings) {
 			c.awaitRelief(link)
 		}
-		findings = findings[countAnswers(part.Events):]
+		findings = findings[countFindings(part.Events):]
 	}
 	for ; len(frame.Events) > eventsAtOnce; frame.Events = frame.Events[eventsAtOnce:] {
 		take(&wire.FromGateway{Term: frame.Term, Events: frame.Events[:eventsAtOnce]})

@@ -91,8 +91,10 @@ func (c *Core) greet(l *Link) {
 	l.Take()
 	l.reported, l.sessions, l.announced = false, map[uint64]*session{}, map[uint64]bool{}
 	l.references.change(func() { l.references.keys, l.references.jobs = map[uint64]*wire.VoteKey{}, map[uint64]terms{} })
+	l.references.secret.Store(new([]byte))
 	l.frame().Leadership = c.leadership()
 	if c.reign != nil {
+		l.references.secret.Store(new(c.ledger.Pool().Secret))
 		for _, s := range c.reign.sealers {
 			l.announce(s.job)
 		}
@@ -138,6 +140,10 @@ func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
 	for events := range slices.Chunk(frame.Events, prefetch.Batch) {
 		r.prefetchEvents(l, events)
 		for _, event := range events {
+			if event.Attach != nil {
+				r.open(l, event, findings[0].handover)
+				findings = findings[1:]
+			}
 			r.handle(l, event, findings)
 			findings = findings[len(event.Answers):]
 		}

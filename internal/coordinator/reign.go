@@ -167,13 +167,16 @@ func poolSpan(block *wire.Block) reduce.Block {
 	return reduce.Block{Start: block.GetStart(), Level: uint8(min(block.GetLevel(), 255))}
 }
 
-func (r *reign) handle(l *Link, event *wire.Event, findings []finding) {
-	if event.Attach != nil && l.sessions[event.Session] == nil {
-		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach, window: firstWindow}
+func (r *reign) open(l *Link, event *wire.Event, h *handover) {
+	if l.sessions[event.Session] == nil {
+		s := &session{link: l, id: event.Session, instance: event.Attach.Instance, hello: event.Attach, handover: h, window: firstWindow}
 		l.sessions[s.id] = s
 		s.version = strings.Clone(s.hello.Version)
 		r.admit(s)
 	}
+}
+
+func (r *reign) handle(l *Link, event *wire.Event, findings []finding) {
 	s := l.sessions[event.Session]
 	switch {
 	case s == nil:

@@ -25,11 +25,12 @@ type session struct {
 	id       uint64
 	instance uint64
 	version  string
-	// hello is kept until the session has a worker.
-	hello   *wire.Hello
-	worker  *ledger.Worker
-	voteKey *wire.VoteKey
-	pending *wire.ToAgent
+	// hello and handover are kept until the session has a worker.
+	hello    *wire.Hello
+	handover *handover
+	worker   *ledger.Worker
+	voteKey  *wire.VoteKey
+	pending  *wire.ToAgent
 	// window is how much of a value it is asked for at once.
 	window uint64
 	ended  bool
