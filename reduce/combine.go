@@ -55,13 +55,12 @@ func (t *Table) addIntegers(right *Table) {
 }
 
 func (t *Table) addFloats(right *Table) (finite bool) {
+	sums, marks := t.words[:len(right.words)], uint64(0)
 	for i, word := range right.words {
-		t.words[i] = math.Float64bits(math.Float64frombits(t.words[i]) + math.Float64frombits(word))
-		if notFinite(t.words[i]) {
-			return false
-		}
+		sum := math.Float64bits(math.Float64frombits(sums[i]) + math.Float64frombits(word))
+		sums[i], marks = sum, marks|markOf(sum)
 	}
-	return true
+	return marks < notFiniteMark
 }
 
 func (t *Table) keepExtremes(right *Table, largest bool) {
@@ -106,7 +105,8 @@ func rank(word uint64, isFloat bool) int64 {
 
 func (t *Table) rowRank(row int) int64 { return rank(t.words[row*t.length], t.typ == contract.F64) }
 
-func notFinite(word uint64) bool {
-	const exponent = 0x7ff << 52
-	return word&exponent == exponent
-}
+// markOf adds one to an f64's exponent, which carries into the top bit only if that is not finite.
+// So a loop can OR the marks of a whole map together, without a branch.
+func markOf(word uint64) uint64 { return word&(0x7ff<<52) + 1<<52 }
+
+const notFiniteMark = 1 << 63

@@ -9,12 +9,11 @@ import (
 )
 
 // Folder combines adjacent blocks as the tree does. It holds one value for each
-// level, and reuses their memory. After an overflow every call returns that error.
+// level, in memory that all folders share. After an overflow every call returns that error.
 type Folder struct {
 	c     *contract.Contract
 	next  uint64
 	stack []subtree // whole subtrees whose right siblings have not ended yet
-	spare []*Value
 	err   error
 }
 
@@ -28,10 +27,10 @@ func NewFolder(c *contract.Contract, start uint64) *Folder {
 	return &Folder{c: c, next: start}
 }
 
-// Reset empties the folder and keeps its memory.
+// Reset empties the folder, and lets any other use its memory.
 func (f *Folder) Reset(start uint64) {
 	for _, tree := range f.stack {
-		f.spare = append(f.spare, tree.value)
+		scratchValues.Put(tree.value)
 	}
 	f.stack, f.next, f.err = f.stack[:0], start, nil
 }
@@ -65,14 +64,10 @@ func (f *Folder) add(b Block, fill func(*Value) error) error {
 	if b.Start != f.next {
 		return fmt.Errorf("%v came when shard %d was due", b, f.next)
 	}
-	if len(f.spare) == 0 {
-		f.spare = append(f.spare, new(Value))
-	}
-	own := f.spare[len(f.spare)-1]
+	own := scratchValues.Get().(*Value)
 	if err := fill(own); err != nil {
 		return err
 	}
-	f.spare = f.spare[:len(f.spare)-1]
 	f.stack, f.next = append(f.stack, subtree{b, own}), b.End()
 	f.err = f.joinSiblings()
 	return f.err
@@ -88,7 +83,8 @@ func (f *Folder) joinSiblings() error {
 			return err
 		}
 		left.Level++
-		f.stack, f.spare = f.stack[:n-1], append(f.spare, right.value)
+		f.stack = f.stack[:n-1]
+		scratchValues.Put(right.value)
 	}
 	return nil
 }

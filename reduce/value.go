@@ -114,14 +114,14 @@ func (t *Table) setLeaf(o contract.Output, file []byte) error {
 
 // setWords fills the table from 8-byte little-endian values.
 func (t *Table) setWords(raw []byte) error {
-	for i := range t.words {
-		t.words[i] = binary.LittleEndian.Uint64(raw[i*contract.ValueBytes:])
+	words, marks := t.words, uint64(0)
+	for i := range words {
+		word := binary.LittleEndian.Uint64(raw[i*contract.ValueBytes : (i+1)*contract.ValueBytes])
+		words[i], marks = word, marks|markOf(word)
 	}
-	if t.typ != contract.F64 {
-		return nil
-	}
-	if i := slices.IndexFunc(t.words, notFinite); i >= 0 {
-		return fmt.Errorf("has %v, which is not finite, in row %d, column %d", math.Float64frombits(t.words[i]), i/t.length, i%t.length)
+	if t.typ == contract.F64 && marks >= notFiniteMark {
+		i := slices.IndexFunc(words, func(word uint64) bool { return markOf(word) >= notFiniteMark })
+		return fmt.Errorf("has %v, which is not finite, in row %d, column %d", math.Float64frombits(words[i]), i/t.length, i%t.length)
 	}
 	return nil
 }

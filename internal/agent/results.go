@@ -26,7 +26,7 @@ type results struct {
 	earlyBytes atomic.Int64
 
 	mu     sync.Mutex
-	folder *folder           // nil once the block has its answer
+	folder *reduce.Folder    // nil once the block has its answer
 	early  map[uint64]ending // shards that ended before a lower one
 }
 
@@ -45,7 +45,7 @@ func (e ending) bytes() int64 {
 }
 
 func newResults(job *Job, block reduce.Block) *results {
-	return &results{job: job, block: block, folder: newFolder(job, block.Start)}
+	return &results{job: job, block: block, folder: reduce.NewFolder(job.Contract, block.Start)}
 }
 
 // IsMachinesFault reports whether a [Runner]'s error says nothing of the shard, so that its lease goes back.
@@ -89,10 +89,10 @@ func (r *results) add(shard uint64, result sandbox.Result, err error) (*wire.Ans
 func (r *results) foldFrom(end ending) *wire.Answer {
 	for {
 		if end.answer == nil {
-			end.answer = fold(r.folder.Folder, r.block, end.result)
+			end.answer = fold(r.folder, r.block, end.result)
 		}
 		if end.answer != nil {
-			spareFolders.Put(r.folder)
+			r.folder.Reset(0)
 			r.folder, r.early = nil, nil
 			return end.answer
 		}
@@ -103,23 +103,6 @@ func (r *results) foldFrom(end ending) *wire.Answer {
 		delete(r.early, r.folder.Next())
 		r.earlyBytes.Add(-end.bytes())
 	}
-}
-
-// folder is a [reduce.Folder] that can serve another block of the same contract.
-// A fresh one for each lease was most of a fleet's garbage.
-type folder struct {
-	*reduce.Folder
-	contract contract.Hash
-}
-
-var spareFolders sync.Pool
-
-func newFolder(job *Job, start uint64) *folder {
-	if spare, ok := spareFolders.Get().(*folder); ok && spare.contract == job.ContractHash {
-		spare.Reset(start)
-		return spare
-	}
-	return &folder{reduce.NewFolder(job.Contract, start), job.ContractHash}
 }
 
 // fold adds the result of a block's next shard, and returns the block's answer once it is known.

@@ -30,7 +30,7 @@ type keepers struct {
 	tasks        map[string]int // under way
 	shunnedUntil map[string]time.Duration
 	nextFault    map[string]time.Duration
-	turn         int
+	turn, cores  int
 }
 
 func newKeepers() keepers {
@@ -84,7 +84,7 @@ func (r *reign) reviewKeepers() {
 	for _, greeting := range r.added.up(r.config.Date()) {
 		cores += greeting.Cores
 	}
-	if cores > 0 {
+	if r.keepers.cores = cores; cores > 0 {
 		r.dispatcher.SetKeeperBytesPerSecond(float64(cores) * bytesPerCoreSecond)
 	}
 }

@@ -15,21 +15,18 @@ import (
 
 // The keepers store a gathering as a merge, or a lone value as it came, and its vote is then cast again with it.
 // Either way the ledger then wants those values no more, which lets their holders go.
-// If anything goes wrong, each value is tried alone, which finds the culprit.
+// If that fails twice, each value is tried alone, which finds the culprit.
 
 const (
-	// storingBytes for each keeper bounds the values that they are unpacking.
-	storingBytes = 192 << 20
+	// The keepers get a full gathering for each of their cores at once, and at least leastAtOnce.
+	leastAtOnce = 6
 	// storeRetry is the wait after too few disks have taken a value.
 	storeRetry = time.Second
 )
 
 func (r *reign) storingChores() (chores []*Chore) {
 	f, now := &r.fetching, r.config.Uptime()
-	if len(f.arrived) == 0 {
-		return nil
-	}
-	most := storingBytes * uint64(len(r.members)+len(r.added.up(r.config.Date()))+1)
+	most := gatherBytes * uint64(max(r.keepers.cores, leastAtOnce))
 	f.arrived = slices.DeleteFunc(f.arrived, func(g *gathering) bool {
 		switch first := g.values[0]; {
 		case first.gathering != g || !first.job.Open(): // it has been split, or the next review ends it
@@ -73,6 +70,11 @@ func (r *reign) storingChore(g *gathering) *Chore {
 
 // finishStoring deals with the values that are still held.
 func (r *reign) finishStoring(g *gathering, err error) {
+	// A busy pool's mishaps would make it busier still, if each broke a gathering up.
+	if !r.over() && g.retryAt == 0 && len(g.values) > 1 && !slices.ContainsFunc(g.values, func(v *heldValue) bool { return v.gathering != g }) {
+		r.regather(g.span, g.values, r.config.Uptime())
+		return
+	}
 	for i, v := range g.values {
 		switch {
 		case r.over() || v.gathering != g:

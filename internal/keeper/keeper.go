@@ -68,14 +68,13 @@ func (k Keeper) Do(task *Task) []Outcome {
 	var taken, made atomic.Int64
 	terms := task.Contract.Hash()
 	work := func() {
-		folder := reduce.NewFolder(task.Contract, 0)
 		for task.Product != Page || made.Load() < pagesBytes {
 			i := int(taken.Add(1) - 1)
 			if i >= len(outcomes) {
 				return
 			}
 			outcomes[i].Inputs = ledger.InputsHash(terms, plans[i].Pieces)
-			made.Add(int64(k.carryOut(task, plans[i], folder, &outcomes[i])))
+			made.Add(int64(k.carryOut(task, plans[i], &outcomes[i])))
 		}
 	}
 	var others sync.WaitGroup
@@ -100,7 +99,7 @@ func (k Keeper) Fold(c *contract.Contract, pieces []ledger.Piece) (*reduce.Value
 }
 
 // carryOut fills in the rest of o, and returns the size of the value that it has made.
-func (k Keeper) carryOut(task *Task, plan Plan, folder *reduce.Folder, o *Outcome) (valueBytes int) {
+func (k Keeper) carryOut(task *Task, plan Plan, o *Outcome) (valueBytes int) {
 	var err error
 	switch {
 	case task.Product == Batch:
@@ -111,7 +110,7 @@ func (k Keeper) carryOut(task *Task, plan Plan, folder *reduce.Folder, o *Outcom
 		o.Hash, o.Object = plan.Pieces[0].Hash, plan.Pieces[0].Object.CloneVT()
 		o.Word, o.Object.Spared = ledger.Word(o.Inputs, o.Hash[:]), ""
 	default:
-		err = k.combine(task, plan, folder, o)
+		err = k.combine(task, plan, o)
 	}
 	if errors.Is(err, reduce.ErrOverflow) && o.Word == (contract.Hash{}) {
 		o.Word = ledger.Word(o.Inputs, fmt.Append(nil, o.Piece, err))
@@ -146,9 +145,10 @@ func (k Keeper) takeIn(task *Task, plan Plan, o *Outcome) error {
 }
 
 // combine is the one place where the pool adds values up.
-func (k Keeper) combine(task *Task, plan Plan, folder *reduce.Folder, o *Outcome) (err error) {
+func (k Keeper) combine(task *Task, plan Plan, o *Outcome) (err error) {
 	var hashes []contract.Hash
-	folder.Reset(plan.Pieces[0].Span.Start)
+	folder := reduce.NewFolder(task.Contract, plan.Pieces[0].Span.Start)
+	defer folder.Reset(0)
 	o.Piece, err = k.readAll(plan, func(piece ledger.Piece, value []byte) error {
 		if task.Product == Root {
 			hashes = append(hashes, hashOf(piece, value))

@@ -48,7 +48,9 @@ func (k Keeper) collect(task *Task) ([]Plan, error) {
 		}
 	}
 	var shipments errgroup.Group
-	shipments.SetLimit(max(1, k.Goroutines))
+	if k.Goroutines == 0 {
+		shipments.SetLimit(1)
+	}
 	for _, gateway := range slices.Sorted(maps.Keys(places)) {
 		shipments.Go(func() error { return k.Receive(task.Ticket+gateway, places[gateway]) })
 	}
@@ -70,7 +72,7 @@ func Fill(shipment io.Reader, places [][]byte) error {
 
 const (
 	// A shipment and its task wait for each other for meetPatience. The bytes then have a second more for each slowestBytes.
-	meetPatience = 3 * time.Second
+	meetPatience = 5 * time.Second
 	slowestBytes = 1 << 20
 )
 
