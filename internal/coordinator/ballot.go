@@ -26,6 +26,13 @@ const (
 	tinyValueBytes = 128
 )
 
+// A ballotBox has the votes that are yet to be proposed.
+type ballotBox struct {
+	valueFetcher
+	ballot  ballot
+	batches batches
+}
+
 // A ballot gathers votes for one log entry.
 type ballot struct {
 	votes       []*schema.Vote
@@ -34,7 +41,7 @@ type ballot struct {
 	underWay    int // entries
 }
 
-func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer, found finding) {
+func (r *ballotBox) takeAnswer(now time.Duration, s *session, answer *wire.Answer, found finding) {
 	block := answer.GetLease().GetBlock()
 	if r.ledger.Pool().Halted != "" || r.rooms.Full {
 		s.acknowledge(block, wire.Ack_OUTCOME_RETRY)
@@ -79,13 +86,13 @@ func (r *reign) takeAnswer(now time.Duration, s *session, answer *wire.Answer, f
 }
 
 // returnLease takes an answer as a lease that was given back.
-func (r *reign) returnLease(now time.Duration, s *session, block *wire.Block) {
-	r.dispatcher.Release(now, s.worker.ID(), block.Job, poolSpan(block))
+func (t *sessionTable) returnLease(now time.Duration, s *session, block *wire.Block) {
+	t.dispatcher.Release(now, s.worker.ID(), block.Job, poolSpan(block))
 	s.acknowledge(block, wire.Ack_OUTCOME_DONE)
 }
 
 // cast adds a vote to the ballot.
-func (r *reign) cast(now time.Duration, vote *schema.Vote) {
+func (r *ballotBox) cast(now time.Duration, vote *schema.Vote) {
 	b := &r.ballot
 	if len(b.votes) == 0 {
 		b.opened = now
@@ -121,17 +128,17 @@ func poolAnswer(answer *wire.Answer) (said dispatch.Answer, wellFormed bool) {
 
 // proposeParts puts all but the last part of a value in the log, and returns
 // that one. The log has no gaps, so whatever carries it commits only after the others.
-func (r *reign) proposeParts(job uint64, key, value []byte) *schema.Tail {
+func (t *tenure) proposeParts(job uint64, key, value []byte) *schema.Tail {
 	var number uint32
 	for ; len(value) >= ledger.PartBytes; number++ {
 		part := &schema.Part{Job: job, Key: key, Number: number, Data: value[:ledger.PartBytes]}
-		r.Propose(&schema.Command{Op: &schema.Command_Part{Part: part}}, nil)
+		t.Propose(&schema.Command{Op: &schema.Command_Part{Part: part}}, nil)
 		value = value[ledger.PartBytes:]
 	}
 	return &schema.Tail{Number: number, Data: value}
 }
 
-func (r *reign) proposeVotes() {
+func (r *ballotBox) proposeVotes() {
 	b := &r.ballot
 	if len(b.votes) == 0 || b.underWay >= maxBallots {
 		return
@@ -141,7 +148,7 @@ func (r *reign) proposeVotes() {
 	}
 }
 
-func (r *reign) proposeBallot() {
+func (r *ballotBox) proposeBallot() {
 	b := &r.ballot
 	votes, opened := b.votes, b.opened
 	b.votes, b.bytes, b.due = make([]*schema.Vote, 0, len(votes)), 0, r.config.Uptime()+ballotGap
@@ -162,7 +169,7 @@ func (r *reign) proposeBallot() {
 	}
 }
 
-func (r *reign) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
+func (r *ballotBox) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
 	r.prefetchVoters(votes)
 	blocks := make([]wire.Block, len(votes))
 	for i, vote := range votes {

@@ -54,7 +54,7 @@ type batches struct {
 }
 
 // batchValue reports whether it has taken the vote, to cast it later.
-func (r *reign) batchValue(now time.Duration, vote *schema.Vote, value []byte) bool {
+func (r *ballotBox) batchValue(now time.Duration, vote *schema.Vote, value []byte) bool {
 	j, all := r.ledger.Job(vote.Job), &r.batches
 	if after := r.config.Batching.AfterBytes; after == 0 || j.ValueBytes() < uint64(after) || all.bytes >= waitingBytes || !r.witnessed() {
 		return false
@@ -73,7 +73,7 @@ func (r *reign) batchValue(now time.Duration, vote *schema.Vote, value []byte) b
 	return true
 }
 
-func (r *reign) batchingChores() (chores []*Chore) {
+func (r *ballotBox) batchingChores() (chores []*Chore) {
 	now := r.config.Uptime()
 	r.batches.filling = slices.DeleteFunc(r.batches.filling, func(b *batch) bool {
 		switch small, age := b.bytes < r.config.Batching.LeastBytes, now-b.since; {
@@ -90,7 +90,7 @@ func (r *reign) batchingChores() (chores []*Chore) {
 }
 
 // batchingChore puts the values in the order of their shards, so that one read gets those of neighbouring pages.
-func (r *reign) batchingChore(b *batch) *Chore {
+func (r *ballotBox) batchingChore(b *batch) *Chore {
 	slices.SortStableFunc(b.votes, func(a, b batched) int { return cmp.Compare(a.Start, b.Start) })
 	values := make([][]byte, len(b.votes))
 	for i, vote := range b.votes {
@@ -100,7 +100,7 @@ func (r *reign) batchingChore(b *batch) *Chore {
 }
 
 // castBatch casts a batch's votes. Without an object, each brings its own value.
-func (r *reign) castBatch(b *batch, object *schema.Object) {
+func (r *ballotBox) castBatch(b *batch, object *schema.Object) {
 	if r.batches.bytes -= b.bytes; object != nil {
 		r.Propose(&schema.Command{Op: &schema.Command_AddBatch{AddBatch: &schema.AddBatch{Job: b.job.ID(), Object: object}}}, nil)
 	}
@@ -118,7 +118,7 @@ func (r *reign) castBatch(b *batch, object *schema.Object) {
 }
 
 // logValue has a vote bring its value.
-func (r *reign) logValue(vote *schema.Vote, value []byte) {
-	key := ledger.ValueKey(r.ledger.Job(vote.Job).ValueSerial(), vote.Start, contract.Hash(vote.Hash))
-	vote.Value = r.proposeParts(vote.Job, key, value)
+func (t *tenure) logValue(vote *schema.Vote, value []byte) {
+	key := ledger.ValueKey(t.ledger.Job(vote.Job).ValueSerial(), vote.Start, contract.Hash(vote.Hash))
+	vote.Value = t.proposeParts(vote.Job, key, value)
 }

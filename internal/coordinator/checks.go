@@ -118,8 +118,8 @@ const unprovenMessage = "what arrived is not what this agent sent: a gateway may
 // proves reports whether an answer is its worker's, whatever the gateway did to it.
 // If not, it sends the agent to look for another gateway, and holds nothing against it.
 // It replaces a finding that was not made with the session's key and the job's contract.
-func (r *reign) proves(s *session, answer *wire.Answer, found *finding) bool {
-	j := r.ledger.Job(answer.GetLease().GetBlock().GetJob())
+func (t *sessionTable) proves(s *session, answer *wire.Answer, found *finding) bool {
+	j := t.ledger.Job(answer.GetLease().GetBlock().GetJob())
 	if j == nil || j.Contract() == nil {
 		s.acknowledge(answer.GetLease().GetBlock(), wire.Ack_OUTCOME_DONE)
 		return false
@@ -128,7 +128,7 @@ func (r *reign) proves(s *session, answer *wire.Answer, found *finding) bool {
 		*found = checkAnswer(answer, s.voteKey.Copy(), termsOf(j)) // the link's reader may be using the key
 	}
 	if !found.signed {
-		r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
+		t.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)
 		return false
 	}
 	return true

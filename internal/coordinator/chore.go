@@ -10,7 +10,7 @@ import (
 // A Chore is a task for the keepers. The caller gets it from [Core.Chores], may
 // run it on any goroutine, and then hands it to [Core.FinishChore].
 type Chore struct {
-	reign   *reign
+	keepers *keeperPool
 	job     *ledger.Job
 	task    *keeper.Task
 	panel   keeper.Panel
@@ -33,12 +33,12 @@ func (c *Core) Chores() []*Chore {
 	return chores
 }
 
-func (r *reign) newChore(j *ledger.Job, product keeper.Product, plans []keeper.Plan, finish func([]keeper.Agreed)) *Chore {
+func (r *keeperPool) newChore(j *ledger.Job, product keeper.Product, plans []keeper.Plan, finish func([]keeper.Agreed)) *Chore {
 	task := &keeper.Task{Contract: j.Contract(), Product: product, Plans: plans}
 	if slices.ContainsFunc(plans, keeper.Plan.ReadsStore) {
 		task.Applied = r.ledger.Pool().Applied
 	}
-	chore := &Chore{reign: r, job: j, task: task, panel: r.panel(task), finish: finish}
+	chore := &Chore{keepers: r, job: j, task: task, panel: r.panel(task), finish: finish}
 	if product == keeper.Batch {
 		chore.panel.Writer = r.log.Status().Name
 	}
@@ -62,7 +62,7 @@ func (c *Chore) Run(ask keeper.Ask) { c.verdict = keeper.Agree(c.task, c.panel, 
 
 // FinishChore acts on what a chore has found.
 func (c *Core) FinishChore(chore *Chore) {
-	r := chore.reign
+	r := chore.keepers
 	if r.over() {
 		return
 	}

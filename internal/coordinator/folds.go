@@ -22,7 +22,7 @@ const (
 )
 
 // foldingChores fold the pages of a job of small values, which stay until it ends.
-func (r *reign) foldingChores(s *sealer) (chores []*Chore) {
+func (r *sealing) foldingChores(s *sealer) (chores []*Chore) {
 	all := s.beforeOverflow(r.ledger.FoldPlans(s.job, foldPages, foldBlocks))
 	if len(all) == foldPages || piecesIn(all) >= foldBlocks {
 		s.nextFold = 0 // there are more
@@ -55,7 +55,7 @@ func piecesIn(plans []ledger.Plan) (pieces int) {
 	return pieces
 }
 
-func (r *reign) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.Agreed) {
+func (r *sealing) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.Agreed) {
 	j := s.job
 	entry, bytes := &schema.Folds{Job: j.ID()}, 0
 	for i, made := range agreed {
@@ -75,7 +75,7 @@ func (r *reign) proposeFolds(s *sealer, plans []ledger.Plan, agreed []keeper.Agr
 }
 
 // mergingChores replace settled neighbours with their subtrees, in a job whose values are large or short of room.
-func (r *reign) mergingChores(s *sealer) (chores []*Chore) {
+func (r *sealing) mergingChores(s *sealer) (chores []*Chore) {
 	overturns := s.job.Overturns()
 	s.nextFold += min(time.Duration(s.job.Contract().Shards)*mergePausePerShard, longestMergePause)
 	all := slices.DeleteFunc(s.beforeOverflow(r.ledger.MergePlans(s.job, mergesAtOnce, s.room >= scarce)), func(plan ledger.Plan) bool {
@@ -104,7 +104,7 @@ func (r *reign) mergingChores(s *sealer) (chores []*Chore) {
 }
 
 // mergesOf returns nil if no plan has given a subtree.
-func (r *reign) mergesOf(j *ledger.Job, overturns uint64, plans []ledger.Plan, agreed []keeper.Agreed) *schema.Command {
+func (r *sealing) mergesOf(j *ledger.Job, overturns uint64, plans []ledger.Plan, agreed []keeper.Agreed) *schema.Command {
 	merges := &schema.Merges{Job: j.ID(), Overturns: overturns}
 	for i, made := range agreed {
 		if made.Err() != nil {

@@ -67,7 +67,7 @@ type gathering struct {
 }
 
 // reviewFetching comes before [reign.reviewValue] is called for each held value.
-func (r *reign) reviewFetching(now time.Duration) {
+func (r *valueFetcher) reviewFetching(now time.Duration) {
 	f := &r.fetching
 	f.inflow.review(now)
 	f.claimedBytes = 0
@@ -77,7 +77,7 @@ func (r *reign) reviewFetching(now time.Duration) {
 	maps.DeleteFunc(f.waiting, func(_ place, values []*heldValue) bool { return !values[0].job.Open() })
 }
 
-func (r *reign) reviewValue(v *heldValue) {
+func (r *valueFetcher) reviewValue(v *heldValue) {
 	if v.gathering != nil {
 		r.fetching.claimedBytes += r.claimOf(v)
 	} else if v.group == nil || *v.group != r.groupOf(v) {
@@ -86,7 +86,7 @@ func (r *reign) reviewValue(v *heldValue) {
 }
 
 // claimOf returns the room that a fetched value takes. One that is slow has only what it has filled, so it cannot stop the rest.
-func (r *reign) claimOf(v *heldValue) uint64 {
+func (r *valueFetcher) claimOf(v *heldValue) uint64 {
 	if s := r.sealerOf[v.vote.Job]; !v.promised {
 		return v.have
 	} else if v.size == 0 && s != nil && s.packedBytes > 0 {
@@ -98,7 +98,7 @@ func (r *reign) claimOf(v *heldValue) uint64 {
 }
 
 // groupOf returns the subtree that must be decided before a value is fetched.
-func (r *reign) groupOf(v *heldValue) reduce.Block {
+func (r *valueFetcher) groupOf(v *heldValue) reduce.Block {
 	s, span := r.sealerOf[v.vote.Job], v.span()
 	if s == nil || span.End() <= s.decidedTo {
 		return span
@@ -109,14 +109,14 @@ func (r *reign) groupOf(v *heldValue) reduce.Block {
 }
 
 // schedule has a parked value wait for its group, or makes it due.
-func (r *reign) schedule(v *heldValue) {
+func (r *valueFetcher) schedule(v *heldValue) {
 	if r.isDue(v) {
 		r.fetching.due = append(r.fetching.due, v)
 	}
 }
 
 // isDue has the value wait if it is not. Where no block is worth waiting at, the next review tries again.
-func (r *reign) isDue(v *heldValue) bool {
+func (r *valueFetcher) isDue(v *heldValue) bool {
 	s := r.sealerOf[v.vote.Job]
 	if v.group = nil; v != r.bestCopy(v.place()) || !v.job.Open() || s != nil && s.room == used && v.span().End() > s.decidedTo {
 		return false
@@ -131,7 +131,7 @@ func (r *reign) isDue(v *heldValue) bool {
 }
 
 // wake is for a block that may have been decided.
-func (r *reign) wake(at place) {
+func (r *valueFetcher) wake(at place) {
 	waiting := r.fetching.waiting[at]
 	delete(r.fetching.waiting, at)
 	for _, v := range waiting {
@@ -142,7 +142,7 @@ func (r *reign) wake(at place) {
 }
 
 // fetchDue goes on while there is room.
-func (r *reign) fetchDue(now time.Duration) {
+func (r *valueFetcher) fetchDue(now time.Duration) {
 	f, most := &r.fetching, uint64(fetchedBytes)
 	if !r.rooms.InBucket {
 		most = min(most, r.rooms.RoomBytes/spendShare)
@@ -164,13 +164,13 @@ func (r *reign) fetchDue(now time.Duration) {
 }
 
 // mayFetch leaves a holder that is behind to catch up first, so that it fills no room and keeps no neighbour waiting.
-func (r *reign) mayFetch(now time.Duration, v *heldValue) bool {
+func (r *valueFetcher) mayFetch(now time.Duration, v *heldValue) bool {
 	h := v.holder
 	return v.gathering == nil && r.sessionOf(h.worker) != nil && (h.sending() == nil || now-h.busySince < shortPatience)
 }
 
 // gatherAround returns the largest subtree around a value that can be fetched whole.
-func (r *reign) gatherAround(now time.Duration, v *heldValue) *gathering {
+func (r *valueFetcher) gatherAround(now time.Duration, v *heldValue) *gathering {
 	g, bytes := &gathering{span: v.span(), values: []*heldValue{v}}, v.vote.ValueBytes
 	for v.job.Running() {
 		parent := reduce.Block{Start: g.span.Start &^ g.span.Size(), Level: g.span.Level + 1}
@@ -195,14 +195,14 @@ func (r *reign) gatherAround(now time.Duration, v *heldValue) *gathering {
 }
 
 // offer notes a gathering if all its values have come.
-func (r *reign) offer(g *gathering) {
+func (r *valueFetcher) offer(g *gathering) {
 	if !slices.ContainsFunc(g.values, func(v *heldValue) bool { return !v.whole() }) {
 		r.fetching.arrived = append(r.fetching.arrived, g)
 	}
 }
 
 // separate gives a fetched value a gathering of its own. Its neighbours stay together in the largest subtrees that they still fill.
-func (r *reign) separate(v *heldValue) {
+func (r *valueFetcher) separate(v *heldValue) {
 	for g := v.gathering; len(g.values) > 1; g = v.gathering {
 		left := reduce.Block{Start: g.span.Start, Level: g.span.Level - 1}
 		middle := slices.IndexFunc(g.values, func(other *heldValue) bool { return other.vote.Start == left.End() })
@@ -211,7 +211,7 @@ func (r *reign) separate(v *heldValue) {
 	}
 }
 
-func (r *reign) regather(span reduce.Block, values []*heldValue, retryAt time.Duration) {
+func (r *valueFetcher) regather(span reduce.Block, values []*heldValue, retryAt time.Duration) {
 	g := &gathering{span: span, values: values, retryAt: retryAt}
 	for _, v := range values {
 		v.gathering = g
@@ -220,7 +220,7 @@ func (r *reign) regather(span reduce.Block, values []*heldValue, retryAt time.Du
 }
 
 // park drops what has come of a value.
-func (r *reign) park(v *heldValue) {
+func (r *valueFetcher) park(v *heldValue) {
 	if v.gathering == nil {
 		return
 	}

@@ -73,6 +73,15 @@ type holder struct {
 	heard time.Duration
 }
 
+// A valueFetcher knows which agents hold which values, and when to ask for them.
+type valueFetcher struct {
+	*tenure
+	sessionTable
+	sealing
+	held     holdings
+	fetching fetching
+}
+
 // holdings are all that the leader knows of held values.
 type holdings struct {
 	holders []*holder // by worker id
@@ -86,7 +95,7 @@ func newHoldings() holdings {
 	return holdings{copies: map[place][]*heldValue{}, withdrawn: map[uint64][]*schema.Subtree{}}
 }
 
-func (r *reign) holderOf(worker ledger.WorkerID) *holder {
+func (r *valueFetcher) holderOf(worker ledger.WorkerID) *holder {
 	if int(worker) >= len(r.held.holders) {
 		return nil
 	}
@@ -94,7 +103,7 @@ func (r *reign) holderOf(worker ledger.WorkerID) *holder {
 }
 
 // heldBy returns a worker's copy of a block's value, or nil.
-func (r *reign) heldBy(worker ledger.WorkerID, at place) *heldValue {
+func (r *valueFetcher) heldBy(worker ledger.WorkerID, at place) *heldValue {
 	for _, v := range r.held.copies[at] {
 		if v.holder.worker == worker {
 			return v
@@ -104,7 +113,7 @@ func (r *reign) heldBy(worker ledger.WorkerID, at place) *heldValue {
 }
 
 // bestCopy returns the one of a block's value that is to be fetched, or nil.
-func (r *reign) bestCopy(at place) *heldValue {
+func (r *valueFetcher) bestCopy(at place) *heldValue {
 	copies := r.held.copies[at]
 	if len(copies) == 0 {
 		return nil
@@ -113,7 +122,7 @@ func (r *reign) bestCopy(at place) *heldValue {
 }
 
 // followValues acts on a command that the ledger has applied.
-func (r *reign) followValues(command *schema.Command, outcome ledger.Outcome) {
+func (r *valueFetcher) followValues(command *schema.Command, outcome ledger.Outcome) {
 	for _, vote := range command.GetVotes().GetVotes() {
 		if vote.ValueLater && outcome.Err == nil && r.ledger.AwaitsValue(vote) {
 			r.hold(vote)
@@ -134,7 +143,7 @@ func (r *reign) followValues(command *schema.Command, outcome ledger.Outcome) {
 }
 
 // hold makes a vote's worker a holder, unless it has only answered again.
-func (r *reign) hold(vote *schema.Vote) {
+func (r *valueFetcher) hold(vote *schema.Vote) {
 	worker, at, all := ledger.WorkerID(vote.Worker), place{vote.Job, vote.Start}, &r.held
 	if v := r.heldBy(worker, at); v != nil {
 		if !v.promised && vote.Awaited { // the ledger may take that for a new promise
@@ -159,7 +168,7 @@ func (r *reign) hold(vote *schema.Vote) {
 }
 
 // letGo forgets a value, and tells its holder to do so too, or to send its answer again.
-func (r *reign) letGo(v *heldValue, outcome wire.Ack_Outcome) {
+func (r *valueFetcher) letGo(v *heldValue, outcome wire.Ack_Outcome) {
 	h, copies := v.holder, r.held.copies
 	if s := r.sessionOf(h.worker); s != nil {
 		s.acknowledge(v.block(), outcome)
@@ -174,13 +183,13 @@ func (r *reign) letGo(v *heldValue, outcome wire.Ack_Outcome) {
 }
 
 // giveUpValue is for an agent that has given a block back.
-func (r *reign) giveUpValue(s *session, block *wire.Block) {
+func (r *valueFetcher) giveUpValue(s *session, block *wire.Block) {
 	if v := r.heldBy(s.worker.ID(), place{block.GetJob(), block.GetStart()}); v != nil && !v.whole() {
 		r.letGo(v, wire.Ack_OUTCOME_DONE)
 	}
 }
 
-func (r *reign) reviewHolders(now time.Duration) {
+func (r *valueFetcher) reviewHolders(now time.Duration) {
 	all := &r.held
 	if now >= all.due {
 		all.due = now + holderReview
@@ -202,7 +211,7 @@ func (r *reign) reviewHolders(now time.Duration) {
 	r.proposeWithdrawals()
 }
 
-func (r *reign) reviewHolder(now time.Duration, h *holder) {
+func (r *valueFetcher) reviewHolder(now time.Duration, h *holder) {
 	attached, sending := r.sessionOf(h.worker) != nil, h.sending()
 	if attached && sending == nil {
 		h.heard = now
@@ -235,13 +244,13 @@ func (h *holder) holdsUp(j *ledger.Job) bool {
 }
 
 // withdrawPromise has a block run again, if the ledger counts on a holder and none is left to count on.
-func (r *reign) withdrawPromise(j *ledger.Job, span reduce.Block) {
+func (r *valueFetcher) withdrawPromise(j *ledger.Job, span reduce.Block) {
 	if v := r.bestCopy(place{j.ID(), span.Start}); (v == nil || !v.promised) && j.Open() && j.Block(span).Promised() {
 		r.held.withdrawn[j.ID()] = append(r.held.withdrawn[j.ID()], subtreeOf(span))
 	}
 }
 
-func (r *reign) proposeWithdrawals() {
+func (r *valueFetcher) proposeWithdrawals() {
 	for _, job := range slices.Sorted(maps.Keys(r.held.withdrawn)) {
 		for pieces := range slices.Chunk(r.held.withdrawn[job], lostPerEntry) {
 			r.Propose(&schema.Command{Op: &schema.Command_Lose{Lose: &schema.Lose{Job: job, Pieces: pieces}}}, nil)

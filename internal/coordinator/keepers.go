@@ -25,6 +25,13 @@ const (
 	faultInterval = 10 * time.Second
 )
 
+// A keeperPool hands out chores, and keeps the objects that they put from being deleted meanwhile.
+type keeperPool struct {
+	*tenure
+	keepers keepers
+	stamps  stamps
+}
+
 // keepers is what a leader knows of the servers that do its chores, by name.
 type keepers struct {
 	tasks        map[string]int // under way
@@ -79,7 +86,7 @@ func (a *addedKeepers) up(now time.Time) map[string]keeper.Greeting {
 }
 
 // reviewKeepers has blocks cut large enough for the keepers to keep up. It takes all coordinators to be like this one.
-func (r *reign) reviewKeepers() {
+func (r *keeperPool) reviewKeepers() {
 	cores := r.config.Cores * len(r.members)
 	for _, greeting := range r.added.up(r.config.Date()) {
 		cores += greeting.Cores
@@ -90,7 +97,7 @@ func (r *reign) reviewKeepers() {
 }
 
 // panel returns the keepers that are up and can do a task, the idlest first.
-func (r *reign) panel(task *keeper.Task) keeper.Panel {
+func (r *keeperPool) panel(task *keeper.Task) keeper.Panel {
 	status, k, now := r.log.Status(), &r.keepers, r.config.Uptime()
 	names, voters := []string{status.Name}, 1
 	for _, m := range status.Members {
@@ -125,7 +132,7 @@ func (r *reign) panel(task *keeper.Task) keeper.Panel {
 
 // coordinatorToSpare returns one that is down, which then has less to fetch when it is back. Otherwise the leader is spared
 // all batches, so that the others can add them up from their own disks. Large values fill disks' time, so there all take turns.
-func (r *reign) coordinatorToSpare(product keeper.Product) string {
+func (r *keeperPool) coordinatorToSpare(product keeper.Product) string {
 	status := r.log.Status()
 	if !r.witnessed() || len(status.Members) == 0 {
 		return ""
@@ -139,9 +146,9 @@ func (r *reign) coordinatorToSpare(product keeper.Product) string {
 }
 
 // witnessed reports whether the rules in force know keepers' words.
-func (r *reign) witnessed() bool { return r.ledger.RulesVersion() >= ledger.WitnessVersion }
+func (t *tenure) witnessed() bool { return t.ledger.RulesVersion() >= ledger.WitnessVersion }
 
-func (r *reign) judgeKeepers(j *ledger.Job, verdict keeper.Verdict) {
+func (r *keeperPool) judgeKeepers(j *ledger.Job, verdict keeper.Verdict) {
 	for _, name := range verdict.Silent {
 		r.keepers.shunnedUntil[name] = max(r.keepers.shunnedUntil[name], r.config.Uptime()+silentPause)
 	}
@@ -153,7 +160,7 @@ func (r *reign) judgeKeepers(j *ledger.Job, verdict keeper.Verdict) {
 }
 
 // blame tells the operator that a server has got a value wrong.
-func (r *reign) blame(name string, j *ledger.Job, fault error) {
+func (r *keeperPool) blame(name string, j *ledger.Job, fault error) {
 	k, now := &r.keepers, r.config.Uptime()
 	k.shunnedUntil[name] = now + faultPause
 	if now < k.nextFault[name] {
@@ -168,7 +175,7 @@ func (r *reign) blame(name string, j *ledger.Job, fault error) {
 }
 
 // proposeAgreed is [Core.Propose] for what keepers have made. If the ledger finds that it has changed since, it has changed here.
-func (r *reign) proposeAgreed(j *ledger.Job, command *schema.Command, done func()) {
+func (r *keeperPool) proposeAgreed(j *ledger.Job, command *schema.Command, done func()) {
 	r.Propose(command, func(outcome ledger.Outcome) {
 		if errors.Is(outcome.Err, ledger.ErrUnwitnessed) && !r.over() {
 			r.blame(r.log.Status().Name, j, outcome.Err)

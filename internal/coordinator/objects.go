@@ -83,7 +83,7 @@ type permit struct {
 	disks []uint64
 }
 
-func (r *reign) takePermit() permit {
+func (r *keeperPool) takePermit() permit {
 	r.stamps.used = true
 	r.stamps.inUse[r.stamps.current]++
 	return permit{r.stamps.current, DiskIDs(r.log.Status())}
@@ -94,7 +94,7 @@ func (r *reign) takePermit() permit {
 //
 // It reports whether the objects can still be taken as safe. They cannot if the members
 // have changed: a disk that had them may have been emptied, and have caught up without them.
-func (r *reign) returnPermit(p permit) (safe bool) {
+func (r *keeperPool) returnPermit(p permit) (safe bool) {
 	if r.stamps.inUse[p.stamp]--; r.stamps.inUse[p.stamp] == 0 {
 		delete(r.stamps.inUse, p.stamp)
 	}
@@ -119,7 +119,7 @@ func DiskIDs(status replica.Status) (ids []uint64) {
 	return ids
 }
 
-func (r *reign) raiseFloor(now time.Duration) {
+func (r *keeperPool) raiseFloor(now time.Duration) {
 	s := &r.stamps
 	if now < s.due {
 		return

@@ -65,7 +65,7 @@ func (r *reign) prefetchAnswers(answers []*wire.Answer) {
 }
 
 // prefetchVoters asks for the sessions of some votes.
-func (r *reign) prefetchVoters(votes []*schema.Vote) {
+func (r *ballotBox) prefetchVoters(votes []*schema.Vote) {
 	for _, vote := range votes {
 		prefetch.Of(r.sessionOf(ledger.WorkerID(vote.Worker)))
 	}

@@ -29,38 +29,36 @@ const (
 type tenure struct {
 	*Core
 	term       uint64
+	began      time.Duration
 	dispatcher *dispatch.Dispatcher
+	rooms      rooms
 }
 
 func (t *tenure) over() bool { return t.reign == nil || t.reign.tenure != t }
 
-// A reign is what a leader knows beyond the ledger.
+// A reign is what a leader knows beyond the ledger. It is made of parts, each of which uses only those that it embeds:
+//
+//	ballotBox     turns answers into votes, and gathers those for the log
+//	valueFetcher  has large values brought from the agents that hold them
+//	sealing       has each job's values added up, and signs its result
+//	keeperPool    chooses the keepers for such work, and hears what they made
+//	sessionTable  admits agents, and knows where each is connected
+//
+// The reign's own methods pass on frames, commands and ticks, and watch the pool's room and health.
 type reign struct {
-	*tenure
-	sessionTable
+	ballotBox
 
-	began      time.Duration
 	lastReport time.Duration
 	started    bool
 	lastSweep  time.Duration
 	comparison comparison
-
-	ballot   ballot
-	sealers  []*sealer // one for each running job, but for those that only wait
-	sealerOf map[uint64]*sealer
-	held     holdings
-	fetching fetching
-	keepers  keepers
-	batches  batches
-	stamps   stamps
-	watch    watch
-	rooms    rooms
+	watch      watch
 }
 
 func newReign(c *Core) *reign {
-	t := &tenure{Core: c, term: c.log.Status().Term}
-	r := &reign{tenure: t, sealerOf: map[uint64]*sealer{}, keepers: newKeepers(), stamps: newStamps(c.ledger)}
-	r.sessionTable = newSessionTable(t, r.resumeUpload)
+	t, r := &tenure{Core: c, term: c.log.Status().Term}, &reign{}
+	r.tenure, r.sessionTable = t, newSessionTable(t, r.resumeUpload)
+	r.sealing = sealing{keeperPool: keeperPool{t, newKeepers(), newStamps(c.ledger)}, sealerOf: map[uint64]*sealer{}}
 	r.held, r.fetching.waiting = newHoldings(), map[place][]*heldValue{}
 	for _, j := range c.ledger.OpenJobs() {
 		r.trackSealing(j, !j.Blank())

@@ -124,20 +124,20 @@ func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
 
 // restFits reports whether all the small values that a job has yet to store would leave a fifth of the room free.
 // Merging those takes a file for a few kilobytes, and frees a batch only once all of its values are merged.
-func (r *reign) restFits(j *ledger.Job) bool {
+func (r *sealing) restFits(j *ledger.Job) bool {
 	done := min(j.ValueShards(), j.Contract().Shards)
 	rest := float64(j.ValueBytes()) / float64(done) * float64(j.Contract().Shards-done)
 	return !j.Bulky() && rest < 0.8*float64(r.rooms.RoomBytes)
 }
 
 // hasRoomFor reports whether a vote's value may be stored now. If not, its voter keeps it.
-func (r *reign) hasRoomFor(vote *schema.Vote) bool {
+func (r *sealing) hasRoomFor(vote *schema.Vote) bool {
 	s := r.sealerOf[vote.Job]
 	return s == nil || s.room < used || vote.Start < s.runsTo
 }
 
 // noteStoring remembers how the last try to store or read one of a job's objects went.
-func (r *reign) noteStoring(job uint64, err error) {
+func (r *sealing) noteStoring(job uint64, err error) {
 	if s := r.sealerOf[job]; s != nil {
 		if err != nil && s.storeErr == nil {
 			r.config.Logger.Warn("cannot store or read a job's values", "job", ledger.JobName(job), "error", err)
@@ -147,7 +147,7 @@ func (r *reign) noteStoring(job uint64, err error) {
 }
 
 // hindrance says why a running job is slowed or stopped by storage, or returns "".
-func (r *reign) hindrance(s *sealer) string {
+func (r *sealing) hindrance(s *sealer) string {
 	switch j := s.job; {
 	case r.rooms.due == 0: // the disks have not been looked at
 	case r.rooms.Full:

@@ -24,6 +24,13 @@ const (
 	lostPerEntry = 10_000
 )
 
+// sealing has a sealer for each running job, but for those that only wait.
+type sealing struct {
+	keeperPool
+	sealers  []*sealer
+	sealerOf map[uint64]*sealer
+}
+
 // A sealer has one running job folded as its blocks are settled, so that little is left when the last vote comes.
 // It goes in steps: it plans some chores, and waits until what they have made is in the ledger.
 type sealer struct {
@@ -60,7 +67,7 @@ type overflow struct {
 	err            error
 }
 
-func (r *reign) trackSealing(j *ledger.Job, begun bool) {
+func (r *sealing) trackSealing(j *ledger.Job, begun bool) {
 	switch s, wanted := r.sealerOf[j.ID()], begun && j.Running(); {
 	case wanted && s == nil:
 		s = &sealer{job: j}
@@ -75,7 +82,7 @@ func (r *reign) trackSealing(j *ledger.Job, begun bool) {
 }
 
 // sealingChores starts the job's next step, if one is due.
-func (r *reign) sealingChores(s *sealer) []*Chore {
+func (r *sealing) sealingChores(s *sealer) []*Chore {
 	j, now := s.job, r.config.Uptime()
 	if s.busyAt == 0 || j.Unsettled() > 0 || r.dispatcher.Hunting(j.ID()) {
 		s.busyAt = now
@@ -114,7 +121,7 @@ func (s *sealer) beforeOverflow(plans []ledger.Plan) []ledger.Plan {
 }
 
 // step returns one chore of a step. Its errors are dealt with after propose, which must skip them.
-func (r *reign) step(s *sealer, product keeper.Product, plans []ledger.Plan, propose func([]keeper.Agreed)) *Chore {
+func (r *sealing) step(s *sealer, product keeper.Product, plans []ledger.Plan, propose func([]keeper.Agreed)) *Chore {
 	overturns := s.job.Overturns()
 	s.underWay++
 	return r.newChore(s.job, product, keeper.Stored(plans), func(agreed []keeper.Agreed) {
@@ -125,13 +132,13 @@ func (r *reign) step(s *sealer, product keeper.Product, plans []ledger.Plan, pro
 	})
 }
 
-func (r *reign) proposeStep(s *sealer, command *schema.Command) {
+func (r *sealing) proposeStep(s *sealer, command *schema.Command) {
 	s.underWay++
 	r.proposeAgreed(s.job, command, func() { s.underWay-- })
 }
 
 // mend notes overflows, and has lost values made again. All else is tried again after a while.
-func (r *reign) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed []keeper.Agreed) {
+func (r *sealing) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed []keeper.Agreed) {
 	j, now := s.job, r.config.Uptime()
 	var lost []*schema.Subtree
 	var trouble, damage error
@@ -185,7 +192,7 @@ func nameOfLost(piece ledger.Piece) *schema.Subtree {
 }
 
 // inherits reports whether a piece is one of the job that j extends. No run of j can bring that back.
-func (r *reign) inherits(j *ledger.Job, piece ledger.Piece) bool {
+func (r *sealing) inherits(j *ledger.Job, piece ledger.Piece) bool {
 	parent := r.ledger.Job(j.Order().Extends)
 	return piece.Inherited || parent != nil && piece.Object != nil && slices.ContainsFunc(parent.KeptPieces(), func(kept ledger.Piece) bool {
 		return kept.Span == piece.Span && kept.Object != nil && nameOf(kept.Object) == nameOf(piece.Object)
@@ -198,7 +205,7 @@ func (s *sealer) mayTry(now time.Duration) bool {
 
 // trialChores add up the job's first pages each time that they have doubled. So a job that must overflow ends early.
 // That is a step of its own, since a merge could drop a page under it.
-func (r *reign) trialChores(s *sealer, now time.Duration) []*Chore {
+func (r *sealing) trialChores(s *sealer, now time.Duration) []*Chore {
 	s.nextTrial, s.nextFold = now+trialInterval, 0
 	pages := s.job.KeptPieces()
 	if len(pages) <= max(1, 2*s.triedPages) {
@@ -208,7 +215,7 @@ func (r *reign) trialChores(s *sealer, now time.Duration) []*Chore {
 	return []*Chore{r.step(s, keeper.Trial, []ledger.Plan{{Pieces: pages}}, func([]keeper.Agreed) {})}
 }
 
-func (r *reign) finishingChore(s *sealer, version uint64) *Chore {
+func (r *sealing) finishingChore(s *sealer, version uint64) *Chore {
 	j, key := s.job, r.config.SigningKey
 	chore := r.step(s, keeper.Root, []ledger.Plan{{Pieces: j.KeptPieces()}}, func(agreed []keeper.Agreed) {
 		made := agreed[0]

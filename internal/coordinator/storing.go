@@ -24,7 +24,7 @@ const (
 	storeRetry = time.Second
 )
 
-func (r *reign) storingChores() (chores []*Chore) {
+func (r *valueFetcher) storingChores() (chores []*Chore) {
 	f, now := &r.fetching, r.config.Uptime()
 	most := gatherBytes * uint64(max(r.keepers.cores, leastAtOnce))
 	f.arrived = slices.DeleteFunc(f.arrived, func(g *gathering) bool {
@@ -40,7 +40,7 @@ func (r *reign) storingChores() (chores []*Chore) {
 	return chores
 }
 
-func (r *reign) storingChore(g *gathering) *Chore {
+func (r *valueFetcher) storingChore(g *gathering) *Chore {
 	j, plan, rawBytes := g.values[0].job, keeper.Plan{Plan: ledger.Plan{Span: g.span}}, uint64(0)
 	for _, v := range g.values {
 		plan.Pieces = append(plan.Pieces, ledger.Piece{Span: v.span(), Hash: contract.Hash(v.vote.Hash)})
@@ -69,7 +69,7 @@ func (r *reign) storingChore(g *gathering) *Chore {
 }
 
 // finishStoring deals with the values that are still held.
-func (r *reign) finishStoring(g *gathering, err error) {
+func (r *valueFetcher) finishStoring(g *gathering, err error) {
 	// A busy pool's mishaps would make it busier still, if each broke a gathering up.
 	if !r.over() && g.retryAt == 0 && len(g.values) > 1 && !slices.ContainsFunc(g.values, func(v *heldValue) bool { return v.gathering != g }) {
 		r.regather(g.span, g.values, r.config.Uptime())
@@ -89,7 +89,7 @@ func (r *reign) finishStoring(g *gathering, err error) {
 }
 
 // judgeUnstored is for a lone value. The error is nil if it was the ledger that did not take it.
-func (r *reign) judgeUnstored(v *heldValue, err error) {
+func (r *valueFetcher) judgeUnstored(v *heldValue, err error) {
 	switch {
 	case errors.Is(err, keeper.ErrNotTheValue):
 		if s := r.sessionOf(v.holder.worker); s != nil {
@@ -111,7 +111,7 @@ func (r *reign) judgeUnstored(v *heldValue, err error) {
 }
 
 // judgeTooLarge fails a job only for a value that has its quorum, since a liar can send one of any size.
-func (r *reign) judgeTooLarge(v *heldValue) {
+func (r *valueFetcher) judgeTooLarge(v *heldValue) {
 	switch j := v.job; {
 	case !j.Running():
 	case j.Screening():

@@ -40,7 +40,7 @@ func (h *holder) sending() *heldValue {
 }
 
 // askFor has a value sent after those that its holder has been asked for already.
-func (r *reign) askFor(now time.Duration, v *heldValue) {
+func (r *valueFetcher) askFor(now time.Duration, v *heldValue) {
 	h := v.holder
 	if h.asked = append(h.asked, v); len(h.asked) == 1 {
 		h.busySince, h.began = now, now
@@ -49,7 +49,7 @@ func (r *reign) askFor(now time.Duration, v *heldValue) {
 }
 
 // stopAsking is for a value that has come, or is not wanted now.
-func (r *reign) stopAsking(v *heldValue) {
+func (r *valueFetcher) stopAsking(v *heldValue) {
 	h := v.holder
 	wasSending := h.sending() == v
 	if h.asked = without(h.asked, v); wasSending {
@@ -58,7 +58,7 @@ func (r *reign) stopAsking(v *heldValue) {
 	}
 }
 
-func (r *reign) askForWindow(now time.Duration, h *holder) {
+func (r *valueFetcher) askForWindow(now time.Duration, h *holder) {
 	v, s := h.sending(), r.sessionOf(h.worker)
 	if v == nil || s == nil {
 		return
@@ -70,14 +70,14 @@ func (r *reign) askForWindow(now time.Duration, h *holder) {
 }
 
 // resumeUpload is for a worker that has attached.
-func (r *reign) resumeUpload(s *session) {
+func (r *valueFetcher) resumeUpload(s *session) {
 	if h := r.holderOf(s.worker.ID()); h != nil {
 		h.heard = r.config.Uptime()
 		r.askForWindow(h.heard, h)
 	}
 }
 
-func (r *reign) takePiece(now time.Duration, s *session, piece *wire.Piece) {
+func (r *valueFetcher) takePiece(now time.Duration, s *session, piece *wire.Piece) {
 	parcel := keeper.Parcel{Offset: int(piece.Offset), Length: len(piece.Data), Data: piece.Data}
 	if piece.Parcel != 0 {
 		parcel = keeper.Parcel{Offset: int(piece.Offset), Length: int(piece.ParcelBytes), Gateway: s.link.number, ID: piece.Parcel}
@@ -108,7 +108,7 @@ func (u *upload) add(parcel keeper.Parcel) {
 	u.have = uint64(parcel.Offset + parcel.Length)
 }
 
-func (r *reign) continueUpload(now time.Duration, s *session, v *heldValue) {
+func (r *valueFetcher) continueUpload(now time.Duration, s *session, v *heldValue) {
 	switch {
 	case v.whole():
 		if sealer := r.sealerOf[v.vote.Job]; sealer != nil {
