@@ -89,7 +89,6 @@ func newFlatOut(agents int) *flatOut {
 		greeting.InvitationProof, greeting.Capacity.Slots = wire.ProveInvitation(testInvitation, greeting.PublicKey), []uint32{2, 4, 4, 8}[session%4]
 		f.core.Receive(f.link, &wire.FromGateway{Term: 1, Events: []*wire.Event{{Session: session, Attach: greeting}}})
 		f.commit(0)
-		f.core.ledger.Prime(f.core.ledger.WorkerByKey(greeting.PublicKey), 100, 1)
 	}
 	f.core.Receive(f.link, &wire.FromGateway{Term: 1, Reported: true})
 	terms := &contract.Contract{Kernel: kernel, Shards: 2_000_000, MemoryBytes: 1 << 20, Outputs: []contract.Output{{Name: "n", Type: contract.I64, Length: 1, Reduce: contract.Sum}}}
@@ -101,8 +100,10 @@ func newFlatOut(agents int) *flatOut {
 // tick lets a tick's time pass, and returns how many votes it took.
 func (f *flatOut) tick() (votes int) {
 	f.now += TickInterval
+	const looksPerVote = 40 // behind a busy leader, most lead to a forecast
+	before := f.core.reign.dispatcher.Steps()
 	f.step("tick", f.core.Tick)
-	f.core.Spent(TickInterval/10, TickInterval*9/10)
+	f.core.Spent(time.Duration(f.core.reign.dispatcher.Steps()-before)*flatOutVoteTime/looksPerVote, TickInterval*9/10)
 	f.waiting = append(f.waiting, f.due[f.now]...)
 	delete(f.due, f.now)
 	for range TickInterval / (eventsAtOnce * flatOutVoteTime) {
@@ -123,7 +124,7 @@ func (f *flatOut) answer(leases []sentLease) {
 	frame, findings := &wire.FromGateway{Term: 1}, make([]finding, len(leases))
 	for i, l := range leases {
 		lease := &wire.Lease{Block: &wire.Block{Job: testJob, Start: l.start}, Ticket: l.ticket[:]}
-		answer := &wire.Answer{Lease: lease, Hash: make([]byte, 32), Value: []byte{1}, RunSeconds: 0.24}
+		answer := &wire.Answer{Lease: lease, Hash: make([]byte, 32), Value: []byte{1}, RunSeconds: 0.001}
 		frame.Events = append(frame.Events, &wire.Event{Session: l.session, Answers: []*wire.Answer{answer}})
 		key, t := f.link.references.find(l.session, testJob)
 		findings[i] = finding{key: key, contract: t.contract, signed: true, valueMatchesHash: true, wellFormed: true}
@@ -134,13 +135,13 @@ func (f *flatOut) answer(leases []sentLease) {
 func (f *flatOut) takeLeases() {
 	for _, delivery := range f.link.Take().GetDeliveries() {
 		for _, lease := range delivery.Frame.Leases {
-			at := f.now + time.Duration(15+f.random.IntN(30))*TickInterval
+			at := f.now + time.Duration(5+f.random.IntN(3))*TickInterval
 			f.due[at] = append(f.due[at], sentLease{delivery.Session, lease.Block.Start, [38]byte(lease.Ticket)})
 		}
 	}
 }
 
-// BenchmarkFlatOut times the leader's lock over the first 1,500,000 single votes of a job on 40,000 agents.
+// BenchmarkFlatOut times the leader's lock over the first 1,500,000 single votes of a new pool with 40,000 agents.
 func BenchmarkFlatOut(b *testing.B) {
 	go heap.KeepInHugePages(b.Context()) // as a coordinator does
 	for b.Loop() {

@@ -70,6 +70,8 @@ func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer
 	d.referee.Stamp(v, proof, d.circumstances(job, span))
 	if taken {
 		d.hear(l, v)
+	}
+	if taken && !d.pace.overloaded { // or else its next lease goes out with the acknowledgement, in one frame
 		d.fill(a)
 	}
 	return v

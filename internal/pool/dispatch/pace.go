@@ -26,6 +26,9 @@ type pace struct {
 	doublings                     float64 // of blocks' sizes
 	// yields says that the last tick had no time for patrols.
 	yields bool
+	// overloaded says that votes alone take over fullShare. Answers then queue in the gateways, so a forecast
+	// says nothing of its agent, and a lease that is sent sooner ends no sooner.
+	overloaded bool
 }
 
 // Spent says how long the leader has worked since the last call: in the last tick, and on all else.
@@ -48,7 +51,8 @@ func (p *pace) pass(seconds, stride float64) float64 {
 	kept := math.Exp(-seconds / paceWindow)
 	p.elapsed, p.onPatrols, p.onAllElse = (p.elapsed+seconds)*kept, p.onPatrols*kept, p.onAllElse*kept
 	p.yields = p.onPatrols > max(fullShare*p.elapsed-p.onAllElse, leastShare*p.elapsed)
-	if p.onAllElse > fullShare*p.elapsed {
+	p.overloaded = p.onAllElse > fullShare*p.elapsed
+	if p.overloaded {
 		p.doublings = min(p.doublings+seconds/doublingSeconds, mostDoublings)
 	} else {
 		p.doublings = max(p.doublings-seconds/halvingSeconds, 0)
