@@ -7,6 +7,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -170,9 +171,8 @@ func (r *ballotBox) proposeBallot() {
 }
 
 func (r *ballotBox) acknowledgeAll(votes []*schema.Vote, outcome ledger.Outcome) {
-	r.prefetchVoters(votes)
 	blocks := make([]wire.Block, len(votes))
-	for i, vote := range votes {
+	for i, vote := range prefetch.Ahead(votes, r.prefetchVoters) {
 		s, block := r.sessionOf(ledger.WorkerID(vote.Worker)), &blocks[i]
 		block.Job, block.Start, block.Level = vote.Job, vote.Start, vote.Level
 		switch {

@@ -137,16 +137,13 @@ func (c *Core) receive(l *Link, frame *wire.FromGateway, findings []finding) {
 	if r == nil || l.closed || frame.Term != r.term {
 		return
 	}
-	for events := range slices.Chunk(frame.Events, prefetch.Batch) {
-		r.prefetchEvents(l, events)
-		for _, event := range events {
-			if event.Attach != nil {
-				r.open(l, event, findings[0].handover)
-				findings = findings[1:]
-			}
-			r.handle(l, event, findings)
-			findings = findings[len(event.Answers):]
+	for _, event := range prefetch.Ahead(frame.Events, func(events []*wire.Event) { r.prefetchEvents(l, events) }) {
+		if event.Attach != nil {
+			r.open(l, event, findings[0].handover)
+			findings = findings[1:]
 		}
+		r.handle(l, event, findings)
+		findings = findings[len(event.Answers):]
 	}
 	if !l.reported {
 		r.noteReport(l, frame)

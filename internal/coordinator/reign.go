@@ -8,7 +8,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -192,9 +191,6 @@ func (r *reign) handle(l *Link, event *wire.Event, findings []finding) {
 func (r *reign) hear(s *session, event *wire.Event, findings []finding) {
 	now := r.config.Uptime()
 	for i, answer := range event.Answers {
-		if i%prefetch.Batch == 0 {
-			r.prefetchAnswers(event.Answers[i:])
-		}
 		if r.takeAnswer(now, s, answer, findings[i]); s.ended {
 			return
 		}

@@ -9,7 +9,10 @@
 // nothing but the time, and neither does leaving something out.
 package prefetch
 
-import "unsafe"
+import (
+	"iter"
+	"unsafe"
+)
 
 // Of asks for all of a record. A nil one does no harm.
 func Of[T any](record *T) { lines(unsafe.Pointer(record), unsafe.Sizeof(*record)) }
@@ -25,6 +28,20 @@ func Items[T any](items []T) {
 func As[Whole, T any](record *T) {
 	var whole *Whole
 	lines(unsafe.Pointer(record), unsafe.Sizeof(*whole))
+}
+
+// Ahead yields a list's items, and passes each batch of them to ask before it yields the first.
+func Ahead[T any](items []T, ask func(batch []T)) iter.Seq2[int, T] {
+	return func(yield func(int, T) bool) {
+		for i, item := range items {
+			if i%Batch == 0 {
+				ask(items[i:min(i+Batch, len(items))])
+			}
+			if !yield(i, item) {
+				return
+			}
+		}
+	}
 }
 
 // Batch is how many votes or agents to ask for at a time. More would push each other out of the caches.

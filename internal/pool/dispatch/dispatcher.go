@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/pool/trust"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -46,7 +47,6 @@ type Dispatcher struct {
 	out    Outbox
 	// random is secret, and sampler for whatever needs no secrecy.
 	random, sampler *rand.Rand
-	lookahead       *lookahead // random's source
 	referee         *trust.Referee
 
 	// Times are in seconds.
@@ -96,9 +96,8 @@ type Dispatcher struct {
 // New returns the dispatcher of a new leader. The seed keys its
 // draws, so it must be secret, and never be used again.
 func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher {
-	source := newLookahead(rand.NewChaCha8(seed))
 	d := &Dispatcher{
-		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
+		ledger: l, tuning: tuning, out: out, random: rand.New(rand.NewChaCha8(seed)),
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
 		lineOf:  map[uint64]*line{},
 		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, stepLimit: never,
@@ -150,8 +149,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	votes := command.GetVotes().GetVotes()
 	freed := make([]*agent, 0, len(votes))
 	if outcome.Err == nil {
-		for i, v := range votes {
-			d.prefetchVoted(dueBlocks(d, votes, i))
+		for i, v := range prefetch.Ahead(votes, d.prefetchVoters) {
 			if a := d.heardFrom(ledger.WorkerID(v.Worker)); a != nil && !slices.Contains(outcome.NeedValue, i) && d.closeLease(a, v) {
 				freed = append(freed, a)
 			}
@@ -163,8 +161,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	for _, c := range outcome.Caught {
 		d.dismiss(d.agent(c.Worker.ID()))
 	}
-	for i, ref := range outcome.Reviewed {
-		d.PrefetchBlocks(dueBlocks(d, outcome.Reviewed, i))
+	for _, ref := range prefetch.Ahead(outcome.Reviewed, d.PrefetchBlocks) {
 		d.reconsider(ref)
 	}
 	for _, c := range outcome.Caught {
@@ -173,8 +170,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 			d.addHunt(c)
 		}
 	}
-	for i, a := range freed {
-		prefetchAgents(due(d, freed, i), toGlance)
+	for _, a := range prefetch.Ahead(freed, d.prefetchAgents) {
 		d.fill(a)
 	}
 	if len(outcome.Changed) > 0 && d.started {

@@ -104,9 +104,6 @@ func (d *Dispatcher) owe(grant trust.Grant, t *task) {
 	a := l.agent
 	l.urgent = t.urgent()
 	at, ending := len(a.owed), t.work.outlook.horizon < maxWait/2*t.work.outlook.shardTime
-	if ending {
-		prefetchLeases(a.owed)
-	}
 	for ; at > 0; at-- {
 		other := a.owed[at-1]
 		if other.urgent && !l.urgent || other.urgent == l.urgent && (!ending || other.job != l.job || other.work >= l.work) {

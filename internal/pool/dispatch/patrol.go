@@ -37,7 +37,6 @@ func (d *Dispatcher) patrol(w *work, elapsed float64, maxSteps float64) {
 	defer func() { d.stepLimit = never }()
 	for ; w.patrolDebt >= 1 && len(w.tasks) > 0 && d.steps <= d.stepLimit; w.patrolDebt-- {
 		w.patrolNext = (w.patrolNext + 1) % len(w.tasks)
-		d.prefetchPatrol(due(d, w.tasks, w.patrolNext), d.now-period*0.9)
 		t := w.tasks[w.patrolNext]
 		d.steps++
 		for i := 0; i < len(t.leases); i++ {
@@ -62,6 +61,7 @@ func (d *Dispatcher) visit(a *agent) {
 
 	var space [32]*lease
 	line := append(append(space[:0], a.held...), a.owed...)
+	d.prefetchForecast(line)
 	absence, ahead := d.absence(a), 0.0
 	firstFree := d.firstFreeSlot(a)
 	for _, l := range line {

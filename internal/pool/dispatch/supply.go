@@ -124,7 +124,6 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 
 	earlier := t.passedOver
 	t.passedOver = earlier[:0]
-	d.prefetchPicks(earlier)
 	for _, g := range earlier {
 		if draw.Accepts(g) {
 			consider(g)
@@ -137,19 +136,15 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 	if t.firstIndex != 0 {
 		maxTries = max(min(maxTries, maxCandidates-len(t.passedOver)), 1)
 	}
-	d.prefetchDraws(&draw)
 	for g := range draw.Sample(samplesPerTry * max(maxTries, drawTries)) {
-		d.prefetchDraws(&draw)
 		a := d.agentOf(g.Machine())
 		if !d.preferred(a, t) {
 			continue
 		}
 		if best.Machine() == nil && (d.pace.overloaded && !a.swamped() || d.surelyInTime(a, t, work, allowed)) {
-			d.lookahead.glances++
 			d.steps += a.stepsToQueue()
 			return g
 		}
-		d.lookahead.glances = 0
 		consider(g)
 		tries++
 		if goodEnough() || tries == maxTries {
@@ -169,6 +164,7 @@ func (d *Dispatcher) workToPlace(t *task) float64 { return cmp.Or(d.likelySecond
 
 // finishOn returns in how many seconds the agent would have done some work of a task.
 func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
+	d.prefetchForecast(a.held)
 	q := d.queueOf(a)
 	return d.holdUp(a, t.work) + q.finish(t, work)
 }
