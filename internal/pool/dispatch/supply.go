@@ -141,7 +141,7 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 		if !d.preferred(a, t) {
 			continue
 		}
-		if best.Machine() == nil && (d.pace.overloaded && !a.swamped() || d.surelyInTime(a, t, work, allowed)) {
+		if best.Machine() == nil && d.surelyInTime(a, t, work, allowed) {
 			d.steps += a.stepsToQueue()
 			return g
 		}
