@@ -47,6 +47,7 @@ type Dispatcher struct {
 	out    Outbox
 	// random is secret, and sampler for whatever needs no secrecy.
 	random, sampler *rand.Rand
+	lookahead       *lookahead // random's source
 	referee         *trust.Referee
 
 	// Times are in seconds.
@@ -96,8 +97,9 @@ type Dispatcher struct {
 // New returns the dispatcher of a new leader. The seed keys its
 // draws, so it must be secret, and never be used again.
 func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher {
+	source := newLookahead(rand.NewChaCha8(seed))
 	d := &Dispatcher{
-		ledger: l, tuning: tuning, out: out, random: rand.New(rand.NewChaCha8(seed)),
+		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
 		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
 		lineOf:  map[uint64]*line{},
 		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, stepLimit: never,

@@ -61,7 +61,8 @@ func (d *Dispatcher) visit(a *agent) {
 
 	var space [32]*lease
 	line := append(append(space[:0], a.held...), a.owed...)
-	d.prefetchForecast(line)
+	prefetchLeases[lease](line)
+	prefetchTasks(line)
 	absence, ahead := d.absence(a), 0.0
 	firstFree := d.firstFreeSlot(a)
 	for _, l := range line {

@@ -1,8 +1,12 @@
 package dispatch
 
 import (
+	"math/bits"
+	"math/rand/v2"
+
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
 )
 
@@ -51,7 +55,7 @@ func (d *Dispatcher) prefetchVoters(votes []*schema.Vote) {
 	}
 }
 
-// prefetchAgents asks for some agents, their workers, the leases that they hold, and the next that each is owed.
+// prefetchAgents asks for what giving some agents their next leases will read.
 func (d *Dispatcher) prefetchAgents(agents []*agent) {
 	if len(d.agents) <= prefetch.Few {
 		return
@@ -62,29 +66,79 @@ func (d *Dispatcher) prefetchAgents(agents []*agent) {
 	for _, a := range agents {
 		prefetch.Of(a.Worker)
 		prefetch.Items(a.held)
-		prefetch.Items(a.owed)
-		prefetch.Items(a.uncounted[:cap(a.uncounted)])
+		prefetch.Items(a.owed[:min(len(a.owed), 1)])
 	}
 	for _, a := range agents {
 		a.Prefetch()
-		for _, l := range a.held {
-			prefetch.As[leaseHead](l)
-		}
-		if len(a.owed) > 0 {
-			prefetch.Of(a.owed[0])
-		}
+		prefetchLeases[leaseHead](a.held)
+		prefetchLeases[lease](a.owed[:min(len(a.owed), 1)])
 	}
 }
 
-// prefetchForecast asks for what it takes to say when some of an agent's leases will end.
-func (d *Dispatcher) prefetchForecast(leases []*lease) {
-	if len(d.agents) <= prefetch.Few {
-		return
-	}
+func prefetchLeases[Part any](leases []*lease) {
 	for _, l := range leases {
-		prefetch.Of(l)
+		prefetch.As[Part](l)
 	}
+}
+
+func prefetchTasks(leases []*lease) {
 	for _, l := range leases {
 		prefetch.As[taskHead](l.task)
+	}
+}
+
+// A lookahead is a source of random numbers that knows its next few. They are as secret as before.
+type lookahead struct {
+	source rand.Source
+	next   [4 * prefetch.Batch]uint64 // a ring
+	// used counts the numbers that it has given out, and prefetched those whose agents have been asked for.
+	used, prefetched uint
+}
+
+func newLookahead(source rand.Source) *lookahead {
+	l := &lookahead{source: source}
+	for i := range l.next {
+		l.next[i] = source.Uint64()
+	}
+	return l
+}
+
+func (l *lookahead) at(place uint) *uint64 { return &l.next[place%uint(len(l.next))] }
+
+func (l *lookahead) Uint64() uint64 {
+	next := l.at(l.used)
+	number := *next
+	*next, l.used = l.source.Uint64(), l.used+1
+	return number
+}
+
+// prefetchDraws asks for the agents that the next samples will meet, and for what their forecasts will read. A sample takes two
+// numbers, as fractions: its place among the agents, and the weight that it needs. A ticket takes two as well, so some are asked for in vain.
+func (d *Dispatcher) prefetchDraws(draw *trust.Draw) {
+	const samples, low = prefetch.Batch / 2, 3
+	l, among := d.lookahead, draw.Among()
+	if len(among) <= prefetch.Few || l.prefetched >= l.used+2*low && (l.prefetched-l.used)%2 == 0 {
+		return
+	}
+	if l.prefetched < l.used || (l.prefetched-l.used)%2 != 0 {
+		l.prefetched = l.used
+	}
+	var met [samples]*trust.Machine
+	var needs [samples]float64
+	for i := range met {
+		place, _ := bits.Mul64(*l.at(l.prefetched), uint64(len(among)))
+		met[i], needs[i] = among[place], float64(*l.at(l.prefetched + 1)%(1<<53))/(1<<53)
+		l.prefetched += 2
+		prefetch.Of(met[i])
+	}
+	agents := make([]*agent, 0, samples)
+	for i, m := range met {
+		if needs[i] <= draw.Weight(m) {
+			agents = append(agents, d.agentOf(m))
+		}
+	}
+	d.prefetchAgents(agents)
+	for _, a := range agents {
+		prefetchTasks(a.held)
 	}
 }

@@ -136,7 +136,9 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 	if t.firstIndex != 0 {
 		maxTries = max(min(maxTries, maxCandidates-len(t.passedOver)), 1)
 	}
+	d.prefetchDraws(&draw)
 	for g := range draw.Sample(samplesPerTry * max(maxTries, drawTries)) {
+		d.prefetchDraws(&draw)
 		a := d.agentOf(g.Machine())
 		if !d.preferred(a, t) {
 			continue
@@ -164,7 +166,6 @@ func (d *Dispatcher) workToPlace(t *task) float64 { return cmp.Or(d.likelySecond
 
 // finishOn returns in how many seconds the agent would have done some work of a task.
 func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
-	d.prefetchForecast(a.held)
 	q := d.queueOf(a)
 	return d.holdUp(a, t.work) + q.finish(t, work)
 }

@@ -89,24 +89,24 @@ func (b *Block) Affordable() bool {
 	return !b.SeeksPair() || b.spent.Total()+b.job.pairingOf(b.firstOwner, b.firstModel).price <= b.budget
 }
 
-// among returns the machines that the samples are taken from.
-func (d *Draw) among() []*Machine {
+// Among returns the machines that the samples are taken from.
+func (d *Draw) Among() []*Machine {
 	if d.arbiter {
 		return d.block.job.referee.arbiters
 	}
 	return d.block.job.roster.machines
 }
 
-// weight returns the chance that a sample which meets the machine goes on to consider it.
-func (d *Draw) weight(m *Machine) float64 { return d.block.job.survey.Weight(m.asMember(), d.kind) }
+// Weight returns the chance that a sample which meets the machine goes on to consider it.
+func (d *Draw) Weight(m *Machine) float64 { return d.block.job.survey.Weight(m.asMember(), d.kind) }
 
 func (d *Draw) urn() draw.Urn[*Machine] {
 	b, r := d.block, d.block.job.referee
 	u := draw.Urn[*Machine]{
-		Agents: d.among(), Random: r.random, Price: d.price,
+		Agents: d.Among(), Random: r.random, Price: d.price,
 		Weight: func(m *Machine) float64 {
 			r.samples++
-			return d.weight(m)
+			return d.Weight(m)
 		},
 		Eligible: func(m *Machine) bool { return d.isEligible(m) && !d.vetoesFreely(m) },
 	}
