@@ -33,7 +33,9 @@ type agent struct {
 	owed               []*lease // drawn for it and not sent, in the order that they will be
 	uncounted          []*lease // answered, and not yet applied
 	heldWork, owedWork float64
-	loads              []load
+	// dueAt is when the last of its running leases will be overdue, about.
+	dueAt float64
+	loads []load
 
 	// timedSpeed is what its last answers have shown, and speed what it is expected to have now.
 	timedSpeed, speed float64

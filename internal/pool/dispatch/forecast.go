@@ -187,6 +187,19 @@ func (d *Dispatcher) queueOf(a *agent) queue {
 	return q
 }
 
+// roughQueueOf reads none of the agent's leases while the leader is overloaded. All of them seem
+// late then, so each draw takes all its tries, and reading their leases would be a third of the leader's work.
+func (d *Dispatcher) roughQueueOf(a *agent) queue {
+	if !d.pace.overloaded {
+		return d.queueOf(a)
+	}
+	wait := d.absence(a)
+	if a.busySlots >= a.slots {
+		wait += a.heldWork/a.capacity()/2 + (lastStretch+overdueFactor)*max(d.now-a.dueAt, 0)
+	}
+	return queue{wait: wait, waitIfUrgent: wait, owedWork: a.owedWork, speed: a.speed, slots: a.slots}
+}
+
 // finish returns in how many seconds the agent would have done some work of a task. It runs the longest of
 // what it is owed first. So a new lease must be in time itself, and must leave all the others in time too.
 func (q *queue) finish(t *task, work float64) float64 {

@@ -4,7 +4,7 @@ package dispatch
 // at about the same time: a map with one for each of a million tasks would miss the caches at every look.
 type taskIndex map[uint64]*neighbours
 
-const shardsPerEntry = 32
+const shardsPerEntry = 126 // so that an entry takes 1 KiB
 
 type neighbours struct {
 	count int

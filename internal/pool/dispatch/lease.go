@@ -104,7 +104,10 @@ func (d *Dispatcher) owe(grant trust.Grant, t *task) {
 	a := l.agent
 	l.urgent = t.urgent()
 	at, ending := len(a.owed), t.work.outlook.horizon < maxWait/2*t.work.outlook.shardTime
-	for ; at > 0; at-- {
+	if ending {
+		prefetchLeases[leaseHead](a.owed)
+	}
+	for ; at > 0 && (ending || l.urgent); at-- {
 		other := a.owed[at-1]
 		if other.urgent && !l.urgent || other.urgent == l.urgent && (!ending || other.job != l.job || other.work >= l.work) {
 			break
@@ -170,9 +173,10 @@ func (d *Dispatcher) startNext(a *agent) {
 			return
 		}
 		width := a.widthOf(l.span)
+		a.dueAt = max(a.dueAt, l.startedAt+unknownSlack*l.work/a.speed+latency)
 		a.busySlots, a.booked = a.busySlots+width, a.booked+l.memory*uint64(width)
 	}
-	a.busySlots, a.booked, a.aside, a.heldWork = 0, 0, 0, 0
+	a.busySlots, a.booked, a.aside, a.heldWork, a.dueAt = 0, 0, 0, 0, 0
 	for _, l := range a.held {
 		a.heldWork += l.work
 		if l.running() {

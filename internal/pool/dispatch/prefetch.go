@@ -75,6 +75,16 @@ func (d *Dispatcher) prefetchAgents(agents []*agent) {
 	}
 }
 
+func prefetchWorkersOf(agents []*agent) {
+	for _, a := range agents {
+		prefetch.Of(a)
+		prefetch.Of(a.Worker)
+	}
+	for _, a := range agents {
+		a.Prefetch()
+	}
+}
+
 func prefetchLeases[Part any](leases []*lease) {
 	for _, l := range leases {
 		prefetch.As[Part](l)
@@ -136,6 +146,10 @@ func (d *Dispatcher) prefetchDraws(draw *trust.Draw) {
 		if needs[i] <= draw.Weight(m) {
 			agents = append(agents, d.agentOf(m))
 		}
+	}
+	if d.pace.overloaded { // see roughQueueOf
+		prefetchWorkersOf(agents)
+		return
 	}
 	d.prefetchAgents(agents)
 	for _, a := range agents {

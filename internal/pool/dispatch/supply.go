@@ -143,7 +143,7 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 		if !d.preferred(a, t) {
 			continue
 		}
-		if best.Machine() == nil && d.surelyInTime(a, t, work, allowed) {
+		if best.Machine() == nil && !d.pace.overloaded && d.surelyInTime(a, t, work, allowed) {
 			d.steps += a.stepsToQueue()
 			return g
 		}
@@ -158,7 +158,7 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 
 func (t *task) passOver(g trust.Grant) {
 	if g.Machine() != nil && t.firstIndex != 0 {
-		t.passedOver = append(t.passedOver, g)
+		t.passedOver = append(slices.Grow(t.passedOver, max(drawTries-len(t.passedOver), 0)), g)
 	}
 }
 
@@ -166,7 +166,7 @@ func (d *Dispatcher) workToPlace(t *task) float64 { return cmp.Or(d.likelySecond
 
 // finishOn returns in how many seconds the agent would have done some work of a task.
 func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
-	q := d.queueOf(a)
+	q := d.roughQueueOf(a)
 	return d.holdUp(a, t.work) + q.finish(t, work)
 }
 
