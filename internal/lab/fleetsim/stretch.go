@@ -216,17 +216,6 @@ func (s *Sim) time(order Order, parts int, upset Upset) timing {
 	return t
 }
 
-// firstShards returns how many of a job's first shards are all done, in whole pages.
-func (s *Sim) firstShards(j *Job) (shards uint64) {
-	if s.leader == nil || s.Ledger().Job(j.ID) == nil {
-		return 0
-	}
-	record := s.Ledger().Job(j.ID)
-	for page := 0; !record.Blank() && page < record.Pages() && record.Page(page).Settled(); page++ {
-		shards = record.Page(page).Span().End()
-	}
-	return shards
-}
 
 // submitParts splits an order among some analysts, and returns a job that stands for all of them.
 func (s *Sim) submitParts(order Order, parts int) *Job {
@@ -272,4 +261,16 @@ func (s *Sim) beginLongStalls() {
 	s.config.Delays.Silence = stallPatience * shardTime
 	length := s.config.Delays.Silence + dispatch.ReconnectSeconds*time.Second + shardTime
 	s.atRandom(stalledShare*float64(time.Hour)/float64(length), func(m *machine) { m.freeze(length) })
+}
+
+// firstShards returns how many of a job's first shards its provisional outputs cover.
+func (s *Sim) firstShards(j *Job) uint64 {
+	if s.leader == nil || s.Ledger().Job(j.ID) == nil || s.Ledger().Job(j.ID).Blank() {
+		return 0
+	}
+	pieces := s.Ledger().FirstPieces(s.Ledger().Job(j.ID))
+	if len(pieces) == 0 {
+		return 0
+	}
+	return pieces[len(pieces)-1].Span.End()
 }

@@ -134,6 +134,12 @@ func (p *page) doneTo(span reduce.Block, done func(*block) bool) uint64 {
 	return next
 }
 
+// mayBeShown is also true of a block that had a quorum until one of its voters was caught on another. Such a block is
+// almost always right, and is checked again before the seal. Without it, each catch would set provisional outputs back to nothing.
+func (j *Job) mayBeShown(b *block) bool {
+	return hasValue(b) && (b.Settled || b.Accepted && j.stored(b, int(b.Winner)-1))
+}
+
 // FirstPieces returns the values of as many of a job's first shards as are all done.
 func (book *valueBook) FirstPieces(j *Job) []Piece {
 	pieces := j.KeptPieces()
@@ -147,7 +153,7 @@ func (book *valueBook) FirstPieces(j *Job) []Piece {
 			continue
 		}
 		next := p.span.Start
-		for piece := range p.pieces(p.span, values, settledOnValue) {
+		for piece := range p.pieces(p.span, values, j.mayBeShown) {
 			if piece.Span.Start != next {
 				return pieces
 			}
