@@ -43,7 +43,6 @@ type agent struct {
 	lastProbation     ledger.BlockRef
 	shun              shun
 	restUntil         float64
-	isAway            bool
 	isHungry          bool
 	// exposed is set once a hunt has shown it to repeat another's lie, which needs no second hunt.
 	exposed bool
@@ -186,17 +185,6 @@ func (d *Dispatcher) Detach(now time.Duration, id ledger.WorkerID) {
 	}
 	a.attached, a.stoppedAt = false, d.now
 	d.referee.Disconnect(&a.Machine)
-	if !a.isAway {
-		a.isAway, d.away = true, append(d.away, a)
-	}
-}
-
-// forgetAway leaves the agents that may be back in a moment.
-func (d *Dispatcher) forgetAway() {
-	d.away = slices.DeleteFunc(d.away, func(a *agent) bool {
-		a.isAway = !a.attached && d.now-a.stoppedAt < ReconnectSeconds
-		return !a.isAway
-	})
 }
 
 // dismiss gives all of an agent's leases to others.

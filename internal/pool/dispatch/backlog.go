@@ -39,19 +39,24 @@ func (q *backlog) startsBefore(shard uint64) bool {
 	return len(q.spans) > 0 && q.spans[0].Start < shard
 }
 
-func findBacklog(j *ledger.Job) (q backlog) {
-	for number := range j.Pages() {
-		p := j.Page(number)
+// readLedger finds the job's uncut shards, and puts its open blocks in the backlog.
+func (w *work) readLedger() {
+	w.uncut = newUncut(w.contract.Shards, w.job.Page(0).Span().Size())
+	for number := range w.job.Pages() {
+		p := w.job.Page(number)
 		if p.Settled() {
 			continue
 		}
+		next := p.Span().Start
 		for b := range p.Blocks() {
+			w.uncut.add(gap{next, b.Span().Start})
+			next = b.Span().End()
 			if !b.Settled() {
-				q.add(b.Span())
+				w.backlog.add(b.Span())
 			}
 		}
+		w.uncut.add(gap{next, p.Span().End()})
 	}
-	return q
 }
 
 // catchUp draws for some of the blocks that wait, or are in a backlog. The jobs that have any share one call's worth.

@@ -47,9 +47,9 @@ func (d *Dispatcher) checkWork(w *work) error {
 
 // checkCuts checks that each shard is in exactly one gap, task, settled block or block of the backlog.
 func (d *Dispatcher) checkCuts(w *work) error {
-	gaps, uncut := slices.Concat(w.uncut.gaps...), w.uncut.shards
-	for _, g := range gaps {
-		uncut -= g.end - g.start
+	gaps, uncut := []gap{}, w.uncut.shards
+	for g, found := w.uncut.from(0); found; g, found = w.uncut.from(g.end) {
+		gaps, uncut = append(gaps, g), uncut-(g.end-g.start)
 	}
 	for _, n := range w.byStart {
 		for _, t := range n.tasks {
@@ -86,7 +86,7 @@ func (d *Dispatcher) checkAgent(a *agent) error {
 	leases := slices.Concat(a.owed, a.held, a.uncounted)
 	for _, l := range leases {
 		t := l.task
-		if t.place < 0 || !slices.Contains(t.leases, l) || cmp.Or(d.workByID[t.work.id], d.retiringWork(t.work.id)) != t.work || find(leases, t.work.id, t.span) != l {
+		if t.place < 0 || !slices.Contains(t.leases, l) || t.work.retired && len(d.unswept) == 0 || find(leases, t.work.id, t.span) != l {
 			return fmt.Errorf("worker %d has a stray or second lease of %v", a.ID(), t.span)
 		}
 	}

@@ -1,7 +1,5 @@
 package dispatch
 
-import "github.com/tidepool-compute/tidepool/reduce"
-
 const (
 	// minTimings is how many shards' times make a mean worth acting on.
 	minTimings = 8
@@ -47,9 +45,7 @@ type costs struct {
 	dearest int
 }
 
-func (w *work) regionOf(span reduce.Block) *region {
-	return &w.costs.regions[w.uncut.regionOf(span.Start)]
-}
+func (w *work) regionOf(shard uint64) *region { return &w.costs.regions[w.uncut.regionOf(shard)] }
 
 // shardSeconds returns the mean work in one of the job's shards, or zero if that is not known yet.
 func (w *work) shardSeconds() float64 {
@@ -100,7 +96,7 @@ func (d *Dispatcher) secondsLeft(w *work) float64 {
 	runs, seconds := d.runsPerShard(w), float64(w.backlog.shards)*w.shardSeconds()
 	for i := range w.costs.regions {
 		r := &w.costs.regions[i]
-		seconds += r.measured + float64((int64(w.uncut.regions[i].shards)+r.firstRuns)*runs+r.laterRuns)*w.shardSecondsIn(r)
+		seconds += r.measured + float64((int64(w.uncut.inRegion[i])+r.firstRuns)*runs+r.laterRuns)*w.shardSecondsIn(r)
 	}
 	return max(seconds, 0)
 }
@@ -111,20 +107,20 @@ const (
 	dearer = 1.5
 )
 
-// regionsToCut returns where the job's next block should come from, and where the next in order is. Two
-// blocks in three are that one, so that the job's finished first shards grow steadily. The rest are scouts,
+// placeToCut returns from which shard on the job's next block should come. Two blocks in three are the
+// next in order, so that the job's finished first shards grow steadily. The rest are scouts,
 // and then come from the dearest region, because a job that ends on its longest shards ends slowly.
 // A job with large values keeps to the order, since a value takes room until its neighbours are done.
-func (w *work) regionsToCut() (wanted, inOrder int) {
-	c, inOrder := &w.costs, w.uncut.regionOf(w.uncut.next())
+func (w *work) placeToCut(inOrder uint64) uint64 {
+	c, u := &w.costs, &w.uncut
 	switch scouted := w.cuts / 3 % len(c.regions); {
-	case w.cuts%3 != 1 || w.job.Bulky() || w.job.Order().Abreast || w.runsTo() < w.contract.Shards || w.uncut.skipsHoles():
-	case c.regions[scouted].scouts < scoutsPerRegion && w.uncut.regions[scouted].shards > 0:
-		return scouted, inOrder
-	case w.uncut.regions[c.dearest].shards > 0 && w.shardSecondsIn(&c.regions[c.dearest]) > dearer*w.shardSecondsIn(&c.regions[inOrder]):
-		return c.dearest, inOrder
+	case w.cuts%3 != 1 || w.job.Bulky() || w.job.Order().Abreast || w.runsTo() < w.contract.Shards || u.skipTo > 0:
+	case c.regions[scouted].scouts < scoutsPerRegion && u.inRegion[scouted] > 0:
+		return uint64(scouted) * u.regionShards
+	case u.inRegion[c.dearest] > 0 && w.shardSecondsIn(&c.regions[c.dearest]) > dearer*w.shardSecondsIn(w.regionOf(inOrder)):
+		return uint64(c.dearest) * u.regionShards
 	}
-	return inOrder, inOrder
+	return inOrder
 }
 
 func (w *work) compareRegions() {
@@ -133,7 +129,7 @@ func (w *work) compareRegions() {
 		if r.count >= minTimings {
 			sum, timed = sum+r.value, timed+1
 		}
-		if w.uncut.regions[i].shards > 0 && (r.value > c.regions[c.dearest].value || w.uncut.regions[c.dearest].shards == 0) {
+		if w.uncut.inRegion[i] > 0 && (r.value > c.regions[c.dearest].value || w.uncut.inRegion[c.dearest] == 0) {
 			c.dearest = i
 		}
 	}

@@ -61,7 +61,6 @@ type Dispatcher struct {
 
 	agents   []*agent           // by worker id
 	rosters  map[string]*roster // of attached agents, by group; "" has them all
-	away     []*agent           // lately detached
 	expected []*trust.Machine   // room for a draw's
 	hungry   []*agent           // had room when there was nothing for them
 	toFeed   float64            // how many of them are due to be offered fresh work
@@ -72,8 +71,8 @@ type Dispatcher struct {
 
 	work    []*work // in order of submission
 	running int     // of those jobs
-	// retiring are no longer among them, and still have tasks.
-	retiring []*work
+	// unswept are the agents that may still have leases of a job that is no longer among them.
+	unswept []*agent
 	// anyUncut is false only if no job has fresh work.
 	anyUncut bool
 	workByID map[uint64]*work
@@ -126,13 +125,11 @@ func (d *Dispatcher) Start(now time.Duration) {
 	}
 	for _, w := range d.work {
 		w.begin(d.now)
+		w.skipHoles()
 		d.recruit(w)
 	}
 	d.refreshCensus()
 	d.assessAll()
-	for _, w := range d.work {
-		w.uncut.skipHoles(d.now + ReconnectSeconds)
-	}
 	d.catchUp()
 	d.offerWork()
 }
@@ -198,8 +195,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.lastTick, d.stride = d.now, d.pace.pass(elapsed, min(elapsed, 2*d.stride+latency))
 	d.askForRecount()
 	d.fundHunts(elapsed)
-	d.forgetAway()
-	d.goOnRetiring()
+	d.sweep()
 	d.moveUpLines()
 	d.weighAnalysts()
 	d.refreshCensus()
@@ -208,8 +204,8 @@ func (d *Dispatcher) Tick(now time.Duration) {
 
 	steps, tasks, feedPeriod := stepsPerSecond*d.stride, 0, never
 	for _, w := range d.work {
-		if d.now >= w.uncut.rewindAt {
-			w.uncut.rewind()
+		if d.now >= d.ledSince+ReconnectSeconds {
+			w.uncut.skipTo = 0
 		}
 		d.recruit(w)
 		tasks += len(w.tasks)

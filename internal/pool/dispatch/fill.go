@@ -102,10 +102,11 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 			if !w.hasFreshWork() || !d.mayTake(a, w) || !a.isReadyFor(w) || d.mustAwaitConfirmers(a, w) || d.mustAwaitScouts(w) {
 				continue
 			}
-			wanted, inOrder := w.regionsToCut()
-			for _, region := range []int{wanted, inOrder} {
-				if cost := w.shardSecondsIn(&w.costs.regions[region]); d.fits(a, w, cost) {
-					return d.assign(a, d.cut(w, region, d.levelFor(a, w, cost)))
+			inOrder := w.uncut.next()
+			for _, from := range []uint64{w.placeToCut(inOrder), inOrder} {
+				cost := w.shardSecondsIn(w.regionOf(from))
+				if d.fits(a, w, cost) {
+					return d.assign(a, d.cut(w, from, d.levelFor(a, w, cost)))
 				}
 			}
 		}
@@ -113,10 +114,10 @@ func (d *Dispatcher) freshLease(a *agent) *lease {
 	return nil
 }
 
-func (d *Dispatcher) cut(w *work, region int, level uint8) *task {
+func (d *Dispatcher) cut(w *work, from uint64, level uint8) *task {
 	w.lastCut, w.analyst.lastCut, d.lastCost = d.now, d.now, cmp.Or(w.shardSeconds(), d.lastCost)
 	w.cuts++
-	t := d.addTask(w, w.uncut.cut(region, w.keptLevel(level)))
+	t := d.addTask(w, w.uncut.cut(from, w.keptLevel(level)))
 	w.takeTurns()
 	t.scout = t.region.scouts < scoutsPerRegion
 	if t.scout {

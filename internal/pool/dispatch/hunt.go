@@ -148,7 +148,7 @@ func (d *Dispatcher) narrow(h *hunt) {
 			return
 		}
 		for range partWitnesses {
-			trial := &task{work: h.work, span: span, region: h.work.regionOf(span), side: true, hunt: h}
+			trial := &task{work: h.work, span: span, region: h.work.regionOf(span.Start), side: true, hunt: h}
 			h.work.trust.Open(&trial.Block, span)
 			if other := d.choose(trial).Machine(); other != nil {
 				h.track(d.probe(h, d.agentOf(other), span, true))

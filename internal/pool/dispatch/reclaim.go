@@ -106,8 +106,7 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	}
 	if !waits {
 		w := short.work[fresh]
-		_, inOrder := w.regionsToCut()
-		d.send(d.assign(a, d.cut(w, inOrder, 0)))
+		d.send(d.assign(a, d.cut(w, w.uncut.next(), 0)))
 	}
 	d.fill(a)
 	return true
@@ -119,7 +118,7 @@ func (d *Dispatcher) giveBack(l *lease) {
 	d.withdraw(l)
 	if t.place >= 0 && !t.side && t.trouble == nil && len(t.leases) == 0 && !t.work.job.Block(t.span).Exists() {
 		d.dropTask(t)
-		t.work.uncut.putBack(t.span)
+		t.work.uncut.add(wholeGap(t.span))
 		d.anyUncut = true
 	}
 	d.supply(t)

@@ -6,13 +6,18 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
-// A job that is paused, stopped or cancelled may have a million leases, and to end them all at once
-// would hold the leader for a second. Its agents hear at once that the job has no more. But its tasks are
-// dropped a few at each tick, and an agent sheds what it still has of them before anything else is done with it.
+// A job that is paused, stopped or cancelled may have a million leases, and to end them all at once would hold
+// the leader for a second. Its agents hear at once that the job has no more. But a large job's leases stay on record until
+// a sweep of the fleet comes by, or until their agents are next dealt with.
 
 func (d *Dispatcher) retire(w *work) {
-	w.retired, d.retiring = true, append(d.retiring, w)
-	d.dropTasks(w, leasesPerCall)
+	w.retired = true
+	if len(w.tasks) > leasesPerCall {
+		d.unswept = d.agents
+	}
+	for 0 < len(w.tasks) && len(w.tasks) <= leasesPerCall {
+		d.dropTask(w.tasks[0])
+	}
 	d.work = slices.DeleteFunc(d.work, func(other *work) bool { return other == w })
 	delete(d.workByID, w.id)
 	d.discharge(w)
@@ -20,46 +25,23 @@ func (d *Dispatcher) retire(w *work) {
 	w.job.Shrink()
 }
 
-func (d *Dispatcher) goOnRetiring() {
-	if len(d.retiring) > 0 {
-		d.dropTasks(d.retiring[0], leasesPerCall)
-		d.toFeed = float64(len(d.hungry))
+func (d *Dispatcher) sweep() {
+	for leases := 0; len(d.unswept) > 0 && leases < leasesPerCall; d.unswept = d.unswept[1:] {
+		if a := d.unswept[0]; a != nil {
+			leases += 1 + len(a.held) + len(a.owed)
+			d.fill(a)
+		}
 	}
 }
 
-// finishRetiring is for a job that is resumed, whose new leases must not be taken for its old ones.
-func (d *Dispatcher) finishRetiring(job uint64) {
-	if w := d.retiringWork(job); w != nil {
-		d.dropTasks(w, len(w.tasks))
-	}
-}
-
-func (d *Dispatcher) retiringWork(job uint64) *work {
-	if at := slices.IndexFunc(d.retiring, func(w *work) bool { return w.id == job }); at >= 0 {
-		return d.retiring[at]
-	}
-	return nil
-}
-
-func (d *Dispatcher) dropTasks(w *work, most int) {
-	for ; most > 0 && len(w.tasks) > 0; most-- {
-		d.dropTask(w.tasks[len(w.tasks)-1])
-	}
-	if len(w.tasks) == 0 {
-		d.retiring = slices.DeleteFunc(d.retiring, func(other *work) bool { return other == w })
-	}
-}
-
-// shed withdraws the agent's leases of retired jobs.
+// shed withdraws the agent's leases of retired jobs. It comes before all else that is done with an agent.
 func (d *Dispatcher) shed(a *agent) {
-	if len(d.retiring) == 0 || a == nil {
+	if len(d.unswept) == 0 || a == nil {
 		return
 	}
-	for _, leases := range [][]*lease{a.owed, a.held, a.uncounted} {
-		for _, l := range slices.Backward(slices.Clone(leases)) {
-			if d.retiringWork(l.job) != nil {
-				d.withdraw(l)
-			}
+	for _, l := range slices.Concat(a.owed, a.held, a.uncounted) {
+		if l.task.work.retired {
+			d.withdraw(l)
 		}
 	}
 }

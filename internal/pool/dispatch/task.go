@@ -86,7 +86,7 @@ func (w *work) list(t *task) *task {
 	if t.side {
 		w.sideSpans[t.span]++
 	}
-	t.region, w.tasks = w.regionOf(t.span), append(w.tasks, t)
+	t.region, w.tasks = w.regionOf(t.span.Start), append(w.tasks, t)
 	return t
 }
 
@@ -171,20 +171,19 @@ func (d *Dispatcher) reconsider(ref ledger.BlockRef) {
 // yield makes way for a block that this leader did not cut: an answer to an
 // earlier leader's lease reached the log first, and the log decides.
 func (d *Dispatcher) yield(w *work, span reduce.Block) {
-	page := w.job.PageOf(span.Start)
 	giveWay := func(start uint64) {
 		if t := w.byStart.at(start); t != nil && t.span.End() > span.Start {
 			d.dropTask(t)
-			w.uncut.putBack(t.span)
+			w.uncut.add(wholeGap(t.span))
 		}
 	}
-	for level := span.Level + 1; level <= page.Span().Level; level++ {
+	for level := span.Level + 1; level <= w.job.PageOf(span.Start).Span().Level; level++ {
 		giveWay(span.Start >> level << level)
 	}
 	for start := span.Start; start < span.End(); start++ {
 		giveWay(start)
 	}
-	w.uncut.remove(page.Number(), span)
+	w.uncut.remove(span)
 }
 
 // recount copies what the ledger says of an unsettled block into its task.

@@ -92,7 +92,7 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 		return true
 	}
 	untried := func(a *agent) bool {
-		return a != nil && (a.attached || a.isAway) && a.MayVote() && t.work.trust.Suits(&a.Machine) &&
+		return a != nil && (a.attached || d.now-a.stoppedAt < ReconnectSeconds) && a.MayVote() && t.work.trust.Suits(&a.Machine) &&
 			!slices.Contains(trouble.abstained, a.Owner()) && !t.HasHeard(a.Owner())
 	}
 	return len(trouble.abstained) >= quorum.Full && !slices.ContainsFunc(d.agents, untried)

@@ -2,176 +2,96 @@ package dispatch
 
 import (
 	"cmp"
-	"slices"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/RaduBerinde/btreemap"
+
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A gap is the shards from start up to end.
+// A gap is the shards from start up to end. It lies within one of the job's pages, and so within one region.
 type gap struct{ start, end uint64 }
-
-// uncut is the shards of a job that are in no block and no lease. It is kept by
-// page, so that no change moves more than a page's gaps.
-type uncut struct {
-	job    *ledger.Job
-	gaps   [][]gap
-	shards uint64
-	// Each region is a run of pagesPerRegion pages, and is cut in order.
-	regions        []uncutRegion
-	pagesPerRegion int
-	// No region before first has a shard to cut now. Cutting starts again from the beginning at rewindAt.
-	first    int
-	rewindAt float64
-}
-
-type uncutRegion struct {
-	shards uint64
-	page   int // where cutting goes on
-}
-
-func findUncut(j *ledger.Job) uncut {
-	u := uncut{job: j, gaps: make([][]gap, j.Pages())}
-	regions := int(max(1, min(j.Contract().Shards/minRegionShards, maxRegions)))
-	u.pagesPerRegion = (j.Pages() + regions - 1) / regions
-	u.regions = make([]uncutRegion, (j.Pages()+u.pagesPerRegion-1)/u.pagesPerRegion)
-	u.startOver()
-	for number := range j.Pages() {
-		p := j.Page(number)
-		if p.Settled() {
-			continue
-		}
-		next := p.Span().Start
-		for span := range p.Spans() {
-			u.add(p.Number(), gap{next, span.Start})
-			next = span.End()
-		}
-		u.add(p.Number(), gap{next, p.Span().End()})
-	}
-	return u
-}
-
-func (u *uncut) add(page int, g gap) {
-	if g.start < g.end {
-		at, _ := slices.BinarySearchFunc(u.gaps[page], g.start, compareGapStart)
-		u.gaps[page] = slices.Insert(u.gaps[page], at, g)
-		u.count(page, g.end-g.start)
-	}
-}
-
-func compareGapStart(g gap, start uint64) int { return cmp.Compare(g.start, start) }
-
-// count adds to the shards of a page. It may wrap around, to take some away.
-func (u *uncut) count(page int, shards uint64) {
-	u.shards += shards
-	u.regions[page/u.pagesPerRegion].shards += shards
-}
-
-func (u *uncut) regionOf(shard uint64) int { return u.job.PageOf(shard).Number() / u.pagesPerRegion }
-
-// skipHoles puts off the gaps in pages that have blocks. After a change of leader they may
-// be leased to agents that have yet to reconnect.
-func (u *uncut) skipHoles(until float64) {
-	u.rewindAt = until
-	for i := range u.regions {
-		r := &u.regions[i]
-		r.page = min((i+1)*u.pagesPerRegion, len(u.gaps))
-		for r.page > i*u.pagesPerRegion && slices.Equal(u.gaps[r.page-1], []gap{wholeGap(u.job.Page(r.page - 1).Span())}) {
-			r.page--
-		}
-	}
-}
-
-func (u *uncut) skipsHoles() bool { return u.rewindAt != 0 }
 
 func wholeGap(span reduce.Block) gap { return gap{span.Start, span.End()} }
 
-func (u *uncut) rewind() {
-	if u.skipsHoles() {
-		u.startOver()
+// uncut is the shards of a job that are in no block and no lease. A new leader
+// may find a million gaps between the blocks, and an agent's lease in each.
+type uncut struct {
+	starts *btreemap.BTreeMap[uint64, uint64] // of the gaps, by their ends
+	shards uint64
+	// inRegion counts them for each run of regionShards.
+	inRegion     []uint64
+	regionShards uint64
+	// Cutting goes on from skipTo, while there are any from there on.
+	skipTo uint64
+}
+
+func newUncut(shards, pageShards uint64) uncut {
+	const degree = 32
+	pages := (shards-1)/pageShards + 1
+	regions := max(1, min(shards/minRegionShards, maxRegions))
+	regionShards := ((pages-1)/regions + 1) * pageShards
+	return uncut{
+		starts:   btreemap.New[uint64, uint64](degree, cmp.Compare),
+		inRegion: make([]uint64, (shards-1)/regionShards+1), regionShards: regionShards,
 	}
 }
 
-func (u *uncut) startOver() {
-	u.first, u.rewindAt = 0, 0
-	for i := range u.regions {
-		u.regions[i].page = i * u.pagesPerRegion
+func (u *uncut) regionOf(shard uint64) int { return int(shard / u.regionShards) }
+
+func (u *uncut) add(g gap) {
+	if g.start < g.end {
+		u.starts.ReplaceOrInsert(g.end, g.start)
+		u.shards += g.end - g.start
+		u.inRegion[u.regionOf(g.start)] += g.end - g.start
 	}
 }
 
-// seek moves a region on to its next page with a gap, and reports whether it has one.
-func (u *uncut) seek(region int) bool {
-	r, end := &u.regions[region], min((region+1)*u.pagesPerRegion, len(u.gaps))
-	for r.page < end && len(u.gaps[r.page]) == 0 {
-		r.page++
+// from returns the first gap that ends after a shard.
+func (u *uncut) from(shard uint64) (_ gap, found bool) {
+	for end, start := range u.starts.Ascend(btreemap.GT(shard), btreemap.Max[uint64]()) {
+		return gap{start, end}, true
 	}
-	return r.page < end
+	return gap{}, false
 }
 
 // next returns the shard that is next in order. There must be one.
 func (u *uncut) next() uint64 {
-	for !u.seek(u.first) {
-		u.first++
-		if u.first == len(u.regions) {
-			u.startOver()
-		}
+	g, found := u.from(u.skipTo)
+	if !found {
+		u.skipTo = 0
+		g, _ = u.from(0)
 	}
-	return u.gaps[u.regions[u.first].page][0].start
+	return g.start
 }
 
-// cut removes and returns a region's next block of at most a level. There must be one.
-func (u *uncut) cut(region int, maxLevel uint8) reduce.Block {
-	u.seek(region)
-	page := u.regions[region].page
-	first := &u.gaps[page][0]
-	span := reduce.Largest(first.start, first.end, maxLevel)
-	u.count(page, -span.Size())
-	if span.End() < first.end {
-		first.start = span.End()
-	} else {
-		u.gaps[page] = u.gaps[page][1:]
-	}
+// cut removes and returns the next block from a shard on, of at most a level. There must be one.
+func (u *uncut) cut(shard uint64, maxLevel uint8) reduce.Block {
+	g, _ := u.from(shard)
+	span := reduce.Largest(g.start, g.end, maxLevel)
+	u.remove(span)
 	return span
 }
 
 // claim removes span if all of it is uncut, and reports whether it was.
 func (u *uncut) claim(span reduce.Block) bool {
-	page := u.job.PageOf(span.Start).Number()
-	if u.overlap(page, span) < span.Size() {
-		return false
+	for next := span.Start; next < span.End(); {
+		g, found := u.from(next)
+		if !found || g.start > next {
+			return false
+		}
+		next = g.end
 	}
-	u.remove(page, span)
+	u.remove(span)
 	return true
 }
 
-func (u *uncut) overlap(page int, span reduce.Block) (shards uint64) {
-	for _, g := range u.gaps[page] {
-		if start, end := max(g.start, span.Start), min(g.end, span.End()); start < end {
-			shards += end - start
-		}
-	}
-	return shards
-}
-
 // remove takes out whatever part of span is uncut.
-func (u *uncut) remove(page int, span reduce.Block) {
-	u.count(page, -u.overlap(page, span))
-	var kept []gap
-	for _, g := range u.gaps[page] {
-		if g.start < span.Start {
-			kept = append(kept, gap{g.start, min(g.end, span.Start)})
-		}
-		if g.end > span.End() {
-			kept = append(kept, gap{max(g.start, span.End()), g.end})
-		}
+func (u *uncut) remove(span reduce.Block) {
+	for g, found := u.from(span.Start); found && g.start < span.End(); g, found = u.from(span.Start) {
+		u.starts.Delete(g.end)
+		u.shards -= g.end - g.start
+		u.inRegion[u.regionOf(g.start)] -= g.end - g.start
+		u.add(gap{g.start, span.Start})
+		u.add(gap{span.End(), g.end})
 	}
-	u.gaps[page] = kept
-}
-
-// putBack returns a span that was cut, and will not be run as it is.
-func (u *uncut) putBack(span reduce.Block) {
-	page := u.job.PageOf(span.Start).Number()
-	u.add(page, wholeGap(span))
-	region := page / u.pagesPerRegion
-	u.first, u.regions[region].page = min(u.first, region), min(u.regions[region].page, page)
 }

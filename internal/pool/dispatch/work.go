@@ -84,16 +84,15 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 }
 
 func (d *Dispatcher) addWork(j *ledger.Job) {
-	d.finishRetiring(j.ID())
 	d.out.Begin(j.ID())
-	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, uncut: findUncut(j), roster: d.roster(j.Order().Group)}
+	w := &work{id: j.ID(), job: j, contract: j.Contract(), byStart: taskIndex{}, roster: d.roster(j.Order().Group)}
 	w.trust = d.referee.NewJob(j, isHeavy(w.contract))
-	w.backlog = findBacklog(j)
+	w.readLedger()
 	w.confinedTo = math.MaxUint64
 	w.sideSpans = map[reduce.Block]int{}
 	w.rests = map[ledger.WorkerID]rest{}
 	w.begin(d.now)
-	w.costs = costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, regions: make([]region, len(w.uncut.regions))}
+	w.costs = costs{all: mean{j.ShardSeconds(), float64(j.TimedShards())}, regions: make([]region, len(w.uncut.inRegion))}
 	d.work = append(d.work, w)
 	d.workByID[w.id] = w
 	if j.Order().Abreast {
@@ -121,6 +120,16 @@ func (w *work) begin(now float64) {
 	w.began, w.lastCut, w.throughput = now, now, throughput{share: 1, since: now}
 }
 
+// skipHoles puts off the gaps between the blocks that an earlier leader cut in order. They may
+// be leased to agents that have yet to reconnect. It goes on at the first whole page after those.
+func (w *work) skipHoles() {
+	g, found := w.uncut.from(0)
+	for found && g != wholeGap(w.job.PageOf(g.start).Span()) {
+		g, found = w.uncut.from(w.job.PageOf(g.start).Span().End())
+	}
+	w.uncut.skipTo = g.start
+}
+
 // runsPerShard returns how many runs an uncut shard will take, if all goes well.
 func (d *Dispatcher) runsPerShard(w *work) int64 {
 	switch {
@@ -140,7 +149,7 @@ func (w *work) hasFreshWork() bool {
 	case w.runsTo() == math.MaxUint64:
 		return len(w.waiting) <= maxWaitingTasks
 	}
-	w.uncut.rewind()
+	w.uncut.skipTo = 0
 	return w.uncut.next() < w.runsTo()
 }
 

@@ -38,7 +38,7 @@ func TestALargePageKeepsBlocksThatAreCutInAnyOrder(t *testing.T) {
 				if !slices.Equal(p.blocks(), all) || !bytes.Equal(p.encode(), marshal(recordOf(7, all))) {
 					t.Fatalf("seed %d: after %d tries, the page does not list its %d blocks in order", seed, try, len(all))
 				}
-				if spans := slices.Collect(Page{p}.Spans()); len(spans) != len(all) {
+				if spans := slices.Collect(Page{p}.Blocks()); len(spans) != len(all) {
 					t.Fatalf("seed %d: after %d tries, a new leader would see %d of the page's %d blocks", seed, try, len(spans), len(all))
 				}
 			}

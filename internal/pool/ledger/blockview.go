@@ -51,17 +51,6 @@ func (p Page) Blocks() iter.Seq[Block] {
 	}
 }
 
-// Spans returns those of the blocks of a page that is not settled, in order. It reads none of the blocks.
-func (p Page) Spans() iter.Seq[reduce.Block] {
-	return func(yield func(reduce.Block) bool) {
-		for _, span := range p.page.listed.join(p.page.late).spans {
-			if !yield(span.unpack()) {
-				return
-			}
-		}
-	}
-}
-
 // FailsAt returns where the first block that is settled on a failure starts, or the largest number if none is.
 func (j *Job) FailsAt() uint64 {
 	if j.lowestFailure == nil {
