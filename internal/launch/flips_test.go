@@ -7,13 +7,22 @@ import (
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/mutant"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 )
 
-// addsWrongly builds a program that flips a bit of every value that it adds up.
-func addsWrongly(t *testing.T) (program string) {
-	const flipAfterTheHashCheck = "value = bytes.Clone(value)\nvalue[0] ^= 2\nreturn folder.AddEncoded(piece.Span, value)\n})\nif err != nil {\nreturn err"
-	return pooltest.Planted(t, "internal/keeper/keeper.go", `return folder.AddEncoded\(piece.Span, value\)\s+}\)\s+if err != nil {\s+return err`, flipAfterTheHashCheck)
+const addsWrongly, trustsTooSoon = "adds-wrongly", "trusts-too-soon"
+
+var plantedBugs = mutant.Bugs{
+	// It flips a bit of every value that it adds up, after it has checked the hash.
+	addsWrongly: {{
+		File:  "internal/keeper/keeper.go",
+		Sound: "}\n\t\treturn folder.AddEncoded(piece.Span, value)", Broken: "}\nreturn folder.AddEncoded(piece.Span, append([]byte{value[0] ^ 2}, value[1:]...))",
+	}},
+	trustsTooSoon: {{
+		File:  "internal/pool/ledger/trust.go",
+		Sound: "w.CurrentStreak() >= book.StreakNeeded(w)", Broken: "w.CurrentStreak() >= book.StreakNeeded(w) || w.CurrentStreak() == 0",
+	}},
 }
 
 func TestACoordinatorThatAddsWronglyIsOverruledAndNamed(t *testing.T) {
@@ -22,7 +31,7 @@ func TestACoordinatorThatAddsWronglyIsOverruledAndNamed(t *testing.T) {
 	}
 	t.Parallel()
 	p := startRolling(t, pooltest.Program(t, "tidepool"))
-	p.restart("c1", addsWrongly(t))
+	p.restart("c1", pooltest.Planted(t, plantedBugs, addsWrongly))
 	p.awaitCoordinators()
 	for _, leader := range []string{"c2", "c1"} {
 		p.makeLeader(leader)

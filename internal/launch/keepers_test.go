@@ -35,7 +35,7 @@ func (p *rolling) addKeeper(name, program string) {
 
 func (p *rolling) awaitKeepers(names ...string) {
 	p.Helper()
-	pooltest.Eventually(p, "the keepers were "+strings.Join(names, ", "), func() bool {
+	p.await("the keepers were "+strings.Join(names, ", "), func() bool {
 		var pool client.Pool
 		return p.run(&pool, launch.OperatorFile, "pool", "status") && slices.Equal(pool.Keepers, names)
 	})
@@ -50,7 +50,7 @@ func TestAddedKeepersShareTheWorkAndMayFailInAnyWay(t *testing.T) {
 	p := startRolling(t, today)
 	p.addKeeper("k1", today)
 	p.addKeeper("k2", today)
-	p.addKeeper("k3", addsWrongly(t))
+	p.addKeeper("k3", pooltest.Planted(t, plantedBugs, addsWrongly))
 	p.awaitKeepers("k1", "k2", "k3")
 	p.finish(p.submit(mapJob(200)))
 	p.awaitFinding("arithmetic", "k3 was overruled")

@@ -79,16 +79,28 @@ func (p *rolling) run(into any, configFile string, args ...string) bool {
 	return json.Unmarshal(output, into) == nil && err == nil
 }
 
+// await is for a condition that runs a command. Asking without a rest would take a core from the pool.
+func (p *rolling) await(what string, holds func() bool) {
+	p.Helper()
+	pooltest.Eventually(p, what, func() bool {
+		held := holds()
+		if !held {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return held
+	})
+}
+
 // insist repeats a command until it succeeds, as it may meet an election.
 func (p *rolling) insist(into any, configFile string, args ...string) {
 	p.Helper()
-	pooltest.Eventually(p, fmt.Sprint(args, " succeeded"), func() bool { return p.run(into, configFile, args...) })
+	p.await(fmt.Sprint(args, " succeeded"), func() bool { return p.run(into, configFile, args...) })
 }
 
 // finding waits until `doctor` has something to say about a subject.
 func (p *rolling) finding(subject string) (found client.Finding) {
 	p.Helper()
-	pooltest.Eventually(p, "doctor spoke of "+subject, func() bool {
+	p.await("doctor spoke of "+subject, func() bool {
 		var diagnosis client.Diagnosis
 		p.run(&diagnosis, launch.OperatorFile, "doctor") // which fails if it finds a problem
 		at := slices.IndexFunc(diagnosis.Findings, func(f client.Finding) bool { return f.Subject == subject })
@@ -102,7 +114,7 @@ func (p *rolling) finding(subject string) (found client.Finding) {
 
 func (p *rolling) awaitFinding(subject, words string) {
 	p.Helper()
-	pooltest.Eventually(p, "doctor said "+words, func() bool { return strings.Contains(p.finding(subject).Message, words) })
+	p.await("doctor said "+words, func() bool { return strings.Contains(p.finding(subject).Message, words) })
 }
 
 func (p *rolling) awaitCoordinators() {

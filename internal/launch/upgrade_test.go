@@ -158,7 +158,7 @@ func TestALeaderWithOtherRulesIsFoundAndAnswersNoMore(t *testing.T) {
 	}
 	t.Parallel()
 	today := pooltest.Program(t, "tidepool")
-	planted := pooltest.Planted(t, "internal/pool/ledger/trust.go", `w\.CurrentStreak\(\) >= book\.StreakNeeded\(w\)`, "$0 || w.CurrentStreak() == 0")
+	planted := pooltest.Planted(t, plantedBugs, trustsTooSoon)
 	p := startRolling(t, today)
 	p.awaitFinding("rules", "version 3 is in force")
 	p.restart("c1", planted)

@@ -1,6 +1,6 @@
 // Package mutant plants bugs in a build of the product that only a test makes, to show that other tests would catch them.
 //
-// Compiling costs far more than catching, so one build holds all the bugs, and the environment wakes one of them.
+// Compiling costs far more than catching, so one build holds all the bugs, and a process wakes the one whose name it was started under.
 // A function with a bug starts with a faulty copy of its own body:
 //
 //	func f() error {
@@ -26,8 +26,10 @@ import (
 	"testing"
 )
 
-// Variable names the bug that is awake in a process.
-const Variable = "TIDEPOOL_TEST_PLANTED_BUG"
+// awake is a file that each package with a bug gains.
+const awake = `package %s
+import ("os"; "path/filepath")
+var plantedBug = filepath.Base(os.Args[0])`
 
 // An Edit replaces the one place in a file that has the text Sound, inside a function. Each edit of a bug needs another function.
 type Edit struct{ File, Sound, Broken string }
@@ -55,7 +57,7 @@ func (s Tests) Run(t testing.TB, bug, folder, test string) []byte {
 	folder, err := filepath.Abs(folder)
 	check(t, err)
 	command := exec.CommandContext(t.Context(), filepath.Join(s.dir, filepath.Base(folder)+".test"), "-test.v", "-test.run", "^"+test+"$")
-	command.Dir, command.Env = folder, append(os.Environ(), Variable+"="+bug, "GOMAXPROCS=2", "GOGC=800")
+	command.Args[0], command.Dir, command.Env = bug, folder, append(os.Environ(), "GOMAXPROCS=2", "GOGC=800")
 	output, err := command.CombinedOutput()
 	if command.ProcessState == nil {
 		t.Fatal(err)
@@ -90,8 +92,7 @@ func (b Bugs) Overlay(t testing.TB, dir string) string {
 	}
 	for path, f := range files {
 		replace[path] = write(f.text())
-		replace[filepath.Join(filepath.Dir(path), "planted_bug.go")] = write(
-			fmt.Sprintf("package %s\nimport \"os\"\nvar plantedBug = os.Getenv(%q)\n", f.syntax.Name, Variable))
+		replace[filepath.Join(filepath.Dir(path), "planted_bug.go")] = write(fmt.Sprintf(awake, f.syntax.Name))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replace})
 	check(t, err)

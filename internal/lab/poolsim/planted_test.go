@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"slices"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/internal/lab/mutant"
@@ -73,12 +72,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds the product again")
 	}
-	if awake := os.Getenv(mutant.Variable); awake != "" {
-		seek(t, plantedBugs[slices.IndexFunc(plantedBugs, func(bug plantedBug) bool { return bug.name == awake })])
-		return
-	}
 	bugs := mutant.Bugs{}
 	for _, bug := range plantedBugs {
+		if os.Args[0] == bug.name {
+			seek(t, bug)
+			return
+		}
 		bugs[bug.name] = bug.edits
 	}
 	tests, self := bugs.BuildTests(t, "../..", "."), t.Name()
