@@ -41,9 +41,7 @@ func (p Page) Settled() bool { return p.page.settled == p.page.span.Size() }
 // Blocks returns the page's blocks in order.
 func (p Page) Blocks() iter.Seq[Block] {
 	return func(yield func(Block) bool) {
-		blocks := p.page.blocks()
-		for i, b := range blocks {
-			prefetch.Of(blocks[min(i+prefetch.Batch, len(blocks)-1)])
+		for _, b := range prefetch.Ahead(p.page.blocks(), prefetchBlocks) {
 			if !yield(Block{p.page.job, b}) {
 				return
 			}

@@ -80,12 +80,9 @@ func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 			store.Delete([]byte(key))
 		}
 	}
-	for workers := range slices.Chunk(l.unsaved.workers, prefetch.Batch) {
-		prefetchWorkers(workers)
-		for _, w := range workers {
-			store.Set(numberKey(workerKind, uint64(w.id)), marshal(w.record))
-			w.unsaved = false
-		}
+	for _, w := range prefetch.Ahead(l.unsaved.workers, prefetchWorkers) {
+		store.Set(numberKey(workerKind, uint64(w.id)), marshal(w.record))
+		w.unsaved = false
 	}
 	for _, j := range l.unsaved.jobs {
 		store.Set(numberKey(jobKind, j.record.Serial), marshal(j.record))

@@ -48,9 +48,6 @@ func (book *valueBook) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 		book.thaw(p)
 		p.setFolded(true)
 		p.hash = hashFrom(fold.Hash)
-		if p.done() {
-			p.freeze(p.encode()) // now, so that a checkpoint has little left to do
-		}
 		book.keepTail(j, j.KeptKey(p.number), fold.Value)
 	}
 	return refused

@@ -30,7 +30,8 @@ type page struct {
 
 	unsaved bool
 	changed []packedSpan // blocks, since the last checkpoint
-	patches uint64       // in the store
+	// The store has so many patches, whose blocks have so many shards in all.
+	patches, patched uint64
 }
 
 func (j *Job) pageOf(shard uint64) *page {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -9,12 +10,14 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-// A page is stored as a record of all its blocks, and then patches that each
-// hold the blocks changed between two checkpoints. A few slow blocks keep
-// hundreds of pages open, and those must not be written whole every second.
+// A page is stored as a record of all its blocks, and then patches that each hold the blocks changed between
+// two checkpoints. A few slow blocks keep hundreds of pages open, and one catch reopens a block in each of a
+// hundred that were done. So a page is written whole only when its patches have come to be much larger than it.
 
-// maxPatches bounds what a load has to merge for one page.
-const maxPatches = 64
+// overgrown reports whether they have. The usual block changes two or three times before its page is done.
+func (p *page) overgrown() bool {
+	return p.done() && p.patched > p.span.Size()*3/2 || p.patched > 4*p.span.Size()
+}
 
 // key names the page's whole record if patch is zero.
 func (p *page) key(patch uint64) []byte {
@@ -26,25 +29,36 @@ func (c *clerk) saveBlock(p *page, b *block) {
 	c.savePage(p)
 }
 
-// checkpoint returns the page's encoding if it has written it whole.
+// checkpoint writes what has changed, and returns the page's encoding if it has made one, as it does for a page that is done.
 func (p *page) checkpoint(store Writer) (whole []byte) {
-	changed := slices.Compact(slices.Sorted(slices.Values(p.changed)))
+	var changed []*block
+	for _, span := range slices.Compact(slices.Sorted(slices.Values(p.changed))) {
+		b, _ := p.search(span.unpack())
+		changed = append(changed, b)
+	}
 	p.changed = nil
-	if p.done() || p.patches == maxPatches {
+	p.notePatch(p.patches+1, changed)
+	if p.done() || p.overgrown() {
 		whole = p.encode()
-		store.Set(p.key(0), whole)
-		for ; p.patches > 0; p.patches-- {
-			store.Delete(p.key(p.patches))
-		}
+	}
+	if !p.overgrown() {
+		store.Set(p.key(p.patches), p.encodeWith(changed))
 		return whole
 	}
-	blocks := make([]*block, len(changed))
-	for i, span := range changed {
-		blocks[i], _ = p.search(span.unpack())
+	store.Set(p.key(0), whole)
+	for patch := range p.patches - 1 {
+		store.Delete(p.key(patch + 1))
 	}
-	p.patches++
-	store.Set(p.key(p.patches), p.encodeWith(blocks))
-	return nil
+	p.patches, p.patched = 0, 0
+	return whole
+}
+
+// notePatch counts even an empty patch for something, so that a page cannot gather over about a thousand.
+func (p *page) notePatch(number uint64, blocks []*block) {
+	p.patches, p.patched = number, p.patched+1+p.span.Size()/256
+	for _, b := range blocks {
+		p.patched += spanOf(b).Size()
+	}
 }
 
 // encode returns the page's whole record.
@@ -89,8 +103,8 @@ func (l *Ledger) loadPages(store Reader, serial ...uint64) error {
 		if p != nil {
 			p.setFolded(last.Folded)
 			p.version, p.hash = last.Version, hashFrom(last.Hash)
-			l.restore(p, blocks)
-			for _, b := range blocks {
+			l.restore(p, newestOf(blocks))
+			for _, b := range p.blocks() {
 				l.holdValues(p.job, b)
 			}
 			if p.done() {
@@ -103,14 +117,14 @@ func (l *Ledger) loadPages(store Reader, serial ...uint64) error {
 		if j == nil || number >= uint64(j.Pages()) {
 			return fmt.Errorf("no job has page %d", number)
 		}
-		next := j.pages[number]
-		if next == p {
-			blocks = mergeBlocks(blocks, blocksOf(r))
-		} else {
+		if j.pages[number] != p {
 			finish()
-			blocks = blocksOf(r)
+			p, blocks = j.pages[number], nil
 		}
-		p, last, next.patches = next, r, binary.BigEndian.Uint64(key[17:])
+		last, blocks = r, append(blocks, blocksOf(r)...)
+		if patch := binary.BigEndian.Uint64(key[17:]); patch > 0 {
+			p.notePatch(patch, blocks[len(blocks)-len(r.Blocks):])
+		}
 		return nil
 	}, serial...)(store)
 	if err == nil {
@@ -119,16 +133,9 @@ func (l *Ledger) loadPages(store Reader, serial ...uint64) error {
 	return err
 }
 
-// mergeBlocks joins two lists that are in order. Of two with one start, it keeps the newer.
-func mergeBlocks(older, newer []*block) []*block {
-	merged := make([]*block, 0, len(older)+len(newer))
-	for _, b := range newer {
-		for ; len(older) > 0 && older[0].Start <= b.Start; older = older[1:] {
-			if older[0].Start < b.Start {
-				merged = append(merged, older[0])
-			}
-		}
-		merged = append(merged, b)
-	}
-	return append(merged, older...)
+// newestOf puts the blocks of a page's records in order. Of those with one start, it keeps the last.
+func newestOf(blocks []*block) []*block {
+	slices.Reverse(blocks)
+	slices.SortStableFunc(blocks, func(a, b *block) int { return cmp.Compare(a.Start, b.Start) })
+	return slices.CompactFunc(blocks, func(a, b *block) bool { return a.Start == b.Start })
 }

@@ -22,12 +22,8 @@ func prefetchWorkers(workers []*Worker) {
 	}
 }
 
-// prefetchVotes asks for what counting some of a batch's first votes will read.
+// prefetchVotes asks for what counting some votes will read.
 func (counter *voteCounter) prefetchVotes(votes []*schema.Vote) {
-	if len(counter.workers) <= prefetch.Few && len(votes) < prefetch.Batch {
-		return
-	}
-	votes = votes[:min(len(votes), prefetch.Batch)]
 	refs, workers := make([]BlockRef, 0, prefetch.Batch), make([]*Worker, 0, prefetch.Batch)
 	for _, v := range votes {
 		if j, w := counter.Job(v.Job), counter.Worker(WorkerID(v.Worker)); j != nil && w != nil {

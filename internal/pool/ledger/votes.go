@@ -26,10 +26,7 @@ func (book *voteBook) countVotes(votes *schema.Votes) {
 		book.noteDrop(book.Worker(WorkerID(id)))
 	}
 	book.outcome.Reviewed = make([]BlockRef, 0, len(votes.Votes))
-	for i, v := range votes.Votes {
-		if i%prefetch.Batch == 0 {
-			book.prefetchVotes(votes.Votes[i:])
-		}
+	for i, v := range prefetch.Ahead(votes.Votes, book.prefetchVotes) {
 		if book.lacksValue(v) {
 			book.outcome.NeedValue = append(book.outcome.NeedValue, i)
 			continue
@@ -136,12 +133,9 @@ func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 
 // reviewInPage has the page's blocks that match counted again. ahead asks for what match will read.
 func (book *voteBook) reviewInPage(p *page, ahead func([]*block), match func(*block) bool) {
-	for blocks := range slices.Chunk(p.blocks(), prefetch.Batch) {
-		ahead(blocks)
-		for _, b := range blocks {
-			if match(b) {
-				book.toReview = append(book.toReview, BlockRef{p.job, spanOf(b)})
-			}
+	for _, b := range prefetch.Ahead(p.blocks(), ahead) {
+		if match(b) {
+			book.toReview = append(book.toReview, BlockRef{p.job, spanOf(b)})
 		}
 	}
 }
