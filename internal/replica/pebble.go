@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
@@ -55,7 +54,7 @@ func pebbleOptions(cfg Config) *pebble.Options {
 	}
 	options.Levels[0].BlockSize = blockBytes // the other levels follow
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
-		return pebble.UniformDBCompressionSettings(sstable.NoCompression)
+		return pebble.DBCompressionFastest // votes shrink by a third
 	})
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
