@@ -14,9 +14,9 @@ import (
 const defaultNodeConfig = "/etc/tidepool"
 
 // How much garbage may gather between collections. With 40,000 agents of several slots, this keeps a
-// coordinator near 4 GiB, and a gateway near 64 KiB a connection. See journal/the-cost-of-a-vote.md.
+// coordinator under 3 GiB, and a gateway near 64 KiB a connection. See journal/the-cost-of-a-vote.md.
 var (
-	coordinatorGarbage = heap.Allowance{LeastBytes: 256 << 20, MostBytes: 1536 << 20, LeastPercent: 40}
+	coordinatorGarbage = heap.Allowance{LeastBytes: 256 << 20, MostBytes: 1024 << 20, LeastPercent: 25}
 	gatewayGarbage     = heap.Allowance{LeastBytes: 64 << 20, MostBytes: 512 << 20, LeastPercent: 50}
 )
 

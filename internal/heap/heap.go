@@ -11,8 +11,8 @@ import (
 const (
 	// smallestHeap is what the runtime takes any smaller heap to be.
 	smallestHeap = 4 << 20
-	// A collection takes time in proportion to the live heap, so garbage may come to garbagePerLive times that.
-	garbagePerLive = 2
+	// A collection takes time in proportion to the part of the live heap that has pointers, so garbage may come to garbagePerScanned times that.
+	garbagePerScanned = 2
 )
 
 // An Allowance bounds the garbage that gathers between collections. A percentage alone collects a small,
@@ -30,15 +30,15 @@ func Allow(a Allowance) {
 	}
 }
 
-func (a Allowance) percentOf(live uint64) int {
-	garbage := max(a.LeastBytes, min(garbagePerLive*live, a.MostBytes))
+func (a Allowance) percentOf(live, scanned uint64) int {
+	garbage := max(a.LeastBytes, min(garbagePerScanned*scanned, a.MostBytes))
 	return max(a.LeastPercent, int(100*garbage/max(live, smallestHeap)))
 }
 
 // renew applies the allowance now, and after every collection.
 func (a Allowance) renew() {
-	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(sizes)
-	debug.SetGCPercent(a.percentOf(sizes[0].Value.Uint64() + sizes[1].Value.Uint64()))
+	debug.SetGCPercent(a.percentOf(sizes[0].Value.Uint64()+sizes[1].Value.Uint64(), sizes[2].Value.Uint64()))
 	runtime.AddCleanup(new(*byte), Allowance.renew, a)
 }
