@@ -6,7 +6,7 @@ import (
 )
 
 // A machine is the core as the log sees it. It takes the lock around each call,
-// and decodes and writes outside it, so that a slow disk holds up no lease.
+// and decodes outside it. Its writes only fill a batch in memory, so a slow disk holds up no lease.
 type machine struct{ c *Coordinator }
 
 func (m machine) Load(store replica.Reader) error {
@@ -25,10 +25,8 @@ func (m machine) Apply(index uint64, entry []byte, store replica.Writer) any {
 	if err != nil {
 		return replica.NotUnderstood{Reason: err}
 	}
-	var writes laterWrites
 	var result any
-	m.c.locked(func() { result = m.c.core.apply(index, command, &writes) })
-	writes.writeTo(store)
+	m.c.locked(func() { result = m.c.core.apply(index, command, store) })
 	return result
 }
 
@@ -40,37 +38,6 @@ func (m machine) Checkpoint(store replica.Writer) {
 func (m machine) Lead() { m.c.locked(m.c.core.Lead) }
 
 func (m machine) Follow() { m.c.locked(m.c.follow) }
-
-// laterWrites copies nothing: the ledger never changes bytes that it has written.
-type laterWrites []laterWrite
-
-type laterWrite struct {
-	key, value    []byte
-	set, asPrefix bool
-}
-
-func (w *laterWrites) Set(key, value []byte) {
-	*w = append(*w, laterWrite{key: key, value: value, set: true})
-}
-
-func (w *laterWrites) Delete(key []byte) { *w = append(*w, laterWrite{key: key}) }
-
-func (w *laterWrites) DeletePrefix(prefix []byte) {
-	*w = append(*w, laterWrite{key: prefix, asPrefix: true})
-}
-
-func (w *laterWrites) writeTo(store replica.Writer) {
-	for _, write := range *w {
-		switch {
-		case write.set:
-			store.Set(write.key, write.value)
-		case write.asPrefix:
-			store.DeletePrefix(write.key)
-		default:
-			store.Delete(write.key)
-		}
-	}
-}
 
 // A lockedLog is the log as the core sees it: its callbacks run under the lock,
 // before the machine's next step. The log does not wait for them, and prepares that step meanwhile.
