@@ -12,6 +12,8 @@ const (
 	waitingHeartbeat = time.Second
 	// busyHeartbeat is its pace while the agent has a job, so that an agent soon leaves a gateway that has frozen.
 	busyHeartbeat = time.Second
+	// A heartbeat may be late by one part in roundsPerBeat.
+	roundsPerBeat = 50
 	// paceGrace lets an agent learn of a new pace before it is held to it.
 	paceGrace = 2 * time.Second
 )
@@ -46,7 +48,7 @@ func (s *session) onPulse() {
 	p.mu.Lock()
 	now := uptime()
 	beat, silent := p.advance(now)
-	p.timer.Reset(p.due - now)
+	p.timer.Reset(p.due - now + p.untilRound())
 	p.mu.Unlock()
 	switch {
 	case silent:
@@ -54,6 +56,13 @@ func (s *session) onPulse() {
 	case beat:
 		s.send(heartbeat)
 	}
+}
+
+// untilRound returns the time from due to the next of some round times that all sessions share.
+// Ten thousand timers a second would otherwise each wake a thread of their own.
+func (p *pulse) untilRound() time.Duration {
+	round := max(min(p.interval, busyHeartbeat)/roundsPerBeat, time.Millisecond)
+	return round - p.due%round
 }
 
 // advance says what is due now, and sets when to look again.
