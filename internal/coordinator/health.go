@@ -108,11 +108,11 @@ func blockPatience(j *ledger.Job) time.Duration {
 	return time.Duration(stallShards * j.ShardSeconds() * float64(time.Second))
 }
 
-// anySlotBusy counts the whole fleet, so it remembers its answer for a while.
+// anySlotBusy may go through the whole fleet, so it remembers its answer for a while.
 func (r *reign) anySlotBusy(now time.Duration) bool {
 	const keepFor = 10 * time.Second
 	if now >= r.watch.busyUntil {
-		r.watch.busy, r.watch.busyUntil = r.dispatcher.Fleet("").BusySlots > 0, now+keepFor
+		r.watch.busy, r.watch.busyUntil = r.dispatcher.Busy(), now+keepFor
 	}
 	return r.watch.busy
 }

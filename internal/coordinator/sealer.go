@@ -84,7 +84,7 @@ func (r *sealing) trackSealing(j *ledger.Job, begun bool) {
 // sealingChores starts the job's next step, if one is due.
 func (r *sealing) sealingChores(s *sealer) []*Chore {
 	j, now := s.job, r.config.Uptime()
-	if s.busyAt == 0 || j.Unsettled() > 0 || r.dispatcher.Hunting(j.ID()) {
+	if s.busyAt == 0 || j.Unsettled() > 0 || r.dispatcher.Searching(j.ID()) {
 		s.busyAt = now
 	}
 	if s.underWay > 0 && len(s.merging) == 0 || r.rooms.Full || now < s.retryAt || now < s.nextFold && (j.Unsettled() > 0 || s.underWay > 0) {
@@ -102,7 +102,7 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	case s.overflow != nil && j.SettledTo(s.overflow.end):
 		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(s.overflow.err.Error() + "\n")}}
 		r.proposeStep(s, &schema.Command{Op: &schema.Command_Fail{Fail: fail}})
-	case complete && r.dispatcher.Hunting(j.ID()):
+	case complete && r.dispatcher.Searching(j.ID()):
 	case complete:
 		return []*Chore{r.finishingChore(s, version)}
 	case s.mayTry(now):

@@ -47,7 +47,7 @@ func (c *Coordinator) WalkWorkers(after int, visit func(*ledger.Ledger, *dispatc
 	})
 }
 
-// Fleet is [dispatch.Dispatcher.Fleet] as a walk.
+// Fleet returns the figures for a group's agents, or for all if group is empty.
 func (c *Coordinator) Fleet(group string) (dispatch.Fleet, error) {
 	fleet := dispatch.NewFleet()
 	err := c.WalkWorkers(0, func(_ *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) bool {

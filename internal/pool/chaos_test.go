@@ -81,7 +81,7 @@ func newChaos(t *testing.T, seed uint64) *chaos {
 	rules := ledger.Rules{TrustStreak: 2, GambleLimit: 3, SpotCheckEvery: 3, ProbationShards: 2, RecheckBlocks: 60, RecountBudget: int(seed % 3 * 4)}
 	c := &chaos{rig: newRig(t, rules), follower: newRig(t, rules), random: rand.New(rand.NewPCG(seed, 0)), accepted: map[uint64]uint64{}}
 	c.clock = rand.New(rand.NewPCG(seed, 1))
-	c.mischief, c.tuning.HuntShare = 0.3*c.random.Float64(), 1
+	c.mischief, c.tuning.SearchShare = 0.3*c.random.Float64(), 1
 	c.onApply = func(command *schema.Command) {
 		if c.random.IntN(20) == 0 {
 			c.follower.reload()

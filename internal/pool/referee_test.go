@@ -237,7 +237,7 @@ func TestALargeOwnerConfirmsOnlyItsShare(t *testing.T) {
 	}
 }
 
-// Outside the group are a vouched machine, one on probation, and an ordinary one. Inside, a liar causes a quarrel and a hunt.
+// Outside the group are a vouched machine, one on probation, and an ordinary one. Inside, a liar causes a quarrel and a fault search.
 func TestNobodyOutsideAGroupIsGivenItsWork(t *testing.T) {
 	r := newRig(t, ledger.DefaultRules())
 	witnesses := r.witnesses()

@@ -52,8 +52,8 @@ func TestALargeJobsLeasesEndInStepsAndItGetsNoMore(t *testing.T) {
 		m.now += 10 * time.Millisecond
 		m.tick()
 	}
-	if busy := m.dispatcher.Fleet("").BusySlots; busy > 0 || len(m.queue) > 0 {
-		t.Errorf("%d slots are still busy, and %d more leases were sent", busy, len(m.queue))
+	if busy := m.dispatcher.Busy(); busy || len(m.queue) > 0 {
+		t.Errorf("slots are still busy: %v, and %d more leases were sent", busy, len(m.queue))
 	}
 }
 

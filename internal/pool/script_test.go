@@ -172,7 +172,7 @@ func (s *script) dispatch(verb string, args []string) {
 		s.work(args)
 		s.sent = nil
 	case "why":
-		s.say("waiting: %q, hunting: %v", s.dispatcher.Waiting(s.job), s.dispatcher.Hunting(s.job))
+		s.say("waiting: %q, searching: %v", s.dispatcher.Waiting(s.job), s.dispatcher.Searching(s.job))
 	default:
 		s.t.Fatalf("no step %q", verb)
 	}
@@ -211,8 +211,8 @@ func (s *script) setRule(name string, value uint64) {
 		s.rules.RecheckBlocks = int(value)
 	case "RecountBudget":
 		s.rules.RecountBudget = int(value)
-	case "HuntPercent":
-		s.tuning.HuntShare = float64(value) / 100
+	case "SearchPercent":
+		s.tuning.SearchShare = float64(value) / 100
 	default:
 		s.t.Fatalf("no rule %q", name)
 	}

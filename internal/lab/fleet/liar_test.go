@@ -68,6 +68,6 @@ func TestPlottersGambleBackAndLieLow(t *testing.T) {
 	want(friend, 1, 20, true, "a friend backs it")
 	want(other, 1, 40, false, "one win is enough")
 	gambler.watch(&wire.ToAgent{Welcome: &wire.Welcome{Standing: "caught"}})
-	want(other, 1, 20, false, "a caught friend's block may be a hunt")
+	want(other, 1, 20, false, "a caught friend's block may be a fault search")
 	want(other, 2, 0, true, "the next job is attacked afresh")
 }

@@ -188,7 +188,9 @@ func TestThoseWhoLieAreCaughtAndNobodyElse(t *testing.T) {
 	var liars []fleet.Liar
 	pooltest.Eventually(t, "every wrong vote has been judged", func() bool {
 		workers, liars = s.workers(t), f.Report().Liars
-		liars = slices.DeleteFunc(liars, func(l fleet.Liar) bool { return len(workers[l.Worker-1].Verdicts) == 0 && liedOnlyInHunts(l, workers) })
+		liars = slices.DeleteFunc(liars, func(l fleet.Liar) bool {
+			return len(workers[l.Worker-1].Verdicts) == 0 && liedOnlyInSearches(l, workers)
+		})
 		return !slices.ContainsFunc(liars, func(l fleet.Liar) bool { return len(workers[l.Worker-1].Verdicts) == 0 })
 	})
 	kinds := map[fleet.Kind]int{}
@@ -208,9 +210,9 @@ func TestThoseWhoLieAreCaughtAndNobodyElse(t *testing.T) {
 	}
 }
 
-// liedOnlyInHunts reports whether all of a liar's wrong answers lie within blocks on which a worker was caught.
-// A hunt sends parts of those to others as probes, which are no votes. A flaky machine that slips on one is not judged.
-func liedOnlyInHunts(liar fleet.Liar, workers []client.Worker) bool {
+// liedOnlyInSearches reports whether all of a liar's wrong answers lie within blocks on which a worker was caught.
+// A fault search sends parts of those to others as probes, which are no votes. A flaky machine that slips on one is not judged.
+func liedOnlyInSearches(liar fleet.Liar, workers []client.Worker) bool {
 	starts := slices.Clone(liar.Starts)
 	for _, worker := range workers {
 		for _, v := range worker.Verdicts {

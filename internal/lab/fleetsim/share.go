@@ -28,7 +28,7 @@ type Shares struct {
 	// Least and Most are the work that an analyst got done, against an equal share.
 	Least float64 `json:"least"`
 	Most  float64 `json:"most"`
-	// LeastTime and MostTime are the same for the fleet's time, which includes confirmations, copies and hunts.
+	// LeastTime and MostTime are the same for the fleet's time, which includes confirmations, copies and fault searches.
 	LeastTime float64 `json:"least_time"`
 	MostTime  float64 `json:"most_time"`
 	// Busy is the share of the fleet's time that went to runs.

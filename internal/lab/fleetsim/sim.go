@@ -58,7 +58,7 @@ type Delays struct {
 	Commit time.Duration
 	// Fold is the time that the leader takes over each step of folding a job, or over signing it.
 	Fold time.Duration
-	// Vote, if set, is the leader's time for each vote, and its patrols and draws then take time too. Otherwise its time is free.
+	// Vote, if set, is the leader's time for each vote, and its straggler checks and draws then take time too. Otherwise its time is free.
 	Vote time.Duration
 	// Load is an agent's time to fetch and compile a job's kernel.
 	Load time.Duration

@@ -216,7 +216,6 @@ func (s *Sim) time(order Order, parts int, upset Upset) timing {
 	return t
 }
 
-
 // submitParts splits an order among some analysts, and returns a job that stands for all of them.
 func (s *Sim) submitParts(order Order, parts int) *Job {
 	if parts == 1 {

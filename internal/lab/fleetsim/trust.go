@@ -138,7 +138,7 @@ type Risk struct {
 const (
 	// flakeRate is the share of shards that flaky and same-bug machines get wrong.
 	flakeRate = 0.01
-	// A trial's pool has been up for upFor shard times, an hour of a real day. Hunts have that much saved.
+	// A trial's pool has been up for upFor shard times, an hour of a real day. Fault searches have that much saved.
 	upFor      = 60
 	seedsShown = 10
 )

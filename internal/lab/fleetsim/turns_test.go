@@ -19,7 +19,7 @@ func TestALeaderThatKeepsUpCutsNoLargerBlocks(t *testing.T) {
 }
 
 // The fleet is a fortieth of field's, so its leader stands for one that takes 60 µs over a vote.
-// Even with no patrols, that could count only four fifths of the votes on single shards.
+// Even with no straggler checks, that could count only four fifths of the votes on single shards.
 func TestASlowLeaderKeepsUpWithItsFleet(t *testing.T) {
 	t.Parallel()
 	const shards = 50_000

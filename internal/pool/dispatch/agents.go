@@ -34,17 +34,17 @@ type agent struct {
 	uncounted          []*lease // answered, and not yet applied
 	heldWork, owedWork float64
 	// dueAt is when the last of its running leases will be overdue, about.
-	dueAt float64
-	loads []load
+	dueAt        float64
+	loading      *work // or nil
+	loadingSince float64
 
 	// timedSpeed is what its last answers have shown, and speed what it is expected to have now.
 	timedSpeed, speed float64
 	visitedAt         float64
 	lastProbation     ledger.BlockRef
-	shun              shun
 	restUntil         float64
 	isHungry          bool
-	// exposed is set once a hunt has shown it to repeat another's lie, which needs no second hunt.
+	// exposed is set once a fault search has shown it to repeat another's lie, which needs no second search.
 	exposed bool
 }
 

@@ -120,8 +120,8 @@ func (d *Dispatcher) take(l *lease) {
 // hear looks at the answer to a side task.
 func (d *Dispatcher) hear(l *lease, v *schema.Vote) {
 	switch t := l.task; {
-	case t.hunt != nil:
-		d.hearProbe(t.hunt, l, v)
+	case t.search != nil:
+		d.hearProbe(t.search, l, v)
 	case t.side && !l.agent.MayVote():
 		d.hearProbation(l, v)
 	}
@@ -179,13 +179,10 @@ func (d *Dispatcher) shortenRests(a *agent) {
 
 // mayTake reports whether the agent can be given some of the job now.
 func (d *Dispatcher) mayTake(a *agent, w *work) bool {
-	return w.trust.Admits(&a.Machine) && !d.keepsFrom(a, w)
+	return w.trust.Admits(&a.Machine) && !d.isResting(a, w)
 }
 
-// keepsFrom reports whether the agent must rest from the job, though it may run it.
-func (d *Dispatcher) keepsFrom(a *agent, w *work) bool {
-	return d.now < w.rests[a.ID()].until || d.shuns(a, w)
-}
+func (d *Dispatcher) isResting(a *agent, w *work) bool { return d.now < w.rests[a.ID()].until }
 
 // drop ends a lease that its agent did not see through.
 func (d *Dispatcher) drop(l *lease) {

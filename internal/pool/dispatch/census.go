@@ -12,7 +12,7 @@ import (
 const (
 	// A census looks at about censusSample agents, which puts its totals within a few per cent.
 	censusSample = 1024
-	// A census is taken again after a job's patrol period, but at most every minCensusLife
+	// A census is taken again after a job's straggler check period, but at most every minCensusLife
 	// seconds, or once censusDrift of the agents have come or gone.
 	minCensusLife, censusDrift = 0.05, 0.05
 	// It keeps the queues of about censusQueues of them.
@@ -57,9 +57,9 @@ func (c *census) shareWithin(t *task, work, seconds float64) float64 {
 
 func (d *Dispatcher) refreshCensus() {
 	for _, w := range d.work {
-		life := d.patrolPeriod(w)
+		life := d.checkPeriod(w)
 		if w.hasShortShards() {
-			life = min(life, maxWait*w.outlook.shardTime) // its agents earn trust, and so larger blocks, long before a patrol is due
+			life = min(life, maxWait*w.outlook.shardTime) // its agents earn trust, and so larger blocks, long before a straggler check is due
 		}
 		for _, r := range []*roster{d.everyone, w.roster} {
 			if d.now-r.census.takenAt >= max(life, minCensusLife) || float64(r.Changes()-r.census.changes) > censusDrift*float64(r.Size()) {

@@ -54,7 +54,7 @@ type Dispatcher struct {
 	now, lastTick, ledSince float64
 	// stride is the time since the last tick, but grows only gradually: a late tick must not make the next one later.
 	stride float64
-	// steps counts the looks at leases. The patrol that is under way stops at stepLimit.
+	// steps counts the looks at leases. The straggler check that is under way stops at stepLimit.
 	steps, stepLimit float64
 	started          bool
 	pace             pace
@@ -87,7 +87,7 @@ type Dispatcher struct {
 	reclaimAt    float64
 	recountAsked bool
 	droppedBy    []uint32
-	huntBudget   float64 // seconds of work
+	searchFunds  float64 // seconds of work
 	hasSavings   bool
 
 	expiredShards, lateAnswers uint64
@@ -164,9 +164,9 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 		d.reconsider(ref)
 	}
 	for _, c := range outcome.Caught {
-		if d.isNewFault(c) {
+		isNewFault := d.followCatch(c)
+		if isNewFault {
 			d.referee.NoteFault()
-			d.addHunt(c)
 		}
 	}
 	for _, a := range prefetch.Ahead(freed, d.prefetchAgents) {
@@ -194,7 +194,7 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	elapsed := d.now - d.lastTick
 	d.lastTick, d.stride = d.now, d.pace.pass(elapsed, min(elapsed, 2*d.stride+latency))
 	d.askForRecount()
-	d.fundHunts(elapsed)
+	d.fundSearches(elapsed)
 	d.sweep()
 	d.moveUpLines()
 	d.weighAnalysts()
@@ -212,13 +212,13 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	}
 	d.catchUp()
 	for _, w := range slices.Clone(d.work) {
-		d.advanceHunts(w)
+		d.advanceSearches(w)
 		d.giveUpIfHopeless(w)
 		d.giveUpOnNoise(w)
 		// Half the steps are shared equally, so that a large job leaves a small one its part.
-		d.patrol(w, elapsed, steps/2*(float64(len(w.tasks))/float64(max(tasks, 1))+1/float64(len(d.work))))
+		d.checkStragglers(w, elapsed, steps/2*(float64(len(w.tasks))/float64(max(tasks, 1))+1/float64(len(d.work))))
 		if w.hasFreshWork() || len(w.waiting) > 0 { // probation may bring back the voters that it lacks
-			feedPeriod = min(feedPeriod, max(w.outlook.shardTime/patrolsPerShard, retryInterval))
+			feedPeriod = min(feedPeriod, max(w.outlook.shardTime/checksPerShard, retryInterval))
 		}
 		if w.job.Sealed() && len(w.tasks)+len(w.backlog.spans) == 0 {
 			d.retire(w)

@@ -20,7 +20,7 @@
 // # Late work
 //
 // No lease has a time limit of its own. At each tick a job gets a horizon, which is how long it still
-// needs, and from that a deadline (outlook.go, earlylook.go). A patrol goes round its leases (patrol.go),
+// needs, and from that a deadline (outlook.go, earlylook.go). A straggler check goes round its leases (stragglers.go),
 // and forecasts when each will end (forecast.go). One that would miss the deadline is
 // moved or copied (rescue.go). So a pause or a lost connection costs nothing until a job needs that work.
 //

@@ -11,8 +11,8 @@ const (
 	earlyPatience = 0.3
 	// For their last earlyHurry shard times they go ahead of other leases, and may buy third votes. With less time than that, they get no deadline.
 	earlyHurry = 4
-	// Meanwhile the job's leases are looked at earlyPatrols times as often.
-	earlyPatrols = 5
+	// Meanwhile the job's leases are looked at earlyChecks times as often.
+	earlyChecks = 5
 )
 
 // An earlyLook is the deadline of a job's first shards.

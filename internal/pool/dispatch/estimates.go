@@ -50,7 +50,7 @@ func (d *Dispatcher) CheckEstimates() (err error) {
 	within("the number of agents to feed", 0, d.toFeed)
 	within("the last cost", 1/mostEstimate, d.lastCost)
 	within("the fair share's clock", 0, d.servedUpTo)
-	within("the hunts' budget", -mostEstimate, d.huntBudget)
+	within("the fault searches' funds", -mostEstimate, d.searchFunds)
 	within("the fleet's capacity", 0, d.everyone.census.capacity)
 	within("the median speed", 1/mostEstimate, d.everyone.census.medianSpeed)
 	for a := range d.agentsOf(d.everyone) {

@@ -162,7 +162,7 @@ func (d *Dispatcher) markHungry(a *agent) {
 	}
 }
 
-// leasesPerCall keeps a new job or a hunt on a large fleet from holding up all else.
+// leasesPerCall keeps a new job or a fault search on a large fleet from holding up all else.
 const leasesPerCall = 2048
 
 // feedHungry offers fresh work to some of the agents that have room.

@@ -34,8 +34,8 @@ func (d *Dispatcher) ran(l *lease) float64 {
 	if a.attached {
 		until = min(until, a.stoppedAt)
 	}
-	if len(a.loads) > 0 && l.task.work.outlook.shardTime > 0 { // with no time to go by, a long load must seem overdue too
-		until = min(until, max(a.loadingSince(l.task.work), l.sentAt))
+	if l.standsAside() && l.task.work.outlook.shardTime > 0 { // with no time to go by, a long load must seem overdue too
+		until = min(until, max(a.loadingSince, l.sentAt))
 	}
 	return until - l.startedAt
 }

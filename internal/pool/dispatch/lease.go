@@ -159,7 +159,7 @@ func (d *Dispatcher) transmit(l *lease) {
 }
 
 // isFull reports whether a further lease would only wait in line.
-func (a *agent) isFull() bool { return a.busySlots >= a.slots && a.aside == 0 && len(a.loads) == 0 }
+func (a *agent) isFull() bool { return a.busySlots >= a.slots && a.loading == nil }
 
 func (a *agent) hasSpareMemory(bytes uint64) bool {
 	return a.busySlots == 0 || a.booked+bytes <= a.Capacity.MemoryBytes
@@ -168,7 +168,7 @@ func (a *agent) hasSpareMemory(bytes uint64) bool {
 // startNext follows the agent as it fills its free slots, as far as its memory goes.
 func (d *Dispatcher) startNext(a *agent) {
 	seat := func(l *lease) {
-		if len(a.loads) > 0 && l.standsAside() {
+		if l.standsAside() {
 			a.aside++
 			return
 		}
@@ -204,7 +204,7 @@ func (d *Dispatcher) end(l *lease) {
 		l.charge(min(l.charged, max(0, d.ran(l))*a.speed*float64(l.width())))
 		a.held = without(a.held, l)
 		if l.standsAside() && !slices.ContainsFunc(a.held, func(other *lease) bool { return other.job == l.job }) {
-			a.forgetLoad(l.task.work)
+			a.loading = nil
 		}
 		d.startNext(a)
 		d.markHungry(a)

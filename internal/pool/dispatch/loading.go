@@ -1,45 +1,26 @@
 package dispatch
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
-// A load is an agent fetching or compiling what a job needs. Its leases of that job
-// then stand aside, and leave its slots to other jobs. It gets no more of them meanwhile.
-type load struct {
-	work  *work
-	since float64
-}
+// An agent that fetches or compiles what a job needs is loading it. Its leases of that job then
+// stand aside, and leave its slots to other jobs. It gets no more of them meanwhile.
+// Only one load is followed at a time, and any other counts as running.
 
-// loadingSince returns when the agent began to load a job, or never.
-func (a *agent) loadingSince(w *work) float64 {
-	for _, l := range a.loads {
-		if l.work == w {
-			return l.since
-		}
-	}
-	return never
-}
-
-func (l *lease) standsAside() bool {
-	return len(l.agent.loads) > 0 && l.agent.loadingSince(l.task.work) != never
-}
+func (l *lease) standsAside() bool { return l.agent.loading != nil && l.agent.loading == l.task.work }
 
 func (d *Dispatcher) beginLoad(a *agent, w *work) {
-	if a.loadingSince(w) == never {
-		a.loads = append(a.loads, load{w, d.now})
+	if a.loading == nil {
+		a.loading, a.loadingSince = w, d.now
 	}
 }
 
 // endLoad notes that the agent has had what the job needs for some seconds.
 func (d *Dispatcher) endLoad(a *agent, w *work, ago float64) {
-	since := a.loadingSince(w)
-	if since == never {
+	if a.loading != w {
 		return
 	}
-	a.forgetLoad(w)
-	seconds := max(d.now-ago-since, 0)
+	a.loading = nil
+	seconds := max(d.now-ago-a.loadingSince, 0)
 	w.usualLoad.add(seconds)
 	w.crew.noteLoaded(a, seconds)
 	for _, l := range a.held {
@@ -49,29 +30,23 @@ func (d *Dispatcher) endLoad(a *agent, w *work, ago float64) {
 	}
 }
 
-func (a *agent) forgetLoad(w *work) {
-	a.loads = slices.DeleteFunc(a.loads, func(l load) bool { return l.work == w })
-}
-
 // loadLeft returns how much longer the agent should need until it has what the job needs.
 func (d *Dispatcher) loadLeft(a *agent, w *work) float64 {
-	switch since := a.loadingSince(w); {
-	case since != never:
-		return w.usualLoad.left(d.now - since)
-	case w.crew.mustLoad(a):
-		seconds := w.usualLoad.seconds
-		for _, ahead := range a.loads {
-			seconds += max(ahead.work.usualLoad.left(d.now-ahead.since), w.usualLoad.seconds)
-		}
-		return seconds
+	switch {
+	case a.loading == w:
+		return w.usualLoad.left(d.now - a.loadingSince)
+	case !w.crew.mustLoad(a):
+		return 0
+	case a.loading != nil:
+		return max(d.loadLeft(a, a.loading), w.usualLoad.seconds) + w.usualLoad.seconds
 	}
-	return 0
+	return w.usualLoad.seconds
 }
 
 // isReadyFor reports whether the agent should be sent a lease of the job now. It downloads for one
 // job at a time, since two downloads at once would both end as late as the second does in turn.
 func (a *agent) isReadyFor(w *work) bool {
-	return (len(a.loads) == 0 || a.loadingSince(w) == never && !w.crew.mustLoad(a)) && a.hasMemoryFor(w)
+	return (a.loading == nil || a.loading != w && !w.crew.mustLoad(a)) && a.hasMemoryFor(w)
 }
 
 // A usual is the geometric mean of how long some kind of wait has lately been.

@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// The leader has one core for all votes and patrols, and a large fleet can offer more than that can take. Agents then
-// idle and all leases seem late, so patrols would take ever more of the time that votes need. The leader is therefore
-// told how long it works. It patrols only in the time that votes leave, and cuts larger blocks if they leave too little.
+// The leader has one core for all votes and straggler checks, and a large fleet can offer more than that can take. Agents then
+// idle and all leases seem late, so straggler checks would take ever more of the time that votes need. The leader is therefore
+// told how long it works. It straggler checks only in the time that votes leave, and cuts larger blocks if they leave too little.
 
 const (
-	// Patrols may fill the leader's time up to fullShare, and always have leastShare of it.
+	// Straggler checks may fill the leader's time up to fullShare, and always have leastShare of it.
 	fullShare, leastShare = 0.8, 0.1
 	// While all else alone takes over fullShare, blocks double in each doublingSeconds, up to mostDoublings times. Otherwise they shrink.
 	doublingSeconds, halvingSeconds, mostDoublings = 3, 15, 2
@@ -22,9 +22,9 @@ const (
 
 // A pace sums up the leader's recent time, in seconds that fade.
 type pace struct {
-	elapsed, onPatrols, onAllElse float64
-	doublings                     float64 // of blocks' sizes
-	// yields says that the last tick had no time for patrols.
+	elapsed, onChecks, onAllElse float64
+	doublings                    float64 // of blocks' sizes
+	// yields says that the last tick had no time for straggler checks.
 	yields bool
 	// overloaded says that votes alone take over fullShare. Answers then queue in the gateways, so a forecast
 	// says nothing of its agent, and a lease that is sent sooner ends no sooner.
@@ -39,7 +39,7 @@ func (d *Dispatcher) Spent(inTick, besides time.Duration) {
 	case p.yields:
 		p.onAllElse += (inTick + besides).Seconds()
 	default:
-		p.onPatrols, p.onAllElse = p.onPatrols+inTick.Seconds(), p.onAllElse+besides.Seconds()
+		p.onChecks, p.onAllElse = p.onChecks+inTick.Seconds(), p.onAllElse+besides.Seconds()
 	}
 }
 
@@ -49,15 +49,15 @@ func (d *Dispatcher) Steps() float64 { return d.steps }
 // pass lets some seconds go by, and returns for how many of them the tick should do the work.
 func (p *pace) pass(seconds, stride float64) float64 {
 	kept := math.Exp(-seconds / paceWindow)
-	p.elapsed, p.onPatrols, p.onAllElse = (p.elapsed+seconds)*kept, p.onPatrols*kept, p.onAllElse*kept
-	p.yields = p.onPatrols > max(fullShare*p.elapsed-p.onAllElse, leastShare*p.elapsed)
+	p.elapsed, p.onChecks, p.onAllElse = (p.elapsed+seconds)*kept, p.onChecks*kept, p.onAllElse*kept
+	p.yields = p.onChecks > max(fullShare*p.elapsed-p.onAllElse, leastShare*p.elapsed)
 	p.overloaded = p.onAllElse > fullShare*p.elapsed
 	if p.overloaded {
 		p.doublings = min(p.doublings+seconds/doublingSeconds, mostDoublings)
 	} else {
 		p.doublings = max(p.doublings-seconds/halvingSeconds, 0)
 	}
-	if p.onPatrols+p.onAllElse == 0 {
+	if p.onChecks+p.onAllElse == 0 {
 		return stride
 	}
 	return min(stride, longestStride)

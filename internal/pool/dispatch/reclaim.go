@@ -20,17 +20,6 @@ const (
 	soonEnough = 600
 )
 
-// A shun keeps an agent from the analyst whose lease it gave up, or that one would have the slot again
-// between a vote and its confirmation.
-type shun struct {
-	analyst *analyst
-	until   float64
-}
-
-func (d *Dispatcher) shuns(a *agent, w *work) bool {
-	return a.shun.analyst == w.analyst && d.now < a.shun.until && len(d.analysts) > 1
-}
-
 func (d *Dispatcher) reclaim() {
 	if d.now < d.reclaimAt || len(d.analysts) < 2 {
 		return
@@ -98,7 +87,10 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	}
 
 	holder.slots, short.slots = holder.slots-long.width(), short.slots+long.width()
-	a.shun, long.task.work.lostRun = shun{holder, d.now + longRun}, max(long.task.work.lostRun, d.ran(long))
+	long.task.work.lostRun = max(long.task.work.lostRun, d.ran(long))
+	for _, w := range holder.work { // or the holder would have the slot again between a vote and its confirmation
+		w.rests[a.ID()] = rest{since: d.now, until: d.now + longRun}
+	}
 	long.charge(max(long.charged, d.ran(long)*a.speed*float64(long.width())))
 	behind := slices.DeleteFunc(slices.Concat(a.owed, a.held), func(l *lease) bool { return l.running() || l.task.work.analyst != holder })
 	for _, l := range append(behind, long) {

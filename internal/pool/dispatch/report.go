@@ -3,6 +3,7 @@ package dispatch
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -26,13 +27,9 @@ func NewFleet() Fleet {
 	return Fleet{Standings: map[ledger.Standing]int{}, Versions: map[string]int{}, Platforms: map[string]int{}}
 }
 
-// Fleet returns the figures for a group's agents, or for all if group is empty.
-func (d *Dispatcher) Fleet(group string) Fleet {
-	fleet := NewFleet()
-	for _, m := range d.referee.Connected(group) {
-		d.AddToFleet(&fleet, m.ID())
-	}
-	return fleet
+// Busy reports whether any agent that is at work holds a lease.
+func (d *Dispatcher) Busy() bool {
+	return slices.ContainsFunc(d.agents, func(a *agent) bool { return a != nil && a.stoppedAt == never && len(a.held) > 0 })
 }
 
 // AddToFleet counts a worker, if it is attached. So a caller can count a large fleet in steps.

@@ -38,7 +38,7 @@ func (d *Dispatcher) drawFor(t *task) (done bool) {
 		}
 		grant := d.choose(t)
 		if grant.Machine() == nil {
-			grant = d.search(t)
+			grant = d.settleForAny(t)
 		}
 		if grant.Machine() == nil {
 			t.work.retryAt = d.now + retryInterval
@@ -85,10 +85,10 @@ func (d *Dispatcher) draw(t *task, picky bool) trust.Draw {
 
 func (d *Dispatcher) canUse(a *agent, t *task) bool {
 	switch {
-	case !d.available(a), d.keepsFrom(a, t.work), t.trouble.bars(&a.Machine), a.holdsTwinOf(t):
+	case !d.available(a), d.isResting(a, t.work), t.trouble.bars(&a.Machine), a.holdsTwinOf(t):
 		return false
-	case t.hunt != nil:
-		return a.Owner() != t.hunt.liar.Owner()
+	case t.search != nil:
+		return a.Owner() != t.search.catch.Worker.Owner()
 	}
 	return !slices.ContainsFunc(t.leases, func(l *lease) bool { return l.agent == a })
 }
@@ -184,8 +184,8 @@ func (d *Dispatcher) worthAThirdVote(t *task, work float64) float64 {
 	return t.allowed(work) + lateShardTimes*t.work.outlook.shardTime
 }
 
-// search is for when a draw has found nobody. Where many will do but none is ready, it soon settles for any.
-func (d *Dispatcher) search(t *task) (fallback trust.Grant) {
+// settleForAny is for when a draw has found nobody. It goes through the fleet, and takes one that is not ready if it meets only such.
+func (d *Dispatcher) settleForAny(t *task) (fallback trust.Grant) {
 	passed := 0
 	draw := d.draw(t, false)
 	for g := range draw.Search() {

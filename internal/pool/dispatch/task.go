@@ -28,7 +28,7 @@ type task struct {
 	long              bool // as of its last draw, and only from the head start on
 	scout             bool
 	fromBacklog       bool
-	// A side task is one lease, for a hunt or a probation, on shards that need no more votes.
+	// A side task is one lease, for a fault search or a probation, on shards that need no more votes.
 	side bool
 
 	// From the ledger's last tally. firstIndex is zero while no vote stands.
@@ -42,7 +42,7 @@ type task struct {
 	passedOver []trust.Grant
 
 	trouble *trouble
-	hunt    *hunt // that a side task is for
+	search  *faultSearch // that a side task is for
 
 	// Room for the usual task's leases, so that all lie together in memory.
 	ownLeases [quorum.Trusted]lease

@@ -7,13 +7,13 @@ type Tuning struct {
 	BlockSeconds float64
 	// Blocks are larger than that if the fleet would otherwise cast over VotesPerSecond, or send values of over KeeperBytesPerSecond.
 	VotesPerSecond, KeeperBytesPerSecond float64
-	// Hunts may take HuntShare of the fleet's time. Zero turns them off.
-	HuntShare float64
+	// Fault searches may take SearchShare of the fleet's time. Zero turns them off.
+	SearchShare float64
 }
 
 // DefaultTuning is the tuning of every real pool.
 func DefaultTuning() Tuning {
-	return Tuning{BlockShards: 4, BlockSeconds: 1, VotesPerSecond: 30_000, KeeperBytesPerSecond: 2.4e9, HuntShare: 0.02}
+	return Tuning{BlockShards: 4, BlockSeconds: 1, VotesPerSecond: 30_000, KeeperBytesPerSecond: 2.4e9, SearchShare: 0.02}
 }
 
 const (
@@ -21,7 +21,7 @@ const (
 	latency = 0.04
 	// ReconnectSeconds is how long an agent may need to come back when its gateway has gone.
 	ReconnectSeconds = 3
-	// stepsPerSecond keeps patrols and rescues to a part of one core, however large or late the fleet. A step is a look at one lease.
+	// stepsPerSecond keeps straggler checks and rescues to a part of one core, however large or late the fleet. A step is a look at one lease.
 	stepsPerSecond = 3_000_000
 	// leasesPerSecond does the same for offers of fresh work to idle agents.
 	leasesPerSecond = 300_000
@@ -64,7 +64,7 @@ const (
 	worthHedging = 2.0
 	// Once a block's draws have passed over maxCandidates agents, each further one considers only one more. Each could be a colluder.
 	maxCandidates = 16
-	// A job's leases are looked at patrolsPerHorizon times in what is left of it, but at most patrolsPerShard times in a shard's time.
-	patrolsPerHorizon = 6.0
-	patrolsPerShard   = 8.0
+	// A job's leases are looked at checksPerHorizon times in what is left of it, but at most checksPerShard times in a shard's time.
+	checksPerHorizon = 6.0
+	checksPerShard   = 8.0
 )

@@ -36,12 +36,12 @@ type work struct {
 	// lead is how many shards it had cut when its last turn ended, if it runs abreast.
 	lead uint64
 
-	costs      costs
-	throughput throughput
-	outlook    outlook
-	early      earlyLook
-	patrolNext int
-	patrolDebt float64
+	costs       costs
+	throughput  throughput
+	outlook     outlook
+	early       earlyLook
+	nextToCheck int
+	checksDue   float64
 
 	backlog backlog
 	// confinedTo is where its leases end while it is short of room.
@@ -57,7 +57,7 @@ type work struct {
 
 	known    reduce.Block // the last block accepted, for workers on probation
 	relapses int          // their wrong answers since the job last had voters enough
-	hunts    []*hunt
+	searches []*faultSearch
 	hopeless *task // the first that too many have given up on
 	givenUp  bool
 	retired  bool
@@ -108,7 +108,9 @@ func (d *Dispatcher) addWork(j *ledger.Job) {
 	}
 	d.anyUncut = true
 	d.assessAll()
-	d.resumeHunts(j)
+	for _, c := range d.ledger.CatchesIn(j) {
+		d.followCatch(c) // the log does not say how far its search had come
+	}
 	if d.started {
 		d.admitBacklog(w, drawsPerCall)
 	}

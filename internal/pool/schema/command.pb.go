@@ -771,7 +771,7 @@ type Vote struct {
 	Seconds float32 `protobuf:"fixed32,9,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	// The leader was waiting for this answer, so it is not a repeat.
 	Awaited bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// Counts as a run and no more: it is a step of a hunt.
+	// Counts as a run and no more: it is a step of a fault search.
 	Probe bool `protobuf:"varint,11,opt,name=probe,proto3" json:"probe,omitempty"`
 	// What the block's draws had spent on candidates: by the time that this worker was
 	// found if it backs the leading answer, and otherwise in all.

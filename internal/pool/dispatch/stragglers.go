@@ -3,41 +3,41 @@ package dispatch
 import "slices"
 
 const (
-	minPatrolPeriod = 0.02
-	// A visit that has begun may take stepsToFinish more than its patrol has left.
+	minCheckPeriod = 0.02
+	// A visit that has begun may take stepsToFinish more than its straggler check has left.
 	stepsToFinish = 4096
 	// valuePatience is how many seconds an answer may take to be counted, with its value.
 	valuePatience = 10
 )
 
-// patrolPeriod returns how often the job's leases should be looked at: the nearer its end, the more often.
-func (d *Dispatcher) patrolPeriod(w *work) float64 {
+// checkPeriod returns how often the job's leases should be looked at: the nearer its end, the more often.
+func (d *Dispatcher) checkPeriod(w *work) float64 {
 	o := &w.outlook
 	switch {
 	case o.shardTime == 0 && w.nearlyEmpty():
-		return minBlindPatience / patrolsPerShard
+		return minBlindPatience / checksPerShard
 	case o.shardTime == 0:
-		return max(retryInterval, (d.now-w.lastCut)/patrolsPerShard)
+		return max(retryInterval, (d.now-w.lastCut)/checksPerShard)
 	}
-	period := min(o.horizon, o.deadline) / patrolsPerHorizon
+	period := min(o.horizon, o.deadline) / checksPerHorizon
 	if w.early.end > 0 {
-		period /= earlyPatrols
+		period /= earlyChecks
 	}
-	return max(o.shardTime/patrolsPerShard, period, minPatrolPeriod)
+	return max(o.shardTime/checksPerShard, period, minCheckPeriod)
 }
 
-// patrol goes round a job's tasks, and visits the agents that have them. That takes the place of a timer for each lease.
-func (d *Dispatcher) patrol(w *work, elapsed float64, maxSteps float64) {
-	period, all := d.patrolPeriod(w), float64(len(w.tasks))
-	w.patrolDebt = min(w.patrolDebt+all*elapsed/period, all)
+// checkStragglers goes round a job's tasks, and visits the agents that have them. That takes the place of a timer for each lease.
+func (d *Dispatcher) checkStragglers(w *work, elapsed float64, maxSteps float64) {
+	period, all := d.checkPeriod(w), float64(len(w.tasks))
+	w.checksDue = min(w.checksDue+all*elapsed/period, all)
 	if d.pace.yields {
 		return
 	}
 	d.stepLimit = d.steps + maxSteps
 	defer func() { d.stepLimit = never }()
-	for ; w.patrolDebt >= 1 && len(w.tasks) > 0 && d.steps <= d.stepLimit; w.patrolDebt-- {
-		w.patrolNext = (w.patrolNext + 1) % len(w.tasks)
-		t := w.tasks[w.patrolNext]
+	for ; w.checksDue >= 1 && len(w.tasks) > 0 && d.steps <= d.stepLimit; w.checksDue-- {
+		w.nextToCheck = (w.nextToCheck + 1) % len(w.tasks)
+		t := w.tasks[w.nextToCheck]
 		d.steps++
 		for i := 0; i < len(t.leases); i++ {
 			if a := t.leases[i].agent; d.now-a.visitedAt >= period*0.9 {

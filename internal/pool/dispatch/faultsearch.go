@@ -1,0 +1,305 @@
+package dispatch
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// A faultSearch looks for machines that share a caught worker's bug, before two of them meet on a block.
+//
+//  1. It narrows: the liar and others run parts of the block, to find the smallest range that shows the lie.
+//  2. It widens: that range goes to a sample of the fleet, and to all if one of them repeats the lie.
+//
+// These runs are probes, which are no votes, so a search convicts nobody. Whoever repeats
+// the lie is leased the whole block, and the ledger weighs that answer as it does any dissent.
+type faultSearch struct {
+	work     *work
+	catch    ledger.Catch
+	blockLie []byte // the answer that was caught
+	begun    bool
+
+	// span is the smallest range so far on which the liar answered lie.
+	span reduce.Block
+	lie  []byte
+	// parts are those of span that may yet show the lie. It is nil unless the search is narrowing.
+	parts map[reduce.Block]*part
+
+	// unasked are the agents that it has yet to consider: for its sample, or for certain once the lie was repeated.
+	unasked  []*agent
+	repeated bool
+	asked    map[*agent]bool
+	heard    int
+	suspects []*agent // have repeated the lie, and await their lease of the block
+
+	awaited  []*task // for parts, and for suspects
+	deadline float64
+}
+
+// A part holds the answers so far for a part of a search's range.
+type part struct{ liars, others []byte }
+
+const (
+	// A range is narrowed to one of 2^narrowLevels parts at a time. Each goes to
+	// the liar and to partWitnesses others, in case one has gone.
+	narrowLevels, partWitnesses = 4, 2
+	// One in sampleOneIn workers gets the range, but at least leastSample of them: that
+	// finds a bug that one in 500 shares six times in seven, whatever the fleet's size.
+	sampleOneIn, leastSample = 40, 1000
+	// A long job spends up to sampleCredit of its credit on a larger sample, since each
+	// machine that a search misses may use up some of the job's risk budget.
+	sampleCredit = 0.125
+	// Workers on the liar's platform, if it is rare, are samePlatformBoost times as likely to get it.
+	samePlatformBoost = 4
+	// A search has told all that it will once enoughHeard of its probes are answered,
+	// or after probePatience times their expected time.
+	enoughHeard, probePatience = 0.9, 3
+	// The searches' share of the fleet's time is saved up for at most longestSaving seconds.
+	longestSaving = 24 * 3600
+)
+
+func (d *Dispatcher) fundSearches(seconds float64) {
+	rate := d.tuning.SearchShare * d.everyone.census.capacity
+	d.searchFunds = min(d.searchFunds+rate*seconds, rate*longestSaving)
+}
+
+// searchCredit returns what the job's remaining time will add to the funds.
+func (d *Dispatcher) searchCredit(w *work) float64 {
+	return d.tuning.SearchShare * w.roster.census.capacity * min(w.outlook.horizon, longestSaving)
+}
+
+func (d *Dispatcher) isExposed(w *ledger.Worker) bool {
+	a := d.agent(w.ID())
+	return a != nil && a.exposed
+}
+
+// followCatch starts a search, and reports whether the catch tells a running job of a fault that no search had found.
+// A machine that has never been right needs none: it cannot earn the trust that would make its like dangerous.
+func (d *Dispatcher) followCatch(c ledger.Catch) (isNewFault bool) {
+	w := d.workByID[c.Job.ID()]
+	if w == nil || !c.Job.Running() || d.isExposed(c.Worker) || c.Worker.ConfirmedShards() == 0 {
+		return false
+	}
+	lie := c.Job.Block(c.Span).AnswerOf(c.Worker).GetHash()
+	isFor := func(s *faultSearch) bool { return s.catch.Span == c.Span && bytes.Equal(s.blockLie, lie) }
+	if d.tuning.SearchShare > 0 && !slices.ContainsFunc(w.searches, isFor) {
+		s := &faultSearch{work: w, catch: c, blockLie: lie, span: c.Span, lie: lie, asked: map[*agent]bool{}}
+		w.searches = append(w.searches, s)
+		d.beginSearch(s)
+	}
+	return true
+}
+
+func (d *Dispatcher) beginSearch(s *faultSearch) {
+	if !d.started {
+		return
+	}
+	if !d.hasSavings { // a new leader gets what one leader would have saved since the first worker joined
+		d.hasSavings = true
+		d.fundSearches(max(float64(s.catch.Verdict.Time-d.ledger.Workers()[0].Joined())-(d.now-d.ledSince), 0))
+	}
+	s.begun = true
+	d.narrow(s)
+}
+
+// narrow has the liar and others run each part of the search's range.
+func (d *Dispatcher) narrow(s *faultSearch) {
+	d.stopNarrowing(s)
+	s.parts = map[reduce.Block]*part{}
+	level := s.span.Level - min(s.span.Level, narrowLevels)
+	for start := s.span.Start; start < s.span.End(); start += 1 << level {
+		span := reduce.Block{Start: start, Level: level}
+		s.parts[span] = &part{}
+		if !d.probe(s, d.agent(s.catch.Worker.ID()), span, true) {
+			d.widen(s)
+			return
+		}
+		for range partWitnesses {
+			trial := &task{work: s.work, span: span, region: s.work.regionOf(start), side: true, search: s}
+			s.work.trust.Open(&trial.Block, span)
+			if other := d.choose(trial).Machine(); other != nil {
+				d.probe(s, d.agentOf(other), span, true)
+			}
+		}
+	}
+	s.deadline = d.probeDeadline(s, s.span, min(s.catch.Worker.Speed(), s.work.roster.census.medianSpeed))
+}
+
+func (d *Dispatcher) stopNarrowing(s *faultSearch) {
+	for _, t := range s.awaited {
+		if len(t.leases) > 0 && t.leases[0].state != uncounted {
+			d.dropTask(t)
+		}
+	}
+	s.awaited, s.parts = nil, nil
+}
+
+// widen has the search go through the fleet, from a random agent. A liar that another search has exposed needs no sample of its own.
+func (d *Dispatcher) widen(s *faultSearch) {
+	if s.parts != nil {
+		d.stopNarrowing(s)
+	}
+	if s.repeated || !d.isExposed(s.catch.Worker) {
+		agents := slices.Collect(d.agentsOf(s.work.roster))
+		first := d.random.IntN(max(len(agents), 1))
+		s.unasked = slices.Concat(agents[first:], agents[:first])
+	}
+}
+
+func (d *Dispatcher) probeDeadline(s *faultSearch, span reduce.Block, speed float64) float64 {
+	const steps = 4 // each of them a round trip and a commit
+	return d.now + probePatience*float64(span.Size())*s.work.shardSeconds()/speed + steps*latency
+}
+
+// probe gives an agent a side task, and reports whether it could. Its answer is a vote unless isProbe is set.
+func (d *Dispatcher) probe(s *faultSearch, a *agent, span reduce.Block, isProbe bool) bool {
+	if a == nil || !d.available(a) || !d.mayTake(a, s.work) || a.hasLease(s.work.id, span) {
+		return false
+	}
+	t := s.work.list(&task{span: span, side: true, search: s, pressing: s.parts != nil || !isProbe})
+	if t.pressing {
+		s.awaited = append(s.awaited, t)
+	}
+	d.searchFunds -= t.seconds()
+	grant := t.Probe(&a.Machine)
+	if !isProbe {
+		grant = t.Assign(&a.Machine)
+	}
+	l := d.newLease(t, grant)
+	l.urgent = t.pressing
+	a.addOwed(0, l)
+	d.fill(a)
+	return true
+}
+
+func (d *Dispatcher) hearProbe(s *faultSearch, l *lease, v *schema.Vote) {
+	switch {
+	case !v.Probe:
+	case s.parts != nil:
+		d.hearPart(s, l, v)
+	case l.span == s.span && l.agent.Worker != s.catch.Worker:
+		s.heard++
+		if bytes.Equal(v.Hash, s.lie) {
+			d.suspect(s, l.agent)
+		}
+	}
+}
+
+func (d *Dispatcher) suspect(s *faultSearch, a *agent) {
+	a.exposed, s.suspects = true, append(s.suspects, a)
+	s.deadline = max(s.deadline, d.probeDeadline(s, s.catch.Span, a.Speed()))
+	if !s.repeated {
+		s.repeated = true
+		d.widen(s)
+	}
+}
+
+func (d *Dispatcher) hearPart(s *faultSearch, l *lease, v *schema.Vote) {
+	p, answer := s.parts[l.span], append([]byte{}, v.Hash...) // empty for a failure
+	switch {
+	case p == nil:
+		return
+	case l.agent.Worker == s.catch.Worker:
+		p.liars = answer
+	default:
+		p.others = answer
+	}
+
+	switch {
+	case p.liars == nil || p.others == nil:
+	case bytes.Equal(p.liars, p.others):
+		// A lie that its own teller does not repeat was a passing fault, which no other machine shares.
+		delete(s.parts, l.span)
+		if len(s.parts) == 0 {
+			d.stopNarrowing(s)
+		}
+	case l.span.Level > 0:
+		s.span, s.lie = l.span, p.liars
+		d.narrow(s)
+	default:
+		s.span, s.lie = l.span, p.liars
+		d.widen(s)
+	}
+}
+
+// askMore sends out some more probes, as far as the funds go.
+func (d *Dispatcher) askMore(s *faultSearch) {
+	credit, most := d.searchCredit(s.work), len(s.asked)+leasesPerCall
+	for ; len(s.unasked) > 0 && len(s.asked) < most; s.unasked = s.unasked[1:] {
+		if d.searchFunds+credit <= 0 {
+			s.unasked = nil
+			return
+		}
+		a := s.unasked[0]
+		if !s.repeated && !d.isInSample(s, a) || !a.MayVote() || s.asked[a] {
+			continue
+		}
+		if d.probe(s, a, s.span, true) {
+			s.asked[a], s.deadline = true, d.probeDeadline(s, s.span, s.work.roster.census.medianSpeed/2)
+		}
+	}
+}
+
+func (d *Dispatcher) isInSample(s *faultSearch, a *agent) bool {
+	w, agents := s.work, s.work.roster.Size()
+	affordable := sampleCredit * d.searchCredit(w) / (float64(s.span.Size()) * cmp.Or(w.shardSeconds(), math.MaxFloat32))
+	chance := max(1.0/sampleOneIn, max(leastSample, affordable)/float64(agents))
+	if liar := d.agent(s.catch.Worker.ID()); liar != nil && a.Platform == liar.Platform && w.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
+		chance *= samePlatformBoost
+	}
+	return d.random.Float64() < chance
+}
+
+func (d *Dispatcher) advanceSearches(w *work) {
+	for _, s := range w.searches {
+		// A suspect's probe may be on the very block, so this waits until that is counted.
+		s.suspects = slices.DeleteFunc(s.suspects, func(a *agent) bool {
+			return !a.attached || !a.MayVote() || d.probe(s, a, s.catch.Span, false)
+		})
+		s.awaited = slices.DeleteFunc(s.awaited, func(t *task) bool { return t.place < 0 })
+		switch {
+		case !s.begun:
+			d.beginSearch(s)
+		case s.parts != nil && (len(s.awaited) == 0 || d.now > s.deadline):
+			d.widen(s)
+		default:
+			d.askMore(s)
+		}
+	}
+	w.searches = slices.DeleteFunc(w.searches, func(s *faultSearch) bool { return s.heard >= len(s.asked) && !s.isBusy() })
+}
+
+// isBusy reports whether the search may yet void some votes.
+func (s *faultSearch) isBusy() bool {
+	return !s.begun || s.parts != nil || len(s.unasked)+len(s.suspects)+len(s.awaited) > 0 || float64(s.heard) < enoughHeard*float64(len(s.asked))
+}
+
+func (d *Dispatcher) holdsSeal(s *faultSearch) bool {
+	return s.isBusy() && (!s.begun || d.now <= s.deadline || len(s.unasked) > 0)
+}
+
+// Searching reports whether a job should wait to be sealed, because a fault search may yet void some of its votes.
+func (d *Dispatcher) Searching(job uint64) bool {
+	w := d.workByID[job]
+	return w != nil && slices.ContainsFunc(w.searches, d.holdsSeal)
+}
+
+// SearchedThrough returns a log index up to which all catches in a job have had their searches.
+func (d *Dispatcher) SearchedThrough(job uint64) uint64 {
+	w := d.workByID[job]
+	if w == nil {
+		return 0
+	}
+	index := d.ledger.Pool().Applied
+	for _, s := range w.searches {
+		if d.holdsSeal(s) {
+			index = min(index, s.catch.Verdict.Index-1)
+		}
+	}
+	return index
+}
