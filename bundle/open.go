@@ -35,26 +35,21 @@ type Part struct {
 }
 
 // Open is [Read] for the file at path. The caller closes the export.
-func Open(path string, pinned PublicKey) (*Export, error) {
+func Open(path string, pinned PublicKey) (export *Export, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	export, err := readFile(file, pinned)
+	info, err := file.Stat()
+	if err == nil {
+		export, err = Read(file, info.Size(), pinned)
+	}
 	if err != nil {
 		file.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	export.file = file
 	return export, nil
-}
-
-func readFile(file *os.File, pinned PublicKey) (*Export, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	return Read(file, info.Size(), pinned)
 }
 
 // Read checks every part of an export, or returns a [*PartError] or r's own error. It holds a

@@ -8,8 +8,6 @@ import (
 	"os"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
@@ -94,9 +92,5 @@ func (c Config) movePin(from, to pki.Pin) {
 
 // Save writes the config to a file that only its owner can read.
 func (c Config) Save(path string) error {
-	text, err := toml.Marshal(c)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(path, text, 0o600)
+	return tomltext.WriteFile(path, c, 0o600)
 }

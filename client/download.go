@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -49,17 +48,13 @@ func (c *Client) ResumeExport(ctx context.Context, id string, evenIfDisputed boo
 	return c.download(ctx, jobPath(id)+"/export"+query("disputed", evenIfDisputed), &download{to: w, sameEachTime: true, had: had})
 }
 
-// receive writes the part of one attempt's answer that is new. A resumed answer has nothing else.
+// receive writes one attempt's answer, which must leave out what was written before.
 func (d *download) receive(body *watchedReader, resumed bool) outcome {
-	var err error
-	if !resumed {
-		err = d.skipWritten(body)
+	if d.written > 0 && !resumed {
+		return outcome{err: ErrChanged, final: true}
 	}
-	if err == nil {
-		var n int64
-		n, err = io.Copy(d.to, body)
-		d.written += n
-	}
+	n, err := io.Copy(d.to, body)
+	d.written += n
 	switch {
 	case !body.broken:
 		return outcome{err: err, final: true}
@@ -67,17 +62,6 @@ func (d *download) receive(body *watchedReader, resumed bool) outcome {
 		return outcome{err: fmt.Errorf("%w: the download broke off: %w", ErrUnavailable, err), final: true}
 	}
 	return outcome{err: err, uncertain: true}
-}
-
-func (d *download) skipWritten(body io.Reader) error {
-	sum := sha256.New()
-	if _, err := io.Copy(sum, io.LimitReader(body, d.written)); err != nil {
-		return err
-	}
-	if !bytes.Equal(sum.Sum(nil), d.sum.Sum(nil)) {
-		return ErrChanged
-	}
-	return nil
 }
 
 // ErrLostObjects means that a backup was written to its end, and can be restored, but lacks objects.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 )
 
 func randomFile(seed byte) []byte {
@@ -51,10 +53,54 @@ func freezingAfter(some []byte) http.HandlerFunc {
 	}
 }
 
+// resuming has a gateway leave out the start that the client has, or refuse another, as the API does.
+func resuming(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		rest := &resumedAnswer{ResponseWriter: w}
+		if _, err := fmt.Sscan(r.Header.Get(client.ResumeHeader), &rest.had, &rest.hash); err != nil {
+			handler(w, r)
+			return
+		}
+		w.Header().Set(client.ResumeHeader, fmt.Sprint(rest.had))
+		if handler(rest, r); rest.had > 0 {
+			w.WriteHeader(http.StatusPreconditionFailed)
+		}
+	}
+}
+
+// A resumedAnswer holds its bytes back until they start as the client's do.
+type resumedAnswer struct {
+	http.ResponseWriter
+	had   int
+	hash  string
+	start []byte
+}
+
+func (a *resumedAnswer) Write(p []byte) (int, error) {
+	if a.had > 0 {
+		a.start = append(a.start, p...)
+		if len(a.start) < a.had || contract.HashOf(a.start[:a.had]).String() != a.hash {
+			return len(p), nil
+		}
+		p, a.had = a.start[a.had:], 0
+	}
+	return a.ResponseWriter.Write(p)
+}
+
+func (a *resumedAnswer) FlushError() error {
+	if a.had > 0 {
+		return nil
+	}
+	return http.NewResponseController(a.ResponseWriter).Flush()
+}
+
 // export gives up before the silence that a slow answer is allowed has passed.
 func export(t *testing.T, handlers ...http.HandlerFunc) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
 	defer cancel()
+	for i, handler := range handlers {
+		handlers[i] = resuming(handler)
+	}
 	var file bytes.Buffer
 	err := must(client.New(gateways(t, handlers...))).Export(ctx, "1", &file)
 	return file.Bytes(), err
@@ -121,6 +167,15 @@ func TestAnExportIsNeverSplicedFromTwoFiles(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "other bytes") || !bytes.HasPrefix(file, got) {
 			t.Errorf("got %d bytes and %v", len(got), err)
 		}
+	}
+}
+
+func TestAnExportThatStartsOverIsNotAppended(t *testing.T) {
+	t.Parallel()
+	file, got := randomFile(1), new(bytes.Buffer)
+	pool := must(client.New(gateways(t, serving(file[:100_000], hangUp), serving(file, finish))))
+	if err := pool.Export(t.Context(), "1", got); !errors.Is(err, client.ErrChanged) || !bytes.HasPrefix(file, got.Bytes()) {
+		t.Errorf("got %d bytes and %v", got.Len(), err)
 	}
 }
 

@@ -19,8 +19,7 @@ import (
 // isStudy reports whether a file is a flood study, which has buildings, and not a job, which has a kernel.
 func isStudy(path string) bool {
 	var keys map[string]any
-	text, err := os.ReadFile(path)
-	return err == nil && tomltext.Decode(text, &keys) == nil && keys["kernel"] == nil && keys["buildings"] != nil
+	return tomltext.ReadFile(path, &keys) == nil && keys["kernel"] == nil && keys["buildings"] != nil
 }
 
 // studyEstimate is a whole study's forecast. Its shards are those of the years.

@@ -15,7 +15,7 @@ import (
 
 type outputsCommand struct {
 	path, folder, name, columnsPath string
-	quantiles                       quantilesFlag
+	quantiles                       []float64
 	pin                             poolKeyFlag
 }
 
@@ -28,7 +28,7 @@ func newOutputsCommand() *cobra.Command {
 	flags.StringVarP(&o.path, "output", "o", "", "write this .json `file`, or .csv with a line for each value")
 	flags.StringVar(&o.name, "name", "", "only this output")
 	flags.StringVar(&o.columnsPath, "columns", "", "name an export's columns as this job `file` does")
-	o.quantiles.register(cmd)
+	quantilesFlag(cmd, &o.quantiles)
 	o.pin.register(cmd)
 	cmd.MarkFlagsMutuallyExclusive("tables", "output")
 	return cmd
@@ -57,7 +57,7 @@ func (o *outputsCommand) run(cmd *cobra.Command, args []string) error {
 	}
 	switch {
 	case o.folder != "":
-		return saveTables(cmd, job, o.folder, o.quantiles.shares)
+		return saveTables(cmd, job, o.folder, o.quantiles)
 	case format == ".csv":
 		return saveJob(cmd, job, o.path, job.WriteCSV)
 	}

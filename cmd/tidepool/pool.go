@@ -60,7 +60,7 @@ func writePool(w io.Writer, pool client.Pool) {
 	writeField(w, "HALTED", pool.Halted)
 	writeField(w, "key", pool.Key)
 	writeField(w, "epoch", fmt.Sprint(pool.Epoch))
-	writeField(w, "rules", fmt.Sprint("version ", max(pool.Rules, 1)))
+	writeField(w, "rules", fmt.Sprint("version ", pool.Rules))
 	writeField(w, "heartbeat", fmt.Sprintf("%gs", pool.HeartbeatSeconds))
 	if pool.OldestAgent != "" {
 		writeField(w, "agents", pool.OldestAgent+" or later")

@@ -20,13 +20,13 @@ import (
 // A sweepTable is the flags that say how to show a sweep's results.
 type sweepTable struct {
 	path, name string
-	quantiles  quantilesFlag
+	quantiles  []float64
 }
 
 func (t *sweepTable) register(cmd *cobra.Command) {
 	cmd.Flags().StringVarP(&t.path, "output", "o", "", "write the whole table to this .csv `file`")
 	cmd.Flags().StringVar(&t.name, "name", "", "list all rows of this output, in place of one row for each variant")
-	t.quantiles.register(cmd)
+	quantilesFlag(cmd, &t.quantiles)
 }
 
 func (t *sweepTable) check(c *contract.Contract) error {
@@ -41,7 +41,7 @@ func (t *sweepTable) check(c *contract.Contract) error {
 
 // print fails the command, after it has printed the table, if any variant has failed or is disputed.
 func (t *sweepTable) print(cmd *cobra.Command, id string, c *contract.Contract, variants []client.Variant) error {
-	table := sheet.Compare(variants, c.Outputs, t.quantiles.shares)
+	table := sheet.Compare(variants, c.Outputs, t.quantiles)
 	if t.name != "" {
 		table = sheet.Stack(variants, t.name)
 	}

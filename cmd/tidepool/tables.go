@@ -18,30 +18,21 @@ import (
 	"github.com/tidepool-compute/tidepool/sheet"
 )
 
-// quantilesFlag is the shares at which histograms are read.
-type quantilesFlag struct{ shares []float64 }
-
-func (f *quantilesFlag) register(cmd *cobra.Command) {
-	f.shares = sheet.DefaultQuantiles
-	cmd.Flags().Var(f, "quantiles", "those to read from each histogram")
-}
-
-func (f *quantilesFlag) Type() string { return "list" }
-
-func (f *quantilesFlag) String() string {
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(f.shares), "[]"), " ", ",")
-}
-
-func (f *quantilesFlag) Set(text string) error {
-	f.shares = nil
-	for item := range strings.SplitSeq(text, ",") {
-		share, err := strconv.ParseFloat(strings.TrimSpace(item), 64)
-		if err != nil || !(share > 0 && share < 1) {
-			return fmt.Errorf("%.40q is not a number between 0 and 1, as in 0.5,0.995", item)
+// quantilesFlag adds the flag for the shares at which histograms are read.
+func quantilesFlag(cmd *cobra.Command, shares *[]float64) {
+	*shares = sheet.DefaultQuantiles
+	cmd.Flags().Func("quantiles", "a `list` of those to read from each histogram", func(text string) error {
+		*shares = nil
+		for item := range strings.SplitSeq(text, ",") {
+			share, err := strconv.ParseFloat(strings.TrimSpace(item), 64)
+			if err != nil || !(share > 0 && share < 1) {
+				return fmt.Errorf("%.40q is not a number between 0 and 1, as in 0.5,0.995", item)
+			}
+			*shares = append(*shares, share)
 		}
-		f.shares = append(f.shares, share)
-	}
-	return nil
+		return nil
+	})
+	cmd.Flag("quantiles").DefValue = strings.ReplaceAll(strings.Trim(fmt.Sprint(*shares), "[]"), " ", ",")
 }
 
 // saveTables writes a file for each output, and one more for each histogram's quantiles.

@@ -65,16 +65,11 @@ func (a *Agent) FetchBlob(ctx context.Context, hash contract.Hash, offset int64)
 
 // An origin is where one job's files come from. Neither source is trusted.
 type origin struct {
-	gateway BlobSource
-	// office, unless it is nil, is tried first.
-	office *OfficeCache
-	secret []byte
+	// Its Office, unless that is nil, is tried before its Blobs. Paused is closed while the volunteer wants the network left alone.
+	Shard
 	// turns has a token for each of the job's requests that is under way. Each job has its own,
 	// so that none waits behind another's, and they share a slow link about equally.
-	turns chan struct{}
-	// paused is closed while the volunteer wants the network left alone.
-	paused *sandbox.Gate
-	job    *Job
+	turns  chan struct{}
 	thrift *thrift
 }
 
@@ -97,21 +92,21 @@ func (d *download) run(ctx context.Context, from origin) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if len(from.secret) > 0 && from.office.usable() {
+	if secret := from.Job.frame.GetCacheSecret(); len(secret) > 0 && from.Office.usable() {
 		began := time.Now()
-		err := d.from(ctx, from.office.source(from.secret), withOffice)
+		err := d.from(ctx, officeSource{from.Office, secret}, withOffice)
 		if ctx.Err() != nil || isLocal(err) {
 			return err
 		}
-		if from.office.judge(err, time.Since(began)); err == nil {
+		if from.Office.judge(err, time.Since(began)); err == nil {
 			return nil
 		}
 	}
 	d.furthest = 0
-	err := d.from(ctx, from.gateway, withGateway)
+	err := d.from(ctx, from.Blobs, withGateway)
 	if errors.Is(err, errWrongHash) { // the first part may have come from elsewhere, or rotted
 		d.furthest = 0
-		err = d.from(ctx, from.gateway, withGateway)
+		err = d.from(ctx, from.Blobs, withGateway)
 	}
 	return err
 }

@@ -36,7 +36,9 @@ func TestADownloadFollowsItsAgentThroughAnyOutage(t *testing.T) {
 			p, ended := w.welcome(), make(chan error, 1)
 			frozen = p.gateway
 			d := download{path: filepath.Join(w.TempDir(), "part"), hash: contract.HashOf([]byte("dem")), maxBytes: 3, reserve: func(uint64) error { return nil }}
-			go func() { ended <- d.run(w.Context(), origin{gateway: w.agent, turns: make(chan struct{}, 1)}) }()
+			go func() {
+				ended <- d.run(w.Context(), origin{Shard: Shard{Job: new(Job), Blobs: w.agent}, turns: make(chan struct{}, 1)})
+			}()
 			w.pass(time.Second)
 			w.locked(func() { w.down = outage > 0 })
 			p.die()
@@ -59,7 +61,7 @@ func TestADownloadEndsWithItsAgent(t *testing.T) {
 		ctx, cancel := context.WithTimeout(w.Context(), time.Hour)
 		defer cancel()
 		job := download{path: filepath.Join(w.TempDir(), "part"), maxBytes: 3}
-		if err := job.run(ctx, origin{gateway: w.agent, turns: make(chan struct{}, 1)}); !errors.Is(err, ErrNoBlob) {
+		if err := job.run(ctx, origin{Shard: Shard{Job: new(Job), Blobs: w.agent}, turns: make(chan struct{}, 1)}); !errors.Is(err, ErrNoBlob) {
 			w.Errorf("others who share its kernels would wait for ever: %v", err)
 		}
 	})
@@ -87,7 +89,9 @@ func TestAPauseHoldsADownloadWhereItIs(t *testing.T) {
 		const size = 100 * fetchStepBytes
 		source, gate, ended := &dripping{size: size}, new(sandbox.Gate), make(chan error, 1)
 		d := download{path: filepath.Join(w.TempDir(), "part"), hash: contract.HashOf(make([]byte, size)), maxBytes: size, paused: gate, reserve: func(uint64) error { return nil }}
-		go func() { ended <- d.run(w.Context(), origin{gateway: source, turns: make(chan struct{}, 1)}) }()
+		go func() {
+			ended <- d.run(w.Context(), origin{Shard: Shard{Job: new(Job), Blobs: source}, turns: make(chan struct{}, 1)})
+		}()
 		w.pass(10 * time.Second)
 		gate.Close()
 		if w.pass(time.Hour); source.sent.Load() > 11*fetchStepBytes {

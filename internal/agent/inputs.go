@@ -35,10 +35,6 @@ type expectedChunk struct {
 	ctx context.Context // of the shard that will read it
 }
 
-func newJobFiles(c *cache, t *thrift) *jobFiles {
-	return &jobFiles{cache: c, thrift: t, turns: make(chan struct{}, requestsPerJob)}
-}
-
 type shardKey struct{}
 
 // fetchingFor returns a context under which files are fetched as the shard's agent would. A
@@ -48,11 +44,7 @@ func fetchingFor(ctx context.Context, shard Shard) context.Context {
 }
 
 func (f *jobFiles) origin(ctx context.Context) origin {
-	shard := ctx.Value(shardKey{}).(Shard)
-	return origin{
-		gateway: shard.Blobs, office: shard.Office, secret: shard.Job.frame.GetCacheSecret(), turns: f.turns,
-		paused: shard.Paused, job: shard.Job, thrift: f.thrift,
-	}
+	return origin{ctx.Value(shardKey{}).(Shard), f.turns, f.thrift}
 }
 
 // waitingForData stops the shard's clocks, the agent's and the sandbox's, until done is called.

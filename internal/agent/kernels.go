@@ -134,7 +134,8 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 }
 
 func (k *Kernels) load(ctx context.Context, shard Shard) (sandbox.Runner, error) {
-	c, files, loader := shard.Job.Contract, newJobFiles(k.cache, &k.thrift), k.loader
+	c, loader := shard.Job.Contract, k.loader
+	files := &jobFiles{cache: k.cache, thrift: &k.thrift, turns: make(chan struct{}, requestsPerJob)}
 	set, err := files.open(ctx, c)
 	if err != nil {
 		return nil, err

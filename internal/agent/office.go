@@ -64,8 +64,6 @@ func (o *OfficeCache) judge(err error, took time.Duration) {
 	}
 }
 
-func (o *OfficeCache) source(secret []byte) BlobSource { return officeSource{o, secret} }
-
 type officeSource struct {
 	*OfficeCache
 	secret wire.CacheSecret

@@ -23,8 +23,6 @@ type outbox struct {
 	values    []askedValue
 }
 
-func newOutbox() outbox { return outbox{wake: make(chan struct{}, 1)} }
-
 func (s *session) sendCapacity(capacity *wire.Capacity) {
 	s.post(func() { s.capacity = capacity })
 }

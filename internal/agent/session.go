@@ -64,7 +64,7 @@ func (a *Agent) converse(ctx context.Context, gateway string) (worked time.Durat
 	defer hangUp(nil)
 	context.AfterFunc(ctx, conn.Close)
 
-	s := &session{ctx: ctx, conn: conn, gateway: gateway, jobs: make(map[uint64]*Job), silence: patience, outbox: newOutbox()}
+	s := &session{ctx: ctx, conn: conn, gateway: gateway, jobs: make(map[uint64]*Job), silence: patience, outbox: outbox{wake: make(chan struct{}, 1)}}
 	defer a.endSession()
 	watchdog := time.AfterFunc(s.silence, func() { hangUp(errSilent) })
 	defer watchdog.Stop()

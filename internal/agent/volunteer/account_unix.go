@@ -93,20 +93,17 @@ func (h Home) serviceIDs() (uid, gid int, ok bool) {
 	return uid, gid, err == nil && uid == h.owner()
 }
 
-// actAsAccount makes root the service's account for a while, if the home is that account's. The
+// asAccount has root act as the service's account, if the home is that account's. The
 // service can then read what root writes, and no link that it plants leads root to another file.
-func (h Home) actAsAccount() (restore func(), err error) {
-	uid, gid, ok := h.serviceIDs()
-	if !ok {
-		return func() {}, nil
+func (h Home) asAccount(act func() error) error {
+	if uid, gid, ok := h.serviceIDs(); ok {
+		ownGroup := os.Getegid()
+		defer func() { _, _ = syscall.Seteuid(0), syscall.Setegid(ownGroup) }()
+		if err := cmp.Or(syscall.Setgroups(nil), syscall.Setegid(gid), syscall.Seteuid(uid)); err != nil {
+			return fmt.Errorf("cannot act as %s: %w", serviceAccount, err)
+		}
 	}
-	ownGroup := os.Getegid()
-	restore = func() { _, _ = syscall.Seteuid(0), syscall.Setegid(ownGroup) }
-	if err := cmp.Or(syscall.Setgroups(nil), syscall.Setegid(gid), syscall.Seteuid(uid)); err != nil {
-		restore()
-		return nil, fmt.Errorf("cannot act as %s: %w", serviceAccount, err)
-	}
-	return restore, nil
+	return act()
 }
 
 // share has nothing to do, since root reads any file.

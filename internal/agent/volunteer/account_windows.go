@@ -97,5 +97,5 @@ func (h Home) share(name string) {
 	}
 }
 
-// actAsAccount has nothing to do, since a new file inherits the home's access list.
-func (Home) actAsAccount() (restore func(), err error) { return func() {}, nil }
+// asAccount need only act, since a new file inherits the home's access list.
+func (Home) asAccount(act func() error) error { return act() }

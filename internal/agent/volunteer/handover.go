@@ -61,12 +61,7 @@ func (in installation) handOver() (Home, error) {
 // copyTo copies all that cannot be fetched again. The key goes last, since it makes a folder a home.
 func (h Home) copyTo(to Home) error {
 	names, _ := fs.Glob(os.DirFS(string(h)), spoolDir+"/*")
-	restore, err := to.actAsAccount()
-	if err != nil {
-		return err
-	}
-	err = os.MkdirAll(to.path(spoolDir), 0o700)
-	restore()
+	err := to.asAccount(func() error { return os.MkdirAll(to.path(spoolDir), 0o700) })
 	for _, name := range slices.Concat(names, []string{statusFile, settingsFile, membershipFile}) {
 		if content, readErr := os.ReadFile(h.path(name)); err == nil && readErr == nil {
 			err = to.save(name, content)

@@ -120,28 +120,20 @@ func (h Home) removeFiles() error {
 }
 
 func (h Home) save(name string, content []byte) error {
-	restore, err := h.actAsAccount()
-	if err != nil {
-		return err
-	}
-	defer restore()
-	if err := atomicfile.Write(h.path(name), content, 0o600); err != nil {
-		return err
-	}
-	if name == settingsFile || name == statusFile {
+	err := h.asAccount(func() error { return atomicfile.Write(h.path(name), content, 0o600) })
+	if err == nil && (name == settingsFile || name == statusFile) {
 		h.share(name)
 	}
-	return nil
+	return err
 }
 
 // load waits out a rename, during which Windows opens the file for nobody.
-func (h Home) load(name string) ([]byte, error) {
-	restore, err := h.actAsAccount()
-	if err != nil {
-		return nil, err
-	}
-	defer restore()
-	return robustio.ReadFile(h.path(name))
+func (h Home) load(name string) (content []byte, err error) {
+	err = h.asAccount(func() (err error) {
+		content, err = robustio.ReadFile(h.path(name))
+		return err
+	})
+	return content, err
 }
 
 func (h Home) saveJSON(name string, value any) error {

@@ -28,18 +28,14 @@ func (h Home) lock(ctx context.Context) (*homeLock, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lockPatience)
 	defer cancel()
-	restore, err := h.actAsAccount()
-	if err != nil {
-		return nil, err
-	}
-	defer restore()
 	lock := flock.New(h.path(lockFile))
-	if _, err := lock.TryLockContext(ctx, lockRetry); errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("an agent is already running in %s", h)
-	} else if err != nil {
-		return nil, err
-	}
-	return &homeLock{lock}, nil
+	return &homeLock{lock}, h.asAccount(func() error {
+		_, err := lock.TryLockContext(ctx, lockRetry)
+		if errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("an agent is already running in %s", h)
+		}
+		return err
+	})
 }
 
 func (l *homeLock) release() { _ = l.Close() }
