@@ -70,11 +70,18 @@ func (s *sensors) readCPU() (cpuSeconds, error) {
 		return cpuSeconds{}, err
 	}
 	t := machine[0]
-	busy := t.User + t.Nice + t.System + t.Irq + t.Softirq
+	busy := busySeconds(t, runtime.GOOS)
 	return cpuSeconds{
 		all: busy + t.Idle + t.Iowait + t.Steal, busy: busy,
 		own: own.User + own.System + sandbox.ChildProcessorTime().Seconds(), yielding: s.yielders.seconds(t),
 	}, nil
+}
+
+func busySeconds(t cpu.TimesStat, goos string) float64 {
+	if goos == "windows" {
+		return t.User + t.System // which has the interrupts in it
+	}
+	return t.User + t.Nice + t.System + t.Irq + t.Softirq
 }
 
 // readDisk returns the size of the disk that holds a folder, and what it would have free without the cache.

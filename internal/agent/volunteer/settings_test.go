@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/shirou/gopsutil/v4/cpu"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
@@ -180,5 +181,12 @@ func TestSettingsThatOthersReadInheritNoPassword(t *testing.T) {
 		if err != nil || terms.Proxy.url.String() != want {
 			t.Errorf("shared %v: got %v and %v", shared, terms.Proxy.url, err)
 		}
+	}
+}
+
+func TestInterruptsCountOnce(t *testing.T) {
+	times := cpu.TimesStat{User: 4, System: 2, Irq: 1}
+	if linux, windows := busySeconds(times, "linux"), busySeconds(times, "windows"); linux != 7 || windows != 6 {
+		t.Errorf("got %v on Linux, and %v on Windows", linux, windows)
 	}
 }
