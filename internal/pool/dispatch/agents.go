@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidepool-compute/tidepool/internal/pool/draw"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/trust"
 )
@@ -102,77 +101,6 @@ func (d *Dispatcher) Attach(now time.Duration, w *ledger.Worker, presence Presen
 	d.fit(a, hadPaused)
 	d.reconcile(a, held)
 	d.fill(a)
-}
-
-// reconcile squares the leases that an agent reports with those on record.
-func (d *Dispatcher) reconcile(a *agent, reported []Lease) {
-	// False claims are cancelled before anything else is sent, since a gateway shows an agent the jobs that it still holds.
-	reported = slices.DeleteFunc(slices.Clone(reported), func(r Lease) bool {
-		_, valid := d.check(a, r)
-		if !valid {
-			d.out.Cancel(a.ID(), r.Job, r.Span)
-		}
-		return !valid
-	})
-	// What it lacks is sent again, not drawn again: reconnecting is no way to shed a lease.
-	for _, l := range a.held {
-		if !slices.ContainsFunc(reported, func(r Lease) bool { return l.isFor(r.Job, r.Span) }) {
-			if l.running() && !l.restarted {
-				l.startedAt, l.restarted = min(d.now, a.stoppedAt), true
-			}
-			d.transmit(l)
-		}
-	}
-	for _, r := range reported {
-		if find(a.held, r.Job, r.Span) == nil && find(a.uncounted, r.Job, r.Span) == nil && !d.adopt(a, r) {
-			d.out.Cancel(a.ID(), r.Job, r.Span)
-		}
-	}
-}
-
-func (d *Dispatcher) check(a *agent, l Lease) (_ trust.Proof, valid bool) {
-	return d.referee.Check(&a.Machine, l.Job, l.Span, l.Ticket)
-}
-
-// adopt takes on a lease from an earlier leader, or one that had expired, if it is still of use.
-func (d *Dispatcher) adopt(a *agent, reported Lease) bool {
-	d.wake(reported.Job)
-	w := d.workByID[reported.Job]
-	proof, _ := d.check(a, reported)
-	if w == nil || proof.IsProbe() || !a.MayVote() || find(a.owed, reported.Job, reported.Span) != nil {
-		return false
-	}
-	t := w.taskAt(reported.Span)
-	if t == nil && w.uncut.claim(reported.Span) {
-		t = d.addTask(w, reported.Span)
-	}
-	if t == nil && len(w.backlog.spans) > 0 {
-		t = d.reopen(w, reported.Span)
-		if t != nil {
-			defer d.supply(t) // even if this lease is of no use
-		}
-	}
-	if t == nil {
-		return false
-	}
-	grant, counts := t.Adopt(proof)
-	if !counts {
-		return false
-	}
-	l := d.newLease(t, grant)
-	l.state, l.ticket = held, draw.TicketID(reported.Ticket)
-	l.sentAt, l.adopted = d.now, true
-	l.reclaimed = slices.Contains(t.claimants, a.ID())
-	if l.reclaimed {
-		l.late = true
-	} else {
-		t.claimants = append(t.claimants, a.ID())
-	}
-	a.held = append(a.held, l)
-	d.startNext(a)
-	d.withdrawSurplus(t)
-	d.supply(t)
-	return true
 }
 
 // Detach says that a worker's connection has ended. It may well be computing

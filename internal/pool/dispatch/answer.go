@@ -9,6 +9,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/pool/trust"
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -37,7 +38,7 @@ const (
 func (d *Dispatcher) Answer(now time.Duration, id ledger.WorkerID, answer Answer) *schema.Vote {
 	d.now = now.Seconds()
 	a, job, span := d.heardFrom(id), answer.Lease.Job, answer.Lease.Span
-	proof, valid := d.check(a, answer.Lease)
+	proof, valid := d.referee.Check(&a.Machine, job, span, answer.Lease.Ticket)
 	if !valid || !answer.fits(span) {
 		return nil
 	}
@@ -127,17 +128,26 @@ func (d *Dispatcher) hear(l *lease, v *schema.Vote) {
 	}
 }
 
-// closeLease ends the lease behind a vote that the ledger has applied, and reports whether there was one.
-func (d *Dispatcher) closeLease(a *agent, v *schema.Vote) bool {
-	l := find(a.uncounted, v.Job, ledger.SpanOf(v))
-	if l == nil {
-		return false
+// closeLeases ends the leases behind some votes that the ledger has applied, and returns their agents.
+func (d *Dispatcher) closeLeases(votes []*schema.Vote, outcome ledger.Outcome) (freed []*agent) {
+	if outcome.Err != nil {
+		return nil
 	}
-	d.end(l)
-	if v.Probe {
-		d.supply(l.task) // no review follows a probe, and its ticket may have answered a later lease of the block
+	freed = make([]*agent, 0, len(votes))
+	for i, v := range prefetch.Ahead(votes, d.prefetchVoters) {
+		a := d.heardFrom(ledger.WorkerID(v.Worker))
+		if a == nil || slices.Contains(outcome.NeedValue, i) {
+			continue
+		}
+		if l := find(a.uncounted, v.Job, ledger.SpanOf(v)); l != nil {
+			freed = append(freed, a)
+			d.end(l)
+			if v.Probe {
+				d.supply(l.task) // no review follows a probe, and its ticket may have answered a later lease of the block
+			}
+		}
 	}
-	return true
+	return freed
 }
 
 // Release says that an attached worker gives a lease back without an answer.

@@ -79,7 +79,8 @@ func (d *Dispatcher) admitBacklog(w *work, most int) {
 	for ; most > 0 && len(q.spans) > 0 && q.open < room; most-- {
 		span := q.spans[0]
 		q.spans, q.shards = q.spans[1:], q.shards-span.Size()
-		if t := d.reopen(w, span); t != nil {
+		t := d.reopen(w, span)
+		if t != nil {
 			t.fromBacklog = true
 			q.open++
 			d.supply(t)

@@ -98,7 +98,7 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		speeds = append(speeds, a.timedSpeed)
 		idle += max(a.slots-a.busySlots, 0)
 		if i*censusQueues/sample != (i+1)*censusQueues/sample {
-			d.steps += a.stepsToQueue()
+			d.pace.steps += a.stepsToQueue()
 			q := d.queueOf(a)
 			if d.stalled(a) {
 				q.wait, q.waitIfUrgent = never, never

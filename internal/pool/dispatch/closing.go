@@ -8,7 +8,8 @@ func (d *Dispatcher) closeIfAllHeard(t *task) {
 	if !d.started {
 		return
 	}
-	if request := t.Closing(t.trouble.bars); request != nil {
+	request := t.Closing(t.trouble.bars)
+	if request != nil {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Close{Close: request}})
 	}
 }

@@ -118,6 +118,6 @@ func (d *Dispatcher) enrolCrew(w *work) {
 		if !cached {
 			c.downloading = append(c.downloading, d.agentOf(m))
 		}
-		d.toFeed = float64(len(d.hungry))
+		d.feedAllSoon()
 	}
 }

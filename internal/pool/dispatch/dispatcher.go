@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -52,42 +51,29 @@ type Dispatcher struct {
 
 	// Times are in seconds.
 	now, lastTick, ledSince float64
-	// stride is the time since the last tick, but grows only gradually: a late tick must not make the next one later.
-	stride float64
-	// steps counts the looks at leases. The straggler check that is under way stops at stepLimit.
-	steps, stepLimit float64
-	started          bool
-	pace             pace
+	started                 bool
+	pace                    pace
 
 	agents   []*agent           // by worker id
-	rosters  map[string]*roster // of attached agents, by group; "" has them all
-	expected []*trust.Machine   // room for a draw's
-	hungry   []*agent           // had room when there was nothing for them
-	toFeed   float64            // how many of them are due to be offered fresh work
-	// The errors, in doublings, that all answers have lately had in common: with a known cost, and with only a mean.
-	knownBias, unknownBias float64
-	usualPause             usual
-	everyone               *roster
-
-	work    []*work // in order of submission
-	running int     // of those jobs
-	// unswept are the agents that may still have leases of a job that is no longer among them.
+	rosters  map[string]*roster // of attached agents, by group
+	everyone *roster
+	expected []*trust.Machine // room for a draw's
+	// unswept are the agents that may still have leases of a job that has been retired.
 	unswept []*agent
-	// anyUncut is false only if no job has fresh work.
-	anyUncut bool
+
+	work     []*work // in order of submission
 	workByID map[uint64]*work
+	running  int // of those jobs
 	lines    []*line
 	lineOf   map[uint64]*line // of each job that waits behind another
-	analysts []*analyst       // those with work, least served first
-	accounts map[string]*analyst
-	// How far the analysts who get fresh work have been served, and the cost of a shard of the
-	// last such work. A shard of unknown cost is charged as much, until it has run for longer.
-	servedUpTo, lastCost float64
 
-	reclaimAt    float64
+	feeding
+	fairShare
+	habits
+
 	recountAsked bool
-	droppedBy    []uint32
-	searchFunds  float64 // seconds of work
+	droppedBy    []uint32 // for the log: the workers who have given a lease back since the last tick
+	searchFunds  float64  // seconds of work
 	hasSavings   bool
 
 	expiredShards, lateAnswers uint64
@@ -99,9 +85,9 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	source := newLookahead(rand.NewChaCha8(seed))
 	d := &Dispatcher{
 		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
-		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, accounts: map[string]*analyst{}, lastCost: 1,
-		lineOf:  map[uint64]*line{},
-		sampler: rand.New(rand.NewPCG(1, 1)), usualPause: usual{seconds: 60}, stepLimit: never,
+		sampler: rand.New(rand.NewPCG(1, 1)), pace: pace{stepLimit: never},
+		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, lineOf: map[uint64]*line{},
+		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, habits: habits{usualPause: usual{seconds: 60}},
 	}
 	d.referee = trust.New(l, d.random, func() float64 { return d.now })
 	d.everyone = d.roster("")
@@ -145,15 +131,7 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	if len(outcome.Changed) > 0 {
 		d.moveUpLines()
 	}
-	votes := command.GetVotes().GetVotes()
-	freed := make([]*agent, 0, len(votes))
-	if outcome.Err == nil {
-		for i, v := range prefetch.Ahead(votes, d.prefetchVoters) {
-			if a := d.heardFrom(ledger.WorkerID(v.Worker)); a != nil && !slices.Contains(outcome.NeedValue, i) && d.closeLease(a, v) {
-				freed = append(freed, a)
-			}
-		}
-	}
+	freed := d.closeLeases(command.GetVotes().GetVotes(), outcome)
 	if command.GetBan().GetBanned() && outcome.Err == nil {
 		d.dismiss(d.agent(outcome.Worker))
 	}
@@ -179,12 +157,6 @@ func (d *Dispatcher) Observe(now time.Duration, command *schema.Command, outcome
 	}
 }
 
-// offerWork is for when there may be work for all who have room. Those that it does not reach get theirs at the next ticks.
-func (d *Dispatcher) offerWork() {
-	d.toFeed = float64(len(d.hungry))
-	d.feedHungry(math.Ceil(leasesPerCall / max(d.everyone.census.meanSlots, 1)))
-}
-
 // Tick lets time pass.
 func (d *Dispatcher) Tick(now time.Duration) {
 	d.now = now.Seconds()
@@ -192,7 +164,8 @@ func (d *Dispatcher) Tick(now time.Duration) {
 		return
 	}
 	elapsed := d.now - d.lastTick
-	d.lastTick, d.stride = d.now, d.pace.pass(elapsed, min(elapsed, 2*d.stride+latency))
+	d.lastTick = d.now
+	d.pace.pass(elapsed)
 	d.askForRecount()
 	d.fundSearches(elapsed)
 	d.sweep()
@@ -201,34 +174,33 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.refreshCensus()
 	d.assessAll()
 	d.reclaim()
-
-	steps, tasks, feedPeriod := stepsPerSecond*d.stride, 0, never
+	tasks := 0
 	for _, w := range d.work {
-		if d.now >= d.ledSince+ReconnectSeconds {
-			w.uncut.skipTo = 0
-		}
 		d.recruit(w)
 		tasks += len(w.tasks)
 	}
 	d.catchUp()
 	for _, w := range slices.Clone(d.work) {
-		d.advanceSearches(w)
-		d.giveUpIfHopeless(w)
-		d.giveUpOnNoise(w)
-		// Half the steps are shared equally, so that a large job leaves a small one its part.
-		d.checkStragglers(w, elapsed, steps/2*(float64(len(w.tasks))/float64(max(tasks, 1))+1/float64(len(d.work))))
-		if w.hasFreshWork() || len(w.waiting) > 0 { // probation may bring back the voters that it lacks
-			feedPeriod = min(feedPeriod, max(w.outlook.shardTime/checksPerShard, retryInterval))
-		}
-		if w.job.Sealed() && len(w.tasks)+len(w.backlog.spans) == 0 {
-			d.retire(w)
-		}
+		// Half of the time for straggler checks is shared equally, so that a large job leaves a small one its part.
+		d.tend(w, elapsed, (float64(len(w.tasks))/float64(max(tasks, 1))+1/float64(len(d.work)))/2)
 	}
-	d.anyUncut = feedPeriod != never
-	d.toFeed = min(d.toFeed+float64(len(d.hungry))*elapsed/feedPeriod, float64(len(d.hungry)))
-	d.feedHungry(leasesPerSecond*d.stride/max(d.everyone.census.meanSlots, 1) + 1)
+	d.feedInTurn(elapsed)
 	if len(d.droppedBy) > 0 {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Votes{Votes: &schema.Votes{DroppedBy: d.droppedBy}}})
 		d.droppedBy = nil
+	}
+}
+
+// tend is one job's part of a tick.
+func (d *Dispatcher) tend(w *work, elapsed, shareOfChecks float64) {
+	if d.now >= d.ledSince+ReconnectSeconds {
+		w.uncut.skipTo = 0
+	}
+	d.advanceSearches(w)
+	d.giveUpIfHopeless(w)
+	d.giveUpOnNoise(w)
+	d.checkStragglers(w, elapsed, shareOfChecks*stepsPerSecond*d.pace.stride)
+	if w.job.Sealed() && len(w.tasks)+len(w.backlog.spans) == 0 {
+		d.retire(w)
 	}
 }

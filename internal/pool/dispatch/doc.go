@@ -10,7 +10,7 @@
 //
 // # The life of a block
 //
-//  1. An agent has room, and is owed nothing (fill.go). The analyst who has been served
+//  1. An agent has room, and is owed nothing (fill.go, feed.go). The analyst who has been served
 //     least gets it (share.go), and a block is cut to suit it (blocksize.go, uncut.go).
 //  2. The agent answers (answer.go). Its time tells the job's cost, and its own speed (timing.go, costs.go).
 //  3. The ledger counts the vote, and says what the block still lacks (task.go).
@@ -23,6 +23,17 @@
 // needs, and from that a deadline (outlook.go, earlylook.go). A straggler check goes round its leases (stragglers.go),
 // and forecasts when each will end (forecast.go). One that would miss the deadline is
 // moved or copied (rescue.go). So a pause or a lost connection costs nothing until a job needs that work.
+//
+// # The other files
+//
+// Each of these can be read alone, and an ordinary job on a sound pool hardly meets it.
+//
+//   - Many jobs: queue.go has those that wait, reclaim.go takes slots back, retire.go and stopping.go end jobs early.
+//   - A new leader: adopt.go takes over leases, and backlog.go the blocks that have none.
+//   - Wrong answers: faultsearch.go, probation.go and recount.go. Shards that nobody can finish: trouble.go.
+//   - Few owners: closing.go and pairing.go.
+//   - Large inputs: crew.go and loading.go.
+//   - A leader that is short of CPU: pace.go and prefetch.go.
 //
 // # Changing a rule
 //

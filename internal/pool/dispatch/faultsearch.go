@@ -115,14 +115,16 @@ func (d *Dispatcher) narrow(s *faultSearch) {
 	for start := s.span.Start; start < s.span.End(); start += 1 << level {
 		span := reduce.Block{Start: start, Level: level}
 		s.parts[span] = &part{}
-		if !d.probe(s, d.agent(s.catch.Worker.ID()), span, true) {
+		sent := d.probe(s, d.agent(s.catch.Worker.ID()), span, true)
+		if !sent {
 			d.widen(s)
 			return
 		}
 		for range partWitnesses {
 			trial := &task{work: s.work, span: span, region: s.work.regionOf(start), side: true, search: s}
 			s.work.trust.Open(&trial.Block, span)
-			if other := d.choose(trial).Machine(); other != nil {
+			other := d.choose(trial).Machine()
+			if other != nil {
 				d.probe(s, d.agentOf(other), span, true)
 			}
 		}
@@ -239,7 +241,8 @@ func (d *Dispatcher) askMore(s *faultSearch) {
 		if !s.repeated && !d.isInSample(s, a) || !a.MayVote() || s.asked[a] {
 			continue
 		}
-		if d.probe(s, a, s.span, true) {
+		sent := d.probe(s, a, s.span, true)
+		if sent {
 			s.asked[a], s.deadline = true, d.probeDeadline(s, s.span, s.work.roster.census.medianSpeed/2)
 		}
 	}
@@ -249,7 +252,8 @@ func (d *Dispatcher) isInSample(s *faultSearch, a *agent) bool {
 	w, agents := s.work, s.work.roster.Size()
 	affordable := sampleCredit * d.searchCredit(w) / (float64(s.span.Size()) * cmp.Or(w.shardSeconds(), math.MaxFloat32))
 	chance := max(1.0/sampleOneIn, max(leastSample, affordable)/float64(agents))
-	if liar := d.agent(s.catch.Worker.ID()); liar != nil && a.Platform == liar.Platform && w.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
+	liar := d.agent(s.catch.Worker.ID())
+	if liar != nil && a.Platform == liar.Platform && w.roster.census.platforms[a.Platform]*samePlatformBoost < agents {
 		chance *= samePlatformBoost
 	}
 	return d.random.Float64() < chance

@@ -83,7 +83,8 @@ func (d *Dispatcher) nextLease(a *agent, hasRoom bool) *lease {
 	l := a.owed[at]
 	if t, o := l.task, &l.task.work.outlook; o.headStart && hasRoom && t.firstIndex != 0 && !l.urgent && a.MayVote() &&
 		max(a.owedWork/a.capacity(), a.expects(t))+o.shardTime/a.speed < headStartLoad*o.horizon {
-		if fresh := d.freshLease(a); fresh != nil {
+		fresh := d.freshLease(a)
+		if fresh != nil {
 			return fresh
 		}
 	}
@@ -154,28 +155,4 @@ func (d *Dispatcher) fitsBlindly(a *agent, w *work) bool {
 	}
 	// A shard must not wait behind another while other agents idle.
 	return len(a.held) < a.slots || float64(w.uncut.shards) > float64(w.roster.census.slots)*w.analyst.fraction
-}
-
-func (d *Dispatcher) markHungry(a *agent) {
-	if !a.isHungry && a.attached && a.hasRoom() {
-		a.isHungry, d.hungry = true, append(d.hungry, a)
-	}
-}
-
-// leasesPerCall keeps a new job or a fault search on a large fleet from holding up all else.
-const leasesPerCall = 2048
-
-// feedHungry offers fresh work to some of the agents that have room.
-func (d *Dispatcher) feedHungry(maxSteps float64) {
-	count := whole(min(d.toFeed, maxSteps), len(d.hungry))
-	if count == 0 || !d.anyUncut {
-		return
-	}
-	batch := d.hungry[:count]
-	d.hungry, d.toFeed = d.hungry[count:], d.toFeed-float64(count)
-	d.random.Shuffle(count, func(i, k int) { batch[i], batch[k] = batch[k], batch[i] })
-	for _, a := range batch {
-		a.isHungry = false
-		d.fill(a)
-	}
 }

@@ -159,7 +159,7 @@ func (d *Dispatcher) surelyInTime(a *agent, t *task, work, allowed float64) bool
 	return d.holdUp(a, t.work)+d.longestWait(a)+(a.heldWork+a.owedWork)/a.capacity()+work/a.speed < allowed/2
 }
 
-// stepsToQueue is what a draw pays for a look at the agent.
+// stepsToQueue is what a draw pays to consider the agent.
 func (a *agent) stepsToQueue() float64 { return float64(4 + 2*len(a.held)) }
 
 // A queue is what a new lease would meet at an agent.

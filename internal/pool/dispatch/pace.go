@@ -6,8 +6,8 @@ import (
 )
 
 // The leader has one core for all votes and straggler checks, and a large fleet can offer more than that can take. Agents then
-// idle and all leases seem late, so straggler checks would take ever more of the time that votes need. The leader is therefore
-// told how long it works. It straggler checks only in the time that votes leave, and cuts larger blocks if they leave too little.
+// idle and all leases seem late, so the checks would take ever more of the time that votes need. The leader is therefore
+// told how long it works. It checks only in the time that votes leave, and cuts larger blocks if they leave too little.
 
 const (
 	// Straggler checks may fill the leader's time up to fullShare, and always have leastShare of it.
@@ -24,6 +24,10 @@ const (
 type pace struct {
 	elapsed, onChecks, onAllElse float64
 	doublings                    float64 // of blocks' sizes
+	// stride is the time that this tick should do the work of. It grows only gradually: a late tick must not make the next one later.
+	stride float64
+	// steps counts the leases that have been looked at. The straggler check that is under way stops at stepLimit.
+	steps, stepLimit float64
 	// yields says that the last tick had no time for straggler checks.
 	yields bool
 	// overloaded says that votes alone take over fullShare. Answers then queue in the gateways, so a forecast
@@ -43,11 +47,11 @@ func (d *Dispatcher) Spent(inTick, besides time.Duration) {
 	}
 }
 
-// Steps returns how many looks at leases it has taken, so that a simulator can charge for them.
-func (d *Dispatcher) Steps() float64 { return d.steps }
+// Steps returns how many leases it has looked at, so that a simulator can charge for them.
+func (d *Dispatcher) Steps() float64 { return d.pace.steps }
 
-// pass lets some seconds go by, and returns for how many of them the tick should do the work.
-func (p *pace) pass(seconds, stride float64) float64 {
+// pass lets some seconds go by.
+func (p *pace) pass(seconds float64) {
 	kept := math.Exp(-seconds / paceWindow)
 	p.elapsed, p.onChecks, p.onAllElse = (p.elapsed+seconds)*kept, p.onChecks*kept, p.onAllElse*kept
 	p.yields = p.onChecks > max(fullShare*p.elapsed-p.onAllElse, leastShare*p.elapsed)
@@ -57,10 +61,10 @@ func (p *pace) pass(seconds, stride float64) float64 {
 	} else {
 		p.doublings = max(p.doublings-seconds/halvingSeconds, 0)
 	}
-	if p.onChecks+p.onAllElse == 0 {
-		return stride
+	p.stride = min(seconds, 2*p.stride+latency)
+	if p.onChecks+p.onAllElse > 0 {
+		p.stride = min(p.stride, longestStride)
 	}
-	return min(stride, longestStride)
 }
 
 // spread returns how many times as large the agent's block may be. A block's shards spread over the

@@ -38,10 +38,11 @@ func (d *Dispatcher) joinLine(j *ledger.Job) {
 	const mib = 1 << 20
 	order := j.Order()
 	k := kind{order.Analyst, order.Group, j.Contract().MemoryBytes, (d.ledger.DiskNeeded(j) + mib - 1) / mib, order.Assurance, order.Vouched}
-	if !slices.ContainsFunc(d.lines, func(l *line) bool { return l.kind == k }) {
-		d.lines = append(d.lines, &line{kind: k})
+	place := slices.IndexFunc(d.lines, func(l *line) bool { return l.kind == k })
+	if place < 0 {
+		place, d.lines = len(d.lines), append(d.lines, &line{kind: k})
 	}
-	l := d.lines[slices.IndexFunc(d.lines, func(l *line) bool { return l.kind == k })]
+	l := d.lines[place]
 	at, _ := slices.BinarySearchFunc(l.rest, j, compareUnbegun)
 	l.rest, d.lineOf[j.ID()] = slices.Insert(l.rest, at, j), l
 }
@@ -79,7 +80,8 @@ func (d *Dispatcher) moveUpLines() {
 		if l.first == nil && len(l.rest) > 0 {
 			id := l.rest[0].ID()
 			d.wake(id)
-			l.first, d.toFeed = d.workByID[id], float64(len(d.hungry))
+			l.first = d.workByID[id]
+			d.feedAllSoon()
 		}
 	}
 	d.lines = slices.DeleteFunc(d.lines, func(l *line) bool { return l.first == nil })

@@ -34,7 +34,8 @@ func (d *Dispatcher) reclaim() {
 			short.shortSince = d.now
 		}
 		for i := 0; i < len(long) && budget > 0 && d.now-short.shortSince >= shortPatience && d.surplus(short) < 0; i++ {
-			if d.takeSlot(short, long[i]) {
+			taken := d.takeSlot(short, long[i])
+			if taken {
 				budget--
 			}
 		}

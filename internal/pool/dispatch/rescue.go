@@ -2,44 +2,44 @@ package dispatch
 
 import "slices"
 
-// rescue draws another agent for a lease that would end too late, in so many seconds. A running
-// lease goes on, and the first answer wins. It reports whether the lease is gone.
-func (d *Dispatcher) rescue(l *lease, finish float64) (moved bool) {
-	t, w := l.task, l.task.work
-	switch {
-	case t.side:
-		return d.dropIfAbandoned(l)
-	case t.span.Start > w.runsTo():
+// rescue draws another agent for a lease that would end too late, in so many seconds. A running lease goes on, and the first answer wins.
+func (d *Dispatcher) rescue(l *lease, finish float64) {
+	switch t := l.task; {
+	case t.side: // nobody else is drawn for those
+		if d.now-l.agent.stoppedAt > ReconnectSeconds && (!l.agent.attached || !l.running()) {
+			d.withdraw(l)
+		}
+	case t.span.Start > t.work.runsTo():
 		d.reassign([]*lease{l})
-		return true
-	case l.late || d.steps > d.stepLimit+stepsToFinish:
-		return false
-	case w.outlook.horizon == never:
-		return d.rescueBlindly(l)
-	case finish <= t.allowed(0) || d.now < t.rescueAt: // most are in time, which saves a look at the task's other runs
-		return false
+	case l.late || d.now < t.rescueAt || d.pace.steps > d.pace.stepLimit+stepsToFinish:
+	case t.work.outlook.horizon == never:
+		d.rescueBlindly(l)
+	case finish > t.allowed(0): // most are in time, which saves reading the task's other runs
+		d.rescueIfWorthIt(l, finish)
 	}
-	work := d.likelySeconds(t)
+}
+
+func (d *Dispatcher) rescueIfWorthIt(l *lease, finish float64) {
+	t, work, within := l.task, d.likelySeconds(l.task), finish-latency/2
 	if finish <= t.allowed(work) {
-		return false
+		return
 	}
-	within := finish - latency/2
 	if l.running() && t.runsAreCheap(work) && !t.holdsUpEarlyLook() && !d.hasSpare(t) {
 		within *= worthHedging
 	}
-	return d.worthADraw(t, work, finish, within) &&
+	if d.worthADraw(t, work, finish, within) {
 		d.replace(l, min(finish, t.retryPeriod(work)), func(b *agent) bool { return d.finishOn(b, t, d.workToPlace(t)) <= within })
+	}
 }
 
 // rescueBlindly is for a job whose cost is not known. Many copies of its blocks are worth only agents that have nothing to do.
-func (d *Dispatcher) rescueBlindly(l *lease) (moved bool) {
+func (d *Dispatcher) rescueBlindly(l *lease) {
 	t, w := l.task, l.task.work
-	if w.uncut.shards > 0 || !d.blindlyOverdue(l.agent) || d.now < t.rescueAt {
-		return false
+	if w.uncut.shards == 0 && d.blindlyOverdue(l.agent) {
+		retry := t.retryPeriod(d.likelySeconds(t))
+		l.agent.doubt()
+		d.replace(l, retry, func(b *agent) bool { return !d.blindlyOverdue(b) && (w.nearlyEmpty() || b.busySlots < b.slots) })
 	}
-	retry := t.retryPeriod(d.likelySeconds(t))
-	l.agent.doubt()
-	return d.replace(l, retry, func(b *agent) bool { return !d.blindlyOverdue(b) && (w.nearlyEmpty() || b.busySlots < b.slots) })
 }
 
 func (t *task) retryPeriod(work float64) float64 {
@@ -47,26 +47,23 @@ func (t *task) retryPeriod(work float64) float64 {
 }
 
 // replace draws an agent to take a lease's place. If that one will not do, the task is left alone for half of a period.
-func (d *Dispatcher) replace(l *lease, period float64, willDo func(*agent) bool) (moved bool) {
+func (d *Dispatcher) replace(l *lease, period float64, willDo func(*agent) bool) {
 	t := l.task
 	l.late = true // so that another machine of its owner may be drawn
 	other := d.choose(t)
 	switch {
 	case other.Machine() == nil && l.agent.stoppedAt != never:
 		d.supply(t) // which searches harder, and goes on trying
-		return false
 	case other.Machine() == nil || !willDo(d.agentOf(other.Machine())):
 		t.passOver(other)
 		l.late, t.rescueAt = false, d.now+period/2
-		return false
+	default:
+		if !l.running() || !l.agent.attached {
+			d.withdraw(l)
+		}
+		d.owe(other, t)
+		d.supply(t)
 	}
-	moved = !l.running() || !l.agent.attached
-	if moved {
-		d.withdraw(l)
-	}
-	d.owe(other, t)
-	d.supply(t)
-	return moved
 }
 
 // hasSpare reports whether a late lease of the task may yet stand in for another.
@@ -84,15 +81,6 @@ func (d *Dispatcher) worthADraw(t *task, work, finish, within float64) bool {
 		return share > 0
 	}
 	return share*float64(drawTries) >= 1 && (t.Affordable() || finish > d.worthAThirdVote(t, work))
-}
-
-// dropIfAbandoned ends a side task whose agent has gone. Nobody else is drawn for it.
-func (d *Dispatcher) dropIfAbandoned(l *lease) bool {
-	abandoned := d.now-l.agent.stoppedAt > ReconnectSeconds && (!l.agent.attached || !l.running())
-	if abandoned {
-		d.withdraw(l)
-	}
-	return abandoned
 }
 
 func (d *Dispatcher) blindlyOverdue(a *agent) bool {

@@ -24,6 +24,15 @@ type analyst struct {
 	shortSince float64
 }
 
+type fairShare struct {
+	analysts []*analyst // those with work, least served first
+	accounts map[string]*analyst
+	// How far the analysts who get fresh work have been served, and the cost of a shard of the
+	// last such work. A shard of unknown cost is charged as much, until it has run for longer.
+	servedUpTo, lastCost float64
+	reclaimAt            float64
+}
+
 // An analyst who has had no work may be served burstShare of a shard on every
 // slot ahead of the others, so that a small job starts all at once.
 const burstShare = 1.0 / 16

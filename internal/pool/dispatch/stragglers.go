@@ -33,12 +33,12 @@ func (d *Dispatcher) checkStragglers(w *work, elapsed float64, maxSteps float64)
 	if d.pace.yields {
 		return
 	}
-	d.stepLimit = d.steps + maxSteps
-	defer func() { d.stepLimit = never }()
-	for ; w.checksDue >= 1 && len(w.tasks) > 0 && d.steps <= d.stepLimit; w.checksDue-- {
+	d.pace.stepLimit = d.pace.steps + maxSteps
+	defer func() { d.pace.stepLimit = never }()
+	for ; w.checksDue >= 1 && len(w.tasks) > 0 && d.pace.steps <= d.pace.stepLimit; w.checksDue-- {
 		w.nextToCheck = (w.nextToCheck + 1) % len(w.tasks)
 		t := w.tasks[w.nextToCheck]
-		d.steps++
+		d.pace.steps++
 		for i := 0; i < len(t.leases); i++ {
 			if a := t.leases[i].agent; d.now-a.visitedAt >= period*0.9 {
 				d.visit(a)
@@ -66,7 +66,7 @@ func (d *Dispatcher) visit(a *agent) {
 	absence, ahead := d.absence(a), 0.0
 	firstFree := d.firstFreeSlot(a)
 	for _, l := range line {
-		d.steps++
+		d.pace.steps++
 		switch {
 		case l.running():
 			if l.task.seconds() == 0 {
@@ -76,8 +76,11 @@ func (d *Dispatcher) visit(a *agent) {
 		case l.state != held && l.state != owed:
 		case l.urgent:
 			d.rescue(l, d.holdUp(a, l.task.work)+firstFree+a.expects(l.task))
-		case !d.rescue(l, d.holdUp(a, l.task.work)+firstFree+ahead/a.capacity()+a.expects(l.task)):
-			ahead += l.work
+		default:
+			d.rescue(l, d.holdUp(a, l.task.work)+firstFree+ahead/a.capacity()+a.expects(l.task))
+			if l.state != ended {
+				ahead += l.work
+			}
 		}
 	}
 	d.fill(a)

@@ -24,30 +24,31 @@ const (
 	maxFailedDraws = 8
 )
 
-// supply draws agents for a task until it has as many leases as it needs votes.
+// supply draws agents for a task until it has as many leases as it needs votes. If nobody can be drawn now, the task waits.
 func (d *Dispatcher) supply(t *task) {
-	if !t.waiting && !d.drawFor(t) {
-		t.waiting, t.work.waiting = true, append(t.work.waiting, t)
-	}
-}
-
-func (d *Dispatcher) drawFor(t *task) (done bool) {
-	for t.place >= 0 && !t.side && t.lacking() > 0 {
-		if !d.started || d.now < t.work.retryAt || t.span.Start >= t.work.runsTo() {
-			return false
-		}
-		grant := d.choose(t)
+	for !t.waiting && t.place >= 0 && !t.side && t.lacking() > 0 {
+		grant := d.findAgent(t)
 		if grant.Machine() == nil {
-			grant = d.settleForAny(t)
-		}
-		if grant.Machine() == nil {
-			t.work.retryAt = d.now + retryInterval
-			d.closeIfAllHeard(t)
-			return false
+			t.waiting, t.work.waiting = true, append(t.work.waiting, t)
+			return
 		}
 		d.owe(grant, t)
 	}
-	return true
+}
+
+func (d *Dispatcher) findAgent(t *task) (grant trust.Grant) {
+	if !d.started || d.now < t.work.retryAt || t.span.Start >= t.work.runsTo() {
+		return grant
+	}
+	grant = d.choose(t)
+	if grant.Machine() == nil {
+		grant = d.settleForAny(t)
+	}
+	if grant.Machine() == nil {
+		t.work.retryAt = d.now + retryInterval
+		d.closeIfAllHeard(t)
+	}
+	return grant
 }
 
 func (d *Dispatcher) retryWaiting(w *work, most int) {
@@ -94,7 +95,7 @@ func (d *Dispatcher) canUse(a *agent, t *task) bool {
 }
 
 // choose picks an agent for a task at random, from busy and idle ones alike. For
-// most of a job the first that it looks at is picked. Near the end it passes
+// most of a job the first candidate is picked. Near the end it passes
 // over those that would finish too late, which favours the idle and the fast. So
 // every candidate is charged to the job's risk.
 //
@@ -112,7 +113,7 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 	}
 	consider := func(g trust.Grant) {
 		a := d.agentOf(g.Machine())
-		d.steps += a.stepsToQueue()
+		d.pace.steps += a.stepsToQueue()
 		if finish := d.finishOn(a, t, work); best.Machine() == nil || finish < bestFinish {
 			best, bestFinish, g = g, finish, best
 		}
@@ -144,7 +145,7 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 			continue
 		}
 		if best.Machine() == nil && !d.pace.overloaded && d.surelyInTime(a, t, work, allowed) {
-			d.steps += a.stepsToQueue()
+			d.pace.steps += a.stepsToQueue()
 			return g
 		}
 		consider(g)

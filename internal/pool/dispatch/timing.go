@@ -22,6 +22,13 @@ const (
 	maxValueBytes = 64 << 20
 )
 
+// habits are what has been learnt of the fleet as a whole.
+type habits struct {
+	// The errors, in doublings, that all answers have lately had in common: with a known cost, and with only a mean.
+	knownBias, unknownBias float64
+	usualPause             usual
+}
+
 // clock learns from how long a lease took.
 func (d *Dispatcher) clock(l *lease, answer Answer) {
 	t, w, a := l.task, l.task.work, l.agent

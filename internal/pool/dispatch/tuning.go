@@ -21,7 +21,7 @@ const (
 	latency = 0.04
 	// ReconnectSeconds is how long an agent may need to come back when its gateway has gone.
 	ReconnectSeconds = 3
-	// stepsPerSecond keeps straggler checks and rescues to a part of one core, however large or late the fleet. A step is a look at one lease.
+	// stepsPerSecond keeps straggler checks and rescues to a part of one core, however large or late the fleet. A step is one lease read.
 	stepsPerSecond = 3_000_000
 	// leasesPerSecond does the same for offers of fresh work to idle agents.
 	leasesPerSecond = 300_000
@@ -43,7 +43,7 @@ const (
 	urgentHorizon = 8.0
 	// A job's last first votes go to agents that are faster than fastQuantile of them.
 	fastQuantile = 0.8
-	// A draw looks at up to drawTries agents. It stops sooner only for one that is in time, or faster than topQuantile of them.
+	// A draw considers up to drawTries agents. It stops sooner only for one that is in time, or faster than topQuantile of them.
 	drawTries   = 8
 	topQuantile = 0.98
 	// A running lease is overdue after this many times its expected time, when

@@ -72,8 +72,8 @@ func (u *uncut) cut(shard uint64, maxLevel uint8) reduce.Block {
 	return span
 }
 
-// claim removes span if all of it is uncut, and reports whether it was.
-func (u *uncut) claim(span reduce.Block) bool {
+// has reports whether all of span is uncut.
+func (u *uncut) has(span reduce.Block) bool {
 	for next := span.Start; next < span.End(); {
 		g, found := u.from(next)
 		if !found || g.start > next {
@@ -81,7 +81,6 @@ func (u *uncut) claim(span reduce.Block) bool {
 		}
 		next = g.end
 	}
-	u.remove(span)
 	return true
 }
 

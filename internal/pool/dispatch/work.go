@@ -162,7 +162,7 @@ func (w *work) runsTo() uint64 { return min(w.failsAt(), w.confinedTo) }
 func (d *Dispatcher) Confine(job, end uint64) {
 	if w := d.workByID[job]; w != nil {
 		if end > w.confinedTo {
-			d.toFeed = float64(len(d.hungry))
+			d.feedAllSoon()
 		}
 		w.confinedTo = end
 	}
