@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // order submits a job with small outputs, and so with as many pages as its shards allow.
@@ -85,5 +86,32 @@ func TestLookingAtABlankJobChangesNoDigest(t *testing.T) {
 	before := r.ledger.Digest(3)
 	if j.SettledPrefix() != 0 || len(r.ledger.FirstPieces(j)) > 0 || j.Pages() == 0 || r.ledger.Digest(3) != before {
 		t.Error("a job without pages differs from one with empty pages")
+	}
+}
+
+func TestAJobThatHasOnlyBegunCostsTheLedgerAFewKiB(t *testing.T) {
+	const jobs, mostBytes = 200, 8 << 10
+	r := newRig(t, ledger.DefaultRules())
+	w := r.enrol("ann", "", true)
+	before := heapBytes()
+	for range jobs {
+		r.count(&schema.Vote{Job: r.order("ana", 2_000_000, contract.PageBytes, 0), Worker: uint32(w.ID()), Start: 600, Hash: testKernel[:], Value: &schema.Tail{}})
+	}
+	if each := (heapBytes() - before) / jobs; each > mostBytes {
+		t.Errorf("each job takes %d bytes", each)
+	}
+	runtime.KeepAlive(r)
+}
+
+func TestAJobsPagesAreItsKeptSubtreesWhetherMadeOrNot(t *testing.T) {
+	r := newRig(t, ledger.DefaultRules())
+	for _, shards := range []uint64{1, 7, 4096, 8191, 1_999_999} {
+		j := r.ledger.Job(r.order("ana", shards, contract.PageBytes, 0))
+		kept := reduce.Kept(j.Contract())
+		for number, span := range kept {
+			if unmade, made := j.Page(number), j.PageOf(span.End()-1); j.Pages() != len(kept) || unmade.Span() != span || made.Span() != span || made.Number() != number {
+				t.Fatalf("page %d of %d of %d shards is %v, then %v, and should be %v", number, j.Pages(), shards, unmade.Span(), made.Span(), span)
+			}
+		}
 	}
 }

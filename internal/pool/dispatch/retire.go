@@ -22,7 +22,6 @@ func (d *Dispatcher) retire(w *work) {
 	delete(d.workByID, w.id)
 	d.discharge(w)
 	d.out.Retire(w.id)
-	w.job.Shrink()
 }
 
 func (d *Dispatcher) sweep() {

@@ -11,20 +11,11 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// A Page is a view of one of a job's kept subtrees. No block is larger than its page.
+// A Page is a view of one of a job's kept subtrees. No block is larger than its page. It is good until the next command is applied.
 type Page struct{ page *page }
 
-// Pages returns how many pages the job has, or zero once its votes are dropped.
-func (j *Job) Pages() int {
-	j.makePages()
-	return len(j.pages)
-}
-
 // Page returns the job's page with a number.
-func (j *Job) Page(number int) Page {
-	j.makePages()
-	return Page{j.pages[number]}
-}
+func (j *Job) Page(number int) Page { return Page{j.peek(number)} }
 
 // PageOf returns the page that holds a shard.
 func (j *Job) PageOf(shard uint64) Page { return Page{j.pageOf(shard)} }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // CheckBooks works out afresh all that the ledger keeps as it goes, for tests and simulators.
@@ -28,7 +26,7 @@ func (l *Ledger) checkLists() error {
 		if j.Open() {
 			open = append(open, j)
 		} else if j.Sealed() && !j.VotesDropped() {
-			recheckBlocks += j.blocks + len(reduce.Kept(j.contract))
+			recheckBlocks += j.blocks + j.Pages()
 		}
 	}
 	if !slices.Equal(open, l.open) || recheckBlocks != l.recheckBlocks {

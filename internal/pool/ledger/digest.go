@@ -7,7 +7,6 @@ import (
 	"math/bits"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // One digest takes at most so many records of each small kind, open jobs, and pages
@@ -116,11 +115,11 @@ func (d *digest) addJobs(jobs []*Job, most, pages int) {
 		}
 		share := pages / min(len(jobs), most)
 		if d.byShards && j.contract != nil {
-			share = max(1, min(share, share*digestPageShards>>reduce.KeptLevel(j.contract, j.contract.Shards)))
+			share = max(1, min(share, share*digestPageShards>>j.pageLevel))
 		}
-		d.addBlankPages(j, share, lap)
-		for _, p := range sample(j.pages, share, lap) {
-			d.addEncoded(j.Serial(), &schema.Page{}, p.encode())
+		step := stride(j.Pages(), share)
+		for number := lap % step; number < uint64(j.Pages()); number += step {
+			d.addEncoded(j.Serial(), &schema.Page{}, j.peek(int(number)).encode())
 		}
 	}
 }

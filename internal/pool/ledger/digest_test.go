@@ -37,7 +37,7 @@ func TestRoundsInARowFindADifferenceInAnyRecord(t *testing.T) {
 		"an owner":      func(l *Ledger) { l.owners[1234].Catches++ },
 		"an invitation": func(l *Ledger) { l.indexInvitation(&schema.Invitation{Hash: invitation[:], Uses: 1}) },
 		"a job":         func(l *Ledger) { l.jobs[20].record.Accepted++ },
-		"a page":        func(l *Ledger) { l.jobs[31].Page(4).page.version++ },
+		"a page":        func(l *Ledger) { l.jobs[31].page(4).version++ },
 		"a speed":       func(l *Ledger) { l.workers[0].record.LogSpeed += 1e-15 },
 	} {
 		changed, found := crowded(t, workers), false

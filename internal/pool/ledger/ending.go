@@ -34,10 +34,10 @@ func (book *valueBook) storePart(j *Job, part *schema.Part) error {
 func (book *valueBook) storeFolds(j *Job, folds *schema.Folds) (refused error) {
 	values := book.finderOf(j)
 	for _, fold := range folds.Pages {
-		if !j.Running() || int(fold.Page) >= len(j.pages) {
+		if !j.Running() || int(fold.Page) >= j.Pages() {
 			return ErrStale
 		}
-		p := j.pages[fold.Page]
+		p := j.page(int(fold.Page))
 		if !j.foldable[p.number] || p.version != fold.Version {
 			continue
 		}
@@ -153,7 +153,7 @@ func (book *valueBook) dropResult(j *Job) {
 
 func (book *jobBook) weighIfSealed(j *Job) {
 	if j.Sealed() {
-		j.recheckBlocks = j.blocks + len(j.pages)
+		j.recheckBlocks = j.blocks + j.Pages()
 		book.recheckBlocks += j.recheckBlocks
 		if j.small() {
 			book.resident = append(book.resident, j)

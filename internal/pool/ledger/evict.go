@@ -6,7 +6,7 @@ import (
 )
 
 // A sealed job's votes are read again only if one of its voters is caught. So once they are in the store, a
-// small job's pages are evicted from memory, and [Job.makePages] reads them back when they are asked for.
+// small job's pages are evicted from memory, and read back when they are asked for.
 // Coordinators thus differ in which jobs are evicted, and no rule may tell: it may ask only whether a job is [clerk.evictable].
 //
 // Large jobs stay, since to read one back would stop the pool. A few hundred of them reach [Rules.RecheckBlocks].
@@ -34,6 +34,13 @@ func (l *Ledger) evictIdle() {
 		}
 		return j.readBack != nil
 	})
+}
+
+func (j *Job) readBackIfEvicted() {
+	if readBack := j.readBack; readBack != nil {
+		j.readBack = nil
+		readBack(j)
+	}
 }
 
 // readBack fills an evicted job's pages. Its totals have stayed right.

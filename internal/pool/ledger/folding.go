@@ -59,9 +59,7 @@ func (book *valueBook) FoldPlans(j *Job, mostPages, enoughBlocks int) []Plan {
 // KeptPieces returns the job's first kept subtrees, as far as they are all
 // folded. For a job that has a result, that is all of them.
 func (j *Job) KeptPieces() []Piece {
-	if j.readBack != nil {
-		j.makePages()
-	}
+	j.readBackIfEvicted()
 	return j.KeptPiecesAtHand()
 }
 
@@ -72,7 +70,7 @@ func (j *Job) KeptPiecesAtHand() []Piece {
 	}
 	var pieces []Piece
 	for number, span := range reduce.Kept(j.contract) {
-		if j.Running() && !j.pages[number].folded {
+		if j.Running() && !j.peek(number).folded {
 			break
 		}
 		pieces = append(pieces, j.keptPiece(number, span))
@@ -85,7 +83,7 @@ func (j *Job) keptPiece(number int, span reduce.Block) Piece {
 		return subtreePiece(s)
 	}
 	piece := Piece{Span: span, Key: j.KeptKey(number)}
-	if j.pages != nil {
+	if number < len(j.pages) {
 		piece.Hash = j.pages[number].hash
 	}
 	return piece

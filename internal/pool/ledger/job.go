@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A Job is one submission, and how far it has come.
@@ -13,6 +14,7 @@ type Job struct {
 	record       *schema.Job
 	contract     *contract.Contract
 	contractHash contract.Hash
+	pageLevel    uint8 // of all but its last few pages
 
 	restsOn []*Job // its sources, while it is open
 
@@ -21,7 +23,7 @@ type Job struct {
 	values      map[ObjectName]int
 	objectBytes uint64
 
-	// The rest is empty once VotesDropped, and pages also while the job is blank: see [Job.makePages].
+	// The rest is empty once VotesDropped. pages has only the first so many: see [Job.page].
 	pages   []*page
 	blocks  int
 	settled uint64 // shards in blocks that are settled now
@@ -83,6 +85,7 @@ func newJob(r *schema.Job) (*Job, error) {
 	if j.contract, err = contract.Decode(r.Order.GetContract()); err != nil {
 		return nil, err
 	}
+	j.pageLevel = reduce.KeptLevel(j.contract, j.contract.Shards)
 	return j, nil
 }
 

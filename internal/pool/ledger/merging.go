@@ -105,18 +105,17 @@ func settledOnValue(b *block) bool { return b.Settled && hasValue(b) }
 func (j *Job) DecidedPrefix() uint64 { return j.prefix(hasValue) }
 
 func (j *Job) prefix(done func(*block) bool) uint64 {
-	if j.Blank() {
-		return 0
-	}
+	var end uint64
 	for _, p := range j.pages {
-		if p.settled == p.span.Size() && p.valued == p.span.Size() {
-			continue
+		end = p.span.End()
+		if p.settled < p.span.Size() || p.valued < p.span.Size() {
+			end = p.doneTo(p.span, done)
 		}
-		if end := p.doneTo(p.span, done); end < p.span.End() {
-			return end
+		if end < p.span.End() {
+			break
 		}
 	}
-	return j.contract.Shards
+	return end
 }
 
 // DecidedTo returns where the blocks end that values have won, and that follow each other from the start of a span within one page.

@@ -34,16 +34,6 @@ type page struct {
 	patches, patched uint64
 }
 
-func (j *Job) pageOf(shard uint64) *page {
-	j.makePages()
-	// Pages are of one size, but for a few smaller ones at the end.
-	at := int(shard >> j.pages[0].span.Level)
-	for j.pages[at].span.End() <= shard {
-		at++
-	}
-	return j.pages[at]
-}
-
 // blocks returns the page's blocks in order, for reading.
 func (p *page) blocks() []*block {
 	if p.frozen == nil {

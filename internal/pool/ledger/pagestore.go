@@ -117,7 +117,7 @@ func (l *Ledger) loadPages(store Reader, serial ...uint64) error {
 		if j == nil || number >= uint64(j.Pages()) {
 			return fmt.Errorf("no job has page %d", number)
 		}
-		if j.pages[number] != p {
+		if j.page(int(number)) != p {
 			finish()
 			p, blocks = j.pages[number], nil
 		}

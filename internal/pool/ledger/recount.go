@@ -86,15 +86,14 @@ func (book *voteBook) advanceRecount(j *Job, r *schema.Recount) (done bool) {
 		defer func() { book.recountBudget -= j.recheckBlocks }() // for reading it back. That comes last, so that the recount gets on.
 	}
 	for ; int(r.Page) < j.Pages(); r.Page++ {
-		p := j.pages[r.Page]
-		if !book.concerns(r, p) {
+		if !book.concerns(r, j.peek(int(r.Page))) {
 			continue
 		}
 		if book.recountBudget <= 0 {
 			return false
 		}
 		changed := len(book.toReview) + len(book.outcome.Reopened)
-		looked := book.recountPage(r, p)
+		looked := book.recountPage(r, j.page(int(r.Page)))
 		book.recountBudget -= 1 + looked + changeCost*(len(book.toReview)+len(book.outcome.Reopened)-changed)
 	}
 	return true

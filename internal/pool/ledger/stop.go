@@ -59,8 +59,8 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 		return Refusal(err.Error())
 	}
 	var entangled []*block
-	j.makePages()
-	shorter.makePages()
+	j.page(j.Pages() - 1) // or a view might make more meanwhile
+	shorter.page(shorter.Pages() - 1)
 	l.aside(func() { entangled = l.moveBlocks(j, shorter) })
 	l.indexJob(shorter)
 	for _, b := range entangled {
@@ -107,7 +107,7 @@ func (l *Ledger) shortened(j *Job, id, shards uint64) *schema.Job {
 
 // fits reports whether a span lies within one of the job's pages.
 func (j *Job) fits(span reduce.Block) bool {
-	return span.End() <= j.contract.Shards && span.Level <= j.pages[0].span.Level
+	return span.End() <= j.contract.Shards && span.Level <= j.pageLevel
 }
 
 // moveBlocks fills a job that no view shows yet, and changes nothing that one does. It
