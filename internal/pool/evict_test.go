@@ -2,9 +2,12 @@ package pool
 
 import (
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -78,5 +81,44 @@ func TestALedgerThatCannotReadItsVotesBackSaysSo(t *testing.T) {
 	r.must(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: 1, Banned: true}}})
 	if r.ledger.Err() == nil {
 		t.Error("the ban has passed over the job")
+	}
+}
+
+func TestRechecksOfManyJobsTakeTurnsAndAllEnd(t *testing.T) {
+	const jobs, mostAtOnce = 100, 16
+	r := sealedRig(t, jobs, 1)
+	r.lead()
+	r.dispatcher.Start(r.now)
+	r.must(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: 1, Banned: true}}})
+	if works := r.dispatcher.Effort().Jobs; works > mostAtOnce {
+		t.Errorf("the dispatcher looks at %d jobs", works)
+	}
+	// Nobody can run them, and that must keep none from its turn.
+	for range jobs {
+		r.wait(time.Second)
+	}
+	if works := r.dispatcher.Effort().Jobs; works != jobs {
+		t.Errorf("only %d jobs have had their turns", works)
+	}
+
+	r.lead()
+	for _, name := range []string{"cy", "di"} {
+		r.connection("attach", r.enrol(name, "", true).ID())
+	}
+	r.dispatcher.Start(r.now)
+	for range 10 * jobs {
+		for id, leases := range r.holds {
+			for _, lease := range slices.Clone(leases) {
+				r.letGo(id, lease.Job, lease.Span)
+				vote := r.dispatcher.Answer(r.now, id, dispatch.Answer{Lease: lease, Hash: testKernel, Seconds: 0.01})
+				r.count(vote)
+			}
+		}
+		r.wait(100 * time.Millisecond)
+	}
+	for _, j := range r.ledger.Jobs() {
+		if j.Unsettled() > 0 {
+			t.Fatalf("job %d was not rechecked", j.ID())
+		}
 	}
 }

@@ -57,6 +57,7 @@ func (d *Dispatcher) leaveLine(j *ledger.Job) {
 
 // wake takes a job out of its line, since an agent has shown that an earlier leader began it.
 func (d *Dispatcher) wake(job uint64) {
+	d.wakeRecheck(job)
 	if d.lineOf[job] != nil {
 		j := d.ledger.Job(job)
 		d.leaveLine(j)

@@ -74,6 +74,8 @@ func (d *Dispatcher) follow(j *ledger.Job) {
 	switch {
 	case wanted && w == nil && j.Blank():
 		d.joinLine(j)
+	case wanted && w == nil && j.Sealed():
+		d.recheck(j)
 	case wanted && w == nil:
 		d.addWork(j)
 	case wanted:
