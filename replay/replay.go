@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/compute"
@@ -129,6 +130,9 @@ func Shards(subtrees []bundle.Subtree) (shards uint64) {
 	return shards
 }
 
+// lastPair has the hashes of the two kernels that last passed. Admitting one in Go takes half a second, and a study's jobs share theirs.
+var lastPair atomic.Value
+
 // CheckKernel refuses an export unless its kernel as submitted is the one that the
 // contract's kernel was made from. A reviewer reads or rebuilds the first, and the
 // shards run the second. The seal names both, but whoever signs it can name any two.
@@ -137,6 +141,10 @@ func CheckKernel(export *bundle.Export) error {
 	if err != nil {
 		return err
 	}
+	pair := [2]contract.Hash{contract.HashOf(submitted), export.Contract.Kernel}
+	if lastPair.Load() == pair {
+		return nil
+	}
 	admitted, err := sandbox.Admit(submitted)
 	if err == nil && contract.HashOf(admitted) != export.Contract.Kernel {
 		err = errors.New("admitting it gives another module")
@@ -144,6 +152,7 @@ func CheckKernel(export *bundle.Export) error {
 	if err != nil {
 		return &bundle.PartError{Part: "kernel-submitted.wasm", Err: fmt.Errorf("is not what kernel.wasm was made from: %w", err)}
 	}
+	lastPair.Store(pair)
 	return nil
 }
 
