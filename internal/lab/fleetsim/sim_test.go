@@ -7,9 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/heap"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
+
+func TestMain(m *testing.M) {
+	// Almost nothing outlives a seed, so the default would collect all the time.
+	heap.Allow(heap.Allowance{LeastBytes: 256 << 20, LeastPercent: 100})
+	m.Run()
+}
 
 // small is the quick run's day, on fewer agents. Its times are simulated, so no test here depends on the machine.
 func small(agents int) Run {

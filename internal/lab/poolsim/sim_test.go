@@ -7,7 +7,15 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/heap"
 )
+
+func TestMain(m *testing.M) {
+	// Almost nothing outlives a seed, so the default would collect all the time.
+	heap.Allow(heap.Allowance{LeastBytes: 256 << 20, LeastPercent: 100})
+	m.Run()
+}
 
 var seeds = flag.Uint64("seeds", 100, "how many seeds each sweep runs")
 
