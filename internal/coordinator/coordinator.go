@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
-	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -43,7 +43,7 @@ type Config struct {
 type Coordinator struct {
 	host    *replica.Host
 	objects *objects.Store
-	peers   *http.Client
+	peers   peer.Client
 	dock    keeper.Dock
 	// running ends the transfers of chores.
 	running context.Context
@@ -66,7 +66,7 @@ type Coordinator struct {
 
 // Open reads a coordinator's disk. It takes part in the pool once it is [Coordinator.Run].
 func Open(config Config) (*Coordinator, error) {
-	c := &Coordinator{logger: config.Logger, peers: objects.NewPeerClient(cmp.Or(config.KeeperTLS, config.Replica.TLS)), watchers: map[uint64]chan struct{}{}}
+	c := &Coordinator{logger: config.Logger, peers: peer.NewClient(cmp.Or(config.KeeperTLS, config.Replica.TLS)), watchers: map[uint64]chan struct{}{}}
 	c.relieved, c.metrics = sync.NewCond(&c.mu), newMetrics(c)
 	c.mu.held, c.stepper = c.metrics.steps, newStepper(&c.mu)
 	began, inventory := time.Now(), objects.NewInventory()

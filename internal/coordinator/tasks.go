@@ -2,17 +2,14 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
-	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -29,9 +26,9 @@ func (c *Coordinator) keeper(ctx context.Context) keeper.Keeper {
 	return keeper.Keeper{Store: c.host.Store(), Objects: keeper.Within(ctx, c.objects), Receive: c.dock.Receive, Goroutines: 2 * runtime.GOMAXPROCS(0)}
 }
 
-// DoTask is a [keeper.Handler], for the leader's tasks.
-func (c *Coordinator) DoTask(ctx context.Context, task *keeper.Task) ([]keeper.Outcome, error) {
-	lagging, stop := context.WithTimeout(ctx, lagPatience)
+// DoTask is for [keeper.Path].
+func (c *Coordinator) DoTask(r *http.Request, task *keeper.Task) ([]keeper.Outcome, error) {
+	lagging, stop := context.WithTimeout(r.Context(), lagPatience)
 	defer stop()
 	for c.host.Status().Applied < task.Applied {
 		if !wait.For(lagging, time.Millisecond) {
@@ -41,7 +38,7 @@ func (c *Coordinator) DoTask(ctx context.Context, task *keeper.Task) ([]keeper.O
 	if err := c.roster().Check(task); err != nil {
 		return nil, err
 	}
-	return c.keeper(ctx).Do(task), nil
+	return c.keeper(r.Context()).Do(task), nil
 }
 
 func (c *Coordinator) roster() keeper.Roster {
@@ -51,16 +48,10 @@ func (c *Coordinator) roster() keeper.Roster {
 // Dock returns the handler for gateways' shipments.
 func (c *Coordinator) Dock() http.Handler { return &c.dock }
 
-// ServeGreeting answers the added keeper with a name.
-func (c *Coordinator) ServeGreeting(w http.ResponseWriter, r *http.Request, name string) {
-	const maxGreetingBytes = 1 << 10
-	var greeting keeper.Greeting
-	if err := json.NewDecoder(io.LimitReader(r.Body, maxGreetingBytes)).Decode(&greeting); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
+// Greet answers the added keeper with a name.
+func (c *Coordinator) Greet(name string, greeting keeper.Greeting) keeper.Roster {
 	c.core.HearKeeper(name, greeting, time.Now())
-	_ = json.NewEncoder(w).Encode(c.roster()) // the keeper greets again
+	return c.roster()
 }
 
 // AddedKeepers returns the greetings of those that are up, by name.
@@ -92,7 +83,7 @@ func (c *Coordinator) ask(name string, task *keeper.Task) func() ([]keeper.Outco
 }
 
 // call gives up as soon as the keeper is no longer heard.
-func (c *Coordinator) call(name string, task *keeper.Task) ([]keeper.Outcome, error) {
+func (c *Coordinator) call(name string, task *keeper.Task) (outcomes []keeper.Outcome, err error) {
 	const poll = 100 * time.Millisecond
 	address := c.addressOf(name)
 	if address == "" {
@@ -108,7 +99,10 @@ func (c *Coordinator) call(name string, task *keeper.Task) ([]keeper.Outcome, er
 			}
 		}
 	}()
-	return keeper.Call(ctx, c.peers, objects.URLOf(address, c.objects.TLS), task)
+	if err = c.peers.Call(ctx, address+keeper.Path, task, &outcomes); err == nil && len(outcomes) == 0 {
+		err = errors.New("it gave no outcome")
+	}
+	return outcomes, err
 }
 
 // addressOf returns "" unless the keeper is heard.

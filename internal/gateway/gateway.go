@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -65,7 +66,7 @@ type Gateway struct {
 	// upstream carries API requests and blobs. Links have connections of their own.
 	upstream *http.Transport
 	// toKeepers carries parcels.
-	toKeepers *http.Transport
+	toKeepers peer.Client
 
 	connections                           *semaphore.Weighted // agents, whether or not they have proved a key
 	requests, cachedDownloads, longHellos places
@@ -96,7 +97,7 @@ func New(config Config) (*Gateway, error) {
 		config:          config,
 		log:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		upstream:        newUpstream(config.Identity.DialTLS()),
-		toKeepers:       newUpstream(config.Identity.DialKeeperTLS()),
+		toKeepers:       peer.NewClient(config.Identity.DialKeeperTLS()),
 		connections:     semaphore.NewWeighted(int64(cmp.Or(config.MaxAgents, DefaultMaxAgents))),
 		requests:        places{taken: map[occupant]struct{}{}},
 		cachedDownloads: places{taken: map[occupant]struct{}{}},

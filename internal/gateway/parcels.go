@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -79,32 +78,8 @@ func (g *Gateway) ship(shipment *wire.Shipment) {
 	ctx, stop := context.WithTimeout(g.leader.ctx, shipmentPatience)
 	go func() {
 		defer stop()
-		if err := g.put(ctx, "https://"+address+wire.ShipmentPath+strconv.FormatUint(shipment.Ticket, 10), contents); err != nil {
+		if err := g.toKeepers.Send(ctx, http.MethodPut, address+wire.ShipmentPath+strconv.FormatUint(shipment.Ticket, 10), bytes.Join(contents, nil), nil); err != nil {
 			g.log.Debug("cannot ship values", "keeper", shipment.Keeper, "error", err) // the leader tries another
 		}
 	}()
-}
-
-func (g *Gateway) put(ctx context.Context, url string, contents [][]byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, nil)
-	if err != nil {
-		return err
-	}
-	request.GetBody = func() (io.ReadCloser, error) {
-		readers := make([]io.Reader, len(contents))
-		for i, data := range contents {
-			readers[i] = bytes.NewReader(data)
-		}
-		return io.NopCloser(io.MultiReader(readers...)), nil
-	}
-	request.Body, _ = request.GetBody()
-	for _, data := range contents {
-		request.ContentLength += int64(len(data))
-	}
-	request.Header["Idempotency-Key"] = nil // lets it be sent again if an idle connection proves dead
-	response, err := g.toKeepers.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	return response.Body.Close()
 }

@@ -1,10 +1,8 @@
 package keeper
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -14,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -22,7 +21,9 @@ import (
 // An added keeper greets all coordinators again and again, and the leader gives tasks to those that it hears.
 
 const (
-	// GreetingPath is on coordinators. It takes a [Greeting] and answers with a [Roster], both in JSON. Let only keepers in.
+	// Path is where a keeper takes a [Task], and answers with its outcomes. Let only coordinators in.
+	Path = "/keeper/1"
+	// GreetingPath is on coordinators. It takes a [Greeting] and answers with a [Roster]. Let only keepers in.
 	GreetingPath = Path + "/greeting"
 	// GreetingInterval is how often an added keeper greets.
 	GreetingInterval = 400 * time.Millisecond
@@ -32,15 +33,15 @@ const (
 
 // A Greeting says where an added keeper takes tasks, and how many it can take.
 type Greeting struct {
-	Address string `json:"address"`
-	Cores   int    `json:"cores"`
+	Address string
+	Cores   int
 }
 
 // A Roster is the coordinators, as one of them sees them.
 type Roster struct {
-	Group objects.Group `json:"group"`
+	Group objects.Group
 	// Disks is what the tasks of a leader with this roster have.
-	Disks []uint64 `json:"disks"`
+	Disks []uint64
 }
 
 // Check refuses a task that would have a keeper count its majority among other disks than the leader does.
@@ -65,7 +66,7 @@ type Added struct {
 	Dock
 	config AddedConfig
 	store  *objects.Store
-	client *http.Client
+	client peer.Client
 
 	mu sync.Mutex
 	// roster is the last that a leader has sent, at heard. known has the addresses in the last that anybody has.
@@ -76,7 +77,7 @@ type Added struct {
 
 // NewAdded returns a keeper that gets tasks once it is [Added.Run].
 func NewAdded(config AddedConfig) *Added {
-	a := &Added{config: config, client: objects.NewPeerClient(config.TLS)}
+	a := &Added{config: config, client: peer.NewClient(config.TLS)}
 	a.store = objects.OpenRemote(func() objects.Group { return a.lastRoster().Group }, config.TLS, config.Logger)
 	return a
 }
@@ -108,17 +109,8 @@ func (a *Added) Coordinators() []string {
 func (a *Added) greet(ctx context.Context, address string) error {
 	ctx, stop := context.WithTimeout(ctx, GreetingLife)
 	defer stop()
-	greeting, _ := json.Marshal(Greeting{a.config.Address, runtime.GOMAXPROCS(0)}) // it cannot fail
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, objects.URLOf(address, a.config.TLS)+GreetingPath, bytes.NewReader(greeting))
-	if err != nil {
-		return err
-	}
-	answer, err := send(a.client, request)
-	if err != nil {
-		return err
-	}
 	var roster Roster
-	if err := json.Unmarshal(answer, &roster); err != nil {
+	if err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0)}, &roster); err != nil {
 		return err
 	}
 	a.mu.Lock()
@@ -150,12 +142,12 @@ func (a *Added) Ready() error {
 	return nil
 }
 
-// DoTask is a [Handler].
-func (a *Added) DoTask(ctx context.Context, task *Task) ([]Outcome, error) {
+// DoTask is for [Path].
+func (a *Added) DoTask(r *http.Request, task *Task) ([]Outcome, error) {
 	if err := a.lastRoster().Check(task); err != nil {
 		return nil, err
 	} else if slices.ContainsFunc(task.Plans, Plan.ReadsStore) {
 		return nil, errors.New("it has no log")
 	}
-	return Keeper{Objects: Within(ctx, a.store), Receive: a.Receive, Goroutines: 2 * runtime.GOMAXPROCS(0)}.Do(task), nil
+	return Keeper{Objects: Within(r.Context(), a.store), Receive: a.Receive, Goroutines: 2 * runtime.GOMAXPROCS(0)}.Do(task), nil
 }

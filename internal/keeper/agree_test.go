@@ -1,10 +1,10 @@
 package keeper
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"math"
+	"net/http"
 	"net/http/httptest"
 	"reflect"
 	"slices"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -93,13 +94,14 @@ func TestAValueIsMadeOnlyIfTwoRunsAgree(t *testing.T) {
 }
 
 func TestATaskGivesTheSameOverTheNetwork(t *testing.T) {
-	server := httptest.NewServer(Handler(func(_ context.Context, task *Task) ([]Outcome, error) { return Keeper{}.Do(task), nil }))
+	server := httptest.NewServer(peer.Handler(func(_ *http.Request, task *Task) ([]Outcome, error) { return Keeper{}.Do(task), nil }))
 	defer server.Close()
 	sealed, spoiled := sumOf(Root, 1, 2, 3), sumOf(Page, 1, 2)
 	sealed.Seal = &bundle.Seal{Job: "a job", SealedAt: time.Unix(1e9, 0), PoolKey: make([]byte, 32)}
 	spoiled.Plans[0].Sent[1] = Whole(wire.Pack(encoded(4)), 8)
 	for task, want := range map[*Task]error{sealed: nil, spoiled: ErrNotTheValue, sumOf(Trial, math.MaxFloat64, math.MaxFloat64): reduce.ErrOverflow} {
-		got, err := Call(t.Context(), server.Client(), server.URL, task)
+		var got []Outcome
+		err := peer.NewClient(nil).Call(t.Context(), server.Listener.Addr().String(), task, &got)
 		if err != nil || !reflect.DeepEqual(got, Keeper{}.Do(task)) || !errors.Is(got[0].Err(), want) {
 			t.Errorf("got %+v and %v, want the error %v", got, err, want)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/wait"
@@ -84,10 +85,10 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
 	nodes.Handle(objects.PathPrefix, forKeepers(c, c.Objects()))
 	nodes.Handle("PUT "+wire.ShipmentPath+"{ticket}", pki.Only(pki.Gateway, c.Dock()))
-	nodes.Handle("POST "+keeper.GreetingPath, pki.Only(pki.Keeper, forKeepers(c, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c.ServeGreeting(w, r, pki.PeerOf(r).Name)
+	nodes.Handle("POST "+keeper.GreetingPath, pki.Only(pki.Keeper, forKeepers(c, peer.Handler(func(r *http.Request, greeting keeper.Greeting) (keeper.Roster, error) {
+		return c.Greet(pki.PeerOf(r).Name, greeting), nil
 	}))))
-	nodes.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, keeper.Handler(c.DoTask)))
+	nodes.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, peer.Handler(c.DoTask)))
 	nodes.Handle("GET "+wire.LinkPath, forGateways(http.HandlerFunc(c.ServeLink)))
 	nodes.Handle("GET "+wire.LinkBlobPath+"{hash}", forGateways(files.Store{Node: c}))
 	nodes.Handle("POST "+renewPath, renewalHandler(c, authority))

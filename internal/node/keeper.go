@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -28,7 +29,7 @@ func (s *server) startKeeper() error {
 	s.keepRenewedBy(k.Coordinators, identity, s.config.Data)
 
 	mux := http.NewServeMux()
-	mux.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, keeper.Handler(k.DoTask)))
+	mux.Handle("POST "+keeper.Path, pki.Only(pki.Coordinator, peer.Handler(k.DoTask)))
 	mux.Handle("PUT "+wire.ShipmentPath+"{ticket}", pki.Only(pki.Gateway, &k.Dock))
 	s.parts.Go(func() error { k.Run(s.ctx); return nil })
 	return s.serve("keeper", s.config.Keeper.Listen, identity.MutualTLS(), &http.Server{Handler: mux})

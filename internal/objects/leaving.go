@@ -95,7 +95,7 @@ func (s *Store) holdingOf(ctx context.Context, member Member) (Holding, error) {
 	if err != nil {
 		return Holding{}, err
 	}
-	list := s.peer(member).held
+	list := s.remote(member).held
 	if member.Name == s.Name {
 		list = s.onOwnDisk
 	}

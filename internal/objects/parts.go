@@ -1,11 +1,7 @@
 package objects
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
-	"io"
-	"net/http"
 )
 
 // A Part is a range of an object.
@@ -29,7 +25,10 @@ func (s *Store) ReadParts(ctx context.Context, parts []Part) [][]byte {
 		if lacking == nil {
 			break
 		}
-		if theirs, err := other.readParts(ctx, lacking); err == nil && len(theirs) == len(places) {
+		var theirs [][]byte
+		asking, stop := context.WithTimeout(ctx, transferPatience)
+		err := s.client.Call(asking, other.Address+PathPrefix+partsName, lacking, &theirs)
+		if stop(); err == nil && len(theirs) == len(places) {
 			for i, place := range places {
 				found[place] = theirs[i]
 			}
@@ -46,24 +45,4 @@ func (s *Store) readOwnParts(ctx context.Context, parts []Part) [][]byte {
 		}
 	}
 	return found
-}
-
-func (s *Store) serveParts(w http.ResponseWriter, r *http.Request) {
-	var parts []Part
-	if err := gob.NewDecoder(r.Body).Decode(&parts); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	_ = gob.NewEncoder(w).Encode(s.readOwnParts(r.Context(), parts)) // the peer asks another
-}
-
-func (p peer) readParts(ctx context.Context, parts []Part) (found [][]byte, err error) {
-	ctx, stop := context.WithTimeout(ctx, transferPatience)
-	defer stop()
-	var request bytes.Buffer
-	if err := gob.NewEncoder(&request).Encode(parts); err != nil {
-		return nil, err
-	}
-	err = p.call(ctx, http.MethodPost, partsName, request.Bytes(), func(body io.Reader) error { return gob.NewDecoder(body).Decode(&found) })
-	return found, err
 }

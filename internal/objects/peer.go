@@ -2,19 +2,18 @@ package objects
 
 import (
 	"bufio"
-	"bytes"
+	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/peer"
 )
 
 // PathPrefix is where a [Store] expects to be mounted. Let only coordinators in.
@@ -52,7 +51,9 @@ func (s *Store) newRoutes() *http.ServeMux {
 			fmt.Fprintln(w, name)
 		}
 	})
-	routes.HandleFunc("POST "+PathPrefix+partsName, s.serveParts)
+	routes.Handle("POST "+PathPrefix+partsName, peer.Handler(func(r *http.Request, parts []Part) ([][]byte, error) {
+		return s.readOwnParts(r.Context(), parts), nil
+	}))
 	routes.HandleFunc("GET "+PathPrefix+pinName, s.servePin)
 	return routes
 }
@@ -113,81 +114,44 @@ func (s *Store) serveGet(r *http.Request, name Name) ([]byte, error) {
 	return data, err
 }
 
-// A peer is another coordinator's shelf.
-type peer struct {
+// A remote is another coordinator's shelf.
+type remote struct {
 	Member
-	client *http.Client
-	base   string
+	client peer.Client
 }
 
-// NewPeerClient speaks HTTP/1.1, since one HTTP/2 connection would carry all objects on one core.
-func NewPeerClient(config *tls.Config) *http.Client {
-	const dialPatience, idleConnections, bufferBytes = 2 * time.Second, 64, 64 << 10
-	if config != nil {
-		config = config.Clone()
-		config.NextProtos = []string{"http/1.1"}
-	}
-	return &http.Client{Transport: &http.Transport{
-		TLSClientConfig: config, DialContext: (&net.Dialer{Timeout: dialPatience}).DialContext, TLSHandshakeTimeout: dialPatience,
-		MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute / 2, WriteBufferSize: bufferBytes, DisableCompression: true,
-	}}
-}
-
-// URLOf returns where a client with a configuration finds the server at an address.
-func URLOf(address string, config *tls.Config) string {
-	if config == nil {
-		return "http://" + address
-	}
-	return "https://" + address
-}
-
-func (s *Store) peer(member Member) peer {
-	return peer{member, s.client, URLOf(member.Address, s.TLS) + PathPrefix}
-}
+func (s *Store) remote(member Member) remote { return remote{member, s.client} }
 
 // peers returns the other coordinators, those that are known to answer first. They take turns at being the very first.
-func (s *Store) peers() (peers []peer) {
+func (s *Store) peers() (peers []remote) {
 	members := slices.Clone(s.Group().Members)
 	rand.Shuffle(len(members), func(i, k int) { members[i], members[k] = members[k], members[i] })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, member := range members {
 		if _, answers := s.reports[member.Name]; answers && member.Name != s.Name {
-			peers = slices.Insert(peers, 0, s.peer(member))
+			peers = slices.Insert(peers, 0, s.remote(member))
 		} else if member.Name != s.Name {
-			peers = append(peers, s.peer(member))
+			peers = append(peers, s.remote(member))
 		}
 	}
 	return peers
 }
 
-func (p peer) call(ctx context.Context, method, path string, body []byte, read func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, method, p.base+path, bytes.NewReader(body))
-	if err != nil {
-		return err
+func (p remote) call(ctx context.Context, method, path string, body []byte, read func(io.Reader) error) error {
+	err := p.client.Send(ctx, method, p.Address+PathPrefix+path, body, read)
+	if err == nil {
+		return nil
 	}
-	request.Header["Idempotency-Key"] = nil // lets it be sent again if an idle connection proves dead
-	response, err := p.client.Do(request)
-	if err != nil {
-		return fmt.Errorf("%s: %w", p.Name, err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		return read(response.Body)
-	}
-	const maxReasonBytes = 500
-	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes))
-	if known := statuses[response.StatusCode]; known != nil {
-		return fmt.Errorf("%s: %w", p.Name, known)
-	}
-	return fmt.Errorf("%s answered %s: %s", p.Name, response.Status, bytes.TrimSpace(reason))
+	refusal, _ := errors.AsType[peer.Refusal](err)
+	return fmt.Errorf("%s: %w", p.Name, cmp.Or(statuses[refusal.Status], err))
 }
 
-func (p peer) write(ctx context.Context, name Name, data []byte) error {
-	return p.call(ctx, http.MethodPut, name.String(), data, func(io.Reader) error { return nil })
+func (p remote) write(ctx context.Context, name Name, data []byte) error {
+	return p.call(ctx, http.MethodPut, name.String(), data, nil)
 }
 
-func (p peer) Read(ctx context.Context, name Name, part Range) (data []byte, err error) {
+func (p remote) Read(ctx context.Context, name Name, part Range) (data []byte, err error) {
 	err = p.call(ctx, http.MethodGet, fmt.Sprintf("%s?"+rangeQuery, name, part.Offset, part.Length), nil, func(body io.Reader) error {
 		data = make([]byte, part.Length)
 		_, err := io.ReadFull(body, data)
@@ -196,12 +160,12 @@ func (p peer) Read(ctx context.Context, name Name, part Range) (data []byte, err
 	return data, err
 }
 
-func (p peer) report(ctx context.Context) (report Report, err error) {
+func (p remote) report(ctx context.Context) (report Report, err error) {
 	err = p.call(ctx, http.MethodGet, reportName, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(&report) })
 	return report, err
 }
 
-func (p peer) held(ctx context.Context) (names []Name, err error) {
+func (p remote) held(ctx context.Context) (names []Name, err error) {
 	err = p.call(ctx, http.MethodGet, heldName, nil, func(body io.Reader) error {
 		lines := bufio.NewScanner(body)
 		for lines.Scan() {

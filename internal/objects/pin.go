@@ -61,7 +61,7 @@ func (s *Store) PinOnOthers(ctx context.Context) (release func()) {
 		pinning.Go(func() {
 			defer answer()
 			// One that fails is no reason to stop, since the backup counts what it lacks.
-			_ = s.peer(member).call(ctx, http.MethodGet, path, nil, func(body io.Reader) error {
+			_ = s.remote(member).call(ctx, http.MethodGet, path, nil, func(body io.Reader) error {
 				answer()
 				_, err := io.Copy(io.Discard, body)
 				return err

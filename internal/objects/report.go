@@ -78,5 +78,5 @@ func (s *Store) reportOf(ctx context.Context, member Member) (Report, error) {
 	if member.Name == s.Name {
 		return s.Report(), nil
 	}
-	return s.peer(member).report(ctx)
+	return s.remote(member).report(ctx)
 }

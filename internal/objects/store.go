@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/peer"
 )
 
 // A Member is one coordinator.
@@ -44,7 +46,7 @@ type Config struct {
 type Store struct {
 	Config
 	home   Shelf
-	client *http.Client
+	client peer.Client
 	routes *http.ServeMux
 	// lateBytes are on their way to a minority, after their puts have returned.
 	lateBytes atomic.Int64
@@ -94,7 +96,7 @@ func OpenRemote(group func() Group, config *tls.Config, logger *slog.Logger) *St
 }
 
 func newStore(config Config, home Shelf) *Store {
-	return &Store{Config: config, home: home, client: NewPeerClient(config.TLS), reports: map[string]Report{}, turns: map[string]chan struct{}{}, damaged: set{}}
+	return &Store{Config: config, home: home, client: peer.NewClient(config.TLS), reports: map[string]Report{}, turns: map[string]chan struct{}{}, damaged: set{}}
 }
 
 // noShelf is only ever read.
@@ -211,7 +213,7 @@ func (s *Store) writeTo(ctx context.Context, member Member, name Name, data []by
 	// A copy that has begun is not given up with its put. That would close its connection, with the bytes still queued.
 	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceFor(name.Size))
 	defer stop()
-	return s.peer(member).write(ctx, name, data)
+	return s.remote(member).write(ctx, name, data)
 }
 
 func (s *Store) turnsOf(member Member) chan struct{} {

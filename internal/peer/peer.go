@@ -1,0 +1,93 @@
+// Package peer makes HTTP requests from one of a pool's servers to another. Any of them may be sent twice.
+package peer
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+// A Client is safe for concurrent use.
+type Client struct {
+	*http.Client
+	scheme string
+}
+
+// NewClient dials in the clear without a configuration. It speaks HTTP/1.1, since one HTTP/2 connection would carry all bytes on one core.
+func NewClient(config *tls.Config) Client {
+	const dialPatience, idleConnections, bufferBytes = 2 * time.Second, 128, 64 << 10
+	scheme := "http://"
+	if config != nil {
+		config, scheme = config.Clone(), "https://"
+		config.NextProtos = []string{"http/1.1"}
+	}
+	return Client{&http.Client{Transport: &http.Transport{
+		TLSClientConfig: config, DialContext: (&net.Dialer{Timeout: dialPatience}).DialContext, TLSHandshakeTimeout: dialPatience,
+		MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute / 2, WriteBufferSize: bufferBytes, DisableCompression: true,
+	}}, scheme}
+}
+
+// A Refusal is an answer with another status than 200.
+type Refusal struct {
+	Status int
+	Reason string
+}
+
+func (r Refusal) Error() string { return fmt.Sprintf("status %d: %s", r.Status, r.Reason) }
+
+// Send makes a request to an address and a path, and passes the answer to read, unless that is nil.
+func (c Client) Send(ctx context.Context, method, target string, body []byte, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, c.scheme+target, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header["Idempotency-Key"] = nil // lets it be sent again if an idle connection proves dead
+	response, err := c.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		const maxReasonBytes = 500
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes))
+		return Refusal{response.StatusCode, string(bytes.TrimSpace(reason))}
+	} else if read == nil {
+		return nil
+	}
+	return read(response.Body)
+}
+
+// Call posts a question to a [Handler], and fills in its answer.
+func (c Client) Call(ctx context.Context, target string, question, answer any) error {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(question); err != nil {
+		return err
+	}
+	return c.Send(ctx, http.MethodPost, target, encoded.Bytes(), func(body io.Reader) error {
+		defer func() { _, _ = io.Copy(io.Discard, body) }() // or the connection would not be used again
+		return gob.NewDecoder(body).Decode(answer)
+	})
+}
+
+// Handler answers calls. Questions and answers travel in gob, so let only the pool's own servers in.
+func Handler[Question, Answer any](answerTo func(*http.Request, Question) (Answer, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var question Question
+		var answer Answer
+		err := gob.NewDecoder(r.Body).Decode(&question)
+		if err == nil {
+			answer, err = answerTo(r, question)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_ = gob.NewEncoder(w).Encode(answer) // the caller asks again, or asks another
+	})
+}
