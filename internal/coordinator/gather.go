@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -66,23 +65,14 @@ type gathering struct {
 	retryAt time.Duration
 }
 
-// reviewFetching comes before [reign.reviewValue] is called for each held value.
-func (r *valueFetcher) reviewFetching(now time.Duration) {
-	f := &r.fetching
-	f.inflow.review(now)
-	f.claimedBytes = 0
-	if len(r.held.copies) == 0 {
-		clear(f.waiting)
+// reviewFetching comes before each held value is reviewed. It reports whether all must be scheduled afresh.
+func (r *valueFetcher) reviewFetching(now time.Duration) (regroup bool) {
+	f, level := &r.fetching, r.fetching.inflow.groupLevel
+	if f.inflow.review(now); r.regrouped || f.inflow.groupLevel != level {
+		regroup, f.waiting, f.due = true, map[place][]*heldValue{}, nil
 	}
-	maps.DeleteFunc(f.waiting, func(_ place, values []*heldValue) bool { return !values[0].job.Open() })
-}
-
-func (r *valueFetcher) reviewValue(v *heldValue) {
-	if v.gathering != nil {
-		r.fetching.claimedBytes += r.claimOf(v)
-	} else if v.group == nil || *v.group != r.groupOf(v) {
-		r.schedule(v)
-	}
+	f.claimedBytes, r.regrouped = 0, false
+	return regroup
 }
 
 // claimOf returns the room that a fetched value takes. One that is slow has only what it has filled, so it cannot stop the rest.
@@ -118,12 +108,12 @@ func (r *valueFetcher) schedule(v *heldValue) {
 // isDue has the value wait if it is not. Where no block is worth waiting at, the next review tries again.
 func (r *valueFetcher) isDue(v *heldValue) bool {
 	s := r.sealerOf[v.vote.Job]
-	if v.group = nil; v != r.bestCopy(v.place()) || !v.job.Open() || s != nil && s.room == used && v.span().End() > s.decidedTo {
+	if v.scheduled = v == r.bestCopy(v.place()) && v.job.Open() && (s == nil || s.room < used || v.span().End() <= s.decidedTo); !v.scheduled {
 		return false
 	}
-	v.group = new(r.groupOf(v))
-	at := place{v.vote.Job, v.job.DecidedTo(*v.group)}
-	if at.start == v.group.End() || v.holder.bytes > heldBytes {
+	group := r.groupOf(v)
+	at := place{v.vote.Job, v.job.DecidedTo(group)}
+	if at.start == group.End() || v.holder.bytes > heldBytes {
 		return true
 	}
 	r.fetching.waiting[at] = append(r.fetching.waiting[at], v)
@@ -150,7 +140,7 @@ func (r *valueFetcher) fetchDue(now time.Duration) {
 	for ; len(f.due) > 0 && f.claimedBytes < most; f.due = f.due[1:] {
 		first := f.due[0]
 		if !r.mayFetch(now, first) {
-			first.group = nil
+			first.scheduled = false
 			continue
 		} else if !r.isDue(first) { // room has become short meanwhile
 			continue
@@ -230,5 +220,5 @@ func (r *valueFetcher) park(v *heldValue) {
 	r.stopAsking(v)
 	r.fetching.claimedBytes -= min(r.fetching.claimedBytes, r.claimOf(v))
 	r.dropParcels(v.parcels...)
-	v.group, v.gathering, v.upload = nil, nil, upload{}
+	v.scheduled, v.gathering, v.upload = false, nil, upload{}
 }

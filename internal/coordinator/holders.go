@@ -40,8 +40,8 @@ type heldValue struct {
 	holder *holder
 	// promised says that the ledger may count on it. One that is too slow for that is still taken if it comes first.
 	promised bool
-	// group is the subtree that it was last scheduled to wait for, if any.
-	group *reduce.Block
+	// scheduled says that it waits for its group, or is due.
+	scheduled bool
 	// gathering is nil while it is parked.
 	gathering *gathering
 	upload
@@ -193,10 +193,10 @@ func (r *valueFetcher) reviewHolders(now time.Duration) {
 	all := &r.held
 	if now >= all.due {
 		all.due = now + holderReview
-		r.reviewFetching(now)
+		regroup := r.reviewFetching(now)
 		for _, h := range all.holders {
 			if h != nil && len(h.values) > 0 {
-				r.reviewHolder(now, h)
+				r.reviewHolder(now, h, regroup)
 			}
 		}
 	}
@@ -211,7 +211,7 @@ func (r *valueFetcher) reviewHolders(now time.Duration) {
 	r.proposeWithdrawals()
 }
 
-func (r *valueFetcher) reviewHolder(now time.Duration, h *holder) {
+func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) {
 	attached, sending := r.sessionOf(h.worker) != nil, h.sending()
 	if attached && sending == nil {
 		h.heard = now
@@ -233,7 +233,11 @@ func (r *valueFetcher) reviewHolder(now time.Duration, h *holder) {
 			v.promised = false
 			r.withdrawPromise(v.job, v.span())
 		}
-		r.reviewValue(v)
+		if v.gathering != nil {
+			r.fetching.claimedBytes += r.claimOf(v)
+		} else if regroup || !v.scheduled {
+			r.schedule(v)
+		}
 	}
 }
 

@@ -103,6 +103,7 @@ func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
 	if r.rooms.overQuota[j.Order().Analyst] && j.StoredBytes() > 0 {
 		ratio = usedRatio
 	}
+	levels := s.groupLevels
 	s.room, s.groupLevels, s.runsTo = ample, 0, math.MaxUint64
 	if ratio >= scarceRatio {
 		s.room = scarce
@@ -110,8 +111,10 @@ func (r *reign) reviewRoomOf(s *sealer) (runsTo uint64) {
 	if ratio >= groupRatio {
 		s.groupLevels = 1 + uint8(2*math.Log2(min(ratio, usedRatio)/groupRatio))
 	}
+	r.regrouped = r.regrouped || s.groupLevels != levels
 	if s.groupLevels > 0 || r.fetching.inflow.groupLevel > 0 && j.Bulky() {
 		s.decidedTo = j.DecidedPrefix()
+		r.wake(place{j.ID(), s.decidedTo}) // the first shards wait for no group, so that the job can be cut short to them
 	}
 	if ratio >= usedRatio {
 		s.room, s.runsTo = used, j.SettledPrefix()+crawlShards

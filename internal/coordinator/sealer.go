@@ -29,6 +29,8 @@ type sealing struct {
 	keeperPool
 	sealers  []*sealer
 	sealerOf map[uint64]*sealer
+	// regrouped says that some job's groups have changed since its parked values were last reviewed.
+	regrouped bool
 }
 
 // A sealer has one running job folded as its blocks are settled, so that little is left when the last vote comes.
@@ -75,6 +77,7 @@ func (r *sealing) trackSealing(j *ledger.Job, begun bool) {
 	case !wanted && s != nil:
 		r.sealers = slices.DeleteFunc(r.sealers, func(other *sealer) bool { return other == s })
 		delete(r.sealerOf, j.ID())
+		r.regrouped = true
 		if j.Sealed() {
 			r.config.Logger.Debug("sealed a job", "job", ledger.JobName(j.ID()), "after_last_vote", (r.config.Uptime() - s.busyAt).String())
 		}
