@@ -82,6 +82,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [large-values](large-values.md) | Where do large values go, if not through the log? |
 | | [room](room.md) | How much disk does a job of maps need? |
 | | [keepers](keepers.md) | How is one server's flipped bit kept out of a seal, and the work on values spread? |
+| | [held-values](held-values.md) | How does the leader keep track of 30,000 maps without going round them? |
 | | [gathering-values](gathering-values.md) | Why did flood maps overload the leader's links? |
 | | [inputs-in-chunks](inputs-in-chunks.md) | How does an agent fetch only what its shards read? |
 | | [office-caches](office-caches.md) | How can a cache serve what it may not read? |

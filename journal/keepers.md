@@ -72,19 +72,19 @@ The cause was that a block with a spare vote has two holders, and the second sto
 
 With all of that, a new pool's job took a stretch of 5.58, where the simulator gives 3.3 for sums. The servers spent about 19 ms on a map, votes included, which is 4.6 times the floor.
 Each disk took 16.5 GB, where two had taken 41 GB. But the pool took only 900 maps a second, with the leader's lock held 93% of the time: 32% to review uploads,
-21% to plan merges, and 18% to digest pages of 8,192 blocks. We then made those three rarer or smaller, and have not yet timed that on separate machines.
+21% to plan merges, and 18% to digest pages of 8,192 blocks. [A new design](held-values.md) mended that.
 
 Gateways had always dropped the size that an agent states for a large value. With that mended, blocks would have grown to 28 maps, and the simulated stretch from 2.5 to 3.3.
 So large values have a budget of their own, which grows with the keepers' cores.
 
+## Choosing a store, and deleting from it
+
+Whole jobs took about as long with a bucket as on the disks. On one very busy machine, a pool's second job of `tidelab bench maps --agents 300 --faster 3 --shards 6000` took 103 and 86 s on the disks,
+and 95 and 91 s with a bucket, on the same two seeds. Three coordinators on one disk put 175 MB/s of 600 kB objects, each synced three times. A SeaweedFS 4.18 there took 345 MB/s, for one copy.
+
+Deleting needs no clock: the comment on package `objects` explains its stamps. `objects.Stranded` is the one rule for whether a coordinator may leave, in the product and in the simulator.
+
 ## What is left
 
-- The leader polls its parked values and its mergeable blocks. Both should follow from the commands that change them.
-- In `field`, the store still peaks at 700 MiB, nearly all of it votes.
 - Only coordinators' disks store values, so storing does not grow with added keepers.
-- The gateway and the agent can still pass a large value whole, which no leader asks for any more.
-- Once no pool runs version 2, a vote need not be held back for its first large value, and an upload needs fewer states.
-
-## The losers' code
-
-The leader that added up everything alone, with all small values in the log, is 9ee8d5f. A read for each value and the old rule for scarce room are in 6f23042, and the block whose second holder parted its neighbours is in 5d5fb3e. All three went in 6336e12. Groups that grow with each block's size were never committed. The three savings under the leader's lock are a7c769a, and were not timed apart.
+- Small values stay until their job ends, so `field` has 4 GiB of objects at its peak.

@@ -1,0 +1,68 @@
+# Held values follow from events
+
+## The problem
+
+With [keepers](keepers.md) in place, a new pool's `field-maps` job took a stretch of 5.58. It took in 900 maps a second while the keepers were half idle,
+because the leader's lock was held 93% of the time. Some 30,000 values are parked with their voters at once, and the leader went round them, asking the ledger
+about each. After a first trim (commit a7c769a), that round was still half of the lock's time.
+
+The code had the same fault. An upload had seven states and three flags, one function with nine cases moved it on, and a vote took one of two ways into the log.
+
+## What was built
+
+Commit c88e0bc replaced it. The design before is at commit 3617d26.
+
+| Before | Now | Why |
+|---|---|---|
+| Each parked value asked whether its group was decided | It waits at the first undecided block of its group. A vote on that block moves it on, or makes it due. | Blocks are decided in random order, so a value moves only a few times. SAT solvers watch their clauses in the same way. |
+| Each asked whether it was still wanted | The ledger lists the blocks that each command has counted again. | One path lets a holder go, whether its value was stored, overturned or brought by another. |
+| All values under way were sorted into gatherings at each tick | A gathering is made once, when it is fetched. It grows around one due value as far as its neighbours are parked. | A backlog makes gatherings larger by itself, so the rule that watched the keepers' queue is gone. |
+| Groups of 8, more when behind | 8, 16 or 32, by the rate | They shrink as a job ends, which drains the parked values in steps. |
+| Time limits for each upload | For each holder, which sends one value at a time | A silent agent is silent for all its values. |
+| A job's first large vote was held back until its value had come | Every vote goes ahead | A value is now parked, fetched or being stored, and nothing else. |
+| A failed gathering was broken up at once | It is tried twice | Shipments fail when the pool is busy, and 32 lone values would make it busier. |
+
+We weighed checking a group whenever one of its blocks is decided. That needs groups of one size, which short room does not give.
+
+A review still visits each held value four times a second, for its holder's time limits. We guessed that working out its group there was free. It was
+a quarter of the lock's time, all in cache misses. Now a value is scheduled again only when its job's groups change. That last step was not timed on separate machines.
+
+Merges are still planned by a scan, four times a second. It was 2.4% of the leader's time at full speed, so we left it.
+
+## What it gained
+
+These runs are `tidelab bench field-maps` on separate machines, in a new pool, with 4,000 agents 50 ms away. Each is one run, and the changes were not timed apart.
+The later one (commit 007ffad) was sealed, but not replayed.
+
+| | Before | After |
+|---|---|---|
+| Coordinators and keepers | 3 × 8 and 6 × 4 cores | 3 × 8 and 3 × 8 cores |
+| Stretch | 5.58 | 4.38, of which 3.08 is runs |
+| Maps a second, at most | 900 | 1,600, which is all that the fleet offered |
+| The leader's lock | 93% | 42% |
+| Those servers' CPU for a map, votes included | 19 ms | 12.2 ms |
+| Written by each coordinator | 16.5 GB | 7.7 GB |
+
+To see how it scales, we held each server to two cores, cut blocks of one shard, and started and stopped three keepers in mid-job. Three coordinators took in 394 maps a second,
+six servers 789, and the three again 435. So twice the servers took 1.8 to 2.0 times as many. Alone, the busiest coordinator spent 3.9 ms on a map, where the leader of 0.3.0 spends 8.4.
+
+The floor for a map is 4.2 ms on our own machine: two keepers each unpack it, hash it and add it. On these machines SHA-256 alone was 45% of an added keeper's time, adding 19%,
+unpacking 12% and receiving 8%. So little is left to gain in a keeper, but for a cheaper hash, and the votes fix that. Sharing folders' memory halved a keeper's garbage,
+and checking for numbers that are not finite lost its branch. A busy machine could not tell either from noise.
+
+## What it cost
+
+A value of 16 to 64 KiB used to be fetched before its vote, and put in the log. It now goes the way of a map.
+
+Any vote without its value marks its job as one of large values, which are added up in objects. A liar can so slow a job whose contract allows values of over 16 KiB, but not change its result.
+Where the contract allows none, such an answer only gives its lease back.
+
+The code is no shorter: 770 lines in place of 820. The states went, and what is left is the cases of agents that are slow, silent or away.
+
+## What the tests found
+
+- Values that were due stayed due when room ran out, and filled the disk. Whether one is due is now asked again when it is fetched.
+- A holder that trickles and repeats its answer renewed its promise for ever, in the old design too. Only a new run renews it now.
+- The pool simulator found a deposed leader that called a value lost, after the others had sealed its job and deleted it. It now says so only once the log agrees.
+- A root that was damaged was added up again from its pages, but one that was missing was not. A bit that flips in the leader can misplace it on every coordinator.
+  Its export was still whole, but its outputs could not be read. Both are now added up again.
