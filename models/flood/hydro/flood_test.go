@@ -2,6 +2,7 @@ package hydro_test
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -58,8 +59,8 @@ func TestValleysSettleAsInTheOracleAtAThirdOfTheStep(t *testing.T) {
 			river, flow := valley(seed)
 			flood := river.Flood(flow)
 			river.Settings.Alpha /= 3
-			plain := oracle.New(&river).Run(flow)
-			apart := farthestApart(len(plain.Depth), flood.Depth, func(cell int) float64 { return plain.Depth[cell] })
+			plain := oracle.Solve(t, fmt.Sprint("valley-", seed), &river, flow)
+			apart := farthestApart(len(plain.Depth), flood.Depth, func(cell int) float64 { return float64(plain.Depth[cell]) })
 			if !(apart < 0.01) || !flood.Settled() || math.Abs(flood.Lost()) > 1e-6 {
 				t.Errorf("%.4f m apart, with %+v", apart, flood.Balance)
 			}

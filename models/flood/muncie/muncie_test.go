@@ -141,11 +141,11 @@ func TestFloodsAreThoseOfTheOracleAndOfHalfTheStep(t *testing.T) {
 		func(flow float64) func(int) float64 { return s.Site.River.Flood(flow).Depth },
 		func(flow float64) func(int) float64 { return halved.Flood(flow).Depth },
 		func(flow float64) func(int) float64 {
-			flood := oracle.New(&s.Site.River).Run(flow)
-			if lost := flood.Lost(); math.Abs(lost) > 1e-10 {
-				t.Errorf("the oracle lost %g of its water", lost)
+			flood := oracle.Solve(t, fmt.Sprintf("%.0f-cfs", flow/cfs), &s.Site.River, flow)
+			if math.Abs(flood.Lost) > 1e-10 {
+				t.Errorf("the oracle lost %g of its water", flood.Lost)
 			}
-			return func(cell int) float64 { return flood.Depth[cell] }
+			return func(cell int) float64 { return float64(flood.Depth[cell]) }
 		},
 	}
 	water, losses := make([][]float64, len(solvers)), make([][]float64, len(solvers))
