@@ -1,11 +1,13 @@
 package pooltest
 
 import (
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -88,6 +90,10 @@ func kept(t testing.TB, name string, update func(root, program string)) string {
 		update(root, shared)
 		// If this process wrote it, a child that another test was starting could still hold it open, and it would not run.
 		execute(t, root, "cp", shared, own)
+		// Compiled kernels are kept for a program of one size and date. With a date from its bytes, all copies share them.
+		program, err := os.ReadFile(own)
+		check(t, err)
+		check(t, os.Chtimes(own, time.Time{}, time.Unix(int64(crc32.ChecksumIEEE(program)>>2), 0)))
 	}
 	return own
 }
