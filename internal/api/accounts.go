@@ -29,10 +29,10 @@ func viewAccount(account *schema.Account) client.Account {
 
 func (s *server) listAccounts(*call) (any, error) {
 	return read(s, func(l *ledger.Ledger) (list client.AccountList, _ error) {
-		values := l.ValueBytesByAnalyst()
+		stored := l.StoredBytes()
 		for _, account := range l.Accounts() {
 			view := viewAccount(account)
-			view.StoredBytes = values[account.Name] + l.HeldBytes(account.Name)
+			view.StoredBytes = stored[account.Name]
 			list.Accounts = append(list.Accounts, view)
 		}
 		return list, nil
@@ -88,7 +88,7 @@ func (s *server) putAccount(c *call, account *schema.Account, token string) (any
 	view.Token = token
 	// This comes first, since nothing may fail once a token has been replaced.
 	err := s.check(func(l *ledger.Ledger) error {
-		view.StoredBytes = l.StoredBy(account.Name)
+		view.StoredBytes = l.StoredBytes()[account.Name]
 		return nil
 	})
 	if err != nil {

@@ -81,10 +81,9 @@ func takeSample(l *ledger.Ledger) (sample, error) {
 	taken := sample{Time: time.Now()}
 	for _, j := range l.Jobs() {
 		taken.accepted += j.Accepted()
-		taken.StoredBytes += j.StoredBytes()
 	}
-	for _, account := range l.Accounts() {
-		taken.StoredBytes += l.HeldBytes(account.Name)
+	for _, bytes := range l.StoredBytes() {
+		taken.StoredBytes += bytes
 	}
 	return taken, nil
 }

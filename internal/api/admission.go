@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
@@ -34,7 +32,7 @@ var errStillAdmitting = refuse(http.StatusTooManyRequests, "the kernel is still 
 type admissions struct {
 	files  files.Store
 	budget *sandbox.Budget
-	turns  sync.Map // of each analyst to a semaphore
+	turns  turns
 
 	mu     sync.Mutex
 	recent map[admissionKey]*admission
@@ -61,7 +59,6 @@ func newAdmissions(store files.Store) *admissions {
 // admitted returns the hash of the admitted form of a kernel, once that is stored.
 func (a *admissions) admitted(ctx context.Context, analyst string, submitted contract.Hash) (contract.Hash, error) {
 	key := admissionKey{analyst, submitted}
-	a.forgetIfGone(key)
 	work := a.begin(context.WithoutCancel(ctx), key)
 	select {
 	case <-work.done:
@@ -74,20 +71,14 @@ func (a *admissions) admitted(ctx context.Context, analyst string, submitted con
 	}
 }
 
-// forgetIfGone drops an outcome whose module has since been lost, or deleted with its last job.
-func (a *admissions) forgetIfGone(key admissionKey) {
-	a.mu.Lock()
-	work := a.recent[key]
-	a.mu.Unlock()
-	if work == nil {
-		return
-	}
+// moduleIsGone reports whether an admission has made a module that has since been lost, or deleted with its last job.
+func (a *admissions) moduleIsGone(analyst string, work *admission) bool {
 	select {
 	case <-work.done:
-		if stored, _ := a.isStored(key.analyst, work.admitted); !stored && work.err == nil {
-			a.forget(key, work)
-		}
+		stored, _ := a.isStored(analyst, work.admitted)
+		return !stored && work.err == nil
 	default:
+		return false
 	}
 }
 
@@ -103,7 +94,7 @@ func (a *admissions) isStored(analyst string, module contract.Hash) (stored bool
 func (a *admissions) begin(ctx context.Context, key admissionKey) *admission {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if work := a.recent[key]; work != nil {
+	if work := a.recent[key]; work != nil && !a.moduleIsGone(key.analyst, work) {
 		work.abandon.Reset(admissionPatience)
 		return work
 	}
@@ -132,11 +123,11 @@ func (a *admissions) forget(key admissionKey, work *admission) {
 // rewrite takes one kernel of an analyst's at a time, so that none can fill the budget's queue.
 // Its turn is for work alone: no admission waits behind the commit of another.
 func (a *admissions) rewrite(ctx context.Context, key admissionKey) ([]byte, error) {
-	turn, _ := a.turns.LoadOrStore(key.analyst, semaphore.NewWeighted(1))
-	if err := turn.(*semaphore.Weighted).Acquire(ctx, 1); err != nil {
+	turn := a.turns.of(key.analyst, 1)
+	if err := turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer turn.(*semaphore.Weighted).Release(1)
+	defer turn.Release(1)
 
 	module, err := a.budget.Admit(ctx, func(ctx context.Context) ([]byte, error) {
 		blob, err := a.files.OpenBlob(ctx, key.submitted)

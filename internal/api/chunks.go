@@ -93,10 +93,11 @@ func (s *server) joinBlob(c *call) (any, error) {
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
-	if !s.limits.beginUpload(c.account.Name) {
-		return nil, errManyUploads
+	end, err := s.limits.beginUpload(c.account.Name)
+	if err != nil {
+		return nil, err
 	}
-	defer s.limits.endUpload(c.account.Name)
+	defer end()
 	defer c.showLife()()
 	places, missing, err := s.findChunks(c)
 	var size uint64
@@ -125,10 +126,11 @@ func (s *server) findPacks(c *call, terms *contract.Contract) ([]uint64, error) 
 	if terms.Version() == 1 {
 		return nil, nil
 	}
-	if !s.limits.beginUpload(c.account.Name) { // indexes take memory, as uploads do
-		return nil, errManyUploads
+	end, err := s.limits.beginUpload(c.account.Name) // indexes take memory, as uploads do
+	if err != nil {
+		return nil, err
 	}
-	defer s.limits.endUpload(c.account.Name)
+	defer end()
 	defer c.showLife()()
 	indexes, err := s.readIndexes(c.Context(), terms.Inputs)
 	if err != nil {

@@ -12,8 +12,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
-var errManyUploads = refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads)
-
 func (s *server) putBlob(c *call) (any, error) {
 	want, err := contract.ParseHash(c.PathValue("hash"))
 	if err != nil {
@@ -48,11 +46,10 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 
 // beginUpload refuses a body that the caller has no room for. Otherwise end must follow.
 func (s *server) beginUpload(c *call) (end func(), err error) {
-	err = s.checkRoomForUpload(c, uint64(max(c.ContentLength, 0)))
-	if err == nil && !s.limits.beginUpload(c.account.Name) {
-		err = errManyUploads
+	if err := s.checkRoomForUpload(c, uint64(max(c.ContentLength, 0))); err != nil {
+		return nil, err
 	}
-	return func() { s.limits.endUpload(c.account.Name) }, err
+	return s.limits.beginUpload(c.account.Name)
 }
 
 func (s *server) checkRoomForUpload(c *call, bytes uint64) error {
@@ -66,7 +63,7 @@ const theResult = "the job's result"
 // checkStorage refuses to store so many more bytes for an analyst, if the disks or their quota lack the room.
 func (s *server) checkStorage(l *ledger.Ledger, analyst, what string, bytes uint64) error {
 	health := s.node.Health()
-	switch stored, quota := l.StoredBy(analyst), ledger.QuotaOf(l.Account(analyst)); {
+	switch stored, quota := l.StoredBytes()[analyst], ledger.QuotaOf(l.Account(analyst)); {
 	case health.Full:
 		return refuse(http.StatusInsufficientStorage, "the coordinators' disks are full: delete old jobs, or ask an operator to make room")
 	case bytes > health.RoomBytes && !health.InBucket:

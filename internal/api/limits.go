@@ -32,14 +32,14 @@ const (
 type limits struct {
 	seed      maphash.Seed
 	addresses [addressBuckets]*rate.Limiter
+	uploads   turns
 
-	mu      sync.Mutex
-	tokens  map[contract.Hash]*rate.Limiter
-	uploads map[string]int
+	mu     sync.Mutex
+	tokens map[contract.Hash]*rate.Limiter
 }
 
 func newLimits() *limits {
-	l := &limits{seed: maphash.MakeSeed(), tokens: map[contract.Hash]*rate.Limiter{}, uploads: map[string]int{}}
+	l := &limits{seed: maphash.MakeSeed(), tokens: map[contract.Hash]*rate.Limiter{}}
 	for i := range l.addresses {
 		l.addresses[i] = rate.NewLimiter(addressRate, addressRate)
 	}
@@ -80,21 +80,21 @@ func addressOf(r *http.Request) string {
 	return host
 }
 
-// beginUpload reports whether the analyst may start an upload, which endUpload must then follow.
-func (l *limits) beginUpload(analyst string) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.uploads[analyst] >= maxUploads {
-		return false
+// beginUpload takes one of the analyst's turns, until end is called.
+func (l *limits) beginUpload(analyst string) (end func(), err error) {
+	own := l.uploads.of(analyst, maxUploads)
+	if !own.TryAcquire(1) {
+		return nil, refuse(http.StatusTooManyRequests, "you have %d uploads under way: wait for one to end", maxUploads)
 	}
-	l.uploads[analyst]++
-	return true
+	return func() { own.Release(1) }, nil
 }
 
-func (l *limits) endUpload(analyst string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.uploads[analyst]--
+// turns has a semaphore for each analyst.
+type turns struct{ byAnalyst sync.Map }
+
+func (t *turns) of(analyst string, size int64) *semaphore.Weighted {
+	own, _ := t.byAnalyst.LoadOrStore(analyst, semaphore.NewWeighted(size))
+	return own.(*semaphore.Weighted)
 }
 
 // A request that reads a job's outputs holds them in memory until it has been answered: about
@@ -108,14 +108,13 @@ const (
 
 type readingRoom struct {
 	all      *semaphore.Weighted
-	analysts sync.Map // of each one's name to a semaphore
+	analysts turns
 }
 
 // enter waits until there is room for outputs of some size.
 func (r *readingRoom) enter(ctx context.Context, analyst string, bytes int64) (leave func(), err error) {
 	bytes = min(bytes, readingBytes/2)
-	stored, _ := r.analysts.LoadOrStore(analyst, semaphore.NewWeighted(readingBytes/2))
-	own := stored.(*semaphore.Weighted)
+	own := r.analysts.of(analyst, readingBytes/2)
 	if err := own.Acquire(ctx, bytes); err != nil {
 		return nil, err
 	}

@@ -168,19 +168,6 @@ func (j *Job) sources() []contract.Hash {
 	return hashes
 }
 
-// HeldBytes returns the size of the packs and logged blobs that an analyst has uploaded, and that are still stored.
-func (book *fileBook) HeldBytes(analyst string) (total uint64) {
-	for _, blob := range book.blobs {
-		if len(blob.Extents) == 0 && slices.Contains(blob.Holders, analyst) {
-			total += blob.Size
-		}
-	}
-	if s := book.shelves[analyst]; s != nil {
-		total += s.bytes
-	}
-	return total
-}
-
 // leastChunkRoom holds the chunks that a large machine's shards are reading, and those read ahead.
 const leastChunkRoom = 64 << 20
 

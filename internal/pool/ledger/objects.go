@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"maps"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -30,15 +31,7 @@ func NameOf(object *schema.Object) ObjectName {
 }
 
 // Objects returns all that the coordinators must keep, in no order.
-func (book *fileBook) Objects() iter.Seq[ObjectName] {
-	return func(yield func(ObjectName) bool) {
-		for name := range book.objects {
-			if !yield(name) {
-				return
-			}
-		}
-	}
-}
+func (book *fileBook) Objects() iter.Seq[ObjectName] { return maps.Keys(book.objects) }
 
 // Holds reports whether the coordinators must keep an object.
 func (book *fileBook) Holds(name ObjectName) bool { return book.objects[name] > 0 }

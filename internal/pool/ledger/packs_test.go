@@ -47,7 +47,7 @@ func (r *packRig) apply(actor string, command *schema.Command) Outcome {
 	outcome := r.Apply(r.pool.Applied+1, command, r)
 	r.Checkpoint(r)
 	loaded, err := Load(DefaultRules(), r)
-	if err != nil || loaded.HeldBytes("ann") != r.HeldBytes("ann") || !maps.Equal(loaded.objects, r.objects) {
+	if err != nil || loaded.StoredBytes()["ann"] != r.StoredBytes()["ann"] || !maps.Equal(loaded.objects, r.objects) {
 		r.Fatalf("loading changes the ledger, or %v", err)
 	}
 	r.Ledger = loaded
@@ -122,8 +122,8 @@ func TestPacksStayForAsLongAsAJobListsThem(t *testing.T) {
 	}
 	r.must("ann", &schema.Command{Op: &schema.Command_Cancel{Cancel: 1}})
 	r.sweep(3 * maxIdleSweeps)
-	if r.wantHeld("ann", ""); r.HeldBytes("ann") > 0 || len(r.objects) > 0 {
-		t.Errorf("%d bytes and %d objects are left", r.HeldBytes("ann"), len(r.objects))
+	if r.wantHeld("ann", ""); r.StoredBytes()["ann"] > 0 || len(r.objects) > 0 {
+		t.Errorf("%d bytes and %d objects are left", r.StoredBytes()["ann"], len(r.objects))
 	}
 }
 

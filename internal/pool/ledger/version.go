@@ -9,25 +9,15 @@ package ledger
 // may end with entries that no checkpoint covers.
 func (c *clerk) RulesVersion() uint32 { return c.pool.Rules }
 
+// raiseRules brings the records of each version into the shape that the next expects.
 func (l *Ledger) raiseRules(version uint32) {
 	if l.pool.Rules == 1 && version >= 2 {
 		l.pool.Rules = 2
-		l.migrateTo2()
+		l.migrateOwners()
+		l.migrateDisputes()
 	}
 	if l.pool.Rules == 2 && version >= 3 {
 		l.pool.Rules = 3
-		l.migrateTo3()
+		l.migrateSources()
 	}
-}
-
-// migrateTo2 brings the records of version 1 into the shape that version 2 expects.
-// It runs once, inside Apply. A pool that is founded at version 2 never runs it.
-func (l *Ledger) migrateTo2() {
-	l.migrateOwners()
-	l.migrateDisputes()
-}
-
-// migrateTo3 does the same for the records of version 2.
-func (l *Ledger) migrateTo3() {
-	l.migrateSources()
 }
