@@ -23,17 +23,13 @@ type agent struct {
 	attached bool
 	// stoppedAt is when it paused or lost its connection, or never while it works.
 	stoppedAt float64
-	// slots is what it has when it works. Its running leases fill busySlots of them, or could use more.
-	slots, busySlots int
-	aside            int    // of its held leases, which wait for a load
-	booked           uint64 // the memory of those that run
+	slots     int // that it has when it works
+	workload
 
-	held               []*lease // sent and not answered, in the order that they run
-	owed               []*lease // drawn for it and not sent, in the order that they will be
-	uncounted          []*lease // answered, and not yet applied
-	heldWork, owedWork float64
-	// dueAt is when the last of its running leases will be overdue, about.
-	dueAt        float64
+	held         []*lease // sent and not answered, in the order that they run
+	owed         []*lease // drawn for it and not sent, in the order that they will be
+	uncounted    []*lease // answered, and not yet applied
+	owedWork     float64
 	loading      *work // or nil
 	loadingSince float64
 

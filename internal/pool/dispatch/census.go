@@ -15,8 +15,8 @@ const (
 	// A census is taken again after a job's straggler check period, but at most every minCensusLife
 	// seconds, or once censusDrift of the agents have come or gone.
 	minCensusLife, censusDrift = 0.05, 0.05
-	// It keeps the queues of about censusQueues of them.
-	censusQueues = 48
+	// It keeps about panelSize of them, to ask whether a draw would find anyone in time.
+	panelSize = 48
 )
 
 // A census sums up those of a roster's agents that are working.
@@ -31,7 +31,7 @@ type census struct {
 	mostlyCaught bool
 	// The speeds of an ordinary agent, of a fast one, and of the fastest that a draw can hope for.
 	medianSpeed, fastSpeed, topSpeed float64
-	queues                           []queue
+	panel                            []*agent
 	idleShare                        float64 // of the slots
 	// dominant is an owner with most of the capacity, if hasDominant is set. The others cannot keep up with its first votes.
 	dominant    uint32
@@ -41,18 +41,6 @@ type census struct {
 
 	takenAt float64
 	changes int // of its roster, until then
-}
-
-// shareWithin returns the share of the agents that would finish some work of a task within a time.
-// It tells whether a draw is worth its risk, and makes nobody a candidate.
-func (c *census) shareWithin(t *task, work, seconds float64) float64 {
-	within := 0
-	for i := range c.queues {
-		if c.queues[i].finish(t, work) <= seconds {
-			within++
-		}
-	}
-	return float64(within) / float64(max(len(c.queues), 1))
 }
 
 func (d *Dispatcher) refreshCensus() {
@@ -97,13 +85,9 @@ func (d *Dispatcher) takeCensus(r *roster) {
 		}
 		speeds = append(speeds, a.timedSpeed)
 		idle += max(a.slots-a.busySlots, 0)
-		if i*censusQueues/sample != (i+1)*censusQueues/sample {
-			d.pace.steps += a.stepsToQueue()
-			q := d.queueOf(a)
-			if d.stalled(a) {
-				q.wait, q.waitIfUrgent = never, never
-			}
-			c.queues = append(c.queues, q)
+		if i*panelSize/sample != (i+1)*panelSize/sample {
+			d.reweigh(a)
+			c.panel = append(c.panel, a)
 		}
 	}
 	slices.Sort(speeds)

@@ -55,7 +55,7 @@ func (d *Dispatcher) CheckEstimates() (err error) {
 	within("the median speed", 1/mostEstimate, d.everyone.census.medianSpeed)
 	for a := range d.agentsOf(d.everyone) {
 		within("an agent's speed", 1/mostEstimate, a.speed)
-		within("the work that an agent has", 0, math.Abs(a.owedWork+a.heldWork))
+		within("the work that an agent has", 0, math.Abs(a.owedWork+a.waitingWork))
 	}
 	for _, w := range d.work {
 		within("a shard's cost", 0, w.costs.all.value)

@@ -1,8 +1,8 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
-	"slices"
 )
 
 const (
@@ -40,14 +40,22 @@ func (d *Dispatcher) ran(l *lease) float64 {
 	return until - l.startedAt
 }
 
+// slack returns after how many times its expected time a run of the task is overdue, or zero if nothing is expected.
+func (t *task) slack() float64 {
+	switch {
+	case t.measured > 0:
+		return knownSlack
+	case t.meanSeconds() > 0:
+		return unknownSlack
+	}
+	return 0
+}
+
 // overdueBy returns how long ago a running lease should have ended at the latest.
 func (d *Dispatcher) overdueBy(l *lease, expected float64) float64 {
-	t, patience := l.task, expected*knownSlack
-	switch {
-	case expected == 0:
+	t, patience := l.task, expected*l.task.slack()
+	if expected == 0 {
 		patience = t.work.blindPatience()
-	case t.measured == 0:
-		patience = expected * unknownSlack
 	}
 	// Each lease that is late already lengthens it, since the shard may simply be a long one.
 	for _, other := range t.leases {
@@ -85,13 +93,74 @@ func (d *Dispatcher) remaining(l *lease) float64 {
 			return lastStretch*ran + overdueFactor*overdue
 		}
 	}
+	return timeLeft(expected, ran)
+}
+
+// timeLeft returns how much longer a run that is not overdue should take.
+func timeLeft(expected, ran float64) float64 {
 	return max(expected-max(ran, 0), lastStretch*max(expected, ran))
 }
 
-// stalled reports whether the agent has stopped answering: it is full, and all that it runs is overdue.
-func (d *Dispatcher) stalled(a *agent) bool {
-	inTime := func(l *lease) bool { return l.running() && d.overdueBy(l, a.expects(l.task)) <= 0 }
-	return a.busySlots >= a.slots && !slices.ContainsFunc(a.held, inTime)
+// A workload sums up the leases that an agent holds, so that a draw can weigh the agent without reading them.
+// [Dispatcher.startNext] works it out afresh whenever they change.
+type workload struct {
+	// Its running leases fill busySlots, or could use more, and book so much memory.
+	busySlots int
+	booked    uint64
+	// aside counts those that wait for a load.
+	aside int
+	// The work of those that have not started, and of the urgent among them.
+	waitingWork, urgentWork float64
+	// When the lease began that should end first, and how long it should take. From overdueAt on, all that run are overdue.
+	firstBegan, firstTakes, overdueAt float64
+}
+
+func (a *agent) noteRunning(l *lease, now float64) {
+	if l.standsAside() {
+		a.aside++
+		return
+	}
+	takes := l.work / a.speed / float64(l.width())
+	due := l.startedAt + float64(l.slack)*takes + latency
+	if l.slack == 0 { // its cost was not known
+		takes, due = 0, never
+	}
+	if a.busySlots == 0 || timeLeft(takes, now-l.startedAt) < timeLeft(a.firstTakes, now-a.firstBegan) {
+		a.firstBegan, a.firstTakes = l.startedAt, takes
+	}
+	a.busySlots, a.booked, a.overdueAt = a.busySlots+l.width(), a.booked+l.memory*uint64(l.width()), max(a.overdueAt, due)
+}
+
+func (a *agent) noteWaiting(l *lease) {
+	a.waitingWork += l.work
+	if l.urgent {
+		a.urgentWork += l.work
+	}
+}
+
+// reweigh brings the agent's workload up to date with what has been learnt of its tasks since they were sent.
+func (d *Dispatcher) reweigh(a *agent) {
+	for _, l := range a.held {
+		l.work, l.slack = cmp.Or(l.task.seconds(), l.work), float32(l.task.slack())
+	}
+	d.startNext(a)
+}
+
+// isStalled reports whether the agent has stopped answering: it is full, and all that it runs is overdue.
+func (d *Dispatcher) isStalled(a *agent) bool { return a.busySlots >= a.slots && d.now > a.overdueAt }
+
+// firstEnd returns how much longer the first of the agent's running leases should take, once it works.
+func (d *Dispatcher) firstEnd(a *agent) float64 {
+	until := min(d.now, a.stoppedAt)
+	return timeLeft(a.firstTakes, until-a.firstBegan) + overdueFactor*max(until-a.overdueAt, 0)
+}
+
+// firstFreeSlot returns in how many seconds the agent could start a lease that was first in its line.
+func (d *Dispatcher) firstFreeSlot(a *agent) float64 {
+	if a.busySlots < a.slots {
+		return d.absence(a)
+	}
+	return d.absence(a) + d.firstEnd(a)
 }
 
 // absence returns how much longer an agent should stay paused or away.
@@ -104,25 +173,6 @@ func (d *Dispatcher) absence(a *agent) float64 {
 	default:
 		return max(usual{seconds: ReconnectSeconds}.left(gone), gone)
 	}
-}
-
-// firstFreeSlot returns in how many seconds the agent could start a lease that was first in its line.
-func (d *Dispatcher) firstFreeSlot(a *agent) float64 {
-	if a.busySlots < a.slots {
-		return d.absence(a)
-	}
-	return d.absence(a) + d.firstEnd(a)
-}
-
-// firstEnd returns how much longer the first of the agent's running leases should take.
-func (d *Dispatcher) firstEnd(a *agent) float64 {
-	seconds := never
-	for _, l := range a.held {
-		if l.running() && !l.standsAside() {
-			seconds = min(seconds, d.remaining(l))
-		}
-	}
-	return seconds
 }
 
 // holdUp returns how much longer the agent could start nothing of the job, even in a free slot.
@@ -140,74 +190,21 @@ func (d *Dispatcher) holdUp(a *agent, w *work) float64 {
 	return seconds
 }
 
-// longestWait returns no less than [Dispatcher.firstFreeSlot] does, from a look at one lease and not at all of them.
-func (d *Dispatcher) longestWait(a *agent) float64 {
-	if a.busySlots < a.slots {
-		return d.absence(a)
-	}
-	for _, l := range slices.Backward(a.held[:min(a.slots, len(a.held))]) {
-		if l.running() && !l.standsAside() {
-			return d.absence(a) + d.remaining(l)
-		}
-	}
-	return never
-}
-
-// surelyInTime reports whether the agent could do all that it has, and then some work of a task, in half
-// the seconds allowed. That holds for most of a job, and saves working out its queue.
-func (d *Dispatcher) surelyInTime(a *agent, t *task, work, allowed float64) bool {
-	return d.holdUp(a, t.work)+d.longestWait(a)+(a.heldWork+a.owedWork)/a.capacity()+work/a.speed < allowed/2
-}
-
 // stepsToQueue is what a draw pays to consider the agent.
 func (a *agent) stepsToQueue() float64 { return float64(4 + 2*len(a.held)) }
 
-// A queue is what a new lease would meet at an agent.
-type queue struct {
-	// In how many seconds it could start, ahead of what the agent is owed.
-	wait, waitIfUrgent float64
-	owedWork, speed    float64
-	slots              int
-}
-
-func (d *Dispatcher) queueOf(a *agent) queue {
-	wait := d.firstFreeSlot(a)
-	q := queue{wait: wait, waitIfUrgent: wait, owedWork: a.owedWork, speed: a.speed, slots: a.slots}
-	for _, l := range a.held {
-		if !l.running() {
-			q.wait += l.work / a.capacity()
-			if l.urgent {
-				q.waitIfUrgent += l.work / a.capacity()
-			}
-		}
-	}
-	for i := 0; i < len(a.owed) && a.owed[i].urgent; i++ {
-		q.waitIfUrgent += a.owed[i].work / a.capacity()
-	}
-	return q
-}
-
-// roughQueueOf reads none of the agent's leases while the leader is overloaded. All of them seem
-// late then, so each draw takes all its tries, and reading their leases would be a third of the leader's work.
-func (d *Dispatcher) roughQueueOf(a *agent) queue {
-	if !d.pace.overloaded {
-		return d.queueOf(a)
-	}
-	wait := d.absence(a)
-	if a.busySlots >= a.slots {
-		wait += a.heldWork/a.capacity()/2 + (lastStretch+overdueFactor)*max(d.now-a.dueAt, 0)
-	}
-	return queue{wait: wait, waitIfUrgent: wait, owedWork: a.owedWork, speed: a.speed, slots: a.slots}
-}
-
-// finish returns in how many seconds the agent would have done some work of a task. It runs the longest of
+// finishOn returns in how many seconds the agent would have done some work of a task. It runs the longest of
 // what it is owed first. So a new lease must be in time itself, and must leave all the others in time too.
-func (q *queue) finish(t *task, work float64) float64 {
-	own := work * t.serialShare(q.slots) / q.speed
-	if t.urgent() {
-		return q.waitIfUrgent + own
+func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
+	wait, own := d.holdUp(a, t.work)+d.firstFreeSlot(a), work*t.serialShare(a.slots)/a.speed
+	if !t.urgent() {
+		return wait + a.waitingWork/a.capacity() + max(own, (a.owedWork+work)/a.capacity())
 	}
-	return q.wait + max(own, (q.owedWork+work)/(q.speed*float64(q.slots)))
+	ahead := a.urgentWork
+	for i := 0; i < len(a.owed) && a.owed[i].urgent; i++ {
+		ahead += a.owed[i].work
+	}
+	return wait + ahead/a.capacity() + own
 }
 
 // likelySeconds returns the work to allow for, in a further run of the task. A run that has outlasted its

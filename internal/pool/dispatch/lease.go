@@ -32,6 +32,7 @@ type lease struct {
 	startedAt float64
 	// work is what its task was expected to be when it joined the agent's line.
 	work   float64
+	slack  float32 // as its task had then
 	state  leaseState
 	urgent bool
 	// adopted is set if it was running before this leader knew of it.
@@ -89,6 +90,7 @@ func (d *Dispatcher) newLease(t *task, grant trust.Grant) *lease {
 	l := t.blankLease()
 	*l = lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: d.agentOf(grant.Machine()), grant: grant, startedAt: never, extra: t.isExtra()}
 	l.work, t.leases = cmp.Or(t.seconds(), d.lastCost), append(t.leases, l)
+	l.slack = float32(t.slack())
 	l.charge(l.work)
 	return l
 }
@@ -145,7 +147,7 @@ func (d *Dispatcher) send(l *lease) {
 		d.beginLoad(a, w)
 	}
 	if a.isFull() {
-		a.heldWork += l.work
+		a.noteWaiting(l)
 	} else {
 		d.startNext(a)
 	}
@@ -167,29 +169,21 @@ func (a *agent) hasSpareMemory(bytes uint64) bool {
 
 // startNext follows the agent as it fills its free slots, as far as its memory goes.
 func (d *Dispatcher) startNext(a *agent) {
-	seat := func(l *lease) {
-		if l.standsAside() {
-			a.aside++
-			return
-		}
-		width := a.widthOf(l.span)
-		a.dueAt = max(a.dueAt, l.startedAt+unknownSlack*l.work/a.speed+latency)
-		a.busySlots, a.booked = a.busySlots+width, a.booked+l.memory*uint64(width)
-	}
-	a.busySlots, a.booked, a.aside, a.heldWork, a.dueAt = 0, 0, 0, 0, 0
+	now := min(d.now, a.stoppedAt)
+	a.workload = workload{}
 	for _, l := range a.held {
-		a.heldWork += l.work
 		if l.running() {
-			seat(l)
+			a.noteRunning(l, now)
 		}
 	}
 	for _, l := range a.held {
-		if a.busySlots >= a.slots {
-			return
-		}
-		if !l.running() && a.hasSpareMemory(l.memory) {
-			l.startedAt = min(d.now, a.stoppedAt)
-			seat(l)
+		switch {
+		case l.running():
+		case a.busySlots < a.slots && a.hasSpareMemory(l.memory):
+			l.startedAt = now
+			a.noteRunning(l, now)
+		default:
+			a.noteWaiting(l)
 		}
 	}
 }

@@ -30,8 +30,8 @@ type pace struct {
 	steps, stepLimit float64
 	// yields says that the last tick had no time for straggler checks.
 	yields bool
-	// overloaded says that votes alone take over fullShare. Answers then queue in the gateways, so a forecast
-	// says nothing of its agent, and a lease that is sent sooner ends no sooner.
+	// overloaded says that votes alone take over fullShare. Answers then queue in the gateways,
+	// so a lease that is sent sooner ends no sooner.
 	overloaded bool
 }
 

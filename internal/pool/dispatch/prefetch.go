@@ -147,12 +147,5 @@ func (d *Dispatcher) prefetchDraws(draw *trust.Draw) {
 			agents = append(agents, d.agentOf(m))
 		}
 	}
-	if d.pace.overloaded { // see roughQueueOf
-		prefetchWorkersOf(agents)
-		return
-	}
-	d.prefetchAgents(agents)
-	for _, a := range agents {
-		prefetchTasks(a.held)
-	}
+	prefetchWorkersOf(agents)
 }

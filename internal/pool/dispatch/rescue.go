@@ -74,13 +74,21 @@ func (d *Dispatcher) hasSpare(t *task) bool {
 }
 
 // worthADraw reports whether a draw is likely to find an agent that would end a run of the task within some seconds.
-// One in vain costs risk. When the whole fleet is late, as behind a slow leader, all would be.
+// One in vain costs risk, and when the whole fleet is late, all would be. To ask the census's panel makes nobody a candidate.
 func (d *Dispatcher) worthADraw(t *task, work, finish, within float64) bool {
-	share := t.work.roster.census.shareWithin(t, work, within)
-	if t.firstIndex == 0 || len(t.passedOver) > 0 && t.runsAreCheap(work) {
-		return share > 0
+	panel, needed := t.work.roster.census.panel, 1
+	if t.firstIndex != 0 && (len(t.passedOver) == 0 || !t.runsAreCheap(work)) {
+		if !t.Affordable() && finish <= d.worthAThirdVote(t, work) {
+			return false
+		}
+		needed = (len(panel)-1)/drawTries + 1
 	}
-	return share*float64(drawTries) >= 1 && (t.Affordable() || finish > d.worthAThirdVote(t, work))
+	for i := 0; i < len(panel) && needed > 0; i++ {
+		if !d.isStalled(panel[i]) && d.finishOn(panel[i], t, work) <= within {
+			needed--
+		}
+	}
+	return needed == 0
 }
 
 func (d *Dispatcher) blindlyOverdue(a *agent) bool {

@@ -63,6 +63,7 @@ func (d *Dispatcher) visit(a *agent) {
 	line := append(append(space[:0], a.held...), a.owed...)
 	prefetchLeases[lease](line)
 	prefetchTasks(line)
+	d.reweigh(a)
 	absence, ahead := d.absence(a), 0.0
 	firstFree := d.firstFreeSlot(a)
 	for _, l := range line {

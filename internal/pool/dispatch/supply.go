@@ -144,10 +144,6 @@ func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 		if !d.preferred(a, t) {
 			continue
 		}
-		if best.Machine() == nil && !d.pace.overloaded && d.surelyInTime(a, t, work, allowed) {
-			d.pace.steps += a.stepsToQueue()
-			return g
-		}
 		consider(g)
 		tries++
 		if goodEnough() || tries == maxTries {
@@ -164,12 +160,6 @@ func (t *task) passOver(g trust.Grant) {
 }
 
 func (d *Dispatcher) workToPlace(t *task) float64 { return cmp.Or(d.likelySeconds(t), d.lastCost) }
-
-// finishOn returns in how many seconds the agent would have done some work of a task.
-func (d *Dispatcher) finishOn(a *agent, t *task, work float64) float64 {
-	q := d.roughQueueOf(a)
-	return d.holdUp(a, t.work) + q.finish(t, work)
-}
 
 // runsAreCheap reports whether more runs of the task would cost the job next to nothing:
 // because slots are idle, or because it is one of the few that are so long or so late.
