@@ -65,7 +65,6 @@ type Dispatcher struct {
 	workByID map[uint64]*work
 	running  int // of those jobs
 	lines    []*line
-	rechecks rechecks
 	lineOf   map[uint64]*line // of each job that waits behind another
 
 	feeding
@@ -87,7 +86,7 @@ func New(l *ledger.Ledger, tuning Tuning, seed [32]byte, out Outbox) *Dispatcher
 	d := &Dispatcher{
 		ledger: l, tuning: tuning, out: out, random: rand.New(source), lookahead: source,
 		sampler: rand.New(rand.NewPCG(1, 1)), pace: pace{stepLimit: never},
-		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, lineOf: map[uint64]*line{}, rechecks: rechecks{queued: map[uint64]bool{}},
+		rosters: map[string]*roster{}, workByID: map[uint64]*work{}, lineOf: map[uint64]*line{},
 		fairShare: fairShare{accounts: map[string]*analyst{}, lastCost: 1}, habits: habits{usualPause: usual{seconds: 60}},
 	}
 	d.referee = trust.New(l, d.random, func() float64 { return d.now })
@@ -171,7 +170,6 @@ func (d *Dispatcher) Tick(now time.Duration) {
 	d.fundSearches(elapsed)
 	d.sweep()
 	d.moveUpLines()
-	d.moveUpRechecks()
 	d.weighAnalysts()
 	d.refreshCensus()
 	d.assessAll()
@@ -197,6 +195,9 @@ func (d *Dispatcher) Tick(now time.Duration) {
 func (d *Dispatcher) tend(w *work, elapsed, shareOfChecks float64) {
 	if d.now >= d.ledSince+ReconnectSeconds {
 		w.uncut.skipTo = 0
+	}
+	if source := w.job.SourceInDoubt(); source != nil {
+		d.wake(source.ID())
 	}
 	d.advanceSearches(w)
 	d.giveUpIfHopeless(w)

@@ -8,6 +8,15 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
+// Thousands of jobs may wait to begin, and one catch can reopen blocks in thousands of sealed ones. If each
+// had a [work], every tick would go through them all. So they stand in lines, and only the first of each has one.
+
+const (
+	// Sealed jobs are dealt into recheckLines lines. One that is not done after
+	// recheckTurn seconds goes on, and lets the next start: it may wait long for voters.
+	recheckLines, recheckTurn = 16, 2
+)
+
 // A kind is all that decides who may run a job that has not begun, and whose turn it takes.
 // While the first of a kind finds no agent, neither would any other.
 type kind struct {
@@ -15,14 +24,15 @@ type kind struct {
 	memoryBytes, diskMiB uint64
 	assurance            schema.Assurance
 	vouched              bool
+	// recheckLine counts from 1, and is all that the kind of a sealed job has.
+	recheckLine uint64
 }
 
-// A line is the jobs of one kind that have not begun. Only the first has a [work], so
-// the others cost next to no memory, and no time in a tick. Once it is cut, the next moves up.
+// A line is the waiting jobs of one kind. Once the first is cut, the next moves up.
 type line struct {
 	kind
 	first *work
-	rest  []*ledger.Job // in the order of compareUnbegun
+	rest  []*ledger.Job // in the order of compareUnbegun, or as they came if they are sealed
 }
 
 // compareUnbegun agrees with [compareWork].
@@ -35,16 +45,25 @@ func compareUnbegun(a, b *ledger.Job) int {
 }
 
 func (d *Dispatcher) joinLine(j *ledger.Job) {
+	if j.Sealed() {
+		l := d.lineFor(kind{recheckLine: 1 + j.ID()%recheckLines})
+		l.rest, d.lineOf[j.ID()] = append(l.rest, j), l
+		d.moveUp(l)
+		return
+	}
 	const mib = 1 << 20
 	order := j.Order()
-	k := kind{order.Analyst, order.Group, j.Contract().MemoryBytes, (d.ledger.DiskNeeded(j) + mib - 1) / mib, order.Assurance, order.Vouched}
-	place := slices.IndexFunc(d.lines, func(l *line) bool { return l.kind == k })
-	if place < 0 {
-		place, d.lines = len(d.lines), append(d.lines, &line{kind: k})
-	}
-	l := d.lines[place]
+	l := d.lineFor(kind{order.Analyst, order.Group, j.Contract().MemoryBytes, (d.ledger.DiskNeeded(j) + mib - 1) / mib, order.Assurance, order.Vouched, 0})
 	at, _ := slices.BinarySearchFunc(l.rest, j, compareUnbegun)
 	l.rest, d.lineOf[j.ID()] = slices.Insert(l.rest, at, j), l
+}
+
+func (d *Dispatcher) lineFor(k kind) *line {
+	at := slices.IndexFunc(d.lines, func(l *line) bool { return l.kind == k })
+	if at < 0 {
+		at, d.lines = len(d.lines), append(d.lines, &line{kind: k})
+	}
+	return d.lines[at]
 }
 
 func (d *Dispatcher) leaveLine(j *ledger.Job) {
@@ -55,35 +74,39 @@ func (d *Dispatcher) leaveLine(j *ledger.Job) {
 	}
 }
 
-// wake takes a job out of its line, since an agent has shown that an earlier leader began it.
+// wake gives a job that waits in a line its work. That comes early if an agent shows that an earlier leader began it, or a running job rests on it.
 func (d *Dispatcher) wake(job uint64) {
-	d.wakeRecheck(job)
 	if d.lineOf[job] != nil {
 		j := d.ledger.Job(job)
 		d.leaveLine(j)
-		d.addWork(j)
+		if needsRuns(j) {
+			d.addWork(j)
+		}
 	}
 }
 
-// moveUpLines gives each line the first job that it should have.
 func (d *Dispatcher) moveUpLines() {
-	for i := 0; i < len(d.lines); i++ {
-		l := d.lines[i]
-		switch w := l.first; {
-		case w == nil:
-		case w.retired || w.cuts > 0 || w.uncut.shards < w.contract.Shards:
-			l.first = nil
-		case len(l.rest) > 0 && compareUnbegun(l.rest[0], w.job) < 0:
-			d.retire(w)
-			d.joinLine(w.job)
-			l.first = nil
-		}
-		if l.first == nil && len(l.rest) > 0 {
-			id := l.rest[0].ID()
-			d.wake(id)
-			l.first = d.workByID[id]
-			d.feedAllSoon()
-		}
+	for _, l := range d.lines {
+		d.moveUp(l)
 	}
 	d.lines = slices.DeleteFunc(d.lines, func(l *line) bool { return l.first == nil })
+}
+
+// moveUp gives a line the first job that it should have.
+func (d *Dispatcher) moveUp(l *line) {
+	switch w := l.first; {
+	case w == nil, l.recheckLine > 0 && !w.retired && d.now < w.began+recheckTurn:
+	case w.retired || w.cuts > 0 || w.uncut.shards < w.contract.Shards:
+		l.first = nil
+	case len(l.rest) > 0 && compareUnbegun(l.rest[0], w.job) < 0:
+		d.retire(w)
+		d.joinLine(w.job)
+		l.first = nil
+	}
+	for l.first == nil && len(l.rest) > 0 {
+		id := l.rest[0].ID()
+		d.wake(id)
+		l.first = d.workByID[id]
+		d.feedAllSoon()
+	}
 }

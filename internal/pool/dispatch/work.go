@@ -66,16 +66,17 @@ type work struct {
 // maxWaitingTasks stops first votes from running far ahead of confirmations that nobody can give.
 const maxWaitingTasks = 1024
 
+func needsRuns(j *ledger.Job) bool {
+	return j.Running() && !j.Settings().Paused || j.Sealed() && j.Unsettled() > 0
+}
+
 // follow starts or stops work on a job, as its state asks.
 func (d *Dispatcher) follow(j *ledger.Job) {
-	w := d.workByID[j.ID()]
-	wanted := j.Running() && !j.Settings().Paused || j.Sealed() && j.Unsettled() > 0
+	w, wanted := d.workByID[j.ID()], needsRuns(j)
 	d.leaveLine(j)
 	switch {
-	case wanted && w == nil && j.Blank():
+	case wanted && w == nil && (j.Sealed() || j.Blank()):
 		d.joinLine(j)
-	case wanted && w == nil && j.Sealed():
-		d.recheck(j)
 	case wanted && w == nil:
 		d.addWork(j)
 	case wanted:
