@@ -43,10 +43,17 @@ With the full `field` fleet on 17 machines, two warm jobs had their fifth after 
 The rule then ended for good once the leader had been full for a single tick, so that is the likely cause. It now takes three seconds of that. This was not run again on real machines.
 In the simulator, 27 of 30 warm jobs on 10,000 agents had their fifth in time, but only 5 of 10 third jobs on 40,000. A larger job has more blocks that can be late, and more catches.
 
-## What is left
+## Catches were not the cause
 
-A catch voids votes among the first shards too. One that comes shortly before half-time sets the prefix back for a few shard times. In a new pool that is usual.
+A catch reopens blocks among the first shards too, and each set the prefix back. Provisional outputs now keep a block that has had a quorum, as they always did once its page was folded.
+We expected that to mend most of the misses. It mended none of the warm ones: on 8,000 agents the same jobs had the same shares. It did give two of six cold jobs their fifth.
 
-## The losers' code
+So we printed the open early blocks at half-time, in nine jobs. Three had one each. All three were confirmations of shards that cost four to six times the mean, and two had met a pause.
 
-The rule's three parts (one deadline, more patrols and third votes) were not timed apart in the form that won. The losing rows were trials that were never committed. The rule that ended for good after one full tick is in e1c724b, until 7b125ef, and so is the cut of half the blocks from the dearest region, until 8fc0b5a.
+| 2,000 agents with the full job's longest shards, 24 jobs each | Jobs with their fifth | Stretch |
+|---|---|---|
+| **As it is** | 19 | 2.48 |
+| Long early first votes are copied to the best of 200, and long early runs get a spare | 21 | 2.50 |
+| and the deadline is a fifth shorter | 21 | 2.51 |
+
+That is within chance, so neither was kept. The longest of 400,000 shards needs most of half the wait for its two runs, and one pause is then too much.

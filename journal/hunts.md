@@ -37,6 +37,21 @@ pool, while its liar and the liar's twins went on voting. Disputed blocks and a 
 
 The spread between seeds is as large as the gains, so take the order and not the sizes.
 
+## A stop could lose a search
+
+The code now calls a hunt a *fault search*. A job that is stopped early gives up its later shards, and with them any search on those. We had listed that as harmless bookkeeping.
+It was not. Two machines with one bug agree on shard 0, and a third is caught on shard 1. The search would catch the two, but the job is stopped at one shard, and seals the wrong answer at once.
+`stop-during-search.txt` did exactly that before e8548c6. Catches happen where work is in flight, which is always beyond the finished first shards, so this was the usual case of a stop during a search.
+
+| Option | Verdict, on paper |
+|---|---|
+| Go on searching under the cancelled job | Its votes are gone, so nobody could be convicted, and a new leader could not begin again. |
+| Make the stop wait for its searches | It takes minutes, a busy job always has another, and a paused job runs none. |
+| Take third votes after any catch beyond the cut | Safe, but nearly every large job has one whose search is long over. |
+| **Take third votes if such a search has not ended** | Chosen. The stop carries the log index up to which the leader has searched, so a catch that races it counts too. |
+
+It costs up to one more run for each kept shard. A paused job has no searches on record, so any catch beyond its cut costs that.
+
 ## The limit
 
 A hunt needs one catch. In a job so small that the machines with the bug meet its bad shards only once, and do so

@@ -48,10 +48,26 @@ slips and the pages grow with the job. At full size the steps fell minutes behin
 Colluders at ten times their share won 37 of 500 jobs on a noisy `field`, all with three votes. On a quiet one they won 30 that way, and 5 more with two, which count ten times as much at their real share.
 Before the list of first votes they won 34, and 34 and 37 when they gambled from the start or 27 at a time. These jobs are short, so each colluder has one gamble. One that is eight times as large as others has two or three in a job of 2 million shards, on either fleet.
 
+## Tiny pools, and too much noise
+
+A caught worker cannot vote again on its voided blocks, so two catches leave a pool of three or four without owners for some. On the old rules 7 of 8 simulated first jobs of 1,000 shards stuck there.
+With more noise, a fleet of any size ended with all but two workers on probation, and waited for ever. We added rules one at a time (e8548c6), on three machines that are wrong once in 500 runs:
+
+| Rule, on top of those before | First jobs that did not end | Worst stretch of the rest |
+|---|---|---|
+| Two faults make a pool of up to four noisy. Up to eight voters, the catches that led there are judged again as slips. Probation goes on while a job lacks voters. | 2 of 7 | |
+| Slipping too often is no catch in a pool of up to four. Slips are judged in bunches, so that had caught sound machines. | 3 of 30 | 18 |
+| A quarrel between the other two counts as the second fault, since nobody may be left to judge it. | 1 of 40 | 12 |
+
+That one had a block on which two of the three were wrong, which chance gives to 1.2% of such jobs. It now fails and asks for another owner. Pools of four, five and eight ended 80 of 80 jobs.
+None of this helps a lone liar, who cannot outvote two others whether or not it is caught, and a pool of up to four promises no more. 6,000 trials of `small-pool` had no wrong or stuck job.
+To let a voided worker vote again would have been more general, but "a committed vote is final" holds up acquittals, the risk budget and fault searches.
+
+A job fails on noise once workers on probation have been wrong 20 times while it lacked voters. A limit on runs a shard would not do: a stuck job runs nothing.
+At 2% and 20% noise, every job on 3 to 40 machines then ended or failed with that cause. At 0.7%, a job on 100 machines still ended, with 4.7 runs a shard.
+
 ## What is left
 
-- A fleet that is wrong more often than once in 100 shards still never ends a job, since all its workers are caught.
-- A pool of three or four loses two workers' votes before it is found noisy. Its first job can then lack owners for some blocks, as after any two catches.
 - The first job at full size took 4.34, with 85 s in its last 1%. The four after it rose from 3.66 to 3.73, and we have not found out whether that goes on.
 - Small pools do worse: 8 agents with 2,000 shards a job took a stretch of 4.1.
 

@@ -44,3 +44,9 @@ I did not measure that on a fleet. With one analyst the rule does nothing, not e
 ## The losers' code
 
 The design is e7ddd9c, and the pool that one job could hold is 9ee8d5f. The rule's five conditions came together, and were not timed apart. The first form of the last one was never committed.
+
+## Sound shards
+
+When we did measure it, a newcomer cost a job of half-hour shards 8 of its 20 running ones. But a run that is on time frees its slot by itself, and the fair share then gives that to the newcomer.
+So such a run is now stopped only for an analyst who has no slot at all (f1328f7), which cost at most three of the 20. A tiny job still ends in minutes, and a large one reaches its share within one of the long shards' times.
+A job's first runs, before any has ended, still look just like endless ones.

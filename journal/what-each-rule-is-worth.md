@@ -123,3 +123,21 @@ but those new figures are of third jobs alone, which meet more liars. So the ear
 - **That a rule which gains under 0.03 can be deleted.** See above. Measure a deletion on the largest fleet that you can afford, and with all the earlier ones.
 - **That the head start and longest-first order gain little.** The head start is worth 0.18.
 - **That deadlines in place of patrols would save much.** In a profile of 20,000 agents, 6.2 of the patrols' 7.4 s went to draws for late leases, which deadlines would need too.
+
+## Simpler designs in place of fewer rules
+
+Since rules could not go, we looked for structures that do the work of several. Where a row says "the same", the transcripts did not change.
+
+| Change | Lines | Stretch | Besides |
+|---|---|---|---|
+| Uncut shards in a B-tree, not a list for each page with a cursor for each region. One sweep ends a large job's leases. No list of agents that are away. (1a693d2) | about −110 | the same | The lists were 70% of a new leader's time for its agents' reports. |
+| A fault search without stages, one load at a time for each agent, and a rest in place of a shun (943a14a) | about −80 | the same | |
+| **One forecast of an agent's queue, from a summary that is kept as its leases change**, in place of three (1e1186b) | about −40 | `field` 2.39 against 2.41, `offices` 2.16 against 2.17, `brisk` 4.74 against 4.66 | Draws read no lease. The simulator took 13% less CPU on `field`. |
+| Rechecks wait in the same lines as new jobs (8ebb6e6) | −43 | the same | |
+
+Those stretches are of 24, 12 and 8 jobs on 2,000 to 4,000 agents, and differ by no more than chance. The pairs of candidates, which are the risk at a quorum of three, did not move either.
+The summary's first form went by the cost that was known when each lease was sent. A job's first leases then never seemed overdue, and a fleet that was late as a whole was searched at over three times the rate that its test allows.
+
+Mended faults and a clearer tick took about half of those lines back. **The dispatcher did not halve, and we no longer think that it can** without giving up a promise.
+Its size comes from one decision: a confirmer is drawn at once and at random, and waits in that agent's line. Forecasts, rescues and the head start all mend what that does to a job's end.
+If idle agents took confirmations from one queue, they would all go, but a fast colluder would then be offered more of them by asking more often.
