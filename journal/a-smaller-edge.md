@@ -16,7 +16,7 @@ Lines are net, and leave out tests. The second figure also leaves out package an
 |---|---|---|---|---|
 | One constructor for all commands, one sampler of shards, one description of a local run | 9e8aaf2 | 296 | 213 | Every help text was the same, byte for byte. The scripts of the commands pass unchanged. |
 | One reader of inputs | 6ec2f2e | 183 | 146 | See below. |
-| One hash of a stream, one fold of an export's subtrees, one writer of outputs' JSON; nothing for the BSDs, or for what 0.2.0 left on an agent | 58ddc8b | 187 | 77 | The frozen exports pin those bytes. The program did not build on FreeBSD. A block whose answer is dropped is run again. |
+| One hash of a stream, one fold of an export's subtrees, one writer of outputs' JSON; nothing for the BSDs, or for the logs that 0.2.0 left on macOS | 58ddc8b | 187 | 77 | The frozen exports pin those bytes. The program did not build on FreeBSD. |
 | No second way to resume an export; one way for root to act as the service | 3f0a0f2 | 73 | 70 | Servers have resumed exports themselves since 0.3.0. An answer that starts over is refused. |
 
 ## One reader of inputs
@@ -39,6 +39,7 @@ So streaming a large input costs about 4% more, and the parent holds up to 32 Mi
 | Candidate | Lines | Why it stays |
 |---|---|---|
 | Unmapping an idle agent's code | 35 | I expected that child processes had made it needless. Without it three idle agents showed 51 to 54 MiB, and with it 40 to 41. The [target](idle-agent-memory.md) is 50. |
+| Completing the answers that an early agent kept, which name no contract | 17 | 58ddc8b dropped them, since the pool would run their blocks again. But they are stored data, and a test of the upgrade holds us to them. I had run only the agent's own tests. They are back. |
 | Keeping wazero's compiled code | 130 | wazero is the only engine of the macOS release. |
 | The hand-over of slots, the habit of pages, joining a busy program without a lock | 140 | Each has a [measured gain](instance-reset.md) on 32 cores, from 1.6 to 8 times. I had three, which cannot show it. |
 | Batches of short shards | 165 | Without them such a job is [fifty times slower](child-processes.md). |
@@ -47,7 +48,7 @@ So streaming a large input costs about 4% more, and the parent holds up to 32 Mi
 | Straightening Go's dispatch loops, and the rest of the rewrite | over 1,000 | Its output is part of every contract. |
 | The client's three kinds of patience | 85 | A slow export and a frozen gateway look the same without the second question. |
 
-These counts are estimates. Only the first was built.
+These counts are estimates. Only the first two were built.
 
 ## Faults that the reading found
 

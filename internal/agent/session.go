@@ -167,7 +167,7 @@ func (a *Agent) welcome(ctx context.Context, s *session, welcome *wire.Welcome) 
 	s.answers = nil
 	s.sendProgress()
 	for _, l := range a.leases {
-		if l.answer != nil {
+		if l.answer != nil && a.knowsContractOf(l, s.jobs[l.key.Job]) {
 			s.sendAnswer(l)
 		}
 	}
@@ -229,10 +229,26 @@ func (a *Agent) distrustGateway() {
 	}
 }
 
+// knowsContractOf completes an answer from a spool of version 1, which names no contract.
+// It drops one whose job is no longer running. It needs the lock held.
+func (a *Agent) knowsContractOf(l *lease, job *Job) bool {
+	switch {
+	case len(l.answer.ContractHash) == len(contract.Hash{}):
+	case job != nil:
+		l.answer.ContractHash = job.ContractHash[:]
+	default:
+		a.release(l)
+		return false
+	}
+	return true
+}
+
 // signed needs the lock held. Without a key the answer goes bare, for the pool to judge.
 func (a *Agent) signed(l *lease, frame *wire.Answer) *wire.Answer {
 	if a.voteKey == nil {
 		return frame
 	}
-	return a.voteKey.Sign(contract.Hash(l.answer.ContractHash), frame)
+	var hash contract.Hash
+	copy(hash[:], l.answer.ContractHash)
+	return a.voteKey.Sign(hash, frame)
 }

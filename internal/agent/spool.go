@@ -134,7 +134,7 @@ func (s *Spool) load() (started []startedLease, answers []*wire.Answer, err erro
 
 func readAnswer(file []byte) *wire.Answer {
 	answer := new(wire.Answer)
-	if !unwrap(file, answerTag, answer) && !unwrap(file, packedTag, answer) || answer.Lease.GetBlock() == nil || len(answer.ContractHash) != len(contract.Hash{}) {
+	if !unwrap(file, answerTag, answer) && !unwrap(file, packedTag, answer) || answer.Lease.GetBlock() == nil {
 		return nil
 	}
 	return packedIfLarge(answer)

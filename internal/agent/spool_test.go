@@ -194,16 +194,3 @@ func TestLargeValueThatWasSpooledUnpackedIsDelivered(t *testing.T) {
 		p.wantValue(l)
 	})
 }
-
-// Early releases kept such answers. The pool leases their blocks again.
-func TestAnAnswerThatNamesNoContractIsDropped(t *testing.T) {
-	spool, l := &Spool{dir: t.TempDir()}, leaseOf(0, 1)
-	answer := answerOf(wire.Answer_KIND_VALUE, valueOf(l))
-	answer.Lease = l
-	if err := spool.shelve(answer); err != nil {
-		t.Fatal(err)
-	}
-	if _, answers, err := spool.load(); len(answers) > 0 || err != nil {
-		t.Errorf("loaded %v, with %v", answers, err)
-	}
-}
