@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
@@ -61,6 +63,25 @@ func TestASlowHolderLeavesItsNeighboursTogether(t *testing.T) {
 		if g := values[i].gathering; (i == 0 || i > 3) && (g.span != want || len(g.values) != int(want.Size())) {
 			t.Errorf("value %d is one of %d in %v", i, len(g.values), g.span)
 		}
+	}
+}
+
+func TestAGatheringOutlastsOneMishapWhole(t *testing.T) {
+	t.Parallel()
+	const shards, late = 2048, 2000
+	m := flooded(t, shards, holdBack(late))
+	m.until("its neighbours were parked", func() bool { return m.job().Accepted() >= shards-4 })
+	var tries []int
+	m.spoil = func(task *keeper.Task, outcomes []keeper.Outcome) {
+		if sent := len(task.Plans[0].Sent); sent > 0 && !task.WordOnly {
+			if tries = append(tries, sent); len(tries) <= 3 { // each pair of keepers has a try
+				outcomes[0] = keeper.Failed(keeper.ErrNotShipped)[0].Outcome
+			}
+		}
+	}
+	m.delays = holdBack(shards)
+	if m.wantSealedRight(); !slices.Equal(tries, []int{4, 4, 4, 4}) {
+		t.Errorf("the keepers were sent %v values", tries)
 	}
 }
 

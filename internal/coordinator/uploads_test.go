@@ -230,6 +230,10 @@ func (m *mapsRig) wantSealedRight() {
 		m.Fatalf("the job is %v with result %v, want root %s; damage: %v", m.job().State(), m.job().Result(), want, m.damage)
 	}
 	m.reload()
+	m.pass(2 * holderReview)
+	if r := m.core.reign; len(r.held.copies)+len(r.fetching.waiting)+len(r.fetching.due)+len(r.fetching.arrived) > 0 || r.fetching.claimedBytes+r.fetching.storingBytes > 0 {
+		m.Fatalf("the leader still counts on %d values, and has %+v", len(r.held.copies), r.fetching)
+	}
 }
 
 func TestLargeValuesAreFetchedOnceAndOnlyKeptSubtreesStay(t *testing.T) {
