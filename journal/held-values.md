@@ -44,25 +44,37 @@ The later one (commit 007ffad) was sealed, but not replayed.
 | Written by each coordinator | 16.5 GB | 7.7 GB |
 
 To see how it scales, we held each server to two cores, cut blocks of one shard, and started and stopped three keepers in mid-job. Three coordinators took in 394 maps a second,
-six servers 789, and the three again 435. So twice the servers took 1.8 to 2.0 times as many. Alone, the busiest coordinator spent 3.9 ms on a map, where the leader of 0.3.0 spends 8.4.
+six servers 789, and the three again 435. So twice the servers took 1.8 to 2.0 times as many. Alone, the busiest coordinator spent 3.9 ms on a map, where the leader of 0.3.0 had been measured at 8.4.
 
 The floor for a map is 4.2 ms on our own machine: two keepers each unpack it, hash it and add it. On these machines SHA-256 alone was 45% of an added keeper's time, adding 19%,
 unpacking 12% and receiving 8%. So little is left to gain in a keeper, but for a cheaper hash, and the votes fix that. Sharing folders' memory halved a keeper's garbage,
 and checking for numbers that are not finite lost its branch. A busy machine could not tell either from noise.
 
-## What it cost
+## Values of 16 to 64 KiB
 
-A value of 16 to 64 KiB used to be fetched before its vote, and put in the log. It now goes the way of a map.
+These used to be fetched before their votes, and then kept as small ones are. We guessed that they could go the way of a map. They could, but slowly:
+each page became a file, and the dispatcher cut blocks as it does for maps. So they now come with their votes, and there is one limit where there were two.
+These are new and warm jobs of `tidelab bench quick --sums 10000 --agents 200`, with values of 35 kB, run once each on five cores of a busy machine.
+
+| Way | Stretch, 20,000 shards | Seconds, 300 shards | Bytes from agents for a shard |
+|---|---|---|---|
+| Fetched before the vote (commit 3617d26) | 2.18, 2.19 | 3.0, 2.6 | 18,000 |
+| As a map (commit c88e0bc) | 2.63, 2.53 | 4.4, 2.9 | 17,000 |
+| **With the vote** | 2.25, 2.12 | 1.3, 1.3 | 38,000 |
+
+Agents of 0.3.0 still keep such values back, so their jobs go the second way until they are upgraded.
+
+## What it cost
 
 Any vote without its value marks its job as one of large values, which are added up in objects. A liar can so slow a job whose contract allows values of over 16 KiB, but not change its result.
 Where the contract allows none, such an answer only gives its lease back.
 
 The code is no shorter: 770 lines in place of 820. The states went, and what is left is the cases of agents that are slow, silent or away.
 
-## What the tests found
+## Faults found on the way
 
 - Values that were due stayed due when room ran out, and filled the disk. Whether one is due is now asked again when it is fetched.
-- A holder that trickles and repeats its answer renewed its promise for ever, in the old design too. Only a new run renews it now.
+- A holder that trickles and repeats its answer could renew its promise for ever, as we read the old code. Only a new run renews it now.
 - The pool simulator found a deposed leader that called a value lost, after the others had sealed its job and deleted it. It now says so only once the log agrees.
 - A root that was damaged was added up again from its pages, but one that was missing was not. A bit that flips in the leader can misplace it on every coordinator.
   Its export was still whole, but its outputs could not be read. Both are now added up again.

@@ -39,6 +39,10 @@ In the other the pool still ran version 2 of the rules, whose commands have no r
 | In the log, but merged early and deleted | 0.3.0 does this when room is short. The store still has all that is in flight. A `field` job that went over to it half way had the followers write 11.7 GB each, and the leader 8.4 GB. |
 | **The log for a job's first 8 MiB, and then batches on two of three disks** | Chosen (commit 6f23042). On `field`, the followers wrote 7.9 GB each, and the leader 3.3 GB. What all three write beside the values is votes. |
 
+With the votes' smaller stored form, we measured `tidelab bench field --agents 4000 --shards 500000 --faster 4` on one machine, once for each release. The coordinators of 0.3.0 wrote 2.5 GB each.
+These wrote 0.53, 1.49 and 1.47 GB, which is 46%. Two copies of the values are 2.0 GB of that. At 200,000 shards and the true pace it was 55%, since what is written
+by the clock then weighs more. Folding small values early would lower a disk's peak, but not these bytes: each must be on two disks before its block is accepted.
+
 So there are still two ways for a small value, and they are a real trade-off: a batch costs a file, three syncs and a wait.
 The log is also what a batch falls back on, so no trouble with objects can stop votes.
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -98,7 +99,7 @@ func (w *world) Run(ctx context.Context, shard Shard) (sandbox.Result, error) {
 }
 
 func resultOf(shard uint64) sandbox.Result {
-	return sandbox.Result{Outputs: [][]byte{binary.LittleEndian.AppendUint64(nil, shard<<40)}}
+	return sandbox.Result{Outputs: [][]byte{bytes.Repeat(binary.LittleEndian.AppendUint64(nil, shard<<40), 5)}}
 }
 
 func (w *world) Dial(_ context.Context, gateway string) (Conn, error) {

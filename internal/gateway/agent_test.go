@@ -91,7 +91,7 @@ func TestOnlyCheckedValuesPass(t *testing.T) {
 
 func TestALargeValueNeverPassesWithItsAnswer(t *testing.T) {
 	r, _, l := withLeader(t)
-	a, medium, large := r.join(l), newJob(1, 10_000), newJob(2, 250_000)
+	a, medium, large := r.join(l), newJob(1, 20_000), newJob(2, 250_000)
 	l.grant(a, medium, 0)
 	a.answer(medium.answer(0))
 	wantProto(t, l.event().Answers[0], stripped(medium.answer(0)))

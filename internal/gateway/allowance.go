@@ -8,11 +8,11 @@ import (
 
 // A frame costs a token, and one more for each answer, released lease and bytesPerToken.
 const (
-	bytesPerToken = wire.InlineValueBytes
+	bytesPerToken = 16 << 10
 	// progressPerToken lets an agent with every slot busy pause without debt.
 	progressPerToken = 8
 	// tokensPerLease pays for an answer in a frame of its own, with room to spare.
-	tokensPerLease = 4
+	tokensPerLease = 4 + wire.InlineValueBytes/bytesPerToken
 	// freeTokensPerSecond pay for heartbeats and changes of capacity.
 	freeTokensPerSecond = 100
 	freeTokens          = 200

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// smallFrameBytes holds an answer with the largest value that comes beside one.
-	smallFrameBytes = wire.InlineValueBytes + 4<<10
+	// smallFrameBytes holds all but long Hellos, pieces, and answers with unusually large values.
+	smallFrameBytes = 20 << 10
 	// A frame that arrives slowly counts as a heartbeat for each progressBytes.
 	progressBytes = 4 << 10
 )

@@ -18,8 +18,8 @@ const (
 	firstVoteShare = 0.18
 	// However short its shards, a job is cut into blocksPerAgent blocks for each agent that it can count on.
 	blocksPerAgent = 1.5
-	// To pass on bytesPerVote of values costs the leader as much as a vote does. Those over leadersBytes go round it, to the keepers.
-	bytesPerVote, leadersBytes = 4 << 10, 16 << 10
+	// To pass on bytesPerVote of values costs the leader as much as a vote does. Those over leadersBytes go round it, and cost it one vote more.
+	bytesPerVote, leadersBytes = 4 << 10, 64 << 10
 	// blockValueBytes bounds the value of a block of several shards, for outputs that grow with their shards.
 	blockValueBytes = ledger.PartBytes
 )
@@ -67,7 +67,10 @@ func (d *Dispatcher) affordableSize(a *agent, w *work, cost float64) float64 {
 	if !w.valuesGrow() {
 		sentBytes = w.costs.valueBytes.value / 2 // one of two runs sends its value on
 	}
-	votesPerRun := max(1, min(sentBytes, leadersBytes/2)/bytesPerVote)
+	votesPerRun := max(1, sentBytes/bytesPerVote)
+	if sentBytes > leadersBytes/2 {
+		votesPerRun = 2
+	}
 	shards := runsPerSecond * max(votesPerRun/d.tuning.VotesPerSecond*math.Exp2(d.pace.doublings), sentBytes/d.tuning.KeeperBytesPerSecond)
 
 	share := max(w.outlook.capacity/census.meanCapacity, 1) // in agents
