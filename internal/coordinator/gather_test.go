@@ -11,9 +11,11 @@ import (
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
+const floodedShards = 2048
+
 // flooded returns a job of single shards, whose leader takes the inflow of values to be fast.
-func flooded(t *testing.T, shards uint64, delays func(*wire.Lease) bool) *mapsRig {
-	m := newMapsRig(t, shards)
+func flooded(t *testing.T, delays func(*wire.Lease) bool) *mapsRig {
+	m := newMapsRig(t, floodedShards)
 	m.job().Order().MaxBlock = 1
 	m.add(1, 2, 3, 4)
 	m.delays = func(lease *wire.Lease) bool {
@@ -25,8 +27,8 @@ func flooded(t *testing.T, shards uint64, delays func(*wire.Lease) bool) *mapsRi
 
 func TestValuesThatComeFastAreStoredInGroups(t *testing.T) {
 	t.Parallel()
-	const shards, from = 2048, 1850 // by then the export needs only subtrees of four, and the first shards are merged into those
-	m := flooded(t, shards, holdBack(shards))
+	const shards, from = floodedShards, 1850 // by then the export needs only subtrees of four, and the first shards are merged into those
+	m := flooded(t, holdBack(shards))
 	m.until("the first shards were accepted", func() bool { return m.job().Accepted() >= from })
 	before := m.puts
 	if m.until("the rest were accepted", func() bool { return m.job().Accepted() == shards }); m.puts-before >= shards-from {
@@ -37,8 +39,8 @@ func TestValuesThatComeFastAreStoredInGroups(t *testing.T) {
 
 func TestASecondHolderDoesNotPartItsBlocksNeighbours(t *testing.T) {
 	t.Parallel()
-	const shards, late, parked = 2048, 2000, 2002
-	m := flooded(t, shards, holdBack(late))
+	const shards, late, parked = floodedShards, 2000, 2002
+	m := flooded(t, holdBack(late))
 	m.until("its neighbours were parked", func() bool { return m.job().Accepted() >= shards-4 })
 	r := m.core.reign
 	first := r.bestCopy(place{testJob, parked})
@@ -68,8 +70,8 @@ func TestASlowHolderLeavesItsNeighboursTogether(t *testing.T) {
 
 func TestAGatheringOutlastsOneMishapWhole(t *testing.T) {
 	t.Parallel()
-	const shards, late = 2048, 2000
-	m := flooded(t, shards, holdBack(late))
+	const shards, late = floodedShards, 2000
+	m := flooded(t, holdBack(late))
 	m.until("its neighbours were parked", func() bool { return m.job().Accepted() >= shards-4 })
 	var tries []int
 	m.spoil = func(task *keeper.Task, outcomes []keeper.Outcome) {
@@ -87,8 +89,8 @@ func TestAGatheringOutlastsOneMishapWhole(t *testing.T) {
 
 func TestOneWrongValueCostsItsNeighboursNoRun(t *testing.T) {
 	t.Parallel()
-	const shards, late, spoiled = 2048, 2000, 2001
-	m := flooded(t, shards, holdBack(late))
+	const shards, late, spoiled = floodedShards, 2000, 2001
+	m := flooded(t, holdBack(late))
 	block := reduce.Block{Start: spoiled}
 	m.until("its value was parked", func() bool { return m.job().Block(block).Promised() && m.job().Accepted() >= shards-4 })
 	for _, held := range m.held {
