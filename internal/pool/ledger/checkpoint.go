@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -80,6 +81,9 @@ func (l *Ledger) WriteCheckpoint(store Writer) (finish func()) {
 			store.Delete([]byte(key))
 		}
 	}
+	// The store takes keys that come in order several times as fast.
+	slices.SortFunc(l.unsaved.workers, func(a, b *Worker) int { return cmp.Compare(a.id, b.id) })
+	slices.SortFunc(l.unsaved.pages, func(a, b *page) int { return cmp.Compare(refOf(a), refOf(b)) })
 	for _, w := range prefetch.Ahead(l.unsaved.workers, prefetchWorkers) {
 		store.Set(numberKey(workerKind, uint64(w.id)), marshal(w.record))
 		w.unsaved = false
