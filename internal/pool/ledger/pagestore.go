@@ -14,9 +14,11 @@ import (
 // two checkpoints. A few slow blocks keep hundreds of pages open, and one catch reopens a block in each of a
 // hundred that were done. So a page is written whole only when its patches have come to be much larger than it.
 
-// overgrown reports whether they have. The usual block changes two or three times before its page is done.
+// overgrown reports whether they have. The usual block changes two or three times, so the
+// time for that is when nearly all are settled. The last few can take as long as the whole job.
 func (p *page) overgrown() bool {
-	return p.done() && p.patched > p.span.Size()*3/2 || p.patched > 4*p.span.Size()
+	size := p.span.Size()
+	return p.settled > size*7/8 && p.patched > size*3/2 || p.patched > 4*size
 }
 
 // key names the page's whole record if patch is zero.
