@@ -87,8 +87,7 @@ func without(leases []*lease, l *lease) []*lease {
 
 // newLease returns a lease that the caller must put in one of its agent's lists.
 func (d *Dispatcher) newLease(t *task, grant trust.Grant) *lease {
-	l := t.blankLease()
-	*l = lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: d.agentOf(grant.Machine()), grant: grant, startedAt: never, extra: t.isExtra()}
+	l := &lease{job: t.work.id, span: t.span, memory: t.work.contract.MemoryBytes, task: t, agent: d.agentOf(grant.Machine()), grant: grant, startedAt: never, extra: t.isExtra()}
 	l.work, t.leases = cmp.Or(t.seconds(), d.lastCost), append(t.leases, l)
 	l.slack = float32(t.slack())
 	l.charge(l.work)

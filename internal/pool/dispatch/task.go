@@ -43,19 +43,6 @@ type task struct {
 
 	trouble *trouble
 	search  *faultSearch // that a side task is for
-
-	// Room for the usual task's leases, so that all lie together in memory.
-	ownLeases [quorum.Trusted]lease
-}
-
-// blankLease returns a lease that has never been used.
-func (t *task) blankLease() *lease {
-	for i := range t.ownLeases {
-		if l := &t.ownLeases[i]; l.task == nil {
-			return l
-		}
-	}
-	return new(lease)
 }
 
 // lacking returns how many more leases the task should have.
