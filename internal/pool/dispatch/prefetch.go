@@ -12,7 +12,7 @@ import (
 
 // Nothing in this file changes anything but the time. Package prefetch explains it.
 
-// The heads of a lease and a task are as large as their first fields, which are all that a forecast reads.
+// The heads of a lease and a task are as large as their first fields, which are all that a pass over them reads.
 type (
 	leaseHead [72]byte
 	taskHead  [128]byte
@@ -75,25 +75,32 @@ func (d *Dispatcher) prefetchAgents(agents []*agent) {
 	}
 }
 
-func prefetchWorkersOf(agents []*agent) {
-	for _, a := range agents {
-		prefetch.Of(a)
-		prefetch.Of(a.Worker)
-	}
-	for _, a := range agents {
-		a.Prefetch()
-	}
-}
-
 func prefetchLeases[Part any](leases []*lease) {
 	for _, l := range leases {
 		prefetch.As[Part](l)
 	}
 }
 
-func prefetchTasks(leases []*lease) {
+// prefetchLine asks for what a visit reads of some leases.
+func prefetchLine(leases []*lease) {
+	prefetchLeases[lease](leases)
 	for _, l := range leases {
 		prefetch.As[taskHead](l.task)
+	}
+}
+
+// prefetchHolders asks for the way from some tasks to their agents.
+func prefetchHolders(tasks []*task) {
+	for _, t := range tasks {
+		prefetch.As[taskHead](t)
+	}
+	for _, t := range tasks {
+		prefetchLeases[lease](t.leases)
+	}
+	for _, t := range tasks {
+		for _, l := range t.leases {
+			prefetch.Of(l.agent)
+		}
 	}
 }
 
@@ -122,7 +129,7 @@ func (l *lookahead) Uint64() uint64 {
 	return number
 }
 
-// prefetchDraws asks for the agents that the next samples will meet, and for what their forecasts will read. A sample takes two
+// prefetchDraws asks for the agents that the next samples will meet. A sample takes two
 // numbers, as fractions: its place among the agents, and the weight that it needs. A ticket takes two as well, so some are asked for in vain.
 func (d *Dispatcher) prefetchDraws(draw *trust.Draw) {
 	const samples, low = prefetch.Batch / 2, 3
@@ -145,7 +152,11 @@ func (d *Dispatcher) prefetchDraws(draw *trust.Draw) {
 	for i, m := range met {
 		if needs[i] <= draw.Weight(m) {
 			agents = append(agents, d.agentOf(m))
+			prefetch.Of(d.agentOf(m))
+			prefetch.Of(m.Worker)
 		}
 	}
-	prefetchWorkersOf(agents)
+	for _, a := range agents {
+		a.Prefetch()
+	}
 }

@@ -1,6 +1,10 @@
 package dispatch
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/internal/prefetch"
+)
 
 const (
 	minCheckPeriod = 0.02
@@ -37,6 +41,9 @@ func (d *Dispatcher) checkStragglers(w *work, elapsed float64, maxSteps float64)
 	defer func() { d.pace.stepLimit = never }()
 	for ; w.checksDue >= 1 && len(w.tasks) > 0 && d.pace.steps <= d.pace.stepLimit; w.checksDue-- {
 		w.nextToCheck = (w.nextToCheck + 1) % len(w.tasks)
+		if w.nextToCheck%prefetch.Batch == 0 {
+			prefetchHolders(w.tasks[w.nextToCheck:min(w.nextToCheck+prefetch.Batch, len(w.tasks))])
+		}
 		t := w.tasks[w.nextToCheck]
 		d.pace.steps++
 		for i := 0; i < len(t.leases); i++ {
@@ -61,8 +68,7 @@ func (d *Dispatcher) visit(a *agent) {
 
 	var space [32]*lease
 	line := append(append(space[:0], a.held...), a.owed...)
-	prefetchLeases[lease](line)
-	prefetchTasks(line)
+	prefetchLine(line)
 	d.reweigh(a)
 	absence, ahead := d.absence(a), 0.0
 	firstFree := d.firstFreeSlot(a)
