@@ -57,3 +57,7 @@ So we printed the open early blocks at half-time, in nine jobs. Three had one ea
 | and the deadline is a fifth shorter | 21 | 2.51 |
 
 That is within chance, so neither was kept. The longest of 400,000 shards needs most of half the wait for its two runs, and one pause is then too much.
+
+## The losers' code
+
+The rule's three parts (one deadline, more patrols and third votes) were not timed apart in the form that won. The losing rows were trials that were never committed. The rule that ended for good after one full tick is in e1c724b, until 7b125ef, and so is the cut of half the blocks from the dearest region, until 8fc0b5a.

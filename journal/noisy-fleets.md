@@ -59,7 +59,7 @@ With more noise, a fleet of any size ended with all but two workers on probation
 | Slipping too often is no catch in a pool of up to four. Slips are judged in bunches, so that had caught sound machines. | 3 of 30 | 18 |
 | A quarrel between the other two counts as the second fault, since nobody may be left to judge it. | 1 of 40 | 12 |
 
-That one had a block on which two of the three were wrong, which chance gives to 1.2% of such jobs. It now fails and asks for another owner. Pools of four, five and eight ended 80 of 80 jobs.
+That one had a block on which two of the three were wrong, which chance gives to 1.2% of such jobs. It now fails and asks for another owner. Pools of four, five and eight ended 50 of 50 jobs, already without the last rule.
 None of this helps a lone liar, who cannot outvote two others whether or not it is caught, and a pool of up to four promises no more. 6,000 trials of `small-pool` had no wrong or stuck job.
 To let a voided worker vote again would have been more general, but "a committed vote is final" holds up acquittals, the risk budget and fault searches.
 
