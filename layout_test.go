@@ -119,6 +119,7 @@ func checkPurity(t *testing.T, rules *packages.Package) {
 	pure := []string{
 		"bytes", "cmp", "container/heap", "crypto/aes", "crypto/cipher", "crypto/ed25519", "crypto/sha256", "encoding/binary", "errors", "fmt",
 		"iter", "maps", "math", "math/bits", "math/rand/v2", "slices", "sort", "strconv", "strings", "time",
+		"github.com/RaduBerinde/btreemap", // an ordered map
 	}
 	// Of these packages' functions, only the listed ones leave the world alone.
 	pureFunctions := map[string][]string{
