@@ -14,19 +14,20 @@ import (
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
-// costlyJob has a kernel that takes about 500 MiB to compile: many locals, all live across as many branches.
+// costlyJob has a kernel that takes about 650 MiB to compile, but little time: the compiler
+// follows many locals through as many branches, and then finds that none needs a register.
 func costlyJob(t *testing.T) string {
 	const locals = 4000
-	var sets, branches, stores strings.Builder
+	var sets, gets strings.Builder
 	for i := range locals {
 		fmt.Fprintf(&sets, "(local.set %d (i32.load offset=%d (i32.const 0)))", i, 4*i)
-		fmt.Fprintf(&branches, "(if (i32.load offset=%d (i32.const 0)) (then (local.set %d (i32.add (local.get %[2]d) (i32.const 1)))))", 4*i, i)
-		fmt.Fprintf(&stores, "(i32.store offset=%d (i32.const 0) (local.get %d))", 4*i, i)
+		fmt.Fprintf(&gets, "(drop (local.get %d))", i)
 	}
+	branches := strings.Repeat("(if (i32.const 0) (then nop) (else nop))", locals)
 	path := filepath.Join(t.TempDir(), "job.toml")
 	assemble := exec.Command("wat2wasm", "-", "-o", filepath.Join(filepath.Dir(path), "kernel.wasm"))
 	assemble.Stdin = strings.NewReader(fmt.Sprintf(`(module (memory (export "memory") 1) (func (export "_start") (local%s) %s %s %s))`,
-		strings.Repeat(" i32", locals), &sets, &branches, &stores))
+		strings.Repeat(" i32", locals), &sets, branches, &gets))
 	if err := assemble.Run(); err != nil {
 		t.Skip("this needs wat2wasm: ", err)
 	}
