@@ -74,8 +74,8 @@ type SubmitOptions struct {
 	// MaxBlock is the most shards that a worker gets in one block. Zero leaves it to the pool.
 	MaxBlock uint64 `json:"max_block,omitempty"`
 	// Abreast runs the job level with the analyst's other such jobs of its size, and not after them, so that
-	// they can be compared and stopped early. It is off because none then ends before the rest, and each takes
-	// memory from the start. Turn it on for the variants of a sweep. See journal/sweeps.md.
+	// they can be compared and stopped early. It is off because none then ends before the rest, and all take
+	// memory at once. Turn it on for the variants of a sweep. See journal/sweeps.md.
 	Abreast bool `json:"abreast,omitempty"`
 	// RestsOn has the result hashes of earlier jobs that went into this one's inputs. The pool seals it only while those
 	// are in no doubt, and passes their disputes on to it. Results that the job file names as inputs are added.

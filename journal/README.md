@@ -65,6 +65,8 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [one-stops-all](one-stops-all.md) | How did one node, client, ban or lost file hold up a pool? |
 | | [receipts](receipts.md) | Who notices if all disks go back in time? |
 | | [splitting-the-rules](splitting-the-rules.md) | How is tuning kept away from what decides an answer? |
+| | [parts-of-the-ledger](parts-of-the-ledger.md) | How are the ledger and a leader split by job? |
+| | [sealed-jobs-in-memory](sealed-jobs-in-memory.md) | Why did memory grow with each job? |
 | | [rule-versions](rule-versions.md) | How do the rules change while the pool runs? |
 | | [comparing-states](comparing-states.md) | Who notices if coordinators' ledgers differ? |
 | The leader's load | [throughput](throughput.md) | What limits durable votes a second? |

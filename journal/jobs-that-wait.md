@@ -39,7 +39,7 @@ In the first run 82 MiB of the leader's heap was the pages of the 61 jobs that w
 ## What is left
 
 A job that has begun costs what it did. So do the jobs of a sweep that runs abreast, which all begin at once, and extensions, which start with their bases' blocks.
-Jobs that all differ in their memory limits are each a kind of their own. Pages that are made one by one would mend all but the extensions.
+Jobs that all differ in their memory limits are each a kind of their own. Pages that are made one by one would mend all but the extensions, and [now do](sealed-jobs-in-memory.md#jobs-that-have-begun).
 
 ## The losers' code
 

@@ -47,7 +47,7 @@ A real pool of three coordinators, on 00f37c0, ran for 61 minutes with 12 stand-
 It sealed 12,192 jobs, of which 1,215 were replayed and matched. No job stuck and no coordinator ended. Sampled every three minutes, the speeds were mostly between 0.4 and 3, and the highest that we saw was 10.
 
 Memory did not level off. Each coordinator grew by about 33 KB a job, to 0.8 GiB. A heap profile put nearly all of it in the pages and votes that sealed jobs keep for rechecks.
-Those have a bound, which an hour of such jobs does not reach, so we have not seen it hold.
+Those have a bound, which an hour of such jobs does not reach, so we have not seen it hold. [Small sealed jobs now leave memory](sealed-jobs-in-memory.md).
 
 ## The losers' code
 
