@@ -35,7 +35,8 @@ Twelve analysts ran jobs of up to 150 shards, and one in a hundred of 20,000, on
 | At about 1,500 sealed jobs, as the log's cache of 64 MiB fills | 150 MiB | 85 MiB |
 | For each further job | 50 KB | 2 to 3 KB |
 
-SOAK
+`tidelab bench soak --for 10m --keep 10`, on the same cores, sealed 8,372 jobs. From its fifth minute to its tenth, the largest coordinator went from 631 to 643 MiB of resident memory,
+and its disk stayed between 494 and 579 MiB. A job's record stays, and so do its results until it is deleted, so a pool that deletes nothing still grows by those.
 
 ## One catch stopped the pool
 
