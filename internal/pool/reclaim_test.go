@@ -131,3 +131,34 @@ func TestLongShardsThatAreOnTimeAreLeftToEnd(t *testing.T) {
 		t.Error("a tiny job waits for them")
 	}
 }
+
+// Whoever was drawn in its place would shed the lease at once, so those draws would never end.
+func TestASlotIsTakenFromAnAgentThatHasYetToShedAPausedJob(t *testing.T) {
+	const agents = 2500
+	c := newCrowd(t, agents, 1)
+	c.start("hog", agents, endless)
+	c.wait(2 * time.Second)
+	paused := c.start("hog", 2*agents, endless)
+	c.wait(2 * time.Second)
+	for _, w := range c.ledger.Workers() {
+		for _, lease := range slices.Clone(c.holds[w.ID()]) {
+			if lease.Job == paused.ID() && !paused.Block(lease.Span).Exists() {
+				c.letGo(w.ID(), lease.Job, lease.Span)
+				v := c.dispatcher.Answer(c.now, w.ID(), dispatch.Answer{Lease: lease, Hash: testKernel})
+				v.Value = &schema.Tail{}
+				c.count(v)
+			}
+		}
+	}
+	short := c.start("ana", 100_000, endless)
+	for range 6 { // just short of a minute
+		c.now += 9 * time.Second
+		c.dispatcher.Tick(c.now)
+	}
+	c.must(&schema.Command{Op: &schema.Command_Configure{Configure: &schema.Configure{Job: paused.ID(), Fields: []string{"paused"}, Settings: &schema.Settings{Paused: true}}}})
+	c.now += 9 * time.Second
+	c.wait(time.Second)
+	if c.checkBooks(); c.slotsOf(short) == 0 || c.slotsOf(paused) > 0 {
+		t.Errorf("the newcomer has %d slots, and the paused job %d", c.slotsOf(short), c.slotsOf(paused))
+	}
+}

@@ -26,7 +26,7 @@ const (
 
 // supply draws agents for a task until it has as many leases as it needs votes. If nobody can be drawn now, the task waits.
 func (d *Dispatcher) supply(t *task) {
-	for !t.waiting && t.place >= 0 && !t.side && t.lacking() > 0 {
+	for !t.waiting && t.place >= 0 && !t.side && !t.work.retired && t.lacking() > 0 {
 		grant := d.findAgent(t)
 		if grant.Machine() == nil {
 			t.waiting, t.work.waiting = true, append(t.work.waiting, t)
