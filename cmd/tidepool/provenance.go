@@ -14,13 +14,17 @@ import (
 
 // poolKeyFlag pins the key that must have signed an export.
 type poolKeyFlag struct {
-	key         bundle.PublicKey
-	historyPath string
+	key     bundle.PublicKey
+	history *pki.History
 }
 
 func (f *poolKeyFlag) register(cmd *cobra.Command) {
 	cmd.Flags().TextVar(&f.key, "pool-key", f.key, "refuse an export that this `key` did not sign")
-	cmd.Flags().StringVar(&f.historyPath, "pool-keys", "", "or that no key in this `file` of the pool's signed in its time")
+	cmd.Flags().Func("pool-keys", "or that no key in this `file` of the pool's signed in its time", func(path string) error {
+		history, err := pki.ReadHistory(path)
+		f.history = &history
+		return err
+	})
 	cmd.MarkFlagsMutuallyExclusive("pool-key", "pool-keys")
 }
 
@@ -39,14 +43,10 @@ func (f *poolKeyFlag) open(path string) (*bundle.Export, error) {
 
 // checkHistory applies --pool-keys to a seal in the file at path.
 func (f *poolKeyFlag) checkHistory(path string, seal bundle.Seal) error {
-	if f.historyPath == "" {
+	if f.history == nil {
 		return nil
 	}
-	history, err := pki.ReadHistory(f.historyPath)
-	if err == nil {
-		err = history.Check(seal.PoolKey, seal.SealedAt)
-	}
-	if err != nil {
+	if err := f.history.Check(seal.PoolKey, seal.SealedAt); err != nil {
 		return fmt.Errorf("%s is not shown to be that pool's: %w", path, err)
 	}
 	return nil
@@ -68,7 +68,7 @@ func (f *poolKeyFlag) provenance(export *bundle.Export) provenance {
 		return provenance{Signature: "unsigned", WrittenAt: export.Seal.SealedAt, Links: export.Links()}
 	}
 	p := provenance{Signature: "unpinned", PoolKey: export.Seal.PoolKey, SealedAt: export.Seal.SealedAt, Links: export.Links()}
-	if f.key != nil || f.historyPath != "" {
+	if f.key != nil || f.history != nil {
 		p.Signature = "pinned"
 	}
 	return p

@@ -38,7 +38,7 @@ func ReadHistory(path string) (History, error) {
 func (h History) Check(key []byte, at time.Time) error {
 	for _, period := range h {
 		switch {
-		case !bytes.EqualFold([]byte(period.Key), fmt.Appendf(nil, "%x", key)):
+		case len(key) == 0, !bytes.EqualFold([]byte(period.Key), fmt.Appendf(nil, "%x", key)):
 		case at.Before(period.From):
 			return fmt.Errorf("it is dated %s, and the pool made its key only at %s", at.Format(time.RFC3339), period.From.Format(time.RFC3339))
 		case !period.Until.IsZero() && at.After(period.Until):
