@@ -164,7 +164,9 @@ func (s *server) stopJob(c *call, stop client.Stop) (any, error) {
 	}
 	request := &schema.Stop{Job: job.id, NewId: coordinator.NewID(), Shards: stop.Shards}
 	err = s.node.Peek(func(l *ledger.Ledger, d *dispatch.Dispatcher) error {
-		request.Searched = d.SearchedThrough(job.id)
+		if l.RulesVersion() >= 3 {
+			request.Searched = d.SearchedThrough(job.id)
+		}
 		if stop.Shards > 0 {
 			return nil
 		}

@@ -49,6 +49,9 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	p.cli = today
 	p.runALittle(long)
 	p.runALittle(maps)
+	var shorter client.Job
+	p.insist(&shorter, launch.AnalystFile, "stop", p.submit(kernels.Job{Seed: "stopped", Shards: 100_000}).id, "--shards", "20")
+	p.finish(&watchedJob{id: shorter.ID, file: must(kernels.Job{Seed: "stopped", Shards: 20}.Write(t.TempDir()))})
 	p.inMidJob("emptying old c3, so that it takes a new leader's snapshot", func() { p.empty("c3", old) })
 	p.inMidJob("upgrading c2 while c3 is frozen", func() {
 		_ = syscall.Kill(p.nodes["c3"].PID, syscall.SIGSTOP)
