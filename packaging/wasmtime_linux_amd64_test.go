@@ -5,12 +5,14 @@ package packaging_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -24,14 +26,20 @@ mkdir -p "releases/download/v$patch" && cd "releases/download/v$patch" && mkdir 
 sed "s/$major\.0\.0/$patch/" "$module/include/wasmtime.h" >$name/include/wasmtime.h
 LC_ALL=C sed "s/$major\.0\.0/$patch/" "$module/linux-x86_64/libwasmtime.a" >$name/lib/libwasmtime.a
 touch $name/lib/libwasmtime.so $name-aarch64-linux-c-api.tar.xz $name-x86_64-mingw-c-api.zip
-tar -cf $name-x86_64-linux-c-api.tar.xz $name
+tar --sort=name --mtime=@0 -cf $name-x86_64-linux-c-api.tar.xz $name
 printf %s "$patch"`
 
 func TestAFlawedEngineFailsTheCheckUntilItsPatchIsLinked(t *testing.T) {
 	if _, err := exec.LookPath("jq"); err != nil || testing.Short() {
 		t.Skip("this needs jq, and links the engine twice")
 	}
-	repository, cache := t.TempDir(), t.TempDir()
+	// The library's folder and hash become flags of cgo. Unless both stay the same, Go compiles the engine again.
+	cache, err := filepath.Abs("../bin/test/cache")
+	if err := errors.Join(err, os.RemoveAll(cache)); err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(cache)
+	repository := t.TempDir()
 	patch, err := exec.Command("bash", "-ec", publishing, "bash", repository).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, patch)
