@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"flag"
 	"io"
 	"log"
 	"net"
@@ -22,6 +23,12 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
+
+func TestMain(m *testing.M) {
+	// These tests only wait, so all of them may run at once on any number of cores.
+	_ = flag.Set("test.parallel", "100")
+	m.Run()
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {

@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"net"
 	"os/exec"
@@ -21,7 +22,11 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
-func TestMain(m *testing.M) { pooltest.Main(m) }
+func TestMain(m *testing.M) {
+	// These tests mostly wait, so all of them may run at once on any number of cores.
+	_ = flag.Set("test.parallel", "100")
+	pooltest.Main(m)
+}
 
 // startProcess runs `tidepool gateway` apart, so that its memory and processor time are its own.
 func startProcess(b *testing.B) (*rig, *link, procfs.Proc) {
