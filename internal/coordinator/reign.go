@@ -15,9 +15,10 @@ import (
 const (
 	// A new leader gives out no work until the gateways have reported their agents, and the leases that those hold.
 	// Sooner, it would repeat those leases, and draw from only the first few agents. It gives up on
-	// the reports once none has gone on for reportPatience, or they have taken longestReports in all.
+	// the reports once none has gone on for reportPatience, or they have taken longestReports in all, for each reportsOf workers.
 	reportPatience = 500 * time.Millisecond
 	longestReports = 10 * time.Second
+	reportsOf      = 100_000
 	// sweepInterval is how often unused blobs age.
 	sweepInterval = 10 * time.Minute
 	// DefaultHeartbeat holds until an operator sets another.
@@ -69,7 +70,8 @@ func newReign(c *Core) *reign {
 }
 
 func (r *reign) tick() {
-	if now := r.config.Uptime(); !r.started && (now-r.lastReport >= reportPatience || now-r.began >= longestReports) {
+	longest := longestReports * time.Duration(1+len(r.ledger.Workers())/reportsOf)
+	if now := r.config.Uptime(); !r.started && (now-r.lastReport >= reportPatience || now-r.began >= longest) {
 		r.start()
 	}
 	now := r.config.Uptime() // only now, since the dispatcher's time must not go back from its start

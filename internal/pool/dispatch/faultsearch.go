@@ -30,12 +30,12 @@ type faultSearch struct {
 	// parts are those of span that may yet show the lie. It is nil unless the search is narrowing.
 	parts map[reduce.Block]*part
 
-	// unasked are the agents that it has yet to consider: for its sample, or for certain once the lie was repeated.
-	unasked  []*agent
-	repeated bool
-	asked    map[*agent]bool
-	heard    int
-	suspects []*agent // have repeated the lie, and await their lease of the block
+	// It has yet to consider so many unasked workers, from the id next on: for its sample, or for certain once the lie was repeated.
+	next, unasked int
+	repeated      bool
+	asked         map[*agent]bool
+	heard         int
+	suspects      []*agent // have repeated the lie, and await their lease of the block
 
 	awaited  []*task // for parts, and for suspects
 	deadline float64
@@ -147,9 +147,7 @@ func (d *Dispatcher) widen(s *faultSearch) {
 		d.stopNarrowing(s)
 	}
 	if s.repeated || !d.isExposed(s.catch.Worker) {
-		agents := slices.Collect(d.agentsOf(s.work.roster))
-		first := d.random.IntN(max(len(agents), 1))
-		s.unasked = slices.Concat(agents[first:], agents[:first])
+		s.next, s.unasked = d.random.IntN(max(len(d.agents), 1)), len(d.agents)
 	}
 }
 
@@ -229,16 +227,17 @@ func (d *Dispatcher) hearPart(s *faultSearch, l *lease, v *schema.Vote) {
 	}
 }
 
-// askMore sends out some more probes, as far as the funds go.
+// askMore sends out some more probes, as far as the funds go. A new leader may begin hundreds of searches, so they share one call's worth.
 func (d *Dispatcher) askMore(s *faultSearch) {
-	credit, most := d.searchCredit(s.work), len(s.asked)+leasesPerCall
-	for ; len(s.unasked) > 0 && len(s.asked) < most; s.unasked = s.unasked[1:] {
+	credit, most := d.searchCredit(s.work), len(s.asked)+1+leasesPerCall/len(s.work.searches)
+	for ; s.unasked > 0 && len(s.asked) < most; s.unasked-- {
 		if d.searchFunds+credit <= 0 {
-			s.unasked = nil
+			s.unasked = 0
 			return
 		}
-		a := s.unasked[0]
-		if !s.repeated && !d.isInSample(s, a) || !a.MayVote() || s.asked[a] {
+		s.next = (s.next + 1) % len(d.agents)
+		a := d.agents[s.next]
+		if a == nil || !a.attached || !s.repeated && !d.isInSample(s, a) || !a.MayVote() || s.asked[a] {
 			continue
 		}
 		sent := d.probe(s, a, s.span, true)
@@ -280,11 +279,11 @@ func (d *Dispatcher) advanceSearches(w *work) {
 
 // isBusy reports whether the search may yet void some votes.
 func (s *faultSearch) isBusy() bool {
-	return !s.begun || s.parts != nil || len(s.unasked)+len(s.suspects)+len(s.awaited) > 0 || float64(s.heard) < enoughHeard*float64(len(s.asked))
+	return !s.begun || s.parts != nil || s.unasked+len(s.suspects)+len(s.awaited) > 0 || float64(s.heard) < enoughHeard*float64(len(s.asked))
 }
 
 func (d *Dispatcher) holdsSeal(s *faultSearch) bool {
-	return s.isBusy() && (!s.begun || d.now <= s.deadline || len(s.unasked) > 0)
+	return s.isBusy() && (!s.begun || d.now <= s.deadline || s.unasked > 0)
 }
 
 // Searching reports whether a job should wait to be sealed, because a fault search may yet void some of its votes.

@@ -86,8 +86,15 @@ func (u *uncut) has(span reduce.Block) bool {
 
 // remove takes out whatever part of span is uncut.
 func (u *uncut) remove(span reduce.Block) {
-	for g, found := u.from(span.Start); found && g.start < span.End(); g, found = u.from(span.Start) {
-		u.starts.Delete(g.end)
+	for next := span.Start; next < span.End(); {
+		g, found := u.from(next)
+		if !found || g.start >= span.End() {
+			return
+		}
+		next = g.end
+		if g.end <= span.End() { // or else what is left of it takes its place
+			u.starts.Delete(g.end)
+		}
 		u.shards -= g.end - g.start
 		u.inRegion[u.regionOf(g.start)] -= g.end - g.start
 		u.add(gap{g.start, span.Start})
