@@ -25,8 +25,8 @@ const (
 	heldBytes = 512 << 20
 	// gatherBytes bounds the values of one gathering, which is one goroutine's work.
 	gatherBytes = 64 << 20
-	// fetchedBytes bounds the packed values that have been asked for, and are not yet stored. The gateways hold them.
-	fetchedBytes = 1 << 30
+	// fetchedBytes for each gateway, and as much again, bounds the packed values that are asked for and not yet stored.
+	fetchedBytes = 512 << 20
 )
 
 // fetching has the held values that are on their way to the disks. Its lists may also have some that have since moved on.
@@ -133,7 +133,7 @@ func (r *valueFetcher) wake(at place) {
 
 // fetchDue goes on while there is room.
 func (r *valueFetcher) fetchDue(now time.Duration) {
-	f, most := &r.fetching, uint64(fetchedBytes)
+	f, most := &r.fetching, fetchedBytes*uint64(len(r.links)+1)
 	if !r.rooms.InBucket {
 		most = min(most, r.rooms.RoomBytes/spendShare)
 	}

@@ -41,7 +41,7 @@ const (
 	roomInterval  = 250 * time.Millisecond
 	quotaInterval = 3 * time.Second
 	// Reports lag, so the values on their way take at most one part in spendShare of the room. Merges then always find some.
-	spendShare = 4
+	spendShare = 2
 )
 
 // Storage is how the pool's disks stand: as the fullest of those that a majority needs.
