@@ -1,1 +1,0 @@
-taskset: failed to execute ./lab: No such file or directory
