@@ -22,6 +22,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
+	"github.com/tidepool-compute/tidepool/models/flood/report"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -191,6 +192,9 @@ func writeOneFlood(w io.Writer, s *study.Study, one *flood.OneFlood) {
 	writeField(w, "after", fmt.Sprintf("%.3g hours: %s", one.Hours, state))
 	writeField(w, "water", fmt.Sprintf("%s m³ entered, %s left and %s stayed; %.2g parts in a million are not accounted for",
 		count(int(one.Entered)), count(int(one.Exited)), count(int(one.Stored)), 1e6*one.BalanceError))
+	if one.Subgrid.Size > 1 {
+		writeField(w, "sub-grid", report.DescribeSubgrid(one.Subgrid))
+	}
 	writeField(w, "flooded land", fmt.Sprintf("%.4g km² above the datum lie under more than 0.1 m", one.LandArea))
 	for _, p := range slices.Concat(one.Breaches, one.Culverts) {
 		text := fmt.Sprintf("%s m³ went through, at up to %.4g m³/s", count(int(math.Abs(p.Volume))), p.PeakFlow)

@@ -2,7 +2,6 @@ package flood
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -25,30 +24,14 @@ type Cells struct {
 
 // chooseCells runs the pilot floods, and returns the study as the kernel sees it: with each site on the solver's cells.
 func (p planner) chooseCells(ctx context.Context, plan *Plan) (*study.Study, error) {
-	baseline := &p.study.Scenarios[0]
-	if baseline.Maps != nil {
+	if p.study.Scenarios[0].Maps != nil {
 		return p.study, nil
 	}
-	var mu sync.Mutex
-	jobs := map[string]*Job{}
-	choice, err := subgrid.Choose(ctx, baseline.Site, p.study.Subgrid, func(ctx context.Context, label string, site *sim.Site, pilots sim.Pilots) (depths [][]float64, err error) {
-		job, err := p.solvePilots(ctx, label, site, pilots, nil)
-		if err != nil {
-			return nil, err
-		}
-		for row := range pilots {
-			depths = append(depths, job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:])
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		jobs[label] = job
-		return depths, nil
-	})
+	choice, trials, err := p.runPilots(ctx)
 	if err != nil {
 		return nil, err
 	}
-	plan.Cells = &Cells{Subgrid: choice}
-	plan.Trials = slices.SortedFunc(maps.Values(jobs), func(a, b *Job) int { return strings.Compare(a.Label, b.Label) })
+	plan.Cells, plan.Trials = &Cells{Subgrid: choice}, trials
 
 	solved, layouts := new(*p.study), map[*float64]*subgrid.Layout{}
 	solved.Scenarios = slices.Clone(solved.Scenarios)
@@ -62,6 +45,28 @@ func (p planner) chooseCells(ctx context.Context, plan *Plan) (*study.Study, err
 		site.River.Settings.Tuning = choice.Tuning
 	}
 	return solved, nil
+}
+
+// runPilots returns the study's cells, and the jobs that they were chosen or fitted by.
+func (p planner) runPilots(ctx context.Context) (subgrid.Choice, []*Job, error) {
+	var mu sync.Mutex
+	var jobs []*Job
+	solve := func(ctx context.Context, label string, site *sim.Site, pilots sim.Pilots) (depths [][]float64, err error) {
+		job, err := p.solvePilots(ctx, label, site, pilots, nil)
+		if err != nil {
+			return nil, err
+		}
+		for row := range pilots {
+			depths = append(depths, job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:])
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		jobs = append(jobs, job)
+		return depths, nil
+	}
+	choice, err := subgrid.Choose(ctx, p.study.Scenarios[0].Site, p.study.Subgrid, solve)
+	slices.SortFunc(jobs, func(a, b *Job) int { return strings.Compare(a.Label, b.Label) })
+	return choice, jobs, err
 }
 
 // solvePilots runs a pilot job on the baseline's peaks. It gives each flood's depths at the site's plots or, with a portfolio, its loss.

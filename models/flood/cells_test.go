@@ -75,6 +75,30 @@ func TestAStudyChoosesItsCellsWhateverItsBuildingsAndScenarios(t *testing.T) {
 	}
 }
 
+// An analyst calibrates with one flood, which loads only a part of the study.
+func TestOneFloodIsThatOfTheStudysMap(t *testing.T) {
+	t.Parallel()
+	path := brook.Fine(3).Replace("study.toml", "[hydraulics]", "[hydraulics]\nsubgrid = 3").Write(t)
+	whole, err := study.Load(path, nil)
+	water, waterErr := study.LoadWater(path)
+	if err != nil || waterErr != nil {
+		t.Fatal(err, waterErr)
+	}
+	results := run(t, whole, t.TempDir(), nil)
+	mapped := results.Scenarios[0].DepthMaps[0]
+	size, _ := water.SizeOfPeriod(sim.MapPeriods[0])
+	one, err := Solve(t.Context(), water, &water.Scenarios[0], sim.Event{Size: size}, nil, t.TempDir(), Local{})
+	if err != nil || one.Subgrid != results.Cells.Subgrid {
+		t.Fatalf("%v; the flood's cells are %+v, and the study's %+v", err, one.Subgrid, results.Cells.Subgrid)
+	}
+	depths := results.Depths(0, mapped)
+	for cell := range depths.Cells() {
+		if math.Abs(one.Depths.At(cell)-depths.At(cell)) > 0.002 {
+			t.Fatalf("cell %d is %.4f m deep, and %.4f m on the map", cell, one.Depths.At(cell), depths.At(cell))
+		}
+	}
+}
+
 var towns = flag.Int("towns", 0, "how many to make up for the choice of cells; each takes a CPU-minute")
 
 func TestTheCellsThatATownChoosesGiveTheLossesOfItsOwn(t *testing.T) {

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -17,7 +18,7 @@ import (
 // OneFlood is a flood by itself, for calibration. Its heights are in the study's unit.
 type OneFlood struct {
 	Flood
-	Subgrid int `json:"subgrid"`
+	Subgrid subgrid.Choice `json:"subgrid"`
 	// LandArea is the square kilometres under more than landDepth, of land above the datum.
 	LandArea float64   `json:"land_area_km2"`
 	Points   []Reading `json:"points,omitempty"`
@@ -65,12 +66,22 @@ type Misfit struct {
 	RMSE   float64 `json:"rmse"`
 }
 
-// Solve runs one of a scenario's floods. It has no pilots, so it takes the finest cells unless the study gives a size.
+// cellsOfOneFlood returns those that the study would take. Without a distribution of peaks there is no study, and no pilot.
+func (p planner) cellsOfOneFlood(ctx context.Context) (subgrid.Choice, error) {
+	baseline := &p.study.Scenarios[0]
+	if baseline.Peaks.Gauge.Unit == 0 {
+		return subgrid.Untuned(cmp.Or(p.study.Subgrid, subgrid.Finest(&baseline.Site.River).Size)), nil
+	}
+	choice, _, err := p.runPilots(ctx)
+	return choice, err
+}
+
+// Solve runs one of a scenario's floods, as the study would.
 func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event sim.Event, points []study.Point, dir string, runner Runner) (*OneFlood, error) {
-	terrain := &scenario.Site.River.Terrain
-	site, choice := scenario.Site, subgrid.Finest(&scenario.Site.River)
-	if s.Subgrid > 0 {
-		choice = subgrid.Untuned(s.Subgrid)
+	site, terrain := scenario.Site, &scenario.Site.River.Terrain
+	choice, err := planner{s, dir, runner}.cellsOfOneFlood(ctx)
+	if err != nil {
+		return nil, err
 	}
 	layout := subgrid.New(&scenario.Site.River, choice.Size)
 	if sim.GridWords(len(layout.Coarse.Bed))+sim.BalanceLength > contract.MaxOutputValues {
@@ -97,7 +108,7 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event 
 	if err != nil {
 		return nil, err
 	}
-	one := &OneFlood{Flood: balances(s, job)[0], Subgrid: choice.Size}
+	one := &OneFlood{Flood: balances(s, job)[0], Subgrid: choice}
 	outputs := job.Result.Outputs
 	one.readGrids(outputs, s, &site, layout)
 	one.read(points, terrain.Bed, s.Height.SI)

@@ -27,6 +27,7 @@ type band struct {
 	from, to     int     // places
 	blocks, open []int32 // those that are reached, and those with a wet face
 	edges        edgeCells
+	checked      bool // whether its last step ended with a look for changes
 }
 
 // cutBands shares the reached blocks among bands, which cover the grid.
@@ -38,6 +39,8 @@ func (f *Flood) cutBands() {
 	clear(s.reached.open)
 	f.bands = f.bands[:0]
 	whole := f.river.linked() || len(blocks) <= stepsPerPass*blocksPerBand // those fit the cache as they are
+	// Water gains at most a row in a step, so outlets that lie further off stay dry until the next cut.
+	near := f.edges.between(s.reached.from-mostSteps*s.stride, s.reached.to+mostSteps*s.stride)
 	for from := 0; from < len(s.depth); {
 		to := len(s.depth)
 		if len(blocks) > 2*blocksPerBand && !whole {
@@ -46,12 +49,13 @@ func (f *Flood) cutBands() {
 		inside, _ := slices.BinarySearch(blocks, int32(to))
 		f.bands = slices.Grow(f.bands, 1)[:len(f.bands)+1] // with the room of the last cut
 		b := &f.bands[len(f.bands)-1]
-		*b = band{from, to, append(b.blocks[:0], blocks[:inside]...), b.open[:0], f.edges.between(from, to)}
+		*b = band{from, to, append(b.blocks[:0], blocks[:inside]...), b.open[:0], near.between(from, to), false}
 		from, blocks = to, blocks[inside:]
 	}
 }
 
 // pass takes some steps, of which the first is so many after the whole survey at f.Seconds.
+// It looks for changes after its first step, which has brought the band into the cache.
 func (f *Flood) pass(first, steps int) {
 	s := f.solver
 	s.waiting = 0
@@ -60,8 +64,8 @@ func (f *Flood) pass(first, steps int) {
 			b := &f.bands[turn-step]
 			if first+step == 0 {
 				f.surveyBand(b, b.blocks)
-			} else if step%f.pace.front == 0 {
-				f.surveyBand(b, f.takeMarked(b))
+			} else if b.checked {
+				f.surveyBand(b, s.takeMarked(b))
 			}
 			f.step(b, first, step)
 			if since := step%stepsPerLook + 1; since == stepsPerLook || step == steps-1 {
@@ -70,25 +74,12 @@ func (f *Flood) pass(first, steps int) {
 			if step == steps-1 && !f.river.Steady {
 				f.keepFastest(b.blocks)
 			}
-			if (step+1)%f.pace.front == 0 || step == steps-1 {
+			b.checked = step%f.pace.front == 0
+			if b.checked {
 				s.markChanges(b.blocks)
 			}
 		}
 	}
-}
-
-// takeMarked returns the blocks of a band that must be surveyed again, with any that the water has just reached.
-func (f *Flood) takeMarked(b *band) []int32 {
-	s := f.solver
-	f.marked = f.marked[:0]
-	s.reached.takeMarked(b.from, b.to, func(block int) {
-		s.wake(block)
-		if s.reached.banded.add(block) {
-			b.blocks = append(b.blocks, int32(block))
-		}
-		f.marked = append(f.marked, int32(block))
-	})
-	return f.marked
 }
 
 func (f *Flood) surveyBand(b *band, blocks []int32) {

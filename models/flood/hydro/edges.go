@@ -121,6 +121,12 @@ func (e *edges) follow(now, dt float64, steps int, size float64) {
 	}
 }
 
+// wetsDryCell reports whether an inflow, as it is at a step of the pass, would wet a dry cell within a pass.
+func (e *edges) wetsDryCell(step int) bool {
+	s := e.solver
+	return slices.ContainsFunc(e.inlets, func(in inlet) bool { return s.depth[in.at] <= s.dry && e.gains[in.inflow][step] > s.dry/stepsPerPass })
+}
+
 func (e *edgeCells) survey(s *solver) {
 	for i := range e.drains {
 		d := &e.drains[i]

@@ -34,7 +34,7 @@ type Face struct {
 // Face returns a cell's face to the east (axis 0) or south (axis 1), unless a wall closes it.
 func (t *Terrain) Face(cell, axis int, settings *Settings) (f Face, open bool) {
 	row, column, down, right := cell/t.Columns, cell%t.Columns, axis, 1-axis
-	near, far := t.Bed[cell], t.bed(row+down, column+right)
+	near, far := t.Bed[cell], t.BedAt(row+down, column+right)
 	if near >= Wall || far >= Wall {
 		return f, false
 	}
@@ -42,9 +42,9 @@ func (t *Terrain) Face(cell, axis int, settings *Settings) (f Face, open bool) {
 	if far > near {
 		row, column = row+down, column+right
 	}
-	if across := t.crestWidth(row, column, down, right); across > 0 {
+	if across := t.CrestWidth(row, column, down, right); across > 0 {
 		f.Relief, f.Crest = 1, 1 // a levee is seldom as wide as the cell that it is drawn in
-		if along := t.crestWidth(row, column, right, down); along > 0 {
+		if along := t.CrestWidth(row, column, right, down); along > 0 {
 			f.Crest += float64(across*across) / float64(along*along)
 		}
 	}
@@ -65,11 +65,11 @@ func (s *Settings) relief(cellSize float64) float64 {
 	return even * even / 2
 }
 
-// crestWidth returns how many cells in a line through one are about as high or higher, or zero if that is no crest.
-func (t *Terrain) crestWidth(row, column, down, right int) int {
-	foot, widest, width := t.bed(row, column)-LeastCrest, int(widestCrest/t.CellSize), 1
+// CrestWidth returns how many cells in a line through one are about as high or higher, or zero if that is no crest.
+func (t *Terrain) CrestWidth(row, column, down, right int) int {
+	foot, widest, width := t.BedAt(row, column)-LeastCrest, int(widestCrest/t.CellSize), 1
 	for _, way := range [...]int{1, -1} {
-		for far := way; width <= widest && t.bed(row+far*down, column+far*right) > foot; far += way {
+		for far := way; width <= widest && t.BedAt(row+far*down, column+far*right) > foot; far += way {
 			width++
 		}
 	}

@@ -12,6 +12,10 @@ const (
 	settledShare    = 0.01
 	settlingSeconds = 900
 
+	// After so many seconds, a steady flood's waves may be slowed to this share of those in its deepest
+	// water. Until then, its first wave may be running up a bank. See journal/flood-slow-waves.md.
+	firstWaves, slowedWaves = 7200, 0.4
+
 	// runaway is a speed that only an instability gives. Its steps would be too short ever to end.
 	runaway = 2000
 )
@@ -49,7 +53,6 @@ type Flood struct {
 	pace    pace
 	land    float64 // the area that rain falls on, once some is about to
 	bands   []band
-	marked  []int32 // room for takeMarked
 
 	structures structures
 }
@@ -122,7 +125,11 @@ func (f *Flood) runUntil(end float64) {
 // advance surveys all the water, and takes the steps that the survey is good for, toward a time.
 func (f *Flood) advance(end float64) {
 	s := f.solver
-	s.dt = s.stableStep(f.edges.expectedDepth(f.Seconds+f.pace.seconds(), f.size))
+	slowed := 1.0
+	if f.river.Steady && f.Seconds >= firstWaves {
+		slowed = slowedWaves
+	}
+	s.dt = s.stableStep(f.edges.expectedDepth(f.Seconds+f.pace.seconds(), f.size), slowed)
 	steps := f.pace.next(s.dt, s.settings.Alpha*s.terrain.CellSize/s.dt)
 	next := f.Seconds + float64(steps)*s.dt
 	if next >= end {
@@ -139,6 +146,9 @@ func (f *Flood) advance(end float64) {
 			break
 		}
 		f.edges.follow(f.Seconds+float64(done)*s.dt, s.dt, count, f.size)
+		if f.edges.wetsDryCell(count - 1) {
+			f.pace.restart() // or a tower of water would stand there by the next survey
+		}
 		f.pass(done, count)
 		f.edges.account(&f.Balance)
 		f.pace.follow(count, float64(s.fastest), s.waiting)

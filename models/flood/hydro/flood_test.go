@@ -68,6 +68,23 @@ func TestValleysSettleAsInTheOracleAtAThirdOfTheStep(t *testing.T) {
 	}
 }
 
+// The valley is slow and deep, and its flood is cut short while it is still filling.
+func TestASteadyFloodTakesFewerStepsToTheSameDepths(t *testing.T) {
+	river := flat(60, 5, 100)
+	for cell := range river.Terrain.Bed {
+		river.Terrain.Bed[cell] = 3*math.Abs(float64(cell/60-2)) - 0.01*float64(cell%60)
+	}
+	river.Inflows = []hydro.Inflow{{Cells: []int{2 * 60}, Flow: hydro.Series{{}, {Seconds: 3600, Base: 1000}}}}
+	river.Outlets, river.Seconds = []hydro.Outlet{{Cell: 3*60 - 1, Slope: 1e-4}}, 10*3600
+	plain := river.Flood(0) // which is read at its highest, and only rises
+	river.Steady = true
+	steady := river.Flood(0)
+	apart := farthestApart(len(river.Terrain.Bed), steady.Depth, plain.Depth)
+	if steady.Settled() || !(apart < 0.01) || steady.Steps > plain.Steps*2/3 {
+		t.Errorf("%.4f m apart after %d steps, against %d; %+v", apart, steady.Steps, plain.Steps, steady.Balance)
+	}
+}
+
 func TestFloodRunsOnUntilItHasSettled(t *testing.T) {
 	river, flow := valley(1)
 	long := river.Flood(flow)
@@ -174,7 +191,11 @@ func TestTideIsReadAtItsHighestAndKeptOutByADike(t *testing.T) {
 
 // A storm is read at its highest, so a moment's overshoot on a steep face would stay in the answer.
 func TestStormsPeakAlikeAtAQuarterOfTheStep(t *testing.T) {
+	seeds := []uint64{57, 101} // a pool on the edge of stability, and an inflow that starts fast on small, dry cells
 	for seed := range uint64(*valleys) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			river, flow := valley(seed)

@@ -1,14 +1,15 @@
 package hydro
 
 const (
-	// mostSteps between whole surveys make them a twentieth of the work.
-	mostSteps = 64
+	// mostSteps between whole surveys make them a fortieth of the work.
+	mostSteps = 128
 
 	// The pace slows if water had stood this many metres deep at a closed face,
 	// or if the stable step had shrunk by this share.
 	longestWait, mostShrinking = 0.1, 0.03
-	// outrun is how much faster than its step allows a wave may become before the step is found again.
-	outrun = 1.05
+	// The step is found again once a wave is faster than it allows by outrun, which takes the usual
+	// Alpha to 1/√2. A pass is cut short if one might be faster by brieflyOutrun at its end.
+	outrun, brieflyOutrun = 1.01, 1.05
 )
 
 // pace decides how many steps share a survey.
@@ -22,24 +23,27 @@ const (
 type pace struct {
 	steps, dt float64
 	front     int // steps between surveys of the changes
-	// The fastest wave, what it gained in each step of the last pass, and the most that it may reach.
+	// The fastest wave, what it gained in each step of the last pass, and the most that the step allows.
 	wave, gain, allowed float64
 }
 
 // next returns the number of steps of dt until the next whole survey. They are stable for waves up to a speed.
 func (p *pace) next(dt, stable float64) int {
-	p.allowed = outrun * stable
+	p.allowed = stable
 	late := (p.dt/dt - 1) / mostShrinking
 	p.steps, p.dt = max(min(p.steps/max(late, 0.01), p.steps+1, mostSteps), 1), dt
 	return int(p.steps)
 }
 
+// restart goes back to the pace of a flood's first step. The coming pass is the last of its survey.
+func (p *pace) restart() { p.steps, p.front, p.allowed = 0, 1, -1 }
+
 // pass returns the number of steps in the next pass, or zero if a wave has outrun the step.
 func (p *pace) pass() int {
-	if !(p.wave <= p.allowed) {
+	if !(p.wave <= outrun*p.allowed) {
 		return 0
 	}
-	return int(max(min((p.allowed-p.wave)/max(p.gain, thinnest), stepsPerPass), 1))
+	return int(max(min((brieflyOutrun*p.allowed-p.wave)/max(p.gain, thinnest), stepsPerPass), 1))
 }
 
 // follow takes the fastest wave after a pass of some steps, and the deepest water that was kept waiting in it.

@@ -82,26 +82,35 @@ func (r *reached) visitUnspread(visit func(block int)) {
 	}
 }
 
-// takeMarked clears the marks between two places, and visits the reached blocks that had one, in order.
-// A visit may reach more blocks. Those that come later are visited too.
-func (r *reached) takeMarked(from, to int, visit func(block int)) {
-	first, low := bitOf(max(from, r.from))
-	last, high := bitOf(to)
+// takeMarked clears a band's marks, and returns the reached blocks that had one, in order. They
+// may wake their neighbours, and those that come later are taken too.
+func (s *solver) takeMarked(b *band) []int32 {
+	r, taken := &s.reached, s.taken[:0]
+	first, low := bitOf(max(b.from, r.from))
+	last, high := bitOf(b.to)
 	for i, ahead := first, -low; i <= last && i*64*vec.Lanes < r.to; i, ahead = i+1, ^uint64(0) {
 		if i == last {
 			ahead &= high - 1
 		}
 		for word := r.marked[i] & r.all[i] & ahead; word != 0; word = r.marked[i] & r.all[i] & ahead {
-			bit := word & -word
+			bit, block := word&-word, (64*i+bits.TrailingZeros64(word))*vec.Lanes
 			r.marked[i], ahead = r.marked[i]&^bit, ahead&-bit
-			visit((64*i + bits.TrailingZeros64(bit)) * vec.Lanes)
+			if r.spread[i]&bit == 0 {
+				s.wake(block)
+			}
+			if r.banded[i]&bit == 0 {
+				r.banded[i], b.blocks = r.banded[i]|bit, append(b.blocks, int32(block))
+			}
+			taken = append(taken, int32(block))
 		}
 	}
+	s.taken = taken
+	return taken
 }
 
-// wake adds the neighbours of a block, once it is wet. A face can then open only between reached blocks.
+// wake adds the neighbours of a block that has not spread, once it is wet. A face can then open only between reached blocks.
 func (s *solver) wake(block int) {
-	if s.reached.spread.has(block) || !vec.Any(vec.Over(s.depth).Load(block).Greater(vec.Of(s.dry/2))) {
+	if !vec.Any(vec.Over(s.depth).Load(block).Greater(vec.Of(s.dry / 2))) {
 		return
 	}
 	s.reached.spread.add(block)

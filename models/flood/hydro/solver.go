@@ -14,6 +14,9 @@
 // The papers advance the flow instead of the speed. Both come to the same steady flood, but
 // that form breaks into waves on a steep river, and needs the smoothing to hold it together.
 //
+// The fastest wave limits the step, but a steady flood does not depend on waves. So some time into one, the
+// faces under the deepest water get more inertia, which slows their waves and leaves their steady flow as it is.
+//
 // The solver alternates a survey with some steps. The survey does whatever changes
 // slowly: it finds the wet faces, their friction and the stable step. That leaves a
 // step with no branch and no cube root, and it visits only the water.
@@ -81,6 +84,7 @@ type solver struct {
 	terrain  Terrain
 	settings Settings
 	dry      float32
+	relief   float32 // of a face on no crest
 	stride   int
 
 	// A cell that gave more in one step than it had is a little below zero, and gives nothing until it is paid back.
@@ -92,12 +96,12 @@ type solver struct {
 	faces, ground []float32
 	land          []float32 // the share of a cell that rain falls on
 
-	reached reached
-	found   []int32 // room for the blocks that a search finds
-	fastest float32 // speed of a wave, in the surveys since the last whole one
-	waiting float32 // the deepest water that a survey of this pass found at a closed face
-	deepest float32 // water, at the last whole survey
-	dt      float64
+	reached      reached
+	found, taken []int32 // room for the blocks that a search finds, and for the marked ones
+	fastest      float32 // speed of a wave, in the surveys since the last whole one
+	waiting      float32 // the deepest water that a survey of this pass found at a closed face
+	slowest      float32 // the square of the speed down to which a face may slow its waves
+	dt           float64
 }
 
 // face is the four faces of a block on one axis, as a survey found them. It is a plane with these vectors, and
@@ -113,7 +117,13 @@ const (
 	crossDrag
 	// The flow is u·h·width. Without a Subgrid that is 1.
 	width
+	// push is what a step adds to the speed for each metre of fall.
+	push
 	faceLength
+
+	// A survey first fills in drag as the g·n² of the face's bed, and these two, and findFriction makes the rest of them.
+	weirDrag  = crossDrag // the least drag for a second, which is zero on no crest
+	stiffness = push      // the depth that sets the speed of its waves ÷ h, which is 1 without a Subgrid
 )
 
 // faceOf returns a block's face on an axis, in s.faces.
@@ -121,10 +131,9 @@ func faceOf(faces vec.Plane, block, axis int) face {
 	return face{faces.From(block*(2*faceLength/vec.Lanes) + axis*faceLength)}
 }
 
-// What only a survey needs to know of a face is in s.ground: g·n², and see Face.
+// What only a survey needs to know of a face is in s.ground: g·n², and Face.Crest.
 const (
 	roughness = iota * vec.Lanes
-	relief
 	crest
 	groundLength
 )
@@ -150,7 +159,7 @@ func (t *Terrain) FloodBytes(withRoughness bool) uint64 {
 // newSolver returns a dry terrain.
 func newSolver(terrain Terrain, settings Settings) *solver {
 	s := &solver{terrain: terrain, settings: settings, dry: float32(settings.DryDepth)}
-	s.stride = terrain.stride()
+	s.stride, s.relief = terrain.stride(), float32(settings.relief(terrain.CellSize/terrain.parts()))
 	size := terrain.places()
 	if size > manyPlaces {
 		runtime.GC() // or the last flood's planes would stay beside these
@@ -179,13 +188,13 @@ func (s *solver) lay(block int) {
 		faces, ground := s.faces[(block/vec.Lanes*2+axis)*faceLength:], s.ground[(block/vec.Lanes*2+axis)*groundLength:]
 		for lane := range vec.Lanes {
 			faces[nearSill+lane], faces[farSill+lane], faces[width+lane] = Wall, Wall, 1
-			if t.bed(row, first+lane) >= Wall {
+			if t.BedAt(row, first+lane) >= Wall {
 				continue
 			}
 			s.land[block+lane] = 1
 			if f, open := t.Face(row*t.Columns+first+lane, axis, &s.settings); open {
 				faces[nearSill+lane], faces[farSill+lane] = positive(float32(f.Rise))+s.dry, positive(float32(-f.Rise))+s.dry
-				ground[roughness+lane], ground[relief+lane], ground[crest+lane] = float32(gravity*f.Manning2), float32(f.Relief), float32(f.Crest)
+				ground[roughness+lane], ground[crest+lane] = float32(gravity*f.Manning2), float32(f.Crest)
 			}
 		}
 	}
@@ -198,8 +207,8 @@ func (s *Settings) manning(cell int) float64 {
 	return (1 + s.Rougher) * s.Manning
 }
 
-// bed returns a cell's level, or Wall beyond the grid.
-func (t *Terrain) bed(row, column int) float64 {
+// BedAt returns a cell's level, or Wall beyond the grid.
+func (t *Terrain) BedAt(row, column int) float64 {
 	if row < 0 || row >= t.Rows || column < 0 || column >= t.Columns {
 		return Wall
 	}

@@ -5,35 +5,33 @@ import "github.com/tidepool-compute/tidepool/models/flood/vec"
 // Nearly all of a flood's time is spent in moveFaces and moveWater. They call nothing
 // and cannot panic. Go's WebAssembly is much quicker so.
 
-// moveFaces advances the speeds and flows of some open blocks by a step.
+// moveFaces advances the speeds and flows of some open blocks by a step. It stores one
+// face before it loads the next, since the two together would not fit the registers.
 func (s *solver) moveFaces(open []int32) {
 	depth, east, south := vec.Over(s.depth), vec.Over(s.speed[eastward]), vec.Over(s.speed[southward])
 	below, eastFlow, southFlow := depth.From(s.stride), vec.Over(s.flow[eastward]), vec.Over(s.flow[southward])
-	faces, push := vec.Over(s.faces), vec.Of(float32(gravity*s.dt/s.terrain.CellSize))
-	zero, unsigned := vec.Of(0), vec.Word(1<<31-1) // Go would make them again in each round
+	faces, zero, unsigned := vec.Over(s.faces), vec.Of(0), vec.Word(1<<31-1) // Go would make them again in each round
 	for _, block := range open {
 		at := int(block)
-		here := depth.Load(at)
-		f, next, last := faceOf(faces, at, eastward), depth.From(at).Load(1), east.Load(at)
-		free := f.unchecked(last, here, next, push)
-		eastDepth := f.upwind(free.Greater(zero), here, next)
-		toEast, eastArea := f.resist(last, free, eastDepth, unsigned), eastDepth.Mul(f.Load(width))
+		f, here, next, last := faceOf(faces, at, eastward), depth.Load(at), depth.From(at).Load(1), east.Load(at)
+		free := f.unchecked(last, here, next)
+		h := f.upwind(free.Greater(zero), here, next)
+		speed, area := f.resist(last, free, h, unsigned), h.Mul(f.Load(width))
+		east.Store(at, speed)
+		eastFlow.Store(at, speed.Mul(area))
 
-		f, next, last = faceOf(faces, at, southward), below.Load(at), south.Load(at)
-		free = f.unchecked(last, here, next, push)
-		southDepth := f.upwind(free.Greater(zero), here, next)
-		toSouth, southArea := f.resist(last, free, southDepth, unsigned), southDepth.Mul(f.Load(width))
-
-		east.Store(at, toEast)
-		eastFlow.Store(at, toEast.Mul(eastArea))
-		south.Store(at, toSouth)
-		southFlow.Store(at, toSouth.Mul(southArea))
+		f, next, last = face{f.From(faceLength)}, below.Load(at), south.Load(at)
+		free = f.unchecked(last, here, next)
+		h = f.upwind(free.Greater(zero), here, next)
+		speed, area = f.resist(last, free, h, unsigned), h.Mul(f.Load(width))
+		south.Store(at, speed)
+		southFlow.Store(at, speed.Mul(area))
 	}
 }
 
 // unchecked returns the speed that the water would reach without friction.
-func (f face) unchecked(speed, near, far, push vec.F) vec.F {
-	return speed.Sub(push.Mul(far.Sub(f.Load(farSill)).Sub(near.Sub(f.Load(nearSill)))))
+func (f face) unchecked(speed, near, far vec.F) vec.F {
+	return speed.Sub(f.Load(push).Mul(far.Sub(f.Load(farSill)).Sub(near.Sub(f.Load(nearSill)))))
 }
 
 // upwind returns the depth over the face, on the side that the water comes from.

@@ -14,6 +14,8 @@ const (
 	// mostFall is the share of its depth by which water may be taken to fall from a cell's middle to its side.
 	// Where it would fall further, as in a film on a hillside, the water is at that side already.
 	mostFall = 0.1
+	// mostSpent is the share of its head that water loses along a rough crest, if it falls freely from the far side.
+	mostSpent = 0.65
 )
 
 // Subgrid is what a terrain's cells hide, if each stands for Size × Size finer ones: how much water it holds at
@@ -45,6 +47,7 @@ const (
 	stripSill = iota * vec.Lanes // over this cell's bed
 	stripStep
 	stripWidth
+	stripCrest
 	stripLength
 )
 
@@ -53,6 +56,8 @@ type Strip struct {
 	Sill  float64 // a level
 	Step  float64 // in the bed there, as Face.Rise
 	Width float64 // as a share of a cell's side, and less where it is rougher than the face's cells
+	// Crest is zero unless it is on one. It is then 1, and the length of that crest's level top as a share of a cell's side.
+	Crest float64
 }
 
 // Strips returns how many a face has.
@@ -121,6 +126,7 @@ func (t *Terrain) SetSection(cell, axis int, strips []Strip, crest bool) {
 	for i, strip := range strips {
 		row := section[firstStrip+i*stripLength:]
 		row[stripSill], row[stripStep], row[stripWidth] = float32(strip.Sill-t.Bed[cell]), float32(strip.Step), float32(strip.Width)
+		row[stripCrest] = float32(strip.Crest)
 	}
 }
 
@@ -149,7 +155,6 @@ func (s *solver) laySections(block int) {
 			}
 			cell := (at/s.stride-margin)*t.Columns + at%s.stride
 			ground[roughness] = float32(gravity * s.settings.manning2(cell, cell+ahead))
-			ground[relief] = max(float32(s.settings.relief(t.CellSize/t.parts())), section[sectionCrest])
 		}
 	}
 }
@@ -160,8 +165,9 @@ func (s *solver) findSections(blocks []int32, axis, ahead int) {
 	g := &s.terrain.Subgrid
 	depth, water, speeds, faces, ground := vec.Over(s.depth), vec.Over(s.water), vec.Over(s.speed[axis]), vec.Over(s.faces), vec.Over(s.ground)
 	table, blockLength, sectionLength := vec.Over(g.sections()).From(axis*g.sectionLength()), 2*g.sectionLength(), g.sectionLength()
-	zero, one, floor, dry, deepest := vec.Of(0), vec.Of(1), vec.Of(thinnest), vec.Of(s.dry), vec.Of(s.deepest)
-	perFine, toSide, fastest := vec.Of(1/float32(g.Size)), vec.Of(float32(g.Size-1)/float32(2*g.Size)), zero
+	zero, one, floor, dry := vec.Of(0), vec.Of(1), vec.Of(thinnest), vec.Of(s.dry)
+	perFine, toSide := vec.Of(1/float32(g.Size)), vec.Of(float32(g.Size-1)/float32(2*g.Size))
+	plain, side := vec.Of(s.relief), vec.Of(float32(s.terrain.CellSize))
 	for _, block := range blocks {
 		at := int(block)
 		f, section, known := faceOf(faces, at, axis), table.From(at>>vec.LaneBits*blockLength), groundOf(ground, at, axis)
@@ -173,34 +179,45 @@ func (s *solver) findSections(blocks []int32, axis, ahead int) {
 			f.Store(nearSill, lowest.Add(dry))
 			f.Store(farSill, lowest.Add(dry).Sub(rise))
 			f.Store(drag, zero)
+			f.Store(weirDrag, zero)
+			f.Store(stiffness, one)
 			continue
 		}
 		// The finer cells would take their depths from the one beside the face, and not from this cell's middle.
 		atSide := level.Sub(vec.Smaller(drop.Mul(toSide), level.Sub(lowest).Mul(vec.Of(mostFall))).Mul(one.Sub(section.Load(sectionCrest))))
-		wetArea, moment, conveyance := vec.Of(1e-20), vec.Of(1e-32), vec.Of(1e-28)
+		// A strip conveys its area × h^(2/3) ÷ √(its share of a plain bed's friction). What it passes takes in a weir's loss too.
+		wetArea, moment, conveyance, passed := vec.Of(1e-20), vec.Of(1e-32), vec.Of(1e-28), vec.Of(1e-28)
 		for strip := firstStrip; strip < sectionLength; strip += stripLength {
-			h, step := vec.Larger(atSide.Sub(section.Load(strip+stripSill)), floor), section.Load(strip+stripStep)
+			h, step, top := vec.Larger(atSide.Sub(section.Load(strip+stripSill)), floor), section.Load(strip+stripStep), section.Load(strip+stripCrest)
 			deeper := vec.Larger(step.Abs().Sub(vec.Keep(zero.Greater(step.Mul(fall)), drop.Mul(perFine))), zero)
 			part, root := h.Mul(section.Load(strip+stripWidth)), vec.CubeRoot(h)
 			wetArea, moment = wetArea.Add(part), moment.Add(part.Mul(h))
-			conveyance = conveyance.Add(part.Mul(root).Mul(root).Div(eased(h.Add(dry).Div(h.Add(dry).Add(deeper)), known.Load(relief), one).Add(floor).Sqrt()))
+			friction, smooth := eased(h.Add(dry).Div(h.Add(dry).Add(deeper)), reliefOf(top, plain, one), one).Add(floor), part.Mul(root).Mul(root)
+			conveyed := smooth.Div(friction.Sqrt())
+			conveyance = conveyance.Add(conveyed)
+			if vec.Any(top.Greater(zero).And(h.Greater(floor))) {
+				last, onCrest := speeds.Load(at), vec.Smaller(top, one)
+				sill := section.Load(strip + stripSill).Sub(vec.Select(vec.Select(last.NotEqual(zero), last, fall).Greater(zero), zero, rise))
+				drop, top := vec.Larger(drop, floor), top.Sub(onCrest)
+				spent := spentOn(h, drop)
+				weir := overCrest(h, spent, gained(h, h.Sub(spent), h.Add(vec.Larger(sill, dry)), one), one)
+				weir = weir.Mul(drop).Mul(root).Mul(onCrest).Div(known.Load(roughness).Mul(side).Add(floor))
+				along := top.Mul(vec.Larger(drop.Div(h.Mul(vec.Of(mostSpent))), one))
+				conveyed = smooth.Div(vec.Larger(friction.Mul(one.Sub(top)), weir).Add(along).Sqrt())
+			}
+			passed = passed.Add(conveyed)
 		}
 		h := moment.Div(wetArea)
-		// A wide face on a cell with little wet area would make waves that outrun the deepest water's. It is
-		// narrowed, and its drags with it, which leaves its steady flow as it was and gives it more inertia.
+		// A wide face on a cell with little wet area makes faster waves.
 		crowding := vec.Larger(near.Add(dry).Div(vec.Magnitude(water.Load(at)).Add(dry)), far.Add(dry).Div(vec.Magnitude(water.Load(at+ahead)).Add(dry)))
-		wave := wetArea.Mul(crowding)
-		narrowed := vec.Smaller(deepest.Div(vec.Larger(wave, floor)), one)
-		eases := wetArea.Mul(narrowed).Div(conveyance)
+		wide, eases, resists := wetArea.Div(h), wetArea.Div(conveyance), wetArea.Div(passed)
 		f.Store(nearSill, level.Sub(h).Add(dry))
 		f.Store(farSill, level.Sub(h).Add(dry).Sub(rise))
-		f.Store(width, wetArea.Mul(narrowed).Div(h))
+		f.Store(width, wide)
+		f.Store(weirDrag, known.Load(roughness).Mul(resists).Mul(h).Mul(resists))
+		f.Store(stiffness, wide.Mul(crowding))
 		f.Store(drag, known.Load(roughness).Mul(eases).Mul(h).Mul(eases).Mul(vec.CubeRoot(h)))
-		known.Store(crest, section.Load(sectionCrest).Mul(narrowed).Mul(narrowed))
-		swept := vec.Magnitude(speeds.Load(at)).Mul(vec.Larger(wave.Mul(narrowed).Div(h), one))
-		fastest = vec.Larger(fastest, wave.Mul(narrowed).Mul(vec.Of(gravity)).Sqrt().Add(swept.Mul(vec.Of(carried))))
 	}
-	s.fastest = max(s.fastest, vec.Largest(fastest))
 }
 
 // findDepths finds how deep some blocks' water stands, with a Subgrid.

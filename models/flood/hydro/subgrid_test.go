@@ -115,6 +115,18 @@ func TestALeveeInASubgridPassesAWeirsFlow(t *testing.T) {
 	}
 }
 
+// Much of the head over a road is spent on its top, which may lie anywhere in the solver's cells.
+func TestARoadInASubgridHoldsTheWaterAsHigh(t *testing.T) {
+	for _, l := range []levee{{rows: 4, top: 55}, {rows: 4, top: 80}, {rows: 12, top: 50, angle: 0.4}} {
+		want, _ := l.levels(25, -4, 1)
+		for parts := 2; parts <= 3; parts++ {
+			if head, _ := l.levels(25, -4, parts); math.Abs(head/want-1) > 0.1 {
+				t.Errorf("%+v in cells of %d: the head is %.3f m, want %.3f", l, parts, head, want)
+			}
+		}
+	}
+}
+
 // The channel is one cell of the terrain, and smoother than its banks.
 func TestASubgridCarriesEachRoughnessAndAllTheRain(t *testing.T) {
 	const columns, rows, size, slope = 61, 9, 20.0, 0.002
@@ -142,7 +154,7 @@ func TestASubgridCarriesEachRoughnessAndAllTheRain(t *testing.T) {
 	}
 }
 
-// A torrent breaks into waves on cells that hide its channel, and is only held to keeping its water.
+// Under rain, a torrent may break into waves on cells that hide its channel.
 func TestValleysAndStormsAreStableInAnySubgrid(t *testing.T) {
 	for seed := range uint64(*valleys) {
 		t.Run("", func(t *testing.T) {
@@ -162,7 +174,7 @@ func TestValleysAndStormsAreStableInAnySubgrid(t *testing.T) {
 				}
 			}
 			torrent := math.Sqrt(river.Outlets[0].Slope)/river.Settings.Manning > 3
-			if !(apart < 0.05 || torrent && apart < 1) || math.Abs(flood.Lost()) > 1e-5 {
+			if !(apart < 0.05 || torrent && !river.Steady && apart < 0.3) || math.Abs(flood.Lost()) > 1e-5 {
 				t.Errorf("%.4f m apart at a third of the step on cells of %d, with %+v", apart, parts, flood.Balance)
 			}
 		})

@@ -17,6 +17,13 @@ type levee struct {
 
 // passes returns the flow over the levee, as a share of a broad-crested weir's between the same levels.
 func (l levee) passes(size, tailwater float64, parts int) float64 {
+	head, tail := l.levels(size, tailwater, parts)
+	over := max(tail, 2*head/3)
+	return 1 / (over * math.Sqrt(2*9.81*(head-over)))
+}
+
+// levels returns how far above the crest the water stands on each side, when 1 m³/s crosses each metre of it.
+func (l levee) levels(size, tailwater float64, parts int) (head, tail float64) {
 	const height, perMetre = 4, 1
 	columns := 2*l.rows + 8 + int(2*(l.top+height*l.batter)/size)
 	river := flat(columns, l.rows, size)
@@ -39,9 +46,7 @@ func (l levee) passes(size, tailwater float64, parts int) float64 {
 	river.Inflows, river.MostSeconds = []hydro.Inflow{inflow}, 10*river.Seconds
 	_, depth := floodOn(river, parts, 0)
 	middle := l.rows / 2 * columns
-	head, tail := depth(middle+2)-height, depth(middle+columns-3)-height
-	over := max(tail, 2*head/3)
-	return perMetre / (over * math.Sqrt(2*9.81*(head-over)))
+	return depth(middle+2) - height, depth(middle+columns-3) - height
 }
 
 func TestALeveePassesAWeirsFlowOnAnyCells(t *testing.T) {
@@ -54,6 +59,29 @@ func TestALeveePassesAWeirsFlowOnAnyCells(t *testing.T) {
 						t.Errorf("%.2f times a weir's flow", share)
 					}
 				})
+			}
+		}
+	}
+}
+
+// A weir's formula leaves out friction, which on so wide a crest takes a quarter of the flow.
+func TestAWideCrestHasTheHeadOfAWeirAndOfItsFriction(t *testing.T) {
+	const top, parts = 50, 5000
+	for _, size := range []float64{2, 5, 25} {
+		for _, tailwater := range []float64{-4, 0.7} {
+			head, tail := levee{rows: 1, top: top}.levels(size, tailwater, 1)
+			// The depth at its far side is critical, or the tailwater's. Each step back adds friction to the energy.
+			energy := func(depth float64) float64 { return depth + 1/(2*9.81*depth*depth) }
+			depth := max(tail, math.Cbrt(1/9.81))
+			want := energy(depth)
+			for range parts {
+				want += usual.Manning * usual.Manning / math.Pow(depth, 10.0/3) * top / parts
+				for energy(depth) < want {
+					depth += 1e-4
+				}
+			}
+			if math.Abs(head/want-1) > 0.1 {
+				t.Errorf("on cells of %v m, with a tailwater of %v m, the head is %.3f m, want %.3f", size, tailwater, head, want)
 			}
 		}
 	}

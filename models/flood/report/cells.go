@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
 )
 
 // DescribeCells says what the size of the terrain's cells, and of the solver's, does to the losses.
@@ -15,18 +16,20 @@ func DescribeCells(results *flood.Results) (facts []Fact) {
 	if share := results.Cells.SplitError; share != nil {
 		facts = append(facts, Fact{"Cell size", fmt.Sprintf("Solving the same ground in far smaller cells could move the baseline's average by up to about %.0f%%.", math.Ceil(100**share))})
 	}
-	choice := results.Cells.Subgrid
-	if choice.Size == 1 {
-		return facts
+	if choice := results.Cells.Subgrid; choice.Size > 1 {
+		facts = append(facts, Fact{"Sub-grid", DescribeSubgrid(choice)})
 	}
+	return facts
+}
+
+// DescribeSubgrid says how large the solver's cells are, and how far that moves the water.
+func DescribeSubgrid(choice subgrid.Choice) string {
 	text := fmt.Sprintf("Each of the solver's cells holds %[1]d × %[1]d of the terrain's (subgrid = %[1]d).", choice.Size)
-	switch {
-	case choice.Against > 0:
-		text += fmt.Sprintf(" Against subgrid = %d, that moves the pilot floods' depths by %.1f cm, and their chances by %.1f%%.", choice.Against, 100*choice.LevelError, 100*choice.Error)
-	case choice.Chosen:
-		text += " No smaller ones fit a shard, so their error is not known."
+	if choice.Against == 0 {
+		return text + " No pilot floods compared them with smaller ones, so their error is not known."
 	}
-	return append(facts, Fact{"Sub-grid", text})
+	return text + fmt.Sprintf(" Against subgrid = %d, that moves the pilot floods' depths by %.1f cm and their chances by %.1f%%, or by %.0f%% on the worst patch of land.",
+		choice.Against, 100*choice.LevelError, 100*choice.Error, 100*choice.WorstError)
 }
 
 // CellFacts stand beside the range.

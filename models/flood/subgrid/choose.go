@@ -22,9 +22,8 @@ const (
 	fewCells = 1 << 14
 	// fewestAcross is how many of the solver's cells must be left along the grid's shorter side.
 	fewestAcross = 8
-	// closeEnough is the most Error that a study accepts by itself. Where the floods meet a crest, one that
-	// lies between the pilots may just top it and differ by more, so it accepts less. See journal/flood-subgrid.md.
-	closeEnough, closeEnoughAtCrests = 0.02, 0.015
+	// A study accepts no more Error or WorstError by itself. See journal/flood-subgrid.md.
+	mostError, mostWorstError = 0.02, 0.1
 )
 
 // Choice is the size of a study's cells, in those of its terrain.
@@ -38,6 +37,8 @@ type Choice struct {
 	// LevelError is the root mean square of the difference in that depth, in metres.
 	Error      float64 `json:"error,omitempty"`
 	LevelError float64 `json:"level_error_m,omitempty"`
+	// WorstError is as Error, for the patch of land where that is greatest.
+	WorstError float64 `json:"worst_error,omitempty"`
 
 	hydro.Tuning `json:"-"`
 }
@@ -97,9 +98,8 @@ func Choose(ctx context.Context, site sim.Site, given int, solve Solver) (Choice
 			return Choice{}, err
 		}
 		for _, choice := range choices {
-			truth, _ := c.truth() // which the choice was made from
 			choice.Chosen = given == 0
-			if !choice.Chosen || choice.Error <= truth.allowed {
+			if !choice.Chosen || c.closeEnough(choice) {
 				return choice, nil
 			}
 		}
@@ -114,6 +114,15 @@ type chooser struct {
 	finest Choice
 	truth  func() (*truth, error)
 	laying sync.Mutex // a layout of a county takes a gigabyte
+}
+
+// closeEnough holds every patch of land to the limit of the mean, if the floods meet an opening.
+func (c *chooser) closeEnough(choice Choice) bool {
+	truth, _ := c.truth() // which the choice was made from
+	if choice.Error > mostError || choice.WorstError > mostWorstError {
+		return false
+	}
+	return choice.WorstError <= mostError || !truth.floodsOpening(choice.Size)
 }
 
 func (c *chooser) coarse(size int) *sim.Site {
@@ -160,13 +169,13 @@ func (c *chooser) tune(ctx context.Context, size int, always bool) (Choice, erro
 	turn, roughen, expected := truth.fit(depths)
 	choice.Turning, choice.Rougher = choice.Turning+float64(turn*turningStep), roughen*rougherStep
 	choice.Against, choice.Error = c.finest.Size, expected
-	if !always && expected > 2*truth.allowed {
+	if !always && expected > 2*mostError {
 		return choice, nil
 	}
 	if depths, err = c.solve(ctx, "tuned"+strconv.Itoa(size), site, pilotsOf(choice.Tuning)); err != nil {
 		return choice, err
 	}
 	choice.Error, choice.LevelError = truth.error(truth.misfit(depths)), truth.levelError(depths)
-	choice.Error = math.Min(choice.Error, 1)
+	choice.Error, choice.WorstError = math.Min(choice.Error, 1), math.Min(truth.worst(depths), 1)
 	return choice, nil
 }

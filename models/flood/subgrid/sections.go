@@ -128,16 +128,19 @@ func (l *Layout) route(cell int, c contact, sills [2][]float64) (through side, s
 // setSection gives a coarse face the strips of its contacts. It is a crest if the lowest is on one.
 func (l *Layout) setSection(s side, contacts []contact, strips []hydro.Strip) []hydro.Strip {
 	slices.SortStableFunc(contacts, func(a, b contact) int { return cmp.Compare(a.sill, b.sill) })
-	manning2, crest := 0.0, false
+	next := s.cell + [...]int{1, l.Coarse.Columns}[s.axis]
+	manning2, barred := 0.0, contacts[0].sill > max(l.Coarse.Bed[s.cell], l.Coarse.Bed[next])+hydro.LeastCrest
 	if len(l.roughness) > 0 {
-		near, far := l.roughness[s.cell], l.roughness[s.cell+[...]int{1, l.Coarse.Columns}[s.axis]]
+		near, far := l.roughness[s.cell], l.roughness[next]
 		manning2 = (float64(near*near) + float64(far*far)) / 2
 	}
-	for i, c := range contacts {
+	for _, c := range contacts {
 		face, _ := l.fine.Face(c.at, c.axis, l.settings)
-		crest = crest || i == 0 && face.Crest > 0
 		strip := hydro.Strip{Sill: c.sill, Width: 1 / float64(l.Size)}
-		if crest && face.Crest > 0 {
+		if across := l.crestBeside(c); face.Crest == 0 && across > 0 && barred {
+			strip.Step, strip.Width, strip.Crest = max(c.sill-l.meanBed(c), 0), strip.Width*sidelong, 1+float64(across-1)/float64(l.Size)
+		} else if face.Crest > 0 {
+			strip.Crest = 1 + l.levelTop(c)/float64(l.Size)
 			strip.Step, strip.Width = max(c.sill-l.meanBed(c), 0), strip.Width/math.Sqrt(face.Crest)
 		} else {
 			// A sill that is lifted by a bump on the way has deeper water under it once that is covered.
@@ -150,11 +153,45 @@ func (l *Layout) setSection(s side, contacts []contact, strips []hydro.Strip) []
 		}
 		strips = append(strips, strip)
 	}
+	crest := strips[0].Crest > 0
 	for len(strips) > l.Coarse.Subgrid.Strips() {
 		strips = mergeClosest(strips)
 	}
 	l.Coarse.SetSection(s.cell, s.axis, strips, crest)
 	return strips
+}
+
+// crestBeside returns the width of a crest that a contact's higher cell is on, along the other axis.
+func (l *Layout) crestBeside(c contact) int {
+	at := c.at
+	if far := l.beside(at)[c.axis]; l.fine.Bed[far] > l.fine.Bed[at] {
+		at = far
+	}
+	return l.fine.CrestWidth(at/l.fine.Columns, at%l.fine.Columns, 1-c.axis, c.axis)
+}
+
+// levelTop returns how many fine faces the water crosses on top of a contact's crest. Those
+// of a coarse cell that the crest runs right through are shared with the contact on its other side.
+func (l *Layout) levelTop(c contact) (faces float64) {
+	level := func(a, b int) float64 {
+		return min(max(1-(c.sill-min(l.fine.Bed[a], l.fine.Bed[b]))/hydro.LeastCrest, 0), 1)
+	}
+	ends := [...]int{l.beside(c.at)[c.axis], c.at}
+	for way, at := range ends {
+		inside := 0.0
+		for next := l.beside(at)[c.axis+2*way]; next >= 0 && l.fine.Bed[next] < hydro.Wall; at, next = next, l.beside(next)[c.axis+2*way] {
+			if l.Owner(next) != l.Owner(at) {
+				inside /= 2
+				break
+			}
+			if level(at, next) == 0 {
+				break
+			}
+			inside += level(at, next)
+		}
+		faces += inside
+	}
+	return faces + level(ends[0], ends[1])
 }
 
 // meanBed returns that of a line through a contact, as long as a coarse cell.
@@ -180,6 +217,6 @@ func mergeClosest(strips []hydro.Strip) []hydro.Strip {
 	}
 	a, b := strips[best], strips[best+1]
 	mean := func(x, y float64) float64 { return x + float64((y-x)*(b.Width/(a.Width+b.Width))) }
-	strips[best] = hydro.Strip{Sill: mean(a.Sill, b.Sill), Step: math.Copysign(mean(math.Abs(a.Step), math.Abs(b.Step)), mean(a.Step, b.Step)), Width: a.Width + b.Width}
+	strips[best] = hydro.Strip{Sill: mean(a.Sill, b.Sill), Step: math.Copysign(mean(math.Abs(a.Step), math.Abs(b.Step)), mean(a.Step, b.Step)), Width: a.Width + b.Width, Crest: mean(a.Crest, b.Crest)}
 	return slices.Delete(strips, best+1, best+2)
 }

@@ -15,6 +15,8 @@ const (
 	mostProbes, tiles = 40_000, 12
 	// Where the commonest flood is deeper than river, in metres, few build. It would hide the errors of the land.
 	river = 1
+	// A patch is so many probes a side, which is more than a crest is wide.
+	patchSide = 3
 
 	// A tuning starts from usualTurning, is tried a step away, and moves by no more than mostSteps.
 	usualTurning, turningStep, rougherStep, mostSteps = 0.4, 0.3, 0.03, 3
@@ -39,8 +41,7 @@ func pilotsOf(tunings ...hydro.Tuning) (all sim.Pilots) {
 
 // probes returns a cell in each square of a lattice. Their places in the squares vary, so that they keep step with no blocks.
 func probes(t *hydro.Terrain) (plots []sim.Plot) {
-	apart := int(math.Ceil(math.Sqrt(float64(len(t.Bed)) / mostProbes)))
-	scatter := uint32(1)
+	apart, scatter := probesApart(t), uint32(1)
 	for top := 0; top < t.Rows; top += apart {
 		for left := 0; left < t.Columns; left += apart {
 			scatter = scatter*1664525 + 1013904223
@@ -53,28 +54,29 @@ func probes(t *hydro.Terrain) (plots []sim.Plot) {
 	return plots
 }
 
+func probesApart(t *hydro.Terrain) int {
+	return int(math.Ceil(math.Sqrt(float64(len(t.Bed)) / mostProbes)))
+}
+
 // truth is the pilot floods on the finest cells.
 //
 // If a depth comes in years that are rarer by some share, whatever stands there loses that share less on
 // average, with any curve of damage. So an error in depth is measured against how fast depths grow with
 // the logarithm of the return period: a centimetre is 1% where they grow by a metre, and 10% where by ten centimetres.
 type truth struct {
-	depths  [][]float64 // of each flood, at each probe
-	groups  []int       // each probe's, or -1: its tile, and the first flood to wet it
-	growth  []float64   // of each group's sum of depths, in each flood
-	allowed float64     // the most Error that is close enough
+	site    *sim.Site        // with probes for plots
+	depths  [][]float64      // of each flood, at each probe
+	groups  []int            // each probe's, or -1: its tile, and the first flood to wet it
+	patches map[[2]int][]int // the probes in each
+	growth  []float64        // of each group's sum of depths, in each flood
 }
 
 const groups = tiles * tiles * pilots
 
 func newTruth(site *sim.Site, depths [][]float64) *truth {
-	t, terrain := &truth{depths: depths, growth: make([]float64, groups*pilots), allowed: closeEnough}, &site.River.Terrain
+	t, terrain := &truth{site: site, depths: depths, growth: make([]float64, groups*pilots), patches: map[[2]int][]int{}}, &site.River.Terrain
+	side := patchSide * probesApart(terrain)
 	for probe, plot := range site.Plots {
-		for axis := 0; axis < 2 && depths[pilots-1][probe] > 0; axis++ {
-			if face, _ := terrain.Face(plot.Cell, axis, &site.River.Settings); face.Crest > 0 {
-				t.allowed = closeEnoughAtCrests
-			}
-		}
 		first := 0
 		for first < pilots-1 && depths[first][probe] == 0 {
 			first++
@@ -82,6 +84,9 @@ func newTruth(site *sim.Site, depths [][]float64) *truth {
 		group := (plot.Cell/terrain.Columns*tiles/terrain.Rows*tiles+plot.Cell%terrain.Columns*tiles/terrain.Columns)*pilots + first
 		if depths[0][probe] > river {
 			group = -1
+		} else {
+			patch := [...]int{plot.Cell / terrain.Columns / side, plot.Cell % terrain.Columns / side}
+			t.patches[patch] = append(t.patches[patch], probe)
 		}
 		t.groups = append(t.groups, group)
 		for flood := first; flood < pilots && group >= 0; flood++ {
@@ -119,6 +124,24 @@ func (t *truth) product(a, b []float64) float64 {
 
 // error returns Choice.Error for a misfit.
 func (t *truth) error(misfit []float64) float64 { return math.Sqrt(t.product(misfit, misfit)) }
+
+// worst returns the greatest error that a whole patch of land has in one flood. The mean over all the land
+// would hide a hamlet behind an opening that the larger cells have made too wide.
+func (t *truth) worst(depths [][]float64) (share float64) {
+	const leastGrowth = 0.1
+	for _, probes := range t.patches {
+		for flood := 0; flood < pilots && len(probes) == patchSide*patchSide; flood++ {
+			least, most, lower := math.Inf(1), math.Inf(-1), min(flood, pilots-2)
+			for _, probe := range probes {
+				growth := math.Max(math.Abs(t.depths[lower+1][probe]-t.depths[lower][probe])/logPeriodRatio, leastGrowth)
+				excess := (depths[flood][probe] - t.depths[flood][probe]) / growth
+				least, most = min(least, excess), max(most, excess)
+			}
+			share = max(share, least, -most)
+		}
+	}
+	return share
+}
 
 func (t *truth) levelError(depths [][]float64) float64 {
 	var squares, wet float64

@@ -25,6 +25,7 @@ type Town struct {
 	noise                    float64
 	centre, radius           float64 // of the levee, a ring on the south bank
 	crest, batter, notch     float64 // above the bank; across for each metre down; the depth of its low place
+	gaps                     bool    // whether two openings of one cell, with no sill, let the river through the ring
 	roads                    [3]road
 	bankfull, logSD, manning float64
 }
@@ -34,7 +35,7 @@ type road struct{ x, lean, height, half float64 }
 
 // New returns a town on a grid of some columns, and two thirds as many rows.
 func New(seed uint64, columns int) *Town {
-	t := &Town{random: rand.New(rand.NewPCG(seed, 32))}
+	t := &Town{random: rand.New(rand.NewPCG(seed, 32)), gaps: seed%4 == 0}
 	size := math.Round(t.between(8, 25))
 	t.Frame = grid.Frame{Columns: columns, Rows: columns * 2 / 3, CellSize: size}
 	length, width := t.East(), t.North()
@@ -81,6 +82,9 @@ func (t *Town) ground(x, y float64) float64 {
 		}
 	}
 	east, north := t.fromTown(x, y)
+	if t.gaps && north > 0 && math.Abs(math.Abs(east)-t.radius/2) < t.CellSize/2 {
+		return level
+	}
 	crest := bank + t.crest
 	if math.Abs(east) < 1.5*t.CellSize && north > 0 {
 		crest -= t.notch
