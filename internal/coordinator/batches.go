@@ -101,7 +101,8 @@ func (r *ballotBox) batchingChore(b *batch) *Chore {
 
 // castBatch casts a batch's votes. Without an object, each brings its own value.
 func (r *ballotBox) castBatch(b *batch, object *schema.Object) {
-	if r.batches.bytes -= b.bytes; object != nil {
+	r.batches.bytes -= b.bytes
+	if object != nil {
 		r.Propose(&schema.Command{Op: &schema.Command_AddBatch{AddBatch: &schema.AddBatch{Job: b.job.ID(), Object: object}}}, nil)
 	}
 	now, offset := r.config.Uptime(), uint32(0)

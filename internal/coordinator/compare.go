@@ -17,7 +17,8 @@ func (r *reign) compareStates() {
 	if len(r.members) < 2 || last.underWay || last.index == applied {
 		return
 	}
-	if last.round++; last.index == 0 {
+	last.round++
+	if last.index == 0 {
 		last.round = applied // so that leaders who last a short time do not all sample the same records
 	}
 	last.underWay = true

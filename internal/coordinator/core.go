@@ -112,7 +112,8 @@ func NewCore(config CoreConfig) *Core {
 }
 
 func (c *Core) setLedger(l *ledger.Ledger) {
-	if c.ledger = l; c.config.Aside != nil {
+	c.ledger = l
+	if c.config.Aside != nil {
 		l.SetAside(c.config.Aside)
 	}
 }
@@ -233,7 +234,8 @@ func (c *Core) beginReign() {
 
 // Tick lets time pass.
 func (c *Core) Tick() {
-	if c.ticks++; c.ticks%memberTicks == 0 {
+	c.ticks++
+	if c.ticks%memberTicks == 0 {
 		if members := memberAddresses(c.log.Status()); !slices.Equal(members, c.members) {
 			c.members = members
 			for _, l := range c.links {

@@ -41,7 +41,8 @@ func (r *sealing) foldingChores(s *sealer) (chores []*Chore) {
 func shareOut(plans []ledger.Plan) (tasks [][]ledger.Plan) {
 	first, blocks := 0, 0
 	for i, plan := range plans {
-		if blocks += len(plan.Pieces); blocks >= taskBlocks || i == len(plans)-1 {
+		blocks += len(plan.Pieces)
+		if blocks >= taskBlocks || i == len(plans)-1 {
 			tasks, first, blocks = append(tasks, plans[first:i+1]), i+1, 0
 		}
 	}
@@ -111,7 +112,8 @@ func (r *sealing) mergesOf(j *ledger.Job, overturns uint64, plans []ledger.Plan,
 			continue
 		}
 		merge := &schema.Merge{Subtree: subtreeOf(plans[i].Span), LoggedBytes: made.LoggedBytes}
-		if merge.Subtree.Object = made.Object; r.witnessed() {
+		merge.Subtree.Object = made.Object
+		if r.witnessed() {
 			merge.Subtree.Hash, merge.Witness = made.Hash[:], made.Witness
 		}
 		merges.Merges = append(merges.Merges, merge)

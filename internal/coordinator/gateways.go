@@ -89,7 +89,8 @@ func (c *Coordinator) receive(link *Link, frame *wire.FromGateway, findings []fi
 
 func (c *Coordinator) offer(link *Link, part *wire.FromGateway, findings []finding) (taken bool) {
 	c.locked(func() {
-		if taken = !c.holdsBack(link); taken {
+		taken = !c.holdsBack(link)
+		if taken {
 			c.core.receive(link, part, findings)
 		}
 	})
@@ -134,7 +135,8 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 		// A gateway that stops reading would make its frames pile up.
 		stuck := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
 		err = conn.Write(context.Background(), websocket.MessageBinary, data)
-		if stuck.Stop(); err != nil {
+		stuck.Stop()
+		if err != nil {
 			return err
 		}
 	}

@@ -51,7 +51,8 @@ type inflow struct {
 func (f *inflow) review(now time.Duration) {
 	if passed := now - f.since; passed >= time.Second {
 		level := uint8(bits.Len(uint(float64(f.shards) / passed.Seconds() / fastInflow)))
-		if *f = (inflow{since: now}); level > 0 {
+		*f = inflow{since: now}
+		if level > 0 {
 			f.groupLevel = min(max(level, leastGroupLevel), mostGroupLevel)
 		}
 	}
@@ -68,7 +69,8 @@ type gathering struct {
 // reviewFetching comes before each held value is reviewed. It reports whether all must be scheduled afresh.
 func (r *valueFetcher) reviewFetching(now time.Duration) (regroup bool) {
 	f, level := &r.fetching, r.fetching.inflow.groupLevel
-	if f.inflow.review(now); r.regrouped || f.inflow.groupLevel != level {
+	f.inflow.review(now)
+	if r.regrouped || f.inflow.groupLevel != level {
 		regroup, f.waiting, f.due = true, map[place][]*heldValue{}, nil
 	}
 	f.claimedBytes, r.regrouped = 0, false
@@ -108,7 +110,8 @@ func (r *valueFetcher) schedule(v *heldValue) {
 // isDue has the value wait if it is not. Where no block is worth waiting at, the next review tries again.
 func (r *valueFetcher) isDue(v *heldValue) bool {
 	s := r.sealerOf[v.vote.Job]
-	if v.scheduled = v == r.bestCopy(v.place()) && v.job.Open() && (s == nil || s.room < used || v.span().End() <= s.decidedTo); !v.scheduled {
+	v.scheduled = v == r.bestCopy(v.place()) && v.job.Open() && (s == nil || s.room < used || v.span().End() <= s.decidedTo)
+	if !v.scheduled {
 		return false
 	}
 	group := r.groupOf(v)
@@ -176,7 +179,8 @@ func (r *valueFetcher) gatherAround(now time.Duration, v *heldValue) *gathering 
 			}
 			others, bytes = append(others, other), bytes+other.vote.ValueBytes
 		}
-		if g.span = parent; sibling.Start == parent.Start {
+		g.span = parent
+		if sibling.Start == parent.Start {
 			g.values, others = others, g.values
 		}
 		g.values = append(g.values, others...)

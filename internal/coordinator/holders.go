@@ -175,7 +175,8 @@ func (r *valueFetcher) letGo(v *heldValue, outcome wire.Ack_Outcome) {
 	}
 	r.park(v)
 	h.values, h.bytes = without(h.values, v), h.bytes-v.vote.ValueBytes
-	if copies[v.place()] = without(copies[v.place()], v); len(copies[v.place()]) == 0 {
+	copies[v.place()] = without(copies[v.place()], v)
+	if len(copies[v.place()]) == 0 {
 		delete(copies, v.place())
 	}
 	v.promised = false

@@ -92,7 +92,8 @@ func (r *keeperPool) reviewKeepers() {
 	for _, greeting := range r.added.up(r.config.Date()) {
 		cores += greeting.Cores
 	}
-	if r.keepers.cores = cores; cores > 0 {
+	r.keepers.cores = cores
+	if cores > 0 {
 		r.dispatcher.SetKeeperBytesPerSecond(float64(cores) * bytesPerCoreSecond)
 	}
 }
@@ -103,7 +104,8 @@ func (r *keeperPool) panel(task *keeper.Task) keeper.Panel {
 	names, voters := []string{status.Name}, 1
 	for _, m := range status.Members {
 		if m.Voter && m.Name != status.Name {
-			if voters++; m.Reachable && m.Version >= ledger.WitnessVersion {
+			voters++
+			if m.Reachable && m.Version >= ledger.WitnessVersion {
 				names = append(names, m.Name)
 			}
 		}

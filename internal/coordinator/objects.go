@@ -95,7 +95,8 @@ func (r *keeperPool) takePermit() permit {
 // It reports whether the objects can still be taken as safe. They cannot if the members
 // have changed: a disk that had them may have been emptied, and have caught up without them.
 func (r *keeperPool) returnPermit(p permit) (safe bool) {
-	if r.stamps.inUse[p.stamp]--; r.stamps.inUse[p.stamp] == 0 {
+	r.stamps.inUse[p.stamp]--
+	if r.stamps.inUse[p.stamp] == 0 {
 		delete(r.stamps.inUse, p.stamp)
 	}
 	return slices.Equal(p.disks, DiskIDs(r.log.Status()))
@@ -124,7 +125,8 @@ func (r *keeperPool) raiseFloor(now time.Duration) {
 	if now < s.due {
 		return
 	}
-	if s.due = now + floorInterval; s.used {
+	s.due = now + floorInterval
+	if s.used {
 		s.current, s.used = s.current+1, false
 	}
 	if floor := slices.Min(append(slices.Collect(maps.Keys(s.inUse)), s.current)); floor > s.proposed {

@@ -90,7 +90,8 @@ func (r *reign) tick() {
 
 // noteReport takes a frame from a gateway that has yet to end its report.
 func (r *reign) noteReport(l *Link, frame *wire.FromGateway) {
-	if l.reported = frame.Reported; len(frame.Events) > 0 {
+	l.reported = frame.Reported
+	if len(frame.Events) > 0 {
 		r.lastReport = r.config.Uptime()
 	}
 	if !r.started && !slices.ContainsFunc(r.links, func(l *Link) bool { return !l.reported }) {
@@ -193,7 +194,8 @@ func (r *reign) handle(l *Link, event *wire.Event, findings []finding) {
 func (r *reign) hear(s *session, event *wire.Event, findings []finding) {
 	now := r.config.Uptime()
 	for i, answer := range event.Answers {
-		if r.takeAnswer(now, s, answer, findings[i]); s.ended {
+		r.takeAnswer(now, s, answer, findings[i])
+		if s.ended {
 			return
 		}
 	}

@@ -128,7 +128,8 @@ func (r *sealing) step(s *sealer, product keeper.Product, plans []ledger.Plan, p
 	overturns := s.job.Overturns()
 	s.underWay++
 	return r.newChore(s.job, product, keeper.Stored(plans), func(agreed []keeper.Agreed) {
-		if s.underWay--; s.job.Running() { // otherwise its values may have gone with it
+		s.underWay--
+		if s.job.Running() { // otherwise its values may have gone with it
 			propose(agreed)
 			r.mend(s, overturns, plans, agreed)
 		}
@@ -175,7 +176,8 @@ func (r *sealing) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed 
 	for pieces := range slices.Chunk(lost, lostPerEntry) {
 		s.underWay++
 		r.Propose(&schema.Command{Op: &schema.Command_Lose{Lose: &schema.Lose{Job: j.ID(), Pieces: pieces}}}, func(outcome ledger.Outcome) {
-			if s.underWay--; outcome.Err != nil {
+			s.underWay--
+			if outcome.Err != nil {
 				return // a leader that has been deposed unawares looks for values that the others have rightly deleted
 			}
 			r.config.Logger.Error("a value is lost, so it is made again", "job", ledger.JobName(j.ID()), "error", damage)
@@ -188,7 +190,8 @@ func (r *sealing) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed 
 
 func nameOfLost(piece ledger.Piece) *schema.Subtree {
 	lost := subtreeOf(piece.Span)
-	if lost.Object = piece.Object; piece.Object == nil {
+	lost.Object = piece.Object
+	if piece.Object == nil {
 		lost.Hash = piece.Hash[:]
 	}
 	return lost

@@ -105,7 +105,8 @@ func (s *stepper) next() {
 		return
 	}
 	step := s.queue[0]
-	if s.queue = slices.Delete(s.queue, 0, 1); len(s.queue) > 0 {
+	s.queue = slices.Delete(s.queue, 0, 1)
+	if len(s.queue) > 0 {
 		s.signal()
 	}
 	s.mu.Unlock()

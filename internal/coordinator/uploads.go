@@ -42,7 +42,8 @@ func (h *holder) sending() *heldValue {
 // askFor has a value sent after those that its holder has been asked for already.
 func (r *valueFetcher) askFor(now time.Duration, v *heldValue) {
 	h := v.holder
-	if h.asked = append(h.asked, v); len(h.asked) == 1 {
+	h.asked = append(h.asked, v)
+	if len(h.asked) == 1 {
 		h.busySince, h.began = now, now
 		r.askForWindow(now, h)
 	}
@@ -52,7 +53,8 @@ func (r *valueFetcher) askFor(now time.Duration, v *heldValue) {
 func (r *valueFetcher) stopAsking(v *heldValue) {
 	h := v.holder
 	wasSending := h.sending() == v
-	if h.asked = without(h.asked, v); wasSending {
+	h.asked = without(h.asked, v)
+	if wasSending {
 		h.began = r.config.Uptime()
 		r.askForWindow(h.began, h)
 	}

@@ -28,7 +28,8 @@ func (c *Coordinator) Walk(next func(*ledger.Ledger, *dispatch.Dispatcher) (more
 			return nil
 		})
 		c.mu.Unlock()
-		if c.walking.Unlock(); err != nil {
+		c.walking.Unlock()
+		if err != nil {
 			return err
 		}
 	}

@@ -96,7 +96,8 @@ func (g *Gateway) endDownload(s *session, files *listing) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s.downloads--
-	if files.downloads[s]--; files.downloads[s] == 0 {
+	files.downloads[s]--
+	if files.downloads[s] == 0 {
 		delete(files.downloads, s)
 	}
 }

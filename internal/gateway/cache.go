@@ -179,7 +179,8 @@ func (c *cache) remove(hash contract.Hash) {
 func (c *cache) evict() {
 	for next := c.byUse.Front(); next != nil && c.bytes > c.maxBytes; {
 		hash := next.Value.(contract.Hash)
-		if next = next.Next(); c.entries[hash].filling == nil {
+		next = next.Next()
+		if c.entries[hash].filling == nil {
 			c.remove(hash)
 		}
 	}

@@ -64,7 +64,8 @@ func (g *Gateway) holdListing(c *contract.Contract, secret wire.CacheSecret) *li
 }
 
 func (g *Gateway) dropListing(l *listing) {
-	if l.jobs--; l.jobs == 0 {
+	l.jobs--
+	if l.jobs == 0 {
 		l.drop()
 		delete(g.listings, l.key)
 	}
@@ -105,7 +106,8 @@ func (g *Gateway) listChunks(ctx context.Context, l *listing, c *contract.Contra
 
 // find returns the file with a name. If there is none, sure says whether there may yet be.
 func (l *listing) find(name wire.CacheName) (hash contract.Hash, found, sure bool) {
-	if hash, found = l.named[name]; found {
+	hash, found = l.named[name]
+	if found {
 		return hash, true, true
 	}
 	select {

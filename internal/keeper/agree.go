@@ -83,7 +83,8 @@ func Agree(task *Task, panel Panel, ask Ask) (v Verdict) {
 				answered = append(answered, run{pair[i], outcomes})
 			}
 		}
-		if runs = append(runs, answered...); len(answered) == len(pair) {
+		runs = append(runs, answered...)
+		if len(answered) == len(pair) {
 			v.Plans, agreed = compare(answered[0], answered[len(answered)-1])
 			round++
 		}

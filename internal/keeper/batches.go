@@ -49,7 +49,8 @@ func (k Keeper) fetchBatched(plans []Plan, from int) {
 	parts, partOf := joinFetches(fetches)
 	found := k.Objects.ReadParts(parts)
 	for i, f := range fetches {
-		if *f.into = []byte{}; found[partOf[i]] != nil {
+		*f.into = []byte{}
+		if found[partOf[i]] != nil {
 			*f.into = found[partOf[i]][uint64(f.piece.Offset)-parts[partOf[i]].Range.Offset:][:f.piece.Length]
 		}
 	}
@@ -78,7 +79,8 @@ func (k Keeper) readBatched(plan Plan, at int, use func(value []byte) error) err
 		k.fetchBatched([]Plan{plan}, at)
 	}
 	value := plan.fetched[at]
-	if plan.fetched[at] = nil; contract.HashOf(value) == plan.Pieces[at].Hash {
+	plan.fetched[at] = nil
+	if contract.HashOf(value) == plan.Pieces[at].Hash {
 		return use(value)
 	}
 	err := k.Read(plan.Pieces[at], use)

@@ -121,7 +121,8 @@ func (k Keeper) carryOut(task *Task, plan Plan, o *Outcome) (valueBytes int) {
 	if lost, several := errors.AsType[alsoLost](err); several {
 		o.AlsoLost = lost.after
 	}
-	if valueBytes = len(o.Value); task.WordOnly {
+	valueBytes = len(o.Value)
+	if task.WordOnly {
 		o.Value = nil
 	}
 	return valueBytes

@@ -28,7 +28,8 @@ func (s *Store) ReadParts(ctx context.Context, parts []Part) [][]byte {
 		var theirs [][]byte
 		asking, stop := context.WithTimeout(ctx, transferPatience)
 		err := s.client.Call(asking, other.Address+PathPrefix+partsName, lacking, &theirs)
-		if stop(); err == nil && len(theirs) == len(places) {
+		stop()
+		if err == nil && len(theirs) == len(places) {
 			for i, place := range places {
 				found[place] = theirs[i]
 			}

@@ -66,7 +66,8 @@ func (s *Store) gatherReports(ctx context.Context) {
 			report, err := s.reportOf(ctx, member)
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			if s.reports[member.Name] = report; err != nil {
+			s.reports[member.Name] = report
+			if err != nil {
 				delete(s.reports, member.Name)
 			}
 		})

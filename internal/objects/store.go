@@ -301,7 +301,8 @@ func (s *Store) readHome(ctx context.Context, name Name, part Range) ([]byte, er
 func (s *Store) setDamaged(name Name, damaged bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if delete(s.damaged, name); damaged {
+	delete(s.damaged, name)
+	if damaged {
 		s.damaged.add(name)
 	}
 }

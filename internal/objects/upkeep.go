@@ -105,7 +105,8 @@ func (m *mender) round(ctx context.Context) {
 		if err != nil || m.surveyFailed { // a listing that works says nothing of a write that did not
 			m.noteTrouble(err)
 		}
-		if m.surveyFailed = err != nil; m.surveyFailed {
+		m.surveyFailed = err != nil
+		if m.surveyFailed {
 			return
 		}
 		m.surveyed, m.epoch = time.Now(), epoch

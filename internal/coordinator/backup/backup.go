@@ -28,7 +28,8 @@ func Write(ctx context.Context, c *coordinator.Coordinator, w io.Writer) error {
 	defer pin.Release()
 	var names []objects.Name
 	err := c.Replica().Backup(ctx, prefacedWriter{w, sync.OnceValue(func() (err error) {
-		if names = pin.Names(); len(names) > 0 {
+		names = pin.Names()
+		if len(names) > 0 {
 			_, err = io.WriteString(w, backupLine)
 		}
 		return err

@@ -39,7 +39,8 @@ func (s Store) PutBlob(ctx context.Context, holder string, r io.Reader) (hash co
 		if err != nil {
 			return hash, 0, err
 		}
-		if ended = len(data) == 0; !ended {
+		ended = len(data) == 0
+		if !ended {
 			hasher.Write(data)
 			blob.Size += uint64(len(data))
 			_ = pack.ReadChunk(bytes.NewReader(data), len(data)) // the bytes are all there

@@ -52,7 +52,8 @@ func (book *valueBook) loadBatch(key []byte, batch *schema.Batch) error {
 // countInBatch notes that one more answer has its value in a batch, or with a sign of -1 one fewer.
 func (book *valueBook) countInBatch(j *Job, id uint64, sign int32) {
 	batch := book.batchOf(j, id)
-	if batch.Values += uint32(sign); batch.Values == 0 {
+	batch.Values += uint32(sign)
+	if batch.Values == 0 {
 		book.dropBatch(j.ValueSerial(), id)
 	} else if book.unsaved.lastBatch != batch { // votes come in their batches' order
 		book.unsaved.lastBatch = batch
@@ -63,7 +64,8 @@ func (book *valueBook) countInBatch(j *Job, id uint64, sign int32) {
 func (book *valueBook) dropBatch(serial, id uint64) {
 	book.releaseObject(book.batches[serial][id].Object)
 	book.save(batchKey(serial, id), nil)
-	if delete(book.batches[serial], id); len(book.batches[serial]) == 0 {
+	delete(book.batches[serial], id)
+	if len(book.batches[serial]) == 0 {
 		delete(book.batches, serial)
 	}
 }

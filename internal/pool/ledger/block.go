@@ -125,7 +125,8 @@ func (b *block) fill(r *schema.PageBlock) {
 // extend adds an item to a list, and returns it. It takes one that an earlier use has left past the list's end, if it can.
 func extend[T any](list *[]*T) *T {
 	at := len(*list)
-	if *list = slices.Grow(*list, 1)[:at+1]; (*list)[at] == nil {
+	*list = slices.Grow(*list, 1)[:at+1]
+	if (*list)[at] == nil {
 		(*list)[at] = new(T)
 	}
 	return (*list)[at]

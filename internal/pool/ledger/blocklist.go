@@ -28,7 +28,8 @@ func (l blockList) search(page, span reduce.Block) (b *block, at int, free bool)
 		from, to = 0, len(spans)
 	}
 	at, found := slices.BinarySearch(spans[from:to], pack(span))
-	if at += from; found {
+	at += from
+	if found {
 		return l.blocks[at], at, false
 	}
 	clearBefore := at == 0 || spans[at-1].unpack().End() <= span.Start

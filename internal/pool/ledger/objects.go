@@ -65,7 +65,8 @@ func (book *fileBook) holdObject(object *schema.Object) {
 func (book *fileBook) releaseObject(object *schema.Object) { book.releaseName(NameOf(object), 1) }
 
 func (book *fileBook) releaseName(name ObjectName, references int) {
-	if book.objects[name] -= references; book.objects[name] == 0 {
+	book.objects[name] -= references
+	if book.objects[name] == 0 {
 		delete(book.objects, name)
 		delete(book.spared, name)
 		book.outcome.Objects = append(book.outcome.Objects, name)

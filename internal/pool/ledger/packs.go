@@ -169,11 +169,13 @@ func (book *fileBook) indexPack(pack *schema.Pack) {
 func (book *fileBook) dropPack(pack *schema.Pack) {
 	s := book.shelves[pack.Analyst]
 	for p := range placesIn(pack) {
-		if s.places[p.Hash()] = slices.DeleteFunc(s.places[p.Hash()], func(other Place) bool { return other == p }); len(s.places[p.Hash()]) == 0 {
+		s.places[p.Hash()] = slices.DeleteFunc(s.places[p.Hash()], func(other Place) bool { return other == p })
+		if len(s.places[p.Hash()]) == 0 {
 			delete(s.places, p.Hash())
 		}
 	}
-	if s.bytes -= chargeFor(pack); len(s.places) == 0 {
+	s.bytes -= chargeFor(pack)
+	if len(s.places) == 0 {
 		delete(book.shelves, pack.Analyst)
 	}
 	book.save(numberKey(packKind, pack.Id), nil)

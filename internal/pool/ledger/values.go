@@ -151,7 +151,8 @@ func (book *valueBook) dropValue(j *Job, b *block, answer *Answer) {
 		return
 	case answer.Object != nil:
 		name := NameOf(answer.Object)
-		if j.values[name]--; j.values[name] == 0 {
+		j.values[name]--
+		if j.values[name] == 0 {
 			delete(j.values, name)
 		}
 		j.objectBytes -= name.Size

@@ -30,7 +30,8 @@ func (l *layout) appendCanonical(out, data []byte) []byte {
 		if f == nil || f.floating {
 			continue
 		}
-		if out = binary.AppendUvarint(out, uint64(number)); f.message != nil {
+		out = binary.AppendUvarint(out, uint64(number))
+		if f.message != nil {
 			out = f.message.appendCanonical(out, value)
 		} else {
 			out = append(binary.AppendUvarint(out, uint64(len(value))), value...)

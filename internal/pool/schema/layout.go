@@ -66,7 +66,8 @@ func (l *layout) next(data []byte) (number protowire.Number, f *field, value, re
 	if size < 0 {
 		return 0, nil, nil, nil, protowire.ParseError(size)
 	}
-	if value = data[:size]; kind == protowire.BytesType {
+	value = data[:size]
+	if kind == protowire.BytesType {
 		value, _ = protowire.ConsumeBytes(value)
 	}
 	if int(number) < len(l.fields) {
