@@ -62,6 +62,9 @@ These are new and warm jobs of `tidelab bench quick --sums 10000 --agents 200`, 
 | As a map (commit c88e0bc) | 2.63, 2.53 | 4.4, 2.9 | 17,000 |
 | **With the vote** | 2.25, 2.12 | 1.3, 1.3 | 38,000 |
 
+That at first broke a pool on disks of 700 MiB. Short room sent small values through the log, which has each several times over and may take the reserve,
+and values of 56 kB filled all three disks in 20 s. Now a value of over 4 KiB stays with its voter once room is scarce, or a batch has found the disks full.
+
 Agents of 0.3.0 still keep such values back, so their jobs go the second way until they are upgraded.
 
 ## What it cost

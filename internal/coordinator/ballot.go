@@ -68,7 +68,7 @@ func (r *ballotBox) takeAnswer(now time.Duration, s *session, answer *wire.Answe
 	case answer.Value == nil && mostBytesOf(r.ledger.Job(vote.Job), answer) <= wire.LeastInlineBytes:
 		r.returnLease(now, s, block) // it should have come with its answer
 		return
-	case answer.Value == nil, !r.hasRoomFor(vote):
+	case answer.Value == nil, !r.hasRoomFor(vote, answer.Value):
 		vote.ValueLater, vote.ValueBytes = true, mostBytesOf(r.ledger.Job(vote.Job), answer)
 	case !found.valueMatchesHash:
 		r.refuse(s, wire.Refusal_REASON_UNPROVEN, unprovenMessage)

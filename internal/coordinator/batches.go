@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -14,7 +16,7 @@ import (
 // A value in the log is written at least twice by every coordinator, and is part of every snapshot.
 // That is the quickest way for a few, and ruinous for millions. So once a job has logged some, the
 // leader holds back each vote that brings a small value, until that is on a majority of disks in a
-// batch. Whatever goes wrong with a batch, its values go through the log after all.
+// batch. If a batch cannot be put, its values go through the log after all.
 
 // Batching has the limits for that.
 type Batching struct {
@@ -80,7 +82,7 @@ func (r *ballotBox) batchingChores() (chores []*Chore) {
 		case age < b.wait && b.bytes < batchBytes, small && age < min(smallWaits*b.wait, batchWait):
 			return false
 		case small || !b.job.Open():
-			r.castBatch(b, nil)
+			r.castBatch(b, nil, nil)
 		default:
 			chores = append(chores, r.batchingChore(b))
 		}
@@ -96,11 +98,13 @@ func (r *ballotBox) batchingChore(b *batch) *Chore {
 	for i, vote := range b.votes {
 		values[i] = vote.value
 	}
-	return r.newChore(b.job, keeper.Batch, []keeper.Plan{{Values: values}}, func(agreed []keeper.Agreed) { r.castBatch(b, agreed[0].Object) })
+	return r.newChore(b.job, keeper.Batch, []keeper.Plan{{Values: values}}, func(agreed []keeper.Agreed) {
+		r.castBatch(b, agreed[0].Object, agreed[0].Err())
+	})
 }
 
-// castBatch casts a batch's votes. Without an object, each brings its own value.
-func (r *ballotBox) castBatch(b *batch, object *schema.Object) {
+// castBatch casts a batch's votes. Without an object, each brings its own value, or leaves it with its voter if the disks were too full.
+func (r *ballotBox) castBatch(b *batch, object *schema.Object, err error) {
 	r.batches.bytes -= b.bytes
 	if object != nil {
 		r.Propose(&schema.Command{Op: &schema.Command_AddBatch{AddBatch: &schema.AddBatch{Job: b.job.ID(), Object: object}}}, nil)
@@ -110,6 +114,8 @@ func (r *ballotBox) castBatch(b *batch, object *schema.Object) {
 		if object != nil {
 			vote.Batch, vote.Offset, vote.Length = ledger.BatchID(object), offset, uint32(len(vote.value))
 			offset += vote.Length
+		} else if errors.Is(err, objects.ErrFull) && len(vote.value) >= fileBytes {
+			vote.ValueLater, vote.ValueBytes = true, uint64(len(vote.value))
 		} else {
 			r.logValue(vote.Vote, vote.value)
 		}

@@ -80,6 +80,28 @@ func TestValuesGoThroughTheLogWhileNoBatchCanBePut(t *testing.T) {
 	b.wantSealedRight()
 }
 
+func TestValuesThatAreWorthAFileStayOutOfTheLogWhileRoomIsShort(t *testing.T) {
+	t.Parallel()
+	for name, shorten := range map[string]func(*mapsRig){
+		"no batch fits":  func(m *mapsRig) { m.failPuts = objects.ErrFull },
+		"room is scarce": func(m *mapsRig) { m.diskBytes = 3 * m.job().StoredBytes() },
+	} {
+		b := batchRig{newMapsRig(t, 100, 1, 2, 3)}
+		b.inline, b.core.config.Batching, b.job().Order().MaxBlock = true, Batching{AfterBytes: 1}, 1
+		b.until("some were accepted", b.accepted(20))
+		shorten(b.mapsRig)
+		b.delays = func(*wire.Lease) bool { return true }
+		b.pass(2 * roomInterval)
+		before, runs := b.loggedValues(), b.job().Runs()
+		b.delays = holdBack(100)
+		if b.until("more were run", func() bool { return b.job().Runs() > runs+12 }); b.loggedValues() > before {
+			t.Errorf("%s: %d more values are in the log", name, b.loggedValues()-before)
+		}
+		b.failPuts, b.diskBytes = nil, 1<<40
+		b.mapsRig.wantSealedRight()
+	}
+}
+
 func TestAJobWhoseSmallValuesWillFitIsNotShortOfRoom(t *testing.T) {
 	t.Parallel()
 	for shards, bulky := range map[uint64]bool{200: false, 2000: true} {

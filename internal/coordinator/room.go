@@ -35,6 +35,8 @@ const (
 	scarceRatio, usedRatio = 0.5, 16
 	// From groupRatio on it stores a block only together with its sibling. Its groups double twice each time that the ratio does.
 	groupRatio = 2
+	// fileBytes is the least that a file takes of a disk.
+	fileBytes = 4 << 10
 	// crawlShards is how many shards a job runs at once when it has used its room.
 	crawlShards = 256
 	// roomInterval is how often the leader looks at the disks, and quotaInterval how often it adds up what analysts store.
@@ -133,10 +135,13 @@ func (r *sealing) restFits(j *ledger.Job) bool {
 	return !j.Bulky() && rest < 0.8*float64(r.rooms.RoomBytes)
 }
 
-// hasRoomFor reports whether a vote's value may be stored now. If not, its voter keeps it.
-func (r *sealing) hasRoomFor(vote *schema.Vote) bool {
+// hasRoomFor reports whether a value that has come with its vote may be stored now. If not, its voter keeps it.
+//
+// The log has a value several times over until the store is compacted, and may take the disks' reserve.
+// So once room is scarce, it gets no value that is worth a file.
+func (r *sealing) hasRoomFor(vote *schema.Vote, value []byte) bool {
 	s := r.sealerOf[vote.Job]
-	return s == nil || s.room < used || vote.Start < s.runsTo
+	return s == nil || s.room == ample || len(value) < fileBytes && (s.room < used || vote.Start < s.runsTo)
 }
 
 // noteStoring remembers how the last try to store or read one of a job's objects went.

@@ -33,6 +33,8 @@ type mapsRig struct {
 	failPuts              error
 	peakBytes             uint64
 
+	// inline has values come with their answers too.
+	inline   bool
 	sessions []uint64
 	held     map[uint64]map[wire.BlockKey]*keptAnswer
 	// lies reports whether a session gets a shard wrong, and delays whether it keeps a lease for later.
@@ -137,7 +139,9 @@ func (m *mapsRig) run(session uint64, lease *wire.Lease) {
 func (m *mapsRig) answerWith(session uint64, lease *wire.Lease, value []byte) {
 	hash := contract.HashOf(value)
 	held := &keptAnswer{&wire.Answer{Lease: lease, Hash: hash[:], ValueBytes: uint64(len(value))}, wire.Pack(value)}
-	m.held[session][lease.Block.Key()] = held
+	if m.held[session][lease.Block.Key()] = held; m.inline {
+		held.answer.Value = value
+	}
 	m.reply(session, held.answer)
 }
 
