@@ -33,3 +33,20 @@ func TestOneVoteThatIsCountedDifferentlyShowsInEveryLaterDigest(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoteThatOnlyMakesAJobBulkyIsInTheCheckpoint(t *testing.T) {
+	r := newRig(t, ledger.DefaultRules())
+	w := r.enrol("ann", "", true)
+	if err := r.submit(1); err != nil {
+		t.Fatal(err)
+	}
+	r.count(&schema.Vote{Worker: uint32(w.ID()), Job: r.job, Hash: testKernel[:], Value: &schema.Tail{}})
+	r.must(&schema.Command{Op: &schema.Command_Lose{Lose: &schema.Lose{Job: r.job, Pieces: []*schema.Subtree{{Hash: testKernel[:]}}}}})
+	r.reload()
+	r.count(&schema.Vote{Worker: uint32(w.ID()), Job: r.job, Hash: testKernel[:], ValueLater: true})
+	before := r.ledger.Digest(0)
+	r.reload()
+	if r.ledger.Digest(0) != before {
+		t.Error("a coordinator that has restarted differs from the others")
+	}
+}

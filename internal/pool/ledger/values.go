@@ -107,6 +107,7 @@ func (book *valueBook) lacksValue(v *schema.Vote) bool {
 
 // keepValue stores what a vote has brought for an answer that has no value yet.
 func (book *valueBook) keepValue(j *Job, answer *Answer, v *schema.Vote) {
+	book.saveJob(j)
 	var bytes uint64
 	switch {
 	case v.Value != nil:
@@ -127,7 +128,6 @@ func (book *valueBook) keepValue(j *Job, answer *Answer, v *schema.Vote) {
 	answer.Promised = false
 	j.record.ValueBytes += bytes
 	j.record.ValueShards += SpanOf(v).Size()
-	book.saveJob(j)
 }
 
 func tailBytes(tail *schema.Tail) uint64 {
