@@ -95,7 +95,7 @@ func (c *Client) Worker(ctx context.Context, id uint32) (Worker, error) {
 	return call[Worker](ctx, c, request{method: http.MethodGet, path: fmt.Sprintf("/workers/%d", id)})
 }
 
-// Ban shuts a worker out, and voids its votes in unsealed jobs.
+// Ban shuts a worker out, and voids its votes. Sealed jobs that rested on them are checked again.
 func (c *Client) Ban(ctx context.Context, id uint32) (Worker, error) {
 	return call[Worker](ctx, c, request{method: http.MethodPut, path: fmt.Sprintf("/workers/%d/ban", id)})
 }

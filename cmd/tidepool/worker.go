@@ -15,7 +15,7 @@ func newWorkerCommand() *cobra.Command {
 	return parentCommand("worker", "List, explain, ban and vouch for workers",
 		newWorkerListCommand(),
 		workerCommand("explain", "Say why a worker is trusted or caught", (*client.Client).Worker),
-		workerCommand("ban", "Shut a worker out, and void its votes in unsealed jobs", (*client.Client).Ban),
+		workerCommand("ban", "Shut a worker out, and void its votes", (*client.Client).Ban),
 		workerCommand("unban", "Let a banned worker back in", (*client.Client).Unban),
 		workerCommand("vouch", "Answer for a worker yourself, so that it settles disputes", (*client.Client).Vouch),
 		workerCommand("unvouch", "Make a worker an ordinary volunteer again", (*client.Client).Unvouch),
