@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -25,6 +26,24 @@ func TestCongestionLastsUntilProposalsEndEitherWay(t *testing.T) {
 		}
 		if end(); r.core.Congested() {
 			t.Fatal("still congested with nothing under way")
+		}
+	}
+}
+
+func TestOnlyAnOverloadedLeaderKeepsTheNextLeaseForTheAcknowledgement(t *testing.T) {
+	for spent, wantAtOnce := range map[time.Duration]bool{TickInterval / 2: true, TickInterval: false} {
+		r := newRig(t, 1000, 1)
+		r.join(1)
+		for range 20 {
+			r.core.Spent(0, spent)
+			r.tick()
+		}
+		r.reply(1, r.answer(r.inbox(1).Leases[0], 1))
+		atOnce := r.inbox(1)
+		r.tick()
+		later := r.inbox(1)
+		if len(later.Acks) != 1 || len(atOnce.Leases)+len(later.Leases) == 0 || len(atOnce.Leases) > 0 != wantAtOnce {
+			t.Errorf("with %v of each tick spent, the agent got %v at once, and then %v", spent, atOnce, later)
 		}
 	}
 }
