@@ -1,6 +1,6 @@
 # The cost of a vote
 
-This follows [the-leaders-lock](the-leaders-lock.md) and [short-shards](short-shards.md).
+This follows [the-leaders-lock](the-leaders-lock.md) and [short-shards](short-shards.md). [lighter-votes](lighter-votes.md) came after it.
 
 ## The problem
 

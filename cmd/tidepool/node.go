@@ -14,7 +14,7 @@ import (
 const defaultNodeConfig = "/etc/tidepool"
 
 // How much garbage may gather between collections. With 40,000 agents of several slots, this keeps a
-// coordinator under 3 GiB, and a gateway near 64 KiB a connection. See journal/the-cost-of-a-vote.md.
+// coordinator near 3 GiB, and a gateway near 64 KiB a connection. See journal/lighter-votes.md.
 var (
 	coordinatorGarbage = heap.Allowance{LeastBytes: 256 << 20, MostBytes: 1024 << 20, LeastPercent: 25}
 	gatewayGarbage     = heap.Allowance{LeastBytes: 64 << 20, MostBytes: 512 << 20, LeastPercent: 50}
