@@ -20,7 +20,7 @@ A new pool's leader is the harder case. When it is overloaded, answers wait in t
 | A block in 256 bytes, not 576 (8fc113c) | 25.7 and 27.5 | Chosen, for its memory alone |
 | An overloaded leader sends an agent's next lease with its acknowledgement, and not before (3ad575e) | 18.4 and 16.4, in a warm pool | Chosen. It also saves the gateway a write. The simulated stretch of an overloaded pool was the same. |
 | It takes the first candidate of each draw (3ad575e) | 15.3 and 12.4, without ticks | Removed (550c160). More leases had to be moved: a warm job took 3.3 runs a shard for 2.85, and was no sooner done. |
-| It ranks candidates by two numbers that each agent keeps (2bc0c08) | 28.4 and 23.0 | Chosen, at 2 to 3% more runs. All draws have since come to forecast in that way. |
+| It ranks candidates by two numbers that each agent keeps (2bc0c08) | 28.4 and 23.0 | Chosen, at 2 to 3% more runs. All draws have since come to forecast in that way (1e1186b). |
 | One way to prefetch for all batches, in 130 fewer lines (a4e7753, c3895e5) | 17.3 and 16.8 | Chosen |
 | No prefetching for draws (a4e7753) | 16.3 and 21.2. Once draws read no leases, 17.1 and 19.0. | Put back (c3895e5) |
 | No prefetching for the straggler check (a4e7753) | Nothing flat out. But on a real `field` leader, finding the tasks' agents took a ninth of the lock's time. | Put back (1b15d22). Ticks in `BenchmarkLeader` went from 9.8 to 8.6. |
@@ -38,13 +38,13 @@ The cost was in writing blocks many times, so the format stays as it was.
 |---|---|
 | A page is written whole only when its patches have outgrown it (8bb91a0) | It had been written after every 64 patches, and after any change once it was done. A vote in a page that was done now writes under 1 KB, not 70. Not timed apart. |
 | Pebble's fastest compression (017ab52) | Three coordinators of one small pool had a setting each. Their stores took 46 MB with none, 34 with this, and 33 with Zstandard. |
-| A page is written whole when seven eighths of it are settled, and not when all is (68f47fc) | A few slow blocks had kept three copies of all the others in the store. What a snapshot would carry at the peak of a cold `field` job fell from 568 MB to SNAP. |
+| A page is written whole when seven eighths of it are settled, and not when all is (68f47fc) | A few slow blocks had kept three copies of all the others in the store. What a snapshot would carry at the peak of a cold `field` job fell from 568 MB to 514. In the simulator, three quarters or five eighths left the peak as it was, and more behind after the seal. |
 | A checkpoint's keys come in order (3afb159) | Putting them in Pebble's table had taken 2.3 µs a vote, on every coordinator. Not timed apart. |
 
 ## Memory
 
 Garbage could come to twice the live heap. But a collection costs only in proportion to what holds pointers, and the votes of pages that are done hold none.
-So it now goes by that part, up to 1 GiB (8701745). With the smaller blocks, a follower's peak in a cold `field` job was 2.1 GiB, where it had been 3 to 4, and it fell to 1.2 GiB at the seal.
+So it now goes by that part, up to 1 GiB (8701745). With the smaller blocks, a follower's peak in a cold `field` job was 2.1 GiB, and it fell to 1.2 GiB at the seal. In an earlier run, which had faults, followers reached 3 to 4 GiB. The two changes were not measured apart.
 
 ## The gateway
 
@@ -55,7 +55,40 @@ Half of a gateway's time goes on writing to agents: at the pace of `field`, 3.7 
   On cores that were never idle the gain was 3%.
 - **Frames of over 256 KiB are gone** (2f805f0). Only version 1 of the rules asked for them. With them went 300 lines that shared out memory among slow senders.
 
-FINAL
+## On separate machines
+
+`tidelab bench votes --agents 40000 --slots 2,4,4,8 --sums 682 --shards 1000000` ran once for each build, on one cluster and with the same machine leading: three coordinators of 8 cores, four gateways of 4, and the fleet 50 ms away.
+The figures are for the middle 70% of the votes. Neither job was replayed. The later build has other changes of that hour too.
+
+| | Before (3617d26) | After (1b15d22) | Target |
+|---|---|---|---|
+| Votes a second | 30,500 | **43,900** | 130,000 |
+| The leader's lock, for each vote | 30 µs | **21 µs** | 7 |
+| Its CPU in all | 71 µs | **58 µs** | 35 |
+| A follower's | 18 and 21 µs | 21 and 23 µs | |
+| A gateway's | 87 to 115 µs | **62 to 79 µs** | 60 |
+| A gateway's writes | 1.6 | 1.2 | |
+| The leader's memory | 3.4 GiB | 2.6 GiB | |
+| A follower's | 2.3 GiB | 1.4 GiB | |
+| `status` at p99 | 174 ms | 296 ms | |
+
+The earlier entry's 49,000 was for `brisk` in single shards, on other machines, so it cannot be set beside these. On a third cluster, a build from half-way made 31,700.
+Followers spend a little more, since they now collect more often, and compress. We did not find why `status` was slower: it took 102 ms on that third cluster, and 33 to 60 ms there during `brisk`.
+
+Two cold `field` jobs ran at full size, one for each of the last two builds. In the second, a follower was killed in mid-job, and started again 60 s later.
+
+| | Measured | Target |
+|---|---|---|
+| That follower was ready again after | 12.4 s, from the log. It had taken 32 s. | 30 s |
+| Bytes that all coordinators wrote | 15.7 and 15.9 GB. They had written 19.1. | half of release 0.3.0's |
+| What a snapshot would carry, at the highest of samples 10 s apart | 514 MB, and 370 at the seal | 500 MB |
+| The store's folder at its peak | 466 MiB. It had been 700. | |
+| The leader's memory at its peak | 3.4 GiB | |
+
+Release 0.3.0 was not run at that size. It writes each of the 4.6 GB of values twice on all three coordinators, and with the votes that should come to 35 GB or more, of which 15.9 is 45%.
+At an eighth of the size, on one machine, it wrote 5.75 GB and this build 3.32, which is 58%. The costs that go by time, such as syncs, weigh more there.
+
+A sealed job's votes stay in the store for rechecks. So a later job's snapshot has those 370 MB besides its own, and misses the target by far. Compressing the snapshot would be the next step.
 
 ## Wrong guesses
 
