@@ -103,7 +103,7 @@ var towns = flag.Int("towns", 0, "how many to make up for the choice of cells; e
 
 func TestTheCellsThatATownChoosesGiveTheLossesOfItsOwn(t *testing.T) {
 	for seed := range uint64(*towns) {
-		path, err := madeup.New(101+seed, 240).Write(t.TempDir())
+		path, err := madeup.New(301+seed, 240).Write(t.TempDir())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -116,13 +116,13 @@ type chooser struct {
 	laying sync.Mutex // a layout of a county takes a gigabyte
 }
 
-// closeEnough holds every patch of land to the limit of the mean, if the floods meet an opening.
+// closeEnough holds every patch of land to the limit of the mean, if the floods top a levee late or meet an opening.
 func (c *chooser) closeEnough(choice Choice) bool {
 	truth, _ := c.truth() // which the choice was made from
 	if choice.Error > mostError || choice.WorstError > mostWorstError {
 		return false
 	}
-	return choice.WorstError <= mostError || !truth.floodsOpening(choice.Size)
+	return choice.WorstError <= mostError || !truth.jumps() && !truth.floodsOpening(choice.Size)
 }
 
 func (c *chooser) coarse(size int) *sim.Site {

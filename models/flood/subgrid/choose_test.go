@@ -26,7 +26,7 @@ func plain(bank func(x, y float64) bool) sim.Site {
 
 // chosenSize makes the floods up. Those of larger cells are right but for a hamlet
 // of 5 × 5, which is too small a part of the land to show in the mean.
-func chosenSize(t *testing.T, site sim.Site, hamletError float64) int {
+func chosenSize(t *testing.T, site sim.Site, hamletError float64, behindLevee ...int) int {
 	t.Helper()
 	choice, err := Choose(t.Context(), site, 0, func(_ context.Context, _ string, site *sim.Site, pilots sim.Pilots) (depths [][]float64, _ error) {
 		for _, pilot := range pilots {
@@ -35,6 +35,11 @@ func chosenSize(t *testing.T, site sim.Site, hamletError float64) int {
 				flood[cell] = 0.25 * math.Log(pilot.Period)
 				if site.River.Terrain.Subgrid.Size > 0 && cell/plainSide/5 == 8 && cell%plainSide/5 == 20 {
 					flood[cell] += 0.25 * hamletError
+				}
+			}
+			for _, row := range behindLevee { // which only the rarest tops
+				if pilot.Period < 100 {
+					clear(flood[row*plainSide:][:plainSide])
 				}
 			}
 			depths = append(depths, flood)
@@ -52,6 +57,13 @@ func TestLargerCellsAreRefusedIfOneHamletIsWrong(t *testing.T) {
 		if size := chosenSize(t, plain(func(_, _ float64) bool { return false }), hamletError); size != want {
 			t.Errorf("with an error of %v in the hamlet, the size is %d, want %d", hamletError, size, want)
 		}
+	}
+}
+
+func TestALeveeThatIsToppedLateLeavesNoHamletMoreErrorThanTheMean(t *testing.T) {
+	site := plain(func(_, _ float64) bool { return false })
+	if off, near := chosenSize(t, site, 0.05, 0, 1), chosenSize(t, site, 0.01, 0, 1); off != 1 || near != 6 {
+		t.Errorf("the sizes are %d and %d, want 1 and 6", off, near)
 	}
 }
 

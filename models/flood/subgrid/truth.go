@@ -143,6 +143,27 @@ func (t *truth) worst(depths [][]float64) (share float64) {
 	return share
 }
 
+// jumps reports whether much land fills up between the two rarest floods, as it does once a levee is topped.
+// The 100-year flood may then find it half full, where a millimetre in the river is worth centimetres.
+func (t *truth) jumps() bool {
+	const faster, much = 2, 0.02
+	before, after := t.depths[pilots-2], t.depths[pilots-1]
+	var usual, wet, all, sudden float64
+	for probe, depth := range before {
+		if depth > 0 {
+			usual, wet = usual+after[probe]-depth, wet+1
+		}
+	}
+	for probe, depth := range before {
+		rise := after[probe] - depth
+		all += rise
+		if float64(rise*wet) > float64(faster*usual) {
+			sudden += rise
+		}
+	}
+	return sudden > float64(much*all)
+}
+
 func (t *truth) levelError(depths [][]float64) float64 {
 	var squares, wet float64
 	for flood, row := range t.depths {
