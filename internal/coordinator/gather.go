@@ -25,8 +25,8 @@ const (
 	heldBytes = 512 << 20
 	// gatherBytes bounds the values of one gathering, which is one goroutine's work.
 	gatherBytes = 64 << 20
-	// fetchedBytes for each gateway, and as much again, bounds the packed values that are asked for and not yet stored.
-	fetchedBytes = 512 << 20
+	// fetchedBytes for each gateway bounds the packed values that are asked for and not yet stored. More would only make holders seem slow.
+	fetchedBytes = 256 << 20
 )
 
 // fetching has the held values that are on their way to the disks. Its lists may also have some that have since moved on.
@@ -136,7 +136,7 @@ func (r *valueFetcher) wake(at place) {
 
 // fetchDue goes on while there is room.
 func (r *valueFetcher) fetchDue(now time.Duration) {
-	f, most := &r.fetching, fetchedBytes*uint64(len(r.links)+1)
+	f, most := &r.fetching, fetchedBytes*uint64(len(r.links))
 	if !r.rooms.InBucket {
 		most = min(most, r.rooms.RoomBytes/spendShare)
 	}
@@ -156,10 +156,9 @@ func (r *valueFetcher) fetchDue(now time.Duration) {
 	}
 }
 
-// mayFetch leaves a holder that is behind to catch up first, so that it fills no room and keeps no neighbour waiting.
+// mayFetch leaves a holder that is stalled to catch up first, so that it fills no room and keeps no neighbour waiting.
 func (r *valueFetcher) mayFetch(now time.Duration, v *heldValue) bool {
-	h := v.holder
-	return v.gathering == nil && r.sessionOf(h.worker) != nil && (h.sending() == nil || now-h.busySince < shortPatience)
+	return v.gathering == nil && r.sessionOf(v.holder.worker) != nil && !v.holder.stalled(now)
 }
 
 // gatherAround returns the largest subtree around a value that can be fetched whole.

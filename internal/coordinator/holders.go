@@ -218,7 +218,7 @@ func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) 
 		h.heard = now
 	}
 	silence, took := now-h.heard, now-h.began
-	stalled := sending != nil && (silence > shortPatience || now-h.busySince > promisePatience)
+	stalled := h.stalled(now)
 	for _, v := range slices.Backward(h.values) {
 		switch {
 		case !v.job.Open(), !v.whole() && (silence > awayPatience || attached && silence > promisePatience):
@@ -240,6 +240,11 @@ func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) 
 			r.schedule(v)
 		}
 	}
+}
+
+// stalled reports whether the holder is silent when it should send, or has long been behind.
+func (h *holder) stalled(now time.Duration) bool {
+	return h.sending() != nil && (now-h.heard > shortPatience || now-h.busySince > promisePatience)
 }
 
 // holdsUp reports whether a job has little other use for the fleet than to run this holder's blocks again.

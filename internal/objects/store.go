@@ -331,6 +331,8 @@ func (s *Store) readOthers(ctx context.Context, name Name, part Range, homeErr e
 	var failures []error
 	if !lacks(homeErr) {
 		failures = append(failures, homeErr)
+	} else if len(s.Group().Members) == 0 {
+		failures = append(failures, errors.New("this server has yet to hear who the coordinators are"))
 	}
 	for _, source := range sources {
 		data, err := readPart(ctx, source, name, part)

@@ -282,3 +282,10 @@ func FuzzParseName(f *testing.F) {
 		}
 	})
 }
+
+func TestAServerThatKnowsNoCoordinatorsCallsNothingLost(t *testing.T) {
+	s := OpenRemote(func() Group { return Group{} }, nil, slog.New(slog.DiscardHandler))
+	if _, err := s.Get(t.Context(), NameOf(1, []byte("a value"))); err == nil || errors.Is(err, ErrNotFound) {
+		t.Errorf("got %v", err)
+	}
+}

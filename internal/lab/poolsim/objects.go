@@ -135,6 +135,9 @@ func (h *shelf) ReadParts(parts []objects.Part) [][]byte {
 // Get returns [objects.ErrNotFound] only if every coordinator says so.
 func (h *shelf) Get(name objects.Name) ([]byte, error) {
 	addresses, _ := h.seats()
+	if len(addresses) == 0 {
+		return nil, errBroken
+	}
 	failure := objects.ErrNotFound
 	for _, address := range addresses {
 		data, err := h.reach(address).read(name)
