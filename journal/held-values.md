@@ -38,12 +38,30 @@ The later one (commit 007ffad) was sealed, but not replayed.
 |---|---|---|
 | Coordinators and keepers | 3 × 8 and 6 × 4 cores | 3 × 8 and 3 × 8 cores |
 | Stretch | 5.58 | 4.38, of which 3.08 is runs |
-| Maps a second, at most | 900 | 1,600, which is all that the fleet offered |
+| Maps a second, at most | 900 | 1,600 |
 | The leader's lock | 93% | 42% |
 | Those servers' CPU for a map, votes included | 19 ms | 12.2 ms |
 | Written by each coordinator | 16.5 GB | 7.7 GB |
 
-To see how it scales, we held each server to two cores, cut blocks of one shard, and started and stopped three keepers in mid-job. Three coordinators took in 394 maps a second,
+## Why that is not yet the stretch of sums
+
+The same fleet with 682 sums took 2.67 on one machine, at 2.46 runs a shard. Simulated, four seeds of sums took 2.67 to 3.31, and two of maps 3.06 and 3.21. So the rest is the servers'.
+
+We had believed that the fleet offers 1,500 maps a second. That is its mean. A new pool's job decides 500 a second in its middle, and ends on confirmations alone, at 3,300.
+The pool took 1,600 for the whole last minute. We then tried three things, the first in the simulator and the others on half as many machines, for 90 s each.
+
+| Change | What it did |
+|---|---|
+| Budgeting 30 MB/s of values for a keeper's core, not 100, so that blocks grow sooner | Three seeds took 2.95 to 3.07, with a third fewer messages. The disks' peak rose from 0.4 to 2.1 GiB. Kept, though no whole job has run so on separate machines. |
+| Letting 2.5 GiB of values be on their way, not 1 (commit 22985b7) | 350 maps a second. The gateways were saturated, so the values only queued. Every holder then seemed slow, gatherings fell apart, and a third of a keeper's time went on lone values. |
+| 1 GiB again, and gathering from a holder that is busy unless it has stalled | 720 maps a second, with hardly a lone value. Kept. |
+
+In that last run the keepers were more than half idle, and the gateways' 8 cores were full, mostly in the kernel: a gateway sends each map on twice.
+That is 90 maps a second for a core, and the full run's 16 cores passed 100 each. So larger gateways are the next thing to try.
+
+## How it scales
+
+We held each server to two cores, cut blocks of one shard, and started and stopped three keepers in mid-job. Three coordinators took in 394 maps a second,
 six servers 789, and the three again 435. So twice the servers took 1.8 to 2.0 times as many. Alone, the busiest coordinator spent 3.9 ms on a map, where the leader of 0.3.0 had been measured at 8.4.
 
 The floor for a map is 4.2 ms on our own machine: two keepers each unpack it, hash it and add it. On these machines SHA-256 alone was 45% of an added keeper's time, adding 19%,
