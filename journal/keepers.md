@@ -92,3 +92,5 @@ Deleting needs no clock: the comment on package `objects` explains its stamps. `
 
 - Only coordinators' disks store values, so storing does not grow with added keepers.
 - Small values stay until their job ends, so `field` has 4 GiB of objects at its peak.
+- Each job of small values asks by itself whether its rest will fit, and a submission books no room for its result. So on disks of 700 MiB, two jobs were accepted that then waited for an operator to make room.
+- A job of maps ends faster than the servers can take it: see [held values](held-values.md#why-that-is-not-yet-the-stretch-of-sums).
