@@ -111,12 +111,13 @@ func (r *ballotBox) castBatch(b *batch, object *schema.Object, err error) {
 	}
 	now, offset := r.config.Uptime(), uint32(0)
 	for _, vote := range b.votes {
-		if object != nil {
+		switch {
+		case object != nil:
 			vote.Batch, vote.Offset, vote.Length = ledger.BatchID(object), offset, uint32(len(vote.value))
 			offset += vote.Length
-		} else if errors.Is(err, objects.ErrFull) && len(vote.value) >= fileBytes {
+		case errors.Is(err, objects.ErrFull) && len(vote.value) >= fileBytes:
 			vote.ValueLater, vote.ValueBytes = true, uint64(len(vote.value))
-		} else {
+		default:
 			r.logValue(vote.Vote, vote.value)
 		}
 		r.cast(now, vote.Vote)
