@@ -115,6 +115,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [flood-silent-losses](flood-silent-losses.md) | Which sound keys and files give a wrong loss together? |
 | | [flood-kernel-speed](flood-kernel-speed.md) | Where does the solver's time go? |
 | | [flood-vectors](flood-vectors.md) | How does one source in Go use vectors? |
+| | [flood-slow-waves](flood-slow-waves.md) | How does a steady flood take fewer steps to the same levels? |
 | | [flood-waits](flood-waits.md) | What does a study wait for between its jobs? |
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
 | | [maps-in-memory](maps-in-memory.md) | Why did a fleet that writes maps run out of memory? |

@@ -16,7 +16,7 @@ CPU-seconds on a quiet 32-core EPYC, old and new by turns, with the weirs' cost 
 | 3,000², 6 hours | 41.4, 40.9, 41.5 | 27.0, 27.8, 25.8 |
 | Rain on 1,000², 3 hours | 15.3, 16.2, 17.5 | 11.3, 11.9, 11.4 |
 
-Muncie fits the cache, so it only pays: for a face's width, the shaking, and the search for changes. I did not time bands and front surveys apart. By count, under rain, the surveyed blocks fell from 113 to 42 million, against 429 million stepped.
+Muncie fits the cache, so it only pays: for a face's width, the shaking, and the search for changes. [A later entry](flood-slow-waves.md#each-change-by-itself) times bands and front surveys apart. By count, under rain, the surveyed blocks fell from 113 to 42 million, against 429 million stepped.
 
 - A struct for each block's faces doubled the time. Go checks a computed pointer for nil, and a loop that can panic is slow. They are planes.
 - Eight steps without a look at the waves let a storm run at 2.3 times the stable step, and peak 1.1 m too high. A pass now shortens while the fastest wave is growing.
@@ -32,7 +32,7 @@ Muncie fits the cache, so it only pays: for a face's width, the shaking, and the
 | A face is only the fine faces between two cells, in up to four strips | Sections through the cells' middles would run into the banks of a diagonal channel. |
 | A survey turns the strips into one sill, width and drag | The step gains one multiplication. |
 
-An opening with no sill is not a crest, and may lie inside a cell. It passed 0.79 to 1.76 times as much as at N = 1. In 6 to 8 of 100 made-up valleys, all torrents, the flood breaks into waves of up to 0.6 m. The pilots are the guard against both.
+An opening with no sill is not a crest, and may lie inside a cell. It passed 0.79 to 1.76 times as much as at N = 1. In 6 to 8 of 100 made-up valleys, all torrents, the flood broke into waves of up to 0.6 m, until [faces were given inertia](flood-slow-waves.md).
 
 ## No fixed rule is close enough
 
@@ -65,12 +65,51 @@ So the default is safe there, and seldom fast. A pilot at each levee's crest wou
 
 The waits on 32 cores were 27 to 31 s against 22 to 26, and over 250 s against 62 to 68. The largest needed 1 GiB for a pilot's shard, 256 MiB for the others, and 4.6 GiB on the host. In full mode, with 100 years, it took 414 CPU-seconds within the same limits.
 
+## Roads passed too much
+
+A map of the towns' errors showed one pattern: too low above each road, and too high below it. Two faults made it.
+
+| Head over a bank, against N = 1 | Square, 2 or 3 cells wide, N = 2 and 3 | Slanting, 1 to 3 cells wide |
+|---|---|---|
+| Commit 7586734 | −1 to −41% | |
+| Each strip is its own weir, with the friction of the crest's level top | −8 to +5% | −33 to +5% |
+| A face along a bank's top is a crest too, if the bank parts its two cells | | −10 to +9% |
+
+The first alone took two towns' average losses at N = 2 from +5.1 and +2.4% to −0.3 and +1.4%. Two other means of the speed along a face, by areas, fitted no better than the one by flows.
+
+## The rule, again
+
+With that, 18 of 26 towns had an error of up to 2% at N = 2, so the lower limit at crests went. But a mean hides a small place, and half of a town's buildings stand inside its levee. Each of three guards came from a town that failed:
+
+| Town | Its error in the mean | What went wrong | The guard |
+|---|---|---|---|
+| 17, at N = 3 | 1.9% | the average loss was 2.1% off | no patch of 3 × 3 probes may be over 10% off |
+| 28, with two openings in its levee | 1.5% | the land inside was 6 mm low, and the average loss 2.9% | if the floods meet an opening, no patch may be over 2% off |
+| 203 | 1.9% | the 100-year flood found its levee half full, and that loss was 3.6% off | the same, if much land fills up between the two rarest pilots |
+
+I did not mend the opening itself. Cutting a solver's cell there would still leave its entry and exit wrong by a tenth, and that is enough to fail. My first test for an opening took any high ground for a bank, and found one in 27 towns of 28.
+Counting only crests finds the five that have one, and a narrow place in five others.
+
+Town 203 was among ten that I had not tuned to, so I drew again. Of seeds 301 to 310, eight kept N = 1. The others took 3 and 4, with average losses 0.6 and 1.6% off, and 100-year losses 0.0 and 0.2%.
+Of six more, one took N = 6 and was right, and **one took N = 3 and was 3.4% low**. It loses $11,000 a year in all, and three buildings stand in a film that runs over a hillock. The sub-grid holds a film in each cell's lowest part,
+and a building's loss jumps when it gets wet. No measure of depths sees that; one of wet area might.
+
+So a quarter of such towns gain, by 2 to 7 times, and the others pay 10 to 25% for the pilots.
+
 ## Against SFINCS
 
-One flood of 24 hours on the wet 996 × 288 cells of `bigriver`, on one thread of a busy machine. SFINCS took 58, 3.2 and 1.1 CPU-seconds with sub-grids of 2, 4 and 6, once each. The last two were 17 and 27 mm from the first, as a root mean square,
-and all were 160 mm below its own plain grid. By turns with ours, three times, its sub-grid of 4 took 2.3 to 3.0 s. Ours took 0.27 s at N = 4 and 0.11 to 0.15 s at N = 6, each the best of several runs.
-Once fitted, those are 12 and 16 mm from N = 1 over the pilot floods. So at about equal error ours is 20 times as fast, and at equal cells 8 to 11 times. The two errors are against different references, and our pilots are not counted.
+One flood of 1,500 m³/s and 24 hours, on `bigriver`'s valley in cells of 10 m. Both solvers got that terrain, and neither was fitted. SFINCS had its own tables of ten levels, no advection, our Courant number, native vectors, one thread, and only the cells within 1.4 km of the river.
+The reference is our solver at N = 1. Errors are in the level of the wet land between 2 and 15 km, far from the outlet, which the two treat differently. The machine was busy, and the runs took turns.
+
+| N | SFINCS: bias, and scatter about it, mm | Ours | SFINCS, CPU-seconds | Ours | Times as fast |
+|---|---|---|---|---|---|
+| 8 | −32, 6.2 | 0.4, 3.9 | 8.3, 7.9, 8.4 | 0.75, 0.66, 0.69 | 11 to 12 |
+| 12 | −38, 7.3 | 0.1, 6.9 | 2.6, 2.0, 2.3 | 0.54, 0.55, 0.43 | 4 to 5 |
+| 20 | −45, 15.3 | −1.5, 14.6 | 0.47, 0.69, 0.78 | 0.14, 0.18, 0.10 | 3 to 8 |
+
+The reference favours us, and a fitted roughness would remove a bias, so the scatter is the fair measure. At equal scatter ours is 4 to 5 times as fast at 7 mm and above, and over 11 times at 6 mm and below. Counting the bias, SFINCS at N = 6 (26 s, 29 mm) is further off than ours at N = 20.
+An earlier comparison gave 8 to 20 times, but measured each solver against a reference of its own.
 
 ## The losers' code
 
-The old solver is in commit 9ee8d5f. The limit of 1.5% everywhere is in 3027696, until 79f69de. The other means of the speed along a face were switches in a trial that was never committed.
+The old solver is in commit 9ee8d5f. Commit 7586734 has the crests without friction, and the limit of 1.5% at crests. The other means of the speed along a face were never committed.

@@ -38,6 +38,8 @@ Drowned weirs then swung between 0.82 and 1.25: with almost no drop, the sign of
 
 A square levee now passes 1.00 to 1.05 of 1.705·H^1.5, and drowned ones 1.00 to 1.15 of a weir with no speed of approach. Diagonal ones pass 0.93 to 1.06. Two cases lay outside 15%:
 a drowned crest 50 m wide (0.84), and a drowned, sloping, slanting levee on cells of 1 m (1.20).
+The first is no fault: the formula has no friction. Against a weir with the friction of its 50 m, the head is within 10% on cells of 2 to 25 m, free and drowned, and a test now holds that.
+The second is 3 cm of level, and is not mended. Such levees pass 0.89 to 1.20, by their angle and the size of the cells.
 
 ## Estimating what is left
 

@@ -115,6 +115,10 @@ func TestTheCellsThatATownChoosesGiveTheLossesOfItsOwn(t *testing.T) {
 			return run(t, s, t.TempDir(), nil)
 		}
 		chosen := results(nil)
+		if chosen.Cells.Subgrid.Size == 1 {
+			t.Logf("town %d keeps its own cells", seed)
+			continue
+		}
 		got, want := chosen.Scenarios[0], results(new(1)).Scenarios[0]
 		average, rare := got.AverageAnnualLoss/want.AverageAnnualLoss-1, got.Ranking.Loss(100)/want.Ranking.Loss(100)-1
 		t.Logf("town %d: cells of %d, the average %+.1f%% and the 100-year loss %+.1f%%", seed, chosen.Cells.Subgrid.Size, 100*average, 100*rare)
