@@ -122,4 +122,5 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
 | | [late-refusals](late-refusals.md) | Why did a refusal take over 5 s on a busy machine? |
 | | [steady-tests](steady-tests.md) | Why did tests fail by chance? |
+| | [quick-tests](quick-tests.md) | Where does the time of the tests go? |
 | | [testing-under-wine](testing-under-wine.md) | What can be learnt of the Windows build without Windows? |

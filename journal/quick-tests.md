@@ -1,0 +1,66 @@
+# Tests that take less time
+
+## The problem
+
+`go test ./...` took about 25 minutes on 2 cores, and the aim was 10, with no test weakened.
+
+We expected tests that wait. Timing each package showed otherwise: at `3617d26` the two cores were 88% busy, and the run took
+3,010 s of processor time. The upgrade test, which that copy skipped, took about 200 s more. Ten minutes are 1,200 s. So driving the clock could
+gain an eighth at most, and the rest had to come from work that was done twice.
+
+The figures are seconds of processor time, from one run each, on 2 cores of a machine whose load from other work was 50 to 100.
+The same package varied by up to 40% between runs, so small gains are rough.
+
+## What each change gains by itself
+
+| Change | Before | After | Commit |
+|---|---|---|---|
+| The pool simulator's 14 planted bugs share one build, and a search ends at the first violation that matches, not the tenth | 398 | 75 | `8a7ffe7` |
+| The rules' 20 planted faults share one build | 123 | 45 | `8a7ffe7` |
+| The last release is built once and with cgo, so that it shares today's libraries. Three builds with a bug each became one. | 460 | 423 at first, then LAUNCH | `06398c3` |
+| The oracle's 26 floods are kept, under a hash of their rivers and of the oracle's source | 95 | 0 | `6f8e8f7` |
+| The fleet simulator may gather 256 MiB of garbage | 155 | 119 | `f6db9ee` |
+| The stand-in for a patched engine has the same flags in every run, so Go does not compile it again | 33 | 7 | `3a593d4` |
+| A kernel that needs too much memory to compile needs less time, in each of three agents | 7.7 | 2.3 | `929f4d0` |
+| `flood verify` admits a study's kernel once, not once for each job. Users gain too. | 17% of its package | Not timed apart | `32fefe8` |
+| Ten packages link the programs once, and share the kernels that those compile | About 7 and 8 for each package | Not timed apart | `882dcb5`, `fbb8f7f` |
+| The client's and the gateway's tests, which only wait, all run at once | 48 on the clock | 21 | `378dc1f` |
+
+**One build for all bugs** is the change that matters most. Compiling and linking took 10 to 25 s for a bug, and catching it mostly under 0.1 s.
+Now a function with a bug starts with an edited copy of its own body, which runs only in a process that was started under that bug's name.
+The copy is a function literal, so that its labels and named results stay its own. The bugs' texts did not change.
+
+**A kept flood** cannot go stale unseen. If the hash differs, the oracle runs again, and the test is only slower.
+
+## Where the rest goes
+
+RESULT
+
+## What lost
+
+None of these was landed, since each is a setting or was only costed.
+
+| Option | Gain | Why not |
+|---|---|---|
+| Pools' folders in memory | 147 to 119 s, for the API's tests | No test would meet a real file system's delays. Part of the gain is this machine's, whose ext4 is slow to reuse inodes. |
+| A timer slack of 1 ms | 147 to 128 s | It needs every test to start itself again, and changes the timing that is under test. |
+| `GOGC=400` for real pools | 147 to 140 s | It turns off the servers' own rule for garbage. |
+| A local pool's agents share one compiled kernel | About 60 s, by counting compilations | One bad compilation would then give every voter the same wrong answer. |
+| Followers tick less often. An idle coordinator takes 6% of a core, in 1,600 wake-ups a second. | About 45 s, estimated | It changes a server's timing for the sake of tests. |
+| A quicker oracle | About 20 s, by its profile | Being plain is its whole use. |
+| No optimising of libraries in the check of arm64's arithmetic | 167 to 141 s, in a first run only | Too little for four more flags. |
+
+## Steadiness
+
+Few tests assert on the clock, and those that do run under `testing/synctest` or bound a rate from above. The nearest to failing was the costly kernel's:
+beside other packages it used 150 s of the 180 s that a test may wait.
+
+The fleet simulator is deterministic, so its tests cannot fail by chance, but a change to the dispatcher deals them new luck.
+We ran all but its tests of trust and shares on ten other seeds. Two did not always hold, and we left their limits alone:
+
+| Test | Seeds that failed | How |
+|---|---|---|
+| `TestASlowLeaderKeepsUpWithItsFleet` | 4 of 10 | 77,000 to 79,000 votes, against a limit of 75,000 |
+| `TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily` | 2 of 10 | The finished first shards stood still, or nearly, for an eighth of the job |
+
+Tests of real pools still need a machine on which a server answers within a client's 3.6 s. Retrying would hide a pool that really stalls.
