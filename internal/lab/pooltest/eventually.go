@@ -11,7 +11,8 @@ const Patience = 3 * time.Minute
 // Eventually returns once holds does. what completes "it never happened that".
 func Eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for began := time.Now(); !holds(); time.Sleep(10 * time.Millisecond) {
+	// Asking a pool every 10 ms takes a sixth of a core, so a long wait asks less often.
+	for began := time.Now(); !holds(); time.Sleep(min(10*time.Millisecond+time.Since(began)/10, 100*time.Millisecond)) {
 		if time.Since(began) > Patience {
 			t.Fatalf("it never happened that %s", what)
 		}
