@@ -17,13 +17,14 @@ The same package varied by up to 40% between runs, so small gains are rough.
 |---|---|---|---|
 | The pool simulator's 14 planted bugs share one build, and a search ends at the first violation that matches, not the tenth | 398 | 75 | `8a7ffe7` |
 | The rules' 20 planted faults share one build | 123 | 45 | `8a7ffe7` |
-| The last release is built once and with cgo, so that it shares today's libraries. Three builds with a bug each became one. | 460 | 423 at first, then LAUNCH | `06398c3` |
+| The last release is built once and with cgo, so that it shares today's libraries. Three builds with a bug each became one. | About 120 for compiling | About 20 | `06398c3` |
 | The oracle's 26 floods are kept, under a hash of their rivers and of the oracle's source | 95 | 0 | `6f8e8f7` |
 | The fleet simulator may gather 256 MiB of garbage | 155 | 119 | `f6db9ee` |
 | The stand-in for a patched engine has the same flags in every run, so Go does not compile it again | 33 | 7 | `3a593d4` |
 | A kernel that needs too much memory to compile needs less time, in each of three agents | 7.7 | 2.3 | `929f4d0` |
 | `flood verify` admits a study's kernel once, not once for each job. Users gain too. | 17% of its package | Not timed apart | `32fefe8` |
 | Ten packages link the programs once, and share the kernels that those compile | About 7 and 8 for each package | Not timed apart | `882dcb5`, `fbb8f7f` |
+| A wait that lasts asks every 100 ms, not every 10 | 42% of a core, with its idle pool | 25% | |
 | The client's and the gateway's tests, which only wait, all run at once | 48 on the clock | 21 | `378dc1f` |
 
 **One build for all bugs** is the change that matters most. Compiling and linking took 10 to 25 s for a bug, and catching it mostly under 0.1 s.
@@ -31,10 +32,6 @@ Now a function with a bug starts with an edited copy of its own body, which runs
 The copy is a function literal, so that its labels and named results stay its own. The bugs' texts did not change.
 
 **A kept flood** cannot go stale unseen. If the hash differs, the oracle runs again, and the test is only slower.
-
-## Where the rest goes
-
-RESULT
 
 ## What lost
 
