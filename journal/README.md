@@ -78,7 +78,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [a-busy-leader](a-busy-leader.md) | What does a leader give up when it is short of CPU? |
 | | [short-shards](short-shards.md) | How large must blocks be for the servers to keep up, from a job's first second? |
 | | [the-cost-of-a-vote](the-cost-of-a-vote.md) | Where does a vote's time go, on each server? |
-| | [ten-times-the-fleet](ten-times-the-fleet.md) | What breaks first with 400,000 agents? |
+| | [400000-real-agents](400000-real-agents.md) | What breaks first with 400,000 agents? |
 | | [lighter-votes](lighter-votes.md) | What made a vote cheaper to count, to store and to pass on? |
 | | [a-new-leader](a-new-leader.md) | Why did a change of leader stop a large job? |
 | | [ten-times-the-fleet](ten-times-the-fleet.md) | What grows faster than the job? |

@@ -2,40 +2,36 @@
 
 ## The problem
 
-One leader should keep 400,000 agents busy at their true pace, and a new leader should resume work within 3 s. That had only been simulated, with the leader's CPU free.
+With 400,000 agents and 20 million shards, `full` should have a stretch of 2.3, and take 12 times the CPU time to simulate. Release 0.2.0 took 3.1, and 20 times.
+We compared profiles of the two sizes while they ran. A job still has at most 4,096 pages, so each of its pages has 8,192 shards in place of 512.
 
-## The runs
+## What grew faster than the job
 
-Both had three coordinators of 8 cores, 40 gateways on 20 machines of 3 cores, and the `field` fleet on 20 more, 50 ms away. A new pool ran a job of 20 million shards of a minute.
-Each shard wrote 200 sums, since by our estimate 682 would have filled the followers' disks of 24 GB. The stand-ins counted their own busy slots, because the leader's count is of leases.
-
-| | First run (about f1328f7) | Second run (1e1186b) |
+| Found | Its share of the larger run | Mended by |
 |---|---|---|
-| All have joined after | 190 s | 58 s |
-| Busy slots, of 1.59 million | 99.9% for 45 s, and then down to 47% | **99.9% for ten minutes**, and never under 99.7% |
-| Votes a second | 35,000 | 19,500, for 34,700 runs |
-| The leader's cores and memory | 3.3, and 5.6 GB | 3.4, and 7.9 GB |
-| After the leader is killed: a new one | 0.2 s | 0.2 s |
-| the first acknowledged answer | | **24 s** |
-| the fewest busy slots | | 96.2% |
+| Each lost gamble queued its own pass over all pages with later votes. There are ten times the gambles, and ten times the blocks. The passes fell behind, and then had to decode every finished page. | All of the leader's time at the end of the cold job, which had not ended after 2,800 CPU-seconds | A new pass takes the place of one that is not over (6ad7720). |
+| First votes come in no order, and each moved a good part of its page's list, pointer by pointer while the collector ran. | 7 to 11%, against 2% | Blocks that would move many wait in a short list, and join together (d404b4e). It is now 1%. |
+| The simulator's own store followed a pointer for each comparison. | up to a tenth | Keys have their first bytes beside them (ad4b0f7). |
 
-## What they showed
+We chose the short list over a tree of blocks because a dozen readers want a page as one slice, and jobs of up to 2 million shards never use it.
+The shared pass goes to the back of its job's queue. At the front, a steady run of gambles would keep starting it again, and hold up the recounts of caught workers.
+Two seeds of `field` on 40,000 agents gave the same first three jobs with and without it.
 
-**Joining.** The leader encrypted each new agent's vote key under its lock, which takes 300 µs. So 2,000 joined in a second. Each link's reader now does it.
+## What it gave
 
-**The first run's collapse was the lab's.** All the stand-ins' processes stalled in the same three seconds, most likely for their collectors, on machines that had no core to spare.
-An agent with a job leaves a gateway that is silent for 3 s, so most left at once. The handshakes then starved the same machines, and the storm had not ended 85 s later.
-The second run had a third more cores for the fleet, and four smaller processes on each machine, whose collections we staggered with `GOGC`. Real volunteers share no collector. But a gateway that is short of CPU could start the same storm, and we have not tried that.
+| `full`, seed 1 | Cold | Warm | From 99% to the end, warm | Messages | CPU-seconds | Memory |
+|---|---|---|---|---|---|---|
+| 40,000 agents, three runs | 2.67 | 2.13 | 7 s | 11.5 million | 223 to 230 | 3 GiB |
+| 400,000 agents | 2.57 | 2.33 | 19 s | 109 million | 4,080 | 32 GiB |
 
-**Lists that are scanned.** A new leader spent 70% of its agents' reports searching each page's list of uncut gaps, and every tick went through all the agents that had just left. Both are gone (1a693d2).
-The reports then took about 60 µs for each agent, where they had taken 110.
+Both targets are missed: 2.33, and 18 times. The machine was shared, at a load of 40 to 300, so the second figure is rough.
 
-**A new leader is still far too slow.** It adopts several million leases, each of which makes a task and counts a block's votes. An agent's answers wait in its gateway's link behind that gateway's whole report.
-Agents run on meanwhile with the leases that they have in hand, so the fleet lost about one second of its work.
-After 10 s the leader also gave up on the reports, drew from the agents that it knew, and began 333 fault searches that each copied the list of the fleet.
-That limit now grows with the fleet, and a search keeps only its place. Neither was run at this size again.
+## Wrong guesses
 
-| Way to 3 s, not built | Estimate |
-|---|---|
-| Adopt an agent's leases only when it is next heard from, and draw for nothing until a sweep has adopted all | 5 s, since sessions and tickets alone take that. It adds a state in which a leader gives out first votes only. |
-| A follower that keeps sessions and tasks warm | Under 3 s, but every lease must then be sent to it |
+- **That every step slows alike, as the state outgrows the caches.** That is most of it: in mid-job each vote took about 1.5 times as long. But the worst fault showed only in the last minutes of an hour's run, so profiles of its first half hour had missed it.
+- **That moving the heap to huge pages costs nothing once it is done.** Asking again for each range took a tenth of both runs' CPU time, in the kernel. Asking for many ranges at once was not tried.
+
+## What is left
+
+- **A caught worker's recount** reads every block of each page that it voted in, and first decodes the page if it is finished. That too grows with the catches times the size of a page. It may be why the larger job's end takes 19 s.
+- **Checkpoints** write a page whole, and took up to 14% of the larger run, against 2%.
