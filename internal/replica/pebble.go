@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -23,6 +24,9 @@ type pebbleStore struct {
 	// stuck is closed once background work has failed, so a flush may never end.
 	stuck chan struct{}
 	err   error
+
+	stopReclaiming context.CancelFunc
+	reclaiming     sync.WaitGroup
 }
 
 func pebbleOptions(cfg Config) *pebble.Options {
@@ -136,7 +140,19 @@ func (s *pebbleStore) open(dir string, options *pebble.Options) (err error) {
 		s.db, err = pebble.Open(dir, options)
 		s.pebbleReader = pebbleReader{s.db, dir}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	s.stopReclaiming = stop
+	s.reclaiming.Go(func() { s.keepReclaiming(ctx, options) })
+	return nil
+}
+
+func (s *pebbleStore) Close() error {
+	s.stopReclaiming()
+	s.reclaiming.Wait()
+	return s.db.Close()
 }
 
 // openingError takes any failure for damage, unless the system has refused something.
@@ -209,6 +225,7 @@ func (b pebbleBatch) Delete(key []byte)     { _ = b.batch.Delete(key, nil) }
 
 func (b pebbleBatch) DeletePrefix(prefix []byte) {
 	_ = b.batch.DeleteRange(prefix, afterPrefix(prefix), nil)
+	b.Set(deletedKey(prefix), nil)
 }
 
 func (b pebbleBatch) Commit() error {

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+// Pebble judges what a deleted range would free by its tables alone, so it may keep the blob files for ever.
+// Each deleted prefix is therefore noted behind this byte until it has been compacted. The notes are a store's own:
+// no snapshot or backup has them.
+const deletedSpace = 2
+
+const reclaimInterval = 20 * time.Second
+
+func deletedKey(prefix []byte) []byte { return append([]byte{deletedSpace}, prefix...) }
+
+// keepReclaiming gives back the disk of deleted prefixes, in at most a tenth of the time.
+func (s *pebbleStore) keepReclaiming(ctx context.Context, options *pebble.Options) {
+	for pause := reclaimInterval; wait.For(ctx, pause); {
+		start := time.Now()
+		err := s.reclaim(ctx, options.FS)
+		if errors.Is(err, ErrDamaged) { // a compaction reports its own failure
+			options.EventListener.BackgroundError(err)
+		}
+		// An idle Pebble does not notice that a blob file has become old enough to rewrite. This makes it look.
+		_ = s.View().Close()
+		pause = max(reclaimInterval, 10*time.Since(start))
+	}
+}
+
+func (s *pebbleStore) reclaim(ctx context.Context, fs vfs.FS) error {
+	var prefixes [][]byte
+	err := s.Scan(deletedKey(nil), func(key, _ []byte) error {
+		prefixes = append(prefixes, bytes.Clone(key[1:]))
+		return nil
+	})
+	if err != nil || len(prefixes) == 0 || !s.canReclaim(fs) {
+		return err
+	}
+	for _, prefix := range prefixes {
+		// The note goes first, since the prefix may be deleted again meanwhile.
+		if err := s.db.Delete(deletedKey(prefix), pebble.NoSync); err != nil {
+			return err
+		}
+		// This flushes the deletion if need be.
+		if err := s.db.Compact(ctx, prefix, afterPrefix(prefix), false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// canReclaim wants no open view, which would keep what is deleted, and room for a copy
+// of a few tables, without which a compaction would use up the log's ballast.
+func (s *pebbleStore) canReclaim(fs vfs.FS) bool {
+	const fewTables = 256 << 20
+	metrics := s.db.Metrics()
+	usage, unknown := fs.GetDiskUsage(s.dir)
+	roomy := unknown != nil || usage.AvailBytes > min(fewTables, uint64(metrics.Total().TablesSize))
+	return roomy && metrics.Snapshots.Count == 0
+}
