@@ -1,21 +1,25 @@
 package gateway_test
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/gateway"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
@@ -147,4 +151,32 @@ func TestADownloadEndsWithItsSession(t *testing.T) {
 	downloads := r.gateway.DownloadsOf(a.session)
 	_ = a.conn.CloseNow()
 	pooltest.Eventually(t, "the download ended", func() bool { return downloads() == 0 })
+}
+
+func TestAFrameOnASlowLinkIsAwaitedAndOneThatStallsIsNot(t *testing.T) {
+	t.Parallel()
+	r, _, l := withLeader(t)
+	slow, stalled := r.join(l), r.join(l)
+	l.welcome(slow, 500*time.Millisecond)
+	l.welcome(stalled, time.Second)
+	capacity := &wire.Capacity{Slots: 2}
+	const unknownField = 1000
+	frame := protowire.AppendTag(must((&wire.FromAgent{Capacity: capacity}).MarshalVT()), unknownField, protowire.BytesType)
+	frame = protowire.AppendBytes(frame, make([]byte, 240<<10))
+	must(must(stalled.conn.Writer(t.Context(), websocket.MessageBinary)).Write(frame[:200<<10]))
+
+	trickling, finish := context.WithCancel(t.Context())
+	defer finish()
+	w := must(slow.conn.Writer(t.Context(), websocket.MessageBinary))
+	go func() {
+		for step := range slices.Chunk(frame, 4<<10) {
+			wait.For(trickling, 100*time.Millisecond)
+			_, _ = w.Write(step)
+		}
+		<-trickling.Done()
+		_ = w.Close()
+	}()
+	wantProto(t, l.event(), &wire.Event{Session: stalled.session, Detach: true})
+	finish()
+	wantProto(t, l.event(), &wire.Event{Session: slow.session, Capacity: capacity})
 }
