@@ -138,6 +138,9 @@ Since rules could not go, we looked for structures that do the work of several. 
 Those stretches are of 24, 12 and 8 jobs on 2,000 to 4,000 agents, and differ by no more than chance. The pairs of candidates, which are the risk at a quorum of three, did not move either.
 The summary's first form went by the cost that was known when each lease was sent. A job's first leases then never seemed overdue, and a fleet that was late as a whole was searched at over three times the rate that its test allows.
 
+Afterwards, third jobs of `field` at full size took 2.62 at the median of four seeds, and first jobs 3.22. We also ran release 0.3.0 like for like, on 4,000 agents and the third to fifth jobs of five seeds.
+`offices` took 2.30 against its 2.29, and 2.36 against 2.34 with frequent pauses. So most of the loss that "At full size" reports for those two probably came from comparing unlike jobs.
+
 Mended faults and a clearer tick took about half of those lines back. **The dispatcher did not halve, and we no longer think that it can** without giving up a promise.
 Its size comes from one decision: a confirmer is drawn at once and at random, and waits in that agent's line. Forecasts, rescues and the head start all mend what that does to a job's end.
 If idle agents took confirmations from one queue, they would all go, but a fast colluder would then be offered more of them by asking more often.
