@@ -24,7 +24,7 @@ The same package varied by up to 40% between runs, so small gains are rough.
 | A kernel that needs too much memory to compile needs less time, in each of three agents | 7.7 | 2.3 | `929f4d0` |
 | `flood verify` admits a study's kernel once, not once for each job. Users gain too. | 17% of its package | Not timed apart | `32fefe8` |
 | Ten packages link the programs once, and share the kernels that those compile | About 7 and 8 for each package | Not timed apart | `882dcb5`, `fbb8f7f` |
-| A wait that lasts asks every 100 ms, not every 10 | 42% of a core, with its idle pool | 25% | |
+| A wait that lasts asks every 100 ms, not every 10 | 42% of a core, with its idle pool | 25% | `f9a2f35` |
 | The client's and the gateway's tests, which only wait, all run at once | 48 on the clock | 21 | `378dc1f` |
 
 **One build for all bugs** is the change that matters most. Compiling and linking took 10 to 25 s for a bug, and catching it mostly under 0.1 s.
@@ -32,6 +32,26 @@ Now a function with a bug starts with an edited copy of its own body, which runs
 The copy is a function literal, so that its labels and named results stay its own. The bugs' texts did not change.
 
 **A kept flood** cannot go stale unseen. If the hash differs, the oracle runs again, and the test is only slower.
+
+## The result, and where the rest goes
+
+**The aim is missed.** At `09e2212`, with Go's build cache mostly warm, the run took 2,080 s of processor time, against about 3,200 s. That is before `f9a2f35`.
+On two cores that are 88% busy it means about 20 minutes, where the old figure means 30. We have no clean time on the clock:
+this run took 25.5 minutes, but other work shared its two cores for the second half. A first run also compiles every library, for arm64 too, and that is minutes more.
+
+| Part | Seconds | What they do |
+|---|---|---|
+| `internal/launch` | 418 | Rolling upgrades and restores of real pools, with flood maps |
+| `internal/api` | 235 | A real pool for each of about 70 tests |
+| `models/flood` | 197 | The demo and a study on a pool, in which each agent compiles the kernel |
+| `internal/agent/volunteer` | 157 | Real agents, and their updates |
+| `internal/lab/fleetsim` | 136 | Simulation, with a flat profile |
+| `internal/lab/bench`, `fleet` and `faults` | 235 | Real pools |
+| All other packages | 575 | |
+| The go command | 127 | Linking the test programs |
+
+Real pools take three fifths, and a third of that is the system's time, much of it to wake threads and to start processes.
+No repeated work of any size is left. The next gains would be an idle coordinator that sleeps, and an agent that makes fewer files for each lease.
 
 ## What lost
 
@@ -61,3 +81,6 @@ We ran all but its tests of trust and shares on ten other seeds. Two did not alw
 | `TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily` | 2 of 10 | The finished first shards stood still, or nearly, for an eighth of the job |
 
 Tests of real pools still need a machine on which a server answers within a client's 3.6 s. Retrying would hide a pool that really stalls.
+
+One browser test failed in the timed run, because its two frozen coordinators died. The shell that had started the run ended at that second.
+A trial with `sleep` showed that a stopped process then gets a hang-up, and a running one does not. So keep that shell open.
