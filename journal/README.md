@@ -60,6 +60,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | | [crews](crews.md) | Which agents should download a large input? |
 | Coordinators | [raft-library](raft-library.md) | Which Raft, and how is it driven? |
 | | [storage-engines](storage-engines.md) | What holds the log, and what the store? |
+| | [reclaiming-disk](reclaiming-disk.md) | Why did the store keep the disk of deleted jobs? |
 | | [reading-the-storage-libraries](reading-the-storage-libraries.md) | Do Raft, Pebble and Linux do what we believed? |
 | | [empty-and-old-disks](empty-and-old-disks.md) | What stops a disk that has forgotten from voting? |
 | | [one-stops-all](one-stops-all.md) | How did one node, client, ban or lost file hold up a pool? |
