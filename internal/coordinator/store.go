@@ -45,11 +45,12 @@ func (c *Coordinator) openObjects(config Config, inventory *objects.Inventory) e
 }
 
 // group has one member for each name, though a coordinator is two while it changes disks.
+// A seat that no disk has filled holds nothing, so nobody waits to hear whether it has an object.
 func (c *Coordinator) group() objects.Group {
 	status := c.host.Status()
 	group := objects.Group{Leading: status.Role == replica.Leader}
 	for _, member := range status.Members {
-		if !slices.ContainsFunc(group.Members, func(m objects.Member) bool { return m.Name == member.Name }) {
+		if member.ID != 0 && !slices.ContainsFunc(group.Members, func(m objects.Member) bool { return m.Name == member.Name }) {
 			group.Members = append(group.Members, objects.Member{Name: member.Name, Address: member.Address, Voter: member.Voter})
 		}
 	}

@@ -18,10 +18,12 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 func must[T any](value T, err error) T {
@@ -261,5 +263,37 @@ func TestALostPoolIsRestored(t *testing.T) {
 			t.Errorf("from %s: the accounts are %v, and the pool went from %v to %v", from, names, before, after)
 		}
 		p.stop(coordinators...)
+	}
+}
+
+// The folder of one coordinator may lack objects that only the lost ones had.
+func TestAPoolRestoredWithoutSomeObjectsNeedsOnlyAMajority(t *testing.T) {
+	p, ctx := newPool(t, 3, "c1", "c2", "c3", "g1"), t.Context()
+	p.start("c1", "c2", "c3", "g1")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	operator := p.operator(0)
+	config := operator.Config()
+	config.Token = must(operator.AddAccount(ctx, client.NewAccount{Name: "analyst"})).Token
+	analyst := must(client.New(config))
+	defer analyst.Close()
+	job := must(analyst.Submit(ctx, must(jobfile.Load(must(kernels.Job{Shards: 1}.Write(t.TempDir())))), client.SubmitOptions{}))
+	coordinators := must(operator.Pool(ctx)).Coordinators
+	leader := coordinators[slices.IndexFunc(coordinators, func(c client.Coordinator) bool { return c.Role == "leader" })]
+
+	p.stop("c1", "c2", "c3")
+	survivor := filepath.Join(p.dir, "survivor")
+	if err := errors.Join(os.Rename(p.config(leader.Name).Data, survivor), os.RemoveAll(filepath.Join(survivor, "objects"))); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range coordinators {
+		os.RemoveAll(p.config(c.Name).Data)
+	}
+	if err := node.Restore(p.config("c1"), survivor); err != nil {
+		t.Fatal(err)
+	}
+	p.start("c1", "c2")
+	p.awaitReady("c1", "c2", "g1")
+	if _, err := analyst.Status(ctx, job.ID); err != nil {
+		t.Error(err)
 	}
 }
