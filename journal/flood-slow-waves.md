@@ -52,6 +52,21 @@ So on large grids bands gain 1.8 to 2.4 times, surveys at the front 2.3 times, a
 - Whole surveys once in 128 steps, and not 64, gained 2 to 8% at Muncie. Surveying after a change of 5%, and not 3%, gained 2 to 8%; I took 4%.
 - A third list, of the blocks whose water can move, gained nothing. Nor did bands half the size.
 
+## Against release 0.3.0
+
+Commit 3b469d8, on a quiet 32-core EPYC, by turns. Each figure is a whole command's, with its compiling.
+
+| | 0.3.0 | Now | Times as fast |
+|---|---|---|---|
+| 36 floods at Muncie, CPU-seconds | 9.3, 9.4, 9.5 | 8.8, 8.6, 8.2 | 1.06 to 1.15 |
+| Rain on 1,000² | 17.3, 18.3, 16.7 | 11.1, 11.3, 10.9 | 1.53 to 1.62 |
+| 3,000² | 46.2, 47.3, 44.5 | 21.8, 21.1, 19.9 | 2.1 to 2.2 |
+| The `bigriver` study, with its pilots | 462, 381, 354 | 107, 109, 99 | 3.5 to 4.3 |
+| Its wait on a new pool of 32 agents, in seconds | 51, 48, 50 | 35, 36, 30 | 1.3 to 1.6 |
+
+A new pool runs each shard about three times, so the last row has `sizes = 4`, to leave about as many slots as there are runs. That favours 0.3.0, since the pilots cost the same however few floods follow.
+On 2,000² cells the study took 223 CPU-seconds, and 1,559 with `subgrid = 1`, once each on a busy machine. I did not measure its wait on a pool. On 10,000² cells it took 418, with N = 36.
+
 ## A fault that more seeds found
 
 The test of storms ran 24 seeds. With 120, three peaked 5, 16 and 55 m too high, before any change of mine. Each had an inflow that starts late, on dry cells of a few metres. While the grid was dry, the pace had
