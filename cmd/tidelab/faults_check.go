@@ -19,7 +19,7 @@ import (
 const violationsShown = 20
 
 func newFaultsCheckCommand() *cobra.Command {
-	var outages, leaderDeaths []string
+	var outages, fullDisks, leaderDeaths []string
 	cmd := &cobra.Command{
 		Use:   "check HISTORY",
 		Short: "Check a saved history against the five promises",
@@ -29,28 +29,40 @@ in Unix times, by the clock of the machine that recorded it.`,
   tidelab faults check history.jsonl --no-majority 1799110240.5-1799110260 --leader-died 1799110300.2`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return checkHistory(cmd, args[0], func(h *history.History) error { return addOutsideFaults(h, outages, leaderDeaths) })
+			return checkHistory(cmd, args[0], func(h *history.History) error { return addOutsideFaults(h, outages, fullDisks, leaderDeaths) })
 		},
 	}
 	cmd.Flags().StringSliceVar(&outages, "no-majority", nil, "`FROM-TO`, for each spell that surely had no majority")
+	cmd.Flags().StringSliceVar(&fullDisks, "disks-full", nil, "`FROM-TO`, for each spell in which most disks were full")
 	cmd.Flags().StringSliceVar(&leaderDeaths, "leader-died", nil, "each `TIME` from which to measure how soon work resumed")
 	return cmd
 }
 
-func addOutsideFaults(h *history.History, outages, leaderDeaths []string) error {
+func addOutsideFaults(h *history.History, outages, fullDisks, leaderDeaths []string) error {
 	sinceStart := func(unixTime string) (time.Duration, bool) {
 		sinceEpoch, err := time.ParseDuration(unixTime + "s")
 		at := time.Unix(0, 0).Add(sinceEpoch).Sub(h.Start)
 		return at, err == nil && at >= 0
 	}
-	for _, text := range outages {
-		from, to, _ := strings.Cut(text, "-")
-		began, okFrom := sinceStart(from)
-		ended, okTo := sinceStart(to)
-		if !okFrom || !okTo || ended < began {
-			return fmt.Errorf("--no-majority %q is not two Unix times in order, after the history's start at %d", text, h.Start.Unix())
+	spells := func(flag string, texts []string) (spans []history.Span, err error) {
+		for _, text := range texts {
+			from, to, _ := strings.Cut(text, "-")
+			began, okFrom := sinceStart(from)
+			ended, okTo := sinceStart(to)
+			if !okFrom || !okTo || ended < began {
+				return nil, fmt.Errorf("%s %q is not two Unix times in order, after the history's start at %d", flag, text, h.Start.Unix())
+			}
+			spans = append(spans, history.Span{Began: began, Ended: ended})
 		}
-		h.Outages = append(h.Outages, history.Span{Began: began, Ended: ended})
+		return spans, nil
+	}
+	without, err := spells("--no-majority", outages)
+	if err != nil {
+		return err
+	}
+	h.Outages = append(h.Outages, without...)
+	if h.FullDisks, err = spells("--disks-full", fullDisks); err != nil {
+		return err
 	}
 	for _, text := range leaderDeaths {
 		at, ok := sinceStart(text)

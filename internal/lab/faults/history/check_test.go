@@ -202,3 +202,25 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyFullDisksExcuseARefusalForRoom(t *testing.T) {
+	const full = "the coordinators' disks are full"
+	for _, test := range []struct {
+		op         Op
+		message    string
+		fullDisks  Span
+		violations int
+	}{
+		{Submit, full, seconds(50, 60), 0},
+		{Submit, full, seconds(40, 50), 1},
+		{Submit, "internal error", seconds(50, 60), 1},
+		{List, full, seconds(50, 60), 1},
+	} {
+		h := honest()
+		h.Calls = append(h.Calls, Call{Span: seconds(55, 56), Client: "late", Op: test.op, Key: "c", Outcome: Other, Error: test.message})
+		h.FullDisks = []Span{test.fullDisks}
+		if got := Check(h); len(got) != test.violations {
+			t.Errorf("%+v: %v", test, got)
+		}
+	}
+}

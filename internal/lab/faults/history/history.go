@@ -21,6 +21,8 @@ type History struct {
 	Faults   []Fault
 	Outages  []Span // when no majority of the coordinators could have agreed
 	Troubles []Trouble
+	// FullDisks is when most coordinators' disks were full. Only whoever filled them can tell, so no file has it.
+	FullDisks []Span
 	// End is nil if the run was cut short.
 	End *End
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -38,6 +39,7 @@ func (c *checker) checkErrors() {
 		switch {
 		case call.Outcome == Halted:
 			claim = NothingLost
+		case c.refusedForRoom(call):
 		case call.Outcome == Other, call.Outcome == Gone && call.Job == "":
 			claim = Recovers
 		case call.Outcome == Conflict && call.Op != Cancel: // a job may end before it is cancelled
@@ -48,6 +50,11 @@ func (c *checker) checkErrors() {
 			c.broken(claim, call.Ended, "%s's %s failed: %s", call.Client, call.Op, call.Error)
 		}
 	}
+}
+
+func (c *checker) refusedForRoom(call *Call) bool {
+	return call.Outcome == Other && (call.Op == Submit || call.Op == Extend) &&
+		strings.Contains(call.Error, "disks are full") && slices.ContainsFunc(c.FullDisks, call.overlaps)
 }
 
 // checkEnded wants every job to have ended by the end of the run.
