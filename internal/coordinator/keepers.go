@@ -19,9 +19,9 @@ const (
 	// A keeper is asked last for silentPause after it has given no outcome, and for faultPause after a wrong one.
 	silentPause = 15 * time.Second
 	faultPause  = 10 * time.Minute
-	// bytesPerCoreSecond is how many bytes of large values each core lets the pool take in, with all their sums, merges and copies.
-	// A third of it gave blocks so long that the fleet stood idle instead: see journal/held-values.md.
-	bytesPerCoreSecond = 100e6
+	// bytesPerCoreSecond is a quarter of the large values that a core can take in, with all their sums, merges and copies.
+	// A job ends on confirmations, so its values then come twice as fast, and a block may be half of the size that is asked for.
+	bytesPerCoreSecond = 30e6
 	// faultInterval is how often one keeper's faults are put in the log.
 	faultInterval = 10 * time.Second
 )
