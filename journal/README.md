@@ -121,6 +121,7 @@ An entry records what was known when it was written, and one that was overtaken 
 | Measuring | [stand-in-fleet](stand-in-fleet.md) | How do thousands of agents share a process fairly? |
 | | [maps-in-memory](maps-in-memory.md) | Why did a fleet that writes maps run out of memory? |
 | | [checking-from-outside](checking-from-outside.md) | What can clients alone show of the promises? |
+| | [closing-runs](closing-runs.md) | What did faults at full size, an hour's soak and 900 machines find? |
 | | [late-refusals](late-refusals.md) | Why did a refusal take over 5 s on a busy machine? |
 | | [steady-tests](steady-tests.md) | Why did tests fail by chance? |
 | | [quick-tests](quick-tests.md) | Where does the time of the tests go? |

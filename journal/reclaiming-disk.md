@@ -29,7 +29,7 @@ One shared machine at a load of about 150, one run each. The sizes are those of 
 | | Before | After |
 |---|---|---|
 | An idle store with 8 MiB, of which half is deleted, a minute later | 8.4 MB | under 4.6 MB |
-| `soak --keep 20` | 1.8 GB after ten minutes | 737 to 815 MiB after six |
+| `soak --keep 20` | 1.8 GB after ten minutes | about 1 GB, level from the fifth minute on: see [closing-runs](closing-runs.md#an-hour) |
 | `soak --for 4m --keep 2`, five cores, from 80 s on | 190 to 316 MiB, 6,725 jobs | 218 to 306 MiB, 7,602 jobs |
 
 We expected the last row to show the fault, and it does not: that store levels off without the change too. The extra writing was not measured.
