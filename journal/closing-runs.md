@@ -24,7 +24,7 @@ We did not find out why small jobs stood for 61 s behind the maps. Long blocks o
 - **The store kept the disk of deleted jobs.** A soak's folder grew by 170 MB a minute while its live data stood still. [reclaiming-disk](reclaiming-disk.md) has the cause. A shorter soak had shown nothing.
 - **A pool that was restored from one data folder waited for every coordinator.** The folder lacked the objects that its coordinator had been spared. The others could not call those lost until all had answered, and one that had never started could not answer.
   A seat without a disk is now left out. Ignoring every coordinator that has no vote was the other way, but one of those may still have the only copy.
-- **Eight reads of the largest outputs once cost the leader its place**, and all eight failed. It shared its cores with two other pools. Three more runs did not show it, and the logs were gone, so it is not mended.
+- **Eight reads of the largest outputs once cost the leader its place**, and all eight failed. It shared its cores with two other pools. Seven more runs, four of them at a load near 200, did not show it, and the logs were gone, so it is not mended.
 
 ## How large a block of maps should be
 

@@ -43,6 +43,7 @@ func disputingPool(t *testing.T) *client.Client {
 	return serve(t, routes)
 }
 
+// A test that calls serve is not parallel: the others' floods would keep its answers waiting past a client's patience.
 func serve(t *testing.T, routes http.Handler) *client.Client {
 	authority, err := pki.NewAuthority()
 	if err != nil {
@@ -64,7 +65,6 @@ func serve(t *testing.T, routes http.Handler) *client.Client {
 }
 
 func TestADisputedJobFailsTheStudyAndIsNotReused(t *testing.T) {
-	t.Parallel()
 	runner := &Pool{Client: disputingPool(t)}
 	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 1}}}
 	if err := runner.Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), "DISPUTED") {
@@ -76,7 +76,6 @@ func TestADisputedJobFailsTheStudyAndIsNotReused(t *testing.T) {
 }
 
 func TestAJobThatRanOutOfTimeGoesOnWithALongerLimit(t *testing.T) {
-	t.Parallel()
 	var resumed atomic.Bool
 	runner := &Pool{Client: serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var change client.Change
@@ -102,7 +101,6 @@ func TestAJobThatRanOutOfTimeGoesOnWithALongerLimit(t *testing.T) {
 }
 
 func TestProgressHearsThatAPoolsJobHasEnded(t *testing.T) {
-	t.Parallel()
 	var told uint64
 	sealed := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(client.Job{ID: "1", State: client.Sealed})
