@@ -47,7 +47,7 @@ The budget is 30 again (85583ff). The slow start is in every run, and is not exp
 | 5 | 2,174 | 358 MiB | 628 MiB | 941 MiB | 0.44 to 2.05 |
 | 20 | 8,617 | 370 MiB | 711 MiB | 960 MiB | 0.42 to 2.17 |
 | 40 | 17,258 | 386 MiB | 745 MiB | 1024 MiB | 0.43 to 2.10 |
-| 45 | 19,435 | 387 MiB | 748 MiB | 1001 MiB | 0.44 to 2.21 |
+| 60 | 25,781 | 396 MiB | 783 MiB | 954 MiB | 0.43 to 2.08 |
 
 Disk and speeds are level. Memory is not quite: the heap's goal grows by about 2 KB for each job, where a job had cost 33 KB. The ledger keeps a record of every job, even a deleted one, and we take that to be the cause.
 
