@@ -10,10 +10,11 @@ import (
 
 // supportedRules returns the newest version of the rules that every coordinator is known to support.
 func (c *Core) supportedRules() uint32 {
-	if c.log.Status().AllSupport(schema.Version) {
-		return schema.Version
+	status, version := c.log.Status(), uint32(schema.Version)
+	for version > schema.OldestVersion && !status.AllSupport(version) {
+		version--
 	}
-	return schema.ReleasedVersion
+	return version
 }
 
 // raiseRules starts that version, if it is newer than the one in force.
@@ -26,7 +27,7 @@ func (c *Core) raiseRules() (proposed bool) {
 		return false
 	}
 	version := c.supportedRules()
-	if version == c.ledger.RulesVersion() {
+	if version <= c.ledger.RulesVersion() {
 		return false
 	}
 	c.config.Logger.Info("starting newer rules", "version", version)

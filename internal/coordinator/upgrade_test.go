@@ -28,7 +28,7 @@ func TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem(t *testing.T) {
 	if got := r.core.Ledger().RulesVersion(); got != schema.Version {
 		t.Fatalf("a new pool has version %d", got)
 	}
-	log := &mixedLog{r, schema.ReleasedVersion}
+	log := &mixedLog{r, schema.OldestVersion}
 	r.core = NewCore(r.core.config)
 	r.core.SetLog(log)
 	r.core.Lead()
@@ -40,12 +40,22 @@ func TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem(t *testing.T) {
 	old := &schema.Command{Op: &schema.Command_Note{Note: "of the last release"}}
 	newer := &schema.Command{Op: &schema.Command_PutAccount{PutAccount: &schema.Account{Name: "ana", Role: 99}}} // which the last release lacks
 
-	for _, log.other = range []uint32{schema.ReleasedVersion, 0} {
+	for _, log.other = range []uint32{schema.OldestVersion, 0} {
 		for range 3 * memberTicks {
 			r.tick()
 		}
-		if err := propose(newer); !errors.As(err, new(ledger.Refusal)) || r.core.Ledger().RulesVersion() != schema.ReleasedVersion || propose(old) != nil {
+		if err := propose(newer); !errors.As(err, new(ledger.Refusal)) || r.core.Ledger().RulesVersion() != schema.OldestVersion || propose(old) != nil {
 			t.Fatalf("beside version %d the rules are at %d, and a newer command gave %v", log.other, r.core.Ledger().RulesVersion(), err)
+		}
+	}
+
+	// Release 0.4.0 takes the pool to its own version, where it stays if that coordinator then goes down.
+	for _, log.other = range []uint32{3, 0} {
+		for range 3 * memberTicks {
+			r.tick()
+		}
+		if err := propose(old); err != nil || r.core.Ledger().RulesVersion() != 3 {
+			t.Fatalf("beside version %d the rules are at %d, and a command gave %v", log.other, r.core.Ledger().RulesVersion(), err)
 		}
 	}
 

@@ -3,6 +3,7 @@
 package launch_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,14 +16,26 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
-func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
+func inForce(rules int) string { return fmt.Sprintf("version %d is in force", rules) }
+
+func TestAPoolOfEachReleaseIsUpgradedInMidJob(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it builds the last release")
+		t.Skip("it builds earlier releases")
 	}
 	t.Parallel()
-	old, today := pooltest.Released(t), pooltest.Program(t, "tidepool")
+	for _, release := range pooltest.Releases {
+		t.Run(release.Name, func(t *testing.T) {
+			t.Parallel()
+			upgradeInMidJob(t, release)
+		})
+	}
+}
+
+func upgradeInMidJob(t *testing.T, release pooltest.Release) {
+	old, today := pooltest.Released(t, release), pooltest.Program(t, "tidepool")
 	p := startRolling(t, old)
 	first := kernels.Job{Seed: "first", Shards: 100, Sums: kernels.MainRun, Top: true, Input: []byte("terrain")}
 	sealed := p.submit(first)
@@ -60,7 +73,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 		_ = syscall.Kill(p.nodes["c3"].PID, syscall.SIGCONT)
 	})
 	p.awaitCoordinators()
-	p.awaitFinding("rules", "version 2 is in force")
+	p.awaitFinding("rules", inForce(release.Rules))
 
 	if job := p.status(long); job.State != client.Paused || job.Accepted == job.Shards {
 		t.Fatalf("the long job has not lasted: %+v", job)
@@ -69,7 +82,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	p.insist(new(client.Job), launch.AnalystFile, "job", "resume", maps.id)
 	p.restart("c3", today)
 	p.restart("a1", today)
-	p.awaitFinding("rules", "version 3 is in force")
+	p.awaitFinding("rules", inForce(schema.Version))
 	t.Logf("the long job had %d shards when the rules rose", p.status(long).Accepted)
 	p.restart(p.leader(), today)
 	p.finish(long)
@@ -95,7 +108,7 @@ func TestAPoolOfTheLastReleaseIsUpgradedInMidJob(t *testing.T) {
 	if after := p.workers(); len(before) != 4 || !slices.EqualFunc(before, after, kept) {
 		t.Errorf("the workers went from %+v to %+v", before, after)
 	}
-	// c2 and c3 counted by the release's code for longer than c1, so this shows that today's code counts version 2 alike.
+	// c2 and c3 counted by the release's code for longer than c1, so this shows that today's code counts by the release's rules alike.
 	if state := p.finding("state"); state.Severity != client.Fine {
 		t.Fatalf("doctor says %+v", state)
 	}
@@ -163,7 +176,7 @@ func TestALeaderWithOtherRulesIsFoundAndAnswersNoMore(t *testing.T) {
 	today := pooltest.Program(t, "tidepool")
 	planted := pooltest.Planted(t, plantedBugs, trustsTooSoon)
 	p := startRolling(t, today)
-	p.awaitFinding("rules", "version 3 is in force")
+	p.awaitFinding("rules", inForce(schema.Version))
 	p.restart("c1", planted)
 	p.awaitCoordinators()
 	p.makeLeader("c1")

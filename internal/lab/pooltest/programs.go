@@ -14,12 +14,17 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/mutant"
 )
 
-const (
-	// programsVariable names a folder that has both programs already.
-	programsVariable = "TIDEPOOL_TEST_PROGRAMS"
-	// lastRelease is the commit of release 0.3.0, from which a pool must be able to upgrade.
-	lastRelease = "9ee8d5f"
-)
+// programsVariable names a folder that has both programs already.
+const programsVariable = "TIDEPOOL_TEST_PROGRAMS"
+
+// A Release is a commit that users run, with its version of the rules.
+type Release struct {
+	Name, Commit string
+	Rules        int
+}
+
+// Releases are those whose pools can be upgraded node by node.
+var Releases = []Release{{"0.3.0", "9ee8d5f", 2}, {"0.4.0", "9783640", 3}}
 
 // packageDir is inside the module, wherever a test has moved since.
 var packageDir, _ = os.Getwd()
@@ -43,18 +48,18 @@ func Program(t testing.TB, name string) string {
 	return kept(t, name, func(root, program string) { build(t, root, program, "./cmd/"+name) })
 }
 
-// Released returns the last release's tidepool, built from the repository's history.
+// Released returns a release's tidepool, built from the repository's history.
 // It skips the test in a copy that lacks the history.
-func Released(t testing.TB) string {
+func Released(t testing.TB, release Release) string {
 	t.Helper()
-	return kept(t, "tidepool-"+lastRelease, func(root, program string) {
+	return kept(t, "tidepool-"+release.Commit, func(root, program string) {
 		if _, err := os.Stat(program); err == nil {
 			return
 		}
 		source := t.TempDir()
 		archive := filepath.Join(source, "release.tar")
-		if err := exec.CommandContext(t.Context(), "git", "-C", root, "archive", "-o", archive, lastRelease).Run(); err != nil {
-			t.Skipf("git cannot give commit %s: %v", lastRelease, err)
+		if err := exec.CommandContext(t.Context(), "git", "-C", root, "archive", "-o", archive, release.Commit).Run(); err != nil {
+			t.Skipf("git cannot give commit %s: %v", release.Commit, err)
 		}
 		execute(t, source, "tar", "-xf", archive)
 		build(t, source, program, "./cmd/tidepool")

@@ -20,4 +20,7 @@ func (l *Ledger) raiseRules(version uint32) {
 		l.pool.Rules = 3
 		l.migrateSources()
 	}
+	if l.pool.Rules == 3 && version >= 4 {
+		l.pool.Rules = 4
+	}
 }

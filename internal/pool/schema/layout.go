@@ -2,7 +2,6 @@ package schema
 
 import (
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -20,8 +19,7 @@ type field struct {
 	message  *layout
 	enum     protoreflect.EnumDescriptor
 	floating bool
-	// released says that [ReleasedVersion] had the field.
-	released bool
+	since    uint32 // the first version of the rules whose commands may hold it
 }
 
 var layouts = map[protoreflect.Name]*layout{}
@@ -44,7 +42,7 @@ func layoutOf(message protoreflect.MessageDescriptor) *layout {
 	for i := range message.Fields().Len() {
 		d := message.Fields().Get(i)
 		f := &field{FieldDescriptor: d, enum: d.Enum(), floating: d.Kind() == protoreflect.DoubleKind || d.Kind() == protoreflect.FloatKind}
-		f.released = slices.Contains(released[l.name], int32(d.Number()))
+		f.since = firstVersionWith(l.name, int32(d.Number()))
 		if d.Message() != nil {
 			f.message = layoutOf(d.Message())
 		}
@@ -80,7 +78,7 @@ func (l *layout) next(data []byte) (number protowire.Number, f *field, value, re
 // does not know: a command, a field at any depth, or a value of an enum. Protobuf would
 // pass over it, and the command would then mean less here than to its author.
 func CheckCommand(encoded []byte, version uint32) error {
-	return layouts["Command"].check(encoded, version)
+	return layouts["Command"].check(encoded, max(version, OldestVersion))
 }
 
 func (l *layout) check(data []byte, version uint32) error {
@@ -90,7 +88,7 @@ func (l *layout) check(data []byte, version uint32) error {
 		case err != nil:
 		case f == nil:
 			err = fmt.Errorf("field %d of %s", number, l.name)
-		case version <= ReleasedVersion && !f.released:
+		case version < f.since:
 			err = fmt.Errorf("%s.%s", l.name, f.Name())
 		case f.message != nil:
 			err = f.message.check(value, version)
@@ -112,7 +110,7 @@ func checkEnum(enum protoreflect.EnumDescriptor, data []byte, version uint32) er
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		if enum.Values().ByNumber(protoreflect.EnumNumber(value)) == nil || version <= ReleasedVersion && !slices.Contains(released[enum.Name()], int32(value)) {
+		if enum.Values().ByNumber(protoreflect.EnumNumber(value)) == nil || version < Version && version < firstVersionWith(enum.Name(), int32(value)) {
 			return fmt.Errorf("value %d of %s", value, enum.Name())
 		}
 		data = data[size:]

@@ -17,15 +17,26 @@ func TestNoMessageHasAMap(t *testing.T) {
 	}
 }
 
-func TestEveryFieldOfTheLastReleaseIsStillRead(t *testing.T) {
-	for name, numbers := range released {
-		if File_record_proto.Enums().ByName(name) != nil {
-			continue
-		}
-		for _, number := range numbers {
-			if l := layouts[name]; l == nil || int(number) >= len(l.fields) || l.fields[number] == nil {
-				t.Errorf("field %d of %s is gone, and a stored log may hold it", number, name)
+func TestEveryReleasedFieldIsStillRead(t *testing.T) {
+	for _, added := range released {
+		for name, numbers := range added {
+			if File_record_proto.Enums().ByName(name) != nil {
+				continue
 			}
+			for _, number := range numbers {
+				if l := layouts[name]; l == nil || int(number) >= len(l.fields) || l.fields[number] == nil {
+					t.Errorf("field %d of %s is gone, and a stored log may hold it", number, name)
+				}
+			}
+		}
+	}
+}
+
+func TestACommandIsRefusedOnlyByVersionsThatLackItsFields(t *testing.T) {
+	encoded, _ := (&Command{Op: &Command_AddBatch{AddBatch: &AddBatch{}}}).MarshalVT()
+	for version, known := range map[uint32]bool{2: false, 3: true, Version: true} {
+		if err := CheckCommand(encoded, version); (err == nil) != known {
+			t.Errorf("version %d says %v of a command of version 3", version, err)
 		}
 	}
 }

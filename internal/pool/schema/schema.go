@@ -6,8 +6,8 @@ package schema
 
 // Version is the newest version of the rules, and so of the commands and records,
 // that this program knows. A coordinator refuses a ledger of a later one.
-const Version = 3
+const Version = 4
 
-// ReleasedVersion is that of release 0.3.0, the oldest whose coordinators can run beside this program.
+// OldestVersion is that of release 0.3.0, the oldest whose coordinators can run beside this program.
 // The ledger still applies the entries of version 1 that a stored log ends with, but no leader works by it.
-const ReleasedVersion = 2
+const OldestVersion = 2
