@@ -44,6 +44,11 @@ var storedPools = []storedPool{
 		"de6229e65b691842", "f21bd7bfd542f1ef5a0f1d2e5657d399a8667730c3d524e8a01fc32cc40fcdab",
 		"d9b2f0bed9e7f3e5", "c5439691acfc25e783bad98e9be00bc7cc8e4160f708320746c9fdd60153ea74", 196, 196,
 	},
+	{
+		"0.4.0", "9157c93f037a0be88e4426111b8f4f2281824ac21950afedd7f379d5cd730c1a",
+		"c2c8b23293ddaf9a", "d2809d44c007512942a5b0c3c6e58a4cbaee7813f64968db5daf2b06285fcab3",
+		"2d626e7f8d303220", "a72978b252e1e0b6a907a6cc6666e98b3a5fede1908c33593261bc2213e0fc61", 47, 47,
+	},
 }
 
 var storedAgents = []string{"ann", "bob", "cy"}
