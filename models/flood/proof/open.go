@@ -20,7 +20,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood"
-	"github.com/tidepool-compute/tidepool/models/flood/proof/method1"
+	"github.com/tidepool-compute/tidepool/models/flood/proof/frozen"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -78,14 +78,25 @@ func (s *Study) rebuild(ctx context.Context, a *archive, path string) error {
 		return &LinkError{manifestPart, err}
 	}
 	s.Method = m.Method
-	if s.Method == 1 {
-		return s.rebuildByMethod1(ctx, path)
+	if s.Method < Method {
+		err = s.rebuildByFrozenMethod(ctx, path)
+	} else {
+		err = s.rebuildByThisMethod(ctx, a, m)
 	}
-	return s.rebuildByThisMethod(ctx, a, m)
+	if err != nil {
+		return err
+	}
+	jobs := s.Results.Jobs()
+	for _, job := range jobs {
+		if first := jobs[0].Label; !bytes.Equal(s.Job(job.Label).Seal.PoolKey, s.Job(first).Seal.PoolKey) {
+			return broken("job "+job.Label, "another key signed it than signed %s", first)
+		}
+	}
+	return nil
 }
 
-func (s *Study) rebuildByMethod1(ctx context.Context, path string) error {
-	verdict, err := method1.Rebuild(ctx, path, s.dir)
+func (s *Study) rebuildByFrozenMethod(ctx context.Context, path string) error {
+	verdict, err := frozen.Methods[s.Method-1].Rebuild(ctx, path, s.dir)
 	if err != nil {
 		return err
 	}
@@ -126,9 +137,6 @@ func (s *Study) rebuildByThisMethod(ctx context.Context, a *archive, m manifest)
 	for _, label := range labels {
 		if s.Job(label) == nil {
 			return broken("job "+label, "the study has no such job")
-		}
-		if first := s.Results.Jobs()[0].Label; !bytes.Equal(s.Job(label).Seal.PoolKey, s.Job(first).Seal.PoolKey) {
-			return broken("job "+label, "another key signed it than signed %s", first)
 		}
 	}
 	if s.ResultsJSON, err = json.Marshal(s.Results); err != nil {

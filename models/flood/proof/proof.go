@@ -31,8 +31,8 @@ import (
 
 // Method is the version of all that turns raw files into inputs, and outputs into
 // figures. An export names its method, and every later release must rebuild it with
-// the same bytes. So a released method is frozen before it changes, as in package method1.
-const Method = 2
+// the same bytes. So a released method is frozen before it changes, in package frozen.
+const Method = 3
 
 // A LinkError says which link of the chain is broken.
 type LinkError struct {

@@ -35,7 +35,7 @@ func (d database) QueryContext(_ context.Context, query string, _ []driver.Named
 	return &r, nil
 }
 
-// answer has the fields of package method1's.
+// answer has the fields of package frozen's.
 type answer struct {
 	Columns []string
 	Cells   []any

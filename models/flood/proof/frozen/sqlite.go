@@ -1,4 +1,4 @@
-package method1
+package frozen
 
 import (
 	"context"
