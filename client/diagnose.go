@@ -15,7 +15,7 @@ func (c *Client) Diagnose(ctx context.Context) (Diagnosis, error) {
 	for i, gateway := range c.config.Gateways {
 		checks.Go(func() { findings[i] = c.checkGateway(ctx, gateway) })
 	}
-	inner, err := call[Diagnosis](ctx, c, request{method: http.MethodGet, path: "/diagnosis"})
+	inner, err := call[Diagnosis](ctx, c, request{method: http.MethodGet, path: "/diagnosis", lively: true})
 	checks.Wait()
 	if errors.Is(err, ErrUnavailable) {
 		inner.Findings = []Finding{{Problem, "coordinators", "no leader answers through any gateway: see what the gateways say above, that a majority of the coordinators is running, and their logs"}}

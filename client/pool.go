@@ -127,10 +127,20 @@ func (c *Client) AddCoordinator(ctx context.Context, coordinator NewCoordinator)
 	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators", body: coordinator})
 }
 
-// RemoveCoordinator takes a coordinator out of the group. One that is up is refused until the rest hold its objects.
+// RemoveCoordinator takes a coordinator out of the group. It is refused until most of the rest hold every object.
 func (c *Client) RemoveCoordinator(ctx context.Context, name string) (Pool, error) {
+	return c.removeCoordinator(ctx, segment(name))
+}
+
+// RemoveCoordinatorAcceptingLoss is for one whose disk is gone for good. Objects that only it held
+// are lost, and those that the rest have no room for keep fewer copies.
+func (c *Client) RemoveCoordinatorAcceptingLoss(ctx context.Context, name string) (Pool, error) {
+	return c.removeCoordinator(ctx, segment(name)+query("accept_loss", true))
+}
+
+func (c *Client) removeCoordinator(ctx context.Context, which string) (Pool, error) {
 	// A leader that removes itself may not live to answer.
-	if err := c.do(ctx, request{method: http.MethodDelete, path: "/coordinators" + segment(name), removes: true, lively: true}); err != nil {
+	if err := c.do(ctx, request{method: http.MethodDelete, path: "/coordinators" + which, removes: true, lively: true}); err != nil {
 		return Pool{}, err
 	}
 	return c.Pool(ctx)

@@ -27,8 +27,7 @@ func newPoolCommand() *cobra.Command {
 				cmd.PrintErrf("%s leaves once %s has started and caught up\n", args[0], args[1])
 				return show(cmd, writePool)(pool.ReplaceCoordinator(cmd.Context(), args[0], client.NewCoordinator{Name: args[1], Address: args[2]}))
 			}),
-		poolCommand("remove-coordinator NAME", "Take a coordinator out of the pool", "tidepool pool remove-coordinator c2",
-			askAbout((*client.Client).RemoveCoordinator, writePool)),
+		newRemoveCoordinatorCommand(),
 		poolCommand("drain NAME", "Move leadership off a coordinator, before stopping it", "tidepool pool drain c1",
 			askAbout((*client.Client).Drain, writePool)),
 		poolCommand("revoke-gateway NAME", "Shut a gateway or a keeper out for good, as when its key is stolen", "tidepool pool revoke-gateway g2",
@@ -54,6 +53,19 @@ func newPoolCommand() *cobra.Command {
 			}),
 		poolCommand("new-epoch", "Accept a rollback: end the halt, and void all receipts", "tidepool pool new-epoch", ask((*client.Client).NewEpoch, writePool)),
 	)
+}
+
+func newRemoveCoordinatorCommand() *cobra.Command {
+	var acceptLoss bool
+	cmd := poolCommand("remove-coordinator NAME", "Take a coordinator out of the pool", "tidepool pool remove-coordinator c2",
+		func(cmd *cobra.Command, pool *client.Client, args []string) error {
+			if acceptLoss {
+				return show(cmd, writePool)(pool.RemoveCoordinatorAcceptingLoss(cmd.Context(), args[0]))
+			}
+			return show(cmd, writePool)(pool.RemoveCoordinator(cmd.Context(), args[0]))
+		})
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "if it is down, give up the objects that only its disk has")
+	return cmd
 }
 
 func writePool(w io.Writer, pool client.Pool) {

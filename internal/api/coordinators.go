@@ -64,9 +64,13 @@ func (s *server) removeCoordinator(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.changeMembers(c, "remove coordinator "+removed.Name, func(*replica.Host) error {
+	request, acceptLoss := "remove coordinator "+removed.Name, c.URL.Query().Get("accept_loss") == "true"
+	if acceptLoss {
+		request += ", accepting the loss of what only it holds"
+	}
+	return s.changeMembers(c, request, func(*replica.Host) error {
 		defer c.showLife()()
-		return s.node.RemoveMember(c.Context(), removed.Name)
+		return s.node.RemoveMember(c.Context(), removed.Name, acceptLoss)
 	})
 }
 

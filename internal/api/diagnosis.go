@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
-	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
@@ -23,8 +21,13 @@ import (
 const manyCaught = 0.02
 
 func (s *server) getDiagnosis(c *call) (any, error) {
+	defer c.showLife()()
+	var stores storeReports
+	var inspecting sync.WaitGroup
+	inspecting.Go(func() { stores.reports, stores.silent = s.node.Objects().Inspect(c.Context()) })
 	status := s.node.Replica().RollCall(c.Context())
-	coordinators, health, reports := viewCoordinators(status), s.node.Health(), s.node.Objects().Reports()
+	inspecting.Wait()
+	coordinators, health := viewCoordinators(status), s.node.Health()
 	fleet, fleetErr := s.readFleet()
 	jobs, jobsErr := s.checkJobs()
 	if err := cmp.Or(fleetErr, jobsErr); err != nil {
@@ -33,7 +36,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	return read(s, func(l *ledger.Ledger) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
 			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(status),
-			checkArithmetic(l, health), checkDisks(health, reports), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
+			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
 		}}, nil
 	})
 }
@@ -131,43 +134,6 @@ func checkResults(l *ledger.Ledger) client.Finding {
 		return finding(client.Fine, "results", "%d sealed, and none is disputed; the audit log has %d earlier disputes", sealed, len(disputed))
 	}
 	return finding(client.Fine, "results", "%d sealed, and none is disputed", sealed)
-}
-
-// checkDisks names every coordinator whose storage needs an operator, and says what is left for them to do.
-func checkDisks(health *coordinator.Health, reports []objects.Report) client.Finding {
-	var problems, warnings []string
-	var bucket objects.Report
-	for _, report := range reports {
-		if report.BucketFolder != "" {
-			bucket = report
-		}
-		free := fmt.Sprintf("%s of %s free", humanize.IBytes(report.FreeBytes), humanize.IBytes(report.TotalBytes))
-		switch measured := report.TotalBytes > 0; {
-		case measured && report.Room() == 0:
-			problems = append(problems, fmt.Sprintf("%s's disk is full (%s)", report.Name, free))
-		case report.Trouble != "":
-			problems = append(problems, fmt.Sprintf("%s cannot store: %s", report.Name, report.Trouble))
-		case report.Lost > 0:
-			problems = append(problems, fmt.Sprintf("%s finds no copy of %d objects: a running job computes its own again, inputs come back when their job is next submitted, and sealed outputs need a backup", report.Name, report.Lost))
-		case measured && report.Room() < report.Reserve()/2:
-			warnings = append(warnings, fmt.Sprintf("%s's disk is nearly full (%s)", report.Name, free))
-		}
-	}
-	switch {
-	case health.Full:
-		return finding(client.Problem, "storage", "%s. All work is paused: make room, or cancel and delete jobs", strings.Join(problems, "; "))
-	case len(problems) > 0:
-		return finding(client.Problem, "storage", "%s", strings.Join(problems, "; "))
-	case len(warnings) > 0:
-		return finding(client.Warning, "storage", "%s: make room, or have old jobs deleted", strings.Join(warnings, "; "))
-	case len(health.Hindrances) > 0:
-		return finding(client.Warning, "storage", "%d jobs are held back by their room or quota: `tidepool status` tells their analysts why", len(health.Hindrances))
-	case bucket.Missing > 0:
-		return finding(client.Warning, "storage", "%d objects have yet to be copied to this pool's folder in the bucket, %s: delete no other folder", bucket.Missing, bucket.BucketFolder)
-	case bucket.BucketFolder != "":
-		return finding(client.Fine, "storage", "all bulk data is in the bucket's folder %s, and no disk is near its reserve", bucket.BucketFolder)
-	}
-	return finding(client.Fine, "storage", "no disk is near its reserve")
 }
 
 func checkProgress(health *coordinator.Health) client.Finding {

@@ -9,12 +9,32 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/objects"
 )
 
-func TestDoctorNamesTheBucketsFolderAndSaysWhetherItIsComplete(t *testing.T) {
-	for missing, want := range []client.Severity{client.Fine, client.Warning} {
-		leader := objects.Report{Name: "c2", InBucket: true, BucketFolder: "floods/17/", Counts: objects.Counts{Missing: missing}}
-		got := checkDisks(&coordinator.Health{}, []objects.Report{{Name: "c1", InBucket: true}, leader})
-		if got.Severity != want || !strings.Contains(got.Message, "floods/17/") {
-			t.Errorf("with %d objects missing: %+v", missing, got)
+func TestDoctorSaysThatAllIsInTheBucketOnlyIfItKnows(t *testing.T) {
+	const all = "all bulk data is in the bucket's folder floods/17/"
+	follower := objects.Report{Name: "c1", InBucket: true, Bucket: "s3/b/floods"}
+	leader := objects.Report{Name: "c2", InBucket: true, Bucket: "s3/b/floods", BucketFolder: "floods/17/"}
+	for _, c := range []struct {
+		change   func(follower, leader *objects.Report)
+		silent   []string
+		severity client.Severity
+		says     string
+	}{
+		{func(_, _ *objects.Report) {}, nil, client.Fine, all},
+		{func(_, l *objects.Report) { l.Space = objects.Space{TotalBytes: 8 << 30} }, nil, client.Problem, all},
+		{func(_, _ *objects.Report) {}, []string{"c3"}, client.Warning, "which bucket c3 has"},
+		{func(f, _ *objects.Report) { f.Bucket = "" }, nil, client.Warning, "which bucket c1 has"},
+		{func(f, _ *objects.Report) { f.Bucket += "s" }, nil, client.Problem, "c1 has s3/b/floodss"},
+		{func(f, _ *objects.Report) { f.InBucket = false }, nil, client.Problem, "c1 has no bucket"},
+		{func(_, l *objects.Report) { l.BucketFolder = "" }, nil, client.Warning, "could not be listed"},
+		{func(_, l *objects.Report) { l.Missing = 1 }, nil, client.Warning, "floods/17/"},
+		{func(_, l *objects.Report) { l.Lost = 1 }, nil, client.Problem, "lacks objects"},
+		{func(_, l *objects.Report) { l.Forked = true }, nil, client.Warning, "new-epoch"},
+	} {
+		reports := []objects.Report{follower, leader}
+		c.change(&reports[0], &reports[1])
+		got := checkStores(&coordinator.Health{}, storeReports{reports, c.silent})
+		if got.Severity != c.severity || !strings.Contains(got.Message, c.says) || strings.Contains(got.Message, all) != (c.says == all) {
+			t.Errorf("want %v and %q, got %+v", c.severity, c.says, got)
 		}
 	}
 }

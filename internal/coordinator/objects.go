@@ -122,7 +122,7 @@ func DiskIDs(status replica.Status) (ids []uint64) {
 
 func (r *keeperPool) raiseFloor(now time.Duration) {
 	s := &r.stamps
-	if now < s.due {
+	if inventory := r.config.Inventory; now < s.due || inventory != nil && !inventory.Claimed() {
 		return
 	}
 	s.due = now + floorInterval

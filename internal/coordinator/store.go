@@ -40,6 +40,9 @@ func (c *Coordinator) openObjects(config Config, inventory *objects.Inventory) e
 	c.objects, err = objects.Open(context.Background(), objects.Config{
 		Name: config.Replica.Name, Folder: folder, Bucket: bucket, Inventory: inventory,
 		Group: c.group, TLS: config.Replica.TLS, Logger: config.Logger,
+		Lead: func(ctx context.Context) error {
+			return c.Read(ctx, func(*ledger.Ledger, *dispatch.Dispatcher) error { return nil })
+		},
 	})
 	return err
 }
@@ -58,7 +61,8 @@ func (c *Coordinator) group() objects.Group {
 }
 
 // RemoveMember takes a coordinator out of the pool, once the rest hold its objects.
-func (c *Coordinator) RemoveMember(ctx context.Context, name string) error {
+// With acceptLoss, one that is down is taken to hold none.
+func (c *Coordinator) RemoveMember(ctx context.Context, name string, acceptLoss bool) error {
 	c.removing.Lock()
 	defer c.removing.Unlock()
 	members := c.host.Status().Members
@@ -68,7 +72,7 @@ func (c *Coordinator) RemoveMember(ctx context.Context, name string) error {
 		if err := c.awaitFence(ctx); err != nil {
 			return err
 		}
-		if err := c.objects.CheckLeaving(ctx, name, up); err != nil {
+		if err := c.objects.CheckLeaving(ctx, objects.Leaver{Name: name, Up: up, AcceptLoss: acceptLoss}); err != nil {
 			return fmt.Errorf("%w: %s cannot leave yet: %w", replica.ErrRefused, name, err)
 		}
 	}

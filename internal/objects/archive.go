@@ -15,6 +15,9 @@ import (
 // its end, so no archive without it ends the same way.
 const lostNote = "lacks %d lost objects."
 
+// errOvertaken is for an object that the pool has rightly deleted, since whoever held it forgot its pin.
+var errOvertaken = errors.New("a coordinator was restarted or lost the lead during the backup, and has deleted what that needs: take it again")
+
 // heading is the name and its CRC-32, since the hash does not cover the stamp.
 func heading(name Name) string {
 	return fmt.Sprintf("%s %08x\n", name, crc32.ChecksumIEEE([]byte(name.String())))
@@ -26,7 +29,9 @@ func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names []Name) err
 	lost := 0
 	for _, name := range names {
 		data, err := s.Get(ctx, name)
-		if errors.Is(err, ErrNotFound) {
+		if errors.Is(err, ErrNotFound) && !s.Inventory.isWanted(name) {
+			return errOvertaken
+		} else if errors.Is(err, ErrNotFound) {
 			s.Logger.Error("a backup lacks an object that is lost", "object", name)
 			lost++
 			continue

@@ -12,6 +12,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -36,6 +37,8 @@ type Bucket struct {
 	bucket, prefix string
 	// epoch is zero for a restore, which cannot know the next one.
 	epoch func() uint64
+	// pagePatience is how long one page of a listing may take.
+	pagePatience time.Duration
 }
 
 // OpenBucket checks the settings, but does not call the server.
@@ -47,7 +50,7 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, errors.New("the bucket needs an access_key and a secret_key")
 	}
-	b := &Bucket{epoch: func() uint64 { return 0 }}
+	b := &Bucket{epoch: func() uint64 { return 0 }, pagePatience: 3 * transferPatience}
 	b.bucket, b.prefix, _ = strings.Cut(strings.Trim(at.Path, "/"), "/")
 	const idleConnections, tries = 256, 3
 	transport, err := minio.DefaultTransport(at.Scheme == "https")
@@ -68,15 +71,26 @@ func OpenBucket(config BucketConfig) (*Bucket, error) {
 	return b, nil
 }
 
-func (b *Bucket) folder() string {
-	return path.Join(b.prefix, strconv.FormatUint(b.epoch(), 10)) + "/"
+// location names the bucket and prefix, without the keys.
+func (b *Bucket) location() string { return path.Join(b.client.EndpointURL().Host, b.bucket, b.prefix) }
+
+func (b *Bucket) folder() string { return b.folderOf(b.epoch()) }
+
+func (b *Bucket) folderOf(epoch uint64) string {
+	return path.Join(b.prefix, strconv.FormatUint(epoch, 10)) + "/"
 }
 
 // Write implements [Shelf].
 func (b *Bucket) Write(ctx context.Context, name Name, data []byte) error {
+	return b.put(ctx, b.folder()+name.String(), data)
+}
+
+func (b *Bucket) put(ctx context.Context, key string, data []byte) error {
+	ctx, stop := context.WithTimeout(ctx, patienceFor(uint64(len(data))))
+	defer stop()
 	// The server checks the MD5, so it cannot acknowledge other bytes.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
-	_, err := b.client.PutObject(ctx, b.bucket, b.folder()+name.String(), bytes.NewReader(data), int64(len(data)), options)
+	_, err := b.client.PutObject(ctx, b.bucket, key, bytes.NewReader(data), int64(len(data)), options)
 	return b.explain(err)
 }
 
@@ -119,30 +133,38 @@ func (b *Bucket) read(ctx context.Context, folder string, name Name, part Range)
 
 // Delete implements [Shelf].
 func (b *Bucket) Delete(ctx context.Context, name Name) error {
-	return b.explain(b.client.RemoveObject(ctx, b.bucket, b.folder()+name.String(), minio.RemoveObjectOptions{}))
+	return b.remove(ctx, b.folder()+name.String())
 }
 
-// List implements [Shelf].
-func (b *Bucket) List(ctx context.Context) ([]Name, error) {
-	keys, err := b.keys(ctx, b.folder())
-	var names []Name
+func (b *Bucket) remove(ctx context.Context, key string) error {
+	ctx, stop := context.WithTimeout(ctx, transferPatience)
+	defer stop()
+	return b.explain(b.client.RemoveObject(ctx, b.bucket, key, minio.RemoveObjectOptions{}))
+}
+
+func namesAmong(keys []string) (names []Name) {
 	for _, key := range keys {
 		if name, err := ParseName(path.Base(key)); err == nil {
 			names = append(names, name)
 		}
 	}
-	return names, err
+	return names
 }
 
-// keys returns the objects and folders that lie directly in a folder.
+// keys returns the objects and folders that lie directly in a folder. A listing may take any time while it makes progress.
 func (b *Bucket) keys(ctx context.Context, folder string) (keys []string, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	silence := time.AfterFunc(b.pagePatience, func() { stop(fmt.Errorf("a listing stood still for %v", b.pagePatience)) })
+	defer silence.Stop()
 	for entry := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: folder}) {
 		if entry.Err != nil {
-			return nil, b.explain(entry.Err)
+			return nil, b.explain(cmp.Or(context.Cause(ctx), entry.Err))
 		}
 		keys = append(keys, entry.Key)
+		silence.Reset(b.pagePatience)
 	}
-	return keys, ctx.Err()
+	return keys, b.explain(context.Cause(ctx))
 }
 
 func (b *Bucket) explain(err error) error {

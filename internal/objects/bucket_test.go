@@ -165,7 +165,7 @@ func TestNothingCountsAsInANewEpochsFolderUntilItIsCopiedThere(t *testing.T) {
 	if err := h.Put(t.Context(), late, []byte("losses")); err != nil {
 		t.Fatal(err)
 	}
-	if report := h.Report(); report.Missing != 2 || report.BucketFolder != "2/" {
-		t.Errorf("both objects are only in the first folder, and the report is %+v", report)
+	if reports, _ := h.Inspect(t.Context()); reports[0].Missing != 2 || reports[0].BucketFolder != "" {
+		t.Errorf("both objects are only in the first folder, the second cannot be listed, and the report is %+v", reports[0])
 	}
 }

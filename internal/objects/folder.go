@@ -151,14 +151,8 @@ func (f *Folder) Delete(_ context.Context, name Name) error {
 	return nil
 }
 
-// List implements [Shelf]. It leaves out files that are not objects.
+// List returns the objects, and leaves out other files.
 func (f *Folder) List(context.Context) ([]Name, error) {
 	entries, err := f.entries()
-	var names []Name
-	for _, entry := range entries {
-		if name, err := ParseName(entry); err == nil {
-			names = append(names, name)
-		}
-	}
-	return names, err
+	return namesAmong(entries), err
 }

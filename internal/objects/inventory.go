@@ -37,6 +37,8 @@ type Inventory struct {
 	pins                     map[*Pin]bool
 	// shelfPerEpoch says that a new epoch starts with an empty shelf, as in a bucket.
 	shelfPerEpoch bool
+	// Such a shelf must be claimed before anything on it can die, and nothing does once it is forked: see claim.go.
+	claimed, forked bool
 }
 
 // NewInventory returns one that wants and holds nothing.
@@ -66,11 +68,13 @@ func (v *Inventory) Replace(all Change) {
 	defer v.mu.Unlock()
 	v.follow(Change{Dropped: slices.Collect(maps.Keys(v.wanted)), Epoch: all.Epoch})
 	v.follow(all)
+	v.claimed = false
 }
 
 func (v *Inventory) follow(change Change) {
 	if v.shelfPerEpoch && change.Epoch != v.epoch {
 		v.setHeld(false, slices.Collect(maps.Keys(v.held)))
+		v.claimed, v.forked = false, false
 	}
 	v.floor, v.epoch = change.Floor, change.Epoch
 	for _, name := range change.Added {
@@ -202,6 +206,31 @@ func (v *Inventory) currentEpoch() uint64 {
 	return v.epoch
 }
 
+func (v *Inventory) currentFloor() uint64 {
+	_, floor, _ := v.claimedFloor()
+	return floor
+}
+
+func (v *Inventory) claimedFloor() (epoch, floor uint64, claimed bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.epoch, v.floor, v.claimed || !v.shelfPerEpoch
+}
+
+// Claimed reports whether the floor may rise. Until the shelf is claimed, it is the evidence of how old this ledger is.
+func (v *Inventory) Claimed() bool {
+	_, _, claimed := v.claimedFloor()
+	return claimed
+}
+
+func (v *Inventory) setClaimed(epoch uint64, forked bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if epoch == v.epoch {
+		v.claimed, v.forked = true, forked
+	}
+}
+
 func (v *Inventory) allWanted() []Name {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -230,6 +259,9 @@ func (v *Inventory) isMissing(name Name) bool {
 func (v *Inventory) Dead() []Name {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if v.shelfPerEpoch && (!v.claimed || v.forked) {
+		return nil
+	}
 	return slices.DeleteFunc(v.unwanted.sorted(), func(name Name) bool {
 		for pin := range v.pins {
 			if pin.names.has(name) || name.Stamp < pin.below {
@@ -246,11 +278,13 @@ type Counts struct {
 	// Missing objects are still to be fetched. Lost ones were not found anywhere.
 	Missing int `json:"missing"`
 	Lost    int `json:"lost"`
+	// Forked says that another state of the pool has used the shelf, so that nothing is deleted from it.
+	Forked bool `json:"forked,omitempty"`
 }
 
 // Counts returns how things stand now.
 func (v *Inventory) Counts() Counts {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return Counts{HeldBytes: v.heldBytes, Missing: len(v.missing) - len(v.lost), Lost: len(v.lost)}
+	return Counts{HeldBytes: v.heldBytes, Missing: len(v.missing) - len(v.lost), Lost: len(v.lost), Forked: v.forked}
 }

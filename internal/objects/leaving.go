@@ -16,13 +16,14 @@ var ErrNeeded = errors.New("the others have not yet copied all its objects")
 type Holding struct {
 	Held  []Name
 	Space Space
+	// MayHoldAny is for a leaver that is silent, unless an operator has given its disk up.
+	MayHoldAny bool
 }
 
 // Stranded returns those of some objects that must be copied before a coordinator may leave the other voters.
 //
-// An object must be on a majority of the voters that stay, unless nobody has it any more. Waiting
-// is in vain if all that lack it are full. Half of them are then enough, as no minority has all of
-// those, so long as the leaver does not take a copy with it.
+// An object must be on a majority of the voters that stay. If the leaver takes no copy with it, waiting can be
+// in vain: if nobody has the object any more, or if half of them have it and the rest are full. No minority has all of those.
 func Stranded(names []Name, leaver Holding, staying []Holding) []Name {
 	leaving, stayers := setOf(leaver.Held), make([]set, len(staying))
 	for i, voter := range staying {
@@ -37,13 +38,20 @@ func Stranded(names []Name, leaver Holding, staying []Holding) []Name {
 				mayCome = true
 			}
 		}
-		return 2*copies > len(staying) || !leaving.has(name) && (copies == 0 || 2*copies == len(staying) && !mayCome)
+		return 2*copies > len(staying) || !leaver.MayHoldAny && !leaving.has(name) && (copies == 0 || 2*copies == len(staying) && !mayCome)
 	})
 }
 
+// A Leaver is a coordinator that is to be removed.
+type Leaver struct {
+	Name string
+	// One that is not Up is not asked what it holds. It may hold anything, unless the operator will AcceptLoss of that.
+	Up, AcceptLoss bool
+}
+
 // CheckLeaving returns [ErrNeeded] while wanted objects that are not in the bucket are [Stranded]. It is for the leader.
-// A leaver that is not up is not asked what it holds. If it is up and does not answer, the error is another.
-func (s *Store) CheckLeaving(ctx context.Context, leaver string, up bool) error {
+// If the leaver is up and does not answer, the error is another.
+func (s *Store) CheckLeaving(ctx context.Context, leaver Leaver) error {
 	// On a busy pool, the last copies of the newest objects are always on their way.
 	const rounds = 8
 	names := s.Inventory.allWanted()
@@ -54,18 +62,26 @@ func (s *Store) CheckLeaving(ctx context.Context, leaver string, up bool) error 
 		if len(names) == 0 {
 			return nil
 		}
-		going, staying, err := s.holdings(ctx, leaver, up)
+		going, staying, err := s.holdings(ctx, leaver)
 		if err != nil {
 			return err
 		} else if names = Stranded(names, going, staying); len(names) == 0 {
 			return nil
 		} else if round == rounds {
-			return fmt.Errorf("%w (%d to go): try again later, or see `tidepool doctor`", ErrNeeded, len(names))
+			return fmt.Errorf("%w (%d to go): %s", ErrNeeded, len(names), leaver.remedy())
 		} else if !wait.For(ctx, roundPause) {
 			return ctx.Err()
 		}
 		each(names, func(name Name) { s.copyToAll(ctx, name) })
 	}
+}
+
+func (l Leaver) remedy() string {
+	if l.Up || l.AcceptLoss {
+		return "try again later, or see `tidepool doctor`"
+	}
+	return fmt.Sprintf("start it, and make room on the others. If its disk is gone for good, `tidepool pool remove-coordinator %s --accept-loss` "+
+		"gives up what only that disk had, and accepts fewer copies where disks are full", l.Name)
 }
 
 // copyToAll gives an object to all, since a coordinator that is spared it fetches none. The next round sees whether that worked.
@@ -75,13 +91,14 @@ func (s *Store) copyToAll(ctx context.Context, name Name) {
 	}
 }
 
-func (s *Store) holdings(ctx context.Context, leaver string, up bool) (going Holding, staying []Holding, err error) {
+func (s *Store) holdings(ctx context.Context, leaver Leaver) (going Holding, staying []Holding, err error) {
+	going.MayHoldAny = !leaver.AcceptLoss
 	for _, member := range s.Group().Members {
 		switch {
-		case member.Name != leaver && member.Voter:
+		case member.Name != leaver.Name && member.Voter:
 			holding, _ := s.holdingOf(ctx, member)
 			staying = append(staying, holding)
-		case member.Name == leaver && up:
+		case member.Name == leaver.Name && leaver.Up:
 			going, err = s.holdingOf(ctx, member)
 		}
 	}

@@ -10,12 +10,13 @@ import (
 
 func TestWhichObjectsALeaverWouldStrand(t *testing.T) {
 	name := NameOf(1, []byte("depths"))
-	// A disk has the object (y), lacks it (n), lacks it and is full (f), or is silent (?).
+	// A disk has the object (y), lacks it (n), lacks it and is full (f), or is silent (?). A silent leaver's may be given up (x).
 	disks := map[rune]Holding{
-		'y': {Held: []Name{name}}, 'n': {Space: Space{8 << 30, 8 << 30}}, 'f': {Space: Space{8 << 30, 1 << 30}}, '?': {},
+		'y': {Held: []Name{name}}, 'n': {Space: Space{8 << 30, 8 << 30}}, 'f': {Space: Space{8 << 30, 1 << 30}}, '?': {MayHoldAny: true}, 'x': {},
 	}
 	for pool, stranded := range map[string]bool{
-		"y yy": false, "y yyn": false, "? yyf": false, "n nn": false, "? nn": false, "? yf": false, "? yyff": false,
+		"y yy": false, "y yyn": false, "? yyf": false, "n nn": false, "x nn": false, "x yf": false, "x yyff": false, "n yf": false,
+		"? nn": true, "? yf": true, "? yyff": true, "x yn": true,
 		"y nn": true, "y yn": true, "y yf": true, "? yn": true, "? y?": true, "n ynn": true, "? yff": true, "? yyfn": true,
 	} {
 		var all []Holding
@@ -44,19 +45,22 @@ func TestNoCoordinatorLeavesAnObjectOnAMinority(t *testing.T) {
 		leader, leaver, late := leftOut(t)
 		leaver.down.Store(!up)
 		late.down.Store(!up) // or else its being full would let a dead leaver go
-		if err := leader.CheckLeaving(t.Context(), leaver.Name, up); !errors.Is(err, ErrNeeded) {
+		if err := leader.CheckLeaving(t.Context(), Leaver{Name: leaver.Name, Up: up}); !errors.Is(err, ErrNeeded) {
 			t.Fatalf("up %v: only one of the other two has the object: %v", up, err)
 		}
 		late.disk.full.Store(false)
 		late.down.Store(false)
-		eventually(t, "the leaver was no longer needed", func() bool { return leader.CheckLeaving(t.Context(), leaver.Name, up) == nil })
+		eventually(t, "the leaver was no longer needed", func() bool { return leader.CheckLeaving(t.Context(), Leaver{Name: leaver.Name, Up: up}) == nil })
 	}
 }
 
-func TestAFullDiskDoesNotKeepADeadCoordinatorInThePool(t *testing.T) {
+func TestAFullDiskKeepsADeadCoordinatorInThePoolUntilItsLossIsAccepted(t *testing.T) {
 	leader, leaver, _ := leftOut(t)
 	leaver.down.Store(true)
-	if err := leader.CheckLeaving(t.Context(), leaver.Name, false); err != nil {
+	if err := leader.CheckLeaving(t.Context(), Leaver{Name: leaver.Name}); !errors.Is(err, ErrNeeded) || !strings.Contains(err.Error(), "--accept-loss") {
+		t.Fatalf("one copy would be left: %v", err)
+	}
+	if err := leader.CheckLeaving(t.Context(), Leaver{Name: leaver.Name, AcceptLoss: true}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -72,7 +76,7 @@ func TestADeadCoordinatorWaitsForWhatTheBucketLacks(t *testing.T) {
 		if err := holders[2*i].Folder.Write(t.Context(), name, data); err != nil {
 			t.Fatal(err)
 		}
-		if err := holders[0].CheckLeaving(t.Context(), holders[1].Name, false); !errors.Is(err, want) {
+		if err := holders[0].CheckLeaving(t.Context(), Leaver{Name: holders[1].Name, Up: false}); !errors.Is(err, want) {
 			t.Errorf("it is on %d of the two disks that stay: %v", i+1, err)
 		}
 	}

@@ -102,7 +102,6 @@ type Shelf interface {
 	Write(ctx context.Context, name Name, data []byte) error
 	// Delete does nothing if the object is not there.
 	Delete(ctx context.Context, name Name) error
-	List(ctx context.Context) ([]Name, error)
 }
 
 // ReadChecked returns a whole object, or [ErrDamaged].

@@ -35,7 +35,7 @@ func TestASparedCoordinatorMissesNothingAndStillReads(t *testing.T) {
 	if leader.Inventory.Counts().Missing > 0 || leader.has(name) {
 		t.Error("it wants the object")
 	}
-	eventually(t, "another could leave", func() bool { return leader.CheckLeaving(t.Context(), holders[1].Name, true) == nil })
+	eventually(t, "another could leave", func() bool { return leader.CheckLeaving(t.Context(), Leaver{Name: holders[1].Name, Up: true}) == nil })
 	if !leader.has(name) {
 		t.Error("one of two coordinators is left with the only copy")
 	}

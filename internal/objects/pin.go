@@ -60,7 +60,7 @@ func (s *Store) PinOnOthers(ctx context.Context) (release func()) {
 		agreed = append(agreed, answered)
 		pinning.Go(func() {
 			defer answer()
-			// One that fails is no reason to stop, since the backup counts what it lacks.
+			// One that fails is no reason to stop, since the backup breaks off if it comes to lack anything.
 			_ = s.remote(member).call(ctx, http.MethodGet, path, nil, func(body io.Reader) error {
 				answer()
 				_, err := io.Copy(io.Discard, body)

@@ -26,6 +26,19 @@ func TestABackupHasTheObjectsThatOnlyOthersHeld(t *testing.T) {
 	eventually(t, "they deleted both", func() bool { return !holders[1].has(name) && !holders[2].has(name) })
 }
 
+func TestABackupCallsOnlyWantedObjectsLost(t *testing.T) {
+	holders, name := startHolders(t, 3, nil), NameOf(1, []byte("depths"))
+	var archive bytes.Buffer
+	follow(holders, Change{Added: []Name{name}})
+	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}); err != nil || !bytes.Contains(archive.Bytes(), []byte("lacks 1 lost")) {
+		t.Errorf("the archive is %q: %v", &archive, err)
+	}
+	follow(holders, Change{Dropped: []Name{name}, Floor: 2})
+	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}); err == nil {
+		t.Error("a backup went on without an object that was deleted under it")
+	}
+}
+
 func TestACoordinatorThatLagsReportsNoDeadObjectAsLost(t *testing.T) {
 	holders, name := startHolders(t, 3, nil), NameOf(1, []byte("merged long ago"))
 	lagging := holders[2]

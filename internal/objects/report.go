@@ -2,7 +2,6 @@ package objects
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 )
@@ -14,18 +13,20 @@ type Report struct {
 	Space
 	Counts
 	InBucket bool `json:"in_bucket,omitempty"`
-	// BucketFolder is the one that this pool uses. Only the leader, which looks after it, names it.
-	BucketFolder string `json:"bucket_folder,omitempty"`
-	// Trouble says why its last write of an object failed, unless that was for want of room.
+	// Bucket is its host, name and prefix. Releases before 0.5.0 do not give it.
+	Bucket string `json:"bucket,omitempty"`
+	// BucketFolder is the one that this pool uses. Only [Store.Inspect] gives it, once it has listed that folder.
+	BucketFolder string `json:"-"`
+	// Trouble says why its shelf last failed, unless that was for want of room.
 	Trouble string `json:"trouble,omitempty"`
 }
 
 // Report returns this coordinator's.
 func (s *Store) Report() Report {
-	report := Report{Name: s.Name, InBucket: s.Bucket != nil}
+	report := Report{Name: s.Name, InBucket: s.Bucket != nil, Trouble: s.describeTrouble()}
 	report.Space, _ = s.Folder.Space() // zero then
-	if s.Bucket != nil && s.inCharge() {
-		report.BucketFolder = s.Bucket.folder() // before the counts, or those of the last folder could pass for its own
+	if s.Bucket != nil {
+		report.Bucket = s.Bucket.location()
 	}
 	if s.inCharge() {
 		report.Counts = s.Inventory.Counts()
@@ -33,12 +34,29 @@ func (s *Store) Report() Report {
 	if !s.Group().Leading {
 		report.Lost = 0 // it may lag, and seek what the others have rightly deleted
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.trouble != nil && !errors.Is(s.trouble, ErrFull) {
-		report.Trouble = s.trouble.Error()
-	}
 	return report
+}
+
+// Inspect is for the leader. It lists the bucket, if there is one, and asks every coordinator afresh. It also names those that do not answer.
+func (s *Store) Inspect(ctx context.Context) (reports []Report, silent []string) {
+	var folder string
+	if s.Bucket != nil {
+		before, err := s.Bucket.folder(), s.survey(ctx)
+		if s.noteTrouble(listing, err); err == nil {
+			folder = before
+		}
+	}
+	for _, answer := range s.askAll(ctx) {
+		if answer.err != nil {
+			silent = append(silent, answer.Name)
+			continue
+		}
+		if answer.Name == s.Name && folder != "" && folder == s.Bucket.folder() && s.inCharge() {
+			answer.BucketFolder = folder
+		}
+		reports = append(reports, answer.Report)
+	}
+	return reports, silent
 }
 
 // Reports returns those of the coordinators that answered when last asked, this one included.
@@ -55,24 +73,37 @@ func (s *Store) Reports() []Report {
 	return reports
 }
 
-// gatherReports asks all at once. One that is silent holds the next round up, but not the others' answers.
-func (s *Store) gatherReports(ctx context.Context) {
+func (s *Store) gatherReports(ctx context.Context) { s.askAll(ctx) }
+
+type answer struct {
+	Report
+	err error
+}
+
+// askAll asks all at once. One that is silent holds the caller up, but not the others' answers in [Store.Reports].
+func (s *Store) askAll(ctx context.Context) []answer {
 	const patience = 2 * time.Second
-	ctx, stop := context.WithTimeout(ctx, patience)
+	asking, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	var askers sync.WaitGroup
-	for _, member := range s.Group().Members {
+	members := s.Group().Members
+	answers := make([]answer, len(members))
+	for i, member := range members {
 		askers.Go(func() {
-			report, err := s.reportOf(ctx, member)
+			report, err := s.reportOf(asking, member)
+			report.Name = member.Name
+			answers[i] = answer{report, err}
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.reports[member.Name] = report
-			if err != nil {
+			if err == nil {
+				s.reports[member.Name], s.buckets[member.Name] = report, report.Bucket
+			} else if ctx.Err() == nil {
 				delete(s.reports, member.Name)
 			}
 		})
 	}
 	askers.Wait()
+	return answers
 }
 
 func (s *Store) reportOf(ctx context.Context, member Member) (Report, error) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type Config struct {
 	Bucket    *Bucket
 	Inventory *Inventory
 	Group     func() Group
+	// Lead returns nil once this coordinator's inventory is known to have all that any leader had committed before the call.
+	Lead func(context.Context) error
 	// TLS is for dialling the others. Without it, they are dialled in the clear.
 	TLS    *tls.Config
 	Logger *slog.Logger
@@ -51,9 +54,13 @@ type Store struct {
 	// lateBytes are on their way to a minority, after their puts have returned.
 	lateBytes atomic.Int64
 
-	mu      sync.Mutex
-	trouble error // of the last write to home
-	reports map[string]Report
+	claim claim
+
+	mu       sync.Mutex
+	troubles map[access]trouble
+	reports  map[string]Report
+	// buckets has the last that each coordinator named. It outlasts their reports.
+	buckets map[string]string
 	// turns has a token for each copy that is on its way to a coordinator.
 	turns map[string]chan struct{}
 	// damaged are on the shelf, but were wrong when last read. They are never deleted for that:
@@ -96,7 +103,10 @@ func OpenRemote(group func() Group, config *tls.Config, logger *slog.Logger) *St
 }
 
 func newStore(config Config, home Shelf) *Store {
-	return &Store{Config: config, home: home, client: peer.NewClient(config.TLS), reports: map[string]Report{}, turns: map[string]chan struct{}{}, damaged: set{}}
+	return &Store{
+		Config: config, home: home, client: peer.NewClient(config.TLS),
+		troubles: map[access]trouble{}, reports: map[string]Report{}, buckets: map[string]string{}, turns: map[string]chan struct{}{}, damaged: set{},
+	}
 }
 
 // noShelf is only ever read.
@@ -121,8 +131,8 @@ func (m *Majority) Count(stored bool) (decided, safe bool) {
 	return safe || 2*m.refused >= m.Voters, safe
 }
 
-// Put returns once the object is on a majority of the voters' disks, or in the
-// bucket. It is sent to all coordinators, and the caller must not change data.
+// Put returns once the object is on the shelves of a majority of the voters. One write does
+// that if they share this coordinator's bucket. The caller must not change data.
 func (s *Store) Put(ctx context.Context, name Name, data []byte) error {
 	_, err := s.PutSparing(ctx, name, data, "")
 	return err
@@ -133,18 +143,20 @@ func (s *Store) PutSparing(ctx context.Context, name Name, data []byte, spare st
 	if name.Size > MaxBytes {
 		return false, ErrTooLarge
 	}
-	writing, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceFor(name.Size))
+	putting, stop := context.WithTimeout(context.WithoutCancel(ctx), patienceFor(name.Size))
+	members := s.Group().Members
 	if s.Bucket != nil {
-		defer stop()
-		return false, s.keep(writing, name, data)
+		if err := s.keep(putting, name, data); err != nil || 2*countVoters(s.sharingBucket(members)) > countVoters(members) {
+			stop()
+			return false, err
+		}
 	}
 
 	var writers sync.WaitGroup
-	members := s.Group().Members
 	answers := make(chan error, len(members))
 	send := func(member Member) {
 		writers.Go(func() {
-			if err := s.writeTo(writing, member, name, data); member.Voter {
+			if err := s.writeTo(putting, member, name, data); member.Voter {
 				answers <- err
 			}
 		})
@@ -199,8 +211,19 @@ func countVoters(members []Member) (voters int) {
 	return voters
 }
 
+// sharingBucket returns the members that are known to have this coordinator's bucket.
+func (s *Store) sharingBucket(members []Member) []Member {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(members), func(m Member) bool {
+		return s.Bucket == nil || m.Name != s.Name && s.buckets[m.Name] != s.Bucket.location()
+	})
+}
+
 func (s *Store) writeTo(ctx context.Context, member Member, name Name, data []byte) error {
-	if member.Name == s.Name {
+	if len(s.sharingBucket([]Member{member})) > 0 {
+		return nil // the put has begun with that
+	} else if member.Name == s.Name {
 		return s.keep(ctx, name, data)
 	}
 	turns := s.turnsOf(member)
@@ -242,17 +265,8 @@ func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
 		s.setDamaged(name, false)
 		s.Inventory.setHeldIn(epoch, name)
 	}
-	s.noteTrouble(err)
+	s.noteTrouble(writing, err)
 	return err
-}
-
-func (s *Store) noteTrouble(err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err != nil && s.trouble == nil {
-		s.Logger.Warn("cannot store objects", "error", err)
-	}
-	s.trouble = err
 }
 
 // Get returns an object from any holder, checked against its hash. The error is
@@ -294,6 +308,8 @@ func (s *Store) readHome(ctx context.Context, name Name, part Range) ([]byte, er
 	}
 	if lacks(err) {
 		s.Inventory.SetHeld(false, name)
+	} else if ctx.Err() == nil {
+		s.noteTrouble(reading, err)
 	}
 	return data, err
 }

@@ -52,6 +52,13 @@ func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func startHolders(t testing.TB, count int, bucket *BucketConfig) []*holder {
 	t.Helper()
+	return startHoldersOf(t, slices.Repeat([]*BucketConfig{bucket}, count)...)
+}
+
+// startHoldersOf starts one for each bucket, which may be nil.
+func startHoldersOf(t testing.TB, buckets ...*BucketConfig) []*holder {
+	t.Helper()
+	count := len(buckets)
 	holders, members := make([]*holder, count), make([]Member, count)
 	servers := make([]*httptest.Server, count)
 	for i := range holders {
@@ -73,10 +80,11 @@ func startHolders(t testing.TB, count int, bucket *BucketConfig) []*holder {
 		config := Config{
 			Name: members[i].Name, Inventory: NewInventory(), Logger: slog.New(slog.DiscardHandler),
 			Group: func() Group { return Group{Members: members, Leading: i == 0} },
+			Lead:  func(context.Context) error { return nil },
 		}
 		config.Folder = must(OpenFolder(h.disk, t.TempDir()))
-		if bucket != nil {
-			config.Bucket = must(OpenBucket(*bucket))
+		if buckets[i] != nil {
+			config.Bucket = must(OpenBucket(*buckets[i]))
 		}
 		h.Store = must(Open(t.Context(), config))
 		servers[i].Start()
@@ -155,7 +163,7 @@ func TestAbsentCoordinatorCatchesUp(t *testing.T) {
 	if err := holders[0].Put(t.Context(), name, data); err != nil {
 		t.Fatal(err)
 	}
-	eventually(t, "the late copy was refused", func() bool { late.mu.Lock(); defer late.mu.Unlock(); return late.trouble != nil })
+	eventually(t, "the late copy was refused", func() bool { late.mu.Lock(); defer late.mu.Unlock(); return late.troubles[writing].err != nil })
 	follow(holders, Change{Added: []Name{name}})
 	if got, err := late.Get(t.Context(), name); late.Report().Missing == 0 || !bytes.Equal(got, data) {
 		t.Fatalf("it lacks the object, but should read another's: %q, %v", got, err)

@@ -31,6 +31,9 @@ func (s *Store) Run(ctx context.Context) {
 	if s.Folder != nil {
 		rounds = append(rounds, s.deleteDead, (&mender{Store: s}).round)
 	}
+	if s.Bucket != nil {
+		rounds = append(rounds, s.markFloor)
+	}
 	for _, round := range rounds {
 		loops.Go(func() {
 			for ok := true; ok; ok = wait.For(ctx, roundPause) {
@@ -50,12 +53,19 @@ func (s *Store) inCharge() bool { return s.Bucket == nil || s.Group().Leading }
 
 // survey makes the inventory agree with the shelf.
 func (s *Store) survey(ctx context.Context) error {
-	epoch := s.Inventory.currentEpoch()
-	before := s.Inventory.Held() // what is written during the listing may not be in it
-	listed, err := s.home.List(ctx)
-	if err != nil {
-		return err
+	if s.Bucket != nil {
+		return s.surveyBucket(ctx)
 	}
+	before := s.Inventory.Held()
+	listed, err := s.Folder.List(ctx)
+	if err == nil {
+		s.noteListing(0, before, listed)
+	}
+	return err
+}
+
+// noteListing needs what was held before the listing, since what is written during one may not be in it.
+func (s *Store) noteListing(epoch uint64, before, listed []Name) {
 	listed = slices.DeleteFunc(listed, func(name Name) bool { return s.isDamaged(name) && s.Inventory.isMissing(name) })
 	slices.SortFunc(listed, compareNames)
 	s.Inventory.setHeldIn(epoch, listed...)
@@ -63,7 +73,6 @@ func (s *Store) survey(ctx context.Context) error {
 		_, found := slices.BinarySearchFunc(listed, name, compareNames)
 		return found
 	})...)
-	return nil
 }
 
 func each(names []Name, do func(Name)) {
@@ -91,8 +100,6 @@ func (s *Store) deleteDead(ctx context.Context) {
 type mender struct {
 	*Store
 	surveyed, soughtLost time.Time
-	surveyFailed         bool
-	epoch                uint64
 }
 
 func (m *mender) round(ctx context.Context) {
@@ -100,16 +107,12 @@ func (m *mender) round(ctx context.Context) {
 		m.surveyed = time.Time{} // another is changing the bucket
 		return
 	}
-	if epoch := m.Inventory.currentEpoch(); epoch != m.epoch || time.Since(m.surveyed) > surveyInterval {
+	if !m.Inventory.Claimed() || time.Since(m.surveyed) > surveyInterval {
 		err := m.survey(ctx)
-		if err != nil || m.surveyFailed { // a listing that works says nothing of a write that did not
-			m.noteTrouble(err)
-		}
-		m.surveyFailed = err != nil
-		if m.surveyFailed {
+		if m.noteTrouble(listing, err); err != nil {
 			return
 		}
-		m.surveyed, m.epoch = time.Now(), epoch
+		m.surveyed = time.Now()
 	}
 	lostToo := time.Since(m.soughtLost) > lostRetry
 	if lostToo {
@@ -126,9 +129,9 @@ func (s *Store) fetch(ctx context.Context, name Name) {
 	if !s.Inventory.isMissing(name) {
 		return
 	}
-	if s.isDamaged(name) {
+	if s.isDamaged(name) || s.Bucket != nil { // which may deny for a while what it has
 		epoch := s.Inventory.currentEpoch()
-		if _, err := readPart(ctx, s.home, name, name.Whole()); err == nil { // it was the read that failed
+		if _, err := readPart(ctx, s.home, name, name.Whole()); err == nil {
 			s.setDamaged(name, false)
 			s.Inventory.setHeldIn(epoch, name)
 			return
