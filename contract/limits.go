@@ -30,6 +30,8 @@ const (
 	MaxOutputValues = 1 << 23
 	// MaxConcatBytes bounds each concat output of a whole job, at 8 bytes a value.
 	MaxConcatBytes = 64 << 20
+	// MaxPoolConcatBytes bounds them together on a pool, whose servers have a job's whole value in memory several times.
+	MaxPoolConcatBytes = 4 * MaxConcatBytes
 
 	// MaxNameBytes leaves room for a suffix within the 255 that file systems allow.
 	MaxNameBytes = 200

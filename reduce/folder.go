@@ -38,6 +38,18 @@ func (f *Folder) Reset(start uint64) {
 // Next returns the shard at which the next block must start.
 func (f *Folder) Next() uint64 { return f.next }
 
+// ConcatBytes returns the size of all concat outputs so far, at 8 bytes a value.
+func (f *Folder) ConcatBytes() (bytes int) {
+	for _, tree := range f.stack {
+		for i, t := range tree.value.tables {
+			if f.c.Outputs[i].Reduce == contract.Concat {
+				bytes += len(t.words) * contract.ValueBytes
+			}
+		}
+	}
+	return bytes
+}
+
 // Add adds the next block's value. It neither keeps nor changes v.
 func (f *Folder) Add(b Block, v *Value) error {
 	return f.add(b, func(own *Value) error { own.set(v); return nil })

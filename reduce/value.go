@@ -10,6 +10,7 @@ package reduce
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -39,8 +40,16 @@ func Leaf(c *contract.Contract, shard uint64, outputs [][]byte) (*Value, error) 
 
 // ResultHash returns SHA-256("tidepool/1/result/" ‖ contract hash ‖ root's encoding).
 func ResultHash(c *contract.Contract, root *Value) contract.Hash {
-	contractHash := c.Hash()
-	return contract.HashOf(root.appendEncoding(append([]byte("tidepool/1/result/"), contractHash[:]...)))
+	return ResultHashOf(c, root.Encode())
+}
+
+// ResultHashOf is [ResultHash] for a root that is encoded already.
+func ResultHashOf(c *contract.Contract, encoded []byte) contract.Hash {
+	contractHash, sum := c.Hash(), sha256.New()
+	for _, part := range [][]byte{[]byte("tidepool/1/result/"), contractHash[:], encoded} {
+		sum.Write(part)
+	}
+	return contract.Hash(sum.Sum(nil))
 }
 
 // Outputs returns the value's tables by name.

@@ -141,9 +141,10 @@ func (t *sessionTable) shutOut(w *ledger.Worker) {
 	t.noteBan(w)
 	for _, l := range t.links {
 		for _, id := range slices.Sorted(maps.Keys(l.announced)) {
-			if j := t.ledger.Job(id); j.Order().Group == "" || j.Order().Group == w.Group() {
-				delete(l.announced, id)
-				l.announce(j)
+			if j := t.ledger.Job(id); j.Contract() == nil { // it has been deleted
+				l.retire(id)
+			} else if j.Order().Group == "" || j.Order().Group == w.Group() {
+				l.announceAfresh(j)
 			}
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -58,6 +60,11 @@ func (r *ballotBox) takeAnswer(now time.Duration, s *session, answer *wire.Answe
 	}
 	var vote *schema.Vote
 	if said, wellFormed := poolAnswer(answer); wellFormed {
+		if answer.Kind == wire.Answer_KIND_VALUE && answer.ValueBytes > keeper.MaxValueBytes && mostBytesOf(r.ledger.Job(block.Job), answer) > keeper.MaxValueBytes {
+			// No keeper could take the value. That is no vote for a failure, since the agent's proof does not cover the size.
+			said.Hash, said.ValueBytes, said.Abstains = contract.Hash{}, 0, true
+			said.Failure = &schema.Failure{Shard: new(block.Start), Text: []byte(keeper.ErrConcatsTooLarge.Error())}
+		}
 		vote = r.dispatcher.Answer(now, s.worker.ID(), said)
 	}
 	switch tiny := answer.Kind == wire.Answer_KIND_VALUE && answer.Value != nil && len(answer.Value) <= tinyValueBytes; {

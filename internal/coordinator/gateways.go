@@ -128,18 +128,38 @@ func (c *Coordinator) writeLink(ctx context.Context, conn *websocket.Conn, link 
 		if closed {
 			return errLinkClosed
 		}
-		data, err := frame.MarshalVT()
-		if err != nil {
-			return err
-		}
-		// A gateway that stops reading would make its frames pile up.
-		stuck := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
-		err = conn.Write(context.Background(), websocket.MessageBinary, data)
-		stuck.Stop()
-		if err != nil {
-			return err
+		for _, part := range inParts(frame) {
+			if err := writeFrame(conn, part); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+// partBytes of contracts cross a slow link well within [wire.LinkSilence].
+const partBytes = 1 << 20
+
+// inParts sends a frame's jobs ahead of the rest, a few at a time. Those of a greeting have no bound together.
+func inParts(frame *wire.ToGateway) (parts []*wire.ToGateway) {
+	for at, bytes := 0, 0; at < len(frame.GetJobs()); at++ {
+		if bytes >= partBytes {
+			parts = append(parts, &wire.ToGateway{Leadership: frame.Leadership, Jobs: frame.Jobs[:at]})
+			frame.Leadership, frame.Jobs, at, bytes = nil, frame.Jobs[at:], 0, 0
+		}
+		bytes += frame.Jobs[at].SizeVT()
+	}
+	return append(parts, frame)
+}
+
+func writeFrame(conn *websocket.Conn, frame *wire.ToGateway) error {
+	data, err := frame.MarshalVT()
+	if err != nil {
+		return err
+	}
+	// A gateway that stops reading would make its frames pile up.
+	stuck := time.AfterFunc(wire.LinkSilence, func() { _ = conn.CloseNow() })
+	defer stuck.Stop()
+	return conn.Write(context.Background(), websocket.MessageBinary, data)
 }
 
 // GatewayRevoked reports whether an operator has shut the gateway out, as far as this coordinator knows.

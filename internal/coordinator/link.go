@@ -22,7 +22,7 @@ type Link struct {
 	// Of the current reign.
 	reported   bool
 	sessions   map[uint64]*session
-	announced  map[uint64]bool
+	announced  map[uint64]*wire.Job
 	references references
 }
 
@@ -89,7 +89,7 @@ func (c *Core) announceLeadership() {
 // greet starts a link afresh. What an earlier reign had yet to send is dropped.
 func (c *Core) greet(l *Link) {
 	l.Take()
-	l.reported, l.sessions, l.announced = false, map[uint64]*session{}, map[uint64]bool{}
+	l.reported, l.sessions, l.announced = false, map[uint64]*session{}, map[uint64]*wire.Job{}
 	l.references.change(func() { l.references.keys, l.references.jobs = map[uint64]*wire.VoteKey{}, map[uint64]terms{} })
 	l.references.secret.Store(new([]byte))
 	l.frame().Leadership = c.leadership()
@@ -101,23 +101,25 @@ func (c *Core) greet(l *Link) {
 	}
 }
 
+// announce tells the gateway of a job, unless it has been told the job as it is now.
 func (l *Link) announce(j *ledger.Job) {
-	if l.announced[j.ID()] {
-		return
+	if told := l.announced[j.ID()]; told == nil || told.TimeoutMs != j.Order().TimeoutMs {
+		l.announceAfresh(j)
 	}
-	l.announced[j.ID()] = true
+}
+
+func (l *Link) announceAfresh(j *ledger.Job) {
+	news := &wire.Job{Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: j.Order().TimeoutMs, CacheSecret: l.core.reign.cacheSecret(j.Order().Group)}
+	l.announced[j.ID()] = news
 	l.references.change(func() { l.references.jobs[j.ID()] = termsOf(j) })
 	frame := l.frame()
-	frame.Jobs = append(frame.Jobs, &wire.Job{
-		Id: j.ID(), Contract: j.Order().Contract, TimeoutMs: j.Order().TimeoutMs,
-		CacheSecret: l.core.reign.cacheSecret(j.Order().Group),
-	})
+	frame.Jobs = append(frame.Jobs, news)
 	// A gateway handles a frame's endings last.
 	frame.EndedJobs = slices.DeleteFunc(frame.EndedJobs, func(id uint64) bool { return id == j.ID() })
 }
 
 func (l *Link) retire(job uint64) {
-	if l.announced[job] {
+	if l.announced[job] != nil {
 		delete(l.announced, job)
 		l.references.change(func() { delete(l.references.jobs, job) })
 		frame := l.frame()

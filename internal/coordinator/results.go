@@ -65,7 +65,7 @@ func rootReader(j *ledger.Job) func(keeper.Keeper, *slog.Logger) (*reduce.Value,
 // Provisional returns the outputs of a job's first shards, as far as they are
 // all done, and how many those are. With none, the value is nil.
 func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce.Value, shards uint64, err error) {
-	// The pieces may be merged and dropped while they are read.
+	// A try ends early if a piece is merged and dropped while it is read. The longest counts.
 	const tries = 5
 	for range tries {
 		var terms *contract.Contract
@@ -75,14 +75,19 @@ func (c *Coordinator) Provisional(ctx context.Context, id uint64) (value *reduce
 			return nil
 		})
 		if err != nil || len(pieces) == 0 {
-			return nil, 0, err
+			return value, shards, err
 		}
-		value, err = c.keeper(ctx).Fold(terms, pieces)
-		if !errors.Is(err, keeper.ErrLost) {
-			return value, pieces[len(pieces)-1].Span.End(), err
+		first, count, err := c.keeper(ctx).FoldFirst(terms, pieces)
+		switch {
+		case errors.Is(err, reduce.ErrOverflow):
+			return nil, 0, ledger.Refusal(fmt.Sprintf("the outputs so far cannot be added up, so the job fails unless a vote is overturned: %v", err))
+		case err != nil || count == pieces[len(pieces)-1].Span.End():
+			return first, count, err
+		case count > shards:
+			value, shards = first, count
 		}
 	}
-	return nil, 0, err
+	return value, shards, nil
 }
 
 // Export returns what [bundle.Write] needs to write a sealed job's export, but for its files.

@@ -22,6 +22,8 @@ const (
 	// orphanedFor outlasts the time between two tries to read a lost value.
 	orphanedFor  = 30 * time.Second
 	lostPerEntry = 10_000
+	// No more jobs are added up whole while those that are may have rootsAtOnceBytes. A keeper needs several times that.
+	rootsAtOnceBytes = 128 << 20
 )
 
 // sealing has a sealer for each running job, but for those that only wait.
@@ -31,6 +33,8 @@ type sealing struct {
 	sealerOf map[uint64]*sealer
 	// regrouped says that some job's groups have changed since its parked values were last reviewed.
 	regrouped bool
+	// rootBytes is the sum of the sealers'.
+	rootBytes int
 }
 
 // A sealer has one running job folded as its blocks are settled, so that little is left when the last vote comes.
@@ -49,6 +53,8 @@ type sealer struct {
 	// triedPages is how many first pages the last trial added up.
 	triedPages int
 	overflow   *overflow
+	// rootBytes bounds its value, during a step that adds all of that up.
+	rootBytes int
 
 	// The job runs only blocks that start before runsTo.
 	room   room
@@ -78,6 +84,7 @@ func (r *sealing) trackSealing(j *ledger.Job, begun bool) {
 		r.sealers = slices.DeleteFunc(r.sealers, func(other *sealer) bool { return other == s })
 		delete(r.sealerOf, j.ID())
 		r.regrouped = true
+		r.bookRoot(s, 0)
 		if j.Sealed() {
 			r.config.Logger.Debug("sealed a job", "job", ledger.JobName(j.ID()), "after_last_vote", (r.config.Uptime() - s.busyAt).String())
 		}
@@ -89,6 +96,9 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	j, now := s.job, r.config.Uptime()
 	if s.busyAt == 0 || j.Unsettled() > 0 || r.dispatcher.Searching(j.ID()) {
 		s.busyAt = now
+	}
+	if s.underWay == 0 {
+		r.bookRoot(s, 0)
 	}
 	if s.underWay > 0 && len(s.merging) == 0 || r.rooms.Full || now < s.retryAt || now < s.nextFold && (j.Unsettled() > 0 || s.underWay > 0) {
 		return nil
@@ -105,10 +115,10 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	case s.overflow != nil && j.SettledTo(s.overflow.end):
 		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(s.overflow.err.Error() + "\n")}}
 		r.proposeStep(s, &schema.Command{Op: &schema.Command_Fail{Fail: fail}})
-	case complete && r.dispatcher.Searching(j.ID()):
+	case complete && (r.dispatcher.Searching(j.ID()) || r.rootBytes >= rootsAtOnceBytes):
 	case complete:
 		return []*Chore{r.finishingChore(s, version)}
-	case s.mayTry(now):
+	case s.mayTry(now) && r.rootBytes < rootsAtOnceBytes:
 		return r.trialChores(s, now)
 	case j.Bulky() || s.room >= scarce:
 		return r.mergingChores(s)
@@ -116,6 +126,10 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 		return r.foldingChores(s)
 	}
 	return nil
+}
+
+func (r *sealing) bookRoot(s *sealer, bytes int) {
+	r.rootBytes, s.rootBytes = r.rootBytes-s.rootBytes+bytes, bytes
 }
 
 // beforeOverflow leaves out the plans that are of no use while the job has an overflow.
@@ -127,6 +141,9 @@ func (s *sealer) beforeOverflow(plans []ledger.Plan) []ledger.Plan {
 func (r *sealing) step(s *sealer, product keeper.Product, plans []ledger.Plan, propose func([]keeper.Agreed)) *Chore {
 	overturns := s.job.Overturns()
 	s.underWay++
+	if product == keeper.Root || product == keeper.Trial {
+		r.bookRoot(s, keeper.MostRootBytes(s.job.Contract()))
+	}
 	return r.newChore(s.job, product, keeper.Stored(plans), func(agreed []keeper.Agreed) {
 		s.underWay--
 		if s.job.Running() { // otherwise its values may have gone with it

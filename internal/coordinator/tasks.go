@@ -19,6 +19,8 @@ const (
 	// A keeper has taskPatience for a task, and a second more for each slowestTaskBytes that it reads.
 	taskPatience     = 15 * time.Second
 	slowestTaskBytes = 2 << 20
+	// It also has a second for each slowestUnpackedBytes that those may stand for.
+	slowestUnpackedBytes = 16 << 20
 )
 
 // keeper returns this coordinator's.
@@ -89,7 +91,8 @@ func (c *Coordinator) call(name string, task *keeper.Task) (outcomes []keeper.Ou
 	if address == "" {
 		return nil, fmt.Errorf("%s is down", name)
 	}
-	ctx, stop := context.WithTimeout(c.running, taskPatience+time.Duration(task.InputBytes()/slowestTaskBytes)*time.Second)
+	seconds := task.InputBytes()/slowestTaskBytes + uint64(keeper.MostRootBytes(task.Contract)/slowestUnpackedBytes)
+	ctx, stop := context.WithTimeout(c.running, taskPatience+time.Duration(seconds)*time.Second)
 	defer stop()
 	go func() {
 		defer stop()

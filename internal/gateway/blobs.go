@@ -2,18 +2,14 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 // These bound the files and sockets that one session keeps open. A job's downloads leave room for other jobs'.
@@ -100,35 +96,4 @@ func (g *Gateway) endDownload(s *session, files *listing) {
 	if files.downloads[s] == 0 {
 		delete(files.downloads, s)
 	}
-}
-
-// fetchBlob copies a blob from the leader into file. It calls makeRoom with the size first.
-func (g *Gateway) fetchBlob(hash contract.Hash, file *os.File, makeRoom func(size int64)) (err error) {
-	defer func() {
-		if err != nil && g.ctx.Err() == nil {
-			g.log.Warn("cannot fetch a blob", "hash", hash, "error", err)
-		}
-	}()
-	patience, cancel := context.WithTimeout(g.ctx, leaderPatience)
-	defer cancel()
-	ld := g.awaitLeader(patience)
-	if ld == nil {
-		return errors.New("there is no leader")
-	}
-	request, err := http.NewRequestWithContext(ld.ctx, http.MethodGet, "https://"+ld.link.address+wire.LinkBlobPath+hash.String(), nil)
-	if err != nil {
-		return err
-	}
-	response, err := g.upstream.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("the leader answered %s", response.Status)
-	}
-	g.metrics.blobFetches.Inc()
-	makeRoom(max(response.ContentLength, 0))
-	_, err = io.Copy(file, io.LimitReader(response.Body, contract.MaxWholeInputBytes))
-	return err
 }

@@ -4,12 +4,15 @@ import (
 	"container/list"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/shirou/gopsutil/v4/disk"
 
 	"github.com/tidepool-compute/tidepool/contract"
 )
@@ -18,33 +21,49 @@ import (
 // Agents check hashes too, so rot costs time and never an answer.
 const recheckAfter = 5 * time.Minute
 
-// A fetchFunc writes a blob into file. It calls makeRoom before it writes much.
-type fetchFunc func(hash contract.Hash, file *os.File, makeRoom func(size int64)) error
+// inUseFor is how long after its last use a file counts as one that agents are still fetching.
+const inUseFor = time.Minute
+
+// A fetchFunc returns a blob's bytes from an offset on, and how many those are.
+type fetchFunc func(hash contract.Hash, offset int64) (body io.ReadCloser, size int64, err error)
+
+// noRoom says that the disk cannot take a blob of so many bytes.
+type noRoom int64
+
+func (noRoom) Error() string { return "the gateway's disk has no room for it" }
 
 // A cache keeps blobs in files named by their hashes, and drops the least
 // recently used. It syncs nothing, as it trusts no file that it has not hashed.
+//
+// A coordinator may share the disk. So the cache always leaves it twice its reserve,
+// and keeps files that are not in use only while they take less than is free.
 type cache struct {
 	dir      string
 	maxBytes int64
 	fetch    fetchFunc
+	measure  func(dir string) (*disk.UsageStat, error)
 
 	mu      sync.Mutex
 	entries map[contract.Hash]*entry
 	byUse   list.List // of hashes, oldest first
 	bytes   int64
+	// booked is the part of bytes that is being written, and so may not show on the disk yet.
+	booked int64
 }
 
 type entry struct {
 	size    int64
 	checked time.Time
+	used    time.Time
 	place   *list.Element
 	// filling is set while one goroutine checks or fetches the file for all who want it.
 	filling *filling
 }
 
 type filling struct {
-	done chan struct{}
-	err  error
+	done   chan struct{}
+	booked int64
+	err    error
 }
 
 func openCache(dir string, maxBytes int64, fetch fetchFunc) (*cache, error) {
@@ -55,7 +74,7 @@ func openCache(dir string, maxBytes int64, fetch fetchFunc) (*cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cache{dir: dir, maxBytes: maxBytes, fetch: fetch, entries: map[contract.Hash]*entry{}}
+	c := &cache{dir: dir, maxBytes: maxBytes, fetch: fetch, measure: disk.Usage, entries: map[contract.Hash]*entry{}}
 	for _, file := range files {
 		hash, notOurs := contract.ParseHash(file.Name())
 		if info, err := file.Info(); notOurs == nil && err == nil {
@@ -63,14 +82,14 @@ func openCache(dir string, maxBytes int64, fetch fetchFunc) (*cache, error) {
 			c.bytes += info.Size()
 		}
 	}
-	c.evict()
+	c.trim()
 	return c, nil
 }
 
 func (c *cache) path(hash contract.Hash) string { return filepath.Join(c.dir, hash.String()) }
 
 // open returns the blob, after fetching it if need be. Giving up does not stop the fetch.
-func (c *cache) open(ctx context.Context, hash contract.Hash) (*os.File, error) {
+func (c *cache) open(ctx context.Context, hash contract.Hash) (io.ReadSeekCloser, error) {
 	for ctx.Err() == nil {
 		file, f := c.tryOpen(hash)
 		if file != nil {
@@ -78,7 +97,9 @@ func (c *cache) open(ctx context.Context, hash contract.Hash) (*os.File, error) 
 		}
 		select {
 		case <-f.done:
-			if f.err != nil {
+			if size, tooLarge := errors.AsType[noRoom](f.err); tooLarge {
+				return &uncachedBlob{fetch: c.fetch, hash: hash, size: int64(size)}, nil
+			} else if f.err != nil {
 				return nil, f.err
 			}
 		case <-ctx.Done():
@@ -96,6 +117,7 @@ func (c *cache) tryOpen(hash contract.Hash) (*os.File, *filling) {
 		c.entries[hash] = e
 	}
 	c.byUse.MoveToBack(e.place)
+	e.used = time.Now()
 	if e.filling == nil && time.Since(e.checked) < recheckAfter {
 		if file, err := os.Open(c.path(hash)); err == nil {
 			return file, nil
@@ -119,6 +141,7 @@ func (c *cache) fill(hash contract.Hash, e *entry) {
 	if err != nil {
 		c.remove(hash)
 	}
+	c.booked -= e.filling.booked
 	e.filling.err = err
 	close(e.filling.done)
 	e.filling, e.checked = nil, time.Now()
@@ -130,15 +153,19 @@ func (c *cache) download(hash contract.Hash, e *entry) (size int64, err error) {
 	}
 	// A new file, since an agent may still be reading the old one.
 	_ = os.Remove(c.path(hash))
+	body, size, err := c.fetch(hash, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	if !c.book(e, size) {
+		return 0, noRoom(size)
+	}
 	file, err := os.OpenFile(c.path(hash), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return 0, err
 	}
-	err = c.fetch(hash, file, func(size int64) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.resize(e, size)
-	})
+	_, err = io.Copy(file, io.LimitReader(body, contract.MaxWholeInputBytes))
 	file.Close() // a lost write shows in the hash
 	if err != nil {
 		return 0, err
@@ -162,12 +189,41 @@ func checkFile(path string, want contract.Hash) (size int64, err error) {
 	return size, nil
 }
 
-// resize, remove and evict need c.mu.
-
-func (c *cache) resize(e *entry, size int64) {
-	c.bytes, e.size = c.bytes-e.size+size, size
-	c.evict()
+// book makes room for a file that is about to be written. It drops no others if that would be in vain.
+func (c *cache) book(e *entry, size int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.resize(e, 0)
+	room := c.room()
+	if size > 0 && size > room+c.bytes-c.booked {
+		return false
+	}
+	c.resize(e, size)
+	e.filling.booked, c.booked = size, c.booked+size
+	c.evict(room - size)
+	return true
 }
+
+// trim gives the disk back to others as they come to need it.
+func (c *cache) trim() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.evict(c.room())
+}
+
+// room, resize, remove and evict need c.mu.
+
+// room returns how many more bytes the cache may write, which can be less than none.
+func (c *cache) room() int64 {
+	const mostReserved, reservedShare = 2 << 30, 4
+	usage, err := c.measure(c.dir)
+	if err != nil || usage.Total == 0 {
+		return c.maxBytes
+	}
+	return int64(usage.Free) - int64(min(mostReserved, usage.Total/reservedShare)) - c.booked
+}
+
+func (c *cache) resize(e *entry, size int64) { c.bytes, e.size = c.bytes-e.size+size, size }
 
 func (c *cache) remove(hash contract.Hash) {
 	_ = os.Remove(c.path(hash)) // whoever has it open reads on
@@ -176,11 +232,15 @@ func (c *cache) remove(hash contract.Hash) {
 	delete(c.entries, hash)
 }
 
-func (c *cache) evict() {
-	for next := c.byUse.Front(); next != nil && c.bytes > c.maxBytes; {
+func (c *cache) evict(room int64) {
+	for next := c.byUse.Front(); next != nil; {
 		hash := next.Value.(contract.Hash)
-		next = next.Next()
-		if c.entries[hash].filling == nil {
+		e := c.entries[hash]
+		if c.bytes <= c.maxBytes && room >= 0 && (c.bytes <= room || time.Since(e.used) < inUseFor) {
+			return
+		}
+		if next = next.Next(); e.filling == nil {
+			room += e.size
 			c.remove(hash)
 		}
 	}

@@ -144,8 +144,12 @@ func (g *Gateway) Run(ctx context.Context) {
 	cutOffAfter := cmp.Or(g.config.CutOffAfter, DefaultCutOffAfter)
 	sweep := time.NewTicker(cutOffAfter / 2)
 	defer sweep.Stop()
+	trim := time.NewTicker(time.Second)
+	defer trim.Stop()
 	for {
 		select {
+		case <-trim.C:
+			g.cache.trim()
 		case <-sweep.C:
 			g.endUnannouncedJobs()
 			g.dropOldParcels()

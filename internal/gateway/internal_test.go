@@ -23,11 +23,7 @@ func TestTheCacheStaysWithinItsBoundAndMendsItself(t *testing.T) {
 		blob := bytes.Repeat([]byte{byte(i)}, blobBytes)
 		blobs[contract.HashOf(blob)], hashes = blob, append(hashes, contract.HashOf(blob))
 	}
-	fetch := func(hash contract.Hash, file *os.File, makeRoom func(int64)) error {
-		makeRoom(blobBytes)
-		_, err := file.Write(blobs[hash])
-		return err
-	}
+	fetch := fetchFrom(blobs)
 	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
 	for range 20 {
 		c, err := openCache(dir, limit, fetch)

@@ -98,6 +98,22 @@ func (k Keeper) Fold(c *contract.Contract, pieces []ledger.Piece) (*reduce.Value
 	return folder.Value()
 }
 
+// FoldFirst is [Keeper.Fold] for a running job, whose pieces may be merged and dropped meanwhile.
+// It stops before the first that has gone, and says how many shards it has. With none, the value is nil.
+func (k Keeper) FoldFirst(c *contract.Contract, pieces []ledger.Piece) (value *reduce.Value, shards uint64, err error) {
+	folder := reduce.NewFolder(c, 0)
+	_, err = k.readAll(Plan{Plan: ledger.Plan{Pieces: pieces}, fetched: make([][]byte, len(pieces))}, func(piece ledger.Piece, value []byte) error {
+		return addWithinLimit(folder, piece, value)
+	})
+	if err != nil && !errors.Is(err, ErrLost) {
+		return nil, 0, err
+	} else if folder.Next() == 0 {
+		return nil, 0, nil
+	}
+	value, err = folder.Value()
+	return value, folder.Next(), err
+}
+
 // carryOut fills in the rest of o, and returns the size of the value that it has made.
 func (k Keeper) carryOut(task *Task, plan Plan, o *Outcome) (valueBytes int) {
 	var err error
@@ -156,7 +172,7 @@ func (k Keeper) combine(task *Task, plan Plan, o *Outcome) (err error) {
 		} else if piece.Object == nil && plan.Sent == nil && !piece.Inherited {
 			o.LoggedBytes += uint64(len(value))
 		}
-		return folder.AddEncoded(piece.Span, value)
+		return addWithinLimit(folder, piece, value)
 	})
 	if err != nil {
 		return err
@@ -181,7 +197,15 @@ func (k Keeper) combine(task *Task, plan Plan, o *Outcome) (err error) {
 	if errors.Is(err, objects.ErrTooLarge) {
 		return TooLarge(plan.Span)
 	} else if task.Seal != nil {
-		return o.writeSeal(task, folder, hashes)
+		o.writeSeal(task, value, hashes)
+	}
+	return err
+}
+
+func addWithinLimit(folder *reduce.Folder, piece ledger.Piece, value []byte) error {
+	err := folder.AddEncoded(piece.Span, value)
+	if err == nil && folder.ConcatBytes() > contract.MaxPoolConcatBytes {
+		return ErrConcatsTooLarge
 	}
 	return err
 }
@@ -194,16 +218,11 @@ func hashOf(piece ledger.Piece, value []byte) contract.Hash {
 	return piece.Hash
 }
 
-func (o *Outcome) writeSeal(task *Task, folder *reduce.Folder, pages []contract.Hash) error {
-	root, err := folder.Value()
-	if err != nil {
-		return err
-	}
+func (o *Outcome) writeSeal(task *Task, root []byte, pages []contract.Hash) {
 	seal := *task.Seal
-	seal.Contract, seal.Subtrees, seal.Result = task.Contract.Hash(), bundle.SubtreesHash(pages), reduce.ResultHash(task.Contract, root)
+	seal.Contract, seal.Subtrees, seal.Result = task.Contract.Hash(), bundle.SubtreesHash(pages), reduce.ResultHashOf(task.Contract, root)
 	o.Result, o.SealText = seal.Result, seal.Text()
 	o.Word = ledger.Word(o.Inputs, o.Hash[:], o.Result[:], seal.Submitted[:], o.SealText)
-	return nil
 }
 
 func (k Keeper) put(task *Task, plan Plan, data []byte) (*schema.Object, error) {

@@ -64,7 +64,11 @@ func TestFoldsPiecesOfEveryShape(t *testing.T) {
 			t.Fatalf("seed %d: the rows differ", seed)
 		}
 
-		store.DeletePrefix(pieces[random.IntN(len(pieces))].Key)
+		gone := pieces[random.IntN(len(pieces))]
+		store.DeletePrefix(gone.Key)
+		if first, count, err := (Keeper{Store: store}).FoldFirst(c, pieces); err != nil || count != gone.Span.Start || (first == nil) != (count == 0) {
+			t.Fatalf("seed %d: without %v it folded %d shards: %v", seed, gone.Span, count, err)
+		}
 		if _, err := (Keeper{Store: store}).Fold(c, pieces); !errors.Is(err, ErrLost) {
 			t.Fatalf("seed %d: a missing value went unnoticed", seed)
 		}

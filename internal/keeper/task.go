@@ -14,6 +14,7 @@ package keeper
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/bundle"
@@ -109,6 +110,14 @@ func (t *Task) InputBytes() (bytes uint64) {
 	return bytes
 }
 
+// MaxValueBytes is more than any value whose concat outputs keep a pool's limit, with each number at its longest.
+const MaxValueBytes = 448 << 20
+
+// MostRootBytes bounds the value of a whole job that a pool can seal.
+func MostRootBytes(c *contract.Contract) int {
+	return min(reduce.MaxEncodedBytes(c, reduce.Block{Level: uint8(bits.Len64(c.Shards))}), MaxValueBytes)
+}
+
 // A Sent is a packed value, in parcels that may overlap, and the most that it may unpack to.
 type Sent struct {
 	Parcels               []Parcel
@@ -162,6 +171,10 @@ var (
 	// ErrDisagreed means that no two keepers made the same.
 	ErrDisagreed = errors.New("no two keepers agree on a value")
 
+	// ErrConcatsTooLarge fails a job whose concat outputs each keep their own limit.
+	ErrConcatsTooLarge = fmt.Errorf("%w: its concat outputs together pass a pool's limit of %d MiB: divide them among several jobs",
+		reduce.ErrOverflow, contract.MaxPoolConcatBytes>>20)
+
 	// errNoCopy is no sign of a fault in the keeper, which may have asked coordinators that have left.
 	errNoCopy = fmt.Errorf("%w: no coordinator has it", ErrLost)
 	errOther  = errors.New("a keeper could not do its task")
@@ -196,7 +209,7 @@ type trouble struct {
 func (t trouble) Error() string { return t.text }
 func (t trouble) Unwrap() error { return t.cause }
 
-// TooLarge is the failure of a job whose concat outputs each keep their limit, but together pass that of an object.
+// TooLarge is the failure of a job whose outputs keep their limits, but compress so badly that they pass that of an object.
 func TooLarge(span reduce.Block) error {
 	return fmt.Errorf("%w: the outputs of %v are too large together: %w", reduce.ErrOverflow, span, objects.ErrTooLarge)
 }

@@ -17,7 +17,7 @@ var plantedBugs = mutant.Bugs{
 	// It flips a bit of every value that it adds up, after it has checked the hash.
 	addsWrongly: {{
 		File:  "internal/keeper/keeper.go",
-		Sound: "}\n\t\treturn folder.AddEncoded(piece.Span, value)", Broken: "}\nreturn folder.AddEncoded(piece.Span, append([]byte{value[0] ^ 2}, value[1:]...))",
+		Sound: "}\n\t\treturn addWithinLimit(folder, piece, value)", Broken: "}\nreturn addWithinLimit(folder, piece, append([]byte{value[0] ^ 2}, value[1:]...))",
 	}},
 	trustsTooSoon: {{
 		File:  "internal/pool/ledger/trust.go",

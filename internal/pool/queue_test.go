@@ -115,3 +115,25 @@ func TestAJobsPagesAreItsKeptSubtreesWhetherMadeOrNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitingJobThatIsGivenAnotherAssuranceStillRuns(t *testing.T) {
+	r := newRig(t, ledger.DefaultRules())
+	r.lead()
+	r.dispatcher.Start(r.now)
+	if err := r.submit(8, "screening"); err != nil {
+		t.Fatal(err)
+	}
+	first := r.job
+	r.wait(time.Second)
+	r.must(&schema.Command{Op: &schema.Command_Seal{Seal: first}})
+	if err := r.submit(1, "screening"); err != nil {
+		t.Fatal(err)
+	}
+	r.wait(time.Second)
+	w := r.enrol("ann", "", true)
+	r.dispatcher.Attach(r.now, w, dispatch.Presence{Capacity: dispatch.Capacity{Slots: 16, MemoryBytes: 1 << 40, DiskBytes: math.MaxUint32}}, nil)
+	r.wait(time.Second)
+	if got := r.jobsHeldBy(w.ID()); !slices.Contains(got, first) {
+		t.Errorf("it was leased jobs %v, and never job %d", got, first)
+	}
+}

@@ -130,6 +130,9 @@ func (s *script) step(verb string, args []string) {
 		s.apply(&schema.Command{Op: &schema.Command_Recount{Recount: true}})
 	case "version":
 		s.setVersion(uint32(number(args[0])))
+	case "suspend":
+		pause := &schema.Configure{Job: s.job, Fields: []string{"paused"}, Settings: &schema.Settings{Paused: true}}
+		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Configure{Configure: pause}}).Err)
 	case "resume":
 		resume := &schema.Configure{Job: s.job, Fields: []string{"paused"}, TimeoutMs: 1000 * number(args[0])}
 		s.sayRefusal(s.apply(&schema.Command{Op: &schema.Command_Configure{Configure: resume}}).Err)

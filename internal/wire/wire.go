@@ -40,7 +40,7 @@ const (
 	MaxFailureBytes = 8 << 10
 	// MaxFrameBytes bounds an agent's frame.
 	MaxFrameBytes = 256 << 10
-	// MaxLinkFrameBytes holds the contracts of all running jobs, with which a leader greets a gateway.
+	// MaxLinkFrameBytes holds the contracts of many jobs, since a leader before 0.5.0 greets a gateway with all in one frame.
 	MaxLinkFrameBytes = 256 << 20
 	// MaxSlots bounds what one agent can claim to run at once.
 	MaxSlots = 256

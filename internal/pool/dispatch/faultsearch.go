@@ -78,11 +78,15 @@ func (d *Dispatcher) isExposed(w *ledger.Worker) bool {
 	return a != nil && a.exposed
 }
 
+// needsSearch leaves out a machine that has never been right: it cannot earn the trust that would make its like dangerous.
+func (d *Dispatcher) needsSearch(c ledger.Catch) bool {
+	return c.Job.Running() && !d.isExposed(c.Worker) && c.Worker.ConfirmedShards() > 0
+}
+
 // followCatch starts a search, and reports whether the catch tells a running job of a fault that no search had found.
-// A machine that has never been right needs none: it cannot earn the trust that would make its like dangerous.
 func (d *Dispatcher) followCatch(c ledger.Catch) (isNewFault bool) {
 	w := d.workByID[c.Job.ID()]
-	if w == nil || !c.Job.Running() || d.isExposed(c.Worker) || c.Worker.ConfirmedShards() == 0 {
+	if w == nil || !d.needsSearch(c) {
 		return false
 	}
 	lie := c.Job.Block(c.Span).AnswerOf(c.Worker).GetHash()
@@ -287,9 +291,13 @@ func (d *Dispatcher) holdsSeal(s *faultSearch) bool {
 }
 
 // Searching reports whether a job should wait to be sealed, because a fault search may yet void some of its votes.
+// A paused job has no searches. They begin again when it is resumed.
 func (d *Dispatcher) Searching(job uint64) bool {
-	w := d.workByID[job]
-	return w != nil && slices.ContainsFunc(w.searches, d.holdsSeal)
+	if w := d.workByID[job]; w != nil {
+		return slices.ContainsFunc(w.searches, d.holdsSeal)
+	}
+	j := d.ledger.Job(job)
+	return j != nil && d.tuning.SearchShare > 0 && slices.ContainsFunc(d.ledger.CatchesIn(j), d.needsSearch)
 }
 
 // SearchedThrough returns a log index up to which all catches in a job have had their searches.

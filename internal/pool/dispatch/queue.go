@@ -89,7 +89,8 @@ func (d *Dispatcher) moveUpLines() {
 	for _, l := range d.lines {
 		d.moveUp(l)
 	}
-	d.lines = slices.DeleteFunc(d.lines, func(l *line) bool { return l.first == nil })
+	// A job whose kind has changed may have been put back in a line that has had its turn.
+	d.lines = slices.DeleteFunc(d.lines, func(l *line) bool { return l.first == nil && len(l.rest) == 0 })
 }
 
 // moveUp gives a line the first job that it should have.

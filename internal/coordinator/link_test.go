@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/wire"
+)
+
+func TestANewTimeoutReachesAGatewayThatWasToldOfThePausedJob(t *testing.T) {
+	r := newRig(t, 4, 1)
+	r.join(1)
+	r.tick()
+	r.reply(1, r.answer(r.inbox(1).Leases[0], 1))
+	r.tick()
+	configure := func(paused bool, timeoutMs uint64) {
+		change := &schema.Configure{Job: testJob, Fields: []string{"paused"}, Settings: &schema.Settings{Paused: paused}, TimeoutMs: timeoutMs}
+		r.do(&schema.Command{Op: &schema.Command_Configure{Configure: change}})
+	}
+	configure(true, 0)
+	link := r.core.OpenLink(func() {})
+	if len(link.Take().GetJobs()) != 1 {
+		t.Fatal("the gateway was not greeted with the paused job")
+	}
+	configure(false, 7e6)
+	if jobs := link.Take().GetJobs(); len(jobs) != 1 || jobs[0].TimeoutMs != 7e6 {
+		t.Errorf("it was told %v", jobs)
+	}
+}
+
+func TestAGreetingOfAnySizeGoesInSmallFramesAndInOrder(t *testing.T) {
+	greeting, contract := &wire.ToGateway{Leadership: &wire.Leadership{}, Deliveries: []*wire.Delivery{{}}}, make([]byte, 400<<10)
+	for id := range uint64(1000) {
+		greeting.Jobs = append(greeting.Jobs, &wire.Job{Id: id, Contract: contract})
+	}
+	want, parts := slices.Clone(greeting.Jobs), inParts(greeting)
+	var got []*wire.Job
+	for i, part := range parts {
+		if part.SizeVT() > 2*partBytes || (part.Leadership != nil) != (i == 0) || (part.Deliveries != nil) != (i == len(parts)-1) {
+			t.Fatalf("part %d of %d has %d bytes, leadership %v and %d deliveries", i, len(parts), part.SizeVT(), part.Leadership, len(part.Deliveries))
+		}
+		got = append(got, part.Jobs...)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("%d jobs of %d arrived, or not in order", len(got), len(want))
+	}
+}
