@@ -187,6 +187,30 @@ func TestAChangeThatIsNotSafeToRepeatIsNotRepeated(t *testing.T) {
 	}
 }
 
+func TestASettingIsSentAgainOnlyToAPoolThatKnowsItsCopiesApart(t *testing.T) {
+	t.Parallel()
+	for _, remembers := range []bool{true, false} {
+		ids := make(chan string, 100)
+		changes := inTurn(lostLeader, running)
+		config := gateways(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPatch {
+				ids <- r.Header.Get(client.RequestHeader)
+				changes(w, r)
+			} else if remembers {
+				w.Header().Set(client.OnceHeader, "yes")
+			}
+		})
+		_, err := must(client.New(config)).Change(t.Context(), "1", client.Change{Share: []string{"bob"}})
+		first := <-ids
+		if remembers && (err != nil || first == "" || <-ids != first) {
+			t.Errorf("the change was not repeated with its id: %v", err)
+		}
+		if !remembers && (len(ids) > 0 || !errors.As(err, new(*client.UnknownOutcomeError))) {
+			t.Errorf("an older pool was asked %d times more, and the caller was told: %v", len(ids), err)
+		}
+	}
+}
+
 func TestARefusalAfterALostAnswerIsJudgedWithCare(t *testing.T) {
 	t.Parallel()
 	after := func(status int) *client.Client {

@@ -25,6 +25,11 @@ func (e *Error) passing() bool {
 	return e.Status == http.StatusTooManyRequests || e.Status > http.StatusNotImplemented && e.Status <= http.StatusGatewayTimeout
 }
 
+// Decides reports whether the refusal ends a request for good, with all its copies that have the same [RequestHeader].
+func (e *Error) Decides() bool {
+	return !e.passing() && e.Status != http.StatusUnauthorized && e.Status != http.StatusLocked && e.Status != http.StatusInternalServerError
+}
+
 // ErrUnavailable means that no gateway led to a coordinator with a majority in time.
 var ErrUnavailable = errors.New("the pool is unavailable")
 

@@ -28,11 +28,22 @@ const LifeHeader = "Tidepool-Show-Life"
 // client has. An answer that leaves that out has the header too.
 const ResumeHeader = "Tidepool-Resume"
 
+// RequestHeader has a random id, which is the same in every try of one change. Of those tries at most
+// one takes effect, and none after another has had its answer.
+const RequestHeader = "Tidepool-Request"
+
+// OnceHeader is in the answers of a pool that heeds [RequestHeader].
+const OnceHeader = "Tidepool-Once"
+
+var errCannotRepeat = errors.New("the pool cannot safely be asked twice until its coordinators are upgraded")
+
 var errSilent = errors.New("no answer in time")
 
 // A request is one call, which may take several attempts.
 type request struct {
 	method, path string
+	// id is for [RequestHeader].
+	id string
 	// body is sent as JSON, and upload as it is.
 	body   any
 	upload *upload
@@ -47,6 +58,8 @@ type request struct {
 	lively bool
 	// once marks a request that must not be repeated if it may have had its effect.
 	once bool
+	// lasting marks a change that may be repeated even if the pool ignores its id, since a late copy undoes no setting.
+	lasting bool
 	// removes marks a request whose repeat finds nothing, if the first had its effect.
 	removes bool
 }
@@ -70,6 +83,13 @@ type outcome struct {
 
 // attempt sends the effort's request to one gateway.
 func (c *Client) attempt(ctx context.Context, gateway string, e *effort) outcome {
+	if e.uncertain && e.id != "" && !e.lasting && !c.remembered.Load() {
+		if got := c.askLeader(ctx, gateway, e.silence()); !got.final {
+			return got
+		} else if !c.remembered.Load() {
+			return outcome{err: e.giveUp(fmt.Errorf("%w, and %w", e.failure, errCannotRepeat)), final: true}
+		}
+	}
 	if e.lively {
 		return c.exchange(ctx, gateway, e.request, livelySilence)
 	}
@@ -133,6 +153,9 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		return outcome{err: err, uncertain: !way.CompareAndSwap(connecting, abandoned)}
 	}
 	defer response.Body.Close()
+	if response.Header.Get(OnceHeader) != "" {
+		c.remembered.Store(true)
+	}
 	body := &watchedReader{ReadCloser: response.Body, ctx: ctx, moved: moved}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return refusal(response.StatusCode, body)
@@ -207,6 +230,9 @@ func (c *Client) encode(ctx context.Context, gateway string, r request, moved fu
 	}
 	message.Header.Set("Authorization", "Bearer "+c.config.Token)
 	message.Header.Set(LifeHeader, "yes")
+	if r.id != "" {
+		message.Header.Set(RequestHeader, r.id)
+	}
 	if d := r.download; d != nil && d.written > 0 {
 		message.Header.Set(ResumeHeader, fmt.Sprintf("%d %x", d.written, d.sum.Sum(nil)))
 	}

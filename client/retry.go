@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/pki"
@@ -36,6 +38,9 @@ const (
 
 // do tries the gateways in turn, until one gives a final answer or patience ends.
 func (c *Client) do(ctx context.Context, r request) error {
+	if r.method != http.MethodGet && !strings.HasPrefix(r.path, "/blobs/") { // a file is the same however often it is stored
+		r.id = cryptorand.Text()
+	}
 	now := time.Now()
 	e := effort{request: r, gateways: len(c.config.Gateways), began: now, deadline: now.Add(patience)}
 	for {
@@ -134,8 +139,8 @@ func (e *effort) settle(err error) error {
 		return err
 	case e.removes && refused.Status == http.StatusNotFound:
 		return nil
-	case refused.Status == http.StatusUnauthorized, refused.Status == http.StatusLocked, refused.Status == http.StatusInternalServerError:
-		return e.giveUp(err) // these say nothing of the earlier attempts
+	case !refused.Decides():
+		return e.giveUp(err) // it says nothing of the earlier attempts
 	}
 	return err
 }

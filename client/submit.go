@@ -127,7 +127,7 @@ func (c *Client) Extend(ctx context.Context, id string, extension Extension) (Jo
 }
 
 func (c *Client) create(ctx context.Context, path string, body any, key string) (Job, error) {
-	job, err := c.job(ctx, request{method: http.MethodPost, path: path, body: body})
+	job, err := c.job(ctx, request{method: http.MethodPost, path: path, body: body, lasting: true})
 	if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
 		unknown.Key = key
 	}

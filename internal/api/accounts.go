@@ -94,8 +94,7 @@ func (s *server) putAccount(c *call, account *schema.Account, token string) (any
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.do(c, &schema.Command{Op: &schema.Command_PutAccount{PutAccount: account}})
-	return view, err
+	return view, s.doWithSecret(c, &schema.Command{Op: &schema.Command_PutAccount{PutAccount: account}}, token)
 }
 
 // editAccount changes the account in the request's path. edit returns any token that it made.

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"io"
@@ -10,9 +11,11 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -31,10 +34,18 @@ type call struct {
 	*http.Request
 	response http.ResponseWriter
 	rights   rights
-	// account is a copy, set once the request has passed the gate.
-	account *schema.Account
-	// changed is set once a command has been committed for it.
-	changed bool
+	// end cancels the request's context, with a refusal as its cause.
+	end         context.CancelCauseFunc
+	credentials credentials
+	// account is a copy, set once the request has passed the gate. remembered says that the pool's rules then knew of requests.
+	account    *schema.Account
+	remembered bool
+	// sharedJob is the other analyst's job that it reads, if any.
+	sharedJob atomic.Uint64
+	// bodyHash is set once the body has been read.
+	bodyHash contract.Hash
+	// changed is set once its command has been committed, and closed once the ledger has been told that none will be.
+	changed, closed bool
 	// release, if set, frees the room that its answer has taken.
 	release func()
 }
@@ -59,31 +70,26 @@ func readBoth[T any](s *server, visit func(*ledger.Ledger, *dispatch.Dispatcher)
 	return result, err
 }
 
-// do commits a command in the caller's name. It waits for the outcome even if
-// the caller has gone, so that the next edit starts from it.
-func (s *server) do(c *call, command *schema.Command) (ledger.Outcome, error) {
-	command.Actor = c.account.Name
-	outcome, err := s.node.Do(context.WithoutCancel(c.Context()), command)
-	c.changed = c.changed || err == nil
-	return outcome, err
-}
-
 // decode reads the body as JSON, and refuses an unknown field by name.
 func (c *call) decode(limit int64, into any) error {
 	// Given the response, the reader would set a header while [call.showLife] reads them.
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, c.Body, limit))
+	sum := sha256.New()
+	decoder := json.NewDecoder(io.TeeReader(http.MaxBytesReader(nil, c.Body, limit), sum))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(into)
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		return invalid("%.100s cannot be the JSON %.100s", cmp.Or(mismatch.Field, "the body"), mismatch.Value)
 	} else if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return refuse(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes", limit)
+	} else if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return refusal
 	} else if err != nil {
 		return invalid("the body is not the JSON that is expected: %.200s", strings.TrimPrefix(err.Error(), "json: "))
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return invalid("the body goes on after its JSON object")
 	}
+	sum.Sum(c.bodyHash[:0])
 	return nil
 }
 

@@ -58,7 +58,7 @@ func (s *server) putChunks(c *call) (any, error) {
 	pack := files.NewPack(upload, int(c.ContentLength))
 	unread := readBatch(c.Body, pack)
 	if pack.Chunks() > 0 {
-		_, err = s.files.PutPack(context.WithoutCancel(c.Context()), c.account.Name, pack)
+		_, err = s.filesFor(c).PutPack(context.WithoutCancel(c.Context()), c.account.Name, pack)
 	}
 	if err == nil {
 		err = unread
@@ -81,7 +81,9 @@ func readBatch(body io.Reader, pack *files.Pack) error {
 		default:
 			err = pack.ReadChunk(body, int(size))
 		}
-		if err != nil {
+		if errors.Is(err, errStalled) {
+			return err
+		} else if err != nil {
 			return invalid("the upload was cut short")
 		}
 	}
@@ -112,7 +114,7 @@ func (s *server) joinBlob(c *call) (any, error) {
 	case size > contract.MaxWholeInputBytes:
 		return nil, refuse(http.StatusRequestEntityTooLarge, "the file is over the limit of %d GiB", contract.MaxWholeInputBytes>>30)
 	}
-	if size, err = s.files.JoinBlob(c.Context(), c.account.Name, hash, places); errors.Is(err, files.ErrWrongHash) {
+	if size, err = s.filesFor(c).JoinBlob(c.Context(), c.account.Name, hash, places); errors.Is(err, files.ErrWrongHash) {
 		err = invalid("%v", err)
 	} else if isGone(err) {
 		err = refuse(http.StatusConflict, "some of the file's chunks have been cleared away: upload them again")

@@ -35,10 +35,12 @@ func viewCoordinators(status replica.Status) (coordinators []client.Coordinator)
 func (s *server) changeMembers(c *call, request string, change func(*replica.Host) error) (any, error) {
 	pool, err := s.readPool()
 	if err == nil {
-		err = s.note(c, "asked to %s", request)
-	}
-	if err == nil {
-		err = change(s.node.Replica())
+		err = s.once(c, func() error {
+			if err := s.note(c, "asked to %s", request); err != nil {
+				return err
+			}
+			return change(s.node.Replica())
+		})
 	}
 	pool.Coordinators = viewCoordinators(s.node.Replica().Status())
 	return pool, err

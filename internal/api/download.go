@@ -29,12 +29,13 @@ const downloadBuffer = 64 << 10
 // downloadPatience is how long a client may take over a MiB. Until it has all, it holds memory, or a backup's files.
 const downloadPatience = time.Minute
 
-func (s *server) writeDownload(w http.ResponseWriter, file download) {
+func (s *server) writeDownload(c *call, file download) {
+	w := c.response
 	w.Header().Set("Content-Type", file.contentType)
 	if file.filename != "" {
 		w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": file.filename}))
 	}
-	sent := &startedWriter{Writer: &wait.Impatient{To: w, SetDeadline: http.NewResponseController(w).SetWriteDeadline, Patience: downloadPatience}}
+	sent := &startedWriter{Writer: &wait.Impatient{To: guardedWriter{w, c}, SetDeadline: http.NewResponseController(w).SetWriteDeadline, Patience: downloadPatience}}
 	buffered := bufio.NewWriterSize(sent, downloadBuffer)
 	err := file.write(buffered)
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/coordinator/files"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 )
 
@@ -35,13 +36,20 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 		return blob, err
 	}
 	defer end()
-	blob.Hash, blob.Size, err = s.files.PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(c.response, c.Body, limit))
+	blob.Hash, blob.Size, err = s.filesFor(c).PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(c.response, c.Body, limit))
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		err = tooLarge
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {
 		err = invalid("the upload was cut short")
 	}
+	c.bodyHash = blob.Hash
 	return blob, err
+}
+
+// filesFor returns the store for a caller's uploads. It looks for room as it goes, since
+// a body need not state its length, and others may fill the quota meanwhile.
+func (s *server) filesFor(c *call) files.Store {
+	return files.Store{Node: s.node, Origin: c.origin(nil), CheckRoom: func(bytes uint64) error { return s.checkRoomForUpload(c, bytes) }}
 }
 
 // beginUpload refuses a body that the caller has no room for. Otherwise end must follow.

@@ -22,18 +22,39 @@ var (
 	errTooFast  = refuse(http.StatusTooManyRequests, "too many requests: slow down")
 )
 
+// credentials are a token, or else the web page's session.
+type credentials struct {
+	hasToken  bool
+	tokenHash contract.Hash
+	cookie    *http.Cookie
+}
+
+func credentialsOf(r *http.Request) credentials {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	cookie, _ := r.Cookie(sessionCookie)
+	return credentials{strings.EqualFold(scheme, "Bearer"), contract.HashOf([]byte(token)), cookie}
+}
+
+// account returns whose they are, or nil.
+func (c credentials) account(l *ledger.Ledger) *schema.Account {
+	switch {
+	case c.hasToken:
+		return l.AccountByToken(c.tokenHash)
+	case c.cookie != nil:
+		return sessionAccount(l, c.cookie.Value, time.Now())
+	}
+	return nil
+}
+
 // admit lets a request through to its route, and sets its account.
 func (s *server) admit(c *call) error {
-	scheme, token, _ := strings.Cut(c.Header.Get("Authorization"), " ")
-	hasToken := strings.EqualFold(scheme, "Bearer")
-	cookie, _ := c.Cookie(sessionCookie)
-	if !hasToken && (cookie == nil || c.rights&page == 0) {
+	hasToken, tokenHash := c.credentials.hasToken, c.credentials.tokenHash
+	if !hasToken && (c.credentials.cookie == nil || c.rights&page == 0) {
 		return errNoToken
 	}
 	if !hasToken && c.Method != http.MethodGet && c.Header.Get(pageHeader) == "" {
 		return errNoToken
 	}
-	tokenHash := contract.HashOf([]byte(token))
 	if !s.limits.allow(tokenHash, c.Request) {
 		return errTooFast
 	}
@@ -46,11 +67,7 @@ func (s *server) admit(c *call) error {
 		if halted = l.Pool().Halted; hasReceipt && halted == "" {
 			lost = shown.lostBy(l)
 		}
-		if hasToken {
-			account = l.AccountByToken(tokenHash).CloneVT()
-		} else {
-			account = sessionAccount(l, cookie.Value, time.Now()).CloneVT()
-		}
+		account, c.remembered = c.credentials.account(l).CloneVT(), l.RemembersRequests()
 		return nil
 	})
 	if err == nil && lost != "" {
@@ -66,6 +83,9 @@ func (s *server) admit(c *call) error {
 		s.limits.know(tokenHash)
 	}
 	c.account = account
+	if c.remembered {
+		c.response.Header().Set(client.OnceHeader, "yes")
+	}
 	return permit(account, c.rights, halted)
 }
 

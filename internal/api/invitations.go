@@ -80,8 +80,7 @@ func (s *server) addInvitation(c *call, terms client.NewInvitation) (any, error)
 func (s *server) putInvitation(c *call, invitation *schema.Invitation, word string) (any, error) {
 	view := viewInvitation(invitation)
 	view.Word = word
-	_, err := s.do(c, &schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: invitation}})
-	return view, err
+	return view, s.doWithSecret(c, &schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: invitation}}, word)
 }
 
 func (s *server) revokeInvitation(c *call) (any, error) {

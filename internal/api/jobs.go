@@ -31,6 +31,10 @@ func mayRead(analyst string, j *ledger.Job) bool {
 		(j.Order().Analyst == analyst || slices.Contains(j.Settings().SharedWith, analyst))
 }
 
+func noSuchJob(name string) error {
+	return refuse(http.StatusNotFound, "there is no job %.40q: `tidepool job list` shows yours", name)
+}
+
 // A snapshot is a copy of a job that outlives the ledger's lock.
 type snapshot struct {
 	id       uint64
@@ -46,7 +50,10 @@ func (s *server) readJob(c *call, name string) (snapshot, error) {
 		id, err := ledger.ParseJobName(name)
 		j := l.Job(id)
 		if err != nil || !mayRead(c.account.Name, j) {
-			return snapshot{}, refuse(http.StatusNotFound, "there is no job %.40q: `tidepool job list` shows yours", name)
+			return snapshot{}, noSuchJob(name)
+		}
+		if j.Order().Analyst != c.account.Name {
+			c.sharedJob.Store(id)
 		}
 		return snapshot{id, s.viewJob(j, d), receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
 	})

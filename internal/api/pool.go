@@ -157,6 +157,6 @@ func (s *server) getAuditLog(c *call) (any, error) {
 // note adds a line to the audit log for what is no command of the ledger. It
 // comes before the deed, which may end this node's leadership.
 func (s *server) note(c *call, format string, args ...any) error {
-	_, err := s.node.Do(c.Context(), &schema.Command{Actor: c.account.Name, Op: &schema.Command_Note{Note: fmt.Sprintf(format, args...)}})
+	_, err := s.commit(c, &schema.Command{Origin: c.origin(nil), Op: &schema.Command_Note{Note: fmt.Sprintf(format, args...)}})
 	return err
 }

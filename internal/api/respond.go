@@ -45,6 +45,8 @@ func (s *server) refusalFor(err error) *client.Error {
 		// This coordinator gives up its disk and its lead, so the next try meets a sound one.
 		s.Logger.Error("a request met a damaged disk", "error", err)
 		return refuse(http.StatusBadGateway, "the leader found its disk damaged, and has stopped serving it")
+	case errors.Is(err, ledger.ErrRevoked):
+		return errBadToken
 	case errors.Is(err, ledger.ErrHalted):
 		status = http.StatusLocked
 	case errors.Is(err, ledger.ErrNoSuchJob):

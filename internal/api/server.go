@@ -45,6 +45,10 @@ type server struct {
 	reading     readingRoom
 	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
 	editing sync.Mutex
+	// calls has each *call that is under way as a key.
+	calls sync.Map
+	// deeds keeps the copies of one request apart.
+	deeds turns
 }
 
 // New returns the handler of /api/ and of the web page. It keeps a record of the pool's activity until ctx ends.
@@ -62,19 +66,25 @@ func New(ctx context.Context, node *coordinator.Coordinator, options Options) ht
 		s.writeError(w, refuse(http.StatusNotFound, "the API has no endpoint %.20s %.200q", r.Method, r.URL.Path))
 	})
 	mux.Handle("/", web.Handler(http.NotFoundHandler()))
+	timed := endingStalls(mux, bodyStall)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'")
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-store")
-		mux.ServeHTTP(w, r)
+		timed.ServeHTTP(w, r)
 	})
 }
 
 func (s *server) handler(route route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &call{Request: r, response: w, rights: route.rights}
+		ctx, end := context.WithCancelCause(r.Context())
+		defer end(nil)
+		c := &call{Request: r.WithContext(ctx), response: w, rights: route.rights, end: end, credentials: credentialsOf(r)}
+		c.Body = guardedBody{r.Body, c}
+		s.calls.Store(c, nil) // before the gate, so that no revocation falls between the two
+		defer s.calls.Delete(c)
 		defer func() {
 			if c.release != nil {
 				c.release()
@@ -84,6 +94,10 @@ func (s *server) handler(route route) http.Handler {
 		err := s.admit(c)
 		if err == nil {
 			answer, err = route.serve(s, c)
+			err = s.closeRequest(c, err)
+		}
+		if revoked := c.revoked(); revoked != nil && !c.changed && !errors.Is(err, replica.ErrUnknown) {
+			err = revoked
 		}
 		if c.changed && errors.Is(err, replica.ErrNotLeader) {
 			err = replica.ErrUnknown // the change was made, and only its answer is lost
@@ -91,7 +105,7 @@ func (s *server) handler(route route) http.Handler {
 		if err != nil {
 			s.writeError(w, err)
 		} else if file, ok := answer.(download); ok {
-			s.writeDownload(w, file)
+			s.writeDownload(c, file)
 		} else {
 			writeJSON(w, http.StatusOK, answer)
 		}

@@ -24,7 +24,13 @@ import (
 )
 
 // A Store is a pool's files, as its leader has them.
-type Store struct{ Node *coordinator.Coordinator }
+type Store struct {
+	Node *coordinator.Coordinator
+	// Origin, if set, goes with the commands of an upload.
+	Origin *schema.Origin
+	// CheckRoom, if set, may refuse each pack by its size.
+	CheckRoom func(bytes uint64) error
+}
 
 // partsInPack is how many megabytes of a streamed upload are stored at once.
 const partsInPack = 8
@@ -54,7 +60,7 @@ func (s Store) PutBlob(ctx context.Context, holder string, r io.Reader) (hash co
 		}
 	}
 	blob.Hash = hasher.Sum(hash[:0])
-	_, err = s.Node.Do(ctx, &schema.Command{Actor: holder, Op: &schema.Command_AddBlob{AddBlob: blob}})
+	_, err = s.Node.Do(ctx, &schema.Command{Actor: holder, Origin: s.Origin, Op: &schema.Command_AddBlob{AddBlob: blob}})
 	return hash, blob.Size, err
 }
 

@@ -53,9 +53,14 @@ func (p *Pack) Chunks() int { return p.chunks }
 
 // PutPack stores an analyst's chunks on a majority of disks, and returns them as an extent.
 func (s Store) PutPack(ctx context.Context, analyst string, p *Pack) (*schema.Extent, error) {
+	if s.CheckRoom != nil {
+		if err := s.CheckRoom(uint64(len(p.data))); err != nil {
+			return nil, err
+		}
+	}
 	outcome, err := s.Node.PutObject(ctx, p.data, func(stored *schema.Object) *schema.Command {
 		pack := &schema.Pack{Object: stored, Table: p.table, Upload: binary.BigEndian.Uint64(p.upload[:])}
-		return &schema.Command{Actor: analyst, Op: &schema.Command_AddPack{AddPack: pack}}
+		return &schema.Command{Actor: analyst, Origin: s.Origin, Op: &schema.Command_AddPack{AddPack: pack}}
 	})
 	return &schema.Extent{Pack: outcome.Pack, Count: uint32(p.chunks)}, err
 }
@@ -139,7 +144,7 @@ func (s Store) JoinBlob(ctx context.Context, analyst string, hash contract.Hash,
 	for _, place := range places {
 		blob.Extents = ledger.AppendToExtents(blob.Extents, place)
 	}
-	_, err = s.Node.Do(ctx, &schema.Command{Actor: analyst, Op: &schema.Command_AddBlob{AddBlob: blob}})
+	_, err = s.Node.Do(ctx, &schema.Command{Actor: analyst, Origin: s.Origin, Op: &schema.Command_AddBlob{AddBlob: blob}})
 	return blob.Size, err
 }
 

@@ -122,6 +122,7 @@ func Load(rules Rules, store Reader) (*Ledger, error) {
 		loader(poolKind, l.loadPool),
 		loader(accountKind, infallible(l.indexAccount)),
 		loader(invitationKind, infallible(l.indexInvitation)),
+		loader(requestKind, infallible(l.indexRequest)),
 		loader(ownerKind, infallible(l.indexOwner)),
 		loader(workerKind, infallible(l.indexWorker)),
 		loader(blobKind, infallible(l.indexBlob)),

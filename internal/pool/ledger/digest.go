@@ -42,6 +42,9 @@ func (l *Ledger) Digest(round uint64) uint64 {
 	for _, pack := range sample(l.packs, digestPacks, round) {
 		d.add(0, pack)
 	}
+	for _, request := range sample(l.requests, digestRecords, round) {
+		d.add(0, request)
+	}
 	for id, owner := range sample(l.owners, digestRecords, round) {
 		d.add(id, owner)
 	}

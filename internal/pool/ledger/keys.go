@@ -22,6 +22,7 @@ const (
 	pageKind       = 'p' // job's serial, page, patch
 	subtreeKind    = 's' // job's serial, start
 	batchKind      = 'q' // job's serial, id
+	requestKind    = 'e' // log index
 
 	// Bulk data, which commands write and the ledger never reads. A job's
 	// serial rises with time, so new values land at the end of the store.

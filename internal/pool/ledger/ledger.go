@@ -44,6 +44,8 @@ type Outcome struct {
 	Err error
 	// Job is the job that a submission made, or had made before.
 	Job uint64
+	// Repeated says that another copy of the command's request had taken effect, so this one changed nothing.
+	Repeated bool
 	// Worker is the worker that an enrolment made, or had made before.
 	Worker WorkerID
 	// Pack is the id of the pack that was added.
@@ -88,12 +90,14 @@ type Catch struct {
 //	jobBook      which jobs there are, and which rest on which
 //	workerBook   the workers, their owners and their track records
 //	accountBook  analysts, operators and invitations
+//	requestBook  the requests that have had their answer
 //	clerk        the command being applied, and what is yet to be saved
 //
 // The Ledger's own methods are the commands that concern several parts, and its checkpoints.
 type Ledger struct {
 	*clerk
 	accountBook
+	requestBook
 	workerBook
 	jobBook
 	fileBook
@@ -127,6 +131,7 @@ type clerk struct {
 func New(rules Rules) *Ledger {
 	c := &clerk{rules: rules, pool: &schema.Pool{}, unsaved: unsaved{records: map[string]record{}}, aside: func(work func()) { work() }}
 	l := &Ledger{clerk: c, accountBook: newAccountBook(c), workerBook: newWorkerBook(c), jobBook: newJobBook(c)}
+	l.requestBook = requestBook{clerk: c, requestsByKey: map[string]*schema.Request{}}
 	l.fileBook = newFileBook(c, &l.jobBook)
 	l.valueBook = valueBook{c, &l.jobBook, &l.workerBook, &l.fileBook, map[uint64]batches{}}
 	l.voteCounter = voteCounter{c, &l.jobBook, &l.workerBook}
@@ -150,13 +155,13 @@ func (c *clerk) Founded() bool { return c.pool.Rules != 0 }
 func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) Outcome {
 	l.index, l.time, l.store, l.outcome = index, command.Time, store, Outcome{}
 	l.pool.Applied, l.recountBudget = index, l.fullRecountBudget()
-	err := l.carryOut(command)
+	err := l.carryOutOnce(command)
 	l.finishReviews()
 	if l.newDispute {
 		l.newDispute = false
 		l.failDisputed()
 	}
-	if err == nil && command.Actor != "" {
+	if err == nil && command.Actor != "" && !l.outcome.Repeated {
 		l.audit(command)
 	}
 	l.outcome.Err = err

@@ -28,7 +28,8 @@ type Command struct {
 	// Unix seconds, set by the leader.
 	Time int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
 	// The account that asked, for the audit log. Empty for the pool's own commands.
-	Actor string `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	Actor  string  `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	Origin *Origin `protobuf:"bytes,110,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Votes
@@ -56,6 +57,7 @@ type Command struct {
 	//	*Command_PutInvitation
 	//	*Command_SignOut
 	//	*Command_Ban
+	//	*Command_KeyBan
 	//	*Command_Vouch
 	//	*Command_Found
 	//	*Command_NewEpoch
@@ -115,6 +117,13 @@ func (x *Command) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *Command) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -349,6 +358,15 @@ func (x *Command) GetBan() *Ban {
 	return nil
 }
 
+func (x *Command) GetKeyBan() *KeyBan {
+	if x != nil {
+		if x, ok := x.Op.(*Command_KeyBan); ok {
+			return x.KeyBan
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetVouch() *Vouch {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Vouch); ok {
@@ -569,6 +587,10 @@ type Command_Ban struct {
 	Ban *Ban `protobuf:"bytes,23,opt,name=ban,proto3,oneof"`
 }
 
+type Command_KeyBan struct {
+	KeyBan *KeyBan `protobuf:"bytes,111,opt,name=key_ban,json=keyBan,proto3,oneof"`
+}
+
 type Command_Vouch struct {
 	Vouch *Vouch `protobuf:"bytes,55,opt,name=vouch,proto3,oneof"`
 }
@@ -676,6 +698,8 @@ func (*Command_SignOut) isCommand_Op() {}
 
 func (*Command_Ban) isCommand_Op() {}
 
+func (*Command_KeyBan) isCommand_Op() {}
+
 func (*Command_Vouch) isCommand_Op() {}
 
 func (*Command_Found) isCommand_Op() {}
@@ -700,6 +724,70 @@ func (*Command_Recount) isCommand_Op() {}
 
 func (*Command_OldestAgent) isCommand_Op() {}
 
+// The request that a command comes from.
+type Origin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the token that the actor had when the request came in.
+	TokenHash []byte `protobuf:"bytes,1,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	// Stands for all copies of one request, of which only the first takes effect. It may be empty.
+	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The request was refused, and the command only keeps its other copies from taking effect.
+	Refused       bool `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Origin) GetTokenHash() []byte {
+	if x != nil {
+		return x.TokenHash
+	}
+	return nil
+}
+
+func (x *Origin) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Origin) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 type Votes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Votes []*Vote                `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
@@ -711,7 +799,7 @@ type Votes struct {
 
 func (x *Votes) Reset() {
 	*x = Votes{}
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +811,7 @@ func (x *Votes) String() string {
 func (*Votes) ProtoMessage() {}
 
 func (x *Votes) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +824,7 @@ func (x *Votes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Votes.ProtoReflect.Descriptor instead.
 func (*Votes) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{1}
+	return file_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Votes) GetVotes() []*Vote {
@@ -802,7 +890,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +902,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +915,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Vote) GetWorker() uint32 {
@@ -1008,7 +1096,7 @@ type AddBatch struct {
 
 func (x *AddBatch) Reset() {
 	*x = AddBatch{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1108,7 @@ func (x *AddBatch) String() string {
 func (*AddBatch) ProtoMessage() {}
 
 func (x *AddBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1121,7 @@ func (x *AddBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBatch.ProtoReflect.Descriptor instead.
 func (*AddBatch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AddBatch) GetJob() uint64 {
@@ -1061,7 +1149,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1161,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1174,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tail) GetNumber() uint32 {
@@ -1115,7 +1203,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1215,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1228,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -1182,7 +1270,7 @@ type Folds struct {
 
 func (x *Folds) Reset() {
 	*x = Folds{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1282,7 @@ func (x *Folds) String() string {
 func (*Folds) ProtoMessage() {}
 
 func (x *Folds) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1295,7 @@ func (x *Folds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folds.ProtoReflect.Descriptor instead.
 func (*Folds) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Folds) GetJob() uint64 {
@@ -1238,7 +1326,7 @@ type Fold struct {
 
 func (x *Fold) Reset() {
 	*x = Fold{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1338,7 @@ func (x *Fold) String() string {
 func (*Fold) ProtoMessage() {}
 
 func (x *Fold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1351,7 @@ func (x *Fold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fold.ProtoReflect.Descriptor instead.
 func (*Fold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fold) GetPage() uint32 {
@@ -1312,7 +1400,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1412,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1425,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Witness) GetInputs() []byte {
@@ -1367,7 +1455,7 @@ type Merges struct {
 
 func (x *Merges) Reset() {
 	*x = Merges{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1467,7 @@ func (x *Merges) String() string {
 func (*Merges) ProtoMessage() {}
 
 func (x *Merges) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1480,7 @@ func (x *Merges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merges.ProtoReflect.Descriptor instead.
 func (*Merges) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Merges) GetJob() uint64 {
@@ -1428,7 +1516,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1528,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1541,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Merge) GetSubtree() *Subtree {
@@ -1487,7 +1575,7 @@ type Lose struct {
 
 func (x *Lose) Reset() {
 	*x = Lose{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1587,7 @@ func (x *Lose) String() string {
 func (*Lose) ProtoMessage() {}
 
 func (x *Lose) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1600,7 @@ func (x *Lose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lose.ProtoReflect.Descriptor instead.
 func (*Lose) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lose) GetJob() uint64 {
@@ -1546,7 +1634,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1646,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1659,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Finish) GetJob() uint64 {
@@ -1627,7 +1715,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1727,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1740,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fail) GetJob() uint64 {
@@ -1680,7 +1768,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1780,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1793,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetUpload() uint64 {
@@ -1741,7 +1829,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1841,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1854,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Submit) GetOrder() *Order {
@@ -1804,7 +1892,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1904,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1917,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Configure) GetJob() uint64 {
@@ -1876,7 +1964,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1976,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1989,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Stop) GetJob() uint64 {
@@ -1943,7 +2031,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2043,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2056,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Enrol) GetPublicKey() []byte {
@@ -2002,7 +2090,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2102,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2115,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ban) GetWorker() uint32 {
@@ -2044,6 +2132,59 @@ func (x *Ban) GetBanned() bool {
 	return false
 }
 
+// Bans a machine that has not joined, or lifts that ban.
+type KeyBan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Banned        bool                   `protobuf:"varint,2,opt,name=banned,proto3" json:"banned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyBan) Reset() {
+	*x = KeyBan{}
+	mi := &file_command_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyBan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyBan) ProtoMessage() {}
+
+func (x *KeyBan) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyBan.ProtoReflect.Descriptor instead.
+func (*KeyBan) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *KeyBan) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *KeyBan) GetBanned() bool {
+	if x != nil {
+		return x.Banned
+	}
+	return false
+}
+
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -2054,7 +2195,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2207,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2220,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Vouch) GetWorker() uint32 {
@@ -2110,7 +2251,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2263,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2276,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Close) GetJob() uint64 {
@@ -2179,7 +2320,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2332,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2345,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Found) GetSecret() []byte {
@@ -2232,10 +2373,11 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xe1\f\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc6\r\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
-	"\x05actor\x18\x02 \x01(\tR\x05actor\x12.\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
+	"\x06origin\x18n \x01(\v2\x17.tidepool.schema.OriginR\x06origin\x12.\n" +
 	"\x05votes\x18\x03 \x01(\v2\x16.tidepool.schema.VotesH\x00R\x05votes\x12+\n" +
 	"\x04part\x18\x04 \x01(\v2\x15.tidepool.schema.PartH\x00R\x04part\x12.\n" +
 	"\x05folds\x18\x05 \x01(\v2\x16.tidepool.schema.FoldsH\x00R\x05folds\x121\n" +
@@ -2262,7 +2404,8 @@ const file_command_proto_rawDesc = "" +
 	"putAccount\x12D\n" +
 	"\x0eput_invitation\x18\x16 \x01(\v2\x1b.tidepool.schema.InvitationH\x00R\rputInvitation\x12\x1b\n" +
 	"\bsign_out\x18\x18 \x01(\tH\x00R\asignOut\x12(\n" +
-	"\x03ban\x18\x17 \x01(\v2\x14.tidepool.schema.BanH\x00R\x03ban\x12.\n" +
+	"\x03ban\x18\x17 \x01(\v2\x14.tidepool.schema.BanH\x00R\x03ban\x122\n" +
+	"\akey_ban\x18o \x01(\v2\x17.tidepool.schema.KeyBanH\x00R\x06keyBan\x12.\n" +
 	"\x05vouch\x187 \x01(\v2\x16.tidepool.schema.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05found\x18\x1e \x01(\v2\x16.tidepool.schema.FoundH\x00R\x05found\x12\x1d\n" +
 	"\tnew_epoch\x18\x1f \x01(\fH\x00R\bnewEpoch\x12\x14\n" +
@@ -2276,7 +2419,12 @@ const file_command_proto_rawDesc = "" +
 	"\acompare\x18* \x01(\x04H\x00R\acompare\x12\x1a\n" +
 	"\arecount\x18+ \x01(\bH\x00R\arecount\x12#\n" +
 	"\foldest_agent\x18P \x01(\tH\x00R\voldestAgentB\x04\n" +
-	"\x02op\"S\n" +
+	"\x02op\"[\n" +
+	"\x06Origin\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12\x18\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"S\n" +
 	"\x05Votes\x12+\n" +
 	"\x05votes\x18\x01 \x03(\v2\x15.tidepool.schema.VoteR\x05votes\x12\x1d\n" +
 	"\n" +
@@ -2381,6 +2529,10 @@ const file_command_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\"5\n" +
 	"\x03Ban\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x16\n" +
+	"\x06banned\x18\x02 \x01(\bR\x06banned\"?\n" +
+	"\x06KeyBan\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x16\n" +
 	"\x06banned\x18\x02 \x01(\bR\x06banned\"9\n" +
 	"\x05Vouch\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
@@ -2407,91 +2559,95 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),     // 0: tidepool.schema.Command
-	(*Votes)(nil),       // 1: tidepool.schema.Votes
-	(*Vote)(nil),        // 2: tidepool.schema.Vote
-	(*AddBatch)(nil),    // 3: tidepool.schema.AddBatch
-	(*Tail)(nil),        // 4: tidepool.schema.Tail
-	(*Part)(nil),        // 5: tidepool.schema.Part
-	(*Folds)(nil),       // 6: tidepool.schema.Folds
-	(*Fold)(nil),        // 7: tidepool.schema.Fold
-	(*Witness)(nil),     // 8: tidepool.schema.Witness
-	(*Merges)(nil),      // 9: tidepool.schema.Merges
-	(*Merge)(nil),       // 10: tidepool.schema.Merge
-	(*Lose)(nil),        // 11: tidepool.schema.Lose
-	(*Finish)(nil),      // 12: tidepool.schema.Finish
-	(*Fail)(nil),        // 13: tidepool.schema.Fail
-	(*Chunk)(nil),       // 14: tidepool.schema.Chunk
-	(*Submit)(nil),      // 15: tidepool.schema.Submit
-	(*Configure)(nil),   // 16: tidepool.schema.Configure
-	(*Stop)(nil),        // 17: tidepool.schema.Stop
-	(*Enrol)(nil),       // 18: tidepool.schema.Enrol
-	(*Ban)(nil),         // 19: tidepool.schema.Ban
-	(*Vouch)(nil),       // 20: tidepool.schema.Vouch
-	(*Close)(nil),       // 21: tidepool.schema.Close
-	(*Found)(nil),       // 22: tidepool.schema.Found
-	(*KeeperFault)(nil), // 23: tidepool.schema.KeeperFault
-	(*Blob)(nil),        // 24: tidepool.schema.Blob
-	(*Pack)(nil),        // 25: tidepool.schema.Pack
-	(*Account)(nil),     // 26: tidepool.schema.Account
-	(*Invitation)(nil),  // 27: tidepool.schema.Invitation
-	(*Failure)(nil),     // 28: tidepool.schema.Failure
-	(*Object)(nil),      // 29: tidepool.schema.Object
-	(*Subtree)(nil),     // 30: tidepool.schema.Subtree
-	(*Result)(nil),      // 31: tidepool.schema.Result
-	(*Order)(nil),       // 32: tidepool.schema.Order
-	(*Settings)(nil),    // 33: tidepool.schema.Settings
+	(*Origin)(nil),      // 1: tidepool.schema.Origin
+	(*Votes)(nil),       // 2: tidepool.schema.Votes
+	(*Vote)(nil),        // 3: tidepool.schema.Vote
+	(*AddBatch)(nil),    // 4: tidepool.schema.AddBatch
+	(*Tail)(nil),        // 5: tidepool.schema.Tail
+	(*Part)(nil),        // 6: tidepool.schema.Part
+	(*Folds)(nil),       // 7: tidepool.schema.Folds
+	(*Fold)(nil),        // 8: tidepool.schema.Fold
+	(*Witness)(nil),     // 9: tidepool.schema.Witness
+	(*Merges)(nil),      // 10: tidepool.schema.Merges
+	(*Merge)(nil),       // 11: tidepool.schema.Merge
+	(*Lose)(nil),        // 12: tidepool.schema.Lose
+	(*Finish)(nil),      // 13: tidepool.schema.Finish
+	(*Fail)(nil),        // 14: tidepool.schema.Fail
+	(*Chunk)(nil),       // 15: tidepool.schema.Chunk
+	(*Submit)(nil),      // 16: tidepool.schema.Submit
+	(*Configure)(nil),   // 17: tidepool.schema.Configure
+	(*Stop)(nil),        // 18: tidepool.schema.Stop
+	(*Enrol)(nil),       // 19: tidepool.schema.Enrol
+	(*Ban)(nil),         // 20: tidepool.schema.Ban
+	(*KeyBan)(nil),      // 21: tidepool.schema.KeyBan
+	(*Vouch)(nil),       // 22: tidepool.schema.Vouch
+	(*Close)(nil),       // 23: tidepool.schema.Close
+	(*Found)(nil),       // 24: tidepool.schema.Found
+	(*KeeperFault)(nil), // 25: tidepool.schema.KeeperFault
+	(*Blob)(nil),        // 26: tidepool.schema.Blob
+	(*Pack)(nil),        // 27: tidepool.schema.Pack
+	(*Account)(nil),     // 28: tidepool.schema.Account
+	(*Invitation)(nil),  // 29: tidepool.schema.Invitation
+	(*Failure)(nil),     // 30: tidepool.schema.Failure
+	(*Object)(nil),      // 31: tidepool.schema.Object
+	(*Subtree)(nil),     // 32: tidepool.schema.Subtree
+	(*Result)(nil),      // 33: tidepool.schema.Result
+	(*Order)(nil),       // 34: tidepool.schema.Order
+	(*Settings)(nil),    // 35: tidepool.schema.Settings
 }
 var file_command_proto_depIdxs = []int32{
-	1,  // 0: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
-	5,  // 1: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
-	6,  // 2: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
-	12, // 3: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
-	13, // 4: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
-	21, // 5: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
-	9,  // 6: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
-	11, // 7: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
-	23, // 8: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
-	3,  // 9: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
-	14, // 10: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
-	24, // 11: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
-	25, // 12: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
-	15, // 13: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
-	16, // 14: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
-	17, // 15: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
-	18, // 16: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
-	26, // 17: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
-	27, // 18: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
-	19, // 19: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
-	20, // 20: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
-	22, // 21: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
-	2,  // 22: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
-	28, // 23: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
-	4,  // 24: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
-	29, // 25: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
-	29, // 26: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
-	7,  // 27: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
-	4,  // 28: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
-	8,  // 29: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
-	10, // 30: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
-	30, // 31: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
-	8,  // 32: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
-	30, // 33: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
-	31, // 34: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
-	4,  // 35: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
-	8,  // 36: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
-	28, // 37: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
-	32, // 38: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
-	33, // 39: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
-	33, // 40: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
-	26, // 41: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	1,  // 0: tidepool.schema.Command.origin:type_name -> tidepool.schema.Origin
+	2,  // 1: tidepool.schema.Command.votes:type_name -> tidepool.schema.Votes
+	6,  // 2: tidepool.schema.Command.part:type_name -> tidepool.schema.Part
+	7,  // 3: tidepool.schema.Command.folds:type_name -> tidepool.schema.Folds
+	13, // 4: tidepool.schema.Command.finish:type_name -> tidepool.schema.Finish
+	14, // 5: tidepool.schema.Command.fail:type_name -> tidepool.schema.Fail
+	23, // 6: tidepool.schema.Command.close:type_name -> tidepool.schema.Close
+	10, // 7: tidepool.schema.Command.merges:type_name -> tidepool.schema.Merges
+	12, // 8: tidepool.schema.Command.lose:type_name -> tidepool.schema.Lose
+	25, // 9: tidepool.schema.Command.keeper_fault:type_name -> tidepool.schema.KeeperFault
+	4,  // 10: tidepool.schema.Command.add_batch:type_name -> tidepool.schema.AddBatch
+	15, // 11: tidepool.schema.Command.chunk:type_name -> tidepool.schema.Chunk
+	26, // 12: tidepool.schema.Command.add_blob:type_name -> tidepool.schema.Blob
+	27, // 13: tidepool.schema.Command.add_pack:type_name -> tidepool.schema.Pack
+	16, // 14: tidepool.schema.Command.submit:type_name -> tidepool.schema.Submit
+	17, // 15: tidepool.schema.Command.configure:type_name -> tidepool.schema.Configure
+	18, // 16: tidepool.schema.Command.stop:type_name -> tidepool.schema.Stop
+	19, // 17: tidepool.schema.Command.enrol:type_name -> tidepool.schema.Enrol
+	28, // 18: tidepool.schema.Command.put_account:type_name -> tidepool.schema.Account
+	29, // 19: tidepool.schema.Command.put_invitation:type_name -> tidepool.schema.Invitation
+	20, // 20: tidepool.schema.Command.ban:type_name -> tidepool.schema.Ban
+	21, // 21: tidepool.schema.Command.key_ban:type_name -> tidepool.schema.KeyBan
+	22, // 22: tidepool.schema.Command.vouch:type_name -> tidepool.schema.Vouch
+	24, // 23: tidepool.schema.Command.found:type_name -> tidepool.schema.Found
+	3,  // 24: tidepool.schema.Votes.votes:type_name -> tidepool.schema.Vote
+	30, // 25: tidepool.schema.Vote.failure:type_name -> tidepool.schema.Failure
+	5,  // 26: tidepool.schema.Vote.value:type_name -> tidepool.schema.Tail
+	31, // 27: tidepool.schema.Vote.object:type_name -> tidepool.schema.Object
+	31, // 28: tidepool.schema.AddBatch.object:type_name -> tidepool.schema.Object
+	8,  // 29: tidepool.schema.Folds.pages:type_name -> tidepool.schema.Fold
+	5,  // 30: tidepool.schema.Fold.value:type_name -> tidepool.schema.Tail
+	9,  // 31: tidepool.schema.Fold.witness:type_name -> tidepool.schema.Witness
+	11, // 32: tidepool.schema.Merges.merges:type_name -> tidepool.schema.Merge
+	32, // 33: tidepool.schema.Merge.subtree:type_name -> tidepool.schema.Subtree
+	9,  // 34: tidepool.schema.Merge.witness:type_name -> tidepool.schema.Witness
+	32, // 35: tidepool.schema.Lose.pieces:type_name -> tidepool.schema.Subtree
+	33, // 36: tidepool.schema.Finish.result:type_name -> tidepool.schema.Result
+	5,  // 37: tidepool.schema.Finish.root:type_name -> tidepool.schema.Tail
+	9,  // 38: tidepool.schema.Finish.witness:type_name -> tidepool.schema.Witness
+	30, // 39: tidepool.schema.Fail.failure:type_name -> tidepool.schema.Failure
+	34, // 40: tidepool.schema.Submit.order:type_name -> tidepool.schema.Order
+	35, // 41: tidepool.schema.Submit.settings:type_name -> tidepool.schema.Settings
+	35, // 42: tidepool.schema.Configure.settings:type_name -> tidepool.schema.Settings
+	28, // 43: tidepool.schema.Found.operator:type_name -> tidepool.schema.Account
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2526,6 +2682,7 @@ func file_command_proto_init() {
 		(*Command_PutInvitation)(nil),
 		(*Command_SignOut)(nil),
 		(*Command_Ban)(nil),
+		(*Command_KeyBan)(nil),
 		(*Command_Vouch)(nil),
 		(*Command_Found)(nil),
 		(*Command_NewEpoch)(nil),
@@ -2539,14 +2696,14 @@ func file_command_proto_init() {
 		(*Command_Recount)(nil),
 		(*Command_OldestAgent)(nil),
 	}
-	file_command_proto_msgTypes[2].OneofWrappers = []any{}
+	file_command_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -207,7 +207,11 @@ type Pool struct {
 	PairsFrom uint64  `protobuf:"varint,41,opt,name=pairs_from,json=pairsFrom,proto3" json:"pairs_from,omitempty"`
 	Period    *Period `protobuf:"bytes,42,opt,name=period,proto3" json:"period,omitempty"`
 	// The last of each server that has had one, oldest first.
-	KeeperFaults  []*KeeperFault `protobuf:"bytes,50,rep,name=keeper_faults,json=keeperFaults,proto3" json:"keeper_faults,omitempty"`
+	KeeperFaults []*KeeperFault `protobuf:"bytes,50,rep,name=keeper_faults,json=keeperFaults,proto3" json:"keeper_faults,omitempty"`
+	// It may have forgotten workers, as in a restore. So new ones are numbered by their keys.
+	ForgotWorkers bool `protobuf:"varint,110,opt,name=forgot_workers,json=forgotWorkers,proto3" json:"forgot_workers,omitempty"`
+	// The public keys of machines that were banned before they joined.
+	BannedKeys    [][]byte `protobuf:"bytes,111,rep,name=banned_keys,json=bannedKeys,proto3" json:"banned_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +347,20 @@ func (x *Pool) GetPeriod() *Period {
 func (x *Pool) GetKeeperFaults() []*KeeperFault {
 	if x != nil {
 		return x.KeeperFaults
+	}
+	return nil
+}
+
+func (x *Pool) GetForgotWorkers() bool {
+	if x != nil {
+		return x.ForgotWorkers
+	}
+	return false
+}
+
+func (x *Pool) GetBannedKeys() [][]byte {
+	if x != nil {
+		return x.BannedKeys
 	}
 	return nil
 }
@@ -592,6 +610,84 @@ func (x *Account) GetSignOuts() uint32 {
 	return 0
 }
 
+// A request that has had its answer.
+type Request struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Time    int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Refused bool                   `protobuf:"varint,4,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The job that it made, if any.
+	Job           uint64 `protobuf:"fixed64,5,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Request) Reset() {
+	*x = Request{}
+	mi := &file_record_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Request) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Request) ProtoMessage() {}
+
+func (x *Request) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Request.ProtoReflect.Descriptor instead.
+func (*Request) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Request) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Request) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Request) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Request) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
+func (x *Request) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
 type Invitation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the secret.
@@ -615,7 +711,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +723,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +736,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Invitation) GetHash() []byte {
@@ -728,7 +824,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +836,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +849,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Owner) GetName() string {
@@ -815,17 +911,19 @@ type Worker struct {
 	// The log index at which it last counted among a period's faulty workers.
 	LastFault uint64 `protobuf:"varint,40,opt,name=last_fault,json=lastFault,proto3" json:"last_fault,omitempty"`
 	// Its wrong answers that passed for slips, and the confirmed shards that it owes for them.
-	Slips         uint64   `protobuf:"varint,41,opt,name=slips,proto3" json:"slips,omitempty"`
-	SlipDebt      uint64   `protobuf:"varint,42,opt,name=slip_debt,json=slipDebt,proto3" json:"slip_debt,omitempty"`
-	Doubts        []*Doubt `protobuf:"bytes,43,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	Vouched       bool     `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Slips    uint64   `protobuf:"varint,41,opt,name=slips,proto3" json:"slips,omitempty"`
+	SlipDebt uint64   `protobuf:"varint,42,opt,name=slip_debt,json=slipDebt,proto3" json:"slip_debt,omitempty"`
+	Doubts   []*Doubt `protobuf:"bytes,43,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// What people know it by, if that is not its place in the order of joining.
+	Number        uint32 `protobuf:"varint,110,opt,name=number,proto3" json:"number,omitempty"`
+	Vouched       bool   `protobuf:"varint,25,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +935,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +948,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Worker) GetPublicKey() []byte {
@@ -986,6 +1084,13 @@ func (x *Worker) GetDoubts() []*Doubt {
 	return nil
 }
 
+func (x *Worker) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 func (x *Worker) GetVouched() bool {
 	if x != nil {
 		return x.Vouched
@@ -1005,7 +1110,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1122,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1135,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1061,7 +1166,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1178,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1191,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verdict) GetJob() uint64 {
@@ -1145,7 +1250,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1262,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1275,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Blob) GetHash() []byte {
@@ -1241,7 +1346,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1358,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1371,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pack) GetId() uint64 {
@@ -1323,7 +1428,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1440,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1453,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Extent) GetPack() uint64 {
@@ -1386,7 +1491,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1503,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1516,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Object) GetHash() []byte {
@@ -1454,7 +1559,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1571,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1584,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Batch) GetObject() *Object {
@@ -1510,7 +1615,7 @@ type Subtree struct {
 
 func (x *Subtree) Reset() {
 	*x = Subtree{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1627,7 @@ func (x *Subtree) String() string {
 func (*Subtree) ProtoMessage() {}
 
 func (x *Subtree) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1640,7 @@ func (x *Subtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtree.ProtoReflect.Descriptor instead.
 func (*Subtree) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Subtree) GetStart() uint64 {
@@ -1577,7 +1682,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1694,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1707,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -1659,7 +1764,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1776,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1789,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1805,7 +1910,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1922,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1935,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settings) GetName() string {
@@ -1900,7 +2005,7 @@ type Columns struct {
 
 func (x *Columns) Reset() {
 	*x = Columns{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2017,7 @@ func (x *Columns) String() string {
 func (*Columns) ProtoMessage() {}
 
 func (x *Columns) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2030,7 @@ func (x *Columns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Columns.ProtoReflect.Descriptor instead.
 func (*Columns) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Columns) GetOutput() string {
@@ -2003,7 +2108,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2120,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2133,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Job) GetOrder() *Order {
@@ -2272,7 +2377,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2389,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2402,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recount) GetPage() uint32 {
@@ -2341,7 +2446,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2458,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2471,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetRoot() []byte {
@@ -2401,7 +2506,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2518,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2531,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Failure) GetShard() uint64 {
@@ -2459,7 +2564,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2576,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2589,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Page) GetFolded() bool {
@@ -2534,7 +2639,7 @@ type PageBlock struct {
 
 func (x *PageBlock) Reset() {
 	*x = PageBlock{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2651,7 @@ func (x *PageBlock) String() string {
 func (*PageBlock) ProtoMessage() {}
 
 func (x *PageBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2664,7 @@ func (x *PageBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageBlock.ProtoReflect.Descriptor instead.
 func (*PageBlock) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PageBlock) GetStart() uint64 {
@@ -2644,7 +2749,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2761,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2774,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Closing) GetAnswer() uint32 {
@@ -2713,7 +2818,7 @@ type PageAnswer struct {
 
 func (x *PageAnswer) Reset() {
 	*x = PageAnswer{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2830,7 @@ func (x *PageAnswer) String() string {
 func (*PageAnswer) ProtoMessage() {}
 
 func (x *PageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2843,7 @@ func (x *PageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageAnswer.ProtoReflect.Descriptor instead.
 func (*PageAnswer) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PageAnswer) GetHash() []byte {
@@ -2824,7 +2929,7 @@ type PageVote struct {
 
 func (x *PageVote) Reset() {
 	*x = PageVote{}
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2941,7 @@ func (x *PageVote) String() string {
 func (*PageVote) ProtoMessage() {}
 
 func (x *PageVote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[27]
+	mi := &file_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2954,7 @@ func (x *PageVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageVote.ProtoReflect.Descriptor instead.
 func (*PageVote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{27}
+	return file_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PageVote) GetWorker() uint32 {
@@ -2975,7 +3080,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3092,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[28]
+	mi := &file_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3105,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{28}
+	return file_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditEntry) GetTime() int64 {
@@ -3028,7 +3133,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\x89\x04\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xd1\x04\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3046,7 +3151,10 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"pairs_from\x18) \x01(\x04R\tpairsFrom\x12/\n" +
 	"\x06period\x18* \x01(\v2\x17.tidepool.schema.PeriodR\x06period\x12A\n" +
-	"\rkeeper_faults\x182 \x03(\v2\x1c.tidepool.schema.KeeperFaultR\fkeeperFaults\"c\n" +
+	"\rkeeper_faults\x182 \x03(\v2\x1c.tidepool.schema.KeeperFaultR\fkeeperFaults\x12%\n" +
+	"\x0eforgot_workers\x18n \x01(\bR\rforgotWorkers\x12\x1f\n" +
+	"\vbanned_keys\x18o \x03(\fR\n" +
+	"bannedKeys\"c\n" +
 	"\vKeeperFault\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\tR\x06keeper\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x12\n" +
@@ -3067,7 +3175,13 @@ const file_record_proto_rawDesc = "" +
 	"\acreated\x18\x05 \x01(\x03R\acreated\x12\x1f\n" +
 	"\vquota_bytes\x18\x14 \x01(\x04R\n" +
 	"quotaBytes\x12\x1b\n" +
-	"\tsign_outs\x18\x06 \x01(\rR\bsignOuts\"\x82\x02\n" +
+	"\tsign_outs\x18\x06 \x01(\rR\bsignOuts\"q\n" +
+	"\aRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x18\n" +
+	"\arefused\x18\x04 \x01(\bR\arefused\x12\x10\n" +
+	"\x03job\x18\x05 \x01(\x06R\x03job\"\x82\x02\n" +
 	"\n" +
 	"Invitation\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
@@ -3087,7 +3201,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"last_catch\x18\x03 \x01(\x04R\tlastCatch\x12\x12\n" +
 	"\x04debt\x18\x19 \x01(\x12R\x04debt\x12\x18\n" +
-	"\aworkers\x18\x1a \x01(\rR\aworkers\"\xf5\x04\n" +
+	"\aworkers\x18\x1a \x01(\rR\aworkers\"\x8d\x05\n" +
 	"\x06Worker\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
@@ -3110,7 +3224,8 @@ const file_record_proto_rawDesc = "" +
 	"last_fault\x18( \x01(\x04R\tlastFault\x12\x14\n" +
 	"\x05slips\x18) \x01(\x04R\x05slips\x12\x1b\n" +
 	"\tslip_debt\x18* \x01(\x04R\bslipDebt\x12.\n" +
-	"\x06doubts\x18+ \x03(\v2\x16.tidepool.schema.DoubtR\x06doubts\x12\x18\n" +
+	"\x06doubts\x18+ \x03(\v2\x16.tidepool.schema.DoubtR\x06doubts\x12\x16\n" +
+	"\x06number\x18n \x01(\rR\x06number\x12\x18\n" +
 	"\avouched\x18\x19 \x01(\bR\avouched\"/\n" +
 	"\x05Doubt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
@@ -3323,7 +3438,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_record_proto_goTypes = []any{
 	(Role)(0),           // 0: tidepool.schema.Role
 	(Assurance)(0),      // 1: tidepool.schema.Assurance
@@ -3332,57 +3447,58 @@ var file_record_proto_goTypes = []any{
 	(*KeeperFault)(nil), // 4: tidepool.schema.KeeperFault
 	(*Period)(nil),      // 5: tidepool.schema.Period
 	(*Account)(nil),     // 6: tidepool.schema.Account
-	(*Invitation)(nil),  // 7: tidepool.schema.Invitation
-	(*Owner)(nil),       // 8: tidepool.schema.Owner
-	(*Worker)(nil),      // 9: tidepool.schema.Worker
-	(*Doubt)(nil),       // 10: tidepool.schema.Doubt
-	(*Verdict)(nil),     // 11: tidepool.schema.Verdict
-	(*Blob)(nil),        // 12: tidepool.schema.Blob
-	(*Pack)(nil),        // 13: tidepool.schema.Pack
-	(*Extent)(nil),      // 14: tidepool.schema.Extent
-	(*Object)(nil),      // 15: tidepool.schema.Object
-	(*Batch)(nil),       // 16: tidepool.schema.Batch
-	(*Subtree)(nil),     // 17: tidepool.schema.Subtree
-	(*Upload)(nil),      // 18: tidepool.schema.Upload
-	(*Order)(nil),       // 19: tidepool.schema.Order
-	(*Settings)(nil),    // 20: tidepool.schema.Settings
-	(*Columns)(nil),     // 21: tidepool.schema.Columns
-	(*Job)(nil),         // 22: tidepool.schema.Job
-	(*Recount)(nil),     // 23: tidepool.schema.Recount
-	(*Result)(nil),      // 24: tidepool.schema.Result
-	(*Failure)(nil),     // 25: tidepool.schema.Failure
-	(*Page)(nil),        // 26: tidepool.schema.Page
-	(*PageBlock)(nil),   // 27: tidepool.schema.PageBlock
-	(*Closing)(nil),     // 28: tidepool.schema.Closing
-	(*PageAnswer)(nil),  // 29: tidepool.schema.PageAnswer
-	(*PageVote)(nil),    // 30: tidepool.schema.PageVote
-	(*AuditEntry)(nil),  // 31: tidepool.schema.AuditEntry
+	(*Request)(nil),     // 7: tidepool.schema.Request
+	(*Invitation)(nil),  // 8: tidepool.schema.Invitation
+	(*Owner)(nil),       // 9: tidepool.schema.Owner
+	(*Worker)(nil),      // 10: tidepool.schema.Worker
+	(*Doubt)(nil),       // 11: tidepool.schema.Doubt
+	(*Verdict)(nil),     // 12: tidepool.schema.Verdict
+	(*Blob)(nil),        // 13: tidepool.schema.Blob
+	(*Pack)(nil),        // 14: tidepool.schema.Pack
+	(*Extent)(nil),      // 15: tidepool.schema.Extent
+	(*Object)(nil),      // 16: tidepool.schema.Object
+	(*Batch)(nil),       // 17: tidepool.schema.Batch
+	(*Subtree)(nil),     // 18: tidepool.schema.Subtree
+	(*Upload)(nil),      // 19: tidepool.schema.Upload
+	(*Order)(nil),       // 20: tidepool.schema.Order
+	(*Settings)(nil),    // 21: tidepool.schema.Settings
+	(*Columns)(nil),     // 22: tidepool.schema.Columns
+	(*Job)(nil),         // 23: tidepool.schema.Job
+	(*Recount)(nil),     // 24: tidepool.schema.Recount
+	(*Result)(nil),      // 25: tidepool.schema.Result
+	(*Failure)(nil),     // 26: tidepool.schema.Failure
+	(*Page)(nil),        // 27: tidepool.schema.Page
+	(*PageBlock)(nil),   // 28: tidepool.schema.PageBlock
+	(*Closing)(nil),     // 29: tidepool.schema.Closing
+	(*PageAnswer)(nil),  // 30: tidepool.schema.PageAnswer
+	(*PageVote)(nil),    // 31: tidepool.schema.PageVote
+	(*AuditEntry)(nil),  // 32: tidepool.schema.AuditEntry
 }
 var file_record_proto_depIdxs = []int32{
 	5,  // 0: tidepool.schema.Pool.period:type_name -> tidepool.schema.Period
 	4,  // 1: tidepool.schema.Pool.keeper_faults:type_name -> tidepool.schema.KeeperFault
 	0,  // 2: tidepool.schema.Account.role:type_name -> tidepool.schema.Role
-	11, // 3: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
-	10, // 4: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
-	14, // 5: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
-	15, // 6: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
-	15, // 7: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
-	15, // 8: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
+	12, // 3: tidepool.schema.Worker.verdicts:type_name -> tidepool.schema.Verdict
+	11, // 4: tidepool.schema.Worker.doubts:type_name -> tidepool.schema.Doubt
+	15, // 5: tidepool.schema.Blob.extents:type_name -> tidepool.schema.Extent
+	16, // 6: tidepool.schema.Pack.object:type_name -> tidepool.schema.Object
+	16, // 7: tidepool.schema.Batch.object:type_name -> tidepool.schema.Object
+	16, // 8: tidepool.schema.Subtree.object:type_name -> tidepool.schema.Object
 	1,  // 9: tidepool.schema.Order.assurance:type_name -> tidepool.schema.Assurance
-	21, // 10: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
-	19, // 11: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
-	20, // 12: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
+	22, // 10: tidepool.schema.Settings.columns:type_name -> tidepool.schema.Columns
+	20, // 11: tidepool.schema.Job.order:type_name -> tidepool.schema.Order
+	21, // 12: tidepool.schema.Job.settings:type_name -> tidepool.schema.Settings
 	2,  // 13: tidepool.schema.Job.state:type_name -> tidepool.schema.State
-	24, // 14: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
-	25, // 15: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
-	11, // 16: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
-	23, // 17: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
-	27, // 18: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
-	29, // 19: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
-	30, // 20: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
-	28, // 21: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
-	25, // 22: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
-	15, // 23: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
+	25, // 14: tidepool.schema.Job.result:type_name -> tidepool.schema.Result
+	26, // 15: tidepool.schema.Job.failure:type_name -> tidepool.schema.Failure
+	12, // 16: tidepool.schema.Job.dispute:type_name -> tidepool.schema.Verdict
+	24, // 17: tidepool.schema.Job.recounts:type_name -> tidepool.schema.Recount
+	28, // 18: tidepool.schema.Page.blocks:type_name -> tidepool.schema.PageBlock
+	30, // 19: tidepool.schema.PageBlock.answers:type_name -> tidepool.schema.PageAnswer
+	31, // 20: tidepool.schema.PageBlock.votes:type_name -> tidepool.schema.PageVote
+	29, // 21: tidepool.schema.PageBlock.closing:type_name -> tidepool.schema.Closing
+	26, // 22: tidepool.schema.PageAnswer.failure:type_name -> tidepool.schema.Failure
+	16, // 23: tidepool.schema.PageAnswer.object:type_name -> tidepool.schema.Object
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -3395,15 +3511,15 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
-	file_record_proto_msgTypes[19].OneofWrappers = []any{}
-	file_record_proto_msgTypes[22].OneofWrappers = []any{}
+	file_record_proto_msgTypes[20].OneofWrappers = []any{}
+	file_record_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

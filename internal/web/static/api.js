@@ -54,6 +54,12 @@ export async function call(path, options) {
 
 /**
  * Asks for a change. The header shows that the request is this page's, and not another site's.
- * @type {(method: string, path: string, body?: object) => Promise<any>}
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
  */
-export const change = (method, path, body) => call(path, { method, headers: { "Tidepool-Page": "yes" }, body: body && JSON.stringify(body) });
+export function change(method, path, body) {
+  // A browser may send a request twice by itself.
+  const headers = { "Tidepool-Page": "yes", "Tidepool-Request": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  return call(path, { method, headers, body: body && JSON.stringify(body) });
+}

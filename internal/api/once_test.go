@@ -1,0 +1,82 @@
+package api_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+)
+
+// try sends one copy of a request with an id, until the pool has decided on it.
+func (u user) try(id, method, path, body string) (got reply) {
+	u.t.Helper()
+	pooltest.Eventually(u.t, "the pool decided", func() bool {
+		got = u.send(method, path, body, client.RequestHeader, id)
+		return got.StatusCode < http.StatusInternalServerError
+	})
+	return got
+}
+
+func (p testPool) leader() string {
+	members := must(p.operator.Pool(p.t.Context())).Coordinators
+	return members[slices.IndexFunc(members, func(c client.Coordinator) bool { return c.Role == "leader" })].Name
+}
+
+func TestALateCopyOfARequestUndoesNothingEvenUnderAnotherLeader(t *testing.T) {
+	p := startPool(t, launch.Options{Coordinators: 3})
+	p.addAccount("bob")
+	job := p.analyst.submit(kernels.Job{Shards: 4}).ID
+	copies := func() {
+		t.Helper()
+		for _, got := range []reply{
+			p.analyst.try("a", http.MethodPatch, "/jobs/"+job, `{"share": ["bob"], "paused": true}`),
+			p.operator.try("a", http.MethodPatch, "/accounts/bob", `{"quota_bytes": 1000}`),
+		} {
+			if got.StatusCode != http.StatusOK || got.Header.Get(client.OnceHeader) == "" {
+				t.Fatalf("got %s: %s", got.Status, got.body)
+			}
+		}
+	}
+	copies()
+	p.analyst.try("a", http.MethodPatch, "/jobs/"+job, `{"unshare": ["bob"], "paused": false}`) // the same id, for another change
+	must(p.operator.SetQuota(t.Context(), "bob", 2000))
+	first := p.leader()
+	p.operator.try("d", http.MethodPost, "/coordinators/"+first+"/drain", "")
+	copies()
+
+	if now := must(p.analyst.Status(t.Context(), job)); len(now.SharedWith) > 0 || now.State != client.Running {
+		t.Errorf("the job is %s, and shared with %v", now.State, now.SharedWith)
+	}
+	if log := p.operator.run("audit-log"); strings.Count(log, "quota 1000") != 1 {
+		t.Errorf("the quota was not set just once:\n%s", log)
+	}
+	p.operator.try("d", http.MethodPost, "/coordinators/"+first+"/drain", "")
+	before := p.operator.run("audit-log")
+	p.operator.try("d", http.MethodPost, "/coordinators/"+first+"/drain", "")
+	if after := p.operator.run("audit-log"); after != before {
+		t.Errorf("a coordinator was drained again:\n%s", after)
+	}
+}
+
+func TestACopyOfARefusedRequestIsRefusedAndNoneShowsAVoidToken(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	job := p.analyst.submit(kernels.Job{Shards: 4}).ID
+	for range 2 { // first it is running, and then it could be deleted
+		if got := p.analyst.try("a", http.MethodDelete, "/jobs/"+job, ""); got.StatusCode != http.StatusConflict {
+			t.Errorf("got %s: %s", got.Status, got.body)
+		}
+		must(p.analyst.Cancel(t.Context(), job))
+	}
+
+	p.addAccount("bob")
+	token := decode[client.Account](t, p.operator.try("b", http.MethodPost, "/accounts/bob/token", "").body).Token
+	contains(t, p.operator.try("b", http.MethodPost, "/accounts/bob/token", "").body, "took effect, but its secret is shown only once")
+	if got := p.operator.send(http.MethodGet, "/me", "", "Authorization", "Bearer "+token); got.StatusCode != http.StatusOK {
+		t.Errorf("the token that was shown gets %s", got.Status)
+	}
+}
