@@ -43,6 +43,8 @@ func (e Engine) compile(admitted []byte) (code []byte, err error) {
 		code, err = engine.CompileWasmtime(m)
 	case Wazero:
 		code, err = engine.CompileWazero(m)
+	case interpreter:
+		code, err = engine.PrepareInterpreted(m)
 	default:
 		return nil, fmt.Errorf("there is no engine %q: choose from %v", e, Engines())
 	}
@@ -58,8 +60,11 @@ func (e Engine) open(code []byte) (c compiled, err error) {
 		return c, errors.New("the compiled kernel is empty")
 	}
 	open := engine.OpenWasmtime
-	if e == Wazero {
+	switch e {
+	case Wazero:
 		open = engine.OpenWazero
+	case interpreter:
+		open = engine.OpenInterpreted
 	}
 	c.engine, c.firstPages = e, binary.LittleEndian.Uint32(code[end:])
 	c.Kernel, err = open(code[:end])

@@ -24,7 +24,7 @@ func TestBitsOfSelectedVectors(t *testing.T) {
 			(local.set 3 (call $same (local.get 3)))
 			(v128.store (i32.const 3000) (local.get 1))
 			(call $output (i32.const 2048) (i32.const 8)))`))
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		if got := answer(t, job{module: module}.load(t, e)); got != 7 {
 			t.Errorf("got %#x", got)
 		}
@@ -42,7 +42,7 @@ func TestBitsOfMaskedValuesComparedWithZero(t *testing.T) {
 		}
 		module := wat(t, script(`(local $zero `+width+`) (i64.store (i32.const 512) (i64.const 7)) (i64.store (i32.const 520) (i64.const 5))
 			i64.const 0 `+body.String()+` call $answer`))
-		for _, e := range Engines() {
+		for _, e := range withSpare {
 			if got := answer(t, job{module: module}.load(t, e)); got != 0b01_01_10_10_01_01_10_10 {
 				t.Errorf("%s on %s: got %016b", width, e, got)
 			}
@@ -53,7 +53,7 @@ func TestBitsOfMaskedValuesComparedWithZero(t *testing.T) {
 func TestBitsOfSignedLoads(t *testing.T) {
 	module := wat(t, script(`(i32.store (i32.const 512) (i32.const -1)) (call $answer (i64.extend_i32_u
 		(i32.add (i32.popcnt (i32.load8_s (i32.const 512))) (i32.popcnt (i32.load16_s (i32.const 512))))))`))
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		if got := answer(t, job{module: module}.load(t, e)); got != 64 {
 			t.Errorf("got %d", got)
 		}
@@ -72,7 +72,7 @@ func TestActiveSegmentsAreDroppedOncePlaced(t *testing.T) {
 		module := wat(t, command(`(memory 1) (data $placed (i32.const 500) "ab") (data $kept "cd")
 			(table 1 funcref) (elem $filled (i32.const 0) func $main) (elem $declared declare func $main)
 			(func $main (param i32) `+body+` (call $answer (i64.load16_u (i32.const 500))))`))
-		for _, e := range Engines() {
+		for _, e := range withSpare {
 			result, err := job{module: module}.load(t, e).Run(t.Context(), 0, RunOptions{})
 			if _, failed := errors.AsType[*Failure](err); failed != traps || !traps && string(result.Outputs[0][:2]) != "ab" {
 				t.Errorf("%s on %s: got %q, %v", body, e, result.Outputs, err)
@@ -89,7 +89,7 @@ func TestTakingReferencesUsesNoHostMemory(t *testing.T) {
 				(br_if 0 (i32.lt_u (local.tee $n (i32.add (local.get $n) (i32.const 1))) (i32.const 1000000))))
 			(table.set 0 (i32.const 1) (ref.func $yield))
 			(call $answer (i64.extend_i32_u (i32.add (call_indirect (result i32) (i32.const 0)) (call_indirect (result i32) (i32.const 1))))))`))
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		p := job{module: module}.load(t, e)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -116,7 +116,7 @@ func TestBitsInTheUpperHalfOfMemory(t *testing.T) {
 			(drop (memory.grow (i32.const 1)))
 			(call $answer (i64.and (i64.load offset=0x10 (local.get $high)) (i64.and (i64.load offset=0x80000010 (local.get $zero))
 				(i64.and (i64.load (i32.const 0x80000010)) (i64x2.extract_lane 1 (v128.load64_splat offset=0x80000010 (local.get $zero))))))))`))
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		if got := answer(t, job{module: module, memory: 3 << 30}.load(t, e)); got != 0x0807060501030201 {
 			t.Errorf("got %#x", got)
 		}
@@ -130,7 +130,7 @@ func TestBitsAtAConstantAddressInTheUpperHalf(t *testing.T) {
 			(local.set $at (i32.const 0x80000010))
 			(i64.load (local.get $at)) (drop (call $yield)) (i64.load (local.get $at))
 			i64.add call $answer)`))
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		if got := answer(t, job{module: module, memory: 3 << 30}.load(t, e)); got != 14 {
 			t.Errorf("got %#x", got)
 		}
@@ -148,5 +148,5 @@ func TestBitsAtTheEndOfMemory(t *testing.T) {
 		b.add(nil, advance(apply(c, op, 0).Op(stores[op.Info().Results[0]], 0, 0)))
 	}
 	module := b.finish()
-	onEachEngine(t, func(t *testing.T, e Engine) { output(t, job{module: module}.load(t, e), 0) })
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) { output(t, job{module: module}.load(t, e), 0) })
 }

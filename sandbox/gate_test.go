@@ -48,7 +48,7 @@ func awaitRun(p *Program) {
 }
 
 func TestClosedGateSuspendsEveryKindOfKernelUntilItEnds(t *testing.T) {
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		for shard, want := range map[uint64]error{1: ErrTimeout, 2: context.Canceled, 3: ErrHost, 4: ErrTimeout} {
 			p, gate := job{module: wat(t, endless)}.load(t, e), new(Gate)
 			ctx, cancel := context.WithCancel(t.Context())

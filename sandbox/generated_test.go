@@ -299,7 +299,7 @@ func TestBitsOfGeneratedModules(t *testing.T) {
 	for seed := range *modules / 8 {
 		module := generate(t, seed)
 		want := output(t, job{module: module, mode: rewrite.Everywhere}.load(t, DefaultEngine), 0)
-		for _, e := range Engines() {
+		for _, e := range withSpare {
 			if !bytes.Equal(output(t, job{module: module}.load(t, e), 0), want) {
 				t.Errorf("seed %d: %s differs", seed, e)
 			}

@@ -108,8 +108,18 @@ func inParallel(t *testing.T, test func(*testing.T, Engine)) {
 	})
 }
 
+// withSpare lists every engine that may give an answer.
+var withSpare = append(Engines(), interpreter)
+
 func onEachEngine(t *testing.T, test func(*testing.T, Engine)) {
-	for _, e := range Engines() {
+	on(t, Engines(), test)
+}
+
+// onEachEngineAndSpare is for a test of what a kernel computes.
+func onEachEngineAndSpare(t *testing.T, test func(*testing.T, Engine)) { on(t, withSpare, test) }
+
+func on(t *testing.T, engines []Engine, test func(*testing.T, Engine)) {
+	for _, e := range engines {
 		t.Run(string(e), func(t *testing.T) { test(t, e) })
 	}
 }

@@ -45,7 +45,7 @@ func (l Loader) Load(ctx context.Context, c *contract.Contract, admitted Fetch, 
 }
 
 func (l Loader) spare() Loader {
-	l.Engine = Wazero
+	l.Engine = map[Engine]Engine{Wasmtime: Wazero, Wazero: interpreter}[l.Engine]
 	return l
 }
 

@@ -63,10 +63,10 @@ func (o *onDemand[T]) drop() {
 	}
 }
 
-// A spare is the same kernel on wazero, compiled only if a shard needs it.
+// A spare is the same kernel on a slower engine with more stack, loaded only if a shard needs it.
 //
-// wasmtime runs on the thread's stack, and an optimiser can make frames far larger
-// than the depth limit counts. wazero's stack grows, so it can still give the answer.
+// A compiler can make frames far larger than the depth limit counts. wasmtime has the thread's
+// stack, and wazero's grows to some 50 MB. An interpreter's frames are as the limit counts them.
 type spare struct{ *onDemand[Runner] }
 
 func newSpare(load func(context.Context) (Runner, error)) spare { return spare{newOnDemand(load)} }

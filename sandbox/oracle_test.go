@@ -76,7 +76,7 @@ func TestGeneratedModulesEqualWasmtimesNaNMode(t *testing.T) {
 			defer p.Close()
 			return bytes.Equal(output(t, p, 0), want)
 		}
-		for _, e := range Engines() {
+		for _, e := range withSpare {
 			if !same(e, rewrite.WhereVisible) {
 				t.Errorf("seed %d: %s differs", seed, e)
 			}
@@ -108,7 +108,7 @@ func checkAdmission(t *testing.T, module []byte) {
 
 func checkEnginesAgree(t *testing.T, module []byte) {
 	var answers []string
-	for _, e := range Engines() {
+	for _, e := range withSpare {
 		p := job{module: module, memory: 8 << 20}.load(t, e)
 		result, err := p.Run(t.Context(), 0, RunOptions{Timeout: watchPeriod})
 		if p.Close(); errors.Is(err, ErrHost) {

@@ -146,7 +146,7 @@ func TestBitsOfEveryInstruction(t *testing.T) {
 	module := probes(t)
 	first := output(t, job{module: module}.load(t, DefaultEngine), 0)
 	checkHash(t, first, "555b0f75dc9c22b3d513e1b7c025ba73a5a5eda00ba0acfbea3a32c3e701b532")
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		if ops := differingProbes(first, output(t, job{module: module}.load(t, e), 0)); ops != nil {
 			t.Errorf("instructions %#x differ from %s", ops, DefaultEngine)
 		}

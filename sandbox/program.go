@@ -106,7 +106,7 @@ func (p *Program) Run(ctx context.Context, shard uint64, opts RunOptions) (Resul
 	if errors.Is(err, ErrHost) || s.machine.Reset(p.firstPages) != nil {
 		s.empty() // its memory may be in any state
 	}
-	if errors.Is(err, engine.ErrThreadStack) {
+	if errors.Is(err, engine.ErrStack) {
 		return p.spare.run(ctx, shard, opts)
 	}
 	return result, err

@@ -49,7 +49,7 @@ func TestFailuresAreTheSameOnEveryEngine(t *testing.T) {
 		`(drop (memory.grow (i32.const 5000))) unreachable`:                      "trapped: reached unreachable code, after it reached the memory limit of 256 MiB",
 	} {
 		module := wat(t, command(`(memory 1) (table 2 funcref) (elem (i32.const 1) $main) (func $main (param $shard i32) `+body+`)`))
-		for _, e := range Engines() {
+		for _, e := range withSpare {
 			if got := failure(t, job{module: module}.load(t, e), 0).Reason; got != want {
 				t.Errorf("%s on %s: got %q, want %q", body, e, got, want)
 			}
@@ -78,7 +78,7 @@ func TestNothingCarriesOver(t *testing.T) {
 			(call $answer (local.get $seen))
 			(if (i32.eq (local.get $shard) (i32.const 1)) (then unreachable))
 			(if (i32.eq (local.get $shard) (i32.const 2)) (then (call $exit (i32.const 0)))))`, pages)))
-		onEachEngine(t, func(t *testing.T, e Engine) {
+		onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 			p := job{module: module}.load(t, e)
 			for _, shard := range []uint64{0, 0, 1, 2, 9, 0} {
 				if shard == 1 || shard == 9 { // 9 reads where the others grew
@@ -122,7 +122,7 @@ func TestMemoryStopsAtTheLimit(t *testing.T) {
 		(drop (memory.grow (i32.const -1)))
 		(i32.store8 (i32.sub (i32.shl (memory.size) (i32.const 16)) (i32.const 1)) (i32.const 1))
 		(call $answer (i64.extend_i32_u (memory.size))))`
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		for _, c := range []struct {
 			declared     string
 			limit, pages uint64
@@ -145,7 +145,7 @@ func TestTablesStopAtTheLimit(t *testing.T) {
 	module := wat(t, command(`(memory 1) (table 0 funcref) (func $main (param i32)
 		(loop (br_if 0 (i32.ne (table.grow 0 (ref.null func) (i32.const 65536)) (i32.const -1))))
 		(call $answer (i64.extend_i32_u (table.size 0))))`))
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		if got := answer(t, job{module: module}.load(t, e)); got != 1<<20 {
 			t.Errorf("the table grew to %d entries", got)
 		}
@@ -167,7 +167,7 @@ func recursion(vectors int) string {
 }
 
 func TestDepthStopsAtTheSameFrameOnEveryEngine(t *testing.T) {
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		for _, vectors := range []int{0, 20, 1000} {
 			got := failure(t, job{module: wat(t, recursion(vectors))}.load(t, e), 0)
 			// _start costs 6 units, and a frame 4, its parameter, its locals and 4 operands.
@@ -197,6 +197,28 @@ func TestFramesLargerThanTheirUnitsStillGiveAnAnswer(t *testing.T) {
 		admitted, _ := Admit(module)
 		isolated := isolate(t, e, p.contract, admitted, nil)
 		if got, err := isolated.Run(t.Context(), 0, RunOptions{}); err != nil || !bytes.Equal(got.Outputs[0], output(t, p, 0)) {
+			t.Errorf("in a child process: got %v, %v", got.Outputs, err)
+		}
+	})
+}
+
+// wazero gives a slot of its own to each value that lives across a call, so these frames of 10 units take 10 kB.
+func TestLongFunctionsRecurseToTheLimitOnEveryEngine(t *testing.T) {
+	module := wat(t, command(`(memory 1)
+		(func $same (param i64) (result i64) (local.get 0))
+		(func $long (param $depth i32) (param $sum i64) (result i64)
+			(if (local.get $depth) (then (local.set $sum (call $long (i32.sub (local.get $depth) (i32.const 1)) (local.get $sum)))))
+			(if (i32.eqz (i32.and (local.get $depth) (i32.const 255))) (then `+
+		strings.Repeat(`(local.set $sum (i64.add (i64.and (local.get $sum) (i64.const 1)) (i64.or (call $same (local.get $sum)) (i64.const 1))))`, 1200)+`))
+			(local.get $sum))
+		(func $main (param $shard i32) (call $answer (call $long (i32.const 39000) (i64.const 0))))`))
+	admitted, _ := Admit(module)
+	inParallel(t, func(t *testing.T, e Engine) {
+		p := job{module: module}.load(t, e)
+		if got := answer(t, p); got != 153*1200 || e == Wazero && !p.spare.made {
+			t.Errorf("got %d, or wazero's stack was enough and this tests nothing", got)
+		}
+		if got, err := isolate(t, e, p.contract, admitted, nil).Run(t.Context(), 0, RunOptions{}); err != nil || !bytes.Equal(got.Outputs[0], output(t, p, 0)) {
 			t.Errorf("in a child process: got %v, %v", got.Outputs, err)
 		}
 	})

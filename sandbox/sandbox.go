@@ -14,10 +14,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/engine"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/linear"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/rewrite"
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
 )
 
 // Engine names a WebAssembly compiler. The choice changes speed, never an answer.
@@ -27,6 +30,9 @@ type Engine string
 const (
 	Wasmtime Engine = "wasmtime"
 	Wazero   Engine = "wazero"
+
+	// interpreter is wazero's. It is far slower still, and only ever a [spare].
+	interpreter Engine = "interpreter"
 )
 
 // DefaultEngine is the fastest engine in this build.
@@ -47,10 +53,10 @@ func (e Engine) Version() string {
 
 // MostShards returns how many of a job's shards can run at once, if the system limits a process's addresses.
 func (e Engine) MostShards() int {
-	if e == Wazero {
-		return linear.MostMemories(engine.WazeroAddresses)
+	if e == Wasmtime {
+		return linear.MostMemories(engine.WasmtimeAddresses)
 	}
-	return linear.MostMemories(engine.WasmtimeAddresses)
+	return linear.MostMemories(engine.WazeroAddresses)
 }
 
 // Runner is a [*Program] or an [*Isolated].
@@ -99,4 +105,17 @@ func ReserveMemory(ctx context.Context) (reserved context.Context, release func(
 		return nil, nil, err
 	}
 	return engine.Lend(ctx, memory, 4<<30/contract.PageBytes), memory.Release, nil
+}
+
+// ForWazero is for such a caller too. It returns a module that computes the same,
+// and is free of what wazero is known to miscompile on this processor.
+func ForWazero(module []byte) ([]byte, error) {
+	m, err := wasm.Decode(module)
+	if err == nil {
+		err = rewrite.ForWazero(m, runtime.GOARCH)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the module %w", err)
+	}
+	return m.Encode(), nil
 }

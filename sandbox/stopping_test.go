@@ -45,7 +45,7 @@ func TestTimeoutStopsStraightCode(t *testing.T) {
 }
 
 func TestTimeoutStopsEveryKindOfEndlessKernel(t *testing.T) {
-	onEachEngine(t, func(t *testing.T, e Engine) {
+	onEachEngineAndSpare(t, func(t *testing.T, e Engine) {
 		p := job{module: wat(t, endless)}.load(t, e)
 		for shard := uint64(1); shard <= 4; shard++ {
 			start := time.Now()

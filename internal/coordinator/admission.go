@@ -60,6 +60,10 @@ func (t *sessionTable) attach(s *session, w *ledger.Worker) {
 	if t.refuseIfTooOld(s) {
 		return
 	}
+	if strings.HasSuffix(s.hello.Platform, faultyEngine) {
+		t.refuse(s, wire.Refusal_REASON_TOO_OLD, "this agent's engine miscompiles some kernels, so the pool asks for version 0.5.0 or later")
+		return
+	}
 	h := s.handover
 	if secret := t.ledger.Pool().Secret; !bytes.Equal(h.secret, secret) {
 		h = newHandover(secret, s.hello)
@@ -102,6 +106,10 @@ func (t *sessionTable) attach(s *session, w *ledger.Worker) {
 	t.dispatcher.Attach(t.config.Uptime(), w, presence, held)
 	t.onAttach(s)
 }
+
+// faultyEngine ends the platform of an agent of 0.3.0 or 0.4.0 that was built without cgo, as for macOS.
+// Such agents agree on wrong answers, so no number of their votes is evidence.
+const faultyEngine = "/wazero-1.12"
 
 // refuseIfTooOld takes an agent's word for its version. The rule protects volunteers
 // from a flawed release, and the pool from its bugs, but a liar is stopped only by votes.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 	"github.com/tidepool-compute/tidepool/reduce"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 const (
@@ -166,6 +167,21 @@ func TestCloneIsTurnedAwayAndReconnectionIsNot(t *testing.T) {
 	}
 	if r.inbox(1).Refusal == nil {
 		t.Fatal("the old connection stayed open")
+	}
+}
+
+func TestAgentsWithTheFaultyEngineAreTurnedAway(t *testing.T) {
+	for platform, refused := range map[string]bool{
+		"darwin/arm64/wazero-1.12": true, "linux/amd64/wazero-1.12": true, "linux/amd64/wasmtime-48": false, "darwin/arm64/" + sandbox.Wazero.Version(): false,
+	} {
+		r := newRig(t, 1, 1)
+		r.join(1)
+		again := hello(1, 1)
+		again.Platform = platform
+		r.send(&wire.Event{Session: 2, Attach: again})
+		if got := r.inbox(2); (got.Refusal.GetReason() == wire.Refusal_REASON_TOO_OLD) != refused || (got.Welcome == nil) != refused {
+			t.Errorf("%s got %v", platform, got)
+		}
 	}
 }
 

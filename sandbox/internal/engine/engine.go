@@ -17,7 +17,7 @@ import (
 // The engines' releases, as in go.mod.
 const (
 	WasmtimeRelease = "48"
-	WazeroRelease   = "1.12"
+	WazeroRelease   = "1.12b" // the letter counts changes in the faults that [rewrite.ForWazero] steps around
 )
 
 // A Kernel is a compiled module. It may run on many machines at once.
@@ -56,8 +56,8 @@ const (
 	trapInteger     Trap = "trapped: integer division by zero, overflow or bad conversion"
 )
 
-// ErrThreadStack reports that wasmtime ran out of stack before the kernel reached its depth limit.
-var ErrThreadStack = errors.New("the thread's stack is too small for this kernel")
+// ErrStack reports that compiled code ran out of stack before the kernel reached its depth limit.
+var ErrStack = errors.New("the engine's stack is too small for this kernel")
 
 var errUnwound = errors.New("a host call unwound the kernel")
 

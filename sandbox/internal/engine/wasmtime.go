@@ -153,7 +153,7 @@ func takeTrap(trap *C.wasm_trap_t) error {
 	if known, ok := wasmtimeTraps[code]; ok {
 		return known
 	}
-	return ErrThreadStack // no other trap is open to an admitted module
+	return ErrStack // no other trap is open to an admitted module
 }
 
 func (m *wasmtimeMachine) Stop() {

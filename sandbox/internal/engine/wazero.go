@@ -18,9 +18,10 @@ import (
 )
 
 type wazeroKernel struct {
-	runtime  wazero.Runtime
-	compiled wazero.CompiledModule
-	cache    wazero.CompilationCache // if it has one, that owns the machine code
+	runtime     wazero.Runtime
+	compiled    wazero.CompiledModule
+	cache       wazero.CompilationCache // if it has one, that owns the machine code
+	interpreted bool
 }
 
 // Wazero compiles an admitted module, which it changes, in pure Go.
@@ -156,8 +157,12 @@ func (m *wazeroMachine) Run() (rewrite.Status, error) {
 	defer instance.Close(m.ctx)
 
 	instance.ExportedGlobal(rewrite.PagesExport).(api.MutableGlobal).Set(uint64(m.pages))
-	m.change(func() { m.hail = instance.ExportedGlobal(rewrite.HailExport).(api.MutableGlobal) })
-	defer m.change(func() { m.hail = nil })
+	if hail := instance.ExportedGlobal(rewrite.HailExport).(api.MutableGlobal); m.kernel.interpreted {
+		hail.Set(1) // for good: the interpreter reads it in Go, so no other goroutine may write it
+	} else {
+		m.change(func() { m.hail = hail })
+		defer m.change(func() { m.hail = nil })
+	}
 
 	err = instance.ExportedFunction(rewrite.StartExport).CallWithStack(m.ctx, nil)
 	return rewrite.Status(instance.ExportedGlobal(rewrite.StatusExport).Get()), wazeroError(err)
@@ -187,7 +192,9 @@ func (m *wazeroMachine) change(edit func()) {
 func (m *wazeroMachine) heed() {
 	m.mu.Lock()
 	resumed := m.resumed
-	m.hail.Set(0)
+	if m.hail != nil {
+		m.hail.Set(0)
+	}
 	m.mu.Unlock()
 	if resumed != nil {
 		<-resumed
@@ -211,6 +218,9 @@ var wazeroTraps = map[string]Trap{
 }
 
 func wazeroError(err error) error {
+	if err != nil && err.Error() == "stack overflow" {
+		return ErrStack
+	}
 	if cause := errors.Unwrap(err); cause != nil {
 		if trap, ok := wazeroTraps[cause.Error()]; ok {
 			return trap

@@ -1,27 +1,34 @@
 package rewrite
 
-import "github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+import (
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/sandbox/internal/wasm"
+)
 
 // ForWazero adapts an admitted module to wazero, without changing what it computes.
 // It adds a [pacer], and steps around these faults of wazero 1.12:
 //
-//   - On arm64 an integer remainder may be wrong, unless it has a function to itself.
+//   - Its register allocator may lose a half-made result, so some instructions get a function to themselves: see [fragile].
 //   - On amd64 a select of floats or vectors may read a stale register, so it becomes an if.
 //   - Some values are wrongly fused with their users, so they are hidden: see [mustHide].
 //   - An active data segment is not dropped once it is placed, so memory.init does not trap.
 //   - Each ref.func takes memory that is freed only with the instance, so it becomes a global.
+//
+// goarch is the processor that it is compiled for, and empty if it is interpreted.
 func ForWazero(m *wasm.Module, goarch string) error {
 	original := *m // so that no body can be valid by naming what is added here
-	w := wazeroAdapter{m: m, pacer: addPacer(m), mendsSelect: goarch == "amd64", references: map[uint32]uint32{}}
-	if goarch == "arm64" {
-		w.remainders = addRemainders(m)
+	w := wazeroAdapter{
+		m: m, pacer: addPacer(m), mendsSelect: goarch == "amd64", fragile: fragile[goarch],
+		standIns: map[string]uint32{}, references: map[uint32]uint32{},
 	}
 	for i := range original.Functions {
 		body, err := original.Check(&m.Functions[i])
 		if err != nil {
 			return err
 		}
-		e, steps := newEditor(m, &m.Functions[i]), stepsOf(body)
+		f := m.Functions[i] // a copy, as the list moves when it grows
+		e, steps := newEditor(m, &f), stepsOf(body)
 		for at, paces := range checkpoints(body) {
 			if paces {
 				e.code = w.step(e.code, steps)
@@ -31,7 +38,8 @@ func ForWazero(m *wasm.Module, goarch string) error {
 				e.hide(body.Instructions[at].Op.Info().Results[0])
 			}
 		}
-		e.f.Code = e.code // wazero has no limit on its size
+		f.Code = e.code // wazero has no limit on its size
+		m.Functions[i] = f
 	}
 	return nil
 }
@@ -40,19 +48,22 @@ type wazeroAdapter struct {
 	pacer
 	m           *wasm.Module
 	mendsSelect bool
-	remainders  map[wasm.Op]uint32 // the function that stands in for each
-	references  map[uint32]uint32  // the global that holds each function
+	fragile     []wasm.Op
+	standIns    map[string]uint32 // the function that holds each fragile instruction
+	references  map[uint32]uint32 // the global that holds each function
 }
 
 func (w wazeroAdapter) emit(e *editor, in wasm.Instruction) {
 	if in.Op == wasm.MemoryInit && w.m.Data[in.A].Mode == wasm.Active {
 		e.code = e.code.Op(wasm.DataDrop, in.A)
 	}
-	switch helper, isRemainder := w.remainders[in.Op]; {
-	case isRemainder:
-		e.code = e.code.Op(wasm.Call, helper)
+	switch {
+	case slices.Contains(w.fragile, in.Op):
+		e.code = e.code.Op(wasm.Call, w.standIn(in))
 	case w.mendsSelect && (in.Op == wasm.Select || in.Op == wasm.SelectTyped) && wasm.Type(in.A).HoldsFloats():
 		e.selectByBranch(wasm.Type(in.A))
+	case in.Op == wasm.I64x2Abs:
+		e.absBySteps()
 	case in.Op == wasm.RefFunc:
 		e.code = e.code.Op(wasm.GlobalGet, w.reference(in))
 	case isBulk(in.Op):
@@ -108,12 +119,4 @@ func (e *editor) selectByBranch(t wasm.Type) {
 	c := e.code.Op(wasm.LocalSet, condition).Op(wasm.LocalSet, second).Op(wasm.LocalSet, first)
 	c = c.Op(wasm.LocalGet, condition).Op(wasm.If, uint32(t))
 	e.code = c.Op(wasm.LocalGet, first).Op(wasm.Else).Op(wasm.LocalGet, second).Op(wasm.End)
-}
-
-func addRemainders(m *wasm.Module) map[wasm.Op]uint32 {
-	helpers := map[wasm.Op]uint32{}
-	for _, op := range []wasm.Op{wasm.I32RemS, wasm.I32RemU, wasm.I64RemS, wasm.I64RemU} {
-		helpers[op] = m.AddFunction(op.Info().Signature, nil, wasm.Code{}.Op(wasm.LocalGet, 0).Op(wasm.LocalGet, 1).Op(op).Op(wasm.End))
-	}
-	return helpers
 }

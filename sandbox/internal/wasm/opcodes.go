@@ -90,7 +90,11 @@ const (
 	I8x16Shuffle  = vectorOps + 13
 	F32x4Eq       = vectorOps + 65
 	F64x2Eq       = vectorOps + 71
+	V128Xor       = vectorOps + 81
 	V128Bitselect = vectorOps + 82
+	I64x2Abs      = vectorOps + 192
+	I64x2Sub      = vectorOps + 209
+	I64x2LtS      = vectorOps + 216
 )
 
 // OrdersIntegers reports whether op is lt, gt, le or ge of i32 or i64.

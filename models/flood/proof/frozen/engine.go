@@ -44,6 +44,9 @@ var (
 func (m Method) compiled() (wazero.CompiledModule, error) {
 	compile, _ := compilers.LoadOrStore(m, sync.OnceValues(func() (wazero.CompiledModule, error) {
 		module, err := m.program()
+		if err == nil {
+			module, err = sandbox.ForWazero(module)
+		}
 		if err != nil {
 			return nil, err
 		}
