@@ -288,3 +288,12 @@ func TestADownloadThatIsCutShortFails(t *testing.T) {
 		t.Fatalf("got %d bytes and %v", file.Len(), err)
 	}
 }
+
+func TestAPrivateReportIsNotSentWhereAnOlderLeaderTakesTheSharedOne(t *testing.T) {
+	t.Parallel()
+	older := http.NewServeMux()
+	older.Handle("PUT "+client.Prefix+"/jobs/1/report", running)
+	if _, err := must(client.New(gateways(t, older.ServeHTTP))).AttachPrivateReport(t.Context(), "1", []byte("secret")); err == nil {
+		t.Error("it was stored as the shared report")
+	}
+}

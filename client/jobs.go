@@ -120,8 +120,9 @@ func (c *Client) AttachReport(ctx context.Context, id string, html []byte) (Job,
 }
 
 // AttachPrivateReport stores a page that the job's own analyst sees in place of its report, until that is replaced.
+// A leader older than 0.5.0 refuses it.
 func (c *Client) AttachPrivateReport(ctx context.Context, id string, html []byte) (Job, error) {
-	return c.putReport(ctx, jobPath(id)+"/report"+query("private", true), html)
+	return c.putReport(ctx, jobPath(id)+"/private-report", html)
 }
 
 func (c *Client) putReport(ctx context.Context, path string, html []byte) (Job, error) {

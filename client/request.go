@@ -290,7 +290,7 @@ func query(pairs ...any) string {
 			values.Set(fmt.Sprint(pairs[i]), fmt.Sprint(value))
 		}
 	}
-	return "?" + values.Encode()
+	return strings.TrimSuffix("?"+values.Encode(), "?")
 }
 
 // segment escapes a user's word for a path. An empty word or a dot would name another endpoint.

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
@@ -105,9 +105,11 @@ type Blob struct {
 // upload. After an [*UnknownOutcomeError], submit again with that error's key.
 func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
-	submission := newSubmission(file, options)
+	submission, sealedAs := newSubmission(file, options)
+	// This is no field of the body, since an older leader would refuse that.
+	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","))
 	for round := 1; ; round++ {
-		job, err := c.create(ctx, "/jobs", submission, options.Key)
+		job, err := c.create(ctx, path, submission, options.Key)
 		refused, ok := errors.AsType[*Error](err)
 		if !ok || len(refused.Missing) == 0 || round > uploadRounds {
 			return job, err
@@ -134,18 +136,20 @@ func (c *Client) create(ctx context.Context, path string, body any, key string) 
 	return job, err
 }
 
-func newSubmission(file *jobfile.Job, options SubmitOptions) Submission {
+// newSubmission also returns the jobs that the seals of its first results name.
+func newSubmission(file *jobfile.Job, options SubmitOptions) (s Submission, sealedAs []string) {
 	terms := file.Contract
-	s := Submission{
+	s = Submission{
 		Name: file.Name, Kernel: contract.HashOf(file.Submitted), Args: terms.Args, Seed: new(Scalar(terms.Seed)),
 		Shards: terms.Shards, Limits: Limits{Memory: Scalar(fmt.Sprint(terms.MemoryBytes))},
 		Inputs: map[string]contract.Hash{}, InputKinds: map[string]contract.Kind{}, Outputs: map[string]Output{},
 		Assurance: file.Assurance, Timeout: cmp.Or(file.Timeout, jobfile.DefaultTimeout).String(), Group: file.Group, Vouched: file.Vouched,
 		SubmitOptions: options,
 	}
+	s.RestsOn = nil
 	for _, input := range terms.Inputs {
 		if result, named := file.InputResults[input.Name]; named {
-			s.RestsOn = append(slices.Clip(s.RestsOn), result.Hash)
+			s.RestsOn, sealedAs = append(s.RestsOn, result.Hash), append(sealedAs, file.SealedAs[input.Name])
 		}
 		if s.Inputs[input.Name] = input.Hash; input.Kind != contract.Whole {
 			s.InputKinds[input.Name] = input.Kind
@@ -154,5 +158,6 @@ func newSubmission(file *jobfile.Job, options SubmitOptions) Submission {
 	for _, o := range terms.Outputs {
 		s.Outputs[o.Name] = Output{Type: o.Type, Length: o.Length, Reduce: o.Reduce, Keep: o.Keep, Columns: file.Columns[o.Name]}
 	}
-	return s
+	s.RestsOn = append(s.RestsOn, options.RestsOn...)
+	return s, sealedAs
 }

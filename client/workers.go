@@ -20,7 +20,9 @@ const (
 
 // Worker is one enrolled identity. Its name, version and platform are its own claims.
 type Worker struct {
-	ID       uint32    `json:"id"`
+	ID uint32 `json:"id"`
+	// Key is the machine's public key in hex. It outlives a restore, which the id may not.
+	Key      string    `json:"key,omitempty"`
 	Name     string    `json:"name"`
 	Owner    string    `json:"owner"`
 	Group    string    `json:"group,omitempty"`
@@ -103,6 +105,16 @@ func (c *Client) Ban(ctx context.Context, id uint32) (Worker, error) {
 // Unban lets a banned worker back in.
 func (c *Client) Unban(ctx context.Context, id uint32) (Worker, error) {
 	return call[Worker](ctx, c, request{method: http.MethodDelete, path: fmt.Sprintf("/workers/%d/ban", id)})
+}
+
+// BanKey is [Client.Ban] for the machine with a [Worker.Key]. The pool need not know it, as it may not after a restore.
+func (c *Client) BanKey(ctx context.Context, key string) (Worker, error) {
+	return call[Worker](ctx, c, request{method: http.MethodPut, path: "/workers" + segment(key) + "/ban"})
+}
+
+// UnbanKey lifts the ban on the machine with a [Worker.Key].
+func (c *Client) UnbanKey(ctx context.Context, key string) (Worker, error) {
+	return call[Worker](ctx, c, request{method: http.MethodDelete, path: "/workers" + segment(key) + "/ban"})
 }
 
 // Vouch says that the operator answers for a worker. Its votes settle disputes, and serve jobs that ask for them.

@@ -49,7 +49,7 @@ func (j *Job) Inputs() (map[string][]byte, error) { return j.Local.Load() }
 func (j *Job) describeInputs(spec Spec) (err error) {
 	contents := make([]*inputs.Content, len(j.Contract.Inputs))
 	for i, input := range j.Contract.Inputs {
-		if contents[i], err = spec.content(input.Name); err != nil {
+		if contents[i], err = j.content(spec, input.Name); err != nil {
 			return fmt.Errorf("input %q: %w", input.Name, err)
 		}
 		j.Contract.Inputs[i] = contents[i].Outline(input.Name, spec.WholeInputs)
@@ -61,11 +61,12 @@ func (j *Job) describeInputs(spec Spec) (err error) {
 	return err
 }
 
-func (s Spec) content(input string) (*inputs.Content, error) {
+func (j *Job) content(s Spec, input string) (content *inputs.Content, err error) {
 	if data, ok := s.Inputs[input]; ok {
 		return inputs.FromBytes(data), nil
 	} else if result, ok := s.InputResults[input]; ok {
-		return result.content()
+		content, j.SealedAs[input], err = result.content()
+		return content, err
 	}
 	return inputs.FromPath(s.InputPaths[input])
 }

@@ -76,6 +76,8 @@ type Job struct {
 	Local      *inputs.Local
 	// InputResults has the inputs that are earlier results.
 	InputResults map[string]Result
+	// SealedAs has the job that each of their exports names.
+	SealedAs map[string]string
 }
 
 // New checks a spec, hashes its inputs and admits its kernel.
@@ -90,6 +92,7 @@ func New(spec Spec) (*Job, error) {
 		Submitted:    spec.Kernel,
 		InputPaths:   spec.InputPaths,
 		InputResults: spec.InputResults,
+		SealedAs:     map[string]string{},
 		Contract:     spec.Outline(),
 	}
 	// The outline is checked first, since hashing and admission can take seconds.

@@ -15,16 +15,18 @@ type Result struct {
 	Export string
 }
 
-func (r Result) content() (*inputs.Content, error) {
+// content returns the outputs, and the job that sealed them.
+func (r Result) content() (content *inputs.Content, job string, err error) {
 	export, err := bundle.Open(r.Export, nil)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer export.Close()
 	if export.Seal.Result != r.Hash {
-		return nil, fmt.Errorf("%q has the result %v, not %v", r.Export, export.Seal.Result, r.Hash)
+		return nil, "", fmt.Errorf("%q has the result %v, not %v", r.Export, export.Seal.Result, r.Hash)
 	}
-	return bundle.ResultFolder(export.Contract, export.Root)
+	content, err = bundle.ResultFolder(export.Contract, export.Root)
+	return content, export.Seal.Job, err
 }
 
 func readResult(t table, dir string) Result {

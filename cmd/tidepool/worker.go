@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"strconv"
@@ -14,18 +15,26 @@ import (
 func newWorkerCommand() *cobra.Command {
 	return parentCommand("worker", "List, explain, ban and vouch for workers",
 		newWorkerListCommand(),
-		workerCommand("explain", "Say why a worker is trusted or caught", (*client.Client).Worker),
-		workerCommand("ban", "Shut a worker out, and void its votes", (*client.Client).Ban),
-		workerCommand("unban", "Let a banned worker back in", (*client.Client).Unban),
-		workerCommand("vouch", "Answer for a worker yourself, so that it settles disputes", (*client.Client).Vouch),
-		workerCommand("unvouch", "Make a worker an ordinary volunteer again", (*client.Client).Unvouch),
+		workerCommand("explain", "Say why a worker is trusted or caught", (*client.Client).Worker, nil),
+		workerCommand("ban", "Shut a worker out, and void its votes", (*client.Client).Ban, (*client.Client).BanKey),
+		workerCommand("unban", "Let a banned worker back in", (*client.Client).Unban, (*client.Client).UnbanKey),
+		workerCommand("vouch", "Answer for a worker yourself, so that it settles disputes", (*client.Client).Vouch, nil),
+		workerCommand("unvouch", "Make a worker an ordinary volunteer again", (*client.Client).Unvouch, nil),
 	)
 }
 
-type workerCall func(*client.Client, context.Context, uint32) (client.Worker, error)
+type workerCall[Name any] func(*client.Client, context.Context, Name) (client.Worker, error)
 
-func workerCommand(name, short string, call workerCall) *cobra.Command {
-	return poolCommand(name+" ID", short, "tidepool worker "+name+" 1207", func(cmd *cobra.Command, pool *client.Client, args []string) error {
+// workerCommand also takes a worker's key, unless byKey is nil.
+func workerCommand(name, short string, call workerCall[uint32], byKey workerCall[string]) *cobra.Command {
+	use := name + " ID"
+	if byKey != nil {
+		use += "|KEY"
+	}
+	return poolCommand(use, short, "tidepool worker "+name+" 1207", func(cmd *cobra.Command, pool *client.Client, args []string) error {
+		if byKey != nil && len(args[0]) == 2*ed25519.PublicKeySize {
+			return show(cmd, writeWorker)(byKey(pool, cmd.Context(), args[0]))
+		}
 		id, err := strconv.ParseUint(args[0], 10, 32)
 		if err != nil {
 			return fmt.Errorf("%.40q is not a worker's id: `tidepool worker list` shows them", args[0])
@@ -35,7 +44,10 @@ func workerCommand(name, short string, call workerCall) *cobra.Command {
 }
 
 func writeWorker(w io.Writer, worker client.Worker) {
-	writeField(w, "worker", fmt.Sprintf("%d %s", worker.ID, worker.Name))
+	if worker.ID != 0 {
+		writeField(w, "worker", fmt.Sprintf("%d %s", worker.ID, worker.Name))
+	}
+	writeField(w, "key", worker.Key)
 	writeField(w, "owner", worker.Owner)
 	writeField(w, "group", worker.Group)
 	writeField(w, "standing", fmt.Sprintf("%s: %s", describeStanding(worker), worker.Why))

@@ -91,21 +91,26 @@ func TestTheCheckOfASealNeedsItsHashAndTrustsOnlyItsKey(t *testing.T) {
 	}
 }
 
+// writeReader writes a job that reads another's result.
+func writeReader(t *testing.T, source client.Job, export string) (path string) {
+	path = writeJob(t, kernels.Job{Shards: 1, Seed: "later"})
+	input := fmt.Sprintf("inputs.earlier = { result = %q, export = %q }\n", source.ResultHash, export)
+	must(0, os.WriteFile(path, append([]byte(input), must(os.ReadFile(path))...), 0o600))
+	return path
+}
+
 func TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed(t *testing.T) {
 	p := startPool(t, smallPool(0))
 	p.join(fleet.Profile{Agents: 3, Liars: []fleet.Liars{{Kind: fleet.Always, Share: 1}}}, "")
 	source := p.analyst.finish(kernels.Job{Shards: 1})
-	export := filepath.Join(t.TempDir(), "source.zip")
-	p.analyst.run("export", source.ID, "-o", export)
+	export := p.analyst.export(source.ID)
+	p.analyst.run("job", "delete", p.analyst.finish(kernels.Job{Shards: 1}).ID) // a twin, which will never be rechecked
 	for _, id := range []string{"1", "2", "3"} {
 		p.operator.run("worker", "ban", id)
 	}
-	path := must(kernels.Job{Shards: 1, Seed: "later"}.Write(t.TempDir()))
-	input := fmt.Sprintf("inputs.earlier = { result = %q, export = %q }\n", source.ResultHash, export)
-	if err := os.WriteFile(path, append([]byte(input), must(os.ReadFile(path))...), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	path, bob := writeReader(t, source, export), p.addAccount("bob")
 	later := must(p.analyst.Submit(t.Context(), must(jobfile.Load(path)), client.SubmitOptions{}))
+	his := bob.job("submit", path)
 
 	p.join(fleet.Profile{Agents: 8, Seed: 1}, "")
 	later = p.analyst.await(later.ID, func(job client.Job) bool { return job.State.Ended() })
@@ -113,4 +118,10 @@ func TestAJobThatRestsOnAWrongResultFailsOnceThatIsDisputed(t *testing.T) {
 		t.Errorf("got %+v", later)
 	}
 	p.analyst.refused("which is disputed", "submit", path)
+
+	// Bob has the export, and shares its dispute, but the pool does not show him the job.
+	bob.await(his.ID, func(job client.Job) bool { return job.Dispute != nil })
+	if told := bob.send(http.MethodGet, "/jobs/"+his.ID, "").body + pooltest.Run(t, bob.path, "submit", path).Stderr; strings.Contains(told, source.ID) {
+		t.Errorf("Bob is told: %s", told)
+	}
 }

@@ -55,7 +55,7 @@ func (s *server) readJob(c *call, name string) (snapshot, error) {
 		if j.Order().Analyst != c.account.Name {
 			c.sharedJob.Store(id)
 		}
-		return snapshot{id, s.viewJob(j, d), receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
+		return snapshot{id, s.viewJob(l, j, d), receiptFor(l, j), j.Snapshot(), j.Contract()}, nil
 	})
 }
 
@@ -90,7 +90,7 @@ func stateOf(j *ledger.Job) client.State {
 	return states[j.State()]
 }
 
-func (s *server) viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
+func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher) client.Job {
 	job := client.Job{
 		ID: ledger.JobName(j.ID()), Name: j.Settings().Name, State: stateOf(j),
 		Shards: j.Contract().Shards, Accepted: j.Accepted(), Screened: j.Screened(), Runs: j.Runs(),
@@ -124,7 +124,7 @@ func (s *server) viewJob(j *ledger.Job, d *dispatch.Dispatcher) client.Job {
 	if j.StoppedAs() != 0 {
 		job.StoppedAs = ledger.JobName(j.StoppedAs())
 	}
-	job.Dispute = viewDispute(j)
+	job.Dispute = viewDispute(l, j)
 	return job
 }
 
@@ -194,7 +194,7 @@ func (s *server) listJobs(c *call) (any, error) {
 		case len(list.Jobs) == size:
 			list.Next = list.Jobs[size-1].ID
 		default:
-			job := s.viewJob(j, d)
+			job := s.viewJob(l, j, d)
 			job.Log = ""
 			list.Jobs = append(list.Jobs, job)
 		}

@@ -93,9 +93,16 @@ func TestFilesThatThePoolHasLostAreUploadedAgain(t *testing.T) {
 	p.analyst.finish(job)
 }
 
-func TestSubmittingAJobAgainReplacesAllThatItLost(t *testing.T) {
-	p, job := startPool(t, smallPool(3)), kernels.Job{Shards: 1, Input: noise(10<<20, 1)}
-	first := p.analyst.finish(job)
+func TestSubmittingAJobAgainReplacesAllThatItLost(t *testing.T) { submitAgainAfterALoss(t) }
+
+func TestSubmittingAJobAgainWithItsKeyReplacesAllThatItLost(t *testing.T) {
+	submitAgainAfterALoss(t, "--key", "one")
+}
+
+func submitAgainAfterALoss(t *testing.T, flags ...string) {
+	p := startPool(t, smallPool(3))
+	submit := append([]string{"submit", writeJob(t, kernels.Job{Shards: 1, Input: noise(10<<20, 1)}), "--wait"}, flags...)
+	first := p.analyst.job(submit...)
 	folder := filepath.Join(p.Nodes[0].Data, objects.FolderName)
 	must(0, filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -108,7 +115,7 @@ func TestSubmittingAJobAgainReplacesAllThatItLost(t *testing.T) {
 		return strings.Contains(pooltest.Run(t, p.operator.path, "doctor").Stdout, "finds no copy")
 	})
 
-	p.analyst.finish(job)
+	p.analyst.job(submit...)
 	must(0, p.analyst.Export(t.Context(), first.ID, io.Discard))
 	p.operator.run("backup", filepath.Join(p.Dir, "whole.backup"))
 }

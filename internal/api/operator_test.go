@@ -1,17 +1,26 @@
 package api_test
 
 import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
 	"github.com/tidepool-compute/tidepool/internal/node"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/wire"
 )
 
 func TestAnOperatorManagesAccounts(t *testing.T) {
@@ -135,4 +144,39 @@ func TestABackupRestoresASealedJobWithoutHaltingOnLaterReceipts(t *testing.T) {
 	if job := p.analyst.job("export", sealed.ID, "-o", filepath.Join(t.TempDir(), "job.zip")); job.ResultHash != sealed.ResultHash {
 		t.Errorf("got %+v", job)
 	}
+}
+
+func TestTheAuditLogShowsThatATokenWasReplaced(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	p.addAccount("bob")
+	must(p.operator.SetShare(t.Context(), "bob", 1))
+	must(p.operator.NewToken(t.Context(), "bob"))
+	if log := p.operator.run("audit-log"); strings.Count(log, `gave account "bob" a new token`) != 1 {
+		t.Errorf("the log is:\n%s", log)
+	}
+}
+
+func TestAMachineCanBeBannedByItsKeyBeforeItJoins(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	public, key, _ := ed25519.GenerateKey(nil)
+	contains(t, p.operator.run("worker", "ban", hex.EncodeToString(public)), "banned")
+	p.operator.run("pool", "new-epoch")
+	invite := must(pki.ParseInvite(p.operator.run("invite", "create", "eve")))
+	ctx, stop := context.WithCancel(t.Context())
+	var link agent.Link
+	agent.New(agent.Config{
+		Key: key, Invitation: invite.Secret, Gateways: invite.Gateways, Dialer: agent.NewNetwork(pki.NewTransport(pki.ClientTLS(invite.CAPin), nil)),
+		OnLink: func(got agent.Link) {
+			if refusal, refused := errors.AsType[*agent.Refusal](got.Err); got.Err == nil || refused && refusal.Reason != wire.Refusal_REASON_BUSY {
+				link = got
+				stop()
+			}
+		},
+	}).Run(ctx)
+	worker := must(p.operator.Workers(t.Context(), client.WorkerFilter{})).Workers[0]
+	if link.Err == nil || worker.Standing != client.Banned || worker.Key != hex.EncodeToString(public) || worker.ID == 1 {
+		t.Errorf("it was told %+v, and is %+v", link, worker)
+	}
+	contains(t, p.operator.run("worker", "unban", fmt.Sprint(worker.ID)), "novice")
+	p.operator.refused("name it by its key", "worker", "ban", "1")
 }

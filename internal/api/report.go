@@ -35,7 +35,8 @@ func (s *server) putReport(c *call, job snapshot) (any, error) {
 		return nil, err
 	}
 	configure := &schema.Configure{Job: job.id, Settings: &schema.Settings{Report: blob.Hash[:]}, Fields: []string{"report"}}
-	if c.parameter("private") == "true" {
+	// The path is the safer of the two, since a leader of 0.3.0 refuses it, and ignores the parameter.
+	if strings.HasSuffix(c.Pattern, "/private-report") || c.parameter("private") == "true" {
 		configure.Settings, configure.Fields = &schema.Settings{PrivateReport: blob.Hash[:]}, []string{"private_report"}
 	}
 	return s.command(c, job.id, &schema.Command{Op: &schema.Command_Configure{Configure: configure}})
@@ -123,7 +124,7 @@ func (s *server) disputeNotice(c *call, job snapshot, shown contract.Hash) (stri
 	suspects, err := read(s, func(l *ledger.Ledger) (suspects []suspect, _ error) {
 		for _, j := range l.DisputedJobs() {
 			if name := ledger.JobName(j.ID()); j.Order().Analyst == job.view.Analyst {
-				suspects = append(suspects, suspect{name, fmt.Sprintf(disputedPage, name, viewDispute(j)), bytes.Equal(j.Report(), job.record.Settings.Report)})
+				suspects = append(suspects, suspect{name, fmt.Sprintf(disputedPage, name, viewDispute(l, j)), bytes.Equal(j.Report(), job.record.Settings.Report)})
 			}
 		}
 		return suspects, nil

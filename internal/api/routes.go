@@ -68,6 +68,7 @@ var routes = []route{
 	{http.MethodGet, "/jobs/{job}/preview", analysts | page, (*server).getPreview},
 	{http.MethodGet, "/jobs/{job}/export", analysts | page, (*server).getExport},
 	{http.MethodPut, "/jobs/{job}/report", analysts, ofOwnJob((*server).putReport)},
+	{http.MethodPut, "/jobs/{job}/private-report", analysts, ofOwnJob((*server).putReport)},
 	{http.MethodGet, "/jobs/{job}/report", analysts | page, (*server).getReport},
 
 	{http.MethodGet, "/accounts", operators, (*server).listAccounts},

@@ -45,7 +45,7 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 		switch j := l.Job(id); {
 		case j == nil || !bytes.Equal(j.Result().GetHash(), hash[:]):
 		case j.Dispute() != nil:
-			check.State, check.Dispute = client.SealDisputed, viewDispute(j)
+			check.State, check.Dispute = client.SealDisputed, viewDispute(l, j)
 		case j.Deleted():
 			check.State = client.SealDeleted
 		default:
@@ -62,14 +62,14 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	return check, err
 }
 
-func viewDispute(j *ledger.Job) *client.Dispute {
+func viewDispute(l *ledger.Ledger, j *ledger.Job) *client.Dispute {
 	verdict := j.Dispute()
 	if verdict == nil {
 		return nil
 	}
 	dispute := &client.Dispute{FirstShard: verdict.Start, Shards: 1 << verdict.Level, Found: timeOf(verdict.Time)}
 	if verdict.Job != j.ID() {
-		dispute.Source = ledger.JobName(verdict.Job)
+		dispute.Source = l.SourceName(j.Order().Analyst, verdict.Job)
 	}
 	return dispute
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -31,7 +32,7 @@ func (s *server) submitJob(c *call, submission client.Submission) (any, error) {
 	if settings.Columns, err = columnsFor(submission, terms); err != nil {
 		return nil, err
 	}
-	if order.RestsOn, err = s.findSources(submission.RestsOn); err != nil {
+	if order.RestsOn, err = s.findSources(c, submission.RestsOn); err != nil {
 		return nil, err
 	}
 	// A file may go with its last job while this one is checked. The next look then names it as missing.
@@ -64,20 +65,20 @@ func (s *server) findFiles(c *call, kernel contract.Hash, terms *contract.Contra
 	return err
 }
 
-// findSources returns the jobs that have some results. It leaves out a result that was sealed elsewhere.
-func (s *server) findSources(results []contract.Hash) (jobs []uint64, err error) {
+// findSources returns the jobs that some results come from. The parameter sealed_as may name the first ones' jobs.
+func (s *server) findSources(c *call, results []contract.Hash) (jobs []uint64, err error) {
 	if len(results) > client.MaxRestsOn {
 		return nil, invalid("rests_on has %d results, but may have %d", len(results), client.MaxRestsOn)
 	}
-	for _, hash := range results { // one at a time, since each may take a look at all jobs
+	sealedAs := append(strings.Split(c.parameter("sealed_as"), ","), make([]string, len(results))...)
+	for i, hash := range results { // one at a time, since each takes a look at all jobs
 		err = cmp.Or(err, s.check(func(l *ledger.Ledger) error {
-			if j := l.JobWithResult(hash); j != nil && l.RulesVersion() >= 3 {
-				jobs = append(jobs, j.ID())
-			}
+			jobs = append(jobs, l.SourcesFor(c.account.Name, hash, sealedAs[i])...)
 			return nil
 		}))
 	}
-	return jobs, err
+	slices.Sort(jobs)
+	return slices.Compact(jobs), err
 }
 
 // sizeFiles fills in the size of each whole input or index, or refuses with the list of files to upload.

@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"crypto/ed25519"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"net/http"
@@ -53,7 +55,7 @@ func commonest(counts map[string]int) map[string]int {
 func viewWorker(l *ledger.Ledger, d *dispatch.Dispatcher, w *ledger.Worker) client.Worker {
 	presence, _, connected := d.Presence(w.ID())
 	worker := client.Worker{
-		ID: uint32(w.ID()), Name: w.Name(), Owner: w.OwnerName(), Group: w.Group(), Joined: timeOf(w.Joined()),
+		ID: w.Number(), Key: hex.EncodeToString(w.PublicKey()), Name: w.Name(), Owner: w.OwnerName(), Group: w.Group(), Joined: timeOf(w.Joined()),
 		Standing: client.Standing(l.Standing(w)), Vouched: w.Vouched(), Why: explainStanding(l, w),
 		ConfirmedShards: w.ConfirmedShards(), DroppedLeases: w.DroppedLeases(), Slips: w.Slips(), Speed: w.Speed(),
 		Connected: connected, Slots: presence.Capacity.Slots, Version: presence.Version, Platform: presence.Platform,
@@ -83,9 +85,16 @@ func (s *server) listWorkers(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	last, err := strconv.ParseUint(cmp.Or(after, "0"), 10, 31)
+	last, err := read(s, func(l *ledger.Ledger) (ledger.WorkerID, error) {
+		if w, _ := findWorker(l, after); w != nil {
+			return w.ID(), nil
+		} else if after != "" && after != "0" {
+			return 0, invalid("after is %.40q, but must be a worker's id", after)
+		}
+		return 0, nil
+	})
 	if err != nil {
-		return nil, invalid("after is %.40q, but must be a worker's id", after)
+		return nil, err
 	}
 	standing, owner := ledger.Standing(c.parameter("standing")), c.parameter("owner")
 	if !slices.Contains([]ledger.Standing{"", ledger.Novice, ledger.Trusted, ledger.Caught, ledger.Banned}, standing) {
@@ -107,41 +116,82 @@ func (s *server) listWorkers(c *call) (any, error) {
 	})
 }
 
-func (s *server) namedWorker(c *call) (client.Worker, error) {
-	id, err := strconv.ParseUint(c.PathValue("id"), 10, 32)
-	return readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (client.Worker, error) {
-		w := l.Worker(ledger.WorkerID(id))
-		if err != nil || w == nil {
-			return client.Worker{}, refuse(http.StatusNotFound, "there is no worker %.40q", c.PathValue("id"))
+// keyOf returns the key that stands for a worker's id in a path, or nil.
+func keyOf(name string) []byte {
+	if key, err := hex.DecodeString(name); err == nil && len(key) == ed25519.PublicKeySize {
+		return key
+	}
+	return nil
+}
+
+// findWorker takes a worker's number or its key.
+func findWorker(l *ledger.Ledger, name string) (*ledger.Worker, error) {
+	w := l.WorkerByKey(keyOf(name))
+	if number, err := strconv.ParseUint(name, 10, 32); err == nil && w == nil {
+		w = l.WorkerByNumber(uint32(number))
+	}
+	switch {
+	case w != nil:
+		return w, nil
+	case l.Pool().ForgotWorkers:
+		return nil, refuse(http.StatusNotFound, "there is no worker %.64q: if a restore has lost it, name it by its key, or find its new id with `tidepool worker list`", name)
+	}
+	return nil, refuse(http.StatusNotFound, "there is no worker %.64q", name)
+}
+
+// viewAbsent shows a machine that is known only by its key.
+func viewAbsent(l *ledger.Ledger, key []byte) client.Worker {
+	worker := client.Worker{Key: hex.EncodeToString(key), Standing: client.Novice, Why: "it has not joined"}
+	if l.KeyBanned(key) {
+		worker.Standing, worker.Why = client.Banned, "an operator banned its key, and it has not joined since"
+	}
+	return worker
+}
+
+func (s *server) getWorker(c *call) (any, error) {
+	return readBoth(s, func(l *ledger.Ledger, d *dispatch.Dispatcher) (any, error) {
+		w, err := findWorker(l, c.PathValue("id"))
+		if key := keyOf(c.PathValue("id")); err != nil && key != nil {
+			return viewAbsent(l, key), nil
+		} else if err != nil {
+			return nil, err
 		}
 		return viewWorker(l, d, w), nil
 	})
 }
 
-func (s *server) getWorker(c *call) (any, error) { return s.namedWorker(c) }
-
+// setBan bans on a PUT, and lifts the ban on a DELETE.
 func (s *server) setBan(c *call) (any, error) {
-	return s.changeWorker(c, func(id uint32, set bool) *schema.Command {
-		return &schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: id, Banned: set}}}
+	return s.changeWorker(c, func(l *ledger.Ledger) (*schema.Command, error) {
+		w, err := findWorker(l, c.PathValue("id"))
+		if key := keyOf(c.PathValue("id")); err != nil && key != nil {
+			return &schema.Command{Op: &schema.Command_KeyBan{KeyBan: &schema.KeyBan{PublicKey: key, Banned: c.Method == http.MethodPut}}}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		return &schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(w.ID()), Banned: c.Method == http.MethodPut}}}, nil
 	})
 }
 
 func (s *server) setVouched(c *call) (any, error) {
-	return s.changeWorker(c, func(id uint32, set bool) *schema.Command {
-		return &schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: id, Vouched: set}}}
+	return s.changeWorker(c, func(l *ledger.Ledger) (*schema.Command, error) {
+		w, err := findWorker(l, c.PathValue("id"))
+		if err != nil {
+			return nil, err
+		}
+		return &schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(w.ID()), Vouched: c.Method == http.MethodPut}}}, nil
 	})
 }
 
-// changeWorker sets one of a worker's flags on a PUT, and clears it on a DELETE.
-func (s *server) changeWorker(c *call, command func(id uint32, set bool) *schema.Command) (any, error) {
-	worker, err := s.namedWorker(c)
+func (s *server) changeWorker(c *call, change func(*ledger.Ledger) (*schema.Command, error)) (any, error) {
+	command, err := read(s, change)
+	if err == nil {
+		_, err = s.do(c, command)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.do(c, command(worker.ID, c.Method == http.MethodPut)); err != nil {
-		return nil, err
-	}
-	return s.namedWorker(c)
+	return s.getWorker(c)
 }
 
 // In a pool that has enrolled more than manyWorkers, an answer about all of them is reused for reuseFor.

@@ -104,7 +104,7 @@ func (t *sessionTable) welcome(s *session) {
 	w, frame := s.worker, s.frame()
 	frame.Welcome = &wire.Welcome{
 		VoteKey: frame.Welcome.GetVoteKey(), // that of one which is yet to be sent
-		Worker:  uint32(w.ID()), Owner: w.OwnerName(), Standing: string(t.ledger.Standing(w)),
+		Worker:  w.Number(), Owner: w.OwnerName(), Standing: string(t.ledger.Standing(w)),
 		ConfirmedShards: w.ConfirmedShards(), HeartbeatMs: cmp.Or(t.ledger.Pool().HeartbeatMs, uint32(DefaultHeartbeat.Milliseconds())),
 	}
 }

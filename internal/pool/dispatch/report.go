@@ -89,7 +89,7 @@ func (d *Dispatcher) Waiting(job uint64) string {
 	case j.Settings().Paused:
 		return "it is paused"
 	case j.Unsettled() == 0 && j.SourceInDoubt() != nil:
-		return d.waitsForRecheck(j.SourceInDoubt())
+		return d.waitsForRecheck(j, j.SourceInDoubt())
 	case d.lineOf[job] != nil && d.lineOf[job].first != nil:
 		return d.Waiting(d.lineOf[job].first.id)
 	case w == nil || !d.started:
@@ -103,8 +103,8 @@ func (d *Dispatcher) Waiting(job uint64) string {
 	return w.waitsFor
 }
 
-func (d *Dispatcher) waitsForRecheck(source *ledger.Job) string {
-	why := fmt.Sprintf("it rests on job %s, and waits for %d shards of that to be checked again", ledger.JobName(source.ID()), source.Unsettled())
+func (d *Dispatcher) waitsForRecheck(j, source *ledger.Job) string {
+	why := fmt.Sprintf("it rests on job %s, and waits for %d shards of that to be checked again", d.ledger.SourceName(j.Order().Analyst, source.ID()), source.Unsettled())
 	if w := d.workByID[source.ID()]; w != nil && len(w.waiting) > 0 {
 		why += " by agents of other owners"
 	}

@@ -80,6 +80,7 @@ func (book *accountBook) putAccount(account *schema.Account) error {
 	if isHash(old.GetTokenHash()) {
 		delete(book.tokens, contract.Hash(old.TokenHash))
 	}
+	book.outcome.newToken = old != nil && isHash(account.TokenHash) && !bytes.Equal(old.TokenHash, account.TokenHash)
 	account.Created, account.SignOuts = cmp.Or(old.GetCreated(), book.time), old.GetSignOuts()
 	book.indexAccount(account)
 	book.save(nameKey(accountKind, account.Name), account)

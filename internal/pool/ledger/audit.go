@@ -9,16 +9,16 @@ import (
 )
 
 // audit records who did what, for commands that an account asked for.
-func (c *clerk) audit(command *schema.Command) {
-	if action := c.describe(command); action != "" {
-		c.store.Set(auditKey(c.index), marshal(&schema.AuditEntry{Time: c.time, Actor: command.Actor, Action: action}))
+func (l *Ledger) audit(command *schema.Command) {
+	if action := l.describe(command); action != "" {
+		l.store.Set(auditKey(l.index), marshal(&schema.AuditEntry{Time: l.time, Actor: command.Actor, Action: action}))
 	}
 }
 
-func (c *clerk) describe(command *schema.Command) string {
+func (l *Ledger) describe(command *schema.Command) string {
 	switch op := command.Op.(type) {
 	case *schema.Command_Submit:
-		return "submitted job " + JobName(c.outcome.Job)
+		return "submitted job " + JobName(l.outcome.Job)
 	case *schema.Command_Configure:
 		fields := op.Configure.Fields
 		if op.Configure.TimeoutMs != 0 {
@@ -28,12 +28,15 @@ func (c *clerk) describe(command *schema.Command) string {
 	case *schema.Command_Cancel:
 		return "cancelled job " + JobName(op.Cancel)
 	case *schema.Command_Stop:
-		return fmt.Sprintf("stopped job %s early, as job %s", JobName(op.Stop.Job), JobName(c.outcome.Job))
+		return fmt.Sprintf("stopped job %s early, as job %s", JobName(op.Stop.Job), JobName(l.outcome.Job))
 	case *schema.Command_Delete:
 		return "deleted job " + JobName(op.Delete)
 	case *schema.Command_Seal:
 		return "asked to seal job " + JobName(op.Seal)
 	case *schema.Command_PutAccount:
+		if l.outcome.newToken && l.RulesVersion() >= 4 {
+			return fmt.Sprintf("gave account %q a new token", op.PutAccount.Name)
+		}
 		return describeAccount(op.PutAccount)
 	case *schema.Command_PutInvitation:
 		if op.PutInvitation.Revoked {
@@ -45,16 +48,21 @@ func (c *clerk) describe(command *schema.Command) string {
 		return fmt.Sprintf("invited %q", op.PutInvitation.Owner)
 	case *schema.Command_Ban:
 		if op.Ban.Banned {
-			return fmt.Sprintf("banned worker %d", op.Ban.Worker)
+			return "banned " + l.describeWorker(op.Ban.Worker)
 		}
-		return fmt.Sprintf("lifted the ban on worker %d", op.Ban.Worker)
+		return "lifted the ban on " + l.describeWorker(op.Ban.Worker)
+	case *schema.Command_KeyBan:
+		if op.KeyBan.Banned {
+			return fmt.Sprintf("banned the key %x", op.KeyBan.PublicKey)
+		}
+		return fmt.Sprintf("lifted the ban on the key %x", op.KeyBan.PublicKey)
 	case *schema.Command_Vouch:
 		if op.Vouch.Vouched {
-			return fmt.Sprintf("vouched for worker %d", op.Vouch.Worker)
+			return "vouched for " + l.describeWorker(op.Vouch.Worker)
 		}
-		return fmt.Sprintf("stopped vouching for worker %d", op.Vouch.Worker)
+		return "stopped vouching for " + l.describeWorker(op.Vouch.Worker)
 	case *schema.Command_NewEpoch:
-		return fmt.Sprintf("raised the epoch to %d", c.pool.Epoch)
+		return fmt.Sprintf("raised the epoch to %d", l.pool.Epoch)
 	case *schema.Command_RaiseRules:
 		return fmt.Sprintf("raised the rules to version %d", op.RaiseRules)
 	case *schema.Command_Halt:
@@ -71,6 +79,13 @@ func (c *clerk) describe(command *schema.Command) string {
 		return op.Note
 	}
 	return ""
+}
+
+func (book *workerBook) describeWorker(id uint32) string {
+	if w := book.Worker(WorkerID(id)); book.RulesVersion() >= 4 {
+		return fmt.Sprintf("worker %d, whose key is %x", w.Number(), w.PublicKey())
+	}
+	return fmt.Sprintf("worker %d", id)
 }
 
 func describeAccount(account *schema.Account) string {

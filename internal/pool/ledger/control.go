@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -45,7 +47,14 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 		}
 		j.record.Order.TimeoutMs = limit
 	}
+	former := j.reports()
 	j.record.Settings = settings
+	if l.RulesVersion() >= 4 && !slices.Equal(former, j.reports()) {
+		l.unused.blobs = append(l.unused.blobs, former...)
+	}
+	if l.RulesVersion() >= 4 && slices.ContainsFunc(change.Fields, isReport) {
+		l.noteArrived(j, j.reports())
+	}
 	l.announce(j)
 	if resumes {
 		j.record.State, j.record.Ended, j.record.Failure, j.record.WorkKept = schema.State_STATE_RUNNING, 0, nil, false
@@ -54,6 +63,8 @@ func (l *Ledger) configure(j *Job, change *schema.Configure) error {
 	}
 	return nil
 }
+
+func isReport(field string) bool { return field == "report" || field == "private_report" }
 
 func (book *fileBook) hasReport(hash []byte) bool {
 	return isHash(hash) && book.blobs[contract.Hash(hash)] != nil
@@ -79,7 +90,7 @@ func (l *Ledger) raiseAssurance(j *Job) error {
 		return nil
 	}
 	if j.record.Dispute != nil && l.RulesVersion() >= 3 {
-		return refuse("job %s rests on job %s, which is disputed, so it cannot be sealed", JobName(j.ID()), JobName(j.record.Dispute.Job))
+		return refuse("job %s rests on job %s, which is disputed, so it cannot be sealed", JobName(j.ID()), l.SourceName(j.record.Order.Analyst, j.record.Dispute.Job))
 	}
 	if j.record.VotesDropped {
 		return refuse("job %s was screened so many jobs ago that its votes are gone: submit it again at standard assurance", JobName(j.ID()))

@@ -26,24 +26,51 @@ func (l *Ledger) delete(j *Job) error {
 		l.disputed = unlist(l.disputed, j)
 		j.record.Result, j.record.Dispute = nil, nil
 		l.end(j, schema.State_STATE_DELETED)
-		j.bury()
+		l.bury(j)
 		return nil
 	}
 
 	freed := filesOf(j)
+	if l.RulesVersion() >= 4 {
+		freed.blobs = append(freed.blobs, j.reports()...)
+	}
 	j.record.Deleted, j.record.FormerReport, j.record.Settings = true, j.record.Settings.Report, &schema.Settings{}
 	l.dropResult(j)
 	l.announce(j)
-	for _, j := range append([]*Job{j}, l.sourcesOf(j)...) {
-		if j.record.Deleted && !l.upholdsOthers(j) {
-			l.end(j, schema.State_STATE_DELETED)
-			j.bury()
-		}
-	}
+	l.buryNeedless(append([]*Job{j}, l.sourcesOf(j)...))
 	if l.RulesVersion() >= 3 {
-		l.free(freed)
+		l.unused.add(freed)
 	}
 	return nil
+}
+
+// buryNeedless buries those of the jobs that are deleted, and that no other needs.
+func (l *Ledger) buryNeedless(jobs []*Job) {
+	for _, j := range jobs {
+		if j.record.Deleted && !l.upholdsOthers(j) {
+			l.end(j, schema.State_STATE_DELETED)
+			l.bury(j)
+		}
+	}
+}
+
+// tidy ends a command. It lets go of the deleted jobs and the files whose last user the command has taken away.
+func (l *Ledger) tidy() {
+	for i := 0; i < len(l.fruitless); i++ {
+		l.buryNeedless(l.sourcesOf(l.fruitless[i]))
+	}
+	if len(l.unused.blobs) > 0 {
+		l.free(l.unused)
+	}
+	l.fruitless, l.unused = nil, files{}
+}
+
+// migrateDeletions lets go of the deleted sources that version 3 kept for jobs which had ended, and lets reports go with their jobs.
+func (l *Ledger) migrateDeletions() {
+	for _, j := range l.jobs {
+		l.noteArrived(j, j.reports())
+	}
+	l.buryNeedless(l.jobs)
 }
 
 func (book *jobBook) upholdsOthers(j *Job) bool {
@@ -52,7 +79,10 @@ func (book *jobBook) upholdsOthers(j *Job) bool {
 }
 
 // bury leaves of a job what receipts and retries need, and what tells the holder of an export or a report of a dispute.
-func (j *Job) bury() {
+func (book *jobBook) bury(j *Job) {
+	if book.RulesVersion() >= 4 && j.contract != nil {
+		book.unused.add(filesOf(j))
+	}
 	was := j.record
 	j.contract = nil
 	j.record = &schema.Job{

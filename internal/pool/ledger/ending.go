@@ -108,6 +108,9 @@ func (book *valueBook) end(j *Job, state schema.State) {
 	if !j.mayHaveResult() {
 		book.dropResult(j)
 		book.dropVotes(j)
+		if book.RulesVersion() >= 4 && state != schema.State_STATE_DELETED {
+			book.fruitless = append(book.fruitless, j)
+		}
 	}
 
 	if j.Open() && book.RulesVersion() >= 2 {

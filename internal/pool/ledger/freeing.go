@@ -20,14 +20,18 @@ type files struct {
 	packs []uint64
 }
 
+func (f *files) add(more files) {
+	f.blobs, f.packs = append(f.blobs, more.blobs...), append(f.packs, more.packs...)
+}
+
 // filesOf returns those that the job was submitted with, even if it has ended without a result.
 func filesOf(j *Job) files { return files{j.sources(), slices.Clone(j.record.Order.Packs)} }
 
-// noteArrived is for a job that its analyst's uploads were waiting for.
-func (book *fileBook) noteArrived(j *Job) {
-	for _, hash := range j.sources() {
+// noteArrived is for a job that some of its analyst's uploads were waiting for.
+func (book *fileBook) noteArrived(j *Job, uploads []contract.Hash) {
+	for _, hash := range uploads {
 		blob := book.blobs[hash]
-		if at := slices.Index(blob.AwaitedBy, j.record.Order.Analyst); at >= 0 {
+		if at := slices.Index(blob.GetAwaitedBy(), j.record.Order.Analyst); at >= 0 {
 			blob.AwaitedBy = slices.Delete(blob.AwaitedBy, at, at+1)
 			book.save(nameKey(blobKind, blob.Hash), blob)
 		}
@@ -64,6 +68,18 @@ func (book *fileBook) LostPacks(isLost func(*schema.Object) bool) (ids []uint64)
 		}
 	}
 	return ids
+}
+
+// takeFilesOf is for a job whose files have been sent again, with a submission that repeats its key.
+func (book *fileBook) takeFilesOf(submit *schema.Submit) {
+	again, err := newJob(&schema.Job{Order: submit.Order})
+	if err != nil || !isHash(submit.Order.SubmittedKernel) || book.checkPacks(submit.Order) != nil {
+		return
+	}
+	book.noteArrived(again, again.sources())
+	if len(submit.LostPacks) > 0 {
+		book.replaceLostPacks(again, submit.LostPacks)
+	}
 }
 
 // replaceLostPacks gives a new job's packs to its analyst's jobs that have the same chunks in lost ones.

@@ -23,6 +23,9 @@ type jobBook struct {
 	resident []*Job
 	// newDispute says that the command being applied has disputed a job.
 	newDispute bool
+	// fruitless has the jobs that it has ended without a result, and unused the files that it may have left without a user.
+	fruitless []*Job
+	unused    files
 }
 
 func newJobBook(c *clerk) jobBook {
@@ -31,7 +34,7 @@ func newJobBook(c *clerk) jobBook {
 
 type submissionKey struct{ analyst, key string }
 
-// Job returns the job with an id, or nil. A deleted job keeps little: see [Job.bury].
+// Job returns the job with an id, or nil. A deleted job keeps little: see [jobBook.bury].
 func (book *jobBook) Job(id uint64) *Job { return book.jobsByID[id] }
 
 // JobByKey returns the job that an analyst submitted with a key, or nil.

@@ -63,6 +63,9 @@ type Outcome struct {
 	Reopened []BlockRef
 	// Objects lists those that the ledger has come to hold, spares nobody any more, or has let go of.
 	Objects []ObjectName
+
+	// newToken says that an account which was there before has been given another token.
+	newToken bool
 }
 
 // A BlockRef names a block without keeping its page in memory.
@@ -161,6 +164,7 @@ func (l *Ledger) Apply(index uint64, command *schema.Command, store Writer) Outc
 		l.newDispute = false
 		l.failDisputed()
 	}
+	l.tidy()
 	if err == nil && command.Actor != "" && !l.outcome.Repeated {
 		l.audit(command)
 	}
@@ -173,6 +177,7 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 	case *schema.Command_Found:
 		return l.found(op.Found)
 	case *schema.Command_NewEpoch:
+		l.pool.ForgotWorkers = l.RulesVersion() >= 4
 		return l.raiseEpoch(op.NewEpoch)
 	case *schema.Command_Halt:
 		l.pool.Halted = op.Halt
@@ -253,6 +258,8 @@ func (l *Ledger) carryOutWork(command *schema.Command) error {
 		return l.enrol(op.Enrol)
 	case *schema.Command_Ban:
 		return l.ban(op.Ban)
+	case *schema.Command_KeyBan:
+		return l.banKey(op.KeyBan)
 	case *schema.Command_Vouch:
 		return l.vouch(op.Vouch)
 	case *schema.Command_Close:

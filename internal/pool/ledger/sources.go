@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -54,14 +55,70 @@ func (book *jobBook) dependantsOf(j *Job) (dependants []*Job) {
 	return dependants
 }
 
-// JobWithResult returns the newest job that was sealed with a result hash, even if it is deleted, or nil.
-func (book *jobBook) JobWithResult(hash contract.Hash) *Job {
+// maxTwins bounds the jobs that one result is tied to.
+const maxTwins = 8
+
+// SourcesFor returns the jobs that an analyst's new job rests on, if it reads the result with a hash.
+//
+// Twins are jobs with one result, so a dispute of any is a doubt about all. Those count that the analyst can
+// see, and the one whose seal they hold. sealedAs names that, or is empty if they do not say. Only
+// then, and if they can see none, must it have been a stranger's. A result that was sealed elsewhere has no source.
+func (book *jobBook) SourcesFor(analyst string, hash contract.Hash, sealedAs string) []uint64 {
+	var twins, strangers []*Job
 	for _, j := range slices.Backward(book.jobs) {
-		if bytes.Equal(j.Result().GetHash(), hash[:]) {
-			return j
+		switch {
+		case !bytes.Equal(j.Result().GetHash(), hash[:]):
+		case JobName(j.ID()) == sealedAs:
+			twins = slices.Insert(twins, 0, j)
+		case j.knownTo(analyst):
+			twins = append(twins, j)
+		case sealedAs == "":
+			strangers = append(strangers, j)
 		}
 	}
-	return nil
+	if len(twins) == 0 {
+		twins = strangers
+	}
+	var ids []uint64
+	for _, j := range standing(twins) {
+		ids = append(ids, j.ID())
+	}
+	return ids[:min(len(ids), maxTwins)]
+}
+
+// standing returns the twins that vouch for their result, first those that can still be rechecked. After a
+// dispute they are those that have been run again since, or else it returns the disputed one, which no job may rest on.
+func standing(twins []*Job) []*Job {
+	var disputed *Job
+	for _, j := range twins {
+		if j.Dispute() != nil && (disputed == nil || j.Dispute().Index > disputed.Dispute().Index) {
+			disputed = j
+		}
+	}
+	if disputed != nil {
+		twins = slices.DeleteFunc(twins, func(j *Job) bool { return j.Dispute() != nil || j.Serial() < disputed.Dispute().Index })
+		if len(twins) == 0 {
+			return []*Job{disputed}
+		}
+	}
+	slices.SortStableFunc(twins, func(a, b *Job) int { return cmp.Compare(bit(a.VotesDropped()), bit(b.VotesDropped())) })
+	return twins
+}
+
+// knownTo reports whether an analyst may learn of the job, even if it is deleted.
+func (j *Job) knownTo(analyst string) bool {
+	return j.record.Order.Analyst == analyst || slices.Contains(j.record.Settings.SharedWith, analyst)
+}
+
+// HiddenJob stands for the name of a source that is another analyst's secret.
+const HiddenJob = "(another analyst's)"
+
+// SourceName returns what to call a job that an analyst's own rests on.
+func (book *jobBook) SourceName(analyst string, source uint64) string {
+	if !book.Job(source).knownTo(analyst) {
+		return HiddenJob
+	}
+	return JobName(source)
 }
 
 func (book *jobBook) checkSources(order *schema.Order) error {
@@ -70,7 +127,7 @@ func (book *jobBook) checkSources(order *schema.Order) error {
 		case source == nil || len(source.Result().GetHash()) == 0:
 			return refuse("job %s has no sealed result to rest on", JobName(id))
 		case source.Dispute() != nil:
-			return refuse("it rests on the result of job %s, which is disputed: submit that job again, and use its new result", JobName(id))
+			return refuse("it rests on the result of job %s, which is disputed: submit that job again, and use its new result", book.SourceName(order.Analyst, id))
 		}
 	}
 	return nil
@@ -117,7 +174,11 @@ func (book *valueBook) failDisputed() {
 	}
 	for _, j := range slices.Clone(book.open) {
 		if verdict := j.record.Dispute; verdict != nil && (j.Running() || j.WorkKept()) {
-			text := fmt.Sprintf("it rests on job %s, which is disputed: submit that job again, and build on its new result\n", JobName(verdict.Job))
+			source := JobName(verdict.Job)
+			if book.RulesVersion() >= 4 {
+				source = book.SourceName(j.record.Order.Analyst, verdict.Job)
+			}
+			text := fmt.Sprintf("it rests on job %s, which is disputed: submit that job again, and build on its new result\n", source)
 			j.record.Failure, j.record.WorkKept = &schema.Failure{Text: []byte(text)}, false
 			book.end(j, schema.State_STATE_FAILED)
 		}
@@ -137,7 +198,7 @@ func (book *jobBook) forgetOldestSealed() {
 		default:
 			book.dropVotes(j)
 			if j.Deleted() {
-				j.bury()
+				book.bury(j)
 			}
 		}
 	}

@@ -14,6 +14,9 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 		if earlier.contract != nil && !fulfils(earlier.record.Order, order) {
 			return refuse("the key %q was used for job %s, which has another contract, group or assurance", order.Key, JobName(earlier.ID()))
 		}
+		if earlier.contract != nil && l.RulesVersion() >= 4 {
+			l.takeFilesOf(submit)
+		}
 		l.outcome.Job = earlier.ID()
 		return nil
 	}
@@ -43,7 +46,7 @@ func (l *Ledger) submit(submit *schema.Submit) error {
 	}
 	l.indexJob(j)
 	l.announce(j)
-	l.noteArrived(j)
+	l.noteArrived(j, j.sources())
 	if len(submit.LostPacks) > 0 {
 		l.replaceLostPacks(j, submit.LostPacks)
 	}

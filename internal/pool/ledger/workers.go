@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -15,10 +16,12 @@ type workerBook struct {
 	workers   []*Worker
 	workerIDs map[string]WorkerID // by public key
 	convicts  []*Worker           // those that have had a verdict, by id
+	// keyedNumbers has the workers whose numbers are not their ids.
+	keyedNumbers map[uint32]WorkerID
 }
 
 func newWorkerBook(c *clerk) workerBook {
-	return workerBook{clerk: c, ownerIDs: map[string]uint32{}, workerIDs: map[string]WorkerID{}}
+	return workerBook{clerk: c, ownerIDs: map[string]uint32{}, workerIDs: map[string]WorkerID{}, keyedNumbers: map[uint32]WorkerID{}}
 }
 
 // A WorkerID numbers the workers from 1, in the order that they joined.
@@ -91,14 +94,15 @@ func (l *Ledger) enrol(enrol *schema.Enrol) error {
 	}
 	l.useInvitation(invitation)
 
-	owner := invitation.Owner
+	owner, number := invitation.Owner, l.numberFor(enrol.PublicKey)
 	if invitation.OwnerEach {
-		owner = fmt.Sprintf("%s#%d", owner, len(l.workers)+1)
+		owner = fmt.Sprintf("%s#%d", owner, cmp.Or(number, uint32(len(l.workers)+1)))
 	}
 	l.indexWorker(&schema.Worker{
 		PublicKey: enrol.PublicKey, Owner: l.ownerID(owner), Name: enrol.Name, Group: invitation.Group, Joined: l.time,
-		Vouched: invitation.Vouched,
+		Vouched: invitation.Vouched, Number: number, Banned: l.KeyBanned(enrol.PublicKey),
 	})
+	l.forgetKeyBan(enrol.PublicKey)
 	w := l.workers[len(l.workers)-1]
 	if l.RulesVersion() >= 2 {
 		w.owner.Workers++
@@ -140,6 +144,9 @@ func (book *workerBook) indexWorker(r *schema.Worker) {
 	w := &Worker{record: r, id: WorkerID(len(book.workers) + 1), owner: book.owners[r.Owner]}
 	book.workers = append(book.workers, w)
 	book.workerIDs[string(r.PublicKey)] = w.id
+	if r.Number != 0 {
+		book.keyedNumbers[r.Number] = w.id
+	}
 	if len(r.Verdicts) > 0 {
 		book.listConvict(w)
 	}

@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+)
+
+func keyOf(name string) []byte {
+	key := contract.HashOf([]byte(name))
+	return key[:]
+}
+
+func (r *packRig) join(name string) *Worker {
+	r.must("", &schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: keyOf(name), Owner: name, MaxUses: 1}}})
+	id := r.must("", &schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: keyOf(name), InvitationHash: keyOf(name)}}}).Worker
+	return r.Worker(id)
+}
+
+func TestAfterARestoreNoNumberMeansAnotherMachine(t *testing.T) {
+	named := map[uint32]string{}
+	// Each pool is the same backup. The first is the original, and the last was restored under version 3.
+	for life, machines := range [][]string{{"ann", "bob"}, {"bob", "ann"}, {"cy", "bob"}, {"dee", "cy"}} {
+		r := newPackRig(t)
+		r.join("early")
+		if life == 3 {
+			r.pool.Rules = 3
+		}
+		if life > 0 {
+			r.must("", &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: make([]byte, SecretBytes)}})
+		}
+		r.must("", &schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: 4}})
+		for _, name := range machines {
+			w := r.join(name)
+			if earlier := named[w.Number()]; earlier != "" && earlier != name || r.WorkerByNumber(w.Number()) != w {
+				t.Errorf("in life %d, %s has the number %d of %q", life, name, w.Number(), earlier)
+			}
+			named[w.Number()] = name
+		}
+		if r.WorkerByNumber(1).OwnerName() != "early" || life > 0 && r.WorkerByNumber(2) != nil {
+			t.Errorf("in life %d, a small number has changed its meaning", life)
+		}
+	}
+}
