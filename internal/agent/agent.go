@@ -33,6 +33,8 @@ type Config struct {
 	// FormerProof is that of the invitation which enrolled the key. It is shown only to a pool that has
 	// forgotten the key, as one has that was restored from an earlier backup.
 	FormerProof *wire.InvitationProof
+	// Member says that the pool has welcomed the key before. If it refuses the invitation, the agent then goes on without it.
+	Member bool
 	// Name and Version are labels for the pool's operator.
 	Name, Version string
 	Capacity      Capacity
@@ -74,7 +76,7 @@ type Link struct {
 
 // Work is what an agent holds now, and what it has done since it started.
 type Work struct {
-	// Running counts shards, and the others count leases.
+	// Running counts shards, but for those that wait for a lowered number of slots. The others count leases.
 	Running, Queued, Undelivered int
 	Shards                       uint64
 }
@@ -137,22 +139,26 @@ func (a *Agent) Run(ctx context.Context) {
 	a.stayConnected(ctx)
 }
 
-// SetCapacity changes what the agent offers. With fewer slots, the shards that are
-// running finish. With none the agent is paused: they stand still where they are,
-// and it keeps its leases until it resumes or the pool cancels them.
+// SetCapacity changes what the agent offers. Shards beyond the new number of slots stand still where they
+// are, and it keeps their leases. With no slots the agent is paused. Shards beyond a lower cap on memory are given back.
 func (a *Agent) SetCapacity(capacity Capacity) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if capacity == a.capacity {
+	before := a.capacity
+	if a.capacity = capacity; capacity == before {
 		return
 	}
-	switch paused := a.capacity.Slots == 0; {
-	case !paused && capacity.Slots == 0:
-		a.suspend()
-	case paused && capacity.Slots > 0:
-		a.wake()
+	if capacity.Slots == 0 {
+		a.gate.Close()
+	} else if a.gate.Open(); before.Slots == 0 {
+		a.expireWithdrawn()
 	}
-	a.capacity = capacity
+	if capacity.Slots < before.Slots {
+		a.session.sendProgress()
+	}
+	if 0 < capacity.MemoryBytes && capacity.MemoryBytes < before.MemoryBytes {
+		a.shedMemory()
+	}
 	a.session.sendCapacity(capacity.frame())
 	a.fillSlots()
 }
@@ -174,8 +180,14 @@ func (a *Agent) Work() Work {
 			queued++
 		}
 	}
+	running := 0
+	for _, r := range a.runs {
+		if a.capacity.Slots == 0 || !r.gate.IsClosed() || r.guest {
+			running++
+		}
+	}
 	return Work{
-		Running:     len(a.runs),
+		Running:     running,
 		Queued:      queued,
 		Undelivered: len(a.leases) - len(a.unfinished),
 		Shards:      a.shardsRun,
@@ -207,24 +219,30 @@ func Version() string {
 
 const drainPoll = 50 * time.Millisecond
 
-// Drain starts no more blocks, ever. It returns once those that have
-// started are answered, so that stopping loses no work, or when ctx ends.
-func (a *Agent) Drain(ctx context.Context) {
-	a.mu.Lock()
-	a.draining = true
-	for _, l := range a.unfinished {
-		l.withheld = l.results == nil
-	}
-	a.mu.Unlock()
+// Drain starts no more blocks until resume is called. It returns once those that
+// have started are answered, so that stopping loses no work, or when ctx ends.
+func (a *Agent) Drain(ctx context.Context) (resume func()) {
+	a.setDraining(true)
 	for a.hasStartedBlocks() {
 		if !wait.For(ctx, drainPoll) {
-			return
+			break
 		}
 	}
+	return func() { a.setDraining(false) }
+}
+
+func (a *Agent) setDraining(draining bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.draining = draining
+	for _, l := range a.unfinished {
+		l.withheld = draining && l.results == nil
+	}
+	a.fillSlots()
 }
 
 func (a *Agent) hasStartedBlocks() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.ContainsFunc(a.unfinished, func(l *lease) bool { return !l.withheld })
+	return slices.ContainsFunc(a.unfinished, func(l *lease) bool { return !l.withheld && !l.withdrawn })
 }

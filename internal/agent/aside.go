@@ -47,9 +47,7 @@ func (a *Agent) resumeAside() (all bool) {
 		if len(a.runs) >= a.capacity.Slots || !a.hasMemory(r.booked) {
 			return false
 		}
-		if r.guest != nil {
-			r.guest.Open() // its new watch is not held
-		}
+		r.gate.Open() // its new watch is not held
 		close(r.hasSlot)
 		r.hasSlot, r.watch = nil, startStopwatch()
 		a.runs, a.aside = append(a.runs, r), without(a.aside, r)

@@ -69,7 +69,8 @@ type origin struct {
 	Shard
 	// turns has a token for each of the job's requests that is under way. Each job has its own,
 	// so that none waits behind another's, and they share a slow link about equally.
-	turns  chan struct{}
+	turns chan struct{}
+	// thrift counts the chunks of inputs. It is nil for other files.
 	thrift *thrift
 }
 
@@ -95,13 +96,25 @@ func (d *download) run(ctx context.Context, from origin) error {
 	if secret := from.Job.frame.GetCacheSecret(); len(secret) > 0 && from.Office.usable() {
 		began := time.Now()
 		err := d.from(ctx, officeSource{from.Office, secret}, withOffice)
-		if ctx.Err() != nil || isLocal(err) {
+		switch took := time.Since(began); {
+		case errors.Is(err, errCacheFull): // by the office's word for the size, which only the gateway can refute
+			atGateway := d.fromGateway(ctx, from)
+			if atGateway == nil {
+				from.Office.judge(err, took)
+			}
+			return atGateway
+		case ctx.Err() != nil || isLocal(err):
 			return err
-		}
-		if from.Office.judge(err, time.Since(began)); err == nil {
-			return nil
+		default:
+			if from.Office.judge(err, took); err == nil {
+				return nil
+			}
 		}
 	}
+	return d.fromGateway(ctx, from)
+}
+
+func (d *download) fromGateway(ctx context.Context, from origin) error {
 	d.furthest = 0
 	err := d.from(ctx, from.Blobs, withGateway)
 	if errors.Is(err, errWrongHash) { // the first part may have come from elsewhere, or rotted

@@ -44,7 +44,13 @@ func fetchingFor(ctx context.Context, shard Shard) context.Context {
 }
 
 func (f *jobFiles) origin(ctx context.Context) origin {
-	return origin{ctx.Value(shardKey{}).(Shard), f.turns, f.thrift}
+	return origin{ctx.Value(shardKey{}).(Shard), f.turns, nil}
+}
+
+func (f *jobFiles) chunkOrigin(ctx context.Context) origin {
+	from := f.origin(ctx)
+	from.thrift = f.thrift
+	return from
 }
 
 // waitingForData stops the shard's clocks, the agent's and the sandbox's, until done is called.
@@ -80,7 +86,7 @@ func (f *jobFiles) open(ctx context.Context, c *contract.Contract) (*inputs.Set,
 }
 
 func (f *jobFiles) ReadChunk(ctx context.Context, _ int, chunk inputs.Chunk, p []byte, within uint64) error {
-	file, err := f.cache.open(ctx, f.origin(ctx), chunk.Hash, chunk.Size)
+	file, err := f.cache.open(ctx, f.chunkOrigin(ctx), chunk.Hash, chunk.Size)
 	if err != nil {
 		return err
 	}
@@ -123,7 +129,7 @@ func (f *jobFiles) readAhead() {
 		f.expected = f.expected[1:]
 		f.mu.Unlock()
 		if next.ctx.Err() == nil {
-			f.cache.prefetch(next.ctx, f.origin(next.ctx), next.Hash, next.Size)
+			f.cache.prefetch(next.ctx, f.chunkOrigin(next.ctx), next.Hash, next.Size)
 		}
 	}
 }

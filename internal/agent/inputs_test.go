@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -205,5 +206,36 @@ func TestThePoolHearsOfNoMoreDiskThanAJobCanHave(t *testing.T) {
 	k := openKernels(t, t.TempDir(), offer.DiskBytes)
 	if _, room := k.cache.usage(); offer.frame().DiskBytes != room {
 		t.Errorf("it offers %d bytes, and has room for %d", offer.frame().DiskBytes, room)
+	}
+}
+
+func TestAThriftyMachineStopsJobsThatEvictEachOthersInputs(t *testing.T) {
+	k := openKernels(t, t.TempDir(), 4<<20)
+	k.SetThrifty(true)
+	data := noise(6 << 20)
+	var err error
+	for turn := 0; turn < 10 && err == nil; turn++ {
+		job, source := jobWithChunks(data[turn%2*(3<<20):][:3<<20])
+		shard := shardOf(job, source)
+		files := &jobFiles{cache: k.cache, thrift: &k.thrift, turns: make(chan struct{}, 1)}
+		chunks, _ := inputs.FromBytes(job.Input).Cut()
+		for _, chunk := range chunks {
+			err = cmp.Or(err, files.ReadChunk(fetchingFor(t.Context(), shard), 0, chunk, nil, 0))
+		}
+	}
+	if err == nil || !strings.Contains(err.Error(), "raise --disk") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnOfficeCacheThatClaimsMoreThanTheDiskCapIsGoneRound(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "20000000")
+	}))
+	defer server.Close()
+	shard := shardOf(jobWithChunks(noise(100)))
+	shard.Office = NewOfficeCache(server.URL, new(http.Transport), slog.New(slog.DiscardHandler))
+	if _, err := openKernels(t, t.TempDir(), 16<<20).Run(t.Context(), shard); err != nil {
+		t.Error(err)
 	}
 }

@@ -24,7 +24,9 @@ type lease struct {
 	deaths int
 	// withheld marks a lease that an agent which is draining will not start.
 	withheld bool
-	order    uint64 // in which leases came
+	// withdrawn marks one that the pool took back during a pause. The pool hears nothing of it, unless it grants it again.
+	withdrawn bool
+	order     uint64 // in which leases came
 
 	results         *results // nil until its first shard starts
 	next            uint64   // the first shard that has not started
@@ -66,8 +68,14 @@ func (l *lease) answerFrame() *wire.Answer {
 // take accepts a lease from the pool, or gives it straight back. job is nil if it is unknown.
 func (a *Agent) take(grant *wire.Lease, job *Job) *lease {
 	key := grant.GetBlock().Key()
+	if held := a.leases[key]; held != nil && held.withdrawn && (job == nil || job.ContractHash != held.job.ContractHash || job.Timeout != held.job.Timeout) {
+		a.forget(held)
+	}
 	if held := a.leases[key]; held != nil {
-		held.grant = grant
+		if held.grant = grant; held.withdrawn {
+			held.withdrawn = false
+			a.session.sendProgress()
+		}
 		if held.answer != nil {
 			held.renewed = true
 			a.session.sendAnswer(held)
@@ -95,7 +103,9 @@ func (a *Agent) finish(l *lease, answer *wire.Answer) {
 	answer.RunSeconds, answer.LongestSeconds = seconds(l.ranFor), seconds(l.longest)
 	l.answer = answer
 	a.warnOfSpool(a.config.Spool.shelve(answer))
-	a.session.sendAnswer(l)
+	if !l.withdrawn {
+		a.session.sendAnswer(l)
+	}
 }
 
 // forget ends a lease, and stops its running shards.
@@ -133,6 +143,32 @@ func (a *Agent) cancelUnfinished(which func(*lease) bool) {
 			a.forget(l)
 		}
 	}
+}
+
+// regrantPatience is how long after a pause the pool has to grant again what it withdrew.
+const regrantPatience = 10 * time.Second
+
+// withdraw drops a lease that the pool has cancelled, but keeps the work of a paused one. The pool
+// takes those back once another machine has answered, and may then need this one to check that answer.
+func (a *Agent) withdraw(key wire.BlockKey) {
+	if l := a.leases[key]; l != nil && l.answer == nil {
+		if l.withdrawn = a.capacity.Slots == 0 && l.results != nil; !l.withdrawn {
+			a.forget(l)
+		}
+	}
+}
+
+// expireWithdrawn is called as a pause ends.
+func (a *Agent) expireWithdrawn() {
+	time.AfterFunc(regrantPatience, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, l := range a.leases {
+			if l.withdrawn && a.capacity.Slots > 0 {
+				a.forget(l)
+			}
+		}
+	})
 }
 
 func (a *Agent) acknowledge(ack *wire.Ack) {

@@ -3,8 +3,6 @@ package agent
 import (
 	"slices"
 	"time"
-
-	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
 // A shard that reads faster than its inputs arrive keeps its memory, but lends its core. A shard
@@ -64,36 +62,29 @@ func (a *Agent) waitsForData(job *Job) bool {
 	return slices.ContainsFunc(a.runs, func(r *run) bool { return r.loading > 0 && r.lease.job.ContractHash == job.ContractHash })
 }
 
-// shareCores lets the guests run, oldest first, on the cores that nobody else is using.
+// shareCores suspends the runs for which there is no core. The oldest go on, and guests come last.
 func (a *Agent) shareCores() {
 	free := a.capacity.Slots
-	for _, r := range a.runs {
-		if r.guest == nil && !r.isLending() {
-			free--
-		}
-	}
-	for _, r := range a.runs {
-		if r.guest == nil {
-			continue
-		}
-		switch mayRun := free > 0; {
-		case mayRun && r.guest.IsClosed():
-			r.guest.Open()
-			r.watch.hold(-1)
-		case !mayRun && !r.guest.IsClosed():
-			r.guest.Close()
-			r.watch.hold(+1)
-		}
-		if !r.isLending() {
-			free--
+	for _, guests := range []bool{false, true} {
+		for _, r := range a.runs {
+			if r.guest != guests {
+				continue
+			}
+			if r.setSuspended(free <= 0); !r.isLending() {
+				free--
+			}
 		}
 	}
 }
 
-// gateOf returns what suspends a run.
-func (a *Agent) gateOf(r *run) *sandbox.Gate {
-	if r.guest != nil {
-		return r.guest
+func (r *run) setSuspended(suspended bool) {
+	switch {
+	case suspended == r.gate.IsClosed():
+	case suspended:
+		r.gate.Close()
+		r.watch.hold(+1)
+	default:
+		r.gate.Open()
+		r.watch.hold(-1)
 	}
-	return &a.gate
 }

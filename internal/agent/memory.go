@@ -52,6 +52,22 @@ func (a *Agent) bookOut(r *run, outBytes uint64) error {
 	return nil
 }
 
+// shedMemory gives leases back, the latest first, until the running shards fit a cap that has been lowered. It needs the lock held.
+func (a *Agent) shedMemory() {
+	var booked uint64
+	for _, r := range a.runs {
+		fits := booked+r.booked <= a.capacity.MemoryBytes ||
+			booked == 0 && r.lease.job.Contract.MemoryBytes <= a.capacity.MemoryBytes && r.lease.job.outBytes <= a.mostOutBytes(r.lease.job)
+		switch {
+		case r.lease.ctx.Err() != nil: // it is ending
+		case fits:
+			booked += r.booked
+		default:
+			a.release(r.lease)
+		}
+	}
+}
+
 // mostOutBytes is the room for the files of a shard that runs alone. Like all below, it needs the lock held.
 func (a *Agent) mostOutBytes(job *Job) uint64 {
 	return max(a.capacity.MemoryBytes, job.Contract.MemoryBytes+loneOutBytes) - job.Contract.MemoryBytes

@@ -56,26 +56,10 @@ func (a *Agent) noteLoading(r *run, change int) {
 	}
 }
 
-// suspend stops the running shards where they are. It needs the lock held, as all below do.
-func (a *Agent) suspend() {
-	a.gate.Close()
-	for _, r := range a.runs {
-		r.watch.hold(+1)
-	}
-	a.session.sendProgress()
-}
-
-func (a *Agent) wake() {
-	for _, r := range a.runs {
-		r.watch.hold(-1)
-	}
-	a.gate.Open()
-}
-
-// progress says how far each started lease has come, so that the pool can weigh waiting against a copy.
+// progress says how far each started lease has come, so that the pool can weigh waiting against a copy. It needs the lock held.
 func (a *Agent) progress() (all []*wire.Progress) {
 	for _, l := range a.unfinished {
-		if l.results == nil {
+		if l.results == nil || l.withdrawn {
 			continue
 		}
 		p := &wire.Progress{Block: l.grant.Block, FinishedShards: l.finished, RunSeconds: seconds(l.ranFor), Loading: a.isStandingAside(l.job)}

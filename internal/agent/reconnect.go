@@ -61,6 +61,9 @@ func (a *Agent) stayConnected(ctx context.Context) {
 			continue
 		}
 		a.config.OnLink(Link{Gateway: gateway, Err: err})
+		if a.dropRefusedInvitation(err) {
+			continue
+		}
 		if worked >= steadyAfter<<a.earlySilences {
 			a.earlySilences = 0
 		} else if worked > 0 && errors.Is(err, errSilent) {
@@ -82,6 +85,17 @@ func (a *Agent) stayConnected(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// dropRefusedInvitation keeps a group's stale invitation from shutting a member out.
+func (a *Agent) dropRefusedInvitation(err error) (dropped bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	refusal, ok := errors.AsType[*Refusal](err)
+	if dropped = ok && refusal.Reason == wire.Refusal_REASON_NOT_INVITED && a.config.Member && a.config.Invitation != nil; dropped {
+		a.config.Invitation = nil
+	}
+	return dropped
 }
 
 // backoff gives the waits between attempts to connect.

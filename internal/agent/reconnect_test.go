@@ -202,3 +202,14 @@ func TestRefusalIsReportedAndWaitedOut(t *testing.T) {
 		})
 	}
 }
+
+func TestAMemberGoesOnAtOnceWithoutAnInvitationThatIsRefused(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start(func(c *Config) { c.Member = true })
+		began := time.Now()
+		w.challenge().tell(&wire.ToAgent{Refusal: &wire.Refusal{Reason: wire.Refusal_REASON_NOT_INVITED}})
+		if proof := w.challenge().hello.InvitationProof; proof != nil || time.Since(began) > time.Second {
+			w.Fatalf("after %v it shows %v", time.Since(began), proof)
+		}
+	})
+}

@@ -144,7 +144,9 @@ func (a *Agent) hello(s *session, challenge []byte) *wire.Hello {
 	}
 	hello.Capacity = a.capacity.frame()
 	for _, l := range a.leases {
-		hello.Held = append(hello.Held, l.grant)
+		if !l.withdrawn {
+			hello.Held = append(hello.Held, l.grant)
+		}
 	}
 	return hello
 }
@@ -167,7 +169,7 @@ func (a *Agent) welcome(ctx context.Context, s *session, welcome *wire.Welcome) 
 	s.answers = nil
 	s.sendProgress()
 	for _, l := range a.leases {
-		if l.answer != nil && a.knowsContractOf(l, s.jobs[l.key.Job]) {
+		if l.answer != nil && !l.withdrawn && a.knowsContractOf(l, s.jobs[l.key.Job]) {
 			s.sendAnswer(l)
 		}
 	}
@@ -182,7 +184,7 @@ func (a *Agent) obey(s *session, frame *wire.ToAgent) {
 		a.acknowledge(ack)
 	}
 	for _, block := range frame.Cancelled {
-		a.cancelUnfinished(func(l *lease) bool { return l.key == block.Key() })
+		a.withdraw(block.Key())
 	}
 	for _, grant := range frame.Leases {
 		a.take(grant, s.jobs[grant.GetBlock().GetJob()])

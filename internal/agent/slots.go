@@ -27,8 +27,10 @@ type run struct {
 	// is nil, will judge that again. waited is set if it has waited since the last verdict.
 	starvationCheck *time.Timer
 	starved, waited bool
-	// guest, unless it is nil, suspends a run that started on a lent core. It never changes.
-	guest *sandbox.Gate
+	// A guest started on a lent core.
+	guest bool
+	// gate suspends it while the agent has no core for it.
+	gate sandbox.Gate
 }
 
 // fillSlots starts a slot for each shard that can run now. It needs the lock held.
@@ -53,10 +55,7 @@ func (a *Agent) claim() *run {
 	if l == nil {
 		return nil
 	}
-	r := &run{agent: a, lease: l, shard: l.next, booked: a.memoryFor(l), watch: startStopwatch()}
-	if asGuest {
-		r.guest = new(sandbox.Gate)
-	}
+	r := &run{agent: a, lease: l, shard: l.next, booked: a.memoryFor(l), watch: startStopwatch(), guest: asGuest}
 	a.prepare(l)
 	l.next++
 	a.runs = append(a.runs, r)
@@ -127,7 +126,7 @@ func (a *Agent) runSlot(r *run) {
 	for r != nil {
 		l := r.lease
 		ctx := context.WithValue(l.ctx, runKey{}, r)
-		result, err := a.compute(ctx, r, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: a.gateOf(r), Paused: &a.gate})
+		result, err := a.compute(ctx, r, Shard{Job: l.job, Block: l.block(), Index: r.shard, Blobs: a, Office: a.config.Office, Gate: &r.gate, Paused: &a.gate})
 		answer, err := l.results.add(r.shard, result, err)
 		if err != nil && a.giveUp(l, err) {
 			time.Sleep(restAfterShortage)

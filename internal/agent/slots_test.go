@@ -113,17 +113,62 @@ func TestAPauseLosesNoWork(t *testing.T) {
 	})
 }
 
-func TestThePoolCanCancelASuspendedShard(t *testing.T) {
+func TestASuspendedShardThatThePoolCancelsGoesOnOnlyIfItIsGrantedAgain(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		inBubble(t, func(w *world) {
+			w.takes = func(context.Context, uint64) time.Duration { return 10 * time.Minute }
+			w.start()
+			working, p, l := w.agent.capacity, w.welcome(), leaseOf(0, 0)
+			p.lease(l)
+			w.pass(9*time.Minute - time.Second)
+			w.agent.SetCapacity(Capacity{})
+			p.heard()
+			p.tell(&wire.ToAgent{Cancelled: []*wire.Block{l.Block}})
+			w.pass(time.Minute)
+			p.close()
+			if p = w.welcome(); len(p.hello.Held)+len(p.heard().Progress) > 0 {
+				w.Fatal("it claims the lease that was cancelled")
+			}
+			w.agent.SetCapacity(working)
+			if w.pass(time.Second); again {
+				p.lease(l)
+				w.pass(time.Minute)
+				p.wantAnswers(l)
+			} else if w.pass(time.Minute); w.agent.Work() != (Work{}) {
+				w.Fatalf("still holds %+v", w.agent.Work())
+			}
+		})
+	}
+}
+
+func TestFewerSlotsSuspendTheLatestShards(t *testing.T) {
 	inBubble(t, func(w *world) {
-		w.start()
-		p, l := w.welcome(), leaseOf(0, 0)
+		w.start(withSlots(3))
+		p, l := w.welcome(), leaseOf(0, 2)
 		p.lease(l)
-		w.agent.SetCapacity(Capacity{})
-		w.pass(time.Minute)
-		p.tell(&wire.ToAgent{Cancelled: []*wire.Block{l.Block}})
-		if work := w.agent.Work(); work != (Work{}) {
-			w.Fatalf("still holds %+v", work)
+		w.pass(shardTime * 9 / 20)
+		w.agent.SetCapacity(Capacity{Slots: 1, MemoryBytes: 1 << 40})
+		if running := w.agent.Work().Running; running != 1 {
+			w.Fatalf("%d shards run", running)
 		}
+		w.pass(shardTime * 12 / 20)
+		w.wantRan(0)
+		w.pass(2 * shardTime) // two halves, and a whole one
+		if a := p.wantAnswers(l)[0]; a.RunSeconds > 4 {
+			w.Fatalf("the wait was counted: the shards ran %v s", a.RunSeconds)
+		}
+	})
+}
+
+func TestLessMemoryGivesTheLatestLeasesBack(t *testing.T) {
+	inBubble(t, func(w *world) {
+		w.start(withSlots(3))
+		p, first, second, third := w.welcome(), leaseOf(0, 0), leaseOf(1, 0), leaseOf(2, 0)
+		p.lease(first, second, third)
+		w.agent.SetCapacity(Capacity{Slots: 3, MemoryBytes: testContract.MemoryBytes})
+		p.wantReleased(second, third)
+		w.pass(shardTime)
+		p.wantAnswers(first)
 	})
 }
 

@@ -42,6 +42,9 @@ func (t *sessionTable) admit(s *session) {
 		t.refuse(s, wire.Refusal_REASON_NOT_INVITED, refusal.Error())
 		return
 	}
+	if t.refuseIfTooOld(s) { // before it uses up the invitation
+		return
+	}
 	enrol := &schema.Enrol{PublicKey: s.hello.PublicKey, InvitationHash: invitation.Hash, Name: s.hello.Name}
 	t.Propose(&schema.Command{Op: &schema.Command_Enrol{Enrol: enrol}}, func(outcome ledger.Outcome) {
 		switch {

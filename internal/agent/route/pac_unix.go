@@ -4,6 +4,8 @@ package route
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -23,10 +25,10 @@ var (
 
 // pacProxies returns the proxies that a PAC file names. It does not run the file: trying
 // them all finds the one that works, and keeps a stranger's JavaScript out of the agent.
-func pacProxies(ctx context.Context, file, _ string) []*url.URL {
+func pacProxies(ctx context.Context, file, _ string) ([]*url.URL, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, file, nil)
 	if err != nil {
-		return nil
+		return nil, errors.Unwrap(err) // which leaves out the address, and any password in it
 	}
 	var transport http.RoundTripper = &http.Transport{DisableKeepAlives: true}
 	if request.URL.Scheme == "file" {
@@ -34,11 +36,14 @@ func pacProxies(ctx context.Context, file, _ string) []*url.URL {
 	}
 	response, err := (&http.Client{Transport: transport}).Do(request)
 	if err != nil {
-		return nil
+		return nil, errors.Unwrap(err)
 	}
 	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the answer is %.80q", response.Status)
+	}
 	script, _ := io.ReadAll(io.LimitReader(response.Body, maxPACBytes)) // a part may be enough
-	return proxiesNamedIn(string(script))
+	return proxiesNamedIn(string(script)), nil
 }
 
 // proxiesNamedIn starts from the end, where a PAC file has its rule for the rest of the internet.

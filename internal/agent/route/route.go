@@ -47,7 +47,7 @@ func (n *Network) Bytes() uint64 { return n.bytes.Load() }
 // Transport returns a transport for HTTPS. Plain HTTP goes direct.
 func (n *Network) Transport(config *tls.Config) *http.Transport {
 	f := &finder{Network: n, config: config, configured: configured, discovered: discovered, account: accountLogin}
-	return &http.Transport{DialTLSContext: f.dial}
+	return &http.Transport{DialTLSContext: f.dial, DialContext: n.countedDialer(patience)}
 }
 
 // OfficeTransport returns a transport for a server that is nearby. It uses no proxy but the environment's.
@@ -57,13 +57,17 @@ func (n *Network) OfficeTransport() *http.Transport {
 			proxy, err := http.ProxyFromEnvironment(request)
 			return proxy, cmp.Or(err, checkExposure(proxy))
 		},
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := (&net.Dialer{Timeout: officePatience}).DialContext(ctx, network, address)
-			if err != nil {
-				return nil, err
-			}
-			return countedConn{conn, &n.bytes}, nil
-		},
+		DialContext: n.countedDialer(officePatience),
+	}
+}
+
+func (n *Network) countedDialer(timeout time.Duration) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return countedConn{conn, &n.bytes}, nil
 	}
 }
 
@@ -158,10 +162,7 @@ func (s *search) through(w way) attempt {
 			return nil, errNoWay
 		}
 		if file, ok := pacAddress(w.proxy); ok {
-			if err := checkExposure(w.proxy); err != nil {
-				return nil, fmt.Errorf("fetching the PAC file from %s: %w", w.proxy.Host, err)
-			}
-			return s.throughAny(func(ctx context.Context, address string) []*url.URL { return pacProxies(ctx, file, address) }, w.discovered)(ctx)
+			return s.throughPAC(ctx, w, file)
 		}
 		account := s.account
 		if w.discovered {
@@ -181,6 +182,21 @@ func (s *search) through(w way) attempt {
 		}
 		return nil, err
 	}
+}
+
+func (s *search) throughPAC(ctx context.Context, w way, file string) (net.Conn, error) {
+	var proxies []*url.URL
+	err := checkExposure(w.proxy)
+	if err == nil {
+		proxies, err = pacProxies(ctx, file, s.address)
+	}
+	if err == nil && len(proxies) == 0 {
+		err = errors.New("it names no proxy that the agent can use")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("fetching the PAC file from %s: %w", cmp.Or(w.proxy.Host, w.proxy.Path), err)
+	}
+	return s.throughAny(func(context.Context, string) []*url.URL { return proxies }, w.discovered)(ctx)
 }
 
 func secure(ctx context.Context, conn net.Conn, config *tls.Config, address string) (net.Conn, error) {

@@ -207,3 +207,23 @@ func TestAPACFileLeadsToItsProxy(t *testing.T) {
 		t.Errorf("got %v, and %d tunnels", err, o.tunnels.Load())
 	}
 }
+
+func TestAPACFileThatFailsIsNamed(t *testing.T) {
+	o := newOffice(t)
+	pac := httptest.NewServer(http.NotFoundHandler())
+	defer pac.Close()
+	o.wall.Close()
+	if err := o.reach(o.finder(pacPrefix+pac.URL+"/proxy.pac"), o.wall); err == nil || !strings.Contains(err.Error(), "PAC file") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestPlainHTTPCountsAsTraffic(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	network := new(Network)
+	must((&http.Client{Transport: network.Transport(nil)}).Get(server.URL)).Body.Close() //nolint:bodyclose // here
+	if network.Bytes() == 0 {
+		t.Error("nothing was counted")
+	}
+}

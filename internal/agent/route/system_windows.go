@@ -75,13 +75,13 @@ func searchNetwork(ctx context.Context, address string) []*url.URL {
 	return scriptOptions{flags: autoDetect, searchBy: dhcp | dns}.run(ctx, address)
 }
 
-func pacProxies(ctx context.Context, file, address string) []*url.URL {
+func pacProxies(ctx context.Context, file, address string) ([]*url.URL, error) {
 	const fromFile = 2
 	name, err := windows.UTF16PtrFromString(file)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	return scriptOptions{flags: fromFile, file: name, logsIn: 1}.run(ctx, address)
+	return scriptOptions{flags: fromFile, file: name, logsIn: 1}.run(ctx, address), nil
 }
 
 // run has Windows fetch and run a PAC file. That cannot be cancelled, only left to finish.

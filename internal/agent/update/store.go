@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/rogpeppe/go-internal/robustio"
 	"golang.org/x/mod/semver"
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
@@ -27,6 +31,9 @@ const (
 	// rejectionLasts gives a version another chance, since the fault may have been the machine's or the network's.
 	rejectionLasts = 24 * time.Hour
 )
+
+// keptFile matches a version's files, and their drafts.
+var keptFile = regexp.MustCompile(`^(tidepool(\.exe)?|release\.txt|proven|rejected|\.(tidepool(\.exe)?|release\.txt)-\w+)$`)
 
 // A Store keeps each version in a folder of its own, and never touches the installed program.
 // So a service needs no right to change that, and there is always a version to go back to.
@@ -73,10 +80,11 @@ func (s Store) Newest() (version string, ok bool) {
 func (s Store) isSound(version string) bool {
 	signed, _ := os.ReadFile(s.path(version, ReleaseFile)) // a missing one has no signature
 	release, err := s.open(signed)
-	if err != nil || release.Version != version {
-		return false
-	}
-	program, err := os.Open(s.Program(version))
+	return err == nil && release.Version == version && s.hasProgram(release)
+}
+
+func (s Store) hasProgram(release Release) bool {
+	program, err := os.Open(s.Program(release.Version))
 	if err != nil {
 		return false
 	}
@@ -96,9 +104,30 @@ func (s Store) Prove() {
 		case !kept && s.Proven(version):
 			kept = true
 		default:
-			_ = os.RemoveAll(s.path(version, "")) // or the next update will
+			_ = s.remove(version) // or the next update will
 		}
 	}
+}
+
+// remove deletes only the files that a store makes.
+func (s Store) remove(version string) (err error) {
+	entries, _ := os.ReadDir(s.path(version, "")) // there may be none
+	for _, entry := range entries {
+		if keptFile.MatchString(entry.Name()) {
+			err = errors.Join(err, robustio.RemoveAll(s.path(version, entry.Name())))
+		}
+	}
+	_ = syscall.Rmdir(s.path(version, "")) // stays if it holds other files
+	return err
+}
+
+// Clear deletes every version, and the store's folder unless it holds other files.
+func (s Store) Clear() (err error) {
+	for _, version := range s.versions() {
+		err = errors.Join(err, s.remove(version))
+	}
+	_ = syscall.Rmdir(s.Dir)
+	return err
 }
 
 // Proven reports whether a version has ever worked here.
@@ -122,50 +151,94 @@ func (s Store) Rejection(version string) string {
 	return string(why)
 }
 
-// Fetch looks for a newer release that is meant for this machine. It keeps it if it passes test, and returns its version.
-func (s Store) Fetch(ctx context.Context, client *http.Client, machine []byte, test func(program, version string) error) (version string, err error) {
-	var signed []byte
+// offer returns the server's release if that is newer, and meant for this machine. Otherwise its version is empty.
+func (s Store) offer(ctx context.Context, client *http.Client, machine []byte) (_ Release, signed []byte, err error) {
 	err = get(ctx, client, s.URL+"/"+ReleaseFile, func(body io.Reader) (err error) {
 		signed, err = io.ReadAll(io.LimitReader(body, maxReleaseBytes))
 		return err
 	})
 	if err != nil {
-		return "", err
+		return Release{}, nil, err
 	}
 	release, err := s.open(signed)
-	version = release.Version
-	switch _, built := release.Programs[Platform]; {
-	case err != nil || !built || semver.Compare(version, s.Running) <= 0 || !release.includes(machine):
+	if _, built := release.Programs[Platform]; err != nil || !built || semver.Compare(release.Version, s.Running) <= 0 || !release.includes(machine) {
+		return Release{}, nil, err
+	}
+	return release, signed, nil
+}
+
+// Fetch looks for a newer release that is meant for this machine. It keeps it if it passes test, and
+// returns its version. That is not run until [Store.Confirm] has passed.
+func (s Store) Fetch(ctx context.Context, client *http.Client, machine []byte, test func(program, version string) error) (version string, err error) {
+	release, _, err := s.offer(ctx, client, machine)
+	if version = release.Version; version == "" {
 		return "", err
-	case s.Rejection(version) != "":
+	} else if s.Rejection(version) != "" {
 		return "", errors.New(s.Rejection(version))
 	}
-	if err := s.download(ctx, client, release); err != nil {
-		return "", fmt.Errorf("fetching version %s: %w", version, err)
+	if !s.hasProgram(release) {
+		if err = s.download(ctx, client, release); err != nil && !errors.Is(err, errBadCopy) {
+			return "", fmt.Errorf("fetching version %s: %w", version, err)
+		}
 	}
-	if err := test(s.Program(version), version); ctx.Err() != nil {
+	if err == nil {
+		err = test(s.Program(version), version)
+	}
+	if ctx.Err() != nil {
 		return "", ctx.Err()
 	} else if err != nil {
 		_ = s.Reject(version, err) // with no release beside it, it is never run
 		return "", fmt.Errorf("version %s is set aside for a day: %w", version, err)
 	}
-	return version, atomicfile.Write(s.path(version, ReleaseFile), signed, 0o600)
+	return version, nil
 }
 
+// Confirm makes a fetched version the one to run, if the server still offers it. So a halted release starts nowhere anew.
+func (s Store) Confirm(ctx context.Context, client *http.Client, machine []byte, version string) error {
+	release, signed, err := s.offer(ctx, client, machine)
+	if err != nil {
+		return err
+	} else if release.Version != version {
+		return fmt.Errorf("version %s is no longer offered to this machine", version)
+	}
+	return atomicfile.Write(s.path(version, ReleaseFile), signed, 0o600)
+}
+
+// errBadCopy is no fault of the network's or the disk's, so another download would bring the same.
+var errBadCopy = errors.New("the server's copy is damaged")
+
 func (s Store) download(ctx context.Context, client *http.Client, r Release) error {
-	if err := os.RemoveAll(s.path(r.Version, "")); err != nil { // what an earlier try left
+	if err := s.remove(r.Version); err != nil { // what an earlier try left
 		return err
 	}
 	if err := os.MkdirAll(s.path(r.Version, ""), 0o700); err != nil {
 		return err
 	}
 	return get(ctx, client, s.URL+"/"+r.fileName(Platform), func(body io.Reader) error {
-		plain, err := gzip.NewReader(body)
-		if err == nil {
-			_, err = atomicfile.Stream(s.Program(r.Version), 0o700, func(w io.Writer) error { return r.Programs[Platform].copyChecked(w, plain) })
-		}
+		_, err := atomicfile.Stream(s.Program(r.Version), 0o700, func(w io.Writer) error {
+			network := &watchedReader{Reader: body}
+			plain, err := gzip.NewReader(network)
+			if err == nil {
+				err = r.Programs[Platform].copyChecked(w, plain)
+			}
+			if _, onDisk := errors.AsType[*fs.PathError](err); err != nil && !onDisk && !network.failed {
+				return fmt.Errorf("%w: %w", errBadCopy, err)
+			}
+			return err
+		})
 		return err
 	})
+}
+
+type watchedReader struct {
+	io.Reader
+	failed bool
+}
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	w.failed = w.failed || err != nil && !errors.Is(err, io.EOF)
+	return n, err
 }
 
 func get(ctx context.Context, client *http.Client, address string, read func(io.Reader) error) error {

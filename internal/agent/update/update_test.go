@@ -46,6 +46,14 @@ func (r rig) publish(version, program string, keys ...string) {
 }
 
 func (r rig) fetch() (string, error) {
+	version, err := r.fetchOnly()
+	if version != "" {
+		err = r.Confirm(r.Context(), http.DefaultClient, nil, version)
+	}
+	return version, err
+}
+
+func (r rig) fetchOnly() (string, error) {
 	return r.Fetch(r.Context(), http.DefaultClient, nil, func(program, _ string) error {
 		if text, _ := os.ReadFile(program); string(text) != "good" {
 			r.Logf("a test ran %q", text)
@@ -166,4 +174,45 @@ func FuzzOnlyWhatWasSignedOpens(f *testing.F) {
 			t.Errorf("%+v opened", r)
 		}
 	})
+}
+
+func TestAHaltedReleaseDoesNotStartWhereItWasFetched(t *testing.T) {
+	r := newRig(t)
+	r.publish("v1.1.0", "good", secret)
+	_, err := r.fetchOnly()
+	r.check(err)
+	r.wantNewest("")
+	r.check(Publish(r.served, "v1.1.0", 0, map[string][]byte{Platform: []byte("good")}, secret))
+	if err := r.Confirm(t.Context(), http.DefaultClient, nil, "v1.1.0"); err == nil {
+		t.Error("it was confirmed")
+	}
+	r.wantNewest("")
+
+	r.publish("v1.1.0", "good", secret)
+	r.check(os.Remove(filepath.Join(r.served, Release{Version: "v1.1.0"}.fileName(Platform)))) // it has the program already
+	_, err = r.fetch()
+	r.check(err)
+	r.wantNewest("v1.1.0")
+}
+
+func TestADamagedCopyIsSetAsideButABrokenDownloadIsNot(t *testing.T) {
+	for _, networks := range []bool{false, true} {
+		r := newRig(t)
+		r.publish("v1.1.0", "good", secret)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			file, _ := os.ReadFile(filepath.Join(r.served, request.URL.Path))
+			if networks {
+				w.Header().Set("Content-Length", fmt.Sprint(len(file)))
+			}
+			if strings.HasSuffix(request.URL.Path, ".gz") {
+				file = file[:len(file)/2]
+			}
+			_, _ = w.Write(file)
+		}))
+		defer server.Close()
+		r.URL = server.URL
+		if _, err := r.fetch(); err == nil || (r.Rejection("v1.1.0") == "") != networks {
+			t.Errorf("got %v, and the rejection %q", err, r.Rejection("v1.1.0"))
+		}
+	}
 }

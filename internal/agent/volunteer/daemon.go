@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -34,6 +35,7 @@ type daemon struct {
 	network *route.Network
 
 	membership membership
+	wasMember  bool // before this run
 	agent      *agent.Agent
 	kernels    *agent.Kernels
 	runner     watchedRunner
@@ -52,16 +54,20 @@ type daemon struct {
 	unsaved  bool
 }
 
-func (d *daemon) open() (err error) {
+func (d *daemon) open(ctx context.Context) (err error) {
+	fresh := false
 	if invite := d.options.Invite; invite != nil {
-		d.membership, _, err = d.home.accept(*invite)
+		if err := d.home.followKeys(ctx, *invite); err != nil {
+			return err
+		}
+		d.membership, fresh, err = d.home.accept(*invite)
 	} else {
 		d.membership, err = d.home.membership()
 	}
 	if err != nil {
 		return err
 	}
-	settings, err := d.startingSettings()
+	settings, err := d.startingSettings(fresh)
 	if err != nil {
 		return err
 	}
@@ -74,6 +80,7 @@ func (d *daemon) open() (err error) {
 	d.decision = d.decide()
 
 	config := d.home.agentConfig(d.membership, d.network)
+	d.wasMember = config.Member
 	if config.Spool, err = agent.OpenSpool(d.home.path(spoolDir)); err != nil {
 		return err
 	}
@@ -97,16 +104,15 @@ func (d *daemon) open() (err error) {
 	return nil
 }
 
-// startingSettings gives a machine that is started with an invitation, and has no terms, those of a dedicated one.
-func (d *daemon) startingSettings() (Settings, error) {
-	settings, err := d.home.settings()
-	switch {
-	case !errors.Is(err, errNoSettings):
-		return settings, err
-	case d.options.Invite != nil:
+// startingSettings gives a machine that is started with an invitation, and has never had terms, those of a dedicated one.
+// With lost or broken terms it rests, and its status says why.
+func (d *daemon) startingSettings(fresh bool) (Settings, error) {
+	settings, _ := d.home.settings()
+	hadTerms := !fresh && d.before.Traffic.Day != "" // the releases that count traffic all save terms
+	if _, err := os.Stat(d.home.path(settingsFile)); errors.Is(err, fs.ErrNotExist) && d.options.Invite != nil && !hadTerms {
 		return Settings{}, d.home.saveSettings(Settings{})
 	}
-	return settings, nil // it rests, and its status says why
+	return settings, nil
 }
 
 func (d *daemon) run(ctx context.Context) {
@@ -137,12 +143,15 @@ func (d *daemon) noteLink(link agent.Link) {
 	known := d.link.Err != nil && link.Err != nil && d.link.Err.Error() == link.Err.Error()
 	d.link = link
 	joining := d.membership.Invitation != nil
-	if refusal, ok := errors.AsType[*agent.Refusal](link.Err); ok && refusal.Lasting() && d.options.Invite != nil && joining {
-		if d.before.Owner != "" { // it can go on as it was, without the invitation
-			d.dropInvitation(d.home.dropInvitation)
+	if refusal, ok := errors.AsType[*agent.Refusal](link.Err); ok && refusal.Lasting() && joining {
+		willUpdate := refusal.Reason == wire.Refusal_REASON_TOO_OLD && d.options.mayUpdate
+		switch {
+		case d.wasMember && refusal.Reason == wire.Refusal_REASON_NOT_INVITED:
+			d.dropInvitation(d.home.dropInvitation) // as the agent does, which goes on as it was
+		case !d.wasMember && d.options.Invite != nil && !willUpdate:
+			d.stop(refusal) // somebody has just typed the invitation, and should hear at once
+			return
 		}
-		d.stop(refusal) // somebody has just typed the invitation, and should hear at once
-		return
 	}
 	if link.Err != nil {
 		if !known {
@@ -173,7 +182,7 @@ func (d *daemon) review() {
 		d.stop(nil)
 		return
 	}
-	if _, err := os.Stat(d.home.path(stopFile)); err == nil {
+	if d.home.toldToStop() {
 		d.stop(nil)
 	}
 	next := d.decide()
@@ -200,13 +209,15 @@ func (d *daemon) decide() decision {
 	}
 	now := localTime()
 	d.governor.traffic.update(d.network.Bytes(), now)
+	d.updater.trafficUsed.Store(d.governor.traffic.reaches(settings.trafficBytes()))
 	if err == nil && d.broken != nil {
 		err = fmt.Errorf("the agent cannot use its folder: %w", d.broken)
 	}
 	if err != nil {
 		rest := d.governor.decide(settings, now)
 		rest.capacity.Slots, rest.resting = 0, err.Error()
-		rest.capacity.DiskBytes = cmp.Or(d.decision.capacity.DiskBytes, rest.capacity.DiskBytes) // or the cache might shrink
+		rest.capacity.DiskBytes = cmp.Or(d.decision.capacity.DiskBytes, rest.capacity.DiskBytes)       // or the cache might shrink
+		rest.capacity.MemoryBytes = cmp.Or(d.decision.capacity.MemoryBytes, rest.capacity.MemoryBytes) // or shards be given back
 		return rest
 	}
 	settings.Cores = cmp.Or(d.options.Slots, settings.Cores)

@@ -155,11 +155,12 @@ func TestBrokenSettingsStopWorkUntilMended(t *testing.T) {
 	_, identity := newGatewayIdentity()
 	home := runMember(t, fakeGateway(t, identity, welcome))
 	awaitStatus(t, home, Waiting, "")
+	whole := string(must(os.ReadFile(home.path(settingsFile))))
 	for _, edit := range []struct {
 		text  string
 		state State
 	}{{"cores = 'two'", Resting}, {"cores = 2", Waiting}} {
-		if err := os.WriteFile(home.path(settingsFile), []byte(edit.text), 0o600); err != nil {
+		if err := os.WriteFile(home.path(settingsFile), []byte(strings.Replace(whole, "cores = 0", edit.text, 1)), 0o600); err != nil {
 			t.Fatal(err)
 		}
 		awaitStatus(t, home, edit.state, "")

@@ -83,7 +83,7 @@ func (g *governor) decide(s Settings, now time.Time) decision {
 		d.resting = "paused until you run tidepool agent resume"
 	case !s.Hours.Include(now):
 		d.resting = "outside the hours " + s.Hours.String()
-	case d.trafficBytes > 0 && g.traffic.DayBytes >= d.trafficBytes:
+	case g.traffic.reaches(d.trafficBytes):
 		d.resting = fmt.Sprintf("it has used today's %s of traffic; to go on before midnight, raise it with tidepool agent set --traffic", humanize.IBytes(d.trafficBytes))
 	case d.capacity.DiskBytes == 0:
 		d.resting = "the disk is nearly full"
@@ -109,6 +109,9 @@ type Traffic struct {
 	DayBytes uint64 `json:"day_bytes"`
 	Day      string `json:"day"`
 }
+
+// reaches takes a day's cap, or zero for none.
+func (t Traffic) reaches(capBytes uint64) bool { return capBytes > 0 && t.DayBytes >= capBytes }
 
 // A trafficMeter goes on from the last run's count.
 type trafficMeter struct {

@@ -13,6 +13,7 @@
 package volunteer
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,9 +21,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 
 	"github.com/rogpeppe/go-internal/robustio"
 
@@ -52,10 +53,10 @@ type Home string
 // homeFiles are all that an agent makes in its home.
 var homeFiles = []string{membershipFile, settingsFile, statusFile, spoolDir, cacheDir, updatesDir, logFile, oldLogFile, stopFile, lockFile}
 
-// isHomeFile also knows the drafts that a crash leaves.
-func isHomeFile(name string) bool {
-	return slices.ContainsFunc(homeFiles, func(own string) bool { return name == own || strings.HasPrefix(name, "."+own+"-") })
-}
+// draft matches what a crash leaves of a file that was being saved.
+var draft = regexp.MustCompile(`^\.(membership\.json|settings\.toml|status\.json)-[A-Z2-7]{10}$`)
+
+func isHomeFile(name string) bool { return slices.Contains(homeFiles, name) || draft.MatchString(name) }
 
 // DefaultHome returns this user's home or, if only that has joined a pool, the one of the machine's service.
 func DefaultHome() Home {
@@ -79,23 +80,52 @@ func userHome() Home {
 
 func (h Home) path(name string) string { return filepath.Join(string(h), name) }
 
-// foreignFolder returns a spool or cache, such as /var/spool, that no agent made. An agent deletes files in both.
-func (h Home) foreignFolder() string {
-	var status Status
-	if h.loadJSON(statusFile, &status) == nil && status.Version > 0 && status.State != "" {
-		return ""
+// checkOwn refuses a folder that is not yet an agent's, if it holds something under a name that an agent writes or deletes.
+func (h Home) checkOwn() error {
+	if _, err := h.membership(); !errors.Is(err, ErrNotJoined) && !errors.Is(err, errDamaged) {
+		return nil
 	}
-	for _, name := range []string{spoolDir, cacheDir} {
-		if files, _ := os.ReadDir(h.path(name)); len(files) > 0 {
-			return h.path(name)
+	for _, name := range homeFiles {
+		if !h.hasAgentsStatus() && h.isForeign(name) {
+			return fmt.Errorf("the agent would replace or delete %s: give --dir a folder of its own", h.path(name))
 		}
 	}
-	return ""
+	return nil
+}
+
+func (h Home) hasAgentsStatus() bool {
+	var status struct {
+		State           State
+		ConfirmedShards *uint64 `json:"confirmed_shards"`
+	}
+	return h.loadJSON(statusFile, &status) == nil && status.State != "" && status.ConfirmedShards != nil
+}
+
+// isForeign passes what a failed join leaves.
+func (h Home) isForeign(name string) bool {
+	info, err := os.Lstat(h.path(name))
+	if err != nil {
+		return false
+	}
+	switch name {
+	case spoolDir, cacheDir, updatesDir:
+		files, err := os.ReadDir(h.path(name))
+		return err != nil || len(files) > 0
+	case lockFile:
+		return !info.Mode().IsRegular() || info.Size() > 0
+	case settingsFile, membershipFile: // beside an agent's terms, a damaged key is the agent's too
+		_, err := h.settings()
+		return err != nil
+	}
+	return true
 }
 
 // Leave stops the agent, deletes the worker's key and every other file that
 // the agent made, and returns its last status.
 func (h Home) Leave() (Status, error) {
+	if h.checkJoined() == nil && h.checkOwn() != nil {
+		return Status{}, fmt.Errorf("%w: no agent made %s", ErrNotJoined, h.path(membershipFile))
+	}
 	if err := os.Remove(h.path(membershipFile)); errors.Is(err, fs.ErrNotExist) {
 		return Status{}, h.errNotJoined()
 	} else if err != nil {
@@ -109,9 +139,12 @@ func (h Home) Leave() (Status, error) {
 }
 
 func (h Home) removeFiles() error {
+	store, _ := h.updates()
 	entries, err := os.ReadDir(string(h))
 	for _, entry := range entries {
-		if isHomeFile(entry.Name()) {
+		if entry.Name() == updatesDir { // earlier releases joined beside a volunteer's own folder of that name
+			err = errors.Join(err, store.Clear())
+		} else if isHomeFile(entry.Name()) {
 			err = errors.Join(err, robustio.RemoveAll(h.path(entry.Name())))
 		}
 	}
@@ -121,10 +154,31 @@ func (h Home) removeFiles() error {
 
 func (h Home) save(name string, content []byte) error {
 	err := h.asAccount(func() error { return atomicfile.Write(h.path(name), content, 0o600) })
-	if err == nil && (name == settingsFile || name == statusFile) {
+	switch {
+	case name != settingsFile && name != statusFile:
+	case err == nil:
 		h.share(name)
+	case h.asAccount(func() error { return overwrite(h.path(name), content) }) == nil:
+		return nil
 	}
 	return err
+}
+
+// overwrite needs no new block for a small file, so a full disk hides no status and refuses no pause.
+// Spaces cover what is left of the old text.
+func overwrite(path string, content []byte) error {
+	old, err := os.Lstat(path)
+	if err != nil {
+		return err
+	} else if !old.Mode().IsRegular() {
+		return fs.ErrInvalid
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(slices.Concat(content, bytes.Repeat([]byte(" "), max(int(old.Size())-len(content), 0))))
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // load waits out a rename, during which Windows opens the file for nobody.

@@ -1,6 +1,8 @@
 package volunteer
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -70,15 +72,57 @@ func (h Home) membership() (m membership, err error) {
 	return m, nil
 }
 
+func (m membership) knows(pin pki.Pin) bool {
+	return m.CAPin == pin || slices.Contains(m.EarlierPins, pin)
+}
+
+// gotIn reports whether the pool has ever welcomed this key.
+func (h Home) gotIn(m membership) bool {
+	return m.Invitation == nil || m.Proof != nil || h.lastStatus().Owner != ""
+}
+
+// followKeys finds out whether an invitation with another pin is from the machine's own pool, which has replaced
+// its keys in between. Both pins then lead to the one that its gateways show today.
+func (h Home) followKeys(ctx context.Context, invite pki.Invite) error {
+	m, err := h.membership()
+	if err != nil || m.knows(invite.CAPin) || m.CAPin == pki.WebPKI || invite.CAPin == pki.WebPKI {
+		return nil //nolint:nilerr // accept judges such a folder
+	}
+	for _, gateway := range invite.Gateways {
+		ours, theirs := pki.Follow(m.CAPin, nil), pki.Follow(invite.CAPin, nil)
+		oursErr, theirsErr := h.greet(ctx, gateway, ours), h.greet(ctx, gateway, theirs)
+		switch err = cmp.Or(oursErr, theirsErr); {
+		case err == nil && ours.Pin() == theirs.Pin():
+			return h.editMembership(func(m *membership) {
+				pins := slices.DeleteFunc([]pki.Pin{m.CAPin, invite.CAPin}, func(pin pki.Pin) bool { return pin == ours.Pin() })
+				m.CAPin, m.EarlierPins = ours.Pin(), append(m.EarlierPins, pins...)
+			})
+		case err == nil, (oursErr == nil || theirsErr == nil) && errors.Is(err, pki.ErrUntrusted):
+			return nil // it is another pool
+		}
+	}
+	if !h.gotIn(m) {
+		return nil // its key is worth nothing yet
+	}
+	return fmt.Errorf("cannot tell whether the invitation is from another pool, or from this machine's own with new keys: %w", err)
+}
+
+// greet makes a TLS handshake, which moves the pin.
+func (h Home) greet(ctx context.Context, gateway string, pin *pki.Follower) error {
+	conn, err := h.network().Transport(pin.GatewayTLS()).DialTLSContext(ctx, "tcp", gateway)
+	if err == nil {
+		_ = conn.Close() // nothing was sent
+	}
+	return err
+}
+
 // accept records an invitation. A worker that is invited to its own pool again
 // keeps its key, and so its record, and learns the new addresses.
 func (h Home) accept(invite pki.Invite) (m membership, fresh bool, err error) {
 	m, err = h.membership()
-	samePool := m.CAPin == invite.CAPin || slices.Contains(m.EarlierPins, invite.CAPin)
+	samePool := m.knows(invite.CAPin)
 	switch fresh = errors.Is(err, ErrNotJoined); {
-	case fresh && h.foreignFolder() != "":
-		return m, false, fmt.Errorf("the agent would delete what is in %s: give --dir a folder of its own", h.foreignFolder())
-	case fresh, err == nil && !samePool && m.Invitation != nil && h.lastStatus().Owner == "": // or it never got in
+	case fresh, err == nil && !samePool && !h.gotIn(m):
 		m = membership{Version: formatVersion, KeySeed: make([]byte, ed25519.SeedSize), CAPin: invite.CAPin}
 		_, _ = rand.Read(m.KeySeed) // never fails
 	case err != nil:
@@ -130,6 +174,7 @@ func (h Home) agentConfig(m membership, network *route.Network) agent.Config {
 		Key:         ed25519.NewKeyFromSeed(m.KeySeed),
 		Invitation:  m.Invitation,
 		FormerProof: m.Proof,
+		Member:      h.gotIn(m),
 		Name:        strings.ToValidUTF8(host[:min(len(host), wire.MaxLabelBytes)], ""),
 		Version:     agent.Version(),
 		Gateways:    m.Gateways,
@@ -147,6 +192,9 @@ type Joined struct {
 // Join enrols the machine, and takes no work yet. Its terms are [Considerate],
 // or those it had before, as edited by change.
 func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings) error) (Joined, error) {
+	if err := h.checkOwn(); err != nil {
+		return Joined{}, err
+	}
 	settings, err := h.termsOfJoining(ctx, invite, change, runtime.GOOS == "windows" && isAdministrator())
 	if err != nil {
 		return Joined{}, err
@@ -159,6 +207,10 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 		return Joined{}, err
 	}
 	defer lock.release()
+	if err := h.followKeys(ctx, invite); err != nil {
+		return Joined{}, err
+	}
+	before, _ := h.membership() // accept meets any error again
 	m, fresh, err := h.accept(invite)
 	if err == nil {
 		err = h.saveSettings(settings)
@@ -167,18 +219,31 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 		return Joined{}, err
 	}
 	welcome, err := introduce(ctx, h.agentConfig(m, h.network()))
-	// After any other error the pool may know the key, and the invitation may be used up.
-	if refusal, ok := errors.AsType[*agent.Refusal](err); ok && refusal.Lasting() {
-		if fresh {
-			_ = os.Remove(h.path(membershipFile))
-		} else {
-			_ = h.dropInvitation() // or it could not go on as it was
-		}
-	}
 	if err != nil {
+		h.noteFailedJoin(before, fresh, err)
 		return Joined{}, err
 	}
 	return Joined{welcome.Worker, welcome.Owner, settings}, h.noteEnrolled()
+}
+
+// noteFailedJoin lets a member go on as it was, and forgets an invitation that the pool has refused.
+// After any other error the pool may know the key, and the invitation may be used up, so both stay.
+func (h Home) noteFailedJoin(before membership, fresh bool, why error) {
+	refusal, ok := errors.AsType[*agent.Refusal](why)
+	refused := ok && refusal.Reason == wire.Refusal_REASON_NOT_INVITED
+	if fresh && refused {
+		_ = os.Remove(h.path(membershipFile)) // the next join replaces it
+		return
+	}
+	_ = h.editMembership(func(m *membership) { // the refusal matters more
+		switch {
+		case !bytes.Equal(m.KeySeed, before.KeySeed):
+		case refused && h.gotIn(before):
+			m.Gateways, m.Cache, m.Invitation = before.Gateways, before.Cache, nil
+		case m.CAPin != pki.WebPKI: // either invitation may have the addresses that work
+			m.Gateways = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.Gateways, before.Gateways))))
+		}
+	})
 }
 
 // termsOfJoining takes over the user's proxy, since a service cannot see it. If everyone at the

@@ -37,6 +37,8 @@ const (
 // errUpdated ends a run, so that a newer version can start.
 var errUpdated = errors.New("a newer version is ready")
 
+var errQuit = errors.New("it quit, though nobody had asked it to")
+
 type orders struct {
 	Slots      int    `json:"slots"`
 	Invitation string `json:"invitation,omitempty"`
@@ -72,15 +74,20 @@ func (h Home) runNewest(ctx context.Context, options Options, ours bool) error {
 		if !h.awaitRunning(false, lockPatience) { // which is no fault of that version's
 			return fmt.Errorf("an agent is already running in %s", h)
 		}
+		_ = os.Remove(h.path(stopFile)) // it was meant for an earlier agent
 		began := time.Now()
 		err := h.launch(ctx, store, version, options)
+		if h.toldToStop() {
+			return nil
+		} else if err == nil {
+			err = errQuit
+			wait.For(ctx, crashPause) // a signal to both may have reached it first
+		}
 		if crashes++; time.Since(began) > trial {
 			crashes = 1
 		}
 		switch {
 		case ctx.Err() != nil: // it was asked to stop, so however it ended is no fault
-		case err == nil:
-			return nil
 		case errors.Is(err, errUpdated):
 			crashes = 0
 		case store.Proven(version) && crashes < maxCrashes:
@@ -93,6 +100,11 @@ func (h Home) runNewest(ctx context.Context, options Options, ours bool) error {
 		}
 	}
 	return nil
+}
+
+func (h Home) toldToStop() bool {
+	_, err := os.Stat(h.path(stopFile))
+	return err == nil || errors.Is(h.checkJoined(), ErrNotJoined)
 }
 
 // launch runs a version until it ends, or fails its trial.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -318,4 +319,34 @@ func TestAVolunteerCountsOnlyItsProcessorTimeAndStopsAtItsTraffic(t *testing.T) 
 	}
 	v.do(home, "agent", "set", "--traffic", "1GiB")
 	wantSealed()
+}
+
+func TestAnAgentThatIsTooOldUsesUpNoInvitation(t *testing.T) {
+	v := newVillage(t, 0)
+	invite := must(pki.ParseInvite(v.invite("ann").Word))
+	must(v.operator.SetOldestAgent(t.Context(), "v99.0.0"))
+	if _, err := Home(t.TempDir()).Join(t.Context(), invite, sameTerms); err == nil {
+		t.Fatal("it joined")
+	}
+	must(v.operator.SetOldestAgent(t.Context(), ""))
+	if _, err := Home(t.TempDir()).Join(t.Context(), invite, sameTerms); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFullDiskHidesNoStatusAndRefusesNoPause(t *testing.T) {
+	disk := t.TempDir()
+	if err := syscall.Mount("none", disk, "tmpfs", 0, "size=1m"); err != nil {
+		t.Skipf("it needs to mount a small disk: %v", err)
+	}
+	defer syscall.Unmount(disk, syscall.MNT_DETACH) //nolint:errcheck // the clean-up would fail
+	home := Home(disk)
+	if err := errors.Join(home.saveSettings(Settings{}), home.saveJSON(statusFile, Status{State: Waiting, Why: "for a long while"})); err != nil {
+		t.Fatal(err)
+	}
+	_ = os.WriteFile(home.path("filler"), make([]byte, 1<<20), 0o600)
+	err := errors.Join(home.saveSettings(Settings{Paused: true}), home.saveJSON(statusFile, Status{State: Resting}))
+	if err != nil || !must(home.settings()).Paused || home.lastStatus().State != Resting {
+		t.Errorf("the status is %+v: %v", home.lastStatus(), err)
+	}
 }

@@ -42,6 +42,9 @@ func (h Home) Run(ctx context.Context, options Options) error {
 	if _, err := h.membership(); err != nil && options.Invite == nil {
 		return err
 	}
+	if err := h.checkOwn(); err != nil {
+		return err
+	}
 	lock, err := h.lock(ctx)
 	if err != nil {
 		return err
@@ -53,7 +56,7 @@ func (h Home) Run(ctx context.Context, options Options) error {
 	d := &daemon{home: h, lock: lock, options: options, stop: stop, links: make(chan agent.Link), network: h.network(), before: h.lastStatus()}
 	d.updater.home, d.updater.network, d.updater.log = h, d.network, options.Logger
 	d.before.CoreSeconds -= sandbox.ChildProcessorTime().Seconds() // which status adds
-	if err := d.open(); err != nil {
+	if err := d.open(ctx); err != nil {
 		return err
 	}
 	defer d.kernels.Close()

@@ -108,7 +108,7 @@ func (l loginItem) Remove() error {
 	} else if err != nil {
 		return err
 	}
-	defer os.Remove(l.home.path(stopFile))
+	// The file stays until the next start, since a launcher looks for it only after its child has ended.
 	if err := os.WriteFile(l.home.path(stopFile), nil, 0o600); err == nil && !l.home.awaitRunning(false, stopPatience) {
 		return errors.New("the agent did not stop")
 	}

@@ -88,21 +88,54 @@ func (s Settings) validate() error {
 }
 
 // errNoSettings makes an agent rest. Any terms that it guessed could be ones that its volunteer had refused.
-var errNoSettings = errors.New("is missing or empty: run tidepool agent set, to give your terms again")
+var errNoSettings = errors.New("run tidepool agent set, to give your terms again")
 
-// settings returns the terms that were saved. With errNoSettings it returns [Considerate] ones.
+// savedKeys are those that every release has saved, of which proxy is the last. A file that lacks one was cut short.
+var savedKeys = []string{"paused", "cores", "memory", "disk", "hours", "mains_only", "busy_percent", "low_priority", "proxy"}
+
+// settings returns the terms that were saved. With an error it returns [Considerate] ones, but for any that it could read.
 func (h Home) settings() (Settings, error) {
 	content, err := h.load(settingsFile)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 {
-		return Considerate(), fmt.Errorf("%s %w", h.path(settingsFile), errNoSettings)
+		return Considerate(), fmt.Errorf("%s is missing or empty: %w", h.path(settingsFile), errNoSettings)
 	} else if err != nil {
-		return Settings{}, err
+		return Considerate(), err
 	}
 	settings, err := parseSettings(content)
-	if err != nil {
-		return Settings{}, fmt.Errorf("%s: %w", h.path(settingsFile), err)
+	if err == nil {
+		err = checkWhole(content)
 	}
-	return settings, nil
+	if err == nil {
+		return settings, nil
+	}
+	if settings = salvage(content); settings.Version > formatVersion {
+		return settings, fmt.Errorf("%s: %w", h.path(settingsFile), settings.validate())
+	}
+	return settings, fmt.Errorf("%s: %w; mend it, or %w", h.path(settingsFile), err, errNoSettings)
+}
+
+func checkWhole(content []byte) error {
+	var keys map[string]any
+	if err := tomltext.Decode(content, &keys); err != nil {
+		return err
+	}
+	for _, key := range savedKeys {
+		if keys[key] == nil {
+			return fmt.Errorf("it lacks the key %s", key)
+		}
+	}
+	return nil
+}
+
+// salvage keeps each line of a broken file that is sound by itself.
+func salvage(content []byte) Settings {
+	settings := Considerate()
+	for line := range bytes.Lines(content) {
+		if next := settings; tomltext.Decode(line, &next) == nil && (next.validate() == nil || next.Version > formatVersion) {
+			settings = next
+		}
+	}
+	return settings
 }
 
 func parseSettings(content []byte) (s Settings, err error) {

@@ -145,6 +145,8 @@ func TestAFleetTakesOnlyASoundUpdateAndWorksThroughout(t *testing.T) {
 	awaitAll(t, homes, "a broken one failed its self-test", hears("v1.0.2 is set aside for a day: it failed its self-test"))
 	p.publish("v1.0.3", p.secret, forLinux(fmt.Appendf(nil, liar, "v1.0.3")))
 	awaitAll(t, homes, "one that crashes was rolled back", hears("v1.0.3 is set aside for a day: exit status 1"))
+	p.publish("v1.0.4", p.secret, forLinux(fmt.Appendf(nil, liar+"; exit 0", "v1.0.4")))
+	awaitAll(t, homes, "so was one that quits", hears("v1.0.4 is set aside for a day: it quit"))
 
 	p.publish("v1.1.0", p.secret, forLinux(must(os.ReadFile(programs[1]))))
 	awaitAll(t, homes, "all ran the new version", runs("v1.1.0"))

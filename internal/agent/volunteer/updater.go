@@ -26,6 +26,7 @@ const (
 	// selfTestPatience allows for a busy machine, on which an agent gets little time.
 	selfTestPatience = 5 * time.Minute
 	busyFilePause    = 50 * time.Millisecond
+	trafficPoll      = 5 * time.Second
 	// drainPatience is how long an update waits for the blocks that have been started.
 	drainPatience = 30 * time.Minute
 )
@@ -36,34 +37,52 @@ type updater struct {
 	network *route.Network
 	log     *slog.Logger
 	news    atomic.Value // a text for the status
+	// trafficUsed is set while the volunteer's cap for the day is reached.
+	trafficUsed atomic.Bool
 }
 
 // run returns true once a newer version is ready, and the agent has finished what it had started.
 func (u *updater) run(ctx context.Context, a *agent.Agent, key ed25519.PublicKey) bool {
 	store, _ := u.home.updates()
+	client := &http.Client{Transport: u.network.Transport(pki.ClientTLS(pki.WebPKI)), Timeout: fetchPatience}
 	// The waits are random, so that an office whose machines start together does not download together.
 	for pause := store.Interval / 2; wait.For(ctx, rand.N(pause)); pause = 2 * store.Interval {
-		settings, err := u.home.settings()
-		if err != nil || settings.NoUpdates {
+		if !u.awaitTraffic(ctx) || !u.wanted() {
 			u.news.Store("")
 			continue
 		}
-		client := &http.Client{Transport: u.network.Transport(pki.ClientTLS(pki.WebPKI)), Timeout: fetchPatience}
 		version, err := store.Fetch(ctx, client, key, func(program, version string) error { return selfTest(ctx, program, version) })
-		switch {
-		case err != nil:
-			u.tell(err.Error())
-		case version == "":
-			u.news.Store("")
-		default:
+		if version != "" {
 			u.tell("version " + version + " starts once the work in hand is done")
 			draining, cancel := context.WithTimeout(ctx, drainPatience)
-			a.Drain(draining)
-			cancel()
-			return ctx.Err() == nil
+			resume := a.Drain(draining)
+			if cancel(); u.wanted() {
+				if err = store.Confirm(ctx, client, key, version); err == nil {
+					return true
+				}
+			}
+			resume()
+		}
+		if err != nil && ctx.Err() == nil {
+			u.tell(err.Error())
+		} else {
+			u.news.Store("")
 		}
 	}
 	return false
+}
+
+func (u *updater) wanted() bool {
+	settings, err := u.home.settings()
+	return err == nil && !settings.NoUpdates
+}
+
+// awaitTraffic returns as soon as a new day's traffic begins, before work has used that too.
+func (u *updater) awaitTraffic(ctx context.Context) (ok bool) {
+	for ok = true; ok && u.trafficUsed.Load(); {
+		ok = wait.For(ctx, trafficPoll)
+	}
+	return ok
 }
 
 func (u *updater) tell(news string) {
