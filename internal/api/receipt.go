@@ -50,6 +50,8 @@ func parseReceipt(key ed25519.PrivateKey, text string) (r receipt, ok bool) {
 // lostBy says what the receipt promises that a current ledger lacks, if anything.
 func (r receipt) lostBy(l *ledger.Ledger) string {
 	switch j, name := l.Job(r.Job), ledger.JobName(r.Job); {
+	case r.Epoch < l.Pool().Epoch && l.Pool().Epoch == l.Pool().FirstEpoch:
+		return "a pool with these keys from before this one was founded"
 	case r.Epoch < l.Pool().Epoch:
 		return "" // an operator has answered for what was lost before this epoch
 	case r.Epoch > l.Pool().Epoch:

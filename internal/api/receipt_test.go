@@ -78,6 +78,19 @@ func TestOnlyAReceiptForWhatThePoolLacksShowsARollback(t *testing.T) {
 	}
 }
 
+func TestAPoolThatIsFoundedAgainAnswersForEarlierReceipts(t *testing.T) {
+	l, secret, earlier := ledger.New(ledger.DefaultRules()), make([]byte, ledger.SecretBytes), receipt{Epoch: 999, Job: 8}
+	operator := &schema.Account{Name: "operator", Role: schema.Role_ROLE_OPERATOR, TokenHash: make([]byte, 32)}
+	l.Apply(1, &schema.Command{Time: 1000, Op: &schema.Command_Found{Found: &schema.Found{Secret: secret, Operator: operator, Rules: schema.Version}}}, nowhere{})
+	if earlier.lostBy(l) == "" {
+		t.Error("the receipt was ignored")
+	}
+	l.Apply(2, &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: secret}}, nowhere{})
+	if why := earlier.lostBy(l); why != "" {
+		t.Errorf("after a new epoch: %s", why)
+	}
+}
+
 func TestAReceiptThatWasAlteredOrIsAnotherPoolsIsIgnored(t *testing.T) {
 	want := receipt{Epoch: 1, Job: 2, Accepted: 3, Screened: 4, Sealed: true}
 	text := want.sign(testKey)

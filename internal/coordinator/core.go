@@ -85,6 +85,7 @@ type Core struct {
 	// lastTerm is that of the last reign. A failed handover starts another in it.
 	lastTerm uint64
 	members  []string
+	why      string // it waits, as gateways were last told
 	ticks    int
 
 	uncommittedBytes int
@@ -236,11 +237,15 @@ func (c *Core) beginReign() {
 func (c *Core) Tick() {
 	c.ticks++
 	if c.ticks%memberTicks == 0 {
-		if members := memberAddresses(c.log.Status()); !slices.Equal(members, c.members) {
-			c.members = members
+		status := c.log.Status()
+		if members := memberAddresses(status); !slices.Equal(members, c.members) || c.reign == nil && status.Why != c.why {
+			c.members, c.why = members, status.Why
 			for _, l := range c.links {
 				l.frame().Leadership = c.leadership()
 			}
+		}
+		if c.reign != nil && status.Lost != "" && c.ledger.Pool().Halted == "" {
+			c.Propose(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_Halt{Halt: status.Lost}}, nil)
 		}
 		if c.reign != nil && !c.raiseRules() {
 			c.reign.compareStates()

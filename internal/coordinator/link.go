@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/prefetch"
 	"github.com/tidepool-compute/tidepool/internal/wire"
@@ -75,9 +76,15 @@ func (l *Link) frame() *wire.ToGateway {
 
 func (c *Core) leadership() *wire.Leadership {
 	if c.reign == nil {
-		return &wire.Leadership{Coordinators: c.members}
+		return &wire.Leadership{Coordinators: c.members, Why: c.why}
 	}
-	return &wire.Leadership{Leading: true, Term: c.reign.term, Coordinators: c.members, TakesParcels: true}
+	origin := originOf(c.ledger)
+	return &wire.Leadership{Leading: true, Term: c.reign.term, Coordinators: c.members, TakesParcels: true, Founded: origin.Founded, Adopted: origin.Adopted}
+}
+
+func originOf(l *ledger.Ledger) peer.Origin {
+	pool := l.Pool()
+	return peer.Origin{Founded: pool.FirstEpoch, Adopted: pool.Epoch != pool.FirstEpoch}
 }
 
 func (c *Core) announceLeadership() {

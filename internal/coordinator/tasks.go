@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
@@ -53,7 +55,14 @@ func (c *Coordinator) Dock() http.Handler { return &c.dock }
 // Greet answers the added keeper with a name.
 func (c *Coordinator) Greet(name string, greeting keeper.Greeting) keeper.Roster {
 	c.core.HearKeeper(name, greeting, time.Now())
-	return c.roster()
+	roster := c.roster()
+	// Until it serves, a leader may not know which pool it leads.
+	notServing := c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		roster.Origin = originOf(l)
+		return nil
+	})
+	roster.Group.Leading = notServing == nil
+	return roster
 }
 
 // AddedKeepers returns the greetings of those that are up, by name.
@@ -102,7 +111,7 @@ func (c *Coordinator) call(name string, task *keeper.Task) (outcomes []keeper.Ou
 			}
 		}
 	}()
-	if err = c.peers.Call(ctx, address+keeper.Path, task, &outcomes); err == nil && len(outcomes) == 0 {
+	if err = c.peers.To(name).Call(ctx, address+keeper.Path, task, &outcomes); err == nil && len(outcomes) == 0 {
 		err = errors.New("it gave no outcome")
 	}
 	return outcomes, err

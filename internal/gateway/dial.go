@@ -5,18 +5,18 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/coder/websocket"
 
-	"github.com/tidepool-compute/tidepool/internal/atomicfile"
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -32,10 +32,9 @@ const (
 // errSecondAddress means that the gateway reaches this coordinator under another address already.
 var errSecondAddress = errors.New("already linked under another address")
 
-// dialAll keeps dialling the configured coordinators and the learnt ones, and
-// no others. The caller holds g.mu.
-func (g *Gateway) dialAll(learnt []string) {
-	wanted := slices.Concat(g.config.Coordinators, learnt)
+// dialAll keeps dialling the coordinators that are known, and no others. The caller holds g.mu.
+func (g *Gateway) dialAll() {
+	wanted := g.pool.Addresses()
 	for address, stop := range g.dialers {
 		if !slices.Contains(wanted, address) {
 			stop()
@@ -51,41 +50,6 @@ func (g *Gateway) dialAll(learnt []string) {
 	}
 }
 
-// Learnt addresses are kept on disk, so that a gateway still finds its pool
-// after every coordinator in its configuration has been replaced. They are kept
-// twice, since the cache may be emptied and the settings may be read-only.
-func (g *Gateway) coordinatorsFiles() (paths []string) {
-	for _, dir := range []string{g.config.Dir, g.config.SettingsDir} {
-		if dir != "" {
-			paths = append(paths, filepath.Join(dir, "coordinators.v1"))
-		}
-	}
-	return paths
-}
-
-func readAddresses(path string) []string {
-	text, _ := os.ReadFile(path) // only a hint
-	return strings.Fields(string(text))
-}
-
-func (g *Gateway) rememberedCoordinators() (addresses []string) {
-	for _, path := range g.coordinatorsFiles() {
-		addresses = append(addresses, readAddresses(path)...)
-	}
-	return addresses
-}
-
-func (g *Gateway) rememberCoordinators(addresses []string) {
-	for _, path := range g.coordinatorsFiles() {
-		if slices.Equal(addresses, readAddresses(path)) {
-			continue
-		}
-		if err := atomicfile.Write(path, []byte(strings.Join(addresses, "\n")+"\n"), 0o600); err != nil {
-			g.log.Warn("cannot remember the coordinators' addresses", "error", err)
-		}
-	}
-}
-
 // whyNoLeader tells a gateway that is lost from a pool that is down, as far as it can.
 func (g *Gateway) whyNoLeader() string {
 	g.mu.Lock()
@@ -94,7 +58,15 @@ func (g *Gateway) whyNoLeader() string {
 		return "the gateway finds no leader, as it reaches none of the coordinators that it knows of: they are down or cut off, " +
 			"or were all replaced while it was away, and then its node.toml needs the new ones"
 	}
-	return "the pool has no leader: a majority of its coordinators is down or cut off"
+	why := []string{"the pool has no leader: a majority of its coordinators is down or cut off"}
+	for _, name := range slices.Sorted(maps.Keys(g.links)) {
+		if l := g.links[name]; l.leading && g.pool.Check(l.origin) != nil {
+			return fmt.Sprintf("the gateway refuses %s, since %v", name, peer.ErrOtherPool)
+		} else if l.why != "" {
+			why = append(why, name+" says: "+l.why)
+		}
+	}
+	return strings.Join(why, ". ")
 }
 
 // keepLink dials one address again and again until ctx ends.

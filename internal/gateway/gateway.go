@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +62,7 @@ type Gateway struct {
 	log     *slog.Logger
 	metrics *metrics
 	cache   *cache
+	pool    *peer.Directory
 	// upstream carries API requests and blobs. Links have connections of their own.
 	upstream *http.Transport
 	// toKeepers carries parcels.
@@ -111,6 +111,7 @@ func New(config Config) (*Gateway, error) {
 		jobs:            map[uint64]*job{},
 		listings:        map[contract.Hash]*listing{},
 	}
+	g.pool = peer.OpenDirectory(config.Coordinators, g.log, config.Dir, config.SettingsDir)
 	var err error
 	g.cache, err = openCache(filepath.Join(config.Dir, "blobs"), cmp.Or(config.CacheBytes, DefaultCacheBytes), g.fetchBlob)
 	if err != nil {
@@ -137,7 +138,7 @@ func (g *Gateway) Handler() http.Handler {
 // every session, so that agents move to another gateway at once.
 func (g *Gateway) Run(ctx context.Context) {
 	g.mu.Lock()
-	g.dialAll(g.rememberedCoordinators())
+	g.dialAll()
 	g.mu.Unlock()
 
 	g.heard.Store(int64(uptime()))
@@ -197,9 +198,7 @@ func (g *Gateway) Leader() (address string, ok bool) {
 }
 
 // Coordinators returns the addresses of all coordinators that the gateway knows of.
-func (g *Gateway) Coordinators() []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.config.Coordinators, g.rememberedCoordinators()))))
-}
+func (g *Gateway) Coordinators() []string { return g.pool.Addresses() }
 
 var processStart = time.Now()
 

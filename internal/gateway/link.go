@@ -11,6 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -37,6 +38,8 @@ type link struct {
 	// What the coordinator last said of itself. Guarded by Gateway.mu.
 	leading, takesParcels bool
 	term                  uint64
+	origin                peer.Origin
+	why                   string
 }
 
 func (l *link) silence() time.Duration { return uptime() - time.Duration(l.heard.Load()) }
@@ -106,24 +109,25 @@ func (g *Gateway) readLink(l *link) error {
 }
 
 func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
+	origin := peer.Origin{Founded: news.Founded, Adopted: news.Adopted}
 	// First, since an operator who sees the gateway work with the new coordinators may stop the old ones, and restart it.
-	if news.Leading && len(news.Coordinators) > 0 && !g.followsLaterTerm(news.Term) {
-		g.rememberCoordinators(news.Coordinators)
+	if !news.Leading || len(news.Coordinators) == 0 || g.followsLaterTerm(news) {
+		g.pool.HearFollower(news.Coordinators)
+	} else if err := g.pool.HearLeader(news.Coordinators, origin); err != nil {
+		g.log.Error("refusing a leader", "address", l.address, "error", err)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l.leading, l.takesParcels, l.term = news.Leading, news.TakesParcels, news.Term
+	l.leading, l.takesParcels, l.term, l.origin, l.why = news.Leading, news.TakesParcels, news.Term, origin, news.Why
 	g.chooseLeader()
-	// A follower's list may be old, so it counts only while there is no better one.
-	if len(news.Coordinators) > 0 && (g.leader == nil || g.leader.link == l) {
-		g.dialAll(news.Coordinators)
-	}
+	g.dialAll()
 }
 
-func (g *Gateway) followsLaterTerm(term uint64) bool {
+// followsLaterTerm compares only within one pool.
+func (g *Gateway) followsLaterTerm(news *wire.Leadership) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.leader != nil && g.leader.term > term
+	return g.leader != nil && g.leader.term > news.Term && g.leader.link.origin.Founded == news.Founded
 }
 
 // hearLeader acts on a frame, unless it is from a coordinator that the gateway does not follow.

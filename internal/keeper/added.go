@@ -42,6 +42,8 @@ type Roster struct {
 	Group objects.Group
 	// Disks is what the tasks of a leader with this roster have.
 	Disks []uint64
+	// Origin is set by a leader.
+	Origin peer.Origin
 }
 
 // Check refuses a task that would have a keeper count its majority among other disks than the leader does.
@@ -57,8 +59,10 @@ type AddedConfig struct {
 	Address string
 	// Coordinators are addresses. One that answers is enough: it tells of the others.
 	Coordinators []string
-	TLS          *tls.Config
-	Logger       *slog.Logger
+	// Dirs keep what it learns of them.
+	Dirs   []string
+	TLS    *tls.Config
+	Logger *slog.Logger
 }
 
 // An Added is a keeper that is no coordinator. It is safe for concurrent use.
@@ -67,17 +71,17 @@ type Added struct {
 	config AddedConfig
 	store  *objects.Store
 	client peer.Client
+	pool   *peer.Directory
 
 	mu sync.Mutex
-	// roster is the last that a leader has sent, at heard. known has the addresses in the last that anybody has.
+	// roster is the last that a leader has sent, at heard.
 	roster Roster
 	heard  time.Time
-	known  []string
 }
 
 // NewAdded returns a keeper that gets tasks once it is [Added.Run].
 func NewAdded(config AddedConfig) *Added {
-	a := &Added{config: config, client: peer.NewClient(config.TLS)}
+	a := &Added{config: config, client: peer.NewClient(config.TLS), pool: peer.OpenDirectory(config.Coordinators, config.Logger, config.Dirs...)}
 	a.store = objects.OpenRemote(func() objects.Group { return a.lastRoster().Group }, config.TLS, config.Logger)
 	return a
 }
@@ -100,11 +104,7 @@ func (a *Added) Run(ctx context.Context) {
 }
 
 // Coordinators returns the addresses of all that the keeper knows of.
-func (a *Added) Coordinators() []string {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.config.Coordinators, a.known))))
-}
+func (a *Added) Coordinators() []string { return a.pool.Addresses() }
 
 func (a *Added) greet(ctx context.Context, address string) error {
 	ctx, stop := context.WithTimeout(ctx, GreetingLife)
@@ -113,16 +113,20 @@ func (a *Added) greet(ctx context.Context, address string) error {
 	if err := a.client.Call(ctx, address+GreetingPath, Greeting{a.config.Address, runtime.GOMAXPROCS(0)}, &roster); err != nil {
 		return err
 	}
+	var addresses []string
+	for _, member := range roster.Group.Members {
+		addresses = append(addresses, member.Address)
+	}
+	if !roster.Group.Leading {
+		a.pool.HearFollower(addresses)
+		return nil
+	}
+	if err := a.pool.HearLeader(addresses, roster.Origin); err != nil {
+		return err
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if roster.Group.Leading {
-		a.roster, a.heard, a.known = roster, time.Now(), nil
-	}
-	for _, member := range roster.Group.Members {
-		if !slices.Contains(a.known, member.Address) {
-			a.known = append(a.known, member.Address)
-		}
-	}
+	a.roster, a.heard = roster, time.Now()
 	return nil
 }
 

@@ -45,7 +45,7 @@ type Config struct {
 // CoordinatorConfig is the part of a [Config] that only coordinators have.
 type CoordinatorConfig struct {
 	Listen            string        `toml:"listen"`
-	Founder           bool          `toml:"founder" comment:"Founders start a new pool if all their disks are empty. Others only ever join one."`
+	Founder           bool          `toml:"founder" comment:"Founders start the pool, once, if all disks are empty. Others only ever join it."`
 	OperatorTokenHash contract.Hash `toml:"operator_token_hash" comment:"The first operator's token in a new pool."`
 	// LogMiB is how much applied log it keeps, so that a short absence needs no snapshot. Zero is 128.
 	LogMiB int `toml:"log_mib,omitempty"`

@@ -41,6 +41,7 @@ func (s *server) startCoordinator() error {
 	if mib := s.config.Coordinator.LogMiB; mib > 0 {
 		member.Sizes = replica.SizesKeeping(mib << 20)
 	}
+	s.config.remember(&member, s.log)
 	if !s.config.Coordinator.Founder {
 		delete(member.Peers, member.Name)
 	}
@@ -72,10 +73,10 @@ func (c *Config) replica(logger *slog.Logger) replica.Config {
 }
 
 func isReady(status replica.Status) error {
-	if (status.Role == replica.Leader || status.Role == replica.Follower) && !status.Behind {
+	if (status.Role == replica.Leader || status.Role == replica.Follower) && !status.Behind && !status.Idle {
 		return nil
 	}
-	return fmt.Errorf("the coordinator is not ready: %s", cmp.Or(status.Why, string(status.Role)))
+	return fmt.Errorf("the coordinator is not ready: %s", cmp.Or(status.Why, "it leads, and has yet to apply its log"))
 }
 
 // coordinatorRoutes gives each path to the one role that needs it.
@@ -148,7 +149,11 @@ func Restore(config *Config, from string) error {
 	if config.Coordinator == nil {
 		return fmt.Errorf("%s is not set up as a coordinator", config.Name)
 	}
-	return backup.Restore(context.Background(), coordinator.Config{Replica: config.replica(nil), Bucket: config.Coordinator.Bucket}, from)
+	member := config.replica(nil)
+	if err := replica.BeginRestore(member); err != nil {
+		return err
+	}
+	return backup.Restore(context.Background(), coordinator.Config{Replica: member, Bucket: config.Coordinator.Bucket}, from)
 }
 
 // withTunnels lets clients reach the API either as a gateway's requests, or through a tunnel that it cannot read.

@@ -3,10 +3,8 @@ package node
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/gateway"
@@ -30,7 +28,7 @@ func (s *server) startGateway() error {
 	dir := filepath.Join(s.config.Data, "gateway")
 	g, err := gateway.New(gateway.Config{
 		Identity:     identity,
-		Coordinators: slices.Collect(maps.Values(s.config.Coordinators)),
+		Coordinators: s.config.addresses(),
 		Dir:          dir,
 		SettingsDir:  s.config.dir,
 		CacheBytes:   s.config.Gateway.CacheMiB << 20,

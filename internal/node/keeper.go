@@ -1,10 +1,8 @@
 package node
 
 import (
-	"maps"
 	"net/http"
 	"os"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/keeper"
 	"github.com/tidepool-compute/tidepool/internal/peer"
@@ -21,7 +19,7 @@ func (s *server) startKeeper() error {
 		return err
 	}
 	k := keeper.NewAdded(keeper.AddedConfig{
-		Address: s.config.Keeper.Address, Coordinators: slices.Collect(maps.Values(s.config.Coordinators)),
+		Address: s.config.Keeper.Address, Coordinators: s.config.addresses(), Dirs: []string{s.config.Data, s.config.dir},
 		TLS: identity.DialTLS(), Logger: s.log,
 	})
 	s.checks = append(s.checks, k.Ready)

@@ -176,7 +176,7 @@ func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 	if err := p.checkNew(coordinators, gateways); err != nil {
 		return err
 	}
-	bucket := p.bucket()
+	bucket, older := p.bucket(), slices.Concat(p.Coordinators, p.Gateways, p.Keepers)
 	p.Coordinators, p.Gateways = append(p.Coordinators, coordinators...), append(p.Gateways, gateways...)
 
 	configs := map[string]*Config{}
@@ -188,6 +188,11 @@ func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 	}
 	if err := p.saveCredentials(coordinators, gateways, nil); err != nil {
 		return err
+	}
+	if len(coordinators) > 0 {
+		if err := p.tellOfAdded(older); err != nil {
+			return err
+		}
 	}
 	return p.save(configs)
 }
@@ -236,13 +241,18 @@ func (p *Plan) checkNew(coordinators, gateways []Host) error {
 // configOf adds the host's settings to configs, unless it has another role already.
 func (p *Plan) configOf(host Host, configs map[string]*Config) *Config {
 	if configs[host.Name] == nil {
-		addresses := map[string]string{}
-		for _, coordinator := range p.Coordinators {
-			addresses[coordinator.Name] = coordinator.Address
-		}
-		configs[host.Name] = &Config{Format: fileFormat, Name: host.Name, Data: cmp.Or(host.Data, DefaultData), Monitor: host.monitor(), Coordinators: addresses}
+		configs[host.Name] = &Config{Format: fileFormat, Name: host.Name, Data: cmp.Or(host.Data, DefaultData), Monitor: host.monitor(), Coordinators: p.addresses()}
 	}
 	return configs[host.Name]
+}
+
+// addresses returns the coordinators', by name.
+func (p *Plan) addresses() map[string]string {
+	addresses := map[string]string{}
+	for _, coordinator := range p.Coordinators {
+		addresses[coordinator.Name] = coordinator.Address
+	}
+	return addresses
 }
 
 func (p *Plan) saveCredentials(coordinators, gateways, keepers []Host) (err error) {

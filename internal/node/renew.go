@@ -79,6 +79,11 @@ func renewalHandler(c *coordinator.Coordinator, authority *pki.Authority) http.H
 			http.Error(w, "the pool's keys have been replaced: copy this host's folder again", http.StatusForbidden)
 			return
 		}
+		// The asker may not know the leader, and cannot learn of it otherwise while its certificate has expired.
+		if status := c.Replica().Status(); notLeading != nil && status.Leader != "" && status.Leader != status.Name {
+			http.Redirect(w, r, "https://"+status.LeaderAddress+renewPath, http.StatusTemporaryRedirect)
+			return
+		}
 		if notLeading != nil {
 			http.Error(w, notLeading.Error(), http.StatusServiceUnavailable)
 			return
@@ -137,7 +142,7 @@ func (r renewer) ask(ctx context.Context, address string) (*x509.Certificate, er
 	if err != nil {
 		return nil, err
 	}
-	response, err := (&http.Transport{TLSClientConfig: r.identity.DialTLS(), DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: r.identity.DialTLS(), DisableKeepAlives: true}}).Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func (s *Store) ReadParts(ctx context.Context, parts []Part) [][]byte {
 		}
 		var theirs [][]byte
 		asking, stop := context.WithTimeout(ctx, transferPatience)
-		err := s.client.Call(asking, other.Address+PathPrefix+partsName, lacking, &theirs)
+		err := s.client.To(other.Name).Call(asking, other.Address+PathPrefix+partsName, lacking, &theirs)
 		stop()
 		if err == nil && len(theirs) == len(places) {
 			for i, place := range places {

@@ -120,7 +120,7 @@ type remote struct {
 	client peer.Client
 }
 
-func (s *Store) remote(member Member) remote { return remote{member, s.client} }
+func (s *Store) remote(member Member) remote { return remote{member, s.client.To(member.Name)} }
 
 // peers returns the other coordinators, those that are known to answer first. They take turns at being the very first.
 func (s *Store) peers() (peers []remote) {

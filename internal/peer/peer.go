@@ -17,6 +17,14 @@ import (
 type Client struct {
 	*http.Client
 	scheme string
+	name   string // of the server that must answer, if any
+}
+
+// To returns a client that takes answers only from the server with that name. Otherwise one that has
+// come to have another's address would be counted twice, as two copies of an object or two words on a value.
+func (c Client) To(name string) Client {
+	c.name = name
+	return c
 }
 
 // NewClient dials in the clear without a configuration. It speaks HTTP/1.1, since one HTTP/2 connection would carry all bytes on one core.
@@ -30,7 +38,7 @@ func NewClient(config *tls.Config) Client {
 	return Client{&http.Client{Transport: &http.Transport{
 		TLSClientConfig: config, DialContext: (&net.Dialer{Timeout: dialPatience}).DialContext, TLSHandshakeTimeout: dialPatience,
 		MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute / 2, WriteBufferSize: bufferBytes, DisableCompression: true,
-	}}, scheme}
+	}}, scheme, ""}
 }
 
 // A Refusal is an answer with another status than 200.
@@ -53,6 +61,11 @@ func (c Client) Send(ctx context.Context, method, target string, body []byte, re
 		return err
 	}
 	defer response.Body.Close()
+	if c.name != "" && response.TLS != nil {
+		if answered := response.TLS.PeerCertificates[0].Subject.CommonName; answered != c.name {
+			return fmt.Errorf("%s answers at the address of %s", answered, c.name)
+		}
+	}
 	if response.StatusCode != http.StatusOK {
 		const maxReasonBytes = 500
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes))

@@ -14,8 +14,10 @@ func (n *Node) boot() error {
 	if n.cfg.restoring() {
 		return fmt.Errorf("a restore into %s did not finish: run the restore again, or empty the folder", n.cfg.Dir)
 	}
-	for _, name := range slices.Sorted(maps.Keys(n.cfg.Peers)) {
-		n.meet(name, n.cfg.Peers[name])
+	for _, known := range []map[string]string{n.cfg.Peers, n.cfg.Others} {
+		for _, name := range slices.Sorted(maps.Keys(known)) {
+			n.meet(name, known[name])
+		}
 	}
 	// Until it is known to be sound, no file may be taken for unused.
 	n.condemned = errors.New("starting")

@@ -21,7 +21,13 @@ type Config struct {
 	// Peers maps names to addresses. If it includes Name, and all of them are
 	// empty, they found a group. Otherwise it only says whom to ask first.
 	Peers map[string]string
-	Dir   string
+	// Others are coordinators that may have joined since. They are asked too, and no group is founded unless they are up and empty.
+	Others map[string]string
+	// Founded, if not empty, says how the coordinator knows that its group exists. It then founds none.
+	Founded string
+	// OnMembers, if set, gets the members' addresses by name once the group has committed anything, and after each change. It may block.
+	OnMembers func(map[string]string)
+	Dir       string
 	// Version is the newest of the machine's rules that this program supports. The default is FirstVersion.
 	Version uint32
 	// FS holds Dir. The default is the real file system.

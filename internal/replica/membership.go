@@ -22,6 +22,9 @@ func (n *Node) AddMember(name, address string, done func(error)) {
 		if err := checkSeat(name, address); err != nil {
 			return nil, err
 		}
+		if err := n.checkAddress(r, name, address); err != nil {
+			return nil, err
+		}
 		switch i := r.find(name); {
 		case i < 0:
 			return new(r.withSeat(Seat{Name: name, Address: address})), nil
@@ -30,6 +33,33 @@ func (n *Node) AddMember(name, address string, done func(error)) {
 		}
 		return nil, nil
 	})
+}
+
+// checkAddress goes by what running coordinators say of themselves. One that is down may pass its address on.
+func (n *Node) checkAddress(r Roster, name, address string) error {
+	switch own := n.announced(name); {
+	case own == address:
+		return nil
+	case own != "":
+		return fmt.Errorf("%s is running, and its settings give its address as %s, not %s", name, own, address)
+	}
+	for _, s := range r.Seats {
+		if n.announced(s.Name) == address {
+			return fmt.Errorf("%s is the address of %s, which is running", address, s.Name)
+		}
+	}
+	return nil
+}
+
+// announced returns the address that a coordinator gives as its own, or "" unless it is present.
+func (n *Node) announced(name string) string {
+	if name == n.cfg.Name {
+		return n.cfg.Address
+	}
+	if p := n.peerNamed(name); n.present(p) {
+		return p.hello.Address
+	}
+	return ""
 }
 
 // RemoveMember takes a coordinator's seat away, unless the rest could not go on.
@@ -115,7 +145,7 @@ func (n *Node) nextRoster() *Roster {
 	return nil
 }
 
-// refill brings the disk that a coordinator has now into its seat: first as a
+// refill brings the address and the disk that a coordinator has now into its seat: the disk first as a
 // learner, and then in one joint change, in place of the old voter.
 func (n *Node) refill(r Roster, i int, p *peer) *Roster {
 	seat := r.Seats[i]
@@ -129,8 +159,11 @@ func (n *Node) refill(r Roster, i int, p *peer) *Roster {
 			has = p.stamp.ID
 		}
 	}
-	switch {
+	switch address := n.announced(seat.Name); {
 	case has == 0:
+	case address != seat.Address:
+		n.cfg.Logger.Info("a coordinator has a new address", "coordinator", seat.Name, "address", address)
+		return new(r.edited(i, func(s *Seat) { s.Address = address }))
 	case seat.Learner != 0 && seat.Learner != has:
 		return new(r.edited(i, func(s *Seat) { s.Learner = 0 }))
 	case !seat.holds(has) && has == p.hello.Joining:

@@ -35,6 +35,9 @@ const (
 
 // A Hello is what members tell each other ten times a second, beside Raft.
 type Hello struct {
+	// To is the name that it is meant for. Another may have come to have that one's address.
+	To string `json:"to,omitempty"`
+	// Address is the sender's. The leader puts it in the roster, which all else goes by.
 	Address  string   `json:"address"`
 	Standing Standing `json:"standing"`
 	// Joining is the id under which a member that is not fit asks to be admitted.
@@ -60,6 +63,8 @@ type Hello struct {
 	Fingerprints []Fingerprint `json:"fingerprints,omitempty"`
 	// Differences is as in [Member].
 	Differences int `json:"differences,omitempty"`
+	// Witness says that the sender has applied entries that a later leader lacked.
+	Witness bool `json:"witness,omitempty"`
 }
 
 // Bulk reports whether the message belongs to the stream of entries, behind

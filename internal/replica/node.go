@@ -75,7 +75,8 @@ type Node struct {
 	peers      []*peer // by name
 	marks      []Mark
 	marksDirty bool
-	newest     Roster // the newest heard of, which may be ahead of applied.Roster
+	newest     Roster       // the newest heard of, which may be ahead of applied.Roster
+	told       wal.Position // of the roster that Config.OnMembers last got
 
 	// Raft, which runs only while the disk is fit.
 	raft         *raft.RawNode
@@ -145,6 +146,7 @@ func (n *Node) Tick() {
 		}
 		n.now++
 		n.recover()
+		n.tellMembers()
 		if n.now%helloTicks == 0 {
 			n.greetAll()
 			n.saveHints()

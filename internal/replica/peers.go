@@ -79,6 +79,19 @@ func (n *Node) learnRoster(r Roster) {
 	n.marks = slices.DeleteFunc(n.marks, func(m Mark) bool { return !r.holds(m.ID) })
 }
 
+// tellMembers waits for a commit, since a group without one may yet prove stillborn, and be founded again.
+func (n *Node) tellMembers() {
+	if n.cfg.OnMembers == nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.told == n.newest.At {
+		return
+	}
+	n.told = n.newest.At
+	members := map[string]string{}
+	for _, s := range n.newest.Seats {
+		members[s.Name] = s.Address
+	}
+	n.addChore(func() error { n.cfg.OnMembers(members); return nil })
+}
+
 func (n *Node) stamp() Stamp {
 	return Stamp{Mark{n.durable.ID, n.durable.Boots, n.nonce, n.durable.Writes}, n.writesAtBoot}
 }
@@ -101,8 +114,8 @@ func (n *Node) greet(p *peer) {
 		return
 	}
 	m := n.envelope()
-	m.Hello = &Hello{Address: n.cfg.Address, Standing: n.standing(), Leads: n.leads(), Roster: n.newest, Echo: p.stamp.Nonce}
-	m.Hello.Founding = n.wouldFound()
+	m.Hello = &Hello{To: p.name, Address: n.cfg.Address, Standing: n.standing(), Leads: n.leads(), Roster: n.newest, Echo: p.stamp.Nonce}
+	m.Hello.Founding, m.Hello.Witness = n.wouldFound(), n.witness()
 	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
 	if seen := n.markOf(p.stamp.ID); seen != nil {
@@ -111,11 +124,44 @@ func (n *Node) greet(p *peer) {
 	if n.mayJoin(p.group) {
 		m.Hello.Joining = n.wantedID()
 	}
-	n.env.Send(p.address, m)
+	for _, address := range n.addressesOf(p) {
+		n.env.Send(address, m)
+	}
+}
+
+// addressesOf seeks a silent peer wherever it is said to be, since the settings or the roster may be out of date.
+func (n *Node) addressesOf(p *peer) []string {
+	addresses := []string{p.address}
+	if n.heardLately(p) {
+		return addresses
+	}
+	said := []string{n.cfg.Peers[p.name]}
+	if i := n.newest.find(p.name); i >= 0 {
+		said = append(said, n.newest.Seats[i].Address)
+	}
+	for _, address := range said {
+		if address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// namesake finds a hello from a second process with a peer's name, such as a replaced host that boots again.
+// The one that is being heard keeps the name, unless only the other has a seat.
+func (n *Node) namesake(p *peer, m Message) bool {
+	seated := m.Hello.Standing == Fit && n.newest.holds(m.Stamp.ID) && !n.newest.holds(p.stamp.ID)
+	return n.heardLately(p) && m.Hello.Address != p.hello.Address && m.Stamp.Nonce != p.stamp.Nonce && !seated
 }
 
 func (n *Node) stepHello(m Message) {
+	if m.Hello.To != "" && m.Hello.To != n.cfg.Name {
+		return
+	}
 	p := n.meet(m.From, m.Hello.Address)
+	if n.namesake(p, m) {
+		return
+	}
 	news := m.Stamp.Nonce != p.stamp.Nonce || m.Group != p.group
 	resigned := p.hello.Leads && !m.Hello.Leads
 	p.address, p.group, p.stamp, p.hello, p.heardAt = m.Hello.Address, m.Group, m.Stamp, *m.Hello, n.now

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"io"
 	"log"
 
@@ -69,7 +68,7 @@ func (n *Node) heed(from string, m *pb.Message) bool {
 		n.pledge()
 	case pb.MsgApp:
 		if n.contradicts(m) {
-			n.fail(fmt.Errorf("leader %s has lost entries that %s has applied: a majority of disks went back in time", from, n.cfg.Dir))
+			n.condemn(errWitness)
 			return false
 		}
 		return n.hearLeader(m.GetTerm())

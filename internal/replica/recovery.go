@@ -16,6 +16,9 @@ var (
 	errOld      = errors.New("its disk is older than a peer remembers")
 	errReplaced = errors.New("the group has removed or replaced it")
 	errStranded = errors.New("the group was founded without it")
+	// A witness keeps its disk, and stays up to say so. Only an operator can choose between the two histories.
+	errWitness = errors.New("it holds confirmed writes that the others have lost, since most disks went back in time: " +
+		"restore the pool from its data folder, or accept the loss by emptying that folder")
 )
 
 // A founded group starts as if from a snapshot, so every later member gets one.
@@ -56,8 +59,10 @@ func (n *Node) foundOld(witness string) {
 	n.condemn(fmt.Errorf("%w (%s)", errOld, witness))
 }
 
+func (n *Node) witness() bool { return errors.Is(n.condemned, errWitness) }
+
 func (n *Node) wantedID() uint64 {
-	if n.differences >= maxDifferences {
+	if n.differences >= maxDifferences || n.witness() {
 		return 0
 	}
 	switch n.standing() {
@@ -173,13 +178,14 @@ func (n *Node) movedTogether() bool {
 
 // wouldFound names the group of the founders' present disks if all of them are blank, and is otherwise 0.
 func (n *Node) wouldFound() uint64 {
-	if _, founder := n.cfg.Peers[n.cfg.Name]; !founder || n.standing() != Blank {
+	if _, founder := n.cfg.Peers[n.cfg.Name]; !founder || n.cfg.Founded != "" || n.standing() != Blank {
 		return 0
 	}
 	group := n.state.ID
 	for _, p := range n.peers {
 		_, founder := n.cfg.Peers[p.name]
-		if p.group != 0 || founder && !n.fellow(p, Blank) {
+		_, expected := n.cfg.Others[p.name]
+		if p.group != 0 || (founder || expected) && !n.fellow(p, Blank) {
 			return 0
 		}
 		if founder {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func copyOf(t *testing.T, m *member) (restore func()) {
@@ -71,6 +73,37 @@ func TestOldMajorityWaits(t *testing.T) {
 	g.start(g.members...)
 	g.says(g.members[0], "older than a peer remembers (c3)")
 	g.says(g.members[1], "older than a peer remembers (c3)")
+}
+
+// A's and B's disks hold a write. B's goes back in a way that no file shows, and B and C go on without it.
+func TestAWitnessOfLostWritesStaysAndSaysSo(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, func() vfs.FS { return vfs.NewCrashableMem() })
+	a, b, c := g.members[0], g.members[1], g.members[2]
+	g.start(a, b, c)
+	g.converge()
+	g.stop(a, b, c)
+	earlier := b.cfg.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	g.start(a, b)
+	g.write(3, 100)
+	g.converge()
+	g.eventually("A has stored that they are committed", func() (stored bool) {
+		n := a.host().node
+		n.locked(func() { stored = n.durable.Commit == n.lastIndex })
+		return stored
+	})
+	g.stop(a, b)
+	b.cfg.FS = earlier
+	for range 3 { // so that their terms pass A's
+		g.start(b, c)
+		g.write(3, 100)
+		g.stop(b, c)
+	}
+	g.start(a, c)
+	g.says(a, "restore the pool from its data folder")
+	g.eventually("C knows", func() bool { return strings.HasPrefix(c.host().Status().Lost, "c1") })
+	g.says(c, "c1 holds writes that the others have lost")
+	g.stop(a)
 }
 
 // damage flips a byte early in each file that matches.

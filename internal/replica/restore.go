@@ -82,33 +82,61 @@ func entriesAfter(log *wal.Log, index uint64) ([][]byte, error) {
 	return data, err
 }
 
-func (c Config) restore(backup io.Reader, entries [][]byte) error {
-	chunks, at, err := openStream(backup)
+// BeginRestore marks an empty folder, so that no coordinator starts on it until a restore has succeeded.
+// Call it before anything that may fail, such as opening the backup. [Restore] and [Salvage] do so too.
+func BeginRestore(cfg Config) error {
+	cfg, err := cfg.withDefaults()
 	if err != nil {
-		return fmt.Errorf("cannot read the backup: %w", err)
+		return err
 	}
+	lock, err := cfg.beginRestore()
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
+func (c Config) beginRestore() (lock io.Closer, err error) {
 	if stores, _ := c.storeNumbers(); len(stores) > 0 && !c.restoring() {
+		return nil, c.errNotEmpty()
+	}
+	if lock, err = c.lockDir(); err != nil {
+		return nil, err
+	}
+	if c.restoring() {
+		err = c.clearUnfinishedRestore()
+	} else if err = c.checkBlank(); err == nil {
+		err = c.markRestoring()
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func (c Config) checkBlank() error {
+	_, found, err := c.openLog()
+	if s, _, _ := decodeState(found.State); s.Group != 0 || found.Damage != nil {
 		return c.errNotEmpty()
 	}
-	lock, err := c.lockDir()
+	return err
+}
+
+func (c Config) restore(backup io.Reader, entries [][]byte) error {
+	lock, err := c.beginRestore()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := c.clearUnfinishedRestore(); err != nil {
-		return err
+	chunks, at, err := openStream(backup)
+	if err != nil {
+		return fmt.Errorf("cannot read the backup: %w", err)
 	}
-	log, found, err := c.openLog()
+	log, _, err := c.openLog()
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	if s, _, _ := decodeState(found.State); s.Group != 0 || found.Damage != nil {
-		return c.errNotEmpty()
-	}
-	if err := c.markRestoring(); err != nil {
-		return err
-	}
 
 	random := newRand()
 	at.Applied.Term = max(at.Applied.Term, at.KnownIn) + 1
@@ -151,18 +179,13 @@ func (c Config) unmarkRestoring() error {
 	return errors.Join(c.FS.Remove(c.FS.PathJoin(c.Dir, restoringFile)), wal.SyncDir(c.FS, c.Dir))
 }
 
+// clearUnfinishedRestore leaves the mark: without it the folder would pass for that of a new pool.
 func (c Config) clearUnfinishedRestore() error {
-	if !c.restoring() {
-		return nil
-	}
 	stores, err := c.storeNumbers()
 	for _, number := range stores {
 		err = errors.Join(err, c.FS.RemoveAll(c.storeDir(number)))
 	}
-	if err := errors.Join(err, c.FS.RemoveAll(c.logDir()), wal.SyncDir(c.FS, c.Dir)); err != nil {
-		return err
-	}
-	return c.unmarkRestoring()
+	return errors.Join(err, c.FS.RemoveAll(c.logDir()), wal.SyncDir(c.FS, c.Dir))
 }
 
 func (c Config) errNotEmpty() error {

@@ -33,6 +33,10 @@ func TestARestoreThatWasKilledAtAnyPointCanBeRunAgain(t *testing.T) {
 		return nil
 	}))))
 
+	if m.cfg.FS = vfs.NewMem(); Restore(m.cfg, bytes.NewReader(backup.Bytes()[:backup.Len()-1]), nil) == nil || !m.cfg.restoring() {
+		t.Error("a restore that failed has left no mark")
+	}
+
 	// After its last writes the restore is whole, and a second must not undo it.
 	for i, left := range killed {
 		if i == len(killed)/2 {

@@ -49,6 +49,10 @@ type Status struct {
 	Applied       uint64   `json:"applied"`
 	// Behind says that it has yet to catch up with its leader, and so is of no use to a majority.
 	Behind bool `json:"behind,omitempty"`
+	// Idle says that its role is of no use yet: it leads, but does not serve, or its group is held back by a restore.
+	Idle bool `json:"idle,omitempty"`
+	// Lost says which member holds confirmed writes that the group lacks, if one does.
+	Lost string `json:"lost,omitempty"`
 	// Why says in words what the member waits for, if anything.
 	Why string `json:"why,omitempty"`
 }
@@ -75,9 +79,7 @@ func (n *Node) Status() Status {
 		s.Why = n.stopped.Error()
 	case n.leads():
 		s.Role, s.Leader, s.LeaderAddress = Leader, n.cfg.Name, n.cfg.Address
-		if n.applied.Roster.Restored {
-			s.Why = "it was restored from a backup, and waits for most coordinators to catch up" + n.aboutPeers()
-		}
+		s.Idle = !n.office.serving
 	case n.raft == nil:
 		s.Why = n.whyOutside(leader)
 	case leader == nil:
@@ -88,6 +90,14 @@ func (n *Node) Status() Status {
 		s.Role, s.Why = Follower, "it is catching up with "+leader.name
 	default:
 		s.Role = Follower
+	}
+	if (s.Role == Leader || s.Role == Follower) && n.applied.Roster.Restored {
+		s.Idle, s.Why = true, "it was restored from a backup, and waits for most coordinators to catch up"+n.aboutPeers()
+	}
+	for _, p := range n.peers {
+		if n.fellow(p, Unfit) && p.hello.Witness {
+			s.Lost = p.name + " says that " + errWitness.Error()
+		}
 	}
 	if s.Role == Learner && n.snapshot.refusesUntil != 0 {
 		s.Why = errNoRoom.Error() + ", and it tries again every few seconds"
@@ -120,13 +130,16 @@ func (n *Node) whyOutside(leader *peer) string {
 		why = n.condemned.Error()
 	}
 	switch {
-	case n.differences >= maxDifferences:
+	case n.differences >= maxDifferences, n.witness():
 		return why
 	case leader != nil && leader.hello.Roster.find(n.cfg.Name) < 0:
 		return why + "; it is no member of the pool until an operator adds it"
 	case leader != nil:
 		return why + "; it waits for " + leader.name + " to admit it"
-	case n.condemned == nil && !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.group != 0 }):
+	case n.condemned != nil || slices.ContainsFunc(n.peers, func(p *peer) bool { return p.group != 0 }):
+	case n.cfg.Founded != "":
+		return why + "; it waits for the pool's other coordinators, or for a restore" + n.aboutPeers() + ". It founds no new pool, since " + n.cfg.Founded
+	default:
 		return why + "; it founds a pool only once every coordinator is here and empty" + n.aboutPeers()
 	}
 	return why + "; it waits for a majority of the other coordinators to elect a leader" + n.aboutPeers()
@@ -144,6 +157,8 @@ func (n *Node) aboutPeers() string {
 			notes = append(notes, p.name+" is silent")
 		case !n.present(p):
 			notes = append(notes, p.name+" does not hear it")
+		case p.hello.Witness:
+			notes = append(notes, p.name+" holds writes that the others have lost")
 		case p.hello.Standing != Fit:
 			notes = append(notes, p.name+" "+standingWords[p.hello.Standing])
 		case p.group != n.state.Group && n.state.Group != 0:

@@ -128,6 +128,9 @@ func (m *member) start() {
 
 func (p *process) keepTime() {
 	p.node.Tick()
+	if lost := p.node.Status().Lost; lost != "" {
+		p.s.violate("promise 1: %s", lost)
+	}
 	p.app.tick()
 	p.after(p.tick, p.keepTime)
 }

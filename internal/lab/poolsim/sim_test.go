@@ -161,7 +161,7 @@ func TestUnseenRollbackStopsThePool(t *testing.T) {
 			s.runFor(time.Millisecond)
 		}
 	})
-	if violation == nil || !strings.Contains(violation.What, "has lost entries") {
+	if violation == nil || !strings.Contains(violation.What, "writes that the others have lost") {
 		t.Errorf("got %v", violation)
 	}
 }

@@ -284,6 +284,9 @@ func (l *Ledger) found(found *schema.Found) error {
 		return err
 	}
 	l.pool.Rules = max(found.Rules, 1)
+	if l.RulesVersion() >= 4 {
+		l.pool.FirstEpoch = l.pool.Epoch
+	}
 	return l.putAccount(found.Operator)
 }
 

@@ -185,6 +185,8 @@ type Pool struct {
 	Rules uint32 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
 	// Raised by a restore, so that older receipts are not taken for a rollback.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The first epoch, if the pool was founded under version 4 or later. While it lasts, nobody has answered for anything before it.
+	FirstEpoch uint64 `protobuf:"varint,60,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// Encrypts tickets and picks spot checks.
 	Secret []byte `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	// Why the pool has stopped, if it has.
@@ -256,6 +258,13 @@ func (x *Pool) GetRules() uint32 {
 func (x *Pool) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Pool) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
 	}
 	return 0
 }
@@ -3133,10 +3142,12 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x0ftidepool.schema\"\xd1\x04\n" +
+	"\frecord.proto\x12\x0ftidepool.schema\"\xf2\x04\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vfirst_epoch\x18< \x01(\x04R\n" +
+	"firstEpoch\x12\x16\n" +
 	"\x06secret\x18\x03 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06halted\x18\x04 \x01(\tR\x06halted\x12!\n" +
 	"\fheartbeat_ms\x18\x06 \x01(\rR\vheartbeatMs\x12\x18\n" +

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -77,6 +78,18 @@ func (l *Log) identity(segmentPath string) (uint64, error) {
 	}
 	inode, _ := inodeOf(info)
 	return mix(l.stamp, inode), nil
+}
+
+// putBack finds a segment that was written over in its own inode, as by rsync --inplace, which skips the format
+// file. A write sets a file's two times alike. A tool that puts the old modification time back cannot set the other.
+func (l *Log) putBack(segmentPath string) (bool, error) {
+	const slack = time.Second / 10 // for file systems that read the clock twice
+	info, err := l.fs.Stat(segmentPath)
+	if err != nil {
+		return false, err
+	}
+	_, changed := inodeOf(info)
+	return int64(changed) > info.ModTime().Add(slack).UnixNano(), nil
 }
 
 func mix(words ...uint64) uint64 {

@@ -97,7 +97,14 @@ func (l *Log) replay(numbers []uint64) (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
-	return Found{State: end.state, Copied: identity != newest.Identity}, l.makeDurable(path, end)
+	putBack, err := l.putBack(path)
+	if err != nil {
+		return Found{}, err
+	}
+	if putBack {
+		end.unproven = nil // writing it again would wipe out the sign, before the doubt is stored
+	}
+	return Found{State: end.state, Copied: putBack || identity != newest.Identity}, l.makeDurable(path, end)
 }
 
 // A tail is how a segment ends.

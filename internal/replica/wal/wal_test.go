@@ -208,6 +208,14 @@ func TestCopiesAreNoticed(t *testing.T) {
 			keepingTime(filepath.Join(dir, formatName), filepath.Join(dir, formatName))
 			return dir
 		}, true},
+		"only the changed file written over": {func(dir string) string {
+			time.Sleep(200 * time.Millisecond)
+			keepingTime(filepath.Join(dir, "000000000003.log"), filepath.Join(dir, "000000000003.log"))
+			if _, _, err := Open(vfs.Default, dir, small); err != nil { // a start that is killed must leave the sign
+				t.Fatal(err)
+			}
+			return dir
+		}, true},
 		"only the changed file replaced": {func(dir string) string {
 			keepingTime(filepath.Join(dir, "000000000003.log"), filepath.Join(dir, "part"))
 			return dir

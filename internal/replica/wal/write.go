@@ -44,6 +44,10 @@ func (l *Log) sync() error {
 	if err := l.file.SyncData(); err != nil {
 		return err
 	}
+	return l.proveSynced()
+}
+
+func (l *Log) proveSynced() error {
 	l.out.synced = l.out.offset
 	l.out.add(kindSynced)
 	return l.write()
@@ -127,13 +131,17 @@ func (l *Log) create(h header, state []byte) (err error) {
 	l.out.add(kindHeader, h.encode())
 	l.out.salt = h.salt()
 	l.out.add(kindState, state)
-	if err := errors.Join(l.sync(), l.Close()); err != nil {
+	if err := errors.Join(l.write(), l.file.SyncData(), l.Close()); err != nil {
 		return err
 	}
 	if err := l.fs.Rename(temporary, l.path(h.Number)); err != nil {
 		return err
 	}
 	if l.file, err = l.fs.OpenReadWrite(l.path(h.Number), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	// Only now, since the renaming has set the file's times apart, as if it had been put back.
+	if err := l.proveSynced(); err != nil {
 		return err
 	}
 	return SyncDir(l.fs, l.dir)

@@ -1,0 +1,146 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/node"
+)
+
+func (p *pool) check(err error) {
+	p.t.Helper()
+	if err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+// grow adds running coordinators.
+func (p *pool) grow(names ...string) {
+	added := must(launch.LoopbackHosts(names...))
+	p.check(p.Add(added, nil))
+	p.start(names...)
+	for _, host := range added {
+		seat := client.NewCoordinator{Name: host.Name, Address: host.Address}
+		must(p.operator(0).AddCoordinator(p.t.Context(), seat))
+		p.awaitReady(host.Name)
+		must(p.operator(0).AddCoordinator(p.t.Context(), seat)) // this waits for the change that is under way
+		must(p.operator(0).Diagnose(p.t.Context()))             // and this for all to have heard of it
+	}
+}
+
+// says waits until a node is not ready, for a reason with those words.
+func (p *pool) says(name, words string) {
+	p.t.Helper()
+	p.eventually(name+" says "+words, func() bool {
+		_, why := call(nil, "GET http://"+p.config(name).Monitor+node.ReadyPath)
+		return strings.Contains(why, words)
+	})
+}
+
+// Either file is enough: the first on the host itself, and the second on one that is set up afresh from the operator's copy.
+func TestTheEmptiedFounderOfAGrownPoolWaitsAndRejoins(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"added.toml", "members.toml"} {
+		t.Run("without "+lost, func(t *testing.T) {
+			p := newPool(t, 1, "c1", "g1")
+			p.start("c1", "g1")
+			p.awaitReady("c1", "g1")
+			p.grow("c2", "c3")
+			must(p.operator(0).AddAccount(t.Context(), client.NewAccount{Name: "hydrology"}))
+			p.stop("c1", "c2", "c3")
+			p.check(errors.Join(os.RemoveAll(p.config("c1").Data), os.RemoveAll(filepath.Join(p.Folder("c1"), lost))))
+			p.start("c1")
+			if time.Sleep(1500 * time.Millisecond); p.isReady("c1") {
+				t.Fatal("it founded a second pool")
+			}
+			p.start("c2", "c3")
+			p.awaitReady("c1", "g1")
+			if accounts := must(p.operator(0).Accounts(t.Context())).Accounts; len(accounts) != 2 {
+				t.Errorf("the accounts are %v", accounts)
+			}
+		})
+	}
+}
+
+func TestTheDamagedFounderOfAGrownPoolRejoins(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	p.grow("c2", "c3")
+	p.stop("c1")
+	p.check(errors.Join(os.RemoveAll(filepath.Join(p.config("c1").Data, "log")), os.RemoveAll(filepath.Join(p.Folder("c1"), "added.toml"))))
+	p.start("c1")
+	p.awaitReady("c1")
+}
+
+func TestACoordinatorThatWasAddedBeforeTheFirstStartStopsNothing(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.check(p.Add(must(launch.LoopbackHosts("c2")), nil))
+	p.start("c1", "c2", "g1")
+	p.awaitReady("c1", "g1")
+}
+
+func TestGatewaysAndKeepersRefuseASecondPoolUntilItIsRestored(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.check(p.AddKeepers(must(launch.LoopbackHosts("k1"))))
+	p.start("c1", "g1", "k1")
+	p.awaitReady("c1", "g1", "k1")
+	p.stop("c1", "g1", "k1")
+	survivor := filepath.Join(p.dir, "survivor")
+	p.check(errors.Join(os.Rename(p.config("c1").Data, survivor), os.RemoveAll(filepath.Join(p.Folder("c1"), "members.toml"))))
+	time.Sleep(time.Second) // so that the two are not founded at the same date
+
+	p.start("c1", "g1", "k1")
+	p.awaitReady("c1")
+	p.eventually("the gateway gives its reason", func() bool {
+		return strings.Contains(must(p.operator(0).Diagnose(t.Context())).Findings[0].Message, "second, empty pool")
+	})
+	if p.isReady("g1") || p.isReady("k1") {
+		t.Error("the second pool is served")
+	}
+
+	p.stop("c1")
+	p.check(os.RemoveAll(p.config("c1").Data))
+	p.check(node.Restore(p.config("c1"), survivor))
+	p.start("c1")
+	p.awaitReady("c1", "g1", "k1")
+}
+
+func TestNoCoordinatorStartsAfterAFailedRestore(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	junk := filepath.Join(p.dir, "junk")
+	p.check(os.WriteFile(junk, []byte("no backup"), 0o600))
+	for _, from := range []string{junk, filepath.Join(p.dir, "missing"), p.dir} {
+		p.check(os.RemoveAll(p.config("c1").Data))
+		if node.Restore(p.config("c1"), from) == nil {
+			t.Fatalf("%s was restored", from)
+		}
+		if _, err := os.Stat(filepath.Join(p.config("c1").Data, "RESTORING")); err != nil {
+			t.Errorf("after %s: %v", from, err)
+		}
+	}
+}
+
+func TestEmptiedFoundersWaitForARestoreOnAnAddedCoordinator(t *testing.T) {
+	p := newPool(t, 2, "c1", "c2", "g1")
+	p.start("c1", "c2", "g1")
+	p.awaitReady("c1", "c2", "g1")
+	p.grow("c3")
+	p.stop("c1", "c2", "c3")
+	survivor := filepath.Join(p.dir, "survivor")
+	p.check(errors.Join(os.Rename(p.config("c3").Data, survivor), os.RemoveAll(p.config("c1").Data), os.RemoveAll(p.config("c2").Data)))
+	p.check(node.Restore(p.config("c3"), survivor))
+	p.start("c1", "c2")
+	p.says("c1", "It founds no new pool")
+	p.stop("c1", "c2")
+	p.start("c3")
+	p.says("c3", "restored from a backup")
+	p.start("c1", "c2")
+	p.awaitReady("c1", "c2", "c3", "g1")
+}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+
+	"github.com/tidepool-compute/tidepool/internal/replica"
+	"github.com/tidepool-compute/tidepool/internal/tomltext"
+)
+
+// A coordinator with an empty data folder cannot tell a new pool from one whose disks are away, and node.toml
+// is the same for both. So two more files lie beside it. They are two, since the operator's copy of a folder
+// is put over the host's whenever the keys change.
+const (
+	// membersFile is the coordinator's own note of its pool. While it exists, the coordinator founds none.
+	membersFile = "members.toml"
+	// addedFile lists the coordinators that the plan has now, for a host that is set up afresh from the operator's copy.
+	addedFile = "added.toml"
+)
+
+type memberList struct {
+	Coordinators map[string]string `toml:"coordinators" comment:"Written by tidepool. It keeps an emptied coordinator from founding a second pool."`
+}
+
+func (c *Config) readMembers(file string) (map[string]string, error) {
+	var list memberList
+	err := tomltext.ReadFile(filepath.Join(c.dir, file), &list)
+	return list.Coordinators, err
+}
+
+func writeMembers(path string, members map[string]string) error {
+	return tomltext.WriteFile(path, memberList{members}, 0o644)
+}
+
+// addresses returns where a gateway or a keeper first looks for the pool.
+func (c *Config) addresses() (all []string) {
+	added, _ := c.readMembers(addedFile) // only a hint
+	for _, known := range []map[string]string{c.Coordinators, added} {
+		for _, address := range known {
+			all = append(all, address)
+		}
+	}
+	return all
+}
+
+// remember tells a member what is known of its pool outside its data folder, and has it keep that up to date.
+// A note that cannot be read still shows that there is a pool.
+func (c *Config) remember(member *replica.Config, logger *slog.Logger) {
+	member.Others = map[string]string{}
+	added, _ := c.readMembers(addedFile)
+	maps.Copy(member.Others, added)
+	noted, err := c.readMembers(membersFile)
+	maps.Copy(member.Others, noted)
+	path := filepath.Join(c.dir, membersFile)
+	if !errors.Is(err, os.ErrNotExist) {
+		member.Founded = fmt.Sprintf("%s shows that there is one", path)
+	}
+	member.OnMembers = func(members map[string]string) {
+		if maps.Equal(members, noted) {
+			return
+		}
+		if err := writeMembers(path, members); err != nil {
+			logger.Warn("cannot note the pool's members: let the coordinator write to its settings' folder", "error", err)
+			return
+		}
+		noted = members
+	}
+}
+
+// tellOfAdded brings the operator's copies of older hosts' folders up to date.
+func (p *Plan) tellOfAdded(older []Host) (err error) {
+	for _, host := range older {
+		if written := writeMembers(filepath.Join(p.Folder(host.Name), addedFile), p.addresses()); !errors.Is(written, os.ErrNotExist) {
+			err = errors.Join(err, written) // a retired host's folder may have been deleted
+		}
+	}
+	return err
+}
