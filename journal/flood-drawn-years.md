@@ -1,5 +1,7 @@
 # Years that each draw their own flood
 
+Since changed: [the control variate](bug-building-takes-others-luck.md) and [the skipping of years](bug-skipped-years-do-damage.md) are gone, and [the maps have more marks](bug-breach-depth-maps.md).
+
 ## The problem
 
 A flood depended on one number, so 48 solved floods answered any study. Once a year also draws the sea, the rain, the roughness and a levee's strength, each year needs a flood of its own, and floods are the

@@ -1,5 +1,7 @@
 # Solving fewer cells
 
+Since changed: [a study no longer chooses its cells](bug-scenario-on-large-cells.md). The made-up towns are in commit 9783640.
+
 ## The problem
 
 A flood's cost goes with the cube of the cells along a side. On large grids the solver also waited for memory, and surveyed all the water whenever any front was running.

@@ -187,7 +187,7 @@ func writeOneFlood(w io.Writer, s *study.Study, one *flood.OneFlood) {
 	}
 	state := "settled"
 	if !one.Settled {
-		state = fmt.Sprintf("NOT SETTLED, still filling by %.1f%%", 100*one.Filling)
+		state = fmt.Sprintf("NOT SETTLED, still filling by %.1f%%, and rising by up to %.1f cm an hour", 100*one.Filling, 100*one.Rising)
 	}
 	writeField(w, "after", fmt.Sprintf("%.3g hours: %s", one.Hours, state))
 	writeField(w, "water", fmt.Sprintf("%s m³ entered, %s left and %s stayed; %.2g parts in a million are not accounted for",

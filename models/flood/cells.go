@@ -22,51 +22,71 @@ type Cells struct {
 	SplitError *float64 `json:"cell_size_error,omitempty"`
 }
 
-// chooseCells runs the pilot floods, and returns the study as the kernel sees it: with each site on the solver's cells.
-func (p planner) chooseCells(ctx context.Context, plan *Plan) (*study.Study, error) {
+// layCells runs any pilot floods, and returns the study as the kernel sees it: with each site on the solver's cells.
+func (p planner) layCells(ctx context.Context, plan *Plan) (*study.Study, error) {
 	if p.study.Scenarios[0].Maps != nil {
 		return p.study, nil
 	}
-	choice, trials, err := p.runPilots(ctx)
+	fitted, trials, err := p.fitCells(ctx)
 	if err != nil {
 		return nil, err
 	}
-	plan.Cells, plan.Trials = &Cells{Subgrid: choice}, trials
+	plan.Cells, plan.Trials = &Cells{Subgrid: fitted}, trials
 
-	solved, layouts := new(*p.study), map[*float64]*subgrid.Layout{}
+	solved, firsts := new(*p.study), map[*float64]*ScenarioJobs{}
 	solved.Scenarios = slices.Clone(solved.Scenarios)
 	for i := range solved.Scenarios {
-		site := &solved.Scenarios[i].Site
-		terrain := &site.River.Terrain.Bed[0] // scenarios that leave it alone share it
-		if layouts[terrain] == nil {
-			layouts[terrain] = subgrid.New(&p.study.Scenarios[i].Site.River, choice.Size)
+		scenario, jobs := &p.study.Scenarios[i], &plan.Scenarios[i]
+		terrain := &scenario.Site.River.Terrain.Bed[0] // scenarios that leave it alone share it
+		if first := firsts[terrain]; first != nil {
+			jobs.layout, jobs.subgrid, jobs.Trials = first.layout, first.subgrid, first.Trials
+		} else {
+			firsts[terrain], jobs.layout = jobs, subgrid.New(&scenario.Site.River, fitted.Size)
+			if i > 0 && fitted.Against > 0 {
+				pilots := pilotJobs{planner: p, prefix: scenario.Name + "-"}
+				measured, err := subgrid.Measure(ctx, scenario.Site, fitted, pilots.solve)
+				if err != nil {
+					return nil, err
+				}
+				jobs.subgrid, jobs.Trials = &measured, pilots.jobs
+			}
 		}
-		*site, plan.Scenarios[i].layout = layouts[terrain].Site(*site), layouts[terrain]
-		site.River.Settings.Tuning = choice.Tuning
+		site := &solved.Scenarios[i].Site
+		*site = jobs.layout.Site(*site)
+		site.River.Settings.Tuning = fitted.Tuning
 	}
 	return solved, nil
 }
 
-// runPilots returns the study's cells, and the jobs that they were chosen or fitted by.
-func (p planner) runPilots(ctx context.Context) (subgrid.Choice, []*Job, error) {
-	var mu sync.Mutex
-	var jobs []*Job
-	solve := func(ctx context.Context, label string, site *sim.Site, pilots sim.Pilots) (depths [][]float64, err error) {
-		job, err := p.solvePilots(ctx, label, site, pilots, nil)
-		if err != nil {
-			return nil, err
-		}
-		for row := range pilots {
-			depths = append(depths, job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:])
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		jobs = append(jobs, job)
-		return depths, nil
+// fitCells returns the study's cells, and the jobs that fitted them to the baseline.
+func (p planner) fitCells(ctx context.Context) (subgrid.Choice, []*Job, error) {
+	pilots := pilotJobs{planner: p}
+	choice, err := subgrid.Fit(ctx, p.study.Scenarios[0].Site, p.study.Subgrid, pilots.solve)
+	return choice, pilots.jobs, err
+}
+
+// pilotJobs solves one terrain's pilot floods, and keeps their jobs in order of label.
+type pilotJobs struct {
+	planner
+	prefix string
+
+	mu   sync.Mutex
+	jobs []*Job
+}
+
+func (p *pilotJobs) solve(ctx context.Context, label string, site *sim.Site, pilots sim.Pilots) (depths [][]float64, err error) {
+	job, err := p.solvePilots(ctx, p.prefix+label, site, pilots, nil)
+	if err != nil {
+		return nil, err
 	}
-	choice, err := subgrid.Choose(ctx, p.study.Scenarios[0].Site, p.study.Subgrid, solve)
-	slices.SortFunc(jobs, func(a, b *Job) int { return strings.Compare(a.Label, b.Label) })
-	return choice, jobs, err
+	for row := range pilots {
+		depths = append(depths, job.Result.Outputs[sim.DepthsOutput].Floats(row)[1:])
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.jobs = append(p.jobs, job)
+	slices.SortFunc(p.jobs, func(a, b *Job) int { return strings.Compare(a.Label, b.Label) })
+	return depths, nil
 }
 
 // solvePilots runs a pilot job on the baseline's peaks. It gives each flood's depths at the site's plots or, with a portfolio, its loss.

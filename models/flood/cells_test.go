@@ -1,13 +1,10 @@
 package flood
 
 import (
-	"flag"
 	"math"
-	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
-	"github.com/tidepool-compute/tidepool/models/flood/internal/madeup"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -31,7 +28,7 @@ func TestAStudyInLargerCellsHasTheSameLossesAndMaps(t *testing.T) {
 				}), t.TempDir(), nil)
 			}
 			want, got := results(1), results(2)
-			if choice := got.Cells.Subgrid; choice.Size != 2 || choice.Chosen || choice.Against != 1 || !(choice.LevelError > 0 && choice.LevelError < 0.02) {
+			if choice := got.Cells.Subgrid; choice.Size != 2 || choice.Against != 1 || !(choice.LevelError > 0 && choice.LevelError < 0.02) {
 				t.Errorf("the cells are %+v", choice)
 			}
 			for i, scenario := range got.Scenarios {
@@ -51,27 +48,44 @@ func TestAStudyInLargerCellsHasTheSameLossesAndMaps(t *testing.T) {
 	}
 }
 
-func TestAStudyChoosesItsCellsWhateverItsBuildingsAndScenarios(t *testing.T) {
+func TestAStudySolvesEveryCellUnlessItsFileSaysOtherwise(t *testing.T) {
 	t.Parallel()
-	choose := func(site brook.Site) *Plan {
-		s := load(t, site, func(f *study.File) { f.Hydraulics.DurationHours = new(2.0) })
-		plan := &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))}
-		solved, err := planner{s, t.TempDir(), Local{}}.chooseCells(t.Context(), plan)
-		if err != nil {
-			t.Fatal(err)
+	s := load(t, brook.Fine(11).Append("study.toml", dikeScenario), func(f *study.File) { f.Hydraulics.DurationHours = new(2.0) })
+	plan := &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))}
+	solved, err := planner{s, t.TempDir(), Local{}}.layCells(t.Context(), plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, scenario := range solved.Scenarios {
+		if cells := len(scenario.Site.River.Terrain.Bed); cells != s.Frame.Cells() || len(plan.Trials) > 0 {
+			t.Errorf("%s solves %d of %d cells, after %d pilot jobs", scenario.Name, cells, s.Frame.Cells(), len(plan.Trials))
 		}
-		for _, scenario := range solved.Scenarios {
-			if size := scenario.Site.River.Terrain.Subgrid.Size; size != plan.Cells.Subgrid.Size {
-				t.Errorf("%s has cells of %d, and the study %+v", scenario.Name, size, plan.Cells.Subgrid)
-			}
+	}
+}
+
+func TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet(t *testing.T) {
+	t.Parallel()
+	lay := func(site brook.Site) *Plan {
+		s := load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(4) })
+		plan := &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))}
+		if _, err := (planner{s, t.TempDir(), Local{}}).layCells(t.Context(), plan); err != nil {
+			t.Fatal(err)
 		}
 		return plan
 	}
-	alone := brook.Fine(11)
-	alone["buildings.csv"] = strings.Join(strings.Split(alone["buildings.csv"], "\n")[:2], "\n")
-	all, one := choose(brook.Fine(11).Append("study.toml", dikeScenario)), choose(alone)
-	if choice := all.Cells.Subgrid; choice != one.Cells.Subgrid || choice.Size == 1 || !choice.Chosen || !(choice.Error > 0 && choice.Error < 0.02) {
-		t.Errorf("the study chooses %+v, and its first building alone %+v", choice, one.Cells.Subgrid)
+	const bridge = "[[scenario]]\nname = 'road'\nlevee = [{ line = [[1130, 1], [1130, 430]], raise = 3 }, { line = [[1130, 470], [1130, 899]], raise = 3 }]\n"
+	plan := lay(brook.Fine(4).Append("study.toml", bridge))
+	if road := plan.Scenarios[1].subgrid; road == nil || road.LevelError < 2*plan.Cells.Subgrid.LevelError {
+		t.Errorf("the cells are %+v on the baseline's terrain, and %+v with a narrow bridge", plan.Cells.Subgrid, road)
+	}
+	canal := brook.New().Reshape(4, func(x, y float64) float64 {
+		if math.Abs(y-450-120*math.Sin(x/150)) < 60 {
+			return 100 - x/1000
+		}
+		return 120
+	})
+	if cells := lay(canal).Cells.Subgrid; cells.Error == 0 {
+		t.Errorf("a river that keeps to its banks has cells of %+v", cells)
 	}
 }
 
@@ -95,35 +109,6 @@ func TestOneFloodIsThatOfTheStudysMap(t *testing.T) {
 	for cell := range depths.Cells() {
 		if math.Abs(one.Depths.At(cell)-depths.At(cell)) > 0.002 {
 			t.Fatalf("cell %d is %.4f m deep, and %.4f m on the map", cell, one.Depths.At(cell), depths.At(cell))
-		}
-	}
-}
-
-var towns = flag.Int("towns", 0, "how many to make up for the choice of cells; each takes a CPU-minute")
-
-func TestTheCellsThatATownChoosesGiveTheLossesOfItsOwn(t *testing.T) {
-	for seed := range uint64(*towns) {
-		path, err := madeup.New(301+seed, 240).Write(t.TempDir())
-		if err != nil {
-			t.Fatal(err)
-		}
-		results := func(size *int) *Results {
-			s, err := study.Load(path, func(f *study.File) { f.Hydraulics.Subgrid = size })
-			if err != nil {
-				t.Fatal(err)
-			}
-			return run(t, s, t.TempDir(), nil)
-		}
-		chosen := results(nil)
-		if chosen.Cells.Subgrid.Size == 1 {
-			t.Logf("town %d keeps its own cells", seed)
-			continue
-		}
-		got, want := chosen.Scenarios[0], results(new(1)).Scenarios[0]
-		average, rare := got.AverageAnnualLoss/want.AverageAnnualLoss-1, got.Ranking.Loss(100)/want.Ranking.Loss(100)-1
-		t.Logf("town %d: cells of %d, the average %+.1f%% and the 100-year loss %+.1f%%", seed, chosen.Cells.Subgrid.Size, 100*average, 100*rare)
-		if !(math.Abs(average) < 0.02 && math.Abs(rare) < 0.03) {
-			t.Error("want 2% and 3%")
 		}
 	}
 }

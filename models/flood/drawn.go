@@ -2,62 +2,18 @@ package flood
 
 import (
 	"cmp"
-	"context"
-	"math"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/contract"
-	"github.com/tidepool-compute/tidepool/models/flood/ord"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
-	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
 // This file is for studies whose years draw more than one peak: see [sim.Draws].
 
-// solveControl runs the job that a scenario's control variate is made from.
-func (p planner) solveControl(ctx context.Context, scenario *study.Scenario) (*Job, error) {
-	draws := &scenario.Site.Draws
-	file := jobFile{Args: []string{sim.Control}, Seed: "none", Shards: uint64(sim.ControlShards(draws, &scenario.Peaks)), site: &scenario.Site, Outputs: map[string]output{
-		sim.ControlOutput: {Type: contract.F64, Length: sim.ControlLength(draws), Reduce: contract.Concat},
-	}}
-	return p.writeAndRun(ctx, scenario.Name+"-control", file, map[string][]byte{
-		sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio),
-	})
-}
-
-// Simulated is the plain average of a scenario's years, before the control variate has taken their luck out.
+// Simulated is the plain average of a scenario's years, in each of which a reach either fails or holds.
 type Simulated struct {
 	AverageAnnualLoss float64 `json:"average_annual_loss"`
 	StandardError     float64 `json:"standard_error"`
-}
-
-// control takes each year's control from its loss, and finds the average and its error from what is left.
-//
-// Where years draw only ranges, which may hardly matter, the controls can be mostly noise, so it takes the share of them that leaves
-// the least error. That would be wrong with a second peak or a levee: years that happened to meet no rare one would look surest without any.
-func (s *Scenario) control(controls []float64, draws *sim.Draws, strata strata) {
-	less := func(share float64) (values []float64, variance float64) {
-		for year, control := range controls {
-			values = append(values, s.yearLoss[year]-float64(share*control))
-		}
-		deviation := strata.standardError(values, float64(len(values)))
-		return values, float64(deviation * deviation)
-	}
-	share := 1.0
-	if len(draws.Companions)+len(draws.Reaches) == 0 {
-		_, none := less(0)
-		_, half := less(0.5)
-		_, all := less(1)
-		if bend := all - half + (none - half); bend > 0 { // of the parabola through the three
-			share = min(max(0.5+(none-all)/float64(4*bend), 0), 1)
-		}
-	}
-	values, variance := less(share)
-	if mean := s.AverageAnnualLoss - float64(share*ord.MomentsOf(controls).Mean); mean > 0 {
-		s.Simulated = &Simulated{s.AverageAnnualLoss, s.StandardError}
-		s.AverageAnnualLoss, s.StandardError, s.yearValue = mean, math.Sqrt(variance), values
-	}
 }
 
 // Reach is what became of a reach of levee.
@@ -126,13 +82,12 @@ func (j *jointRefits) densities(chances func(gauge *refits) []float64) []float64
 
 // reweigh returns the average annual loss under each refit, and each of the scenario's return periods' losses.
 func (j *jointRefits) reweigh(s *Scenario) (averages []float64, periodLosses [][]float64) {
-	sums, plain, byLoss := make([]float64, len(j.groups)), 0.0, make([]int32, len(s.yearLoss))
-	for year, loss := range s.yearLoss {
+	sums, byLoss := make([]float64, len(j.groups)), make([]int32, len(s.yearLoss))
+	for year, loss := range s.yearValue {
 		sums[j.groupOf[year]] += loss
-		plain, byLoss[year] = plain+loss, int32(year)
+		byLoss[year] = int32(year)
 	}
 	slices.SortStableFunc(byLoss, func(a, b int32) int { return cmp.Compare(s.yearLoss[b], s.yearLoss[a]) })
-	plain /= float64(len(s.yearLoss))
 	fitted := j.densities(func(gauge *refits) []float64 { return gauge.marks })
 	periodLosses = make([][]float64, len(s.Losses))
 	for refit := range j.gauges[0].chances {
@@ -142,7 +97,7 @@ func (j *jointRefits) reweigh(s *Scenario) (averages []float64, periodLosses [][
 			weights[group] /= fitted[group]
 			total, loss = total+float64(weights[group]*j.counts[group]), loss+float64(weights[group]*sums[group])
 		}
-		averages = append(averages, s.AverageAnnualLoss+float64(s.Correction()*(loss/total-plain)))
+		averages = append(averages, loss/total)
 		rank, passed := 0, 0.0
 		for i, period := range slices.Backward(s.Losses) {
 			for ; rank < len(byLoss) && passed < total/float64(period.ReturnPeriod); rank++ {

@@ -17,7 +17,7 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
-var drawnSeeds = flag.Int("drawn-seeds", 0, "test the control variate's errors over so many seeds; 200 take some minutes")
+var drawnSeeds = flag.Int("drawn-seeds", 0, "test the errors of years that draw more than a peak over so many seeds; 200 take some minutes")
 
 func TestARangeOfNoWidthGivesTheFixedValuesLoss(t *testing.T) {
 	t.Parallel()
@@ -29,9 +29,8 @@ func TestARangeOfNoWidthGivesTheFixedValuesLoss(t *testing.T) {
 		t.Errorf("a fixed roughness loses %v, and a range of no width %v", fixed.AverageAnnualLoss, ranged.AverageAnnualLoss)
 	}
 	fixed, narrow := with("0.04", sim.Full, 100), with("[0.039999, 0.04, 0.040001]", "", 100)
-	if narrow.Simulated == nil || math.Abs(narrow.Simulated.AverageAnnualLoss/fixed.AverageAnnualLoss-1) > 1e-4 ||
-		math.Abs(narrow.AverageAnnualLoss-fixed.AverageAnnualLoss) > fixed.StandardError {
-		t.Errorf("a fixed roughness loses %v ± %v, and a narrow range %v (%+v)", fixed.AverageAnnualLoss, fixed.StandardError, narrow.AverageAnnualLoss, narrow.Simulated)
+	if math.Abs(narrow.AverageAnnualLoss/fixed.AverageAnnualLoss-1) > 1e-4 {
+		t.Errorf("a fixed roughness loses %v, and a narrow range %v", fixed.AverageAnnualLoss, narrow.AverageAnnualLoss)
 	}
 }
 
@@ -65,9 +64,8 @@ func TestJointPeaksAgreeWithAGridOfFloods(t *testing.T) {
 		}
 	}
 	got := run(t, s, t.TempDir(), nil).Scenarios[0]
-	t.Logf("the grid gives %.0f, and the study %.0f ± %.0f, from %+v", truth, got.AverageAnnualLoss, got.StandardError, got.Simulated)
-	if math.Abs(got.AverageAnnualLoss-truth) > z95*got.StandardError || got.StandardError > got.Simulated.StandardError/math.Sqrt(5) {
-		t.Fail()
+	if math.Abs(got.AverageAnnualLoss-truth) > z95*got.StandardError {
+		t.Errorf("the grid gives %.0f, and the study %.0f ± %.0f", truth, got.AverageAnnualLoss, got.StandardError)
 	}
 	if !(got.Range.Low < truth && truth < got.Range.High && *got.ExpectedAnnualLoss > got.Range.Low && *got.ExpectedAnnualLoss < got.Range.High) {
 		t.Errorf("the record leaves %+v, and expects %v", got.Range, *got.ExpectedAnnualLoss)
@@ -89,9 +87,6 @@ func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
 		site := brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'wetter'\nflow_factor = 1.5\n")
 		s := load(t, site, func(f *study.File) { f.Mode, f.Years, f.Flows.Sizes = mode, years, 4 })
 		results := run(t, s, t.TempDir(), nil)
-		if solved := results.Scenarios[0].FloodsSolved; solved > s.Years/10 {
-			t.Errorf("%d floods were solved, though the 10-year flood is harmless", solved)
-		}
 		for i, factor := range []float64{1, 1.5} {
 			maps := results.Scenarios[i].DepthMaps
 			if want := map[string]int{sim.Fast: 7, sim.Full: 4}[mode]; len(maps) != want {
@@ -110,41 +105,14 @@ func TestHundredYearMapIsTheHundredYearFlood(t *testing.T) {
 	}
 }
 
-// everyYear simulates a study's baseline on this processor, and skips no year.
-func everyYear(t *testing.T, s *study.Study) func(seed [32]byte, years uint64) *sim.Solved {
-	t.Helper()
-	baseline := &s.Scenarios[0]
-	hazard := sim.NewHazard(&baseline.Site, &baseline.Peaks)
-	var control [][]float64
-	for i := range sim.ControlShards(&baseline.Site.Draws, &baseline.Peaks) {
-		control = append(control, hazard.ControlRow(i, &baseline.Portfolio))
-	}
-	marks := sim.NewMarks(nil, len(baseline.Site.River.Terrain.Bed), 0)
-	return func(seed [32]byte, years uint64) *sim.Solved {
-		solved := sim.NewSolved(hazard, chance.NewSource(seed), &baseline.Portfolio, marks, control, 1)
-		solved.Simulate(0, years)
-		return solved
-	}
-}
-
-func TestSkippedYearsAreHarmlessAndReachesAddTheirLoss(t *testing.T) {
+func TestReachesAddTheirLoss(t *testing.T) {
 	t.Parallel()
 	site := brook.Leveed().Replace("study.toml", "log_mean = 2", "log_mean = 1.6").Append("study.toml", "[[scenario]]\nname = 'sound'\nfragility.weak = [[103, 0]]\n")
-	s := load(t, site, func(f *study.File) { f.Years = 200 })
-	results := run(t, s, t.TempDir(), nil)
+	results := run(t, load(t, site, func(f *study.File) { f.Years = 200 }), t.TempDir(), nil)
 	weak, sound := results.Scenarios[0], results.Scenarios[1]
-	job := &contract.Contract{Seed: s.Seed}
-	for year, loss := range everyYear(t, s)(job.JobSeed(), s.Years).YearLoss {
-		if math.Abs(float64(loss)/cents-weak.yearLoss[year]) > 1+1e-3*weak.yearLoss[year] {
-			t.Errorf("year %d loses %v, but %d cents if none is skipped", year, weak.yearLoss[year], loss)
-		}
-	}
-	if weak.FloodsSolved > s.Years*9/10 || weak.WetChance[4*16+8] != 1 {
-		t.Errorf("%d floods were solved, and the channel is wet in %v of the years", weak.FloodsSolved, weak.WetChance[4*16+8])
-	}
 	// The scenario meets the same floods, so all that differs is what came through the breach.
-	reach, added := weak.Reaches[0], ord.MomentsOf(weak.yearLoss).Mean-ord.MomentsOf(sound.yearLoss).Mean
-	if reach.Chance == 0 || math.Abs(reach.Loss/weak.Correction()/added-1) > 1e-6 || sound.Reaches[0] != (Reach{Name: "weak"}) {
+	reach, added := weak.Reaches[0], weak.AverageAnnualLoss-sound.AverageAnnualLoss
+	if reach.Chance == 0 || math.Abs(reach.Loss/added-1) > 1e-6 || sound.Reaches[0] != (Reach{Name: "weak"}) {
 		t.Errorf("failures added %v, but the reaches are %+v and %+v", added, reach, sound.Reaches[0])
 	}
 }
@@ -157,7 +125,7 @@ func TestAFailureTooRareToBeMetStillCounts(t *testing.T) {
 	}
 	never, seldom, always := with("0"), with("0.001"), with("1")
 	added, want := seldom.AverageAnnualLoss-never.AverageAnnualLoss, 0.001*(always.AverageAnnualLoss-never.AverageAnnualLoss)
-	if seldom.Reaches[0].Chance != 0 || math.Abs(added/want-1) > 0.3 {
+	if seldom.Reaches[0].Chance != 0 || math.Abs(added/want-1) > 0.001 || math.Abs(seldom.Reaches[0].Loss/added-1) > 0.001 {
 		t.Errorf("a reach that failed in %v of the years adds %v, want about %v", seldom.Reaches[0].Chance, added, want)
 	}
 }
@@ -190,47 +158,52 @@ func TestJointRangeIsTheUsualOneWhereOnlyThePeakMatters(t *testing.T) {
 	}
 }
 
-func TestControlVariatesErrorsAreHonest(t *testing.T) {
+func TestDrawnYearsErrorsAreHonest(t *testing.T) {
 	if *drawnSeeds == 0 {
 		t.Skip("it needs -drawn-seeds")
 	}
 	const years = 1000
-	loaded := load(t, brook.Leveed(), nil)
-	simulate, found := everyYear(t, loaded), make([]Scenario, *drawnSeeds)
+	baseline := &load(t, brook.Leveed(), nil).Scenarios[0]
+	hazard, marks := sim.NewHazard(&baseline.Site, &baseline.Peaks), sim.NewMarks(nil, len(baseline.Site.River.Terrain.Bed), 0)
+	var rare rareYears
+	for shard := range sim.RareShards(&baseline.Site.Draws) {
+		row := hazard.SolveRare(shard, &baseline.Portfolio)
+		rare.chances, rare.values = append(rare.chances, row[0]), append(rare.values, row[1])
+	}
+	found := make([]Scenario, *drawnSeeds)
 	var group sync.WaitGroup
 	for i := range found {
 		group.Go(func() {
 			seed, s := contract.HashOf(fmt.Append(nil, i)), &found[i]
-			solved, strata := simulate(seed, years), stratify(seed, years)
-			var controls []float64
+			solved, strata := sim.NewSolved(hazard, chance.NewSource(seed), &baseline.Portfolio, marks, 1), stratify(seed, years)
+			solved.Simulate(0, years)
 			for year, loss := range solved.YearLoss {
-				s.yearLoss, controls = append(s.yearLoss, float64(loss)), append(controls, float64(solved.YearDraws[sim.YearDrawsLength*year]))
+				s.yearLoss, s.yearValue = append(s.yearLoss, float64(loss)), append(s.yearValue, float64(solved.YearDraws[sim.YearDrawsLength*year]))
 			}
-			s.AverageAnnualLoss, s.StandardError = ord.MomentsOf(s.yearLoss).Mean, strata.standardError(s.yearLoss, years)
-			s.control(controls, &loaded.Scenarios[0].Site.Draws, strata)
+			s.AverageAnnualLoss, s.StandardError = ord.MomentsOf(s.yearValue).Mean, together(strata.standardError(s.yearValue, years), rare.unseenError(s.yearValue, years))
 			s.Ranking = ord.Rank(s.yearLoss)
 			s.Losses = []PeriodLoss{{Loss: s.Ranking.Loss(50), StandardError: strata.periodError(s.yearLoss, s.Ranking, 50)}}
 		})
 	}
 	group.Wait()
-	var controlled, plain, all []float64
+	var weighted, plain, all []float64
 	for _, s := range found {
 		all = append(all, s.yearLoss...)
-		controlled, plain = append(controlled, s.AverageAnnualLoss), append(plain, s.Simulated.AverageAnnualLoss)
+		weighted, plain = append(weighted, s.AverageAnnualLoss), append(plain, ord.MomentsOf(s.yearLoss).Mean)
 	}
-	rare, rareHeld := ord.Rank(all).Loss(50), 0.0
+	fifty, fiftyHeld := ord.Rank(all).Loss(50), 0.0
 	for _, s := range found {
-		if math.Abs(s.Losses[0].Loss-rare) <= z95*s.Losses[0].StandardError {
-			rareHeld += 1 / float64(len(found))
+		if math.Abs(s.Losses[0].Loss-fifty) <= z95*s.Losses[0].StandardError {
+			fiftyHeld += 1 / float64(len(found))
 		}
 	}
-	if t.Logf("the 50-year loss's interval held the truth in %.1f%% of seeds", 100*rareHeld); rareHeld < 0.92 || rareHeld > 0.98 {
+	if t.Logf("the 50-year loss's interval held the truth in %.1f%% of seeds", 100*fiftyHeld); fiftyHeld < 0.92 || fiftyHeld > 0.98 {
 		t.Fail()
 	}
-	truth, unaided := ord.MomentsOf(controlled), ord.MomentsOf(plain)
+	truth, unaided := ord.MomentsOf(weighted), ord.MomentsOf(plain)
 	held := slices.DeleteFunc(found, func(s Scenario) bool { return math.Abs(s.AverageAnnualLoss-truth.Mean) > z95*s.StandardError })
 	share, saving := float64(len(held))/float64(len(plain)), unaided.SD*unaided.SD/(truth.SD*truth.SD)
-	t.Logf("with the control %+v, and without %+v: %.1f times fewer years; the 95%% interval held the truth in %.1f%% of seeds", truth, unaided, saving, 100*share)
+	t.Logf("with failures by their chance %+v, and plain %+v: %.1f times fewer years; the 95%% interval held the truth in %.1f%% of seeds", truth, unaided, saving, 100*share)
 	if share < 0.92 || share > 0.98 || math.Abs(truth.Mean-unaided.Mean) > 3*unaided.SD/math.Sqrt(float64(len(plain))) {
 		t.Error("want 92 to 98%, and the same mean")
 	}

@@ -37,20 +37,23 @@ type Plan struct {
 
 // ScenarioJobs is one scenario's jobs. Scenarios share those that would be the same.
 type ScenarioJobs struct {
-	// Flows has the even flood sizes and then any extra ones. Full mode has only a few, which are checked before its years start.
+	// Trials measures the error of a sub-grid, on a terrain that is not the baseline's.
+	Trials []*Job
+	// Flows has the even flood sizes, any extra ones, and any higher ones that its flow_factor needs. Full mode has only a few, which are checked before its years start.
 	Flows []*Job
 	// Maps solves the reference floods.
 	Maps []*Job
-	// Control is nil unless years draw more than a peak.
-	Control *Job
-	Years   *Job
+	// Rare is nil but in full mode.
+	Rare  *Job
+	Years *Job
 
-	layout *subgrid.Layout
+	layout  *subgrid.Layout
+	subgrid *subgrid.Choice
 }
 
 // Solved returns the jobs that come before the years.
 func (s ScenarioJobs) Solved() []*Job {
-	return slices.DeleteFunc(slices.Concat(s.Flows, s.Maps, []*Job{s.Control}), func(job *Job) bool { return job == nil })
+	return slices.DeleteFunc(slices.Concat(s.Trials, s.Flows, s.Maps, []*Job{s.Rare}), func(job *Job) bool { return job == nil })
 }
 
 // Run computes a study, keeping its job folders under dir.
@@ -78,7 +81,7 @@ type planner struct {
 
 func (p planner) plan(ctx context.Context, runYears bool) (*Plan, error) {
 	plan := &Plan{Study: p.study, Scenarios: make([]ScenarioJobs, len(p.study.Scenarios))}
-	solved, err := p.chooseCells(ctx, plan)
+	solved, err := p.layCells(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +109,7 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 		scenario, jobs := &scenarios[i], &plan.Scenarios[i]
 		site := contract.HashOf(sim.Encode(&scenario.Site))
 		flows := floods.once(site, func() ([]*Job, error) { return p.solveFloods(ctx, scenario) })
-		references := maps.once(p.referencesKey(site, scenario), func() ([]*Job, error) { return p.solveReferences(ctx, scenario) })
+		references := maps.once(referencesKey(site, scenario), func() ([]*Job, error) { return p.solveReferences(ctx, scenario) })
 		if scenario.Maps != nil {
 			prepare[i] = func() error { return nil }
 			continue
@@ -117,10 +120,15 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 			if p.study.Mode == sim.Fast { // its years do not read them
 				forMaps = group
 			}
-			needed.Go(func() (err error) { jobs.Flows, err = flows(); return err })
+			needed.Go(func() (err error) {
+				if jobs.Flows, err = flows(); err == nil {
+					jobs.Flows, err = p.adaptFloods(ctx, scenario, jobs.Flows)
+				}
+				return err
+			})
 			forMaps.Go(func() (err error) { jobs.Maps, err = references(); return err })
-			if scenario.Site.Draws.Any() {
-				needed.Go(func() (err error) { jobs.Control, err = p.solveControl(ctx, scenario); return err })
+			if p.study.Mode == sim.Full {
+				needed.Go(func() (err error) { jobs.Rare, err = p.solveRare(ctx, scenario); return err })
 			}
 			return needed.Wait()
 		})
@@ -138,7 +146,7 @@ func (p planner) planScenarios(ctx context.Context, plan *Plan, runYears bool) e
 			if jobs.Years, err = yearsJob(plan.Study, &scenarios[i], p.dir, "-years", jobs); err != nil || !runYears {
 				return err
 			}
-			return p.run(ctx, jobs.Years)
+			return p.runYears(ctx, &scenarios[i], jobs.Years)
 		})
 	}
 	return group.Wait()
@@ -154,32 +162,56 @@ func (s shared) once(inputs contract.Hash, run func() ([]*Job, error)) func() ([
 	return s[inputs]
 }
 
-func (p planner) referencesKey(site contract.Hash, scenario *study.Scenario) contract.Hash {
-	inputs := slices.Concat(site[:], sim.Encode(&scenario.Peaks))
-	if p.study.Mode == sim.Full {
-		inputs = append(inputs, sim.Encode(&scenario.Portfolio)...)
-	}
-	return contract.HashOf(inputs)
+func referencesKey(site contract.Hash, scenario *study.Scenario) contract.Hash {
+	return contract.HashOf(slices.Concat(site[:], sim.Encode(&scenario.Peaks)))
 }
 
-// solveFloods runs a scenario's flows jobs.
-func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) (jobs []*Job, err error) {
-	solve := func(suffix string, ladder sim.Ladder) ([]*Job, error) {
-		file, inputs := flowsJob(&scenario.Site, ladder)
-		return p.runInParts(ctx, scenario.Name+suffix, file, inputs)
-	}
-	if jobs, err = solve("-flows", p.study.Ladder); err != nil {
+func (p planner) solveLadder(ctx context.Context, label string, site *sim.Site, ladder sim.Ladder) ([]*Job, error) {
+	file, inputs := flowsJob(site, ladder)
+	return p.runInParts(ctx, label, file, inputs)
+}
+
+func (p planner) solveFlows(ctx context.Context, label string, site *sim.Site, flows []float64) ([]*Job, error) {
+	return p.solveLadder(ctx, label, site, sim.Ladder{Gauge: p.study.Ladder.Gauge, Rungs: len(flows), Chosen: flows})
+}
+
+// solveFloods runs the flows jobs of a scenario's site, which others may share.
+func (p planner) solveFloods(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
+	jobs, err := p.solveLadder(ctx, scenario.Name+"-flows", &scenario.Site, p.study.Ladder)
+	if err != nil {
 		return nil, err
 	}
-	if err = checkFloods(p.study, jobs); err != nil {
-		return nil, fmt.Errorf("%s: %w", scenario.Name, err)
-	}
-	if p.study.ExtraSizes == 0 {
-		return jobs, nil
+	if err = checkLadder(p.study, scenario, jobs); err != nil || p.study.ExtraSizes == 0 {
+		return jobs, err
 	}
 	flows := extraFlows(floodsOf(jobs), p.study.ExtraSizes)
-	extra, err := solve("-extra", sim.Ladder{Rungs: len(flows), Chosen: flows})
+	extra, err := p.solveFlows(ctx, scenario.Name+"-extra", &scenario.Site, flows)
 	return append(jobs, extra...), err
+}
+
+// adaptFloods adds to a site's flows jobs what a scenario's flow_factor needs, and checks them as its years will use them.
+func (p planner) adaptFloods(ctx context.Context, scenario *study.Scenario, jobs []*Job) ([]*Job, error) {
+	ladder, factor := &p.study.Ladder, scenario.Peaks.Factor
+	if p.study.Mode == sim.Full || factor.Min == 1 && factor.Max == 1 {
+		return jobs, nil
+	}
+	if ladder.Highest == 0 && factor.Max > sim.Headroom {
+		flows := higherFlows(floodsOf(jobs), ladder.Rungs, factor.Max/sim.Headroom)
+		higher, err := p.solveFlows(ctx, scenario.Name+"-higher", &scenario.Site, flows)
+		if err != nil {
+			return nil, err
+		}
+		jobs = slices.Concat(jobs, higher)
+	}
+	return jobs, checkLadder(p.study, scenario, jobs)
+}
+
+// runYears runs a years job, and checks any floods that it solved.
+func (p planner) runYears(ctx context.Context, scenario *study.Scenario, job *Job) error {
+	if err := p.run(ctx, job); err != nil || p.study.Mode != sim.Full {
+		return err
+	}
+	return checkYears(p.study, scenario, job)
 }
 
 func (p planner) run(ctx context.Context, job *Job) error {

@@ -77,7 +77,7 @@ func TestYearsReadTheFlowsJobsOutput(t *testing.T) {
 		t.Fatal(err)
 	}
 	floods := floodsOf(plan.Scenarios[0].Flows)
-	if len(floods) != 48 || plan.Scenarios[0].Years.Record().Depths != contract.HashOf(depthsInput(floods)) {
+	if len(floods) != 80 || plan.Scenarios[0].Years.Record().Depths != contract.HashOf(depthsInput(floods)) {
 		t.Errorf("a table of %d rows is not the input %v", len(floods), plan.Scenarios[0].Years.Record().Depths)
 	}
 }
@@ -94,6 +94,12 @@ func TestExtraFloodsGoWhereTheDepthsJump(t *testing.T) {
 	flows := extraFlows(floods, 9)
 	if len(flows) != 9 || flows[0] <= 80 || flows[8] >= 110 || !slices.Equal(flows[3:6], []float64{92.5, 95, 97.5}) {
 		t.Errorf("with a jump between 90 and 100, the extra flows are %v", flows)
+	}
+	for i := range floods {
+		floods[i].chance, floods[i].tiles = math.Pow(0.5, float64(i)), append(floods[i].tiles, 0.1*float64(min(i/3, 1)))
+	}
+	if flows := extraFlows(floods, 20); flows[3] >= 50 {
+		t.Errorf("with a small jump in common floods as well, the extra flows are %v", flows)
 	}
 	dry := []solved{{depths: []float64{10, 0}}, {depths: []float64{20, 0}}, {depths: []float64{30, 0}}}
 	if flows := extraFlows(dry, 2); !slices.Equal(flows, []float64{15, 25}) {
@@ -126,7 +132,7 @@ func TestFullModeAgreesWithFastMode(t *testing.T) {
 		return run(t, load(t, brook.New(), func(f *study.File) { f.Mode, f.Years = mode, 200 }), t.TempDir(), nil)
 	}
 	fast, full := inMode("fast").Scenarios[0], inMode("full").Scenarios[0]
-	if len(full.Jobs) != 4 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
+	if len(full.Jobs) != 5 || math.Abs(fast.AverageAnnualLoss/full.AverageAnnualLoss-1) > 0.01 {
 		t.Errorf("fast mode loses %v; full mode %v, in %d jobs", fast.AverageAnnualLoss, full.AverageAnnualLoss, len(full.Jobs))
 	}
 	for cell, chance := range full.WetChance {
@@ -163,5 +169,19 @@ func TestOnlyChangedOrDamagedJobsRunAgain(t *testing.T) {
 	}
 	if got := computed(brook.New().Replace("study.toml", "seed = 7", "seed = 8")); !slices.Equal(got, []string{"baseline-flows"}) {
 		t.Errorf("a flipped bit ran %v", got)
+	}
+}
+
+func TestAScenarioWithFarLargerFloodsComputesOnlyItself(t *testing.T) {
+	t.Parallel()
+	alone := run(t, load(t, brook.New(), nil), t.TempDir(), nil).Scenarios[0]
+	beside := run(t, load(t, brook.New().Append("study.toml", "[[scenario]]\nname = 'double'\nflow_factor = 2\n"), nil), t.TempDir(), nil).Scenarios
+	if !reflect.DeepEqual(alone.Jobs, beside[0].Jobs) {
+		t.Errorf("the baseline loses %v alone, and %v in other jobs beside a scenario", alone.AverageAnnualLoss, beside[0].AverageAnnualLoss)
+	}
+	same := run(t, load(t, brook.New().Replace("study.toml", "log_mean = 2.2", "log_mean = 2.50103"), nil), t.TempDir(), nil).Scenarios[0]
+	top := func(s Scenario) float64 { return s.Floods[len(s.Floods)-1].Size }
+	if double := beside[1]; math.Abs(double.AverageAnnualLoss/same.AverageAnnualLoss-1) > 0.005 || top(double) < top(same)/1.251 {
+		t.Errorf("the scenario loses %v in floods of up to %v, and twice the river %v in up to %v", double.AverageAnnualLoss, top(double), same.AverageAnnualLoss, top(same))
 	}
 }

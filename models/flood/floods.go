@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/portable"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 )
 
@@ -13,7 +14,8 @@ import (
 type solved struct {
 	depths []float64 // the flow, then each building's
 	tiles  []float64
-	wet    []byte // a row of sim.WetOutput
+	wet    []byte  // a row of sim.WetOutput
+	chance float64 // of a year passing its size
 }
 
 func (s solved) flow() float64 { return s.depths[0] }
@@ -25,7 +27,7 @@ func floodsOf(jobs []*Job) (floods []solved) {
 		wet, _ := outputs[sim.WetOutput].File() // only a sum can pass 64 bits
 		rowBytes := contract.ValueBytes * outputs[sim.WetOutput].Length()
 		for row := range outputs[sim.DepthsOutput].Rows() {
-			floods = append(floods, solved{outputs[sim.DepthsOutput].Floats(row), outputs[sim.TilesOutput].Floats(row), wet[row*rowBytes:][:rowBytes]})
+			floods = append(floods, solved{outputs[sim.DepthsOutput].Floats(row), outputs[sim.TilesOutput].Floats(row), wet[row*rowBytes:][:rowBytes], outputs[sim.ChanceOutput].Float(row, 0)})
 		}
 	}
 	slices.SortStableFunc(floods, func(a, b solved) int { return cmp.Compare(a.flow(), b.flow()) })
@@ -41,24 +43,32 @@ func depthsInput(floods []solved) []byte {
 	return sim.EncodeDepths(rows)
 }
 
-// extraFlows places count more flows where a line between the floods fits worst,
-// as where a levee starts to overtop. They enter a contract, so no operation here may be fused.
+// extraFlows places count more flows where a line between the floods fits worst. Up to one for every two floods go by that
+// alone, as to where a levee starts to overtop, which decides the rare losses. The rest go where the most years meet
+// a misfit, which decides the average. They enter a contract, so no operation here may be fused.
 func extraFlows(floods []solved, count int) (flows []float64) {
 	bends := make([]float64, len(floods))
 	for i := 1; i+1 < len(floods); i++ {
 		bends[i] = bend(floods[i-1], floods[i], floods[i+1])
 	}
 	added := make([]int, len(floods)-1)
-	misfit := func(band int) float64 { return max(bends[band], bends[band+1]) / float64(1+added[band]) }
-	for range count {
-		worst := 0
-		for band := range added {
-			if cmp.Or(cmp.Compare(misfit(band), misfit(worst)), added[worst]-added[band]) > 0 {
-				worst = band
+	place := func(count int, weight func(band int, parts float64) float64) {
+		misfit := func(band int) float64 { return max(bends[band], bends[band+1]) * weight(band, float64(1+added[band])) }
+		for range count {
+			worst := 0
+			for band := range added {
+				if cmp.Or(cmp.Compare(misfit(band), misfit(worst)), added[worst]-added[band]) > 0 {
+					worst = band
+				}
 			}
+			added[worst]++
 		}
-		added[worst]++
 	}
+	byMisfit := min(count, len(floods)/2)
+	place(byMisfit, func(_ int, parts float64) float64 { return 1 / parts })
+	place(count-byMisfit, func(band int, parts float64) float64 {
+		return (floods[band].chance - floods[band+1].chance) / (parts * parts * parts)
+	})
 	for band, n := range added {
 		low, high := floods[band].flow(), floods[band+1].flow()
 		for i := range n {
@@ -76,4 +86,14 @@ func bend(low, middle, high solved) (cubicMetres float64) {
 		cubicMetres += math.Abs(volume - low.tiles[i] - float64(along*(high.tiles[i]-low.tiles[i])))
 	}
 	return cubicMetres
+}
+
+// higherFlows goes on from the top of a ladder of some rungs, in about its own steps, to a multiple of that top.
+func higherFlows(floods []solved, rungs int, multiple float64) (flows []float64) {
+	top := floods[len(floods)-1].flow()
+	steps := math.Ceil(float64(float64(rungs)*portable.Log(multiple)) / portable.Log(max(top/floods[0].flow(), multiple)))
+	for step := 1.0; step <= steps; step++ {
+		flows = append(flows, top*portable.Pow(multiple, step/steps))
+	}
+	return flows
 }

@@ -67,6 +67,7 @@ func flowsJob(site *sim.Site, ladder sim.Ladder) (jobFile, map[string][]byte) {
 		sim.DepthsOutput:  {Type: contract.F64, Length: 1 + len(site.Plots), Reduce: contract.Concat},
 		sim.WetOutput:     {Type: contract.I64, Length: sim.WetWords(&site.River.Terrain), Reduce: contract.Concat},
 		sim.TilesOutput:   {Type: contract.F64, Length: sim.TilesLength, Reduce: contract.Concat},
+		sim.ChanceOutput:  {Type: contract.F64, Length: 1, Reduce: contract.Concat},
 		sim.BalanceOutput: {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Concat},
 	}
 	file := jobFile{Args: []string{sim.Flows}, Seed: "none", Shards: uint64(ladder.Rungs), Outputs: outputs, site: site}
@@ -119,6 +120,7 @@ func yearsJob(s *study.Study, scenario *study.Scenario, dir, suffix string, earl
 		floods = mappedFloods(scenario.Maps)
 	}
 	inputs[sim.DepthsInput], file.Outputs[sim.BandYearsOutput] = depthsInput(floods), sums(len(floods)+1)
+	file.Outputs[sim.RareOutput] = rareOutput
 	return writeJob(s, dir, scenario.Name+suffix, file, inputs)
 }
 
@@ -126,23 +128,18 @@ func sums(length int) output { return output{Type: contract.I64, Length: length,
 
 // solveYears adds what full mode needs to a years job.
 func solveYears(s *study.Study, scenario *study.Scenario, earlier *ScenarioJobs, file *jobFile, inputs map[string][]byte) error {
-	references, peaks, site := readReferences(earlier.Maps), scenario.Peaks, &scenario.Site
+	references, site := readReferences(earlier.Maps), &scenario.Site
 	marks, err := references.marks(s, len(site.River.Terrain.Bed))
 	if err != nil {
 		return err
 	}
-	peaks.Harmless = references.sizes[:sim.Harmless(&site.Draws, references.harmful)]
-	file.site, inputs[sim.PeaksInput], inputs[sim.MarksInput] = site, sim.Encode(&peaks), marks
-	inputs[sim.ControlInput] = nil
-	if earlier.Control != nil {
-		inputs[sim.ControlInput], _ = earlier.Control.Result.Outputs[sim.ControlOutput].File() // only a sum can pass 64 bits
-	}
+	file.site, inputs[sim.MarksInput] = site, marks.Marks
 	perWord, reaches := sim.CountersPerWord(s.Years), max(len(site.Draws.Reaches), 1)
 	file.Args = append(file.Args, strconv.Itoa(perWord))
 	maps.Copy(file.Outputs, map[string]output{
 		sim.BalanceOutput:    {Type: contract.F64, Length: sim.BalanceLength, Reduce: contract.Top, Keep: leastSettled},
-		sim.BandYearsOutput:  sums(sim.HarmlessBands),
-		sim.DepthYearsOutput: sums((len(marks)/2 + perWord - 1) / perWord),
+		sim.UnrestOutput:     {Type: contract.F64, Length: sim.UnrestLength, Reduce: contract.Sum},
+		sim.DepthYearsOutput: sums((len(marks.Marks)/2 + perWord - 1) / perWord),
 		sim.FloodsOutput:     sums(1),
 		sim.ReachYearsOutput: sums(reaches),
 		sim.ReachLossOutput:  sums(reaches),

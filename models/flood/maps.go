@@ -67,50 +67,45 @@ func (r *Results) onLand(scenario int, value func(cell int) float64) grid.Field 
 // solveReferences runs a scenario's maps job, or several if one could not hold the floods of so large a grid.
 func (p planner) solveReferences(ctx context.Context, scenario *study.Scenario) ([]*Job, error) {
 	inputs := map[string][]byte{sim.PeaksInput: sim.Encode(&scenario.Peaks)}
-	if p.study.Mode == sim.Full {
-		inputs[sim.BuildingsInput] = sim.Encode(&scenario.Portfolio)
-	}
 	site := &scenario.Site
 	return p.runInParts(ctx, scenario.Name+"-maps", jobFile{
 		Args: []string{sim.Maps, p.study.Mode}, Seed: "none", Shards: uint64(len(sim.References(p.study.Mode, &site.Draws))), site: site,
 		Outputs: map[string]output{
-			sim.MapOutput:  {Type: contract.I64, Length: sim.MapWords(len(site.River.Terrain.Bed)), Reduce: contract.Concat},
-			sim.HarmOutput: {Type: contract.F64, Length: 2, Reduce: contract.Concat},
+			sim.MapOutput: {Type: contract.I64, Length: sim.MapWords(len(site.River.Terrain.Bed)), Reduce: contract.Concat},
 		},
 	}, inputs)
 }
 
 // references is what a scenario's maps jobs found.
-type references struct {
-	maps    []sim.Map
-	sizes   []float64
-	harmful []bool
-}
+type references []sim.Map
 
 func readReferences(jobs []*Job) (r references) {
 	for _, job := range jobs {
-		maps, harm := job.Result.Outputs[sim.MapOutput], job.Result.Outputs[sim.HarmOutput]
+		maps := job.Result.Outputs[sim.MapOutput]
 		file, _ := maps.File() // only a sum can pass 64 bits
 		for row := range slices.Chunk(file, contract.ValueBytes*maps.Length()) {
-			r.maps = append(r.maps, row)
-		}
-		for row := range harm.Rows() {
-			r.sizes, r.harmful = append(r.sizes, harm.Float(row, 0)), append(r.harmful, harm.Float(row, 1) != 0)
+			r = append(r, row)
 		}
 	}
 	return r
 }
 
+// spacedMarks lie no further apart than a step, in metres.
+type spacedMarks struct {
+	sim.Marks
+	step float64
+}
+
 // marks returns as close ones as fit a years job's outputs, beside its buildings'.
-func (r references) marks(s *study.Study, cells int) (sim.Marks, error) {
+func (r references) marks(s *study.Study, cells int) (spacedMarks, error) {
 	const otherValues = 1000
 	room := (contract.MaxOutputValues - 2*len(s.Buildings) - otherValues) * sim.CountersPerWord(s.Years)
 	if cells > room/2 {
-		return nil, fmt.Errorf("full mode takes at most %d of the solver's cells", room/2)
+		return spacedMarks{}, fmt.Errorf("full mode takes at most %d of the solver's cells; clip the terrain, or raise hydraulics.subgrid", room/2)
 	}
 	for gap := closestMarks; ; gap *= 2 {
-		if marks := sim.NewMarks(r.maps, cells, gap); len(marks)/2 <= room {
-			return marks, nil
+		if marks := sim.NewMarks(r, cells, gap); len(marks)/2 <= room {
+			return spacedMarks{marks, sim.WidestStep * gap}, nil
 		}
 	}
 }
@@ -137,29 +132,18 @@ type exceedance struct {
 	years  []float32 // for each counter: those that were wet at all, and then those above each mark
 }
 
-// readExceedance adds the skipped years to those that were solved. Each lies between two harmless references.
-func readExceedance(outputs reduce.Outputs, perWord int, marks sim.Marks, r references) exceedance {
+func readExceedance(outputs reduce.Outputs, perWord int, marks sim.Marks) exceedance {
 	counters := sim.NewCounters(len(marks)/2, perWord)
 	file, _ := outputs[sim.DepthYearsOutput].File()
 	for i := range min(len(counters.Words), len(file)/contract.ValueBytes) {
 		counters.Words[i] = int64(binary.LittleEndian.Uint64(file[contract.ValueBytes*i:]))
 	}
-	skipped := outputs[sim.BandYearsOutput].Floats(0)
 	e := exceedance{marks: marks, years: make([]float32, len(marks)/2)}
 	for first := 0; first < len(e.years); {
-		cell, own, above := len(e.starts), marks.Cell(first), 0.0
+		own, above := marks.Cell(first), 0.0
 		for mark := own.Len(); mark >= 0; mark-- {
 			above += float64(counters.At(first + mark))
-			years := above
-			for band, count := range skipped {
-				lower, upper := r.maps[max(band-1, 0)].At(cell), r.maps[band].At(cell)
-				if lower > 0 && (mark == 0 || lower >= own.At(mark-1)) {
-					years += count
-				} else if mark == 0 && upper > 0 {
-					years += float64(count / 2)
-				}
-			}
-			e.years[first+mark] = float32(years)
+			e.years[first+mark] = float32(above)
 		}
 		e.starts, first = append(e.starts, int32(first)), first+1+own.Len()
 	}

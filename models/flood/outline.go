@@ -22,7 +22,7 @@ type Outline struct {
 
 // NewOutline solves a few of the baseline's floods, and keeps their jobs under dir.
 func NewOutline(ctx context.Context, s *study.Study, dir string, runner Runner) (o Outline, err error) {
-	s, err = planner{s, dir, runner}.chooseCells(ctx, &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))})
+	s, err = planner{s, dir, runner}.layCells(ctx, &Plan{Scenarios: make([]ScenarioJobs, len(s.Scenarios))})
 	if err != nil {
 		return o, err
 	}
@@ -39,7 +39,7 @@ func NewOutline(ctx context.Context, s *study.Study, dir string, runner Runner) 
 		if s.Mode == sim.Fast {
 			earlier.Flows, err = []*Job{o.Flood}, p.run(ctx, o.Flood)
 		} else {
-			earlier.Maps, err = p.solveReferences(ctx, baseline) // which say how many years are harmless
+			earlier.Maps, err = p.solveReferences(ctx, baseline) // which give its marks
 		}
 		if err != nil {
 			return o, err
@@ -50,17 +50,17 @@ func NewOutline(ctx context.Context, s *study.Study, dir string, runner Runner) 
 }
 
 func floodsBeforeYears(s *study.Study) uint64 {
-	floods, p, counted := 2*len(splitFloods), planner{study: s}, map[contract.Hash]bool{}
+	floods, counted := 2*len(splitFloods), map[contract.Hash]bool{}
 	for i := range s.Scenarios {
 		scenario := &s.Scenarios[i]
 		site, draws := contract.HashOf(sim.Encode(&scenario.Site)), &scenario.Site.Draws
-		for inputs, count := range map[contract.Hash]int{site: s.Ladder.Rungs + s.ExtraSizes, p.referencesKey(site, scenario): len(sim.References(s.Mode, draws))} {
+		for inputs, count := range map[contract.Hash]int{site: s.Ladder.Rungs + s.ExtraSizes, referencesKey(site, scenario): len(sim.References(s.Mode, draws))} {
 			if !counted[inputs] {
 				floods, counted[inputs] = floods+count, true
 			}
 		}
-		if draws.Any() {
-			floods += sim.ControlShards(draws, &scenario.Peaks) * (1 + len(draws.Reaches))
+		if s.Mode == sim.Full {
+			floods += sim.RareShards(draws) * (1 + min(len(draws.Reaches), 1))
 		}
 	}
 	return uint64(floods)

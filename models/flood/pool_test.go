@@ -33,7 +33,7 @@ func TestStudyOnAPool(t *testing.T) {
 	path := brook.New().Append("study.toml", "[pool]\nassurance = 'screening'").Write(t)
 
 	forecast := tidepool[map[string]any](t, config, "estimate", path)
-	if forecast["floods_before_years"] != 59.0 || forecast["core_hours"] == 0.0 {
+	if forecast["floods_before_years"] != 91.0 || forecast["core_hours"] == 0.0 {
 		t.Errorf("the estimate is %v", forecast)
 	}
 	screened := tidepool[Results](t, config, "flood", "run", path)
@@ -71,6 +71,12 @@ func TestStudyOnAPool(t *testing.T) {
 	}
 	if !tidepool[client.Job](t, config, "status", sealed.Scenarios[0].YearsJob().ID).HasReport {
 		t.Error("the years job has no report")
+	}
+	deleted := sealed.Scenarios[0].YearsJob()
+	tidepool[any](t, config, "job", "delete", deleted.ID)
+	again := tidepool[Results](t, config, "flood", "run", path)
+	if years := again.Scenarios[0].YearsJob(); years.ID == deleted.ID || again.Jobs()[0].ID != sealed.Jobs()[0].ID {
+		t.Errorf("after %s was deleted, the jobs are %+v", deleted.ID, again.Jobs())
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 // spareYears makes it likely that a round is the last.
 const spareYears = 1.2
 
+// mostGrowth bounds the next round, in times the last, while much of the error is from floods that no year has met.
+const mostGrowth = 10
+
 // reachPrecision runs the baseline with ever more years, until the 95% interval of its average annual
 // loss is as narrow as the study asks. The last round is the baseline's years job, and sets the other scenarios' years.
 // The rounds depend only on their outputs, so a check can follow them.
@@ -25,12 +28,12 @@ func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare func() 
 	for {
 		job, err := yearsJob(sized, &sized.Scenarios[0], p.dir, fmt.Sprint("-years", sized.Years), &plan.Scenarios[0])
 		if err == nil {
-			err = p.run(ctx, job)
+			err = p.runYears(ctx, &sized.Scenarios[0], job)
 		}
 		if err != nil {
 			return err
 		}
-		found := readYears(sized, job.Result.Outputs, stratify(job.File.Contract.JobSeed(), int(min(sized.Years, sim.TabledYears))))
+		found := readYears(sized, job, plan.Scenarios[0].Rare, stratify(job.File.Contract.JobSeed(), int(min(sized.Years, sim.TabledYears))))
 		margin, wanted := z95*found.StandardError, sized.Precision*found.AverageAnnualLoss
 		if margin <= wanted {
 			plan.Study, plan.Scenarios[0].Years = sized, job
@@ -38,7 +41,10 @@ func (p planner) reachPrecision(ctx context.Context, plan *Plan, prepare func() 
 		}
 		plan.Pilots = append(plan.Pilots, job)
 		needed := spareYears * float64(sized.Years) * (margin / wanted) * (margin / wanted)
-		sized.Years = roundYears(needed, sized.Mode)
+		if 2*found.unseenError > found.StandardError { // more years will meet those floods, and then the error falls far faster
+			needed = min(needed, mostGrowth*float64(sized.Years))
+		}
+		sized.Years = (roundYears(needed, sized.Mode) + sized.YearsPerShard - 1) / sized.YearsPerShard * sized.YearsPerShard
 		if sized.Scenarios[0].Site.Draws.Any() && sized.Years > sim.DrawnYears {
 			return fmt.Errorf("a precision of %v takes about %.2g years, and a study that solves so varied floods may have %d; raise precision", sized.Precision, needed, sim.DrawnYears)
 		}

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -23,5 +24,25 @@ func TestStudyRunsAsManyYearsAsItsPrecisionTakes(t *testing.T) {
 	shorter := run(t, load(t, site, study.WithYears(3000)), t.TempDir(), nil).Scenarios[0]
 	if !slices.Equal(shorter.yearLoss, baseline.yearLoss[:3000]) {
 		t.Error("a longer study does not start with the years of a shorter one")
+	}
+}
+
+func TestPrecisionGoesOnPastFloodsThatNoYearHasMet(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	truth := run(t, load(t, seldomTopped(), study.WithYears(200_000)), dir, nil).Scenarios[0].AverageAnnualLoss
+	results := run(t, load(t, seldomTopped(), func(f *study.File) { f.Mode, f.Years, f.Precision = "full", 0, 0.2 }), dir, nil)
+	if got := results.Scenarios[0].AverageAnnualLoss; math.Abs(got/truth-1) > 0.3 {
+		t.Errorf("%d years lose %.0f each, want %.0f", results.Years, got, truth)
+	}
+}
+
+func TestEachRoundOfAPrecisionIsWholeShards(t *testing.T) {
+	t.Parallel()
+	for _, shard := range []int64{40, 67} {
+		s := load(t, brook.New(), func(f *study.File) { f.Mode, f.Years, f.Precision, f.YearsPerShard = "full", 0, 0.015, shard })
+		if results := run(t, s, t.TempDir(), nil); results.Years%uint64(shard) != 0 || results.Years == s.Years {
+			t.Errorf("with shards of %d, it went from %d years to %d", shard, s.Years, results.Years)
+		}
 	}
 }

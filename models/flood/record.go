@@ -146,6 +146,9 @@ func (p planner) doubtRecords(ctx context.Context) ([]*Job, error) {
 func (r *Results) addRanges(records []*Job) {
 	r.RecordYears = r.Study.Ladder.Gauge.RecordYears()
 	r.Peaks = peakLimits(records[0].Result.Outputs[sim.LimitsOutput], r.Study.Flow.SI)
+	if baseline := &r.Scenarios[0]; baseline.AverageAnnualLoss == 0 && baseline.StandardError > 0 {
+		return // only rarer floods do damage, and these years cannot say how much the record matters to that
+	}
 	var gauges []refits
 	for _, record := range records {
 		gauges = append(gauges, readRefits(record.Result.Outputs[sim.RefitsOutput]))

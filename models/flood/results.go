@@ -9,7 +9,6 @@ import (
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 	"github.com/tidepool-compute/tidepool/models/flood/subgrid"
-	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // z95 is the half-width of a 95% confidence interval, in standard errors.
@@ -56,10 +55,14 @@ type Scenario struct {
 	WorstYears         []Year       `json:"worst_years"`
 	// YearsExtrapolated counts the years above the largest flood that fast mode solved.
 	YearsExtrapolated uint64 `json:"years_extrapolated"`
-	// FloodsSolved counts those of full mode's years. A harmless year has none, and one in which a levee fails has two.
+	// FloodsSolved counts those of full mode's years. One in which a levee could fail has two.
 	FloodsSolved uint64     `json:"floods_solved,omitempty"`
 	Simulated    *Simulated `json:"simulated,omitempty"`
 	Reaches      []Reach    `json:"reaches,omitempty"`
+	// MapStep, in metres, is the most by which full mode's maps of depth can differ from its years.
+	MapStep float64 `json:"map_step_m,omitempty"`
+	// Subgrid is the error of the solver's larger cells on this terrain, if it is not the baseline's.
+	Subgrid *subgrid.Choice `json:"subgrid,omitempty"`
 	// Floods has each solved flood, smallest first. Of full mode's years it has only the least settled.
 	Floods []Flood     `json:"floods,omitempty"`
 	Maps   []MapLoss   `json:"maps,omitempty"`
@@ -77,16 +80,11 @@ type Scenario struct {
 	} // in a year
 
 	yearLoss  []float64
-	yearValue []float64 // the loss, less any control
+	yearValue []float64 // the loss, on average over the strengths of any reaches
 	yearBands []int64   // see sim.Band
-}
 
-// Correction returns what the control variate multiplied the average by.
-func (s *Scenario) Correction() float64 {
-	if s.Simulated == nil || s.Simulated.AverageAnnualLoss == 0 {
-		return 1
-	}
-	return s.AverageAnnualLoss / s.Simulated.AverageAnnualLoss
+	rare        rareYears
+	unseenError float64 // their part of the StandardError
 }
 
 // YearsJob returns the job that simulated the scenario's years.
@@ -124,10 +122,10 @@ func summarise(s *study.Study, plan *Plan) *Results {
 	strata := stratify(plan.Scenarios[0].Years.File.Contract.JobSeed(), r.RankedYears)
 	for i, jobs := range plan.Scenarios {
 		job, outputs := jobs.Years, jobs.Years.Result.Outputs
-		scenario := readYears(s, outputs, strata)
+		scenario := readYears(s, job, jobs.Rare, strata)
 		scenario.Name, scenario.Changes = s.Scenarios[i].Name, s.Scenarios[i].Changes
 		record, references, cells := job.Record(), readReferences(jobs.Maps), 0
-		scenario.layout = jobs.layout
+		scenario.layout, scenario.Subgrid = jobs.layout, jobs.subgrid
 		if jobs.layout != nil {
 			cells = len(jobs.layout.Coarse.Bed)
 		}
@@ -139,19 +137,19 @@ func summarise(s *study.Study, plan *Plan) *Results {
 			bands := outputs[sim.BandYearsOutput].Floats(0)
 			scenario.YearsExtrapolated = uint64(bands[len(bands)-1])
 			scenario.passed = newWetRungs(floodsOf(jobs.Flows), bands, years, jobs.layout.Size > 1)
-			scenario.DepthMaps = mapsOf(s.Years, cells, func(period, cell int) float64 { return references.maps[period].At(cell).Depth() })
+			scenario.DepthMaps = mapsOf(s.Years, cells, func(period, cell int) float64 { return references[period].At(cell).Depth() })
 			for _, flows := range jobs.Flows {
 				record.DepthsFrom = append(record.DepthsFrom, flows.Label)
 			}
 		default:
 			marks, _ := references.marks(s, cells) // as for the job
-			passed := readExceedance(outputs, sim.CountersPerWord(s.Years), marks, references)
+			passed := readExceedance(outputs, sim.CountersPerWord(s.Years), marks.Marks)
 			scenario.DepthMaps = mapsOf(s.Years, cells, func(period, cell int) float64 { return passed.depth(cell, years/sim.MapPeriods[period]) })
-			scenario.passed = wetYears{passed, years}
+			scenario.passed, scenario.MapStep = wetYears{passed, years}, marks.step
 			scenario.Floods, scenario.FloodsSolved = balances(s, job), uint64(outputs[sim.FloodsOutput].Float(0, 0))
 			for reach, name := range s.Reaches {
 				failures, lost := outputs[sim.ReachYearsOutput].Float(0, reach), outputs[sim.ReachLossOutput].Float(0, reach)
-				scenario.Reaches = append(scenario.Reaches, Reach{name, failures / years, scenario.Correction() * lost / cents / years})
+				scenario.Reaches = append(scenario.Reaches, Reach{name, failures / years, lost / cents / years})
 			}
 		}
 		for cell := range cells {
@@ -178,7 +176,9 @@ func summarise(s *study.Study, plan *Plan) *Results {
 	return r
 }
 
-func readYears(s *study.Study, outputs reduce.Outputs, strata strata) Scenario {
+// readYears sums up a years job. Fast mode has no rare job, and prices those years with its own.
+func readYears(s *study.Study, job, rare *Job, strata strata) Scenario {
+	outputs := job.Result.Outputs
 	years, byBuilding := float64(s.Years), outputs[sim.BuildingLossOutput]
 	exact := new(big.Int)
 	for building := range byBuilding.Length() {
@@ -197,14 +197,19 @@ func readYears(s *study.Study, outputs reduce.Outputs, strata strata) Scenario {
 	for year := range scenario.yearLoss {
 		scenario.yearLoss[year] = byYear.Float(year, 0) / cents
 	}
-	scenario.Ranking, scenario.StandardError = ord.Rank(scenario.yearLoss), strata.standardError(scenario.yearLoss, years)
-	scenario.yearValue = scenario.yearLoss
+	scenario.Ranking, scenario.yearValue = ord.Rank(scenario.yearLoss), scenario.yearLoss
+	scenario.rare = readRare(cmp.Or(rare, job).Result.Outputs[sim.RareOutput])
 	if draws := outputs[sim.YearDrawsOutput]; s.Scenarios[0].Site.Draws.Any() {
-		controls := make([]float64, draws.Rows())
-		for year := range controls {
-			controls[year], scenario.yearBands = draws.Float(year, 0)/cents, append(scenario.yearBands, int64(draws.Float(year, 1)))
+		scenario.yearValue = make([]float64, draws.Rows())
+		for year := range scenario.yearValue {
+			scenario.yearValue[year], scenario.yearBands = draws.Float(year, 0)/cents, append(scenario.yearBands, int64(draws.Float(year, 1)))
 		}
-		scenario.control(controls, &s.Scenarios[0].Site.Draws, strata)
+	}
+	scenario.unseenError = scenario.rare.unseenError(scenario.yearValue, years)
+	scenario.StandardError = together(strata.standardError(scenario.yearValue, years), scenario.unseenError)
+	if len(s.Reaches) > 0 {
+		plain := ord.MomentsOf(scenario.yearLoss)
+		scenario.StandardDeviation, scenario.Simulated = plain.SD, &Simulated{plain.Mean, strata.standardError(scenario.yearLoss, years)}
 	}
 	for _, period := range headlinePeriods {
 		if period <= len(scenario.Ranking) {
@@ -236,7 +241,11 @@ func difference(baseline, scenario *Scenario, strata strata, years float64) *Dif
 		changes[year] = value - baseline.yearValue[year]
 	}
 	mean := scenario.AverageAnnualLoss - baseline.AverageAnnualLoss
-	standardError := strata.standardError(changes, years)
+	rare := rareYears{scenario.rare.chances, slices.Clone(scenario.rare.values)}
+	for i, value := range baseline.rare.values {
+		rare.values[i] -= value
+	}
+	standardError := together(strata.standardError(changes, years), rare.unseenError(changes, years))
 	margin := float64(z95 * standardError)
 	return &Difference{Mean: mean, StandardError: standardError, Low: mean - margin, High: mean + margin}
 }

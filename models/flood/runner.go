@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -110,6 +112,9 @@ var submitTurns = semaphore.NewWeighted(4)
 // was interrupted finds its jobs again.
 const poolNote = "submission.key"
 
+// idNote is the job that a submission made.
+const idNote = "job.id"
+
 // Run implements Runner.
 func (p *Pool) Run(ctx context.Context, job *Job) (err error) {
 	// The first job goes alone, and uploads the kernel for all.
@@ -124,11 +129,45 @@ func (p *Pool) Run(ctx context.Context, job *Job) (err error) {
 	return p.wait(ctx, job)
 }
 
+// submit finds the job of an earlier run, unless that has been deleted, or makes one.
 func (p *Pool) submit(ctx context.Context, job *Job) error {
 	if err := submitTurns.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer submitTurns.Release(1)
+	err := p.submitByKey(ctx, job)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusConflict && strings.Contains(refusal.Message, "deleted") {
+		if err = forget(job.note(poolNote)); err == nil {
+			err = p.submitByKey(ctx, job)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(job.note(idNote), []byte(job.Result.ID), 0o644)
+}
+
+// forget makes the next submission a new job.
+func forget(note string) error { return os.RemoveAll(note) }
+
+// forgetSpoilt forgets each of a study's jobs that is disputed, or that ended without a result. One such
+// stops the run, and they come together: a dispute reaches every job that rests on the first.
+func (p *Pool) forgetSpoilt(ctx context.Context, beside *Job) error {
+	dir := filepath.Dir(filepath.Dir(beside.Path))
+	folders, err := os.ReadDir(dir)
+	for _, folder := range folders {
+		id, _ := os.ReadFile(filepath.Join(dir, folder.Name(), idNote))
+		if len(id) == 0 {
+			continue
+		}
+		if job, unknown := p.Client.Status(ctx, string(id)); unknown == nil && (job.Dispute != nil || job.Err() != nil && !job.WorkKept) {
+			err = errors.Join(err, forget(filepath.Join(dir, folder.Name(), poolNote)))
+		}
+	}
+	return err
+}
+
+func (p *Pool) submitByKey(ctx context.Context, job *Job) error {
 	random, err := os.ReadFile(job.note(poolNote))
 	if err != nil || len(random) == 0 {
 		random = []byte(rand.Text())
@@ -164,7 +203,7 @@ func (p *Pool) wait(ctx context.Context, job *Job) error {
 		err = fmt.Errorf("job %s is DISPUTED, so results from it may be wrong; run the study again to compute it afresh", result.ID)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(job.note(poolNote))) // the next run starts afresh
+		return errors.Join(err, forget(job.note(poolNote)), p.forgetSpoilt(ctx, job)) // the next run starts afresh
 	}
 	job.Result = result
 	p.Progress.tell(job, job.File.Contract.Shards, "") // Wait tells only of a job that has not ended

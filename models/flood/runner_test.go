@@ -3,9 +3,11 @@ package flood
 import (
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,14 +20,11 @@ import (
 	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
-// disputingPool seals every job at once, under its submission key, and disputes the first.
-func disputingPool(t *testing.T) *client.Client {
-	var first sync.Once
-	var disputed string
+// disputingPool seals every job at once, under its submission key, and disputes those that it is told to.
+func disputingPool(t *testing.T, disputed func(id string) bool) *client.Client {
 	answer := func(w http.ResponseWriter, id string) {
-		first.Do(func() { disputed = id })
 		job := client.Job{ID: id, State: client.Sealed}
-		if id == disputed {
+		if disputed(id) {
 			job.Dispute = &client.Dispute{Shards: 1}
 		}
 		_ = json.NewEncoder(w).Encode(job)
@@ -64,14 +63,31 @@ func serve(t *testing.T, routes http.Handler) *client.Client {
 	return pool
 }
 
-func TestADisputedJobFailsTheStudyAndIsNotReused(t *testing.T) {
-	runner := &Pool{Client: disputingPool(t)}
-	job := &Job{Path: t.TempDir() + "/job.toml", File: &jobfile.Job{Contract: &contract.Contract{Shards: 1}}}
-	if err := runner.Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), "DISPUTED") {
+func TestADisputeStopsAStudyOnceHoweverManyJobsItReaches(t *testing.T) {
+	var disputed sync.Map
+	runner, dir := &Pool{Client: disputingPool(t, func(id string) bool { _, is := disputed.Load(id); return is })}, t.TempDir()
+	study := func() (ids []string, err error) {
+		for _, label := range []string{"sound", "flows", "maps", "years"} {
+			job := &Job{Path: filepath.Join(dir, label, jobFileName), File: &jobfile.Job{Contract: &contract.Contract{Shards: 1}}}
+			if err := errors.Join(os.MkdirAll(filepath.Dir(job.Path), 0o755), runner.Run(t.Context(), job)); err != nil {
+				return nil, err
+			}
+			ids = append(ids, job.Result.ID)
+		}
+		return ids, nil
+	}
+	first, err := study()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range first[1:] {
+		disputed.Store(id, true)
+	}
+	if _, err := study(); err == nil || !strings.Contains(err.Error(), "DISPUTED") {
 		t.Fatalf("got %v", err)
 	}
-	if err := runner.Run(t.Context(), job); err != nil || job.Result.Dispute != nil {
-		t.Fatalf("the next run gave %+v, %v", job.Result, err)
+	if next, err := study(); err != nil || next[0] != first[0] {
+		t.Fatalf("the next run has the jobs %v, after %v: %v", next, first, err)
 	}
 }
 

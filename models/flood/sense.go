@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 	"github.com/tidepool-compute/tidepool/models/flood/sim"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -19,61 +21,97 @@ type Flood struct {
 	// BalanceError is the share of what entered that is neither.
 	BalanceError float64 `json:"balance_error"`
 	// Filling is the share of a steady flood's inflow that was still going into storage at the end. For any
-	// other flood, it is the share by which its highest water was still growing in an hour. Settled is under 1%.
+	// other flood, it is the share by which its highest water was still growing in an hour.
 	Filling float64 `json:"filling"`
+	// Rising is how fast the water was still rising where it did so most, in metres an hour. Settled is under 1% and 5 mm.
+	Rising  float64 `json:"rising_m_h"`
 	Settled bool    `json:"settled"`
 }
 
 // balances returns those of some jobs' floods.
 func balances(s *study.Study, jobs ...*Job) (floods []Flood) {
+	for _, b := range readBalances(jobs...) {
+		floods = append(floods, Flood{b.size / cmp.Or(s.Flow.SI, 1), b.Seconds / 3600, b.Entered, b.Exited, b.Stored, b.Lost(), b.Filling, b.Rising, b.Settled()})
+	}
+	return floods
+}
+
+// A sizedBalance is a row of sim.BalanceOutput.
+type sizedBalance struct {
+	size float64
+	hydro.Balance
+}
+
+func readBalances(jobs ...*Job) (floods []sizedBalance) {
 	for _, job := range jobs {
 		table := job.Result.Outputs[sim.BalanceOutput]
 		for row := range table.Rows() {
-			size, b := sim.ReadBalance(table.Floats(row))
-			floods = append(floods, Flood{size / cmp.Or(s.Flow.SI, 1), b.Seconds / 3600, b.Entered, b.Exited, b.Stored, b.Lost(), b.Filling, b.Settled()})
+			size, balance := sim.ReadBalance(table.Floats(row))
+			floods = append(floods, sizedBalance{size, balance})
 		}
 	}
 	return floods
 }
 
-const (
-	// The years that do damage are mostly among the wettest fifth. Their floods may be filling
-	// by mostFilling on average: at Muncie, 0.6% leaves the loss 2% low, and 3.5% leaves it 14% low.
-	wettestYears, mostFilling = 0.2, 0.02
-	// mostBalanceError would move a river's level by a few millimetres. Rounding usually loses a thousandth of that.
-	mostBalanceError = 1e-3
-)
+const leakRemedy = "to rounding, in too many short steps; use larger cells, or a higher hydraulics.alpha"
 
-// checkFloods refuses floods that have lost water, or that were read while the river was still rising.
+// checkLadder refuses floods that have lost water, or that were read while the water was still rising.
 // A rare flood may be doing so, as when it has just topped a levee; the results show those.
-func checkFloods(s *study.Study, jobs []*Job) error {
-	floods, gauge := balances(s, jobs...), &s.Ladder.Gauge
-	fitted, common, filling, worst, worstPart := gauge.Fitted(), wettestYears, 0.0, 0, 0.0
+func checkLadder(s *study.Study, scenario *study.Scenario, jobs []*Job) error {
+	floods, gauge, factor := readBalances(jobs...), &s.Ladder.Gauge, scenario.Peaks.Factor
+	slices.SortStableFunc(floods, func(a, b sizedBalance) int { return cmp.Compare(a.size, b.size) })
+	unit := gauge.Unit * (factor.Min + factor.Mode + factor.Max) / 3
+	fitted, common, unrest, worst, worstPart := gauge.Fitted(), sim.WettestYears, 0.0, 0, 0.0
 	for i, flood := range floods {
-		if math.Abs(flood.BalanceError) > mostBalanceError {
-			return fmt.Errorf("the flood of %.6g %s has lost %.2g%% of its water to rounding, in too many short steps; use larger cells, or a higher hydraulics.alpha",
-				flood.Size, s.Flow.Name, 100*flood.BalanceError)
+		if math.Abs(flood.Lost()) > sim.MostLost {
+			return fmt.Errorf("%s: the flood of %.6g %s has lost %.2g%% of its water %s", scenario.Name, flood.size/s.Flow.SI, s.Flow.Name, 100*flood.Lost(), leakRemedy)
 		}
-		// The years between two floods count half toward each.
-		rare := min(fitted.Exceedance(flood.Size*s.Flow.SI/gauge.Unit), common)
-		part := (math.Abs(flood.Filling) + math.Abs(floods[max(i-1, 0)].Filling)) * (common - rare) / (2 * wettestYears)
-		if filling += part; part > worstPart {
+		// The years between two floods count half toward the filling of each. But one pond
+		// may rise fast in a narrow range of sizes, so they count as rising only as far as both are.
+		rare, last := min(fitted.Exceedance(flood.size/unit), common), floods[max(i-1, 0)]
+		between := hydro.Balance{Filling: (math.Abs(flood.Filling) + math.Abs(last.Filling)) / 2, Rising: min(flood.Rising, last.Rising)}
+		part := sim.Excess(between) * (common - rare) / sim.WettestYears
+		if unrest += part; part > worstPart {
 			worst, worstPart = i, part
 		}
 		common = rare
 	}
-	if filling <= mostFilling {
+	if unrest <= 1 {
 		return nil
 	}
-	flood := floods[worst]
-	sign, remedy := fmt.Sprintf("only %.0f%% of the inflow is leaving", max(100-float64(100*flood.Filling), 0)),
+	fullest := sim.FullestCell(floodsOf(jobs)[worst].tiles, s.Frame.Columns, s.Frame.Rows)
+	return unsettled(s, scenario, "floods", floods[worst], "stands deepest near "+s.Place(fullest))
+}
+
+// checkYears does the same for the floods that a years job has solved, which have all that a year draws.
+func checkYears(s *study.Study, scenario *study.Scenario, job *Job) error {
+	unrest, which := sim.ReadUnrest(job.Result.Outputs[sim.UnrestOutput].Floats(0)), "floods"
+	switch {
+	case unrest.Leaky > 0:
+		return fmt.Errorf("%s: %.0f of the years' floods have lost over %v%% of their water %s", scenario.Name, unrest.Leaky, 100*sim.MostLost, leakRemedy)
+	case unrest.Breached.Mean() > 1:
+		which = "floods in which a reach fails"
+	case unrest.Wettest.Mean() <= 1:
+		return nil
+	}
+	return unsettled(s, scenario, which, readBalances(job)[0], "")
+}
+
+// unsettled tells of the flood that was furthest from having settled. The scenario's site is on the solver's cells.
+func unsettled(s *study.Study, scenario *study.Scenario, which string, flood sizedBalance, deepest string) error {
+	river := &scenario.Site.River
+	sign, remedy := fmt.Sprintf("%.1f%% of the inflow is leaving", max(100-float64(100*flood.Filling), 0)),
 		"raise hydraulics.duration_hours, or leave it out so that each flood runs until it has settled"
-	if river := &s.Scenarios[0].Site.River; !river.Steady {
+	if !river.Steady {
 		sign, remedy = "the peak has not passed", "go on with hydraulics.series until the water has fallen, or raise hydraulics.duration_hours"
 	} else if river.MostSeconds > river.Seconds {
-		remedy = "widen the [[outflow]] or look for a dam, or for a very long reach set a longer hydraulics.duration_hours"
+		remedy = "widen the [[outflow]] or look for a dam, or for a very long reach or a wide polder set a longer hydraulics.duration_hours"
 	}
-	fullest := sim.FullestCell(floodsOf(jobs)[worst].tiles, s.Frame.Columns, s.Frame.Rows)
-	return fmt.Errorf("the floods have not settled, so the losses would be too low: after %.3g hours of the flood of %.5g %s, %s, and the water stands deepest near %s; %s",
-		flood.Hours, flood.Size, s.Flow.Name, sign, s.Place(fullest), remedy)
+	column, row := flood.RisingAt%river.Terrain.Columns*s.Subgrid, flood.RisingAt/river.Terrain.Columns*s.Subgrid
+	where := fmt.Sprintf("is rising by %.1f cm an hour near %s", 100*flood.Rising, s.Place(row*s.Frame.Columns+column))
+	if deepest != "" {
+		where = deepest + " and " + where
+	}
+	return fmt.Errorf("%s: the %s have not settled, so the losses would be too low: after %.3g hours of the flood of %.5g %s, %s, and the water %s; %s",
+		scenario.Name, which, flood.Seconds/3600, flood.size/s.Flow.SI, s.Flow.Name, sign, where, remedy)
 }

@@ -29,10 +29,11 @@ func TestFloodsThatAreStillRisingStopTheStudy(t *testing.T) {
 
 func TestEveryKindOfFloodBalancesAndSettles(t *testing.T) {
 	t.Parallel()
-	tidal := brook.New().Replace("study.toml", "[[outflow]]", "[sea]").Replace("study.toml", "slope = 0.001", "level = 102")
-	for _, site := range []brook.Site{brook.New(), brook.Flashy(), brook.Coast(), tidal} {
+	steady := func() brook.Site { return brook.New().Replace("study.toml", "duration_hours = 3", "") }
+	tidal := steady().Replace("study.toml", "[[outflow]]", "[sea]").Replace("study.toml", "slope = 0.001", "level = 102")
+	for _, site := range []brook.Site{steady(), brook.Flashy(), brook.Coast(), tidal} {
 		baseline := run(t, load(t, site, nil), t.TempDir(), nil).Scenarios[0]
-		if len(baseline.Floods) != 48 || baseline.AverageAnnualLoss == 0 {
+		if len(baseline.Floods) != 80 || baseline.AverageAnnualLoss == 0 {
 			t.Errorf("%d floods lose %v", len(baseline.Floods), baseline.AverageAnnualLoss)
 		}
 		for _, flood := range baseline.Floods {

@@ -1,7 +1,6 @@
 package flood
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -70,9 +69,9 @@ type Misfit struct {
 func (p planner) cellsOfOneFlood(ctx context.Context) (subgrid.Choice, error) {
 	baseline := &p.study.Scenarios[0]
 	if baseline.Peaks.Gauge.Unit == 0 {
-		return subgrid.Untuned(cmp.Or(p.study.Subgrid, subgrid.Finest(&baseline.Site.River).Size)), nil
+		return subgrid.Untuned(p.study.Subgrid), nil
 	}
-	choice, _, err := p.runPilots(ctx)
+	choice, _, err := p.fitCells(ctx)
 	return choice, err
 }
 

@@ -22,7 +22,8 @@ const (
 	Length
 	Shift
 	Infiltration
-	Strength // of a reach of levee
+	Strength      // of a reach of levee
+	OtherStrength // that it might have had, in a year when all held
 )
 
 // IDBits is the width of a building's number. The low 32 bits are the counter's

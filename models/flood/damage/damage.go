@@ -1,11 +1,7 @@
 // Package damage prices the water in a building. Lengths are in metres.
 package damage
 
-import (
-	"math"
-
-	"github.com/tidepool-compute/tidepool/models/flood/chance"
-)
+import "github.com/tidepool-compute/tidepool/models/flood/chance"
 
 // Portfolio is a study's buildings and the kinds that they belong to.
 type Portfolio struct {
@@ -43,22 +39,4 @@ type Point struct {
 	Depth float64
 	Share chance.Triangle
 	SD    float64
-}
-
-// MayLose reports whether any draw could make a building lose something, with so much water above its ground.
-func (p *Portfolio) MayLose(building int, water float64) bool {
-	b := &p.Buildings[building]
-	o := &p.Occupancies[b.Occupancy]
-	deepest := water - b.Floor + chance.FarthestNormal*o.FloorSD
-	return water > WetDepth && deepest >= b.Onset && deepest >= min(o.Structure.start(), o.Contents.start())
-}
-
-// start returns the depth below which every draw of the curve is zero.
-func (c *Curve) start() float64 {
-	for i, p := range c.Points {
-		if p.Share.Max > 0 || p.SD > 0 {
-			return c.Points[max(i-1, 0)].Depth
-		}
-	}
-	return math.Inf(1)
 }

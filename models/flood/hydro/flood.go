@@ -11,6 +11,9 @@ const (
 	// this share of its inflow, over settlingSeconds.
 	settledShare    = 0.01
 	settlingSeconds = 900
+	// A polder may be filling with a far smaller share of a large river. So no part of the
+	// land may be rising by more than this either, in metres an hour.
+	settledRise = 0.005
 
 	// After so many seconds, a steady flood's waves may be slowed to this share of those in its deepest
 	// water. Until then, its first wave may be running up a bank. See journal/flood-slow-waves.md.
@@ -28,13 +31,19 @@ type Balance struct {
 	// Filling is the share of a steady flood's inflow that was still going into storage at the end.
 	// For any other flood, it is the share by which its highest water was still growing in an hour.
 	Filling float64
+	// Rising is how fast the water was still rising where it did so most, in metres an hour, and RisingAt is a cell there.
+	Rising   float64
+	RisingAt int
 }
 
 // Lost returns the water that is not accounted for, as a share of what entered.
 func (b Balance) Lost() float64 { return (b.Entered - b.Exited - b.Stored) / max(b.Entered, 1) }
 
 // Settled reports whether a steady flood had stopped changing, or another had passed its peak.
-func (b Balance) Settled() bool { return math.Abs(b.Filling) <= settledShare }
+func (b Balance) Settled() bool { return b.Unrest() <= 1 }
+
+// Unrest returns how many times faster a flood was still changing than one that has just settled.
+func (b Balance) Unrest() float64 { return max(math.Abs(b.Filling)/settledShare, b.Rising/settledRise) }
 
 // Flood is one run of a River.
 type Flood struct {
@@ -110,10 +119,11 @@ func (f *Flood) highestVolume() (cubicMetres float64) {
 
 // runUntil goes on to a time, and measures the filling on the way.
 func (f *Flood) runUntil(end float64) {
-	before, highest := f.Balance, f.highestVolume()
+	before, highest, gauges := f.Balance, f.highestVolume(), f.readGauges()
 	for f.Seconds < end {
 		f.advance(end)
 	}
+	f.measureRise(gauges, f.Seconds-before.Seconds)
 	if entered := f.Entered - before.Entered; f.river.Steady {
 		f.Filling = (entered - (f.Exited - before.Exited)) / max(entered, 1)
 	} else {

@@ -61,7 +61,7 @@ func TestValleysSettleAsInTheOracleAtAThirdOfTheStep(t *testing.T) {
 			river.Settings.Alpha /= 3
 			plain := oracle.Solve(t, fmt.Sprint("valley-", seed), &river, flow)
 			apart := farthestApart(len(plain.Depth), flood.Depth, func(cell int) float64 { return float64(plain.Depth[cell]) })
-			if !(apart < 0.01) || !flood.Settled() || math.Abs(flood.Lost()) > 1e-6 {
+			if !(apart < 0.01) || math.Abs(flood.Filling) > 0.01 || math.Abs(flood.Lost()) > 1e-6 {
 				t.Errorf("%.4f m apart, with %+v", apart, flood.Balance)
 			}
 		})

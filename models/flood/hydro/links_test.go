@@ -136,3 +136,25 @@ func TestWatchSeesTheSpeedAndTheRise(t *testing.T) {
 		t.Errorf("a normal depth of %v has the history %v", normal, h)
 	}
 }
+
+func TestAFloodRunsOnWhileAPolderFillsWithATrickleOfALargeRiver(t *testing.T) {
+	t.Parallel()
+	const columns, rows, bank, flow = 10, 12, 3, 8000
+	river := hydro.River{
+		Terrain:  hydro.Terrain{Columns: columns, Rows: rows, CellSize: 100, Bed: make([]float64, columns*rows)},
+		Settings: hydro.Settings{Manning: 0.03, Alpha: 0.7, DryDepth: 0.001}, Steady: true, Seconds: 3 * 3600, MostSeconds: 96 * 3600,
+		Inflows:  []hydro.Inflow{{Flow: hydro.Series{{}, {Seconds: 3600, PerSize: 1}}}},
+		Breaches: []hydro.Breach{{Links: []hydro.Link{{From: (bank-1)*columns + 5, To: (bank+1)*columns + 5}}, Width: 2, Crest: 20, Seconds: 60, Strength: 1}},
+	}
+	for row := range bank {
+		river.Inflows[0].Cells = append(river.Inflows[0].Cells, row*columns)
+		river.Outlets = append(river.Outlets, hydro.Outlet{Cell: row*columns + columns - 1, Slope: 0.001})
+	}
+	for column := range columns {
+		river.Terrain.Bed[bank*columns+column] = 20
+	}
+	flood := river.Flood(flow)
+	if outside, inside := flood.Depth(river.Breaches[0].Links[0].From), flood.Depth(columns*rows-1); flood.Breaches[0].Peak > flow/100 || math.Abs(outside-inside) > 0.02 || !flood.Settled() {
+		t.Errorf("the polder is %v m deep beside a river of %v m, after %+v and %+v", inside, outside, flood.Balance, flood.Breaches[0])
+	}
+}

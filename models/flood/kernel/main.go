@@ -25,9 +25,9 @@ func main() {
 		solveEvent()
 	case len(args) == 3 && args[0] == sim.Maps:
 		solveReference(args[1], number(args[2]))
-	case len(args) == 1 && args[0] == sim.Control:
+	case len(args) == 1 && args[0] == sim.Rare:
 		site, peaks := read[sim.Site](sim.SiteInput), read[sim.Peaks](sim.PeaksInput)
-		kernel.WriteF64(sim.ControlOutput, sim.NewHazard(site, peaks).ControlRow(int(kernel.Shard()), read[damage.Portfolio](sim.BuildingsInput))...)
+		kernel.WriteF64(sim.RareOutput, sim.NewHazard(site, peaks).SolveRare(int(kernel.Shard()), read[damage.Portfolio](sim.BuildingsInput))...)
 	case len(args) == 1 && args[0] == sim.Record:
 		doubtRecord()
 	case len(args) == 2 && args[0] == sim.Fast:
@@ -35,7 +35,7 @@ func main() {
 	case len(args) == 3 && args[0] == sim.Full:
 		fullYears(number(args[1]), int(number(args[2])))
 	default:
-		kernel.Fail("the arguments must be one of: flows FIRST, probe, price, grid, maps MODE FIRST, control, record, fast YEARS, full YEARS COUNTERS")
+		kernel.Fail("the arguments must be one of: flows FIRST, probe, price, grid, maps MODE FIRST, rare, record, fast YEARS, full YEARS COUNTERS")
 	}
 }
 
@@ -44,10 +44,12 @@ func solvePilot() sim.Flood {
 }
 
 func solveRung(first uint64) {
-	flood := read[sim.Site](sim.SiteInput).Solve(read[sim.Ladder](sim.LadderInput).Size(int(first + kernel.Shard())))
+	ladder := read[sim.Ladder](sim.LadderInput)
+	flood := read[sim.Site](sim.SiteInput).Solve(ladder.Size(int(first + kernel.Shard())))
 	wet, tiles := flood.Extent()
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
 	kernel.WriteF64(sim.DepthsOutput, flood.Depths()...)
+	kernel.WriteF64(sim.ChanceOutput, ladder.Gauge.Fitted().Exceedance(flood.Size/ladder.Gauge.Unit))
 	kernel.WriteI64(sim.WetOutput, wet...)
 	kernel.WriteF64(sim.TilesOutput, tiles...)
 }
@@ -64,12 +66,7 @@ func solveEvent() {
 func solveReference(mode string, first uint64) {
 	site := read[sim.Site](sim.SiteInput)
 	reference := sim.References(mode, &site.Draws)[first+kernel.Shard()]
-	flood, harm := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveReference(reference), 0.0
-	if mode == sim.Full && flood.Harmful(read[damage.Portfolio](sim.BuildingsInput)) {
-		harm = 1
-	}
-	kernel.WriteI64(sim.MapOutput, flood.Map()...)
-	kernel.WriteF64(sim.HarmOutput, flood.Size, harm)
+	kernel.WriteI64(sim.MapOutput, sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput)).SolveReference(reference).Map()...)
 }
 
 func doubtRecord() {
@@ -80,32 +77,36 @@ func doubtRecord() {
 
 func fastYears(count uint64) {
 	peaks, portfolio, depths := read[sim.Peaks](sim.PeaksInput), read[damage.Portfolio](sim.BuildingsInput), kernel.Input(sim.DepthsInput)
-	simulate := func(water sim.Water) {
-		writeTally(sim.Simulate(chance.NewSource(kernel.JobSeed()), kernel.Shard()*count, count, peaks, portfolio, water))
+	simulate := func(water sim.Water, bandYears []int64) {
+		source := chance.NewSource(kernel.JobSeed())
+		writeTally(sim.Simulate(source, kernel.Shard()*count, count, peaks, portfolio, water))
+		kernel.WriteI64(sim.BandYearsOutput, bandYears...)
+		var rare []float64
+		if kernel.Shard() == 0 {
+			rare = sim.InterpolateRare(source, peaks, portfolio, water)
+		}
+		kernel.WriteF64(sim.RareOutput, rare...)
 	}
 	if peaks.Mapped {
 		water, err := sim.NewMapped(depths, len(portfolio.Buildings))
 		check(sim.DepthsInput, err)
-		simulate(water)
-		kernel.WriteI64(sim.BandYearsOutput, water.BandYears...)
+		simulate(water, water.BandYears)
 		return
 	}
 	water, err := sim.NewInterpolated(depths, len(portfolio.Buildings))
 	check(sim.DepthsInput, err)
-	simulate(water)
-	kernel.WriteI64(sim.BandYearsOutput, water.BandYears...)
+	simulate(water, water.BandYears)
 }
 
 func fullYears(count uint64, countersPerWord int) {
 	site, marks := read[sim.Site](sim.SiteInput), sim.Marks(kernel.Input(sim.MarksInput))
 	check(sim.MarksInput, marks.Check(len(site.River.Terrain.Bed)))
-	control := sim.ReadControl(kernel.Input(sim.ControlInput), &site.Draws)
 	hazard := sim.NewHazard(site, read[sim.Peaks](sim.PeaksInput))
-	years := sim.NewSolved(hazard, chance.NewSource(kernel.JobSeed()), read[damage.Portfolio](sim.BuildingsInput), marks, control, countersPerWord)
+	years := sim.NewSolved(hazard, chance.NewSource(kernel.JobSeed()), read[damage.Portfolio](sim.BuildingsInput), marks, countersPerWord)
 	years.Simulate(kernel.Shard()*count, count)
 	writeTally(&years.Tally)
 	kernel.WriteF64(sim.BalanceOutput, years.Balances...)
-	kernel.WriteI64(sim.BandYearsOutput, years.BandYears...)
+	kernel.WriteF64(sim.UnrestOutput, years.Unrest.Row()...)
 	kernel.WriteI64(sim.DepthYearsOutput, years.DepthYears.Words...)
 	kernel.WriteI64(sim.FloodsOutput, years.Floods)
 	kernel.WriteI64(sim.ReachYearsOutput, years.ReachYears...)

@@ -14,7 +14,7 @@ var onTheHost = []string{"", "/crs", "/grid", "/hydro", "/layer", "/ord", "/port
 var (
 	fused = regexp.MustCompile(`\((\S+\.go:\d+)\)\s+FN?M(?:ADD|SUB)[DS]\b`)
 	// inTheKernel finds the functions in those of hydro's files that only the kernel runs.
-	inTheKernel = regexp.MustCompile(`\(\S+/hydro/(?:bands|breach|culvert|edges|flood|links|pace|rain|series|survey|watch)\.go:\d+\)(?:\tTEXT.*(?:\n\t.*)*)?`)
+	inTheKernel = regexp.MustCompile(`\(\S+/hydro/(?:bands|breach|culvert|edges|flood|links|pace|rain|rise|series|survey|watch)\.go:\d+\)(?:\tTEXT.*(?:\n\t.*)*)?`)
 	// inexact finds the functions of package math that are not defined to the last bit.
 	inexact = regexp.MustCompile(`\((\S+\.go:\d+)\)\s+CALL\s+math\.(?:arch)?(?i:exp|log|pow\b|sin|cos|tan|asin|acos|atan|hypot|cbrt|gamma|lgamma|erf)`)
 )

@@ -134,7 +134,7 @@ func checkRows(job *flood.Job) error {
 		if output.Name == sim.YearLossOutput {
 			yearsPerShard, _ := strconv.ParseUint(c.Args[1], 10, 64) // the study wrote it
 			want = min(c.Shards*yearsPerShard, sim.TabledYears)
-		} else if !slices.Contains([]string{sim.Flows, sim.Maps, sim.Control, sim.Probe, sim.Price}, c.Args[0]) {
+		} else if !slices.Contains([]string{sim.Flows, sim.Maps, sim.Rare, sim.Probe, sim.Price}, c.Args[0]) {
 			continue
 		}
 		if rows := job.Result.Outputs[output.Name].Rows(); uint64(rows) != want {
@@ -172,7 +172,6 @@ func originOf(input string) string {
 		"depths":    "the floods' outputs, or the flood maps,",
 		"ladder":    "the study's flows and the floods before it",
 		"marks":     "the reference floods' outputs",
-		"control":   "the control floods' outputs",
 		"peaks":     "the study's flows and gauge record",
 	}[input]; ok {
 		return origin

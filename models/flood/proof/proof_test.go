@@ -254,9 +254,9 @@ func TestFilesFromOutsideTheFolderStayInsideTheArchive(t *testing.T) {
 	}
 }
 
-func TestTheChoiceOfCellsIsChecked(t *testing.T) {
+func TestTheFitOfASubgridIsChecked(t *testing.T) {
 	t.Parallel()
-	site := brook.Fine(11).Replace("study.toml", "duration_hours = 3", "duration_hours = 2").Replace("study.toml", "log_skew = -0.3", "log_skew = -0.3\nsizes = 6")
+	site := brook.Fine(11).Replace("study.toml", "duration_hours = 3", "duration_hours = 2\nsubgrid = 3").Replace("study.toml", "log_skew = -0.3", "log_skew = -0.3\nsizes = 6")
 	file, err := seal(t, site, 0).export()
 	if err != nil {
 		t.Fatal(err)

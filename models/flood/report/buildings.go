@@ -26,9 +26,8 @@ type buildingLoss struct {
 
 func lossOf(results *flood.Results, scenario *flood.Scenario, i int) buildingLoss {
 	toCents := func(amount float64) float64 { return math.Round(100*amount)/100 + 0 } // never -0
-	// The change is not corrected: a building that a scenario leaves alone must show none.
 	b, loss := results.Study.Buildings[i], scenario.BuildingLoss[i]
-	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value), toCents(loss * scenario.Correction()), scenario.BuildingChance[i], toCents(loss - results.Scenarios[0].BuildingLoss[i])}
+	return buildingLoss{b.ID, b.Occupancy, toCents(b.Value), toCents(loss), scenario.BuildingChance[i], toCents(loss - results.Scenarios[0].BuildingLoss[i])}
 }
 
 func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scenario) error {

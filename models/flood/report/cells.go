@@ -19,6 +19,11 @@ func DescribeCells(results *flood.Results) (facts []Fact) {
 	if choice := results.Cells.Subgrid; choice.Size > 1 {
 		facts = append(facts, Fact{"Sub-grid", DescribeSubgrid(choice)})
 	}
+	for _, s := range results.Scenarios {
+		if s.Subgrid != nil {
+			facts = append(facts, Fact{"Sub-grid", "On the terrain of " + s.Name + ", it " + describeError(*s.Subgrid)})
+		}
+	}
 	return facts
 }
 
@@ -28,8 +33,12 @@ func DescribeSubgrid(choice subgrid.Choice) string {
 	if choice.Against == 0 {
 		return text + " No pilot floods compared them with smaller ones, so their error is not known."
 	}
-	return text + fmt.Sprintf(" Against subgrid = %d, that moves the pilot floods' depths by %.1f cm and their chances by %.1f%%, or by %.0f%% on the worst patch of land.",
-		choice.Against, 100*choice.LevelError, 100*choice.Error, 100*choice.WorstError)
+	return text + fmt.Sprintf(" Against subgrid = %d, that ", choice.Against) + describeError(choice)
+}
+
+func describeError(choice subgrid.Choice) string {
+	return fmt.Sprintf("moves the pilot floods' depths by %.1f cm and their chances by %.1f%%, or by %.0f%% on the worst patch of land.",
+		100*choice.LevelError, 100*choice.Error, 100*choice.WorstError)
 }
 
 // CellFacts stand beside the range.

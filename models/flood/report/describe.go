@@ -91,23 +91,26 @@ func describeFloods(results *flood.Results) (facts []Fact) {
 	var told []float64
 	for _, s := range results.Scenarios {
 		var unsettled []float64
-		filling := 0.0
+		filling, rising := 0.0, 0.0
 		for _, f := range s.Floods {
 			if worst, solved = max(worst, math.Abs(f.BalanceError)), true; !f.Settled {
-				unsettled, filling = append(unsettled, f.Size), max(filling, math.Abs(f.Filling))
+				unsettled, filling, rising = append(unsettled, f.Size), max(filling, math.Abs(f.Filling)), max(rising, f.Rising)
 			}
 		}
 		if len(unsettled) > 0 && !slices.Equal(unsettled, told) { // scenarios on one terrain share their floods
-			facts = append(facts, Fact{"Not settled", fmt.Sprintf("In %s, %d floods between %s and %s %s were still filling, by up to %s, when they were read.",
-				s.Name, len(unsettled), peak(unsettled[0]), peak(unsettled[len(unsettled)-1]), results.Study.Flow.Name, percent(filling))})
+			facts = append(facts, Fact{"Not settled", fmt.Sprintf("In %s, %d floods between %s and %s %s were still filling, by up to %s and %.1f cm an hour, when they were read.",
+				s.Name, len(unsettled), peak(unsettled[0]), peak(unsettled[len(unsettled)-1]), results.Study.Flow.Name, percent(filling), 100*rising)})
 			if told == nil {
 				told = unsettled
 			}
 		}
 		if plain := s.Simulated; plain != nil {
 			money := Money(results.Currency)
-			facts = append(facts, Fact{"Control variate", fmt.Sprintf("In %s, %s floods were solved. The years' plain average is %s, with a standard error of %s.",
+			facts = append(facts, Fact{"Breaches", fmt.Sprintf("In %s, %s floods were solved, and each failure counts by its chance. The years' plain average is %s, with a standard error of %s.",
 				s.Name, count(s.FloodsSolved), money.Exact(plain.AverageAnnualLoss), money.Exact(plain.StandardError))})
+		}
+		if s.MapStep > 0 {
+			facts = append(facts, Fact{"Maps of depth", fmt.Sprintf("In %s, they are within %.0f cm of the years' own depths.", s.Name, 100*s.MapStep)})
 		}
 		if s.YearsExtrapolated > 0 {
 			facts = append(facts, Fact{"Extrapolated", fmt.Sprintf("In %s, years above the largest solved flood: %s.", s.Name, count(s.YearsExtrapolated))})
@@ -183,5 +186,5 @@ func describeWater(s *study.Study) string {
 		return text + fmt.Sprintf("%d floods from %s to %s are solved, and each year's depths interpolated between them.",
 			s.Ladder.Rungs+s.ExtraSizes, flowText(s, s.Ladder.Size(0)), flowText(s, s.Ladder.Size(s.Ladder.Rungs-1)))
 	}
-	return text + "Every year that could do damage is solved."
+	return text + "Every year is solved."
 }

@@ -94,7 +94,7 @@ func newMaps(results *flood.Results, before []float64) maps {
 		drawn := scenarioMap{Name: s.Name, Water: paintWater(results, i, before)}
 		m.Changed = m.Changed || !slices.Equal(before, results.Study.Scenarios[i].Site.River.Terrain.Bed)
 		for _, index := range byLoss(s.BuildingLoss, mappedBuildings) {
-			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]*s.Correction()
+			b, loss := results.Study.Buildings[index], s.BuildingLoss[index]
 			d := dot{X: tenths((b.X - frame.West) * perLength), Y: tenths((frame.North() - b.Y) * perLength), Radius: tenths(1.8 + float64(32*math.Sqrt(loss/largest)))}
 			if loss > 0 {
 				d.Title = fmt.Sprintf("%s (%s): %s a year", b.ID, b.Occupancy, Money(results.Currency).Exact(loss))

@@ -119,22 +119,30 @@ func NewHazard(site *Site, peaks *Peaks) *Hazard {
 	return &Hazard{site, peaks, peaks.Gauge.Fitted(), [...]Spread{{Triangle: peaks.Factor}, d.Roughness, d.Length, d.Shift, d.Infiltration}}
 }
 
-// draw returns a year's flood, given its leading peak's score. Any version but 0 is another that the year might have had.
-func (h *Hazard) draw(source chance.Source, year, version uint64, lead float64) (d draw) {
+// draw returns a year's flood, given its leading peak's score.
+func (h *Hazard) draw(source chance.Source, year uint64, lead float64) (d draw) {
 	independent := [MostPeaks]float64{lead}
-	d.scores[0] = lead
-	for i, companion := range h.site.Draws.Companions {
-		independent[1+i] = chance.Normal(source.Uniform(year, chance.Companion, MostPeaks*version+uint64(i)))
-		for j, weight := range companion.Weights {
-			d.scores[1+i] += weight * independent[j]
-		}
+	for i := range h.site.Draws.Companions {
+		independent[1+i] = chance.Normal(source.Uniform(year, chance.Companion, uint64(i)))
 	}
+	d.scores = h.correlated(independent)
 	for i, variable := range [spreads]chance.Variable{chance.FlowFactor, chance.Roughness, chance.Length, chance.Shift, chance.Infiltration} {
 		if h.spreads[i].Wide() {
-			d.places[i] = h.spreads[i].place(source.Uniform(year, variable, version))
+			d.places[i] = h.spreads[i].place(source.Uniform(year, variable, 0))
 		}
 	}
 	return d
+}
+
+// correlated returns the peaks' normal scores, given independent ones.
+func (h *Hazard) correlated(independent [MostPeaks]float64) (scores [MostPeaks]float64) {
+	scores[0] = independent[0]
+	for i, companion := range h.site.Draws.Companions {
+		for j, weight := range companion.Weights {
+			scores[1+i] += weight * independent[j]
+		}
+	}
+	return scores
 }
 
 // event returns the flood of a draw, in which the levees hold.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -41,7 +42,7 @@ func TestPeaksHaveTheirCorrelations(t *testing.T) {
 	hazard, peaks := NewHazard(&site, new(Peaks)), chance.Source{}.Peaks()
 	var products [3]float64
 	for year := range uint64(years) {
-		z := hazard.draw(chance.Source{}, year, 0, chance.Normal(peaks.Chance(year))).scores
+		z := hazard.draw(chance.Source{}, year, chance.Normal(peaks.Chance(year))).scores
 		products = [3]float64{products[0] + z[0]*z[1]/years, products[1] + z[0]*z[2]/years, products[2] + z[1]*z[2]/years}
 	}
 	if !slices.EqualFunc(products[:], []float64{0.6, 0, 0.48}, func(a, b float64) bool { return math.Abs(a-b) < 0.02 }) {
@@ -64,28 +65,34 @@ func TestAReachFailsAsOftenAsItsCurveSays(t *testing.T) {
 	}
 }
 
-func TestOnlyYearsBelowHarmlessReferencesAreSkipped(t *testing.T) {
-	drawn := &Draws{Reaches: []Fragility{{}}}
-	for _, c := range []struct {
-		draws      *Draws
-		harmful    Reference // and all that are rarer and of its kind
-		skipsBelow float64
-	}{
-		{new(Draws), Reference{100, Likeliest}, 50}, {new(Draws), Reference{1.25, Likeliest}, 1.01},
-		{drawn, Reference{100, Likeliest}, 5}, {drawn, Reference{5, WorstRough}, 2}, {drawn, Reference{1.25, WorstRough}, 0},
-	} {
-		var harmful []bool
-		for _, r := range References(Full, c.draws) {
-			harmful = append(harmful, r.Kind == c.harmful.Kind && r.Period >= c.harmful.Period)
+func TestStrengthsGivenAFailureHaveTheirConditionalChances(t *testing.T) {
+	random, chances := rand.New(rand.NewPCG(1, 2)), []float64{0.1, 0, 0.3, 0.02, 0}
+	const draws = 200_000
+	failures, both := make([]float64, len(chances)), 0.0
+	for range draws {
+		u, some := givenAFailure(chances, func(int) float64 { return random.Float64() }), false
+		for reach, p := range chances {
+			if u[reach] < p {
+				failures[reach], some = failures[reach]+1.0/draws, true
+			}
 		}
-		if got := append([]float64{0}, referencePeriods[:]...)[Harmless(c.draws, harmful)]; got != c.skipsBelow {
-			t.Errorf("with harm from %+v, years below %v are skipped, want %v", c.harmful, got, c.skipsBelow)
+		if u[0] < chances[0]/2 && u[2] < chances[2] {
+			both += 1.0 / draws
+		}
+		if !some {
+			t.Fatalf("no reach fails with %v", u)
+		}
+	}
+	either := 1 - 0.9*0.7*0.98
+	for reach, p := range chances {
+		if math.Abs(failures[reach]-p/either) > 0.004 || math.Abs(both-0.05*0.3/either) > 0.002 {
+			t.Errorf("reach %d fails in %v of the draws, want %v; two fail together in %v", reach, failures[reach], p/either, both)
 		}
 	}
 }
 
 func FuzzMarks(f *testing.F) {
-	f.Add([]byte(NewMarks([]Map{{0, 8, 0, 0}, {0, 9, 0, 4}}, 2, 0)))
+	f.Add([]byte(NewMarks([]Map{{0, 8, 0, 0}, {0, 9, 0, 4}}, 2, 0.1)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if marks := Marks(data); marks.Check(2) == nil && 2*(2+marks.Cell(0).Len()+marks.Cell(1+marks.Cell(0).Len()).Len()) != len(data) {
 			t.Error("two cells do not fill their marks")

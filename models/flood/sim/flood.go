@@ -10,7 +10,7 @@ import (
 
 // The lengths of rows of BalanceOutput and TilesOutput. The grid is cut into Tiles × Tiles.
 const (
-	BalanceLength = 7
+	BalanceLength = 9
 	TilesLength   = Tiles * Tiles
 	Tiles         = 16
 )
@@ -85,12 +85,12 @@ func ReadGrid(data []byte, cell int) float64 {
 
 // BalanceRow returns a row of BalanceOutput. It starts with what a top output should rank by.
 func (f Flood) BalanceRow() []float64 {
-	return []float64{math.Abs(f.Filling), f.Size, f.Seconds, f.Entered, f.Exited, f.Stored, f.Filling}
+	return []float64{f.Unrest(), f.Size, f.Seconds, f.Entered, f.Exited, f.Stored, f.Filling, f.Rising, float64(f.RisingAt)}
 }
 
 // ReadBalance undoes BalanceRow.
 func ReadBalance(row []float64) (size float64, balance hydro.Balance) {
-	return row[1], hydro.Balance{Seconds: row[2], Entered: row[3], Exited: row[4], Stored: row[5], Filling: row[6]}
+	return row[1], hydro.Balance{Seconds: row[2], Entered: row[3], Exited: row[4], Stored: row[5], Filling: row[6], Rising: row[7], RisingAt: int(row[8])}
 }
 
 // FullestCell returns the middle of the tile that holds the most water.

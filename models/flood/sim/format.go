@@ -13,9 +13,9 @@ import (
 
 // An input is this header, then little-endian 8-byte words in the order that the
 // methods below visit them. A list is its length, then its items.
-const header = "flood/2\n"
+const header = "flood/3\n"
 
-var errFormat = errors.New("not an input in the format flood/2")
+var errFormat = errors.New("not an input in the format flood/3")
 
 // Input is what can be handed to the kernel.
 type Input interface {
@@ -146,12 +146,11 @@ func (c *codec) input(input any) {
 		c.gauge(&v.Gauge)
 		c.int(&v.Rungs)
 		c.int(&v.Under)
-		c.floats(&v.Lowest, &v.Highest, &v.Headroom)
+		c.floats(&v.Lowest, &v.Highest)
 		list(c, &v.Chosen, c.float)
 	case *Peaks:
 		c.gauge(&v.Gauge)
 		c.triangle(&v.Factor)
-		list(c, &v.Harmless, c.float)
 		c.bool(&v.Mapped)
 	case *damage.Portfolio:
 		list(c, &v.Occupancies, c.occupancy)

@@ -3,11 +3,11 @@ package sim
 import "math"
 
 const (
-	// The ladder's default ends. Most years lie above the first, and the second has
-	// room for scenarios with larger floods.
+	// The ladder's default ends. Most years lie above the first.
 	lowestPeriod  = 1.05
 	highestPeriod = 100_000
-	headroom      = 1.25
+	// Headroom multiplies the second, to leave room for scenarios with larger floods.
+	Headroom = 1.25
 	// commonPeriod is the highest at which a ladder may start. Below it, two in three
 	// years would be left to the few floods underneath.
 	commonPeriod = 1.5
@@ -24,16 +24,7 @@ type Ladder struct {
 	Rungs           int
 	Under           int     // how many of the rungs lie below Lowest, further apart
 	Lowest, Highest float64 // zero to take it from the gauge
-	Headroom        float64 // zero for the usual
 	Chosen          []float64
-}
-
-// MakeRoom lifts the default top of the ladder, if a scenario that multiplies every size by factor needs that.
-// Otherwise the ladder stays as it is, so that its floods are not solved again.
-func (l *Ladder) MakeRoom(factor float64) {
-	if factor > headroom && l.Highest == 0 {
-		l.Headroom = max(l.Headroom, factor)
-	}
 }
 
 // Size returns the size of a rung, counted from 0.
@@ -48,7 +39,7 @@ func (l *Ladder) Size(rung int) float64 {
 	// A GEV can put a river's common flows below zero.
 	least := (l.Gauge.Unit*fitted.Flow(10) - origin) / 1000
 	above := func(period float64) float64 { return max(l.Gauge.Unit*fitted.Flow(period)-origin, least) }
-	low, high := above(lowestPeriod), max(headroom, l.Headroom)*above(highestPeriod)
+	low, high := above(lowestPeriod), Headroom*above(highestPeriod)
 	if l.Lowest != 0 {
 		low = min(l.Lowest-origin, above(commonPeriod))
 	}

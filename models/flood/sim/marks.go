@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 )
 
 // Code is a depth in 16 bits. It goes with the root, so its step is 1 mm at a depth of 1 m, and it reaches 1,000 m.
@@ -19,6 +20,10 @@ func (f Flood) code(cell int) Code {
 	if depth <= f.site.WetDepth() {
 		return 0
 	}
+	return codeOf(depth)
+}
+
+func codeOf(depth float64) Code {
 	return Code(min(math.Round(codesPerRoot*math.Sqrt(depth)), math.MaxUint16))
 }
 
@@ -48,14 +53,19 @@ func (m Map) Len() int { return len(m) / 2 }
 
 // Marks is MarksInput: for each cell, the depths between which its years are counted.
 //
-// A histogram that was fine enough for every cell would be too large for a value. But a cell's depths in the
-// reference floods lie just where its own distribution does, and land that seldom floods has few that differ.
+// A histogram that was fine enough over all depths would be too large for a value. But the reference floods span a cell's
+// own depths, and land that seldom floods has few that differ. Its years may lie anywhere between two of them: behind
+// a breach it is dry or deep. So more marks divide each wide step, and a map is out by no more than what is left.
 //
 // A cell is the number of its marks and then those, rising, all as little-endian u16. It has one counter
 // for the years in which it was wet up to its first mark, and one for those above each.
 type Marks []byte
 
-// NewMarks takes the marks from some maps, and leaves out those within a gap of the one below.
+// WidestStep is the most that two of a cell's marks lie apart, in gaps.
+const WidestStep = 4
+
+// NewMarks takes the marks from some maps, leaves out those within a gap of the one below, and divides wide steps.
+// The first lies a gap under the cell's least depth, so that water which is the same in every year has a narrow bin.
 func NewMarks(maps []Map, cells int, gap float64) (marks Marks) {
 	codes := make([]Code, len(maps))
 	for cell := range cells {
@@ -65,12 +75,20 @@ func NewMarks(maps []Map, cells int, gap float64) (marks Marks) {
 		slices.Sort(codes)
 		head, last := len(marks), 0.0
 		marks = append(marks, 0, 0)
+		add := func(depth float64) {
+			code := codeOf(depth)
+			marks, last = binary.LittleEndian.AppendUint16(marks, uint16(code)), code.Depth()
+		}
+		if len(codes) > 0 && codes[0].Depth() > 2*gap {
+			add(codes[0].Depth() - gap)
+		}
 		for _, code := range codes {
-			if code.Depth() > last+gap {
-				marks, last = binary.LittleEndian.AppendUint16(marks, uint16(code)), code.Depth()
-				marks[head]++
+			from, rise := last, code.Depth()-last
+			for step, steps := 1.0, math.Ceil(rise/(WidestStep*gap)); rise > gap && step <= steps; step++ {
+				add(from + float64(rise*step)/steps)
 			}
 		}
+		binary.LittleEndian.PutUint16(marks[head:], uint16((len(marks)-head)/2-1))
 	}
 	return marks
 }
@@ -80,8 +98,8 @@ var errMarks = errors.New("the marks are not for this terrain")
 // Check returns an error unless the marks are of so many cells.
 func (m Marks) Check(cells int) error {
 	at := 0
-	for ; cells > 0 && at < len(m); cells-- {
-		at += 2 + 2*int(m[at])
+	for ; cells > 0 && at+1 < len(m); cells-- {
+		at += 2 + 2*int(Map(m).At(at/2))
 	}
 	if cells > 0 || at != len(m) {
 		return errMarks
@@ -90,7 +108,7 @@ func (m Marks) Check(cells int) error {
 }
 
 // Cell returns the marks of the cell whose first counter has a number. The next cell's is Len + 1 further.
-func (m Marks) Cell(counter int) Map { return Map(m[2*counter+2:][:2*int(m[2*counter])]) }
+func (m Marks) Cell(counter int) Map { return Map(m[2*counter+2:][:2*int(Map(m).At(counter))]) }
 
 // Counters is DepthYearsOutput. Sums are exact, so several counters share a word, as long as none can overflow.
 type Counters struct {
@@ -122,10 +140,7 @@ func (c Counters) count(flood Flood, marks Marks) {
 	for cell := range flood.site.River.Terrain.Bed {
 		own := marks.Cell(counter)
 		if code := flood.code(cell); code > 0 {
-			bin := counter
-			for i := 0; i < own.Len() && own.At(i) < code; i++ {
-				bin++
-			}
+			bin := counter + sort.Search(own.Len(), func(i int) bool { return own.At(i) >= code })
 			c.Words[bin/c.perWord] += 1 << c.shift(bin)
 		}
 		counter += 1 + own.Len()

@@ -5,8 +5,8 @@
 // A flows job solves one flood size in each shard. A years job simulates a run
 // of years in each: in fast mode it reads their water from a flows job's table,
 // and in full mode it solves each year. A scenario is the same job with other
-// inputs and the same seed. A maps job solves the [References], and a control job
-// the floods that make [Solved]'s control variate. Probe and price jobs solve [Pilots]. A record job says how far to
+// inputs and the same seed. A maps job solves the [References], and a rare job
+// floods that its years may have missed. Probe and price jobs solve [Pilots]. A record job says how far to
 // trust a gauge's record.
 //
 // The host only does plain arithmetic. Whatever needs a logarithm happens
@@ -22,15 +22,15 @@ import (
 // The kernel's first argument. Fast and Full take the years in a shard as a second, and Full the
 // counters in a word as a third. Flows takes the number of its first rung. Maps takes the mode, and the number of its first reference.
 const (
-	Flows   = "flows"
-	Grid    = "grid"
-	Record  = "record"
-	Maps    = "maps"
-	Control = "control"
-	Probe   = "probe"
-	Price   = "price"
-	Fast    = "fast"
-	Full    = "full"
+	Flows  = "flows"
+	Grid   = "grid"
+	Record = "record"
+	Maps   = "maps"
+	Rare   = "rare"
+	Probe  = "probe"
+	Price  = "price"
+	Fast   = "fast"
+	Full   = "full"
 )
 
 // The kernel's inputs.
@@ -40,10 +40,9 @@ const (
 	PilotsInput    = "pilots"    // Pilots, for Probe and Price
 	EventInput     = "event"     // Event, for Grid
 	PeaksInput     = "peaks"     // Peaks, for all but Flows and Grid
-	BuildingsInput = "buildings" // damage.Portfolio, for Fast, Full, Control, and Maps in full mode
+	BuildingsInput = "buildings" // damage.Portfolio, for Fast, Full, Rare and Price
 	DepthsInput    = "depths"    // for Fast: see EncodeDepths
 	MarksInput     = "marks"     // for Full: see Marks
-	ControlInput   = "control"   // for Full: ControlOutput as it is, or empty
 )
 
 // The kernel's outputs.
@@ -51,31 +50,32 @@ const (
 	DepthsOutput  = "depths"  // Flows and Probe: the flow, then the water above each building's ground
 	WetOutput     = "wet"     // Flows: a bit for each cell, lowest bit first; with a sub-grid, as MapOutput
 	TilesOutput   = "tiles"   // Flows: the cubic metres in each tile of the grid, north row first
+	ChanceOutput  = "chance"  // Flows: that of a year passing the flood's size, by the ladder's gauge
 	BalanceOutput = "balance" // Flows, Grid and Full: see ReadBalance
 	GridOutput    = "grid"    // Grid: each cell's depth, as two f32 in a word, the first lowest
 	SpeedOutput   = "speed"   // Grid: each cell's speed, in the same way
 	HistoryOutput = "history" // Grid: see hydro.Record
 	PassageOutput = "passage" // Grid: see Flood.Passages
 
-	LossOutput    = "loss"    // Price: cents
-	MapOutput     = "map"     // Maps: each cell's Code, four in a word, the first lowest
-	HarmOutput    = "harm"    // Maps: the flood's size, and 1 if it could do damage
-	ControlOutput = "control" // Control: the cents lost if the levees hold; then each reach's load, and the cents that its failure adds
+	LossOutput = "loss" // Price: cents
+	MapOutput  = "map"  // Maps: each cell's Code, four in a word, the first lowest
+	RareOutput = "rare" // Rare, and the first shard of Fast: the chance that a rare year stands for, and its cents
 
 	LimitsOutput = "limits" // Record: a return period, its peak, that peak's low and high limit, and its expected chance
 	RefitsOutput = "refits" // Record: the chance of passing each of RecordMarks peaks, by the gauge's own fit and then by each refit
 
-	BuildingLossOutput  = "building_loss"  // cents
+	BuildingLossOutput  = "building_loss"  // cents; with reaches, on average over their strengths
 	BuildingYearsOutput = "building_years" // years in which each building lost something
 	YearLossOutput      = "year_loss"      // cents, for each of the first TabledYears
 	SquaresOutput       = "loss_squares"   // sum of each year's cents squared
 	WorstYearsOutput    = "worst_years"    // cents, year and flow
-	BandYearsOutput     = "band_years"     // Fast: years below the first flow, between each two, and above the last. Full: skipped years, by Peaks.Harmless
+	BandYearsOutput     = "band_years"     // Fast: years below the first flow, between each two, and above the last
 	DepthYearsOutput    = "depth_years"    // Full: see Marks and Counters
 	FloodsOutput        = "floods"         // Full: how many were solved
 	ReachYearsOutput    = "reach_years"    // Full: years in which each reach failed
-	ReachLossOutput     = "reach_loss"     // Full: cents that its failures added
-	YearDrawsOutput     = "year_draws"     // Full, if Draws.Any: each year's control in cents, and a word for Band
+	ReachLossOutput     = "reach_loss"     // Full: cents that its failures added, on average likewise
+	UnrestOutput        = "unrest"         // Full: see Unrest
+	YearDrawsOutput     = "year_draws"     // Full, if Draws.Any: each year's cents as BuildingLossOutput counts them, and a word for Band
 )
 
 // TabledYears is how many years' losses are kept one by one: as many as a
@@ -119,8 +119,7 @@ func (g *Gauge) Fitted() chance.Frequency {
 
 // Peaks decides each year's flow.
 type Peaks struct {
-	Gauge    Gauge
-	Factor   chance.Triangle // a scenario's change to every flow
-	Harmless []float64       // the sizes of the References that are Harmless
-	Mapped   bool            // whether DepthsInput is flood maps, whose sizes are return periods; the rest is then unused
+	Gauge  Gauge
+	Factor chance.Triangle // a scenario's change to every flow
+	Mapped bool            // whether DepthsInput is flood maps, whose sizes are return periods; the rest is then unused
 }

@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"slices"
-
 	"github.com/tidepool-compute/tidepool/models/flood/chance"
-	"github.com/tidepool-compute/tidepool/models/flood/damage"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
 // MapPeriods are the return periods of the maps of depth.
@@ -13,7 +11,7 @@ var MapPeriods = []float64{10, 25, 50, 100, 200, 500, 1000}
 // A Reference is a flood of a maps job, in which every peak has one return period.
 //
 // In fast mode a flood depends on one number, so the references of the MapPeriods are the maps. In full mode
-// they are the marks between which each cell's years are counted, and they show which years are harmless.
+// they give the marks between which each cell's years are counted.
 type Reference struct {
 	Period float64
 	Kind   ReferenceKind
@@ -22,24 +20,22 @@ type Reference struct {
 // ReferenceKind says what a Reference takes for all but its peaks.
 type ReferenceKind int
 
-// The kinds. The last two are the worst that a year can draw: the longest flood, the least infiltration and the weakest levees.
+// The kinds. The last three are the worst that a year can draw: the longest flood, the least infiltration and the weakest levees.
 // Roughness holds a river up but the sea back, so there is one for each end of its range.
 const (
 	Likeliest ReferenceKind = iota // with levees that hold
 	Breached                       // the same with the weakest levees
 	WorstRough
 	WorstSmooth
+	// WorstAlone is WorstRough with only the first reach failing, and each kind after it has the next. A breach
+	// relieves the river, so land is deepest when its own reach fails alone, or none does.
+	WorstAlone
 )
 
-// referencePeriods are those of the references of the kind Likeliest in full mode. Years are skipped below one of them.
-var referencePeriods = [HarmlessBands]float64{1.01, 1.25, 1.5, 2, 3, 5, 10, 25, 50, 100, 200, 500, 1000, 10_000}
+// referencePeriods are those of the references of the kind Likeliest in full mode.
+var referencePeriods = []float64{1.01, 1.25, 1.5, 2, 3, 5, 10, 25, 50, 100, 200, 500, 1000, rarestReference}
 
-const (
-	// HarmlessBands is the length of BandYearsOutput in full mode.
-	HarmlessBands = 14
-	// commonPeriods is how many of those reach up to the first map's.
-	commonPeriods = 7
-)
+const rarestReference = 10_000
 
 // References returns the floods of a scenario's maps job. Those of the kind Likeliest come first, by rising period.
 func References(mode string, d *Draws) (references []Reference) {
@@ -52,38 +48,20 @@ func References(mode string, d *Draws) (references []Reference) {
 		add(Likeliest, MapPeriods...)
 		return references
 	}
-	add(Likeliest, referencePeriods[:]...)
+	add(Likeliest, referencePeriods...)
 	if len(d.Reaches) > 0 {
 		add(Breached, MapPeriods[1:]...)
 	}
 	if d.Any() {
-		add(WorstRough, referencePeriods[1:commonPeriods]...)
-		add(WorstRough, referencePeriods[HarmlessBands-1])
+		add(WorstRough, rarestReference)
 	}
 	if d.Roughness.Wide() || d.Shift.Wide() {
-		add(WorstSmooth, referencePeriods[1:commonPeriods]...)
+		add(WorstSmooth, rarestReference)
+	}
+	for reach := 0; len(d.Reaches) > 0 && reach <= len(d.Reaches); reach++ { // in the last, all hold
+		add(WorstAlone+ReferenceKind(reach), rarestReference)
 	}
 	return references
-}
-
-// Harmless returns how many of the first references stand in for years that need not be solved, given which could do damage.
-//
-// Where years draw more than a peak, no flood is surely the worst, so the next rarer references must be harmless too.
-// Nor is a reference then a map, so the years that make the maps are solved, harmless or not.
-func Harmless(d *Draws, harmful []bool) int {
-	count := HarmlessBands
-	if d.Any() {
-		count = commonPeriods
-	}
-	for i, r := range References(Full, d) {
-		if harmful[i] {
-			count = min(count, slices.Index(referencePeriods[:], r.Period))
-		}
-	}
-	if d.Any() {
-		count--
-	}
-	return max(count, 0)
 }
 
 // SolveReference floods the site.
@@ -93,16 +71,18 @@ func (h *Hazard) SolveReference(r Reference) Flood {
 	for i, companion := range d.Companions {
 		e.Companions[i] = companion.peak(chance.Normal(1 - 1/r.Period))
 	}
-	switch r.Kind {
-	case WorstRough:
+	switch min(r.Kind, WorstAlone) {
+	case WorstRough, WorstAlone:
 		e.Roughness, e.Shift, e.Length, e.Infiltration = d.Roughness.Max, d.Shift.Max, d.Length.Max, d.Infiltration.Min
 	case WorstSmooth:
 		e.Roughness, e.Shift, e.Length, e.Infiltration = d.Roughness.Min, d.Shift.Min, d.Length.Max, d.Infiltration.Min
 	}
-	for _, fragility := range d.Reaches {
-		if r.Kind != Likeliest {
-			e.Strengths = append(e.Strengths, fragility.Strength(0))
+	for reach, fragility := range d.Reaches {
+		strength := fragility.Strength(0)
+		if r.Kind == Likeliest || r.Kind >= WorstAlone && int(r.Kind-WorstAlone) != reach {
+			strength = hydro.Wall
 		}
+		e.Strengths = append(e.Strengths, strength)
 	}
 	return h.site.SolveEvent(e)
 }
@@ -124,14 +104,4 @@ func (h *Hazard) sizeOfPeriod(period float64) float64 {
 		}
 	}
 	return h.peaks.Gauge.Unit * peak * high
-}
-
-// Harmful reports whether any draw of any building would lose something in the flood.
-func (f Flood) Harmful(portfolio *damage.Portfolio) bool {
-	for building, water := range f.Depths()[1:] {
-		if portfolio.MayLose(building, water) {
-			return true
-		}
-	}
-	return false
 }

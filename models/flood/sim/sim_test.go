@@ -87,7 +87,7 @@ func TestFastAndFullModesAgree(t *testing.T) {
 	s := load(t, brook.New())
 	baseline := &s.Scenarios[0]
 	marks := sim.NewMarks(nil, len(baseline.Site.River.Terrain.Bed), 0)
-	solved := sim.NewSolved(sim.NewHazard(&baseline.Site, &baseline.Peaks), chance.Source{}, &baseline.Portfolio, marks, nil, 1)
+	solved := sim.NewSolved(sim.NewHazard(&baseline.Site, &baseline.Peaks), chance.Source{}, &baseline.Portfolio, marks, 1)
 	solved.Simulate(0, years)
 	full := total(solved.YearLoss)
 	if got := total(fast(t, s, 0, 0, years).YearLoss); full == 0 || math.Abs(got/full-1) > 0.01 {
@@ -161,7 +161,7 @@ func TestInputsSurviveEncoding(t *testing.T) {
 	roundTrip(t, &baseline.Site, new(sim.Site))
 	roundTrip(t, &baseline.Portfolio, new(damage.Portfolio))
 	roundTrip(t, &sim.Ladder{Gauge: gauge, Rungs: 7, Under: 1, Lowest: 8, Highest: 9, Chosen: []float64{10}}, new(sim.Ladder))
-	roundTrip(t, &sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 2, Max: 3}, Harmless: []float64{4}, Mapped: true}, new(sim.Peaks))
+	roundTrip(t, &sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 2, Max: 3}, Mapped: true}, new(sim.Peaks))
 }
 
 func FuzzDecode(f *testing.F) {

@@ -15,132 +15,110 @@ const (
 	DrawnYears = TabledYears / YearDrawsLength
 )
 
-// Solved is full mode: it floods the terrain for each year that could do damage.
+// Solved is full mode: it floods the terrain for each year.
 type Solved struct {
 	Tally
 	Floods     int64
-	BandYears  []int64
 	DepthYears Counters
 	ReachYears []int64
 	ReachLoss  []int64
 	YearDraws  []int64
+	Unrest     Unrest
 	Balances   []float64 // rows of BalanceOutput
 
-	hazard  *Hazard
-	source  chance.Source
-	pricer  *damage.Pricer
-	marks   Marks
-	guesser *guesser // nil if a year draws only its peak
+	hazard *Hazard
+	source chance.Source
+	pricer *damage.Pricer
+	marks  Marks
 }
 
-// NewSolved prepares a shard of a job. It takes the rows of ControlOutput, if there are any.
-func NewSolved(h *Hazard, source chance.Source, portfolio *damage.Portfolio, marks Marks, control [][]float64, perWord int) *Solved {
+// NewSolved prepares a shard of a job.
+func NewSolved(h *Hazard, source chance.Source, portfolio *damage.Portfolio, marks Marks, perWord int) *Solved {
 	reaches := max(len(h.site.Draws.Reaches), 1) // an output cannot be empty
-	s := &Solved{
-		Tally: newTally(portfolio), BandYears: make([]int64, HarmlessBands), DepthYears: NewCounters(len(marks)/2, perWord),
+	return &Solved{
+		Tally: newTally(portfolio), DepthYears: NewCounters(len(marks)/2, perWord),
 		ReachYears: make([]int64, reaches), ReachLoss: make([]int64, reaches),
 		hazard: h, source: source, pricer: damage.NewPricer(portfolio, source), marks: marks,
 	}
-	if len(control) > 0 {
-		s.guesser = h.newGuesser(control)
-	}
-	return s
 }
 
 // Simulate runs count years, from the year numbered first.
 func (s *Solved) Simulate(first, count uint64) {
 	peaks := s.source.Peaks()
 	for year := first; year < first+count; year++ {
-		d := s.hazard.draw(s.source, year, 0, chance.Normal(peaks.Chance(year)))
-		event, cents := s.hazard.event(&d), int64(0)
-		var surprises []float64
-		if s.hazard.harmless(&d, event.Size) {
-			s.BandYears[bandOf(event.Size, s.hazard.peaks.Harmless)]++
-		} else {
-			cents, surprises = s.solve(year, event)
-		}
-		s.addYear(year, cents, event.Size)
-		if s.guesser != nil {
-			control := s.guesser.control(s.hazard, s.source, year, &d, surprises)
-			s.YearDraws = append(s.YearDraws, int64(math.Round(control)), packBands(d.scores))
-		}
-	}
-}
-
-// harmless reports whether each of a draw's peaks is smaller than in the references that showed no harm.
-func (h *Hazard) harmless(d *draw, size float64) bool {
-	sizes := h.peaks.Harmless
-	if len(sizes) == 0 || size >= sizes[len(sizes)-1] {
-		return false
-	}
-	for i := range h.site.Draws.Companions {
-		if chance.NormalAbove(d.scores[1+i]) <= 1/referencePeriods[len(sizes)-1] {
-			return false
-		}
-	}
-	return true
-}
-
-// solve floods the site with its levees holding, and again if the water then passed the strength of any reach.
-// The difference is the loss that came through them. It returns the year's loss and, for each reach,
-// whether that happened less the chance that it would.
-func (s *Solved) solve(year uint64, event Event) (cents int64, surprises []float64) {
-	s.pricer.SetYears([]uint64{year})
-	site := s.hazard.site
-	flood, breaks := site.SolveEvent(event), false
-	s.Floods++
-	for reach, fragility := range site.Draws.Reaches {
-		load, strength := flood.Breaches[reach].Load, fragility.Strength(s.source.Uniform(year, chance.Strength, uint64(reach)))
-		event.Strengths, surprises = append(event.Strengths, strength), append(surprises, -fragility.Chance(load))
-		if load > strength {
-			surprises[reach], breaks = surprises[reach]+1, true
-		}
-	}
-	var held int64
-	if breaks {
-		held = s.priceFlood(flood, func(int, int64) {})
-		flood = site.SolveEvent(event)
+		d := s.hazard.draw(s.source, year, chance.Normal(peaks.Chance(year)))
+		floods := s.hazard.solveYear(s.source, year, &d)
+		s.pricer.SetYears([]uint64{year})
+		own, losses := floods.held, s.price(floods.held)
+		expected := losses
 		s.Floods++
+		if floods.chance > 0 {
+			s.Floods++
+			failed := s.price(floods.failed)
+			expected = weigh(losses, failed, floods.chance)
+			s.blame(floods.failed, total(expected)-total(losses))
+			if floods.breaks {
+				own, losses = floods.failed, failed
+			}
+		}
+		for building, cents := range losses {
+			s.BuildingLoss[building] += expected[building]
+			s.BuildingYears[building] += min(cents, 1)
+		}
+		for reach, breach := range own.Breaches {
+			if breach.Failed {
+				s.ReachYears[reach]++
+			}
+		}
+		s.addYear(year, total(losses), own.Size)
+		s.DepthYears.count(own, s.marks)
+		s.Unrest.add(&d, floods)
+		s.Balances = append(s.Balances, own.BalanceRow()...)
+		if floods.chance > 0 && !floods.breaks {
+			s.Balances = append(s.Balances, floods.failed.BalanceRow()...)
+		}
+		if s.hazard.site.Draws.Any() {
+			s.YearDraws = append(s.YearDraws, total(expected), packBands(d.scores))
+		}
 	}
-	cents = s.priceFlood(flood, func(building int, cents int64) {
-		s.BuildingLoss[building] += cents
-		s.BuildingYears[building]++
-	})
-	if breaks {
-		s.blame(flood, cents-held)
-	}
-	s.DepthYears.count(flood, s.marks)
-	s.Balances = append(s.Balances, flood.BalanceRow()...)
-	return cents, surprises
 }
 
-// priceFlood returns a flood's loss in the pricer's year, and tells of each building that has a part in it.
-func (s *Solved) priceFlood(flood Flood, lose func(building int, cents int64)) (total int64) {
-	water := make([]float32, 1, vec.Lanes)
+// weigh returns each building's mean loss, given what it loses if the levees hold and if they fail, and the chance of that.
+func weigh(held, failed []int64, chance float64) []int64 {
+	means := make([]int64, len(held))
+	for building, cents := range held {
+		means[building] = cents + int64(math.Round(chance*float64(failed[building]-cents)))
+	}
+	return means
+}
+
+func total(cents []int64) (sum int64) {
+	for _, part := range cents {
+		sum += part
+	}
+	return sum
+}
+
+// price returns each building's cents in a flood of the pricer's year.
+func (s *Solved) price(flood Flood) []int64 {
+	water, cents := make([]float32, 1, vec.Lanes), make([]int64, len(s.BuildingLoss))
 	for building, depth := range flood.Depths()[1:] {
-		if depth == 0 {
-			continue
-		}
-		water[0] = float32(depth)
-		s.pricer.Price(building, water)
-		if cents := int64(math.RoundToEven(float64(water[0]))); cents > 0 {
-			total += cents
-			lose(building, cents)
+		if depth > 0 {
+			water[0] = float32(depth)
+			s.pricer.Price(building, water)
+			cents[building] = max(int64(math.RoundToEven(float64(water[0]))), 0)
 		}
 	}
-	return total
+	return cents
 }
 
-// blame shares what failures added to a year's loss among the reaches that failed, by the most that flowed through each.
+// blame shares what failures add to a year's loss among the reaches that failed, by the most that flowed through each.
 func (s *Solved) blame(flood Flood, cents int64) {
 	all := 0.0
 	for _, breach := range flood.Breaches {
 		all += breach.Peak
 	}
 	for reach, breach := range flood.Breaches {
-		if breach.Failed {
-			s.ReachYears[reach]++
-		}
 		if breach.Peak > 0 {
 			s.ReachLoss[reach] += int64(math.Round(float64(cents) * breach.Peak / all))
 		}

@@ -43,9 +43,13 @@ func newTally(portfolio *damage.Portfolio) Tally {
 
 // Simulate is fast mode. It runs count years, from the year numbered first.
 func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio *damage.Portfolio, water Water) *Tally {
+	return simulate(source, first, count, peaks.sizes(source, source.Peaks().Chance), portfolio, water)
+}
+
+func simulate(source chance.Source, first, count uint64, size func(year uint64) float64, portfolio *damage.Portfolio, water Water) *Tally {
 	t := new(newTally(portfolio))
 	t.YearLoss = make([]int64, 0, count)
-	pricer, size := damage.NewPricer(portfolio, source), peaks.sizes(source)
+	pricer := damage.NewPricer(portfolio, source)
 	for end := first + count; first < end; first += batchYears {
 		sizes := make([]float64, min(end-first, batchYears))
 		for i := range sizes {
@@ -71,11 +75,10 @@ func Simulate(source chance.Source, first, count uint64, peaks *Peaks, portfolio
 	return t
 }
 
-// sizes returns the function that gives a year's flood its size.
-func (p *Peaks) sizes(source chance.Source) func(year uint64) float64 {
-	peaks := source.Peaks()
+// sizes returns the function that gives a year's flood its size, from one that gives the chance of a smaller peak.
+func (p *Peaks) sizes(source chance.Source, below func(year uint64) float64) func(year uint64) float64 {
 	if p.Mapped {
-		return func(year uint64) float64 { return 1 / (1 - peaks.Chance(year)) }
+		return func(year uint64) float64 { return 1 / (1 - below(year)) }
 	}
 	quantile := p.Gauge.Fitted().Quantiles()
 	return func(year uint64) float64 {
@@ -83,7 +86,7 @@ func (p *Peaks) sizes(source chance.Source) func(year uint64) float64 {
 		if p.Factor.Min != p.Factor.Max {
 			factor = p.Factor.Quantile(source.Uniform(year, chance.FlowFactor, 0))
 		}
-		return p.Gauge.Unit * quantile(peaks.Chance(year)) * factor
+		return p.Gauge.Unit * quantile(below(year)) * factor
 	}
 }
 

@@ -68,7 +68,7 @@ func (l *loader) ladder(section string, gauge sim.Gauge, f peaksFile, size quant
 		l.Ladder.Under = max(f.Sizes/8, 1)
 		l.Ladder.Rungs += l.Ladder.Under
 	}
-	if l.ExtraSizes = f.Sizes / 2; f.ExtraSizes != nil {
+	if l.ExtraSizes = f.Sizes * 3 / 2; f.ExtraSizes != nil {
 		l.ExtraSizes = *f.ExtraSizes
 	}
 	l.baseline.Peaks = sim.Peaks{Gauge: gauge, Factor: chance.Triangle{Min: 1, Mode: 1, Max: 1}}
@@ -77,7 +77,7 @@ func (l *loader) ladder(section string, gauge sim.Gauge, f peaksFile, size quant
 	fitted := gauge.Fitted()
 	if err := checkBounds(
 		bound{section + ".sizes", float64(f.Sizes), 2, maxSizes},
-		bound{section + ".extra_sizes", float64(l.ExtraSizes), 0, float64(f.Sizes)},
+		bound{section + ".extra_sizes", float64(l.ExtraSizes), 0, float64(2 * f.Sizes)},
 		bound{section + ".lowest", f.Lowest, least, most},
 		bound{section + ".highest", f.Highest, least, most},
 		bound{section + ".dry_below", f.DryBelow, least, most},

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxReaches bounds a control job's shard, which solves a flood for each.
+	// maxReaches bounds a maps job, which solves a flood for each.
 	maxReaches = 64
 	// In metres: the lowest bank that is a levee, the widest breach, and the furthest above its crest that a levee may start to fail.
 	lowestLevee, widestBreach, aboveCrest = 0.2, 5000, 3

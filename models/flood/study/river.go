@@ -91,10 +91,7 @@ func (l *loader) film(river *hydro.River) error {
 
 // subgrid reads how many of the terrain's cells lie along one of the solver's.
 func (l *loader) subgrid(river *hydro.River) error {
-	size := l.file.Hydraulics.Subgrid
-	if size == nil {
-		return nil
-	}
+	size := cmp.Or(l.file.Hydraulics.Subgrid, new(1))
 	if err := checkBounds(bound{"hydraulics.subgrid", float64(*size), 1, subgrid.MostSize}); err != nil {
 		return err
 	}
@@ -102,8 +99,8 @@ func (l *loader) subgrid(river *hydro.River) error {
 	if *size > 1 && 2**size > max(l.Frame.Columns, l.Frame.Rows) {
 		return fmt.Errorf("hydraulics.subgrid is %d, which leaves too few of the terrain's %d × %d cells; lower it", *size, l.Frame.Columns, l.Frame.Rows)
 	}
-	if subgrid.Bytes(river, *size) > mostFloodBytes {
-		return fmt.Errorf("hydraulics.subgrid is %d, but a flood on so many cells would not fit a shard's memory; raise it, or leave it out", *size)
+	if least := subgrid.Smallest(river, mostFloodBytes); *size < least {
+		return fmt.Errorf("a flood on so many cells would not fit a shard's memory; clip the terrain, or set hydraulics.subgrid to %d or more, and read the error that the study gives for it", least)
 	}
 	return nil
 }

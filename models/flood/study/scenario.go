@@ -157,8 +157,7 @@ func (l *loader) scaleFlows(f scenarioFile, s *Scenario) error {
 	s.Changes = append(s.Changes, change)
 	mean := sum(factors) / 3
 	scaleFixedFlows(&s.Site.River, mean)
-	if l.Mode == sim.Fast {
-		l.Ladder.MakeRoom(mean)
+	if l.Mode == sim.Fast && l.Ladder.Highest != 0 { // or else the scenario gets higher floods of its own
 		return l.checkLadderReaches("flows", mean)
 	}
 	return nil

@@ -29,8 +29,8 @@ const (
 	maxYearsPerShard = 100_000
 	// usualYearsPerShard makes a fast shard's work many times its start-up.
 	usualYearsPerShard = 5000
-	// fullYearsPerShard have one peak in each fifth of the distribution, so shards cost much the same, and few have only harmless
-	// years. But a job waits for its longest shard. So on a grid of over quickCells, a job of under manyYears has one year in each.
+	// fullYearsPerShard have one peak in each fifth of the distribution, so shards cost much the same.
+	// But a job waits for its longest shard. So on a grid of over quickCells, a job of under manyYears has one year in each.
 	fullYearsPerShard, quickCells, manyYears = 5, 100_000, 25_000
 	// A study that asks for a precision starts with enough years to trust their standard error.
 	firstFastYears, firstFullYears, firstDrawnYears = 10_000, 200, 1000
@@ -60,7 +60,7 @@ type Study struct {
 	Reaches             []string // the names of a site's
 	Buildings           []Building
 	Ladder              sim.Ladder
-	Subgrid             int        // zero if the study is to choose
+	Subgrid             int        // the terrain's cells along one of the solver's
 	ExtraSizes          int        // floods that fast mode adds where the ladder is too coarse
 	Scenarios           []Scenario // the baseline first
 	UncertaintyIncluded bool
@@ -160,6 +160,9 @@ func (l *loader) settings() error {
 			f.Years = firstDrawnYears
 		} else if l.Mode == sim.Full {
 			f.Years = firstFullYears
+		}
+		if shard := f.YearsPerShard; shard > 0 && shard <= maxYearsPerShard {
+			f.Years = (f.Years + shard - 1) / shard * shard
 		}
 	}
 	if err := checkBounds(

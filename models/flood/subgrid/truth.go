@@ -14,6 +14,7 @@ const (
 	// The floods are compared at no more than mostProbes, by the sums over each of so many tiles a side.
 	mostProbes, tiles = 40_000, 12
 	// Where the commonest flood is deeper than river, in metres, few build. It would hide the errors of the land.
+	// But where the pilots wet less land than that, as behind good levees, the river's level decides every loss.
 	river = 1
 	// A patch is so many probes a side, which is more than a crest is wide.
 	patchSide = 3
@@ -75,14 +76,21 @@ const groups = tiles * tiles * pilots
 
 func newTruth(site *sim.Site, depths [][]float64) *truth {
 	t, terrain := &truth{site: site, depths: depths, growth: make([]float64, groups*pilots), patches: map[[2]int][]int{}}, &site.River.Terrain
-	side := patchSide * probesApart(terrain)
+	side, inRiver, onLand := patchSide*probesApart(terrain), 0, 0
+	for probe, depth := range depths[0] {
+		if depth > river {
+			inRiver++
+		} else if depths[pilots-1][probe] > 0 {
+			onLand++
+		}
+	}
 	for probe, plot := range site.Plots {
 		first := 0
 		for first < pilots-1 && depths[first][probe] == 0 {
 			first++
 		}
 		group := (plot.Cell/terrain.Columns*tiles/terrain.Rows*tiles+plot.Cell%terrain.Columns*tiles/terrain.Columns)*pilots + first
-		if depths[0][probe] > river {
+		if depths[0][probe] > river && onLand > inRiver {
 			group = -1
 		} else {
 			patch := [...]int{plot.Cell / terrain.Columns / side, plot.Cell % terrain.Columns / side}
@@ -143,27 +151,6 @@ func (t *truth) worst(depths [][]float64) (share float64) {
 	return share
 }
 
-// jumps reports whether much land fills up between the two rarest floods, as it does once a levee is topped.
-// The 100-year flood may then find it half full, where a millimetre in the river is worth centimetres.
-func (t *truth) jumps() bool {
-	const faster, much = 2, 0.02
-	before, after := t.depths[pilots-2], t.depths[pilots-1]
-	var usual, wet, all, sudden float64
-	for probe, depth := range before {
-		if depth > 0 {
-			usual, wet = usual+after[probe]-depth, wet+1
-		}
-	}
-	for probe, depth := range before {
-		rise := after[probe] - depth
-		all += rise
-		if float64(rise*wet) > float64(faster*usual) {
-			sudden += rise
-		}
-	}
-	return sudden > float64(much*all)
-}
-
 func (t *truth) levelError(depths [][]float64) float64 {
 	var squares, wet float64
 	for flood, row := range t.depths {
@@ -177,8 +164,8 @@ func (t *truth) levelError(depths [][]float64) float64 {
 }
 
 // fit takes the floods of a tuning, and of a step from it in each of two numbers.
-// It returns how many of those steps leave the least error, and what a straight line makes of that.
-func (t *truth) fit(depths [][]float64) (first, second, left float64) {
+// It returns how many of those steps leave the least error.
+func (t *truth) fit(depths [][]float64) (first, second float64) {
 	base, a, b := t.misfit(depths), t.misfit(depths[pilots:]), t.misfit(depths[2*pilots:])
 	for i := range base {
 		a[i], b[i] = a[i]-base[i], b[i]-base[i]
@@ -189,8 +176,5 @@ func (t *truth) fit(depths [][]float64) (first, second, left float64) {
 	first = bounded((float64(toA*bb) - float64(toB*ab)) / (float64(aa*bb) - float64(ab*ab)))
 	second = bounded((toB - float64(first*ab)) / bb)
 	first = bounded((toA - float64(second*ab)) / aa)
-	for i := range base {
-		base[i] += float64(first*a[i]) + float64(second*b[i])
-	}
-	return first, second, t.error(base)
+	return first, second
 }

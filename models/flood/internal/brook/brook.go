@@ -146,3 +146,17 @@ func Fine(parts int) Site {
 	site["terrain.asc"] = string(terrain)
 	return site
 }
+
+// Reshape gives the study another terrain, with so many cells along each of New's. Its buildings stand on that.
+func (s Site) Reshape(parts int, height func(x, y float64) float64) Site {
+	size := float64(cellSize) / float64(parts)
+	terrain := fmt.Appendf(nil, "ncols %d\nnrows %d\nxllcorner 0\nyllcorner 0\ncellsize %v\n", columns*parts, rows*parts, size)
+	for row := range rows * parts {
+		for column := range columns * parts {
+			terrain = fmt.Appendf(terrain, "%.4f ", height((float64(column)+0.5)*size, rows*cellSize-(float64(row)+0.5)*size))
+		}
+		terrain = append(terrain, '\n')
+	}
+	s["terrain.asc"] = string(terrain)
+	return s.Replace("buildings.csv", "ground_m", "unused")
+}

@@ -1,0 +1,48 @@
+package flood
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/models/flood/sim"
+	"github.com/tidepool-compute/tidepool/models/flood/study"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+var rareOutput = output{Type: contract.F64, Length: sim.RareLength, Reduce: contract.Concat}
+
+// solveRare runs the job that prices full mode's rare years. It draws nothing from the study's seed.
+func (p planner) solveRare(ctx context.Context, scenario *study.Scenario) (*Job, error) {
+	file := jobFile{
+		Args: []string{sim.Rare}, Seed: "none", Shards: uint64(sim.RareShards(&scenario.Site.Draws)), site: &scenario.Site,
+		Outputs: map[string]output{sim.RareOutput: rareOutput},
+	}
+	return p.writeAndRun(ctx, scenario.Name+"-rare", file, map[string][]byte{
+		sim.PeaksInput: sim.Encode(&scenario.Peaks), sim.BuildingsInput: sim.Encode(&scenario.Portfolio),
+	})
+}
+
+// rareYears reach further into the tail than a study's own: see [sim.RareOutput]. Each stands for a chance.
+type rareYears struct{ chances, values []float64 }
+
+func readRare(table reduce.Table) (r rareYears) {
+	for row := range table.Rows() {
+		r.chances, r.values = append(r.chances, table.Float(row, 0)), append(r.values, table.Float(row, 1)/cents)
+	}
+	return r
+}
+
+// unseenError returns the standard error that a mean over allYears has from values beyond any that its years met.
+func (r rareYears) unseenError(met []float64, allYears float64) float64 {
+	least, most, variance := slices.Min(met), slices.Max(met), 0.0
+	for i, value := range r.values {
+		beyond := max(value-most, least-value, 0)
+		variance += float64(r.chances[i] * float64(beyond*beyond))
+	}
+	return math.Sqrt(variance / allYears)
+}
+
+// together returns the standard error of the sum of two that are independent.
+func together(a, b float64) float64 { return math.Sqrt(float64(a*a) + float64(b*b)) }

@@ -1,0 +1,62 @@
+package sim
+
+import "github.com/tidepool-compute/tidepool/models/flood/chance"
+
+// yearFloods is a year's flood with its levees holding and, if they might not, with some failing.
+//
+// A breach is rare and costly, so whether a few years happen to meet one would decide a plain average. But the flood in
+// which the levees hold gives the exact chance that any fails. The other is drawn on condition that one does, so the mean of
+// their losses, weighted by that chance, has no bias and little of that luck. It is found for each building by itself.
+type yearFloods struct {
+	held, failed Flood
+	chance       float64 // of any reach failing. If it is zero, there is no failed flood.
+	breaks       bool    // whether the year's own strengths give way, so that the failed flood is its own
+}
+
+func (h *Hazard) solveYear(source chance.Source, year uint64, d *draw) (y yearFloods) {
+	event, reaches := h.event(d), h.site.Draws.Reaches
+	y.held = h.site.SolveEvent(event)
+	chances := make([]float64, len(reaches))
+	for reach, fragility := range reaches {
+		load, strength := y.held.Breaches[reach].Load, fragility.Strength(source.Uniform(year, chance.Strength, uint64(reach)))
+		chances[reach], event.Strengths = fragility.Chance(load), append(event.Strengths, strength)
+		y.breaks = y.breaks || load > strength
+	}
+	if y.chance = anyOf(chances); y.chance == 0 {
+		return y
+	}
+	if !y.breaks {
+		other := func(reach int) float64 { return source.Uniform(year, chance.OtherStrength, uint64(reach)) }
+		for reach, u := range givenAFailure(chances, other) {
+			event.Strengths[reach] = reaches[reach].Strength(u)
+		}
+	}
+	y.failed = h.site.SolveEvent(event)
+	return y
+}
+
+// anyOf returns the chance of at least one of some independent events.
+func anyOf(chances []float64) (either float64) {
+	for _, p := range chances {
+		either += p * (1 - either)
+	}
+	return either
+}
+
+// givenAFailure turns a uniform draw for each reach into one on condition that some reach draws less than its chance.
+func givenAFailure(chances []float64, uniform func(reach int) float64) (draws []float64) {
+	failed := false
+	for reach, p := range chances {
+		u := uniform(reach)
+		if !failed {
+			first := p / anyOf(chances[reach:]) // the chance that this is the first to fail
+			if failed = u < first; failed {
+				u *= p / first
+			} else {
+				u = p + (1-p)*(u-first)/(1-first)
+			}
+		}
+		draws = append(draws, u)
+	}
+	return draws
+}
