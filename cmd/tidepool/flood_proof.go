@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
@@ -25,17 +27,21 @@ func newFloodExportCommand() *cobra.Command {
 	cmd := poolCommand("export STUDY.toml", "Write the one file from which a regulator can check a study that a pool ran",
 		"tidepool flood export muncie/study.toml -o muncie.zip",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
-			var results *flood.Results
+			var e proof.Exported
 			size, err := atomicfile.Stream(path, 0o644, func(w io.Writer) (err error) {
-				results, err = proof.Export(cmd.Context(), w, args[0], cmp.Or(dir, usualResultsDir(args[0])), pool.Export)
+				e, err = proof.Export(cmd.Context(), w, args[0], cmp.Or(dir, usualResultsDir(args[0])), pool.Export)
 				return err
 			})
 			if err != nil {
 				return err
 			}
-			return cli.Printf(cmd, map[string]any{"file": path, "bytes": size, "method": proof.Method, "jobs": results.Jobs()},
+			check := cli.Line(study.ShellQuote(path))
+			if e.ManyKeys {
+				check += " --pool-keys keys.toml\nThe pool replaced its keys during the study, so send the operator's keys.toml too."
+			}
+			return cli.Printf(cmd, map[string]any{"file": path, "bytes": size, "method": e.Method, "jobs": e.Jobs, "needs_pool_keys": e.ManyKeys},
 				"wrote %s (%s), with %d raw files and %d jobs; anyone can check it with: tidepool flood verify %s\n",
-				cli.Line(path), humanize.IBytes(uint64(size)), len(results.Study.Sources), len(results.Jobs()), cli.Line(study.ShellQuote(path)))
+				cli.Line(path), humanize.IBytes(uint64(size)), e.RawFiles, len(e.Jobs), check)
 		})
 	cmd.Flags().StringVarP(&path, "output", "o", "", "the file to write")
 	cmd.Flags().StringVar(&dir, "results", "", "the `folder` that flood run wrote (default: STUDY-results)")
@@ -85,16 +91,11 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 	if !(v.percent > 0 && v.percent <= 100) {
 		return fmt.Errorf("--percent is %v, but must be above 0 and at most 100", v.percent)
 	}
-	opened, err := proof.Open(cmd.Context(), args[0], v.pin.key)
+	opened, err := v.open(cmd.Context(), args[0])
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	for _, job := range opened.Results.Jobs() {
-		if err := v.pin.checkHistory(args[0], opened.Job(job.Label).Seal); err != nil {
-			return err
-		}
-	}
 	found := verification{Verified: "full", Method: opened.Method, RawFiles: opened.RawFiles, Figures: len(opened.Figures), Chance: 1, Results: opened.ResultsJSON, losses: opened.Results}
 	if v.percent < 100 {
 		found.Verified, found.Seed = "sample", cmp.Or(v.seed, rand.Text())
@@ -118,6 +119,13 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 		}
 	}
 	return cli.Print(cmd, found, found.write)
+}
+
+func (v *verifyCommand) open(ctx context.Context, path string) (*proof.Study, error) {
+	if v.pin.history == nil {
+		return proof.Open(ctx, path, v.pin.key)
+	}
+	return proof.OpenAcrossKeys(ctx, path, func(seal bundle.Seal) error { return v.pin.checkHistory(path, seal) })
 }
 
 func (v verification) write(w io.Writer) {

@@ -18,7 +18,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/client"
-	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
@@ -177,8 +176,7 @@ func (o *floodSolve) sizeOf(cmd *cobra.Command, s *study.Study) (float64, error)
 }
 
 func writeGrid(path string, s *study.Study, values grid.Field) error {
-	_, err := atomicfile.Stream(path, 0o644, func(w io.Writer) error { return values.WriteTIFF(w, s.System) })
-	return err
+	return report.WriteFile(path, func(w io.Writer) error { return values.WriteTIFF(w, s.System) })
 }
 
 func writeOneFlood(w io.Writer, s *study.Study, one *flood.OneFlood) {

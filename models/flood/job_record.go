@@ -1,7 +1,9 @@
 package flood
 
 import (
+	"os"
 	"path"
+	"path/filepath"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -53,4 +55,10 @@ func (r *Results) Jobs() (jobs []JobRecord) {
 		}
 	}
 	return jobs
+}
+
+// HasRun reports whether any run has left the years of a scenario in the results folder dir.
+func HasRun(dir, scenario string) bool {
+	_, err := os.Stat(filepath.Join(dir, jobsFolder, scenario+"-years", jobFileName))
+	return err == nil
 }

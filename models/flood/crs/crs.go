@@ -16,10 +16,12 @@ import (
 // System is a coordinate reference system. Its x is east or longitude, and its y north
 // or latitude, as in every GIS file.
 type System struct {
-	Name   string
-	Code   int    // EPSG's, or 0
-	WKT    string // empty if it has none
-	Source string // where it was found, for a caller's messages
+	Name string
+	Code int // EPSG's, or 0
+	// Withdrawn is the code that it was named by, if that stands for Code, and by its own definition lies elsewhere.
+	Withdrawn int
+	WKT       string // empty if it has none
+	Source    string // where it was found, for a caller's messages
 
 	Geographic bool
 	Unit       Unit    // of a projected system's x and y
@@ -28,6 +30,7 @@ type System struct {
 	Method     string     // of a projected system, as its source names it
 	projection projection // nil if the method is not one of ours
 	datum      datum
+	unitsOnly  bool // nothing else of it was read
 }
 
 // Unit is a unit of length.
@@ -63,12 +66,27 @@ func (d datum) differsFrom(other datum) bool {
 // A Transform moves a point from one system to another. It gives NaN where there is no such point.
 type Transform func(x, y float64) (float64, float64)
 
+// A WithdrawnError refuses to move points from or into a system whose code programs read in two ways.
+type WithdrawnError struct{ System *System }
+
+func (e *WithdrawnError) Error() string {
+	return fmt.Sprintf("EPSG:%d was withdrawn, and may mean its own definition, as in PostGIS and pyproj, or %s, as in GDAL and QGIS, which lies elsewhere", e.System.Withdrawn, e.System.Name)
+}
+
 // To returns the transform into another system, or says why there is none.
 func (s *System) To(other *System) (Transform, error) {
+	for _, system := range []*System{s, other} {
+		if system.Withdrawn != 0 && s.Withdrawn != other.Withdrawn {
+			return nil, &WithdrawnError{system}
+		}
+	}
 	if s.SamePlane(other) {
 		return func(x, y float64) (float64, float64) { return x, y }, nil
 	}
 	for _, system := range []*System{s, other} {
+		if system.unitsOnly {
+			return nil, fmt.Errorf("of ArcInfo's keywords for the projection %s, Tidepool reads only the units", system.Name)
+		}
 		if !system.Geographic && system.projection == nil {
 			return nil, fmt.Errorf("%s has the projection %s, which Tidepool does not compute", system.Name, system.Method)
 		}

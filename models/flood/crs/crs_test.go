@@ -65,10 +65,20 @@ func TestRefusalsNameTheProjectionOrDatum(t *testing.T) {
 	}
 }
 
-func TestAWithdrawnCodeStandsForItsSuccessor(t *testing.T) {
-	// The dataset's own 2244 lies 635 m from Indiana's grid.
-	if old, corrected := named(t, "EPSG:2244"), named(t, "EPSG:2965"); !old.SamePlane(corrected) {
-		t.Errorf("got %s", old.WKT)
+func TestArcInfosKeywords(t *testing.T) {
+	const utm = "Projection UTM\nZone 18\nDatum NAD83\nSpheroid GRS80\nUnits METERS\nZunits NO\n"
+	for text, code := range map[string]int{
+		utm + "Xshift 0.0\nParameters\n": 26918, strings.Replace(utm, "NAD83", "WGS84", 1): 32618,
+		"Projection GEOGRAPHIC\nDatum NAD83\nUnits DD\n": 4269,
+		utm + "Yshift 10000000\n":                        0, strings.Replace(utm, "NAD83", "ED50", 1): 0, "Projection STATEPLANE\nFipszone 1301\nUnits FEET\n": 0,
+	} {
+		s, err := Parse(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err = WGS84.To(s); s.Code != code || (code == 0) != strings.Contains(fmt.Sprint(err), "ArcInfo") {
+			t.Errorf("%q is %d: %v", text, s.Code, err)
+		}
 	}
 }
 
@@ -145,6 +155,7 @@ func FuzzParse(f *testing.F) {
 		f.Add(fields[5])
 		f.Add(fields[6])
 	}
+	f.Add("Projection UTM\nZone 18\nDatum NAD83\nUnits FEET\nYshift 0\n")
 	f.Fuzz(func(_ *testing.T, text string) {
 		if s, err := Parse(text); err == nil {
 			_, _, _ = s.Scale(1000, 1000)

@@ -7,6 +7,7 @@ import (
 	_ "embed" // for the dataset
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -16,6 +17,11 @@ import (
 //
 //go:embed epsg.txt.gz
 var epsg []byte
+
+// movedCodes are the withdrawn ones whose own definitions put a point over 2 m from their successors'. TestMovedCodes writes them.
+//
+//go:embed moved.txt
+var movedCodes string
 
 // Lookup returns the system with an EPSG code. A withdrawn code stands for its successor,
 // as in GDAL: many were withdrawn for a wrong parameter, and files still carry them.
@@ -28,7 +34,11 @@ func Lookup(code int) (*System, error) {
 	for lines := bufio.NewScanner(text); lines.Scan(); {
 		if wkt, ok := bytes.CutPrefix(lines.Bytes(), fmt.Appendf(nil, "%d\t", code)); ok {
 			if successor, err := strconv.Atoi(string(wkt)); err == nil {
-				return Lookup(successor)
+				s, err := Lookup(successor)
+				if err == nil && slices.Contains(strings.Fields(movedCodes), strconv.Itoa(code)) {
+					s.Withdrawn = code
+				}
+				return s, err
 			}
 			s, err := Parse(string(wkt))
 			if err == nil && !bytes.HasPrefix(wkt, []byte("COMPD_CS")) {

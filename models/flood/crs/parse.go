@@ -7,6 +7,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -150,7 +151,12 @@ func arcInfoLine(keyword, text string) string {
 	return ""
 }
 
-// parseArcInfo reads only the units of the format that ArcGIS writes beside an ASCII grid.
+// arcInfoDatums has the codes of each datum's longitude and latitude, and of the UTM zone before its first.
+var arcInfoDatums = map[string]struct{ geographic, utm, zones int }{
+	"NAD83": {4269, 26900, 23}, "NAD27": {4267, 26700, 22}, "WGS84": {4326, 32600, 60},
+}
+
+// parseArcInfo reads the format that ArcGIS writes beside an ASCII grid. Of a system that is not UTM or degrees, it reads only the units.
 func parseArcInfo(text string) (*System, error) {
 	units := map[string]Unit{"METERS": {"metre", 1}, "FEET": {"US survey foot", 1200. / 3937}, "3.280839895013123": {"foot", 0.3048}}
 	method := arcInfoLine("projection", text)
@@ -158,8 +164,38 @@ func parseArcInfo(text string) (*System, error) {
 	if !s.Geographic && s.Unit == (Unit{}) {
 		return nil, errors.New("its Units are neither FEET nor METERS")
 	}
+	if code := arcInfoCode(text); code != 0 {
+		known, err := Lookup(code)
+		if err != nil {
+			return nil, err
+		}
+		if !s.Geographic && s.Unit.Metres != 1 {
+			known = known.InUnit(s.Unit)
+		}
+		known.Heights = s.Heights
+		return known, nil
+	}
 	if !slices.Contains([]string{"UTM", "STATEPLANE", "TRANSVERSE", "LAMBERT", "ALBERS"}, method) {
 		s.Method = method
 	}
+	s.unitsOnly = true
 	return s, nil
+}
+
+// arcInfoCode returns EPSG's code for the keywords, or 0.
+func arcInfoCode(text string) int {
+	for _, keyword := range []string{"xshift", "yshift"} {
+		if strings.Trim(arcInfoLine(keyword, text), "0.") != "" {
+			return 0
+		}
+	}
+	datum := arcInfoDatums[arcInfoLine("datum", text)]
+	zone, _ := strconv.Atoi(arcInfoLine("zone", text))
+	switch method := arcInfoLine("projection", text); {
+	case method == "GEOGRAPHIC" && arcInfoLine("units", text) == "DD":
+		return datum.geographic
+	case method == "UTM" && zone >= 1 && zone <= datum.zones:
+		return datum.utm + zone
+	}
+	return 0
 }

@@ -22,7 +22,11 @@ const maxSidecarBytes = 64 << 20
 type sidecar struct {
 	SRS, GeoTransform string
 	Items             []sidecarItem `xml:"Metadata>MDI"`
-	Band              struct {
+	// Control points move a grid, as GDAL and as ArcGIS write them.
+	Points        []struct{} `xml:"GCPList>GCP"`
+	ESRIPoints    []struct{} `xml:"Metadata>GeodataXform>SourceGCPs>Double"`
+	TopESRIPoints []struct{} `xml:"GeodataXform>SourceGCPs>Double"`
+	Band          struct {
 		NoDataValue, Scale, Offset, UnitType string
 		Items                                []sidecarItem `xml:"Metadata>MDI"`
 	} `xml:"PAMRasterBand"`
@@ -51,6 +55,9 @@ func (r *Raster) CheckSidecars(path string) error {
 	var s sidecar
 	if xml.NewDecoder(io.LimitReader(file, maxSidecarBytes)).Decode(&s) != nil {
 		return nil // a GIS ignores it too
+	}
+	if len(s.Points)+len(s.ESRIPoints)+len(s.TopESRIPoints) > 0 {
+		return &ConvertError{"the .aux.xml file beside it moves it with control points", warp + " -ot Float32 -dstnodata -9999"}
 	}
 	if what := r.differenceFrom(s); what != "" {
 		return &ConvertError{fmt.Sprintf("the .aux.xml file beside it gives it another %s", what), translate}

@@ -5,7 +5,9 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -44,7 +46,33 @@ func OpenDatabase(path string) (*sql.DB, error) {
 	return sql.Open("sqlite", address.String())
 }
 
+// checkAtRest refuses a file that SQLite would change by the logs beside it, since a study's export holds the file alone.
+func checkAtRest(path string) error {
+	path, err := filepath.EvalSymlinks(path) // SQLite keeps them beside the link's target
+	if err != nil {
+		return err
+	}
+	if log, err := os.Stat(path + "-wal"); err == nil && log.Size() > 0 {
+		return errors.New("it has changes that are not yet in the file; close it in your GIS")
+	}
+	journal, err := os.Open(path + "-journal")
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer journal.Close()
+	var first [1]byte // which is zero in a journal that is kept for the next edit
+	if _, _ = journal.Read(first[:]); first[0] != 0 {
+		return fmt.Errorf("it holds part of an unfinished edit, as %s shows; open it for editing in your GIS and close it, which undoes that", filepath.Base(journal.Name()))
+	}
+	return nil
+}
+
 func readGeoPackage(name, path, layerName string) (*Layer, error) {
+	if err := checkAtRest(path); err != nil {
+		return nil, err
+	}
 	db, err := OpenDatabase(path)
 	if err != nil {
 		return nil, err
@@ -61,8 +89,14 @@ func readGeoPackage(name, path, layerName string) (*Layer, error) {
 	if l.System, err = entry.system(); err != nil {
 		return nil, fmt.Errorf("its coordinate system: %w", err)
 	}
-	rows, err := db.QueryContext(ctx, `SELECT * FROM "`+strings.ReplaceAll(entry.table, `"`, `""`)+`" ORDER BY rowid`)
-	if err != nil {
+	order := "rowid"
+	if entry.isView {
+		order = "1" // the standard has its first column hold the features' ids
+	}
+	rows, err := db.QueryContext(ctx, `SELECT * FROM "`+strings.ReplaceAll(entry.table, `"`, `""`)+`" ORDER BY `+order)
+	if err != nil && entry.isView {
+		return nil, fmt.Errorf("its layer %q is a view that only a GIS can read; save it as a layer of its own (%w)", entry.table, err)
+	} else if err != nil {
 		return nil, err
 	}
 	defer rows.Close()
@@ -73,12 +107,13 @@ func readGeoPackage(name, path, layerName string) (*Layer, error) {
 type layerEntry struct {
 	table, geometry, authority, wkt string
 	code                            int
+	isView                          bool
 }
 
 func findLayer(ctx context.Context, db *sql.DB, name string) (found layerEntry, err error) {
-	rows, err := db.QueryContext(ctx, `SELECT table_name, column_name, organization, organization_coordsys_id, definition
+	rows, err := db.QueryContext(ctx, `SELECT table_name, column_name, organization, organization_coordsys_id, definition, type = 'view'
 		FROM gpkg_geometry_columns JOIN gpkg_spatial_ref_sys USING (srs_id)
-		JOIN sqlite_master ON name = table_name AND type = 'table' ORDER BY table_name LIMIT 1000`)
+		JOIN sqlite_master ON name = table_name COLLATE NOCASE AND type IN ('table', 'view') ORDER BY table_name LIMIT 1000`)
 	if err != nil {
 		return found, fmt.Errorf("it is not a GeoPackage of features: %w", err)
 	}
@@ -86,7 +121,7 @@ func findLayer(ctx context.Context, db *sql.DB, name string) (found layerEntry, 
 	var names []string
 	for rows.Next() {
 		var e layerEntry
-		if err := rows.Scan(&e.table, &e.geometry, &e.authority, &e.code, &e.wkt); err != nil {
+		if err := rows.Scan(&e.table, &e.geometry, &e.authority, &e.code, &e.wkt, &e.isView); err != nil {
 			return found, err
 		}
 		if names = append(names, e.table); name == "" || name == e.table {

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"bytes"
+	"database/sql"
 	"encoding/hex"
 	"fmt"
 	"os"
@@ -83,4 +84,50 @@ func FuzzGeometry(f *testing.F) {
 		f.Add(blob)
 	}
 	f.Fuzz(func(_ *testing.T, blob []byte) { _, _ = pointOfBlob(blob) })
+}
+
+// editedGeoPackage returns a copy of the sample, which stays open after the statements.
+func editedGeoPackage(t *testing.T, statements string) (path string) {
+	path = filepath.Join(t.TempDir(), "town.gpkg")
+	err := os.WriteFile(path, fileBytes(t, geoPackageFile), 0o644)
+	db, _ := sql.Open("sqlite", path)
+	t.Cleanup(func() { db.Close() })
+	if _, execErr := db.Exec(statements); err != nil || execErr != nil {
+		t.Fatal(err, execErr)
+	}
+	return path
+}
+
+func TestAViewIsALayer(t *testing.T) {
+	const register = `; INSERT INTO gpkg_geometry_columns SELECT 'doubled', column_name, geometry_type_name, srs_id, z, m FROM gpkg_geometry_columns WHERE table_name = 'shapes'`
+	l, err := ReadGeoPackage("f", editedGeoPackage(t, `CREATE VIEW doubled AS SELECT fid, geom, 2 * value AS value FROM shapes`+register), "doubled")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if values, err := l.SparseNumbers("value"); fmt.Sprint(values) != "[2.468 NaN 6 NaN 10]" {
+		t.Errorf("got %v, %v", values, err)
+	}
+	_, err = ReadGeoPackage("f", editedGeoPackage(t, `CREATE VIEW doubled AS SELECT fid, ST_Centroid(geom) AS geom FROM shapes`+register), "doubled")
+	if !strings.Contains(fmt.Sprint(err), "is a view") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAGeoPackageInMidEditIsRefusedUnderAnyName(t *testing.T) {
+	const edit = "CREATE TABLE notes AS SELECT zeroblob(100000)"
+	for statements, want := range map[string]string{
+		"PRAGMA journal_mode = WAL; " + edit:     "not yet in the file",
+		"PRAGMA cache_size = 1; BEGIN; " + edit:  "unfinished edit",
+		"PRAGMA journal_mode = PERSIST; " + edit: "<nil>",
+	} {
+		paths := []string{editedGeoPackage(t, statements)}
+		if link := filepath.Join(t.TempDir(), "link.gpkg"); os.Symlink(paths[0], link) == nil { // Windows may not allow it
+			paths = append(paths, link)
+		}
+		for _, path := range paths {
+			if _, err := ReadGeoPackage("f", path, "shapes"); !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("%s, as %s: got %v", statements, filepath.Base(path), err)
+			}
+		}
+	}
 }

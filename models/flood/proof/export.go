@@ -17,7 +17,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/proof/frozen"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
@@ -28,36 +30,71 @@ const downloads = 4
 // Fetch writes a sealed job's export, as a pool's client does.
 type Fetch func(ctx context.Context, job string, w io.Writer) error
 
-// Export writes the export of the study at studyPath, whose run on a pool left its
-// results in resultsDir. It rebuilds every link first, so what it writes will verify.
-func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetch Fetch) (*flood.Results, error) {
+// Exported says what an export holds.
+type Exported struct {
+	Method, RawFiles int
+	Jobs             []flood.JobRecord
+	// ManyKeys is set if the pool replaced its key between two jobs. Only its list of keys then verifies the export.
+	ManyKeys bool
+}
+
+// Export writes the export of the study at studyPath, whose run on a pool left its results in resultsDir.
+// It rebuilds every link first, by the method of the release that ran it, so what it writes will verify.
+func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetch Fetch) (Exported, error) {
 	saved, savedText, err := readResults(resultsDir)
 	if err != nil {
-		return nil, err
-	}
-	loaded, err := study.Load(studyPath, study.WithYears(saved.YearsOverride))
-	if err != nil {
-		return nil, err
+		return Exported{}, err
 	}
 	dir, err := os.MkdirTemp("", "tidepool-export-")
 	if err != nil {
-		return nil, err
+		return Exported{}, err
 	}
 	defer os.RemoveAll(dir)
-	jobs := newSealedJobs(dir, nil)
+	jobs, e := newSealedJobs(dir, nil), Exported{Method: Method, Jobs: saved.Jobs()}
 	defer jobs.close()
-	if err := jobs.download(ctx, saved.Jobs(), fetch); err != nil {
-		return nil, err
+	if err := jobs.download(ctx, e.Jobs, fetch); err != nil {
+		return Exported{}, err
 	}
+	if err := jobs.openAll(e.Jobs); err != nil {
+		return Exported{}, err
+	}
+	e.ManyKeys = jobs.checkOneKey(e.Jobs) != nil
 
+	if method, ok := frozenMethodOf(jobs.opened[e.Jobs[0].Label].Seal.Submitted); ok {
+		verdict, err := method.Export(ctx, w, filepath.Base(studyPath), study.Beside(filepath.Dir(studyPath)), resultsDir, dir)
+		if verdict.Link != "" {
+			err = changed(&LinkError{verdict.Link, errors.New(verdict.Problem)})
+		}
+		e.Method, e.RawFiles = method.Number, verdict.RawFiles
+		return e, err
+	}
+	loaded, err := study.Load(studyPath, study.WithYears(saved.YearsOverride))
+	if err != nil {
+		return Exported{}, err
+	}
 	results, err := jobs.rebuild(ctx, loaded)
 	if err == nil {
 		err = compareFigures(report.ResultsFile, report.Files(results)[report.ResultsFile], bytes.NewReader(savedText))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the study or its results have changed since it was run; run it again, then export it (%w)", err)
+		return Exported{}, changed(err)
 	}
-	return results, pack(w, results, jobs)
+	e.RawFiles = len(loaded.Sources)
+	return e, pack(w, results, jobs)
+}
+
+func changed(why error) error {
+	return fmt.Errorf("the study or its results have changed since it was run; run it again, then export it (%w)", why)
+}
+
+// frozenMethodOf tells an earlier release's study by its kernel, since results name no method.
+func frozenMethodOf(kernel contract.Hash) (frozen.Method, bool) {
+	for _, method := range frozen.Methods {
+		if kernel.String() == method.Kernel {
+			return method, true
+		}
+	}
+	return frozen.Method{}, false
 }
 
 func readResults(dir string) (results *flood.Results, text []byte, err error) {
@@ -67,6 +104,9 @@ func readResults(dir string) (results *flood.Results, text []byte, err error) {
 	}
 	if results = new(flood.Results); err == nil {
 		err = json.Unmarshal(text, results)
+	}
+	if err == nil && len(results.Jobs()) == 0 {
+		err = errors.New("it lists no jobs")
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)

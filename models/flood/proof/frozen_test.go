@@ -3,12 +3,16 @@ package proof
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,9 +20,11 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
+	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
+	"github.com/tidepool-compute/tidepool/models/flood/report"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -81,6 +87,44 @@ func TestAnExportOfAStudyThatIsNowRefusedVerifies(t *testing.T) {
 	}
 	if _, err := study.Load(site.Write(t), nil); err == nil {
 		t.Error("its study is still accepted")
+	}
+}
+
+func TestAStudyThatAnEarlierReleaseRanIsExportedByItsMethod(t *testing.T) {
+	t.Parallel()
+	for method, export := range map[int][]byte{
+		1: unpacked(t, "testdata/method-1-pool.zip.zst").Get("now-refused.zip"),
+		2: frozenExports(t, 2).Get("maps.zip"),
+	} {
+		parts, site := exporttest.Unpack(t, export), brook.Site{}
+		for _, part := range parts {
+			if name, ok := strings.CutPrefix(part.Name, filesFolder); ok || part.Name == report.ResultsFile {
+				site[name] = string(part.Data)
+			}
+		}
+		results, _, err := readResults(filepath.Dir(site.Write(t)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var file bytes.Buffer
+		exportSite := func() (Exported, error) {
+			path := site.Write(t)
+			return Export(t.Context(), &file, path, filepath.Dir(path), func(_ context.Context, id string, w io.Writer) error {
+				at := slices.IndexFunc(results.Jobs(), func(job flood.JobRecord) bool { return job.ID == id })
+				_, err := w.Write(parts.Get(jobPart(results.Jobs()[at].Label)))
+				return err
+			})
+		}
+		if exported, err := exportSite(); err != nil || exported.Method != method {
+			t.Fatalf("method %d: %+v, %v", method, exported, err)
+		}
+		if !bytes.Equal(exporttest.Unpack(t, file.Bytes()).Pack(t, zip.Store), parts.Pack(t, zip.Store)) {
+			t.Errorf("method %d: it is not what the release wrote", method)
+		}
+		site.Replace("study.toml", "seed = ", "seed = 1")
+		if _, err := exportSite(); err == nil || !strings.Contains(err.Error(), "run it again") {
+			t.Errorf("method %d, with another seed: %v", method, err)
+		}
 	}
 }
 

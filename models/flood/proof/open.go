@@ -55,6 +55,22 @@ func (s *Study) Close() error {
 // Open rebuilds a study's export from its raw files, or returns a *LinkError for the first
 // link that fails. One key must have signed all jobs: pinned, unless that is nil.
 func Open(ctx context.Context, path string, pinned bundle.PublicKey) (*Study, error) {
+	return open(ctx, path, pinned, func(s *Study) error { return s.jobs.checkOneKey(s.Results.Jobs()) })
+}
+
+// OpenAcrossKeys is Open for a pool that may have replaced its key between two jobs. vouch must accept each job's seal.
+func OpenAcrossKeys(ctx context.Context, path string, vouch func(bundle.Seal) error) (*Study, error) {
+	return open(ctx, path, nil, func(s *Study) error {
+		for _, job := range s.Results.Jobs() {
+			if err := vouch(s.Job(job.Label).Seal); err != nil {
+				return &LinkError{"job " + job.Label, err}
+			}
+		}
+		return nil
+	})
+}
+
+func open(ctx context.Context, path string, pinned bundle.PublicKey, checkKeys func(*Study) error) (*Study, error) {
 	a, err := openArchive(path)
 	if err != nil {
 		return nil, err
@@ -65,7 +81,10 @@ func Open(ctx context.Context, path string, pinned bundle.PublicKey) (*Study, er
 		return nil, err
 	}
 	s := &Study{dir: dir, jobs: newSealedJobs(dir, pinned)}
-	if err := s.rebuild(ctx, a, path); err != nil {
+	if err = s.rebuild(ctx, a, path); err == nil {
+		err = checkKeys(s)
+	}
+	if err != nil {
 		_ = s.Close() // the broken link matters more
 		return nil, err
 	}
@@ -79,20 +98,9 @@ func (s *Study) rebuild(ctx context.Context, a *archive, path string) error {
 	}
 	s.Method = m.Method
 	if s.Method < Method {
-		err = s.rebuildByFrozenMethod(ctx, path)
-	} else {
-		err = s.rebuildByThisMethod(ctx, a, m)
+		return s.rebuildByFrozenMethod(ctx, path)
 	}
-	if err != nil {
-		return err
-	}
-	jobs := s.Results.Jobs()
-	for _, job := range jobs {
-		if first := jobs[0].Label; !bytes.Equal(s.Job(job.Label).Seal.PoolKey, s.Job(first).Seal.PoolKey) {
-			return broken("job "+job.Label, "another key signed it than signed %s", first)
-		}
-	}
-	return nil
+	return s.rebuildByThisMethod(ctx, a, m)
 }
 
 func (s *Study) rebuildByFrozenMethod(ctx context.Context, path string) error {
@@ -108,12 +116,7 @@ func (s *Study) rebuildByFrozenMethod(ctx context.Context, path string) error {
 		return err
 	}
 	s.jobs.dir = verdict.Jobs // so that the shards which are run again are of the very files that it checked
-	for _, job := range s.Results.Jobs() {
-		if _, err := s.jobs.open(job.Label); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.jobs.openAll(s.Results.Jobs())
 }
 
 func (s *Study) rebuildByThisMethod(ctx context.Context, a *archive, m manifest) error {

@@ -10,6 +10,7 @@
 package proof
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -88,6 +89,11 @@ func (s *sealedJobs) rebuild(ctx context.Context, loaded *study.Study) (results 
 }
 
 func (s *sealedJobs) open(label string) (*bundle.Export, error) {
+	s.mu.Lock()
+	export := s.opened[label]
+	if s.mu.Unlock(); export != nil {
+		return export, nil
+	}
 	export, err := bundle.Open(s.path(label), s.pinned)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, broken("job "+label, "it is missing")
@@ -98,6 +104,25 @@ func (s *sealedJobs) open(label string) (*bundle.Export, error) {
 	defer s.mu.Unlock()
 	s.opened[label] = export
 	return export, nil
+}
+
+func (s *sealedJobs) openAll(jobs []flood.JobRecord) error {
+	for _, job := range jobs {
+		if _, err := s.open(job.Label); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkOneKey takes jobs that are open.
+func (s *sealedJobs) checkOneKey(jobs []flood.JobRecord) error {
+	for _, job := range jobs {
+		if first := jobs[0].Label; !bytes.Equal(s.opened[job.Label].Seal.PoolKey, s.opened[first].Seal.PoolKey) {
+			return broken("job "+job.Label, "another key signed it than signed %s; if the pool replaced its keys in between, give its keys.toml with --pool-keys", first)
+		}
+	}
+	return nil
 }
 
 // Run implements flood.Runner.

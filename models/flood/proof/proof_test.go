@@ -265,3 +265,32 @@ func TestTheFitOfASubgridIsChecked(t *testing.T) {
 		t.Errorf("got %+v, %v", results.Cells, err)
 	}
 }
+
+func TestAStudyAcrossNewKeysVerifiesIfEachIsVouchedFor(t *testing.T) {
+	t.Parallel()
+	s, newKey := seal(t, smallStudy(), 100), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
+	var file bytes.Buffer
+	exported, err := Export(t.Context(), &file, s.path, s.results, func(ctx context.Context, label string, w io.Writer) error {
+		if label != "baseline-years" {
+			return s.fetch(ctx, label, w)
+		}
+		_, err := w.Write(s.sign(label, s.job(label), newKey))
+		return err
+	})
+	if err != nil || !exported.ManyKeys {
+		t.Fatalf("%+v, %v", exported, err)
+	}
+	if _, err := verify(t, file.Bytes(), false); err == nil || !strings.Contains(err.Error(), "--pool-keys") {
+		t.Errorf("with no keys: %v", err)
+	}
+	for _, verdictOnNew := range []error{nil, errors.New("it is not the pool's")} {
+		opened, err := OpenAcrossKeys(t.Context(), saved(t, file.Bytes()), func(seal bundle.Seal) error {
+			return map[bool]error{true: verdictOnNew}[bytes.Equal(seal.PoolKey, newKey[32:])]
+		})
+		if !errors.Is(err, verdictOnNew) {
+			t.Errorf("got %v, want %v", err, verdictOnNew)
+		} else if err == nil {
+			_ = opened.Close()
+		}
+	}
+}

@@ -6,13 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"path"
-	"path/filepath"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/ord"
 )
@@ -40,19 +35,6 @@ func Files(results *flood.Results) map[string]func(io.Writer) error {
 	}
 	return files
 }
-
-// Write writes every result under dir.
-func Write(dir string, results *flood.Results) error {
-	var group errgroup.Group
-	group.SetLimit(filesAtOnce)
-	for name, write := range Files(results) {
-		group.Go(func() error { return writeFile(filepath.Join(dir, name), write) })
-	}
-	return group.Wait()
-}
-
-// filesAtOnce hides the waits for the disk.
-const filesAtOnce = 4
 
 // ScenariosFolder holds a folder of tables and maps for the baseline and each scenario.
 const ScenariosFolder = "scenarios"
@@ -85,13 +67,4 @@ func scenarioFiles(results *flood.Results, index int) map[string]func(io.Writer)
 		}
 	}
 	return files
-}
-
-// writeFile replaces a file whole, so that an interruption leaves no cut-off table.
-func writeFile(path string, write func(io.Writer) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
-	}
-	_, err := atomicfile.Stream(path, 0o644, write)
-	return err
 }

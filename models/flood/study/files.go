@@ -40,8 +40,8 @@ type folder struct {
 	sources []Source
 }
 
-// besideStudy locates names from the folder of the study file.
-func besideStudy(dir string) func(string) string {
+// Beside locates names from the folder of the study file.
+func Beside(dir string) func(string) string {
 	return func(name string) string {
 		if name = filepath.FromSlash(strings.ReplaceAll(name, `\`, "/")); filepath.IsAbs(name) {
 			return name
@@ -152,9 +152,6 @@ func (f *folder) layer(key, name, layerName string, anyOf ...string) (*layer.Lay
 	start, _ := io.ReadAll(utf8Of(bytes.NewReader(file.start)))
 	switch {
 	case file.starts(sqliteMagic):
-		if log, err := os.Stat(file.Name() + "-wal"); err == nil && log.Size() > 0 {
-			return nil, fmt.Errorf("%s has changes that are not yet in the file; close it in your GIS", name)
-		}
 		return layer.ReadGeoPackage(name, file.Name(), layerName)
 	case layerName != "":
 		return nil, fmt.Errorf("%s is not a GeoPackage, so it has no layer %q", name, layerName)

@@ -251,10 +251,12 @@ func TestASidecarThatChangesTheGridIsRefused(t *testing.T) {
 		"another place":                   tiff(".aux.xml", place(g.West+30)),
 		"another coordinate system":       tiff(".aux.xml", dataset("<SRS>"+wktOf(t, 26916)+"</SRS>")),
 		`unit of heights as "ft"`:         tiff(".aux.xml", band("<UnitType>ft</UnitType>")),
+		"with control points":             tiff(".aux.xml", dataset(`<GCPList><GCP Pixel="0" Line="0" X="5" Y="5"/></GCPList>`)),
+		"control points; convert":         tiff(".aux.xml", dataset(`<Metadata domain="xml:ESRI"><GeodataXform><SourceGCPs><Double>1</Double></SourceGCPs></GeodataXform></Metadata>`)),
 		"with a mask":                     tiff(".msk", "II*"),
 	})
 	for _, harmless := range []string{
-		"", place(g.West), dataset("<SRS>" + system.WKT + "</SRS>"),
+		"", place(g.West), dataset(`<Metadata domain="xml:ESRI"><GeodataXform><SpatialReference/></GeodataXform></Metadata>`), dataset("<SRS>" + system.WKT + "</SRS>"),
 		band(`<NoDataValue>-9.999E+03</NoDataValue><Scale>1</Scale><Metadata><MDI key="STATISTICS_MEAN">3</MDI></Metadata>`),
 	} {
 		if s := load(t, tiff(".aux.xml", harmless)); len(s.Sources) != len(load(t, brook.New()).Sources) {

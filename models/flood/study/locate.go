@@ -40,7 +40,7 @@ func (l *loader) locate(c *columns, features *layer.Layer, bounds grid.Bounds) e
 	}
 	mapped, err := l.project(given)
 	if err != nil {
-		return fmt.Errorf("%s: %w%s", c.Name(), err, l.projectionHint(features))
+		return fmt.Errorf("%s: %w%s", c.Name(), err, l.projectionHint(features, err))
 	}
 	if given.system != nil && given.system.Geographic {
 		degrees = given

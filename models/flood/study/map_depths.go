@@ -47,6 +47,9 @@ func (l *loader) onMaps(c *columns) (err error) {
 		}
 	}
 	l.baseline.Maps, err = l.readMaps("maps.files", l.file.Maps.Files)
+	if err == nil && sum(l.baseline.Maps.WetChance) == 0 && !slices.ContainsFunc(l.baseline.Maps.Floods, func(f MappedFlood) bool { return f.Wet() > 0 }) {
+		return errors.New("maps.files: no map has any water; check maps.holds and the maps' marker for missing data")
+	}
 	return err
 }
 
@@ -158,6 +161,9 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 	if err = cmp.Or(err, l.checkHeights(r, flood.File, holds, "maps.unit", l.elevation)); err != nil {
 		return err
 	}
+	if err := l.checkZeroLevels(depths, cells); err != nil {
+		return err
+	}
 	for row, value := range depths {
 		if depths[row], err = l.depthAt(row, value); err != nil {
 			return l.inventory.Errorf(row, "building %q: %w", l.Buildings[row].ID, err)
@@ -181,6 +187,35 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 		}
 	}
 	return l.checkHoles(r, flood)
+}
+
+// checkZeroLevels refuses a map of levels that has 0 in its dry cells, if that would flood land below the datum.
+// Water that really passes the datum has more cells just above and below it than exactly at it.
+func (l *loader) checkZeroLevels(atBuildings, atCells []float64) error {
+	const nearMetres = 0.11 // a map may be rounded to decimetres
+	zeros, near := 0, 0
+	for _, level := range slices.Concat(atBuildings, atCells) {
+		if level == 0 {
+			zeros++
+		} else if math.Abs(level) <= nearMetres {
+			near++
+		}
+	}
+	if !l.holdsLevels() || zeros <= max(near, 2) {
+		return nil
+	}
+	for row, level := range atBuildings {
+		if level == 0 && l.grounds.metres[row] < 0 {
+			return fmt.Errorf("many of its cells are exactly 0, which would flood building %q and all else below the datum; if they are dry, "+
+				"declare 0 as the marker for missing data, and if the water does stand at 0, add a millimetre to it", l.Buildings[row].ID)
+		}
+	}
+	for cell, level := range atCells {
+		if level == 0 && l.baseline.Site.River.Terrain.Bed == nil { // nothing shows land below it
+			atCells[cell] = math.NaN()
+		}
+	}
+	return nil
 }
 
 // depthAt turns a map's value at a building into the water above its ground.

@@ -99,7 +99,7 @@ func TestDenversInventoryAsItComes(t *testing.T) {
 	}
 	reference, _ := table.Parse("", text, "fd_id")
 	ids, _ := reference.Texts("fd_id")
-	inventory, err := (&folder{locate: besideStudy("")}).table("", outside.Path(t, "nsi-denver/nsi.gpkg"))
+	inventory, err := (&folder{locate: Beside("")}).table("", outside.Path(t, "nsi-denver/nsi.gpkg"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -149,4 +149,39 @@ func TestTheLineForAnotherProjectionWorks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestZerosInAMapOfLevelsFloodNoPolder(t *testing.T) {
+	polder := func(ground string, level func(column, row int) float64) brook.Site {
+		site := brook.Mapped("level").Replace("study.toml", "[terrain]\nfile = \"terrain.asc\"\nunit = \"m\"", "")
+		site["10.asc"], site["100.asc"] = asciiGrid(4, level), asciiGrid(4, level)
+		site["buildings.csv"] = "id,x,y,ground_m,occtype,found_ht,val_struct,val_cont\n1,42,42," + ground + ",HOME,0,1000,0\n"
+		return site
+	}
+	riverside := func(column, _ int) float64 { return float64(max(5-column, 0)) }
+	expectRefusal(t, polder("-2", riverside), "declare 0 as the marker")
+	if chances := load(t, polder("2", riverside)).Scenarios[0].Maps.WetChance; chances[0] == 0 || chances[10] > 0 {
+		t.Errorf("the chances of water are %v", chances[:11])
+	}
+	sloping := func(column, _ int) float64 { return float64(column-10) / 50 }
+	if depth := load(t, polder("-2", sloping)).Scenarios[0].Maps.Floods[0].Depths[0]; depth != 2 {
+		t.Errorf("water that passes the datum is %v m deep", depth)
+	}
+	expectRefusal(t, polder("-2", func(int, int) float64 { return noData }), "no map has any water")
+}
+
+func TestPointsAreNotMovedByAGuessedSystem(t *testing.T) {
+	homes := func(gridCode int, keys string) brook.Site {
+		return anywhere(gridCode, 410_000, 1_800_000, "b.csv", "A").Replace("study.toml", "height_unit", keys+"height_unit").
+			Append("b.csv", "id,x,y,occtype,found_ht,val_struct,val_cont\n1,410000,1800000,A,0,1,1\n")
+	}
+	load(t, homes(2244, ""))
+	load(t, homes(2244, "crs = 'EPSG:2244', "))
+	keywords := homes(2965, "crs = 'EPSG:2965', ").Append("a.prj", "Projection STATEPLANE\nFipszone 1301\nUnits FEET\n")
+	load(t, keywords)
+	checkRefusals(t, map[string]brook.Site{
+		`set buildings.crs = "EPSG:2965"`:              homes(2965, "crs = 'EPSG:2244', "),
+		`set maps.crs = "EPSG:2965"`:                   homes(2244, "crs = 'EPSG:2965', "),
+		"name the grid's system with the key maps.crs": keywords.Replace("study.toml", `crs = "EPSG:2965", `, ""),
+	})
 }

@@ -14,7 +14,7 @@ import (
 // LoadWater reads only what one flood needs: no seed, years or buildings, and the gauge only
 // if there is one. It lets a dammed river pass, since a flood's map is how one finds the dam.
 func LoadWater(path string) (*Study, error) {
-	return loadSteps(filepath.Base(path), besideStudy(filepath.Dir(path)), nil, func(l *loader) []func() error {
+	return loadSteps(filepath.Base(path), Beside(filepath.Dir(path)), nil, func(l *loader) []func() error {
 		f := l.file
 		l.Name, l.Pool = f.Name, f.Pool
 		if f.Maps != nil {

@@ -2,10 +2,12 @@ package study
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
 
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/grid"
 	"github.com/tidepool-compute/tidepool/models/flood/layer"
 )
@@ -31,14 +33,24 @@ func ShellQuote(path string) string {
 	return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
 }
 
-// projectionHint returns the command that puts the buildings in the grid's system.
-func (l *loader) projectionHint(features *layer.Layer) string {
+// projectionHint returns the key or the command that puts the buildings in the grid's system.
+func (l *loader) projectionHint(features *layer.Layer, why error) string {
 	if l.System == nil {
 		return ""
+	}
+	if withdrawn, ok := errors.AsType[*crs.WithdrawnError](why); ok {
+		key := "buildings"
+		if withdrawn.System == l.System {
+			key = l.gridKey()
+		}
+		return fmt.Sprintf(`; if it means the second, set %s.crs = "EPSG:%d", and otherwise project the file to that with --config OSR_USE_NON_DEPRECATED NO in GDAL`, key, withdrawn.System.Code)
 	}
 	target := cmp.Or(l.System.WKT, l.CRS)
 	if l.System.Code != 0 {
 		target = fmt.Sprint("EPSG:", l.System.Code)
+	}
+	if target == "" {
+		return fmt.Sprintf("; name the grid's system with the key %s.crs", l.gridKey())
 	}
 	options := "-t_srs " + ShellQuote(target) + " "
 	if features.X == nil {

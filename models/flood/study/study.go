@@ -98,7 +98,7 @@ type loader struct {
 // Load reads the study file at path. If adjust is not nil, it may change the
 // settings before they are checked.
 func Load(path string, adjust func(*File)) (*Study, error) {
-	return LoadFrom(filepath.Base(path), besideStudy(filepath.Dir(path)), adjust)
+	return LoadFrom(filepath.Base(path), Beside(filepath.Dir(path)), adjust)
 }
 
 // LoadFrom is Load for a study whose files, itself among them, lie wherever locate says.

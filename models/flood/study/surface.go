@@ -1,6 +1,7 @@
 package study
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
@@ -30,7 +31,7 @@ func (s surface) check() error {
 	if err := s.checkMarkers(); err != nil {
 		return err
 	}
-	return s.checkRange()
+	return cmp.Or(s.checkRange(), s.checkSeams())
 }
 
 func (s surface) refuse(cell int, why string) error {

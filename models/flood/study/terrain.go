@@ -80,6 +80,7 @@ func systemOf(key, name string, r *grid.Raster) (*crs.System, error) {
 	named.Source = key
 	r.AddHeights(key, named)
 	if r.System != nil && r.System.WKT != "" {
+		r.System.Withdrawn = min(r.System.Withdrawn, named.Withdrawn) // the key says which it means
 		return r.System, nil
 	}
 	return named, nil

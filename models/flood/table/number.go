@@ -38,7 +38,7 @@ func (t *Table) SparseNumbers(column string) ([]float64, error) {
 			cells[row] = strings.TrimSuffix(cell, "%")
 		}
 	}
-	style, known := t.decimalStyle(cells)
+	style, known := t.decimalStyle(column, cells)
 	numbers := make([]float64, len(cells))
 	for row, cell := range cells {
 		if cell == "" {
@@ -47,7 +47,7 @@ func (t *Table) SparseNumbers(column string) ([]float64, error) {
 		}
 		text := undecorated(cell)
 		if !known && strings.ContainsAny(text, ".,") && pointNumber.MatchString(text) {
-			return nil, t.Errorf(row, "%s %q may have decimals or thousands; save numbers without thousands marks, and with a decimal point", column, cell)
+			return nil, t.Errorf(row, "%s %q may have decimals or thousands; save numbers without thousands marks, with a decimal point, and with commas between them", column, cell)
 		}
 		var ok bool
 		if numbers[row], ok = style.parse(text); !ok {
@@ -67,14 +67,16 @@ func undecorated(cell string) string {
 
 // style is one way to write numbers.
 type style struct {
-	pattern *regexp.Regexp
-	toGo    *strings.Replacer
-	example string
+	pattern        *regexp.Regexp
+	toGo           *strings.Replacer
+	example        string
+	decimalMark    string
+	usualSeparator rune // of a spreadsheet that writes numbers so
 }
 
 var (
-	pointStyle = style{pointNumber, fromPoint, "1234.5"}
-	commaStyle = style{commaNumber, fromComma, "1234,5"}
+	pointStyle = style{pointNumber, fromPoint, "1234.5", ".", ','}
+	commaStyle = style{commaNumber, fromComma, "1234,5", ",", ';'}
 )
 
 func (s style) parse(text string) (float64, bool) {
@@ -86,8 +88,8 @@ func (s style) parse(text string) (float64, bool) {
 }
 
 // decimalStyle finds out what 1,234 and 1.234 mean: from the column's other
-// cells, or else from the rest of the table.
-func (t *Table) decimalStyle(cells []string) (s style, known bool) {
+// cells, or else from the table's other columns of numbers.
+func (t *Table) decimalStyle(column string, cells []string) (s style, known bool) {
 	if s, known = evidentStyle(cells); known || t.features && !slices.ContainsFunc(cells, hasComma) {
 		return s, true
 	}
@@ -97,12 +99,33 @@ func (t *Table) decimalStyle(cells []string) (s style, known bool) {
 	if t.features { // where a number has a comma, it was typed as a text
 		return pointStyle, false
 	}
-	for _, row := range t.rows {
-		if s, known = evidentStyle(row); known {
+	styles := t.stylesOfColumns()
+	if len(styles) == 0 {
+		return pointStyle, t.separator == ','
+	}
+	// Money has no three decimals. A column of parcel numbers such as 7.1 must not make a thousandth of it.
+	isMoney := strings.HasPrefix(column, "val_")
+	for _, s := range styles {
+		usual := t.separator == s.usualSeparator
+		shrinks := slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, s.decimalMark) })
+		if len(styles) == 1 && (usual || !isMoney || !shrinks) || usual && isMoney && !shrinks {
 			return s, true
 		}
 	}
-	return pointStyle, t.separator == ','
+	return pointStyle, false
+}
+
+// stylesOfColumns returns each style that some column has in all its cells, and evidently in one.
+func (t *Table) stylesOfColumns() (styles []style) {
+	for at := range t.header {
+		cells := t.cells(at)
+		s, known := evidentStyle(cells)
+		isOther := func(cell string) bool { return cell != "" && !s.pattern.MatchString(undecorated(cell)) }
+		if known && !slices.Contains(styles, s) && !slices.ContainsFunc(cells, isOther) {
+			styles = append(styles, s)
+		}
+	}
+	return styles
 }
 
 func hasComma(cell string) bool { return strings.Contains(cell, ",") }

@@ -19,6 +19,8 @@ const (
 	separators = ",;\t|"
 	// headerSearchLines is far more than the title or the USGS's notes above a header.
 	headerSearchLines = 1000
+	// wrappedHeaderBytes may follow a header's first line, if its cells have line breaks.
+	wrappedHeaderBytes = 64 << 10
 )
 
 // Table is a header and the rows below it. Column names are compared without
@@ -51,7 +53,7 @@ func Parse(name string, text []byte, anyOf ...string) (*Table, error) {
 	t := &Table{name: name}
 	skipped := 0
 	for line := range bytes.Lines(text) {
-		if t.tryHeader(line, anyOf) {
+		if len(bytes.TrimSpace(line)) > 0 && t.tryHeader(text[:min(len(text), len(line)+wrappedHeaderBytes)], anyOf) {
 			return t, t.readRows(text, skipped)
 		}
 		if skipped++; skipped == headerSearchLines {
@@ -69,12 +71,13 @@ func (t *Table) reader(text []byte) *csv.Reader {
 	return r
 }
 
-func (t *Table) tryHeader(line []byte, anyOf []string) bool {
+// tryHeader tries the row with which text starts.
+func (t *Table) tryHeader(text []byte, anyOf []string) bool {
 	for _, t.separator = range separators {
-		if !bytes.ContainsRune(line, t.separator) && bytes.ContainsAny(line, separators) {
-			continue
-		}
-		if t.header, _ = t.reader(line).Read(); slices.ContainsFunc(anyOf, t.Has) {
+		r := t.reader(text)
+		t.header, _ = r.Read()
+		row := text[:r.InputOffset()]
+		if (bytes.ContainsRune(row, t.separator) || !bytes.ContainsAny(row, separators)) && slices.ContainsFunc(anyOf, t.Has) {
 			return true
 		}
 	}
@@ -189,17 +192,24 @@ func (t *Table) Texts(column string) ([]string, error) {
 	if at < 0 {
 		return nil, fmt.Errorf("%s: no column %s", t.name, column)
 	}
-	cells := make([]string, len(t.rows))
-	for i, row := range t.rows {
-		if at < len(row) {
-			cells[i] = row[at]
-		}
+	cells := t.cells(at)
+	for i := range cells {
 		// Names that differ only in such letters would read alike.
 		if strings.ContainsRune(cells[i], unicode.ReplacementChar) {
 			return nil, t.Errorf(i, "%s %q has letters of another encoding; save the file as UTF-8", column, cells[i])
 		}
 	}
 	return cells, nil
+}
+
+func (t *Table) cells(column int) []string {
+	cells := make([]string, len(t.rows))
+	for i, row := range t.rows {
+		if column < len(row) {
+			cells[i] = row[column]
+		}
+	}
+	return cells
 }
 
 // RefuseSummaries finds a row that a spreadsheet's user has added below the data, which would pass for one more record.

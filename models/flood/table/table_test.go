@@ -29,6 +29,8 @@ func TestTablesAsPeopleSaveThem(t *testing.T) {
 		"other names' case":  " ID , Val Struct \n 1 , 1234.5 \n 2 , -7\n",
 		"two files joined":   "id,val_struct\n1,1.2345e3\nid,val_struct\n2,-7\n",
 		"one column":         "val_struct\n1234.5\n-7\n",
+		"wrapped header":     "title\n\nid;\"Street, or\nsquare\";\"val\nstruct\"\n1;a;1234,5\n2;b;-7\n",
+		"a quote in a title": "\"Inventory\nid,val_struct\n1,1234.5\n2,-7\n",
 		"line break in cell": "id,val_struct\n\"a\nb\",1234.5\n2,-7\n",
 	} {
 		if got, err := values(text); err != nil || !slices.Equal(got, []float64{1234.5, -7}) {
@@ -46,6 +48,23 @@ func TestOtherCellsSettleAnAmbiguousNumber(t *testing.T) {
 	} {
 		if got, err := values(text); err != nil || got[0] != want {
 			t.Errorf("%q: %v, %v; want %v", text, got, err, want)
+		}
+	}
+}
+
+func TestAColumnThatIsNoNumberNeverShrinksAValue(t *testing.T) {
+	for text, read := range map[string]bool{
+		"note,val_struct\n\"12, 14\",\"$100,000\"\nMill Lane,\"$5,000\"\n": true,
+		"note,val_struct\n\"12, 14\",\"$100,000\"\n22,\"$5,000\"\n":        false,
+		"parcel;floor;val_struct\n7.1;0,0;100.000\n":                       true,
+		"parcel,floor,val_struct\n7.1,\"0,0\",100.000\n":                   false,
+		"parcel;floor;val_struct\n7.1;0,0;100.000\n7a;0,5;5.000\n":         true,
+		"longitude;val_struct\n13.4051;100.000\n":                          false,
+		"longitude\tval_struct\n13.4051\t100.000\n":                        false,
+	} {
+		got, err := values(text)
+		if read && (err != nil || got[0] != 100_000) || !read && !strings.Contains(fmt.Sprint(err), "decimals or thousands") {
+			t.Errorf("%q: %v, %v", text, got, err)
 		}
 	}
 }
@@ -103,6 +122,7 @@ func TestAFilterTakesOtherSpellingsAndRefusesNearMisses(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add("title\nid;val_struct\n1;1.234,5\n\"a\";(7)\n")
+	f.Add("\"a\nb\",val_struct\n\"1,2\",\"1,234\"\n")
 	f.Add("val_struct\tb\r\n1e3\t\r\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		numbers, err := values(text)
