@@ -13,9 +13,7 @@ package client
 
 import (
 	"net/http"
-	"os"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,9 +22,6 @@ import (
 
 // Prefix starts the path of every endpoint.
 const Prefix = "/api/v1"
-
-// ReceiptHeader carries the client's last receipt to the pool.
-const ReceiptHeader = "Tidepool-Receipt"
 
 // idleTimeout closes a connection before a NAT forgets it.
 const idleTimeout = 30 * time.Second
@@ -41,8 +36,7 @@ type Client struct {
 	// remembered is set once the pool has sent [OnceHeader].
 	remembered atomic.Bool
 
-	mu      sync.Mutex
-	receipt string
+	receipts receipts
 }
 
 // New returns a client. It does not connect yet.
@@ -61,9 +55,7 @@ func New(config Config) (*Client, error) {
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
-	if saved, err := os.ReadFile(config.ReceiptPath); err == nil && isWord(string(saved)) {
-		c.receipt = string(saved)
-	}
+	c.receipts.load(config.ReceiptPath)
 	return c, nil
 }
 
@@ -76,27 +68,6 @@ func (c *Client) Config() Config {
 
 // Close closes idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
-
-func (c *Client) lastReceipt() string {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.receipt
-}
-
-// keepReceipt remembers what the pool last promised. Showing it with each
-// request lets a pool find out that it has been rolled back.
-func (c *Client) keepReceipt(receipt string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if receipt == "" || receipt == c.receipt {
-		return
-	}
-	c.receipt = receipt
-	if c.config.ReceiptPath != "" {
-		// A torn receipt is ignored, so it is not worth an fsync. A config in a read-only folder must still work.
-		_ = os.WriteFile(c.config.ReceiptPath, []byte(receipt), 0o600)
-	}
-}
 
 // isWord reports whether text can stand in an HTTP header as it is.
 func isWord(text string) bool {

@@ -19,7 +19,7 @@ func jobPath(id string) string { return "/jobs" + segment(id) }
 // job does a request whose answer is a job, and keeps its receipt.
 func (c *Client) job(ctx context.Context, r request) (Job, error) {
 	job, err := call[Job](ctx, c, r)
-	c.keepReceipt(job.Receipt)
+	c.receipts.keepJob(job)
 	return job, err
 }
 

@@ -153,6 +153,7 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		return outcome{err: err, uncertain: !way.CompareAndSwap(connecting, abandoned)}
 	}
 	defer response.Body.Close()
+	c.receipts.keep(lastChange, keptReceipt{text: response.Header.Get(ReceiptHeader)})
 	if response.Header.Get(OnceHeader) != "" {
 		c.remembered.Store(true)
 	}
@@ -236,9 +237,7 @@ func (c *Client) encode(ctx context.Context, gateway string, r request, moved fu
 	if d := r.download; d != nil && d.written > 0 {
 		message.Header.Set(ResumeHeader, fmt.Sprintf("%d %x", d.written, d.sum.Sum(nil)))
 	}
-	if receipt := c.lastReceipt(); receipt != "" {
-		message.Header.Set(ReceiptHeader, receipt)
-	}
+	c.receipts.show(message.Header)
 	return message, nil
 }
 

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/cli"
 	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/pki"
@@ -106,6 +109,9 @@ func newReplaceKeysCommand() *cobra.Command {
 			step := (*pki.Authority).Replace
 			if finish {
 				step = (*pki.Authority).Retire
+				if err := node.CheckKeysArrived(args[0], func() (client.NodeKeysList, error) { return askNodeKeys(cmd.Context(), args[0]) }); err != nil {
+					return err
+				}
 			}
 			plan, err := node.ChangeKeys(args[0], step)
 			if err != nil {
@@ -113,17 +119,32 @@ func newReplaceKeysCommand() *cobra.Command {
 			}
 			keys, replacing := plan.Keys()
 			return cli.Print(cmd, map[string]any{"keys": keys, "replacing": replacing}, func(w io.Writer) {
-				fmt.Fprintf(w, "Copy each host's folder in %s to its %s, and restart the nodes one at a time.\n", args[0], defaultNodeConfig)
+				fmt.Fprintf(w, "Copy *.pem, *.key and %s from each host's folder in %s into its %s, and restart the nodes one at a time.\n",
+					pki.HistoryFile, args[0], defaultNodeConfig)
 				if replacing {
 					fmt.Fprintln(w, "The old keys still count. Once every node has restarted, run this again with --finish.")
 				} else {
-					fmt.Fprintf(w, "The old keys then open nothing. Publish %s: it says which key signed when.\n", filepath.Join(args[0], pki.HistoryFile))
+					fmt.Fprintf(w, "The old keys then open nothing, as `tidepool doctor` must confirm. Publish %s: it says which key signed when.\n", filepath.Join(args[0], pki.HistoryFile))
 				}
 			})
 		})
 	cmd.Long = "Give the pool whose folder from `tidepool init` is DIR a new CA key and signing key.\n" +
-		"It takes two steps. After each, copy the hosts' folders again, and restart their\n" +
+		"It takes two steps. After each, copy the hosts' keys again, and restart their\n" +
 		"nodes one at a time. Agents and analysts need do nothing."
-	cmd.Flags().BoolVar(&finish, "finish", false, "retire the old keys, once every node has the new ones")
+	cmd.Flags().BoolVar(&finish, "finish", false, "retire the old keys, if the pool says that every node has the new ones")
 	return cmd
+}
+
+// askNodeKeys asks as the operator that the environment chooses, or else as the plan's first.
+func askNodeKeys(ctx context.Context, dir string) (list client.NodeKeysList, err error) {
+	config, err := client.LoadConfig(cmp.Or(os.Getenv(client.ConfigVariable), filepath.Join(dir, node.OperatorFile)))
+	if err != nil {
+		return list, err
+	}
+	pool, err := client.New(config)
+	if err != nil {
+		return list, err
+	}
+	defer pool.Close()
+	return pool.NodeKeys(ctx)
 }

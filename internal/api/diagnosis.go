@@ -28,6 +28,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	status := s.node.Replica().RollCall(c.Context())
 	inspecting.Wait()
 	coordinators, health := viewCoordinators(status), s.node.Health()
+	keys := checkKeys(s.nodeKeys(), status.Name, s.Keys)
 	fleet, fleetErr := s.readFleet()
 	jobs, jobsErr := s.checkJobs()
 	if err := cmp.Or(fleetErr, jobsErr); err != nil {
@@ -35,7 +36,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	}
 	return read(s, func(l *ledger.Ledger) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
-			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(status),
+			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(status), keys,
 			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
 		}}, nil
 	})

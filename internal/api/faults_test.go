@@ -156,6 +156,21 @@ func TestAReceiptHaltsAPoolThatWasRolledBack(t *testing.T) {
 	contains(t, p.operator.run("audit-log"), "halted the pool", "raised the epoch")
 }
 
+func TestReceiptsCoverRevocationsAndOutliveNewKeys(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	options := launch.Options{Dir: p.Dir}
+	p.operator.run("account", "add", "leaver")
+	p.Stop()
+	rollBack := snapshot(t, p.Nodes[0].Data)
+	p = resumePool(t, options)
+	p.operator.run("account", "revoke", "leaver")
+	p.Stop()
+	rollBack()
+	p.operator.run("replace-keys", filepath.Join(p.Dir, launch.ConfigDir))
+	p = resumePool(t, options)
+	contains(t, p.operator.run("pool", "status"), "HALTED", "which the audit log lacks")
+}
+
 func TestDoctorGivesNoAllClearJustAfterACoordinatorHasDied(t *testing.T) {
 	p := startPool(t, launch.Options{})
 	allClear := func() bool {

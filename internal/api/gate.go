@@ -59,17 +59,17 @@ func (s *server) admit(c *call) error {
 		return errTooFast
 	}
 
-	// The receipt comes first: a rollback may have taken its holder's account too.
-	shown, hasReceipt := parseReceipt(s.SigningKey, c.Header.Get(client.ReceiptHeader))
 	var halted, lost string
 	var account *schema.Account
 	err := s.node.Read(c.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
-		if halted = l.Pool().Halted; hasReceipt && halted == "" {
-			lost = shown.lostBy(l)
-		}
+		halted = l.Pool().Halted
 		account, c.remembered = c.credentials.account(l).CloneVT(), l.RemembersRequests()
 		return nil
 	})
+	// Receipts come first: a rollback may have taken their holder's account too.
+	if err == nil && halted == "" {
+		lost, err = s.findLost(promisesIn(c.Header.Values(client.ReceiptHeader), s.signingKeys()), account != nil)
+	}
 	if err == nil && lost != "" {
 		halted, err = s.haltForRollback(c, lost)
 	}

@@ -4,58 +4,181 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
-// receiptContext keeps a receipt's signature from passing for a seal's, and carries the format's version.
-const receiptContext = "tidepool/1/receipt/"
+// maxReceipts bounds the signatures that one request can have checked. A client keeps three.
+const maxReceipts = 4
 
-// A receipt is what the pool has told a client of a job. None of it can become
-// less true, so a pool that knows less has lost acknowledged writes.
+// A promise is what the pool has told a client. None of it can become less true, so a pool that
+// knows less has lost acknowledged writes.
 //
 // As text it is, in URL-safe base 64: the fields in order and big-endian, then
-// the pool's signature of receiptContext and those bytes.
+// the pool's signature of its context and those bytes.
+type promise interface {
+	// context keeps its signature from passing for another's, and carries the format's version.
+	context() string
+	epoch() uint64
+}
+
+// A receipt is the promise of how far a job had come.
 type receipt struct {
 	Epoch, Job         uint64
 	Accepted, Screened uint64
 	Sealed             bool
 }
 
+func (receipt) context() string { return "tidepool/1/receipt/" }
+func (r receipt) epoch() uint64 { return r.Epoch }
+
+// A changeReceipt is the promise of an entry in the audit log, and so of every change before it.
+type changeReceipt struct {
+	Epoch uint64
+	ledger.AuditMark
+}
+
+func (changeReceipt) context() string { return "tidepool/1/change/" }
+func (r changeReceipt) epoch() uint64 { return r.Epoch }
+
 func receiptFor(l *ledger.Ledger, j *ledger.Job) receipt {
 	return receipt{l.Pool().Epoch, j.ID(), j.Accepted(), j.Screened(), j.State() == schema.State_STATE_SEALED}
 }
 
-func (r receipt) sign(key ed25519.PrivateKey) string {
-	message, _ := binary.Append([]byte(receiptContext), binary.BigEndian, r) // it fails only for a type without a fixed size
-	return base64.RawURLEncoding.EncodeToString(append(message, ed25519.Sign(key, message)...)[len(receiptContext):])
+func (r receipt) sign(key ed25519.PrivateKey) string { return signPromise(key, r) }
+
+func signPromise(key ed25519.PrivateKey, p promise) string {
+	message, _ := binary.Append([]byte(p.context()), binary.BigEndian, p) // it fails only for a type without a fixed size
+	return base64.RawURLEncoding.EncodeToString(append(message, ed25519.Sign(key, message)...)[len(p.context()):])
 }
 
-// parseReceipt returns false for anything but a receipt of this pool, which is then ignored.
-func parseReceipt(key ed25519.PrivateKey, text string) (r receipt, ok bool) {
-	size := binary.Size(r)
+// parsePromise returns false for anything but a P that the key has signed.
+func parsePromise[P promise](key ed25519.PublicKey, text string) (p P, ok bool) {
+	size := binary.Size(p)
 	raw, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(raw) != size+ed25519.SignatureSize {
-		return r, false
+	if err != nil || len(raw) != size+ed25519.SignatureSize || len(key) != ed25519.PublicKeySize {
+		return p, false
 	}
-	if !ed25519.Verify(key.Public().(ed25519.PublicKey), append([]byte(receiptContext), raw[:size]...), raw[size:]) {
-		return r, false
+	if !ed25519.Verify(key, append([]byte(p.context()), raw[:size]...), raw[size:]) {
+		return p, false
 	}
-	_, err = binary.Decode(raw, binary.BigEndian, &r)
-	return r, err == nil
+	_, err = binary.Decode(raw, binary.BigEndian, &p)
+	return p, err == nil
+}
+
+// A shownPromise is one that a request came with.
+type shownPromise struct {
+	promise
+	// retired says that its key no longer counts, and may be a thief's.
+	retired bool
+}
+
+// promisesIn returns the pool's own among the values of [client.ReceiptHeader], and ignores the rest.
+func promisesIn(values []string, keys pki.History) (shown []shownPromise) {
+	texts := strings.Split(strings.Join(values, ","), ",") // a proxy may have joined them
+	for _, text := range texts[:min(len(texts), maxReceipts)] {
+		for _, period := range slices.Backward(keys) {
+			key, _ := hex.DecodeString(period.Key)
+			var p promise
+			var ok bool
+			if p, ok = parsePromise[receipt](key, strings.TrimSpace(text)); !ok {
+				p, ok = parsePromise[changeReceipt](key, strings.TrimSpace(text))
+			}
+			// An epoch is a date. So one new epoch voids all that a thief of a retired key can forge.
+			if retired := !period.Until.IsZero(); ok && (!retired || p.epoch() <= uint64(period.Until.Unix())) {
+				shown = append(shown, shownPromise{p, retired})
+				break
+			}
+		}
+	}
+	return shown
+}
+
+// signingKeys are all that have signed for the pool, oldest first.
+func (o Options) signingKeys() pki.History {
+	current := pki.Period{Key: hex.EncodeToString(o.SigningKey.Public().(ed25519.PublicKey))}
+	return append(slices.DeleteFunc(slices.Clone(o.Keys), func(p pki.Period) bool { return p.Key == current.Key }), current)
+}
+
+// findLost says what the promises have that the pool lacks, if anything. It must follow a linearizable read.
+// Those of a retired key count only from the holder of an account.
+func (s *server) findLost(shown []shownPromise, hasAccount bool) (lost string, err error) {
+	for _, p := range shown {
+		if p.retired && !hasAccount {
+			continue
+		}
+		switch r := p.promise.(type) {
+		case receipt:
+			lost, err = read(s, func(l *ledger.Ledger) (string, error) { return r.lostBy(l), nil })
+		case changeReceipt:
+			lost, err = s.lostChange(r)
+		}
+		if lost != "" || err != nil {
+			break
+		}
+	}
+	return lost, err
+}
+
+func (s *server) lostChange(r changeReceipt) (lost string, err error) {
+	var decided bool
+	err = s.node.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		lost, decided = lostEpoch(r.Epoch, l)
+		return nil
+	})
+	if decided || err != nil {
+		return lost, err
+	}
+	var entry schema.AuditEntry
+	stored, err := s.node.Replica().Store().Get(r.Key())
+	if err == nil {
+		err = entry.UnmarshalVT(stored)
+	}
+	if errors.Is(err, replica.ErrNotFound) || err == nil && entry.Time != r.Time {
+		return fmt.Sprintf("a change at %s, which the audit log lacks", time.Unix(r.Time, 0).UTC().Format(time.RFC3339)), nil
+	}
+	return "", err
+}
+
+// giveChangeReceipt is for the answer to a request that has changed something.
+func (s *server) giveChangeReceipt(c *call) {
+	r, err := read(s, func(l *ledger.Ledger) (changeReceipt, error) {
+		return changeReceipt{l.Pool().Epoch, l.LastAudit()}, nil
+	})
+	if err == nil && r.Index != 0 {
+		c.response.Header().Set(client.ReceiptHeader, signPromise(s.SigningKey, r))
+	}
+}
+
+// lostEpoch decides on a promise of another epoch than the pool's.
+func lostEpoch(epoch uint64, l *ledger.Ledger) (lost string, decided bool) {
+	switch pool := l.Pool(); {
+	case epoch > pool.Epoch:
+		return fmt.Sprintf("epoch %d, but the pool is in epoch %d", epoch, pool.Epoch), true
+	case epoch < pool.Epoch && pool.Epoch == pool.FirstEpoch:
+		return "a pool with these keys from before this one was founded", true
+	default:
+		return "", epoch < pool.Epoch // an operator has answered for what was lost before this epoch
+	}
 }
 
 // lostBy says what the receipt promises that a current ledger lacks, if anything.
 func (r receipt) lostBy(l *ledger.Ledger) string {
+	if lost, decided := lostEpoch(r.Epoch, l); decided {
+		return lost
+	}
 	switch j, name := l.Job(r.Job), ledger.JobName(r.Job); {
-	case r.Epoch < l.Pool().Epoch && l.Pool().Epoch == l.Pool().FirstEpoch:
-		return "a pool with these keys from before this one was founded"
-	case r.Epoch < l.Pool().Epoch:
-		return "" // an operator has answered for what was lost before this epoch
-	case r.Epoch > l.Pool().Epoch:
-		return fmt.Sprintf("epoch %d, but the pool is in epoch %d", r.Epoch, l.Pool().Epoch)
 	case j == nil:
 		return fmt.Sprintf("job %s, which the pool does not have", name)
 	case j.State() == schema.State_STATE_DELETED:

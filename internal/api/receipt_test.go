@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"net/http/httptest"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -94,7 +96,7 @@ func TestAPoolThatIsFoundedAgainAnswersForEarlierReceipts(t *testing.T) {
 func TestAReceiptThatWasAlteredOrIsAnotherPoolsIsIgnored(t *testing.T) {
 	want := receipt{Epoch: 1, Job: 2, Accepted: 3, Screened: 4, Sealed: true}
 	text := want.sign(testKey)
-	if got, ok := parseReceipt(testKey, text); !ok || got != want {
+	if got, ok := parsePromise[receipt](testKey.Public().(ed25519.PublicKey), text); !ok || got != want {
 		t.Fatalf("got %+v", got)
 	}
 	if _, otherKey, _ := ed25519.GenerateKey(nil); accepts(otherKey, text) {
@@ -110,8 +112,18 @@ func TestAReceiptThatWasAlteredOrIsAnotherPoolsIsIgnored(t *testing.T) {
 	}
 }
 
+func TestARetiredKeysReceiptsCountOnlyForEpochsBeforeItsEnd(t *testing.T) {
+	_, newKey, _ := ed25519.GenerateKey(nil)
+	keys := Options{SigningKey: newKey, Keys: pki.History{{Key: fmt.Sprintf("%x", testKey.Public()), Until: time.Unix(2000, 0)}}}.signingKeys()
+	old, forged, change := receipt{Epoch: 1000}, receipt{Epoch: 2001}, changeReceipt{Epoch: 3000}
+	got := promisesIn([]string{old.sign(testKey) + ", " + forged.sign(testKey), signPromise(newKey, change), "junk"}, keys)
+	if !slices.Equal(got, []shownPromise{{old, true}, {change, false}}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func accepts(key ed25519.PrivateKey, text string) bool {
-	_, ok := parseReceipt(key, text)
+	_, ok := parsePromise[receipt](key.Public().(ed25519.PublicKey), text)
 	return ok
 }
 
@@ -121,8 +133,13 @@ func FuzzCredentials(f *testing.F) {
 	f.Add(issued.sign(testKey))
 	f.Add(cookie)
 	f.Fuzz(func(t *testing.T, text string) {
-		if got, ok := parseReceipt(testKey, text); ok && got != issued {
+		if got, ok := parsePromise[receipt](testKey.Public().(ed25519.PublicKey), text); ok && got != issued {
 			t.Errorf("accepted %+v", got)
+		}
+		for _, got := range promisesIn([]string{text}, Options{SigningKey: testKey}.signingKeys()) {
+			if got.promise != issued {
+				t.Errorf("accepted %+v", got)
+			}
 		}
 		if (sessionAccount(l, text, time.Unix(1999, 0)) != nil) != (text == cookie) || sessionAccount(l, text, time.Unix(2000, 0)) != nil {
 			t.Errorf("the cookie %q was misjudged", text)
@@ -154,7 +171,7 @@ func BenchmarkReceipt(b *testing.B) {
 	})
 	b.Run("check", func(b *testing.B) {
 		for b.Loop() {
-			if r, ok := parseReceipt(testKey, text); !ok || r.lostBy(l) != "" {
+			if r, ok := parsePromise[receipt](testKey.Public().(ed25519.PublicKey), text); !ok || r.lostBy(l) != "" {
 				b.Fatal("the receipt was refused")
 			}
 		}

@@ -88,6 +88,7 @@ var routes = []route{
 	{http.MethodGet, "/pool", operators | page, (*server).getPool},
 	{http.MethodPatch, "/pool", operators, withBody((*server).changePool)},
 	{http.MethodGet, "/pool/activity", operators | page, (*server).getActivity},
+	{http.MethodGet, "/pool/keys", operators, (*server).getNodeKeys},
 	{http.MethodGet, "/pool/jobs", operators, (*server).listLoads},
 	{http.MethodPost, "/pool/jobs/{job}/cancel", operators, (*server).cancelAnyJob},
 	{http.MethodPost, "/pool/epoch", operators, (*server).raiseEpoch},

@@ -29,7 +29,9 @@ type Options struct {
 	// SigningKey is the pool's own, and the same on every coordinator. It signs receipts.
 	SigningKey ed25519.PrivateKey
 	Keys       pki.History
-	Logger     *slog.Logger
+	// NodeKeys, if set, says which keys the nodes that are linked to this coordinator have.
+	NodeKeys func() []client.NodeKeys
+	Logger   *slog.Logger
 }
 
 type server struct {
@@ -98,6 +100,9 @@ func (s *server) handler(route route) http.Handler {
 		}
 		if revoked := c.revoked(); revoked != nil && !c.changed && !errors.Is(err, replica.ErrUnknown) {
 			err = revoked
+		}
+		if c.changed && err == nil {
+			s.giveChangeReceipt(c)
 		}
 		if c.changed && errors.Is(err, replica.ErrNotLeader) {
 			err = replica.ErrUnknown // the change was made, and only its answer is lost

@@ -32,9 +32,13 @@ func TestAPoolsKeysAreReplacedInMidJob(t *testing.T) {
 	for _, step := range [][]string{{"replace-keys", planDir}, {"replace-keys", planDir, "--finish"}} {
 		p.insist(new(any), launch.OperatorFile, step...)
 		for _, name := range []string{"g1", "c1", "c2", "g2", "c3"} {
+			if len(step) == 2 && p.run(new(any), launch.OperatorFile, "replace-keys", planDir, "--finish") {
+				t.Fatalf("the old keys were retired before %s had the new ones", name)
+			}
 			p.inMidJob("restarting "+name+" with new keys", func() { p.restart(name, program) })
 			p.awaitCoordinators()
 		}
+		p.awaitFinding("keys", map[int]string{2: "the old keys still count", 3: "no older ones count"}[len(step)])
 	}
 
 	p.restart("a4", program)

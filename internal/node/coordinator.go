@@ -62,8 +62,10 @@ func (s *server) startCoordinator() error {
 		return identity.Adopt(leaf)
 	})
 
-	public := api.New(s.ctx, c, api.Options{SigningKey: authority.SigningKey, Keys: authority.History, Logger: s.log})
-	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: coordinatorRoutes(c, authority, s.withTunnels(identity, public))})
+	callers := newCallers(s.config.Name, authority)
+	public := api.New(s.ctx, c, api.Options{SigningKey: authority.SigningKey, Keys: authority.History, NodeKeys: callers.list, Logger: s.log})
+	routes := callers.watch(coordinatorRoutes(c, authority, s.withTunnels(identity, public)))
+	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: routes})
 	s.parts.Go(func() error { return c.Run(s.ctx) }) // even after an error, as it closes the disk
 	return err
 }

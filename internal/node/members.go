@@ -14,7 +14,7 @@ import (
 
 // A coordinator with an empty data folder cannot tell a new pool from one whose disks are away, and node.toml
 // is the same for both. So two more files lie beside it. They are two, since the operator's copy of a folder
-// is put over the host's whenever the keys change.
+// may be put over the host's again.
 const (
 	// membersFile is the coordinator's own note of its pool. While it exists, the coordinator founds none.
 	membersFile = "members.toml"

@@ -2,10 +2,14 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
@@ -56,6 +60,36 @@ func prepareKeys(dir, pending string, step func(*pki.Authority, time.Time) (*pki
 		return nil, err
 	}
 	return next, atomicfile.Rename(draft, pending)
+}
+
+// CheckKeysArrived asks the pool whether its nodes have the keys that are in the plan in dir. Retiring the
+// old ones before that would date their end while they still sign. Nothing needs asking if no step is left to take.
+func CheckKeysArrived(dir string, ask func() (client.NodeKeysList, error)) error {
+	p, err := LoadPlan(dir)
+	if _, noneCutShort := os.Stat(filepath.Join(dir, nextKeysDir)); noneCutShort == nil || err == nil && !p.authority.Replacing() {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	list, err := ask()
+	if err != nil {
+		return fmt.Errorf("cannot ask the pool whether every node has the new keys: %w", err)
+	}
+	var old, silent []string
+	for _, node := range list.Nodes {
+		if node.Keys == "" {
+			silent = append(silent, node.Name)
+		} else if node.Keys != p.authority.KeysID() {
+			old = append(old, node.Name)
+		}
+	}
+	if len(old) > 0 {
+		return fmt.Errorf("the new keys have not reached %s: copy *.pem, *.key and keys.toml from each one's folder in %s into its settings, and restart it",
+			strings.Join(slices.Compact(slices.Sorted(slices.Values(old))), ", "), dir)
+	} else if len(silent) > 0 {
+		return fmt.Errorf("the leader does not hear %s, which may lack the new keys: start or remove it", strings.Join(silent, ", "))
+	}
+	return nil
 }
 
 // Keys returns the pool's signing keys, and whether the last two both count.

@@ -2,8 +2,10 @@ package pki
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"slices"
 	"sync"
@@ -40,6 +42,21 @@ func Root(state *tls.ConnectionState) *x509.Certificate {
 		return root
 	}
 	return state.PeerCertificates[len(state.PeerCertificates)-1] // a public server leaves its root out
+}
+
+// KeysID names the keys, and the step of their replacement.
+func (a *Authority) KeysID() string { return idOf(a.chain) }
+
+// KeysIDOf is [Authority.KeysID] for the node at the other end of a verified connection.
+func KeysIDOf(state *tls.ConnectionState) string { return idOf(state.PeerCertificates[1:]) }
+
+// idOf needs only the first certificate, which each step changes.
+func idOf(chain []*x509.Certificate) string {
+	if len(chain) == 0 {
+		return ""
+	}
+	hash := sha256.Sum256(chain[0].Raw)
+	return hex.EncodeToString(hash[:8])
 }
 
 // Replacing reports whether the keys before these still count.

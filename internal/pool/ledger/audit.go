@@ -12,8 +12,21 @@ import (
 func (l *Ledger) audit(command *schema.Command) {
 	if action := l.describe(command); action != "" {
 		l.store.Set(auditKey(l.index), marshal(&schema.AuditEntry{Time: l.time, Actor: command.Actor, Action: action}))
+		l.lastAudit = AuditMark{l.index, l.time}
 	}
 }
+
+// An AuditMark names an entry of the audit log. Another history may reach the same index, but only at a later time.
+type AuditMark struct {
+	Index uint64
+	Time  int64
+}
+
+// LastAudit returns the newest entry since the ledger was loaded, or zero.
+func (c *clerk) LastAudit() AuditMark { return c.lastAudit }
+
+// Key returns where the entry is stored.
+func (m AuditMark) Key() []byte { return auditKey(m.Index) }
 
 func (l *Ledger) describe(command *schema.Command) string {
 	switch op := command.Op.(type) {

@@ -120,6 +120,8 @@ type clerk struct {
 	secret  cipher.Block
 	unsaved unsaved
 	aside   func(work func())
+	// lastAudit is not stored, so no rule may read it.
+	lastAudit AuditMark
 
 	// The command being applied.
 	index   uint64

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+)
+
+// ReceiptHeader carries the client's receipts to the pool, and the receipt for a change back.
+const ReceiptHeader = "Tidepool-Receipt"
+
+// A rollback takes the newest writes, so the newest receipt of each kind finds any that concerns the client.
+const (
+	lastJob    = iota // the job that was last asked about. An older pool reads only this first one.
+	lastSeal          // the job that was sealed last
+	lastChange        // the last request that changed anything
+	receiptKinds
+)
+
+// Each kind has a file of its own, so that commands which run at once lose none of each other's.
+var receiptSuffixes = [receiptKinds]string{"", "-seal", "-change"}
+
+// receipts are what the pool has promised. Showing them with each request lets it find out that it has been rolled back.
+type receipts struct {
+	path string
+
+	mu   sync.Mutex
+	kept [receiptKinds]keptReceipt
+}
+
+// A keptReceipt gives way only to one of at least its rank.
+type keptReceipt struct {
+	text string
+	rank int64
+}
+
+func (r *receipts) load(path string) {
+	r.path = path
+	for kind := range receiptKinds {
+		r.kept[kind] = r.saved(kind)
+	}
+}
+
+func (r *receipts) saved(kind int) (saved keptReceipt) {
+	if r.path == "" {
+		return saved
+	}
+	text, _ := os.ReadFile(r.path + receiptSuffixes[kind])
+	if _, _ = fmt.Sscan(string(text), &saved.text, &saved.rank); !isWord(saved.text) {
+		return keptReceipt{}
+	}
+	return saved
+}
+
+func (r *receipts) show(header http.Header) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, kept := range r.kept {
+		if kept.text != "" {
+			header.Add(ReceiptHeader, kept.text)
+		}
+	}
+}
+
+func (r *receipts) keepJob(job Job) {
+	r.keep(lastJob, keptReceipt{text: job.Receipt})
+	if job.State == Sealed {
+		r.keep(lastSeal, keptReceipt{job.Receipt, job.Ended.Unix()})
+	}
+}
+
+func (r *receipts) keep(kind int, receipt keptReceipt) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if receipt.text == "" || receipt == r.kept[kind] || receipt.rank < r.kept[kind].rank {
+		return
+	}
+	r.kept[kind] = receipt
+	text := receipt.text
+	if receipt.rank != 0 {
+		text = fmt.Sprint(text, " ", receipt.rank)
+	}
+	if r.path != "" && receipt.rank >= r.saved(kind).rank {
+		// A torn receipt is ignored, so it is not worth an fsync. A config in a read-only folder must still work.
+		_ = os.WriteFile(r.path+receiptSuffixes[kind], []byte(text), 0o600)
+	}
+}

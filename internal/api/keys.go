@@ -1,0 +1,52 @@
+package api
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+func (s *server) getNodeKeys(*call) (any, error) {
+	return client.NodeKeysList{Nodes: s.nodeKeys()}, nil
+}
+
+// nodeKeys has the pool's coordinators, heard or not, and no former one.
+func (s *server) nodeKeys() (nodes []client.NodeKeys) {
+	var heard []client.NodeKeys
+	if s.NodeKeys != nil {
+		heard = s.NodeKeys()
+	}
+	const role = string(pki.Coordinator)
+	for _, c := range viewCoordinators(s.node.Replica().Status()) {
+		node := client.NodeKeys{Name: c.Name, Role: role}
+		if i := slices.IndexFunc(heard, func(n client.NodeKeys) bool { return n.Name == c.Name && n.Role == role }); i >= 0 {
+			node = heard[i]
+		}
+		nodes = append(nodes, node)
+	}
+	return append(nodes, slices.DeleteFunc(heard, func(n client.NodeKeys) bool { return n.Role == role })...)
+}
+
+// checkKeys finds a replacement of keys that has stopped half-way. own is the leader's name.
+func checkKeys(nodes []client.NodeKeys, own string, keys pki.History) client.Finding {
+	var ownKeys string
+	var others []string
+	if i := slices.IndexFunc(nodes, func(n client.NodeKeys) bool { return n.Name == own }); i >= 0 {
+		ownKeys = nodes[i].Keys
+	}
+	for _, node := range nodes {
+		if node.Keys != "" && node.Keys != ownKeys && !slices.Contains(others, node.Name) {
+			others = append(others, node.Name)
+		}
+	}
+	switch {
+	case len(others) > 0:
+		return finding(client.Warning, "keys", "the keys of %s are from another step of `tidepool replace-keys` than %s's: copy each host's keys again, and restart its node",
+			strings.Join(others, ", "), own)
+	case len(keys) > 1 && keys[len(keys)-2].Until.IsZero():
+		return finding(client.Warning, "keys", "the old keys still count: run `tidepool replace-keys --finish`, copy each host's keys again, and restart its node")
+	}
+	return finding(client.Fine, "keys", "every node that the leader hears has the same keys, and no older ones count")
+}

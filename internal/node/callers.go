@@ -1,0 +1,63 @@
+package node
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/keeper"
+	"github.com/tidepool-compute/tidepool/internal/pki"
+)
+
+// callers notes which keys other nodes show to a coordinator. It is safe for concurrent use.
+type callers struct {
+	own client.NodeKeys
+
+	mu    sync.Mutex
+	heard map[[2]string]*caller // by name and role
+}
+
+// A caller counts while it has a request open, as a link is, and for a moment after one, as between a keeper's greetings.
+type caller struct {
+	keys string
+	open int
+	last time.Time
+}
+
+func newCallers(name string, authority *pki.Authority) *callers {
+	return &callers{own: client.NodeKeys{Name: name, Role: string(pki.Coordinator), Keys: authority.KeysID()}, heard: map[[2]string]*caller{}}
+}
+
+func (c *callers) watch(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		peer := pki.PeerOf(r)
+		who := [2]string{peer.Name, string(peer.Role)}
+		c.count(who, pki.KeysIDOf(r.TLS), +1)
+		defer c.count(who, "", -1)
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (c *callers) count(who [2]string, keys string, change int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	was := cmp.Or(c.heard[who], new(caller))
+	c.heard[who] = was
+	*was = caller{cmp.Or(keys, was.keys), was.open + change, time.Now()}
+}
+
+func (c *callers) list() []client.NodeKeys {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	nodes := []client.NodeKeys{c.own}
+	for who, heard := range c.heard {
+		if heard.open > 0 || time.Since(heard.last) < keeper.GreetingLife {
+			nodes = append(nodes, client.NodeKeys{Name: who[0], Role: who[1], Keys: heard.keys})
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b client.NodeKeys) int { return cmp.Compare(a.Name, b.Name) })
+	return nodes
+}
