@@ -6,7 +6,7 @@
 
 **Cause.** Only jobs had receipts, and a client kept only its last. A coordinator whose log contradicted the leader's stopped.
 
-**Fix.** The answer to every change has a receipt for the newest entry of the audit log: its index and time. The client keeps that one, that of the newest seal, and that of the last job it asked about. So the operator's next call halts a pool that has lost a revocation.
+**Fix.** The answer to every change has a receipt for the newest entry of the audit log: its index and time. The client keeps that one, that of the newest seal, and that of the last job it asked about. So the operator's next call halts a pool that has lost a revocation. That alone did not pass the script: a halted pool still gave the banned machine work, and called it sound. Now it sends all agents away, explains only machines that are banned, and takes bans, so that they can be repeated before the halt ends.
 
 A coordinator that contradicts its leader now stays up as a witness, and keeps its disk. A leader that hears it halts the pool. If there is no leader, gateways pass on what each coordinator waits for.
 
@@ -16,4 +16,4 @@ A receipt for the log's own index was rejected. The rolled-back pool soon passes
 
 **Cost.** A request has up to three signatures checked instead of one, and one read of the store. Clients keep two more small files.
 
-**Test.** `TestReceiptsCoverRevocationsAndOutliveNewKeys` in `internal/api`, `TestAWitnessOfLostWritesStaysAndSaysSo` in `internal/replica`, and `TestAskingAboutAnOlderJobKeepsTheReceiptOfTheNewestSeal` in `client`.
+**Test.** `TestReceiptsCoverRevocationsAndOutliveNewKeys` in `internal/api`, `TestAWitnessOfLostWritesStaysAndSaysSo` in `internal/replica`, `TestHaltedPoolSendsAgentsAwayWithTheirAnswersAndTakesBans` in `internal/coordinator`, and `TestAskingAboutAnOlderJobKeepsTheReceiptOfTheNewestSeal` in `client`.

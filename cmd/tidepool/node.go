@@ -49,7 +49,7 @@ func serverCommand(role, short string, fits func(*node.Config) bool) *cobra.Comm
 		if !fits(config) {
 			return fmt.Errorf("%s is not set up as a %s", config.Name, role)
 		}
-		logger := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		logger := slog.New(slog.NewJSONHandler(node.NewLogWriter(cmd.ErrOrStderr()), &slog.HandlerOptions{Level: level}))
 		if config.Gateway == nil || config.Coordinator != nil {
 			heap.Allow(coordinatorGarbage)
 			go heap.KeepInHugePages(cmd.Context())

@@ -20,6 +20,7 @@ var (
 	errNoToken  = refuse(http.StatusUnauthorized, "this needs a token, sent as \"Authorization: Bearer TOKEN\"")
 	errBadToken = refuse(http.StatusUnauthorized, "the pool does not know this token: it is wrong, or was revoked")
 	errTooFast  = refuse(http.StatusTooManyRequests, "too many requests: slow down")
+	errDoubted  = refuse(http.StatusServiceUnavailable, "the coordinators' states differ, and no majority shows which is right: an operator must see `tidepool doctor`")
 )
 
 // credentials are a token, or else the web page's session.
@@ -85,6 +86,9 @@ func (s *server) admit(c *call) error {
 	c.account = account
 	if c.remembered {
 		c.response.Header().Set(client.OnceHeader, "yes")
+	}
+	if c.rights&operators == 0 && s.node.Replica().Doubted() {
+		return errDoubted
 	}
 	return permit(account, c.rights, halted)
 }

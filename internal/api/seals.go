@@ -37,6 +37,9 @@ func (s *server) checkSeal(r *http.Request) (check client.SealCheck, err error) 
 	if badJob != nil || badHash != nil || !noncePattern.MatchString(nonce) {
 		return check, invalid("this needs a job's id, its result hash, and a nonce of at most 64 letters and digits")
 	}
+	if s.node.Replica().Doubted() {
+		return check, errDoubted
+	}
 	check = client.SealCheck{Job: ledger.JobName(id), ResultHash: hash, State: client.SealUnknown, Nonce: nonce}
 	err = s.node.Read(r.Context(), func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
 		if halted := l.Pool().Halted; halted != "" {

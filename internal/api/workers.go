@@ -156,6 +156,9 @@ func (s *server) getWorker(c *call) (any, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		if halted := l.Pool().Halted; halted != "" && !w.Banned() {
+			return nil, fmt.Errorf("%w, and may have lost this machine's ban or catch: %s", ledger.ErrHalted, halted)
+		}
 		return viewWorker(l, d, w), nil
 	})
 }

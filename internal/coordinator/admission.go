@@ -22,6 +22,9 @@ func (t *sessionTable) admit(s *session) {
 			fmt.Sprintf("this agent speaks protocol %d, and the pool needs %d: upgrade it", s.hello.Protocol, wire.OldestProtocol))
 		return
 	}
+	if t.refuseIfHalted(s) {
+		return
+	}
 	w, invitation := t.ledger.WorkerByKey(s.hello.PublicKey), t.invitationOf(s.hello)
 	// Strangers are turned away here, so that they cannot fill the log.
 	var refusal error
@@ -123,6 +126,14 @@ func (t *sessionTable) refuseIfTooOld(s *session) (refused bool) {
 	}
 	t.refuse(s, wire.Refusal_REASON_TOO_OLD, fmt.Sprintf("the pool's operator asks for version %s or later", oldest))
 	return true
+}
+
+// refuseIfHalted lets no machine read a job's files, since what the pool has lost may be its ban. The agent keeps its answers.
+func (t *sessionTable) refuseIfHalted(s *session) (refused bool) {
+	if refused = t.ledger.Pool().Halted != ""; refused {
+		t.refuse(s, wire.Refusal_REASON_BUSY, "the pool has halted, and waits for its operator")
+	}
+	return refused
 }
 
 // invitationOf returns the invitation that an agent has proved that it holds, or nil.

@@ -52,6 +52,8 @@ type Coordinator struct {
 	health  atomic.Pointer[Health]
 	stepper *stepper
 	entries decodings
+	// links counts the gateways that are linked, for the replica, which may not wait for mu.
+	links atomic.Int64
 
 	// removing is held through [Coordinator.RemoveMember], so that two leavers never count on each other.
 	removing sync.Mutex
@@ -82,6 +84,7 @@ func Open(config Config) (*Coordinator, error) {
 		Cores: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
 	})
 	config.Replica.Version = schema.Version
+	config.Replica.Reached = func() bool { return c.links.Load() > 0 }
 	config.Replica.Incomplete = func() bool { return config.Bucket == nil && inventory.Counts().Missing > 0 }
 	var err error
 	if c.host, err = replica.Open(config.Replica, machine{c}); err != nil {

@@ -247,7 +247,7 @@ func (c *Core) Tick() {
 		if c.reign != nil && status.Lost != "" && c.ledger.Pool().Halted == "" {
 			c.Propose(&schema.Command{Actor: ledger.PoolActor, Op: &schema.Command_Halt{Halt: status.Lost}}, nil)
 		}
-		if c.reign != nil && !c.raiseRules() {
+		if c.reign != nil && !c.raiseRules() && !status.AwaitsVerdict() {
 			c.reign.compareStates()
 		}
 	}

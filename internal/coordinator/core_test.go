@@ -113,17 +113,21 @@ func TestAcknowledgesOnlyWhatIsCommitted(t *testing.T) {
 	r.wantRuns(1)
 }
 
-func TestHaltedPoolTellsAgentsToKeepTheirAnswers(t *testing.T) {
+func TestHaltedPoolSendsAgentsAwayWithTheirAnswersAndTakesBans(t *testing.T) {
 	r := newRig(t, 1, 1)
 	r.join(1)
 	answer := r.answer(r.inbox(1).Leases[0], 1)
-	// The halt overtakes the first try in the log, and meets the second at the door.
+	// The halt overtakes the answer in the log.
 	r.core.Propose(&schema.Command{Op: &schema.Command_Halt{Halt: "rolled back"}}, nil)
-	for range 2 {
-		r.reply(1, answer)
-		r.commit()
+	r.reply(1, answer)
+	r.commit()
+	r.send(&wire.Event{Session: 2, Attach: hello(1, 1)})
+	for _, session := range []uint64{1, 2} {
+		if got := r.inbox(session); got.Refusal == nil || got.Refusal.Reason != wire.Refusal_REASON_BUSY || len(got.Acks)+len(got.Leases) > 0 {
+			t.Errorf("session %d got %v", session, got)
+		}
 	}
-	r.wantAcks(retry, retry)
+	r.do(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: 1, Banned: true}}})
 	r.wantRuns(0)
 }
 

@@ -22,6 +22,8 @@ func (c *Coordinator) ServeLink(w http.ResponseWriter, r *http.Request) {
 	}
 	defer func() { _ = conn.CloseNow() }()
 	conn.SetReadLimit(wire.MaxLinkFrameBytes)
+	c.links.Add(1)
+	defer c.links.Add(-1)
 
 	wake := make(chan struct{}, 1)
 	var link *Link

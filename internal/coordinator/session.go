@@ -78,6 +78,12 @@ func (t *sessionTable) applyToSessions(command *schema.Command, outcome ledger.O
 		if op.Ban.Banned {
 			t.shutOut(t.ledger.Worker(outcome.Worker))
 		}
+	case *schema.Command_Halt:
+		for _, s := range t.sessions {
+			if s != nil {
+				t.refuseIfHalted(s)
+			}
+		}
 	case *schema.Command_OldestAgent, *schema.Command_HeartbeatMs:
 		for _, s := range t.sessions {
 			if s != nil && !t.refuseIfTooOld(s) {

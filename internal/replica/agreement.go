@@ -81,7 +81,7 @@ func (n *Node) digestOf(p *peer, index uint64) (digest Digest, known bool) {
 
 // compareStates gives up this member's disk if a majority of the voters agree on
 // a digest that is not its own. So only a minority is ever given up. Two that
-// disagree while the third is down both go on, and [Member.Disagrees] reports it.
+// disagree while the third is down both go on with the log, and are [Node.Doubted].
 func (n *Node) compareStates() {
 	for _, own := range n.fingerprints {
 		for _, p := range n.peers {
@@ -93,8 +93,33 @@ func (n *Node) compareStates() {
 	}
 }
 
+// Doubted reports that a peer's state differs from this member's, and no majority has this member's.
+// Its machine should then show its state to no client.
+func (n *Node) Doubted() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.doubted()
+}
+
+func (n *Node) doubted() bool {
+	return slices.ContainsFunc(n.fingerprints, func(own Fingerprint) bool {
+		return slices.ContainsFunc(n.peers, func(p *peer) bool {
+			theirs, known := n.digestOf(p, own.Index)
+			return known && theirs != own.Digest && !n.mostHave(own.Index, own.Digest)
+		})
+	})
+}
+
+// AwaitsVerdict reports a doubt that an absent member may yet settle. Later digests would push those in question out.
+func (s Status) AwaitsVerdict() bool {
+	return s.Doubted && slices.ContainsFunc(s.Members, func(m Member) bool { return m.Voter && (!m.Reachable || m.Behind) })
+}
+
 func (n *Node) mostHave(index uint64, digest Digest) bool {
 	return n.newest.majority(func(s Seat) bool {
+		if s.Voter == n.state.ID {
+			return slices.Contains(n.fingerprints, Fingerprint{index, digest})
+		}
 		p := n.peerNamed(s.Name)
 		theirs, known := n.digestOf(p, index)
 		return known && theirs == digest && p.stamp.ID == s.Voter

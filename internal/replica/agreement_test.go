@@ -131,7 +131,13 @@ func TestTwoThatDisagreeWaitForTheThirdToSettleIt(t *testing.T) {
 	odd.ledger.count.Add(1)
 	g.write(1, 100)
 	g.leaderSees(odd, "disagrees", func(m Member) bool { return m.Disagrees && m.Differences == 0 })
+	if leader := g.leader().host(); !leader.Doubted() || !leader.Status().AwaitsVerdict() {
+		t.Error("the leader trusts a state that no majority has")
+	}
 	g.startCompared(absent, planted[absent])
 	g.leaderSees(odd, "was outvoted", func(m Member) bool { return m.Differences == 1 })
 	g.converge()
+	if g.leader().host().Doubted() {
+		t.Error("the doubt outlives the verdict")
+	}
 }

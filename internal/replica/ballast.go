@@ -14,8 +14,8 @@ import (
 
 // Ballast is disk space that a coordinator holds for the day when something else
 // fills its disk. The log then gets it, a slice at a time, so that elections and
-// the commands that make room still work. A program that goes on filling the disk
-// takes only the slices that have been let go.
+// the commands that make room still work. The log claims each slice as it is let go, so a
+// program that goes on filling the disk gets none. A running store may have only half of them.
 type ballast struct {
 	fs  vfs.FS
 	dir string
@@ -49,10 +49,21 @@ func (b *ballast) keepFilled(ctx context.Context) {
 	}
 }
 
+func sliceBytes(usage vfs.DiskUsage) uint64 {
+	return min(ballastSliceBytes, usage.TotalBytes/ballastShare/ballastSlices)
+}
+
+// claim sets a slice's worth of room aside for a file, from an offset on. Without it the file only waits sooner.
+func (b *ballast) claim(file vfs.File, offset int64) {
+	if usage, err := b.fs.GetDiskUsage(b.dir); err == nil {
+		_ = file.Preallocate(offset, int64(sliceBytes(usage)))
+	}
+}
+
 // refill takes all the slices, if the disk can well spare them. It is best effort: without them a full disk only stops sooner.
 func (b *ballast) refill() {
 	usage, err := b.fs.GetDiskUsage(b.fs.PathDir(b.dir))
-	size := min(ballastSliceBytes, usage.TotalBytes/ballastShare/ballastSlices)
+	size := sliceBytes(usage)
 	const spareTimes = 4
 	if err != nil || usage.AvailBytes < spareTimes*ballastSlices*size || b.fs.MkdirAll(b.dir, 0o700) != nil {
 		return
@@ -68,11 +79,11 @@ func (b *ballast) refill() {
 	b.slices = ballastSlices
 }
 
-// release frees one slice, and reports whether there was any.
-func (b *ballast) release() bool {
+// release frees one slice, unless only so many are left, and reports whether it did.
+func (b *ballast) release(leaving int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.slices > 0 {
+	for b.slices > leaving {
 		if b.slices--; b.fs.Remove(b.path(b.slices)) == nil {
 			return true
 		}

@@ -38,6 +38,8 @@ type Config struct {
 	// Incomplete, if set, reports whether the machine still lacks data that it keeps outside
 	// the store. A learner does not get its vote until then. It must not block.
 	Incomplete func() bool
+	// Reached, if set, reports whether any client is linked to this member, leading or not. It must not block.
+	Reached func() bool
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
 	RestoreRest func() error
 	// Patience is how long a peer may take over a MiB of a snapshot. Tests shorten it.

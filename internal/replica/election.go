@@ -24,7 +24,7 @@ func (n *Node) tickElection() {
 		if n.now-e.heardAt >= silenceTicks {
 			n.forgetLeader("it is silent")
 		}
-	case n.now >= e.standAt:
+	case n.now >= max(e.standAt, n.placement.abstainsUntil):
 		n.standLater()
 		n.learnCommit()
 		_ = n.raft.Campaign() // a learner, for one, does not stand

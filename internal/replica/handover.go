@@ -44,7 +44,9 @@ func (n *Node) HandOver() (started bool) {
 	return started
 }
 
-func (n *Node) handOver() bool {
+func (n *Node) handOver() bool { return n.handOverTo(func(*peer) bool { return true }) }
+
+func (n *Node) handOverTo(suits func(*peer) bool) bool {
 	o := &n.office
 	if o.successor != raft.None {
 		return false
@@ -52,7 +54,7 @@ func (n *Node) handOver() bool {
 	var furthest uint64
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		seat := n.applied.Roster.seatOf(id)
-		if seat.Voter == id && progress.Match > furthest && n.keepsUp(id, progress) && n.peerWithID(id).hello.Differences == 0 {
+		if seat.Voter == id && progress.Match > furthest && n.keepsUp(id, progress) && n.peerWithID(id).hello.Differences == 0 && suits(n.peerWithID(id)) {
 			o.successor, furthest = id, progress.Match
 		}
 	})

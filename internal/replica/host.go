@@ -49,7 +49,7 @@ func Open(cfg Config, machine Machine) (*Host, error) {
 		return nil, err
 	}
 	h.ctx, h.stop = context.WithCancelCause(context.Background())
-	h.fs = &patientFS{FS: cfg.FS, ballast: newBallast(cfg.FS, cfg.Dir), stop: h.ctx.Done(), warn: func(err error) {
+	h.fs = &patientFS{FS: cfg.FS, ballast: newBallast(cfg.FS, cfg.Dir), logDir: cfg.logDir(), stop: h.ctx.Done(), warn: func(err error) {
 		cfg.Logger.Warn("this coordinator stores nothing until there is room", "error", err)
 	}}
 	cfg.FS = h.fs
@@ -102,6 +102,7 @@ func (h *Host) finishRequests() {
 
 // Run takes part in the group until ctx ends, which is no error, or the disk fails.
 func (h *Host) Run(ctx context.Context) error {
+	h.fs.running.Store(true)
 	for lane := range LaneCount {
 		h.spawn(func() { h.work(lane) })
 	}
@@ -196,6 +197,9 @@ func (h *Host) Propose(entry []byte, done func(result any, err error)) { h.node.
 
 // Read implements [Log].
 func (h *Host) Read(done func(err error)) { h.node.Read(done) }
+
+// Doubted is [Node.Doubted].
+func (h *Host) Doubted() bool { return h.node.Doubted() }
 
 // Store is [Node.Store].
 func (h *Host) Store() Reader { return h.node.Store() }

@@ -63,6 +63,15 @@ type Hello struct {
 	Fingerprints []Fingerprint `json:"fingerprints,omitempty"`
 	// Differences is as in [Member].
 	Differences int `json:"differences,omitempty"`
+	// Reached is as in [Config].
+	Reached bool `json:"reached,omitempty"`
+	// Unburdened says that the sender has nothing left to write, and so has acknowledged all that it was sent.
+	Unburdened bool `json:"unburdened,omitempty"`
+	// Tick is the sender's time. EchoTick is the receiver's, from its last hello, plus the ticks since that came.
+	Tick     int64 `json:"tick,omitempty"`
+	EchoTick int64 `json:"echo_tick,omitempty"`
+	// Distance is the sender's round trip to a majority, in ticks and at least 1. It is 0 if that is no reason to have it lead.
+	Distance int64 `json:"distance,omitempty"`
 	// Witness says that the sender has applied entries that a later leader lacked.
 	Witness bool `json:"witness,omitempty"`
 }

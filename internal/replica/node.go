@@ -88,6 +88,7 @@ type Node struct {
 	lag          lag
 	election     election
 	office       office
+	placement    placement
 	resignations int
 
 	// The lanes.

@@ -26,7 +26,8 @@ type office struct {
 	requests     []rosterRequest
 	recentCommit uint64
 
-	slowDisk int64
+	misplacement misplacement
+	slowDisk     int64
 	// Ticks since entries were last applied, while some waited; and those of them spent in the store.
 	stalledTicks, storingTicks int64
 }
@@ -151,4 +152,5 @@ func (n *Node) tickOffice() {
 		n.cfg.Logger.Warn("handing over the leadership", "because", why)
 	}
 	n.govern()
+	n.tickPlacement()
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,13 +18,20 @@ import (
 type patientFS struct {
 	vfs.FS
 	ballast *ballast
+	logDir  string
+	// running is set once the store is open, without which the log is of no use.
+	running atomic.Bool
 	stop    <-chan struct{}
 	waiting atomic.Pointer[error]
 	warn    func(error)
 }
 
-func (fs *patientFS) retry(attempt func() error) error {
+func (fs *patientFS) retry(path string, attempt func() error) error {
 	const pause = 100 * time.Millisecond
+	leaving := 0
+	if fs.running.Load() && !strings.HasPrefix(path, fs.logDir) {
+		leaving = ballastSlices / 2
+	}
 	for waited := false; ; waited = true {
 		err := attempt()
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) && !errors.Is(err, syscall.EMFILE) {
@@ -32,7 +40,7 @@ func (fs *patientFS) retry(attempt func() error) error {
 			}
 			return err
 		}
-		if !errors.Is(err, syscall.EMFILE) && fs.ballast.release() {
+		if !errors.Is(err, syscall.EMFILE) && fs.ballast.release(leaving) {
 			continue
 		}
 		if fs.waiting.Swap(new(err)) == nil {
@@ -48,7 +56,7 @@ func (fs *patientFS) retry(attempt func() error) error {
 
 func (fs *patientFS) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
-	if err := fs.retry(func() (err error) { file, err = open(); return err }); err != nil {
+	if err := fs.retry(name, func() (err error) { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
 	return patientFile{file, fs, name}, nil
@@ -71,20 +79,20 @@ func (fs *patientFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (fs *patientFS) List(dir string) (names []string, err error) {
-	err = fs.retry(func() (err error) { names, err = fs.FS.List(dir); return err })
+	err = fs.retry(dir, func() (err error) { names, err = fs.FS.List(dir); return err })
 	return names, err
 }
 
 func (fs *patientFS) Rename(from, to string) error {
-	return fs.retry(func() error { return fs.FS.Rename(from, to) })
+	return fs.retry(to, func() error { return fs.FS.Rename(from, to) })
 }
 
 func (fs *patientFS) MkdirAll(dir string, mode os.FileMode) error {
-	return fs.retry(func() error { return fs.FS.MkdirAll(dir, mode) })
+	return fs.retry(dir, func() error { return fs.FS.MkdirAll(dir, mode) })
 }
 
 func (fs *patientFS) RemoveAll(dir string) error {
-	return fs.retry(func() error { return fs.FS.RemoveAll(dir) })
+	return fs.retry(dir, func() error { return fs.FS.RemoveAll(dir) })
 }
 
 func (fs *patientFS) Unwrap() vfs.FS { return fs.FS }
@@ -96,7 +104,7 @@ type patientFile struct {
 }
 
 func (f patientFile) Write(data []byte) (written int, err error) {
-	err = f.fs.retry(func() error {
+	err = f.fs.retry(f.name, func() error {
 		n, err := f.File.Write(data[written:])
 		written += n
 		return err
@@ -104,8 +112,17 @@ func (f patientFile) Write(data []byte) (written int, err error) {
 	return written, err
 }
 
+// WriteAt is how the log writes.
 func (f patientFile) WriteAt(data []byte, offset int64) (written int, err error) {
-	err = f.fs.retry(func() (err error) { written, err = f.File.WriteAt(data, offset); return err })
+	again := false
+	err = f.fs.retry(f.name, func() (err error) {
+		if again {
+			f.fs.ballast.claim(f.File, offset)
+		}
+		again = true
+		written, err = f.File.WriteAt(data, offset)
+		return err
+	})
 	return written, err
 }
 

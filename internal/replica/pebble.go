@@ -64,7 +64,7 @@ func pebbleOptions(cfg Config) *pebble.Options {
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled: true, MinimumSize: blobBytes, MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
+			RewriteMinimumAge: time.Minute, TargetGarbageRatio: cfg.garbageRatio(),
 		}
 	}
 	return options

@@ -13,6 +13,7 @@ type peer struct {
 	hello         Hello
 	heardAt       int64 // the tick of its last hello, or idle
 	hellos        uint64
+	roundTrip     int64 // in ticks and at least 1, or 0 if unknown
 }
 
 // meet returns the named peer. The address counts only if the peer is new.
@@ -118,6 +119,7 @@ func (n *Node) greet(p *peer) {
 	m.Hello.Founding, m.Hello.Witness = n.wouldFound(), n.witness()
 	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
+	n.describeLinks(m.Hello, p)
 	if seen := n.markOf(p.stamp.ID); seen != nil {
 		m.Hello.Seen = *seen
 	}
@@ -166,6 +168,7 @@ func (n *Node) stepHello(m Message) {
 	resigned := p.hello.Leads && !m.Hello.Leads
 	p.address, p.group, p.stamp, p.hello, p.heardAt = m.Hello.Address, m.Group, m.Stamp, *m.Hello, n.now
 	p.hellos++
+	n.timeRoundTrip(p)
 	if m.Group == n.state.Group && m.Group != 0 {
 		n.learnRoster(m.Hello.Roster)
 		n.noteMark(m.Stamp)

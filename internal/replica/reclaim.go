@@ -66,3 +66,14 @@ func (s *pebbleStore) canReclaim(fs vfs.FS) bool {
 	roomy := unknown != nil || usage.AvailBytes > min(fewTables, uint64(metrics.Total().TablesSize))
 	return roomy && metrics.Snapshots.Count == 0
 }
+
+// garbageRatio is the share of dead values past which Pebble rewrites blob files. A rewrite that runs out of
+// room keeps what it has written, and waits for ever. So none starts unless the disk has room for a few files.
+func (c Config) garbageRatio() float64 {
+	const usual, never = 0.2, 1
+	const fewFilesBytes, smallDiskShare = 256 << 20, 16
+	if usage, unknown := c.FS.GetDiskUsage(c.Dir); unknown == nil && usage.AvailBytes < min(fewFilesBytes, usage.TotalBytes/smallDiskShare) {
+		return never
+	}
+	return usual
+}

@@ -99,13 +99,16 @@ func (n *Node) recover() {
 			return
 		}
 	}
-	if standing == Blank && n.mayFound() {
+	switch {
+	case standing == Blank && n.mayFound():
 		n.found()
-	} else if standing == Copied && n.movedTogether() {
+	case standing == Copied && n.movedTogether():
 		n.cfg.Logger.Warn("most coordinators' files are copies, and none is known to be old: taking the pool as moved")
 		n.moving = true
 		n.state.Doubt = noDoubt
 		n.addWrite(write{sync: true, then: n.resume})
+	default:
+		n.retakeVote()
 	}
 }
 

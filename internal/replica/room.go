@@ -50,3 +50,20 @@ func (n *Node) makeRoom() {
 		n.condemn(errNoRoom)
 	}
 }
+
+// retakeVote ends a wait for a leader that cannot come without this member. Nothing is wrong with its
+// disk, so it goes on under its old id as it would after a restart, and tries the snapshot again.
+func (n *Node) retakeVote() {
+	if !errors.Is(n.condemned, errNoRoom) || n.state.Doubt != noDoubt || n.now < n.snapshot.refusesUntil || n.leaderPeer() != nil || n.diskBusy() {
+		return
+	}
+	n.moving = true
+	n.addTask(func() { // behind the entries that the machine was still applying
+		n.do(func() {
+			if n.moving = false; n.stopped == nil && n.runner.sound {
+				n.applied, n.dispatched = n.runner.at, n.runner.at.Applied.Index
+				n.resume()
+			}
+		})
+	})
+}

@@ -83,6 +83,16 @@ func TestAMemberWithNoRoomForASecondStoreGivesUpItsVoteAndMakesRoom(t *testing.T
 	}
 }
 
+func TestAMemberTakesItsVoteBackIfNoLeaderIsLeftToAdmitIt(t *testing.T) {
+	g, away, disk := awayUntilItNeedsASnapshot(t)
+	g.stop(g.others(g.leader(), away)...)
+	disk.bytes.Store(usedBytes(away.cfg.Dir) + 1000)
+	g.start(away)
+	g.says(away, "no room for a snapshot")
+	disk.bytes.Store(1 << 30)
+	g.converge()
+}
+
 func (n *Node) roster() (r Roster) {
 	n.locked(func() { r = n.newest })
 	return r

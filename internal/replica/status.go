@@ -49,6 +49,8 @@ type Status struct {
 	Applied       uint64   `json:"applied"`
 	// Behind says that it has yet to catch up with its leader, and so is of no use to a majority.
 	Behind bool `json:"behind,omitempty"`
+	// Doubted is as in [Node.Doubted].
+	Doubted bool `json:"doubted,omitempty"`
 	// Idle says that its role is of no use yet: it leads, but does not serve, or its group is held back by a restore.
 	Idle bool `json:"idle,omitempty"`
 	// Lost says which member holds confirmed writes that the group lacks, if one does.
@@ -63,7 +65,7 @@ func (n *Node) Status() Status {
 	defer n.mu.Unlock()
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
-		Term: n.state.Term, Committed: n.state.Commit, Applied: n.applied.Applied.Index, Behind: n.behind(),
+		Term: n.state.Term, Committed: n.state.Commit, Applied: n.applied.Applied.Index, Behind: n.behind(), Doubted: n.doubted(),
 	}
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)

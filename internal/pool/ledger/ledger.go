@@ -205,7 +205,9 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 		l.noteKeeperFault(op.KeeperFault)
 	case *schema.Command_Note, *schema.Command_Compare:
 	default:
-		if l.pool.Halted != "" {
+		// A ban that was lost must be repeated before the halt ends, or its machine gets in between the two.
+		bans := l.RulesVersion() >= 4 && (command.GetBan().GetBanned() || command.GetKeyBan().GetBanned())
+		if l.pool.Halted != "" && !bans {
 			return fmt.Errorf("%w: %s", ErrHalted, l.pool.Halted)
 		}
 		return l.carryOutWork(command)

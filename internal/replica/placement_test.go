@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// intercept passes a member's messages through a function, which may call send.
+func (m *member) intercept(through func(address string, message Message, send func())) {
+	n := m.host().node
+	n.locked(func() {
+		send := n.env.Send
+		n.env.Send = func(address string, message Message) { through(address, message, func() { send(address, message) }) }
+	})
+}
+
+func (g *group) leadPassesFrom(old *member) {
+	g.t.Helper()
+	g.eventually("another leads", func() bool { now := g.leaderNow(); return now != nil && now != old })
+	g.write(1, 100)
+}
+
+func TestALeaderThatNoClientReachesHandsOver(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, crashable)
+	var cutOff atomic.Pointer[member]
+	for _, m := range g.members {
+		m.cfg.Reached = func() bool { return cutOff.Load() != m }
+	}
+	g.start(g.members...)
+	g.converge()
+	cutOff.Store(g.leader())
+	g.leadPassesFrom(cutOff.Load())
+}
+
+func TestALeaderWhoseEntriesAreLostStepsDown(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, crashable)
+	g.start(g.members...)
+	g.converge()
+	old := g.leader()
+	old.intercept(func(_ string, message Message, send func()) {
+		if !message.Bulk() {
+			send()
+		}
+	})
+	old.host().Propose(numbered(0, 100), nil)
+	g.leadPassesFrom(old)
+}
+
+func TestALeaderThatIsFarFromTheRestStepsDown(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, crashable)
+	g.start(g.members...)
+	g.converge()
+	old := g.leader()
+	for _, m := range g.members {
+		m.intercept(func(address string, _ Message, send func()) {
+			if m == old || address == old.cfg.Address {
+				time.AfterFunc(150*time.Millisecond, send)
+			} else {
+				send()
+			}
+		})
+	}
+	g.leadPassesFrom(old)
+}
