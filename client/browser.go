@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -43,13 +45,20 @@ func (c *Client) Proxy() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { c.forward(w, r, len(c.config.Gateways)) })
 }
 
+// PageHeader marks the requests of the pool's web page that change something.
+const PageHeader = "Tidepool-Page"
+
+// A browser gives one host's cookies to the servers on all its ports, but only for the paths under a cookie's own.
+// So the page's cookie is for a folder with a random name, which only the page is told. Its name has the port too.
+var sessionFolder = regexp.MustCompile(`^/session-\w+`)
+
 func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
-	// A browser gives one host's cookies to all its ports, so each port names its own.
 	_, port, _ := net.SplitHostPort(r.Host)
-	gateway, ownCookies := c.gateway.Load(), "_"+port
+	gateway, ownCookies, folder := c.gateway.Load(), "_"+port, sessionFolder.FindString(r.URL.Path)
 	proxy := httputil.ReverseProxy{
 		Transport: c.http.Transport,
 		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Path, p.Out.URL.RawPath = strings.TrimPrefix(p.In.URL.Path, folder), strings.TrimPrefix(p.In.URL.RawPath, folder)
 			p.SetURL(&url.URL{Scheme: "https", Host: c.config.Gateways[gateway]})
 			p.Out.Header.Del("Cookie")
 			for _, cookie := range p.In.Cookies() {
@@ -60,18 +69,30 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 			}
 		},
 		ModifyResponse: func(response *http.Response) error {
+			if !r.ProtoAtLeast(1, 1) && r.Method == http.MethodGet && response.ContentLength < 0 {
+				return ErrNeedsChunks
+			}
 			cookies := response.Cookies()
 			response.Header.Del("Set-Cookie")
 			for _, cookie := range cookies {
 				// Some browsers refuse a secure cookie over plain HTTP, even from this machine.
 				cookie.Name, cookie.Secure = cookie.Name+ownCookies, r.TLS != nil
+				if r.Header.Get(PageHeader) != "" {
+					if cookie.Path = folder; cookie.Value != "" {
+						cookie.Path = "/session-" + rand.Text()
+						response.Header.Set("Tidepool-Folder", cookie.Path)
+					}
+				}
 				response.Header.Add("Set-Cookie", cookie.String())
 			}
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			c.passOver(gateway)
-			status, message := http.StatusBadGateway, ErrUnavailable.Error()
+			status, message := ErrNeedsChunks.Status, ErrNeedsChunks.Message
+			if !errors.Is(err, ErrNeedsChunks) {
+				c.passOver(gateway)
+				status, message = http.StatusBadGateway, ErrUnavailable.Error()
+			}
 			if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
 				if tries > 1 && r.Method == http.MethodGet {
 					c.forward(w, r, tries-1)

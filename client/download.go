@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"time"
 )
 
 // ErrChanged means that a download cannot go on from what was written before.
@@ -22,8 +23,9 @@ type download struct {
 	// had, if not nil, is what an earlier download wrote.
 	had io.Reader
 
-	written int64
-	sum     hash.Hash // of what was written, if sameEachTime
+	written  int64
+	lastByte time.Time
+	sum      hash.Hash // of what was written, if sameEachTime
 }
 
 func (c *Client) download(ctx context.Context, path string, d *download) (err error) {
@@ -48,13 +50,18 @@ func (c *Client) ResumeExport(ctx context.Context, id string, evenIfDisputed boo
 	return c.download(ctx, jobPath(id)+"/export"+query("disputed", evenIfDisputed), &download{to: w, sameEachTime: true, had: had})
 }
 
+func (d *download) Write(p []byte) (int, error) {
+	n, err := d.to.Write(p)
+	d.written, d.lastByte = d.written+int64(n), time.Now()
+	return n, err
+}
+
 // receive writes one attempt's answer, which must leave out what was written before.
 func (d *download) receive(body *watchedReader, resumed bool) outcome {
 	if d.written > 0 && !resumed {
 		return outcome{err: ErrChanged, final: true}
 	}
-	n, err := io.Copy(d.to, body)
-	d.written += n
+	_, err := io.Copy(d, body)
 	switch {
 	case !body.broken:
 		return outcome{err: err, final: true}

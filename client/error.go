@@ -30,6 +30,9 @@ func (e *Error) Decides() bool {
 	return !e.passing() && e.Status != http.StatusUnauthorized && e.Status != http.StatusLocked && e.Status != http.StatusInternalServerError
 }
 
+// ErrNeedsChunks refuses a download of unknown length over HTTP/1.0.
+var ErrNeedsChunks = &Error{Status: http.StatusHTTPVersionNotSupported, Message: "this download needs HTTP/1.1: over HTTP/1.0, one that broke off would look whole"}
+
 // ErrUnavailable means that no gateway led to a coordinator with a majority in time.
 var ErrUnavailable = errors.New("the pool is unavailable")
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"net/textproto"
 	"net/url"
 	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -137,6 +139,13 @@ func (c *Client) exchange(ctx context.Context, gateway string, r request, silenc
 		}
 		watchdog.Reset(silence - time.Since(began))
 	}}
+	// Far from the pool, no gateway connects within its share. But a connection goes on being
+	// made once its attempt has been given up, so the next attempt takes the first that opens.
+	trace.TLSHandshakeDone = func(_ tls.ConnectionState, err error) {
+		if err == nil && way.Load() == abandoned {
+			c.gateway.Store(int64(slices.Index(c.config.Gateways, gateway)))
+		}
+	}
 	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
 		moved()
 		return nil

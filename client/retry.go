@@ -50,8 +50,9 @@ func (c *Client) do(ctx context.Context, r request) error {
 			return e.settle(got.err)
 		}
 		e.record(c.config.Gateways[gateway], got)
-		c.passOver(gateway)
-		if e.attempts%e.gateways == 0 {
+		if got.busy { // the leader said so, and another gateway may be frozen
+			pause(ctx)
+		} else if c.passOver(gateway); e.attempts%e.gateways == 0 {
 			if e.strangers == e.attempts {
 				return e.failure // no gateway is this pool's, so waiting will not help
 			}
@@ -106,6 +107,10 @@ func (e *effort) record(gateway string, got outcome) {
 func (e *effort) renew() {
 	if e.download != nil && e.download.written > e.written {
 		e.written, e.renewals = e.download.written, 0
+		// As long as a command that began when the last byte came.
+		if fresh := e.download.lastByte.Add(patience); fresh.After(e.deadline) {
+			e.deadline = fresh
+		}
 	}
 	if e.renewals++; e.renewals <= maxRenewals && time.Until(e.deadline) < renewedPatience {
 		e.deadline = time.Now().Add(renewedPatience)

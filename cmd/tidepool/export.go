@@ -32,7 +32,7 @@ func newExportCommand() *cobra.Command {
 				return err
 			}
 			// A stopped export leaves this file, and the same command goes on from it.
-			partial := path + "." + job.ID + ".part"
+			partial := atomicfile.Beside(path, "."+job.ID+".part")
 			rest := func(had io.Reader, w io.Writer) error {
 				return pool.ResumeExport(cmd.Context(), job.ID, disputed, had, w)
 			}

@@ -232,3 +232,19 @@ func TestScreenshots(t *testing.T) {
 	b.signIn(p.Operator.Token)
 	save("operator.png", "Coordinators")
 }
+
+func TestNoOtherServerOnTheMachineIsSentThePagesCookie(t *testing.T) {
+	p, b := startPool(t, smallPool(0)), openBrowser(t)
+	url, _ := serve(t, p.analyst.Client)
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, "cookies: ", len(r.Cookies())) }))
+	defer other.Close()
+	b.do(chromedp.Navigate(url))
+	b.signIn(p.Analyst.Token)
+	b.shows("analyst · analyst")
+	b.do(chromedp.Navigate(other.URL + client.Prefix + "/me"))
+	if got := b.evaluate("document.body.innerText"); got != "cookies: 0" {
+		t.Errorf("the other server says %q", got)
+	}
+	b.do(chromedp.Navigate(url + client.Prefix + "/me")) // a saved link
+	b.shows(`"role":"analyst"`)
+}

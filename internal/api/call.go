@@ -46,8 +46,8 @@ type call struct {
 	bodyHash contract.Hash
 	// changed is set once its command has been committed, and closed once the ledger has been told that none will be.
 	changed, closed bool
-	// release, if set, frees the room that its answer has taken.
-	release func()
+	// leaveRoom, if set, frees the room that its answer has taken.
+	leaveRoom func()
 }
 
 // read calls visit under the ledger's lock: copy and leave. The gate's

@@ -8,6 +8,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
@@ -36,8 +37,15 @@ func (s *server) writeDownload(c *call, file download) {
 		w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": file.filename}))
 	}
 	sent := &startedWriter{Writer: &wait.Impatient{To: guardedWriter{w, c}, SetDeadline: http.NewResponseController(w).SetWriteDeadline, Patience: downloadPatience}}
+	if !c.ProtoAtLeast(1, 1) {
+		sent.refusal = client.ErrNeedsChunks
+	}
 	buffered := bufio.NewWriterSize(sent, downloadBuffer)
 	err := file.write(buffered)
+	if err == nil && !sent.started {
+		w.Header().Set("Content-Length", strconv.Itoa(buffered.Buffered()))
+		sent.refusal = nil
+	}
 	if err == nil {
 		err = buffered.Flush()
 	}
@@ -54,9 +62,14 @@ func (s *server) writeDownload(c *call, file download) {
 type startedWriter struct {
 	io.Writer
 	started bool
+	// refusal, if set, keeps it from starting.
+	refusal error
 }
 
 func (w *startedWriter) Write(p []byte) (int, error) {
+	if w.refusal != nil {
+		return 0, w.refusal
+	}
 	w.started = true
 	return w.Writer.Write(p)
 }

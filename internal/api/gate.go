@@ -110,7 +110,7 @@ const (
 	sessionCookie = "tidepool_session"
 	// pageHeader must come with a cookie on any request that changes something. A browser lets another
 	// site add it only with our leave, which we never give. SameSite would not stop another local port.
-	pageHeader = "Tidepool-Page"
+	pageHeader = client.PageHeader
 	// sessionLife is a working day.
 	sessionLife = 12 * time.Hour
 )

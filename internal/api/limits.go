@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 
@@ -125,13 +126,37 @@ func (r *readingRoom) enter(ctx context.Context, analyst string, bytes int64) (l
 	return func() { r.all.Release(bytes); own.Release(bytes) }, nil
 }
 
-// reserveOutputs keeps room for a job's outputs until the call ends.
-func (s *server) reserveOutputs(c *call, job snapshot) (err error) {
+// outputBytes returns the room that reading a job's outputs takes. A contract gives only the largest
+// possible size, which is 64 MiB for any concat. A job that has ended knows what it stores.
+func outputBytes(job snapshot) int64 {
 	bytes := int64(reduce.MaxEncodedBytes(job.contract, reduce.Block{Level: uint8(bits.Len64(job.contract.Shards - 1))}))
-	if bytes < smallBytes || c.release != nil {
-		return nil
+	stored := int64(job.record.KeptBytes)
+	if job.record.Result == nil || stored == 0 {
+		return bytes
 	}
-	defer c.showLife()()
-	c.release, err = s.reading.enter(c.Context(), c.account.Name, bytes)
+	if slices.ContainsFunc(job.contract.Outputs, func(o contract.Output) bool { return o.Type == contract.I64 }) {
+		stored *= contract.ValueBytes // a small integer is stored in one byte
+	}
+	return min(bytes, stored)
+}
+
+// reserveOutputs keeps room for a job's outputs until the call ends, or releases it.
+func (s *server) reserveOutputs(c *call, job snapshot) (err error) {
+	if bytes := outputBytes(job); bytes >= smallBytes && c.leaveRoom == nil {
+		c.leaveRoom, err = s.reading.enter(c.Context(), c.account.Name, bytes)
+	}
 	return err
+}
+
+// awaitOutputs is [server.reserveOutputs] for a call that has sent nothing yet.
+func (s *server) awaitOutputs(c *call, job snapshot) error {
+	defer c.showLife()()
+	return s.reserveOutputs(c, job)
+}
+
+func (c *call) releaseOutputs() {
+	if c.leaveRoom != nil {
+		c.leaveRoom()
+		c.leaveRoom = nil
+	}
 }

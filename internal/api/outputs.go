@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
@@ -16,7 +17,7 @@ func (s *server) jobWithOutputs(c *call) (client.Job, error) {
 		if err != nil {
 			return client.Job{}, err
 		}
-		if err := s.reserveOutputs(c, before); err != nil {
+		if err := s.awaitOutputs(c, before); err != nil {
 			return client.Job{}, err
 		}
 		value, provisional, valueErr := s.valueOf(c, before)
@@ -89,7 +90,7 @@ func (s *server) getExport(c *call) (any, error) {
 		// The seal was signed before the dispute, so the file itself would look sound.
 		return nil, refuse(http.StatusConflict, "job %s is disputed: %v. To have the file as evidence, add --disputed", job.view.ID, job.view.Dispute)
 	}
-	if err := s.reserveOutputs(c, job); err != nil {
+	if err := s.awaitOutputs(c, job); err != nil {
 		return nil, err
 	}
 	source, err := s.node.Export(c.Context(), job.id)
@@ -97,5 +98,23 @@ func (s *server) getExport(c *call) (any, error) {
 		return nil, err
 	}
 	s.files.Supply(c.Context(), &source)
+	if inputBytes(job.contract) > uint64(outputBytes(job)) {
+		// The inputs come first, and may take hours. Others can have the room meanwhile.
+		c.releaseOutputs()
+		subtree := source.Subtree
+		source.Subtree = func(index int, block reduce.Block) ([]byte, error) {
+			if err := s.reserveOutputs(c, job); err != nil {
+				return nil, err
+			}
+			return subtree(index, block)
+		}
+	}
 	return resumed(c, download{"application/zip", filename(job.view, ".zip"), func(w io.Writer) error { return bundle.Write(w, source) }}), nil
+}
+
+func inputBytes(terms *contract.Contract) (bytes uint64) {
+	for _, input := range terms.Inputs {
+		bytes += input.Size
+	}
+	return bytes
 }

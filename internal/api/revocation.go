@@ -14,7 +14,11 @@ import (
 // leader, which cuts off every call that has lost them before it answers. A deposed leader's calls are ended by their gateways.
 
 func mayEndRights(command *schema.Command) bool {
-	return command.GetPutAccount() != nil || command.GetSignOut() != "" || command.GetConfigure() != nil || command.GetDelete() != 0
+	switch command.Op.(type) {
+	case *schema.Command_PutAccount, *schema.Command_SignOut, *schema.Command_NewEpoch, *schema.Command_Configure, *schema.Command_Delete:
+		return true
+	}
+	return false
 }
 
 // endRevoked ends the calls, other than the one that asks, whose token or session is void, or whose job is now hidden from them.

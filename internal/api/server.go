@@ -87,11 +87,7 @@ func (s *server) handler(route route) http.Handler {
 		c.Body = guardedBody{r.Body, c}
 		s.calls.Store(c, nil) // before the gate, so that no revocation falls between the two
 		defer s.calls.Delete(c)
-		defer func() {
-			if c.release != nil {
-				c.release()
-			}
-		}()
+		defer c.releaseOutputs()
 		var answer any
 		err := s.admit(c)
 		if err == nil {

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"syscall"
 
+	"github.com/gofrs/flock"
 	"github.com/rogpeppe/go-internal/robustio"
 )
 
@@ -33,8 +34,39 @@ func Stream(path string, mode os.FileMode, write func(io.Writer) error) (int64, 
 	return Resume(path, "", mode, func(_ io.Reader, w io.Writer) error { return write(w) })
 }
 
-// Resume is [Stream] for a long download. If that fails, what it wrote is kept in the file
-// at partial, unless that is empty. The next call's write is given it, and adds the rest.
+// Beside returns the name of path with a suffix, in the folder of the file that it stands for.
+func Beside(path, suffix string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	return path + suffix
+}
+
+// claim makes the caller the only writer of a partial file until release, or until its process ends.
+func claim(partial string) (release func(), ok bool) {
+	if info, err := os.Lstat(partial); partial == "" || err == nil && !info.Mode().IsRegular() {
+		return nil, false
+	}
+	// Windows would keep us from writing to a file that is itself locked.
+	lock := flock.New(partial + ".lock")
+	if locked, _ := lock.TryLock(); !locked {
+		return nil, false
+	}
+	held, _ := lock.Stat()
+	if named, _ := os.Stat(lock.Path()); !os.SameFile(held, named) { // its last holder has just removed it
+		_ = lock.Close()
+		return nil, false
+	}
+	return func() {
+		removed := os.Remove(lock.Path()) == nil
+		if _ = lock.Close(); !removed {
+			_ = os.Remove(lock.Path()) // Windows removes no file that is open
+		}
+	}, true
+}
+
+// Resume is [Stream] for a long download, which it writes to the file at partial, [Beside] path. However it ends, the
+// next call's write is given what is there, and adds the rest. A call that finds another at work there starts afresh.
 func Resume(path, partial string, mode os.FileMode, write func(had io.Reader, w io.Writer) error) (size int64, err error) {
 	// A rename would put a plain file in place of a device or a pipe.
 	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
@@ -42,26 +74,26 @@ func Resume(path, partial string, mode os.FileMode, write func(had io.Reader, w 
 	} else if err == nil {
 		mode &= old.Mode() | ownersRights
 	}
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
+	path = Beside(path, "")
 	draft := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"-"+rand.Text()[:10])
 	flags := os.O_RDWR | os.O_APPEND | os.O_CREATE | os.O_EXCL
-	// The rename also keeps two writers from adding to one file.
-	if info, err := os.Lstat(partial); err == nil && info.Mode().IsRegular() && os.Rename(partial, draft) == nil {
-		flags = os.O_RDWR | os.O_APPEND
+	release, resumable := claim(partial)
+	if resumable {
+		defer release()
+		draft, flags = partial, flags&^os.O_EXCL
 	}
 	file, err := os.OpenFile(draft, flags, mode)
 	if err != nil {
 		return 0, fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
 	}
-	defer os.Remove(file.Name())
-	defer file.Close()
+	defer func() {
+		file.Close()
+		if left, err := os.Stat(draft); err == nil && (!resumable || left.Size() == 0) {
+			os.Remove(draft)
+		}
+	}()
 	buffered := bufio.NewWriter(file)
 	if err := write(file, buffered); err != nil {
-		if kept, _ := file.Seek(0, io.SeekEnd); partial != "" && kept > 0 && file.Close() == nil {
-			_ = os.Rename(draft, partial) // or the next call starts afresh
-		}
 		return 0, err
 	}
 	if err := errors.Join(buffered.Flush(), file.Sync()); err != nil {

@@ -172,6 +172,9 @@ func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer)
 		return replica.NotUnderstood{Reason: err}
 	}
 	c.followObjects(outcome)
+	if name := command.GetRevokeGateway(); name != "" && outcome.Err == nil {
+		c.added.forget(name)
+	}
 	switch {
 	case c.leading && c.ledger.Pool().Epoch != epoch:
 		c.beginReign() // the old secret's tickets are void

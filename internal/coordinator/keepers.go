@@ -73,6 +73,13 @@ func (c *Core) HearKeeper(name string, greeting keeper.Greeting, now time.Time) 
 	c.added.heard[name] = greeted{greeting, now}
 }
 
+// forget keeps a revoked keeper from being given tasks while its last greeting still counts.
+func (a *addedKeepers) forget(name string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.heard, name)
+}
+
 // up returns their greetings, by name.
 func (a *addedKeepers) up(now time.Time) map[string]keeper.Greeting {
 	a.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -31,6 +32,8 @@ const (
 	// quietPoll is how often a waiting request looks at its leader's silence.
 	quietPoll = 200 * time.Millisecond
 )
+
+var errNeedsChunks = errors.New("this download needs HTTP/1.1: over HTTP/1.0, one that broke off would look whole")
 
 func newUpstream(config *tls.Config) *http.Transport {
 	return &http.Transport{
@@ -78,10 +81,18 @@ func (g *Gateway) serveAPI(w http.ResponseWriter, r *http.Request) {
 			}
 			p.Out.Header.Set(PublicHeader, "yes")
 		},
-		// A leader may end its answer because we hung up, and that end can still reach us.
-		ModifyResponse: func(*http.Response) error { return ctx.Err() },
-		ErrorLog:       slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
+		ModifyResponse: func(response *http.Response) error {
+			if !r.ProtoAtLeast(1, 1) && r.Method == http.MethodGet && response.ContentLength < 0 {
+				return errNeedsChunks
+			}
+			return ctx.Err() // a leader may end its answer because we hung up, and that end can still reach us
+		},
+		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			if errors.Is(err, errNeedsChunks) {
+				writeRefusal(w, http.StatusHTTPVersionNotSupported, err.Error())
+				return
+			}
 			reason := "the pool lost its leader"
 			if e.stalled.Load() {
 				reason = "the request's body stopped coming"
@@ -110,13 +121,17 @@ func abortWithout(ctx context.Context, ld *leader, abort context.CancelFunc) {
 
 func (g *Gateway) refuseRequest(w http.ResponseWriter, maybeForwarded bool, reason string) {
 	g.metrics.refusedRequests.Inc()
-	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Retry-After", "1")
 	if maybeForwarded {
-		w.WriteHeader(http.StatusBadGateway)
+		writeRefusal(w, http.StatusBadGateway, reason)
 	} else {
 		w.Header().Set(ForwardedHeader, "no")
-		w.WriteHeader(http.StatusServiceUnavailable)
+		writeRefusal(w, http.StatusServiceUnavailable, reason)
 	}
+}
+
+func writeRefusal(w http.ResponseWriter, status int, reason string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(map[string]string{"error": reason})
 }

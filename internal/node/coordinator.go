@@ -19,12 +19,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
-	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
-
-// revocationPoll is how long a revoked gateway may keep its link.
-const revocationPoll = time.Second
 
 func (s *server) startCoordinator() error {
 	authority, err := pki.LoadAuthority(s.config.dir)
@@ -87,7 +83,7 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 	nodes := http.NewServeMux()
 	nodes.Handle(replica.PathPrefix, pki.Only(pki.Coordinator, c.Replica()))
 	nodes.Handle(objects.PathPrefix, forKeepers(c, c.Objects()))
-	nodes.Handle("PUT "+wire.ShipmentPath+"{ticket}", pki.Only(pki.Gateway, c.Dock()))
+	nodes.Handle("PUT "+wire.ShipmentPath+"{ticket}", forGateways(c.Dock()))
 	nodes.Handle("POST "+keeper.GreetingPath, pki.Only(pki.Keeper, forKeepers(c, peer.Handler(func(r *http.Request, greeting keeper.Greeting) (keeper.Roster, error) {
 		return c.Greet(pki.PeerOf(r).Name, greeting), nil
 	}))))
@@ -103,44 +99,6 @@ func coordinatorRoutes(c *coordinator.Coordinator, authority *pki.Authority, pub
 		} else {
 			nodes.ServeHTTP(w, r)
 		}
-	})
-}
-
-// forKeepers lets in coordinators, and added keepers that are not revoked.
-func forKeepers(c *coordinator.Coordinator, next http.Handler) http.Handler {
-	coordinators, added := pki.Only(pki.Coordinator, next), pki.Only(pki.Keeper, next)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch peer := pki.PeerOf(r); {
-		case peer.Role != pki.Keeper:
-			coordinators.ServeHTTP(w, r)
-		case c.GatewayRevoked(peer.Name):
-			http.Error(w, "keeper "+peer.Name+" is revoked", http.StatusForbidden)
-		default:
-			added.ServeHTTP(w, r)
-		}
-	})
-}
-
-// untilRevoked refuses a revoked gateway, and ends what it has under way, such as its link.
-func untilRevoked(c *coordinator.Coordinator, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		name := pki.PeerOf(r).Name
-		if c.GatewayRevoked(name) {
-			// To an analyst this is one more gateway that cannot help, and so a reason to try the next.
-			http.Error(w, "gateway "+name+" is revoked", http.StatusServiceUnavailable)
-			return
-		}
-		ctx, end := context.WithCancel(r.Context())
-		defer end()
-		go func() {
-			defer end()
-			for wait.For(ctx, revocationPoll) {
-				if c.GatewayRevoked(name) {
-					return
-				}
-			}
-		}()
-		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 

@@ -14,6 +14,7 @@ var refusalPage = template.Must(template.New("").Parse(`<!doctype html>
   <meta name="viewport" content="width=device-width, initial-scale=1">
   <title>Tidepool</title>
   <link rel="stylesheet" href="/page.css">
+  {{if .SignedOut}}<script type="module" src="/reopen.js"></script>{{end}}
 </head>
 <body>
   <header><a class="brand" href="/"><img src="/icon.svg" alt="" width="28" height="28">Tidepool</a></header>

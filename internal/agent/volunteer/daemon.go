@@ -165,7 +165,7 @@ func (d *daemon) noteLink(link agent.Link) {
 	}
 	d.options.Logger.Info("connected", "gateway", link.Gateway, "worker", d.welcome.Worker, "owner", d.welcome.Owner, "standing", d.welcome.Standing)
 	if joining {
-		d.dropInvitation(d.home.noteEnrolled)
+		d.dropInvitation(func() error { return d.home.noteEnrolled(d.before.Owner, link.Welcome.Owner) })
 	}
 }
 

@@ -169,3 +169,23 @@ func TestAnAgentRestsThroughARestartUntilItsTermsAreGivenAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterInvitationDoesNotReplaceTheProofOfTheFirst(t *testing.T) {
+	t.Parallel()
+	_, identity := newGatewayIdentity()
+	home, invite := Home(t.TempDir()), fakeGateway(t, identity, welcome)
+	must(home.Join(t.Context(), invite, sameTerms))
+	first := must(home.membership()).Proof
+	invite.Secret = pki.NewSecret()
+	must(home.Join(t.Context(), invite, sameTerms))
+	if now := must(home.membership()); first == nil || !bytes.Equal(now.Proof.GetId(), first.GetId()) || now.Invitation != nil {
+		t.Errorf("it had the proof %v, and now has %v", first, now.Proof)
+	}
+
+	// The pool had forgotten the machine, so this invitation has enrolled it afresh.
+	must(0, home.editMembership(func(m *membership) { m.Invitation = invite.Secret }))
+	must(0, home.noteEnrolled("alice", "library"))
+	if bytes.Equal(must(home.membership()).Proof.GetId(), first.GetId()) {
+		t.Error("it keeps the proof of its former owner's invitation")
+	}
+}

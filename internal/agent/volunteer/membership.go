@@ -147,10 +147,14 @@ func (h Home) dropInvitation() error {
 	return h.editMembership(func(m *membership) { m.Invitation = nil })
 }
 
-// noteEnrolled drops the invitation that the pool has taken, and keeps its proof.
-func (h Home) noteEnrolled() error {
+// noteEnrolled drops the invitation that the pool has taken, and keeps its proof if it is the one that gave
+// the machine its owner. A later one, such as a group's, would give it another owner after a restore.
+func (h Home) noteEnrolled(formerOwner, owner string) error {
 	return h.editMembership(func(m *membership) {
-		m.Invitation, m.Proof = nil, wire.ProveInvitation(m.Invitation, ed25519.NewKeyFromSeed(m.KeySeed).Public().(ed25519.PublicKey))
+		if formerOwner != owner && (formerOwner != "" || m.Proof == nil) {
+			m.Proof = wire.ProveInvitation(m.Invitation, ed25519.NewKeyFromSeed(m.KeySeed).Public().(ed25519.PublicKey))
+		}
+		m.Invitation = nil
 	})
 }
 
@@ -223,7 +227,7 @@ func (h Home) Join(ctx context.Context, invite pki.Invite, change func(*Settings
 		h.noteFailedJoin(before, fresh, err)
 		return Joined{}, err
 	}
-	return Joined{welcome.Worker, welcome.Owner, settings}, h.noteEnrolled()
+	return Joined{welcome.Worker, welcome.Owner, settings}, h.noteEnrolled(h.lastStatus().Owner, welcome.Owner)
 }
 
 // noteFailedJoin lets a member go on as it was, and forgets an invitation that the pool has refused.

@@ -24,7 +24,8 @@
  * }} Activity
  */
 
-export const prefix = "api/v1";
+// `tidepool web` names a folder for each session, so that no other server on this machine is sent its cookie.
+export const prefix = () => `${localStorage.getItem("folder") ?? "."}/api/v1`;
 
 // Longer than a fail-over, so that only a real outage is shown as one.
 const timeoutMs = 10_000;
@@ -46,7 +47,9 @@ export class Refusal extends Error {
  * @returns {Promise<any>} the answer's JSON
  */
 export async function call(path, options) {
-  const response = await fetch(prefix + path, { signal: AbortSignal.timeout(timeoutMs), ...options });
+  const response = await fetch(prefix() + path, { signal: AbortSignal.timeout(timeoutMs), ...options });
+  const folder = response.headers.get("Tidepool-Folder");
+  if (folder) localStorage.setItem("folder", folder);
   const body = await response.json();
   if (!response.ok) throw new Refusal(response.status, body.error);
   return body;

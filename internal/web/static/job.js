@@ -81,7 +81,7 @@ export async function jobView(id, analyst) {
   /** @type {Job} */
   const job = await call(`/jobs/${encodeURIComponent(id)}`);
   const previews = await previewsOf(job);
-  const path = `${prefix}/jobs/${job.job}`;
+  const path = `${prefix()}/jobs/${job.job}`;
   const downloads = element("nav",
     job.has_report && link(`${path}/report`, "Open the report", "a.button.primary"),
     job.has_report && !job.dispute && link(`${path}/report?raw=true`, "Download the report", "a.button"),

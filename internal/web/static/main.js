@@ -146,7 +146,7 @@ byId("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
   const field = /** @type {HTMLInputElement} */ (byId("token"));
   try {
-    await call("/session", { method: "POST", headers: { Authorization: `Bearer ${encodeURIComponent(field.value.trim())}` } });
+    await call("/session", { method: "POST", headers: { "Tidepool-Page": "yes", Authorization: `Bearer ${encodeURIComponent(field.value.trim())}` } });
     field.value = byId("refusal").textContent = "";
     refresh();
   } catch (error) {

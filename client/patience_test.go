@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/wait"
+)
+
+// A play stands for the network, in a bubble of fake time.
+type play func(*http.Request) (status int, body io.Reader)
+
+func (p play) RoundTrip(r *http.Request) (*http.Response, error) {
+	status, body := p(r)
+	if status == 0 {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: status, Header: http.Header{ResumeHeader: {"1"}}, Body: io.NopCloser(body)}, nil
+}
+
+func (p play) client(gateways ...string) *Client {
+	return &Client{config: Config{Gateways: gateways}, http: &http.Client{Transport: p}}
+}
+
+func TestAFarPoolAnswersHoweverManyGatewaysItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 350 * time.Millisecond
+		var open sync.Map
+		far := play(func(r *http.Request) (int, io.Reader) {
+			trace := httptrace.ContextClientTrace(r.Context())
+			if _, idle := open.Load(r.Host); !idle {
+				time.Sleep(4 * roundTrip)
+				if open.Store(r.Host, nil); trace.TLSHandshakeDone != nil {
+					trace.TLSHandshakeDone(tls.ConnectionState{}, nil)
+				}
+			}
+			if r.Context().Err() == nil {
+				trace.GotConn(httptrace.GotConnInfo{})
+			}
+			if !wait.For(r.Context(), roundTrip) {
+				return 0, nil
+			}
+			return http.StatusOK, strings.NewReader("{}")
+		})
+		if _, err := far.client("a", "b", "c", "d", "e", "f", "g", "h").Me(t.Context()); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestARequestThatMustWaitItsTurnStaysWithItsGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		busy := play(func(r *http.Request) (int, io.Reader) {
+			switch {
+			case r.Host != "sound":
+				return 0, nil
+			case time.Since(began) < 30*time.Second:
+				return http.StatusTooManyRequests, strings.NewReader("{}")
+			}
+			return http.StatusOK, strings.NewReader("{}")
+		})
+		if _, err := busy.client("sound", "frozen").Cancel(t.Context(), "1"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A dyingBody sends a byte a second, and breaks off at its time.
+type dyingBody struct {
+	ctx context.Context
+	at  time.Time
+}
+
+func (b dyingBody) Read([]byte) (int, error) {
+	if time.Now().Before(b.at) && wait.For(b.ctx, time.Second) {
+		return 1, nil
+	}
+	return 0, io.ErrUnexpectedEOF
+}
+
+func TestALongExportRidesOutTheFailOverThatANewCommandWould(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dies := time.Now().Add(6 * time.Second)
+		failing := play(func(r *http.Request) (int, io.Reader) {
+			switch since := time.Since(dies); {
+			case since < 0 && strings.HasSuffix(r.URL.Path, "/export"):
+				return http.StatusOK, dyingBody{r.Context(), dies}
+			case since >= 0 && since < 2700*time.Millisecond:
+				return http.StatusServiceUnavailable, strings.NewReader("{}")
+			}
+			return http.StatusOK, strings.NewReader("{}")
+		})
+		if err := failing.client("g").Export(t.Context(), "1", io.Discard); err != nil {
+			t.Error(err)
+		}
+	})
+}
