@@ -8,7 +8,7 @@ The tester of the edges found this. After a restore, the guide says to repeat la
 
 A worker's key is shown with it, and in the audit log. `worker ban KEY` works before the machine is back, which then joins as banned.
 
-A backup of 0.4.0 gets this once the restored pool has raised its rules, which takes all its coordinators to be up.
+A backup of 0.4.0 gets this once the restored pool has raised its rules, which takes all its coordinators to be up. Machines that came back before that get their numbers then, if the restore was within a day.
 
 **Cost.** Ids of ten digits in a pool that has been restored. Two machines share a number across two lives of a pool with odds of one in three thousand million a pair.
 

@@ -10,6 +10,6 @@ A deadline in the request lost, since it needs the clocks to agree. So did a mem
 
 Before version 4 of the rules nothing can remember a key. The client then repeats only what undoes no setting, such as a cancellation, and changes of the coordinators, which an upgrade needs. For the rest it says that the outcome is unknown.
 
-**Cost.** A refused change takes one commit. Every coordinator keeps a record for each change of the last week, and at least the last 10,000. A command's first repeat may take one more round trip. Clients of 0.4.0 send no id, and keep the bug.
+**Cost.** A refused change takes one commit. Every coordinator keeps a record for each change of the last week, at least 10,000 and at most 250,000. A command's first repeat may take one more round trip. Clients of 0.4.0 send no id, and keep the bug.
 
 **Test.** `TestALateCopyOfARequestUndoesNothingEvenUnderAnotherLeader` and `TestACopyOfARefusedRequestIsRefusedAndNoneShowsAVoidToken` in `internal/api`, and `TestASettingIsSentAgainOnlyToAPoolThatKnowsItsCopiesApart` in `client`.

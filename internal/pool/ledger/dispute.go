@@ -44,7 +44,10 @@ func (book *jobBook) disputeBlock(j *Job, b *block) {
 	if j.record.Dispute != nil {
 		return
 	}
-	verdict := &schema.Verdict{Job: j.ID(), Start: b.Start, Level: uint32(b.Level), Index: book.index, Time: book.time}
+	book.spreadDispute(j, &schema.Verdict{Job: j.ID(), Start: b.Start, Level: uint32(b.Level), Index: book.index, Time: book.time})
+}
+
+func (book *jobBook) spreadDispute(j *Job, verdict *schema.Verdict) {
 	for _, marked := range append(book.dependantsOf(j), j) {
 		if marked.record.Dispute != nil || marked.record.State == schema.State_STATE_DELETED && marked.record.Result == nil {
 			continue

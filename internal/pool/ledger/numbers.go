@@ -44,9 +44,21 @@ func (book *workerBook) numberFor(key []byte) uint32 {
 	return 0
 }
 
+// recentRestoreSeconds is longer than a restored pool takes to bring its last coordinator up, and so to raise its rules.
+const recentRestoreSeconds = 24 * 3600
+
 // migrateNumbers finds out whether the pool has been restored. Its first epoch is the date of its first account.
+// If that was just now, from an older release's backup, the machines that have come back since get new numbers.
 func (l *Ledger) migrateNumbers() {
 	l.pool.ForgotWorkers = slices.ContainsFunc(l.Accounts(), func(a *schema.Account) bool { return uint64(max(a.Created, 1)) < l.pool.Epoch })
+	restored := int64(l.pool.Epoch)
+	for _, w := range l.workers {
+		if l.pool.ForgotWorkers && w.Joined() >= restored && l.time-restored < recentRestoreSeconds {
+			w.record.Number = l.numberFor(w.PublicKey())
+			l.keyedNumbers[w.record.Number] = w.id
+			l.saveWorker(w)
+		}
+	}
 }
 
 // KeyBanned reports whether a machine that has not joined is banned.

@@ -12,9 +12,9 @@ func keyOf(name string) []byte {
 	return key[:]
 }
 
-func (r *packRig) join(name string) *Worker {
+func (r *packRig) join(name string, time int64) *Worker {
 	r.must("", &schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: &schema.Invitation{Hash: keyOf(name), Owner: name, MaxUses: 1}}})
-	id := r.must("", &schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: keyOf(name), InvitationHash: keyOf(name)}}}).Worker
+	id := r.must("", &schema.Command{Time: time, Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: keyOf(name), InvitationHash: keyOf(name)}}}).Worker
 	return r.Worker(id)
 }
 
@@ -23,16 +23,17 @@ func TestAfterARestoreNoNumberMeansAnotherMachine(t *testing.T) {
 	// Each pool is the same backup. The first is the original, and the last was restored under version 3.
 	for life, machines := range [][]string{{"ann", "bob"}, {"bob", "ann"}, {"cy", "bob"}, {"dee", "cy"}} {
 		r := newPackRig(t)
-		r.join("early")
+		r.join("early", 0)
 		if life == 3 {
 			r.pool.Rules = 3
 		}
 		if life > 0 {
-			r.must("", &schema.Command{Op: &schema.Command_NewEpoch{NewEpoch: make([]byte, SecretBytes)}})
+			r.must("", &schema.Command{Time: 1000, Op: &schema.Command_NewEpoch{NewEpoch: make([]byte, SecretBytes)}})
 		}
-		r.must("", &schema.Command{Op: &schema.Command_RaiseRules{RaiseRules: 4}})
+		r.join(machines[0], 1000)
+		r.must("", &schema.Command{Time: 1000, Op: &schema.Command_RaiseRules{RaiseRules: 4}})
 		for _, name := range machines {
-			w := r.join(name)
+			w := r.join(name, 1000)
 			if earlier := named[w.Number()]; earlier != "" && earlier != name || r.WorkerByNumber(w.Number()) != w {
 				t.Errorf("in life %d, %s has the number %d of %q", life, name, w.Number(), earlier)
 			}

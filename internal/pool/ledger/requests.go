@@ -11,9 +11,11 @@ import (
 // which requests have had their answer, and their other copies change nothing.
 
 // A request is forgotten once it is a week old and so many others have followed it. So a clock that jumps forgets no recent one.
+// mostRequests bounds the memory that a flood can take, and is two minutes of one token's full rate.
 const (
 	requestSeconds = 7 * 24 * 3600
 	leastRequests  = 10_000
+	mostRequests   = 250_000
 )
 
 var (
@@ -63,7 +65,8 @@ func (book *requestBook) rememberRequest(request *schema.Request) {
 	book.save(numberKey(requestKind, request.Index), request)
 	// Two go for each that comes, so a burst drains away, and no command takes long.
 	for range 2 {
-		if oldest := book.requests[0]; len(book.requests) > leastRequests && book.time-oldest.Time > requestSeconds {
+		oldest, kept := book.requests[0], len(book.requests)
+		if kept > mostRequests || kept > leastRequests && book.time-oldest.Time > requestSeconds {
 			delete(book.requestsByKey, string(oldest.Key))
 			book.save(numberKey(requestKind, oldest.Index), nil)
 			book.requests = book.requests[1:]

@@ -1,12 +1,9 @@
 package ledger
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 
-	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
@@ -53,72 +50,6 @@ func (book *jobBook) dependantsOf(j *Job) (dependants []*Job) {
 		}
 	}
 	return dependants
-}
-
-// maxTwins bounds the jobs that one result is tied to.
-const maxTwins = 8
-
-// SourcesFor returns the jobs that an analyst's new job rests on, if it reads the result with a hash.
-//
-// Twins are jobs with one result, so a dispute of any is a doubt about all. Those count that the analyst can
-// see, and the one whose seal they hold. sealedAs names that, or is empty if they do not say. Only
-// then, and if they can see none, must it have been a stranger's. A result that was sealed elsewhere has no source.
-func (book *jobBook) SourcesFor(analyst string, hash contract.Hash, sealedAs string) []uint64 {
-	var twins, strangers []*Job
-	for _, j := range slices.Backward(book.jobs) {
-		switch {
-		case !bytes.Equal(j.Result().GetHash(), hash[:]):
-		case JobName(j.ID()) == sealedAs:
-			twins = slices.Insert(twins, 0, j)
-		case j.knownTo(analyst):
-			twins = append(twins, j)
-		case sealedAs == "":
-			strangers = append(strangers, j)
-		}
-	}
-	if len(twins) == 0 {
-		twins = strangers
-	}
-	var ids []uint64
-	for _, j := range standing(twins) {
-		ids = append(ids, j.ID())
-	}
-	return ids[:min(len(ids), maxTwins)]
-}
-
-// standing returns the twins that vouch for their result, first those that can still be rechecked. After a
-// dispute they are those that have been run again since, or else it returns the disputed one, which no job may rest on.
-func standing(twins []*Job) []*Job {
-	var disputed *Job
-	for _, j := range twins {
-		if j.Dispute() != nil && (disputed == nil || j.Dispute().Index > disputed.Dispute().Index) {
-			disputed = j
-		}
-	}
-	if disputed != nil {
-		twins = slices.DeleteFunc(twins, func(j *Job) bool { return j.Dispute() != nil || j.Serial() < disputed.Dispute().Index })
-		if len(twins) == 0 {
-			return []*Job{disputed}
-		}
-	}
-	slices.SortStableFunc(twins, func(a, b *Job) int { return cmp.Compare(bit(a.VotesDropped()), bit(b.VotesDropped())) })
-	return twins
-}
-
-// knownTo reports whether an analyst may learn of the job, even if it is deleted.
-func (j *Job) knownTo(analyst string) bool {
-	return j.record.Order.Analyst == analyst || slices.Contains(j.record.Settings.SharedWith, analyst)
-}
-
-// HiddenJob stands for the name of a source that is another analyst's secret.
-const HiddenJob = "(another analyst's)"
-
-// SourceName returns what to call a job that an analyst's own rests on.
-func (book *jobBook) SourceName(analyst string, source uint64) string {
-	if !book.Job(source).knownTo(analyst) {
-		return HiddenJob
-	}
-	return JobName(source)
 }
 
 func (book *jobBook) checkSources(order *schema.Order) error {

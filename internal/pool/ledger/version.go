@@ -22,6 +22,7 @@ func (l *Ledger) raiseRules(version uint32) {
 	}
 	if l.pool.Rules == 3 && version >= 4 {
 		l.pool.Rules = 4
+		l.migrateTwins()
 		l.migrateDeletions()
 		l.migrateNumbers()
 	}
