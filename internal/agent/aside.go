@@ -28,7 +28,7 @@ func (a *Agent) standAside(r *run, ready <-chan struct{}, outBytes uint64) {
 	hasSlot := make(chan struct{})
 	change(func() {
 		a.runs, a.aside = without(a.runs, r), append(a.aside, r)
-		r.booked = max(r.booked, r.lease.job.Contract.MemoryBytes+min(outBytes, a.mostOutBytes(r.lease.job)))
+		r.booked = max(r.booked, r.lease.job.baseBytes()+min(outBytes, a.mostOutBytes(r.lease.job)))
 	})
 	if awaitClosed(r.lease.ctx, ready); r.lease.ctx.Err() == nil {
 		change(func() { r.hasSlot = hasSlot })

@@ -49,8 +49,8 @@ type Job struct {
 	Timeout time.Duration
 
 	frame *wire.Job
-	// outBytes is the most that a shard has asked for its files. The agent's lock guards it.
-	outBytes uint64
+	// outBytes is the most that a shard has asked for its files, and outputBytes the size of its outputs. The agent's lock guards them.
+	outBytes, outputBytes uint64
 }
 
 func decodeJob(frame *wire.Job) (*Job, error) {
@@ -58,11 +58,16 @@ func decodeJob(frame *wire.Job) (*Job, error) {
 	if err != nil {
 		return nil, fmt.Errorf("job %x needs a newer tidepool, or is damaged: %w", frame.GetId(), err)
 	}
+	var outputBytes uint64
+	for _, output := range decoded.Outputs {
+		outputBytes += uint64(output.RowBytes())
+	}
 	return &Job{
 		ID:           frame.Id,
 		Contract:     decoded,
 		ContractHash: contract.HashOf(frame.Contract),
 		Timeout:      time.Duration(frame.TimeoutMs) * time.Millisecond,
 		frame:        frame,
+		outputBytes:  outputBytes,
 	}, nil
 }

@@ -12,11 +12,20 @@ import (
 // A shard's memory is its contract's limit, and whatever its files in /out hold. No contract says how
 // much that will be, so a shard asks as its files grow, and its job's later shards book as much at the start.
 //
+// The agent's own copies of its outputs count too. The contract gives their size, but for how many rows they have.
+//
 // A shard that is refused does not wait with what it holds, or two could wait for each other. It starts
 // again once there is room for the most that it could ask. The kernel never hears of any of this.
 
-// loneOutBytes lets a shard whose limit is the whole cap, and which so runs alone, write the largest outputs.
+// loneOutBytes lets a shard whose limit is the whole cap, and which so runs alone, write and deliver outputs of 7 MiB.
 const loneOutBytes = 8 * contract.MaxOutputValues
+
+const (
+	// outputCopies are what it takes to receive, fold, encode, pack and spool an output, and the garbage of both processes.
+	outputCopies = 8
+	// freeCopyBytes cost an ordinary job no slot when the cap is an exact multiple of its limit.
+	freeCopyBytes = 4 << 20
+)
 
 // ErrCrowded ends a run that the agent will start again.
 var ErrCrowded = errors.New("other shards hold the memory that its files need")
@@ -25,13 +34,23 @@ var ErrCrowded = errors.New("other shards hold the memory that its files need")
 func (a *Agent) compute(ctx context.Context, r *run, shard Shard) (sandbox.Result, error) {
 	shard.Room = func(outBytes uint64) error { return a.bookOut(r, outBytes) }
 	result, err := a.config.Runner.Run(ctx, shard)
-	if !errors.Is(err, ErrCrowded) {
-		return result, err
+	if errors.Is(err, ErrCrowded) {
+		now := make(chan struct{})
+		close(now)
+		a.standAside(r, now, sandbox.MaxOutBytes)
+		result, err = a.config.Runner.Run(ctx, shard)
 	}
-	now := make(chan struct{})
-	close(now)
-	a.standAside(r, now, sandbox.MaxOutBytes)
-	return a.config.Runner.Run(ctx, shard)
+	if size := uint64(ending{result: result}.bytes()); size*outputCopies > freeCopyBytes {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		shard.Job.outputBytes = max(shard.Job.outputBytes, size)
+	}
+	return result, err
+}
+
+// baseBytes is the memory of one of a job's shards, but for its files. It needs the lock held.
+func (j *Job) baseBytes() uint64 {
+	return j.Contract.MemoryBytes + max(outputCopies*j.outputBytes, freeCopyBytes) - freeCopyBytes
 }
 
 // bookOut books the memory for a running shard's files.
@@ -40,11 +59,11 @@ func (a *Agent) bookOut(r *run, outBytes uint64) error {
 	defer a.mu.Unlock()
 	job := r.lease.job
 	if outBytes > a.mostOutBytes(job) {
-		return fmt.Errorf("its kernel may use %d MiB and keeps over %d MiB in /out, and only %d MiB of memory is on offer",
-			job.Contract.MemoryBytes>>20, a.mostOutBytes(job)>>20, a.capacity.MemoryBytes>>20)
+		return fmt.Errorf("its kernel and the copies of its outputs may use %d MiB, it keeps over %d MiB in /out, and only %d MiB of memory is on offer",
+			job.baseBytes()>>20, a.mostOutBytes(job)>>20, a.capacity.MemoryBytes>>20)
 	}
 	job.outBytes = max(job.outBytes, outBytes)
-	need := job.Contract.MemoryBytes + outBytes
+	need := job.baseBytes() + outBytes
 	if need > r.booked && len(a.runs) > 1 && !a.hasMemory(need-r.booked) {
 		return ErrCrowded
 	}
@@ -70,13 +89,13 @@ func (a *Agent) shedMemory() {
 
 // mostOutBytes is the room for the files of a shard that runs alone. Like all below, it needs the lock held.
 func (a *Agent) mostOutBytes(job *Job) uint64 {
-	return max(a.capacity.MemoryBytes, job.Contract.MemoryBytes+loneOutBytes) - job.Contract.MemoryBytes
+	return max(a.capacity.MemoryBytes, job.Contract.MemoryBytes+loneOutBytes, job.baseBytes()) - job.baseBytes()
 }
 
 // memoryFor gives a suspect all memory, so that it runs alone and its next
 // crash cannot be blamed on a bystander.
 func (a *Agent) memoryFor(l *lease) uint64 {
-	need := l.job.Contract.MemoryBytes + l.job.outBytes
+	need := l.job.baseBytes() + l.job.outBytes
 	if l.suspect() {
 		return max(a.capacity.MemoryBytes, need)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/agent"
 	"github.com/tidepool-compute/tidepool/internal/agent/update"
+	"github.com/tidepool-compute/tidepool/internal/heap"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
@@ -53,6 +54,7 @@ func (h Home) updates() (_ update.Store, ok bool) {
 // runNewest makes no use of updates in a home that is not ours, or an
 // administrator would run whatever the service's account had put there.
 func (h Home) runNewest(ctx context.Context, options Options, ours bool) error {
+	heap.Allow(heap.Allowance{LeastBytes: 8 << 20, LeastPercent: 25}) // garbage counts against the volunteer's memory
 	store, updating := h.updates()
 	if os.Getenv(launchedVariable) != "" {
 		options.mayUpdate = updating

@@ -1,0 +1,46 @@
+package volunteer
+
+import (
+	"cmp"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+// residentBytes counts a process and its descendants.
+func residentBytes(p *process.Process) (bytes uint64) {
+	memory, _ := p.MemoryInfo() // it may have ended
+	children, _ := p.Children()
+	for _, child := range children {
+		bytes += residentBytes(child)
+	}
+	return bytes + cmp.Or(memory, new(process.MemoryInfoStat)).RSS
+}
+
+func TestLargeOutputsKeepToTheMemoryCap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector takes memory of its own")
+	}
+	const shards, outputBytes, capBytes, sandboxBytes = 16, 32 << 20, 512 << 20, 64 << 20
+	v, home := newVillage(t, 0), Home(t.TempDir())
+	agent := v.start(home, nil, "join", v.invite("ann").Word, "--foreground", "--busy-percent", "0", "--mains-only=false", "--cores", "8", "--memory", "512MiB")
+	awaitStatus(t, home, Waiting, "")
+	family := must(process.NewProcess(int32(agent.Process.Pid)))
+	idle := residentBytes(family)
+	path := must(kernels.Job{Shards: shards, Sums: outputBytes / 8, Assurance: "screening"}.Write(t.TempDir()))
+	if err := os.WriteFile(path, append(must(os.ReadFile(path)), "\n[limits]\nmemory = '16MiB'\n"...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	must(v.analyst.Submit(t.Context(), must(jobfile.Load(path)), client.SubmitOptions{}))
+	for began := time.Now(); must(home.Status()).Shards < shards; time.Sleep(20 * time.Millisecond) {
+		if held := residentBytes(family); held > idle+capBytes+sandboxBytes || time.Since(began) > patience {
+			t.Fatalf("it holds %d MiB, and is %+v", held>>20, must(home.Status()))
+		}
+	}
+}

@@ -1,0 +1,19 @@
+# A smoothed terrain, or one in the wrong unit, passes the checks
+
+Open.
+
+**Found by** the project's own earlier work, in [flood-sense-checks.md](flood-sense-checks.md) and [flood-inputs.md](flood-inputs.md).
+
+**How it shows.** Muncie without its buildings' own grounds, with 6 floods and 10,000 years, loses $2.5 million a year. Smoothed over 3 × 3 cells it loses $25 million, and with heights in metres that are said to be feet $137 million. Neither is refused.
+
+**Cause.** The study's files do not contradict each other. Each changed grid is also the true terrain of some flatter valley with a shallower channel, for which the loss is right. So no check of these files can tell them apart for certain. A unit in the grid's own metadata, or the buildings' grounds, does catch the second.
+
+**What was weighed.** None of these was built.
+
+- A limit on the loss, or on how often buildings are wet, would refuse a town that really floods.
+- Smoothing leaves few short waves in the heights, but so does a sound grid that is finer than its survey, and so does a made-up one.
+- The outflow's slope could be compared with the bed's. But it is an energy slope that is often fitted, and a factor of three is usual.
+
+A fix needs a fact from outside the grid, such as one gauged level with its flow, and that would be a new input which every study must give.
+
+**Test.** `TestKnownBug_smoothed_or_misnamed_terrain`, which is expected to fail.
