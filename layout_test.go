@@ -25,7 +25,7 @@ func TestImportsPointOneWay(t *testing.T) {
 		"contract":             {},
 		"kernel":               {},
 		"client":               append([]string{"internal/pki"}, deciding...),
-		"sheet":                append([]string{"client"}, deciding...),
+		"sheet":                append([]string{"client", "kernel/bins"}, deciding...),
 		"models/flood":         append([]string{"client", "kernel"}, deciding...),
 		"internal/pool/quorum": {},
 		"internal/pool/draw":   {"reduce"},

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 // pollSeconds is how long the pool holds each of Wait's requests. A job's end
@@ -30,7 +32,19 @@ func (c *Client) Status(ctx context.Context, id string) (Job, error) {
 
 // Outputs returns the job with its outputs, which are provisional while it runs.
 func (c *Client) Outputs(ctx context.Context, id string) (Job, error) {
-	return c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + "/outputs", bulk: true})
+	job, err := c.job(ctx, request{method: http.MethodGet, path: jobPath(id) + "/outputs", bulk: true})
+	for name := range job.Outputs {
+		// Such a name makes a summary only of a sum, and the answer does not say what is one.
+		if err == nil && (strings.HasSuffix(name, jobfile.MeanSuffix) || strings.HasSuffix(name, jobfile.HistogramSuffix)) {
+			terms, err := c.Contract(ctx, job.ID)
+			if err != nil {
+				return Job{}, err
+			}
+			job.Outputs.Declare(terms.Outputs)
+			break
+		}
+	}
+	return job, err
 }
 
 // Wait returns the job once it has ended, with its outputs if it has any. A

@@ -109,6 +109,9 @@ func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOp
 	// This is no field of the body, since an older leader would refuse that.
 	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","))
 	for round := 1; ; round++ {
+		if err := file.Local.CheckUnchanged(); err != nil {
+			return Job{}, err
+		}
 		job, err := c.create(ctx, path, submission, options.Key)
 		refused, ok := errors.AsType[*Error](err)
 		if !ok || len(refused.Missing) == 0 || round > uploadRounds {

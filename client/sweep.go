@@ -37,6 +37,11 @@ func (c *Client) SubmitSweep(ctx context.Context, id string, variants []jobfile.
 	if !sweepPattern.MatchString(id) {
 		return nil, errors.New("a sweep's id is up to 64 letters, digits, _, . and -, and starts with neither of the last two")
 	}
+	for _, v := range variants {
+		if err := cmp.Or(checkFreeLabels(options.Labels, v.Parameters), v.Local.CheckUnchanged()); err != nil {
+			return nil, err
+		}
+	}
 	options.Abreast = true
 	for i, v := range variants {
 		options.Key = fmt.Sprintf("%s%s:%d", sweepLabel, id, i+1)
@@ -49,6 +54,27 @@ func (c *Client) SubmitSweep(ctx context.Context, id string, variants []jobfile.
 		submitted = append(submitted, Variant{Number: i + 1, Parameters: v.Parameters, Job: job})
 	}
 	return submitted, nil
+}
+
+func checkFreeLabels(labels []string, parameters map[string]string) error {
+	for _, label := range labels {
+		name, _, assigns := strings.Cut(label, "=")
+		if _, taken := parameters[name]; assigns && taken || strings.HasPrefix(label, sweepLabel) || strings.HasPrefix(label, "variant:") {
+			return fmt.Errorf("the label %.80q would pass for one of the sweep's own, which name it, its variants and their parameters: choose another", label)
+		}
+	}
+	return nil
+}
+
+// CheckParameters fails if a label that was added later leaves it open what the variant ran with.
+func (v Variant) CheckParameters() error {
+	for _, label := range v.Labels {
+		if name, value, ok := strings.Cut(label, "="); ok && v.Parameters[name] != value {
+			return fmt.Errorf("variant %d has both the labels %.80q and %.80q: remove the one that is not its parameter, with `tidepool job unlabel %s LABEL`",
+				v.Number, label, name+"="+v.Parameters[name], v.ID)
+		}
+	}
+	return nil
 }
 
 // Sweep returns the newest job of each variant, in order and without outputs, and how many variants the sweep should have.
@@ -68,7 +94,8 @@ func (c *Client) Sweep(ctx context.Context, id string) (variants []Variant, tota
 			}
 		}
 		if v.Number > 0 {
-			_, v.stopped = newest[v.Number]
+			before := newest[v.Number]
+			v.stopped = before.StoppedAs == v.ID || before.Shards > v.Shards // an extension is longer
 			newest[v.Number] = v
 		}
 	}
@@ -135,11 +162,11 @@ func (c *Client) StopSweep(ctx context.Context, id string, shards uint64) (varia
 
 // commonShards keeps to the choice of an earlier stop, if some variants have had it.
 func commonShards(variants []Variant) uint64 {
-	shortest, longest, done := variants[0].Shards, variants[0].Shards, variants[0].Progress()
+	shortest, done, stopped := variants[0].Shards, variants[0].Progress(), false
 	for _, v := range variants {
-		shortest, longest, done = min(shortest, v.Shards), max(longest, v.Shards), min(done, v.Progress())
+		shortest, done, stopped = min(shortest, v.Shards), min(done, v.Progress()), stopped || v.stopped
 	}
-	if shortest < longest || variants[0].stopped {
+	if stopped {
 		return shortest
 	}
 	return done

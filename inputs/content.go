@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
+	"time"
 )
 
 // clutter is what file browsers leave in folders. With it, two copies of a folder would make two contracts.
@@ -21,6 +22,9 @@ type Content struct {
 	starts []uint64
 	size   uint64
 	read   ReadFunc
+
+	root     string      // where it is on disk, if it is
+	modified []time.Time // of each file
 }
 
 // A ReadFunc fills p from one of a content's files.
@@ -55,7 +59,9 @@ func FromPath(root string) (*Content, error) {
 		return nil, err
 	}
 	if !info.IsDir() {
-		return NewFile(uint64(info.Size()), func(_ int, p []byte, offset int64) error { return readFile(root, p, offset) }), nil
+		c := NewFile(uint64(info.Size()), func(_ int, p []byte, offset int64) error { return readFile(root, p, offset) })
+		c.root, c.modified = root, []time.Time{info.ModTime()}
+		return c, nil
 	}
 	w := walk{root: root}
 	if err := w.visit(""); err != nil {
@@ -64,9 +70,27 @@ func FromPath(root string) (*Content, error) {
 	if len(w.files) == 0 {
 		return nil, fmt.Errorf("the folder %q holds no file", root)
 	}
-	return NewFolder(w.files, func(file int, p []byte, offset int64) error {
+	c := NewFolder(w.files, func(file int, p []byte, offset int64) error {
 		return readFile(filepath.Join(root, w.files[file].Path), p, offset)
-	}), nil
+	})
+	c.root, c.modified = root, w.modified
+	return c, nil
+}
+
+// CheckUnchanged fails if a file has been added, removed or written to since [FromPath]. No read can tell that
+// a file has grown, or that it and another are of different moments.
+func (c *Content) CheckUnchanged() error {
+	if c.root == "" {
+		return nil
+	}
+	now, err := FromPath(c.root)
+	if err != nil {
+		return fmt.Errorf("%q changed while it was being read: %w", c.root, err)
+	}
+	if !slices.Equal(c.files, now.files) || !slices.EqualFunc(c.modified, now.modified, time.Time.Equal) {
+		return fmt.Errorf("%q changed while it was being read: try again once nothing is writing to it", c.root)
+	}
+	return nil
 }
 
 // Size returns the size of all files together.
@@ -125,9 +149,10 @@ func statInput(name string) (os.FileInfo, error) {
 
 // A walk lists a folder's files in the order of [ComparePaths]. Its limits also end a loop of links.
 type walk struct {
-	root    string
-	files   []File
-	entries int
+	root     string
+	files    []File
+	modified []time.Time
+	entries  int
 }
 
 func (w *walk) visit(folder string) error {
@@ -150,7 +175,7 @@ func (w *walk) visit(folder string) error {
 		case info.IsDir():
 			err = w.visit(name)
 		default:
-			w.files = append(w.files, File{name, uint64(info.Size())})
+			w.files, w.modified = append(w.files, File{name, uint64(info.Size())}), append(w.modified, info.ModTime())
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -48,7 +49,21 @@ func Describe(inputs []contract.Input, contents []*Content) (*Local, error) {
 		}
 	}
 	indexes, err := LoadIndexes(inputs, func(input contract.Input) ([]byte, error) { return encoded[input.Name], nil })
-	return &Local{inputs, indexes, contents}, err
+	local := &Local{inputs, indexes, contents}
+	return local, cmp.Or(err, local.CheckUnchanged())
+}
+
+// CheckUnchanged is [Content.CheckUnchanged] for every input, of which a nil Local has none.
+func (l *Local) CheckUnchanged() error {
+	if l == nil {
+		return nil
+	}
+	for i, content := range l.Contents {
+		if err := content.CheckUnchanged(); err != nil {
+			return fmt.Errorf("input %q: %w", l.Inputs[i].Name, err)
+		}
+	}
+	return nil
 }
 
 func (c *Content) hash() (contract.Hash, error) {

@@ -11,6 +11,8 @@ import (
 const (
 	// MeanSuffix ends the name of an output that holds means, each as MeanValues values.
 	MeanSuffix = ".mean"
+	// HistogramSuffix ends the name of an output that holds a histogram.
+	HistogramSuffix = ".histogram"
 	// MeanValues counts a mean's count, sum and sum of squares.
 	MeanValues = 3
 	// maxColumnBytes bounds all of a job's names for columns, since a pool keeps them in memory.

@@ -19,6 +19,7 @@ type Table struct {
 	length int
 	words  []uint64 // row by row: the bits of an f64, or the low 64 of an integer
 	highs  []int64  // the high 64 bits of each word, or empty if all fit in 64
+	notSum bool     // set by [Outputs.Declare]
 }
 
 // isWide reports whether the output's values can need more than 64 bits.
@@ -44,6 +45,19 @@ func (t *Table) integer(i int) int128 {
 
 // Type returns the values' type. It is empty for a table read from JSON with no rows.
 func (t Table) Type() contract.Type { return t.typ }
+
+// MayBeSum is false if the table is known to have another reducer. One that was read from JSON needs [Outputs.Declare] to know.
+func (t Table) MayBeSum() bool { return !t.notSum }
+
+// Declare tells each table what its values do not: whether it is a sum.
+func (o Outputs) Declare(declared []contract.Output) {
+	for _, output := range declared {
+		if table, ok := o[output.Name]; ok {
+			table.notSum = output.Reduce != contract.Sum
+			o[output.Name] = table
+		}
+	}
+}
 
 // Length returns the number of values in a row.
 func (t Table) Length() int { return t.length }

@@ -58,6 +58,7 @@ func (v *Value) Outputs() Outputs {
 	for i, table := range v.tables {
 		outputs[v.outputs[i].Name] = table
 	}
+	outputs.Declare(v.outputs)
 	return outputs
 }
 

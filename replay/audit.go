@@ -12,7 +12,7 @@ import (
 )
 
 // outlierShare caps the outliers at this share of the drawn subtrees, or one for
-// each output if that is more, so that an audit's cost stays known.
+// each output if that is more. Only loners come on top.
 const outlierShare = 0.25
 
 // Audit is a sample of an export's subtrees, to be handed to [Check].

@@ -86,6 +86,33 @@ func TestOneOutputsHeavyTailDoesNotHideAForgeryInAnother(t *testing.T) {
 	}
 }
 
+func TestAForgeryInOneColumnCannotHideBehindAnother(t *testing.T) {
+	for name, forge := range map[string]func(sums []int64){
+		"a small column is raised":  func(sums []int64) { sums[1] += 1000 },
+		"a small column is lowered": func(sums []int64) { sums[1] -= 1000 },
+		"a rare loss is invented":   func(sums []int64) { sums[2] += 50 },
+		"a loss moves":              func(sums []int64) { sums[1], sums[2] = sums[1]-1000, sums[2]+1000 },
+	} {
+		for _, shards := range []uint64{2, 400} {
+			job, r := newJob(shards, nil), rand.New(rand.NewPCG(1, 1))
+			for i := range job.Values {
+				sums := []int64{1e6 * int64(math.Exp(3*r.NormFloat64())), 1000 + r.Int64N(100), int64(i % 50 / 49 * 10)}
+				if i == 1 {
+					forge(sums)
+				}
+				job.Values[i] = encode(sums)
+			}
+			export := job.Open(t)
+			for seed := range 5 {
+				plan, err := replay.PlanAudit(export, fmt.Sprint(seed), 0.01)
+				if err != nil || plan.Outliers > 4 || !slices.ContainsFunc(plan.Subtrees, func(s bundle.Subtree) bool { return s.Start == 1 }) {
+					t.Errorf("%s in %d shards: %d outliers, %v", name, shards, plan.Outliers, err)
+				}
+			}
+		}
+	}
+}
+
 func TestAuditsOfEverySize(t *testing.T) {
 	export := newJob(1, nudge, 0).Open(t)
 	if plan, caught := audit(t, export, "", 0.01); !caught || plan.Chance(1) != 1 || plan.ForgedFor(0.95) != 1 {

@@ -15,6 +15,8 @@ const (
 	spreadQuantile = 0.9
 	// outlierSpreads is five standard deviations, were the measure normal.
 	outlierSpreads = 3
+	// A loner lies more than so many times as far from the median as every other peer.
+	lonerRatio = 4
 )
 
 // countPeers returns the number of equal-sized subtrees, which come first.
@@ -23,6 +25,7 @@ func countPeers(export *bundle.Export) int {
 }
 
 // outliers returns the farthest outlier by each output's total, and then others, up to limit in all.
+// It adds every loner, since a forgery must not be able to hide behind honest ones.
 //
 // Losses have heavy tails, so an honest job has many outliers. One ranking would
 // fill up with those of its wildest measure. Instead the measures take turns.
@@ -44,7 +47,37 @@ func outliers(export *bundle.Export, limit int) ([]int, error) {
 			}
 		}
 	}
-	return picked, nil
+	for _, peers := range slices.Concat(totals, details) {
+		picked = append(picked, loners(peers)...)
+	}
+	slices.Sort(picked)
+	return slices.Compact(picked), nil
+}
+
+// loners returns each peer that lies far beyond all others by some measure.
+func loners(peers measures) (found []int) {
+	if len(peers) == 2 {
+		return []int{0, 1} // each is as far from the other
+	}
+	sorted := make([]float64, len(peers))
+	for m := range peers[0] {
+		for i, peer := range peers {
+			sorted[i] = peer[m]
+		}
+		slices.Sort(sorted)
+		median, loner := sorted[len(sorted)/2], 0
+		var farthest, next float64
+		for i, peer := range peers {
+			distance := math.Abs(peer[m] - median)
+			if next = max(next, min(distance, farthest)); distance > farthest {
+				farthest, loner = distance, i
+			}
+		}
+		if farthest/lonerRatio > next {
+			found = append(found, loner)
+		}
+	}
+	return found
 }
 
 // measures holds, for each peer, the same few numbers about it.

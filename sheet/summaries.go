@@ -2,15 +2,15 @@ package sheet
 
 import (
 	"math"
-	"strconv"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/kernel/bins"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
 
-// Mean is what a job found of the values that its shards gave a summary.Mean. What too few values cannot tell is NaN.
+// Mean is what a job found of the values that its shards gave a summary.Mean. What its sums cannot tell is NaN.
 type Mean struct {
 	Count, Mean float64
 	// Deviation is the values' standard deviation, and Error the standard error of their mean.
@@ -20,18 +20,20 @@ type Mean struct {
 // rounding bounds the relative error of a sum of squares: half a unit in the last place for each level of the tree.
 const rounding = 0x1p-48
 
+// leastSpread is the share of a sum of squares above which its spread gives the deviation to within about 3%.
+const leastSpread = 16 * rounding
+
 // Means reads an output that summary.WriteMeans wrote, or returns nil for any other.
 func Means(name string, table reduce.Table) (means []Mean) {
 	shape := contract.Output{Name: name, Type: table.Type(), Length: uint32(table.Length()), Reduce: contract.Sum}
-	if table.Rows() != 1 || !jobfile.HoldsMeans(shape) {
+	if table.Rows() != 1 || !table.MayBeSum() || !jobfile.HoldsMeans(shape) {
 		return nil
 	}
 	for row := table.Floats(0); len(row) > 0; row = row[jobfile.MeanValues:] {
 		count, sum, squares := row[0], row[1], row[2]
 		m := Mean{Count: count, Mean: sum / count, Deviation: math.NaN()}
-		if count > 1 {
-			// A spread that is lost in the rounding of large values must not pass for none.
-			m.Deviation = math.Sqrt(max(squares-sum*m.Mean, rounding*squares) / (count - 1))
+		if spread := squares - sum*m.Mean; count > 1 && spread >= leastSpread*squares {
+			m.Deviation = math.Sqrt(spread / (count - 1))
 		}
 		m.Error = m.Deviation / math.Sqrt(count)
 		means = append(means, m)
@@ -51,7 +53,8 @@ type Histogram struct {
 // ReadHistogram reads an output that summary.Histogram wrote, or returns nil for any other.
 func ReadHistogram(name string, table reduce.Table) *Histogram {
 	const header, outside = 4, 2
-	if !strings.HasSuffix(name, ".histogram") || table.Type() != contract.F64 || table.Rows() != 1 || table.Length() <= header+outside {
+	if !strings.HasSuffix(name, jobfile.HistogramSuffix) || !table.MayBeSum() ||
+		table.Type() != contract.F64 || table.Rows() != 1 || table.Length() <= header+outside {
 		return nil
 	}
 	row := table.Floats(0)
@@ -60,24 +63,15 @@ func ReadHistogram(name string, table reduce.Table) *Histogram {
 	if shards < 1 || !(low < high) || row[3] != 0 && (!h.logarithmic || low <= 0) {
 		return nil
 	}
-	bins := len(h.Counts) - outside
-	for i := range bins + 1 {
-		// Summing the range over all shards has rounded its last digits.
-		edge, _ := strconv.ParseFloat(strconv.FormatFloat(h.between(low, high, float64(i)/float64(bins)), 'g', 14, 64), 64)
-		h.Edges = append(h.Edges, edge)
+	inside := len(h.Counts) - outside
+	for i := range inside + 1 {
+		h.Edges = append(h.Edges, bins.Edge(low, high, i, inside, h.logarithmic))
 	}
 	h.Edges = append(h.Edges, math.Inf(1))
 	for _, count := range h.Counts {
 		h.Total += count
 	}
 	return h
-}
-
-func (h *Histogram) between(low, high, part float64) float64 {
-	if h.logarithmic {
-		return low * math.Pow(high/low, part)
-	}
-	return low + (high-low)*part
 }
 
 // Quantile returns the value that a share of all are below, to within its bin.
@@ -93,7 +87,7 @@ func (h *Histogram) Quantile(share float64) float64 {
 		case i == len(h.Counts)-1:
 			return math.Inf(1)
 		default:
-			return h.between(h.Edges[i], h.Edges[i+1], left/count)
+			return bins.Between(h.Edges[i], h.Edges[i+1], left/count, h.logarithmic)
 		}
 	}
 	return math.NaN()

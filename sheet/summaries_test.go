@@ -13,7 +13,11 @@ import (
 
 // summed returns the output of shards that each write a row.
 func summed(t *testing.T, shards int, row func(shard int) []float64) reduce.Table {
-	c := &contract.Contract{Shards: uint64(shards), Outputs: []contract.Output{{Name: "x", Type: contract.F64, Length: uint32(len(row(0))), Reduce: contract.Sum}}}
+	return reduced(t, contract.Sum, shards, row)
+}
+
+func reduced(t *testing.T, by contract.Reducer, shards int, row func(shard int) []float64) reduce.Table {
+	c := &contract.Contract{Shards: uint64(shards), Outputs: []contract.Output{{Name: "x", Type: contract.F64, Length: uint32(len(row(0))), Reduce: by}}}
 	folder := reduce.NewFolder(c, 0)
 	for shard := range shards {
 		file, _ := binary.Append(nil, binary.LittleEndian, row(shard))
@@ -37,8 +41,8 @@ func TestMeansOverTwoMillionShards(t *testing.T) {
 	if m := means[0]; m.Count != shards || math.Abs(m.Mean-1000.6) > 1e-9 || math.Abs(m.Error*math.Sqrt(shards)-0.5) > 1e-6 {
 		t.Errorf("values that are 1 apart gave %+v", m)
 	}
-	if m := means[1]; m.Deviation < 0.5 {
-		t.Errorf("rounding has hidden a spread: %+v", m)
+	if m := means[1]; !math.IsNaN(m.Deviation) || !math.IsNaN(m.Error) || m.Mean != 1e12+0.5 {
+		t.Errorf("a spread that is lost in rounding gave %+v", m)
 	}
 	if m := means[2]; !math.IsNaN(m.Mean) || !math.IsNaN(m.Error) {
 		t.Errorf("no values gave %+v", m)
@@ -58,6 +62,15 @@ func TestAHistogramKnowsItsBinsAndItsLimits(t *testing.T) {
 	}
 	if ReadHistogram("x", table) != nil || Means("x.mean", table) != nil {
 		t.Error("an output of another name or shape was read as a summary")
+	}
+}
+
+func TestOnlyASumIsASummary(t *testing.T) {
+	for _, by := range []contract.Reducer{contract.Sum, contract.Max, contract.Concat} {
+		table := reduced(t, by, 1, func(int) []float64 { return []float64{1, 2, 8, 0, 1, 4, 4, 1, 5} })
+		if mean, histogram := Means("x.mean", table) != nil, ReadHistogram("x.histogram", table) != nil; mean != (by == contract.Sum) || histogram != mean {
+			t.Errorf("%s: read as a mean: %v, and as a histogram: %v", by, mean, histogram)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -52,12 +53,13 @@ func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportP
 	}()
 	defer showProgress(cmd, runner, 0, job.Contract.Shards).Close()
 	if exportPath == "" {
-		return runner.Job(cmd.Context())
+		root, err = runner.Job(cmd.Context())
+		return root, cmp.Or(err, job.Local.CheckUnchanged())
 	}
 	// The file is made first, so that a bad path does not cost a whole run.
 	_, err = atomicfile.Stream(exportPath, 0o644, func(w io.Writer) error {
 		root, err = runAndExport(cmd.Context(), w, runner, job)
-		return err
+		return cmp.Or(err, job.Local.CheckUnchanged())
 	})
 	return root, err
 }

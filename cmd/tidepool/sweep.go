@@ -67,6 +67,9 @@ func newSweepTableCommand() *cobra.Command {
 	cmd := poolCommand("table SWEEP", "Compare the variants, provisionally while they run", "tidepool sweep table levees --wait -o levees.csv",
 		func(cmd *cobra.Command, pool *client.Client, args []string) error {
 			variants, total, err := pool.Sweep(cmd.Context(), args[0])
+			for _, v := range variants {
+				err = cmp.Or(err, v.CheckParameters())
+			}
 			if err == nil && wait {
 				err = waitForSweep(cmd, pool, variants)
 			}

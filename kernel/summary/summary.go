@@ -5,8 +5,11 @@ package summary
 
 import (
 	"math"
+	"slices"
+	"sort"
 
 	"github.com/tidepool-compute/tidepool/kernel"
+	"github.com/tidepool-compute/tidepool/kernel/bins"
 )
 
 // Mean gathers independent values, so that a job can give their mean with its error. The zero Mean has none.
@@ -39,6 +42,7 @@ type Histogram struct {
 	low, high, logarithmic float64
 	// counts has those below low first, and those from high on last.
 	counts []float64
+	edges  []float64 // NaN until known
 }
 
 // NewHistogram returns bins of equal width from low up to high.
@@ -46,7 +50,7 @@ func NewHistogram(low, high float64, bins int) *Histogram {
 	if !(low < high) || math.IsInf(high-low, 0) || bins < 1 {
 		kernel.Fail("a histogram needs a finite low below a finite high, and at least one bin")
 	}
-	return &Histogram{low: low, high: high, counts: make([]float64, bins+2)}
+	return &Histogram{low: low, high: high, counts: make([]float64, bins+2), edges: slices.Repeat([]float64{math.NaN()}, bins+1)}
 }
 
 // NewLogHistogram returns bins that each end at the same multiple of where they start. They suit values of many sizes, such as losses.
@@ -59,21 +63,20 @@ func NewLogHistogram(low, high float64, bins int) *Histogram {
 	return h
 }
 
-// Add counts one value, also if it is outside the bins.
+// Add counts one value, also if it is outside the bins. One that lies on an edge is in the bin that starts there.
 func (h *Histogram) Add(value float64) {
-	bins := len(h.counts) - 2
-	switch {
-	case math.IsNaN(value):
+	if math.IsNaN(value) {
 		kernel.Fail("a histogram was given a NaN")
-	case value < h.low:
-		h.counts[0]++
-	case value >= h.high:
-		h.counts[bins+1]++
-	case h.logarithmic == 1:
-		h.counts[1+min(int(float64(bins)*math.Log(value/h.low)/math.Log(h.high/h.low)), bins-1)]++
-	default:
-		h.counts[1+min(int(float64(bins)*(value-h.low)/(h.high-h.low)), bins-1)]++
 	}
+	h.counts[sort.Search(len(h.edges), func(i int) bool { return value < h.edge(i) })]++
+}
+
+// edge works each out when it is first needed, as a short shard may touch few of many bins.
+func (h *Histogram) edge(i int) float64 {
+	if math.IsNaN(h.edges[i]) {
+		h.edges[i] = bins.Edge(h.low, h.high, i, len(h.edges)-1, h.logarithmic == 1)
+	}
+	return h.edges[i]
 }
 
 // Write writes 1, low, high, 1 if it is logarithmic or else 0, and the counts. So the sum over

@@ -1,0 +1,73 @@
+package client_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/jobfile"
+)
+
+var me = answer(http.StatusOK, struct{}{})
+
+func variantJob(id string, shards, done uint64, labels ...string) client.Job {
+	return client.Job{ID: id, State: client.Running, Shards: shards, Accepted: done, Screened: done, Labels: append(labels, "sweep:s", "variant:1/1", "year=1990")}
+}
+
+func TestASweepIsCutAfterAnExtensionButOnlyOnce(t *testing.T) {
+	for shardsBefore, want := range map[uint64]uint64{8: 60, 5000: 1000} {
+		jobs := client.JobPage{Jobs: []client.Job{variantJob("2", 1000, 60), variantJob("1", shardsBefore, 8)}}
+		pool := must(client.New(gateways(t, inTurn(me, answer(http.StatusOK, jobs), running))))
+		if _, kept, err := pool.StopSweep(t.Context(), "s", 0); kept != want || err != nil {
+			t.Errorf("after a job of %d shards it keeps %d: %v", shardsBefore, kept, err)
+		}
+	}
+}
+
+func TestALabelCannotPassForAParameter(t *testing.T) {
+	variants := []jobfile.Variant{{Job: jobFile(t), Parameters: map[string]string{"year": "1990"}}}
+	for label, clashes := range map[string]bool{"year=2027": true, "year": false, "by=me": false} {
+		_, err := must(client.New(gateways(t, running))).SubmitSweep(t.Context(), "s", variants, client.SubmitOptions{Labels: []string{label}})
+		if (err != nil) != clashes {
+			t.Errorf("submitting with %s: %v", label, err)
+		}
+		jobs := client.JobPage{Jobs: []client.Job{variantJob("1", 8, 8, label)}}
+		read, _, err := must(client.New(gateways(t, inTurn(me, answer(http.StatusOK, jobs))))).Sweep(t.Context(), "s")
+		if err != nil || (read[0].CheckParameters() != nil) != clashes {
+			t.Errorf("reading with %s: %v", label, err)
+		}
+	}
+}
+
+func TestAnInputThatGrowsAfterItWasHashedMakesNoJob(t *testing.T) {
+	file := jobFile(t)
+	for _, path := range file.InputPaths {
+		if err := os.WriteFile(path, []byte("terrain, and more"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := must(client.New(gateways(t, running))).Submit(t.Context(), file, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), "changed") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOutputsKnowWhetherTheyAreSums(t *testing.T) {
+	terms := jobFile(t).Contract
+	terms.Outputs = []contract.Output{{Name: "a.mean", Type: contract.F64, Length: 3, Reduce: contract.Max}}
+	outputs := answer(http.StatusOK, json.RawMessage(`{"job": "1", "outputs": {"a.mean": [[1, 2, 3]]}}`))
+	pool := func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/contract") {
+			answer(http.StatusOK, terms)(w, r)
+		} else {
+			outputs(w, r)
+		}
+	}
+	job, err := must(client.New(gateways(t, pool))).Outputs(t.Context(), "1")
+	if err != nil || job.Outputs["a.mean"].MayBeSum() {
+		t.Errorf("got %+v, %v", job.Outputs, err)
+	}
+}

@@ -1,0 +1,13 @@
+# Inputs that changed under `submit` were sealed cut or mixed
+
+**Found by** the testers `clients` (4) and `replay` (7), both models, on 0.4.0.
+
+**How it showed.** A file that was still being copied in was sealed on its first bytes. Two files that were rewritten during hashing gave a job with one old and one new.
+
+**Cause.** A change was noticed only if a read came up short, or if bytes were read twice. A file that grows, or one that the pool already has, gives neither.
+
+**Fix.** Every input's listing, sizes and times are noted before any is read. They are compared after hashing, before each request that can make the job, and at the end of `run`. Any difference stops the command.
+
+**Cost.** Two or three more listings of each folder. A file that is only touched, or is deleted between `jobfile.Load` and `Submit`, stops the job too. A writer that keeps both size and time is not seen.
+
+**Test.** `TestAnInputThatChangesAfterItWasFoundIsRefused` and `TestAnInputThatGrowsAfterItWasHashedMakesNoJob`.
