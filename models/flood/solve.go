@@ -151,6 +151,9 @@ func (f *OneFlood) readPassages(table reduce.Table, s *study.Study, reaches []si
 // readGrids keeps only the solver's cells, since a terrain's may take gigabytes.
 func (f *OneFlood) readGrids(outputs reduce.Outputs, s *study.Study, site *sim.Site, layout *subgrid.Layout) {
 	terrain, dry := &site.River.Terrain, site.WetDepth()
+	if layout.Size == 1 {
+		dry = 0 // the kernel has left out what counts as dry
+	}
 	depths, _ := outputs[sim.GridOutput].File() // only a sum can pass 64 bits
 	speeds, _ := outputs[sim.SpeedOutput].File()
 	depthOf := func(cell int) float64 {
@@ -171,7 +174,7 @@ func (f *OneFlood) readGrids(outputs reduce.Outputs, s *study.Study, site *sim.S
 	f.Levels = field(math.NaN(), s.Height, func(cell int, depth float64) float64 { return terrain.Bed[cell] + depth })
 	f.Speeds = field(0, s.Length, func(cell int, _ float64) float64 { return sim.ReadGrid(speeds, layout.Owner(cell)) })
 	for cell, bed := range terrain.Bed {
-		if bed > 0 && bed < hydro.Wall && depthOf(cell) > max(landDepth, dry) {
+		if bed > 0 && bed < hydro.Wall && depthOf(cell) > max(landDepth, site.WetDepth()) {
 			f.LandArea += terrain.CellSize * terrain.CellSize / 1e6
 		}
 	}

@@ -1,10 +1,14 @@
 package hydro
 
+import "math"
+
 const (
 	// LeastCrest is how far the ground must fall on both sides of a cell, within widestCrest in all, for it to be on a crest.
 	LeastCrest = 0.2
 	// Over anything wider, friction takes more head than a weir would.
 	widestCrest = 100
+	// A crest's side falls by at least gentlestSide. One that runs more than shallowestSlant cells for each that it moves aside counts as running so many.
+	gentlestSide, shallowestSlant = 0.05, 8
 
 	// On cells larger than evenCell, the relief of a step fades. See journal/flood-weirs-and-steps.md.
 	evenCell = 50
@@ -42,9 +46,15 @@ func (t *Terrain) Face(cell, axis int, settings *Settings) (f Face, open bool) {
 	if far > near {
 		row, column = row+down, column+right
 	}
-	if across := t.CrestWidth(row, column, down, right); across > 0 {
+	across, along := float64(t.CrestWidth(row, column, down, right)), float64(t.CrestWidth(row, column, right, down))
+	if across == 0 && along > 0 && math.Abs(f.Rise) > t.leastSide() {
+		across = t.slantingWidth(row, column, down, right, along)
+	} else if along == 0 && across > 0 {
+		along = t.slantingWidth(row, column, right, down, across)
+	}
+	if across > 0 {
 		f.Relief, f.Crest = 1, 1 // a levee is seldom as wide as the cell that it is drawn in
-		if along := t.CrestWidth(row, column, right, down); along > 0 {
+		if along > 0 {
 			f.Crest += float64(across*across) / float64(along*along)
 		}
 	}
@@ -77,4 +87,33 @@ func (t *Terrain) CrestWidth(row, column, down, right int) int {
 		return 0
 	}
 	return width
+}
+
+// leastSide returns the step from one cell to the next that is a crest's side, and not a bump on its top.
+func (t *Terrain) leastSide() float64 { return min(LeastCrest, t.CellSize*gentlestSide) }
+
+// fall returns how far a cell stands above the lower of its neighbours in a line.
+func (t *Terrain) fall(row, column, down, right int) float64 {
+	return t.BedAt(row, column) - min(t.BedAt(row+down, column+right), t.BedAt(row-down, column-right))
+}
+
+// slantingWidth is CrestWidth for a line that meets a crest's side at so shallow an angle, or so near a wall,
+// that it finds no foot. It takes the crest's width along the other axis, and returns zero if the line is not on a side.
+// Such faces are few, but without a weir's loss each would pass several times its share.
+func (t *Terrain) slantingWidth(row, column, down, right int, other float64) float64 {
+	fall, widest := t.fall(row, column, down, right), shallowestSlant*other
+	if fall <= t.leastSide() {
+		return 0
+	}
+	foot, width := t.BedAt(row, column)-LeastCrest, 1.0
+	for _, way := range [...]int{1, -1} {
+		for far := way; width < widest; far += way {
+			if bed := t.BedAt(row+far*down, column+far*right); bed <= foot || bed >= Wall {
+				break
+			}
+			width++
+		}
+	}
+	// Where a wall cuts the line short, the slope of the side still gives the crest's direction.
+	return max(width, min(other*t.fall(row, column, right, down)/fall, widest))
 }

@@ -64,6 +64,26 @@ func TestALeveePassesAWeirsFlowOnAnyCells(t *testing.T) {
 	}
 }
 
+// Each is longer than it is thick. In a narrower channel, water cannot turn to cross a levee squarely.
+func TestALeveeThatSlantsPassesAWeirsFlowWhateverItsSides(t *testing.T) {
+	for size, levees := range map[float64][]levee{
+		1:   {{rows: 12, angle: 0.2}, {rows: 12, angle: 0.4, top: 2, batter: 2}},
+		2.5: {{rows: 12, angle: 0.4, top: 4, batter: 3}, {rows: 12, angle: 0.4, top: 10, batter: 1.5}, {rows: 16, angle: math.Pi / 4, top: 4, batter: 3}},
+		25:  {{rows: 12, angle: 0.2}, {rows: 12, angle: 0.2, top: 10, batter: 1.5}},
+	} {
+		for _, l := range levees {
+			for _, tailwater := range []float64{-4, 0.7} {
+				t.Run(fmt.Sprint(l, size, tailwater), func(t *testing.T) {
+					t.Parallel()
+					if share := l.passes(size, tailwater, 1); !(math.Abs(share-1) < 0.15) {
+						t.Errorf("%.2f times a weir's flow", share)
+					}
+				})
+			}
+		}
+	}
+}
+
 // A weir's formula leaves out friction, which on so wide a crest takes a quarter of the flow.
 func TestAWideCrestHasTheHeadOfAWeirAndOfItsFriction(t *testing.T) {
 	const top, parts = 50, 5000

@@ -57,7 +57,7 @@ func solveRung(first uint64) {
 func solveEvent() {
 	flood := read[sim.Site](sim.SiteInput).SolveEvent(*read[sim.Event](sim.EventInput))
 	kernel.WriteF64(sim.BalanceOutput, flood.BalanceRow()...)
-	kernel.WriteI64(sim.GridOutput, flood.Grid(flood.Depth)...)
+	kernel.WriteI64(sim.GridOutput, flood.Grid(flood.Flooded)...)
 	kernel.WriteI64(sim.SpeedOutput, flood.Grid(flood.Speed)...)
 	kernel.WriteF64(sim.HistoryOutput, slices.Concat(flood.History...)...)
 	kernel.WriteF64(sim.PassageOutput, flood.Passages()...)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -19,7 +20,21 @@ type Event struct {
 // SolveEvent floods the site.
 func (s *Site) SolveEvent(e Event) Flood {
 	river := s.river(e)
-	return Flood{river.Flood(e.Size), s, e.Size}
+	var withoutRain []bool
+	if s.Runoff && len(river.Inflows)+len(river.Sea.Cells) > 0 {
+		withoutRain = wetWithoutRain(river, e.Size)
+	}
+	return Flood{river.Flood(e.Size), s, e.Size, withoutRain}
+}
+
+// wetWithoutRain tells the thin water of a river or the sea from runoff. No depth can, so it solves the flood again.
+func wetWithoutRain(river hydro.River, size float64) []bool {
+	river.Rain, river.Watch = nil, hydro.Watch{}
+	flood, wet := river.Flood(size), make([]bool, len(river.Terrain.Bed))
+	for cell := range wet {
+		wet[cell] = flood.Depth(cell) > damage.WetDepth
+	}
+	return wet
 }
 
 // river returns the site's river in an event. Only its inflows still follow the flood's size.

@@ -1,6 +1,9 @@
 package sim
 
-import "github.com/tidepool-compute/tidepool/models/flood/chance"
+import (
+	"github.com/tidepool-compute/tidepool/models/flood/chance"
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
 
 // yearFloods is a year's flood with its levees holding and, if they might not, with some failing.
 //
@@ -8,17 +11,34 @@ import "github.com/tidepool-compute/tidepool/models/flood/chance"
 // which the levees hold gives the exact chance that any fails. The other is drawn on condition that one does, so the mean of
 // their losses, weighted by that chance, has no bias and little of that luck. It is found for each building by itself.
 type yearFloods struct {
-	held, failed Flood
+	held, failed outcome
 	chance       float64 // of any reach failing. If it is zero, there is no failed flood.
 	breaks       bool    // whether the year's own strengths give way, so that the failed flood is its own
 }
 
+// An outcome is what a year keeps of a flood. A shard has no memory for two whole ones.
+type outcome struct {
+	hydro.Balance
+	size     float64
+	breaches []hydro.Failure
+	depths   []float64 // at the buildings
+	codes    []Code    // of the cells
+}
+
+func outcomeOf(f Flood) outcome {
+	codes := make([]Code, len(f.site.River.Terrain.Bed))
+	for cell := range codes {
+		codes[cell] = f.code(cell)
+	}
+	return outcome{f.Balance, f.Size, f.Breaches, f.Depths()[1:], codes}
+}
+
 func (h *Hazard) solveYear(source chance.Source, year uint64, d *draw) (y yearFloods) {
 	event, reaches := h.event(d), h.site.Draws.Reaches
-	y.held = h.site.SolveEvent(event)
+	y.held = outcomeOf(h.site.SolveEvent(event))
 	chances := make([]float64, len(reaches))
 	for reach, fragility := range reaches {
-		load, strength := y.held.Breaches[reach].Load, fragility.Strength(source.Uniform(year, chance.Strength, uint64(reach)))
+		load, strength := y.held.breaches[reach].Load, fragility.Strength(source.Uniform(year, chance.Strength, uint64(reach)))
 		chances[reach], event.Strengths = fragility.Chance(load), append(event.Strengths, strength)
 		y.breaks = y.breaks || load > strength
 	}
@@ -31,7 +51,7 @@ func (h *Hazard) solveYear(source chance.Source, year uint64, d *draw) (y yearFl
 			event.Strengths[reach] = reaches[reach].Strength(u)
 		}
 	}
-	y.failed = h.site.SolveEvent(event)
+	y.failed = outcomeOf(h.site.SolveEvent(event))
 	return y
 }
 

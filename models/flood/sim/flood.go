@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/models/flood/damage"
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
 )
 
@@ -28,6 +29,24 @@ type Flood struct {
 	*hydro.Flood
 	site *Site
 	Size float64
+	// withoutRain says which cells the same flood wets if no rain falls. It is nil unless Site.Runoff.
+	withoutRain []bool
+}
+
+// wetDepth returns the depth up to which a cell counts as dry.
+func (f Flood) wetDepth(cell int) float64 {
+	if f.withoutRain != nil && f.withoutRain[cell] {
+		return damage.WetDepth
+	}
+	return f.site.WetDepth()
+}
+
+// Flooded returns a cell's depth, or zero if it counts as dry.
+func (f Flood) Flooded(cell int) float64 {
+	if depth := f.Depth(cell); depth > f.wetDepth(cell) {
+		return depth
+	}
+	return 0
 }
 
 // Solve floods the site with the likeliest flood of a size.
@@ -37,13 +56,13 @@ func (s *Site) Solve(size float64) Flood { return s.SolveEvent(s.Draws.Likeliest
 func (f Flood) Depths() []float64 {
 	row := make([]float64, 1+len(f.site.Plots))
 	row[0] = f.Size
-	terrain, depthOf, wet := &f.site.River.Terrain, f.Depth, f.site.WetDepth()
+	terrain, depthOf := &f.site.River.Terrain, f.Depth
 	for i := range f.site.Plots {
 		plot := &f.site.Plots[i]
 		if f.Depth(plot.Cell) == 0 {
 			continue
 		}
-		if depth := terrain.Surface(plot.Cell, depthOf).Over(&plot.Spot); depth > wet {
+		if depth := terrain.Surface(plot.Cell, depthOf).Over(&plot.Spot); depth > f.wetDepth(plot.Cell) {
 			row[1+i] = max(plot.Bed+depth-plot.Ground, 0)
 		}
 	}
@@ -55,7 +74,7 @@ func (f Flood) Extent() (wet []int64, tiles []float64) {
 	t := &f.site.River.Terrain
 	wet, tiles = make([]int64, WetWords(t)), make([]float64, TilesLength)
 	for cell := range t.Bed {
-		if depth := f.Depth(cell); depth > f.site.WetDepth() {
+		if depth := f.Flooded(cell); depth > 0 {
 			wet[cell/64] |= 1 << (cell % 64)
 			tiles[cell/t.Columns*Tiles/t.Rows*Tiles+cell%t.Columns*Tiles/t.Columns] += depth * t.CellSize * t.CellSize
 		}
@@ -84,8 +103,10 @@ func ReadGrid(data []byte, cell int) float64 {
 }
 
 // BalanceRow returns a row of BalanceOutput. It starts with what a top output should rank by.
-func (f Flood) BalanceRow() []float64 {
-	return []float64{f.Unrest(), f.Size, f.Seconds, f.Entered, f.Exited, f.Stored, f.Filling, f.Rising, float64(f.RisingAt)}
+func (f Flood) BalanceRow() []float64 { return balanceRow(f.Size, f.Balance) }
+
+func balanceRow(size float64, b hydro.Balance) []float64 {
+	return []float64{b.Unrest(), size, b.Seconds, b.Entered, b.Exited, b.Stored, b.Filling, b.Rising, float64(b.RisingAt)}
 }
 
 // ReadBalance undoes BalanceRow.

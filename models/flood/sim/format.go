@@ -135,6 +135,7 @@ func (c *codec) input(input any) {
 	case *Site:
 		c.river(&v.River)
 		c.float(&v.Film)
+		c.bool(&v.Runoff)
 		list(c, &v.Plots, func(p *Plot) { c.int(&p.Cell); c.floats(&p.Bed, &p.Floor, &p.East, &p.South, &p.Ground) })
 		c.draws(&v.Draws)
 	case *Event:

@@ -16,11 +16,7 @@ const codesPerRoot = 2048
 
 // code returns that of a cell's depth, which is 0 if it counts as dry.
 func (f Flood) code(cell int) Code {
-	depth := f.Depth(cell)
-	if depth <= f.site.WetDepth() {
-		return 0
-	}
-	return codeOf(depth)
+	return codeOf(f.Flooded(cell))
 }
 
 func codeOf(depth float64) Code {
@@ -135,11 +131,11 @@ func (c Counters) At(counter int) int64 {
 }
 
 // count adds a year.
-func (c Counters) count(flood Flood, marks Marks) {
+func (c Counters) count(codes []Code, marks Marks) {
 	counter := 0
-	for cell := range flood.site.River.Terrain.Bed {
+	for _, code := range codes {
 		own := marks.Cell(counter)
-		if code := flood.code(cell); code > 0 {
+		if code > 0 {
 			bin := counter + sort.Search(own.Len(), func(i int) bool { return own.At(i) >= code })
 			c.Words[bin/c.perWord] += 1 << c.shift(bin)
 		}

@@ -52,7 +52,7 @@ const (
 	TilesOutput   = "tiles"   // Flows: the cubic metres in each tile of the grid, north row first
 	ChanceOutput  = "chance"  // Flows: that of a year passing the flood's size, by the ladder's gauge
 	BalanceOutput = "balance" // Flows, Grid and Full: see ReadBalance
-	GridOutput    = "grid"    // Grid: each cell's depth, as two f32 in a word, the first lowest
+	GridOutput    = "grid"    // Grid: each cell's Flooded depth, as two f32 in a word, the first lowest
 	SpeedOutput   = "speed"   // Grid: each cell's speed, in the same way
 	HistoryOutput = "history" // Grid: see hydro.Record
 	PassageOutput = "passage" // Grid: see Flood.Passages
@@ -86,12 +86,13 @@ const TabledYears = 8_000_000
 type Site struct {
 	River hydro.River
 	Plots []Plot // in the portfolio's order
-	// Film is the depth of the runoff that rain puts on every cell, which is no flood.
-	Film  float64
-	Draws Draws
+	// Film is a depth that is no flood. If it is the Runoff that rain puts on every cell, it holds only where nothing else brings water.
+	Film   float64
+	Runoff bool
+	Draws  Draws
 }
 
-// WetDepth returns the depth up to which a cell counts as dry.
+// WetDepth returns the depth up to which a cell counts as dry, unless the Film does not hold there.
 func (s *Site) WetDepth() float64 { return max(s.Film, damage.WetDepth) }
 
 // Plot is the ground under a building.

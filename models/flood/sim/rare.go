@@ -77,9 +77,9 @@ func (h *Hazard) SolveRare(shard int, portfolio *damage.Portfolio) []float64 {
 		}
 	}
 	floods := h.solveYear(chance.Source{}, uint64(shard), &d)
-	cents := floods.held.MeanLoss(portfolio)
+	cents := meanLoss(floods.held.depths, portfolio)
 	if floods.chance > 0 {
-		cents += floods.chance * (floods.failed.MeanLoss(portfolio) - cents)
+		cents += floods.chance * (meanLoss(floods.failed.depths, portfolio) - cents)
 	}
 	return []float64{weight / shards, cents}
 }
@@ -94,14 +94,18 @@ func radicalInverse(number, base int) (place float64) {
 }
 
 // MeanLoss returns the cents that a flood costs, over some draws of each building's damage.
-func (f Flood) MeanLoss(portfolio *damage.Portfolio) (cents float64) {
+func (f Flood) MeanLoss(portfolio *damage.Portfolio) float64 {
+	return meanLoss(f.Depths()[1:], portfolio)
+}
+
+func meanLoss(depths []float64, portfolio *damage.Portfolio) (cents float64) {
 	years := make([]uint64, pricings)
 	for i := range years {
 		years[i] = uint64(i)
 	}
 	pricer, water := damage.NewPricer(portfolio, chance.Source{}), make([]float32, pricings)
 	pricer.SetYears(years)
-	for building, depth := range f.Depths()[1:] {
+	for building, depth := range depths {
 		if depth == 0 {
 			continue
 		}

@@ -65,17 +65,17 @@ func (s *Solved) Simulate(first, count uint64) {
 			s.BuildingLoss[building] += expected[building]
 			s.BuildingYears[building] += min(cents, 1)
 		}
-		for reach, breach := range own.Breaches {
+		for reach, breach := range own.breaches {
 			if breach.Failed {
 				s.ReachYears[reach]++
 			}
 		}
-		s.addYear(year, total(losses), own.Size)
-		s.DepthYears.count(own, s.marks)
+		s.addYear(year, total(losses), own.size)
+		s.DepthYears.count(own.codes, s.marks)
 		s.Unrest.add(&d, floods)
-		s.Balances = append(s.Balances, own.BalanceRow()...)
+		s.Balances = append(s.Balances, balanceRow(own.size, own.Balance)...)
 		if floods.chance > 0 && !floods.breaks {
-			s.Balances = append(s.Balances, floods.failed.BalanceRow()...)
+			s.Balances = append(s.Balances, balanceRow(own.size, floods.failed.Balance)...)
 		}
 		if s.hazard.site.Draws.Any() {
 			s.YearDraws = append(s.YearDraws, total(expected), packBands(d.scores))
@@ -100,9 +100,9 @@ func total(cents []int64) (sum int64) {
 }
 
 // price returns each building's cents in a flood of the pricer's year.
-func (s *Solved) price(flood Flood) []int64 {
+func (s *Solved) price(flood outcome) []int64 {
 	water, cents := make([]float32, 1, vec.Lanes), make([]int64, len(s.BuildingLoss))
-	for building, depth := range flood.Depths()[1:] {
+	for building, depth := range flood.depths {
 		if depth > 0 {
 			water[0] = float32(depth)
 			s.pricer.Price(building, water)
@@ -113,12 +113,12 @@ func (s *Solved) price(flood Flood) []int64 {
 }
 
 // blame shares what failures add to a year's loss among the reaches that failed, by the most that flowed through each.
-func (s *Solved) blame(flood Flood, cents int64) {
+func (s *Solved) blame(flood outcome, cents int64) {
 	all := 0.0
-	for _, breach := range flood.Breaches {
+	for _, breach := range flood.breaches {
 		all += breach.Peak
 	}
-	for reach, breach := range flood.Breaches {
+	for reach, breach := range flood.breaches {
 		if breach.Peak > 0 {
 			s.ReachLoss[reach] += int64(math.Round(float64(cents) * breach.Peak / all))
 		}

@@ -46,8 +46,8 @@ func (w WeightedSum) Mean() float64 {
 }
 
 func (u *Unrest) add(d *draw, floods yearFloods) {
-	count := func(among *WeightedSum, flood *hydro.Flood, weight float64) {
-		among.Sum, among.Weight = among.Sum+weight*Excess(flood.Balance), among.Weight+weight
+	count := func(among *WeightedSum, flood hydro.Balance, weight float64) {
+		among.Sum, among.Weight = among.Sum+weight*Excess(flood), among.Weight+weight
 		if math.Abs(flood.Lost()) > MostLost {
 			u.Leaky++
 		}
@@ -56,9 +56,9 @@ func (u *Unrest) add(d *draw, floods yearFloods) {
 	if chance.NormalAbove(slices.Max(d.scores[:])) < WettestYears {
 		wet = 1
 	}
-	count(&u.Wettest, floods.held.Flood, wet)
+	count(&u.Wettest, floods.held.Balance, wet)
 	if floods.chance > 0 {
-		count(&u.Breached, floods.failed.Flood, floods.chance)
+		count(&u.Breached, floods.failed.Balance, floods.chance)
 	}
 }
 

@@ -84,7 +84,7 @@ func (l *loader) film(river *hydro.River) error {
 	if least := l.file.Hydraulics.LeastDepth; least != nil {
 		site.Film = l.elevation.toSI(*least)
 	} else if len(river.Rain) > 0 {
-		site.Film = usualFilm
+		site.Film, site.Runoff = usualFilm, true
 	}
 	return checkBounds(bound{"hydraulics.least_depth, in metres,", site.Film, 0, 0.5})
 }

@@ -1,0 +1,30 @@
+//go:build knownbugs
+
+package hydro_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/models/flood/hydro"
+)
+
+// A torrent 3 m deep falls by 2.6%, on cells of 2 m. Its waves are the scheme's own, and their height follows the step.
+func TestKnownBug_steep_valley_makes_waves(t *testing.T) {
+	for parts := 1; parts <= 2; parts++ {
+		river, flow := valley(48)
+		river.Steady, river.Rain = false, hydro.Series{{}, {Seconds: river.Seconds / 2, Base: 0.08 / 3600}, {Seconds: river.Seconds}}
+		_, depth := floodOn(river, parts, flow)
+		river.Settings.Alpha /= 3
+		_, finer := floodOn(river, parts, flow)
+		apart := 0.0
+		for cell := range river.Terrain.Bed {
+			if depth(cell) > 0 && finer(cell) > 0 {
+				apart = max(apart, math.Abs(depth(cell)-finer(cell)))
+			}
+		}
+		if apart > 0.05 {
+			t.Errorf("on cells of %d, a peak moves by %.2f m at a third of the step", parts, apart)
+		}
+	}
+}
