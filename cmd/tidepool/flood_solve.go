@@ -58,13 +58,13 @@ func (o *floodSolve) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	size, err := o.sizeOf(cmd, s)
-	if err == nil {
-		size, err = scenario.Scale(size)
-	}
 	if err != nil {
 		return err
 	}
 	event, err := o.eventOf(cmd, s, scenario, size)
+	if err == nil {
+		event.Size, err = scenario.Scale(size) // and not the sea or the rain that come with it
+	}
 	if err != nil {
 		return err
 	}

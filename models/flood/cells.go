@@ -2,6 +2,7 @@ package flood
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -51,11 +52,22 @@ func (p planner) layCells(ctx context.Context, plan *Plan) (*study.Study, error)
 				jobs.subgrid, jobs.Trials = &measured, pilots.jobs
 			}
 		}
+		if err := checkLinks(p.study, scenario, jobs.layout); err != nil {
+			return nil, err
+		}
 		site := &solved.Scenarios[i].Site
 		*site = jobs.layout.Site(*site)
 		site.River.Settings.Tuning = fitted.Tuning
 	}
 	return solved, nil
+}
+
+func checkLinks(s *study.Study, scenario *study.Scenario, layout *subgrid.Layout) error {
+	if cell, found := layout.Swallowed(&scenario.Site.River); found {
+		return fmt.Errorf("%s: the breach or culvert at %s has both ends in one of the solver's cells, and would pass no water; lower hydraulics.subgrid",
+			scenario.Name, s.Place(cell))
+	}
+	return nil
 }
 
 // fitCells returns the study's cells, and the jobs that fitted them to the baseline.

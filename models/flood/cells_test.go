@@ -2,6 +2,7 @@ package flood
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/models/flood/internal/brook"
@@ -86,6 +87,15 @@ func TestASubgridsErrorIsMeasuredOnEachTerrainAndWhereNoLandIsWet(t *testing.T) 
 	})
 	if cells := lay(canal).Cells.Subgrid; cells.Error == 0 {
 		t.Errorf("a river that keeps to its banks has cells of %+v", cells)
+	}
+}
+
+func TestACulvertInsideOneLargeCellIsRefused(t *testing.T) {
+	t.Parallel()
+	site := brook.Fine(4).Append("study.toml", "[[culvert]]\nends = [[810, 460], [880, 460]]\ndiameter = 2\n")
+	_, err := Run(t.Context(), load(t, site, func(f *study.File) { f.Hydraulics.Subgrid = new(4) }), t.TempDir(), Local{})
+	if err == nil || !strings.Contains(err.Error(), "at (812, 462) has both ends in one of the solver's cells") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -23,19 +24,22 @@ var (
 )
 
 // yearsOf returns a function that simulates a study's baseline on this processor.
-func yearsOf(t *testing.T, s *study.Study) func(seed [32]byte, years int) []float64 {
+func yearsOf(t *testing.T, s *study.Study) func(seed [32]byte, years int) ([]float64, rareYears) {
 	t.Helper()
 	plan, err := Prepare(t.Context(), s, t.TempDir(), Local{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	depths, baseline := depthsInput(floodsOf(plan.Scenarios[0].Flows)), &s.Scenarios[0]
-	return func(seed [32]byte, years int) (losses []float64) {
+	return func(seed [32]byte, years int) (losses []float64, rare rareYears) {
 		water, _ := sim.NewInterpolated(depths, len(s.Buildings))
 		for _, cents := range sim.Simulate(chance.NewSource(seed), 0, uint64(years), &baseline.Peaks, &baseline.Portfolio, water).YearLoss {
 			losses = append(losses, float64(cents)/100)
 		}
-		return losses
+		for row := range slices.Chunk(sim.InterpolateRare(chance.NewSource(seed), &baseline.Peaks, &baseline.Portfolio, water), sim.RareLength) {
+			rare.chances, rare.values = append(rare.chances, row[0]), append(rare.values, row[1]/100)
+		}
+		return losses, rare
 	}
 }
 
@@ -53,7 +57,8 @@ func TestStandardErrorsAreSmallAndHonest(t *testing.T) {
 		}
 	}
 	simulate := yearsOf(t, s)
-	truth := ord.Rank(simulate([32]byte{}, 2*chance.Cycle))
+	many, _ := simulate([32]byte{}, 2*chance.Cycle)
+	truth := ord.Rank(many)
 	moments := ord.MomentsOf(truth)
 	// So many independent years would have these errors.
 	independent := [2]float64{moments.SD, (truth.Loss(180) - truth.Loss(220)) / (1.0/180 - 1.0/220) * -math.Sqrt(0.005*0.995)}
@@ -65,10 +70,10 @@ func TestStandardErrorsAreSmallAndHonest(t *testing.T) {
 		group.Go(func() {
 			for i := part; i < len(estimates); i += 4 {
 				seed := contract.HashOf(fmt.Append(nil, i))
-				losses, strata := simulate(seed, years), stratify(seed, years)
-				ranking := ord.Rank(losses)
+				losses, rare := simulate(seed, years)
+				ranking, strata := ord.Rank(losses), stratify(seed, years)
 				estimates[i] = [2]estimate{
-					{ord.MomentsOf(losses).Mean, strata.standardError(losses, float64(years))},
+					{ord.MomentsOf(losses).Mean, together(strata.standardError(losses, float64(years)), rare.unseenError(losses, float64(years)))},
 					{ranking.Loss(200), strata.periodError(losses, ranking, 200)},
 				}
 			}

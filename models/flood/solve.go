@@ -83,6 +83,9 @@ func Solve(ctx context.Context, s *study.Study, scenario *study.Scenario, event 
 		return nil, err
 	}
 	layout := subgrid.New(&scenario.Site.River, choice.Size)
+	if err := checkLinks(s, scenario, layout); err != nil {
+		return nil, err
+	}
 	if sim.GridWords(len(layout.Coarse.Bed))+sim.BalanceLength > contract.MaxOutputValues {
 		return nil, fmt.Errorf("one flood may have at most %d of the solver's cells; raise hydraulics.subgrid", 2*(contract.MaxOutputValues-sim.BalanceLength))
 	}

@@ -39,6 +39,23 @@ func (l *Layout) link(link hydro.Link) hydro.Link {
 	return hydro.Link{From: l.Owner(link.From), To: l.Owner(link.To)}
 }
 
+// Swallowed returns an end of a breach or a culvert that has both in one of the solver's cells, and so would pass nothing.
+func (l *Layout) Swallowed(r *hydro.River) (at int, found bool) {
+	var links []hydro.Link
+	for _, breach := range r.Breaches {
+		links = append(links, breach.Links...)
+	}
+	for _, culvert := range r.Culverts {
+		links = append(links, culvert.Link)
+	}
+	for _, link := range links {
+		if l.Size > 1 && l.Owner(link.From) == l.Owner(link.To) {
+			return link.From, true
+		}
+	}
+	return 0, false
+}
+
 func (l *Layout) outlet(o hydro.Outlet) hydro.Outlet {
 	spot := l.Spot(o.Cell)
 	// The river runs on beyond the nearest edge.
