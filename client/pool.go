@@ -124,7 +124,7 @@ func (c *Client) NewEpoch(ctx context.Context) (Pool, error) {
 
 // AddCoordinator admits a coordinator, which votes once it has caught up.
 func (c *Client) AddCoordinator(ctx context.Context, coordinator NewCoordinator) (Pool, error) {
-	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators", body: coordinator, lasting: true})
+	return call[Pool](ctx, c, request{method: http.MethodPost, path: "/coordinators", body: coordinator, lasting: true, lively: true})
 }
 
 // RemoveCoordinator takes a coordinator out of the group. It is refused until most of the rest hold every object.

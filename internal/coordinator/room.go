@@ -11,6 +11,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
 // A job's room is measured against what is free, not against a fixed share. So
@@ -63,11 +64,22 @@ func (c *Core) Storage() Storage {
 	}
 	reports := slices.DeleteFunc(c.config.Objects.Reports(), func(report objects.Report) bool { return report.TotalBytes == 0 })
 	slices.SortFunc(reports, func(a, b objects.Report) int { return -a.Compare(b.Space) })
-	if needed := len(c.members) / 2; needed < len(reports) {
+	if needed := countVoters(c.log.Status()) / 2; needed < len(reports) {
 		last := reports[needed]
 		storage = Storage{RoomBytes: last.Room(), Full: last.Full(), InBucket: last.InBucket}
 	}
 	return storage
+}
+
+// countVoters leaves out seats that no disk has filled, and counts a coordinator once while it changes disks.
+func countVoters(status replica.Status) int {
+	voters := map[string]bool{}
+	for _, member := range status.Members {
+		if member.Voter {
+			voters[member.Name] = true
+		}
+	}
+	return len(voters)
 }
 
 // rooms is what the leader last knew of disks and quotas.

@@ -63,8 +63,8 @@ func TestAnAddressPassesOnlyFromACoordinatorThatIsDown(t *testing.T) {
 	hosts := must(launch.LoopbackHosts(heir.Name))
 	hosts[0].Address = heir.Address
 	p.check(p.Add(hosts, nil))
+	must(p.operator(0).AddCoordinator(t.Context(), heir))
 	p.start(heir.Name)
-	p.eventually("it has a seat", func() bool { _, err := p.operator(0).AddCoordinator(t.Context(), heir); return err == nil })
 	p.awaitReady(heir.Name)
 	p.eventually("its disk counts once", func() bool { return p.coordinator(heir.Name).Disk != nil && p.coordinator("c3").Disk == nil })
 	asker := peer.NewClient(p.identity(pki.Coordinator, "c1", 0).DialTLS())

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -35,17 +36,19 @@ func (n *Node) AddMember(name, address string, done func(error)) {
 	})
 }
 
+var errRunning = errors.New("is running")
+
 // checkAddress goes by what running coordinators say of themselves. One that is down may pass its address on.
 func (n *Node) checkAddress(r Roster, name, address string) error {
 	switch own := n.announced(name); {
 	case own == address:
 		return nil
 	case own != "":
-		return fmt.Errorf("%s is running, and its settings give its address as %s, not %s", name, own, address)
+		return fmt.Errorf("%s %w, and its settings give its address as %s, not %s", name, errRunning, own, address)
 	}
 	for _, s := range r.Seats {
 		if n.announced(s.Name) == address {
-			return fmt.Errorf("%s is the address of %s, which is running", address, s.Name)
+			return fmt.Errorf("%s is the address of %s, which %w", address, s.Name, errRunning)
 		}
 	}
 	return nil

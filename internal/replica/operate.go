@@ -2,8 +2,10 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
@@ -11,7 +13,13 @@ import (
 // AddMember is [Node.AddMember], on the leader. Start the new coordinator with
 // an empty folder, and with any members as its Peers.
 func (h *Host) AddMember(ctx context.Context, name, address string) error {
-	return await(ctx, func(done func(error)) { h.node.AddMember(name, address, done) })
+	add := func(done func(error)) { h.node.AddMember(name, address, done) }
+	err := await(ctx, add)
+	// One that has just stopped still passes for running.
+	if errors.Is(err, errRunning) && wait.For(ctx, time.Duration(absentTicks+helloTicks)*TickInterval) {
+		err = await(ctx, add)
+	}
+	return err
 }
 
 // RemoveMember is [Node.RemoveMember], on the leader, which may remove itself.
