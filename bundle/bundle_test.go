@@ -157,6 +157,31 @@ func TestAZeroCRCIsRefusedLikeAnyWrongOne(t *testing.T) {
 	}
 }
 
+func TestAnArchiveThatToolsWouldReadOtherwiseIsRefused(t *testing.T) {
+	sound := sampleJob().Export(t, exporttest.Key)
+	repack := func(unicodeName string) []byte {
+		var out bytes.Buffer
+		w := zip.NewWriter(&out)
+		r, _ := zip.NewReader(bytes.NewReader(sound), int64(len(sound)))
+		for _, file := range r.File {
+			if file.Name == "kernel.wasm" {
+				file.Extra = append([]byte{0x75, 0x70, byte(5 + len(unicodeName)), 0, 1, 0, 0, 0, 0}, unicodeName...)
+			}
+			if err := w.Copy(file); err != nil {
+				t.Fatal(err)
+			}
+		}
+		_ = w.Close()
+		return out.Bytes()
+	}
+	plain := repack("kernel.wasm")
+	if _, err := exporttest.Read(plain, nil); err != nil {
+		t.Fatal(err)
+	}
+	wantRefusal(t, repack("kernel-submitted.wasm"), "kernel.wasm", "second name")
+	wantRefusal(t, append([]byte("#!/bin/sh\n"), plain...), "bytes before its start")
+}
+
 func TestStrayEntriesAreRefused(t *testing.T) {
 	entries := exporttest.Unpack(t, sampleJob().Export(t, exporttest.Key))
 	for name, want := range map[string]string{

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"hash"
 	"io"
@@ -54,9 +55,13 @@ func (z *checksummedZIP) Close() error {
 // checkContainer comes last, so that an altered part is refused by its own name.
 func (a *archive) checkContainer() error {
 	size := a.medium.file.Size()
-	end := make([]byte, 4)
-	if _, err := a.medium.ReadAt(end, size-endRecordBytes-int64(len(a.comment))); err != nil || string(end) != "PK\x05\x06" {
+	endAt := size - endRecordBytes - int64(len(a.comment))
+	end := a.record(endAt, endRecordBytes, "PK\x05\x06")
+	if end == nil {
 		return a.medium.refuse(wholeArchive, "was altered: bytes follow its end")
+	}
+	if !a.directoryAdjoins(end, endAt) {
+		return a.medium.refuse(wholeArchive, "was altered: it has bytes before its start, or after its directory")
 	}
 	if a.comment == "" {
 		return nil
@@ -69,4 +74,25 @@ func (a *archive) checkContainer() error {
 		return a.medium.refuse(wholeArchive, "was altered: its parts are sound, but its own checksum is not")
 	}
 	return nil
+}
+
+// record returns nil unless the file has such a record at that offset.
+func (a *archive) record(at int64, size int, signature string) []byte {
+	p := make([]byte, size)
+	if n, _ := a.medium.ReadAt(p, at); n < size || !bytes.HasPrefix(p, []byte(signature)) {
+		return nil
+	}
+	return p
+}
+
+// directoryAdjoins reports whether the directory is just before the end records, by the offset
+// that they give. The ZIP reader would guess at another, and other readers guess otherwise.
+func (a *archive) directoryAdjoins(end []byte, endAt int64) bool {
+	const end64Bytes, locatorBytes = 56, 20
+	le, end64At := binary.LittleEndian, endAt-locatorBytes-end64Bytes
+	if int64(le.Uint32(end[12:]))+int64(le.Uint32(end[16:])) == endAt {
+		return true
+	}
+	end64 := a.record(end64At, end64Bytes, "PK\x06\x06")
+	return end64 != nil && le.Uint64(end64[40:])+le.Uint64(end64[48:]) == uint64(end64At)
 }

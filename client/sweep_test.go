@@ -28,6 +28,13 @@ func TestASweepIsCutAfterAnExtensionButOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestACancelledSweepIsNotCalledSubmitted(t *testing.T) {
+	pool := must(client.New(gateways(t, answer(http.StatusOK, client.Job{ID: "1", State: client.Cancelled}))))
+	if _, err := pool.SubmitSweep(t.Context(), "s", []jobfile.Variant{{Job: jobFile(t)}}, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), "another id") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestALabelCannotPassForAParameter(t *testing.T) {
 	variants := []jobfile.Variant{{Job: jobFile(t), Parameters: map[string]string{"year": "1990"}}}
 	for label, clashes := range map[string]bool{"year=2027": true, "year": false, "by=me": false} {

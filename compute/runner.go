@@ -35,9 +35,13 @@ type Runner struct {
 	sameness sameness
 }
 
+// Budget bounds compiling, in child processes, if a program sets it before any [Load]. Those are
+// copies of the program, so a library must not choose that for it. The command tidepool does.
+var Budget *sandbox.Budget
+
 // Load compiles an admitted kernel, unless this user's cache has its code. The caller closes the runner.
 func Load(engine sandbox.Engine, c *contract.Contract, admitted []byte, set *inputs.Set) (*Runner, error) {
-	program, err := sandbox.Loader{Engine: engine, Cache: sandbox.UserCodeCache()}.Load(context.Background(), c, sandbox.Fetched(admitted), set)
+	program, err := sandbox.Loader{Engine: engine, Cache: sandbox.UserCodeCache(), Budget: Budget}.Load(context.Background(), c, sandbox.Fetched(admitted), set)
 	if err != nil {
 		return nil, err
 	}

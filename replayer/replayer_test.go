@@ -22,7 +22,7 @@ func TestAgreesWithTidepool(t *testing.T) {
 		t.Skip("builds and runs many kernels")
 	}
 	dependOn(t, "../compute")
-	nodeTest(t, pooltest.Program(t, "tidepool"), "test/fresh.test.js", "test/edges.test.js")
+	nodeTest(t, pooltest.Program(t, "tidepool"), "test/fresh.test.js", "test/edges.test.js", "test/submitted.test.js")
 }
 
 func nodeTest(t *testing.T, program string, files ...string) {

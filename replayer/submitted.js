@@ -65,15 +65,22 @@ function capped(r, most) {
   return join([1], leb(minimum), leb(Math.min(most, hasMaximum ? readLEB(r) : most)));
 }
 
-/** @param {Reader} r @param {Buffer | undefined} start the index of the start function */
+/**
+ * Other functions stay exported, under numbers, since that may be what lets `ref.func` name them.
+ * @param {Reader} r @param {Buffer | undefined} start the index of the start function
+ */
 function exportsOf(r, start) {
   const named = (/** @type {string} */ name) => sized(Buffer.from(name));
   const kept = [join(named("memory"), [2, 0]), ...(start ? [join(named("start"), [0], start)] : [])];
+  let hasEntry = false;
   for (let left = readLEB(r); left > 0; left--) {
     const [name, kind, index] = [r.take(readLEB(r)).toString(), r.take(1)[0], readLEB(r)];
-    if (name === "_start" && kind === 0) return join([kept.length + 1], ...kept, named(name), [0], leb(index));
+    if (kind !== 0) continue;
+    hasEntry ||= name === "_start";
+    kept.push(join(named(name === "_start" ? name : String(left)), [0], leb(index)));
   }
-  demand(false, "it does not export _start");
+  demand(hasEntry, "it does not export _start");
+  return join(leb(kept.length), Buffer.concat(kept));
 }
 
 /** @param {Reader} r a function's body @param {number} scratch the first of the globals that the checks use */

@@ -6,7 +6,7 @@ import { CHUNK_BYTES, Invalid, Reader, checking, demand } from "./bytes.js";
 
 /**
  * @typedef {{name: string, mode: number, method: number, crc: number, size: number, packedSize: number,
- *   offset: number}} Entry
+ *   offset: number, renamed: boolean}} Entry
  */
 
 export const ARCHIVE = "the archive";
@@ -16,7 +16,8 @@ const [MODE_FILE, MODE_FOLDER, MODE_MASK] = [0o100000, 0o040000, 0o170000];
 const [UNIX_SYSTEMS, DOS_FOLDER] = [[3, 19], 0x10];
 /** A field with this value has its true value in a ZIP64 record. */
 const SEE_ZIP64 = 0xffffffff;
-const [END_BYTES, LOCATOR_BYTES, COMMENT_BYTES] = [22, 20, 64];
+const [END_BYTES, END64_BYTES, LOCATOR_BYTES, COMMENT_BYTES] = [22, 56, 20, 64];
+const [ZIP64_FIELD, UNICODE_PATH_FIELD] = [1, 0x7075];
 /** Ample for the most entries that an export can have, with the longest paths. */
 const MAX_DIRECTORY_BYTES = 2 ** 27;
 
@@ -118,9 +119,12 @@ export class Archive {
     let [count, size, at] = [end.readUInt16LE(10), end.readUInt32LE(12), end.readUInt32LE(16)];
     if (count === 0xffff || size === SEE_ZIP64 || at === SEE_ZIP64) {
       const locator = this.#record(endAt - LOCATOR_BYTES, LOCATOR_BYTES, "PK\x06\x07");
-      const end64 = this.#record(u64At(locator, 8), 56, "PK\x06\x06");
+      const end64 = this.#record(u64At(locator, 8), END64_BYTES, "PK\x06\x06");
       [count, size, at] = [u64At(end64, 32), u64At(end64, 40), u64At(end64, 48)];
     }
+    const wideAt = endAt - LOCATOR_BYTES - END64_BYTES;
+    const adjoins = at + size === endAt || (at + size === wideAt && signed(this.#read(wideAt, 4), "PK\x06\x06"));
+    demand(adjoins, "it has bytes before its start, or after its directory");
     demand(size <= MAX_DIRECTORY_BYTES, "its directory is too large");
     const r = new Reader(this.#read(at, size));
     const entries = [];
@@ -136,6 +140,7 @@ export class Archive {
     let allowance = 2 ** 24 + 20 * this.size;
     for (const entry of entries) {
       const { name, mode, size } = entry;
+      checking(name, () => demand(!entry.renamed, "it has a second name, under which tools would unpack it"));
       if (/^(indexes|inputs(\/.*)?)\/$/s.test(name) && size === 0 && !strays(name.slice(0, -1))) continue;
       checking(name, () => {
         demand(!strays(name), "its name is not a plain path inside the archive");
@@ -158,24 +163,27 @@ function readEntry(r) {
   const header = r.take(46);
   demand(signed(header, "PK\x01\x02"), "its directory is damaged");
   const name = r.take(header.readUInt16LE(28)).toString();
-  const zip64 = new Reader(findZip64(r.take(header.readUInt16LE(30))));
+  const extra = r.take(header.readUInt16LE(30));
+  const zip64 = new Reader(fieldsOf(extra, ZIP64_FIELD)[0] ?? Buffer.alloc(0));
+  const renamed = fieldsOf(extra, UNICODE_PATH_FIELD).some((field) => field.length > 5 && field.toString("utf8", 5) !== name);
   r.skip(header.readUInt16LE(32));
   const [size, packedSize, offset] = [24, 20, 42]
     .map((at) => header.readUInt32LE(at))
     .map((field) => (field === SEE_ZIP64 ? u64At(zip64.take(8), 0) : field));
   const dosMode = header[38] & DOS_FOLDER ? MODE_FOLDER : MODE_FILE;
   const mode = UNIX_SYSTEMS.includes(header[5]) ? header.readUInt16LE(40) & MODE_MASK : dosMode;
-  return { name, mode, method: header.readUInt16LE(10), crc: header.readUInt32LE(16), size, packedSize, offset };
+  return { name, mode, method: header.readUInt16LE(10), crc: header.readUInt32LE(16), size, packedSize, offset, renamed };
 }
 
-/** The ZIP64 field among an entry's extra fields, or no bytes. @param {Buffer} extra */
-function findZip64(extra) {
+/** Those of an entry's extra fields that have an id. @param {Buffer} extra @param {number} id */
+function fieldsOf(extra, id) {
+  const fields = [];
   for (const r = new Reader(extra); r.at + 4 <= extra.length;) {
     const header = r.take(4);
     const field = r.take(header.readUInt16LE(2));
-    if (header.readUInt16LE(0) === 1) return field;
+    if (header.readUInt16LE(0) === id) fields.push(field);
   }
-  return Buffer.alloc(0);
+  return fields;
 }
 
 /** @param {Buffer} packed @param {number} size */

@@ -46,9 +46,6 @@ Given a job file (*.toml), it shows the contract. Given two files of either kind
 }
 
 func printExport(cmd *cobra.Command, export *bundle.Export, signed provenance) error {
-	if err := replay.CheckKernel(export); err != nil {
-		return err
-	}
 	seal := export.Seal
 	result := struct {
 		Job          string             `json:"job"`

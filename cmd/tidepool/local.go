@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tidepool-compute/tidepool/bundle"
@@ -19,6 +20,11 @@ import (
 	"github.com/tidepool-compute/tidepool/replay"
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
+
+// compileLimits leave room above a pool's, so that whatever its agents could compile replays here.
+var compileLimits = sandbox.Limits{MemoryBytes: 1280 << 20, Processor: time.Hour}
+
+func init() { compute.Budget = sandbox.NewBudget(func() sandbox.Limits { return compileLimits }) }
 
 // localFlags say how this machine runs shards. None of them changes an answer.
 type localFlags struct {
@@ -31,6 +37,10 @@ func (f *localFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.engine, "engine", string(sandbox.DefaultEngine), fmt.Sprintf("WebAssembly engine, one of %v", sandbox.Engines()))
 	cmd.Flags().Uint16Var(&f.cores, "cores", 0, "shards to run at once (default: one on each core)")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 0, "limit on a shard's running time (default: the job file's, or none)")
+	cmd.Flags().Func("compile-memory", "limit on the memory `size` that compiling the kernel may take (default 1.25GiB)", func(text string) (err error) {
+		compileLimits.MemoryBytes, err = humanize.ParseBytes(text)
+		return err
+	})
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if !slices.Contains(sandbox.Engines(), sandbox.Engine(f.engine)) {
 			return fmt.Errorf("there is no engine %q: choose from %v", f.engine, sandbox.Engines())
@@ -48,6 +58,9 @@ func (f *localFlags) load(source jobSource) (runner *compute.Runner, err error) 
 		runner, err = replay.Load(source.export, sandbox.Engine(f.engine))
 	} else {
 		runner, err = source.file.Runner(sandbox.Engine(f.engine))
+	}
+	if errors.Is(err, sandbox.ErrOutOfMemory) {
+		return nil, fmt.Errorf("%w: raise --compile-memory, or try another --engine", err)
 	}
 	if err == nil {
 		runner.Cores, runner.Timeout = int(f.cores), cmp.Or(f.timeout, runner.Timeout)

@@ -10,6 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/pki"
+	"github.com/tidepool-compute/tidepool/replay"
 )
 
 // poolKeyFlag pins the key that must have signed an export.
@@ -28,13 +29,16 @@ func (f *poolKeyFlag) register(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("pool-key", "pool-keys")
 }
 
-// open is [bundle.Open] for an export that must be signed as the flags say.
+// open is [bundle.Open] for an export that must be signed as the flags say, and hold the source of its kernel.
 func (f *poolKeyFlag) open(path string) (*bundle.Export, error) {
 	export, err := bundle.Open(path, f.key)
 	if err != nil {
 		return nil, err
 	}
-	if err := f.checkHistory(path, export.Seal); err != nil {
+	if err = f.checkHistory(path, export.Seal); err == nil {
+		err = replay.CheckKernel(export)
+	}
+	if err != nil {
 		export.Close()
 		return nil, err
 	}

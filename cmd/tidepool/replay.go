@@ -65,7 +65,7 @@ func (r *replayCommand) run(cmd *cobra.Command, args []string) error {
 	case cmd.Flags().Changed("part"):
 		return r.runPart(cmd, export)
 	case r.merge:
-		how, err = "by the machines that wrote the records", cmp.Or(replay.CheckKernel(export), replay.Merge(export, args[1:]))
+		how, err = "by the machines that wrote the records", replay.Merge(export, args[1:])
 	case r.pool:
 		var job client.Job
 		job, err = replayOnPool(cmd, export, r.local.timeout, r.group, r.everyone)

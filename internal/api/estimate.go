@@ -12,6 +12,7 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 // screenedRuns are what a shard takes at screening: one, and spot checks.
@@ -21,7 +22,7 @@ const screenedRuns = 1.1
 const maxShardSeconds = 365 * 24 * 3600
 
 func (s *server) getEstimate(c *call) (any, error) {
-	shards, badShards := c.number("shards", contract.MaxShards)
+	shards, badShards := c.number("shards", contract.MaxShards*jobfile.MaxVariants) // those of a whole sweep
 	seconds, badSeconds := c.number("shard_seconds", maxShardSeconds)
 	longest, badLongest := c.number("longest_seconds", maxShardSeconds)
 	resultBytes, badBytes := c.number("result_bytes", math.MaxInt64)

@@ -175,6 +175,9 @@ func TestAConfidentialJobWaitsForItsGroup(t *testing.T) {
 	if estimate.CoreHours < 100 || estimate.CoreHours > 150 || estimate.Seconds < estimate.CoreHours*3600/estimate.Slots {
 		t.Errorf("got %+v", estimate)
 	}
+	if _, err := p.analyst.Estimate(t.Context(), client.EstimateRequest{Shards: 3 << 30, ShardSeconds: 1}); err != nil {
+		t.Errorf("a sweep of three of the largest jobs: %v", err)
+	}
 }
 
 func TestADisputedJobTellsItsAnalystEverywhere(t *testing.T) {

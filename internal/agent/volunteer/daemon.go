@@ -94,6 +94,9 @@ func (d *daemon) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// Only now is the cache's size known, and with it the room on the disk.
+	d.governor.machine.disk = readDisk(d.home.path(cacheDir), d.kernels.CachedBytes())
+	d.decision = d.decide()
 	d.kernels.SetCapacity(d.decision.capacity)
 	d.kernels.SetThrifty(d.decision.trafficBytes > 0)
 	d.runner.Runner = d.kernels

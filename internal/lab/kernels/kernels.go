@@ -19,14 +19,14 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-//go:generate clang-19 --target=wasm32-wasi -O2 -nostdlib -fno-builtin -Wl,-z,stack-size=8192,--stack-first,--strip-all -o sums.wasm src/sums.c
+//go:generate clang-19 --target=wasm32-wasi -Xclang -O2 -nostdlib -fno-builtin -Wl,-z,stack-size=8192,--stack-first,--strip-all -o sums.wasm src/sums.c
 
 // Sums is the kernel as it is submitted. src/sums.c describes its arguments.
 //
 //go:embed sums.wasm
 var Sums []byte
 
-//go:generate clang-19 --target=wasm32-wasi -O2 -mbulk-memory -nostdlib -Wl,-z,stack-size=8192,--stack-first,--strip-all -o maps.wasm src/maps.c
+//go:generate clang-19 --target=wasm32-wasi -Xclang -O2 -mbulk-memory -nostdlib -Wl,-z,stack-size=8192,--stack-first,--strip-all -o maps.wasm src/maps.c
 
 // mapsKernel is for a job that has wet cells.
 //

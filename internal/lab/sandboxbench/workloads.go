@@ -10,7 +10,7 @@ import (
 	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-//go:generate clang-19 --target=wasm32-wasi -O2 -Wl,--strip-all -o workloads.wasm src/workloads.c
+//go:generate clang-19 --target=wasm32-wasi -Xclang -O2 -Wl,--strip-all -o workloads.wasm src/workloads.c
 
 var (
 	//go:embed workloads.wasm

@@ -1,0 +1,28 @@
+// Corners of the submitted kernel and of the archive, on which the replayer must agree with Tidepool.
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import test from "node:test";
+import { openExport } from "../export.js";
+import { compileSubmitted } from "../submitted.js";
+import { lacking, repository, run, scratch } from "./product.js";
+
+test("an export may be what declares a function for ref.func", { skip: await lacking("wat2wasm") }, async (t) => {
+  const text = `(module (memory 1) (func $f (export "start")) (func (export "_start") (drop (ref.func $f))))`;
+  const cwd = scratch(t, { "k.wat": text });
+  await run("wat2wasm", ["k.wat", "--no-check"], { cwd });
+  const names = WebAssembly.Module.exports(compileSubmitted(readFileSync(join(cwd, "k.wasm")), 65536)).map((e) => e.name);
+  assert.ok(names.includes("_start") && !names.includes("start"));
+});
+
+test("an entry with a second name is refused", (t) => {
+  const whole = readFileSync(join(repository, "docs/vectors/match/repacked.zip"));
+  const [header, end] = [whole.lastIndexOf("PK\x01\x02"), whole.length - 22];
+  const nameEnd = header + 46 + whole.readUInt16LE(header + 28);
+  const field = Buffer.from("up\x06\0\x01\0\0\0\0x", "latin1");
+  whole.writeUInt16LE(whole.readUInt16LE(header + 30) + field.length, header + 30);
+  whole.writeUInt32LE(whole.readUInt32LE(end + 12) + field.length, end + 12);
+  const path = join(scratch(t), "renamed.zip");
+  writeFileSync(path, Buffer.concat([whole.subarray(0, nameEnd), field, whole.subarray(nameEnd)]));
+  assert.throws(() => openExport(path), /second name/);
+});
