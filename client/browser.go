@@ -72,6 +72,9 @@ func (c *Client) forward(w http.ResponseWriter, r *http.Request, tries int) {
 			if !r.ProtoAtLeast(1, 1) && r.Method == http.MethodGet && response.ContentLength < 0 {
 				return ErrNeedsChunks
 			}
+			if r.URL.Path == folder+Prefix+"/diagnosis" && folder != "" && response.StatusCode == http.StatusOK {
+				return c.addGateways(response)
+			}
 			cookies := response.Cookies()
 			response.Header.Del("Set-Cookie")
 			for _, cookie := range cookies {

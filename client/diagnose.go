@@ -1,20 +1,22 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
+	"strconv"
 	"sync"
 )
 
 // Diagnose checks each gateway from here, and then asks the pool to check
 // itself. A pool that cannot answer is a finding, not an error. It is for operators.
 func (c *Client) Diagnose(ctx context.Context) (Diagnosis, error) {
-	findings := make([]Finding, len(c.config.Gateways))
+	var findings []Finding
 	var checks sync.WaitGroup
-	for i, gateway := range c.config.Gateways {
-		checks.Go(func() { findings[i] = c.checkGateway(ctx, gateway) })
-	}
+	checks.Go(func() { findings = c.checkGateways(ctx) })
 	inner, err := call[Diagnosis](ctx, c, request{method: http.MethodGet, path: "/diagnosis", lively: true})
 	checks.Wait()
 	if errors.Is(err, ErrUnavailable) {
@@ -27,6 +29,29 @@ func (c *Client) Diagnose(ctx context.Context) (Diagnosis, error) {
 			"add coordinator_pin to the config file, with the pool's pin, and replace the token"})
 	}
 	return Diagnosis{append(findings, inner.Findings...)}, nil
+}
+
+func (c *Client) checkGateways(ctx context.Context) []Finding {
+	findings := make([]Finding, len(c.config.Gateways))
+	var checks sync.WaitGroup
+	for i, gateway := range c.config.Gateways {
+		checks.Go(func() { findings[i] = c.checkGateway(ctx, gateway) })
+	}
+	checks.Wait()
+	return findings
+}
+
+// addGateways completes the diagnosis that the web page shows. The pool cannot know of a gateway that is down.
+func (c *Client) addGateways(response *http.Response) error {
+	defer response.Body.Close()
+	var inner Diagnosis
+	if err := json.NewDecoder(response.Body).Decode(&inner); err != nil {
+		return err
+	}
+	text, err := json.Marshal(Diagnosis{append(c.checkGateways(response.Request.Context()), inner.Findings...)})
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(text)), int64(len(text))
+	response.Header.Set("Content-Length", strconv.Itoa(len(text)))
+	return err
 }
 
 func (c *Client) checkGateway(ctx context.Context, gateway string) Finding {

@@ -72,7 +72,9 @@ type Job struct {
 	Extends    string   `json:"extends,omitempty"`
 	// StoppedAs is the shorter job that took over when this one was stopped early.
 	StoppedAs string `json:"stopped_as,omitempty"`
-	HasReport bool   `json:"has_report,omitempty"`
+	// StoppedFrom is the first job whose work and runs this one has taken over by a stop.
+	StoppedFrom string `json:"stopped_from,omitempty"`
+	HasReport   bool   `json:"has_report,omitempty"`
 
 	Submitted time.Time `json:"submitted,omitzero"`
 	Ended     time.Time `json:"ended,omitzero"`

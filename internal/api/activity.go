@@ -40,7 +40,9 @@ type sample struct {
 	ShardsPerSecond float64   `json:"shards_per_second"`
 	StoredBytes     uint64    `json:"stored_bytes"`
 
-	accepted uint64 // by all jobs
+	// accepted counts all jobs' shards. inherited is the part of jobs that have come since the last sample, and began with another's work.
+	accepted, inherited uint64
+	applied             uint64
 }
 
 // samples are those since this coordinator began to lead.
@@ -55,7 +57,7 @@ func (s *samples) add(next sample) {
 	if len(s.kept) > 0 {
 		last := s.kept[len(s.kept)-1]
 		// Deleting a job takes its shards out of the count.
-		next.ShardsPerSecond = float64(next.accepted-min(last.accepted, next.accepted)) / next.Time.Sub(last.Time).Seconds()
+		next.ShardsPerSecond = float64(next.accepted-min(last.accepted+next.inherited, next.accepted)) / next.Time.Sub(last.Time).Seconds()
 	}
 	s.kept = append(s.kept, next)
 	s.kept = s.kept[max(len(s.kept)-maxSamples, 0):]
@@ -68,24 +70,29 @@ func (s *samples) clear() {
 }
 
 func (s *server) keepSampling(ctx context.Context) {
+	var since uint64
 	for wait.For(ctx, sampleEvery) {
-		if next, notLeading := read(s, takeSample); notLeading == nil {
+		if next, notLeading := read(s, func(l *ledger.Ledger) (sample, error) { return takeSample(l, since), nil }); notLeading == nil {
 			s.samples.add(next)
+			since = next.applied
 		} else {
 			s.samples.clear()
 		}
 	}
 }
 
-func takeSample(l *ledger.Ledger) (sample, error) {
-	taken := sample{Time: time.Now()}
+func takeSample(l *ledger.Ledger, since uint64) sample {
+	taken := sample{Time: time.Now(), applied: l.Pool().Applied}
 	for _, j := range l.Jobs() {
 		taken.accepted += j.Accepted()
+		if j.Serial() > since && (j.Order().Extends != 0 || j.StoppedFrom() != 0) {
+			taken.inherited += j.Accepted()
+		}
 	}
 	for _, bytes := range l.StoredBytes() {
 		taken.StoredBytes += bytes
 	}
-	return taken, nil
+	return taken
 }
 
 func (s *server) getActivity(*call) (any, error) {

@@ -96,7 +96,7 @@ func (b browser) holdAnswer(method, path string, ask func()) (release func()) {
 			window.fetch = usual;
 			const response = await usual(url, options), body = await response.json();
 			await new Promise((resolve) => window.release = resolve);
-			return { ok: response.ok, status: response.status, json: async () => body };
+			return { ok: response.ok, status: response.status, headers: response.headers, json: async () => body };
 		};
 	})(fetch)`, method, path))
 	ask()

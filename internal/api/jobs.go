@@ -124,6 +124,9 @@ func (s *server) viewJob(l *ledger.Ledger, j *ledger.Job, d *dispatch.Dispatcher
 	if j.StoppedAs() != 0 {
 		job.StoppedAs = ledger.JobName(j.StoppedAs())
 	}
+	if j.StoppedFrom() != 0 {
+		job.StoppedFrom = ledger.JobName(j.StoppedFrom())
+	}
 	job.Dispute = viewDispute(l, j)
 	return job
 }

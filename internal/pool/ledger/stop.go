@@ -20,6 +20,9 @@ import (
 // StoppedAs returns the shorter job that took over from this one, or zero.
 func (j *Job) StoppedAs() uint64 { return j.record.StoppedAs }
 
+// StoppedFrom returns the first of the longer jobs that this one took over from, or zero.
+func (j *Job) StoppedFrom() uint64 { return j.record.FirstId }
+
 // ValueSerial returns the serial for the [ValueKey] of the job's blocks.
 func (j *Job) ValueSerial() uint64 { return cmp.Or(j.record.ValueSerial, j.record.Serial) }
 

@@ -3,24 +3,36 @@
 import { call, prefix } from "./api.js";
 import { controls } from "./controls.js";
 import { card, chart, count, element, foreign, link, percent, table, tile, when } from "./dom.js";
-import { lastList, outlook, progressBar, runsPerShard, shardsDone, stateBadges } from "./jobs.js";
+import { lastList, outlook, progressBar, runsPerShard, shardsDone, stateBadges, title } from "./jobs.js";
 
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Preview} Preview */
-/** @typedef {{provisional_shards?: number, outputs: Preview[]}} Previews */
+/** @typedef {{provisional_shards?: number, missing?: string, outputs: Preview[]}} Previews */
 
 // Provisional outputs cost the pool a fold, so they are fetched less often than progress.
 const provisionalMs = 15_000;
 
-/** @type {{key: string, previews: Previews} | undefined} */
-let cached;
+// Large outputs may have to wait for their turn, and the rest of the page does not wait with them.
+const previewPatienceMs = 1500;
+
+/** @type {{job: string, key?: string, asked?: Promise<unknown>, previews: Previews}} */
+let cached = { job: "", previews: { outputs: [] } };
 
 /** @type {(job: Job) => Promise<Previews>} */
 async function previewsOf(job) {
   if (job.state === "failed" || job.state === "cancelled") return { outputs: [] };
-  const key = `${job.job} ${job.state} ${job.ended ?? Math.floor(performance.now() / provisionalMs)}`;
-  if (cached?.key !== key) cached = { key, previews: await call(`/jobs/${job.job}/preview`) };
-  return cached.previews;
+  const [name, key] = [`${job.job} ${job.state}`, `${job.ended ?? Math.floor(performance.now() / provisionalMs)}`];
+  if (cached.job !== name) cached = { job: name, previews: { outputs: [], missing: "The outputs are on their way." } };
+  const entry = cached;
+  if (entry.key !== key) {
+    entry.key = key;
+    const asked = call(`/jobs/${job.job}/preview`).then(
+      (previews) => entry.asked === asked && Object.assign(entry, { previews }),
+      (error) => Object.assign(entry, { key: undefined, previews: { outputs: [], missing: `The outputs cannot be shown now: ${error.message}` } }));
+    entry.asked = asked;
+    await Promise.race([asked, new Promise((resolve) => setTimeout(resolve, previewPatienceMs))]);
+  }
+  return entry.previews;
 }
 
 /** @type {(id: string) => HTMLElement} */
@@ -44,12 +56,14 @@ function notices(job, previews) {
   const dispute = job.dispute;
   return [
     dispute && element("p.notice.problem",
-      `Disputed: shards ${count(dispute.first_shard)} to ${count(dispute.first_shard + dispute.shards - 1)} gave another answer ` +
-      "when run again, so this result may be wrong. Export it as evidence and replay that, or submit it again."),
+      `Disputed: shards ${count(dispute.first_shard)} to ${count(dispute.first_shard + dispute.shards - 1)} ` +
+      (dispute.source ? `of job ${dispute.source}, on which it rests, ` : "") +
+      "gave another answer when run again, so this result may be wrong. Export it as evidence and replay that, or submit it again."),
     job.stopped_as && element("p.notice.warning", "This job was stopped early. Its work is kept in ", jobLink(job.stopped_as), "."),
     job.state === "failed" && element("p.notice.problem", "The job failed: ", foreign(job.failure)),
     job.state === "screened" && element("p.notice.warning",
       "This result is screened, not sealed. ", element("code", `tidepool seal ${job.job}`), " buys the missing votes."),
+    previews.missing && element("p.notice.warning", previews.missing),
     previews.provisional_shards && element("p.notice.warning",
       `The outputs below are provisional. They cover the first ${count(previews.provisional_shards)} shards.`),
   ];
@@ -89,7 +103,7 @@ export async function jobView(id, analyst) {
     previews.outputs.length > 0 && link(`${path}/outputs?format=csv`, "CSV", "a.button"),
     previews.outputs.length > 0 && link(`${path}/outputs?format=json`, "JSON", "a.button"));
   return [
-    element("div.title", link(lastList, "← All jobs"), element("h1", foreign(job.name || job.job), stateBadges(job)), downloads),
+    element("div.title", link(lastList, "← All jobs"), element("h1", foreign(title(job)), stateBadges(job)), downloads),
     element("div.stack", ...notices(job, previews)),
     element("div.tiles",
       tile("Progress", percent(shardsDone(job), job.shards), progressBar(job), element("small", outlook(job))),

@@ -15,7 +15,13 @@ export const stateBadges = (job) => element("span.badges", badge(job.state), job
 export const progressBar = (job) => bar([[job.state, shardsDone(job)]], job.shards);
 
 /** @type {(job: Job) => string} */
-export const runsPerShard = (job) => (shardsDone(job) > 0 ? (job.runs / shardsDone(job)).toFixed(2) : "–");
+export const title = (job) => job.name?.trim() || job.job;
+
+/**
+ * An extension has shards whose runs are another job's, and a stopped job's heir has runs of shards that it lacks.
+ * @type {(job: Job) => string}
+ */
+export const runsPerShard = (job) => (shardsDone(job) > 0 && !job.extends && !job.stopped_from ? (job.runs / shardsDone(job)).toFixed(2) : "–");
 
 /**
  * Says in a few words what a job's bar does not.
@@ -34,7 +40,7 @@ function row(job) {
   const labels = (job.labels ?? []).map((label) => element("span.label", foreign(label)));
   const note = [percent(shardsDone(job), job.shards), outlook(job)].filter(Boolean).join(" · ");
   return [
-    element("div.name", link(`#job=${job.job}`, foreign(job.name || job.job)), element("small", element("code", job.job), ...labels)),
+    element("div.name", link(`#job=${job.job}`, foreign(title(job))), element("small", element("code", job.job), ...labels)),
     stateBadges(job),
     element("div.progress", progressBar(job), element("small", note)),
     count(job.shards),

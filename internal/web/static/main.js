@@ -77,6 +77,8 @@ function describeOutage(error) {
 let latest = 0;
 let timer = 0;
 let shownView = currentView();
+// Whether the failure on show is a doubt, which stays true of its job whatever the view.
+let inDoubt = false;
 
 async function refresh() {
   const turn = ++latest;
@@ -86,6 +88,7 @@ async function refresh() {
     if (localStorage.getItem(signingOut)) await change("DELETE", "/session");
     const account = await call("/me");
     if (turn !== latest) return;
+    if (account.role === "operator" && currentAddress().has("job")) location.hash = ""; // an analyst has left it there
     showAccount(account);
     const view = await build(account);
     // A slow answer must not paint over a newer one: progress would seem to fall.
@@ -101,6 +104,7 @@ async function refresh() {
     if (refusal?.status === 401) {
       localStorage.removeItem(signingOut);
       notify("outage", "");
+      notify("failure", "");
       showAccount();
       return;
     }
@@ -115,7 +119,7 @@ async function refresh() {
 function startAfresh() {
   shownView = currentView();
   update(byId("view"), []);
-  notify("failure", "");
+  if (!inDoubt) notify("failure", "");
   scrollTo(0, 0);
 }
 
@@ -133,13 +137,16 @@ byId("view").addEventListener("submit", async (event) => {
   }
   // By the time of the answer, the analyst may have tried something else, or left the job.
   notify("failure", "");
+  const deed = `"${form.querySelector("button")?.textContent}" on job ${id}`;
   try {
     const job = await act(action, id, value);
     form.reset();
     if (job && currentAddress().get("job") === id) location.hash = `job=${job.job}`;
     refresh();
   } catch (error) {
-    notify("failure", error instanceof Refusal || error instanceof RangeError ? error.message : "The pool did not answer, so that may or may not have been done.");
+    const refused = error instanceof RangeError || (error instanceof Refusal && ![502, 504].includes(error.status));
+    inDoubt = !refused;
+    notify("failure", refused ? `${deed} was refused: ${error.message}` : `${deed} got no answer, so it may or may not have been done.`);
   }
 });
 byId("sign-in").addEventListener("submit", async (event) => {
@@ -155,6 +162,7 @@ byId("sign-in").addEventListener("submit", async (event) => {
 });
 byId("sign-out").addEventListener("click", () => {
   localStorage.setItem(signingOut, "yes");
+  inDoubt = false;
   startAfresh();
   refresh();
 });

@@ -52,10 +52,10 @@ export async function operatorCards(address) {
   return [
     card("Health", table(["State", "Check", "Finding"], findings.map((f) => [badge(f.severity), f.subject, foreign(f.message)]))),
     element("div.tiles",
-      overTime("Shards accepted a second", samples, "shards_per_second", (rate) => count(Math.round(rate))),
+      overTime("Shards accepted a second", samples, "shards_per_second", (rate) => count(rate < 10 ? Number(rate.toPrecision(2)) : Math.round(rate))),
       overTime("Stored for analysts", samples, "stored_bytes", bytes)),
     card("Coordinators", table(["State", "Name", "Role", "Address"],
-      coordinators.map((c) => [badge(c.reachable ? "ok" : "problem"), c.name, c.role, element("code", c.address)]))),
+      coordinators.map((c) => [badge(c.reachable ? "ok" : "problem"), c.name, c.role, element("code", foreign(c.address))]))),
     caught,
     banned,
     card("The largest owners", table(["Owner", "Slots ", "Connected ", "Enrolled ", "Caught "],

@@ -1,0 +1,64 @@
+package api_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/internal/launch"
+)
+
+const failureText = `document.querySelector("#failure").textContent`
+
+func TestAFailureNamesItsDeedAndIsNotLeftForTheNextPerson(t *testing.T) {
+	p, b := startPool(t, smallPool(0)), openBrowser(t)
+	job := p.analyst.submit(kernels.Job{Name: "  ", Shards: 1}).ID
+	url, _ := serve(t, p.operator.Client)
+	b.do(chromedp.Navigate(url))
+	b.signIn(p.Analyst.Token)
+	b.finds(listedNames, job)
+	b.click(".name a")
+	b.shows("Manage")
+
+	b.evaluate(`((usual) => window.fetch = (url, options) => options.method === "PATCH" ? Promise.reject(new TypeError()) : usual(url, options))(fetch)`)
+	b.submit("pause", "")
+	doubt := `"Pause" on job ` + job + " got no answer, so it may or may not have been done."
+	b.finds(failureText, doubt)
+	b.click(".title > a")
+	b.finds(listedNames, job)
+	b.finds(failureText, doubt)
+
+	b.click(".name a")
+	b.shows("Manage")
+	p.operator.run("account", "token", "analyst")
+	b.signIn(p.Operator.Token)
+	b.shows("Health")
+	b.finds(failureText+"+location.hash", "")
+}
+
+func TestAJobsPageNeitherWaitsForItsOutputsNorMakesUpItsRuns(t *testing.T) {
+	p, b := startPool(t, smallPool(3)), openBrowser(t)
+	base := p.analyst.finish(kernels.Job{Shards: 8})
+	longer := must(p.analyst.Wait(t.Context(), p.analyst.job("job", "extend", base.ID, "--shards", "9").ID, nil))
+	url, _ := serve(t, p.analyst.Client)
+	b.do(chromedp.Navigate(url + "/#job=" + longer.ID))
+	b.shows("Sign in")
+	release := b.holdAnswer("GET", "/preview", func() { b.signIn(p.Analyst.Token) })
+	b.shows("Manage", "The outputs are on their way")
+	b.finds(`document.querySelectorAll(".tile strong")[2].textContent`, "–")
+	release()
+	b.shows("CSV")
+}
+
+func TestTheOperatorsPageNamesAGatewayThatIsDown(t *testing.T) {
+	p, b := startPool(t, launch.Options{Coordinators: 1, Gateways: 2}), openBrowser(t)
+	url, _ := serve(t, p.operator.Client)
+	b.do(chromedp.Navigate(url))
+	b.signIn(p.Operator.Token)
+	b.shows("Health")
+	dead := p.Nodes[slices.IndexFunc(p.Nodes, func(node launch.Node) bool { return node.Role == "gateway" })]
+	kill(t, dead)
+	b.finds(`[...document.querySelectorAll("tr")].some((row) => /^problem\s*gateway `+dead.Address+`/.test(row.textContent))`, "true")
+}

@@ -1,0 +1,13 @@
+# The web page said false things
+
+The tester of the web page found these in Chromium. A button's failure stayed as "the pool is unavailable" after the outage, and for the next person who signed in, while a real doubt was wiped by going back. A slow preview blanked a job's page. Health left out a dead gateway. An extension showed 0.00 runs a shard and 4,001 shards a second, and a slow pool showed a rate of 0.
+
+**Cause.** One notice held errors of every kind without saying whose they were. The page awaited its outputs before it drew anything. Only the command `doctor` dialled the gateways. Work that a job had taken over counted as new.
+
+**Fix.** A failure names its button and its job, and says whether it was refused or is in doubt. A doubt outlives the view, and no failure outlives the session. The page draws without outputs that take over 1.5 s. `tidepool web` adds the checks of its config's gateways to the diagnosis. Inherited shards are left out of the rate, which has two digits when it is small, and a job that took over work shows no runs a shard. A name of only spaces gives way to the id, and a dispute names its source.
+
+Not changed: a page that is opened at a gateway knows of no other gateways, and typed text is still dropped when its form is replaced.
+
+**Cost.** An operator's page asks each gateway once for each refresh. The rate leaves out up to ten seconds of an extension's own work.
+
+**Test.** The three tests in `internal/api/browser_truth_test.go`, and `TestInheritedShardsAreNoPartOfTheRate`.
