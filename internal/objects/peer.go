@@ -118,9 +118,13 @@ func (s *Store) serveGet(r *http.Request, name Name) ([]byte, error) {
 type remote struct {
 	Member
 	client peer.Client
+	// onPiece is called for each pieceBytes that a read has got.
+	onPiece func()
 }
 
-func (s *Store) remote(member Member) remote { return remote{member, s.client.To(member.Name)} }
+const pieceBytes = 32 << 10
+
+func (s *Store) remote(member Member) remote { return remote{member, s.client.To(member.Name), func() {}} }
 
 // peers returns the other coordinators, those that are known to answer first. They take turns at being the very first.
 func (s *Store) peers() (peers []remote) {
@@ -154,8 +158,13 @@ func (p remote) write(ctx context.Context, name Name, data []byte) error {
 func (p remote) Read(ctx context.Context, name Name, part Range) (data []byte, err error) {
 	err = p.call(ctx, http.MethodGet, fmt.Sprintf("%s?"+rangeQuery, name, part.Offset, part.Length), nil, func(body io.Reader) error {
 		data = make([]byte, part.Length)
-		_, err := io.ReadFull(body, data)
-		return err
+		for piece := range slices.Chunk(data, pieceBytes) {
+			if _, err := io.ReadFull(body, piece); err != nil {
+				return err
+			}
+			p.onPiece()
+		}
+		return nil
 	})
 	return data, err
 }

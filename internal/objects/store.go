@@ -288,8 +288,10 @@ func (s *Store) Read(ctx context.Context, name Name, part Range) ([]byte, error)
 	if s.Bucket != nil && !lacks(err) {
 		return nil, err
 	}
-	return s.readOthers(ctx, name, part, err, s.Bucket == nil)
+	return s.readOthers(ctx, readPart, name, part, err, s.Bucket == nil)
 }
+
+type partReader func(context.Context, Source, Name, Range) ([]byte, error)
 
 func readPart(ctx context.Context, from Source, name Name, part Range) ([]byte, error) {
 	ctx, stop := context.WithTimeout(ctx, patienceFor(part.Length))
@@ -331,7 +333,7 @@ func (s *Store) isDamaged(name Name) bool {
 
 // readOthers tries every place but this coordinator's own shelf, which failed with homeErr.
 // It is [ErrNotFound] if all say so, or if minorityMayFail and most do.
-func (s *Store) readOthers(ctx context.Context, name Name, part Range, homeErr error, minorityMayFail bool) ([]byte, error) {
+func (s *Store) readOthers(ctx context.Context, read partReader, name Name, part Range, homeErr error, minorityMayFail bool) ([]byte, error) {
 	var sources []Source
 	for _, other := range s.peers() {
 		sources = append(sources, other)
@@ -351,7 +353,7 @@ func (s *Store) readOthers(ctx context.Context, name Name, part Range, homeErr e
 		failures = append(failures, errors.New("this server has yet to hear who the coordinators are"))
 	}
 	for _, source := range sources {
-		data, err := readPart(ctx, source, name, part)
+		data, err := read(ctx, source, name, part)
 		if err == nil {
 			return data, nil
 		} else if !lacks(err) {

@@ -140,11 +140,28 @@ func (s *Store) fetch(ctx context.Context, name Name) {
 	if space, err := s.Folder.Space(); s.Bucket == nil && err == nil && space.Room() < name.Size {
 		return
 	}
-	data, err := s.readOthers(ctx, name, name.Whole(), ErrNotFound, false)
+	data, err := s.readOthers(ctx, unhurried(transferPatience), name, name.Whole(), ErrNotFound, false)
 	if errors.Is(err, ErrNotFound) {
 		s.Inventory.SetLost(name)
 	} else if err == nil {
 		_ = s.keep(ctx, name, data) // it stays missing, and the report says why
+	}
+}
+
+// unhurried reads a whole object, and gives a peer up only once it has sent no piece for so long. Nobody
+// waits for a fetch, and with a limit on the whole, those that share a slow link would all start again for ever.
+func unhurried(patience time.Duration) partReader {
+	return func(ctx context.Context, from Source, name Name, whole Range) ([]byte, error) {
+		other, isPeer := from.(remote)
+		if !isPeer {
+			return readPart(ctx, from, name, whole)
+		}
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		silence := time.AfterFunc(patience, stop)
+		defer silence.Stop()
+		other.onPiece = func() { silence.Reset(patience) }
+		return ReadChecked(ctx, other, name)
 	}
 }
 
