@@ -124,7 +124,9 @@ type remote struct {
 
 const pieceBytes = 32 << 10
 
-func (s *Store) remote(member Member) remote { return remote{member, s.client.To(member.Name), func() {}} }
+func (s *Store) remote(member Member) remote {
+	return remote{member, s.client.To(member.Name), func() {}}
+}
 
 // peers returns the other coordinators, those that are known to answer first. They take turns at being the very first.
 func (s *Store) peers() (peers []remote) {
