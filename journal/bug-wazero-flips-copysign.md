@@ -26,4 +26,4 @@ and its hello cannot say so. A minimum version for agents ends that.
 
 **Tests.** `TestWazeroCanLoseNoValue` runs the check, so a new wazero cannot add such an instruction unseen. `TestBitsInCrowdedLoops` runs each instruction under pressure against the interpreter, and failed on both `copysign`s before.
 Its first form, with the loop's test at the bottom, found nothing. `TestAgentsWithTheFaultyEngineAreTurnedAway` covers the leader.
-The tester's fuzzer, which had found 15 differences in 1,080,000 functions, found none in 2,040,000 with new seeds. The tests of bits pass on arm64 under qemu.
+The tester's fuzzer, which had found 15 differences in 1,080,000 functions, found none in 2,040,000 with new seeds, and none in 120,000 on the interpreter. Nor did 400 seeds of the crowded loops. The tests of bits pass on arm64 under qemu.

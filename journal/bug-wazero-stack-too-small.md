@@ -9,6 +9,7 @@
 **Fix.** A shard that overflows there runs again on wazero's interpreter, whose frames hold just what the limit counts. So the spares form a chain: wasmtime, wazero's compiler, its interpreter.
 The interpreter's own limit of 2,000 frames is a variable meant for the linker to set, and `engine/interpreter.go` raises it by name.
 
-**Cost.** Such a shard runs tens of times slower, and may need a longer time-out. No other shard changes.
+**Cost.** Such a shard runs tens of times slower, and may need a longer time-out. It takes 4 KiB of Go's stack for each frame, so up to 512 MiB, which an agent does not book against its memory. No other shard changes.
 
 **Tests.** `TestLongFunctionsRecurseToTheLimitOnEveryEngine`, in this process and in a child. The tests of bits, limits, stopping and suspending now run on the interpreter too.
+Under the race detector its frames are twice as large, and the deepest case passed Go's limit on a stack, so that is raised as well.

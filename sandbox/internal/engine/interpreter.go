@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"math"
+	"runtime/debug"
 	_ "unsafe" // for linkname
 
 	"github.com/tetratelabs/wazero"
@@ -28,6 +30,8 @@ func PrepareInterpreted(m *wasm.Module) ([]byte, error) {
 
 // OpenInterpreted gives a kernel to wazero's interpreter, whose stack holds all that the depth limit allows.
 func OpenInterpreted(image []byte) (Kernel, error) {
+	// A frame takes 4 KiB of Go's stack, and twice that under the race detector. At the depth limit that is near Go's own.
+	debug.SetMaxStack(math.MaxInt32)
 	kernel, err := newWazeroKernel(image, wazero.NewRuntimeConfigInterpreter())
 	if err != nil {
 		return nil, err
