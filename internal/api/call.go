@@ -42,7 +42,7 @@ type call struct {
 	remembered bool
 	// sharedJob is the other analyst's job that it reads, if any.
 	sharedJob atomic.Uint64
-	// bodyHash is set once the body has been read.
+	// bodyHash is set once a JSON body has been read.
 	bodyHash contract.Hash
 	// changed is set once its command has been committed, and closed once the ledger has been told that none will be.
 	changed, closed bool

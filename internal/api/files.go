@@ -42,7 +42,6 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {
 		err = invalid("the upload was cut short")
 	}
-	c.bodyHash = blob.Hash
 	return blob, err
 }
 

@@ -16,14 +16,22 @@ import (
 var errSecretShownOnce = refuse(http.StatusConflict, "its secret is shown only once: make another with a new request")
 
 // requestKey stands for all copies of a change that has an id, and is nil for other requests. It covers
-// what is asked, so an id that is used again for something else does no harm. The body must have been read.
+// what is asked, so an id that is used again for something else does no harm. A JSON body must
+// have been read. A report counts by its length alone, since it may be refused before it is read.
 func (c *call) requestKey() []byte {
 	id := c.Header.Get(client.RequestHeader)
 	if id == "" || c.Method == http.MethodGet {
 		return nil
 	}
-	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %q %v", c.account.Name, id, c.Method, c.URL.RequestURI(), c.bodyHash))
+	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %q %v %d", c.account.Name, id, c.Method, c.URL.RequestURI(), c.bodyHash, c.reportLength()))
 	return key[:16]
+}
+
+func (c *call) reportLength() int64 {
+	if c.Method != http.MethodPut {
+		return 0
+	}
+	return max(c.ContentLength, 0)
 }
 
 // origin returns what has the ledger refuse a command if the caller's token has been revoked by then.

@@ -17,7 +17,7 @@ func (u user) try(id, method, path, body string) (got reply) {
 	u.t.Helper()
 	pooltest.Eventually(u.t, "the pool decided", func() bool {
 		got = u.send(method, path, body, client.RequestHeader, id)
-		return got.StatusCode < http.StatusInternalServerError
+		return got.StatusCode < http.StatusInternalServerError || got.StatusCode == http.StatusInsufficientStorage
 	})
 	return got
 }
@@ -71,6 +71,13 @@ func TestACopyOfARefusedRequestIsRefusedAndNoneShowsAVoidToken(t *testing.T) {
 			t.Errorf("got %s: %s", got.Status, got.body)
 		}
 		must(p.analyst.Cancel(t.Context(), job))
+	}
+
+	for _, quota := range []uint64{1, 1 << 30} { // first it is refused unread
+		must(p.operator.SetQuota(t.Context(), "analyst", quota))
+		if got := p.analyst.try("c", http.MethodPut, "/jobs/"+job+"/report", "<p>"); got.StatusCode == http.StatusOK {
+			t.Errorf("with a quota of %d, the report was attached", quota)
+		}
 	}
 
 	p.addAccount("bob")
