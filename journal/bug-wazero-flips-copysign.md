@@ -22,7 +22,7 @@ and its hello cannot say so. A minimum version for agents ends that.
 
 **What lost.** Running everything on wazero's interpreter is tens of times slower, so shards would pass their time-outs, and a frozen study would verify for hours. A patched wazero would mean committing its code.
 
-**Cost.** On wazero, the three workloads of `tidelab bench sandbox` took 1.02, 1.54 and 1.01 times as long, on a busy machine. wasmtime is unchanged. Released agents for macOS must be upgraded before they work again.
+**Cost.** On wazero, the three workloads of `tidelab bench sandbox` took 1.02, 1.54 and 1.01 times as long, on a busy machine. A small flood job took 1.5 times as long, with the same hash. wasmtime is unchanged. Released agents for macOS must be upgraded before they work again.
 
 **Tests.** `TestWazeroCanLoseNoValue` runs the check, so a new wazero cannot add such an instruction unseen. `TestBitsInCrowdedLoops` runs each instruction under pressure against the interpreter, and failed on both `copysign`s before.
 Its first form, with the loop's test at the bottom, found nothing. `TestAgentsWithTheFaultyEngineAreTurnedAway` covers the leader.
