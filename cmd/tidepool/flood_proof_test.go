@@ -17,7 +17,7 @@ import (
 
 func TestFloodVerifyAcceptsOnlyThePoolsKeys(t *testing.T) {
 	t.Parallel()
-	packed, readErr := os.ReadFile(fmt.Sprintf("../../models/flood/proof/testdata/method-%d.zip.zst", proof.Method-1))
+	packed, readErr := os.ReadFile(fmt.Sprintf("../../models/flood/proof/testdata/method-%d.zip.zst", proof.Method))
 	frozen, err := zstd.DecodeTo(nil, packed)
 	if err := errors.Join(readErr, err); err != nil {
 		t.Fatal(err)

@@ -61,7 +61,7 @@ func TestFrozenExportsVerify(t *testing.T) {
 	if *freeze {
 		freezeExports(t)
 	}
-	for method := 1; method < Method; method++ {
+	for method := 1; method <= Method; method++ {
 		t.Run(fmt.Sprint("method ", method), func(t *testing.T) {
 			for _, export := range frozenExports(t, method) {
 				if _, err := verify(t, export.Data, os.Getenv("SKIP_SHARDS") == ""); err != nil {
