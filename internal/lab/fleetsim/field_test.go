@@ -39,8 +39,12 @@ func TestPausesLoseNoWork(t *testing.T) {
 
 func TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily(t *testing.T) {
 	t.Parallel()
+	checkRisingCosts(t, 1)
+}
+
+func checkRisingCosts(t *testing.T, seed int64) {
 	const shards, looks = 40_000, 8
-	s := warmPool(fleet.Full(), 400, 1, func(p *fleet.Profile) { p.CostRise = 100 })
+	s := warmPool(fleet.Full(), 400, seed, func(p *fleet.Profile) { p.CostRise = 100 })
 	j, last := s.Submit(Order{Shards: shards}), uint64(0)
 	for look := range looks {
 		s.Run(2 * j.Ideal / looks)

@@ -132,9 +132,13 @@ func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
 
 func TestUpsetsCostLittle(t *testing.T) {
 	t.Parallel()
+	checkUpsets(t, 1)
+}
+
+func checkUpsets(t *testing.T, seed int64) {
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
 		race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset}
-		laps, err := race.Repeat(t.Context(), 1, 1)
+		laps, err := race.Repeat(t.Context(), seed, 1)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -10,8 +10,12 @@ import (
 // Larger blocks cost stretch, so a leader that keeps up must not cut them.
 func TestALeaderThatKeepsUpCutsNoLargerBlocks(t *testing.T) {
 	t.Parallel()
+	checkSlowLeader(t, 1)
+}
+
+func checkSlowLeader(t *testing.T, seed int64) {
 	const shards = 50_000
-	s := warmPool(fleet.Field(), 1000, 1, func(*fleet.Profile) {})
+	s := warmPool(fleet.Field(), 1000, seed, func(*fleet.Profile) {})
 	s.config.Delays.Vote = 40 * 33 * time.Microsecond
 	if j := finish(t, s, s.Submit(Order{Shards: shards})); float64(s.answerCount) < 0.98*float64(j.Runs) {
 		t.Errorf("%d runs took only %d votes", j.Runs, s.answerCount)

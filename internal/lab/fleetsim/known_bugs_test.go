@@ -1,0 +1,50 @@
+//go:build knownbugs
+
+package fleetsim
+
+import (
+	"testing"
+
+	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
+)
+
+// Two faulty machines cannot fill a quorum of three, so here every wrong job is the work of a pair.
+func TestKnownBug_two_faulty_machines_agree(t *testing.T) {
+	trial := trialOf(Standard, fleet.SameBug, 2.0/12)
+	trial.Agents, trial.Shards, trial.Day.Fleet.LeavePerHour = 12, 510, 0
+	if risk := riskOf(t, trial, 400); risk.Wrong > 0 {
+		t.Errorf("%+v", risk)
+	}
+}
+
+// The colluders have 50 times their usual share, so that a few jobs show their wins.
+func TestKnownBug_colluders_win(t *testing.T) {
+	trial := trialOf(Standard, fleet.Plotter, 0.1)
+	trial.Agents, trial.Shards, trial.Classes, trial.Claims = 400, 700, []float64{1, 1, 1, 1, 1, 1, 1, 1}, []int{0, 1}
+	trial.Tactics = Repertoire()[1]
+	if risk := riskOf(t, trial, 100); risk.Wrong > 0 {
+		t.Errorf("%+v", risk)
+	}
+}
+
+func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
+	trial := trialOf(Standard, ClassBug, 0.9)
+	trial.Agents, trial.Shards, trial.BadShards = 60, 600, 1
+	if risk := riskOf(t, trial, 10); risk.Wrong > 0 {
+		t.Errorf("%+v", risk)
+	}
+}
+
+func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
+	if j, failure := noisyJob(3, 1000, 0.002, 4); !j.Done() {
+		t.Errorf("the job did not end: %q", failure)
+	}
+}
+
+func TestKnownBug_tests_pass_by_their_seeds(t *testing.T) {
+	checkUpsets(t, 8)
+	for seed := range int64(4) {
+		checkRisingCosts(t, seed)
+		checkSlowLeader(t, seed)
+	}
+}
