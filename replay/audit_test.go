@@ -113,6 +113,20 @@ func TestAForgeryInOneColumnCannotHideBehindAnother(t *testing.T) {
 	}
 }
 
+// An output can be so wide that a job keeps only one subtree of each size.
+func TestASubtreeWithNoPeerIsAlwaysRecomputed(t *testing.T) {
+	job := newJob(3, nil)
+	job.Contract.Outputs[0].Length = contract.MaxOutputValues/2 + 1
+	zeros := make([]byte, job.Contract.Outputs[0].Length)
+	job.Values = [][]byte{zeros, zeros}
+	export := job.Open(t)
+	for seed := range 4 {
+		if plan, err := replay.PlanAudit(export, fmt.Sprint(seed), 0.01); err != nil || len(plan.Subtrees) != 2 {
+			t.Errorf("with seed %d: %d of 2 subtrees, %v", seed, len(plan.Subtrees), err)
+		}
+	}
+}
+
 func TestAuditsOfEverySize(t *testing.T) {
 	export := newJob(1, nudge, 0).Open(t)
 	if plan, caught := audit(t, export, "", 0.01); !caught || plan.Chance(1) != 1 || plan.ForgedFor(0.95) != 1 {

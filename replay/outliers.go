@@ -30,6 +30,9 @@ func countPeers(export *bundle.Export) int {
 // Losses have heavy tails, so an honest job has many outliers. One ranking would
 // fill up with those of its wildest measure. Instead the measures take turns.
 func outliers(export *bundle.Export, limit int) ([]int, error) {
+	if peers := countPeers(export); peers < 3 {
+		return []int{0, 1}[:peers], nil // too few to show what is usual
+	}
 	totals, details, err := measurePeers(export)
 	if err != nil {
 		return nil, err
@@ -56,9 +59,6 @@ func outliers(export *bundle.Export, limit int) ([]int, error) {
 
 // loners returns each peer that lies far beyond all others by some measure.
 func loners(peers measures) (found []int) {
-	if len(peers) == 2 {
-		return []int{0, 1} // each is as far from the other
-	}
 	sorted := make([]float64, len(peers))
 	for m := range peers[0] {
 		for i, peer := range peers {
