@@ -3,7 +3,6 @@ package bundle
 import (
 	"archive/zip"
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -29,10 +28,10 @@ var errHugeDirectory = errors.New("lists far more parts than an export has")
 
 // archive is a ZIP file whose names and sizes are harmless.
 type archive struct {
-	files   []*zip.File
-	byName  map[string]*zip.File
-	comment string
-	medium  *medium
+	files  []*zip.File
+	byName map[string]*zip.File
+	reader *zip.Reader
+	medium *medium
 }
 
 func openArchive(r io.ReaderAt, size int64) (*archive, error) {
@@ -46,12 +45,9 @@ func openArchive(r io.ReaderAt, size int64) (*archive, error) {
 	}
 	from.listed = true
 
-	a := &archive{byName: map[string]*zip.File{}, comment: reader.Comment, medium: from}
+	a := &archive{byName: map[string]*zip.File{}, reader: reader, medium: from}
 	room := freeBytes + maxInflation*uint64(size)
 	for _, file := range reader.File {
-		if hasOtherName(file) {
-			return nil, &PartError{printable(file.Name), errors.New("has a second name, under which tools would unpack it")}
-		}
 		if isInputFolder(file.Name) && file.UncompressedSize64 == 0 {
 			continue // tools add an entry for a folder
 		}
@@ -61,19 +57,6 @@ func openArchive(r io.ReaderAt, size int64) (*archive, error) {
 		room -= file.UncompressedSize64
 	}
 	return a, nil
-}
-
-// hasOtherName reports whether an entry has a field for a Unicode path that is not its name.
-func hasOtherName(file *zip.File) bool {
-	const unicodePath, versionAndCRC = 0x7075, 5
-	for extra := file.Extra; len(extra) >= 4; {
-		field := extra[4:min(len(extra), 4+int(binary.LittleEndian.Uint16(extra[2:])))]
-		if binary.LittleEndian.Uint16(extra) == unicodePath && len(field) > versionAndCRC && string(field[versionAndCRC:]) != file.Name {
-			return true
-		}
-		extra = extra[4+len(field):]
-	}
-	return false
 }
 
 func isInputFolder(name string) bool {

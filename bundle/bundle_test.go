@@ -182,6 +182,14 @@ func TestAnArchiveThatToolsWouldReadOtherwiseIsRefused(t *testing.T) {
 	wantRefusal(t, append([]byte("#!/bin/sh\n"), plain...), "bytes before its start")
 }
 
+func TestAnArchiveHasOnlyOneReading(t *testing.T) {
+	for trick, archive := range exporttest.Unpack(t, sampleJob().Export(t, exporttest.Key)).Ambiguous() {
+		if _, err := exporttest.Read(archive, nil); errors.As(err, new(*bundle.PartError)) != (trick != "") {
+			t.Errorf("with %q: %v", trick, err)
+		}
+	}
+}
+
 func TestStrayEntriesAreRefused(t *testing.T) {
 	entries := exporttest.Unpack(t, sampleJob().Export(t, exporttest.Key))
 	for name, want := range map[string]string{
@@ -301,6 +309,9 @@ func FuzzRead(f *testing.F) {
 	archive := sampleJob().Export(f, nil)
 	f.Add(archive)
 	f.Add(exporttest.Unpack(f, archive).Pack(f, zip.Deflate))
+	for _, ambiguous := range exporttest.Unpack(f, archive).Ambiguous() {
+		f.Add(ambiguous)
+	}
 	f.Fuzz(checkRead)
 }
 

@@ -4,23 +4,19 @@ import (
 	"archive/zip"
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"hash"
 	"io"
 	"strings"
 
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/ziplayout"
 )
 
 // The seal covers the parts, but not the ZIP headers around them. So the archive's
 // comment, which ends the file, is the hash of every byte before it. It shows
 // damage, not forgery. A tool that repacks the parts drops it, which is allowed.
-const (
-	checksumBytes = 2 * sha256.Size
-	// endRecordBytes is the size of ZIP's last record, without its comment.
-	endRecordBytes = 22
-)
+const checksumBytes = 2 * sha256.Size
 
 // checksummedZIP writes a ZIP archive that ends with its own hash.
 type checksummedZIP struct {
@@ -55,18 +51,15 @@ func (z *checksummedZIP) Close() error {
 // checkContainer comes last, so that an altered part is refused by its own name.
 func (a *archive) checkContainer() error {
 	size := a.medium.file.Size()
-	endAt := size - endRecordBytes - int64(len(a.comment))
-	end := a.record(endAt, endRecordBytes, "PK\x05\x06")
-	if end == nil {
-		return a.medium.refuse(wholeArchive, "was altered: bytes follow its end")
+	if entry, err := ziplayout.Check(io.NewSectionReader(a.medium, 0, size), a.reader); entry != nil {
+		return a.medium.refuse(printable(entry.Name), "%w", err)
+	} else if err != nil {
+		return a.medium.refuse(wholeArchive, "%w", err)
 	}
-	if !a.directoryAdjoins(end, endAt) {
-		return a.medium.refuse(wholeArchive, "was altered: it has bytes before its start, or after its directory")
-	}
-	if a.comment == "" {
+	if a.reader.Comment == "" {
 		return nil
 	}
-	want, err := contract.ParseHash(a.comment)
+	want, err := contract.ParseHash(a.reader.Comment)
 	if err == nil {
 		err = copyChecked(io.Discard, io.NewSectionReader(a.medium, 0, size-checksumBytes), want)
 	}
@@ -74,25 +67,4 @@ func (a *archive) checkContainer() error {
 		return a.medium.refuse(wholeArchive, "was altered: its parts are sound, but its own checksum is not")
 	}
 	return nil
-}
-
-// record returns nil unless the file has such a record at that offset.
-func (a *archive) record(at int64, size int, signature string) []byte {
-	p := make([]byte, size)
-	if n, _ := a.medium.ReadAt(p, at); n < size || !bytes.HasPrefix(p, []byte(signature)) {
-		return nil
-	}
-	return p
-}
-
-// directoryAdjoins reports whether the directory is just before the end records, by the offset
-// that they give. The ZIP reader would guess at another, and other readers guess otherwise.
-func (a *archive) directoryAdjoins(end []byte, endAt int64) bool {
-	const end64Bytes, locatorBytes = 56, 20
-	le, end64At := binary.LittleEndian, endAt-locatorBytes-end64Bytes
-	if int64(le.Uint32(end[12:]))+int64(le.Uint32(end[16:])) == endAt {
-		return true
-	}
-	end64 := a.record(end64At, end64Bytes, "PK\x06\x06")
-	return end64 != nil && le.Uint64(end64[40:])+le.Uint64(end64[48:]) == uint64(end64At)
 }

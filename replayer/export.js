@@ -76,7 +76,7 @@ function readParts(archive) {
   part("outputs.json", json.length, (bytes) => demand(bytes.equals(json), "it is not the text of the result"));
 
   for (const name of unread) throw new Refusal(name, "it does not belong in this export");
-  checking(ARCHIVE, () => archive.checkComment());
+  checking(ARCHIVE, () => archive.checkContainer());
   return { seal, contract, kernel, submitted, inputs, subtrees };
 }
 

@@ -2,12 +2,16 @@
 package replayer_test
 
 import (
+	"archive/zip"
+	"bytes"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/bundle"
+	"github.com/tidepool-compute/tidepool/internal/exporttest"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 )
 
@@ -25,12 +29,67 @@ func TestAgreesWithTidepool(t *testing.T) {
 	nodeTest(t, pooltest.Program(t, "tidepool"), "test/fresh.test.js", "test/edges.test.js", "test/submitted.test.js")
 }
 
-func nodeTest(t *testing.T, program string, files ...string) {
+func TestAnArchiveHasOnlyOneReading(t *testing.T) {
+	needNode(t)
+	sound, err := os.ReadFile("../docs/vectors/match/one-shard.zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "export.zip")
+	for trick, archive := range exporttest.Unpack(t, sound).Ambiguous() {
+		if err := os.WriteFile(path, archive, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		output, err := exec.CommandContext(t.Context(), "node", "replay.js", path).CombinedOutput()
+		if refused := bytes.Contains(output, []byte("is refused")); refused != (trick != "") || refused != (err != nil) {
+			t.Errorf("with %q: %v: %s", trick, err, output)
+		}
+	}
+}
+
+// What a common tool packs again must pass both readers' checks of its headers.
+func TestBothReadersTakeWhatZipPacks(t *testing.T) {
+	needNode(t)
+	if _, err := exec.LookPath("zip"); err != nil {
+		t.Skip("zip is not installed")
+	}
+	sound, err := zip.OpenReader("../docs/vectors/match/folders.zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sound.Close()
+	parts := t.TempDir()
+	if err := os.CopyFS(parts, sound); err != nil {
+		t.Fatal(err)
+	}
+	for _, option := range []string{"-0", "-9", "--force-zip64", "--force-descriptors"} {
+		path := filepath.Join(t.TempDir(), "export.zip")
+		pack := exec.CommandContext(t.Context(), "zip", "-r", option, path, ".")
+		pack.Dir = parts
+		for _, command := range []*exec.Cmd{pack, exec.CommandContext(t.Context(), "node", "replay.js", path)} {
+			if output, err := command.CombinedOutput(); err != nil {
+				t.Fatalf("with %s: %v: %s", option, err, output)
+			}
+		}
+		export, err := bundle.Open(path, nil)
+		if err != nil {
+			t.Fatalf("with %s: %v", option, err)
+		}
+		export.Close()
+	}
+}
+
+func needNode(t *testing.T) {
 	t.Helper()
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("node is not installed")
 	}
 	dependOn(t, ".")
+}
+
+func nodeTest(t *testing.T, program string, files ...string) {
+	t.Helper()
+	needNode(t)
 	dependOn(t, "../docs/vectors")
 	node := exec.CommandContext(t.Context(), "node", append([]string{"--test", "--test-reporter=spec"}, files...)...)
 	node.Env = append(os.Environ(), "TIDEPOOL_PROGRAM="+program)

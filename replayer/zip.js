@@ -3,10 +3,11 @@ import { createHash } from "node:crypto";
 import { fstatSync, readSync } from "node:fs";
 import { inflateRawSync } from "node:zlib";
 import { CHUNK_BYTES, Invalid, Reader, checking, demand } from "./bytes.js";
+import { ASTRAY, LOCAL_BYTES, SEE_ZIP64, checkLayout, widen } from "./layout.js";
 
 /**
  * @typedef {{name: string, mode: number, method: number, crc: number, size: number, packedSize: number,
- *   offset: number, renamed: boolean}} Entry
+ *   offset: number, flags: number, rawName: Buffer, extra: Buffer}} Entry
  */
 
 export const ARCHIVE = "the archive";
@@ -14,10 +15,7 @@ export const ARCHIVE = "the archive";
 const [STORED, DEFLATED] = [0, 8];
 const [MODE_FILE, MODE_FOLDER, MODE_MASK] = [0o100000, 0o040000, 0o170000];
 const [UNIX_SYSTEMS, DOS_FOLDER] = [[3, 19], 0x10];
-/** A field with this value has its true value in a ZIP64 record. */
-const SEE_ZIP64 = 0xffffffff;
 const [END_BYTES, END64_BYTES, LOCATOR_BYTES, COMMENT_BYTES] = [22, 56, 20, 64];
-const [ZIP64_FIELD, UNICODE_PATH_FIELD] = [1, 0x7075];
 /** Ample for the most entries that an export can have, with the longest paths. */
 const MAX_DIRECTORY_BYTES = 2 ** 27;
 
@@ -29,7 +27,8 @@ export class Archive {
     this.size = fstatSync(fd).size;
     const end = checking(ARCHIVE, () => this.#readEnd());
     this.comment = end.comment;
-    this.entries = this.#admit(checking(ARCHIVE, () => this.#readDirectory(end.at)));
+    this.directory = checking(ARCHIVE, () => this.#readDirectory(end.at));
+    this.entries = this.#admit(this.directory.entries);
   }
 
   /** Unpacks an entry into memory that threads can share. @param {string} name @param {number} maxBytes */
@@ -61,7 +60,7 @@ export class Archive {
     demand(entry, "it is missing");
     demand(entry.size <= maxBytes, `it has more than ${maxBytes} bytes`);
     demand(entry.method === STORED || entry.method === DEFLATED, "it is neither stored nor deflated");
-    const header = this.#record(entry.offset, 30, "PK\x03\x04");
+    const header = this.#record(entry.offset, LOCAL_BYTES, "PK\x03\x04");
     return { entry, start: entry.offset + header.length + header.readUInt16LE(26) + header.readUInt16LE(28) };
   }
 
@@ -71,7 +70,9 @@ export class Archive {
     for (let at = start; at < end; at += CHUNK_BYTES) yield this.#fill(buffer.subarray(0, end - at), at);
   }
 
-  checkComment() {
+  /** The checks of the ZIP headers, which come last. */
+  checkContainer() {
+    checkLayout(this.directory.entries, this.directory.at, (at, size) => this.#read(at, size));
     if (this.comment === "") return;
     const hash = createHash("sha256");
     for (const piece of this.#pieces(0, this.size - COMMENT_BYTES)) hash.update(piece);
@@ -117,20 +118,24 @@ export class Archive {
   #readDirectory(endAt) {
     const end = this.#read(endAt, END_BYTES);
     let [count, size, at] = [end.readUInt16LE(10), end.readUInt32LE(12), end.readUInt32LE(16)];
-    if (count === 0xffff || size === SEE_ZIP64 || at === SEE_ZIP64) {
-      const locator = this.#record(endAt - LOCATOR_BYTES, LOCATOR_BYTES, "PK\x06\x07");
-      const end64 = this.#record(u64At(locator, 8), END64_BYTES, "PK\x06\x06");
-      [count, size, at] = [u64At(end64, 32), u64At(end64, 40), u64At(end64, 48)];
+    let stop = endAt;
+    const locator = this.#read(endAt - LOCATOR_BYTES, LOCATOR_BYTES);
+    if (signed(locator, "PK\x06\x07")) {
+      stop -= LOCATOR_BYTES + END64_BYTES;
+      demand(locator.readUInt32LE(4) === 0 && u64At(locator, 8) === stop && locator.readUInt32LE(16) === 1, ASTRAY);
+      const end64 = this.#record(stop, END64_BYTES, "PK\x06\x06");
+      const wide = [32, 40, 48].map((place) => u64At(end64, place));
+      const agree = [count, size, at].every((short, i) => short === wide[i] || short === (i ? SEE_ZIP64 : 0xffff));
+      demand(agree, "its two end records disagree");
+      [count, size, at] = wide;
     }
-    const wideAt = endAt - LOCATOR_BYTES - END64_BYTES;
-    const adjoins = at + size === endAt || (at + size === wideAt && signed(this.#read(wideAt, 4), "PK\x06\x06"));
-    demand(adjoins, "it has bytes before its start, or after its directory");
+    demand(at + size === stop, ASTRAY);
     demand(size <= MAX_DIRECTORY_BYTES, "its directory is too large");
     const r = new Reader(this.#read(at, size));
     const entries = [];
     while (entries.length < count) entries.push(readEntry(r));
     r.end();
-    return entries;
+    return { at, entries };
   }
 
   /** The checks that come before anything is unpacked. @param {Entry[]} entries */
@@ -140,7 +145,6 @@ export class Archive {
     let allowance = 2 ** 24 + 20 * this.size;
     for (const entry of entries) {
       const { name, mode, size } = entry;
-      checking(name, () => demand(!entry.renamed, "it has a second name, under which tools would unpack it"));
       if (/^(indexes|inputs(\/.*)?)\/$/s.test(name) && size === 0 && !strays(name.slice(0, -1))) continue;
       checking(name, () => {
         demand(!strays(name), "its name is not a plain path inside the archive");
@@ -162,28 +166,14 @@ const strays = (name) => /[\\:]/.test(name) || name.split("/").some((part) => ["
 function readEntry(r) {
   const header = r.take(46);
   demand(signed(header, "PK\x01\x02"), "its directory is damaged");
-  const name = r.take(header.readUInt16LE(28)).toString();
+  const rawName = r.take(header.readUInt16LE(28));
   const extra = r.take(header.readUInt16LE(30));
-  const zip64 = new Reader(fieldsOf(extra, ZIP64_FIELD)[0] ?? Buffer.alloc(0));
-  const renamed = fieldsOf(extra, UNICODE_PATH_FIELD).some((field) => field.length > 5 && field.toString("utf8", 5) !== name);
   r.skip(header.readUInt16LE(32));
-  const [size, packedSize, offset] = [24, 20, 42]
-    .map((at) => header.readUInt32LE(at))
-    .map((field) => (field === SEE_ZIP64 ? u64At(zip64.take(8), 0) : field));
+  const [size, packedSize, offset] = widen(header, [24, 20, 42], extra);
   const dosMode = header[38] & DOS_FOLDER ? MODE_FOLDER : MODE_FILE;
   const mode = UNIX_SYSTEMS.includes(header[5]) ? header.readUInt16LE(40) & MODE_MASK : dosMode;
-  return { name, mode, method: header.readUInt16LE(10), crc: header.readUInt32LE(16), size, packedSize, offset, renamed };
-}
-
-/** Those of an entry's extra fields that have an id. @param {Buffer} extra @param {number} id */
-function fieldsOf(extra, id) {
-  const fields = [];
-  for (const r = new Reader(extra); r.at + 4 <= extra.length;) {
-    const header = r.take(4);
-    const field = r.take(header.readUInt16LE(2));
-    if (header.readUInt16LE(0) === id) fields.push(field);
-  }
-  return fields;
+  const [flags, method, crc] = [header.readUInt16LE(8), header.readUInt16LE(10), header.readUInt32LE(16)];
+  return { name: rawName.toString(), rawName, extra, mode, flags, method, crc, size, packedSize, offset };
 }
 
 /** @param {Buffer} packed @param {number} size */

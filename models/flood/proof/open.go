@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/ziplayout"
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/proof/frozen"
 	"github.com/tidepool-compute/tidepool/models/flood/report"
@@ -206,6 +207,9 @@ func openArchive(path string) (*archive, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is truncated, or is not a study's export: %w", path, err)
 	}
+	if err := checkLayout(path, info.Size(), &reader.Reader); err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
 	a := &archive{reader, map[string]*zip.File{}, freeBytes + maxInflation*uint64(info.Size())}
 	for _, file := range reader.File {
 		if a.unused[file.Name] != nil {
@@ -216,6 +220,21 @@ func openArchive(path string) (*archive, error) {
 		}
 	}
 	return a, nil
+}
+
+// checkLayout makes sure that a person who unpacks the export gets the parts that are checked here.
+func checkLayout(path string, size int64, reader *zip.Reader) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if entry, err := ziplayout.Check(io.NewSectionReader(file, 0, size), reader); entry != nil {
+		return broken(strconv.Quote(entry.Name), "it %v", err)
+	} else if err != nil {
+		return fmt.Errorf("%s %w", path, err)
+	}
+	return nil
 }
 
 func (a *archive) take(name string) (io.ReadCloser, error) {
