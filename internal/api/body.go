@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"time"
 )
 
@@ -12,6 +11,7 @@ import (
 // one of its analyst's turns. A gateway cannot see that inside a tunnel, nor when it is frozen itself.
 const bodyStall = 30 * time.Second
 
+// errStalled is also for a body that broke off. It decides nothing, since its sender will not hear it, and may try again.
 var errStalled = refuse(http.StatusBadGateway, "the request's body stopped coming")
 
 // endingStalls gives the body of every request a deadline, even if no handler reads it: the server then does.
@@ -45,7 +45,7 @@ func (b *timedBody) Read(p []byte) (int, error) {
 	}
 	n, err := b.ReadCloser.Read(p)
 	b.ended = b.ended || err != nil
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if err != nil && !errors.Is(err, io.EOF) {
 		err = errStalled
 	}
 	return n, err

@@ -2,7 +2,6 @@ package api
 
 import (
 	"errors"
-	"io"
 	"net/http"
 
 	"github.com/dustin/go-humanize"
@@ -39,8 +38,6 @@ func (s *server) upload(c *call, limit int64) (blob client.Blob, err error) {
 	blob.Hash, blob.Size, err = s.filesFor(c).PutBlob(c.Context(), c.account.Name, http.MaxBytesReader(c.response, c.Body, limit))
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		err = tooLarge
-	} else if errors.Is(err, io.ErrUnexpectedEOF) {
-		err = invalid("the upload was cut short")
 	}
 	return blob, err
 }

@@ -1,15 +1,20 @@
 package api_test
 
 import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
 	"github.com/tidepool-compute/tidepool/internal/launch"
+	"github.com/tidepool-compute/tidepool/internal/pki"
 )
 
 // try sends one copy of a request with an id, until the pool has decided on it.
@@ -85,5 +90,23 @@ func TestACopyOfARefusedRequestIsRefusedAndNoneShowsAVoidToken(t *testing.T) {
 	contains(t, p.operator.try("b", http.MethodPost, "/accounts/bob/token", "").body, "took effect, but its secret is shown only once")
 	if got := p.operator.send(http.MethodGet, "/me", "", "Authorization", "Bearer "+token); got.StatusCode != http.StatusOK {
 		t.Errorf("the token that was shown gets %s", got.Status)
+	}
+}
+
+func TestAReportWhoseUploadBrokeOffCanBeSentAgain(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	const page = "<p>All is well.</p>"
+	path, config := "/jobs/"+p.analyst.submit(kernels.Job{Shards: 4}).ID+"/report", p.analyst.Config()
+	conn := must(tls.Dial("tcp", config.Gateways[0], pki.ClientTLS(pki.Pin(config.CAPin))))
+	fmt.Fprintf(conn, "PUT %s%s HTTP/1.1\r\nHost: pool\r\nAuthorization: Bearer %s\r\n%s: a\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n",
+		client.Prefix, path, config.Token, client.RequestHeader, len(page))
+	must(bufio.NewReader(conn).ReadString('\n'))
+	fmt.Fprint(conn, page[:5])
+	time.Sleep(300 * time.Millisecond) // for the leader to read that part
+	conn.Close()
+	time.Sleep(300 * time.Millisecond) // and to find that no more comes
+
+	if got := p.analyst.try("a", http.MethodPut, path, page); got.StatusCode != http.StatusOK {
+		t.Errorf("got %s: %s", got.Status, got.body)
 	}
 }
