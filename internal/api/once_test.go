@@ -110,3 +110,16 @@ func TestAReportWhoseUploadBrokeOffCanBeSentAgain(t *testing.T) {
 		t.Errorf("got %s: %s", got.Status, got.body)
 	}
 }
+
+func TestALateCopyOfABanShutsNobodyOut(t *testing.T) {
+	p := startPool(t, smallPool(1))
+	pooltest.Eventually(t, "the agent joined", func() bool { return p.operator.send(http.MethodGet, "/workers/1", "").StatusCode == http.StatusOK })
+	p.operator.try("a", http.MethodPut, "/workers/1/ban", "")
+	must(p.operator.Unban(t.Context(), 1))
+	if got := p.operator.try("a", http.MethodPut, "/workers/1/ban", ""); got.StatusCode != http.StatusOK {
+		t.Errorf("got %s: %s", got.Status, got.body)
+	}
+	if must(p.operator.Worker(t.Context(), 1)).Standing == client.Banned {
+		t.Error("the worker is banned again")
+	}
+}

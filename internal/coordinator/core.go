@@ -171,6 +171,9 @@ func (c *Core) apply(index uint64, command *schema.Command, store ledger.Writer)
 	if err := c.ledger.Err(); err != nil {
 		return replica.NotUnderstood{Reason: err}
 	}
+	if outcome.Repeated { // it did nothing, so nothing may follow from what it asked for
+		command = &schema.Command{Op: &schema.Command_Note{}}
+	}
 	c.followObjects(outcome)
 	if name := command.GetRevokeGateway(); name != "" && outcome.Err == nil {
 		c.added.forget(name)
