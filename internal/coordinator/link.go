@@ -79,12 +79,12 @@ func (c *Core) leadership() *wire.Leadership {
 		return &wire.Leadership{Coordinators: c.members, Why: c.why}
 	}
 	origin := originOf(c.ledger)
-	return &wire.Leadership{Leading: true, Term: c.reign.term, Coordinators: c.members, TakesParcels: true, Founded: origin.Founded, Adopted: origin.Adopted}
+	return &wire.Leadership{Leading: true, Term: c.reign.term, Coordinators: c.members, TakesParcels: true, Founded: origin.Founded, Epoch: origin.Epoch}
 }
 
 func originOf(l *ledger.Ledger) peer.Origin {
 	pool := l.Pool()
-	return peer.Origin{Founded: pool.FirstEpoch, Adopted: pool.Epoch != pool.FirstEpoch}
+	return peer.Origin{Founded: pool.FirstEpoch, Epoch: pool.Epoch}
 }
 
 func (c *Core) announceLeadership() {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/tidepool-compute/tidepool/internal/peer"
 	"github.com/tidepool-compute/tidepool/internal/wait"
 	"github.com/tidepool-compute/tidepool/internal/wire"
 )
@@ -60,8 +59,9 @@ func (g *Gateway) whyNoLeader() string {
 	}
 	why := []string{"the pool has no leader: a majority of its coordinators is down or cut off"}
 	for _, name := range slices.Sorted(maps.Keys(g.links)) {
-		if l := g.links[name]; l.leading && g.pool.Check(l.origin) != nil {
-			return fmt.Sprintf("the gateway refuses %s, since %v", name, peer.ErrOtherPool)
+		l := g.links[name]
+		if refusal := g.pool.Check(l.origin); l.leading && refusal != nil {
+			return fmt.Sprintf("the gateway refuses %s, since %v", name, refusal)
 		} else if l.why != "" {
 			why = append(why, name+" says: "+l.why)
 		}

@@ -109,9 +109,9 @@ func (g *Gateway) readLink(l *link) error {
 }
 
 func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
-	origin := peer.Origin{Founded: news.Founded, Adopted: news.Adopted}
+	origin := peer.Origin{Founded: news.Founded, Epoch: news.Epoch}
 	// First, since an operator who sees the gateway work with the new coordinators may stop the old ones, and restart it.
-	if !news.Leading || len(news.Coordinators) == 0 || g.followsLaterTerm(news) {
+	if !news.Leading || len(news.Coordinators) == 0 || g.followsLaterTerm(origin, news.Term) {
 		g.pool.HearFollower(news.Coordinators)
 	} else if err := g.pool.HearLeader(news.Coordinators, origin); err != nil {
 		g.log.Error("refusing a leader", "address", l.address, "error", err)
@@ -124,10 +124,10 @@ func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 }
 
 // followsLaterTerm compares only within one pool.
-func (g *Gateway) followsLaterTerm(news *wire.Leadership) bool {
+func (g *Gateway) followsLaterTerm(origin peer.Origin, term uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.leader != nil && g.leader.term > news.Term && g.leader.link.origin.Founded == news.Founded
+	return g.leader != nil && g.leader.term > term && g.leader.link.origin == origin
 }
 
 // hearLeader acts on a frame, unless it is from a coordinator that the gateway does not follow.

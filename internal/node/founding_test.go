@@ -144,3 +144,33 @@ func TestEmptiedFoundersWaitForARestoreOnAnAddedCoordinator(t *testing.T) {
 	p.start("c1", "c2")
 	p.awaitReady("c1", "c2", "c3", "g1")
 }
+
+func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.check(p.AddKeepers(must(launch.LoopbackHosts("k1"))))
+	p.start("c1", "g1", "k1")
+	p.awaitReady("c1", "g1", "k1")
+	p.stop("c1", "g1", "k1")
+	data, old := p.config("c1").Data, filepath.Join(p.dir, "old")
+	p.check(os.Rename(data, old))
+	p.check(node.Restore(p.config("c1"), old))
+	p.start("c1", "g1", "k1")
+	p.awaitReady("c1", "g1", "k1")
+
+	p.stop("c1", "g1", "k1")
+	p.check(errors.Join(os.RemoveAll(data), os.Rename(old, data)))
+	p.start("c1", "g1", "k1")
+	p.awaitReady("c1")
+	p.eventually("the gateway gives its reason", func() bool {
+		return strings.Contains(must(p.operator(0).Diagnose(t.Context())).Findings[0].Message, "before a restore")
+	})
+	if p.isReady("g1") || p.isReady("k1") {
+		t.Error("the old pool is served")
+	}
+
+	p.stop("c1")
+	p.check(os.Rename(data, old))
+	p.check(node.Restore(p.config("c1"), old))
+	p.start("c1")
+	p.awaitReady("c1", "g1", "k1")
+}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -17,16 +16,24 @@ import (
 
 const (
 	addressesFile = "coordinators.v1"
-	foundedFile   = "founded.v1"
+	originFile    = "founded.v1"
 )
 
-// An Origin tells apart pools with the same keys. Coordinators that have lost both their disks and their
-// notes can found a second, so the leader of a pool that is younger than the known one is refused.
+// An Origin tells apart pools with the same keys. Coordinators that have lost both their disks and their notes
+// can found a second, and those that were down during a restore can go on with the one that it replaced.
 type Origin struct {
-	// Founded is the date of the founding, or zero for a pool of release 0.4.0 or earlier.
+	// Founded is the first epoch, which is a date, or zero for a pool of release 0.4.0 or earlier.
 	Founded uint64
-	// Adopted says that an operator has since restored the pool, or given it a new epoch. It is then never refused.
-	Adopted bool
+	// Epoch is later if an operator has since restored the pool, or given it a new one. A leader of those releases gives none.
+	Epoch uint64
+}
+
+// adopted returns the epoch if an operator has chosen it, and otherwise zero.
+func (o Origin) adopted() uint64 {
+	if o.Epoch == o.Founded {
+		return 0
+	}
+	return o.Epoch
 }
 
 // A Directory is what a gateway or a keeper knows of its pool: where the coordinators are, and which pool it is.
@@ -39,9 +46,10 @@ type Directory struct {
 	saving sync.Mutex
 	saved  map[string][]string // by file
 
-	mu      sync.Mutex
-	learnt  []string
-	founded uint64
+	mu     sync.Mutex
+	learnt []string
+	// founded is that of the last leader, and adopted the latest of any.
+	founded, adopted uint64
 }
 
 // OpenDirectory keeps a copy in each of dirs that is not empty, since a data folder may be emptied and the settings may be read-only.
@@ -52,10 +60,9 @@ func OpenDirectory(configured []string, logger *slog.Logger, dirs ...string) *Di
 			continue
 		}
 		d.dirs, d.learnt = append(d.dirs, dir), union(d.learnt, readWords(filepath.Join(dir, addressesFile)))
-		for _, word := range readWords(filepath.Join(dir, foundedFile)) {
-			if founded, err := strconv.ParseUint(word, 10, 64); err == nil {
-				d.founded = min(d.founded, founded)
-			}
+		var founded, adopted uint64
+		if _, err := fmt.Sscan(strings.Join(readWords(filepath.Join(dir, originFile)), " "), &founded, &adopted); err == nil {
+			d.founded, d.adopted = min(d.founded, founded), max(d.adopted, adopted)
 		}
 	}
 	return d
@@ -77,16 +84,22 @@ func (d *Directory) Addresses() []string {
 	return union(d.configured, d.learnt)
 }
 
-// ErrOtherPool refuses the leader of a pool that was founded a second time.
-var ErrOtherPool = errors.New("a coordinator leads a second, empty pool that was founded with the same keys: " +
-	"restore the pool, or empty that coordinator's data folder while the others run")
+var (
+	errSecondPool = errors.New("a coordinator leads a second, empty pool that was founded with the same keys: " +
+		"restore the pool, or empty that coordinator's data folder while the others run")
+	errReplacedPool = errors.New("a coordinator leads the pool as it was before a restore or a new epoch: " +
+		"stop its group and start the newer one, or go back to it with `tidepool restore` from its data folder")
+)
 
-// Check returns [ErrOtherPool] unless the leader of such a pool may be followed.
+// Check says why the leader of such a pool may not be followed, if so.
 func (d *Directory) Check(origin Origin) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if origin.Founded > d.founded && !origin.Adopted {
-		return ErrOtherPool
+	switch {
+	case origin.Founded > d.founded && origin.adopted() == 0:
+		return errSecondPool
+	case origin.Epoch != 0 && origin.Epoch < d.adopted:
+		return errReplacedPool
 	}
 	return nil
 }
@@ -107,9 +120,10 @@ func (d *Directory) HearLeader(addresses []string, origin Origin) error {
 	}
 	addresses = union(addresses, nil)
 	d.mu.Lock()
-	d.learnt, d.founded = addresses, origin.Founded
+	adopted := max(d.adopted, origin.adopted())
+	d.learnt, d.founded, d.adopted = addresses, origin.Founded, adopted
 	d.mu.Unlock()
-	d.save(foundedFile, []string{fmt.Sprint(origin.Founded)})
+	d.save(originFile, []string{fmt.Sprint(origin.Founded), fmt.Sprint(adopted)})
 	d.save(addressesFile, addresses)
 	return nil
 }

@@ -22,21 +22,24 @@ func TestOnlyALeaderTakesAnAddressAway(t *testing.T) {
 	}
 }
 
-func TestOnlyAYoungerPoolThatNobodyHasAdoptedIsRefused(t *testing.T) {
+func TestASecondPoolAndOneThatWasReplacedAreRefused(t *testing.T) {
 	dir := t.TempDir()
 	for _, step := range []struct {
 		origin  Origin
 		refused bool
 	}{
-		{Origin{Founded: 20}, false},
-		{Origin{Founded: 30}, true},
-		{Origin{Founded: 10}, false}, // the first was the second pool
-		{Origin{Founded: 20}, true},
-		{Origin{Founded: 10, Adopted: true}, false},
-		{Origin{Founded: 10}, false}, // that restore is undone
-		{Origin{Founded: 40, Adopted: true}, false},
-		{Origin{}, false},
-		{Origin{Founded: 5}, true},
+		{Origin{20, 20}, false},
+		{Origin{30, 30}, true},
+		{Origin{10, 10}, false}, // the first was the second pool
+		{Origin{20, 20}, true},
+		{Origin{10, 35}, false},
+		{Origin{10, 10}, true}, // its hosts were down during that restore
+		{Origin{40, 45}, false},
+		{Origin{10, 35}, true},
+		{Origin{0, 50}, false},
+		{Origin{}, false}, // a leader that has yet to be upgraded
+		{Origin{0, 45}, true},
+		{Origin{60, 60}, true},
 	} {
 		if err := OpenDirectory(nil, slog.New(slog.DiscardHandler), dir).HearLeader([]string{"c1"}, step.origin); (err != nil) != step.refused {
 			t.Fatalf("%+v: %v", step.origin, err)
