@@ -12,8 +12,10 @@ A coordinator that contradicts its leader now stays up as a witness, and keeps i
 
 A receipt for the log's own index was rejected. The rolled-back pool soon passes that index, and it would halt pools that had lost nothing that a client could see.
 
-**What stays.** Until that operator calls or the witness returns, the revoked token works. A bare majority cannot tell a snapshot of a device from the original, and waiting for all coordinators would end fail-over.
+A later fix gave each coordinator [a tally beside its keys](bug-rsync-copy-keeps-its-vote.md). A data folder whose device has gone back is now found out at its start, and does not vote.
+
+**What stays.** If the whole host goes back, the revoked token works until that operator calls or the witness returns. A bare majority cannot tell a snapshot of a host from the original, and waiting for all coordinators would end fail-over.
 
 **Cost.** A request has up to three signatures checked instead of one, and one read of the store. Clients keep two more small files.
 
-**Test.** `TestReceiptsCoverRevocationsAndOutliveNewKeys` in `internal/api`, `TestAWitnessOfLostWritesStaysAndSaysSo` in `internal/replica`, `TestHaltedPoolSendsAgentsAwayWithTheirAnswersAndTakesBans` in `internal/coordinator`, and `TestAskingAboutAnOlderJobKeepsTheReceiptOfTheNewestSeal` in `client`.
+**Test.** `TestReceiptsCoverRevocationsAndOutliveNewKeys` in `internal/api`, `TestAWitnessOfLostWritesStaysAndSaysSo` in `internal/replica`, `TestHaltedPoolSendsAgentsAwayWithTheirAnswersAndTakesBans` in `internal/coordinator`, and `TestAskingAboutAnOlderJobKeepsTheReceiptOfTheNewestSeal` in `client`. `TestKnownBug_rollback_undoes_revocation`, in `internal/replica`, fails on what stays.

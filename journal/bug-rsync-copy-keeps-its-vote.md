@@ -12,8 +12,12 @@ A new stamp file for each segment was rejected, since it misses a copy that was 
 
 Real tools were tried once each on two copies, one of a stopped and one of a running coordinator. All of these cost it its vote: `rsync -a` with and without `--inplace`, `rsync -ac --inplace`, `cp -a` and `cp -r` over the folder, and `tar` with and without `--overwrite`.
 
-**What stays.** `rsync -r --inplace` and `rsync -rc --inplace` passed in three of four tries. They put no times back, so the files are as a snapshot of the device would leave them. Only a peer or a receipt finds that out.
+**What that left.** `rsync -r --inplace` and `rsync -rc --inplace` passed in three of four tries. They put no times back, so the files are as a snapshot of the device would leave them.
 
-**Cost.** None in formats or speed. `chmod` or a hard link on the newest segment now also has a coordinator rejoin, as it did on the format file.
+**Second fix.** No file in the folder can show that, so the coordinator now keeps a tally outside it: `tally.v1`, beside its keys. After each sync of the log, and before it acknowledges, it writes its counts of starts and promises there, unsynced. A folder with lower counts is a copy. It is not called old, since a whole pool on earlier copies must still be able to resume. A tally that a power cut or a copy has set back accuses nobody. With real `rsync -rc --inplace` on real processes, a revoked token worked again before this, and afterwards the pool waited for the third coordinator.
 
-**Test.** `TestCopiesAreNoticed`, in `internal/replica/wal`.
+**What stays.** If the settings' folder goes back with the data, [only a peer or a receipt finds that out](bug-rollback-undoes-revocation.md).
+
+**Cost.** One more file, and a write of 40 bytes to it for each sync of the log. `chmod` or a hard link on the newest segment now also has a coordinator rejoin, as it did on the format file.
+
+**Test.** `TestCopiesAreNoticed`, in `internal/replica/wal`. `TestAFolderThatWentBackInPlaceIsFoundOutByItsTally` and `TestATallyThatLagsOrIsAnothersAccusesNobody`, in `internal/replica`.

@@ -41,11 +41,13 @@ func (s *server) startCoordinator() error {
 	if !s.config.Coordinator.Founder {
 		delete(member.Peers, member.Name)
 	}
+	closeTally := s.config.openTally(&member, s.log)
 	c, err := coordinator.Open(coordinator.Config{
 		Replica: member, OperatorTokenHash: s.config.Coordinator.OperatorTokenHash, SigningKey: authority.SigningKey, Logger: s.log,
 		Bucket: s.config.Coordinator.Bucket, KeeperTLS: identity.DialKeeperTLS(),
 	})
 	if err != nil {
+		closeTally()
 		return err
 	}
 	s.registry.MustRegister(c.Collector())
@@ -62,7 +64,7 @@ func (s *server) startCoordinator() error {
 	public := api.New(s.ctx, c, api.Options{SigningKey: authority.SigningKey, Keys: authority.History, NodeKeys: callers.list, Logger: s.log})
 	routes := callers.watch(coordinatorRoutes(c, authority, s.withTunnels(identity, public)))
 	err = s.serve("coordinator", s.config.Coordinator.Listen, identity.MutualTLS(), &http.Server{Handler: routes})
-	s.parts.Go(func() error { return c.Run(s.ctx) }) // even after an error, as it closes the disk
+	s.parts.Go(func() error { defer closeTally(); return c.Run(s.ctx) }) // even after an error, as it closes the disk
 	return err
 }
 

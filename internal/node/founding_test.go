@@ -68,6 +68,40 @@ func TestTheEmptiedFounderOfAGrownPoolWaitsAndRejoins(t *testing.T) {
 	}
 }
 
+// Any one of the two files and the others' calls is enough.
+func TestACopyFromBeforeThePoolGrewDoesNotLeadAlone(t *testing.T) {
+	t.Parallel()
+	for sign, lost := range map[string][]string{"members.toml": {"added.toml"}, "added.toml": {"members.toml"}, "calls": {"added.toml", "members.toml", "tally.v1"}} {
+		t.Run(sign, func(t *testing.T) {
+			p := newPool(t, 1, "c1", "g1")
+			p.start("c1", "g1")
+			p.awaitReady("c1", "g1")
+			p.stop("c1")
+			data, early := p.config("c1").Data, filepath.Join(p.dir, "early")
+			p.check(os.CopyFS(early, os.DirFS(data)))
+			p.start("c1")
+			p.awaitReady("c1", "g1")
+			p.grow("c2", "c3")
+			p.stop("c1", "c2", "c3")
+			p.check(errors.Join(os.RemoveAll(data), os.Rename(early, data)))
+			for _, file := range lost {
+				p.check(os.RemoveAll(filepath.Join(p.Folder("c1"), file)))
+			}
+			p.start("c1")
+			if sign != "calls" {
+				p.says("c1", "they know nothing of c2, c3")
+				if time.Sleep(4 * time.Second); p.isReady("c1") {
+					t.Fatal("it leads alone")
+				}
+			} else if time.Sleep(500 * time.Millisecond); p.isReady("c1") {
+				t.Fatal("it has given the others no time to call")
+			}
+			p.start("c2", "c3")
+			p.awaitReady("c1", "c2", "c3", "g1")
+		})
+	}
+}
+
 func TestTheDamagedFounderOfAGrownPoolRejoins(t *testing.T) {
 	p := newPool(t, 1, "c1", "g1")
 	p.start("c1", "g1")

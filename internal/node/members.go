@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
@@ -55,6 +56,7 @@ func (c *Config) remember(member *replica.Config, logger *slog.Logger) {
 	maps.Copy(member.Others, added)
 	noted, err := c.readMembers(membersFile)
 	maps.Copy(member.Others, noted)
+	member.Members = slices.Sorted(maps.Keys(noted))
 	path := filepath.Join(c.dir, membersFile)
 	if !errors.Is(err, os.ErrNotExist) {
 		member.Founded = fmt.Sprintf("%s shows that there is one", path)
@@ -69,6 +71,20 @@ func (c *Config) remember(member *replica.Config, logger *slog.Logger) {
 		}
 		noted = members
 	}
+}
+
+// tallyFile is the coordinator's count of its log's writes, which shows a data folder that has gone back in time.
+const tallyFile = "tally.v1"
+
+// openTally gives a member that file. The caller closes it once the member has stopped.
+func (c *Config) openTally(member *replica.Config, logger *slog.Logger) (closeTally func()) {
+	file, err := os.OpenFile(filepath.Join(c.dir, tallyFile), os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
+		logger.Warn("cannot count the log's writes: let the coordinator write to its settings' folder", "error", err)
+		return func() {}
+	}
+	member.Tally = file
+	return func() { file.Close() }
 }
 
 // tellOfAdded brings the operator's copies of older hosts' folders up to date.

@@ -71,13 +71,17 @@ func (n *Node) bootLog() (damage, err error) {
 
 	if n.state.Group == 0 && (n.state.ID == 0 || found.Copied) {
 		n.state.ID = n.newID() // the original of a blank copy may have voted since
-	} else if found.Copied {
+	} else if found.Copied || n.state.Group != 0 && n.behindTally() {
 		n.state.Doubt = max(n.state.Doubt, doubtCopied)
 	}
 	n.state.Boots++
 	n.writesAtBoot = n.state.Writes
 	n.durable = n.state
-	return nil, n.log.Rotate(encodeState(n.state, n.marks))
+	if err := n.log.Rotate(encodeState(n.state, n.marks)); err != nil {
+		return nil, err
+	}
+	n.keepTally(n.state)
+	return nil, nil
 }
 
 func (n *Node) bootStore() error {

@@ -23,11 +23,15 @@ type Config struct {
 	Peers map[string]string
 	// Others are coordinators that may have joined since. They are asked too, and no group is founded unless they are up and empty.
 	Others map[string]string
+	// Members are those that OnMembers last got. A copy of the folder that lacks one of them is not taken as moved.
+	Members []string
 	// Founded, if not empty, says how the coordinator knows that its group exists. It then founds none.
 	Founded string
 	// OnMembers, if set, gets the members' addresses by name once the group has committed anything, and after each change. It may block.
 	OnMembers func(map[string]string)
-	Dir       string
+	// Tally, if set, lets the member find out that its folder has gone back in time.
+	Tally TallyFile
+	Dir   string
 	// Version is the newest of the machine's rules that this program supports. The default is FirstVersion.
 	Version uint32
 	// FS holds Dir. The default is the real file system.
@@ -40,6 +44,8 @@ type Config struct {
 	Incomplete func() bool
 	// Reached, if set, reports whether any client is linked to this member, leading or not. It must not block.
 	Reached func() bool
+	// Revoked, if set, returns the clients that the machine has shut out for good. It must not block, or change what it has returned.
+	Revoked func() []string
 	// RestoreRest, if set, restores such data. It runs once the store is filled, and before the folder counts.
 	RestoreRest func() error
 	// Patience is how long a peer may take over a MiB of a snapshot. Tests shorten it.
@@ -83,6 +89,8 @@ const (
 	quorumTicks = 3 * second / 5
 	// A starting member waits this long for every peer before a majority will do.
 	graceTicks = second / 2
+	// A copy that knows no peer waits this long for a call from one, whose last try may have to time out first.
+	callTicks = 3 * second
 	// A peer that has been silent this long counts as absent.
 	absentTicks = 2 * second
 	// A leader that hands over waits this long for its proposals to finish.

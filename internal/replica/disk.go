@@ -93,9 +93,11 @@ func (n *Node) workDisk() {
 	n.writeDue = n.now + slowWriteTicks + int64(merged.bytes()/slowBytesPerTick)
 	n.mu.Unlock()
 
-	err := n.persist(merged, encoded)
+	err, synced := n.persist(merged, encoded), merged.sync || merged.reset != nil
 	if err != nil {
 		merged.store.release()
+	} else if synced {
+		n.keepTally(merged.state)
 	}
 	n.do(func() {
 		n.writeDue = idle
@@ -103,7 +105,7 @@ func (n *Node) workDisk() {
 			n.fail(err)
 			return
 		}
-		if merged.sync || merged.reset != nil {
+		if synced {
 			n.durable = merged.state
 		}
 		for _, w := range batch {

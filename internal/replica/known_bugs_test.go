@@ -2,7 +2,10 @@
 
 package replica
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // A leader's state is compared only at later entries, so until then a read shows whatever its memory holds.
 func TestKnownBug_differing_coordinator_answers(t *testing.T) {
@@ -11,5 +14,36 @@ func TestKnownBug_differing_coordinator_answers(t *testing.T) {
 	odd.ledger.count.Add(1)
 	if err := await(t.Context(), odd.host().Read); err == nil && !odd.host().Doubted() {
 		t.Errorf("the leader may show a count of %d, where the others have %d", odd.ledger.count.Load(), g.others(odd)[0].ledger.count.Load())
+	}
+}
+
+// A snapshot of a whole host takes the tally back too. So does rsync --inplace over both of its folders.
+func TestKnownBug_rollback_undoes_revocation(t *testing.T) {
+	g := newCrashableGroup(t, 3)
+	g.loseAWriteToASnapshot()
+	if time.Sleep(5 * time.Second); g.leaderNow() != nil {
+		t.Error("B and C go on without a confirmed write")
+	}
+}
+
+// The settings' folder has gone back too, and the later coordinators are down: nothing tells this from a pool of one that was moved.
+func TestKnownBug_copy_from_before_growth_leads_alone(t *testing.T) {
+	g := startGroup(t, 1)
+	first := g.members[0]
+	g.stop(first)
+	putBack := copyOf(t, first)
+	g.start(first)
+	g.peers = map[string]string{first.cfg.Name: first.cfg.Address}
+	for range 2 {
+		added := g.newMember()
+		g.start(added)
+		must(t, g.onLeader(func(h *Host) error { return h.AddMember(t.Context(), added.cfg.Name, added.cfg.Address) }))
+		g.converge()
+	}
+	g.stop(g.members...)
+	putBack()
+	g.start(first)
+	if time.Sleep(8 * time.Second); g.leaderNow() != nil {
+		t.Error("it leads alone, without the writes of the grown pool")
 	}
 }

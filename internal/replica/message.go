@@ -72,6 +72,8 @@ type Hello struct {
 	EchoTick int64 `json:"echo_tick,omitempty"`
 	// Distance is the sender's round trip to a majority, in ticks and at least 1. It is 0 if that is no reason to have it lead.
 	Distance int64 `json:"distance,omitempty"`
+	// Revoked is as in [Config]. It reaches a member that lags behind the log.
+	Revoked []string `json:"revoked,omitempty"`
 	// Witness says that the sender has applied entries that a later leader lacked.
 	Witness bool `json:"witness,omitempty"`
 }

@@ -81,8 +81,9 @@ func (n *Node) learnRoster(r Roster) {
 }
 
 // tellMembers waits for a commit, since a group without one may yet prove stillborn, and be founded again.
+// A disk in doubt may know less than was told before.
 func (n *Node) tellMembers() {
-	if n.cfg.OnMembers == nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.told == n.newest.At {
+	if n.cfg.OnMembers == nil || n.condemned != nil || n.state.Commit <= founding.Index || len(n.newest.Seats) == 0 || n.told == n.newest.At {
 		return
 	}
 	n.told = n.newest.At
@@ -120,6 +121,9 @@ func (n *Node) greet(p *peer) {
 	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
 	n.describeLinks(m.Hello, p)
+	if n.cfg.Revoked != nil && n.leads() {
+		m.Hello.Revoked = n.cfg.Revoked()
+	}
 	if seen := n.markOf(p.stamp.ID); seen != nil {
 		m.Hello.Seen = *seen
 	}
@@ -129,6 +133,13 @@ func (n *Node) greet(p *peer) {
 	for _, address := range n.addressesOf(p) {
 		n.env.Send(address, m)
 	}
+}
+
+// LeaderRevoked reports whether a leader has said that a client is shut out, which this member's machine may have yet to apply.
+func (n *Node) LeaderRevoked(client string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.peers, func(p *peer) bool { return n.fellow(p, Fit) && slices.Contains(p.hello.Revoked, client) })
 }
 
 // addressesOf seeks a silent peer wherever it is said to be, since the settings or the roster may be out of date.

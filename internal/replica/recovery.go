@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
@@ -151,7 +153,8 @@ func (n *Node) vet() {
 		return
 	}
 	vouches := func(s Seat) bool { return s.Name == n.cfg.Name || n.fellow(n.peerNamed(s.Name), Fit) }
-	if n.newest.majority(vouches) && (n.now >= graceTicks || len(n.absentVoters()) == 0) {
+	// One that knows no peer may have had some since, who would then be calling.
+	if n.newest.majority(vouches) && (n.now >= graceTicks || len(n.absentVoters()) == 0 && !n.alone()) {
 		n.vetted = true
 		n.standInTurn(0)
 	}
@@ -176,7 +179,26 @@ func (n *Node) movedTogether() bool {
 			return false
 		}
 	}
+	if len(n.laterMembers()) > 0 || n.alone() && n.now < callTicks {
+		return false
+	}
 	return n.newest.holds(n.state.ID) && !n.newest.majority(func(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) })
+}
+
+// laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Those that were
+// only planned may also have retired, or never started, so they count only if they are enough to outvote it.
+func (n *Node) laterMembers() []string {
+	lacked := func(names []string) []string {
+		return slices.DeleteFunc(names, func(name string) bool { return n.newest.find(name) >= 0 })
+	}
+	if members := lacked(slices.Clone(n.cfg.Members)); len(members) > 0 {
+		return members
+	}
+	planned := slices.DeleteFunc(lacked(slices.Sorted(maps.Keys(n.cfg.Others))), func(name string) bool { return n.present(n.peerNamed(name)) })
+	if len(planned) < len(n.newest.Seats) {
+		return nil
+	}
+	return planned
 }
 
 // wouldFound names the group of the founders' present disks if all of them are blank, and is otherwise 0.

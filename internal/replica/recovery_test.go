@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -199,5 +201,106 @@ func TestDisksLevelOff(t *testing.T) {
 			g.propose([]byte{0})
 			return folderBytes(m.cfg.Dir) < 2<<20
 		})
+	}
+}
+
+// openTallies gives each member a tally of its own, on the real disk.
+func (g *group) openTallies() {
+	for _, m := range g.members {
+		file, err := os.Create(filepath.Join(g.t.TempDir(), "tally"))
+		must(g.t, err)
+		g.t.Cleanup(func() { file.Close() })
+		m.cfg.Tally = file
+	}
+}
+
+// snapshotOf takes one of a member's device, which must be a crashable one. Going back to it leaves no sign in any file.
+func snapshotOf(m *member) (goBack func()) {
+	earlier := m.cfg.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	return func() { m.cfg.FS = earlier }
+}
+
+func newCrashableGroup(t *testing.T, size int) *group {
+	return newGroup(t, size, func() vfs.FS { return vfs.NewCrashableMem() })
+}
+
+// loseAWriteToASnapshot leaves only A with a write that A and B have confirmed, and starts B and C.
+func (g *group) loseAWriteToASnapshot() (a, b *member) {
+	a, b, c := g.members[0], g.members[1], g.members[2]
+	g.start(a, b, c)
+	g.converge()
+	g.stop(a, b, c)
+	g.start(a, b)
+	g.converge()
+	goBack := snapshotOf(b)
+	g.write(1, 100)
+	g.stop(a, b)
+	goBack()
+	g.start(b, c)
+	return a, b
+}
+
+func TestAFolderThatWentBackInPlaceIsFoundOutByItsTally(t *testing.T) {
+	t.Parallel()
+	g := newCrashableGroup(t, 3)
+	g.openTallies()
+	a, b := g.loseAWriteToASnapshot()
+	if time.Sleep(2 * time.Second); g.leaderNow() != nil {
+		t.Fatal("B and C went on without the write")
+	}
+	g.says(b, "its files are copies")
+	g.start(a)
+	g.converge()
+}
+
+func TestATallyThatLagsOrIsAnothersAccusesNobody(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, nil)
+	g.openTallies()
+	a, b := g.members[0], g.members[1]
+	g.start(g.members...)
+	g.converge()
+	g.stop(g.members...)
+	lagging := a.cfg.Tally
+	a.cfg.Tally = nil
+	g.start(g.members...)
+	g.converge()
+	g.stop(g.members...)
+	a.cfg.Tally, b.cfg.Tally = lagging, g.members[2].cfg.Tally
+	g.start(a, b)
+	g.converge()
+}
+
+func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
+	g, away, _ := awayUntilItNeedsASnapshot(t)
+	g.start(away)
+	n, release := away.host().node, make(chan struct{})
+	loadIt := sync.OnceFunc(func() { close(release) })
+	defer loadIt()
+	n.do(func() { n.addTask(func() { <-release }) }) // the machine is busy
+	g.eventually("the snapshot is stored", func() (stored bool) {
+		n.locked(func() { stored = n.snapshot.restored != 0 && n.applied.Applied.Index >= n.snapshot.restored })
+		return stored
+	})
+	if got, has := away.host().Status().Applied, n.machineAt.Load(); got > has {
+		t.Errorf("it says that it has applied %d entries, and its store has %d", got, has)
+	}
+	loadIt()
+	g.converge()
+}
+
+func TestAFollowerThatAppliesNothingHearsOfARevocation(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, nil)
+	var revoked atomic.Bool
+	for _, m := range g.members {
+		m.cfg.Revoked = func() []string { return map[bool][]string{true: {"k1"}}[revoked.Load()] }
+	}
+	g.start(g.members...)
+	g.converge()
+	revoked.Store(true)
+	g.eventually("a follower has heard", func() bool { return g.others(g.leader())[0].host().LeaderRevoked("k1") })
+	if g.others(g.leader())[0].host().LeaderRevoked("k2") {
+		t.Error("k2 is taken for revoked")
 	}
 }

@@ -46,9 +46,12 @@ type Status struct {
 	Members       []Member `json:"members"`
 	Term          uint64   `json:"term"`
 	Committed     uint64   `json:"committed"`
-	Applied       uint64   `json:"applied"`
+	// Applied is an entry whose writes [Node.Store] shows. A snapshot counts only once it is loaded.
+	Applied uint64 `json:"applied"`
 	// Behind says that it has yet to catch up with its leader, and so is of no use to a majority.
 	Behind bool `json:"behind,omitempty"`
+	// Cramped says that it is a learner, and that the leader's last snapshot did not fit on its disk.
+	Cramped bool `json:"cramped,omitempty"`
 	// Doubted is as in [Node.Doubted].
 	Doubted bool `json:"doubted,omitempty"`
 	// Idle says that its role is of no use yet: it leads, but does not serve, or its group is held back by a restore.
@@ -65,7 +68,8 @@ func (n *Node) Status() Status {
 	defer n.mu.Unlock()
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
-		Term: n.state.Term, Committed: n.state.Commit, Applied: n.applied.Applied.Index, Behind: n.behind(), Doubted: n.doubted(),
+		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.doubted(),
+		Applied: min(n.applied.Applied.Index, n.machineAt.Load()),
 	}
 	for i, m := range s.Members {
 		p := n.peerNamed(m.Name)
@@ -102,7 +106,7 @@ func (n *Node) Status() Status {
 		}
 	}
 	if s.Role == Learner && n.snapshot.refusesUntil != 0 {
-		s.Why = errNoRoom.Error() + ", and it tries again every few seconds"
+		s.Cramped, s.Why = true, errNoRoom.Error()+", and it tries again every few seconds"
 	}
 	if s.Why == "" && (n.applied.Roster.joint() || n.durable.Commit < n.applied.Roster.At.Index) {
 		s.Why = "the membership is changing"
@@ -138,6 +142,9 @@ func (n *Node) whyOutside(leader *peer) string {
 		return why + "; it is no member of the pool until an operator adds it"
 	case leader != nil:
 		return why + "; it waits for " + leader.name + " to admit it"
+	case n.standing() == Copied && len(n.laterMembers()) > 0:
+		return why + "; they know nothing of " + strings.Join(n.laterMembers(), ", ") +
+			", so it waits for the pool's other coordinators. If those are gone for good, restore the pool from this data folder"
 	case n.condemned != nil || slices.ContainsFunc(n.peers, func(p *peer) bool { return p.group != 0 }):
 	case n.cfg.Founded != "":
 		return why + "; it waits for the pool's other coordinators, or for a restore" + n.aboutPeers() + ". It founds no new pool, since " + n.cfg.Founded
