@@ -166,6 +166,9 @@ func writeFrame(conn *websocket.Conn, frame *wire.ToGateway) error {
 
 // GatewayRevoked reports whether an operator has shut the gateway out, as far as this coordinator knows.
 func (c *Coordinator) GatewayRevoked(name string) bool {
+	if c.host.LeaderRevoked(name) {
+		return true
+	}
 	c.mu.lockAhead() // every request asks
 	defer c.mu.unlockAhead()
 	return slices.Contains(c.core.ledger.Pool().RevokedGateways, name)

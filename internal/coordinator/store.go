@@ -52,6 +52,9 @@ func (c *Coordinator) openObjects(config Config, inventory *objects.Inventory) e
 func (c *Coordinator) group() objects.Group {
 	status := c.host.Status()
 	group := objects.Group{Leading: status.Role == replica.Leader}
+	if status.Role == replica.Learner {
+		group.Teacher, group.Cramped = status.Leader, status.Cramped
+	}
 	for _, member := range status.Members {
 		if member.ID != 0 && !slices.ContainsFunc(group.Members, func(m objects.Member) bool { return m.Name == member.Name }) {
 			group.Members = append(group.Members, objects.Member{Name: member.Name, Address: member.Address, Voter: member.Voter})

@@ -407,6 +407,21 @@ func TestLostValuesAreComputedAgainByTheSameThreeOwners(t *testing.T) {
 	m.wantSealedRight()
 }
 
+func TestOnlyAnOpenJobsValuesAreInterim(t *testing.T) {
+	m := newMapsRig(t, 64, 1, 2, 3)
+	count := func() (all, interim int) {
+		return len(slices.Collect(m.core.ledger.Objects())), len(m.core.ledger.InterimObjects())
+	}
+	m.until("values are stored", func() bool { all, _ := count(); return all > 1 })
+	if all, interim := count(); interim != all {
+		t.Errorf("%d of a running job's %d objects are interim", interim, all)
+	}
+	m.until("the job has ended", func() bool { return !m.job().Open() })
+	if all, interim := count(); all == 0 || interim > 0 {
+		t.Errorf("%d of a sealed job's %d objects are interim", interim, all)
+	}
+}
+
 func TestAJobCanAlwaysBeCutToItsFirstShards(t *testing.T) {
 	t.Parallel()
 	m := newMapsRig(t, 8000, 1, 2, 3)

@@ -24,14 +24,19 @@ func heading(name Name) string {
 }
 
 // WriteArchive writes the objects to w. It leaves out those that are lost, since
-// a pool that has lost one needs a backup of the rest all the more.
-func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names []Name) error {
-	lost := 0
+// a pool that has lost one needs a backup of the rest all the more. Those that are interim do not
+// count, since a restored pool makes them again, as this one does. pinned says whether all pins have held so far.
+func (s *Store) WriteArchive(ctx context.Context, w io.Writer, names, interim []Name, pinned func() bool) error {
+	lost, remade := 0, setOf(interim)
 	for _, name := range names {
 		data, err := s.Get(ctx, name)
-		if errors.Is(err, ErrNotFound) && !s.Inventory.isWanted(name) {
+		switch {
+		case !errors.Is(err, ErrNotFound):
+		case !s.Inventory.isWanted(name) && !pinned():
 			return errOvertaken
-		} else if errors.Is(err, ErrNotFound) {
+		case remade.has(name):
+			continue
+		default:
 			s.Logger.Error("a backup lacks an object that is lost", "object", name)
 			lost++
 			continue

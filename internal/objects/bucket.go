@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -174,16 +175,38 @@ func (b *Bucket) explain(err error) error {
 	return fmt.Errorf("bucket %s at %s: %w", b.bucket, b.client.EndpointURL().Host, err)
 }
 
-// otherEpochs is where a restored pool finds what it had before.
-type otherEpochs struct{ *Bucket }
+// folders returns those of all epochs.
+func (b *Bucket) folders(ctx context.Context) ([]string, error) {
+	keys, err := b.keys(ctx, strings.TrimPrefix(b.prefix+"/", "/"))
+	return slices.DeleteFunc(keys, func(key string) bool { return !strings.HasSuffix(key, "/") }), err
+}
 
-func (b otherEpochs) Read(ctx context.Context, name Name, part Range) ([]byte, error) {
-	folders, err := b.keys(ctx, strings.TrimPrefix(b.prefix+"/", "/"))
+// inAnyFolder returns the objects of all epochs.
+func (b *Bucket) inAnyFolder(ctx context.Context) (names []Name, err error) {
+	folders, err := b.folders(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, folder := range folders {
-		if folder == b.folder() || !strings.HasSuffix(folder, "/") {
+		keys, err := b.keys(ctx, folder)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, namesAmong(keys)...)
+	}
+	return names, nil
+}
+
+// otherEpochs is where a restored pool finds what it had before.
+type otherEpochs struct{ *Bucket }
+
+func (b otherEpochs) Read(ctx context.Context, name Name, part Range) ([]byte, error) {
+	folders, err := b.folders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, folder := range folders {
+		if folder == b.folder() {
 			continue
 		}
 		if data, err := b.read(ctx, folder, name, part); !lacks(err) {

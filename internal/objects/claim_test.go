@@ -67,7 +67,10 @@ func (b *mockBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Query().Has("list-type"):
 		fmt.Fprint(w, "<ListBucketResult>")
 		for _, key := range slices.Sorted(maps.Keys(b.files)) {
-			if strings.HasPrefix(key, r.URL.Query().Get("prefix")) {
+			rest, below := strings.CutPrefix(key, r.URL.Query().Get("prefix"))
+			if _, file, deeper := strings.Cut(rest, "/"); below && deeper {
+				fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>", strings.TrimSuffix(key, file))
+			} else if below {
 				fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
 			}
 		}

@@ -39,6 +39,8 @@ type Inventory struct {
 	shelfPerEpoch bool
 	// Such a shelf must be claimed before anything on it can die, and nothing does once it is forked: see claim.go.
 	claimed, forked bool
+	// loads counts the ledgers that were loaded, and filledAt is the last whose objects were all found in a bucket, or put there.
+	loads, filledAt uint64
 }
 
 // NewInventory returns one that wants and holds nothing.
@@ -69,6 +71,7 @@ func (v *Inventory) Replace(all Change) {
 	v.follow(Change{Dropped: slices.Collect(maps.Keys(v.wanted)), Epoch: all.Epoch})
 	v.follow(all)
 	v.claimed = false
+	v.loads++
 }
 
 func (v *Inventory) follow(change Change) {
@@ -262,14 +265,41 @@ func (v *Inventory) Dead() []Name {
 	if v.shelfPerEpoch && (!v.claimed || v.forked) {
 		return nil
 	}
-	return slices.DeleteFunc(v.unwanted.sorted(), func(name Name) bool {
-		for pin := range v.pins {
-			if pin.names.has(name) || name.Stamp < pin.below {
-				return true
-			}
-		}
-		return name.Stamp >= v.floor
-	})
+	return slices.DeleteFunc(v.unwanted.sorted(), v.mayBeNeeded)
+}
+
+// mayBeNeeded is for an object that is not wanted now.
+func (v *Inventory) mayBeNeeded(name Name) bool {
+	if v.isPinned(name) {
+		return true
+	}
+	return name.Stamp >= v.floor
+}
+
+// deadAmong is [Inventory.Dead] for the objects on another's shelf.
+func (v *Inventory) deadAmong(names []Name) []Name {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(names, func(name Name) bool { return v.wanted.has(name) || v.mayBeNeeded(name) })
+}
+
+// BucketFilled reports whether the bucket is known to have had all that the ledger wanted, at some time since that was loaded.
+// Only a learner looks.
+func (v *Inventory) BucketFilled() bool {
+	_, filled := v.filling()
+	return filled
+}
+
+func (v *Inventory) filling() (load uint64, filled bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.loads, v.filledAt == v.loads
+}
+
+func (v *Inventory) setFilled(load uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.filledAt = load
 }
 
 // Counts sums up an inventory.

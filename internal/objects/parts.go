@@ -42,7 +42,10 @@ func (s *Store) readOwnParts(ctx context.Context, parts []Part) [][]byte {
 	found := make([][]byte, len(parts))
 	for i, part := range parts {
 		if part.Range.within(part.Name) && s.Inventory.isHeld(part.Name) {
-			found[i], _ = s.home.Read(ctx, part.Name, part.Range) // nil then
+			_ = s.reads.unlessHung(part.Range.Length, func() (err error) {
+				found[i], err = s.home.Read(ctx, part.Name, part.Range)
+				return err // and the part is nil
+			})
 		}
 	}
 	return found

@@ -23,10 +23,11 @@ import (
 //	POST parts                    takes a list of [Part], and gives the bytes of each that it has, all in gob
 //	GET report                    is its [Report], in JSON
 //	GET held                      names the objects on its own disk, one a line
+//	POST dead                     takes a list of names, and gives those that no ledger will want again, in gob
 //	GET pin?below=7               has it delete nothing with a lower stamp, until the request is ended
 const PathPrefix = "/objects/1/"
 
-const reportName, heldName, pinName, partsName = "report", "held", "pin", "parts"
+const reportName, heldName, pinName, partsName, deadName = "report", "held", "pin", "parts", "dead"
 
 // The errors that callers branch on. A plain 404 comes from a program that has no objects yet.
 var statuses = map[int]error{http.StatusGone: ErrNotFound, http.StatusInsufficientStorage: ErrFull}
@@ -53,6 +54,9 @@ func (s *Store) newRoutes() *http.ServeMux {
 	})
 	routes.Handle("POST "+PathPrefix+partsName, peer.Handler(func(r *http.Request, parts []Part) ([][]byte, error) {
 		return s.readOwnParts(r.Context(), parts), nil
+	}))
+	routes.Handle("POST "+PathPrefix+deadName, peer.Handler(func(_ *http.Request, names []Name) ([]Name, error) {
+		return s.Inventory.deadAmong(names), nil
 	}))
 	routes.HandleFunc("GET "+PathPrefix+pinName, s.servePin)
 	return routes

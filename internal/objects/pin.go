@@ -6,7 +6,9 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -43,15 +45,31 @@ func (p *Pin) Release() {
 	delete(p.inventory.pins, p)
 }
 
+func (v *Inventory) isPinned(name Name) bool {
+	for pin := range v.pins {
+		if pin.names.has(name) || name.Stamp < pin.below {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *Inventory) unpinned(names []Name) []Name {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(names, v.isPinned)
+}
+
 // PinOnOthers has the other coordinators delete nothing that is wanted now, or will be in the next
 // seconds, until release is called. A backup needs that for whatever its leader's own disk lacks.
-// It returns once each has agreed, or has had time to.
-func (s *Store) PinOnOthers(ctx context.Context) (release func()) {
+// It returns once each has agreed, or has had time to. intact reports whether all have agreed, and none has let go.
+func (s *Store) PinOnOthers(ctx context.Context) (intact func() bool, release func()) {
 	const patience, stampsAhead = 2 * time.Second, 10
 	ctx, stop := context.WithCancel(ctx)
 	path := fmt.Sprintf("%s?"+pinQuery, pinName, s.Inventory.newestStamp()+stampsAhead)
 	var pinning sync.WaitGroup
 	var agreed []context.Context
+	var holding atomic.Int64
 	for _, member := range s.Group().Members {
 		if member.Name == s.Name || s.Bucket != nil {
 			continue
@@ -62,6 +80,8 @@ func (s *Store) PinOnOthers(ctx context.Context) (release func()) {
 			defer answer()
 			// One that fails is no reason to stop, since the backup breaks off if it comes to lack anything.
 			_ = s.remote(member).call(ctx, http.MethodGet, path, nil, func(body io.Reader) error {
+				holding.Add(1)
+				defer holding.Add(-1)
 				answer()
 				_, err := io.Copy(io.Discard, body)
 				return err
@@ -71,7 +91,7 @@ func (s *Store) PinOnOthers(ctx context.Context) (release func()) {
 	for _, answered := range agreed {
 		<-answered.Done()
 	}
-	return func() { stop(); pinning.Wait() }
+	return func() bool { return holding.Load() == int64(len(agreed)) }, func() { stop(); pinning.Wait() }
 }
 
 const pinQuery = "below=%d"

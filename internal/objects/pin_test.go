@@ -15,26 +15,32 @@ func TestABackupHasTheObjectsThatOnlyOthersHeld(t *testing.T) {
 		}
 	}
 	follow(holders, Change{Added: []Name{name}})
-	release := leader.PinOnOthers(t.Context())
+	pinned, release := leader.PinOnOthers(t.Context())
 	follow(holders, Change{Dropped: []Name{name}, Floor: later.Stamp + 1})
 	eventually(t, "the others deleted the later one", func() bool { return !holders[1].has(later) && !holders[2].has(later) })
 	var archive bytes.Buffer
-	if err := leader.WriteArchive(t.Context(), &archive, []Name{name}); err != nil || !bytes.Contains(archive.Bytes(), data) {
+	if err := leader.WriteArchive(t.Context(), &archive, []Name{name}, nil, pinned); err != nil || !bytes.Contains(archive.Bytes(), data) {
 		t.Errorf("the archive is %q: %v", &archive, err)
 	}
-	release()
+	if !pinned() {
+		t.Error("the pins are said to be broken")
+	}
+	if release(); pinned() {
+		t.Error("the pins are said to hold")
+	}
 	eventually(t, "they deleted both", func() bool { return !holders[1].has(name) && !holders[2].has(name) })
 }
 
 func TestABackupCallsOnlyWantedObjectsLost(t *testing.T) {
 	holders, name := startHolders(t, 3, nil), NameOf(1, []byte("depths"))
 	var archive bytes.Buffer
+	broken := func() bool { return false }
 	follow(holders, Change{Added: []Name{name}})
-	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}); err != nil || !bytes.Contains(archive.Bytes(), []byte("lacks 1 lost")) {
+	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}, nil, broken); err != nil || !bytes.Contains(archive.Bytes(), []byte("lacks 1 lost")) {
 		t.Errorf("the archive is %q: %v", &archive, err)
 	}
 	follow(holders, Change{Dropped: []Name{name}, Floor: 2})
-	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}); err == nil {
+	if err := holders[0].WriteArchive(t.Context(), &archive, []Name{name}, []Name{name}, broken); err == nil {
 		t.Error("a backup went on without an object that was deleted under it")
 	}
 }
@@ -46,5 +52,19 @@ func TestACoordinatorThatLagsReportsNoDeadObjectAsLost(t *testing.T) {
 	eventually(t, "it had asked the others", func() bool { return lagging.Inventory.IsLost(name) })
 	if report := lagging.Report(); report.Lost > 0 {
 		t.Errorf("it reports %+v", report)
+	}
+}
+
+func TestABackupIsWholeWithoutALostValueThatWillBeMadeAgain(t *testing.T) {
+	holders, names := startHolders(t, 3, nil), []Name{NameOf(1, []byte("a running job's"))}
+	pinned, release := holders[0].PinOnOthers(t.Context())
+	defer release()
+	// The job may notice the loss during the backup, and drop the value.
+	for _, change := range []Change{{Added: names}, {Dropped: names, Floor: 2}} {
+		follow(holders, change)
+		var archive bytes.Buffer
+		if err := holders[0].WriteArchive(t.Context(), &archive, names, names, pinned); err != nil || archive.String() != "\n" {
+			t.Errorf("the archive is %q: %v", &archive, err)
+		}
 	}
 }

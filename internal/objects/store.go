@@ -27,6 +27,10 @@ type Group struct {
 	Members []Member
 	// Leading says that this one leads.
 	Leading bool
+	// Teacher names the leader, if this one is catching up from it, and has no vote until then.
+	Teacher string
+	// Cramped says that it has no room for its teacher's ledger.
+	Cramped bool
 }
 
 // Config describes one coordinator's part in the store.
@@ -54,7 +58,8 @@ type Store struct {
 	// lateBytes are on their way to a minority, after their puts have returned.
 	lateBytes atomic.Int64
 
-	claim claim
+	claim         claim
+	writes, reads watchdog
 
 	mu       sync.Mutex
 	troubles map[access]trouble
@@ -260,7 +265,7 @@ func (s *Store) finishLate(writers *sync.WaitGroup, bytes int64, stop func()) {
 // keep puts an object that has been checked on this coordinator's own shelf.
 func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
 	epoch := s.Inventory.currentEpoch()
-	err := s.home.Write(ctx, name, data)
+	err := s.writes.unlessHung(name.Size, func() error { return s.home.Write(ctx, name, data) })
 	if err == nil {
 		s.setDamaged(name, false)
 		s.Inventory.setHeldIn(epoch, name)
@@ -302,8 +307,11 @@ func readPart(ctx context.Context, from Source, name Name, part Range) ([]byte, 
 	return from.Read(ctx, name, part)
 }
 
-func (s *Store) readHome(ctx context.Context, name Name, part Range) ([]byte, error) {
-	data, err := readPart(ctx, s.home, name, part)
+func (s *Store) readHome(ctx context.Context, name Name, part Range) (data []byte, err error) {
+	err = s.reads.unlessHung(part.Length, func() error {
+		data, err = readPart(ctx, s.home, name, part)
+		return err
+	})
 	if errors.Is(err, ErrDamaged) {
 		s.Logger.Warn("an object is damaged, and will be fetched again", "error", err)
 		s.setDamaged(name, true)

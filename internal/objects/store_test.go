@@ -27,6 +27,8 @@ type holder struct {
 	// Puts wait while slow is locked.
 	slow sync.RWMutex
 	puts atomic.Int64
+	// While learning is set, it takes itself for a learner, and with cramped for one that has no room.
+	learning, cramped atomic.Bool
 }
 
 type sizedDisk struct {
@@ -79,8 +81,15 @@ func startHoldersOf(t testing.TB, buckets ...*BucketConfig) []*holder {
 	for i, h := range holders {
 		config := Config{
 			Name: members[i].Name, Inventory: NewInventory(), Logger: slog.New(slog.DiscardHandler),
-			Group: func() Group { return Group{Members: members, Leading: i == 0} },
-			Lead:  func(context.Context) error { return nil },
+			Group: func() Group {
+				if h.learning.Load() {
+					learner := slices.Clone(members)
+					learner[i].Voter = false
+					return Group{Members: learner, Teacher: members[0].Name, Cramped: h.cramped.Load()}
+				}
+				return Group{Members: members, Leading: i == 0}
+			},
+			Lead: func(context.Context) error { return nil },
 		}
 		config.Folder = must(OpenFolder(h.disk, t.TempDir()))
 		if buckets[i] != nil {
@@ -260,7 +269,7 @@ func TestArchiveRefusesEveryCutAndFlip(t *testing.T) {
 	holders := startHolders(t, 1, nil)
 	names := []Name{keepEverywhere(t, holders, []byte("one")), keepEverywhere(t, holders, []byte("two\n\n"))}
 	var archive bytes.Buffer
-	if err := holders[0].WriteArchive(t.Context(), &archive, names); err != nil {
+	if err := holders[0].WriteArchive(t.Context(), &archive, names, nil, func() bool { return true }); err != nil {
 		t.Fatal(err)
 	}
 	read := func(data []byte) (got []Name, err error) {

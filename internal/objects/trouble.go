@@ -2,6 +2,7 @@ package objects
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -47,4 +48,23 @@ func (s *Store) describeTrouble() string {
 		}
 	}
 	return ""
+}
+
+// A watchdog refuses one kind of access while an earlier one is long overdue. A disk heeds no deadline,
+// so each further try would keep its bytes and a thread for as long as the disk hangs.
+type watchdog struct{ overdue atomic.Int64 }
+
+var errHung = errors.New("its disk hangs")
+
+func (w *watchdog) unlessHung(bytes uint64, access func() error) error {
+	if w.overdue.Load() > 0 {
+		return errHung
+	}
+	// Twice the patience, so that a bucket's own deadline comes first.
+	late := time.AfterFunc(2*patienceFor(bytes), func() { w.overdue.Add(1) })
+	err := access()
+	if !late.Stop() {
+		w.overdue.Add(-1)
+	}
+	return err
 }

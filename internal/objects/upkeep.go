@@ -32,7 +32,9 @@ func (s *Store) Run(ctx context.Context) {
 		rounds = append(rounds, s.deleteDead, (&mender{Store: s}).round)
 	}
 	if s.Bucket != nil {
-		rounds = append(rounds, s.markFloor)
+		rounds = append(rounds, s.markFloor, s.fillBucket)
+	} else if s.Folder != nil {
+		rounds = append(rounds, s.makeRoom)
 	}
 	for _, round := range rounds {
 		loops.Go(func() {
@@ -85,10 +87,13 @@ func each(names []Name, do func(Name)) {
 }
 
 func (s *Store) deleteDead(ctx context.Context) {
-	if !s.inCharge() {
-		return
+	if s.inCharge() {
+		s.delete(ctx, s.Inventory.Dead())
 	}
-	each(s.Inventory.Dead(), func(name Name) {
+}
+
+func (s *Store) delete(ctx context.Context, dead []Name) {
+	each(dead, func(name Name) {
 		if s.home.Delete(ctx, name) == nil {
 			s.setDamaged(name, false)
 			s.Inventory.SetHeld(false, name)
@@ -140,7 +145,7 @@ func (s *Store) fetch(ctx context.Context, name Name) {
 	if space, err := s.Folder.Space(); s.Bucket == nil && err == nil && space.Room() < name.Size {
 		return
 	}
-	data, err := s.readOthers(ctx, unhurried(transferPatience), name, name.Whole(), ErrNotFound, false)
+	data, err := s.readOthers(ctx, s.passingTheSilent(unhurried(transferPatience)), name, name.Whole(), ErrNotFound, false)
 	if errors.Is(err, ErrNotFound) {
 		s.Inventory.SetLost(name)
 	} else if err == nil {

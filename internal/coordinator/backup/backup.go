@@ -14,6 +14,8 @@ import (
 
 	"github.com/tidepool-compute/tidepool/internal/coordinator"
 	"github.com/tidepool-compute/tidepool/internal/objects"
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 )
 
@@ -22,12 +24,18 @@ const backupLine = "tidepool backup 2\n"
 
 // Write writes everything that was committed before the call, on the leader, which goes on working meanwhile.
 func Write(ctx context.Context, c *coordinator.Coordinator, w io.Writer) error {
-	defer c.Objects().PinOnOthers(ctx)()
+	term := c.Replica().Status().Term
+	pinnedOnOthers, release := c.Objects().PinOnOthers(ctx)
+	defer release()
+	interim, err := interimObjects(c)
+	if err != nil {
+		return err
+	}
 	// The snapshot is taken between now and its first byte, so the pin has all its objects.
 	pin := c.Objects().Inventory.PinAll()
 	defer pin.Release()
 	var names []objects.Name
-	err := c.Replica().Backup(ctx, prefacedWriter{w, sync.OnceValue(func() (err error) {
+	err = c.Replica().Backup(ctx, prefacedWriter{w, sync.OnceValue(func() (err error) {
 		names = pin.Names()
 		if len(names) > 0 {
 			_, err = io.WriteString(w, backupLine)
@@ -37,7 +45,19 @@ func Write(ctx context.Context, c *coordinator.Coordinator, w io.Writer) error {
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	return c.Objects().WriteArchive(ctx, w, names)
+	// A later leader deletes from a bucket, and knows of no pin.
+	pinned := func() bool { return pinnedOnOthers() && c.Replica().Status().Term == term }
+	return c.Objects().WriteArchive(ctx, w, names, interim, pinned)
+}
+
+func interimObjects(c *coordinator.Coordinator) (interim []objects.Name, err error) {
+	err = c.Peek(func(l *ledger.Ledger, _ *dispatch.Dispatcher) error {
+		for _, name := range l.InterimObjects() {
+			interim = append(interim, objects.Name(name))
+		}
+		return nil
+	})
+	return interim, err
 }
 
 type prefacedWriter struct {

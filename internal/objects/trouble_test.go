@@ -1,0 +1,43 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A hungShelf counts the writes that wait in it.
+type hungShelf struct {
+	Shelf
+	waiting atomic.Int64
+	wake    chan struct{}
+}
+
+func (h *hungShelf) Write(context.Context, Name, []byte) error {
+	h.waiting.Add(1)
+	<-h.wake
+	return nil
+}
+
+func TestAHungDiskGathersNoWritesWithoutEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, data := &hungShelf{wake: make(chan struct{})}, []byte("depths")
+		s := newStore(Config{Inventory: NewInventory(), Logger: slog.New(slog.DiscardHandler)}, disk)
+		for stamp := range uint64(600) {
+			go func() { _ = s.keep(t.Context(), NameOf(stamp, data), data) }()
+			time.Sleep(time.Second)
+		}
+		if waiting := disk.waiting.Load(); waiting > 30 || !errors.Is(s.troubles[writing].err, errHung) {
+			t.Errorf("after ten minutes %d writes wait, and it reports %v", waiting, s.troubles[writing].err)
+		}
+		close(disk.wake)
+		synctest.Wait()
+		if err := s.keep(t.Context(), NameOf(1, data), data); err != nil {
+			t.Errorf("once the disk is back: %v", err)
+		}
+	})
+}
