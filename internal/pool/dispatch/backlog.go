@@ -1,6 +1,9 @@
 package dispatch
 
 import (
+	"container/heap"
+	"math"
+
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
 	"github.com/tidepool-compute/tidepool/reduce"
 )
@@ -22,17 +25,32 @@ const (
 // A block does not wait for its turn if an agent reports a lease of it, or votes on it.
 // It gets its task then, before any draw, and its place here is passed over.
 type backlog struct {
-	spans  []reduce.Block
+	spans  lowestFirst
 	shards uint64
 	// open counts the tasks that came from it and have not been dropped.
 	open int
+}
+
+// lowestFirst is a heap, since sealing a job reopens blocks below those that wait already.
+type lowestFirst []reduce.Block
+
+func (h *lowestFirst) Len() int           { return len(*h) }
+func (h *lowestFirst) Less(a, b int) bool { return (*h)[a].Start < (*h)[b].Start }
+func (h *lowestFirst) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
+func (h *lowestFirst) Push(span any)      { *h = append(*h, span.(reduce.Block)) }
+
+func (h *lowestFirst) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
 }
 
 // reopened reports whether a block was settled by screening alone, and is no longer.
 func reopened(b ledger.Block) bool { return !b.Settled() && b.Screened() && !b.Accepted() }
 
 func (q *backlog) add(span reduce.Block) {
-	q.spans, q.shards = append(q.spans, span), q.shards+span.Size()
+	heap.Push(&q.spans, span)
+	q.shards += span.Size()
 }
 
 func (q *backlog) startsBefore(shard uint64) bool {
@@ -76,9 +94,11 @@ func (d *Dispatcher) catchUp() {
 
 func (d *Dispatcher) admitBacklog(w *work, most int) {
 	q, room := &w.backlog, max(minReopened, reopenedPerSlot*w.roster.census.slots)
-	for ; most > 0 && len(q.spans) > 0 && q.open < room; most-- {
-		span := q.spans[0]
-		q.spans, q.shards = q.spans[1:], q.shards-span.Size()
+	// A job that may run only its lowest blocks needs those, however many later ones have tasks.
+	isNeeded := func() bool { return w.confinedTo != math.MaxUint64 && q.startsBefore(w.confinedTo) }
+	for ; most > 0 && len(q.spans) > 0 && (q.open < room || isNeeded()); most-- {
+		span := heap.Pop(&q.spans).(reduce.Block)
+		q.shards -= span.Size()
 		t := d.reopen(w, span)
 		if t != nil {
 			t.fromBacklog = true

@@ -58,7 +58,7 @@ func (d *Dispatcher) retryWaiting(w *work, most int) {
 	for tries, failures := min(len(w.waiting), most), 0; tries > 0 && failures < maxFailedDraws; tries-- {
 		t := w.waiting[0]
 		w.waiting, t.waiting, w.retryAt = w.waiting[1:], false, 0
-		t.readmit()
+		t.readmit(d.now)
 		d.supply(t)
 		if !t.waiting {
 			failures = 0

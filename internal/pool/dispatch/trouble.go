@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
@@ -15,6 +16,14 @@ import (
 // least a full quorum: neither a liar nor a slow laptop may end a job.
 const giveUpOwners = 5
 
+// When nobody else can take a block, those who abstained try it again: at once, and then after pauses that grow
+// from firstPause to longestPause seconds. After retriesToClose in vain the others' votes may close it without
+// them. If those are too few, it is given up on after retriesToFail.
+const (
+	firstPause, longestPause      = 2, 600
+	retriesToClose, retriesToFail = 2, 4
+)
+
 // trouble is what has gone wrong with a task, other than votes. A nil one is empty.
 type trouble struct {
 	released []ledger.WorkerID
@@ -22,9 +31,10 @@ type trouble struct {
 	abstained []uint32
 	failure   *schema.Failure
 	fastOne   bool
-	// excused are those of them who may try once more. That is offered only once.
-	excused     []uint32
-	haveExcused bool
+	// excused are those of them who may try once more. That has been offered so many times, and is not before retryAt.
+	excused []uint32
+	retries int
+	retryAt float64
 }
 
 func (t *task) troubled() *trouble {
@@ -45,16 +55,22 @@ func (t *trouble) bars(a *trust.Machine) bool {
 	return t != nil && (slices.Contains(t.released, a.ID()) || slices.Contains(t.abstained, a.Owner()) && !slices.Contains(t.excused, a.Owner()))
 }
 
+// isUnable reports whether the machine's owner has tried the task so often that nobody need wait for its vote.
+func (t *trouble) isUnable(a *trust.Machine) bool {
+	return t != nil && t.retries >= retriesToClose && slices.Contains(t.abstained, a.Owner()) && !slices.Contains(t.excused, a.Owner())
+}
+
 // readmit is for when nobody else can take the task. Those who gave it back may have it again.
-// So may those who abstained, once no run is left to wait for: one crash must not stop a small pool.
-func (t *task) readmit() {
+// So may those who abstained, once no run is left to wait for: crashes must not stop a small pool.
+func (t *task) readmit(now float64) {
 	trouble := t.trouble
 	if trouble == nil {
 		return
 	}
 	trouble.released = nil
-	if len(trouble.abstained) > 0 && len(t.leases) == 0 && !trouble.haveExcused && t != t.work.hopeless {
-		trouble.excused, trouble.haveExcused = slices.Clone(trouble.abstained), true
+	if len(trouble.abstained) > len(trouble.excused) && len(t.leases) == 0 && now >= trouble.retryAt && t != t.work.hopeless {
+		trouble.excused = slices.Clone(trouble.abstained)
+		trouble.retries++
 	}
 }
 
@@ -73,8 +89,11 @@ func (d *Dispatcher) abstain(l *lease, failure *schema.Failure) {
 	if !t.side && !slices.Contains(trouble.abstained, a.Owner()) {
 		trouble.abstained, trouble.failure = append(trouble.abstained, a.Owner()), failure
 		trouble.fastOne = trouble.fastOne || a.speed >= t.work.roster.census.medianSpeed
-		d.noteIfHopeless(t)
 	}
+	if trouble.retries > 0 {
+		trouble.retryAt = d.now + min(firstPause*math.Pow(4, float64(trouble.retries-1)), longestPause)
+	}
+	d.noteIfHopeless(t)
 	d.drop(l)
 }
 
@@ -92,10 +111,16 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 		return true
 	}
 	untried := func(a *agent) bool {
-		return a != nil && (a.attached || d.now-a.stoppedAt < ReconnectSeconds) && a.MayVote() && t.work.trust.Suits(&a.Machine) &&
-			!slices.Contains(trouble.abstained, a.Owner()) && !t.HasHeard(a.Owner())
+		return a != nil && a.MayVote() && !slices.Contains(trouble.abstained, a.Owner()) && !t.HasHeard(a.Owner())
 	}
-	return len(trouble.abstained) >= quorum.Full && !slices.ContainsFunc(d.agents, untried)
+	if len(trouble.abstained) >= quorum.Full {
+		return !slices.ContainsFunc(d.agents, func(a *agent) bool {
+			return untried(a) && (a.attached || d.now-a.stoppedAt < ReconnectSeconds) && t.work.trust.Suits(&a.Machine)
+		})
+	}
+	// So few must not end a job while another owner, who is paused or away, may yet come.
+	return trouble.retries >= retriesToFail && len(trouble.excused) == 0 && t.Heard()+len(trouble.abstained) >= quorum.Full &&
+		!slices.ContainsFunc(d.agents, func(a *agent) bool { return untried(a) && !d.referee.HasLeft(&a.Machine) })
 }
 
 // giveUpIfHopeless fails a job once every shard before a hopeless one is settled.

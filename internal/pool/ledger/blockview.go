@@ -111,7 +111,8 @@ type Count struct {
 	OneMaker   bool
 	// Failing says that the leading answer is a failure.
 	Failing bool
-	Voters  []Voter
+	// Voters leaves out those who may vote anew, and First is a place among them.
+	Voters []Voter
 }
 
 // A Voter is a worker who has voted on a block.
@@ -127,9 +128,14 @@ func (counter *voteCounter) Count(b Block, space []Voter) Count {
 	var voteSpace [quorum.Full]quorum.Vote
 	votes := counter.appendVotes(voteSpace[:0], b.job, b.record)
 	c := Count{Tally: counter.countBlock(votes, b.job, b.record), Voters: space[:0]}
+	counted := c.Tally
 	for place, v := range b.record.Votes {
-		c.Voters = append(c.Voters, Voter{counter.voter(v), c.RoleOf(votes, place), float64(v.Seconds)})
-		if place == c.First {
+		if counter.lapsed(b.job, b.record, v) {
+			continue
+		}
+		c.Voters = append(c.Voters, Voter{counter.voter(v), counted.RoleOf(votes, place), float64(v.Seconds)})
+		if place == counted.First {
+			c.First = len(c.Voters) - 1
 			c.FirstIndex, c.Failing = v.Index, b.record.Answers[v.Answer].Failure != nil
 			c.FirstModel, c.OneMaker = draw.Model{Class: v.Class, Maker: v.Maker}, c.OneClass && !counter.hasTwoMakers(b.record, v)
 		}

@@ -124,9 +124,14 @@ func (book *workerBook) CatchesIn(j *Job) (catches []Catch) {
 	return catches
 }
 
+// verdictOn returns the place of the worker's verdict on a block, or -1.
+func (w *Worker) verdictOn(j *Job, span reduce.Block) int {
+	return slices.IndexFunc(w.record.Verdicts, func(v *schema.Verdict) bool { return v.Job == j.ID() && v.Start == span.Start })
+}
+
 // acquit lifts the verdict, if any, that a worker got on a block where it has proved right.
 func (book *voteBook) acquit(w *Worker, j *Job, span reduce.Block) {
-	at := slices.IndexFunc(w.record.Verdicts, func(v *schema.Verdict) bool { return v.Job == j.ID() && v.Start == span.Start })
+	at := w.verdictOn(j, span)
 	if at < 0 {
 		return
 	}

@@ -52,7 +52,7 @@ func (book *valueBook) NeedsValue(v *schema.Vote) bool {
 	if answer := placeOf(b, v); answer >= 0 {
 		return !j.stored(b, answer)
 	}
-	return voteBy(b, w) == nil
+	return book.bindingVote(j, b, v) == nil
 }
 
 // AwaitsValue reports whether a vote is for the answer that has won its block, and that has no value yet.

@@ -62,6 +62,25 @@ func voteBy(b *block, w *Worker) *vote {
 	return nil
 }
 
+// lapsed reports whether a void vote gives way to a new one by its worker. Blocks that only that worker can complete
+// would otherwise wait for ever, once its ban is lifted or a vouched machine has served its probation.
+// The vote that it was caught on stays, as the evidence.
+func (book *workerBook) lapsed(j *Job, b *block, v vote) bool {
+	w := book.voter(v)
+	return v.Index <= w.voidThrough() && (v.Index <= w.record.BannedAt || w.Vouched()) && w.MayVote() && book.RulesVersion() >= 4 &&
+		w.verdictOn(j, spanOf(b)) < 0
+}
+
+// bindingVote returns the earlier vote that keeps a new one from counting, or nil. No ticket from before a vote was voided confirms it again.
+func (book *workerBook) bindingVote(j *Job, b *block, v *schema.Vote) *vote {
+	w := book.Worker(WorkerID(v.Worker))
+	earlier := voteBy(b, w)
+	if earlier != nil && book.lapsed(j, b, *earlier) && v.Awaited && (v.Drawn == 0 || v.Drawn >= w.voidThrough()) {
+		return nil
+	}
+	return earlier
+}
+
 func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	j, w, span := book.Job(v.Job), book.Worker(WorkerID(v.Worker)), SpanOf(v)
 	if j == nil || j.record.VotesDropped {
@@ -72,7 +91,7 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	}
 	book.noteBudget(j, v)
 	b, free := j.lookup(span)
-	earlier := voteBy(b, w)
+	earlier := book.bindingVote(j, b, v)
 	// A new leader awaits every answer that has had no Ack, even one that is in the log.
 	newRun = v.Awaited && (v.Probe || earlier == nil)
 	switch {
@@ -80,6 +99,9 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	case w.record.Probation > 0:
 		if v.Awaited && orUncut(b).Settled && b.Accepted && earlier == nil {
 			book.serveProbation(w, span, placeOf(b, v) == int(b.Winner)-1)
+		}
+		if w.MayVote() && w.Vouched() && book.RulesVersion() >= 4 {
+			book.reviewVotesOf(w) // which have lapsed
 		}
 	case earlier != nil:
 		// A committed vote is final. But one that came too early to confirm
@@ -105,7 +127,7 @@ func (book *voteBook) countVote(v *schema.Vote) (newRun bool) {
 	return newRun
 }
 
-// record adds a worker's first vote on a block. b is nil if it is also the block's first.
+// record adds a worker's vote on a block, in place of any that has lapsed. b is nil if it is the block's first.
 func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 	p := j.pageOf(v.Start)
 	if b == nil {
@@ -126,7 +148,7 @@ func (book *voteBook) record(j *Job, b *block, w *Worker, v *schema.Vote) {
 		Trusted: book.Standing(w) == Trusted, Seconds: v.Seconds, Spent: v.Spent, Stake: v.Stake,
 		Class: v.Class, Maker: v.Maker, Dominant: v.Dominant, Vouched: w.Vouched(), ArbiterAtHand: v.ArbiterAtHand, Doubted: w.DoubtedIn(j),
 	}
-	b.Votes = append(b.Votes, added)
+	b.Votes = append(slices.DeleteFunc(b.Votes, func(old vote) bool { return old.Worker == v.Worker }), added)
 	book.noteVote(p, added)
 	j.listIfFirst(b, added)
 }

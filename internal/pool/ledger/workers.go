@@ -152,16 +152,19 @@ func (book *workerBook) indexWorker(r *schema.Worker) {
 	}
 }
 
-// ban also voids the worker's votes, for good: an operator bans whom they do not believe.
+// ban also voids the worker's votes, for good: an operator bans whom they do not believe. Once the ban is lifted, it may cast them anew.
 func (l *Ledger) ban(ban *schema.Ban) error {
 	w := l.Worker(WorkerID(ban.Worker))
 	if w == nil {
 		return refuse("there is no worker %d", ban.Worker)
 	}
+	lifted := w.record.Banned && !ban.Banned && l.RulesVersion() >= 4
 	w.record.Banned = ban.Banned
 	l.saveWorker(w)
 	if ban.Banned {
 		w.record.BannedAt, w.record.Streak = l.index, 0
+	}
+	if ban.Banned || lifted {
 		l.reviewVotesOf(w)
 	}
 	l.outcome.Worker = w.id

@@ -30,10 +30,10 @@ func (j *Job) isPresent(m *Machine) bool {
 }
 
 // Closing returns the command that closes the block's vote, if nobody is left who could add to it, and otherwise nil.
-// See [quorum.Closing]. gaveUp is as in [Circumstances].
-func (b *Block) Closing(gaveUp func(*Machine) bool) *schema.Close {
+// See [quorum.Closing]. gaveUp is as in [Circumstances]. A machine that is unable to finish the block counts as absent.
+func (b *Block) Closing(gaveUp, unable func(*Machine) bool) *schema.Close {
 	j, r := b.job, b.job.referee
-	unheard := func(m *Machine) bool { return m != nil && j.isPresent(m) && !b.hasHeardWorker(m.Worker) }
+	unheard := func(m *Machine) bool { return m != nil && j.isPresent(m) && !b.hasHeardWorker(m.Worker) && !unable(m) }
 	couldArbitrate := func(m *Machine) bool { return j.isPresent(m) && b.awaitsVoteOf(m) && !gaveUp(m) }
 	switch {
 	case b.closable == 0 || r.clock() < b.closeAgainAt:

@@ -1,0 +1,165 @@
+package pool
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidepool-compute/tidepool/internal/pool/dispatch"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
+)
+
+// smallPool returns a rig whose leader has three machines at work, and a job.
+func smallPool(t *testing.T, trusted bool, shards uint64, options ...string) *rig {
+	r := newRig(t, ledger.DefaultRules())
+	for _, name := range []string{"ann", "bob", "cy"} {
+		r.enrol(name, "", trusted)
+	}
+	if err := r.submit(shards, options...); err != nil {
+		t.Fatal(err)
+	}
+	r.leadWithAll()
+	return r
+}
+
+func (r *rig) leadWithAll() {
+	r.lead()
+	for _, w := range r.ledger.Workers() {
+		r.connection("attach", w.ID())
+	}
+	r.dispatcher.Start(r.now)
+}
+
+// answerFor has each lease answered with what reply gives, for a while or until the job needs no more.
+func (r *rig) answerFor(while time.Duration, reply func(name string) string) {
+	for j, end := r.ledger.Job(r.job), r.now+while; j.Running() && j.Unsettled() > 0 && r.now < end; r.wait(100 * time.Millisecond) {
+		for _, w := range r.ledger.Workers() {
+			for _, lease := range slices.Clone(r.holds[w.ID()]) {
+				r.answer(w.ID(), lease.Span, reply(w.Name()), 1)
+			}
+		}
+	}
+	r.checkBooks()
+}
+
+func rightly(string) string { return "right" }
+
+func (r *rig) wantSettled() {
+	r.t.Helper()
+	if j := r.ledger.Job(r.job); !j.Running() || j.Unsettled() > 0 {
+		r.t.Fatalf("the job is %v, and %d shards lack votes: %s", j.State(), j.Unsettled(), r.dispatcher.Waiting(r.job))
+	}
+}
+
+func (r *rig) setBanned(name string, banned bool) {
+	r.must(&schema.Command{Op: &schema.Command_Ban{Ban: &schema.Ban{Worker: uint32(r.ids[name]), Banned: banned}}})
+}
+
+func TestAnUnbannedMachineVotesAgainWhereNoOtherCan(t *testing.T) {
+	for _, kind := range []string{"vouched", "strict"} {
+		t.Run(kind, func(t *testing.T) {
+			r := smallPool(t, true, 8, kind)
+			r.must(&schema.Command{Op: &schema.Command_Vouch{Vouch: &schema.Vouch{Worker: uint32(r.ids["ann"]), Vouched: kind == "vouched"}}})
+			r.answerFor(time.Minute, rightly)
+			r.wantSettled()
+			r.setBanned("ann", true)
+			r.answerFor(5*time.Second, rightly)
+			if r.ledger.Job(r.job).Unsettled() != 8 {
+				t.Fatal("the ban left some shards settled")
+			}
+			r.setBanned("ann", false)
+			r.answerFor(time.Minute, rightly)
+			r.wantSettled()
+		})
+	}
+}
+
+func TestAnAnswerFromBeforeABanIsNotRevived(t *testing.T) {
+	r := smallPool(t, true, 1, "strict")
+	r.answerFor(time.Minute, rightly)
+	for _, name := range []string{"ann", "bob", "cy"} {
+		before := slices.Clone(r.issued[r.ids[name]])
+		r.setBanned(name, true)
+		r.setBanned(name, false)
+		r.issued[r.ids[name]] = before
+		r.answer(r.ids[name], reduce.Block{}, "right", 1)
+		if r.ledger.Job(r.job).Unsettled() == 0 {
+			t.Fatalf("%s's old ticket settled the block", name)
+		}
+		r.connection("forget", r.ids[name])
+		r.connection("attach", r.ids[name])
+		r.answerFor(time.Minute, rightly)
+		r.wantSettled()
+	}
+}
+
+// crashing returns replies in which some machines cannot finish so many runs each.
+func crashing(times map[string]int) func(string) string {
+	return func(name string) string {
+		if times[name] == 0 {
+			return "right"
+		}
+		times[name]--
+		return "times-out"
+	}
+}
+
+func TestCrashesCostASmallPoolOnlyTime(t *testing.T) {
+	for _, times := range []map[string]int{{"ann": 2}, {"ann": 4}, {"ann": 2, "bob": 3}} {
+		r := smallPool(t, false, 1, "strict")
+		r.answerFor(2*time.Minute, crashing(times))
+		r.wantSettled()
+	}
+}
+
+func TestAShardThatOneOfThreeOwnersCannotFinishEnds(t *testing.T) {
+	r := smallPool(t, true, 1)
+	r.answerFor(2*time.Minute, crashing(map[string]int{"ann": math.MaxInt}))
+	r.wantSettled()
+
+	r = smallPool(t, true, 1, "strict")
+	r.answerFor(2*time.Minute, crashing(map[string]int{"ann": math.MaxInt}))
+	if j := r.ledger.Job(r.job); !j.WorkKept() || !strings.Contains(string(j.Failure().GetText()), "ran out of time") {
+		t.Errorf("the strict job is %v: %s", j.State(), r.dispatcher.Waiting(r.job))
+	}
+}
+
+func TestAJobThatIsShortOfRoomIsSealedFromItsLowestShards(t *testing.T) {
+	const screened, open, crawl = 300, 2400, 256
+	rules := ledger.DefaultRules()
+	rules.RecountBudget = 1
+	r := newRig(t, rules)
+	for _, name := range []string{"ann", "bob", "cy", "di"} {
+		r.enrol(name, "", name != "di")
+	}
+	if err := r.submit(screened+open, "screening"); err != nil {
+		t.Fatal(err)
+	}
+	for shard := range uint64(screened + open) {
+		voter, right := r.ids["ann"], answerOf("right")
+		if shard >= screened {
+			voter = r.ids["di"] // whose vote settles nothing
+		}
+		r.count(&schema.Vote{Worker: uint32(voter), Job: r.job, Start: shard, Hash: right.Hash[:], Value: &schema.Tail{}})
+	}
+	r.lead()
+	r.dispatcher.Start(r.now)
+	r.wait(time.Second)
+	r.must(&schema.Command{Op: &schema.Command_Seal{Seal: r.job}})
+	j := r.ledger.Job(r.job)
+	r.dispatcher.Confine(r.job, crawl)
+	for _, w := range r.ledger.Workers() {
+		r.dispatcher.Attach(r.now, w, dispatch.Presence{Capacity: dispatch.Capacity{Slots: 16, MemoryBytes: math.MaxUint32, DiskBytes: math.MaxUint32}}, nil)
+	}
+	for end := r.now + time.Minute; r.now < end && j.SettledPrefix() < 2*crawl; {
+		r.dispatcher.Confine(r.job, j.SettledPrefix()+crawl)
+		r.answerFor(200*time.Millisecond, rightly)
+	}
+	if j.SettledPrefix() < 2*crawl {
+		t.Errorf("it stands at shard %d", j.SettledPrefix())
+	}
+}
