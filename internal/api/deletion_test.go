@@ -1,9 +1,12 @@
 package api_test
 
 import (
+	"sync"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/jobfile"
 )
 
 func (p testPool) storedBytes() (bytes uint64) {
@@ -53,5 +56,29 @@ func TestReportsGoWhenTheyAreReplacedOrTheirLastJobIsDeleted(t *testing.T) {
 	must(0, p.analyst.Delete(ctx, second))
 	if left := p.storedBytes(); left > 0 {
 		t.Errorf("%d bytes are left", left)
+	}
+}
+
+func TestAnInputThatWasUploadedTwiceGoesWithItsLastJob(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	users := []user{p.analyst, p.analyst, p.addAccount("other")}
+	for _, size := range []int{200_000, 24 << 20} {
+		path := writeJob(t, kernels.Job{Shards: 1, Input: noise(size, 1)})
+		ids := make([]string, len(users))
+		var all sync.WaitGroup
+		for i, u := range users {
+			all.Go(func() { ids[i] = must(u.Submit(t.Context(), must(jobfile.Load(path)), client.SubmitOptions{})).ID })
+		}
+		all.Wait()
+		for i, u := range users {
+			if stored := p.storedBytes(); stored < uint64(size) {
+				t.Fatalf("%d bytes are stored for job %d", stored, i)
+			}
+			must(u.Cancel(t.Context(), ids[i]))
+			must(0, u.Delete(t.Context(), ids[i]))
+		}
+		if left := p.storedBytes(); left > 0 {
+			t.Errorf("of an input of %d bytes, %d are left", size, left)
+		}
 	}
 }

@@ -66,6 +66,7 @@ func (book *fileBook) addBlob(holder string, added *schema.Blob) error {
 		book.indexBlob(blob)
 	} else {
 		book.deleteChunks(added.Upload)
+		book.nameCopies(blob, added)
 	}
 	if !slices.Contains(blob.Holders, holder) {
 		blob.Holders = append(blob.Holders, holder)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -38,13 +39,31 @@ func (book *fileBook) noteArrived(j *Job, uploads []contract.Hash) {
 	}
 }
 
+// uploadOf returns the name of the packs that a file is sent in.
+func uploadOf(blob *schema.Blob) uint64 { return binary.BigEndian.Uint64(blob.Hash) }
+
+// nameCopies is for a file that has been uploaded once more. It lists only one copy, and the other must go with it too.
+func (book *fileBook) nameCopies(blob, again *schema.Blob) {
+	if book.RulesVersion() < 4 {
+		return
+	}
+	for _, extent := range slices.Concat(blob.Extents, again.Extents) {
+		pack := book.pack(extent.Pack)
+		pack.Upload = uploadOf(blob)
+		book.save(numberKey(packKind, pack.Id), pack)
+	}
+}
+
 // free drops those of the files that nothing uses.
 func (book *fileBook) free(f files) {
-	used := book.blobsInUse()
+	used, copies := book.blobsInUse(), map[upload]bool{}
 	for _, hash := range f.blobs {
 		if blob := book.blobs[hash]; blob != nil && !used[hash] && len(blob.AwaitedBy) == 0 {
 			for _, extent := range blob.Extents {
 				f.packs = append(f.packs, extent.Pack)
+			}
+			for _, holder := range blob.Holders {
+				copies[upload{holder, uploadOf(blob)}] = book.RulesVersion() >= 4
 			}
 			book.dropBlob(blob)
 		}
@@ -53,10 +72,11 @@ func (book *fileBook) free(f files) {
 	slices.Sort(f.packs)
 	book.packs = slices.DeleteFunc(book.packs, func(pack *schema.Pack) bool {
 		_, named := slices.BinarySearch(f.packs, pack.Id)
-		if named && !listed[pack.Id] {
+		unused := (named || copies[upload{pack.Analyst, pack.Upload}]) && !listed[pack.Id]
+		if unused {
 			book.dropPack(pack)
 		}
-		return named && !listed[pack.Id]
+		return unused
 	})
 }
 

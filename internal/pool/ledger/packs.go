@@ -192,13 +192,15 @@ func (book *fileBook) checkPacks(order *schema.Order) error {
 	return nil
 }
 
+// An upload is the packs in which an analyst has sent one file.
+type upload struct {
+	analyst string
+	name    uint64
+}
+
 // sweepPacks ages the packs that nothing lists. Those of one upload go together, once
 // the newest is old, so that an upload which takes all day does not lose its start.
 func (book *fileBook) sweepPacks() {
-	type upload struct {
-		analyst string
-		name    uint64
-	}
 	listed, underWay := book.listedPacks(), map[upload]bool{}
 	for _, pack := range book.packs {
 		switch {
