@@ -55,6 +55,7 @@ type sealer struct {
 	overflow   *overflow
 	// rootBytes bounds its value, during a step that adds all of that up.
 	rootBytes int
+	vetting   vetting
 
 	// The job runs only blocks that start before runsTo.
 	room   room
@@ -107,7 +108,9 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	if s.overflow != nil && s.overflow.overturns != j.Overturns() {
 		s.overflow, s.triedPages = nil, 0
 	}
+	dropped := r.dropUnwitnessed(s)
 	switch version, complete := j.Complete(); {
+	case dropped:
 	case s.underWay > 0: // merges differ so much in length that more start before the last has ended
 		return r.mergingChores(s)
 	case s.overflow != nil && j.Screening():
@@ -115,8 +118,11 @@ func (r *sealing) sealingChores(s *sealer) []*Chore {
 	case s.overflow != nil && j.SettledTo(s.overflow.end):
 		fail := &schema.Fail{Job: j.ID(), Failure: &schema.Failure{Text: []byte(s.overflow.err.Error() + "\n")}}
 		r.proposeStep(s, &schema.Command{Op: &schema.Command_Fail{Fail: fail}})
-	case complete && (r.dispatcher.Searching(j.ID()) || r.rootBytes >= rootsAtOnceBytes):
+	case complete && (r.dispatcher.Searching(j.ID()) || r.rootBytes >= rootsAtOnceBytes || r.awaitsUpgrade(j)):
 	case complete:
+		if chore := r.vettingChore(s, version); chore != nil {
+			return []*Chore{chore}
+		}
 		return []*Chore{r.finishingChore(s, version)}
 	case s.mayTry(now) && r.rootBytes < rootsAtOnceBytes:
 		return r.trialChores(s, now)
@@ -240,7 +246,7 @@ func (r *sealing) trialChores(s *sealer, now time.Duration) []*Chore {
 
 func (r *sealing) finishingChore(s *sealer, version uint64) *Chore {
 	j, key := s.job, r.config.SigningKey
-	chore := r.step(s, keeper.Root, []ledger.Plan{{Pieces: j.KeptPieces()}}, func(agreed []keeper.Agreed) {
+	chore := r.step(s, keeper.Root, []ledger.Plan{{Pieces: s.vettedPieces()}}, func(agreed []keeper.Agreed) {
 		made := agreed[0]
 		if made.Err() != nil {
 			return

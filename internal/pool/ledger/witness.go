@@ -77,6 +77,21 @@ func (book *valueBook) checkResult(j *Job, finish *schema.Finish) error {
 	return book.checkWitness(j, finish.Witness, j.KeptPieces(), result.Root, result.Hash, j.record.Order.SubmittedKernel, text)
 }
 
+// UnwitnessedPieces returns the sums of a running job that were made before [WitnessVersion].
+func (j *Job) UnwitnessedPieces() (pieces []Piece) {
+	for _, s := range j.subtrees {
+		if len(s.Hash) == 0 {
+			pieces = append(pieces, subtreePiece(s))
+		}
+	}
+	for _, p := range j.pages {
+		if p.folded && p.hash == (contract.Hash{}) && j.subtreeOver(p.span) == nil {
+			pieces = append(pieces, j.keptPiece(p.number, p.span))
+		}
+	}
+	return pieces
+}
+
 // noteKeeperFault keeps each keeper's last fault, and counts them.
 func (book *valueBook) noteKeeperFault(fault *schema.KeeperFault) {
 	noted := &schema.KeeperFault{Keeper: strings.Clone(fault.Keeper), What: strings.Clone(fault.What), Time: book.time, Count: 1}
