@@ -61,21 +61,3 @@ func (s *server) checkRoomForUpload(c *call, bytes uint64) error {
 		return s.checkStorage(l, c.account.Name, "the upload", bytes)
 	})
 }
-
-const theResult = "the job's result"
-
-// checkStorage refuses to store so many more bytes for an analyst, if the disks or their quota lack the room.
-func (s *server) checkStorage(l *ledger.Ledger, analyst, what string, bytes uint64) error {
-	health := s.node.Health()
-	switch stored, quota := l.StoredBytes()[analyst], ledger.QuotaOf(l.Account(analyst)); {
-	case health.Full:
-		return refuse(http.StatusInsufficientStorage, "the coordinators' disks are full: delete old jobs, or ask an operator to make room")
-	case bytes > health.RoomBytes && !health.InBucket:
-		return refuse(http.StatusInsufficientStorage, "%s may take %s, and the coordinators' disks have room for %s: delete old jobs, or ask an operator to make room",
-			what, humanize.IBytes(bytes), humanize.IBytes(health.RoomBytes))
-	case bytes > quota-min(stored, quota):
-		return refuse(http.StatusInsufficientStorage, "%s may take %s, and you store %s of your quota of %s: delete old jobs, or ask an operator for more",
-			what, humanize.IBytes(bytes), humanize.IBytes(stored), humanize.IBytes(quota))
-	}
-	return nil
-}

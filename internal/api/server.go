@@ -45,6 +45,7 @@ type server struct {
 	owners      reused[[]ownerActivity]
 	samples     samples
 	reading     readingRoom
+	arrivals    arrivals
 	// editing is held from reading a record to storing its changed copy, so that no edit undoes another.
 	editing sync.Mutex
 	// calls has each *call that is under way as a key.
@@ -56,6 +57,7 @@ type server struct {
 // New returns the handler of /api/ and of the web page. It keeps a record of the pool's activity until ctx ends.
 func New(ctx context.Context, node *coordinator.Coordinator, options Options) http.Handler {
 	s := &server{Options: options, node: node, files: files.Store{Node: node}, limits: newLimits()}
+	s.arrivals.bytes = map[string]uint64{}
 	s.admissions = newAdmissions(s.files)
 	s.reading.all = semaphore.NewWeighted(readingBytes)
 	go s.keepSampling(ctx)

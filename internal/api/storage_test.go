@@ -1,11 +1,17 @@
 package api_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/lab/kernels"
+	"github.com/tidepool-compute/tidepool/jobfile"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 func TestWhatCannotFitIsRefusedBeforeItRuns(t *testing.T) {
@@ -30,4 +36,29 @@ func TestWhatCannotFitIsRefusedBeforeItRuns(t *testing.T) {
 	}
 	p.analyst.refused("at most 8,388 shards fit", "submit", concat(1_000_000_000))
 	p.analyst.run("estimate", concat(8388))
+}
+
+func TestUnfinishedJobsKeepTheRoomForTheirResults(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	file := must(jobfile.Load(writeJob(t, kernels.Job{Shards: 3, Sums: kernels.Map, Wet: kernels.MapWet})))
+	first := must(p.analyst.Submit(t.Context(), file, client.SubmitOptions{}))
+	const fit = 3
+	p.operator.run("account", "quota", "analyst", fmt.Sprint(p.storedBytes()+fit*reduce.MaxKeptBytes(file.Contract)))
+	var accepted atomic.Int32
+	var all sync.WaitGroup
+	for range 2 * fit {
+		all.Go(func() {
+			if _, err := p.analyst.Submit(t.Context(), file, client.SubmitOptions{}); err == nil {
+				accepted.Add(1)
+			} else if !strings.Contains(err.Error(), "unfinished jobs") {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	if got := accepted.Load(); got == 0 || got >= fit {
+		t.Errorf("%d more jobs were accepted, and %d fit in all", got, fit)
+	}
+	must(p.analyst.Cancel(t.Context(), first.ID))
+	must(p.analyst.Submit(t.Context(), file, client.SubmitOptions{}))
 }

@@ -116,9 +116,14 @@ func (s *server) submit(c *call, terms *contract.Contract, order *schema.Order, 
 		return nil, err
 	}
 	order.Id, order.Analyst, order.Contract = coordinator.NewID(), c.account.Name, terms.Encode()
-	submit, err := read(s, func(l *ledger.Ledger) (*schema.Submit, error) {
-		return &schema.Submit{Order: order, Settings: settings, LostPacks: s.lostPacks(l, order)}, s.checkRoom(l, terms, order)
+	var release func()
+	submit, err := read(s, func(l *ledger.Ledger) (_ *schema.Submit, err error) {
+		release, err = s.letIn(l, terms, order)
+		return &schema.Submit{Order: order, Settings: settings, LostPacks: s.lostPacks(l, order)}, err
 	})
+	if release != nil {
+		defer release()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -138,12 +143,13 @@ func (s *server) lostPacks(l *ledger.Ledger, order *schema.Order) []uint64 {
 	return lost[:min(len(lost), most)]
 }
 
-func (s *server) checkRoom(l *ledger.Ledger, terms *contract.Contract, order *schema.Order) error {
+// letIn refuses a job that there is no room for. See [server.bookRoom] for release, which is nil if nothing was booked.
+func (s *server) letIn(l *ledger.Ledger, terms *contract.Contract, order *schema.Order) (release func(), err error) {
 	if earlier := l.JobByKey(order.Analyst, order.Key); earlier != nil {
 		if earlier.State() == schema.State_STATE_DELETED {
-			return refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, ledger.JobName(earlier.ID()))
+			return nil, refuse(http.StatusConflict, "the key %q was used for job %s, which has been deleted", order.Key, ledger.JobName(earlier.ID()))
 		}
-		return nil
+		return nil, nil
 	}
 	open := 0
 	for _, j := range l.OpenJobs() {
@@ -152,7 +158,7 @@ func (s *server) checkRoom(l *ledger.Ledger, terms *contract.Contract, order *sc
 		}
 	}
 	if open >= maxOpenJobs {
-		return refuse(http.StatusConflict, "you have %d jobs that are running, screened or out of time, which is the limit: wait for, seal or delete some", open)
+		return nil, refuse(http.StatusConflict, "you have %d jobs that are running, screened or out of time, which is the limit: wait for, seal or delete some", open)
 	}
-	return s.checkStorage(l, order.Analyst, theResult, reduce.MaxKeptBytes(terms))
+	return s.bookRoom(l, order.Analyst, reduce.MaxKeptBytes(terms))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
+	"github.com/tidepool-compute/tidepool/reduce"
 )
 
 // A jobBook has the jobs. Its lists are in order of submission.
@@ -69,7 +70,7 @@ func (book *jobBook) indexJob(j *Job) {
 		book.remembered = append(book.remembered, j)
 	}
 	if j.Open() {
-		book.open = append(book.open, j)
+		book.open, j.resultBytes = append(book.open, j), reduce.MaxKeptBytes(j.contract)
 		book.linkSources(j)
 	}
 	if j.recounting() {

@@ -33,6 +33,21 @@ func (book *fileBook) StoredBytes() map[string]uint64 {
 	return bytes
 }
 
+// BookedBytes returns what the results of unfinished jobs may yet add to what is stored: of all, and of one analyst's.
+func (book *jobBook) BookedBytes(analyst string) (all, own uint64) {
+	for _, j := range book.open {
+		if j.isScreened() {
+			continue
+		}
+		bytes := j.resultBytes - min(j.StoredBytes(), j.resultBytes)
+		all += bytes
+		if j.record.Order.Analyst == analyst {
+			own += bytes
+		}
+	}
+	return all, own
+}
+
 // OverQuota says of each analyst whether they store more than they may.
 func (l *Ledger) OverQuota() map[string]bool {
 	over := map[string]bool{}
