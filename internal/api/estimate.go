@@ -60,7 +60,7 @@ func fairShare(l *ledger.Ledger, analyst *schema.Account) float64 {
 
 // forecast completes an estimate that has its shards and their time.
 func forecast(job client.Estimate, assurance schema.Assurance, fleet dispatch.Fleet, share float64) client.Estimate {
-	shards, runs := float64(job.Shards), float64(quorum.Trusted)
+	shards, runs := float64(job.Shards), quorum.Trusted+oneClassShare(fleet)
 	switch {
 	case assurance == schema.Assurance_ASSURANCE_SCREENING:
 		runs = screenedRuns
@@ -85,6 +85,17 @@ func forecast(job client.Estimate, assurance schema.Assurance, fleet dispatch.Fl
 	// A shard's votes come one after another, so the last shard's are not shared out.
 	job.Seconds = work/job.Slots + job.ShardSeconds*job.RunsPerShard
 	return job
+}
+
+// oneClassShare returns about what share of the blocks take a third vote because their first two are of one class.
+// Only a class with most of the fleet is drawn to confirm itself.
+func oneClassShare(fleet dispatch.Fleet) float64 {
+	for _, agents := range fleet.Platforms {
+		if share := float64(agents) / float64(fleet.Agents); share > 0.5 {
+			return share * share
+		}
+	}
+	return 0
 }
 
 // advise says whether a job would wait for its longest shards while the fleet idles, and what would help.

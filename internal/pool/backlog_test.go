@@ -24,7 +24,7 @@ func TestSealingALargeJobDrawsForFewBlocksAtOnce(t *testing.T) {
 				}
 				return j.Accepted() < shards
 			})
-			if j := m.ledger.Job(1); j.Runs() > 2*shards+copies || j.Unsettled() > 0 {
+			if j := m.ledger.Job(1); j.Runs() > 3*shards+copies || j.Unsettled() > 0 {
 				t.Errorf("%d runs, and %d shards unsettled", j.Runs(), j.Unsettled())
 			}
 		})

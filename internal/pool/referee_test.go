@@ -45,7 +45,10 @@ func newMatch(t *testing.T, agents int, describe func(number int) (owner string,
 	return m
 }
 
-func strangers(int) (string, trust.Claims) { return "", trust.Claims{} }
+// strangers each have an owner and a class of their own.
+func strangers(number int) (string, trust.Claims) {
+	return "", trust.Claims{Platform: fmt.Sprint(number)}
+}
 
 func (m *match) takeOver(withCrew bool) {
 	m.referee, m.machines = trust.New(m.ledger, rand.New(rand.NewPCG(1, 1)), func() float64 { return 0 }), nil
@@ -135,6 +138,22 @@ func TestANewLeaderGivesNoBlockItsBudgetAgain(t *testing.T) {
 	}
 }
 
+func TestTwoOfOneClassAreNoQuorumUnlessTheirJobIsOlderThanThatRule(t *testing.T) {
+	for _, older := range []bool{false, true} {
+		m := newMatch(t, 100, func(int) (string, trust.Claims) { return "", trust.Claims{} })
+		if older {
+			m.rewriteJobs(func(j *schema.Job) { j.MixedPairs = false })
+			m.takeOver(false)
+		}
+		m.vote(m.block.Assign(m.machines[0]), "right")
+		second := m.candidates(1)[0]
+		makesPair := second.MakesPair()
+		if m.vote(second, "right"); makesPair != older || m.ledger.Job(m.job).Accepted() > 0 != older {
+			t.Errorf("older %v: the leader expects a pair: %v, and %d shards are accepted", older, makesPair, m.ledger.Job(m.job).Accepted())
+		}
+	}
+}
+
 func TestADissentNeedsAFreshDraw(t *testing.T) {
 	m := newMatch(t, 100, strangers)
 	m.vote(m.block.Assign(m.machines[0]), "right")
@@ -162,7 +181,9 @@ func TestAnotherMakerConfirmsAndIsPaidFor(t *testing.T) {
 			t.Errorf("for %s, a candidate costs %d, want %+v", makers[first], price, want)
 		}
 		m.vote(grants[0], "right")
-		if j := m.ledger.Job(m.job); j.OneClassShards() != 1 || (j.OneMakerShards() == 1) != ownMaker(grants[0]) {
+		third := m.candidates(1)[0]
+		m.vote(third, "right")
+		if j := m.ledger.Job(m.job); j.OneClassShards() != 1 || (j.OneMakerShards() == 1) != (ownMaker(grants[0]) && ownMaker(third)) {
 			t.Errorf("for %s, %d shards rest on one class and %d on one maker", makers[first], j.OneClassShards(), j.OneMakerShards())
 		}
 	}
@@ -209,6 +230,7 @@ func (r *rig) answerAll(liar string) {
 // Only among few owners may the largest confirm all first votes. Elsewhere it would need just one accomplice.
 func TestALargeOwnerConfirmsOnlyItsShare(t *testing.T) {
 	r := newRig(t, ledger.DefaultRules())
+	r.mixed = true
 	r.lead()
 	for i := range 40 {
 		r.connection("attach", r.enrol(fmt.Sprint("w", i), []string{"office", ""}[i/24], true).ID())

@@ -36,6 +36,8 @@ type rig struct {
 	issued    map[ledger.WorkerID][]dispatch.Lease
 	sent      []string
 	proposals []*schema.Command
+	// mixed makes each worker a class of its own, so that any two may be a quorum.
+	mixed bool
 	// onApply, if set, sees each command before the ledger does.
 	onApply func(*schema.Command)
 }
@@ -207,6 +209,9 @@ func (r *rig) connection(verb string, id ledger.WorkerID) {
 	switch verb {
 	case "attach":
 		_, class, _ := strings.Cut(r.ledger.Worker(id).Name(), ".")
+		if r.mixed {
+			class = fmt.Sprint(id)
+		}
 		r.dispatcher.Attach(r.now, r.ledger.Worker(id), dispatch.Presence{Capacity: capacity, Platform: class}, slices.Clone(r.holds[id]))
 	case "detach":
 		r.dispatcher.Detach(r.now, id)

@@ -37,6 +37,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 // A value of fails=N says that shard N fails. These steps go through a dispatcher:
 //
 //	lead                          a new leader takes over, and start lets it give out work
+//	mixed                         makes each worker a class of its own
 //	attach|detach|pause WORKER…   forget WORKER loses its leases first
 //	answer WORKER SPAN VALUE [twice]   a value of times-out abstains
 //	work [WORKER=VALUE]…          all attached answer until there are no leases, rightly unless named
@@ -159,6 +160,8 @@ func (s *script) dispatch(verb string, args []string) {
 	switch verb {
 	case "lead":
 		s.lead()
+	case "mixed":
+		s.mixed = true
 	case "start":
 		s.dispatcher.Start(s.now)
 	case "attach", "detach", "pause", "forget":

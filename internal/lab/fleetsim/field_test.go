@@ -44,7 +44,7 @@ func TestRisingCostsEndInTimeWhileTheFirstShardsGrowSteadily(t *testing.T) {
 
 func checkRisingCosts(t *testing.T, seed int64) {
 	const shards, looks = 40_000, 8
-	s := warmPool(fleet.Full(), 400, seed, func(p *fleet.Profile) { p.CostRise = 100 })
+	s := warmPool(fleet.Full(), 400, seed, func(p *fleet.Profile) { p.CostRise, p.Platforms = 100, 8 })
 	j, last := s.Submit(Order{Shards: shards}), uint64(0)
 	for look := range looks {
 		s.Run(2 * j.Ideal / looks)
@@ -74,7 +74,9 @@ func TestAFifthOfAJobCanBeLookedAtByHalfOfItsWait(t *testing.T) {
 
 func TestThreeUnequalOwnersAreNearTheirFloor(t *testing.T) {
 	t.Parallel()
-	s := warmPool(fleet.Full(), 300, 1, func(p *fleet.Profile) { p.Offices = fleet.Offices{Count: 3, Share: 1, Largest: 0.7} })
+	s := warmPool(fleet.Full(), 300, 1, func(p *fleet.Profile) {
+		p.Offices, p.Platforms = fleet.Offices{Count: 3, Share: 1, Largest: 0.7}, 8
+	})
 	others, all := 0.0, 0.0
 	for _, seat := range s.seats {
 		if all += seat.Speed; seat.Office != 1 {

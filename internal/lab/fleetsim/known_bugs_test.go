@@ -8,15 +8,6 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/lab/fleet"
 )
 
-// Two faulty machines cannot fill a quorum of three, so here every wrong job is the work of a pair.
-func TestKnownBug_two_faulty_machines_agree(t *testing.T) {
-	trial := trialOf(Standard, fleet.SameBug, 2.0/12)
-	trial.Agents, trial.Shards, trial.Day.Fleet.LeavePerHour = 12, 510, 0
-	if risk := riskOf(t, trial, 400); risk.Wrong > 0 {
-		t.Errorf("%+v", risk)
-	}
-}
-
 // The colluders have 50 times their usual share, so that a few jobs show their wins.
 func TestKnownBug_colluders_win(t *testing.T) {
 	trial := trialOf(Standard, fleet.Plotter, 0.1)

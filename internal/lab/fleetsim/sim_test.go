@@ -25,6 +25,12 @@ func small(agents int) Run {
 	return run
 }
 
+// mixed spreads a run's machines over eight classes, so that most blocks take two votes.
+func mixed(run Run) Run {
+	run.Fleet.Platforms = 8
+	return run
+}
+
 func TestASeedRepeatsExactly(t *testing.T) {
 	t.Parallel()
 	var took [2]time.Duration
@@ -86,7 +92,7 @@ func FuzzSmallHonestPool(f *testing.F) {
 
 func TestStretchOfASmallFleet(t *testing.T) {
 	t.Parallel()
-	race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Screening: true}
+	race := Race{Run: mixed(small(200)), Policy: Standard, Tuning: dispatch.DefaultTuning(), Screening: true}
 	race.Fleet.Liars = nil // rounded up, they would be too many
 	laps, err := race.Repeat(t.Context(), 1, 3)
 	if err != nil {
@@ -137,7 +143,7 @@ func TestUpsetsCostLittle(t *testing.T) {
 
 func checkUpsets(t *testing.T, seed int64) {
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
-		race := Race{Run: small(200), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset}
+		race := Race{Run: mixed(small(200)), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset}
 		laps, err := race.Repeat(t.Context(), seed, 1)
 		if err != nil {
 			t.Fatal(err)

@@ -40,6 +40,16 @@ func TestLiarsSpoilRivalsJobsButNotOurs(t *testing.T) {
 	}
 }
 
+// Two faulty machines cannot fill a quorum of three, so here every wrong job would be the work of a pair.
+func TestTwoMachinesOfOneClassWithOneBugSealNothingWrong(t *testing.T) {
+	t.Parallel()
+	trial := trialOf(Standard, fleet.SameBug, 2.0/12)
+	trial.Agents, trial.Shards, trial.Day.Fleet.LeavePerHour = 12, 510, 0
+	if risk := riskOf(t, trial, 400); risk.Wrong+risk.Stuck+risk.Framed > 0 || risk.Caught == 0 {
+		t.Errorf("%+v", risk)
+	}
+}
+
 // most returns three standard deviations above what so many tries at a chance should give.
 func most(tries int, chance float64) int {
 	mean := float64(tries) * chance
@@ -91,6 +101,7 @@ func TestPlottersConfirmNoMoreThanTheirShareOfLooks(t *testing.T) {
 	t.Parallel()
 	trial := trialOf(Standard, fleet.Plotter, 0.02)
 	trial.Agents, trial.Shards, trial.Tactics = 2000, 2000, Tactics{Speed: 16, Slots: 8, From: math.Inf(1)}
+	trial.Day.Fleet.Platforms = 8
 	blocks, theirs := 0, 0
 	for seed := range int64(3) {
 		c, err := trial.cast(seed)

@@ -184,6 +184,16 @@ func (o *Odds) findDominant(members []Member, limit float64, sampled bool) {
 // runs is on a block with the dominant one already.
 func (o *Odds) Dominant(class uint32) bool { return o.hasDominant && class == o.dominant }
 
+// MixedShare returns the chance that a first voter and its confirmer are of different classes. Only the dominant class is drawn for itself.
+func (o *Odds) MixedShare() float64 {
+	pair := &o.pairs[ForPair]
+	if !o.hasDominant || pair.meanWeight == 0 {
+		return 1
+	}
+	share := pair.classWeights[o.dominant] / pair.meanWeight
+	return 1 - share*share
+}
+
 // HasOtherMakers reports whether a model of the dominant class should be confirmed by another, because enough
 // others are there to do it. A model with most of the capacity may confirm itself, as such a class may.
 func (o *Odds) HasOtherMakers(m Model) bool {

@@ -27,6 +27,9 @@ func (j *Job) Budget() (budget int, priced bool) {
 	return int(j.record.GetBudget()), j.record.Budget != nil
 }
 
+// MixedPairs reports whether a quorum of two must have two classes of machine. Jobs from before that rule keep theirs.
+func (j *Job) MixedPairs() bool { return j.record.MixedPairs }
+
 func (counter *voteCounter) budgetOf(j *Job) int {
 	if budget, priced := j.Budget(); priced {
 		return budget

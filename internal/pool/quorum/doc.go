@@ -9,6 +9,7 @@
 //   - [Full] backers are enough from anyone.
 //   - [Trusted] backers are enough if one is vouched for, or if both are trusted and the
 //     second was found within the risk budget that the job had left. See [Vote.Budget].
+//     Either way their classes must differ. See [Vote.MixedPairs].
 //   - An answer whose first vote is [Vote.Doubted] needs one more than [Full].
 //   - Each owner who gave another answer adds one to the number.
 //   - A small pool may not have so many. See [Closing].

@@ -35,6 +35,8 @@ type Tally struct {
 	// someone who was drawn after it has answered. That may be a backer once more, or a
 	// dissent that came last would stop a small pool for ever.
 	NeedsFreshDraw bool
+	// Vouched says that the answer has most of the vouched votes.
+	Vouched bool
 	// Closable says that the answer lacks nothing that a [Closing] would not excuse.
 	Closable bool
 }
@@ -73,18 +75,19 @@ func firstVotes(places []int, votes []Vote) []int {
 // countAnswer tallies the answer whose first standing vote is at a place.
 func countAnswer(votes []Vote, place int, terms Terms) Tally {
 	s := weigh(votes, place)
-	t := Tally{First: place, Backers: s.backers, Dissenters: s.dissenters, OneClass: !s.twoClasses}
+	t := Tally{First: place, Backers: s.backers, Dissenters: s.dissenters, OneClass: !s.twoClasses, Vouched: s.vouchedLead > 0}
 	t.NeedsClass = t.OneClass && !s.dominant
 	owed, wished := s.vouchedLacking(terms)
 	t.MissingVouched = max(owed, wished)
 
 	// If the vouched machines are for the answer, or will have to be, volunteers' dissent weighs nothing.
 	decisive := s.vouchedLead > 0 || t.MissingVouched > 0
-	size := Full
-	switch first := &votes[place]; {
+	first, size := &votes[place], Full
+	unmixed := first.MixedPairs && t.OneClass && s.backers >= Trusted
+	switch {
 	case first.Doubted && !decisive:
 		size = Full + 1
-	case terms.Strict:
+	case terms.Strict || unmixed:
 	case decisive || s.trustedBacker:
 		size = Trusted
 	case first.Budget > 0 && s.backers == 1:
@@ -97,7 +100,7 @@ func countAnswer(votes []Vote, place int, terms Terms) Tally {
 	t.NeedsFreshDraw = t.MissingOwners == 0 && !decisive && s.lastDraw < s.lastDissent
 
 	t.Closable = s.backers >= Trusted && (s.backers >= Full || !terms.Strict) && owed == 0 &&
-		(s.backers > s.dissenters || s.backers > strongestRival(votes, votes[place].Answer))
+		(s.backers > s.dissenters || t.Vouched && unmixed || s.backers > strongestRival(votes, first.Answer))
 	if t.Closable && s.lastDissent < terms.Closing.Index && terms.Closing.covers(votes, place) {
 		t.MissingOwners, t.MissingVouched, t.NeedsClass, t.NeedsFreshDraw = 0, 0, false, false
 	}
@@ -142,7 +145,8 @@ func weigh(votes []Vote, place int) (s support) {
 		case at == place || v.confirms(first):
 			if at != place {
 				s.lastDraw = max(s.lastDraw, v.Drawn)
-				s.trustedBacker = s.trustedBacker || v.Trusted && v.Spent <= first.Budget && !slices.Contains(backers, v.Owner)
+				mayPair := v.Trusted && v.Spent <= first.Budget && (v.Class != first.Class || !first.MixedPairs)
+				s.trustedBacker = s.trustedBacker || mayPair && !slices.Contains(backers, v.Owner)
 			}
 			backers = append(backers, v.Owner)
 			s.twoClasses, s.dominant = s.twoClasses || v.Class != first.Class, s.dominant || v.Dominant

@@ -31,6 +31,8 @@ func parse(text string) (votes []Vote) {
 				v.Class, v.Dominant = uint32(option[0]), false
 			case "dominant":
 				v.Dominant = true
+			case "mixed":
+				v.MixedPairs = true
 			case "vouched":
 				v.Vouched = true
 			case "at-hand":
@@ -72,6 +74,16 @@ func TestWhatTheLeadingAnswerLacks(t *testing.T) {
 		{"a class that has become dominant", "ax:arm bx:arm:dominant", Terms{}, 0},
 		{"another class that came too early", "ax:arm cx:mac:early bx:arm", Terms{}, 1},
 		{"another class from a backer", "ax:arm bx:arm ax:mac", Terms{}, 0},
+
+		{"a pair of one class", "ax:mixed bx", Terms{}, 1},
+		{"a pair of two classes", "ax:mixed bx:arm", Terms{}, 0},
+		{"a pair of one class, and a novice of another", "ax:mixed bx ax:arm:novice", Terms{}, 1},
+		{"three of one class", "ax:mixed bx cx", Terms{}, 0},
+		{"three of one class against one", "ax:mixed by cx dx", Terms{}, 1},
+		{"two of one class against one, closed", "ax:mixed by cx", closed(2, 4), 0},
+		{"a vouched pair of one class", "ax:mixed vx:vouched", Terms{}, 1},
+		{"a vouched pair of two classes", "ax:mixed:novice vx:vouched:arm", Terms{}, 0},
+		{"a vouched pair of one class against a crowd, closed", "ay by cy vx:mixed:vouched ex", closed(2, 6), 0},
 
 		{"vouched alone", "vx:vouched", Terms{}, 1},
 		{"one vouched owner twice", "vx:vouched vx:vouched", Terms{}, 1},
@@ -146,7 +158,7 @@ func FuzzWinners(f *testing.F) {
 				votes[i] = Vote{
 					Answer: uint32(oneIf(rarely())), Owner: random.Uint32N(6), Index: uint64(i + 1), Drawn: uint64(i * oneIf(!rarely())),
 					Void: rarely(), Trusted: !rarely(), Spent: 1 + random.IntN(3), Budget: random.IntN(3),
-					Class: random.Uint32N(2), Dominant: rarely(), Vouched: rarely(), ArbiterAtHand: rarely(),
+					Class: random.Uint32N(2), Dominant: rarely(), MixedPairs: rarely(), Vouched: rarely(), ArbiterAtHand: rarely(),
 				}
 			}
 			if tally := Count(votes, terms); tally.Reached() {
@@ -176,6 +188,8 @@ func unsound(votes []Vote, place int, terms Terms) string {
 		return "too few owners"
 	case len(classes) == 1 && !dominant && terms.Closing.Index == 0:
 		return "one small class"
+	case len(classes) == 1 && len(owners) < Full && first.MixedPairs && terms.Closing.Index == 0:
+		return "a pair of one class"
 	case vouchedLead < 0 || terms.Vouched && vouchedLead == 0:
 		return "without the vouched machines"
 	}

@@ -44,6 +44,11 @@ type Vote struct {
 	// Dominant says that its class had most of the capacity that could run the job. There
 	// are then too few others to check every block, and the class may confirm itself.
 	Dominant bool
+	// MixedPairs matters for a first vote. It says that two backers of one class are too few, even if that class is dominant.
+	//
+	// A rare bug is found out when one of its machines is outvoted, unless they first fill a quorum between
+	// them. If one machine in 500 has it, two do so in up to one job of 3,000, and three in one of two million.
+	MixedPairs bool
 
 	// Vouched says that the operator vouched for its worker.
 	//

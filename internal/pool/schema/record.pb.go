@@ -2106,6 +2106,8 @@ type Job struct {
 	OneClassShards uint64 `protobuf:"varint,51,opt,name=one_class_shards,json=oneClassShards,proto3" json:"one_class_shards,omitempty"`
 	// The part of those whose voters had processors of different makers.
 	TwoMakerShards uint64 `protobuf:"varint,52,opt,name=two_maker_shards,json=twoMakerShards,proto3" json:"two_maker_shards,omitempty"`
+	// Two trusted voters are a quorum only if their classes differ. It is set for jobs submitted from version 4 on.
+	MixedPairs bool `protobuf:"varint,53,opt,name=mixed_pairs,json=mixedPairs,proto3" json:"mixed_pairs,omitempty"`
 	// It was stopped early, and this shorter job has taken over its first blocks.
 	StoppedAs uint64 `protobuf:"fixed64,70,opt,name=stopped_as,json=stoppedAs,proto3" json:"stopped_as,omitempty"`
 	// The id that picks its spot checks, and the serial under which its blocks' values are stored, if they are not its own.
@@ -2346,6 +2348,13 @@ func (x *Job) GetTwoMakerShards() uint64 {
 		return x.TwoMakerShards
 	}
 	return 0
+}
+
+func (x *Job) GetMixedPairs() bool {
+	if x != nil {
+		return x.MixedPairs
+	}
+	return false
 }
 
 func (x *Job) GetStoppedAs() uint64 {
@@ -3316,7 +3325,7 @@ const file_record_proto_rawDesc = "" +
 	"\acolumns\x18F \x03(\v2\x18.tidepool.schema.ColumnsR\acolumns\"7\n" +
 	"\aColumns\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\tR\x06output\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x82\t\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xa3\t\n" +
 	"\x03Job\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.tidepool.schema.OrderR\x05order\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
@@ -3349,7 +3358,9 @@ const file_record_proto_rawDesc = "" +
 	"\brecounts\x18+ \x03(\v2\x18.tidepool.schema.RecountR\brecounts\x12\x1b\n" +
 	"\x06budget\x182 \x01(\rH\x00R\x06budget\x88\x01\x01\x12(\n" +
 	"\x10one_class_shards\x183 \x01(\x04R\x0eoneClassShards\x12(\n" +
-	"\x10two_maker_shards\x184 \x01(\x04R\x0etwoMakerShards\x12\x1d\n" +
+	"\x10two_maker_shards\x184 \x01(\x04R\x0etwoMakerShards\x12\x1f\n" +
+	"\vmixed_pairs\x185 \x01(\bR\n" +
+	"mixedPairs\x12\x1d\n" +
 	"\n" +
 	"stopped_as\x18F \x01(\x06R\tstoppedAs\x12\x19\n" +
 	"\bfirst_id\x18G \x01(\x06R\afirstId\x12!\n" +

@@ -629,6 +629,7 @@ func (m *Job) CloneVT() *Job {
 	r.Deleted = m.Deleted
 	r.OneClassShards = m.OneClassShards
 	r.TwoMakerShards = m.TwoMakerShards
+	r.MixedPairs = m.MixedPairs
 	r.StoppedAs = m.StoppedAs
 	r.FirstId = m.FirstId
 	r.ValueSerial = m.ValueSerial
@@ -2575,6 +2576,18 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.MixedPairs {
+		i--
+		if m.MixedPairs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.TwoMakerShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TwoMakerShards))
 		i--
@@ -4307,6 +4320,9 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.TwoMakerShards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TwoMakerShards))
+	}
+	if m.MixedPairs {
+		n += 3
 	}
 	if m.StoppedAs != 0 {
 		n += 10
@@ -9579,6 +9595,26 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MixedPairs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MixedPairs = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoppedAs", wireType)
@@ -16346,6 +16382,26 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MixedPairs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MixedPairs = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoppedAs", wireType)

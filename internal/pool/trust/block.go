@@ -24,9 +24,9 @@ type Block struct {
 	firstOwner uint32
 	firstModel draw.Model
 	// budget is how much may be spent to find the second of only two voters.
-	budget                                 int
-	missing, missingOwners, missingVouched int
-	needsClass, oneMaker, contested        bool
+	budget                                   int
+	missing, missingOwners, missingVouched   int
+	needsClass, oneMaker, contested, vouched bool
 	// closable is the backers that a closing would rest on, or zero if none would help.
 	closable     int
 	closeAgainAt float64
@@ -58,7 +58,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	}
 	b.firstIndex, b.firstModel, b.budget = c.FirstIndex, c.FirstModel, c.Budget
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
-	b.needsClass, b.oneMaker, b.contested = c.NeedsClass, c.OneMaker, c.Contested()
+	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Tally.Vouched
 	b.closable, b.closeAgainAt, b.voters = 0, 0, b.voters[:0]
 	if c.NeedsFreshDraw {
 		b.missingOwners = 1

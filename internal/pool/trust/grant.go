@@ -24,7 +24,10 @@ func (g Grant) Machine() *Machine { return g.machine }
 func (g Grant) Counts() bool { return g.purpose.Drawn >= g.block.firstIndex }
 
 // MakesPair reports whether that vote and the first would be enough.
-func (g Grant) MakesPair() bool { return g.block.SeeksPair() && int(g.purpose.Spent) <= g.block.budget }
+func (g Grant) MakesPair() bool {
+	b := g.block
+	return b.SeeksPair() && int(g.purpose.Spent) <= b.budget && (g.machine.model.Class != b.firstModel.Class || !b.job.job.MixedPairs())
+}
 
 func (b *Block) grantDrawn(m *Machine, spent int) Grant {
 	if b.firstIndex == 0 {
@@ -134,6 +137,10 @@ func (r *Referee) Stamp(v *schema.Vote, p Proof, c Circumstances) {
 	})
 }
 
+// Where under leastPairShare of the blocks could have a pair, none does. That costs
+// under 1% in runs, and colluders who claim another class then have no pair to gamble on.
+const leastPairShare = 0.03
+
 // stake returns how much of the job's risk budget may be spent to confirm a vote at a quorum of two. See [draw.Faults].
 func (j *Job) stake(v *schema.Vote, m *Machine) int {
 	r := j.referee
@@ -145,7 +152,7 @@ func (j *Job) stake(v *schema.Vote, m *Machine) int {
 	if !priced {
 		budget, left = int(v.GetBudget()), int(v.GetBudget())
 	}
-	if left == 0 {
+	if left == 0 || j.PairShare() < leastPairShare {
 		return 0
 	}
 	expected := r.faults.Expected(m.ConfirmedShards(), j.job.Contract().Shards-j.job.Screened(), j.roster.Size())

@@ -71,6 +71,14 @@ func (j *Job) Admits(m *Machine) bool { return m.open && !m.Banned() && j.Suits(
 // HasFewOwners reports whether any two of the job's owners make a safe quorum, so that vetoes are free. See [draw.FewOwners].
 func (j *Job) HasFewOwners() bool { return j.odds().Owners <= draw.FewOwners }
 
+// PairShare returns about what share of its blocks have two first voters whose classes let them be a quorum.
+func (j *Job) PairShare() float64 {
+	if !j.job.MixedPairs() {
+		return 1
+	}
+	return j.odds().MixedShare()
+}
+
 func (j *Job) odds() *draw.Odds {
 	r := j.referee
 	drift := float64(r.offerChanges - j.offerChanges)
