@@ -167,6 +167,9 @@ func (s *server) stopJob(c *call, stop client.Stop) (any, error) {
 		if l.RulesVersion() >= 3 {
 			request.Searched = d.SearchedThrough(job.id)
 		}
+		if l.RulesVersion() >= 4 {
+			request.Slots = uint32(d.Slots(job.id))
+		}
 		if stop.Shards > 0 {
 			return nil
 		}

@@ -83,7 +83,7 @@ func (d *Dispatcher) circumstances(job uint64, span reduce.Block) (c trust.Circu
 	if w == nil {
 		return c
 	}
-	c.Job, c.Slots = w.trust, whole(float64(w.roster.census.slots)*w.analyst.fraction, w.roster.census.slots)
+	c.Job, c.Slots = w.trust, w.slots()
 	if t := w.taskAt(span); t != nil {
 		c.Block, c.GaveUp = &t.Block, t.trouble.bars
 	}

@@ -36,3 +36,15 @@ func (w *work) takeTurns() {
 		w.analyst.sortWork()
 	}
 }
+
+// Slots returns how many a job can count on. For one that is not running, that is the whole fleet's.
+func (d *Dispatcher) Slots(job uint64) int {
+	if w := d.workByID[job]; w != nil {
+		return w.slots()
+	}
+	return d.everyone.census.slots
+}
+
+func (w *work) slots() int {
+	return whole(float64(w.roster.census.slots)*w.analyst.fraction, w.roster.census.slots)
+}

@@ -22,6 +22,18 @@ func (book *voteBook) noteBudget(j *Job, v *schema.Vote) {
 	}
 }
 
+// limitBudget gives a job that was stopped early no more budget than if it had been submitted so short.
+// The blocks that two votes had settled beyond that get a third.
+func (book *voteBook) limitBudget(j *Job, shards uint64, slots int) {
+	budget, priced := j.Budget()
+	if most := draw.MostBudget(shards, slots); priced && most < budget && book.RulesVersion() >= 4 {
+		j.record.Budget = new(uint32(most))
+		j.record.LostGambles = j.record.LostGambles[:min(len(j.record.LostGambles), most)]
+		book.saveJob(j)
+		book.recountSince(j, 0)
+	}
+}
+
 // Budget returns the job's whole budget, if it pays for candidates at their price. If not, each counts as one.
 func (j *Job) Budget() (budget int, priced bool) {
 	return int(j.record.GetBudget()), j.record.Budget != nil

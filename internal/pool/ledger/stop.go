@@ -40,8 +40,8 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 	if !j.Running() && !j.WorkKept() {
 		return refuse("job %s has already ended", name)
 	}
-	shards := cmp.Or(request.Shards, j.SettledPrefix())
-	switch base := l.Job(j.record.Order.Extends); {
+	shards, base := cmp.Or(request.Shards, j.SettledPrefix()), l.Job(j.record.Order.Extends)
+	switch {
 	case j.record.Dispute != nil:
 		return refuse("job %s is disputed", name)
 	case shards == 0:
@@ -70,6 +70,10 @@ func (l *Ledger) stop(j *Job, request *schema.Stop) error {
 		l.carryOver(j, shorter, b)
 	}
 	l.moveSubtrees(j, shorter)
+	if base != nil {
+		shards -= base.contract.Shards // it has run only the rest
+	}
+	l.limitBudget(shorter, shards, int(request.Slots))
 	if l.losesSearch(j, request.Searched) {
 		l.spendBudget(shorter, 0, l.budgetOf(shorter))
 	}

@@ -1957,7 +1957,9 @@ type Stop struct {
 	// Zero means as many first shards as are all settled.
 	Shards uint64 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
 	// The leader has ended its fault searches for the job's catches up to this log index.
-	Searched      uint64 `protobuf:"varint,4,opt,name=searched,proto3" json:"searched,omitempty"`
+	Searched uint64 `protobuf:"varint,4,opt,name=searched,proto3" json:"searched,omitempty"`
+	// The slots that the shorter job can count on, which bear on its risk budget.
+	Slots         uint32 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2016,6 +2018,13 @@ func (x *Stop) GetShards() uint64 {
 func (x *Stop) GetSearched() uint64 {
 	if x != nil {
 		return x.Searched
+	}
+	return 0
+}
+
+func (x *Stop) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
 	}
 	return 0
 }
@@ -2516,12 +2525,13 @@ const file_command_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x19.tidepool.schema.SettingsR\bsettings\x12\x16\n" +
 	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\"c\n" +
+	"timeout_ms\x18\x04 \x01(\x04R\ttimeoutMs\"y\n" +
 	"\x04Stop\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x15\n" +
 	"\x06new_id\x18\x02 \x01(\x06R\x05newId\x12\x16\n" +
 	"\x06shards\x18\x03 \x01(\x04R\x06shards\x12\x1a\n" +
-	"\bsearched\x18\x04 \x01(\x04R\bsearched\"c\n" +
+	"\bsearched\x18\x04 \x01(\x04R\bsearched\x12\x14\n" +
+	"\x05slots\x18\x05 \x01(\rR\x05slots\"c\n" +
 	"\x05Enrol\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12'\n" +
