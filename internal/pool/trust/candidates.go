@@ -112,6 +112,9 @@ func (d *Draw) urn() draw.Urn[*Machine] {
 	}
 	if b.firstIndex != 0 {
 		u.Spent = &b.spent
+		if b.job.shrunk {
+			b.spent.LoseCount()
+		}
 	}
 	// On a lopsided fleet one candidate may cost more than a job ever has. Its blocks then
 	// get one for its whole budget, but so seldom that the risk is what they pay for.

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// A machine is present for presentFor seconds after it last offered a slot, and its owner
-	// counts as one of the pool's for rememberedFor.
+	// A machine is present for presentFor seconds after it last offered a slot, and keeps its leases for rememberedFor.
 	presentFor, rememberedFor = 10, 600
 	// closeRetry is how many seconds a proposed closing may take to be applied.
 	closeRetry = 1
@@ -21,7 +20,7 @@ const (
 // IsAbsent reports whether a block may be closed without the machine's vote.
 func (r *Referee) IsAbsent(m *Machine) bool { return !r.offeredWithin(m, presentFor) }
 
-// HasLeft reports whether the machine has been gone for so long that it is no longer one of the pool's.
+// HasLeft reports whether the machine has been gone for so long that nobody waits for it.
 func (r *Referee) HasLeft(m *Machine) bool { return !m.connected && !r.offeredWithin(m, rememberedFor) }
 
 // isPresent reports whether the machine could be asked to vote on the job, now or in a moment.
@@ -81,28 +80,35 @@ func (b *Block) IsDeadlocked() bool {
 
 // twoWillDo reports whether two backers may close the block.
 //
-// A pool of five owners or more withstands two who are wrong alike. They must not win just because
-// the others are away for a while, so they wait until those have been gone for long. A smaller pool
-// withstands one, so two who agree are right. But two strangers alone are no pool: either a third
-// owner has been found wrong, or the two have earned trust beside one.
+// A small pool withstands one who is wrong, so two who agree are right. But two strangers alone are no
+// pool: either a third owner has been found wrong, or the two have earned trust beside one.
 func (b *Block) twoWillDo() bool {
-	r, owners, hasThird := b.job.referee, map[uint32]bool{}, b.contested
-	for _, w := range r.ledger.Workers() {
-		switch m := r.machine(w.ID()); {
-		case !b.job.shows(w):
-		case len(w.Verdicts()) > 0 && !w.MayVote() || b.hasVoided(w.ID()):
-			hasThird = hasThird || !b.has(w.Owner(), quorum.Counted)
-		case w.Banned():
-		case m == nil && r.clock() < r.startedAt+rememberedFor, m != nil && r.offeredWithin(m, rememberedFor):
+	r := b.job.referee
+	wasOutvoted := func(w *ledger.Worker) bool { return len(w.Verdicts()) > 0 && !w.MayVote() || b.hasVoided(w.ID()) }
+	isThird := func(w *ledger.Worker) bool {
+		return b.job.shows(w) && wasOutvoted(w) && !b.has(w.Owner(), quorum.Counted)
+	}
+	isNovice := func(v voter) bool {
+		return v.role != quorum.Voided && r.ledger.Standing(r.ledger.Worker(v.id)) != ledger.Trusted
+	}
+	return b.job.isSmall(wasOutvoted) && (b.contested || slices.ContainsFunc(r.ledger.Workers(), isThird) || !slices.ContainsFunc(b.voters, isNovice))
+}
+
+// isSmall reports whether the job's pool has at most [draw.FewOwners], but for banned workers and those that are left out.
+//
+// Owners count however long they have been away. A larger pool withstands two who are wrong alike, and those
+// must not win by outlasting the others, or by having a gateway hide them.
+func (j *Job) isSmall(leftOut func(*ledger.Worker) bool) bool {
+	owners := map[uint32]bool{}
+	for _, w := range j.referee.ledger.Workers() {
+		if j.shows(w) && !w.Banned() && !leftOut(w) {
 			owners[w.Owner()] = true
 		}
 		if len(owners) > draw.FewOwners {
 			return false
 		}
 	}
-	return hasThird || !slices.ContainsFunc(b.voters, func(v voter) bool {
-		return v.role != quorum.Voided && r.ledger.Standing(r.ledger.Worker(v.id)) != ledger.Trusted
-	})
+	return true
 }
 
 // Lacks says in words what the whole job waits for, if that is a vouched machine.

@@ -37,6 +37,8 @@ type Job struct {
 	survey       *draw.Odds
 	surveyedAt   float64
 	offerChanges int
+	// shrunk says that the survey met only a few owners of a larger pool. Two of those must not pass for a fair draw from it.
+	shrunk bool
 }
 
 // NewJob takes a job on. With a crew, only the machines that [Job.Recruit] lets in may run it.
@@ -71,12 +73,15 @@ func (j *Job) Admits(m *Machine) bool { return m.open && !m.Banned() && j.Suits(
 // HasFewOwners reports whether any two of the job's owners make a safe quorum, so that vetoes are free. See [draw.FewOwners].
 func (j *Job) HasFewOwners() bool { return j.odds().Owners <= draw.FewOwners }
 
-// PairShare returns about what share of its blocks have two first voters whose classes let them be a quorum.
+// PairShare returns about what share of its blocks have two first voters who can be a quorum, if they are trusted and the budget lasts.
 func (j *Job) PairShare() float64 {
-	if !j.job.MixedPairs() {
-		return 1
+	switch odds := j.odds(); {
+	case j.shrunk:
+		return 0
+	case j.job.MixedPairs():
+		return odds.MixedShare()
 	}
-	return j.odds().MixedShare()
+	return 1
 }
 
 func (j *Job) odds() *draw.Odds {
@@ -86,6 +91,7 @@ func (j *Job) odds() *draw.Odds {
 		return j.survey
 	}
 	j.survey, j.surveyedAt, j.offerChanges = j.surveyOf(j.roster.machines), r.clock(), r.offerChanges
+	j.shrunk = j.survey.Owners <= draw.FewOwners && !j.isSmall(func(w *ledger.Worker) bool { return !w.MayVote() })
 	if j.crew != nil {
 		// One office may fill a crew. Its class is no larger in the fleet for that, and others can be let in to check it.
 		j.survey.TakeDominant(j.surveyOf(j.fleet.machines))
