@@ -58,7 +58,7 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 	}
 	b.firstIndex, b.firstModel, b.budget = c.FirstIndex, c.FirstModel, c.Budget
 	b.missing, b.missingOwners, b.missingVouched = c.Missing, c.MissingOwners, c.MissingVouched
-	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Tally.Vouched
+	b.needsClass, b.oneMaker, b.contested, b.vouched = c.NeedsClass, c.OneMaker, c.Contested(), c.Vouched
 	b.closable, b.closeAgainAt, b.voters = 0, 0, b.voters[:0]
 	if c.NeedsFreshDraw {
 		b.missingOwners = 1
