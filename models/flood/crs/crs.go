@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"strconv"
 )
 
 // System is a coordinate reference system. Its x is east or longitude, and its y north
@@ -29,8 +30,10 @@ type System struct {
 
 	Method     string     // of a projected system, as its source names it
 	projection projection // nil if the method is not one of ours
-	datum      datum
-	unitsOnly  bool // nothing else of it was read
+	// origin is what the source says of any projection's origin, in metres east and north, by the kind of parameter.
+	origin    map[string]float64
+	datum     datum
+	unitsOnly bool // nothing else of it was read
 }
 
 // Unit is a unit of length.
@@ -47,6 +50,8 @@ type datum struct {
 	ellipsoid
 	// shifted is true if the source gives a shift to WGS 84 of some metres, or has another prime meridian or angle.
 	shifted bool
+	// shift is that shift, if nothing else sets the datum apart. Such a datum often has no name.
+	shift [7]float32
 }
 
 // oldDatumsOnNewEllipsoids lie from 4 to 320 m from WGS 84, although they share its shape. They are
@@ -54,13 +59,17 @@ type datum struct {
 var oldDatumsOnNewEllipsoids = regexp.MustCompile(`greek|ggrs|israel|ig05|vietnam|vn2000|kuwaitutility|kudams|^ngn$|^nationalgeodeticnetwork$|cyprus|cgrs93|xrail`)
 
 func (d datum) isModern() bool {
-	return d.radius == WGS84.datum.radius && math.Abs(d.flattening-WGS84.datum.flattening) < 1e-9 &&
-		!d.shifted && !oldDatumsOnNewEllipsoids.MatchString(plain(d.name))
+	return d.hasShapeOf(WGS84.datum) && !d.shifted && !oldDatumsOnNewEllipsoids.MatchString(plain(d.name))
 }
 
 // differsFrom reports whether two datums are surely not the same. Names cannot show that, since each dialect has its own.
 func (d datum) differsFrom(other datum) bool {
 	return d.flattening > 0 && other.flattening > 0 && (math.Abs(d.radius-other.radius) > 1 || d.isModern() != other.isModern())
+}
+
+// IsOnEarth reports whether a GIS would know where the system's points lie. It takes a nil system.
+func (s *System) IsOnEarth() bool {
+	return s != nil && !s.unitsOnly && s.Withdrawn == 0 && (s.Geographic || s.Method != "")
 }
 
 // A Transform moves a point from one system to another. It gives NaN where there is no such point.
@@ -100,7 +109,14 @@ func (s *System) To(other *System) (Transform, error) {
 }
 
 func (d datum) sameAs(other datum) bool {
-	return d.ellipsoid == other.ellipsoid && plain(d.name) == plain(other.name) && !d.shifted && !other.shifted
+	if d.shifted || other.shifted {
+		return d.shift != [7]float32{} && d.shift == other.shift && d.hasShapeOf(other)
+	}
+	return d.hasShapeOf(other) && plain(d.name) == plain(other.name)
+}
+
+func (d datum) hasShapeOf(other datum) bool {
+	return d.radius == other.radius && math.Abs(d.flattening-other.flattening) < 1e-9
 }
 
 // SamePlane reports whether two systems are known to give every point the same x and y.
@@ -118,10 +134,15 @@ func (s *System) Contradicts(other *System, x, y float64) bool {
 	if s.Geographic != other.Geographic || math.Abs(s.Unit.Metres-other.Unit.Metres) > 1e-5 || s.datum.differsFrom(other.datum) {
 		return true
 	}
-	if s.projection == nil || other.projection == nil {
+	const slackMetres = 10
+	if s.projection == nil || other.projection == nil { // each dialect has its own names for methods, but the same numbers
+		for kind, ours := range s.origin {
+			if theirs, ok := other.origin[kind]; ok && math.Abs(ours-theirs) > slackMetres {
+				return true
+			}
+		}
 		return false
 	}
-	const slackMetres = 10
 	x2, y2 := other.fromDegrees(s.toDegrees(x, y))
 	return max(math.Abs(x2-x), math.Abs(y2-y))*s.Unit.Metres > slackMetres
 }
@@ -166,9 +187,21 @@ func (s *System) Scale(x, y float64) (east, north float64, err error) {
 	return hypot(d.xByLongitude, d.yByLongitude) / perLongitude, hypot(d.xByLatitude, d.yByLatitude) / perLatitude, nil
 }
 
-// InUnit returns the system with its x and y in another unit.
+// These are the lengths in a projected system of the dataset.
+var (
+	falseOrigin = regexp.MustCompile(`("false_(?:east|north)ing",)([^\]]+)`)
+	lastUnit    = regexp.MustCompile(`^(PROJCS\["[^"]*)(.*),UNIT\[[^\]]*\]`)
+)
+
+// InUnit returns a system of the dataset with its x and y in another unit.
 func (s *System) InUnit(unit Unit) *System {
 	changed := *s
-	changed.Unit, changed.Code, changed.WKT = unit, 0, ""
+	changed.Unit, changed.Code = unit, 0
+	changed.WKT = falseOrigin.ReplaceAllStringFunc(s.WKT, func(parameter string) string {
+		parts := falseOrigin.FindStringSubmatch(parameter)
+		length, _ := strconv.ParseFloat(parts[2], 64)
+		return parts[1] + strconv.FormatFloat(float64(length*s.Unit.Metres)/unit.Metres, 'f', -1, 64)
+	})
+	changed.WKT = lastUnit.ReplaceAllString(changed.WKT, fmt.Sprintf(`$1 in %[1]s$2,UNIT["%[1]s",%[2]v]`, unit.Name, unit.Metres))
 	return &changed
 }

@@ -95,7 +95,7 @@ func TestTheNamesThatGDALGivesLayersWithHeights(t *testing.T) {
 func TestAStatedShiftIsHeededInBothEditions(t *testing.T) {
 	const local = `GEOGCS["x",DATUM["local",SPHEROID["GRS 80",6378137,298.257222101]%s],UNIT["degree",0.0174532925199433]]`
 	for _, text := range []string{
-		fmt.Sprintf(local, ",TOWGS84[0,90,0]"),
+		fmt.Sprintf(local, ",TOWGS84[0,90,0]"), fmt.Sprintf(local, ",TOWGS84[0,0,0,0,0,2,0]"),
 		`BOUNDCRS[SOURCECRS[` + fmt.Sprintf(local, "") + `],ABRIDGEDTRANSFORMATION["t",PARAMETER["X-axis translation",0],PARAMETER["Y-axis translation",90]]]`,
 	} {
 		s, err := Parse(text)
@@ -118,6 +118,18 @@ func TestAnotherDatumIsAContradiction(t *testing.T) {
 		if s.Contradicts(named(t, "EPSG:"+pair[1]), x, y) != want {
 			t.Errorf("%v: want %v", pair, want)
 		}
+	}
+}
+
+func TestAProjectionThatIsNotComputedCanStillContradict(t *testing.T) {
+	for _, pair := range [][2]string{{"3035", "25832"}, {"25832", "3035"}, {"2953", "2954"}} {
+		if !named(t, "EPSG:"+pair[0]).Contradicts(named(t, "EPSG:"+pair[1]), 500_000, 5_000_000) {
+			t.Errorf("%v agree", pair)
+		}
+	}
+	dutch := named(t, "EPSG:28992")
+	if byESRI, err := Parse(strings.Replace(dutch.WKT, "Oblique_", "Double_", 1)); err != nil || dutch.Contradicts(byESRI, 155_000, 463_000) {
+		t.Errorf("another name for its method is a contradiction: %v", err)
 	}
 }
 

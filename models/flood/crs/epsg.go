@@ -27,6 +27,10 @@ var movedCodes string
 // as in GDAL: many were withdrawn for a wrong parameter, and files still carry them.
 // A geographic system with heights stands for the one without.
 func Lookup(code int) (*System, error) {
+	const webMercator, webMercatorOfESRI = 3857, 102100 // which ArcGIS's services give as if it were EPSG's
+	if code == webMercatorOfESRI {
+		code = webMercator
+	}
 	text, err := gzip.NewReader(bytes.NewReader(epsg))
 	if err != nil {
 		return nil, err

@@ -50,34 +50,47 @@ func unitOf(system *node) Unit {
 	return Unit{unit.text(0), unit.number(1)}
 }
 
-// statedShift returns the longest side of the shift to WGS 84 that either edition gives, in metres.
-func statedShift(root *node) (longest float64) {
-	for axis := range 3 {
-		longest = max(longest, math.Abs(root.find("TOWGS84").number(axis)))
+// statedShift returns the shift to WGS 84 that either edition gives: three lengths in metres, three angles in seconds, and a scale in parts per million.
+func statedShift(root *node) (shift [7]float32) {
+	for i := range shift {
+		shift[i] = float32(root.find("TOWGS84").number(i))
 	}
+	names := []string{"xaxistranslation", "yaxistranslation", "zaxistranslation", "xaxisrotation", "yaxisrotation", "zaxisrotation"}
 	for _, parameter := range root.find("ABRIDGEDTRANSFORMATION").all("PARAMETER") {
-		if strings.HasSuffix(plain(parameter.text(0)), "axistranslation") {
-			longest = max(longest, math.Abs(parameter.number(1)))
+		if i := slices.Index(names, plain(parameter.text(0))); i >= 0 {
+			shift[i] = float32(parameter.number(1))
 		}
 	}
-	return longest
+	return shift
 }
 
-func datumOf(plane *node, shiftMetres float64) datum {
+// movesPoints reports whether any part of a shift is more than the datums of today have.
+func movesPoints(shift [7]float32) bool {
+	const modernShiftMetres, metresPerSecond = 3, 31
+	for i, metres := range []float64{1, 1, 1, metresPerSecond, metresPerSecond, metresPerSecond} {
+		if math.Abs(float64(shift[i]))*metres > modernShiftMetres {
+			return true
+		}
+	}
+	return false
+}
+
+func datumOf(plane *node, shift [7]float32) datum {
 	shape := plane.find("SPHEROID", "ELLIPSOID")
 	d := datum{name: plane.find("DATUM", "ENSEMBLE").text(0)}
 	if d.radius = float64(shape.number(1) * cmp.Or(unitOf(shape).Metres, 1)); shape.number(2) > 1 {
 		d.flattening = 1 / shape.number(2)
 	}
-	const modernShiftMetres = 3
 	angle := cmp.Or(plane.find("GEOGCS").child("UNIT"), plane.find("ANGLEUNIT")).number(1)
-	d.shifted = shiftMetres > modernShiftMetres || plane.find("PRIMEM").number(1) != 0 || math.Abs(cmp.Or(angle, degree)-degree) > 1e-9
+	if d.shifted = plane.find("PRIMEM").number(1) != 0 || math.Abs(cmp.Or(angle, degree)-degree) > 1e-9; !d.shifted && movesPoints(shift) {
+		d.shifted, d.shift = true, shift
+	}
 	return d
 }
 
-// parametersOf reads a projection's parameters. It fails on one that it does not know, which might matter.
+// parametersOf reads a projection's parameters, and notes the system's origin. It fails on one that it does not know, which might matter.
 func (s *System) parametersOf(plane *node) (p parameters, parallels int, ok bool) {
-	p = parameters{ellipsoid: s.datum.ellipsoid, scale: 1}
+	p, ok, s.origin = parameters{ellipsoid: s.datum.ellipsoid, scale: 1}, true, map[string]float64{}
 	angle := cmp.Or(plane.find("GEOGCS").child("UNIT").number(1), degree)
 	for _, parameter := range cmp.Or(plane.child("CONVERSION"), plane).all("PARAMETER") {
 		in := func(usual float64) float64 {
@@ -90,8 +103,10 @@ func (s *System) parametersOf(plane *node) (p parameters, parallels int, ok bool
 		switch plain(parameter.text(0)) {
 		case "centralmeridian", "longitudeofcenter", "longitudeoforigin", "longitudeofnaturalorigin", "longitudeoffalseorigin":
 			p.longitude = in(angle)
+			s.origin["longitude"] = float64(p.longitude * WGS84.datum.radius)
 		case "latitudeoforigin", "latitudeofcenter", "latitudeofnaturalorigin", "latitudeoffalseorigin":
 			p.latitude = in(angle)
+			s.origin["latitude"] = float64(p.latitude * WGS84.datum.radius)
 		case "standardparallel1", "latitudeof1ststandardparallel":
 			p.parallel1, parallels = in(angle), parallels+1
 		case "standardparallel2", "latitudeof2ndstandardparallel":
@@ -100,15 +115,15 @@ func (s *System) parametersOf(plane *node) (p parameters, parallels int, ok bool
 			p.scale = in(1)
 		case "falseeasting", "eastingatfalseorigin":
 			p.easting = in(s.Unit.Metres)
+			s.origin["easting"] = p.easting
 		case "falsenorthing", "northingatfalseorigin":
 			p.northing = in(s.Unit.Metres)
+			s.origin["northing"] = p.northing
 		default:
-			if plain(parameter.text(0)) != "auxiliaryspheretype" || parameter.number(1) != 0 {
-				return p, 0, false
-			}
+			ok = ok && plain(parameter.text(0)) == "auxiliaryspheretype" && parameter.number(1) == 0
 		}
 	}
-	return p, parallels, p.radius > 0 && p.scale > 0
+	return p, parallels, ok && p.radius > 0 && p.scale > 0
 }
 
 // webMercator is how WKT 1 shows that a Mercator treats the ellipsoid as a sphere: only by its name, or an extension.

@@ -20,6 +20,7 @@ const (
 	keySemiMinorAxis     = 2058
 	keyInverseFlattening = 2059
 	keyPrimeMeridian     = 2061
+	keyShift             = 2062 // to WGS 84
 	keyProjected         = 3072
 	keyProjectedCitation = 3073
 	keyConversion        = 3074
@@ -68,16 +69,19 @@ type geoKeys struct {
 	codes   map[int]int
 	numbers map[int]float64
 	texts   map[int]string
+	shift   []float64
 }
 
 // geoKeys reads entries of four words: a key, the tag that holds its value or 0, a count, and the value or its index.
 func (d directory) geoKeys() geoKeys {
-	keys := geoKeys{map[int]int{}, map[int]float64{}, map[int]string{}}
+	keys := geoKeys{codes: map[int]int{}, numbers: map[int]float64{}, texts: map[int]string{}}
 	words, numbers, texts := d.words(tagGeoKeys, typeShort), d.doubles(tagGeoNumbers), d.text(tagGeoTexts)
 	for at := 4; at+4 <= len(words); at += 4 {
 		switch key, home, count, value := int(words[at]), words[at+1], int(words[at+2]), int(words[at+3]); {
 		case home == 0:
 			keys.codes[key] = value
+		case home == tagGeoNumbers && key == keyShift && value+count <= len(numbers):
+			keys.shift = numbers[value : value+min(count, 7)]
 		case home == tagGeoNumbers && value < len(numbers):
 			keys.numbers[key] = numbers[value]
 		case home == tagGeoTexts && value <= len(texts):
@@ -184,8 +188,17 @@ func (k geoKeys) geographicWKT() (string, error) {
 			name, _, _ = strings.Cut(rest, "|")
 		}
 	}
-	return fmt.Sprintf(`GEOGCS["%[1]s",DATUM["%[1]s",SPHEROID["unnamed",%v,%v]],PRIMEM["unnamed",%v],UNIT["degree",0.0174532925199433]]`,
-		quotable(cmp.Or(name, "unnamed")), radius, inverseFlattening, k.numbers[keyPrimeMeridian]), nil
+	return fmt.Sprintf(`GEOGCS["%[1]s",DATUM["%[1]s",SPHEROID["unnamed",%v,%v]%s],PRIMEM["unnamed",%v],UNIT["degree",0.0174532925199433]]`,
+		quotable(cmp.Or(name, "unnamed")), radius, inverseFlattening, k.shiftWKT(), k.numbers[keyPrimeMeridian]), nil
+}
+
+func (k geoKeys) shiftWKT() string {
+	if len(k.shift) == 0 {
+		return ""
+	}
+	var shift [7]float64
+	copy(shift[:], k.shift)
+	return ",TOWGS84" + strings.ReplaceAll(fmt.Sprint(shift), " ", ",")
 }
 
 func (k geoKeys) projectionWKT(unit crs.Unit) string {

@@ -46,6 +46,11 @@ func (b Bounds) Distance(x, y float64) float64 {
 	return max(b.West-x, x-b.East, b.South-y, y-b.North, 0)
 }
 
+// Overlaps reports whether two rectangles have a point in common.
+func (b Bounds) Overlaps(other Bounds) bool {
+	return b.West <= other.East && other.West <= b.East && b.South <= other.North && other.South <= b.North
+}
+
 // A ConvertError refuses a file that a GDAL command can make readable.
 type ConvertError struct {
 	Problem string

@@ -168,3 +168,36 @@ func TestAPrivateCodeIsNotTakenForAnother(t *testing.T) {
 		t.Errorf("it was read in %s", raster.System.Name)
 	}
 }
+
+func TestAGridsOwnShiftOfDatumIsHeeded(t *testing.T) {
+	raster, _, err := readTIFF(fileBytes(t, "testdata/shifted.tif"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := crs.WGS84.To(raster.System); !strings.Contains(fmt.Sprint(err), "does not shift") {
+		t.Errorf("degrees were projected onto it: %v", err)
+	}
+	// A layer that GDAL has projected onto it comes back with other names.
+	for shift, same := range map[string]bool{"-199.87": true, "-99.87": false} {
+		layer, err := crs.Parse(strings.NewReplacer("DATUM[\"", "DATUM[\"D_", "Unknown", "Some", "-199.87", shift).Replace(raster.System.WKT))
+		if err == nil {
+			_, err = layer.To(raster.System)
+		}
+		if (err == nil) != same {
+			t.Errorf("from a shift of %s: %v", shift, err)
+		}
+	}
+}
+
+func TestAGridInAnotherUnitThanItsCodeIsWrittenWithItsSystem(t *testing.T) {
+	inFeet, _ := crs.Lookup(2965)
+	want := inFeet.InUnit(linearUnits[metre])
+	var file bytes.Buffer
+	if err := sampleGrid().Field().WriteTIFF(&file, want); err != nil {
+		t.Fatal(err)
+	}
+	raster, _, err := readTIFF(file.Bytes())
+	if err != nil || raster.System == nil || raster.System.Contradicts(want, 100_000, 500_000) {
+		t.Errorf("got %+v, %v", raster, err)
+	}
+}

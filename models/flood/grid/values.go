@@ -14,15 +14,14 @@ const (
 	Terrain = "terrain"
 )
 
-// rasTypes are HEC-RAS's names for what a grid holds.
-var rasTypes = map[string]string{"depth": Depths, "water surface elevation": Levels, "elevation": Terrain}
-
 var (
 	unitItem  = regexp.MustCompile(`(?i)^(?:(?:vertical|elevation|z)[ _]?)?unit(?:s|type)?$`)
 	datumItem = regexp.MustCompile(`(?i)^(?:v|vert|vertical)?[ _]?datum$`)
 	// These are of the other grids that models write beside their depths.
 	otherUnit = regexp.MustCompile(`(?i)/ ?s|\bs-1|\bper\b|\^2|\b(?:[fm]ps|hours?|hrs?|days?|seconds?|percent)\b|%`)
-	otherType = regexp.MustCompile(`(?i)velocity|shear|arrival|duration|recession|froude|courant`)
+	otherType = regexp.MustCompile(`(?i)velocity|shear|arrival|duration|recession|froude|courant|\bd ?[*x×] ?v\b`)
+	depthType = regexp.MustCompile(`(?i)depth`)
+	levelType = regexp.MustCompile(`(?i)water.?surface|\bwsel?\b`)
 )
 
 // note keeps what one item of GDAL's metadata says of the values. GDAL itself writes UNITTYPE,
@@ -37,8 +36,13 @@ func (r *Raster) note(source, item, text string) {
 		r.Heights = append(r.Heights, crs.HeightsIn(source+" "+item, text))
 	case isType && otherType.MatchString(text):
 		r.Holds = text
-	case isType && r.Holds == "":
-		r.Holds = rasTypes[strings.ToLower(text)]
+	case !isType || r.Holds != "":
+	case depthType.MatchString(text):
+		r.Holds = Depths
+	case levelType.MatchString(text):
+		r.Holds = Levels
+	case strings.EqualFold(text, "elevation"):
+		r.Holds = Terrain
 	}
 }
 

@@ -59,3 +59,15 @@ func TestATurnedGridIsSampledInItsOwnCells(t *testing.T) {
 		}
 	}
 }
+
+func TestATypeIsKnownByItsWords(t *testing.T) {
+	for text, want := range map[string]string{
+		"Depth": Depths, "Depth (Max)": Depths, "WSE": Levels, "Water Surface Elevation (Max)": Levels, "Elevation": Terrain,
+		"Depth * Velocity": "Depth * Velocity", "D * V": "D * V", "Float32": "",
+	} {
+		var r Raster
+		if r.note("", "TYPE", text); r.Holds != want {
+			t.Errorf("%q holds %q", text, r.Holds)
+		}
+	}
+}

@@ -34,7 +34,7 @@ func circleThrough(from, through, to point) (c circle, ok bool) {
 	}
 	radius := math.Sqrt(float64(x*x) + float64(y*y))
 	const flattest = 1e4 // beyond which the centre is too far away to be exact
-	return circle{point{from.x + x, from.y + y}, math.Copysign(radius, turn)}, radius > 0 && radius < flattest*math.Sqrt(a2) && through != to
+	return circle{point{x: from.x + x, y: from.y + y}, math.Copysign(radius, turn)}, radius > 0 && radius < flattest*math.Sqrt(a2) && through != to
 }
 
 // follow appends corners from one point of the circle up to another. It needs no angles, which processors round differently.
@@ -44,6 +44,6 @@ func (c circle) follow(corners []point, from, to point, halvings int) []point {
 	}
 	x, y := to.x-from.x, to.y-from.y
 	reach := c.radius / math.Sqrt(float64(x*x)+float64(y*y))
-	middle := point{c.centre.x + float64(reach*y), c.centre.y - float64(reach*x)}
+	middle := point{x: c.centre.x + float64(reach*y), y: c.centre.y - float64(reach*x)}
 	return c.follow(c.follow(corners, from, middle, halvings-1), middle, to, halvings-1)
 }

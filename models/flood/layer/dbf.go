@@ -17,14 +17,14 @@ import (
 //
 // Its header has the number of records at byte 4, its own length at 8, a record's at 10, and a language at 29. From byte
 // 32 on, each field has 32 bytes: its name, its kind at 11, and its width at 16. A record is a mark and then each field as text.
-func readDBF(data []byte, codePage string) (header []string, records [][]string, ok bool) {
+func readDBF(data []byte, codePage string) (header []string, records [][]string, hasText map[int]bool, ok bool) {
 	const entryBytes, endOfFields, deleted = 32, 0x0d, '*'
 	if len(data) < entryBytes {
-		return nil, nil, false
+		return nil, nil, nil, false
 	}
 	count, start, size := int(binary.LittleEndian.Uint32(data[4:])), int(binary.LittleEndian.Uint16(data[8:])), int(binary.LittleEndian.Uint16(data[10:]))
 	if start+count*size > len(data) || size == 0 {
-		return nil, nil, false
+		return nil, nil, nil, false
 	}
 	decoder := encodingOf(codePage, data[29]).NewDecoder()
 	text := func(raw []byte) string {
@@ -38,23 +38,28 @@ func readDBF(data []byte, codePage string) (header []string, records [][]string,
 		header, kinds, ends = append(header, text(data[at:at+11])), append(kinds, data[at+11]), append(ends, ends[len(ends)-1]+int(data[at+16]))
 	}
 	if ends[len(ends)-1] != size || len(header) >= size {
-		return nil, nil, false
+		return nil, nil, nil, false
 	}
-	records = make([][]string, count)
+	records, hasText = make([][]string, count), map[int]bool{}
 	for i := range records {
 		if record := data[start+i*size:]; record[0] != deleted {
 			records[i] = make([]string, len(header), len(header)+1)
 			for field, kind := range kinds {
 				records[i][field] = dbfCell(kind, text(record[ends[field]:ends[field+1]]))
+				if !isNumeric(kind) || strings.Contains(records[i][field], ",") { // some programs write their own decimal mark
+					hasText[field] = true
+				}
 			}
 		}
 	}
-	return header, records, true
+	return header, records, hasText, true
 }
+
+func isNumeric(kind byte) bool { return kind == 'N' || kind == 'F' }
 
 // dbfCell spells a value as the other formats give it.
 func dbfCell(kind byte, text string) string {
-	switch numeric := kind == 'N' || kind == 'F'; {
+	switch numeric := isNumeric(kind); {
 	case numeric && strings.Trim(text, "*") == "", kind == 'D' && strings.Trim(text, "0") == "":
 		return ""
 	case numeric && strings.ContainsAny(text, ".eE"):

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/table"
@@ -21,13 +22,19 @@ var (
 	errPartial      = errors.New("it is one page of a longer reply; download it again with a higher limit, or with ogr2ogr, which gets every page")
 )
 
+// ErrESRI is mended by any GIS that saves the layer again.
+var ErrESRI = errors.New("it is in ESRI's own JSON, not GeoJSON")
+
 // ReadGeoJSON reads a FeatureCollection, one feature at a time. Errors start with name.
 func ReadGeoJSON(name string, r io.Reader) (*Layer, error) {
-	c := collection{Layer: Layer{System: crs.WGS84}, decoder: json.NewDecoder(r), columns: map[string]int{IDColumn: 0}, header: []string{IDColumn}}
+	c := collection{Layer: Layer{System: crs.WGS84}, decoder: json.NewDecoder(r), columns: map[string]int{}, header: []string{""}, hasText: map[int]bool{}}
 	if err := c.read(); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	c.Table = table.OfFeatures(name, c.header, c.rows)
+	if !table.OfFeatures(name, c.header, nil, nil).Has(IDColumn) { // ArcGIS writes a property FID as well as an id
+		c.header[0] = IDColumn
+	}
+	c.Table = table.OfFeatures(name, c.header, c.rows, c.hasText)
 	return &c.Layer, nil
 }
 
@@ -35,15 +42,17 @@ type collection struct {
 	Layer
 	decoder *json.Decoder
 	columns map[string]int
-	header  []string
+	header  []string // the features' ids first
 	rows    [][]string
+	hasText map[int]bool
 	paging  paging
 }
 
 // paging is the members by which a web service says that it has sent only some of the features.
 type paging struct {
 	Links                        []struct{ Rel string } // OGC's APIs
-	NumberMatched, TotalFeatures float64                // WFS, and GeoServer
+	Next, Previous               string                 // WFS
+	NumberMatched, TotalFeatures cell                   // WFS, and GeoServer
 	ExceededTransferLimit        bool                   // ArcGIS, in either place
 	Properties                   struct{ ExceededTransferLimit bool }
 }
@@ -55,7 +64,14 @@ func (p *paging) note(name json.Token, value json.RawMessage) {
 }
 
 func (p *paging) hasMoreThan(features int) bool {
-	return slices.Contains(p.Links, struct{ Rel string }{"next"}) || max(p.NumberMatched, p.TotalFeatures) > float64(features) ||
+	isOtherPage := func(link struct{ Rel string }) bool {
+		return slices.Contains([]string{"next", "prev", "previous"}, link.Rel)
+	}
+	isMore := func(count cell) bool {
+		number, _ := strconv.ParseFloat(count.text, 64) // or "unknown"
+		return number > float64(features)
+	}
+	return slices.ContainsFunc(p.Links, isOtherPage) || p.Next != "" || p.Previous != "" || isMore(p.NumberMatched) || isMore(p.TotalFeatures) ||
 		p.ExceededTransferLimit || p.Properties.ExceededTransferLimit
 }
 
@@ -121,9 +137,13 @@ func (c *collection) readFeature() error {
 		ID         cell
 		Geometry   *geometry
 		Properties map[string]cell
+		Attributes json.RawMessage
 	}
 	if err := c.decoder.Decode(&feature); err != nil {
 		return err
+	}
+	if feature.Attributes != nil && feature.Properties == nil {
+		return ErrESRI
 	}
 	at, err := feature.Geometry.point()
 	if err != nil {
@@ -138,11 +158,15 @@ func (c *collection) readFeature() error {
 		return fmt.Errorf("the features have more than %d properties", maxColumns)
 	}
 	row := make([]string, len(c.header))
-	row[0] = string(feature.ID)
+	row[0] = feature.ID.text
 	for key, value := range feature.Properties {
-		row[c.columns[key]] = string(value)
+		column := c.columns[key]
+		if row[column] = value.text; value.quoted && value.text != "" {
+			c.hasText[column] = true
+		}
 	}
-	c.rows, c.X, c.Y = append(c.rows, row), append(c.X, at.x), append(c.Y, at.y)
+	c.rows = append(c.rows, row)
+	c.addPoint(at)
 	return nil
 }
 
@@ -155,16 +179,19 @@ func (c *collection) addColumns(names []string) {
 }
 
 // A cell is any JSON value as text. A number keeps its spelling, and null is empty.
-type cell string
+type cell struct {
+	text   string
+	quoted bool
+}
 
 func (c *cell) UnmarshalJSON(data []byte) error {
-	switch {
-	case data[0] == '"' && bytes.ContainsRune(data, '\\'):
-		return json.Unmarshal(data, (*string)(c))
-	case data[0] == '"':
-		*c = cell(data[1 : len(data)-1])
+	switch c.quoted = data[0] == '"'; {
+	case c.quoted && bytes.ContainsRune(data, '\\'):
+		return json.Unmarshal(data, &c.text)
+	case c.quoted:
+		c.text = string(data[1 : len(data)-1])
 	case string(data) != "null":
-		*c = cell(data)
+		c.text = string(data)
 	}
 	return nil
 }
@@ -193,7 +220,7 @@ func (g *geometry) point() (point, error) {
 				if len(position) < 2 {
 					return nowhere, errGeometry
 				}
-				polygons[i][j] = append(polygons[i][j], point{position[0], position[1]})
+				polygons[i][j] = append(polygons[i][j], point{x: position[0], y: position[1]})
 			}
 		}
 	}

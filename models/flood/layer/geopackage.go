@@ -165,6 +165,7 @@ func (l *Layer) readRows(name string, rows *sql.Rows, geometryColumn string) err
 		into[i] = &values[i]
 	}
 	var cells [][]string
+	hasText := map[int]bool{}
 	for rows.Next() {
 		if len(cells) == maxFeatures {
 			return fmt.Errorf("it has more than %d features", maxFeatures)
@@ -180,10 +181,14 @@ func (l *Layer) readRows(name string, rows *sql.Rows, geometryColumn string) err
 		row := make([]string, len(values))
 		for i, value := range values {
 			row[i] = cellText(value)
+			if _, isText := value.(string); isText && row[i] != "" {
+				hasText[i] = true
+			}
 		}
-		cells, l.X, l.Y = append(cells, row), append(l.X, at.x), append(l.Y, at.y)
+		cells = append(cells, row)
+		l.addPoint(at)
 	}
-	l.Table = table.OfFeatures(name, header, cells)
+	l.Table = table.OfFeatures(name, header, cells, hasText)
 	return rows.Err()
 }
 

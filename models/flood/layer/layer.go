@@ -18,13 +18,22 @@ type Layer struct {
 	*table.Table
 	X, Y   []float64   // NaN for a feature with no geometry
 	System *crs.System // nil if the file does not say
+	// Footprints is set if any point is the centroid of an area.
+	Footprints bool
+}
+
+func (l *Layer) addPoint(at point) {
+	l.X, l.Y, l.Footprints = append(l.X, at.x), append(l.Y, at.y), l.Footprints || at.ofArea
 }
 
 var errGeometry = errors.New("its geometry is neither a point nor a footprint")
 
-type point struct{ x, y float64 }
+type point struct {
+	x, y   float64
+	ofArea bool
+}
 
-var nowhere = point{math.NaN(), math.NaN()}
+var nowhere = point{x: math.NaN(), y: math.NaN()}
 
 // A polygon is its outer ring, then any holes.
 type polygon [][]point
@@ -48,7 +57,7 @@ func centroid(polygons []polygon) point {
 	if area == 0 {
 		return origin
 	}
-	return point{origin.x + x/(3*area), origin.y + y/(3*area)}
+	return point{origin.x + x/(3*area), origin.y + y/(3*area), true}
 }
 
 // moments returns twice a ring's signed area, and six times its first moments.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"database/sql"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -74,11 +76,31 @@ func FuzzGeoJSON(f *testing.F) {
 	})
 }
 
+func FuzzGeoPackage(f *testing.F) {
+	sample, path := fileBytes(f, geoPackageFile), filepath.Join(f.TempDir(), "f.gpkg")
+	for _, near := range []string{"SQLite", "CREATE TABLE \"shapes\"", "CREATE TABLE gpkg_geometry_columns", "PROJCS", "GP\x00", "yard"} {
+		f.Add(uint32(bytes.LastIndex(sample, []byte(near))), []byte(near))
+	}
+	// A fuzzer gets nowhere with a whole database, so it writes over one place.
+	f.Fuzz(func(t *testing.T, at uint32, patch []byte) {
+		data := bytes.Clone(sample)
+		copy(data[int(at)%len(data):], patch)
+		if err := os.WriteFile(path, data, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if l, err := ReadGeoPackage("f", path, "shapes"); err == nil {
+			if _, _ = l.SparseNumbers("value"); len(l.X) != l.Len() {
+				t.Errorf("%d rows have %d points", l.Len(), len(l.X))
+			}
+		}
+	})
+}
+
 func FuzzGeometry(f *testing.F) {
 	corner := strings.Repeat("000000000000f03f", 2)
 	for _, wkb := range []string{"0101000000" + corner, "01060000000100000001030000000100000002000000" + corner + corner} {
 		blob, _ := hex.DecodeString("4750000100000000" + wkb)
-		if at, err := pointOfBlob(blob); err != nil || at != (point{1, 1}) {
+		if at, err := pointOfBlob(blob); err != nil || at != (point{x: 1, y: 1}) {
 			f.Fatalf("got %v, %v", at, err)
 		}
 		f.Add(blob)
@@ -96,6 +118,57 @@ func editedGeoPackage(t *testing.T, statements string) (path string) {
 		t.Fatal(err, execErr)
 	}
 	return path
+}
+
+func TestANumberThatIsStoredAsTextIsNeverTakenForAThousandth(t *testing.T) {
+	shp, dbf := shapefile(t, "points")
+	asText := bytes.Clone(dbf)
+	asText[bytes.Index(dbf, []byte("value"))+11] = 'C'
+	asText = regexp.MustCompile(`\.\d+`).ReplaceAllFunc(asText, func(decimals []byte) []byte {
+		return fmt.Appendf(nil, "%-*s", len(decimals), bytes.TrimRight(decimals, ".0"))
+	})
+	for format, read := range map[string]func() (*Layer, error){
+		"GeoJSON": func() (*Layer, error) {
+			return ReadGeoJSON("f", strings.NewReader(`{"features": [{"properties": {"value": "250.000", "height": 0.5}}]}`))
+		},
+		"GeoPackage": func() (*Layer, error) {
+			return ReadGeoPackage("f", editedGeoPackage(t, "ALTER TABLE shapes DROP value; ALTER TABLE shapes ADD value TEXT DEFAULT '250.000'"), "shapes")
+		},
+		"Shapefile": func() (*Layer, error) { return ReadShapefile("f", shp, asText, "") },
+	} {
+		l, err := read()
+		if err != nil {
+			t.Fatalf("%s: %v", format, err)
+		}
+		if values, err := l.SparseNumbers("value"); !strings.Contains(fmt.Sprint(err), "decimals or thousands") {
+			t.Errorf("%s: got %v, %v", format, values, err)
+		}
+	}
+	for properties, want := range map[string]float64{
+		`"worth": 250.000`: 250, `"worth": "250.000", "height": "0,5"`: 250_000, `"worth": "250,000", "height": "0.5"`: 250_000, `"worth": "250.5"`: 250.5,
+	} {
+		l, err := ReadGeoJSON("f", strings.NewReader(`{"features": [{"properties": {`+properties+`}}]}`))
+		if err != nil || l.Alias(map[string]string{"val_struct": "worth"}) != nil {
+			t.Fatal(err)
+		}
+		if values, err := l.Numbers("val_struct"); err != nil || values[0] != want {
+			t.Errorf("%s: got %v, %v", properties, values, err)
+		}
+	}
+}
+
+func TestGeoJSONAsArcGISWritesIt(t *testing.T) {
+	l, err := ReadGeoJSON("f", strings.NewReader(`{"crs": {"type": "name", "properties": {"name": "EPSG:102100"}},
+		"features": [{"id": 0, "geometry": {"type": "Point", "coordinates": [1, 2, null]}, "properties": {"FID": 7}}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if ids, err := l.Texts(IDColumn); fmt.Sprint(ids, l.System.Code) != "[7] 3857" {
+		t.Errorf("got %v in %s, %v", ids, l.System.Name, err)
+	}
+	if _, err := ReadGeoJSON("f", strings.NewReader(`{"features": [{"attributes": {"FID": 7}, "geometry": {"x": 1, "y": 2}}]}`)); !errors.Is(err, ErrESRI) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestAViewIsALayer(t *testing.T) {

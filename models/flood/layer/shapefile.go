@@ -24,21 +24,22 @@ func ReadShapefile(name string, shp, dbf []byte, codePage string) (*Layer, error
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	header, records, ok := readDBF(dbf, codePage)
+	header, records, hasText, ok := readDBF(dbf, codePage)
 	if !ok || len(records) != len(points) {
 		return nil, fmt.Errorf("%s: %w", name, ErrShapefile)
 	}
 	l, rows := new(Layer), make([][]string, 0, len(records))
-	hasID := table.OfFeatures(name, header, nil).Has(IDColumn)
+	hasID := table.OfFeatures(name, header, nil, nil).Has(IDColumn)
 	if !hasID {
 		header = append(header, IDColumn)
 	}
 	for i, record := range records {
 		if record != nil {
-			rows, l.X, l.Y = append(rows, append(record, strconv.Itoa(i))[:len(header)]), append(l.X, points[i].x), append(l.Y, points[i].y)
+			rows = append(rows, append(record, strconv.Itoa(i))[:len(header)])
+			l.addPoint(points[i])
 		}
 	}
-	l.Table = table.OfFeatures(name, header, rows)
+	l.Table = table.OfFeatures(name, header, rows, hasText)
 	return l, nil
 }
 

@@ -80,7 +80,7 @@ func (r *reader) geometry() point {
 
 func (r *reader) point() point {
 	data := r.take(16 + r.extraBytes)
-	return point{math.Float64frombits(r.order.Uint64(data)), math.Float64frombits(r.order.Uint64(data[8:]))}
+	return point{x: math.Float64frombits(r.order.Uint64(data)), y: math.Float64frombits(r.order.Uint64(data[8:]))}
 }
 
 func (r *reader) polygon(kind uint32) polygon {

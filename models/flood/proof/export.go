@@ -61,7 +61,8 @@ func Export(ctx context.Context, w io.Writer, studyPath, resultsDir string, fetc
 	e.ManyKeys = jobs.checkOneKey(e.Jobs) != nil
 
 	if method, ok := frozenMethodOf(jobs.opened[e.Jobs[0].Label].Seal.Submitted); ok {
-		verdict, err := method.Export(ctx, w, filepath.Base(studyPath), study.Beside(filepath.Dir(studyPath)), resultsDir, dir)
+		name, locate := study.Files(studyPath)
+		verdict, err := method.Export(ctx, w, name, locate, resultsDir, dir)
 		if verdict.Link != "" {
 			err = changed(&LinkError{verdict.Link, errors.New(verdict.Problem)})
 		}

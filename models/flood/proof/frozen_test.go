@@ -147,6 +147,18 @@ func TestAChangedExportOfMethod1NamesItsLink(t *testing.T) {
 	}
 }
 
+func TestAnExportWhoseRawFilesChangedPlacesIsRefused(t *testing.T) {
+	t.Parallel()
+	const a, b = "files/10.tif", "files/100.tif"
+	for method := 1; method <= Method; method++ {
+		parts := exporttest.Unpack(t, frozenExports(t, method).Get("maps.zip"))
+		swapped := parts.With(a, parts.Get(b)).With(b, parts.Get(a)).With(manifestPart, []byte(strings.NewReplacer(a, b, b, a).Replace(string(parts.Get(manifestPart)))))
+		if _, err := verify(t, swapped.Pack(t, zip.Store), false); !strings.Contains(fmt.Sprint(err), "which belongs in") {
+			t.Errorf("method %d: %v", method, err)
+		}
+	}
+}
+
 func TestFrozenExportsVerifyOnArm64(t *testing.T) {
 	qemu, err := exec.LookPath("qemu-aarch64-static")
 	if !*onArm64 || err != nil {

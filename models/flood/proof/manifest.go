@@ -38,11 +38,22 @@ type rawFile struct {
 // partFor keeps a file's name where it can, so that the unpacked folder is a study that runs.
 func (m *manifest) partFor(name string) string {
 	name = path.Clean(strings.ReplaceAll(name, `\`, "/"))
-	taken := slices.ContainsFunc(m.Files, func(f rawFile) bool { return strings.EqualFold(f.Part, filesFolder+name) })
+	own := filesFolder + name
+	taken := slices.ContainsFunc(m.Files, func(f rawFile) bool { return strings.EqualFold(f.Part, own) })
 	if fs.ValidPath(name) && !strings.Contains(name, ":") && !strings.HasPrefix(name, "elsewhere/") && !taken {
-		return filesFolder + name
+		return own
 	}
 	return fmt.Sprintf("%selsewhere/%d-%s", filesFolder, len(m.Files), strings.ReplaceAll(path.Base(name), ":", "-"))
+}
+
+// checkParts refuses a manifest that sends the check to another part than a reader of the archive would open.
+func (m *manifest) checkParts() error {
+	for i, file := range m.Files {
+		if want := (&manifest{Files: m.Files[:i]}).partFor(file.Name); file.Part != want {
+			return fmt.Errorf("it gives %q as the part for %q, which belongs in %q", file.Part, file.Name, want)
+		}
+	}
+	return nil
 }
 
 func jobPart(label string) string { return jobsFolder + label + ".zip" }

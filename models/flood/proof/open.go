@@ -169,6 +169,9 @@ func (s *Study) load(a *archive, m manifest) (*study.Study, error) {
 	if len(loaded.Sources) != len(m.Files) {
 		return nil, broken(manifestPart, "it lists %d raw files, but the study reads %d", len(m.Files), len(loaded.Sources))
 	}
+	if !slices.EqualFunc(loaded.Sources, m.Files, func(read study.Source, listed rawFile) bool { return read.Name == listed.Name }) {
+		return nil, broken(manifestPart, "it lists the raw files in another order than the study reads them")
+	}
 	return loaded, nil
 }
 
@@ -287,5 +290,5 @@ func (a *archive) manifest() (m manifest, err error) {
 	case m.Method < 1 || len(m.Files) == 0 || decoder.More():
 		return m, errors.New("it must hold one object, with a method and a study file")
 	}
-	return m, nil
+	return m, m.checkParts()
 }

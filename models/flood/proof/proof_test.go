@@ -89,8 +89,13 @@ func seal(t *testing.T, site brook.Site, years int64) sealed {
 }
 
 func (n *notary) seal(site brook.Site, years int64) sealed {
-	t := n.t
-	s := sealed{n, site.Write(t), t.TempDir()}
+	s := sealed{n, site.Write(n.t), n.t.TempDir()}
+	s.run(years)
+	return s
+}
+
+func (s sealed) run(years int64) {
+	t := s.t
 	loaded, err := study.Load(s.path, study.WithYears(years))
 	if err != nil {
 		t.Fatal(err)
@@ -102,7 +107,6 @@ func (n *notary) seal(site brook.Site, years int64) sealed {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return s
 }
 
 func (s sealed) export() ([]byte, error) {
@@ -292,5 +296,23 @@ func TestAStudyAcrossNewKeysVerifiesIfEachIsVouchedFor(t *testing.T) {
 		} else if err == nil {
 			_ = opened.Close()
 		}
+	}
+}
+
+func TestAStudyFileWithALatin1NameVerifies(t *testing.T) {
+	t.Parallel()
+	s := sealed{&notary{t: t}, brook.Mapped("depth").Write(t), t.TempDir()}
+	latin1 := filepath.Join(filepath.Dir(s.path), "M\xfcnster.toml")
+	if err := os.Rename(s.path, latin1); err != nil {
+		t.Skip("this file system has no such names:", err)
+	}
+	s.path = latin1
+	s.run(0)
+	file, err := s.export()
+	if err == nil {
+		_, err = verify(t, file, false)
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }

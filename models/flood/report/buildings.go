@@ -7,10 +7,10 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/models/flood"
+	"github.com/tidepool-compute/tidepool/models/flood/crs"
 	"github.com/tidepool-compute/tidepool/models/flood/study"
 )
 
@@ -44,7 +44,7 @@ func writeBuildingsCSV(w io.Writer, results *flood.Results, scenario *flood.Scen
 	return csv.NewWriter(w).WriteAll(rows)
 }
 
-// writeBuildingsGeoJSON uses longitude and latitude if every building has them.
+// writeBuildingsGeoJSON uses WGS 84 if every building's place in it is known.
 // Otherwise it uses the terrain's coordinates, and names their system in the way
 // of GeoJSON's 2008 edition, which GIS programs still read.
 func writeBuildingsGeoJSON(w io.Writer, results *flood.Results, scenario *flood.Scenario) error {
@@ -74,10 +74,20 @@ func writeBuildingsGeoJSON(w io.Writer, results *flood.Results, scenario *flood.
 	}{Type: "FeatureCollection", Features: features}
 	if projected {
 		collection.CRS = json.RawMessage("null") // which says that no system may be assumed
-		if s.CRS != "" {
-			name := "urn:ogc:def:crs:" + strings.Replace(s.CRS, ":", "::", 1)
+		if name := nameOf(s.BuildingsSystem); name != "" {
 			collection.CRS = map[string]any{"type": "name", "properties": map[string]string{"name": name}}
 		}
 	}
 	return json.NewEncoder(w).Encode(collection)
+}
+
+// nameOf returns a system's code, or else its definition, which GDAL takes as a name too.
+func nameOf(system *crs.System) string {
+	switch {
+	case system == nil:
+		return ""
+	case system.Code != 0:
+		return "urn:ogc:def:crs:EPSG::" + strconv.Itoa(system.Code)
+	}
+	return system.WKT
 }

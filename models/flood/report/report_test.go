@@ -96,8 +96,21 @@ func checkCSV(t *testing.T, results *flood.Results, file func(string) string) {
 
 func checkGeoJSON(t *testing.T, _ *flood.Results, file func(string) string) {
 	text := file("scenarios/baseline/buildings.geojson")
-	if !json.Valid([]byte(text)) || !strings.Contains(text, "urn:ogc:def:crs:EPSG::32616") || !strings.Contains(text, `"coordinates":[350,650]`) {
+	if !json.Valid([]byte(text)) || strings.Contains(text, `"crs"`) || !strings.Contains(text, `"coordinates":[-91.48560825,0.00586262]`) {
 		t.Error(text)
+	}
+}
+
+func TestALayerThatCannotBeInDegreesNamesItsSystem(t *testing.T) {
+	t.Parallel()
+	for name, site := range map[string]brook.Site{
+		`"name":"urn:ogc:def:crs:EPSG::27700"`: brook.Mapped("depth").Append("study.toml", "crs = 'EPSG:27700+5701'"),
+		`"name":"PROJCS[\"own\"`:               brook.Mapped("depth").Append("10.prj", `PROJCS["own",PROJECTION["Cassini_Soldner"],UNIT["metre",1]]`),
+		`"crs":null`:                           brook.Mapped("depth"),
+	} {
+		if text := write(t, run(t, site))("scenarios/baseline/buildings.geojson"); !strings.Contains(text, name) || !strings.Contains(text, `"coordinates":[350,650]`) {
+			t.Errorf("want %s in %.300s", name, text)
+		}
 	}
 }
 

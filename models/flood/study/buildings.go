@@ -30,7 +30,7 @@ const (
 type Building struct {
 	ID, Occupancy       string
 	X, Y                float64 // in the terrain's coordinates
-	Longitude, Latitude float64 // NaN if the inventory has none
+	Longitude, Latitude float64 // in WGS 84; NaN if nothing gives them
 	Value               float64 // structure and contents
 }
 
@@ -71,8 +71,11 @@ func (l *loader) nameColumns(t *table.Table) error {
 			return fmt.Errorf("buildings.columns has the key %q, but each must be one of %s", name, strings.Join(known, ", "))
 		}
 	}
-	if err := t.Alias(f.Columns); err != nil || f.Occtype == "" {
+	if err := t.Alias(f.Columns); err != nil {
 		return err
+	}
+	if hideUnnamedPlaces(t, f.Columns); f.Occtype == "" {
+		return nil
 	}
 	if t.Has("occtype") {
 		return fmt.Errorf("buildings.occtype is for a table without that column, and %s has it", t.Name())

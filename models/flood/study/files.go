@@ -158,7 +158,11 @@ func (f *folder) layer(key, name, layerName string, anyOf ...string) (*layer.Lay
 	case file.starts(layer.ShapefileMagic):
 		return f.shapefile(name, file)
 	case bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) && file.size <= maxTextBytes:
-		return layer.ReadGeoJSON(name, bufio.NewReader(utf8Of(file)))
+		features, err := layer.ReadGeoJSON(name, bufio.NewReader(utf8Of(file)))
+		if errors.Is(err, layer.ErrESRI) {
+			err = fmt.Errorf("%w; convert it with: %s", err, layerCommand("", file.Name()))
+		}
+		return features, err
 	}
 	text, err := file.text()
 	if err != nil {

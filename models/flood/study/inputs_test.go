@@ -220,6 +220,7 @@ func TestOnePageOfTheBuildingsIsRefused(t *testing.T) {
 	}
 	for _, member := range []string{
 		`"links": [{"rel": "next"}]`, `"exceededTransferLimit": true`, `"properties": {"exceededTransferLimit": true}`, `"numberMatched": 2`, `"totalFeatures": 2`,
+		`"links": [{"rel": "prev"}]`, `"next": "page/2"`, `"numberMatched": "2"`,
 	} {
 		checkRefusals(t, map[string]brook.Site{"one page of a longer reply": reply(member)})
 	}

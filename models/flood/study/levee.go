@@ -95,22 +95,20 @@ func (l *loader) cellsAlong(line [][]float64) ([]int, error) {
 
 // cellsListed returns the cells under a table's points, which are not joined.
 func (l *loader) cellsListed(f levee) ([]int, error) {
-	t, err := l.folder.table("cells", f.Cells, "x_ft", "x_m", "x")
+	t, at, err := l.readPlaces("cells", f.Cells)
 	if err != nil {
 		return nil, err
 	}
-	c := &columns{Table: t}
-	xs, ys := c.points(l.mapUnit())
 	chosen, err := t.Matches(asText(f.Where))
-	if c.fail(err); c.err != nil {
-		return nil, c.err
+	if err != nil {
+		return nil, err
 	}
 	var cells []int
-	for i := range xs {
+	for i := range at.xs {
 		if !chosen[i] {
 			continue
 		}
-		column, row, ok := l.Frame.Locate(xs[i], ys[i])
+		column, row, ok := l.Frame.Locate(at.xs[i], at.ys[i])
 		if !ok {
 			return nil, t.Errorf(i, "the point is off the terrain, which covers %s", l.Frame.Extent())
 		}

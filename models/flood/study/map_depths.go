@@ -47,9 +47,6 @@ func (l *loader) onMaps(c *columns) (err error) {
 		}
 	}
 	l.baseline.Maps, err = l.readMaps("maps.files", l.file.Maps.Files)
-	if err == nil && sum(l.baseline.Maps.WetChance) == 0 && !slices.ContainsFunc(l.baseline.Maps.Floods, func(f MappedFlood) bool { return f.Wet() > 0 }) {
-		return errors.New("maps.files: no map has any water; check maps.holds and the maps' marker for missing data")
-	}
 	return err
 }
 
@@ -130,11 +127,17 @@ func (l *loader) readMaps(key string, files map[string]string) (*Maps, error) {
 		if err := l.folder.raster(key, floods[i].File, func(r *grid.Raster) error { return l.readMap(r, &floods[i], nearestYears(floods, i), m.WetChance) }); err != nil {
 			return nil, err
 		}
+		if err := l.checkCover(floods[i], floods[:i]); err != nil {
+			return nil, err
+		}
 		// Models disagree with themselves at a few buildings, which is kept. They do not lose half their water.
 		if i > 0 && sum(floods[i].Depths) < sum(floods[i-1].Depths)/2 {
 			return nil, fmt.Errorf("%s: the %v-year map puts less than half as much water at the buildings as the %v-year map; check their periods and units",
 				key, floods[i].Period, floods[i-1].Period)
 		}
+	}
+	if sum(m.WetChance) == 0 && !slices.ContainsFunc(floods, func(f MappedFlood) bool { return f.Wet() > 0 }) {
+		return nil, fmt.Errorf("%s: no map has any water; check maps.holds and the maps' marker for missing data", key)
 	}
 	return m, nil
 }
@@ -161,7 +164,7 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 	if err = cmp.Or(err, l.checkHeights(r, flood.File, holds, "maps.unit", l.elevation)); err != nil {
 		return err
 	}
-	if err := l.checkZeroLevels(depths, cells); err != nil {
+	if err := cmp.Or(l.checkZeroLevels(depths, cells), l.checkSign(depths, cells)); err != nil {
 		return err
 	}
 	for row, value := range depths {
@@ -169,6 +172,8 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 			return l.inventory.Errorf(row, "building %q: %w", l.Buildings[row].ID, err)
 		}
 	}
+	slack := r.CellSize() + l.Frame.CellSize // since maps with other cells end in other places
+	flood.reach = grid.Bounds{West: r.West - slack, South: r.South - slack, East: r.East + slack, North: r.North + slack}
 	flood.Depths, l.Height = depths, l.elevation
 	bed := l.baseline.Site.River.Terrain.Bed
 	for cell, value := range cells {
@@ -187,6 +192,15 @@ func (l *loader) readMap(r *grid.Raster, flood *MappedFlood, share float64, wetC
 		}
 	}
 	return l.checkHoles(r, flood)
+}
+
+// checkSign refuses a map that counts its depths downward. A level less the ground is negative too, but only where it is dry.
+func (l *loader) checkSign(atBuildings, atCells []float64) error {
+	values := slices.Concat(atBuildings, atCells)
+	if l.holdsLevels() || slices.ContainsFunc(values, func(v float64) bool { return v > 0 }) || !slices.ContainsFunc(values, func(v float64) bool { return v < 0 }) {
+		return nil
+	}
+	return errors.New("it has negative depths and no positive one; count depths upward from the ground, and make dry cells 0 or missing")
 }
 
 // checkZeroLevels refuses a map of levels that has 0 in its dry cells, if that would flood land below the datum.

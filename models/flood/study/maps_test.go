@@ -50,6 +50,33 @@ func TestRefusalsOfMaps(t *testing.T) {
 	})
 }
 
+func TestAMapThatMissesTheTownIsRefused(t *testing.T) {
+	frequent, rare := brook.Mapped("depth")["10.asc"], brook.Mapped("depth")["100.asc"]
+	scenario := func(a, b string) brook.Site {
+		return brook.Mapped("depth").Append("study.toml", "[[scenario]]\nname = 'x'\nmaps = {10 = 'a', 100 = 'b'}").Append("a", a).Append("b", b)
+	}
+	moved := func(text, west string) string { return strings.Replace(text, "xllcorner 0", "xllcorner "+west, 1) }
+	flat := func(columns int, value string) string {
+		return fmt.Sprintf("ncols %d\nnrows 9\nxllcorner 0\nyllcorner 0\ncellsize 100\n%s", columns, strings.Repeat(value+" ", 9*columns))
+	}
+	with := func(file, text string) brook.Site {
+		site := brook.Mapped("depth")
+		site[file] = text
+		return site
+	}
+	checkRefusals(t, map[string]brook.Site{
+		"100.asc lies wholly apart from 10.asc":  with("10.asc", moved(frequent, "90000")),
+		`100.asc ends short of building "111"`:   with("100.asc", flat(12, "2")),
+		"10.asc: it has negative depths":         with("10.asc", flat(16, "-1")),
+		"a lies wholly apart from 10.asc":        scenario(moved(frequent, "9000"), moved(rare, "9000")),
+		"which the 100-year map 100.asc floods":  scenario(flat(16, "0"), moved(rare, "600")),
+		`scenario "x": maps: no map has any wat`: scenario(flat(16, "-9999"), flat(16, "-9999")),
+	})
+	// A frequent flood's map may be cut to its water, and a scenario's may be dry.
+	load(t, with("10.asc", flat(2, "1")))
+	load(t, scenario(flat(16, "0"), moved(rare, "50")))
+}
+
 func TestMapsThatLeaveTheirBuildingsDryAreRefused(t *testing.T) {
 	// Four houses stand in a row, in a metre of water over land at 10 m.
 	street := func(holds string, house, beside float64) brook.Site {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 
 	"github.com/tidepool-compute/tidepool/models/flood/hydro"
@@ -14,7 +13,8 @@ import (
 // LoadWater reads only what one flood needs: no seed, years or buildings, and the gauge only
 // if there is one. It lets a dammed river pass, since a flood's map is how one finds the dam.
 func LoadWater(path string) (*Study, error) {
-	return loadSteps(filepath.Base(path), Beside(filepath.Dir(path)), nil, func(l *loader) []func() error {
+	name, locate := Files(path)
+	return loadSteps(name, locate, nil, func(l *loader) []func() error {
 		f := l.file
 		l.Name, l.Pool = f.Name, f.Pool
 		if f.Maps != nil {
@@ -48,19 +48,19 @@ type Point struct {
 // ReadPoints reads a table of places. Their observed levels are in the named column,
 // in the study's unit of heights, or else in any column observed_ft or observed_m.
 func (s *Study) ReadPoints(path, observed string) ([]Point, error) {
-	l := &loader{Study: s, folder: &folder{locate: func(name string) string { return name }}}
-	t, err := l.folder.table("--points", path, "x_ft", "x_m", "x")
+	l := &loader{Study: s, file: new(File), folder: &folder{locate: func(name string) string { return name }}}
+	c, at, err := l.readPlaces("--points", path)
 	if err != nil {
 		return nil, err
 	}
-	c, unit := &columns{Table: t}, s.Height
+	t, unit := c.Table, s.Height
 	if observed != "" && !t.Has(observed) {
 		return nil, fmt.Errorf("%s has no column %q", path, observed)
 	}
 	if column, stated, found := lengthColumn(t, "observed"); observed == "" && found {
 		observed, unit = column, stated
+		c.checkUnitsAgree("observed", heightRounding)
 	}
-	xs, ys := c.points(l.mapUnit())
 	names, levels := c.optionalTexts("name", "id"), slices.Repeat([]float64{math.NaN()}, t.Len())
 	if observed != "" {
 		levels = converted(c.optional(observed, unit.about(waterLevel.least), unit.about(waterLevel.most)), unit, s.Height)
@@ -70,7 +70,7 @@ func (s *Study) ReadPoints(path, observed string) ([]Point, error) {
 	}
 	points := make([]Point, t.Len())
 	for i := range points {
-		column, row, inside := s.Frame.Locate(xs[i], ys[i])
+		column, row, inside := s.Frame.Locate(at.xs[i], at.ys[i])
 		points[i] = Point{names[i], row*s.Frame.Columns + column, levels[i]}
 		if !inside || s.Scenarios[0].Site.River.Terrain.Bed[points[i].Cell] >= hydro.Wall {
 			return nil, t.Errorf(i, "the point has no terrain under it; the terrain covers %s", s.Frame.Extent())

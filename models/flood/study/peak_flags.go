@@ -42,20 +42,31 @@ var peakFlags = []peakFlag{
 // flagToken finds a word, or a code: old files write 2C for 2,C, and spreadsheets 5.0 for 5.
 var flagToken = regexp.MustCompile(`[A-Z]{4,}|B[DM]|[1-9A-Z]`)
 
+// noFlag is R's and Python's empty cells, and how a list starts in R, and in GDAL, which counts it.
+var noFlag = regexp.MustCompile(`^(?:NAN?$|<NA>$|NULL$|NONE$|C\(|\(\d+:)`)
+
+// flags reads both of the USGS's columns, since a record keeps its own when its flows are converted.
+func (r record) flags() ([][]peakFlag, error) {
+	flagged := make([][]peakFlag, r.Len())
+	for _, column := range []string{"peak_cd", "qualifier"} {
+		for row, text := range r.optionalTexts(column) {
+			for _, token := range flagToken.FindAllString(noFlag.ReplaceAllString(strings.ToUpper(text), ""), -1) {
+				known := slices.IndexFunc(peakFlags, func(f peakFlag) bool { return token == f.code || token == f.word })
+				if known < 0 {
+					return nil, r.Errorf(row, "%s %q is no peak code that Tidepool knows; delete the code if the peak is sound, or else the row", column, token)
+				}
+				flagged[row] = append(flagged[row], peakFlags[known])
+			}
+		}
+	}
+	return flagged, r.err
+}
+
 // applyFlags drops the peaks that a fit must not use, and says what every flag was.
 func (r record) applyFlags() (notes []string, err error) {
-	flagged := make([][]peakFlag, r.Len())
-	for row, text := range r.optionalTexts(r.flags) {
-		if text = strings.ToUpper(text); text == "NA" || text == "NAN" || text == "NULL" || text == "NONE" { // R's and Python's empty cells
-			continue
-		}
-		for _, token := range flagToken.FindAllString(text, -1) {
-			known := slices.IndexFunc(peakFlags, func(f peakFlag) bool { return token == f.code || token == f.word })
-			if known < 0 {
-				return nil, r.Errorf(row, "%s %q is no peak code that Tidepool knows; delete the code if the peak is sound, or else the row", r.flags, token)
-			}
-			flagged[row] = append(flagged[row], peakFlags[known])
-		}
+	flagged, err := r.flags()
+	if err != nil {
+		return nil, err
 	}
 	isUsed := func(row int) bool {
 		return !slices.ContainsFunc(flagged[row], func(f peakFlag) bool { return f.leftOut })
@@ -93,7 +104,7 @@ func (r record) checkOneRiver(altered []bool) error {
 		return r.err
 	}
 	if natural, changed := median(byState[false]), median(byState[true]); max(natural/changed, changed/natural) > largestChange {
-		return fmt.Errorf("%s: the %d peaks with code 6 or C (regulated or urbanised) are typically %.0f cfs, and the others %.0f; keep only the years of the river as it is now",
+		return fmt.Errorf("%s: the %d peaks with code 6 or C (regulated or urbanised) are typically %.0f, and the others %.0f; keep only the years of the river as it is now",
 			r.Name(), len(byState[true]), changed, natural)
 	}
 	return nil

@@ -25,10 +25,10 @@ const (
 // columnWidth is a cell of the line that follows the names in a USGS file.
 var columnWidth = regexp.MustCompile(`^\d+[sn]$`)
 
-// A record is a table of annual peaks, and its columns of flows and of their flags.
+// A record is a table of annual peaks, and its column of flows.
 type record struct {
 	*columns
-	flow, flags string
+	flow string
 }
 
 // readPeaks reads a table of annual peaks, or a USGS file in either format, and returns them sorted upward.
@@ -37,28 +37,28 @@ func (l *loader) readPeaks() ([]float64, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := record{&columns{Table: features.Table}, "peak_va", "peak_cd"}
-	l.PeakUnit = cfs // the USGS publishes no other
-	if column, unit, ok := unitColumn(r.Table, "peak", flowUnits); ok {
-		r.flow, l.PeakUnit = column, unit
-	} else if !r.Has(r.flow) && r.Has("parameter_code") {
-		r.flow, r.flags = "value", "qualifier"
+	r := record{columns: &columns{Table: features.Table}}
+	if r.Has("parameter_code") {
 		r.keepFlows()
 	}
+	named := r.flowColumns()
+	r.flow, l.PeakUnit = named[0].name, named[0].unit
 	flows := r.texts(r.flow)
 	if r.err != nil {
 		return nil, r.err
 	}
-	r.Keep(func(row int) bool { return flows[row] != "" && !columnWidth.MatchString(flows[row]) })
-	if err := cmp.Or(r.RefuseSummaries(), r.checkOneGauge()); err != nil {
+	r.Keep(func(row int) bool { return !columnWidth.MatchString(flows[row]) })
+	r.checkOneUnit(named)
+	flows = r.texts(r.flow)
+	r.Keep(func(row int) bool { return flows[row] != "" })
+	if err := cmp.Or(r.err, r.RefuseNonRecords(), r.checkOneGauge()); err != nil {
 		return nil, err
 	}
 	if l.PeakNotes, err = r.applyFlags(); err != nil {
 		return nil, err
 	}
 	peaks, err := r.peaks(l.PeakUnit)
-	fromUSGS := slices.ContainsFunc([]string{"agency_cd", "site_no", "peak_dt", "peak_cd"}, r.Has)
-	if err == nil && r.flow == "peak_va" && !fromUSGS && l.Flow != cfs {
+	if err == nil && r.flow == "peak_va" && !r.isFromUSGS() && l.Flow != cfs {
 		return nil, fmt.Errorf("%s: peak_va is the USGS's name for cubic feet a second, but flows.unit is %s; call the column peak_cfs or peak_%s, whichever it holds",
 			r.Name(), l.Flow.Name, endingOf(l.Flow.Name))
 	}
@@ -74,6 +74,54 @@ func peakColumns() []string {
 	return names
 }
 
+// A flowColumn may hold the peaks.
+type flowColumn struct {
+	name string
+	unit Unit
+}
+
+// flowColumns returns those that the table has, and first the one to read.
+func (r record) flowColumns() (found []flowColumn) {
+	for _, unit := range flowUnits {
+		found = append(found, flowColumn{"peak_" + endingOf(unit.Name), unit})
+	}
+	usgs := flowColumn{"peak_va", cfs} // which publishes no other unit
+	if r.Has("parameter_code") && !r.Has(usgs.name) {
+		usgs.name = "value"
+	}
+	if found = slices.DeleteFunc(append(found, usgs), func(c flowColumn) bool { return !r.Has(c.name) }); len(found) == 0 {
+		return []flowColumn{usgs}
+	}
+	return found
+}
+
+// checkOneUnit refuses a record of which the first column lacks some peaks, or has them in another unit.
+func (r record) checkOneUnit(named []flowColumn) {
+	first := named[0]
+	for _, other := range named[1:] {
+		read, unread := r.optional(first.name, 0, math.MaxFloat64), r.optional(other.name, 0, math.MaxFloat64)
+		for row := 0; r.err == nil && row < r.Len(); row++ {
+			a, b := first.unit.toSI(read[row]), other.unit.toSI(unread[row])
+			rounding := max(a/20, first.unit.SI, other.unit.SI)
+			if other.name == "peak_va" && !r.isFromUSGS() { // a name that people also give to other units
+				rounding = math.Inf(1)
+			}
+			if math.Abs(a-b) > rounding || math.IsNaN(a) && !math.IsNaN(b) {
+				r.fail(r.Errorf(row, "%s and %s disagree; give every peak in one column", first.name, other.name))
+			}
+		}
+	}
+	for row, name := range r.optionalTexts("unit", "units") {
+		if unit, err := flowUnit(name); err == nil && len(named) == 1 && unit != first.unit {
+			r.fail(r.Errorf(row, "its unit is %s, but %s is read in %s; give every peak in that", name, first.name, first.unit.Name))
+		}
+	}
+}
+
+func (r record) isFromUSGS() bool {
+	return slices.ContainsFunc([]string{"agency_cd", "site_no", "peak_dt", "peak_cd"}, r.Has)
+}
+
 // keepFlows drops the stages, which the Water Data API gives in the same column.
 func (r record) keepFlows() {
 	codes, units := r.texts("parameter_code"), r.optionalTexts("unit_of_measure")
@@ -83,8 +131,12 @@ func (r record) keepFlows() {
 		if isFlow(row) && statistics[row] != "" {
 			r.fail(r.Errorf(row, "it is a daily or continuous value (statistic %s), not a year's peak; download the gauge's peaks instead", statistics[row]))
 		}
-		if isFlow(row) && !slices.Contains([]string{"", "ft^3/s", "ft3/s", "cfs"}, strings.ToLower(units[row])) {
+		unit, err := flowUnit(units[row])
+		if isFlow(row) && units[row] != "" && unit != cfs && (err != nil || !r.Has("peak_"+endingOf(unit.Name))) {
 			r.fail(r.Errorf(row, "unit_of_measure is %q, but a flow must be in ft^3/s", units[row]))
+		}
+		if !isFlow(row) && err == nil {
+			r.fail(r.Errorf(row, "it is a flow in %s, but only parameter %s is read; convert it to that, or delete it", units[row], streamflow))
 		}
 	}
 	if r.err == nil {

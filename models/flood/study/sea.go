@@ -159,7 +159,7 @@ func (l *loader) readMaxima(f *maximaFile) ([]float64, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &columns{Table: t, err: cmp.Or(t.RefuseSummaries(), l.checkColumnName(f.File, f.Column, "sea.maxima.unit", unit))}
+	c := &columns{Table: t, err: cmp.Or(t.RefuseNonRecords(), l.checkColumnName(f.File, f.Column, "sea.maxima.unit", unit))}
 	written := c.numbers(f.Column, unit.about(waterLevel.least), unit.about(waterLevel.most))
 	levels := slices.Sorted(slices.Values(written))
 	c.fail(checkAnnual(t))

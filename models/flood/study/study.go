@@ -52,6 +52,7 @@ type Study struct {
 	Frame               grid.Frame
 	CRS                 string      // a name such as EPSG:2965, or empty
 	System              *crs.System // nil if no file or key says
+	BuildingsSystem     *crs.System // of their X and Y: System, or else that of their own file
 	MapScale            float64     // map units in one unit on the ground
 	Length, Height      Unit
 	Flow                Unit     // of a flood's size, which on a coast is a sea level
@@ -98,7 +99,19 @@ type loader struct {
 // Load reads the study file at path. If adjust is not nil, it may change the
 // settings before they are checked.
 func Load(path string, adjust func(*File)) (*Study, error) {
-	return LoadFrom(filepath.Base(path), Beside(filepath.Dir(path)), adjust)
+	name, locate := Files(path)
+	return LoadFrom(name, locate, adjust)
+}
+
+// Files returns the name of the study file at path, as valid UTF-8 so that an export can list it, and where the study's files lie.
+func Files(path string) (name string, locate func(name string) (path string)) {
+	name, beside := string([]rune(filepath.Base(path))), Beside(filepath.Dir(path))
+	return name, func(file string) string {
+		if file == name {
+			return path
+		}
+		return beside(file)
+	}
 }
 
 // LoadFrom is Load for a study whose files, itself among them, lie wherever locate says.

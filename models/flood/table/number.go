@@ -90,14 +90,11 @@ func (s style) parse(text string) (float64, bool) {
 // decimalStyle finds out what 1,234 and 1.234 mean: from the column's other
 // cells, or else from the table's other columns of numbers.
 func (t *Table) decimalStyle(column string, cells []string) (s style, known bool) {
-	if s, known = evidentStyle(cells); known || t.features && !slices.ContainsFunc(cells, hasComma) {
+	if s, known = evidentStyle(cells); known || t.numeric[t.index(column)] {
 		return s, true
 	}
 	if !slices.ContainsFunc(cells, func(cell string) bool { return strings.ContainsAny(cell, ".,") }) {
 		return pointStyle, true
-	}
-	if t.features { // where a number has a comma, it was typed as a text
-		return pointStyle, false
 	}
 	styles := t.stylesOfColumns()
 	if len(styles) == 0 {
@@ -121,14 +118,12 @@ func (t *Table) stylesOfColumns() (styles []style) {
 		cells := t.cells(at)
 		s, known := evidentStyle(cells)
 		isOther := func(cell string) bool { return cell != "" && !s.pattern.MatchString(undecorated(cell)) }
-		if known && !slices.Contains(styles, s) && !slices.ContainsFunc(cells, isOther) {
+		if known && !t.numeric[at] && !slices.Contains(styles, s) && !slices.ContainsFunc(cells, isOther) {
 			styles = append(styles, s)
 		}
 	}
 	return styles
 }
-
-func hasComma(cell string) bool { return strings.Contains(cell, ",") }
 
 // evidentStyle returns the style of the first cell that fits only one.
 func evidentStyle(cells []string) (s style, known bool) {

@@ -31,12 +31,17 @@ type Table struct {
 	header    []string
 	rows      [][]string
 	lines     []int
-	features  bool // the rows are a GIS layer's
+	features  bool         // the rows are a GIS layer's
+	numeric   map[int]bool // the columns in which the layer stores no text
 }
 
-// OfFeatures returns the table of a GIS layer, whose numbers have decimal points.
-func OfFeatures(name string, header []string, rows [][]string) *Table {
-	t := &Table{name: name, separator: ',', header: header, rows: rows, lines: make([]int, len(rows)), features: true}
+// OfFeatures returns the table of a GIS layer. Its numbers have decimal points, but in the columns
+// where it stores any text, they are as somebody typed them.
+func OfFeatures(name string, header []string, rows [][]string, hasText map[int]bool) *Table {
+	t := &Table{name: name, header: header, rows: rows, lines: make([]int, len(rows)), features: true, numeric: map[int]bool{}}
+	for at := range header {
+		t.numeric[at] = !hasText[at]
+	}
 	for i, row := range rows {
 		t.lines[i] = i + 1
 		for j := range row {
@@ -147,8 +152,10 @@ func (t *Table) Name() string { return t.name }
 func (t *Table) Columns() []string { return t.header }
 
 // Has reports whether there is such a column.
-func (t *Table) Has(column string) bool {
-	return slices.ContainsFunc(t.header, func(name string) bool { return plain(name) == plain(column) })
+func (t *Table) Has(column string) bool { return t.index(column) >= 0 }
+
+func (t *Table) index(column string) int {
+	return slices.IndexFunc(t.header, func(name string) bool { return plain(name) == plain(column) })
 }
 
 // Alias gives columns a second name: names has each new name, and its column. Another column that had that name loses it.
@@ -162,9 +169,19 @@ func (t *Table) Alias(names map[string]string) error {
 		if old := slices.IndexFunc(before, func(column string) bool { return plain(column) == plain(name) }); old >= 0 {
 			t.header[old] = ""
 		}
+		if t.numeric[at] {
+			t.numeric[len(t.header)] = true
+		}
 		t.AddColumn(name, func(row []string) string { return row[at] })
 	}
 	return nil
+}
+
+// Hide takes away a column's name, if there is such a column.
+func (t *Table) Hide(column string) {
+	for t.Has(column) {
+		t.header[t.index(column)] = ""
+	}
 }
 
 // AddColumn adds a column whose cells may be made from each row's others.
@@ -212,12 +229,15 @@ func (t *Table) cells(column int) []string {
 	return cells
 }
 
-// RefuseSummaries finds a row that a spreadsheet's user has added below the data, which would pass for one more record.
-func (t *Table) RefuseSummaries() error {
+// RefuseNonRecords finds a row that would pass for one more record, though a spreadsheet's user has added it below the data, or struck it out.
+func (t *Table) RefuseNonRecords() error {
 	words := []string{"total", "totals", "subtotal", "grandtotal", "sum", "mean", "average", "median", "min", "minimum", "max", "maximum"}
 	for i, row := range t.rows {
 		if slices.Contains(words, plain(row[0])) {
 			return t.Errorf(i, "%q looks like a summary of other rows; delete it", row[0])
+		}
+		if !t.features && strings.HasPrefix(row[0], "#") {
+			return t.Errorf(i, "it starts with %q, so it may be meant as a comment; delete the row, or the #", row[0])
 		}
 	}
 	return nil
