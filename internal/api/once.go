@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -98,9 +99,30 @@ func (s *server) closeRequest(c *call, answer error) error {
 	case err != nil && !errors.Is(err, ledger.ErrRefusedBefore):
 		return err
 	case answer != nil && outcome.Repeated:
-		return tookEffectBefore(refusal)
+		return repeat{outcome.Job, refusal}
 	}
 	return answer
+}
+
+// A repeat is a copy of a request that took effect. It was refused only since that has changed things, as by using up a quota.
+type repeat struct {
+	job     uint64 // that the first copy made, if any
+	refusal *client.Error
+}
+
+func (r repeat) Error() string { return r.refusal.Message }
+
+// answerRepeat gives what the first copy got, if it can.
+func (s *server) answerRepeat(c *call, r repeat) (any, error) {
+	if c.Method == http.MethodDelete {
+		return struct{}{}, nil
+	}
+	named, _ := ledger.ParseJobName(c.PathValue("job"))
+	job, err := s.answerJob(c, cmp.Or(r.job, named))
+	if _, noJob := errors.AsType[*client.Error](err); noJob {
+		return nil, tookEffectBefore(r.refusal)
+	}
+	return job, err
 }
 
 // once does a deed that is no command of the ledger, unless another copy of its request has had its answer.

@@ -123,3 +123,20 @@ func TestALateCopyOfABanShutsNobodyOut(t *testing.T) {
 		t.Error("the worker is banned again")
 	}
 }
+
+func TestARepeatSucceedsThoughItsFirstTryHasTakenAwayWhatItNeeds(t *testing.T) {
+	p := startPool(t, smallPool(0))
+	job := p.analyst.submit(kernels.Job{Shards: 4})
+	twice := func(method, path, body string, between func()) {
+		t.Helper()
+		for range 2 {
+			if got := p.analyst.try("a", method, "/jobs/"+job.ID+path, body); got.StatusCode != http.StatusOK {
+				t.Fatalf("%s got %s: %s", method, got.Status, got.body)
+			}
+			between()
+		}
+	}
+	twice(http.MethodPut, "/report", "<p>All is well.</p>", func() { must(p.operator.SetQuota(t.Context(), job.Analyst, 1)) })
+	must(p.analyst.Cancel(t.Context(), job.ID))
+	twice(http.MethodDelete, "", "", func() {})
+}

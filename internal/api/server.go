@@ -96,6 +96,9 @@ func (s *server) handler(route route) http.Handler {
 			answer, err = route.serve(s, c)
 			err = s.closeRequest(c, err)
 		}
+		if repeated, ok := errors.AsType[repeat](err); ok {
+			answer, err = s.answerRepeat(c, repeated)
+		}
 		if revoked := c.revoked(); revoked != nil && !c.changed && !errors.Is(err, replica.ErrUnknown) {
 			err = revoked
 		}
