@@ -58,12 +58,11 @@ func (g *Gateway) whyNoLeader() string {
 			"or were all replaced while it was away, and then its node.toml needs the new ones"
 	}
 	why := []string{"the pool has no leader: a majority of its coordinators is down or cut off"}
-	for _, name := range slices.Sorted(maps.Keys(g.links)) {
-		l := g.links[name]
+	for _, l := range slices.SortedFunc(maps.Values(g.links), func(a, b *link) int { return strings.Compare(a.name, b.name) }) {
 		if refusal := g.pool.Check(l.origin); l.leading && refusal != nil {
-			return fmt.Sprintf("the gateway refuses %s, since %v", name, refusal)
+			return fmt.Sprintf("the gateway refuses %s, since %v", l.name, refusal)
 		} else if l.why != "" {
-			why = append(why, name+" says: "+l.why)
+			why = append(why, l.name+" says: "+l.why)
 		}
 	}
 	return strings.Join(why, ". ")
@@ -107,11 +106,12 @@ func (g *Gateway) runLink(ctx context.Context, address string) error {
 	if err := secure.HandshakeContext(dialCtx); err != nil {
 		return err
 	}
-	name := secure.ConnectionState().PeerCertificates[0].Subject.CommonName
-	if !g.addLink(name, l) {
+	certificate := secure.ConnectionState().PeerCertificates[0]
+	key := string(certificate.RawSubjectPublicKeyInfo)
+	if l.name = certificate.Subject.CommonName; !g.addLink(key, l) {
 		return errSecondAddress
 	}
-	defer g.removeLink(name)
+	defer g.removeLink(key)
 
 	transport := &http.Transport{DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return secure, nil }}
 	//nolint:bodyclose // Dial owns the body

@@ -81,7 +81,7 @@ type Gateway struct {
 	mu          sync.Mutex
 	dialers     map[string]context.CancelFunc // by address
 	dialling    sync.WaitGroup
-	links       map[string]*link // by coordinator's name
+	links       map[string]*link // by the key that each coordinator makes as it starts, since a replaced host that boots again has another's name
 	leader      *leader          // nil while there is none
 	elected     chan struct{}    // closed and replaced when leader changes
 	sessions    map[uint64]*session
@@ -111,7 +111,7 @@ func New(config Config) (*Gateway, error) {
 		jobs:            map[uint64]*job{},
 		listings:        map[contract.Hash]*listing{},
 	}
-	g.pool = peer.OpenDirectory(config.Coordinators, g.log, config.Dir, config.SettingsDir)
+	g.pool = peer.OpenDirectory(string(config.Identity.FirstPin()), config.Coordinators, g.log, config.Dir, config.SettingsDir)
 	var err error
 	g.cache, err = openCache(filepath.Join(config.Dir, "blobs"), cmp.Or(config.CacheBytes, DefaultCacheBytes), g.fetchBlob)
 	if err != nil {

@@ -98,6 +98,14 @@ func TestCoordinatorsAreLearntAndRemembered(t *testing.T) {
 	receive(t, c2.links)
 }
 
+func TestAReplacedHostKeepsNoLinkFromItsSuccessor(t *testing.T) {
+	r := newRig(t)
+	old, successor := r.newCoordinator("c1"), r.newCoordinator("c1")
+	r.start(gateway.Config{}, old, successor)
+	receive(t, old.links)
+	receive(t, successor.links).lead(1)
+}
+
 func TestRequestsReachTheLeaderMarkedAsPublic(t *testing.T) {
 	r, c, _ := withLeader(t)
 	c.HandleFunc("/api/", func(w http.ResponseWriter, request *http.Request) {

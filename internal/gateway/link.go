@@ -28,6 +28,7 @@ var (
 // A link is one connection to one coordinator, whether or not it leads.
 type link struct {
 	address string
+	name    string
 	socket  *corkedConn
 	conn    *websocket.Conn
 	ctx     context.Context
@@ -62,20 +63,20 @@ func (l *link) keepAlive() {
 	}
 }
 
-func (g *Gateway) addLink(name string, l *link) bool {
+func (g *Gateway) addLink(key string, l *link) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.links[name] != nil {
+	if g.links[key] != nil {
 		return false
 	}
-	g.links[name] = l
+	g.links[key] = l
 	return true
 }
 
-func (g *Gateway) removeLink(name string) {
+func (g *Gateway) removeLink(key string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	delete(g.links, name)
+	delete(g.links, key)
 	g.chooseLeader()
 }
 

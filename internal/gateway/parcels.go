@@ -3,7 +3,9 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -69,8 +71,8 @@ func (g *Gateway) dropOldParcels() {
 // ship starts a shipment. One that lacks a parcel comes out short, which tells the keeper. The caller holds g.mu.
 func (g *Gateway) ship(shipment *wire.Shipment) {
 	address, contents := shipment.Address, make([][]byte, len(shipment.Parcels))
-	if l := g.links[shipment.Keeper]; l != nil {
-		address = l.address
+	if named := slices.DeleteFunc(slices.Collect(maps.Values(g.links)), func(l *link) bool { return l.name != shipment.Keeper }); len(named) == 1 {
+		address = named[0].address
 	}
 	for i, id := range shipment.Parcels {
 		contents[i] = g.leader.depot.parcels[id].data

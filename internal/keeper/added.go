@@ -59,8 +59,9 @@ type AddedConfig struct {
 	Address string
 	// Coordinators are addresses. One that answers is enough: it tells of the others.
 	Coordinators []string
-	// Dirs keep what it learns of them.
+	// Dirs keep what it learns of the pool, which Keys stands for.
 	Dirs   []string
+	Keys   string
 	TLS    *tls.Config
 	Logger *slog.Logger
 }
@@ -81,7 +82,7 @@ type Added struct {
 
 // NewAdded returns a keeper that gets tasks once it is [Added.Run].
 func NewAdded(config AddedConfig) *Added {
-	a := &Added{config: config, client: peer.NewClient(config.TLS), pool: peer.OpenDirectory(config.Coordinators, config.Logger, config.Dirs...)}
+	a := &Added{config: config, client: peer.NewClient(config.TLS), pool: peer.OpenDirectory(config.Keys, config.Coordinators, config.Logger, config.Dirs...)}
 	a.store = objects.OpenRemote(func() objects.Group { return a.lastRoster().Group }, config.TLS, config.Logger)
 	return a
 }

@@ -37,7 +37,7 @@ func (s *server) startCoordinator() error {
 	if mib := s.config.Coordinator.LogMiB; mib > 0 {
 		member.Sizes = replica.SizesKeeping(mib << 20)
 	}
-	s.config.remember(&member, s.log)
+	s.config.remember(&member, authority.FirstPin(), s.log)
 	if !s.config.Coordinator.Founder {
 		delete(member.Peers, member.Name)
 	}

@@ -208,3 +208,23 @@ func TestGatewaysAndKeepersRefuseThePoolThatARestoreReplaced(t *testing.T) {
 	p.start("c1")
 	p.awaitReady("c1", "g1", "k1")
 }
+
+func TestNewKeysFromInitStartANewPoolBesideTheOldNotes(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	p.eventually("c1 has noted its pool", func() bool {
+		_, err := os.Stat(filepath.Join(p.Folder("c1"), "members.toml"))
+		return err == nil
+	})
+	p.stop("c1", "g1")
+	time.Sleep(time.Second) // so that the two are not founded at the same date
+
+	old := p.Plan
+	p.Plan = must(node.NewPlan(filepath.Join(t.TempDir(), "plan"), old.Coordinators, old.Gateways))
+	for host, note := range map[string]string{"c1": "members.toml", "g1": "founded.v1"} {
+		p.check(errors.Join(os.RemoveAll(p.config(host).Data), os.Rename(filepath.Join(old.Folder(host), note), filepath.Join(p.Folder(host), note))))
+	}
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/tidepool-compute/tidepool/internal/pki"
 	"github.com/tidepool-compute/tidepool/internal/replica"
 	"github.com/tidepool-compute/tidepool/internal/tomltext"
 )
@@ -24,22 +25,26 @@ const (
 )
 
 type memberList struct {
+	Pool         pki.Pin           `toml:"pool" comment:"A pool with other keys ignores this file."`
 	Coordinators map[string]string `toml:"coordinators" comment:"Written by tidepool. It keeps an emptied coordinator from founding a second pool."`
 }
 
-func (c *Config) readMembers(file string) (map[string]string, error) {
+func (c *Config) readMembers(file string, pool pki.Pin) (map[string]string, error) {
 	var list memberList
 	err := tomltext.ReadFile(filepath.Join(c.dir, file), &list)
+	if err == nil && list.Pool != "" && list.Pool != pool {
+		return nil, os.ErrNotExist
+	}
 	return list.Coordinators, err
 }
 
-func writeMembers(path string, members map[string]string) error {
-	return tomltext.WriteFile(path, memberList{members}, 0o644)
+func writeMembers(path string, pool pki.Pin, members map[string]string) error {
+	return tomltext.WriteFile(path, memberList{pool, members}, 0o644)
 }
 
 // addresses returns where a gateway or a keeper first looks for the pool.
-func (c *Config) addresses() (all []string) {
-	added, _ := c.readMembers(addedFile) // only a hint
+func (c *Config) addresses(pool pki.Pin) (all []string) {
+	added, _ := c.readMembers(addedFile, pool) // only a hint
 	for _, known := range []map[string]string{c.Coordinators, added} {
 		for _, address := range known {
 			all = append(all, address)
@@ -50,11 +55,11 @@ func (c *Config) addresses() (all []string) {
 
 // remember tells a member what is known of its pool outside its data folder, and has it keep that up to date.
 // A note that cannot be read still shows that there is a pool.
-func (c *Config) remember(member *replica.Config, logger *slog.Logger) {
+func (c *Config) remember(member *replica.Config, pool pki.Pin, logger *slog.Logger) {
 	member.Others = map[string]string{}
-	added, _ := c.readMembers(addedFile)
+	added, _ := c.readMembers(addedFile, pool)
 	maps.Copy(member.Others, added)
-	noted, err := c.readMembers(membersFile)
+	noted, err := c.readMembers(membersFile, pool)
 	maps.Copy(member.Others, noted)
 	member.Members = slices.Sorted(maps.Keys(noted))
 	path := filepath.Join(c.dir, membersFile)
@@ -65,7 +70,7 @@ func (c *Config) remember(member *replica.Config, logger *slog.Logger) {
 		if maps.Equal(members, noted) {
 			return
 		}
-		if err := writeMembers(path, members); err != nil {
+		if err := writeMembers(path, pool, members); err != nil {
 			logger.Warn("cannot note the pool's members: let the coordinator write to its settings' folder", "error", err)
 			return
 		}
@@ -90,7 +95,7 @@ func (c *Config) openTally(member *replica.Config, logger *slog.Logger) (closeTa
 // tellOfAdded brings the operator's copies of older hosts' folders up to date.
 func (p *Plan) tellOfAdded(older []Host) (err error) {
 	for _, host := range older {
-		if written := writeMembers(filepath.Join(p.Folder(host.Name), addedFile), p.addresses()); !errors.Is(written, os.ErrNotExist) {
+		if written := writeMembers(filepath.Join(p.Folder(host.Name), addedFile), p.authority.FirstPin(), p.addresses()); !errors.Is(written, os.ErrNotExist) {
 			err = errors.Join(err, written) // a retired host's folder may have been deleted
 		}
 	}

@@ -40,6 +40,7 @@ func (o Origin) adopted() uint64 {
 // It is kept on disk, so that the pool is still found after every configured coordinator has been replaced.
 // It is safe for concurrent use.
 type Directory struct {
+	keys             string
 	configured, dirs []string
 	log              *slog.Logger
 	// saving is held while files are written, which mu never is.
@@ -53,15 +54,17 @@ type Directory struct {
 }
 
 // OpenDirectory keeps a copy in each of dirs that is not empty, since a data folder may be emptied and the settings may be read-only.
-func OpenDirectory(configured []string, logger *slog.Logger, dirs ...string) *Directory {
-	d := &Directory{configured: configured, log: logger, saved: map[string][]string{}, founded: math.MaxUint64}
+// keys is a word for the pool's, so that what was noted of a pool with others does not count.
+func OpenDirectory(keys string, configured []string, logger *slog.Logger, dirs ...string) *Directory {
+	d := &Directory{keys: keys, configured: configured, log: logger, saved: map[string][]string{}, founded: math.MaxUint64}
 	for _, dir := range dirs {
 		if dir == "" {
 			continue
 		}
 		d.dirs, d.learnt = append(d.dirs, dir), union(d.learnt, readWords(filepath.Join(dir, addressesFile)))
+		var noted string
 		var founded, adopted uint64
-		if _, err := fmt.Sscan(strings.Join(readWords(filepath.Join(dir, originFile)), " "), &founded, &adopted); err == nil {
+		if _, err := fmt.Sscan(strings.Join(readWords(filepath.Join(dir, originFile)), " "), &noted, &founded, &adopted); err == nil && noted == keys {
 			d.founded, d.adopted = min(d.founded, founded), max(d.adopted, adopted)
 		}
 	}
@@ -123,7 +126,7 @@ func (d *Directory) HearLeader(addresses []string, origin Origin) error {
 	adopted := max(d.adopted, origin.adopted())
 	d.learnt, d.founded, d.adopted = addresses, origin.Founded, adopted
 	d.mu.Unlock()
-	d.save(originFile, []string{fmt.Sprint(origin.Founded), fmt.Sprint(adopted)})
+	d.save(originFile, []string{d.keys, fmt.Sprint(origin.Founded), fmt.Sprint(adopted)})
 	d.save(addressesFile, addresses)
 	return nil
 }

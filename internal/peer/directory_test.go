@@ -8,7 +8,7 @@ import (
 
 func TestOnlyALeaderTakesAnAddressAway(t *testing.T) {
 	dir := t.TempDir()
-	open := func() *Directory { return OpenDirectory([]string{"c1"}, slog.New(slog.DiscardHandler), dir) }
+	open := func() *Directory { return OpenDirectory("keys", []string{"c1"}, slog.New(slog.DiscardHandler), dir) }
 	d := open()
 	for _, addresses := range [][]string{{"c1", "c2"}, {"c4", "c5"}} {
 		if err := d.HearLeader(addresses, Origin{}); err != nil {
@@ -41,7 +41,7 @@ func TestASecondPoolAndOneThatWasReplacedAreRefused(t *testing.T) {
 		{Origin{0, 45}, true},
 		{Origin{60, 60}, true},
 	} {
-		if err := OpenDirectory(nil, slog.New(slog.DiscardHandler), dir).HearLeader([]string{"c1"}, step.origin); (err != nil) != step.refused {
+		if err := OpenDirectory("keys", nil, slog.New(slog.DiscardHandler), dir).HearLeader([]string{"c1"}, step.origin); (err != nil) != step.refused {
 			t.Fatalf("%+v: %v", step.origin, err)
 		}
 	}

@@ -44,6 +44,12 @@ func Root(state *tls.ConnectionState) *x509.Certificate {
 	return state.PeerCertificates[len(state.PeerCertificates)-1] // a public server leaves its root out
 }
 
+// FirstPin is the pin that the node's pool began with, which no replacement of its keys changes.
+func (id *Identity) FirstPin() Pin { return pinOf(id.chain[len(id.chain)-1]) }
+
+// FirstPin is as [Identity.FirstPin].
+func (a *Authority) FirstPin() Pin { return pinOf(a.chain[len(a.chain)-1]) }
+
 // KeysID names the keys, and the step of their replacement.
 func (a *Authority) KeysID() string { return idOf(a.chain) }
 
