@@ -16,7 +16,13 @@ case $1 in
     user=$(sed -n 's/^User=//p' $unit)
     eval "exec setpriv --reuid $user --regid $user --clear-groups $(sed -n 's/^ExecStart=//p' $unit)" >/run/log 2>&1 &
     echo $! >/run/pid ;;
-  stop) [ ! -e /run/pid ] || kill "$(cat /run/pid)"; rm -f /run/pid ;;
+  stop)
+    [ -e /run/pid ] || exit 0
+    pid=$(cat /run/pid)
+    rm /run/pid
+    kill "$pid"
+    # The real one returns only once the service has ended.
+    while grep -qs '^State:.[^Z]' "/proc/$pid/status"; do sleep 0.05; done ;;
 esac
 END
 chmod +x /run/bin/systemctl
