@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/client"
 	"github.com/tidepool-compute/tidepool/internal/launch"
@@ -80,7 +81,6 @@ func TestARestartedKeeperFindsAPoolWhoseFoundersAreAllReplaced(t *testing.T) {
 	p.start("c1", "g1", "k1")
 	p.awaitReady("c1", "g1", "k1")
 	p.grow("c2")
-	p.check(os.RemoveAll(filepath.Join(p.Folder("k1"), "added.toml")))
 	p.eventually("the keeper has heard of c2", func() bool {
 		noted, _ := os.ReadFile(filepath.Join(p.Folder("k1"), "coordinators.v1"))
 		return strings.Contains(string(noted), p.Coordinators[1].Address)
@@ -100,8 +100,21 @@ func TestAnExpiredGatewayRenewsWithALeaderThatItDoesNotKnow(t *testing.T) {
 		_, _ = p.operator(0).Drain(t.Context(), "c1")
 		return p.coordinator("c2").Role == "leader"
 	})
-	p.check(os.RemoveAll(filepath.Join(p.Folder("g2"), "added.toml")))
 	p.check(p.identity(pki.Gateway, "g2", 2*pki.Lifetime).Save(p.Folder("g2")))
 	p.start("g2")
 	p.awaitReady("g2")
+}
+
+func TestACopyOfAGatewaysFolderKeepsToItsOwnSettings(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1", "g2")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	p.grow("c2")
+	path := filepath.Join(p.Folder("g2"), node.ConfigFile)
+	elsewhere := must(launch.LoopbackHosts("drill"))[0].Address
+	p.check(os.WriteFile(path, []byte(strings.ReplaceAll(string(must(os.ReadFile(path))), p.Coordinators[0].Address, elsewhere)), 0o600))
+	p.start("g2")
+	if time.Sleep(time.Second); p.isReady("g2") {
+		t.Error("it found the pool that its settings do not name")
+	}
 }

@@ -28,7 +28,7 @@ func (s *server) startGateway() error {
 	dir := filepath.Join(s.config.Data, "gateway")
 	g, err := gateway.New(gateway.Config{
 		Identity:     identity,
-		Coordinators: s.config.addresses(identity.FirstPin()),
+		Coordinators: s.config.addresses(),
 		Dir:          dir,
 		SettingsDir:  s.config.dir,
 		CacheBytes:   s.config.Gateway.CacheMiB << 20,

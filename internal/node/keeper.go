@@ -19,7 +19,7 @@ func (s *server) startKeeper() error {
 		return err
 	}
 	k := keeper.NewAdded(keeper.AddedConfig{
-		Address: s.config.Keeper.Address, Coordinators: s.config.addresses(identity.FirstPin()), Dirs: []string{s.config.Data, s.config.dir},
+		Address: s.config.Keeper.Address, Coordinators: s.config.addresses(), Dirs: []string{s.config.Data, s.config.dir},
 		Keys: string(identity.FirstPin()), TLS: identity.DialTLS(), Logger: s.log,
 	})
 	s.checks = append(s.checks, k.Ready)

@@ -42,16 +42,8 @@ func writeMembers(path string, pool pki.Pin, members map[string]string) error {
 	return tomltext.WriteFile(path, memberList{pool, members}, 0o644)
 }
 
-// addresses returns where a gateway or a keeper first looks for the pool.
-func (c *Config) addresses(pool pki.Pin) (all []string) {
-	added, _ := c.readMembers(addedFile, pool) // only a hint
-	for _, known := range []map[string]string{c.Coordinators, added} {
-		for _, address := range known {
-			all = append(all, address)
-		}
-	}
-	return all
-}
+// addresses returns where a gateway or a keeper first looks for the pool. Only node.toml counts, so that editing it sets a copy apart.
+func (c *Config) addresses() []string { return slices.Collect(maps.Values(c.Coordinators)) }
 
 // remember tells a member what is known of its pool outside its data folder, and has it keep that up to date.
 // A note that cannot be read still shows that there is a pool.
@@ -92,7 +84,7 @@ func (c *Config) openTally(member *replica.Config, logger *slog.Logger) (closeTa
 	return func() { file.Close() }
 }
 
-// tellOfAdded brings the operator's copies of older hosts' folders up to date.
+// tellOfAdded brings the operator's copies of older coordinators' folders up to date.
 func (p *Plan) tellOfAdded(older []Host) (err error) {
 	for _, host := range older {
 		if written := writeMembers(filepath.Join(p.Folder(host.Name), addedFile), p.authority.FirstPin(), p.addresses()); !errors.Is(written, os.ErrNotExist) {

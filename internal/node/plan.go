@@ -176,7 +176,7 @@ func (p *Plan) add(coordinators, gateways []Host, founders bool) error {
 	if err := p.checkNew(coordinators, gateways); err != nil {
 		return err
 	}
-	bucket, older := p.bucket(), slices.Concat(p.Coordinators, p.Gateways, p.Keepers)
+	bucket, older := p.bucket(), p.Coordinators
 	p.Coordinators, p.Gateways = append(p.Coordinators, coordinators...), append(p.Gateways, gateways...)
 
 	configs := map[string]*Config{}
