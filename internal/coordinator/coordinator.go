@@ -87,7 +87,7 @@ func Open(config Config) (*Coordinator, error) {
 		Cores: runtime.GOMAXPROCS(0), Aside: c.stepper.aside, OnChange: c.wakeWatchers, OnVotes: c.metrics.observeVotes,
 	})
 	config.Replica.Version = schema.Version
-	config.Replica.Reached = func() bool { return c.links.Load() > 0 }
+	config.Replica.Reached = func() bool { return c.links.Load() > 0 && !c.objects.CutOff() }
 	c.revoked.Store(new([]string))
 	config.Replica.Revoked = func() []string { return *c.revoked.Load() }
 	config.Replica.Incomplete = func() bool { return inventory.Counts().Missing > 0 }

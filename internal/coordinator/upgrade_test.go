@@ -20,7 +20,7 @@ type mixedLog struct {
 }
 
 func (l *mixedLog) Status() replica.Status {
-	return replica.Status{Term: l.term, Members: []replica.Member{{Name: "c2", Version: l.other}}}
+	return replica.Status{Term: l.term, Members: []replica.Member{{ID: 2, Name: "c2", Version: l.other}}}
 }
 
 func TestTheRulesRiseOnlyOnceEveryCoordinatorSupportsThem(t *testing.T) {

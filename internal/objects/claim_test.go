@@ -199,3 +199,26 @@ func TestAListingThatStandsStillIsGivenUp(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFollowerThatCannotReachTheBucketSaysSoUnasked(t *testing.T) {
+	bucket := startMockBucket(t)
+	wrong := bucket.config("pool")
+	wrong.AccessKey = "mistyped"
+	bucket.setFault(func(w http.ResponseWriter, r *http.Request) bool {
+		refused := strings.Contains(r.Header.Get("Authorization"), wrong.AccessKey)
+		if refused {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refused
+	})
+	holders := startHoldersOf(t, bucket.config("pool"), bucket.config("pool"), wrong)
+	eventually(t, "the follower is cut off", holders[2].CutOff)
+	reports, _ := holders[0].Inspect(t.Context())
+	for i, report := range reports {
+		if faulty := i == 2; (report.Trouble != "") != faulty || holders[i].CutOff() != faulty {
+			t.Errorf("%+v", report)
+		}
+	}
+	bucket.setFault(nil)
+	eventually(t, "it is back", func() bool { return !holders[2].CutOff() && holders[2].Report().Trouble == "" })
+}

@@ -57,6 +57,7 @@ type Store struct {
 	routes *http.ServeMux
 	// lateBytes are on their way to a minority, after their puts have returned.
 	lateBytes atomic.Int64
+	cutOff    atomic.Bool
 
 	claim         claim
 	writes, reads watchdog

@@ -10,9 +10,10 @@ import (
 type access string
 
 const (
-	writing access = "store"
-	reading access = "read"
-	listing access = "list"
+	writing  access = "store"
+	reading  access = "read"
+	listing  access = "list"
+	reaching access = "reach"
 )
 
 // A trouble is how the last access of its kind failed.
@@ -41,7 +42,7 @@ func (s *Store) describeTrouble() string {
 	inCharge := s.inCharge()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, kind := range []access{writing, reading, listing} {
+	for _, kind := range []access{reaching, writing, reading, listing} {
 		t := s.troubles[kind]
 		if current := inCharge && kind != reading || time.Since(t.at) < troubleMemory; t.err != nil && current && !errors.Is(t.err, ErrFull) {
 			return t.err.Error()

@@ -45,6 +45,8 @@ func (s *Store) Run(ctx context.Context) {
 	}
 	if s.Bucket == nil {
 		s.scrub(ctx)
+	} else {
+		s.keepProbing(ctx)
 	}
 	loops.Wait()
 	s.client.CloseIdleConnections()

@@ -41,9 +41,9 @@ const (
 var errDiffered = errors.New("its state differs from that of most coordinators")
 
 // AllSupport reports whether every member is known to support a version. One that
-// is down is not, since it may come back with any program.
+// is down is not, since it may come back with any program. But a seat that no disk has filled holds nobody back.
 func (s Status) AllSupport(version uint32) bool {
-	return !slices.ContainsFunc(s.Members, func(m Member) bool { return m.Version < version })
+	return !slices.ContainsFunc(s.Members, func(m Member) bool { return m.Version < version && (m.ID != 0 || m.Version != 0) })
 }
 
 // describe adds what this member knows of another's program and state.

@@ -70,6 +70,11 @@ func TestMembersKnowEachOthersVersions(t *testing.T) {
 	if g.leader().host().Status().AllSupport(3) {
 		t.Error("one member's version passes for everyone's")
 	}
+	must(t, g.leader().host().AddMember(t.Context(), "unstarted", "127.0.0.1:1"))
+	g.eventually("an empty seat holds no version back", func() bool {
+		status := g.leader().host().Status()
+		return len(status.Members) == 4 && status.AllSupport(2)
+	})
 }
 
 func TestAMemberStopsBeforeAnEntryThatItDoesNotUnderstand(t *testing.T) {

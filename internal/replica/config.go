@@ -42,7 +42,7 @@ type Config struct {
 	// Incomplete, if set, reports whether the machine still lacks data that it keeps outside
 	// the store. A learner does not get its vote until then. It must not block.
 	Incomplete func() bool
-	// Reached, if set, reports whether any client is linked to this member, leading or not. It must not block.
+	// Reached, if set, reports whether this member, leading or not, is linked to a client and to all else that it needs to serve one. It must not block.
 	Reached func() bool
 	// Revoked, if set, returns the clients that the machine has shut out for good. It must not block, or change what it has returned.
 	Revoked func() []string

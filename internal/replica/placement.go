@@ -87,7 +87,7 @@ func (n *Node) tickPlacement() {
 	}
 	if lasted(&m.unreached, some(betterReached)) >= unreachedLimit && n.handOverTo(betterReached) {
 		m.unreached = 0
-		n.cfg.Logger.Warn("handing over the leadership", "because", "no gateway reaches this coordinator")
+		n.cfg.Logger.Warn("handing over the leadership", "because", "this coordinator is cut off from the gateways or the bucket")
 	}
 	if lasted(&m.far, some(nearer)) >= farLimit {
 		n.placement.farUntil = n.now + farPause
