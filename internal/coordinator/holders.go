@@ -89,6 +89,8 @@ type holdings struct {
 	copies                map[place][]*heldValue
 	withdrawn             map[uint64][]*schema.Subtree // promises, by job
 	due, promisesReviewed time.Duration
+	// lastPromisesReviewed says that this leader has had its early look at the jobs that are nearly done.
+	lastPromisesReviewed bool
 }
 
 func newHoldings() holdings {
@@ -201,15 +203,31 @@ func (r *valueFetcher) reviewHolders(now time.Duration) {
 			}
 		}
 	}
-	if now-max(r.began, all.promisesReviewed) > promisePatience {
+	switch {
+	case now-max(r.began, all.promisesReviewed) > promisePatience:
 		all.promisesReviewed = now
-		for _, j := range r.ledger.OpenJobs() {
-			for span := range j.Promises() { // some may have been made to an earlier leader
-				r.withdrawPromise(j, span)
-			}
-		}
+		r.reviewPromises(false)
+	case now-r.began > shortPatience && !all.lastPromisesReviewed:
+		all.lastPromisesReviewed = true
+		r.reviewPromises(true)
 	}
 	r.proposeWithdrawals()
+}
+
+// reviewPromises finds those that were made to an earlier leader, by holders who have not come back.
+func (r *valueFetcher) reviewPromises(onlyLast bool) {
+	for _, j := range r.ledger.OpenJobs() {
+		spans, shards := slices.Collect(j.Promises()), uint64(0)
+		for _, span := range spans {
+			shards += span.Size()
+		}
+		if onlyLast && !hasLittleLeftBut(j, shards) {
+			continue
+		}
+		for _, span := range spans {
+			r.withdrawPromise(j, span)
+		}
+	}
 }
 
 func (r *valueFetcher) reviewHolder(now time.Duration, h *holder, regroup bool) {
@@ -249,8 +267,12 @@ func (h *holder) stalled(now time.Duration) bool {
 
 // holdsUp reports whether a job has little other use for the fleet than to run this holder's blocks again.
 func (h *holder) holdsUp(j *ledger.Job) bool {
+	return hasLittleLeftBut(j, uint64(len(h.values)))
+}
+
+func hasLittleLeftBut(j *ledger.Job, shards uint64) bool {
 	const lastOneIn = 50
-	return j.Unsettled() <= j.Contract().Shards/lastOneIn+uint64(len(h.values))
+	return j.Unsettled() <= j.Contract().Shards/lastOneIn+shards
 }
 
 // withdrawPromise has a block run again, if the ledger counts on a holder and none is left to count on.

@@ -185,6 +185,8 @@ func (r *sealing) hindrance(s *sealer) string {
 		return "no two of the pool's servers agree on the sum of its outputs: `tidepool doctor` tells an operator what to do"
 	case s.storeErr != nil:
 		return "the pool cannot store or read its outputs just now: `tidepool doctor` tells an operator why"
+	case r.config.Uptime() < s.mendingUntil:
+		return "the pool has lost some of its outputs, and runs those shards again: `tidepool doctor` tells an operator more"
 	case s.room == used:
 		return "it runs slowly, because its outputs have used their room on the coordinators' disks"
 	}

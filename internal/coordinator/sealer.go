@@ -67,6 +67,8 @@ type sealer struct {
 	moved       mark
 	// Until orphanedUntil, the job counts as lacking a value that it inherits. Each try that finds none renews that.
 	orphanedUntil time.Duration
+	// Until mendingUntil, it counts as running shards again whose values were lost.
+	mendingUntil time.Duration
 }
 
 // An overflow says that the shards before end cannot be added up. A liar can make any sum overflow,
@@ -203,6 +205,7 @@ func (r *sealing) mend(s *sealer, overturns uint64, plans []ledger.Plan, agreed 
 			if outcome.Err != nil {
 				return // a leader that has been deposed unawares looks for values that the others have rightly deleted
 			}
+			s.mendingUntil = now + orphanedFor
 			r.config.Logger.Error("a value is lost, so it is made again", "job", ledger.JobName(j.ID()), "error", damage)
 			if r.config.OnDamage != nil && slices.ContainsFunc(pieces, func(piece *schema.Subtree) bool { return piece.Object == nil }) {
 				r.config.OnDamage(damage)
