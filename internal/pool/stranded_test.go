@@ -163,3 +163,17 @@ func TestAJobThatIsShortOfRoomIsSealedFromItsLowestShards(t *testing.T) {
 		t.Errorf("it stands at shard %d", j.SettledPrefix())
 	}
 }
+
+func TestAStreamOfSmallJobsDoesNotKeepLongShardsFromEnding(t *testing.T) {
+	c := newCrowd(t, 3, 1)
+	long := c.start("ana", 1, 30*time.Minute)
+	var small []*ledger.Job
+	for range 48 {
+		c.work(10 * time.Minute)
+		small = append(small, c.start("bo", 1, 0))
+	}
+	c.work(10 * time.Minute)
+	if long.Unsettled() > 0 || slices.ContainsFunc(small, func(j *ledger.Job) bool { return j.Unsettled() > 0 }) {
+		t.Errorf("after eight hours the long shard has had %d runs", long.Runs())
+	}
+}

@@ -115,6 +115,7 @@ func (d *Dispatcher) take(l *lease) {
 	a.held, a.uncounted = without(a.held, l), append(a.uncounted, l)
 	l.state, l.startedAt, l.late = uncounted, d.now, l.reclaimed
 	delete(l.task.work.rests, a.ID())
+	l.task.work.setbacks.count = 0
 	d.startNext(a)
 }
 

@@ -11,14 +11,24 @@ import (
 //
 // A lease is safe from a job until it has run twice as long as any run which that job has lost in this way.
 // Otherwise two jobs of long shards could end each other's runs for ever.
+//
+// A stream of small jobs could do the same, in a pool so small that each needs every agent. So a job that has had to start
+// again and again, and is within its share, keeps its runs until they are twice as long as any that it has lost.
 
 const (
 	reclaimInterval = 5.0
 	// An analyst must have been short for shortPatience seconds, and a lease must have run for longRun.
 	shortPatience, longRun = 30, 60
 	// A lease that is known to end within soonEnough seconds is left to do so.
-	soonEnough = 600
+	soonEnough   = 600
+	mostSetbacks = 3
 )
+
+// setbacks counts how often a job has lost runs that had begun since it last did so. An answer sets it back to zero.
+type setbacks struct {
+	count int
+	last  float64
+}
 
 func (d *Dispatcher) reclaim() {
 	if d.now < d.reclaimAt || len(d.analysts) < 2 {
@@ -76,6 +86,10 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	if expected := a.expects(long.task); expected > 0 && d.overdueBy(long, expected) <= 0 && short.slots > 0 {
 		return false
 	}
+	loser := long.task.work
+	if loser.setbacks.count >= mostSetbacks && d.ran(long) < 2*loser.lostRun && d.surplus(holder) < 1 {
+		return false
+	}
 	outlasted := func(w *work) bool { return w.analyst == short && d.ran(long) >= 2*w.lostRun }
 	kept := func(l *lease) bool { return !l.running() && outlasted(l.task.work) }
 	// In a small pool, a quorum may need this very agent, however little its holder has.
@@ -88,7 +102,10 @@ func (d *Dispatcher) takeSlot(short *analyst, long *lease) bool {
 	}
 
 	holder.slots, short.slots = holder.slots-long.width(), short.slots+long.width()
-	long.task.work.lostRun = max(long.task.work.lostRun, d.ran(long))
+	loser.lostRun = max(loser.lostRun, d.ran(long))
+	if long.startedAt >= loser.setbacks.last {
+		loser.setbacks = setbacks{loser.setbacks.count + 1, d.now}
+	}
 	for _, w := range holder.work { // or the holder would have the slot again between a vote and its confirmation
 		w.rests[a.ID()] = rest{since: d.now, until: d.now + longRun}
 	}

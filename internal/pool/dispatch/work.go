@@ -26,6 +26,7 @@ type work struct {
 	uncut          uncut
 	began, lastCut float64
 	lostRun        float64 // the longest of its runs that gave way to another analyst
+	setbacks       setbacks
 	cuts           int
 	tasks          []*task
 	byStart        taskIndex            // leaves out side tasks
