@@ -3,8 +3,13 @@
 package pool
 
 import (
+	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/tidepool-compute/tidepool/contract"
+	"github.com/tidepool-compute/tidepool/internal/pool/ledger"
+	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
 
 // The pool cannot tell one person's machines from strangers', once its operator has said that each is an owner.
@@ -19,5 +24,60 @@ work eve=wrong mal=wrong moe=wrong max=wrong
 `
 	if got := play(t, oneInvitation, false); strings.Contains(got, "settled on wrong") {
 		t.Errorf("the holder of one invitation has settled a block:\n%s", got)
+	}
+}
+
+// Package keeper has a test of the same name, for two keepers that are wrong alike.
+func TestKnownBug_some_seals_are_not_checked(t *testing.T) {
+	seal := func(value, first, second, third string) string {
+		return "submit 1\nvote " + first + " 0 " + value + "\nvote " + second + " 0 " + value + " drawn\nvote " + third + " 0 " + value + " drawn\nfinish\n"
+	}
+	wrongThenRight := "novice eve mal moe ann bob cy\n" + seal("wrong", "eve", "mal", "moe") + seal("right", "ann", "bob", "cy")
+	const found = "ban eve\nban mal\nban moe\njob 1\nvote ann 0 right\nvote bob 0 right drawn\nvote cy 0 right drawn\n"
+	got := play(t, wrongThenRight+found, false)
+	if !strings.Contains(got, "job 1: sealed, 1 accepted, disputed") {
+		t.Fatalf("the control has failed:\n%s", got)
+	}
+	if !strings.Contains(got, "job 2: sealed, 1 accepted, disputed") {
+		t.Error("a job whose seed a script took from the disputed result, without saying so, still stands")
+	}
+	if got := play(t, "rule RecheckBlocks 2\n"+wrongThenRight+found, false); !strings.Contains(got, "disputed") {
+		t.Error("a wrong result stands, since newer jobs have taken the room for its votes")
+	}
+}
+
+func TestKnownBug_memory_grows_with_jobs(t *testing.T) {
+	r := newRig(t, ledger.DefaultRules())
+	each := func(jobs int64, add func()) int64 {
+		before := heapBytes()
+		for range jobs {
+			add()
+		}
+		r.ledger.Checkpoint(memory{})
+		defer runtime.KeepAlive(r)
+		return (heapBytes() - before) / jobs
+	}
+	if bytes := each(3000, func() {
+		id := r.order("ana", 1, contract.PageBytes, 0)
+		r.must(&schema.Command{Op: &schema.Command_Cancel{Cancel: id}})
+		r.must(&schema.Command{Op: &schema.Command_Delete{Delete: id}})
+	}); bytes > 100 {
+		t.Errorf("a deleted job keeps %d bytes", bytes)
+	}
+
+	const shards = 1024
+	r.job = r.order("ana", shards, contract.PageBytes, 0)
+	for _, name := range []string{"ann", "bob", "cy"} {
+		w := r.enrol(name, "", false)
+		for shard := range uint64(shards) {
+			r.count(&schema.Vote{Worker: uint32(w.ID()), Job: r.job, Start: shard, Hash: testKernel[:], Value: &schema.Tail{}, Drawn: r.ledger.Pool().Applied})
+		}
+	}
+	if err := r.finish(); err != nil {
+		t.Fatal(err)
+	}
+	r.onApply = func(command *schema.Command) { command.GetSubmit().Order.Extends = r.job }
+	if bytes := each(50, func() { r.order("ana", 2*shards, contract.PageBytes, 0) }); bytes > 16<<10 {
+		t.Errorf("an extension that waits takes %d bytes", bytes)
 	}
 }
