@@ -69,7 +69,7 @@ func (n *Node) noteFingerprints(owner *raft.RawNode, latest []Fingerprint) {
 }
 
 func (n *Node) digestOf(p *peer, index uint64) (digest Digest, known bool) {
-	if n.fellow(p, Fit) {
+	if n.fellow(p, Fit) && n.forkWith(p) == 0 {
 		for _, f := range p.hello.Fingerprints {
 			if f.Index == index {
 				return f.Digest, true

@@ -18,6 +18,8 @@ type checkpoint struct {
 	// must be in it, or could tell an earlier leader that their logs agree.
 	KnownIn uint64 `json:"known_in"`
 	Roster  Roster `json:"roster"`
+	// Reigns are as in [History]. Release 0.4.0 keeps none.
+	Reigns []Reign `json:"reigns,omitempty"`
 }
 
 const checkpointVersion = 1

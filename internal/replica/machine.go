@@ -88,6 +88,7 @@ func (r *runner) applyAll(entries []*pb.Entry, proposals []proposal) (changes []
 		case len(e.GetData()) > 0:
 			result = r.apply(at.Index, e.GetData())
 		}
+		r.at.noteReign(e)
 		r.at.Applied = at
 		r.appliedBytes += len(e.GetData())
 		if len(proposals) > 0 && proposals[0].index == at.Index {

@@ -74,6 +74,8 @@ type Hello struct {
 	Distance int64 `json:"distance,omitempty"`
 	// Revoked is as in [Config]. It reaches a member that lags behind the log.
 	Revoked []string `json:"revoked,omitempty"`
+	// History is the sender's, from where the receiver is known to share it.
+	History History `json:"history,omitzero"`
 	// Witness says that the sender has applied entries that a later leader lacked.
 	Witness bool `json:"witness,omitempty"`
 }

@@ -120,6 +120,7 @@ func (n *Node) greet(p *peer) {
 	m.Hello.Founding, m.Hello.Witness = n.wouldFound(), n.witness()
 	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
+	m.Hello.History = n.applied.history().since(p.hello.History)
 	n.describeLinks(m.Hello, p)
 	if n.cfg.Revoked != nil && n.leads() {
 		m.Hello.Revoked = n.cfg.Revoked()

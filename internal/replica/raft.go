@@ -68,7 +68,7 @@ func (n *Node) heed(from string, m *pb.Message) bool {
 		n.pledge()
 	case pb.MsgApp:
 		if n.contradicts(m) {
-			n.condemn(errWitness)
+			n.bearWitness()
 			return false
 		}
 		return n.hearLeader(m.GetTerm())
@@ -83,7 +83,7 @@ func (n *Node) heed(from string, m *pb.Message) bool {
 }
 
 func (n *Node) accepts(m Message) bool {
-	return n.vetted && m.Group == n.state.Group && m.Raft.GetTo() == n.state.ID && n.noteMark(m.Stamp)
+	return n.vetted && m.Group == n.state.Group && m.Raft.GetTo() == n.state.ID && n.forkWith(n.peerNamed(m.From)) == 0 && n.noteMark(m.Stamp)
 }
 
 // contradicts finds a leader whose log differs where this member has applied it.

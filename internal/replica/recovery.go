@@ -84,6 +84,7 @@ func (n *Node) recover() {
 	if n.moving || n.stopped != nil {
 		return
 	}
+	n.checkHistory()
 	for _, p := range n.peers {
 		if n.state.Doubt < doubtOld && n.stamp().behind(p.hello.Seen) {
 			n.foundOld(p.name)
@@ -96,7 +97,7 @@ func (n *Node) recover() {
 		return
 	}
 	for _, p := range n.peers {
-		if n.present(p) && p.group != 0 && n.mayJoin(p.group) && p.hello.Roster.holds(n.wantedID()) && !n.stillborn(p.group, p.hello.Roster) {
+		if n.present(p) && p.group != 0 && n.mayJoin(p.group) && n.forkWith(p) == 0 && p.hello.Roster.holds(n.wantedID()) && !n.stillborn(p.group, p.hello.Roster) {
 			n.enter(p.group, p.hello.Roster, n.wantedID())
 			return
 		}

@@ -272,12 +272,18 @@ func TestATallyThatLagsOrIsAnothersAccusesNobody(t *testing.T) {
 }
 
 func TestASnapshotCountsAsAppliedOnlyOnceTheStoreShowsIt(t *testing.T) {
-	g, away, _ := awayUntilItNeedsASnapshot(t)
+	g, away, disk := awayUntilItNeedsASnapshot(t)
+	disk.hangs.Store(true)
 	g.start(away)
 	n, release := away.host().node, make(chan struct{})
 	loadIt := sync.OnceFunc(func() { close(release) })
 	defer loadIt()
+	g.eventually("a snapshot is on its way", func() (receiving bool) {
+		n.locked(func() { receiving = n.snapshot.receiving })
+		return receiving
+	})
 	n.do(func() { n.addTask(func() { <-release }) }) // the machine is busy
+	disk.hangs.Store(false)
 	g.eventually("the snapshot is stored", func() (stored bool) {
 		n.locked(func() { stored = n.snapshot.restored != 0 && n.applied.Applied.Index >= n.snapshot.restored })
 		return stored

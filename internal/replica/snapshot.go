@@ -120,7 +120,9 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 	}
 	var number uint64
 	n.do(func() {
-		if m.Raft.GetType() == pb.MsgSnap && !n.snapshot.receiving && n.now >= n.snapshot.refusesUntil && n.accepts(m) {
+		// Until it has applied its own log, it cannot tell whether the snapshot lacks any of that.
+		ready := !n.snapshot.receiving && n.applied.Applied.Index >= n.state.Commit
+		if m.Raft.GetType() == pb.MsgSnap && ready && n.now >= n.snapshot.refusesUntil && n.accepts(m) {
 			n.snapshot.receiving, number = true, n.newID()
 		}
 	})
@@ -133,6 +135,15 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 	chunks, at, err := openStream(r)
 	if err != nil {
 		return fmt.Errorf("snapshot from %s: %w", m.From, err)
+	}
+	n.do(func() {
+		if n.applied.history().compare(at.history()) != 0 {
+			n.bearWitness()
+			err = errWitness
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("refused a snapshot from %s: %w", m.From, err)
 	}
 	store, err := n.buildStore(number, at, n.cfg.copyOf(chunks))
 	if errors.Is(err, errNoRoom) {

@@ -103,6 +103,9 @@ func (n *Node) Status() Status {
 	for _, p := range n.peers {
 		if n.fellow(p, Unfit) && p.hello.Witness {
 			s.Lost = p.name + " says that " + errWitness.Error()
+			if s.Role == Waiting && !n.witness() { // first, since a client shows only the start
+				s.Why = p.name + " holds writes that the others have lost, so restore the pool from its data folder; " + s.Why
+			}
 		}
 	}
 	if s.Role == Learner && n.snapshot.refusesUntil != 0 {
@@ -167,7 +170,9 @@ func (n *Node) aboutPeers() string {
 		case !n.present(p):
 			notes = append(notes, p.name+" does not hear it")
 		case p.hello.Witness:
-			notes = append(notes, p.name+" holds writes that the others have lost")
+			notes = append(notes, p.name+" keeps its disk, and does not vote")
+		case p.hello.Standing == Fit && n.forkWith(p) != 0:
+			notes = append(notes, p.name+" has confirmed other writes than it has")
 		case p.hello.Standing != Fit:
 			notes = append(notes, p.name+" "+standingWords[p.hello.Standing])
 		case p.group != n.state.Group && n.state.Group != 0:

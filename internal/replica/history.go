@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"cmp"
+	"hash/crc32"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// If most disks go back in time unseen, the group commits a second history. Raft cannot tell the two apart: it never
+// looks below its commit index, takes any newer snapshot, and both may use the same term. So each member remembers
+// where the reigns of its leaders began. Two members of one history agree on those, as far as both have applied.
+
+// A Reign is the applied entries of one term.
+type Reign struct {
+	From uint64 `json:"from"`
+	Term uint64 `json:"term"`
+	// Sum is that of its first entry for the machine, or 0 until there is one.
+	Sum uint32 `json:"sum,omitempty"`
+}
+
+// keptReigns is how many elections a member may miss, and still be compared.
+const keptReigns = 128
+
+// A History is a member's latest reigns, oldest first, up to the last entry that it has applied.
+type History struct {
+	Reigns  []Reign `json:"reigns"`
+	Through uint64  `json:"through"`
+}
+
+func (c checkpoint) history() History { return History{c.Reigns, c.Applied.Index} }
+
+// noteReign takes the entry after the checkpoint. It changes no slice, since hellos on their way hold the old one.
+func (c *checkpoint) noteReign(e *pb.Entry) {
+	if e.GetTerm() != c.Applied.Term {
+		c.Reigns = slices.Concat(c.Reigns[max(len(c.Reigns)+1-keptReigns, 0):], []Reign{{From: e.GetIndex(), Term: e.GetTerm()}})
+	}
+	if last := len(c.Reigns) - 1; last >= 0 && c.Reigns[last].Sum == 0 && e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 {
+		c.Reigns = slices.Clone(c.Reigns)
+		c.Reigns[last].Sum = max(crc32.ChecksumIEEE(e.GetData()), 1)
+	}
+}
+
+// since leaves out what another is known to share.
+func (h History) since(other History) History {
+	if last := len(other.Reigns) - 1; last >= 0 {
+		h.Reigns = h.Reigns[max(slices.Index(h.Reigns, other.Reigns[last]), 0):]
+	}
+	return h
+}
+
+// compare is 0 unless the histories have forked. It is negative if this one has the earlier reign where they
+// part, or else ends in the earlier one, and so is most likely the one that the disks forgot.
+func (h History) compare(other History) int {
+	a, b := h.Reigns, other.Reigns
+	for len(a) > 0 && len(b) > 0 {
+		from := max(a[0].From, b[0].From)
+		if from > min(h.Through, other.Through) {
+			break
+		}
+		a, b = a[reignAt(a, from):], b[reignAt(b, from):]
+		order := cmp.Or(cmp.Compare(a[0].Term, b[0].Term), cmp.Compare(a[0].From, b[0].From))
+		if order == 0 && a[0].Sum != 0 && b[0].Sum != 0 && a[0].Sum != b[0].Sum {
+			order = cmp.Or(cmp.Compare(a[len(a)-1].Term, b[len(b)-1].Term), cmp.Compare(a[0].Sum, b[0].Sum))
+		}
+		switch {
+		case order != 0:
+			return order
+		case len(b) == 1 || len(a) > 1 && a[1].From < b[1].From:
+			a = a[1:]
+		default:
+			b = b[1:]
+		}
+	}
+	return 0
+}
+
+func reignAt(reigns []Reign, index uint64) (at int) {
+	for at+1 < len(reigns) && reigns[at+1].From <= index {
+		at++
+	}
+	return at
+}
+
+// forkWith is [History.compare] for a peer in this group.
+func (n *Node) forkWith(p *peer) int {
+	if p == nil || p.group != n.state.Group || !n.heardLately(p) {
+		return 0
+	}
+	return n.applied.history().compare(p.hello.History)
+}
+
+// checkHistory makes this member a witness if the group follows another history, or is likely to.
+func (n *Node) checkHistory() {
+	for _, p := range n.peers {
+		if fork := n.forkWith(p); fork != 0 && n.fellow(p, Fit) && (p.hello.Leads || fork < 0 && n.election.leader == raft.None) {
+			n.bearWitness()
+		}
+	}
+}
+
+// bearWitness keeps the disk, whatever else is against it.
+func (n *Node) bearWitness() {
+	if n.standing() == Unfit && !n.witness() {
+		n.condemned = errWitness
+	}
+	n.condemn(errWitness)
+}

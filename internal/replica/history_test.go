@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
+)
+
+// A's and B's disks hold writes. B's goes back unseen, and B and C go on so far that A would be sent a snapshot.
+func TestAWitnessTakesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	g := newCrashableGroup(t, 3)
+	a, b, c := g.members[0], g.members[1], g.members[2]
+	g.start(a, b, c)
+	g.converge()
+	g.stop(a, b, c)
+	g.start(a, b)
+	g.converge()
+	goBack := snapshotOf(b)
+	g.write(3, 100)
+	lost := entryKey(numbered(g.next, 100))
+	g.eventually("A has stored that they are committed", func() (stored bool) {
+		n := a.host().node
+		n.locked(func() { stored = n.durable.Commit == n.lastIndex })
+		return stored
+	})
+	g.stop(a, b)
+	goBack()
+	for range 3 { // so that B passes the mark that A has of it
+		g.start(b, c)
+		g.write(20, 20_000)
+		g.stop(b, c)
+	}
+	g.start(b, c)
+	for _, m := range g.others(a) {
+		g.eventually("a compaction", func() bool {
+			g.write(5, 20_000)
+			first, _ := m.host().node.log.FirstIndex()
+			return first > 30
+		})
+	}
+	g.start(a)
+	g.says(a, "restore the pool from its data folder")
+	g.eventually("the leader knows", func() bool { return g.leader().host().Status().Lost != "" })
+	if _, err := a.host().Store().Get(lost); err != nil {
+		t.Error(err)
+	}
+}
+
+// extended returns a log with more entries. They start with a new leader's, which is empty.
+func extended(random *rand.Rand, log []*pb.Entry) []*pb.Entry {
+	term := uint64(foundingTerm)
+	if log = slices.Clone(log); len(log) > 0 {
+		term = log[len(log)-1].GetTerm()
+	}
+	for range 1 + random.IntN(3) {
+		term += 1 + random.Uint64N(2)
+		for i := range 2 + random.IntN(3) {
+			log = append(log, &pb.Entry{Index: new(uint64(len(log) + 2)), Term: new(term), Data: numbered(random.Uint64(), min(i, 1)*8)})
+		}
+	}
+	return log
+}
+
+// historyOf is that of a member which has kept reigns only from some entry on.
+func historyOf(log []*pb.Entry, from int) History {
+	at := checkpoint{Applied: founding}
+	for i, e := range log {
+		if i >= from {
+			at.noteReign(e)
+		}
+		at.Applied = wal.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+	}
+	return at.history()
+}
+
+func TestHistoriesDifferOnlyIfTheyHaveForked(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 5000 {
+		shared := extended(random, nil)
+		shared = shared[:1+random.IntN(len(shared))]
+		one, other := extended(random, shared), extended(random, shared)
+		part := func() History { return historyOf(one[:random.IntN(len(one)+1)], random.IntN(len(one))) }
+		if a, b := part(), part(); a.compare(b) != 0 || a.compare(b.since(a)) != 0 {
+			t.Fatalf("%v and %v are one history", a, b)
+		}
+		a, b := historyOf(one, 0), historyOf(other, 0)
+		if order := a.compare(b.since(a)); order == 0 || cmp.Compare(order, 0) != -b.compare(a.since(b)) {
+			t.Fatalf("%v and %v have forked, and compare as %d and %d", a, b, order, b.compare(a.since(b)))
+		}
+	}
+}
