@@ -90,31 +90,40 @@ func TestAnExportOfAStudyThatIsNowRefusedVerifies(t *testing.T) {
 	}
 }
 
+func studyAndResultsOf(parts exporttest.Entries) brook.Site {
+	site := brook.Site{}
+	for _, part := range parts {
+		if name, ok := strings.CutPrefix(part.Name, filesFolder); ok || part.Name == report.ResultsFile {
+			site[name] = string(part.Data)
+		}
+	}
+	return site
+}
+
+// exportAgain exports a study whose pool has the jobs of an earlier export.
+func exportAgain(t *testing.T, w io.Writer, site brook.Site, parts exporttest.Entries) (Exported, error) {
+	path := site.Write(t)
+	results, _, err := readResults(filepath.Dir(path))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Export(t.Context(), w, path, filepath.Dir(path), func(_ context.Context, id string, w io.Writer) error {
+		at := slices.IndexFunc(results.Jobs(), func(job flood.JobRecord) bool { return job.ID == id })
+		_, err := w.Write(parts.Get(jobPart(results.Jobs()[at].Label)))
+		return err
+	})
+}
+
 func TestAStudyThatAnEarlierReleaseRanIsExportedByItsMethod(t *testing.T) {
 	t.Parallel()
 	for method, export := range map[int][]byte{
 		1: unpacked(t, "testdata/method-1-pool.zip.zst").Get("now-refused.zip"),
 		2: frozenExports(t, 2).Get("maps.zip"),
 	} {
-		parts, site := exporttest.Unpack(t, export), brook.Site{}
-		for _, part := range parts {
-			if name, ok := strings.CutPrefix(part.Name, filesFolder); ok || part.Name == report.ResultsFile {
-				site[name] = string(part.Data)
-			}
-		}
-		results, _, err := readResults(filepath.Dir(site.Write(t)))
-		if err != nil {
-			t.Fatal(err)
-		}
+		parts := exporttest.Unpack(t, export)
+		site := studyAndResultsOf(parts)
 		var file bytes.Buffer
-		exportSite := func() (Exported, error) {
-			path := site.Write(t)
-			return Export(t.Context(), &file, path, filepath.Dir(path), func(_ context.Context, id string, w io.Writer) error {
-				at := slices.IndexFunc(results.Jobs(), func(job flood.JobRecord) bool { return job.ID == id })
-				_, err := w.Write(parts.Get(jobPart(results.Jobs()[at].Label)))
-				return err
-			})
-		}
+		exportSite := func() (Exported, error) { return exportAgain(t, &file, site, parts) }
 		if exported, err := exportSite(); err != nil || exported.Method != method {
 			t.Fatalf("method %d: %+v, %v", method, exported, err)
 		}
