@@ -17,8 +17,16 @@
 
 The old check found none of them. Nothing sound was refused among 4,400 shifts of each of those terrains, or 72 made-up lowlands of 4 million cells, most of them with 1,000 blocks.
 
-It still misses a tile whose edges slant across the grid, or cross only level ground, and many on cells as coarse as Charleston's.
+**Edges that slant.** A tile from another system has those, and one such gave Muncie 16 times its loss. A seam may now move aside by a cell in each row, while it stays straight. That alone refused 4 of 144 made-up lowlands with 1,000 turned blocks each, where a line joined two walls. So a slanting seam must also beat a step of two heights. Then none of those was refused, nor of 144 new ones, nor of the shifts above.
 
-**Cost.** About 0.05 s for each million cells.
+| Terrain | Of 200 tiles at any angle, refused before | And now |
+|---|---|---|
+| Muncie with 80 ft cells, lowered by 900 ft | 20 | 187 |
+| The same with 40 ft cells | 22 | 200 |
+| Charleston, raised by 5 m | 11 | 91 |
 
-**Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`.
+**Still open** for a tile whose edges are blurred by resampling, or cross only level ground, and for many on cells as coarse as Charleston's. Such an edge is also a natural bank's.
+
+**Cost.** About 0.07 s for each million cells.
+
+**Test.** `TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot`, and `TestKnownBug_lowland_tile_in_metres`, which is expected to fail.

@@ -73,18 +73,16 @@ func TestKnownBug_smoothed_or_misnamed_terrain(t *testing.T) {
 	}
 }
 
-// A tile that was projected from another system has edges that slant.
+// A mosaic that was resampled has cells of every height between a tile's and its neighbour's.
 func TestKnownBug_lowland_tile_in_metres(t *testing.T) {
 	const lowered = 900
 	sound := muncieLoss(t, func(g *grid.Grid, cell int) float64 { return g.Values[cell] - lowered })
 	loss := muncieLoss(t, func(g *grid.Grid, cell int) float64 {
 		across, down := cell%g.Columns-g.Columns/2, cell/g.Columns-g.Rows/2
-		if max(across, -across)+max(down, -down) < g.Rows/4 {
-			return (g.Values[cell] - lowered) * 0.3048
-		}
-		return g.Values[cell] - lowered
+		inside := min(max(float64(g.Rows/4-max(across, -across)-max(down, -down))/2, 0), 1)
+		return (g.Values[cell] - lowered) * (1 - inside + inside*0.3048)
 	})
 	if loss > 2*sound || loss < sound/2 {
-		t.Errorf("a slanting tile in metres is accepted, and loses %.0f a year for %.0f", loss, sound)
+		t.Errorf("a tile in metres with blurred edges is accepted, and loses %.0f a year for %.0f", loss, sound)
 	}
 }

@@ -17,63 +17,102 @@ const (
 	longestSeamGap = 2
 )
 
-// A seam is a stretch of a line between cells, where one side could be the other in another unit.
+// A seam is a stretch of a line across the grid, where one side could be the other in another unit.
 type seam struct {
 	first, cells, gap int
 	// These are sums over its cells: of the step, and of what is left of that in one unit.
 	step, stepSquared, misfitSquared float64
+	// The step changed by at most jump from one cell to the next.
+	lastStep, jump float64
+	// It has gone so many cells along and aside. A straight line from its start through every cell has a slope between these two.
+	along, aside int
+	least, most  float64
+	slants       bool
 }
 
 // fitsUnit reports whether the unit explains the step far better than a step of one height would.
+// Slanting lines are so many that some join the walls of two blocks, so there it must also beat a step of two heights.
 func (s seam) fitsUnit() bool {
-	return s.misfitSquared < (s.stepSquared-float64(s.step*s.step)/float64(s.cells))/4
+	cells := float64(s.cells)
+	spread := s.stepSquared - float64(s.step*s.step)/cells
+	return s.misfitSquared < spread/4 && (!s.slants || s.misfitSquared < spread-float64(s.jump*s.jump*cells/4))
 }
 
 func (s surface) checkSeams() error {
-	shortest := max(shortestSeamCells, int(shortestSeamMetres/s.cellMetres))
-	// Each line between columns, and the one between rows, may have its small side before it or after it.
-	betweenColumns := make([][2]seam, s.Columns)
-	for row := range s.Rows {
-		var betweenRows [2]seam
-		for column := range s.Columns {
-			cell := row*s.Columns + column
-			for side := range 2 {
-				found := -1
-				if column >= 2 && column+1 < s.Columns {
-					found = s.extend(&betweenColumns[column][side], cell-1+side, 1-2*side, shortest)
-				}
-				if found < 0 && row >= 2 && row+1 < s.Rows {
-					found = s.extend(&betweenRows[side], cell-(1-side)*s.Columns, (1-2*side)*s.Columns, shortest)
-				}
-				if found >= 0 {
-					return fmt.Errorf("from row %d, column %d to row %d, column %d, the heights on one side of a straight line are 0.3048 times those on the other, "+
-						"as if a tile were in metres and the next in feet; convert one of them", 1+found/s.Columns, 1+found%s.Columns, 1+row, 1+column)
-				}
-			}
+	for _, sweep := range []sweep{{s, s.Rows, s.Columns, s.Columns, 1}, {s, s.Columns, s.Rows, 1, s.Columns}} {
+		if first, last, found := sweep.findSeam(); found {
+			return fmt.Errorf("from row %d, column %d to row %d, column %d, the heights on one side of a straight line are 0.3048 times those on the other, "+
+				"as if a tile were in metres and the next in feet; convert one of them", 1+first/s.Columns, 1+first%s.Columns, 1+last/s.Columns, 1+last%s.Columns)
 		}
 	}
 	return nil
 }
 
-// extend adds the step from a cell to the one at cell+across. It returns the seam's first cell once that is evident, or else -1.
-func (s surface) extend(along *seam, cell, across, shortest int) int {
-	small, large := s.Values[cell], s.Values[cell+across]
-	step, misfit := math.Abs(large-small), math.Abs(large-small/foot.SI)
-	fits := s.unit.toSI(step) > leastSeamStep && misfit < step/3 &&
-		math.Abs(s.Values[cell-across]-small) < step/3 && math.Abs(s.Values[cell+2*across]-large) < step/2 // or it is a slope, or a thin wall
-	if !fits {
-		if along.gap++; along.cells > 0 && along.gap > longestSeamGap {
-			*along = seam{}
+// A sweep goes through the rows or the columns, and follows the seams that cross them.
+type sweep struct {
+	surface
+	lines, width    int
+	toLine, toPlace int // from a cell to the next
+}
+
+func (s sweep) findSeam() (first, last int, found bool) {
+	shortest := max(shortestSeamCells, int(shortestSeamMetres/s.cellMetres))
+	// The edge before each place may have its small side before it or after it.
+	before, now := make([][2]seam, s.width), make([][2]seam, s.width)
+	for line := range s.lines {
+		for place := 2; place+1 < s.width; place++ {
+			for side := range 2 {
+				cell := line*s.toLine + (place-1+side)*s.toPlace
+				step, misfit, fits := s.stepAt(cell, (1-2*side)*s.toPlace)
+				next := &now[place][side]
+				*next = longestInto(before, place, side, fits)
+				if next.gap++; !fits {
+					continue
+				}
+				if next.cells == 0 {
+					*next = seam{first: cell, least: -1, most: 1}
+				}
+				next.add(step, misfit)
+				if next.cells >= shortest && next.fitsUnit() {
+					return next.first, cell, true
+				}
+			}
 		}
-		return -1
+		before, now = now, before
 	}
-	if along.cells == 0 {
-		along.first = cell
+	return 0, 0, false
+}
+
+// longestInto returns the longest seam of the line before that can go on at a place, or none.
+func longestInto(before [][2]seam, place, side int, fits bool) (longest seam) {
+	for _, aside := range [...]int{0, -1, 1} {
+		if from := &before[place-aside][side]; from.cells > longest.cells && (fits || from.gap < longestSeamGap) {
+			if moved, straight := from.moved(aside); straight {
+				longest = moved
+			}
+		}
 	}
-	along.cells, along.gap = along.cells+1, 0
-	along.step, along.stepSquared, along.misfitSquared = along.step+step, along.stepSquared+float64(step*step), along.misfitSquared+float64(misfit*misfit)
-	if along.cells >= shortest && along.fitsUnit() {
-		return along.first
+	return longest
+}
+
+func (s seam) moved(aside int) (_ seam, straight bool) {
+	s.along, s.aside, s.slants = s.along+1, s.aside+aside, s.slants || aside != 0
+	s.least, s.most = max(s.least, float64(s.aside-1)/float64(s.along)), min(s.most, float64(s.aside+1)/float64(s.along))
+	return s, s.least < s.most
+}
+
+func (s *seam) add(step, misfit float64) {
+	if s.cells > 0 {
+		s.jump = max(s.jump, math.Abs(step-s.lastStep))
 	}
-	return -1
+	s.cells, s.gap, s.lastStep = s.cells+1, 0, step
+	s.step, s.stepSquared, s.misfitSquared = s.step+step, s.stepSquared+float64(step*step), s.misfitSquared+float64(misfit*misfit)
+}
+
+// stepAt returns the step from a cell to the one at cell+across, and what is left of it in one unit.
+func (s surface) stepAt(cell, across int) (step, misfit float64, fits bool) {
+	small, large := s.Values[cell], s.Values[cell+across]
+	step, misfit = math.Abs(large-small), math.Abs(large-small/foot.SI)
+	return step, misfit, s.unit.toSI(step) > leastSeamStep && misfit < step/3 &&
+		math.Abs(s.Values[cell-across]-small) < step/3 && math.Abs(s.Values[cell+2*across]-large) < step/2 // or it is a slope, or a thin wall
 }

@@ -11,9 +11,10 @@ import (
 
 func TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot(t *testing.T) {
 	const side = 80
-	for seed := range uint64(50) {
+	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		level, phase, west, north := 3+20*random.Float64(), 6*random.Float64(), 5+random.IntN(30), 5+random.IntN(30)
+		sin, cos := math.Sincos(float64(seed/50) * phase) // the second half slant
 		for name, patch := range map[string]func(float64) float64{
 			"tile in metres": func(height float64) float64 { return height * 0.3048 },
 			"tile in feet":   func(height float64) float64 { return height / 0.3048 },
@@ -25,7 +26,8 @@ func TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot(t *testing.T) {
 			for cell := range side * side {
 				column, row := cell%side, cell/side
 				height := level * (1 + 0.1*math.Sin(phase+float64(column)/9) + 0.1*math.Cos(float64(row)/7) + 0.005*random.NormFloat64())
-				if column >= west && column < west+40 && row >= north && row < north+40 {
+				x, y := float64(column-west)-19.5, float64(row-north)-19.5
+				if max(math.Abs(x*cos+y*sin), math.Abs(y*cos-x*sin)) < 20 {
 					height = patch(height)
 				}
 				g.Values = append(g.Values, height)
