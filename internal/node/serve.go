@@ -108,7 +108,7 @@ func (s *server) serve(what, address string, tlsConfig *tls.Config, web *http.Se
 		return fmt.Errorf("the %s cannot listen: %w", what, err)
 	}
 	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+		listener = listenTLS(listener, tlsConfig)
 	}
 	s.log.Info("listening", "as", what, "address", listener.Addr().String())
 	s.limit(web)
