@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox/internal/child"
 )
 
@@ -40,7 +41,7 @@ const (
 )
 
 var (
-	errOutgrown = errors.New("the task has outgrown the quick lane, and the slow one is taken")
+	errOutgrown = errors.New("the task must wait for the slow lane")
 	errHeld     = errors.New("the task's gate has closed")
 )
 
@@ -50,14 +51,16 @@ var (
 // It bounds all its children together, yet keeps a costly kernel out of the way of usual ones.
 // Each task starts in the quick lane, which holds two, of up to 160 MiB and 8 s each. One that
 // outgrows it moves to the slow lane, which holds one. If that is taken, it waits, and starts again.
+// So does one that must make way there: see [slowLane].
 type Budget struct {
-	limits      func() Limits
-	quick, slow chan struct{}
+	limits func() Limits
+	quick  chan struct{}
+	slow   slowLane
 }
 
 // NewBudget returns a budget that calls limits as its tasks run, so they may change.
 func NewBudget(limits func() Limits) *Budget {
-	return &Budget{limits: limits, quick: make(chan struct{}, quickTasks), slow: make(chan struct{}, 1)}
+	return &Budget{limits: limits, quick: make(chan struct{}, quickTasks)}
 }
 
 // Admit is [AdmitNew]. An error is the kernel's fault, unless it is [ErrHost] or that of ctx.
@@ -68,31 +71,47 @@ func (b *Budget) Admit(ctx context.Context, fetch Fetch) ([]byte, error) {
 
 // do runs a task to its end. While gate is closed, it has no child.
 func (b *Budget) do(ctx context.Context, t task, fetch Fetch, gate *Gate) ([]byte, error) {
-	for lane := b.quick; ; {
+	a := attempt{Budget: b, gate: gate}
+	for {
 		if err := gate.Wait(ctx); err != nil {
 			return nil, err
 		}
-		select {
-		case lane <- struct{}{}:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		a := attempt{Budget: b, lane: lane, gate: gate}
-		answer, err := a.run(ctx, t, fetch)
-		<-a.lane
-		if errors.Is(err, errOutgrown) {
-			lane = b.slow
-		} else if !errors.Is(err, errHeld) {
+		answer, err := a.runInLane(ctx, t, fetch)
+		if !errors.Is(err, errOutgrown) && !errors.Is(err, errHeld) {
 			return answer, err
 		}
 	}
 }
 
-// An attempt is one child's try at a task.
+// An attempt is a task's latest try, in a child of its own.
 type attempt struct {
 	*Budget
-	lane chan struct{} // in which it holds a place
-	gate *Gate
+	gate    *Gate
+	inQuick bool
+	claim   claim // whose cost is zero until the task has outgrown the quick lane
+}
+
+func (a *attempt) runInLane(ctx context.Context, t task, fetch Fetch) ([]byte, error) {
+	defer a.slow.leave(&a.claim)
+	defer a.leaveQuick()
+	if a.claim.cost == 0 {
+		select {
+		case a.quick <- struct{}{}:
+			a.inQuick = true
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	} else if err := a.slow.take(ctx, &a.claim); err != nil {
+		return nil, err
+	}
+	return a.run(ctx, t, fetch)
+}
+
+func (a *attempt) leaveQuick() {
+	if a.inQuick {
+		<-a.quick
+		a.inQuick = false
+	}
 }
 
 func (a *attempt) run(ctx context.Context, t task, fetch Fetch) (answer []byte, err error) {
@@ -111,14 +130,14 @@ func (a *attempt) run(ctx context.Context, t task, fetch Fetch) (answer []byte, 
 		defer close(done)
 		answer, err = t.ask(p, module)
 	}()
-	stopped := a.supervise(ctx, p, done)
+	stopped := a.supervise(ctx, p, module, done)
 	_ = p.End()
 	<-done
 	return answer, cmp.Or(stopped, err)
 }
 
 // supervise returns once the child is done, or with why it must be killed.
-func (a *attempt) supervise(ctx context.Context, p *child.Process, done <-chan struct{}) error {
+func (a *attempt) supervise(ctx context.Context, p *child.Process, module []byte, done <-chan struct{}) error {
 	tick := time.NewTicker(meterPeriod)
 	defer tick.Stop()
 	for {
@@ -136,14 +155,16 @@ func (a *attempt) supervise(ctx context.Context, p *child.Process, done <-chan s
 		if a.gate.IsClosed() {
 			return errHeld
 		}
-		if a.lane == a.quick && quickLimits.check(usage) != nil {
-			select {
-			case a.slow <- struct{}{}:
-				<-a.quick
-				a.lane = a.slow
-			default:
+		switch {
+		case a.inQuick && quickLimits.check(usage) != nil:
+			a.claim = claim{module: contract.HashOf(module), cost: quickLimits.Processor}
+			if !a.slow.tryTake(&a.claim) {
 				return errOutgrown
 			}
+			a.leaveQuick()
+		case !a.inQuick && a.slow.mustYield(usage.Processor):
+			a.claim.cost = max(a.claim.cost, usage.Processor)
+			return errOutgrown
 		}
 	}
 }

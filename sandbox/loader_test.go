@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -166,6 +167,55 @@ func TestCompilingIsStoppedAtEachLimit(t *testing.T) {
 	})
 }
 
+// awaitSlowLane returns once a task is in it.
+func awaitSlowLane(b *Budget) {
+	for probe := new(claim); b.slow.tryTake(probe); time.Sleep(meterPeriod) {
+		b.slow.leave(probe)
+	}
+}
+
+func TestALargeKernelDoesNotWaitOutCostlyOnes(t *testing.T) {
+	defer func(usual Limits) { quickLimits = usual }(quickLimits)
+	quickLimits.Processor = 100 * time.Millisecond
+	budget := newBudget(Limits{MemoryBytes: 8 << 30, Processor: time.Hour})
+	load := func(ctx context.Context, functions int) func() error {
+		c, admitted := admitText(t, withFunctions(strings.Repeat(manyLive(1000), functions)))
+		return func() error {
+			program, err := Loader{Engine: Wazero, Budget: budget}.Load(ctx, c, Fetched(admitted), nil)
+			if err == nil {
+				program.Close()
+			}
+			return err
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var costly sync.WaitGroup
+	defer costly.Wait()
+	defer cancel()
+	for _, functions := range []int{100, 101} { // each costs a hundred times the sound one
+		run := load(ctx, functions)
+		costly.Go(func() {
+			if err := run(); !errors.Is(err, context.Canceled) {
+				t.Errorf("a costly kernel ended first, with %v", err)
+			}
+		})
+	}
+	awaitSlowLane(budget)
+	if err := load(t.Context(), 1)(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestJobsWithOneKernelTakeNoTurnsInTheSlowLane(t *testing.T) {
+	lane := slowLane{holder: &claim{cost: time.Second}, waiting: []*claim{{cost: time.Second}}}
+	if lane.mustYield(time.Hour) {
+		t.Error("a kernel made way for itself")
+	}
+	if lane.waiting[0].module[0]++; lane.mustYield(turnRatio*time.Second) || !lane.mustYield(time.Hour) {
+		t.Error("another kernel did not get its turn in time, or got it too soon")
+	}
+}
+
 func TestCostlyKernelsCanBePassedPausedAndCancelled(t *testing.T) {
 	defer func(usual Limits) { quickLimits = usual }(quickLimits)
 	quickLimits.Processor = 300 * time.Millisecond
@@ -179,9 +229,7 @@ func TestCostlyKernelsCanBePassedPausedAndCancelled(t *testing.T) {
 			errs <- err
 		}()
 	}
-	for len(budget.slow) == 0 {
-		time.Sleep(meterPeriod)
-	}
+	awaitSlowLane(budget)
 	compiles(t, Loader{Engine: DefaultEngine, Budget: budget}, 1)
 
 	gate.Close()
@@ -189,9 +237,7 @@ func TestCostlyKernelsCanBePassedPausedAndCancelled(t *testing.T) {
 		used = ChildProcessorTime()
 	}
 	gate.Open()
-	for len(budget.slow) == 0 {
-		time.Sleep(meterPeriod)
-	}
+	awaitSlowLane(budget)
 	cancel()
 	for range cap(errs) {
 		if err := <-errs; !errors.Is(err, context.Canceled) {
