@@ -6,8 +6,10 @@ The tester of the web page found these in Chromium. A button's failure stayed as
 
 **Fix.** A failure names its button and its job, and says whether it was refused or is in doubt. A doubt outlives the view, and no failure outlives the session. The page draws without outputs that take over 1.5 s. `tidepool web` adds the checks of its config's gateways to the diagnosis. Inherited shards are left out of the rate, which has two digits when it is small, and a job that took over work shows no runs a shard. A name of only spaces gives way to the id, and a dispute names its source.
 
-Not changed: a page that is opened at a gateway knows of no other gateways, and typed text is still dropped when its form is replaced.
+Typed text now moves with its form, and a state's link searches for it. A coordinator's port is never broken over two lines. A report's axis has room for a currency with no symbol.
+
+**What stays.** A page that is opened at a gateway shows no dead gateway, since the pool has no list of them. `TestKnownBug_page_at_a_gateway_hides_a_dead_one` shows it.
 
 **Cost.** An operator's page asks each gateway once for each refresh. The rate leaves out up to ten seconds of an extension's own work.
 
-**Test.** The three tests in `internal/api/browser_truth_test.go`, and `TestInheritedShardsAreNoPartOfTheRate`.
+**Test.** The tests in `internal/api/browser_truth_test.go`, `TestThePageFitsAPhoneAndAPrintedPage`, and `TestInheritedShardsAreNoPartOfTheRate`.

@@ -62,3 +62,49 @@ func TestTheOperatorsPageNamesAGatewayThatIsDown(t *testing.T) {
 	kill(t, dead)
 	b.finds(`[...document.querySelectorAll("tr")].some((row) => /^problem\s*gateway `+dead.Address+`/.test(row.textContent))`, "true")
 }
+
+func TestTypedTextOutlastsAChangeOfItsNeighbours(t *testing.T) {
+	p, b := startPool(t, smallPool(0)), openBrowser(t)
+	job := p.analyst.submit(kernels.Job{Name: "levee", Shards: 1}).ID
+	p.analyst.submit(kernels.Job{Name: "coast", Shards: 2})
+	url, _ := serve(t, p.analyst.Client)
+	b.do(chromedp.Navigate(url))
+	b.signIn(p.Analyst.Token)
+	b.fill("[data-action=search] input", "lev")
+	b.click(`.chip[href*=running]`)
+	b.finds(`document.querySelector(".chosen").innerText`, "running")
+	if names := b.evaluate(listedNames); names != "levee" {
+		t.Fatalf("the list has %q", names)
+	}
+
+	const share = `document.querySelector("[data-action=share] input")`
+	b.click(".name a")
+	b.fill("[data-action=share] input", "revie")
+	b.evaluate(share + ".focus()")
+	p.analyst.run("job", "cancel", job)
+	b.finds(`document.querySelector("[data-action=cancel]")`, "null")
+	if got := b.evaluate("[" + share + ".value, " + share + " === document.activeElement]"); got != "revie,true" {
+		t.Errorf("the field's text and focus are %q", got)
+	}
+}
+
+func TestACoordinatorsPortIsWholeOnEveryScreen(t *testing.T) {
+	p, b := startPool(t, smallPool(0)), openBrowser(t)
+	url, _ := serve(t, p.operator.Client)
+	b.do(chromedp.Navigate(url))
+	b.signIn(p.Operator.Token)
+	b.shows("Coordinators")
+	for width := int64(320); width <= 440; width += 8 {
+		b.do(chromedp.EmulateViewport(width, 700))
+		whole := b.evaluate(`((cell) => {
+			const texts = document.createTreeWalker(cell, NodeFilter.SHOW_TEXT), port = new Range();
+			while (texts.nextNode());
+			port.selectNodeContents(texts.currentNode);
+			port.setStart(texts.currentNode, texts.currentNode.data.lastIndexOf(":"));
+			return port.getClientRects().length === 1 && port.getBoundingClientRect().right <= cell.closest(".scroll").getBoundingClientRect().right + 1;
+		})(document.querySelector("td:has(code bdi)"))`)
+		if whole != "true" {
+			t.Errorf("the port is cut at %d pixels", width)
+		}
+	}
+}

@@ -51,6 +51,22 @@ function update(old, children) {
   while (old.childNodes.length > children.length) old.lastChild?.remove();
 }
 
+/**
+ * Carries typed text and the focus over to a form that has moved, as one does when its neighbours change.
+ * @param {() => void} redraw
+ */
+function keepingDrafts(redraw) {
+  const fields = () => new Map([...byId("view").querySelectorAll("input")].map((field) => [JSON.stringify(field.form?.dataset), field]));
+  const [before, focused] = [fields(), document.activeElement];
+  redraw();
+  for (const [deed, field] of fields()) {
+    const old = before.get(deed);
+    if (!old || old === field) continue;
+    field.value = old.value;
+    if (old === focused) field.focus({ preventScroll: true });
+  }
+}
+
 /** @param {import("./api.js").Account} [account] */
 function showAccount(account) {
   byId("account").textContent = account ? `${account.name} · ${account.role}` : "";
@@ -94,7 +110,7 @@ async function refresh() {
     // A slow answer must not paint over a newer one: progress would seem to fall.
     if (turn !== latest) return;
     if (shownView !== currentView()) startAfresh();
-    update(byId("view"), view);
+    keepingDrafts(() => update(byId("view"), view));
   } catch (error) {
     if (turn !== latest) return;
     if (shownView !== currentView()) startAfresh();
@@ -126,6 +142,12 @@ function startAfresh() {
 // The first click of a double click may have put another button under the second.
 byId("view").addEventListener("click", (event) => {
   if (event.detail > 1 && /** @type {Element} */ (event.target).closest("button")) event.preventDefault();
+});
+// A state's link also searches for what has been typed beside it.
+byId("view").addEventListener("click", (event) => {
+  const chip = /** @type {HTMLAnchorElement | null} */ (/** @type {Element} */ (event.target).closest("a.chip"));
+  const search = chip?.closest(".controls")?.querySelector("input")?.value.trim();
+  if (chip && search !== undefined) chip.hash = listAddress(new URLSearchParams(chip.hash.slice(1)), { search });
 });
 byId("view").addEventListener("submit", async (event) => {
   event.preventDefault();

@@ -42,6 +42,12 @@ async function distrusted(standing, title, address) {
     element("nav", after && turn("First", ""), page.next && turn("More", page.next)));
 }
 
+/**
+ * A narrow screen may break the host, but half of a port would read as another.
+ * @type {(address: string) => HTMLElement}
+ */
+const hostAndPort = (address) => element("code", element("bdi", ...address.split(/(:\d+)$/).map((part, i) => (i === 1 ? element("span.nowrap", part) : part))));
+
 /** @type {(address: URLSearchParams) => Promise<HTMLElement[]>} */
 export async function operatorCards(address) {
   /** @type {[{findings: import("./api.js").Finding[]}, {coordinators: import("./api.js").Coordinator[]}, Activity, HTMLElement, HTMLElement]} */
@@ -55,7 +61,7 @@ export async function operatorCards(address) {
       overTime("Shards accepted a second", samples, "shards_per_second", (rate) => count(rate < 10 ? Number(rate.toPrecision(2)) : Math.round(rate))),
       overTime("Stored for analysts", samples, "stored_bytes", bytes)),
     card("Coordinators", table(["State", "Name", "Role", "Address"],
-      coordinators.map((c) => [badge(c.reachable ? "ok" : "problem"), c.name, c.role, element("code", foreign(c.address))]))),
+      coordinators.map((c) => [badge(c.reachable ? "ok" : "problem"), c.name, c.role, hostAndPort(c.address)]))),
     caught,
     banned,
     card("The largest owners", table(["Owner", "Slots ", "Connected ", "Enrolled ", "Caught "],

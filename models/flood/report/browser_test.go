@@ -24,6 +24,7 @@ const faults = `(() => {
     ...all("html, .panel").filter(e => e.scrollWidth > e.clientWidth).map(e => "too wide: " + e.innerText.slice(0, 40)),
     ...all("td").filter(e => /^\$[\d,]+$/.test(e.innerText) && lines(e) > 1).map(e => "broken: " + e.innerText),
     ...all("svg text").filter(e => box(e).height < 10).map(e => "tiny: " + e.textContent),
+    ...all(".chart text").filter(e => box(e).left < box(e.closest(".panel")).left).map(e => "clipped: " + e.textContent),
     ...pins.filter((a, i) => pins.slice(0, i).some(b => Math.hypot(a.x - b.x, a.y - b.y) < 16)).map(() => "hidden number"),
     ...(pins.length == 10 ? [] : [pins.length + " numbers"]),
   ].join("; ");
@@ -39,25 +40,28 @@ func TestThePageFitsAPhoneAndAPrintedPage(t *testing.T) {
 	for i := range 12 {
 		site.Append("study.toml", fmt.Sprintf("[[scenario]]\nname = 'all_floors_raised_by_%d_cm'\nraise_floors = %v\n", i+1, float64(i+1)/100))
 	}
-	dir := t.TempDir()
-	if err := report.Write(dir, run(t, site)); err != nil {
-		t.Fatal(err)
-	}
+	results := run(t, site)
 	ctx, stop := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))...)
 	defer stop()
 	ctx, stop = chromedp.NewContext(ctx)
 	defer stop()
-	for medium, width := range map[string]int64{"screen": 360, "print": 718} {
-		err := chromedp.Do(ctx, chromedp.EmulateViewport(width, 800), chromedp.Navigate("file://"+filepath.Join(dir, report.PageFile)))
-		if err == nil {
-			_, err = chromedp.Call(ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Media: medium})
-		}
-		if err != nil {
+	for _, results.Currency = range []string{"USD", "CAD"} {
+		dir := t.TempDir()
+		if err := report.Write(dir, results); err != nil {
 			t.Fatal(err)
 		}
-		if found, err := chromedp.Run(ctx, chromedp.Evaluate[string](faults)); found != "" || err != nil {
-			t.Errorf("%s, %d pixels wide: %s %v", medium, width, found, err)
+		for medium, width := range map[string]int64{"screen": 360, "print": 718} {
+			err := chromedp.Do(ctx, chromedp.EmulateViewport(width, 800), chromedp.Navigate("file://"+filepath.Join(dir, report.PageFile)))
+			if err == nil {
+				_, err = chromedp.Call(ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Media: medium})
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if found, err := chromedp.Run(ctx, chromedp.Evaluate[string](faults)); found != "" || err != nil {
+				t.Errorf("%s on %s, %d pixels wide: %s %v", results.Currency, medium, width, found, err)
+			}
 		}
 	}
 }

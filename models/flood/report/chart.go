@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tidepool-compute/tidepool/models/flood"
 	"github.com/tidepool-compute/tidepool/models/flood/portable"
@@ -14,6 +15,8 @@ const (
 	// A curve stops at the tenth worst year, beyond which it is mostly noise.
 	fewestYearsBeyond = 10
 	longestPeriod     = 10_000
+	// usualLabel is the length of one such as $250k. A currency with no symbol takes more.
+	usualLabel = 5
 )
 
 // chart is the exceedance curves: loss against the logarithm of the return period.
@@ -22,6 +25,8 @@ type chart struct {
 	Periods, Losses []tick
 	Curves          []curve
 	Band            string // the outline of the baseline's range, if it has one
+	// Margin is the room for the losses' labels, in widths of a digit, if the usual room is too little.
+	Margin int
 }
 
 type tick struct {
@@ -53,6 +58,11 @@ func newChart(results *flood.Results) chart {
 	var c chart
 	for i := range int(steps) + 1 {
 		c.Losses = append(c.Losses, tick{At: y(float64(i) * step), Label: Money(results.Currency).Short(float64(i) * step)})
+	}
+	for _, loss := range c.Losses {
+		if length := utf8.RuneCountInString(loss.Label); length > usualLabel {
+			c.Margin = max(c.Margin, length+1)
+		}
 	}
 	for period := roundBelow(last); period >= 1; period = roundBelow(period * 0.99) {
 		c.Periods = append(c.Periods, tick{x(period), whole(period), !strings.HasPrefix(whole(period), "1")})
