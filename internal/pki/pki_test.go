@@ -177,3 +177,17 @@ func FuzzParseInvite(f *testing.F) {
 		}
 	})
 }
+
+func TestNoLinkTakesAnOlderTLS(t *testing.T) {
+	id := issuedAt(must(NewAuthority()), Gateway, 0)
+	older := func(config *tls.Config) *tls.Config {
+		config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+		return config
+	}
+	if err := handshake(older(ClientTLS(id.Pin())), older(id.PublicTLS())); err != nil {
+		t.Fatal(err)
+	}
+	if handshake(older(ClientTLS(id.Pin())), id.PublicTLS()) == nil || handshake(ClientTLS(id.Pin()), older(id.PublicTLS())) == nil {
+		t.Error("one end took TLS 1.2")
+	}
+}
