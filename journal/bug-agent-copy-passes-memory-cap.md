@@ -15,6 +15,6 @@
 | 256 MiB | 8 MiB | 236 MiB |
 | 128 MiB | 2 MiB | 116 MiB |
 
-**Cost.** Fewer shards with large outputs run at once under a small cap. A machine gives such a job back if its cap is under the job's limit plus nine times its outputs, and those are over 7 MiB. A `concat` output of many rows is booked only once one shard has written it.
+**Cost.** Fewer shards with large outputs run at once under a small cap. A machine gives such a job back if its cap is under the job's limit plus nine times its outputs, and those are over 7 MiB. A `concat` output of many rows is booked only once one shard has written it: `TestKnownBug_first_rows_pass_the_memory_cap` shows that, since the agent cannot tell such an output from a scratch file while it grows.
 
 **Test.** `TestLargeOutputsKeepToTheMemoryCap`.

@@ -11,4 +11,4 @@ It costs nothing, and `TestAnArchiveThatToolsWouldReadOtherwiseIsRefused` and `r
 **The kernel.** If the submitted kernel is swapped for another that gives the same outputs on every shard, Tidepool refuses the export and Node accepts it. No false result passes, since Node runs both kernels on every shard.
 One verdict needs admission, byte for byte, in the specification and in JavaScript: over 2,000 lines of Go, with an analysis of NaNs and the straightening of Go's loops. That was not attempted.
 Letting Tidepool accept such a kernel would weaken its check, and a frozen vector. Comparing only data or imports in Node would catch some swaps, and leave the difference.
-`bugs/replayers-differ-on-kernel.py` shows it.
+`TestKnownBug_replayers_differ_on_kernel` shows it.

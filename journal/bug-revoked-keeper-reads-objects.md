@@ -6,7 +6,7 @@ The tester of the edges found this. A revoked keeper kept asking for an object, 
 
 **Fix.** A coordinator serves added keepers only while it is ready, as `/readyz` means it (`node/revocation.go`). That also covers one that is cut off, or restarts from before the revocation. Gateways needed no such rule, since only a serving leader gives them anything.
 
-That left a follower that lags up to five seconds late. So the leader's hellos now list the revoked names, and they do not queue behind the log.
+That left a follower that lags up to five seconds late, as `TestKnownBug_revoked_keeper_reads_from_a_late_follower` shows. To close that, it would have to ask the leader about each request. So the leader's hellos now list the revoked names, and they do not queue behind the log.
 
 **Cost.** Added keepers read from the other coordinators while one catches up, and from none during an election.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A capped machine whose cache is too small for a sweep now gives its jobs back for the day, as it did for one large job. A release whose copy is mended reaches machines that met the bad one a day later.
 
-**Test.** `TestAThriftyMachineStopsJobsThatEvictEachOthersInputs`, `TestADamagedCopyIsSetAsideButABrokenDownloadIsNot` and `TestPlainHTTPCountsAsTraffic`. Only the script shows the wait for the cap.
+**Test.** `TestAThriftyMachineStopsJobsThatEvictEachOthersInputs`, `TestADamagedCopyIsSetAsideButABrokenDownloadIsNot` and `TestPlainHTTPCountsAsTraffic`. `TestAnUpdateWaitsWhileTheDaysTrafficIsUsed` has the wait for the cap.

@@ -27,16 +27,22 @@ func TestLargeOutputsKeepToTheMemoryCap(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector takes memory of its own")
 	}
-	const shards, outputBytes, capBytes, sandboxBytes = 16, 32 << 20, 512 << 20, 64 << 20
+	const shards, outputBytes = 16, 32 << 20
+	path := must(kernels.Job{Shards: shards, Sums: outputBytes / 8, Assurance: "screening"}.Write(t.TempDir()))
+	if err := os.WriteFile(path, append(must(os.ReadFile(path)), "\n[limits]\nmemory = '16MiB'\n"...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	runWithinCap(t, path, shards)
+}
+
+// runWithinCap has an agent with eight cores and a cap of 512 MiB run a job.
+func runWithinCap(t *testing.T, path string, shards uint64) {
+	const capBytes, sandboxBytes = 512 << 20, 64 << 20
 	v, home := newVillage(t, 0), Home(t.TempDir())
 	agent := v.start(home, nil, "join", v.invite("ann").Word, "--foreground", "--busy-percent", "0", "--mains-only=false", "--cores", "8", "--memory", "512MiB")
 	awaitStatus(t, home, Waiting, "")
 	family := must(process.NewProcess(int32(agent.Process.Pid)))
 	idle := residentBytes(family)
-	path := must(kernels.Job{Shards: shards, Sums: outputBytes / 8, Assurance: "screening"}.Write(t.TempDir()))
-	if err := os.WriteFile(path, append(must(os.ReadFile(path)), "\n[limits]\nmemory = '16MiB'\n"...), 0o600); err != nil {
-		t.Fatal(err)
-	}
 	must(v.analyst.Submit(t.Context(), must(jobfile.Load(path)), client.SubmitOptions{}))
 	for began := time.Now(); must(home.Status()).Shards < shards; time.Sleep(20 * time.Millisecond) {
 		if held := residentBytes(family); held > idle+capBytes+sandboxBytes || time.Since(began) > patience {
