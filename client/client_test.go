@@ -224,6 +224,24 @@ func TestARefusalAfterALostAnswerIsJudgedWithCare(t *testing.T) {
 	}
 }
 
+func TestAChangeWhoseLostRefusalNoLongerHoldsIsSentAnew(t *testing.T) {
+	t.Parallel()
+	var spent atomic.Value
+	config := gateways(t, func(w http.ResponseWriter, r *http.Request) {
+		switch id := r.Header.Get(client.RequestHeader); {
+		case spent.CompareAndSwap(nil, id):
+			lostLeader(w, r)
+		case spent.Load() == id:
+			answer(http.StatusConflict, client.Error{Message: "refused before", SpentID: true})(w, r)
+		default:
+			running(w, r)
+		}
+	})
+	if _, err := must(client.New(config)).Submit(t.Context(), jobFile(t), client.SubmitOptions{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestWaitRidesOutWhatOtherCallsGiveUpOn(t *testing.T) {
 	t.Parallel()
 	var outlasted atomic.Bool

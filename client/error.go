@@ -16,6 +16,8 @@ type Error struct {
 	Message string `json:"error"`
 	// Missing lists the files to upload before a submission can succeed.
 	Missing []contract.Hash `json:"missing,omitempty"`
+	// SpentID says that an earlier try with the same [RequestHeader] was refused, for a reason that no longer holds.
+	SpentID bool `json:"spent_id,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -46,6 +46,9 @@ func (c *Client) do(ctx context.Context, r request) error {
 	for {
 		gateway, started := c.gateway.Load(), time.Now()
 		got := c.attempt(ctx, c.config.Gateways[gateway], &e)
+		if refused, ok := errors.AsType[*Error](got.err); ok && refused.SpentID && ctx.Err() == nil && e.attempts > 0 {
+			return c.do(ctx, r) // no earlier try has had or can have an effect
+		}
 		if got.final {
 			return e.settle(got.err)
 		}

@@ -49,6 +49,8 @@ func (s *server) refusalFor(err error) *client.Error {
 		return refuse(http.StatusBadGateway, "the leader found its disk damaged, and has stopped serving it")
 	case errors.Is(err, ledger.ErrRevoked):
 		return errBadToken
+	case errors.Is(err, ledger.ErrRefusedBefore):
+		return &client.Error{Status: http.StatusConflict, Message: err.Error(), SpentID: true}
 	case errors.Is(err, ledger.ErrHalted):
 		status = http.StatusLocked
 	case errors.Is(err, ledger.ErrNoSuchJob):
