@@ -87,7 +87,7 @@ func (b *Bucket) Write(ctx context.Context, name Name, data []byte) error {
 }
 
 func (b *Bucket) put(ctx context.Context, key string, data []byte) error {
-	ctx, stop := context.WithTimeout(ctx, patienceFor(uint64(len(data))))
+	ctx, stop := context.WithTimeout(ctx, patienceIn(ctx, uint64(len(data))))
 	defer stop()
 	// The server checks the MD5, so it cannot acknowledge other bytes.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}

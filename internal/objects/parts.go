@@ -42,7 +42,7 @@ func (s *Store) readOwnParts(ctx context.Context, parts []Part) [][]byte {
 	found := make([][]byte, len(parts))
 	for i, part := range parts {
 		if part.Range.within(part.Name) && s.Inventory.isHeld(part.Name) {
-			_ = s.reads.unlessHung(part.Range.Length, func() (err error) {
+			_ = s.reads.unlessHung(patienceFor(part.Range.Length), func() (err error) {
 				found[i], err = s.home.Read(ctx, part.Name, part.Range)
 				return err // and the part is nil
 			})

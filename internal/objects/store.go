@@ -58,6 +58,8 @@ type Store struct {
 	// lateBytes are on their way to a minority, after their puts have returned.
 	lateBytes atomic.Int64
 	cutOff    atomic.Bool
+	// doublings is for the patience of fetches, since the last time that nothing was missing.
+	doublings atomic.Int64
 
 	claim         claim
 	writes, reads watchdog
@@ -89,6 +91,14 @@ const (
 
 func patienceFor(bytes uint64) time.Duration {
 	return transferPatience + time.Duration(bytes/slowestBytes)*time.Second
+}
+
+type doublingsKey struct{}
+
+// patienceIn is [patienceFor], doubled as often as the context of a [Store.fetch] says.
+func patienceIn(ctx context.Context, bytes uint64) time.Duration {
+	doublings, _ := ctx.Value(doublingsKey{}).(int64)
+	return patienceFor(bytes) << doublings
 }
 
 // Open returns the store. It mends and deletes once it is [Store.Run].
@@ -266,7 +276,7 @@ func (s *Store) finishLate(writers *sync.WaitGroup, bytes int64, stop func()) {
 // keep puts an object that has been checked on this coordinator's own shelf.
 func (s *Store) keep(ctx context.Context, name Name, data []byte) error {
 	epoch := s.Inventory.currentEpoch()
-	err := s.writes.unlessHung(name.Size, func() error { return s.home.Write(ctx, name, data) })
+	err := s.writes.unlessHung(patienceIn(ctx, name.Size), func() error { return s.home.Write(ctx, name, data) })
 	if err == nil {
 		s.setDamaged(name, false)
 		s.Inventory.setHeldIn(epoch, name)
@@ -300,7 +310,7 @@ func (s *Store) Read(ctx context.Context, name Name, part Range) ([]byte, error)
 type partReader func(context.Context, Source, Name, Range) ([]byte, error)
 
 func readPart(ctx context.Context, from Source, name Name, part Range) ([]byte, error) {
-	ctx, stop := context.WithTimeout(ctx, patienceFor(part.Length))
+	ctx, stop := context.WithTimeout(ctx, patienceIn(ctx, part.Length))
 	defer stop()
 	if part == name.Whole() {
 		return ReadChecked(ctx, from, name)
@@ -309,7 +319,7 @@ func readPart(ctx context.Context, from Source, name Name, part Range) ([]byte, 
 }
 
 func (s *Store) readHome(ctx context.Context, name Name, part Range) (data []byte, err error) {
-	err = s.reads.unlessHung(part.Length, func() error {
+	err = s.reads.unlessHung(patienceFor(part.Length), func() error {
 		data, err = readPart(ctx, s.home, name, part)
 		return err
 	})

@@ -57,12 +57,12 @@ type watchdog struct{ overdue atomic.Int64 }
 
 var errHung = errors.New("its disk hangs")
 
-func (w *watchdog) unlessHung(bytes uint64, access func() error) error {
+func (w *watchdog) unlessHung(patience time.Duration, access func() error) error {
 	if w.overdue.Load() > 0 {
 		return errHung
 	}
 	// Twice the patience, so that a bucket's own deadline comes first.
-	late := time.AfterFunc(2*patienceFor(bytes), func() { w.overdue.Add(1) })
+	late := time.AfterFunc(2*patience, func() { w.overdue.Add(1) })
 	err := access()
 	if !late.Stop() {
 		w.overdue.Add(-1)

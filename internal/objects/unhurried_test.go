@@ -1,13 +1,17 @@
 package objects
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/peer"
+	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
 func TestAFetchGoesOnForAsLongAsItMoves(t *testing.T) {
@@ -31,4 +35,24 @@ func TestAFetchGoesOnForAsLongAsItMoves(t *testing.T) {
 		}
 		server.Close()
 	}
+}
+
+func TestAMoveToABucketEndsThoughEachCopyTakesLongerThanAPutMay(t *testing.T) {
+	t.Parallel()
+	bucket, data := startMockBucket(t), []byte("depths")
+	name := NameOf(1, data)
+	bucket.setFault(func(_ http.ResponseWriter, r *http.Request) (gaveUp bool) {
+		slow := r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, name.String())
+		if slow {
+			body, _ := io.ReadAll(r.Body) // only then does the server notice a client that has gone
+			r.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		return slow && !wait.For(r.Context(), patienceFor(name.Size)+time.Second)
+	})
+	holders := startHolders(t, 1, bucket.config("pool"))
+	if err := holders[0].Folder.Write(t.Context(), name, data); err != nil {
+		t.Fatal(err)
+	}
+	follow(holders, Change{Added: []Name{name}})
+	eventually(t, "it is in the bucket", func() bool { return holders[0].has(name) })
 }

@@ -126,33 +126,47 @@ func (m *mender) round(ctx context.Context) {
 		m.soughtLost = time.Now()
 	}
 	missing := m.Inventory.Missing(roundObjects, lostToo)
-	// The log often outruns the slowest copy of a put, so give that a moment to arrive.
-	if len(missing) > 0 && wait.For(ctx, roundPause) {
+	if len(missing) == 0 {
+		m.doublings.Store(0)
+	} else if wait.For(ctx, roundPause) { // the log often outruns the slowest copy of a put
 		each(missing, func(name Name) { m.fetch(ctx, name) })
 	}
 }
 
+// mostDoublings lets the largest objects share a link of about 0.5 Mbit/s.
+const mostDoublings = 6
+
+// fetch gives the next ones more time if this one runs out of it. The way to a bucket hides how far a transfer has come.
 func (s *Store) fetch(ctx context.Context, name Name) {
+	doublings := s.doublings.Load()
+	if err := s.tryFetch(context.WithValue(ctx, doublingsKey{}, doublings), name); errors.Is(err, context.DeadlineExceeded) {
+		s.doublings.CompareAndSwap(doublings, min(doublings+1, mostDoublings))
+	}
+}
+
+func (s *Store) tryFetch(ctx context.Context, name Name) error {
 	if !s.Inventory.isMissing(name) {
-		return
+		return nil
 	}
 	if s.isDamaged(name) || s.Bucket != nil { // which may deny for a while what it has
 		epoch := s.Inventory.currentEpoch()
 		if _, err := readPart(ctx, s.home, name, name.Whole()); err == nil {
 			s.setDamaged(name, false)
 			s.Inventory.setHeldIn(epoch, name)
-			return
+			s.noteTrouble(writing, nil) // a write that ran out of time may have arrived
+			return nil
 		}
 	}
 	if space, err := s.Folder.Space(); s.Bucket == nil && err == nil && space.Room() < name.Size {
-		return
+		return ErrFull
 	}
 	data, err := s.readOthers(ctx, s.passingTheSilent(unhurried(transferPatience)), name, name.Whole(), ErrNotFound, false)
 	if errors.Is(err, ErrNotFound) {
 		s.Inventory.SetLost(name)
 	} else if err == nil {
-		_ = s.keep(ctx, name, data) // it stays missing, and the report says why
+		err = s.keep(ctx, name, data)
 	}
+	return err
 }
 
 // unhurried reads a whole object, and gives a peer up only once it has sent no piece for so long. Nobody
