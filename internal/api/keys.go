@@ -12,7 +12,7 @@ func (s *server) getNodeKeys(*call) (any, error) {
 	return client.NodeKeysList{Nodes: s.nodeKeys()}, nil
 }
 
-// nodeKeys has the pool's coordinators, heard or not, and no former one.
+// nodeKeys has the pool's coordinators, heard or not, and no node that has been removed or revoked.
 func (s *server) nodeKeys() (nodes []client.NodeKeys) {
 	var heard []client.NodeKeys
 	if s.NodeKeys != nil {
@@ -26,7 +26,7 @@ func (s *server) nodeKeys() (nodes []client.NodeKeys) {
 		}
 		nodes = append(nodes, node)
 	}
-	return append(nodes, slices.DeleteFunc(heard, func(n client.NodeKeys) bool { return n.Role == role })...)
+	return append(nodes, slices.DeleteFunc(heard, func(n client.NodeKeys) bool { return n.Role == role || s.node.GatewayRevoked(n.Name) })...)
 }
 
 // checkKeys finds a replacement of keys that has stopped half-way. own is the leader's name.

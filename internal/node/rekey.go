@@ -76,7 +76,11 @@ func CheckKeysArrived(dir string, ask func() (client.NodeKeysList, error)) error
 		return fmt.Errorf("cannot ask the pool whether every node has the new keys: %w", err)
 	}
 	var old, silent []string
+	hosts := slices.Concat(p.Gateways, p.Keepers)
 	for _, node := range list.Nodes {
+		if node.Role != string(pki.Coordinator) && !slices.ContainsFunc(hosts, func(h Host) bool { return h.Name == node.Name }) {
+			continue // whoever has stolen the old key can make up any name
+		}
 		if node.Keys == "" {
 			silent = append(silent, node.Name)
 		} else if node.Keys != p.authority.KeysID() {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidepool-compute/tidepool/client"
+	"github.com/tidepool-compute/tidepool/internal/node"
 	"github.com/tidepool-compute/tidepool/internal/objects"
 	"github.com/tidepool-compute/tidepool/internal/pki"
 )
@@ -49,4 +51,21 @@ func TestACoordinatorThatMayHaveMissedARevocationServesNoKeeper(t *testing.T) {
 	if status := held(); status != http.StatusServiceUnavailable {
 		t.Errorf("got %d", status)
 	}
+}
+
+func TestNoRevokedOrMadeUpGatewayKeepsTheOldKeysInForce(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1", "g2")
+	p.start("c1", "g1", "g2")
+	p.awaitReady("g1", "g2")
+	must(p.operator(0).RevokeGateway(t.Context(), "g2"))
+	must(node.ChangeKeys(p.dir, (*pki.Authority).Replace))
+	p.stop("c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("g1")
+	time.Sleep(time.Second) // g2 dials twice a second
+	p.check(node.CheckKeysArrived(p.dir, func() (client.NodeKeysList, error) {
+		list, err := p.operator(0).NodeKeys(t.Context())
+		list.Nodes = append(list.Nodes, client.NodeKeys{Name: "thief", Role: string(pki.Gateway), Keys: p.authority.KeysID()})
+		return list, err
+	}))
 }
