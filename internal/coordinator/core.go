@@ -236,6 +236,10 @@ func (c *Core) beginReign() {
 	c.reign = newReign(c)
 	c.lastTerm = c.reign.term
 	c.members = memberAddresses(c.log.Status())
+	// Before any machine joins, since a later state may have given out the next ids.
+	if c.log.Status().FromCopies && c.ledger.RulesVersion() >= 4 && !c.ledger.Pool().ForgotWorkers {
+		c.Propose(&schema.Command{Op: &schema.Command_ForgotWorkers{ForgotWorkers: true}}, nil)
+	}
 	c.announceLeadership()
 }
 

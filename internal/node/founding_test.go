@@ -228,3 +228,21 @@ func TestNewKeysFromInitStartANewPoolBesideTheOldNotes(t *testing.T) {
 	p.start("c1", "g1")
 	p.awaitReady("c1", "g1")
 }
+
+func TestAPoolThatGoesOnFromCopiesGivesOutNoIDAgain(t *testing.T) {
+	p := newPool(t, 1, "c1", "g1")
+	p.start("c1", "g1")
+	p.awaitReady("c1", "g1")
+	knowsOfLoss := func() bool {
+		_, err := p.operator(0).Worker(t.Context(), 1)
+		return strings.Contains(err.Error(), "by its key")
+	}
+	if knowsOfLoss() {
+		t.Fatal("a new pool numbers its workers by their keys")
+	}
+	p.stop("c1")
+	data, copied := p.config("c1").Data, filepath.Join(p.dir, "copied")
+	p.check(errors.Join(os.CopyFS(copied, os.DirFS(data)), os.RemoveAll(data), os.Rename(copied, data)))
+	p.start("c1")
+	p.eventually("it numbers new workers by their keys", knowsOfLoss)
+}

@@ -67,6 +67,7 @@ type Node struct {
 	joining        uint64 // the id that its successor will have
 	vetted         bool   // peers have had their chance to find it old
 	moving         bool   // it is being prepared for a group, so recovery waits
+	fromCopies     bool   // as in [Status]
 	openStores     map[uint64]bool
 	fingerprints   []Fingerprint // the machine's latest, oldest first
 	differences    int           // times since boot that its state was not the majority's

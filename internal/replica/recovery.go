@@ -107,7 +107,7 @@ func (n *Node) recover() {
 		n.found()
 	case standing == Copied && n.movedTogether():
 		n.cfg.Logger.Warn("most coordinators' files are copies, and none is known to be old: taking the pool as moved")
-		n.moving = true
+		n.moving, n.fromCopies = true, true
 		n.state.Doubt = noDoubt
 		n.addWrite(write{sync: true, then: n.resume})
 	default:

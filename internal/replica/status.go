@@ -52,6 +52,8 @@ type Status struct {
 	Behind bool `json:"behind,omitempty"`
 	// Cramped says that it is a learner, and that the leader's last snapshot did not fit on its disk.
 	Cramped bool `json:"cramped,omitempty"`
+	// FromCopies says that since this member started, the group has gone on from copies of its disks, which may be old.
+	FromCopies bool `json:"from_copies,omitempty"`
 	// Doubted is as in [Node.Doubted].
 	Doubted bool `json:"doubted,omitempty"`
 	// Idle says that its role is of no use yet: it leads, but does not serve, or its group is held back by a restore.
@@ -68,7 +70,7 @@ func (n *Node) Status() Status {
 	defer n.mu.Unlock()
 	s := Status{
 		Name: n.cfg.Name, Role: Waiting, Members: n.newest.members(),
-		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.doubted(),
+		Term: n.state.Term, Committed: n.state.Commit, Behind: n.behind(), Doubted: n.doubted(), FromCopies: n.fromCopies,
 		Applied: min(n.applied.Applied.Index, n.machineAt.Load()),
 	}
 	for i, m := range s.Members {

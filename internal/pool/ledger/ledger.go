@@ -181,6 +181,8 @@ func (l *Ledger) carryOut(command *schema.Command) error {
 	case *schema.Command_NewEpoch:
 		l.pool.ForgotWorkers = l.RulesVersion() >= 4
 		return l.raiseEpoch(op.NewEpoch)
+	case *schema.Command_ForgotWorkers:
+		l.pool.ForgotWorkers = true
 	case *schema.Command_Halt:
 		l.pool.Halted = op.Halt
 	case *schema.Command_RevokeGateway:

@@ -58,6 +58,7 @@ type Command struct {
 	//	*Command_SignOut
 	//	*Command_Ban
 	//	*Command_KeyBan
+	//	*Command_ForgotWorkers
 	//	*Command_Vouch
 	//	*Command_Found
 	//	*Command_NewEpoch
@@ -367,6 +368,15 @@ func (x *Command) GetKeyBan() *KeyBan {
 	return nil
 }
 
+func (x *Command) GetForgotWorkers() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ForgotWorkers); ok {
+			return x.ForgotWorkers
+		}
+	}
+	return false
+}
+
 func (x *Command) GetVouch() *Vouch {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Vouch); ok {
@@ -591,6 +601,11 @@ type Command_KeyBan struct {
 	KeyBan *KeyBan `protobuf:"bytes,111,opt,name=key_ban,json=keyBan,proto3,oneof"`
 }
 
+type Command_ForgotWorkers struct {
+	// Sets the pool's forgot_workers.
+	ForgotWorkers bool `protobuf:"varint,112,opt,name=forgot_workers,json=forgotWorkers,proto3,oneof"`
+}
+
 type Command_Vouch struct {
 	Vouch *Vouch `protobuf:"bytes,55,opt,name=vouch,proto3,oneof"`
 }
@@ -699,6 +714,8 @@ func (*Command_SignOut) isCommand_Op() {}
 func (*Command_Ban) isCommand_Op() {}
 
 func (*Command_KeyBan) isCommand_Op() {}
+
+func (*Command_ForgotWorkers) isCommand_Op() {}
 
 func (*Command_Vouch) isCommand_Op() {}
 
@@ -2382,7 +2399,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xc6\r\n" +
+	"\rcommand.proto\x12\x0ftidepool.schema\x1a\frecord.proto\"\xef\r\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12/\n" +
@@ -2414,7 +2431,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0eput_invitation\x18\x16 \x01(\v2\x1b.tidepool.schema.InvitationH\x00R\rputInvitation\x12\x1b\n" +
 	"\bsign_out\x18\x18 \x01(\tH\x00R\asignOut\x12(\n" +
 	"\x03ban\x18\x17 \x01(\v2\x14.tidepool.schema.BanH\x00R\x03ban\x122\n" +
-	"\akey_ban\x18o \x01(\v2\x17.tidepool.schema.KeyBanH\x00R\x06keyBan\x12.\n" +
+	"\akey_ban\x18o \x01(\v2\x17.tidepool.schema.KeyBanH\x00R\x06keyBan\x12'\n" +
+	"\x0eforgot_workers\x18p \x01(\bH\x00R\rforgotWorkers\x12.\n" +
 	"\x05vouch\x187 \x01(\v2\x16.tidepool.schema.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05found\x18\x1e \x01(\v2\x16.tidepool.schema.FoundH\x00R\x05found\x12\x1d\n" +
 	"\tnew_epoch\x18\x1f \x01(\fH\x00R\bnewEpoch\x12\x14\n" +
@@ -2693,6 +2711,7 @@ func file_command_proto_init() {
 		(*Command_SignOut)(nil),
 		(*Command_Ban)(nil),
 		(*Command_KeyBan)(nil),
+		(*Command_ForgotWorkers)(nil),
 		(*Command_Vouch)(nil),
 		(*Command_Found)(nil),
 		(*Command_NewEpoch)(nil),

@@ -278,6 +278,15 @@ func (m *Command_KeyBan) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_ForgotWorkers) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_ForgotWorkers)(nil)
+	}
+	r := new(Command_ForgotWorkers)
+	r.ForgotWorkers = m.ForgotWorkers
+	return r
+}
+
 func (m *Command_Vouch) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Vouch)(nil)
@@ -1730,6 +1739,25 @@ func (m *Command_KeyBan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xfa
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ForgotWorkers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ForgotWorkers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.ForgotWorkers {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x7
+	i--
+	dAtA[i] = 0x80
 	return len(dAtA) - i, nil
 }
 func (m *Origin) MarshalVT() (dAtA []byte, err error) {
@@ -3701,6 +3729,15 @@ func (m *Command_KeyBan) SizeVT() (n int) {
 		l = m.KeyBan.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_ForgotWorkers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *Origin) SizeVT() (n int) {
@@ -5686,6 +5723,27 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_KeyBan{KeyBan: v}
 			}
 			iNdEx = postIndex
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgotWorkers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Command_ForgotWorkers{ForgotWorkers: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10691,6 +10749,27 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Command_KeyBan{KeyBan: v}
 			}
 			iNdEx = postIndex
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgotWorkers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Command_ForgotWorkers{ForgotWorkers: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
