@@ -1,6 +1,7 @@
 // spec.md: "Replaying".
 import { once } from "node:events";
 import { Worker } from "node:worker_threads";
+import { admit } from "./admission.js";
 import { Refusal, hexHash } from "./bytes.js";
 import { RESOURCE_LIMITS, compile } from "./shard.js";
 import { SUBMITTED, compileSubmitted } from "./submitted.js";
@@ -9,12 +10,13 @@ import { SUBMITTED, compileSubmitted } from "./submitted.js";
 
 /**
  * Returns the first kept subtree that is not as the export says. If there is none, it computes them all again with
- * the kernel as submitted, and refuses that kernel unless it gives the same.
+ * the kernel as submitted, and refuses that kernel unless it gives the same. First it refuses one that is not the source of the other.
  * @param {import("./export.js").Export} claimed @param {number} threads
  * @param {(shards: number) => void} [onProgress] is told how many shards have matched so far, with each kernel in turn
  * @returns {Promise<Mismatch | undefined>}
  */
 export async function findMismatch(claimed, threads, onProgress) {
+  if (!admit(claimed.submitted)?.equals(claimed.kernel)) throw new Refusal(SUBMITTED, "admitting it does not give kernel.wasm");
   const mismatch = await recompute(claimed, compile(claimed.kernel), threads, onProgress);
   if (mismatch) return mismatch;
   const submitted = compileSubmitted(claimed.submitted, claimed.contract.memoryBytes);

@@ -1,4 +1,4 @@
-// Package replayer_test runs the tests of the replayer for Node, which shares no code with Tidepool.
+// Package replayer_test runs the tests of the replayer for Node.
 package replayer_test
 
 import (

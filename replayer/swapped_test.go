@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package replayer_test
 
 import (
@@ -8,15 +6,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/exporttest"
 	"github.com/tidepool-compute/tidepool/internal/lab/pooltest"
+	"github.com/tidepool-compute/tidepool/sandbox"
 )
 
-// Tidepool admits the submitted kernel again, and Node only runs it. So they differ on another kernel with the same outputs.
-func TestKnownBug_replayers_differ_on_kernel(t *testing.T) {
+func TestBothReplayersRefuseASwappedKernelThatGivesTheSameOutputs(t *testing.T) {
+	needNode(t)
 	sound, err := os.ReadFile("../docs/vectors/match/one-shard.zip")
 	if err != nil {
 		t.Fatal(err)
@@ -34,7 +34,24 @@ func TestKnownBug_replayers_differ_on_kernel(t *testing.T) {
 	}
 	tidepool := pooltest.Run(t, "", "replay", path)
 	output, err := exec.CommandContext(t.Context(), "node", "replay.js", path).CombinedOutput()
-	if (tidepool.Code == 0) != (err == nil) {
+	if err == nil || !strings.Contains(tidepool.Stderr, "kernel-submitted.wasm") || !bytes.Contains(output, []byte(`"kernel-submitted.wasm" is refused`)) {
 		t.Errorf("Tidepool says %s\nNode says %s", tidepool.Stderr, output)
+	}
+}
+
+func TestTheCommittedAdmissionGivesTodaysBytesForALargeKernel(t *testing.T) {
+	needNode(t)
+	const path = "../models/flood/kernel.wasm"
+	submitted, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want, err := sandbox.Admit(submitted)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const script = `import { admit } from "./admission.js"; process.stdout.write(admit((await import("node:fs")).readFileSync("` + path + `")))`
+	if got, err := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", script).Output(); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("got %d bytes for %d: %v", len(got), len(want), err)
 	}
 }
