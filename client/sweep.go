@@ -97,8 +97,7 @@ func (c *Client) Sweep(ctx context.Context, id string) (variants []Variant, tota
 			}
 		}
 		if v.Number > 0 {
-			before := newest[v.Number]
-			v.stopped = before.StoppedAs == v.ID || before.Shards > v.Shards // an extension is longer
+			v.stopped = v.StoppedFrom != "" || newest[v.Number].StoppedAs == v.ID // pools before 0.5.0 give only the second
 			newest[v.Number] = v
 		}
 	}

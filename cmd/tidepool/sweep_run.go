@@ -84,7 +84,7 @@ func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, sh
 	warned := false
 	for i, v := range variants {
 		job, err := v.result(done)
-		if err != nil {
+		if err = cmp.Or(v.Local.CheckUnchanged(), err); err != nil {
 			return nil, err
 		}
 		if job.Err() == nil && done > 1 && !v.varies && !warned {
