@@ -83,7 +83,7 @@ func openCell(link *child.Link) (*Program, error) {
 		return nil, err
 	}
 	set := inputs.NewSet(job.Contract.Inputs, job.Indexes, parentSource{})
-	return newProgram(job.Contract, kernel, set, func(context.Context) (Runner, error) { return nil, errNeedsSpare }), nil
+	return newProgram(job.Contract, kernel, set, cellSlots, func(context.Context) (Runner, error) { return nil, errNeedsSpare }), nil
 }
 
 func (r *servedRun) compute(ctx context.Context, program *Program, o order) (_ reportKind, parts [][]byte) {

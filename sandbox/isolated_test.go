@@ -29,6 +29,24 @@ func isolate(t testing.TB, e Engine, c *contract.Contract, admitted []byte, set 
 	return p
 }
 
+func TestSuspendedRunsKeepNoOtherOutOfACell(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	c, admitted := admitText(t, endless)
+	p, gate := isolate(t, DefaultEngine, c, admitted, nil), new(Gate)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	var suspended sync.WaitGroup
+	defer suspended.Wait()
+	defer cancel()
+	for range 2 * minSlots {
+		suspended.Go(func() { _, _ = p.Run(ctx, 1, RunOptions{Gate: gate}) })
+	}
+	time.Sleep(500 * time.Millisecond) // for them to take their slots
+	gate.Close()
+	if _, err := p.Run(ctx, 0, RunOptions{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestIsolatedShardsEndAsOthersDo(t *testing.T) {
 	c, admitted := admitText(t, command(`(memory 1) (func $deep (call $deep))
 		(func $main (param $shard i32)

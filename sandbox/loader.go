@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"fmt"
+	"runtime"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/inputs"
@@ -39,7 +40,7 @@ func (l Loader) Load(ctx context.Context, c *contract.Contract, admitted Fetch, 
 	if err != nil {
 		return nil, err
 	}
-	return newProgram(c, kernel, set, func(ctx context.Context) (Runner, error) {
+	return newProgram(c, kernel, set, max(minSlots, runtime.GOMAXPROCS(0)), func(ctx context.Context) (Runner, error) {
 		return l.spare().Load(ctx, c, admitted, set)
 	}), nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -18,6 +17,10 @@ import (
 
 // minSlots lets a few shards pass an endless one, even on a single core.
 const minSlots = 4
+
+// cellSlots is the most shards that an agent runs at once. The caller of a cell bounds its runs, and chooses which
+// to suspend. With fewer slots, the one that it wants to go on could wait behind suspended ones, which keep theirs.
+const cellSlots = 256
 
 // MaxOutBytes bounds one shard's files in /out, which are kept in memory.
 const MaxOutBytes = wasi.MaxOutBytes
@@ -37,13 +40,13 @@ type Program struct {
 	close      func()
 }
 
-func newProgram(c *contract.Contract, kernel compiled, set *inputs.Set, loadSpare func(context.Context) (Runner, error)) *Program {
+func newProgram(c *contract.Contract, kernel compiled, set *inputs.Set, slots int, loadSpare func(context.Context) (Runner, error)) *Program {
 	if set == nil {
 		set = inputs.Memory(c, nil)
 	}
 	p := &Program{
 		contract: c, inputs: set, in: wasi.NewIn(c, set), kernel: kernel.Kernel, firstPages: kernel.firstPages,
-		slots: newSlots(min(max(minSlots, runtime.GOMAXPROCS(0)), kernel.engine.MostShards())), spare: newSpare(loadSpare),
+		slots: newSlots(min(slots, kernel.engine.MostShards())), spare: newSpare(loadSpare),
 	}
 	p.close = sync.OnceFunc(func() {
 		p.spare.close()

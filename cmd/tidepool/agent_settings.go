@@ -50,7 +50,7 @@ func newAgentSetCommand(home *volunteer.Home) *cobra.Command {
 func newAgentPauseCommand(home *volunteer.Home, name, short string, paused bool) *cobra.Command {
 	return command(name, short, "tidepool agent "+name,
 		func(cmd *cobra.Command, _ []string) error {
-			settings, err := home.ChangeSettings(func(s *volunteer.Settings) error { s.Paused = paused; return nil })
+			settings, err := home.SetPaused(paused)
 			if err != nil {
 				return err
 			}

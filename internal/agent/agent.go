@@ -156,7 +156,7 @@ func (a *Agent) SetCapacity(capacity Capacity) {
 	if capacity.Slots < before.Slots {
 		a.session.sendProgress()
 	}
-	if 0 < capacity.MemoryBytes && capacity.MemoryBytes < before.MemoryBytes {
+	if 0 < capacity.MemoryBytes && (capacity.MemoryBytes < before.MemoryBytes || before.MemoryBytes == 0) {
 		a.shedMemory()
 	}
 	a.session.sendCapacity(capacity.frame())

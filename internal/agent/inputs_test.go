@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidepool-compute/tidepool/contract"
@@ -226,6 +227,40 @@ func TestAThriftyMachineStopsJobsThatEvictEachOthersInputs(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "raise --disk") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAJobThatOthersEvictedGoesOnOnceTheyHaveEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const inputBytes, cacheBytes = 70 << 20, 100 << 20
+		var thrift thrift
+		thrift.on.Store(true)
+		newJob := func(id byte) *Job {
+			return &Job{ContractHash: contract.Hash{id}, Contract: &contract.Contract{Inputs: []contract.Input{{Size: inputBytes}}}}
+		}
+		download := func(job *Job) bool {
+			defer thrift.use(job)()
+			allowed := thrift.allow(job, cacheBytes) == nil
+			if allowed {
+				thrift.spend(job, inputBytes)
+			}
+			return allowed
+		}
+		first, second, visitor := newJob(1), newJob(2), newJob(3)
+		for _, job := range []*Job{first, second, first, second, visitor} {
+			download(job)
+		}
+		endShard := thrift.use(visitor)
+		if time.Sleep(time.Hour); download(first) || download(second) {
+			t.Fatal("a job was downloaded again beside one that would evict it")
+		}
+		endShard()
+		if time.Sleep(2 * rivalFor); !download(first) || download(second) {
+			t.Fatal("it is not just one job that goes on")
+		}
+		if time.Sleep(2 * rivalFor); download(first) {
+			t.Error("a job that evicts itself is downloaded without end")
+		}
+	})
 }
 
 func TestAnOfficeCacheThatClaimsMoreThanTheDiskCapIsGoneRound(t *testing.T) {

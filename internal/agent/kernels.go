@@ -125,6 +125,7 @@ func (k *Kernels) Run(ctx context.Context, shard Shard) (sandbox.Result, error) 
 		shard.Paused = nil // other agents may be waiting for what it loads
 	}
 	ctx = fetchingFor(ctx, shard)
+	defer k.thrift.use(shard.Job)()
 	p := k.programs.acquire(ctx, shard)
 	defer k.programs.release(p)
 	if err := p.await(ctx); err != nil {

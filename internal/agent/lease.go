@@ -91,6 +91,10 @@ func (a *Agent) take(grant *wire.Lease, job *Job) *lease {
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	a.leases[key] = l
 	a.unfinished = append(a.unfinished, l)
+	if a.isTooLarge(job) { // it was granted under a larger cap
+		a.release(l)
+		return nil
+	}
 	return l
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/sandbox"
@@ -85,6 +86,16 @@ func (a *Agent) shedMemory() {
 			a.release(r.lease)
 		}
 	}
+	for _, l := range slices.Backward(a.unfinished) {
+		if a.isTooLarge(l.job) {
+			a.release(l)
+		}
+	}
+}
+
+// isTooLarge reports whether not even one of a job's shards fits. A cap of zero is that of an agent at rest, which starts none.
+func (a *Agent) isTooLarge(job *Job) bool {
+	return 0 < a.capacity.MemoryBytes && a.capacity.MemoryBytes < job.Contract.MemoryBytes
 }
 
 // mostOutBytes is the room for the files of a shard that runs alone. Like all below, it needs the lock held.

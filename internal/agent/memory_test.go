@@ -69,3 +69,24 @@ func TestFilesInOutCountAgainstTheMemoryCapAndChangeNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestNoShardStartsThatIsLargerThanTheCap(t *testing.T) {
+	small := Capacity{Slots: 1, MemoryBytes: testContract.MemoryBytes / 2}
+	for name, changes := range map[string][]Capacity{"at once": {small}, "during a pause": {{}, small}} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(w *world) {
+				w.start()
+				p, running, queued, late := w.welcome(), leaseOf(0, 0), leaseOf(1, 0), leaseOf(2, 0)
+				p.lease(running, queued)
+				for _, capacity := range changes {
+					w.agent.SetCapacity(capacity)
+				}
+				p.wantReleased(running, queued)
+				p.lease(late) // it was on its way, or is in the spool
+				p.wantReleased(late)
+				w.pass(time.Minute)
+				p.wantAnswers()
+			})
+		})
+	}
+}

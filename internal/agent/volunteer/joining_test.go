@@ -163,6 +163,11 @@ func TestAnAgentRestsThroughARestartUntilItsTermsAreGivenAgain(t *testing.T) {
 		}
 		_, stop = runInvited(t, home, invite)
 		awaitStatus(t, home, Resting, "run tidepool agent set")
+		for _, paused := range []bool{true, false} {
+			if terms, err := home.SetPaused(paused); !errors.Is(err, errNoSettings) {
+				t.Errorf("a pause or its end gave the terms %v, and %v", terms, err)
+			}
+		}
 		terms := must(home.ChangeSettings(func(s *Settings) error { s.MainsOnly, s.BusyPercent, s.LowPriority = false, 0, false; return nil }))
 		if left != "" && terms.Cores != 3 {
 			t.Errorf("it works %v", terms)

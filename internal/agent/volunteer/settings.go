@@ -160,6 +160,15 @@ func (h Home) ChangeSettings(change func(*Settings) error) (Settings, error) {
 	return settings, h.saveSettings(settings)
 }
 
+// SetPaused changes only that. It refuses terms that are lost or broken, since nobody would see what it put in their place.
+func (h Home) SetPaused(paused bool) (Settings, error) {
+	return h.ChangeSettings(func(s *Settings) error {
+		_, err := h.settings()
+		s.Paused = paused
+		return err
+	})
+}
+
 func (h Home) saveSettings(settings Settings) error {
 	settings.Version = formatVersion
 	if err := settings.validate(); err != nil {
