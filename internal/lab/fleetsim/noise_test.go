@@ -29,7 +29,7 @@ func noisyJob(agents int, shards uint64, noise float64, seed int64) (j *Job, fai
 
 func TestATinyNoisyPoolEndsItsFirstJob(t *testing.T) {
 	t.Parallel()
-	for agents, seeds := range map[int][]int64{3: {0, 1, 25}, 4: {0, 1}, 5: {0}} { // pools of three and four once stuck on these
+	for agents, seeds := range map[int][]int64{3: {0, 1, 4, 25}, 4: {0, 1}, 5: {0}} { // pools of three and four once stuck on these
 		for _, seed := range seeds {
 			if j, failure := noisyJob(agents, 1000, 0.002, seed); !j.Done() || j.Wrong {
 				t.Errorf("%d agents, seed %d: done %v, wrong %v, failure %q", agents, seed, j.Done(), j.Wrong, failure)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -94,20 +95,44 @@ func (counter *voteCounter) spotChecked(j *Job, b *block) bool {
 	return binary.BigEndian.Uint64(text[:])%counter.rules.SpotCheckEvery == 0
 }
 
-// closeVote lets a block's leading answer win, since the leader has found nobody else who could vote.
+// closeVote lets a block's leading answer win, or has the block run again, since the leader has found nobody else who could vote.
 func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	span := reduce.Block{Start: request.Start, Level: uint8(request.Level)}
 	b, _ := j.lookup(span)
 	if b == nil || b.Inherited || b.Votes[len(b.Votes)-1].Index > request.Seen {
 		return ErrStale
 	}
-	t := book.tally(j, b)
-	if !t.Closable || t.Reached() {
+	t, allowed := book.tally(j, b), book.MayRerun(Block{j, b})
+	if !request.Rerun {
+		allowed = t.Closable
+	}
+	if !allowed || t.First < 0 || t.Reached() {
 		return ErrStale
 	}
 	book.thaw(j.pageOf(span.Start))
 	b, _ = j.lookup(span)
-	b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index}
+	if reruns := b.Closing.GetReruns(); request.Rerun {
+		b.Closing = &schema.Closing{Reruns: append(slices.Clip(reruns), book.index)}
+		for place := range b.Votes {
+			b.Votes[place].Slipped = true
+		}
+	} else {
+		b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index, Reruns: reruns}
+	}
 	book.toReview = append(book.toReview, BlockRef{j, span})
 	return nil
+}
+
+// A quarrel that outlasts mostReruns is no passing fault.
+const mostReruns = 3
+
+// MayRerun reports whether a block's votes may be set aside if no answer can win, so that its voters run it again.
+func (counter *voteCounter) MayRerun(b Block) bool {
+	return counter.RulesVersion() >= 4 && b.job.Running() && len(b.record.Closing.GetReruns()) < mostReruns
+}
+
+// wasSetAside reports whether a vote is from before the block's last rerun.
+func wasSetAside(b *block, v vote) bool {
+	reruns := b.Closing.GetReruns()
+	return len(reruns) > 0 && v.Index < reruns[len(reruns)-1]
 }
