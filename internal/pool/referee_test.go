@@ -93,7 +93,22 @@ func (m *match) draw(veto func(*trust.Machine) bool) *trust.Draw {
 func nobody(*trust.Machine) bool { return false }
 
 func (m *match) candidates(count int) []trust.Grant {
-	return slices.Collect(m.draw(nobody).Sample(4 * count))[:count]
+	var grants []trust.Grant
+	for len(grants) < count {
+		grants = slices.AppendSeq(grants, m.draw(nobody).Sample(1))
+	}
+	return grants
+}
+
+func TestAFullQuorumIsChosenAmongFewCandidates(t *testing.T) {
+	m := newMatch(t, 100, strangers)
+	m.count(m.stamped(m.block.Assign(m.machines[0]), "right")) // with no budget
+	m.recount()
+	for _, want := range []int{3, 1, 1} {
+		if got := len(slices.Collect(m.draw(nobody).Sample(50))); got != want {
+			t.Errorf("a draw offers %d candidates, want %d", got, want)
+		}
+	}
 }
 
 func TestAVoteCarriesEveryCandidateOfItsBlock(t *testing.T) {

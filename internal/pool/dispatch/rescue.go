@@ -12,11 +12,19 @@ func (d *Dispatcher) rescue(l *lease, finish float64) {
 	case t.span.Start > t.work.runsTo():
 		d.reassign([]*lease{l})
 	case l.late || d.now < t.rescueAt || d.pace.steps > d.pace.stepLimit+stepsToFinish:
+	case t.mustAwaitItsDraw(d.now) && l.agent.stoppedAt == never:
 	case t.work.outlook.horizon == never:
 		d.rescueBlindly(l)
 	case finish > t.allowed(0): // most are in time, which saves reading the task's other runs
 		d.rescueIfWorthIt(l, finish)
 	}
+}
+
+// mustAwaitItsDraw gives those who were last drawn for a block time to run it, once it has had its choice of candidates.
+// That is never less than a block usually takes, since a gambler can claim that its own was short.
+func (t *task) mustAwaitItsDraw(now float64) bool {
+	const patience = 2
+	return now < t.drawnAt+patience*max(t.seconds(), t.meanSeconds())/t.work.roster.census.medianSpeed && t.HasHadItsChoice()
 }
 
 func (d *Dispatcher) rescueIfWorthIt(l *lease, finish float64) {

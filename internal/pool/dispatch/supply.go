@@ -103,6 +103,7 @@ func (d *Dispatcher) canUse(a *agent, t *task) bool {
 func (d *Dispatcher) choose(t *task) (best trust.Grant) {
 	work, maxTries, bestFinish := d.workToPlace(t), drawTries, never
 	mean := t.meanSeconds()
+	t.drawnAt = d.now
 	t.long = t.work.outlook.headStart && !t.side && mean > 0 && work > longShare*mean
 	allowed, draw := t.allowed(work), d.draw(t, true)
 	if t.firstIndex == 0 && len(t.leases) > 0 {

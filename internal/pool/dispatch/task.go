@@ -16,11 +16,11 @@ type task struct {
 	region *region
 	// measured is its work according to its first voter, or zero. longestShare is its longest shard's part of that.
 	measured, longestShare float64
-	// rescueAt is when a rescue that found nobody may be tried again.
-	rescueAt float64
-	fraction float64 // its analyst's, when it was cut
-	place    int     // in work.tasks, or -1 once it is dropped
-	leases   []*lease
+	// rescueAt is when a rescue that found nobody may be tried again, and drawnAt when the last draw was.
+	rescueAt, drawnAt float64
+	fraction          float64 // its analyst's, when it was cut
+	place             int     // in work.tasks, or -1 once it is dropped
+	leases            []*lease
 	// leaseSpace is room for the usual task's list.
 	leaseSpace [2]*lease
 

@@ -29,6 +29,9 @@ type Spending struct{ candidates, total int }
 // Total returns what they have cost.
 func (s *Spending) Total() int { return s.total }
 
+// Candidates returns how many they were.
+func (s *Spending) Candidates() int { return s.candidates }
+
 // LoseCount is for a block that has had some candidates, but nobody knows how many. It counts as past every budget.
 func (s *Spending) LoseCount() { s.total = beyondBudgets }
 

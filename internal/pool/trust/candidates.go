@@ -11,6 +11,9 @@ import (
 // A contested block goes to vouched machines until mostArbiters of them have voted.
 const mostArbiters = 3
 
+// The two who confirm a vote at a full quorum are chosen among fullQuorumChoice candidates.
+const fullQuorumChoice = 3
+
 // A Request is the scheduler's side of one draw.
 type Request struct {
 	// Expected are the machines that have the block already, and should answer in time.
@@ -44,11 +47,11 @@ func (b *Block) Draw(request Request) Draw {
 }
 
 // Sample takes so many samples of the fleet at random, from busy and idle machines alike, and yields a grant
-// for each candidate that they find. The caller stops when it has one that it likes.
+// for each candidate that they find. The caller stops when it has one that it likes, or the block has had its choice.
 func (d *Draw) Sample(samples int) iter.Seq[Grant] {
 	return func(yield func(Grant) bool) {
 		for m, spent := range d.urn().Sample(samples) {
-			if (d.freeVetoes || !d.Veto(m)) && !yield(d.block.grantDrawn(m, spent)) {
+			if (d.freeVetoes || !d.Veto(m)) && (!yield(d.block.grantDrawn(m, spent)) || d.block.HasHadItsChoice()) {
 				return
 			}
 		}
@@ -87,6 +90,15 @@ func (d *Draw) Accepts(g Grant) bool {
 // Affordable reports whether one more candidate would leave the block's quorum as it is.
 func (b *Block) Affordable() bool {
 	return !b.SeeksPair() || b.spent.Total()+b.job.pairingOf(b.firstOwner, b.firstBatch, b.firstModel).price <= b.budget
+}
+
+// HasHadItsChoice reports whether a block that needs a full quorum has had all the candidates that the scheduler may choose among.
+// Each further draw then yields one, and the scheduler should draw only if it must.
+//
+// Colluders fill a full quorum if two of its candidates are the gambler's friends, so that
+// risk grows with the square of the candidates. A job's budget bounds only those of a pair.
+func (b *Block) HasHadItsChoice() bool {
+	return b.spent.Candidates() >= fullQuorumChoice && !b.SeeksPair() && !b.job.HasFewOwners()
 }
 
 // Among returns the machines that the samples are taken from.
