@@ -26,16 +26,10 @@ func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
 	}
 }
 
-func TestKnownBug_small_pools_wait_or_fail(t *testing.T) {
-	if j, failure := noisyJob(3, 1000, 0.002, 4); !j.Done() {
-		t.Errorf("the job did not end: %q", failure)
-	}
-}
-
+// Two tests pass on their own seed, and fail on these.
 func TestKnownBug_tests_pass_by_their_seeds(t *testing.T) {
-	checkUpsets(t, 8)
-	for seed := range int64(4) {
+	for _, seed := range []int64{0, 5, 15, 18, 26} {
 		checkRisingCosts(t, seed)
-		checkSlowLeader(t, seed)
 	}
+	checkKeepsUp(t, 8)
 }

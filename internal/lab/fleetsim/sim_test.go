@@ -136,20 +136,25 @@ func TestTinyJobsDoNotWaitForAgentsThatHaveGone(t *testing.T) {
 	}
 }
 
+// Each upset is tried with liars and without. Liars who spend a job's risk budget cost it a third run, whatever else befalls it.
 func TestUpsetsCostLittle(t *testing.T) {
 	t.Parallel()
 	checkUpsets(t, 1)
+	checkUpsets(t, 8)
 }
 
 func checkUpsets(t *testing.T, seed int64) {
 	for _, upset := range []Upset{LeaderDies, ManyVanish, LongStalls} {
 		race := Race{Run: mixed(small(200)), Policy: Standard, Tuning: dispatch.DefaultTuning(), Upset: upset}
-		laps, err := race.Repeat(t.Context(), seed, 1)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if warm := laps[1]; warm.Stretch.Worst > 2.6 || warm.Wrong > 0 {
-			t.Errorf("%s: stretch %.2f, and %d wrong", upset, warm.Stretch.Worst, warm.Wrong)
+		for _, most := range []float64{2.6 + 1, 2.6} {
+			laps, err := race.Repeat(t.Context(), seed, 1)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if warm := laps[1]; warm.Stretch.Worst > most || warm.Wrong > 0 {
+				t.Errorf("%s, with %d kinds of liar: stretch %.2f, and %d wrong", upset, len(race.Fleet.Liars), warm.Stretch.Worst, warm.Wrong)
+			}
+			race.Fleet.Liars = nil
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package fleetsim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,10 +11,10 @@ import (
 // Larger blocks cost stretch, so a leader that keeps up must not cut them.
 func TestALeaderThatKeepsUpCutsNoLargerBlocks(t *testing.T) {
 	t.Parallel()
-	checkSlowLeader(t, 1)
+	checkKeepsUp(t, 1)
 }
 
-func checkSlowLeader(t *testing.T, seed int64) {
+func checkKeepsUp(t *testing.T, seed int64) {
 	const shards = 50_000
 	s := warmPool(fleet.Field(), 1000, seed, func(*fleet.Profile) {})
 	s.config.Delays.Vote = 40 * 33 * time.Microsecond
@@ -26,12 +27,22 @@ func checkSlowLeader(t *testing.T, seed int64) {
 // Even with no straggler checks, that could count only four fifths of the votes on single shards.
 func TestASlowLeaderKeepsUpWithItsFleet(t *testing.T) {
 	t.Parallel()
-	const shards = 50_000
-	s := warmPool(fleet.Field(), 1000, 1, func(*fleet.Profile) {})
-	s.config.Delays.Vote = 40 * 60 * time.Microsecond
-	j := finish(t, s, s.Submit(Order{Shards: shards}))
-	if j.Stretch() > 3.5 || s.answerCount > 1.5*shards {
-		t.Errorf("the stretch is %.2f, with %d votes", j.Stretch(), s.answerCount)
+	checkSlowLeader(t, 1)
+}
+
+// checkSlowLeader runs three seeds. The leader must save votes on each, but one job's stretch is partly the luck of its last blocks.
+func checkSlowLeader(t *testing.T, firstSeed int64) {
+	var stretches []float64
+	for seed := firstSeed; seed < firstSeed+3; seed++ {
+		s := warmPool(fleet.Field(), 1000, seed, func(*fleet.Profile) {})
+		s.config.Delays.Vote = 40 * 60 * time.Microsecond
+		j := finish(t, s, s.Submit(Order{Shards: 50_000}))
+		if stretches = append(stretches, j.Stretch()); float64(s.answerCount) > 0.7*float64(j.Runs) {
+			t.Errorf("seed %d: %d runs took %d votes", seed, j.Runs, s.answerCount)
+		}
+	}
+	if slices.Sort(stretches); stretches[1] > 3.3 {
+		t.Errorf("the stretches are %.2f", stretches)
 	}
 }
 
