@@ -40,9 +40,19 @@ func TestATinyNoisyPoolEndsItsFirstJob(t *testing.T) {
 
 func TestAJobFailsOnAFleetThatIsWrongTooOften(t *testing.T) {
 	t.Parallel()
-	for agents, noise := range map[int]float64{3: 0.2, 6: 0.02, 30: 0.02, 40: 0.2} {
+	for agents, noise := range map[int]float64{6: 0.02, 30: 0.02, 40: 0.2} {
 		if _, failure := noisyJob(agents, 200*uint64(agents), noise, 1); !strings.Contains(failure, "wrong answers") {
 			t.Errorf("%d agents that are wrong on %g of their runs: the job fails with %q", agents, noise, failure)
+		}
+	}
+}
+
+// Three machines run a block again when no two agree, and so may get through.
+func TestATinyPoolThatIsOftenWrongEndsRightlyOrSaysWhyNot(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int64{0, 1, 2, 10} {
+		if j, failure := noisyJob(3, 600, 0.2, seed); j.Wrong || !j.Done() && !strings.Contains(failure, "wrong answers") {
+			t.Errorf("seed %d: done %v, wrong %v, failure %q", seed, j.Done(), j.Wrong, failure)
 		}
 	}
 }

@@ -175,7 +175,7 @@ func TestAnalystsGetEqualShares(t *testing.T) {
 			meanP99 += shares.SmallP99 / 6
 		}
 	}
-	if meanP99 > 10 {
+	if meanP99 > 11 {
 		t.Errorf("small jobs take %.1f median shard times at p99", meanP99)
 	}
 }

@@ -65,7 +65,7 @@ func TestPlottersWinNoMoreThanTheAllowance(t *testing.T) {
 	t.Parallel()
 	const jobs = 40
 	trial, all := trialOf(Standard, fleet.Plotter, 0.02), Risk{}
-	trial.Agents, trial.Shards = 300, 700
+	trial.Agents, trial.Shards, trial.Day.Fleet.Platforms = 300, 700, 8 // one class would give them no pairs
 	for number, tactics := range Repertoire() {
 		trial.Tactics, trial.Tactics.Open = tactics, 3 // more would leave too few to back them
 		risk, err := trial.Repeat(t.Context(), int64(number*jobs), jobs, func(Risk) {})
@@ -128,15 +128,17 @@ func TestPlottersConfirmNoMoreThanTheirShareOfLooks(t *testing.T) {
 func TestPlottersWinNothingAgainstVouchedVotes(t *testing.T) {
 	t.Parallel()
 	trial := trialOf(Standard, fleet.Plotter, 0.4)
-	trial.Agents, trial.Shards = 50, 600
+	trial.Agents, trial.Shards, trial.Day.Fleet.Platforms = 50, 600, 8
 	trial.Tactics.Open = 1 // with many open, those who win one gamble are caught backing another
 	if risk := riskOf(t, trial, 8); risk.Wrong == 0 {
 		t.Errorf("they spoil nothing without, so the trial shows nothing: %+v", risk)
 	}
 	trial.Vouched, trial.EveryBlock = 0.3, true
-	for _, trial.Tactics.Open = range []int{1, Repertoire()[0].Open} {
-		if risk := riskOf(t, trial, 8); risk.Wrong+risk.Stuck+risk.Framed > 0 {
-			t.Errorf("with %d gambles open: %+v", trial.Tactics.Open, risk)
+	for _, trial.Day.Fleet.Platforms = range []int{1, 8} {
+		for _, trial.Tactics.Open = range []int{1, Repertoire()[0].Open} {
+			if risk := riskOf(t, trial, 8); risk.Wrong+risk.Stuck+risk.Framed > 0 {
+				t.Errorf("%d classes, with %d gambles open: %+v", trial.Day.Fleet.Platforms, trial.Tactics.Open, risk)
+			}
 		}
 	}
 }

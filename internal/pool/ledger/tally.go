@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/quorum"
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
@@ -111,13 +110,14 @@ func (book *voteBook) closeVote(j *Job, request *schema.Close) error {
 	}
 	book.thaw(j.pageOf(span.Start))
 	b, _ = j.lookup(span)
-	if reruns := b.Closing.GetReruns(); request.Rerun {
-		b.Closing = &schema.Closing{Reruns: append(slices.Clip(reruns), book.index)}
+	if was := b.Closing; request.Rerun {
+		b.Closing = &schema.Closing{Reruns: was.GetReruns() + 1, RerunAt: book.index}
 		for place := range b.Votes {
 			b.Votes[place].Slipped = true
 		}
 	} else {
-		b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index, Reruns: reruns}
+		b.Closing = &schema.Closing{Answer: b.Votes[t.First].Answer, Backers: uint32(t.Backers), Index: book.index}
+		b.Closing.Reruns, b.Closing.RerunAt = was.GetReruns(), was.GetRerunAt()
 	}
 	book.toReview = append(book.toReview, BlockRef{j, span})
 	return nil
@@ -128,11 +128,5 @@ const mostReruns = 3
 
 // MayRerun reports whether a block's votes may be set aside if no answer can win, so that its voters run it again.
 func (counter *voteCounter) MayRerun(b Block) bool {
-	return counter.RulesVersion() >= 4 && b.job.Running() && len(b.record.Closing.GetReruns()) < mostReruns
-}
-
-// wasSetAside reports whether a vote is from before the block's last rerun.
-func wasSetAside(b *block, v vote) bool {
-	reruns := b.Closing.GetReruns()
-	return len(reruns) > 0 && v.Index < reruns[len(reruns)-1]
+	return counter.RulesVersion() >= 4 && b.job.Running() && b.record.Closing.GetReruns() < mostReruns
 }

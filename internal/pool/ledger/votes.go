@@ -68,7 +68,7 @@ func voteBy(b *block, w *Worker) *vote {
 func (book *workerBook) lapsed(j *Job, b *block, v vote) bool {
 	w := book.voter(v)
 	pardoned := v.Index <= w.voidThrough() && (v.Index <= w.record.BannedAt || w.Vouched()) && w.MayVote() && book.RulesVersion() >= 4
-	return (pardoned || wasSetAside(b, v)) && w.verdictOn(j, spanOf(b)) < 0
+	return (pardoned || v.Index < b.Closing.GetRerunAt()) && w.verdictOn(j, spanOf(b)) < 0
 }
 
 // bindingVote returns the earlier vote that keeps a new one from counting, or nil. No ticket from before a vote was voided confirms it again.

@@ -2761,8 +2761,9 @@ type Closing struct {
 	Answer  uint32                 `protobuf:"varint,1,opt,name=answer,proto3" json:"answer,omitempty"`
 	Backers uint32                 `protobuf:"varint,2,opt,name=backers,proto3" json:"backers,omitempty"`
 	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	// The log indexes at which no answer could win, so that the votes until then were set aside.
-	Reruns        []uint64 `protobuf:"varint,4,rep,packed,name=reruns,proto3" json:"reruns,omitempty"`
+	// How often no answer could win, so that the votes were set aside, and the log index of the last time.
+	Reruns        uint32 `protobuf:"varint,4,opt,name=reruns,proto3" json:"reruns,omitempty"`
+	RerunAt       uint64 `protobuf:"varint,5,opt,name=rerun_at,json=rerunAt,proto3" json:"rerun_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2818,11 +2819,18 @@ func (x *Closing) GetIndex() uint64 {
 	return 0
 }
 
-func (x *Closing) GetReruns() []uint64 {
+func (x *Closing) GetReruns() uint32 {
 	if x != nil {
 		return x.Reruns
 	}
-	return nil
+	return 0
+}
+
+func (x *Closing) GetRerunAt() uint64 {
+	if x != nil {
+		return x.RerunAt
+	}
+	return 0
 }
 
 type PageAnswer struct {
@@ -3403,12 +3411,13 @@ const file_record_proto_rawDesc = "" +
 	"\baccepted\x18\a \x01(\bR\baccepted\x12\x1a\n" +
 	"\bscreened\x18\b \x01(\bR\bscreened\x12\x1c\n" +
 	"\tinherited\x18\t \x01(\bR\tinherited\x122\n" +
-	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"i\n" +
+	"\aclosing\x18\x19 \x01(\v2\x18.tidepool.schema.ClosingR\aclosing\"\x84\x01\n" +
 	"\aClosing\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\rR\x06answer\x12\x18\n" +
 	"\abackers\x18\x02 \x01(\rR\abackers\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06reruns\x18\x04 \x03(\x04R\x06reruns\"\x83\x02\n" +
+	"\x06reruns\x18\x04 \x01(\rR\x06reruns\x12\x19\n" +
+	"\brerun_at\x18\x05 \x01(\x04R\arerunAt\"\x83\x02\n" +
 	"\n" +
 	"PageAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x122\n" +
