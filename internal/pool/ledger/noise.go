@@ -201,9 +201,9 @@ func (j *Job) firstVotesOf(w *Worker) []packedSpan {
 			}
 		}
 	}
-	spans := j.firstVotes[w.id]
-	slices.Sort(spans)
-	return spans
+	slices.Sort(j.firstVotes[w.id])
+	j.firstVotes[w.id] = slices.Compact(j.firstVotes[w.id]) // a vote that replaces one is listed again, but not after a restart
+	return j.firstVotes[w.id]
 }
 
 func (j *Job) listIfFirst(b *block, v vote) {
