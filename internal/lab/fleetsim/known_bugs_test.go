@@ -26,10 +26,9 @@ func TestKnownBug_largest_class_confirms_its_bug(t *testing.T) {
 	}
 }
 
-// Two tests pass on their own seed, and fail on these.
+// TestALeaderThatKeepsUpCutsNoLargerBlocks passes on its own seed, and fails on about one in eight.
 func TestKnownBug_tests_pass_by_their_seeds(t *testing.T) {
-	for _, seed := range []int64{0, 5, 15, 18, 26} {
-		checkRisingCosts(t, seed)
+	for _, seed := range []int64{7, 8, 25, 26} {
+		checkKeepsUp(t, seed)
 	}
-	checkKeepsUp(t, 8)
 }

@@ -21,6 +21,9 @@ type outlook struct {
 	horizon float64
 	// deadline is how soon a lease must end so as not to hold the job up.
 	deadline float64
+	// As of takenAt, the blocks before cutTo had been cut in order. None of those should stay open for over longest.
+	takenAt, longest float64
+	cutTo            uint64
 	// urgent says that the job is so near its end that its leases go ahead of other jobs'.
 	urgent bool
 	// headStart says that its last first votes go ahead of its confirmations. The job
@@ -61,6 +64,10 @@ func (d *Dispatcher) assess(w *work) {
 		longest /= 2 // its neighbours' values wait for each open block
 	}
 	o.deadline = min(max(o.horizon/w.throughput.share, tailFloor*o.shardTime), longest)
+	o.takenAt, o.longest = d.now, longest
+	if w.uncut.shards > 0 {
+		o.cutTo = w.uncut.next()
+	}
 	if cost == 0 {
 		o.deadline = 0 // it may be a tiny job, and has drawn for only a few blocks
 	}
@@ -108,7 +115,12 @@ func (t *task) urgent() bool {
 // allowed returns in how many seconds a run of the task must end so as not to hold its job up.
 // It always has as long as one of the fastest agents would take, since a draw is unlikely to do better.
 func (t *task) allowed(work float64) float64 {
-	deadline := t.work.outlook.deadline
+	const leastShare = 0.25 // of the longest wait, which even an overdue block's runs get
+	o := &t.work.outlook
+	deadline := o.deadline
+	if t.span.Start < o.cutTo && !t.side {
+		deadline = min(deadline, max(t.openedAt+o.longest-o.takenAt, leastShare*o.longest))
+	}
 	if t.isEarly() {
 		deadline = min(deadline, t.work.early.deadline)
 	}

@@ -18,6 +18,7 @@ type task struct {
 	measured, longestShare float64
 	// rescueAt is when a rescue that found nobody may be tried again, and drawnAt when the last draw was.
 	rescueAt, drawnAt float64
+	openedAt          float64
 	fraction          float64 // its analyst's, when it was cut
 	place             int     // in work.tasks, or -1 once it is dropped
 	leases            []*lease
@@ -78,7 +79,7 @@ func (w *work) list(t *task) *task {
 }
 
 func (d *Dispatcher) addTask(w *work, span reduce.Block) *task {
-	t := w.list(&task{span: span, missing: 1, fraction: w.analyst.fraction})
+	t := w.list(&task{span: span, missing: 1, openedAt: d.now, fraction: w.analyst.fraction})
 	w.byStart.put(span.Start, t)
 	t.book(+1)
 	return t
