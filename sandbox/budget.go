@@ -45,6 +45,11 @@ var (
 	errHeld     = errors.New("the task's gate has closed")
 )
 
+// A noChildError says that this program cannot start itself, as in a bare chroot or under an emulator.
+type noChildError struct{ error }
+
+func (e noChildError) Unwrap() error { return e.error }
+
 // A Budget admits and compiles kernels in child processes, which it kills when they pass
 // its limits or are no longer wanted. An engine cannot be stopped in any other way.
 //
@@ -122,7 +127,7 @@ func (a *attempt) run(ctx context.Context, t task, fetch Fetch) (answer []byte, 
 	threads := min(cmp.Or(a.limits().Cores, maxTaskThreads), maxTaskThreads, runtime.GOMAXPROCS(0))
 	p, removeFolder, err := startChild(compileRole, t.Engine, threads)
 	if err != nil {
-		return nil, hostError(err)
+		return nil, hostError(noChildError{err})
 	}
 	defer removeFolder()
 	done := make(chan struct{})
@@ -165,6 +170,30 @@ func (a *attempt) supervise(ctx context.Context, p *child.Process, module []byte
 		case !a.inQuick && a.slow.mustYield(usage.Processor):
 			a.claim.cost = max(a.claim.cost, usage.Processor)
 			return errOutgrown
+		}
+	}
+}
+
+// compileHere holds a compilation in this process to the limit on memory. It can only stop
+// waiting for one that passes it, so the caller should then end the process.
+func (b *Budget) compileHere(ctx context.Context, compile func() (compiled, error)) (compiled, error) {
+	var kernel compiled
+	done, grown := make(chan error, 1), meterGrowth()
+	go func() {
+		var err error
+		kernel, err = compile()
+		done <- err
+	}()
+	for tick := time.Tick(meterPeriod); ; {
+		select {
+		case err := <-done:
+			return kernel, err
+		case <-ctx.Done():
+			return compiled{}, ctx.Err()
+		case <-tick:
+		}
+		if err := b.limits().check(child.Usage{ResidentBytes: grown()}); err != nil {
+			return compiled{}, fmt.Errorf("the kernel %w", err)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 
@@ -35,6 +36,7 @@ func Load(e Engine, c *contract.Contract, admitted []byte, set *inputs.Set) (*Pr
 }
 
 // Load is like the function [Load]. If the budget stops it, the error is [ErrTooCostly] or [ErrCrashed].
+// Where no child can be started it compiles in this process, which should end after the first of those.
 func (l Loader) Load(ctx context.Context, c *contract.Contract, admitted Fetch, set *inputs.Set) (*Program, error) {
 	kernel, err := l.compile(ctx, c.Kernel, admitted)
 	if err != nil {
@@ -63,6 +65,10 @@ func (l Loader) compile(ctx context.Context, hash contract.Hash, admitted Fetch)
 		kernel, err = l.Engine.open(code)
 		return err
 	})
+	if budget := l.Budget; errors.As(err, new(noChildError)) { // an export must replay wherever the program runs
+		l.Budget = nil
+		return budget.compileHere(ctx, func() (compiled, error) { return l.compile(ctx, hash, admitted) })
+	}
 	return kernel, err
 }
 

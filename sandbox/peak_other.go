@@ -1,0 +1,5 @@
+//go:build !linux
+
+package sandbox
+
+func peakResidentBytes() uint64 { return 0 }
