@@ -166,4 +166,11 @@ func (t *Table) descending() bool {
 }
 
 // resize returns a slice of n elements, which may hold old data.
-func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+func resize[T any](s []T, n int) []T {
+	// Growing clears the new memory in one step that nothing can interrupt, and a collection then holds up the whole process. make does it in pieces.
+	const large = 1 << 17
+	if n > max(cap(s), large) {
+		return make([]T, n)
+	}
+	return slices.Grow(s[:0], n)[:n]
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 
 	"github.com/tidepool-compute/tidepool/contract"
 	"github.com/tidepool-compute/tidepool/internal/objects"
@@ -16,21 +17,31 @@ import (
 
 // ReadValue returns the value that key names in a coordinator's store, joined from its parts.
 func ReadValue(store replica.Reader, key []byte) ([]byte, error) {
-	var value []byte
+	var parts [][]byte
 	for number := uint32(0); ; number++ {
 		part, err := store.Get(ledger.PartKey(key, number))
 		if err != nil {
 			return nil, fmt.Errorf("reading value %x: %w", key, err)
 		}
-		if number == 0 {
-			value = part
-		} else {
-			value = append(value, part...)
-		}
-		if len(part) < ledger.PartBytes {
-			return value, nil
+		switch parts = append(parts, part); {
+		case len(part) >= ledger.PartBytes:
+		case number == 0:
+			return part, nil
+		default:
+			return joinParts(parts), nil
 		}
 	}
+}
+
+// joinParts yields between parts. Nothing can interrupt a copy, and a collection holds up the whole
+// process until each has ended. Tens of MiB of fresh memory take long enough to unseat a leader.
+func joinParts(parts [][]byte) []byte {
+	value := make([]byte, 0, len(parts)*ledger.PartBytes)
+	for _, part := range parts {
+		value = append(value, part...)
+		runtime.Gosched()
+	}
+	return value
 }
 
 // Read passes a piece's value to use, which must not keep it. The error is [ErrLost] if there is no sound copy.
