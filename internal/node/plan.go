@@ -246,11 +246,14 @@ func (p *Plan) configOf(host Host, configs map[string]*Config) *Config {
 	return configs[host.Name]
 }
 
-// addresses returns the coordinators', by name.
+// addresses returns the coordinators', by name. One that has moved says so in its own settings.
 func (p *Plan) addresses() map[string]string {
 	addresses := map[string]string{}
 	for _, coordinator := range p.Coordinators {
 		addresses[coordinator.Name] = coordinator.Address
+		if own, err := LoadConfig(p.Folder(coordinator.Name)); err == nil {
+			addresses[coordinator.Name] = cmp.Or(own.Coordinators[coordinator.Name], coordinator.Address)
+		}
 	}
 	return addresses
 }

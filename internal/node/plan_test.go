@@ -113,3 +113,21 @@ func FuzzHostsAndSettings(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAddedHostIsToldWhereACoordinatorHasMoved(t *testing.T) {
+	plan, err := NewPlan(t.TempDir(), hosts(t, "c1=old.example.org:7401"), hosts(t, "g1=localhost:7400"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(plan.Folder("c1"), ConfigFile)
+	text, _ := os.ReadFile(path)
+	if err := os.WriteFile(path, []byte(strings.ReplaceAll(string(text), "old.example", "new.example")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := plan.Add(nil, hosts(t, "g2=localhost:7500")); err != nil {
+		t.Fatal(err)
+	}
+	if config, err := LoadConfig(plan.Folder("g2")); err != nil || config.Coordinators["c1"] != "new.example.org:7401" {
+		t.Errorf("got %+v and %v", config, err)
+	}
+}
