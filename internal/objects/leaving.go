@@ -125,5 +125,6 @@ func (s *Store) onOwnDisk(ctx context.Context) ([]Name, error) {
 	if s.Bucket != nil {
 		return s.Folder.List(ctx)
 	}
-	return s.Inventory.Held(), nil
+	err := s.survey(ctx) // a file may have gone since the last
+	return s.Inventory.Held(), err
 }

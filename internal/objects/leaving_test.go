@@ -81,3 +81,14 @@ func TestADeadCoordinatorWaitsForWhatTheBucketLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaverIsKeptForACopyThatHasGoneFromAnothersDiskUnseen(t *testing.T) {
+	holders := startHolders(t, 2, nil)
+	stayer, leaver, name := holders[0], holders[1], keepEverywhere(t, holders, []byte("depths"))
+	if err := stayer.Folder.Delete(t.Context(), name); err != nil {
+		t.Fatal(err)
+	}
+	if err := stayer.CheckLeaving(t.Context(), Leaver{Name: leaver.Name, Up: true}); err == nil && !stayer.has(name) {
+		t.Error("the last copy may leave")
+	}
+}
