@@ -15,15 +15,8 @@ import (
 	"github.com/tidepool-compute/tidepool/internal/wait"
 )
 
-const (
-	// lagPatience is how long a coordinator may take to reach the log entry that a task needs.
-	lagPatience = 3 * time.Second
-	// A keeper has taskPatience for a task, and a second more for each slowestTaskBytes that it reads.
-	taskPatience     = 15 * time.Second
-	slowestTaskBytes = 2 << 20
-	// It also has a second for each slowestUnpackedBytes that those may stand for.
-	slowestUnpackedBytes = 16 << 20
-)
+// lagPatience is how long a coordinator may take to reach the log entry that a task needs.
+const lagPatience = 3 * time.Second
 
 // keeper returns this coordinator's.
 func (c *Coordinator) keeper(ctx context.Context) keeper.Keeper {
@@ -100,8 +93,7 @@ func (c *Coordinator) call(name string, task *keeper.Task) (outcomes []keeper.Ou
 	if address == "" {
 		return nil, fmt.Errorf("%s is down", name)
 	}
-	seconds := task.InputBytes()/slowestTaskBytes + uint64(keeper.MostRootBytes(task.Contract)/slowestUnpackedBytes)
-	ctx, stop := context.WithTimeout(c.running, taskPatience+time.Duration(seconds)*time.Second)
+	ctx, stop := context.WithTimeout(c.running, task.Patience())
 	defer stop()
 	go func() {
 		defer stop()

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/bundle"
 	"github.com/tidepool-compute/tidepool/contract"
@@ -108,6 +109,29 @@ func (t *Task) InputBytes() (bytes uint64) {
 		}
 	}
 	return bytes
+}
+
+// Patience returns how long a keeper may take over the task.
+func (t *Task) Patience() time.Duration {
+	const (
+		least = 15 * time.Second
+		// It has a second for each slowestBytes that it reads, and for each slowestUnpackedBytes that those may stand for.
+		slowestBytes, slowestUnpackedBytes = 2 << 20, 16 << 20
+		// It reads objects one by one, and a distant bucket takes so long over even the smallest.
+		slowestRequest = 500 * time.Millisecond
+	)
+	requests, batches := 0, map[uint64]bool{}
+	for _, plan := range t.Plans {
+		for _, piece := range plan.Pieces {
+			if piece.Object != nil {
+				requests++
+			} else if piece.Batch != nil {
+				batches[ledger.BatchID(piece.Batch)] = true
+			}
+		}
+	}
+	seconds := t.InputBytes()/slowestBytes + uint64(MostRootBytes(t.Contract)/slowestUnpackedBytes)
+	return least + time.Duration(seconds)*time.Second + time.Duration(requests+len(batches))*slowestRequest
 }
 
 // MaxValueBytes is more than any value whose concat outputs keep a pool's limit, with each number at its longest.
