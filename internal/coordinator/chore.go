@@ -68,6 +68,7 @@ func (c *Core) FinishChore(chore *Chore) {
 	}
 	r.keepers.book(chore, -1)
 	r.judgeKeepers(chore.job, chore.verdict)
+	r.shunUnreached(chore)
 	if chore.permit != nil && !r.returnPermit(*chore.permit) {
 		chore.verdict.Plans = keeper.Failed(ErrNotStored)
 	}

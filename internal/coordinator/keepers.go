@@ -169,6 +169,23 @@ func (r *keeperPool) judgeKeepers(j *ledger.Job, verdict keeper.Verdict) {
 	}
 }
 
+// shunUnreached has keepers that a gateway cannot reach asked last, for long enough that all the others get their turn.
+// A gateway that has gone says nothing of them.
+func (r *keeperPool) shunUnreached(chore *Chore) {
+	for _, name := range chore.verdict.Unreached {
+		for gateway := range chore.task.Shipments() {
+			if r.linkNumbered(gateway) == nil {
+				return
+			}
+		}
+		now := r.config.Uptime()
+		if r.keepers.shunnedUntil[name] <= now {
+			r.config.Logger.Warn("a gateway's values did not reach a server: check the route between them", "server", name)
+		}
+		r.keepers.shunnedUntil[name] = max(r.keepers.shunnedUntil[name], now+silentPause*time.Duration(len(chore.panel.Names)))
+	}
+}
+
 // blame tells the operator that a server has got a value wrong.
 func (r *keeperPool) blame(name string, j *ledger.Job, fault error) {
 	k, now := &r.keepers, r.config.Uptime()

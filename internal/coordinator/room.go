@@ -183,6 +183,8 @@ func (r *sealing) hindrance(s *sealer) string {
 		return "the coordinators' disks are too full for its outputs: it goes on once an operator has made room, or jobs are deleted"
 	case errors.Is(s.storeErr, keeper.ErrDisagreed):
 		return "no two of the pool's servers agree on the sum of its outputs: `tidepool doctor` tells an operator what to do"
+	case errors.Is(s.storeErr, keeper.ErrNotShipped):
+		return "a gateway cannot send its outputs to some of the pool's servers, which the leader's log names: an operator must check the routes between them"
 	case s.storeErr != nil:
 		return "the pool cannot store or read its outputs just now: `tidepool doctor` tells an operator why"
 	case r.config.Uptime() < s.mendingUntil:

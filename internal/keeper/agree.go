@@ -40,6 +40,8 @@ type Verdict struct {
 	// Faults has the keepers that have made something else than the two who agree. Silent has those that gave no outcomes.
 	Faults []Fault
 	Silent []string
+	// Unreached has those that a gateway's shipment did not come to.
+	Unreached []string
 }
 
 // A Fault is a keeper's wrong outcome.
@@ -93,6 +95,9 @@ func Agree(task *Task, panel Panel, ask Ask) (v Verdict) {
 		v.Plans = Failed(failure)
 	}
 	for _, r := range runs {
+		if errors.Is(r.outcomes[0].Err(), ErrNotShipped) {
+			v.Unreached = append(v.Unreached, r.keeper)
+		}
 		if err := r.faultBeside(v.Plans); err != nil {
 			v.Faults = append(v.Faults, Fault{r.keeper, err})
 		}
