@@ -82,3 +82,20 @@ func TestAnInputThatWasUploadedTwiceGoesWithItsLastJob(t *testing.T) {
 		}
 	}
 }
+
+func TestASharedInputIsChargedToThoseWhoStillUseIt(t *testing.T) {
+	const size = 200_000
+	p := startPool(t, smallPool(0))
+	other, job := p.addAccount("other"), kernels.Job{Shards: 1, Input: noise(size, 1)}
+	first := p.analyst.submit(job)
+	before := p.storedBytes()
+	other.submit(job)
+	must(p.analyst.Cancel(t.Context(), first.ID))
+	must(0, p.analyst.Delete(t.Context(), first.ID))
+	for _, account := range must(p.operator.Accounts(t.Context())).Accounts {
+		if want := map[string]uint64{"other": before}[account.Name]; account.StoredBytes != want {
+			t.Errorf("%s is charged for %d bytes, want %d", account.Name, account.StoredBytes, want)
+		}
+	}
+	p.analyst.submit(job)
+}

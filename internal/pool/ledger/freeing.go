@@ -56,14 +56,18 @@ func (book *fileBook) nameCopies(blob, again *schema.Blob) {
 
 // free drops those of the files that nothing uses.
 func (book *fileBook) free(f files) {
-	used, copies := book.blobsInUse(), map[upload]bool{}
+	users, copies := book.usersOf(f.blobs), map[upload]bool{}
 	for _, hash := range f.blobs {
-		if blob := book.blobs[hash]; blob != nil && !used[hash] && len(blob.AwaitedBy) == 0 {
+		blob := book.blobs[hash]
+		if blob == nil {
+			continue
+		}
+		if book.RulesVersion() >= 4 {
+			book.releaseHolders(blob, users[hash], copies)
+		}
+		if len(users[hash]) == 0 && len(blob.AwaitedBy) == 0 {
 			for _, extent := range blob.Extents {
 				f.packs = append(f.packs, extent.Pack)
-			}
-			for _, holder := range blob.Holders {
-				copies[upload{holder, uploadOf(blob)}] = book.RulesVersion() >= 4
 			}
 			book.dropBlob(blob)
 		}
@@ -78,6 +82,34 @@ func (book *fileBook) free(f files) {
 		}
 		return unused
 	})
+}
+
+// usersOf returns the analysts whose jobs use each of some blobs.
+func (book *fileBook) usersOf(hashes []contract.Hash) map[contract.Hash]map[string]bool {
+	users := map[contract.Hash]map[string]bool{}
+	for _, hash := range hashes {
+		users[hash] = map[string]bool{}
+	}
+	for _, j := range book.jobs {
+		for _, hash := range j.blobsInUse() {
+			if analysts := users[hash]; analysts != nil {
+				analysts[j.record.Order.Analyst] = true
+			}
+		}
+	}
+	return users
+}
+
+// releaseHolders keeps those who use a blob or have a job on its way, and adds to copies the uploads that no such job needs.
+func (book *fileBook) releaseHolders(blob *schema.Blob, users map[string]bool, copies map[upload]bool) {
+	blob.Holders = slices.DeleteFunc(blob.Holders, func(holder string) bool {
+		if slices.Contains(blob.AwaitedBy, holder) {
+			return false
+		}
+		copies[upload{holder, uploadOf(blob)}] = true
+		return !users[holder]
+	})
+	book.save(nameKey(blobKind, blob.Hash), blob)
 }
 
 // LostPacks returns the ids of the packs whose objects are lost, in order.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidepool-compute/tidepool/internal/pool/schema"
 )
@@ -20,7 +21,17 @@ func (book *fileBook) StoredBytes() map[string]uint64 {
 	for analyst, s := range book.shelves {
 		bytes[analyst] = s.bytes
 	}
+	moved := map[uint64]uint64{} // by pack
 	for _, blob := range book.blobs {
+		// Whoever sent its packs pays only while they hold it.
+		for _, extent := range blob.Extents {
+			if pack := book.pack(extent.Pack); len(blob.Holders) > 0 && !slices.Contains(blob.Holders, pack.Analyst) {
+				charge := min(chargeFor(pack)*uint64(extent.Count)/uint64(chunksIn(pack)), chargeFor(pack)-moved[pack.Id])
+				moved[pack.Id] += charge
+				bytes[pack.Analyst] -= charge
+				bytes[blob.Holders[0]] += charge
+			}
+		}
 		if len(blob.Extents) == 0 { // it came through the log, and is in no pack
 			for _, holder := range blob.Holders {
 				bytes[holder] += blob.Size
