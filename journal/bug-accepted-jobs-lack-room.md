@@ -10,3 +10,5 @@ As much again, up to 256 MiB in all, is kept for the copies in the log. Uploads 
 **Cost.** The booking is the uncompressed size, at most about 64 MiB a job, so a long queue of maps on a small disk is refused sooner than it must be. `concat` outputs are not booked, since no contract shows their size.
 
 **Test.** `TestUnfinishedJobsKeepTheRoomForTheirResults`. The script now has 3 jobs sealed and 13 refused.
+
+The script of reclaiming-fills-disk relied on this bug: it submits twelve jobs with 30 MB of results each to disks of 320 MiB. With 300 shards a job in place of 1,000, it pauses them at the same point, still fails on 0.4.0, and passes now.
