@@ -7,7 +7,9 @@ The project knew of this, and a tester wrote its script. Sixteen jobs with resul
 **Fix** (`api/room.go`). An unfinished job keeps what its result may take, less what it stores already, from the moment that it passes the check. That counts against its analyst's quota too, or a small quota could book a whole disk.
 As much again, up to 256 MiB in all, is kept for the copies in the log. Uploads respect the bookings.
 
-**Cost.** The booking is the uncompressed size, at most about 64 MiB a job, so a long queue of maps on a small disk is refused sooner than it must be. `concat` outputs are not booked, since no contract shows their size.
+**Cost.** The booking is the uncompressed size, at most about 64 MiB a job, so a long queue of maps on a small disk is refused sooner than it must be.
+
+**Still open.** `concat` outputs are not booked, since no contract shows their size, and to book their limit would refuse ordinary jobs. `TestKnownBug_accepted_jobs_lack_room` shows it.
 
 **Test.** `TestUnfinishedJobsKeepTheRoomForTheirResults`. The script now has 3 jobs sealed and 13 refused.
 
