@@ -60,8 +60,14 @@ func (c *Client) SubmitSweep(ctx context.Context, id string, variants []jobfile.
 }
 
 func checkFreeLabels(labels []string, parameters map[string]string) error {
+	columns := map[string]string{} // a sweep's table has one for each name
 	for _, label := range labels {
 		name, _, assigns := strings.Cut(label, "=")
+		if assigns {
+			if columns[name] = cmp.Or(columns[name], label); columns[name] != label {
+				return fmt.Errorf("the labels %.80q and %.80q give one column of the sweep's table two values: keep one", columns[name], label)
+			}
+		}
 		if _, taken := parameters[name]; assigns && taken || strings.HasPrefix(label, sweepLabel) || strings.HasPrefix(label, "variant:") {
 			return fmt.Errorf("the label %.80q would pass for one of the sweep's own, which name it, its variants and their parameters: choose another", label)
 		}

@@ -45,6 +45,15 @@ func TestACancelledSweepIsNotCalledSubmitted(t *testing.T) {
 	}
 }
 
+func TestASweepWhoseTableWouldBeRefusedIsNotSubmitted(t *testing.T) {
+	for second, clashes := range map[string]bool{"a=2": true, "a=1": false, "b=2": false} {
+		options := client.SubmitOptions{Labels: []string{"a=1", second}}
+		if _, err := must(client.New(gateways(t, running))).SubmitSweep(t.Context(), "s", []jobfile.Variant{{Job: jobFile(t)}}, options); (err != nil) != clashes {
+			t.Errorf("with a=1 and %s: %v", second, err)
+		}
+	}
+}
+
 func TestALabelCannotPassForAParameter(t *testing.T) {
 	variants := []jobfile.Variant{{Job: jobFile(t), Parameters: map[string]string{"year": "1990"}}}
 	for label, clashes := range map[string]bool{"year=2027": true, "year": false, "by=me": false} {

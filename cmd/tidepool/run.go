@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"time"
@@ -56,25 +55,27 @@ func runLocally(cmd *cobra.Command, local *localFlags, job *jobfile.Job, exportP
 		root, err = runner.Job(cmd.Context())
 		return root, cmp.Or(err, job.Local.CheckUnchanged())
 	}
-	// The file is made first, so that a bad path does not cost a whole run.
-	_, err = atomicfile.Stream(exportPath, 0o644, func(w io.Writer) error {
-		root, err = runAndExport(cmd.Context(), w, runner, job)
-		return cmp.Or(err, job.Local.CheckUnchanged())
-	})
+	// The path is tried first, so that a bad one does not cost a whole run. That leaves no draft, which might lie in an input's folder.
+	if _, err := atomicfile.Stream(exportPath, 0o644, func(io.Writer) error { return errOnlyTried }); !errors.Is(err, errOnlyTried) {
+		return nil, err
+	}
+	values, root, err := runner.Kept(cmd.Context())
+	if err = cmp.Or(err, job.Local.CheckUnchanged()); err != nil {
+		return nil, err
+	}
+	_, err = atomicfile.Stream(exportPath, 0o644, func(w io.Writer) error { return writeLocalExport(w, job, values) })
 	return root, err
 }
 
-func runAndExport(ctx context.Context, w io.Writer, runner *compute.Runner, job *jobfile.Job) (*reduce.Value, error) {
-	values, root, err := runner.Kept(ctx)
-	if err != nil {
-		return nil, err
-	}
+var errOnlyTried = errors.New("the path was only tried")
+
+func writeLocalExport(w io.Writer, job *jobfile.Job, values [][]byte) error {
 	seal, err := bundle.SealOf(job.Contract, contract.HashOf(job.Submitted), values)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	seal.Job, seal.Name, seal.Assurance, seal.SealedAt = client.LocalID, job.Name, "none", time.Now()
-	return root, bundle.Write(w, bundle.Source{
+	return bundle.Write(w, bundle.Source{
 		Signed:   bundle.Sign(nil, seal),
 		Contract: job.Contract,
 		Blob:     job.OpenBlob,
