@@ -175,6 +175,9 @@ func awaitSlowLane(b *Budget) {
 }
 
 func TestALargeKernelDoesNotWaitOutCostlyOnes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, compiling takes a minute")
+	}
 	defer func(usual Limits) { quickLimits = usual }(quickLimits)
 	quickLimits.Processor = 100 * time.Millisecond
 	budget := newBudget(Limits{MemoryBytes: 8 << 30, Processor: time.Hour})
