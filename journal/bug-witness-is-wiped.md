@@ -6,7 +6,7 @@
 
 **Cause.** A fork was seen only in appended entries, and only by their terms.
 
-**Fix.** [The tally](bug-rsync-copy-keeps-its-vote.md) stops the tester's script before the fork, but not a snapshot of the whole host. So each checkpoint now lists the last 128 reigns: where a term's entries began, and a checksum of its first command, which has a date. Hellos and snapshots carry that list. Members whose lists have forked exchange no Raft messages and compare no digests. One that hears a forked leader, or is offered a forked snapshot, becomes a witness, whatever else is against its disk. A member takes no snapshot until it has applied its own log.
+**Fix.** [The tally](bug-rsync-copy-keeps-its-vote.md) stops the tester's script before the fork, but not a snapshot of the whole host. So each checkpoint now lists the last 128 reigns: where a term's entries began, and a checksum of its first command, which has a date. Hellos and snapshots carry that list. Members whose lists have forked exchange no Raft messages and compare no digests. One that hears a forked leader, or is offered a forked snapshot, becomes a witness, whatever else is against its disk.
 
 If nobody leads, the witness is the one whose reign was cut short at the fork, or else whose last term is lower. That is a guess, and both sides do hold confirmed writes that the other lacks. No disk is changed either way.
 

@@ -36,7 +36,7 @@ func (s *server) getDiagnosis(c *call) (any, error) {
 	}
 	return read(s, func(l *ledger.Ledger) (any, error) {
 		return client.Diagnosis{Findings: []client.Finding{
-			checkHalt(l), checkCoordinators(coordinators), checkRules(l, coordinators), checkStates(status), keys,
+			checkHalt(l), checkCoordinators(coordinators, status.Lost), checkRules(l, coordinators), checkStates(status), keys,
 			checkArithmetic(l, health), checkStores(health, stores), checkProgress(health), checkFleet(fleet), checkTrust(l, fleet), jobs, checkResults(l),
 		}}, nil
 	})
@@ -53,7 +53,7 @@ func checkHalt(l *ledger.Ledger) client.Finding {
 	return finding(client.Fine, "ledger", "no client has shown a receipt for anything that the pool lacks")
 }
 
-func checkCoordinators(coordinators []client.Coordinator) client.Finding {
+func checkCoordinators(coordinators []client.Coordinator, lost string) client.Finding {
 	var down, learning []string
 	for _, c := range coordinators {
 		if !c.Reachable {
@@ -64,6 +64,8 @@ func checkCoordinators(coordinators []client.Coordinator) client.Finding {
 	}
 	spare := (len(coordinators) - 1) / 2
 	switch {
+	case lost != "":
+		return finding(client.Problem, "coordinators", "%s", lost)
 	case len(down) > 0:
 		return finding(client.Problem, "coordinators", "the leader does not hear from %s: start or replace it", strings.Join(down, ", "))
 	case len(learning) > 0:

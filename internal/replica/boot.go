@@ -95,12 +95,12 @@ func (n *Node) bootStore() error {
 		return fmt.Errorf("%s: %w", n.cfg.storeDir(n.state.Store), err)
 	}
 	n.adopt(store, at)
-	return nil
+	return n.readHistory()
 }
 
 // adopt hands a store, or none, to the machine.
 func (n *Node) adopt(store *sharedStore, at checkpoint) {
-	n.applied, n.dispatched = at, at.Applied.Index
+	n.applied, n.dispatched, n.bootHistory = at, at.Applied.Index, History{}
 	n.learnRoster(at.Roster)
 	n.addTask(func() { n.runner.load(store, at) })
 }

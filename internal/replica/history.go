@@ -7,11 +7,13 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidepool-compute/tidepool/internal/replica/wal"
 )
 
 // If most disks go back in time unseen, the group commits a second history. Raft cannot tell the two apart: it never
 // looks below its commit index, takes any newer snapshot, and both may use the same term. So each member remembers
-// where the reigns of its leaders began. Two members of one history agree on those, as far as both have applied.
+// where the reigns of its leaders began. Two members of one history agree on those, as far as both have come.
 
 // A Reign is the applied entries of one term.
 type Reign struct {
@@ -24,7 +26,7 @@ type Reign struct {
 // keptReigns is how many elections a member may miss, and still be compared.
 const keptReigns = 128
 
-// A History is a member's latest reigns, oldest first, up to the last entry that it has applied.
+// A History is a member's latest reigns, oldest first, up to an entry that it knows to be committed.
 type History struct {
 	Reigns  []Reign `json:"reigns"`
 	Through uint64  `json:"through"`
@@ -84,12 +86,43 @@ func reignAt(reigns []Reign, index uint64) (at int) {
 	return at
 }
 
+// readHistory takes the history on from the store's checkpoint to all that the log knows to be committed.
+// A disk in doubt applies none of that, and may yet be the only one that has it.
+func (n *Node) readHistory() error {
+	at := n.applied
+	for last, _ := n.log.LastIndex(); at.Applied.Index < min(n.state.Commit, last); {
+		entries, err := n.log.Entries(at.Applied.Index+1, min(n.state.Commit, last)+1, applyBytes)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			at.noteReign(e)
+			at.Applied = wal.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+		}
+	}
+	n.bootHistory = at.history()
+	return nil
+}
+
+func (n *Node) history() History {
+	if n.bootHistory.Through > n.applied.Applied.Index {
+		return n.bootHistory
+	}
+	return n.applied.history()
+}
+
 // forkWith is [History.compare] for a peer in this group.
 func (n *Node) forkWith(p *peer) int {
 	if p == nil || p.group != n.state.Group || !n.heardLately(p) {
 		return 0
 	}
-	return n.applied.history().compare(p.hello.History)
+	return n.history().compare(p.hello.History)
+}
+
+// sharesHistory reports whether marks and rosters can be compared with the peer's. It
+// shows enough of its history only once it has heard of this boot, which takes a moment.
+func (n *Node) sharesHistory(p *peer) bool {
+	return (n.present(p) || n.now >= graceTicks) && n.forkWith(p) == 0
 }
 
 // checkHistory makes this member a witness if the group follows another history, or is likely to.

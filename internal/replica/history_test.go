@@ -2,9 +2,11 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -50,6 +52,53 @@ func TestAWitnessTakesNoSnapshot(t *testing.T) {
 	if _, err := a.host().Store().Get(lost); err != nil {
 		t.Error(err)
 	}
+}
+
+// All are started on earlier copies, and work on. The newer folders then come back in turn, and none has flushed its last writes.
+func TestNewerDisksThatComeBackInTurnAreKept(t *testing.T) {
+	g := startGroup(t, 3)
+	copies := func() (putBack []func()) {
+		for _, m := range g.members {
+			g.eventually("it has stored what is committed", func() (stored bool) {
+				n := m.host().node
+				n.locked(func() { stored = n.durable.Commit == n.lastIndex })
+				return stored
+			})
+		}
+		g.stop(g.members...)
+		for _, m := range g.members {
+			putBack = append(putBack, copyOf(t, m))
+		}
+		return putBack
+	}
+	g.converge()
+	earlier := copies()
+	g.start(g.members...)
+	g.write(3, 100)
+	g.converge()
+	newer, confirmed := copies(), maps.Clone(g.acknowledged)
+	for _, putBack := range earlier {
+		putBack()
+	}
+	for range 2 { // so that they pass the newer disks' marks
+		g.start(g.members...)
+		g.write(20, 100)
+		g.stop(g.members...)
+	}
+	g.start(g.members...)
+	g.write(1, 100)
+	for i, m := range g.members {
+		g.stop(m)
+		newer[i]()
+		if g.start(m); i == 0 {
+			g.says(m, "restore the pool from its data folder")
+		}
+		time.Sleep(time.Second)
+	}
+	g.stop(g.members...)
+	g.start(g.members...)
+	g.acknowledged = confirmed
+	g.converge()
 }
 
 // extended returns a log with more entries. They start with a new leader's, which is empty.

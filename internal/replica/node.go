@@ -83,6 +83,7 @@ type Node struct {
 	raft         *raft.RawNode
 	storage      storage
 	applied      checkpoint
+	bootHistory  History // of the log that it started from, until that is replaced
 	lastIndex    uint64
 	dispatched   uint64 // the last index handed to the machine lane
 	snapshot     receivedSnapshot

@@ -120,7 +120,7 @@ func (n *Node) greet(p *peer) {
 	m.Hello.Founding, m.Hello.Witness = n.wouldFound(), n.witness()
 	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
-	m.Hello.History = n.applied.history().since(p.hello.History)
+	m.Hello.History = n.history().since(p.hello.History)
 	n.describeLinks(m.Hello, p)
 	if n.cfg.Revoked != nil && n.leads() {
 		m.Hello.Revoked = n.cfg.Revoked()
@@ -181,7 +181,7 @@ func (n *Node) stepHello(m Message) {
 	p.address, p.group, p.stamp, p.hello, p.heardAt = m.Hello.Address, m.Group, m.Stamp, *m.Hello, n.now
 	p.hellos++
 	n.timeRoundTrip(p)
-	if m.Group == n.state.Group && m.Group != 0 {
+	if m.Group == n.state.Group && m.Group != 0 && n.sharesHistory(p) {
 		n.learnRoster(m.Hello.Roster)
 		n.noteMark(m.Stamp)
 	}

@@ -86,7 +86,7 @@ func (n *Node) recover() {
 	}
 	n.checkHistory()
 	for _, p := range n.peers {
-		if n.state.Doubt < doubtOld && n.stamp().behind(p.hello.Seen) {
+		if n.state.Doubt < doubtOld && n.sharesHistory(p) && n.stamp().behind(p.hello.Seen) {
 			n.foundOld(p.name)
 		}
 	}

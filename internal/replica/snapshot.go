@@ -120,9 +120,7 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 	}
 	var number uint64
 	n.do(func() {
-		// Until it has applied its own log, it cannot tell whether the snapshot lacks any of that.
-		ready := !n.snapshot.receiving && n.applied.Applied.Index >= n.state.Commit
-		if m.Raft.GetType() == pb.MsgSnap && ready && n.now >= n.snapshot.refusesUntil && n.accepts(m) {
+		if m.Raft.GetType() == pb.MsgSnap && !n.snapshot.receiving && n.now >= n.snapshot.refusesUntil && n.accepts(m) {
 			n.snapshot.receiving, number = true, n.newID()
 		}
 	})
@@ -137,7 +135,7 @@ func (n *Node) ReceiveSnapshot(r io.Reader) error {
 		return fmt.Errorf("snapshot from %s: %w", m.From, err)
 	}
 	n.do(func() {
-		if n.applied.history().compare(at.history()) != 0 {
+		if n.history().compare(at.history()) != 0 {
 			n.bearWitness()
 			err = errWitness
 		}
