@@ -64,7 +64,7 @@ func openTunnel(ctx context.Context, toGateways http.RoundTripper, gateway strin
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
 	refusal := struct{ Error string }{string(bytes.TrimSpace(text))}
 	_ = json.Unmarshal(text, &refusal) // a reverse proxy's is not JSON
-	return nil, fmt.Errorf("%.200q (HTTP %d)", refusal.Error, response.StatusCode)
+	return nil, fmt.Errorf("%.1000q (HTTP %d)", refusal.Error, response.StatusCode)
 }
 
 // A streamConn has no addresses or deadlines. A transport ends its requests by closing it.

@@ -105,7 +105,7 @@ func (n *Node) Status() Status {
 	for _, p := range n.peers {
 		if n.fellow(p, Unfit) && p.hello.Witness {
 			s.Lost = p.name + " says that " + errWitness.Error()
-			if s.Role == Waiting && !n.witness() { // first, since a client shows only the start
+			if s.Role == Waiting && !n.witness() {
 				s.Why = p.name + " holds writes that the others have lost, so restore the pool from its data folder; " + s.Why
 			}
 		}
