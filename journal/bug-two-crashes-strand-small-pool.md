@@ -10,3 +10,9 @@ If they are too few, the job fails after five tries and keeps its work, unless a
 **Cost.** A shard that one of three owners can never finish takes up to five time-outs.
 
 **Tests.** `TestCrashesCostASmallPoolOnlyTime` and `TestAShardThatOneOfThreeOwnersCannotFinishEnds`. The transcript `one-crash.txt` had pinned the endless wait.
+
+## Two more ways, which the tester of this fix found
+
+- **outsider-keeps-group-job-waiting.** The job waited for any other connected machine, even one outside its group or too small for it. Now only those count that could run it (`TestAMachineThatCannotHaveAJobDoesNotKeepItFromFailing`).
+- **third-owner-gives-back-job-waits.** Once a pair of one class needed a closing, a third owner who gave a shard back held it up for good. A machine that has given back one block three times, or three in a row, now counts as absent (`TestTwoOwnersSettleWhatTheThirdKeepsGivingBack`).
+  Where two may not close a block, the job still waits for another owner, and says so.

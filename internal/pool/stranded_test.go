@@ -177,3 +177,38 @@ func TestAStreamOfSmallJobsDoesNotKeepLongShardsFromEnding(t *testing.T) {
 		t.Errorf("after eight hours the long shard has had %d runs", long.Runs())
 	}
 }
+
+func TestAMachineThatCannotHaveAJobDoesNotKeepItFromFailing(t *testing.T) {
+	r := smallPool(t, true, 1, "strict")
+	tiny := dispatch.Presence{Capacity: dispatch.Capacity{Slots: 1, MemoryBytes: 1}}
+	r.dispatcher.Attach(r.now, r.enrol("di", "", true), tiny, nil)
+	r.answerFor(2*time.Minute, crashing(map[string]int{"ann": math.MaxInt}))
+	if j := r.ledger.Job(r.job); !j.WorkKept() {
+		t.Errorf("the job is %v: %s", j.State(), r.dispatcher.Waiting(r.job))
+	}
+}
+
+func TestTwoOwnersSettleWhatTheThirdKeepsGivingBack(t *testing.T) {
+	const shards = 40
+	for name, refuses := range map[string]func(reduce.Block) bool{
+		"one shard": func(span reduce.Block) bool { return span.Start == 0 },
+		"all":       func(reduce.Block) bool { return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := smallPool(t, true, shards)
+			for r.now < time.Minute && r.ledger.Job(r.job).Unsettled() > 0 {
+				for _, w := range r.ledger.Workers() {
+					for _, lease := range slices.Clone(r.holds[w.ID()]) {
+						if w.Name() == "ann" && refuses(lease.Span) {
+							r.release(w.ID(), lease.Span)
+						} else {
+							r.answer(w.ID(), lease.Span, "right", 1)
+						}
+					}
+				}
+				r.wait(100 * time.Millisecond)
+			}
+			r.wantSettled()
+		})
+	}
+}

@@ -8,7 +8,7 @@ func (d *Dispatcher) closeIfAllHeard(t *task) {
 	if !d.started {
 		return
 	}
-	request := t.Closing(t.trouble.bars, t.trouble.isUnable)
+	request := t.Closing(t.trouble.bars, t.isUnable)
 	if request != nil {
 		d.out.Propose(&schema.Command{Op: &schema.Command_Close{Close: request}})
 	}

@@ -126,7 +126,6 @@ func (d *Dispatcher) findWhyWaiting(w *work) string {
 			needed = max(needed, t.Heard()+t.missing+t.trouble.abstainers())
 		}
 	}
-	const unableAfter = 3 // leases given back in a row
 	owners, tooSmall, unable, cramped := map[uint32]bool{}, 0, 0, 0
 	for _, m := range d.referee.Connected(j.Order().Group) {
 		switch a := d.agentOf(m); {

@@ -24,9 +24,14 @@ const (
 	retriesToClose, retriesToFail = 2, 4
 )
 
+// An agent counts as unable once it has given back one block, or a job's blocks in a row, unableAfter times.
+const unableAfter = 3
+
 // trouble is what has gone wrong with a task, other than votes. A nil one is empty.
 type trouble struct {
+	// released have given it back since it last found nobody. releases counts all the times that each has.
 	released []ledger.WorkerID
+	releases map[ledger.WorkerID]int
 	// The owners who abstained, and the last one's reason.
 	abstained []uint32
 	failure   *schema.Failure
@@ -55,9 +60,22 @@ func (t *trouble) bars(a *trust.Machine) bool {
 	return t != nil && (slices.Contains(t.released, a.ID()) || slices.Contains(t.abstained, a.Owner()) && !slices.Contains(t.excused, a.Owner()))
 }
 
-// isUnable reports whether the machine's owner has tried the task so often that nobody need wait for its vote.
-func (t *trouble) isUnable(a *trust.Machine) bool {
-	return t != nil && t.retries >= retriesToClose && slices.Contains(t.abstained, a.Owner()) && !slices.Contains(t.excused, a.Owner())
+// isUnable reports whether the machine or its owner has tried the task so often that nobody need wait for its vote.
+func (t *task) isUnable(a *trust.Machine) bool {
+	if t.work.rests[a.ID()].releases >= unableAfter {
+		return true
+	}
+	trouble := t.trouble
+	return trouble != nil && (trouble.releases[a.ID()] >= unableAfter ||
+		trouble.retries >= retriesToClose && slices.Contains(trouble.abstained, a.Owner()) && !slices.Contains(trouble.excused, a.Owner()))
+}
+
+func (t *trouble) noteRelease(id ledger.WorkerID) {
+	if t.releases == nil {
+		t.releases = map[ledger.WorkerID]int{}
+	}
+	t.released = append(t.released, id)
+	t.releases[id]++
 }
 
 // readmit is for when nobody else can take the task. Those who gave it back may have it again.
@@ -120,7 +138,9 @@ func (d *Dispatcher) isHopeless(t *task) bool {
 	}
 	// So few must not end a job while another owner, who is paused or away, may yet come.
 	return trouble.retries >= retriesToFail && len(trouble.excused) == 0 && t.Heard()+len(trouble.abstained) >= quorum.Full &&
-		!slices.ContainsFunc(d.agents, func(a *agent) bool { return untried(a) && !d.referee.HasLeft(&a.Machine) })
+		!slices.ContainsFunc(d.agents, func(a *agent) bool {
+			return untried(a) && !d.referee.HasLeft(&a.Machine) && t.work.trust.CouldRun(&a.Machine)
+		})
 }
 
 // giveUpIfHopeless fails a job once every shard before a hopeless one is settled.

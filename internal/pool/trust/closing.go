@@ -25,8 +25,11 @@ func (r *Referee) HasLeft(m *Machine) bool { return !m.connected && !r.offeredWi
 
 // isPresent reports whether the machine could be asked to vote on the job, now or in a moment.
 func (j *Job) isPresent(m *Machine) bool {
-	return m.MayVote() && !j.referee.IsAbsent(m) && (j.Suits(m) || !m.open && j.shows(m.Worker))
+	return m.MayVote() && !j.referee.IsAbsent(m) && j.CouldRun(m)
 }
+
+// CouldRun reports whether the machine suits the job, or may do so once it offers anything.
+func (j *Job) CouldRun(m *Machine) bool { return j.Suits(m) || !m.open && j.shows(m.Worker) }
 
 // Closing returns the command that closes the block's vote, if nobody is left who could add to it, and otherwise nil.
 // See [quorum.Closing]. gaveUp is as in [Circumstances]. A machine that is unable to finish the block counts as absent.
