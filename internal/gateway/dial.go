@@ -59,7 +59,7 @@ func (g *Gateway) whyNoLeader() string {
 	}
 	why := []string{"the pool has no leader: a majority of its coordinators is down or cut off"}
 	for _, l := range slices.SortedFunc(maps.Values(g.links), func(a, b *link) int { return strings.Compare(a.name, b.name) }) {
-		if refusal := g.pool.Check(l.origin); l.leading && refusal != nil {
+		if refusal := g.pool.Check(l.coordinators, l.origin); l.leading && refusal != nil {
 			return fmt.Sprintf("the gateway refuses %s, since %v", l.name, refusal)
 		} else if l.why != "" {
 			why = append(why, l.name+" says: "+l.why)

@@ -150,6 +150,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	for {
 		select {
 		case <-trim.C:
+			g.confirmLeader()
 			g.cache.trim()
 		case <-sweep.C:
 			g.endUnannouncedJobs()

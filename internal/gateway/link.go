@@ -40,6 +40,7 @@ type link struct {
 	leading, takesParcels bool
 	term                  uint64
 	origin                peer.Origin
+	coordinators          []string
 	why                   string
 }
 
@@ -120,8 +121,23 @@ func (g *Gateway) hearLeadership(l *link, news *wire.Leadership) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l.leading, l.takesParcels, l.term, l.origin, l.why = news.Leading, news.TakesParcels, news.Term, origin, news.Why
+	l.coordinators = news.Coordinators
 	g.chooseLeader()
 	g.dialAll()
+}
+
+// confirmLeader tells the directory that the pool is still led, or by whom it is now that a refusal has lapsed.
+func (g *Gateway) confirmLeader() {
+	var coordinators []string
+	var origin peer.Origin
+	g.mu.Lock()
+	if g.chooseLeader(); g.leader != nil {
+		coordinators, origin = g.leader.link.coordinators, g.leader.link.origin
+	}
+	g.mu.Unlock()
+	if len(coordinators) > 0 {
+		_ = g.pool.HearLeader(coordinators, origin) // the next choice heeds a refusal
+	}
 }
 
 // followsLaterTerm compares only within one pool.

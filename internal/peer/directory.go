@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidepool-compute/tidepool/internal/atomicfile"
 )
@@ -51,7 +52,14 @@ type Directory struct {
 	learnt []string
 	// founded is that of the last leader, and adopted the latest of any.
 	founded, adopted uint64
+	// roster has the addresses that the last leader gave, at ledAt.
+	roster []string
+	ledAt  time.Time
 }
+
+// vacancy is how long the pool must have had no leader before one on wholly other hosts may take its place.
+// That one may be a restore drill on a retired host, and must not be followed during an election.
+const vacancy = 15 * time.Second
 
 // OpenDirectory keeps a copy in each of dirs that is not empty, since a data folder may be emptied and the settings may be read-only.
 // keys is a word for the pool's, so that what was noted of a pool with others does not count.
@@ -68,6 +76,7 @@ func OpenDirectory(keys string, configured []string, logger *slog.Logger, dirs .
 			d.founded, d.adopted = min(d.founded, founded), max(d.adopted, adopted)
 		}
 	}
+	d.roster, d.ledAt = d.learnt, time.Now()
 	return d
 }
 
@@ -91,18 +100,22 @@ var (
 	errSecondPool = errors.New("a coordinator leads a second, empty pool that was founded with the same keys: " +
 		"restore the pool, or empty that coordinator's data folder while the others run")
 	errReplacedPool = errors.New("a coordinator leads the pool as it was before a restore or a new epoch: " +
-		"stop its group and start the newer one, or go back to it with `tidepool restore` from its data folder")
+		"stop its group and start the newer one, or go back to it by deleting " + originFile + " on each gateway and keeper, and restarting them")
+	errBesidePool = errors.New("a coordinator leads a restored copy of the pool on other hosts, which counts only once the pool has been without a leader for a while")
 )
 
 // Check says why the leader of such a pool may not be followed, if so.
-func (d *Directory) Check(origin Origin) error {
+func (d *Directory) Check(addresses []string, origin Origin) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	elsewhere := len(d.roster) > 0 && !slices.ContainsFunc(addresses, func(address string) bool { return slices.Contains(d.roster, address) })
 	switch {
 	case origin.Founded > d.founded && origin.adopted() == 0:
 		return errSecondPool
 	case origin.Epoch != 0 && origin.Epoch < d.adopted:
 		return errReplacedPool
+	case origin.adopted() > d.adopted && elsewhere && time.Since(d.ledAt) < vacancy:
+		return errBesidePool
 	}
 	return nil
 }
@@ -114,17 +127,18 @@ func (d *Directory) HearFollower(addresses []string) {
 	d.learnt = union(d.learnt, addresses)
 }
 
-// HearLeader stores what a leader says of its pool, unless that is another.
+// HearLeader stores what a leader says of its pool, unless that is another. Call it every few seconds while it leads.
 func (d *Directory) HearLeader(addresses []string, origin Origin) error {
 	d.saving.Lock()
 	defer d.saving.Unlock()
-	if err := d.Check(origin); err != nil {
+	if err := d.Check(addresses, origin); err != nil {
 		return err
 	}
 	addresses = union(addresses, nil)
 	d.mu.Lock()
 	adopted := max(d.adopted, origin.adopted())
 	d.learnt, d.founded, d.adopted = addresses, origin.Founded, adopted
+	d.roster, d.ledAt = addresses, time.Now()
 	d.mu.Unlock()
 	d.save(originFile, []string{d.keys, fmt.Sprint(origin.Founded), fmt.Sprint(adopted)})
 	d.save(addressesFile, addresses)

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestOnlyALeaderTakesAnAddressAway(t *testing.T) {
@@ -45,4 +47,22 @@ func TestASecondPoolAndOneThatWasReplacedAreRefused(t *testing.T) {
 			t.Fatalf("%+v: %v", step.origin, err)
 		}
 	}
+}
+
+func TestARestoredCopyOnOtherHostsTakesOnlyAVacantPool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := OpenDirectory("keys", nil, slog.New(slog.DiscardHandler))
+		for range 10 {
+			if err := d.HearLeader([]string{"c1", "c2"}, Origin{10, 10}); err != nil {
+				t.Fatal(err)
+			}
+			if time.Sleep(vacancy / 2); d.HearLeader([]string{"c3"}, Origin{10, 20}) == nil {
+				t.Fatal("a drill took the pool's place")
+			}
+		}
+		time.Sleep(vacancy)
+		if err := d.HearLeader([]string{"c3"}, Origin{10, 20}); err != nil {
+			t.Error(err)
+		}
+	})
 }
