@@ -37,6 +37,7 @@ func (counter *voteCounter) appendVotes(votes []quorum.Vote, j *Job, b *block) [
 			Index: v.Index, Drawn: v.Drawn, Spent: j.spentOn(v), Budget: counter.budgetFor(j, v),
 			Class: v.Class, Dominant: v.Dominant || v.Class == 0, MixedPairs: j.MixedPairs() && v.Class != 0,
 			Vouched: v.Vouched || counter.voter(v).Vouched(), ArbiterAtHand: v.ArbiterAtHand,
+			SetAside: v.Index < b.Closing.GetRerunAt() && v.Index > counter.voter(v).voidThrough(),
 		})
 	}
 	return votes

@@ -134,7 +134,7 @@ func weigh(votes []Vote, place int) (s support) {
 	backers, dissenters := backerSpace[:0], dissenterSpace[:0]
 	for at := range votes {
 		v := &votes[at]
-		if v.Void {
+		if v.Void && !v.opposes(first.Answer) {
 			continue
 		}
 		s.arbiterAtHand = v.ArbiterAtHand
@@ -170,18 +170,14 @@ func (s *support) vouchedLacking(terms Terms) (owed, wished int) {
 
 // strongestRival returns the most owners that any other answer has.
 func strongestRival(votes []Vote, answer uint32) (most int) {
-	for _, place := range firstVotes(nil, votes) {
-		first := &votes[place]
-		if first.Answer == answer {
-			continue
+	owners := map[uint32][]uint32{}
+	for _, v := range votes {
+		if v.opposes(answer) {
+			owners[v.Answer] = append(owners[v.Answer], v.Owner)
 		}
-		var owners []uint32
-		for _, v := range votes[place:] {
-			if !v.Void && v.Answer == first.Answer {
-				owners = append(owners, v.Owner)
-			}
-		}
-		most = max(most, distinct(owners))
+	}
+	for _, backers := range owners {
+		most = max(most, distinct(backers))
 	}
 	return most
 }
