@@ -87,13 +87,14 @@ func TestACopyFromBeforeThePoolGrewDoesNotLeadAlone(t *testing.T) {
 			for _, file := range lost {
 				p.check(os.RemoveAll(filepath.Join(p.Folder("c1"), file)))
 			}
+			began := time.Now()
 			p.start("c1")
 			if sign != "calls" {
 				p.says("c1", "they know nothing of c2, c3")
 				if time.Sleep(4 * time.Second); p.isReady("c1") {
 					t.Fatal("it leads alone")
 				}
-			} else if time.Sleep(500 * time.Millisecond); p.isReady("c1") {
+			} else if time.Sleep(1500 * time.Millisecond); p.isReady("c1") && time.Since(began) < 2900*time.Millisecond {
 				t.Fatal("it has given the others no time to call")
 			}
 			p.start("c2", "c3")

@@ -53,8 +53,8 @@ func (h History) since(other History) History {
 	return h
 }
 
-// compare is 0 unless the histories have forked. It is negative if this one has the earlier reign where they
-// part, or else ends in the earlier one, and so is most likely the one that the disks forgot.
+// compare is 0 unless the histories have forked. It is negative if the other cut a reign of this one short,
+// or else has gone on to a later term, so that this one is most likely the one that the disks forgot.
 func (h History) compare(other History) int {
 	a, b := h.Reigns, other.Reigns
 	for len(a) > 0 && len(b) > 0 {
@@ -63,13 +63,9 @@ func (h History) compare(other History) int {
 			break
 		}
 		a, b = a[reignAt(a, from):], b[reignAt(b, from):]
-		order := cmp.Or(cmp.Compare(a[0].Term, b[0].Term), cmp.Compare(a[0].From, b[0].From))
-		if order == 0 && a[0].Sum != 0 && b[0].Sum != 0 && a[0].Sum != b[0].Sum {
-			order = cmp.Or(cmp.Compare(a[len(a)-1].Term, b[len(b)-1].Term), cmp.Compare(a[0].Sum, b[0].Sum))
-		}
-		switch {
-		case order != 0:
-			return order
+		switch x, y := a[0], b[0]; {
+		case x.From != y.From || x.Term != y.Term || x.Sum != y.Sum && x.Sum != 0 && y.Sum != 0:
+			return cmp.Or(cmp.Compare(x.From, y.From), cmp.Compare(a[len(a)-1].Term, b[len(b)-1].Term), cmp.Compare(x.Term, y.Term), cmp.Compare(x.Sum, y.Sum))
 		case len(b) == 1 || len(a) > 1 && a[1].From < b[1].From:
 			a = a[1:]
 		default:
