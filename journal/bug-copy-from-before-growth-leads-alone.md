@@ -6,10 +6,10 @@
 
 **Cause.** A copy resumes if all voters are up, and it asked its own old roster who they are. `members.toml` knew better, but was read only before a founding, and the copy then wrote its old roster over it.
 
-**Fix.** A copy waits while `members.toml` names a coordinator that its roster lacks, and says so. It also waits while `added.toml` names enough silent ones to outvote that roster. Not all of those, since that file keeps retired hosts for ever. A disk in doubt leaves the note alone. A copy that knows no peer waits 3 s for a call, and any lone coordinator 0.5 s. A folder that was put back in place counts as a copy too, by [its tally](bug-rsync-copy-keeps-its-vote.md).
+**Fix.** A copy waits while `members.toml` names a coordinator that its roster lacks, and says so. Without that note, a lone copy goes by `added.toml`, though [not as widely as at first](bug-moved-pool-waits-for-retired-hosts.md). A disk in doubt leaves the note alone. A copy that knows no peer waits 3 s for a call, and any lone coordinator 0.5 s. A folder that was put back in place counts as a copy too, by [its tally](bug-rsync-copy-keeps-its-vote.md).
 
 **What stays.** If the settings' folder is put back too, and no later coordinator calls in time, the host is in every byte a pool of one that was moved. Refusing that would stop every such move. A receipt then halts it.
 
-**Cost.** A pool of one starts 0.5 s later, or 3 s after a move. One that is moved while hosts are planned and silent waits for them, or for a restore from its folder.
+**Cost.** A pool of one starts 0.5 s later, or 3 s after a move. One that is moved without its note, while later hosts are planned and silent, waits until `added.toml` is deleted, and says so.
 
 **Test.** `TestACopyFromBeforeThePoolGrewDoesNotLeadAlone`, in `internal/node`. `TestKnownBug_copy_from_before_growth_leads_alone`, in `internal/replica`, fails on what stays.

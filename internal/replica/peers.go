@@ -162,9 +162,10 @@ func (n *Node) addressesOf(p *peer) []string {
 }
 
 // namesake finds a hello from a second process with a peer's name, such as a replaced host that boots again.
-// The one that is being heard keeps the name, unless only the other has a seat.
+// The one that is being heard keeps the name, unless the other has more of a seat.
 func (n *Node) namesake(p *peer, m Message) bool {
-	seated := m.Hello.Standing == Fit && n.newest.holds(m.Stamp.ID) && !n.newest.holds(p.stamp.ID)
+	seat, heard := n.newest.seatOf(m.Stamp.ID), n.newest.seatOf(p.stamp.ID)
+	seated := m.Hello.Standing == Fit && (seat.holds(m.Stamp.ID) && !heard.holds(p.stamp.ID) || seat.votes(m.Stamp.ID) && !heard.votes(p.stamp.ID))
 	return n.heardLately(p) && m.Hello.Address != p.hello.Address && m.Stamp.Nonce != p.stamp.Nonce && !seated
 }
 

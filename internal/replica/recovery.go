@@ -186,20 +186,17 @@ func (n *Node) movedTogether() bool {
 	return n.newest.holds(n.state.ID) && !n.newest.majority(func(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) })
 }
 
-// laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Those that were
-// only planned may also have retired, or never started, so they count only if they are enough to outvote it.
+// laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Without a note of
+// the members, a lone copy goes by who was planned after it. A larger pool does not, since plans keep retired hosts too.
 func (n *Node) laterMembers() []string {
-	lacked := func(names []string) []string {
-		return slices.DeleteFunc(names, func(name string) bool { return n.newest.find(name) >= 0 })
+	names := slices.Clone(n.cfg.Members)
+	if len(names) == 0 && n.alone() {
+		names = slices.DeleteFunc(slices.Sorted(maps.Keys(n.cfg.Others)), func(name string) bool {
+			_, earlier := n.cfg.Peers[name]
+			return earlier || n.present(n.peerNamed(name))
+		})
 	}
-	if members := lacked(slices.Clone(n.cfg.Members)); len(members) > 0 {
-		return members
-	}
-	planned := slices.DeleteFunc(lacked(slices.Sorted(maps.Keys(n.cfg.Others))), func(name string) bool { return n.present(n.peerNamed(name)) })
-	if len(planned) < len(n.newest.Seats) {
-		return nil
-	}
-	return planned
+	return slices.DeleteFunc(names, func(name string) bool { return n.newest.find(name) >= 0 })
 }
 
 // wouldFound names the group of the founders' present disks if all of them are blank, and is otherwise 0.

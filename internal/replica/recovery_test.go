@@ -310,3 +310,40 @@ func TestAFollowerThatAppliesNothingHearsOfARevocation(t *testing.T) {
 		t.Error("k2 is taken for revoked")
 	}
 }
+
+func TestAMovedPoolDoesNotWaitForRetiredHosts(t *testing.T) {
+	t.Parallel()
+	for size, noted := range map[int][]string{1: {"c1"}, 3: nil} {
+		t.Run(strings.Repeat("c", size), func(t *testing.T) {
+			g := startGroup(t, size)
+			g.stop(g.members...)
+			retired := map[string]string{}
+			for range 3 {
+				m := g.newMember()
+				retired[m.cfg.Name] = m.cfg.Address
+			}
+			for _, m := range g.members[:size] {
+				m.cfg.Others, m.cfg.Members = retired, noted
+				copyOf(t, m)()
+			}
+			g.start(g.members[:size]...)
+			g.converge()
+		})
+	}
+}
+
+func TestAVoterTakesItsNameBackFromALearner(t *testing.T) {
+	g := startGroup(t, 3)
+	leader := g.leader()
+	voter := g.others(leader)[0]
+	g.converge()
+	g.stop(voter)
+	oldHost := g.newMember()
+	oldHost.cfg.Name, oldHost.cfg.Incomplete = voter.cfg.Name, func() bool { return true }
+	g.start(oldHost)
+	g.eventually("the old host is a learner", func() bool { return oldHost.host().Status().Role == Learner })
+	g.write(1, 8)
+	g.stop(leader)
+	g.start(voter)
+	g.write(1, 8)
+}

@@ -149,7 +149,7 @@ func (n *Node) whyOutside(leader *peer) string {
 		return why + "; it waits for " + leader.name + " to admit it"
 	case n.standing() == Copied && len(n.laterMembers()) > 0:
 		return why + "; they know nothing of " + strings.Join(n.laterMembers(), ", ") +
-			", so it waits for the pool's other coordinators. If those are gone for good, restore the pool from this data folder"
+			", so it waits for the pool's other coordinators. If those are gone for good, delete members.toml and added.toml beside its keys, and restart it"
 	case n.condemned != nil || slices.ContainsFunc(n.peers, func(p *peer) bool { return p.group != 0 }):
 	case n.cfg.Founded != "":
 		return why + "; it waits for the pool's other coordinators, or for a restore" + n.aboutPeers() + ". It founds no new pool, since " + n.cfg.Founded
