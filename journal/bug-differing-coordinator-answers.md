@@ -12,6 +12,8 @@ Open.
 
 The first half stays. To close it, a second coordinator would have to compute every answer from its own ledger at the same entry, and followers have no API. Hashing the whole ledger for each read was not tried: one sample of a large ledger takes 2 ms, and covers a 391st of its workers.
 
+A second look, on paper, came to the same. A digest for each read would cost a round through the log, and would still miss a flip in the answer that is built from the record.
+
 **Cost.** One faulty coordinator and one that is down now stop analysts' requests.
 
 **Test.** `TestTwoThatDisagreeWaitForTheThirdToSettleIt` in `internal/replica` shows the doubt. The API's refusal has no test of its own. `TestKnownBug_differing_coordinator_answers` fails on what stays.

@@ -11,6 +11,7 @@
 Clearing `founder` in `add-host` was rejected: a pool that gets a host before its first start would never start. So was telling pools apart by their Raft group, which a restore changes.
 
 One case passes all three: every founder and gateway is set up afresh, from a copy of the folder that is older than `add-host`. A receipt then halts that pool.
+It also needs the later coordinators to be down or cut off, since a lone founder waits 0.5 s for their calls. A second look found no way to close it: every byte that those hosts hold, and all that they hear, is as at the pool's first start. Only a one-time step by the operator could tell the two apart, and the guide's set-up has none. `TestKnownBug_first_coordinator_founds_again`, in `internal/replica`, fails on it.
 
 **Cost.** A pool whose data folders are all emptied now waits, and says which file to delete. A coordinator that is planned before the first start must be up for it. The ledger has one new field.
 
