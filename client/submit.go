@@ -104,14 +104,19 @@ type Blob struct {
 // only the chunks that this analyst has not uploaded before, so it resumes any earlier
 // upload. After an [*UnknownOutcomeError], submit again with that error's key.
 func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
+	if err := file.Local.CheckUnchanged(); err != nil {
+		return Job{}, err
+	}
+	return c.submitChecked(ctx, file, options)
+}
+
+// submitChecked is for a job whose inputs were just found unchanged. It looks again only after an upload.
+func (c *Client) submitChecked(ctx context.Context, file *jobfile.Job, options SubmitOptions) (Job, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
 	submission, sealedAs := newSubmission(file, options)
 	// This is no field of the body, since an older leader would refuse that.
 	path := "/jobs" + query("sealed_as", strings.Join(sealedAs, ","))
 	for round := 1; ; round++ {
-		if err := file.Local.CheckUnchanged(); err != nil {
-			return Job{}, err
-		}
 		job, err := c.create(ctx, path, submission, options.Key)
 		refused, ok := errors.AsType[*Error](err)
 		if !ok || len(refused.Missing) == 0 || round > uploadRounds {
@@ -119,6 +124,9 @@ func (c *Client) Submit(ctx context.Context, file *jobfile.Job, options SubmitOp
 		}
 		err = c.uploadMissing(ctx, file, refused.Missing, options.OnUpload)
 		if refused, ok = errors.AsType[*Error](err); err != nil && (!ok || refused.Status != http.StatusConflict) { // or its chunks were cleared away
+			return Job{}, err
+		}
+		if err := file.Local.CheckUnchanged(); err != nil {
 			return Job{}, err
 		}
 	}

@@ -38,16 +38,19 @@ func (c *Client) SubmitSweep(ctx context.Context, id string, variants []jobfile.
 		return nil, errors.New("a sweep's id is up to 64 letters, digits, _, . and -, and starts with neither of the last two")
 	}
 	for _, v := range variants {
-		if err := cmp.Or(checkFreeLabels(options.Labels, v.Parameters), v.Local.CheckUnchanged()); err != nil {
+		if err := checkFreeLabels(options.Labels, v.Parameters); err != nil {
 			return nil, err
 		}
+	}
+	if err := jobfile.CheckUnchanged(variants); err != nil {
+		return nil, err
 	}
 	options.Abreast = true
 	for i, v := range variants {
 		options.Key = fmt.Sprintf("%s%s:%d", sweepLabel, id, i+1)
 		own := options
 		own.Labels = slices.Concat(options.Labels, []string{sweepLabel + id, fmt.Sprintf(variantLabel, i+1, len(variants))}, jobfile.Assignments(v.Parameters))
-		job, err := c.Submit(ctx, v.Job, own)
+		job, err := c.submitChecked(ctx, v.Job, own)
 		if err != nil {
 			return submitted, err
 		}

@@ -54,6 +54,24 @@ func TestASweepWhoseTableWouldBeRefusedIsNotSubmitted(t *testing.T) {
 	}
 }
 
+// A listing of a large folder for each of 500 variants would take minutes.
+func TestASweepListsSharedInputsBeforeItsFirstVariantAndNotForEach(t *testing.T) {
+	file := jobFile(t)
+	pool := must(client.New(gateways(t, func(w http.ResponseWriter, r *http.Request) {
+		for _, path := range file.InputPaths {
+			_ = os.Remove(path) // which a further listing would show
+		}
+		running(w, r)
+	})))
+	variants := []jobfile.Variant{{Job: file}, {Job: file}}
+	if _, err := pool.SubmitSweep(t.Context(), "s", variants, client.SubmitOptions{}); err != nil {
+		t.Error(err)
+	}
+	if _, err := pool.SubmitSweep(t.Context(), "t", variants, client.SubmitOptions{}); err == nil || !strings.Contains(err.Error(), "changed") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestALabelCannotPassForAParameter(t *testing.T) {
 	variants := []jobfile.Variant{{Job: jobFile(t), Parameters: map[string]string{"year": "1990"}}}
 	for label, clashes := range map[string]bool{"year=2027": true, "year": false, "by=me": false} {

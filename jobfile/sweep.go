@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tidepool-compute/tidepool/inputs"
 )
 
 // MaxVariants is half of the jobs that one analyst may have open on a pool.
@@ -173,4 +175,19 @@ func readParameter(grid table, name string) (texts []string) {
 		texts = append(texts, text)
 	}
 	return texts
+}
+
+// CheckUnchanged is [inputs.Local.CheckUnchanged] for a sweep. It lists the inputs that variants share only once.
+func CheckUnchanged(variants []Variant) error {
+	checked := map[*inputs.Local]bool{}
+	for _, v := range variants {
+		if checked[v.Local] {
+			continue
+		}
+		if err := v.Local.CheckUnchanged(); err != nil {
+			return err
+		}
+		checked[v.Local] = true
+	}
+	return nil
 }

@@ -8,6 +8,6 @@
 
 **Fix.** `sweep run` does too, for every variant.
 
-**Cost.** One more listing of each variant's inputs.
+**Cost.** One more listing of the inputs.
 
 **Test.** `TestASweepStopsIfAnInputGrowsWhileItRuns`.

@@ -80,11 +80,14 @@ func runSweep(cmd *cobra.Command, local *localFlags, files []jobfile.Variant, sh
 		}
 		done = block.End()
 	}
+	if err := jobfile.CheckUnchanged(files); err != nil {
+		return nil, err
+	}
 	results := make([]client.Variant, len(variants))
 	warned := false
 	for i, v := range variants {
 		job, err := v.result(done)
-		if err = cmp.Or(v.Local.CheckUnchanged(), err); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		if job.Err() == nil && done > 1 && !v.varies && !warned {
