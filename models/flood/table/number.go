@@ -103,6 +103,9 @@ func (t *Table) decimalStyle(column string, cells []string) (s style, known bool
 	// Money has no three decimals. A column of parcel numbers such as 7.1 must not make a thousandth of it.
 	isMoney := strings.HasPrefix(column, "val_")
 	for _, s := range styles {
+		if s == commaStyle && t.separator == ',' && len(styles) == 1 {
+			break // in such a file, "2,5" is more often a list
+		}
 		usual := t.separator == s.usualSeparator
 		shrinks := slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, s.decimalMark) })
 		if len(styles) == 1 && (usual || !isMoney || !shrinks) || usual && isMoney && !shrinks {
@@ -112,13 +115,16 @@ func (t *Table) decimalStyle(column string, cells []string) (s style, known bool
 	return pointStyle, false
 }
 
+// codeColumn matches the names of those that may hold lists such as 2,5.
+var codeColumn = regexp.MustCompile(`(?:cd|codes?|flags?|qualifiers?)$`)
+
 // stylesOfColumns returns each style that some column has in all its cells, and evidently in one.
 func (t *Table) stylesOfColumns() (styles []style) {
 	for at := range t.header {
 		cells := t.cells(at)
 		s, known := evidentStyle(cells)
 		isOther := func(cell string) bool { return cell != "" && !s.pattern.MatchString(undecorated(cell)) }
-		if known && !t.numeric[at] && !slices.Contains(styles, s) && !slices.ContainsFunc(cells, isOther) {
+		if known && !t.numeric[at] && !codeColumn.MatchString(plain(t.header[at])) && !slices.Contains(styles, s) && !slices.ContainsFunc(cells, isOther) {
 			styles = append(styles, s)
 		}
 	}

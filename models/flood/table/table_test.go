@@ -131,3 +131,22 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAListOfCodesSaysNothingOfDecimals(t *testing.T) {
+	for text, want := range map[string]float64{
+		"peak_cfs,peak_cd\n\"4,410\",\"2,5\"\n":         4410,
+		"peak_cfs,gage_ht_cd\n57.143,\"1,2\"\n":         57.143,
+		"peak_cfs\tpeak_cd\n4,410\t2,5\n":               0,
+		"peak_cfs,remark\n\"4,410\",\"2,5\"\n":          0,
+		"peak_cfs;stage;qualifier\n4,410;2,5;\"1.2\"\n": 4.41,
+	} {
+		parsed, err := Parse("t.csv", []byte(text), "peak_cfs")
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := parsed.SparseNumbers("peak_cfs")
+		if want == 0 && !strings.Contains(fmt.Sprint(err), "decimals or thousands") || want != 0 && (err != nil || got[0] != want) {
+			t.Errorf("%q: %v, %v", text, got, err)
+		}
+	}
+}
