@@ -102,7 +102,10 @@ func (s seam) moved(aside int) (_ seam, straight bool) {
 }
 
 func (s *seam) add(step, misfit float64) {
-	if s.cells > 0 {
+	if s.cells > 0 && step == s.lastStep { // as on a grid that was put on smaller cells, which adds no evidence
+		s.gap = 0
+		return
+	} else if s.cells > 0 {
 		s.jump = max(s.jump, math.Abs(step-s.lastStep))
 	}
 	s.cells, s.gap, s.lastStep = s.cells+1, 0, step

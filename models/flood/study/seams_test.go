@@ -38,3 +38,27 @@ func TestATileInAnotherUnitIsFoundOnLowLandAndAWallIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestSoundLowlandOnSmallerCellsHasNoSeam(t *testing.T) {
+	const side = 240
+	for seed := range uint64(60) {
+		random, coarse := rand.New(rand.NewPCG(seed, 1)), 2+int(seed%5)
+		var waves [18]struct{ angle, phase, length float64 }
+		for i := range waves {
+			waves[i].angle, waves[i].phase = 6.3*random.Float64(), 6.3*random.Float64()
+			waves[i].length = []float64{2000, 1000, 600, 300, 200, 120}[i/3] * (0.7 + 0.6*random.Float64())
+		}
+		g := &grid.Grid{Frame: grid.Frame{Columns: side, Rows: side}}
+		for cell := range side * side {
+			x, y := float64(25*(cell%side/coarse*coarse)), float64(25*(cell/side/coarse*coarse))
+			height := 3 - 7*math.Pow(x/6000, 3)
+			for _, w := range waves {
+				height += 0.5 * math.Pow(w.length/1000, 0.4) * math.Sin(w.phase+6.28*(x*math.Cos(w.angle)+y*math.Sin(w.angle))/w.length)
+			}
+			g.Values = append(g.Values, height)
+		}
+		if err := (surface{g, metre, 25}).checkSeams(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
