@@ -121,7 +121,7 @@ func (d datum) hasShapeOf(other datum) bool {
 
 // SamePlane reports whether two systems are known to give every point the same x and y.
 func (s *System) SamePlane(other *System) bool {
-	if s.Code != 0 && s.Code == other.Code || s.WKT != "" && s.WKT == other.WKT {
+	if s.Code != 0 && s.Code == other.Code || s.WKT != "" && s.WKT == other.WKT || s.isESRIsFormOf(other) || other.isESRIsFormOf(s) {
 		return true
 	}
 	known := s.Geographic || s.projection != nil

@@ -177,3 +177,18 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestESRIsNameForASystemIsThatSystemUnlessItsNumbersDiffer(t *testing.T) {
+	const british = `PROJCS["British_National_Grid",GEOGCS["GCS_OSGB_1936",DATUM["D_OSGB_1936",SPHEROID["Airy_1830",6377563.396,299.3249646]],` +
+		`PRIMEM["Greenwich",0.0],UNIT["Degree",0.0174532925199433]],PROJECTION["Transverse_Mercator"],PARAMETER["False_Easting",400000.0],` +
+		`PARAMETER["False_Northing",-100000.0],PARAMETER["Central_Meridian",-2.0],PARAMETER["Scale_Factor",0.9996012717],PARAMETER["Latitude_Of_Origin",49.0],UNIT["Meter",1.0]]`
+	for edit, same := range map[[2]string]bool{{"", ""}: true, {"400000.0", "400100.0"}: false, {"0.9996012717", "1"}: false, {"British_", "Other_"}: false} {
+		byESRI, err := Parse(strings.Replace(british, edit[0], edit[1], 1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if byCode := named(t, "EPSG:27700"); byESRI.SamePlane(byCode) != same || byCode.SamePlane(byESRI) != same {
+			t.Errorf("with %q: want %v", edit, same)
+		}
+	}
+}
