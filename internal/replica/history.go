@@ -107,9 +107,9 @@ func (n *Node) history() History {
 	return n.applied.history()
 }
 
-// forkWith is [History.compare] for a peer in this group.
+// forkWith is [History.compare] for a peer in this group. It goes by the last hello, however old, as the marks do.
 func (n *Node) forkWith(p *peer) int {
-	if p == nil || p.group != n.state.Group || !n.heardLately(p) {
+	if p == nil || p.group != n.state.Group {
 		return 0
 	}
 	return n.history().compare(p.hello.History)

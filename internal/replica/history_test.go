@@ -88,7 +88,9 @@ func TestNewerDisksThatComeBackInTurnAreKept(t *testing.T) {
 	g.start(g.members...)
 	g.write(1, 100)
 	for i, m := range g.members {
-		g.stop(m)
+		if g.stop(m); i == 1 {
+			time.Sleep(3 * time.Second) // so long that the first takes it for absent
+		}
 		newer[i]()
 		if g.start(m); i == 0 {
 			g.says(m, "restore the pool from its data folder")

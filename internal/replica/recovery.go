@@ -183,8 +183,10 @@ func (n *Node) movedTogether() bool {
 	if len(n.laterMembers()) > 0 || n.alone() && n.now < callTicks {
 		return false
 	}
-	return n.newest.holds(n.state.ID) && !n.newest.majority(func(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) })
+	return n.newest.holds(n.state.ID) && !n.newest.majority(n.isFit)
 }
+
+func (n *Node) isFit(s Seat) bool { return n.fellow(n.peerNamed(s.Name), Fit) }
 
 // laterMembers returns coordinators that the roster lacks, and that may have gone on without it. Without a note of
 // the members, a lone copy goes by who was planned after it. A larger pool does not, since plans keep retired hosts too.

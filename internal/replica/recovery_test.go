@@ -75,6 +75,7 @@ func TestOldMajorityWaits(t *testing.T) {
 	g.start(g.members...)
 	g.says(g.members[0], "older than a peer remembers (c3)")
 	g.says(g.members[1], "older than a peer remembers (c3)")
+	g.says(g.members[0], "restore the pool from the newest data folder")
 }
 
 // A's and B's disks hold a write. B's goes back in a way that no file shows, and B and C go on without it.

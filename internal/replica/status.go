@@ -150,6 +150,8 @@ func (n *Node) whyOutside(leader *peer) string {
 	case n.standing() == Copied && len(n.laterMembers()) > 0:
 		return why + "; they know nothing of " + strings.Join(n.laterMembers(), ", ") +
 			", so it waits for the pool's other coordinators. If those are gone for good, delete members.toml and added.toml beside its keys, and restart it"
+	case n.condemned != nil && len(n.newest.Seats) > 1 && len(n.absentVoters()) == 0 && !n.newest.majority(n.isFit):
+		return why + "; too few coordinators have sound disks" + n.aboutPeers() + ". If that lasts, restore the pool from the newest data folder"
 	case n.condemned != nil || slices.ContainsFunc(n.peers, func(p *peer) bool { return p.group != 0 }):
 	case n.cfg.Founded != "":
 		return why + "; it waits for the pool's other coordinators, or for a restore" + n.aboutPeers() + ". It founds no new pool, since " + n.cfg.Founded
