@@ -51,7 +51,7 @@ func TestSoundLowlandOnSmallerCellsHasNoSeam(t *testing.T) {
 		g := &grid.Grid{Frame: grid.Frame{Columns: side, Rows: side}}
 		for cell := range side * side {
 			x, y := float64(25*(cell%side/coarse*coarse)), float64(25*(cell/side/coarse*coarse))
-			height := 3 - 7*math.Pow(x/6000, 3)
+			height := 3 - 7*x*x*x/(6000*6000*6000)
 			for _, w := range waves {
 				height += 0.5 * math.Pow(w.length/1000, 0.4) * math.Sin(w.phase+6.28*(x*math.Cos(w.angle)+y*math.Sin(w.angle))/w.length)
 			}
