@@ -177,7 +177,7 @@ func (r *rig) finish() error {
 	if !j.Screening() {
 		key, text := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), []byte("seal")
 		finish.Result.Seal, finish.PoolKey = slices.Concat(text, ed25519.Sign(key, text)), key.Public().(ed25519.PublicKey)
-		finish.Result.Hash = []byte("hash")
+		finish.Result.Hash = fmt.Append([]byte("hash"), j.Order().RestsOn, j.Order().Extends) // other inputs make another result
 		finish.Witness = witnessOf(j, j.KeptPieces(), finish.Result.Hash, j.Order().SubmittedKernel, text)
 	}
 	return r.apply(&schema.Command{Op: &schema.Command_Finish{Finish: finish}}).Err

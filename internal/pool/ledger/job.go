@@ -19,6 +19,8 @@ type Job struct {
 	resultBytes uint64
 
 	restsOn []*Job // its sources, while it is open
+	// takesAnyTwin says that it waits for no source whose result another source vouches for.
+	takesAnyTwin bool
 
 	subtrees []*subtree // in order
 	// values has the objects of an open job's blocks, and objectBytes the size of those and of its subtrees.

@@ -36,7 +36,7 @@ func (book *jobBook) sourcesOf(j *Job) []*Job {
 // linkSources is for a job that may yet be sealed.
 func (book *jobBook) linkSources(j *Job) {
 	if book.RulesVersion() >= 3 && len(j.directSources()) > 0 {
-		j.restsOn = book.sourcesOf(j)
+		j.restsOn, j.takesAnyTwin = book.sourcesOf(j), book.RulesVersion() >= 4
 	}
 }
 
@@ -69,8 +69,10 @@ func (j *Job) inDoubt() bool { return j.Sealed() && (j.Unsettled() > 0 || j.reco
 
 // SourceInDoubt returns a source whose recheck the job must wait for, or nil.
 func (j *Job) SourceInDoubt() *Job {
-	if at := slices.IndexFunc(j.restsOn, (*Job).inDoubt); at >= 0 {
-		return j.restsOn[at]
+	for _, source := range j.restsOn {
+		if source.inDoubt() && (!j.takesAnyTwin || !slices.ContainsFunc(j.restsOn, source.isUpheldBy)) {
+			return source
+		}
 	}
 	return nil
 }

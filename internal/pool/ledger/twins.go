@@ -57,6 +57,11 @@ func standing(twins []*Job) (ids []uint64) {
 	return ids
 }
 
+// isUpheldBy reports whether another job has the same result, on votes that can still be checked and that all stand.
+func (j *Job) isUpheldBy(twin *Job) bool {
+	return twin.Sealed() && !twin.VotesDropped() && !twin.inDoubt() && bytes.Equal(twin.Result().GetHash(), j.Result().GetHash())
+}
+
 // knownTo reports whether an analyst may learn of the job, even if it is deleted.
 func (j *Job) knownTo(analyst string) bool {
 	return j.record.Order.Analyst == analyst || slices.Contains(j.record.Settings.SharedWith, analyst)
