@@ -247,3 +247,19 @@ func TestAPoolThatGoesOnFromCopiesGivesOutNoIDAgain(t *testing.T) {
 	p.start("c1")
 	p.eventually("it numbers new workers by their keys", knowsOfLoss)
 }
+
+func TestAMemberWithItsOwnDiskKnowsThatTheRestAreCopies(t *testing.T) {
+	p := newPool(t, 3, "c1", "c2", "c3", "g1")
+	p.start("c1", "c2", "c3", "g1")
+	p.awaitReady("c1", "c2", "c3", "g1")
+	p.stop("c2", "c3", "c1")
+	for _, name := range []string{"c2", "c3"} {
+		data, copied := p.config(name).Data, filepath.Join(p.dir, "copied")
+		p.check(errors.Join(os.CopyFS(copied, os.DirFS(data)), os.RemoveAll(data), os.Rename(copied, data)))
+	}
+	p.start("c1", "c2", "c3")
+	p.eventually("it numbers new workers by their keys", func() bool {
+		_, err := p.operator(0).Worker(t.Context(), 1)
+		return strings.Contains(err.Error(), "by its key")
+	})
+}

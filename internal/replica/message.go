@@ -76,6 +76,9 @@ type Hello struct {
 	Revoked []string `json:"revoked,omitempty"`
 	// History is the sender's, from where the receiver is known to share it.
 	History History `json:"history,omitzero"`
+	// WasFar says that the sender has lately given way for its distance. FromCopies is as in [Status].
+	WasFar     bool `json:"was_far,omitempty"`
+	FromCopies bool `json:"from_copies,omitempty"`
 	// Witness says that the sender has applied entries that a later leader lacked.
 	Witness bool `json:"witness,omitempty"`
 }

@@ -91,6 +91,7 @@ type Node struct {
 	election     election
 	office       office
 	placement    placement
+	transfers    atomic.Int64
 	resignations int
 
 	// The lanes.

@@ -121,6 +121,7 @@ func (n *Node) greet(p *peer) {
 	m.Hello.Incomplete, m.Hello.Applied, m.Hello.Behind = n.incomplete(), n.machineAt.Load(), n.behind()
 	m.Hello.Version, m.Hello.Fingerprints, m.Hello.Differences = n.cfg.Version, n.fingerprints, n.differences
 	m.Hello.History = n.history().since(p.hello.History)
+	m.Hello.FromCopies = n.fromCopies
 	n.describeLinks(m.Hello, p)
 	if n.cfg.Revoked != nil && n.leads() {
 		m.Hello.Revoked = n.cfg.Revoked()
@@ -184,6 +185,7 @@ func (n *Node) stepHello(m Message) {
 	n.timeRoundTrip(p)
 	if m.Group == n.state.Group && m.Group != 0 && n.sharesHistory(p) {
 		n.learnRoster(m.Hello.Roster)
+		n.fromCopies = n.fromCopies || m.Hello.FromCopies
 		n.noteMark(m.Stamp)
 	}
 	if news {

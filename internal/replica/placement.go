@@ -15,7 +15,8 @@ const (
 	unreachedLimit = 3 * second
 	// A leader is far if its round trip to a majority is twice another's, and farTicks more, for farLimit without a break.
 	farTicks, farLimit = 3 * second / 20, 5 * second
-	// A member that was far does not ask to lead for this long. If it is the load that slows a leader's links, the lead cannot circle.
+	// A member that was far does not ask to lead for this long. If its successor is far too, it is the load that slows
+	// a leader's links, and that one stays.
 	farPause = 600 * second
 	// uncommittedLimit is the time for the largest entry at under 4 Mbit/s. It doubles each time, for links that are slower still.
 	uncommittedLimit, maxUncommittedDoublings = 10 * second, 4
@@ -33,6 +34,8 @@ type placement struct {
 type misplacement struct {
 	unreached, far, uncommitted int64
 	commit                      uint64
+	// loaded says that its distance is put down to its load, until that falls.
+	loaded bool
 }
 
 func lasted(ticks *int64, lasts bool) int64 {
@@ -40,6 +43,12 @@ func lasted(ticks *int64, lasts bool) int64 {
 		*ticks = 0
 	}
 	return *ticks
+}
+
+// BeginTransfer is for one that may fill this member's uplink, and that a change of leader would break off.
+func (h *Host) BeginTransfer() (end func()) {
+	h.node.transfers.Add(1)
+	return func() { h.node.transfers.Add(-1) }
 }
 
 func (n *Node) reached() bool { return n.cfg.Reached != nil && n.cfg.Reached() }
@@ -50,7 +59,7 @@ func (n *Node) describeLinks(hello *Hello, to *peer) {
 	if to.hello.Tick != 0 {
 		hello.EchoTick = to.hello.Tick + n.now - to.heardAt
 	}
-	if n.now >= n.placement.farUntil {
+	if hello.WasFar = n.now < n.placement.farUntil; !hello.WasFar {
 		hello.Distance = n.distance()
 	}
 }
@@ -89,7 +98,9 @@ func (n *Node) tickPlacement() {
 		m.unreached = 0
 		n.cfg.Logger.Warn("handing over the leadership", "because", "this coordinator is cut off from the gateways or the bucket")
 	}
-	if lasted(&m.far, some(nearer)) >= farLimit {
+	far := some(nearer)
+	m.loaded = far && (m.loaded || n.transfers.Load() > 0 || some(func(p *peer) bool { return p.hello.WasFar }))
+	if lasted(&m.far, far && !m.loaded) >= farLimit {
 		n.placement.farUntil = n.now + farPause
 		n.abdicate("this coordinator's links lag far more than the others'")
 		return

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,4 +66,39 @@ func TestALeaderThatIsFarFromTheRestStepsDown(t *testing.T) {
 		})
 	}
 	g.leadPassesFrom(old)
+}
+
+func TestALoadThatSlowsWhoeverLeadsMovesTheLeadAtMostOnce(t *testing.T) {
+	t.Parallel()
+	for _, backup := range []bool{false, true} {
+		t.Run(fmt.Sprint("backup ", backup), func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, 3, crashable)
+			g.start(g.members...)
+			g.converge()
+			var loaded atomic.Pointer[member]
+			for _, m := range g.members {
+				m.intercept(func(address string, _ Message, send func()) {
+					if slow := loaded.Load(); slow != nil && (m == slow || address == slow.cfg.Address) {
+						time.AfterFunc(150*time.Millisecond, send)
+					} else {
+						send()
+					}
+				})
+			}
+			if loaded.Store(g.leader()); backup {
+				defer loaded.Load().host().BeginTransfer()()
+			} else {
+				g.leadPassesFrom(loaded.Load())
+				loaded.Store(g.leader())
+			}
+			time.Sleep(time.Duration(farLimit+3*second) * TickInterval)
+			node := loaded.Load().host().node
+			node.mu.Lock()
+			defer node.mu.Unlock()
+			if node.placement.farUntil != 0 {
+				t.Error("it gave way for its own load")
+			}
+		})
+	}
 }

@@ -24,6 +24,7 @@ const backupLine = "tidepool backup 2\n"
 
 // Write writes everything that was committed before the call, on the leader, which goes on working meanwhile.
 func Write(ctx context.Context, c *coordinator.Coordinator, w io.Writer) error {
+	defer c.Replica().BeginTransfer()()
 	term := c.Replica().Status().Term
 	pinnedOnOthers, release := c.Objects().PinOnOthers(ctx)
 	defer release()
