@@ -204,32 +204,6 @@ func TestAnotherMakerConfirmsAndIsPaidFor(t *testing.T) {
 	}
 }
 
-// batchOf returns a match in which one invitation has made owners of the first workers.
-func batchOf(t *testing.T, size, agents int) *match {
-	return newMatch(t, agents, func(i int) (string, trust.Claims) {
-		owner, claims := strangers(i)
-		if i < size {
-			owner = fmt.Sprint("lab#", i)
-		}
-		return owner, claims
-	})
-}
-
-func TestOwnersFromOneInvitationConfirmEachOtherOnlyIfTheyAreMostOfTheFleet(t *testing.T) {
-	for size, want := range map[int]struct {
-		ownBatch bool
-		price    uint32
-	}{50: {false, 41}, 51: {true, 20}} {
-		m := batchOf(t, size, 100)
-		m.vote(m.block.Assign(m.machines[0]), "right")
-		grants := m.candidates(20)
-		ownBatch := slices.ContainsFunc(grants, func(g trust.Grant) bool { return int(g.Machine().ID()) <= size })
-		if price := m.stamped(grants[0], "right").Spent; ownBatch != want.ownBatch || price != want.price {
-			t.Errorf("%d of 100: they are drawn: %v, and a candidate costs %d, want %+v", size, ownBatch, price, want)
-		}
-	}
-}
-
 func (m *match) recruits(all, withCache float64) (ids []ledger.WorkerID) {
 	m.takeOver(true)
 	for machine := range maps.Collect(m.trustJob.Recruit(all, withCache)) {

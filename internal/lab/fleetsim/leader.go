@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -56,13 +57,9 @@ type request struct {
 var kernel = contract.HashOf([]byte("kernel"))
 
 // invitationOf returns the hash of an office's invitation. Office 0 is all who have their own owner.
-// invitationOf returns one that admits only this machine, for its office or as its own owner.
-func invitationOf(m *machine) *schema.Invitation {
-	hash, owner := contract.HashOf(m.publicKey()), fmt.Sprint("office-", m.Office)
-	if m.Office == 0 {
-		owner = fmt.Sprint("volunteer-", m.id)
-	}
-	return &schema.Invitation{Hash: hash[:], Owner: owner, MaxUses: 1}
+func invitationOf(office int) []byte {
+	hash := contract.HashOf(fmt.Append(nil, "invitation ", office))
+	return hash[:]
 }
 
 func newLeader(s *Sim) *leader {
@@ -86,6 +83,10 @@ func newLeader(s *Sim) *leader {
 	l.commit()
 	l.link = l.core.OpenLink(func() {})
 	l.setUp(&schema.Command{Op: &schema.Command_AddBlob{AddBlob: &schema.Blob{Hash: kernel[:]}}})
+	for office := range s.config.Fleet.Offices.Count + 1 {
+		invitation := &schema.Invitation{Hash: invitationOf(office), Owner: fmt.Sprint("office-", office), OwnerEach: office == 0, MaxUses: math.MaxUint32}
+		l.setUp(&schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: invitation}})
+	}
 	return l
 }
 
@@ -203,15 +204,11 @@ func (l *leader) report() {
 
 func (l *leader) enrol(m *machine) {
 	m.key = wire.DeriveVoteKey(l.core.Ledger().Pool().Secret, m.publicKey())
-	invitation := invitationOf(m)
-	invite := &schema.Command{Op: &schema.Command_PutInvitation{PutInvitation: invitation}}
-	command := &schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: m.publicKey(), InvitationHash: invitation.Hash}}}
+	command := &schema.Command{Op: &schema.Command_Enrol{Enrol: &schema.Enrol{PublicKey: m.publicKey(), InvitationHash: invitationOf(m.Office)}}}
 	if l.sim.begun {
-		l.request(invite, func(ledger.Outcome) {})
 		l.request(command, func(ledger.Outcome) { l.sim.After(0, m.connect) })
 		return
 	}
-	l.setUp(invite)
 	if l.setUp(command); l.sim.config.Warm && m.everRight() {
 		const blocks = 100 // the record that earlier jobs would have left, which is far cheaper than running them
 		l.core.Ledger().Prime(l.core.Ledger().Worker(m.id), blocks, m.Speed)

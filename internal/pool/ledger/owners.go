@@ -130,12 +130,3 @@ func (l *Ledger) migrateOwners() {
 		l.saveOwner(w.Owner())
 	}
 }
-
-// Batch returns the name that the worker's owner shares with others, if its invitation made an owner of each machine.
-func (w *Worker) Batch() (name string, inBatch bool) {
-	at := strings.LastIndexByte(w.owner.Name, '#')
-	if at < 1 || strings.Trim(w.owner.Name[at+1:], "0123456789") != "" {
-		return "", false
-	}
-	return w.owner.Name[:at], true
-}

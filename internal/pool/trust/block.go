@@ -20,9 +20,9 @@ type Block struct {
 	// The rest is from the ledger's last count. firstIndex is zero while no vote stands.
 	firstIndex uint64
 	// No candidate from before freshFrom will do: a new first vote or a dissent needs a fresh draw.
-	freshFrom              uint64
-	firstOwner, firstBatch uint32
-	firstModel             draw.Model
+	freshFrom  uint64
+	firstOwner uint32
+	firstModel draw.Model
 	// budget is how much may be spent to find the second of only two voters.
 	budget                                   int
 	missing, missingOwners, missingVouched   int
@@ -36,10 +36,10 @@ type Block struct {
 }
 
 type voter struct {
-	id           ledger.WorkerID
-	owner, batch uint32
-	role         quorum.Role
-	vouched      bool
+	id      ledger.WorkerID
+	owner   uint32
+	role    quorum.Role
+	vouched bool
 }
 
 // Open makes b a block of the job that has no votes yet.
@@ -67,10 +67,9 @@ func (b *Block) Recount(counted ledger.Block, space []ledger.Voter) ledger.Count
 		b.closable = c.Backers
 	}
 	for place, v := range c.Voters {
-		batch := b.job.referee.batchOf(v.Worker)
-		b.voters = append(b.voters, voter{v.Worker.ID(), v.Worker.Owner(), batch, v.Role, v.Worker.Vouched()})
+		b.voters = append(b.voters, voter{v.Worker.ID(), v.Worker.Owner(), v.Role, v.Worker.Vouched()})
 		if place == c.First {
-			b.firstOwner, b.firstBatch = v.Worker.Owner(), batch
+			b.firstOwner = v.Worker.Owner()
 		}
 	}
 	return c

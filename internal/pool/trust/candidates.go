@@ -36,7 +36,7 @@ type Draw struct {
 func (b *Block) Draw(request Request) Draw {
 	d := Draw{Request: request, block: b, freeVetoes: b.job.HasFewOwners()}
 	if b.firstIndex != 0 {
-		d.pairing = b.job.pairingOf(b.firstOwner, b.firstBatch, b.firstModel)
+		d.pairing = b.job.pairingOf(b.firstOwner, b.firstModel)
 	}
 	if !b.SeeksPair() {
 		d.kind = draw.ForFullQuorum
@@ -89,7 +89,7 @@ func (d *Draw) Accepts(g Grant) bool {
 
 // Affordable reports whether one more candidate would leave the block's quorum as it is.
 func (b *Block) Affordable() bool {
-	return !b.SeeksPair() || b.spent.Total()+b.job.pairingOf(b.firstOwner, b.firstBatch, b.firstModel).price <= b.budget
+	return !b.SeeksPair() || b.spent.Total()+b.job.pairingOf(b.firstOwner, b.firstModel).price <= b.budget
 }
 
 // HasHadItsChoice reports whether a block that needs a full quorum has had all the candidates that the scheduler may choose among.
@@ -147,20 +147,13 @@ func (d *Draw) isEligible(m *Machine) bool {
 	switch {
 	case d.arbiter:
 		return d.mayArbitrate(m)
-	case d.otherClass && m.model.Class == b.firstModel.Class, d.otherMaker && m.model == b.firstModel, d.hasBatchOf(m):
+	case d.otherClass && m.model.Class == b.firstModel.Class, d.otherMaker && m.model == b.firstModel:
 		return false
 	}
 	return d.mayBack(m) && !b.has(m.owner, quorum.Reserve)
 }
 
-// hasBatchOf reports whether the block has or expects a vote from the machine's batch, and should have no other.
-func (d *Draw) hasBatchOf(m *Machine) bool {
-	return d.block.job.survey.VotesAsOne(m.batch) &&
-		(slices.ContainsFunc(d.block.voters, func(v voter) bool { return v.batch == m.batch && v.hasSpoken() }) ||
-			slices.ContainsFunc(d.Expected, func(other *Machine) bool { return other.batch == m.batch }))
-}
-
-// isLastResort is true of a new owner of the wrong class, maker or batch, a backer once more, or a backer's machine of another class.
+// isLastResort is true of a new owner of the wrong class or maker, a backer once more, or a backer's machine of another class.
 func (d *Draw) isLastResort(m *Machine) bool {
 	b := d.block
 	if d.mayBack(m) {

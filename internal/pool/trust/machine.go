@@ -32,8 +32,6 @@ type Machine struct {
 	// These are its worker's, which draws would otherwise fetch from far away in memory.
 	id    ledger.WorkerID
 	owner uint32
-	// batch stands for the invitation that made its owner, if that one made many.
-	batch uint32
 
 	speed    float64
 	model    draw.Model
@@ -56,7 +54,7 @@ func (m *Machine) Owner() uint32 { return m.owner }
 func (m *Machine) Weigh(speed float64) { m.speed = speed }
 
 func (m *Machine) asMember() draw.Member {
-	return draw.Member{Capacity: m.speed * float64(m.slots), Owner: m.owner, Batch: m.batch, Model: m.model, Paused: !m.open}
+	return draw.Member{Capacity: m.speed * float64(m.slots), Owner: m.owner, Model: m.model, Paused: !m.open}
 }
 
 // Connect says that a worker has connected. m is empty the first time, and the same from then on.
@@ -66,7 +64,6 @@ func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 		r.machines, r.owned = grown(r.machines, int(m.id)), grown(r.owned, int(m.owner))
 		r.machines[m.id] = m
 		r.owned[m.owner]++
-		m.batch = r.batchOf(w)
 	}
 	if !m.connected {
 		m.connected = true
@@ -80,14 +77,6 @@ func (r *Referee) Connect(m *Machine, w *ledger.Worker, claims Claims) {
 	}
 	r.noteVouched(m)
 	r.Offer(m, claims.Capacity)
-}
-
-func (r *Referee) batchOf(w *ledger.Worker) uint32 {
-	name, inBatch := w.Batch()
-	if inBatch && r.batches[name] == 0 {
-		r.batches[name] = uint32(len(r.batches) + 1)
-	}
-	return r.batches[name]
 }
 
 // makerNumbers keeps a maker to two bytes in each vote. Two makers with one number would only pass for one.

@@ -21,7 +21,6 @@ type Referee struct {
 	rosters  map[string]*Roster // of the connected, by group; "" has them all
 	arbiters []*Machine         // those that are vouched for
 	owned    []int32            // how many machines each owner has had connected, by its number
-	batches  map[string]uint32  // numbers them from 1, by name
 	// offerChanges counts the times that a machine has come, gone or changed its offer.
 	offerChanges int
 
@@ -37,7 +36,7 @@ type Referee struct {
 
 // New returns the referee of a new leader. random must be secret. clock gives seconds on any monotonic clock.
 func New(l *ledger.Ledger, random *rand.Rand, clock func() float64) *Referee {
-	return &Referee{ledger: l, random: random, clock: clock, rosters: map[string]*Roster{"": {}}, batches: map[string]uint32{}}
+	return &Referee{ledger: l, random: random, clock: clock, rosters: map[string]*Roster{"": {}}}
 }
 
 // Start says that most machines have had time to connect.
